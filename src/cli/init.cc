@@ -40,9 +40,9 @@ Exit init(const Flags& flags) {
       "and start both daemons there, in any order:\n\n"
       "  tenure-memory --config server-N/server.toml\n"
       "  tenure-server --config server-N/server.toml\n\n"
-      "The pod begins once every memory host has been up. Clients need {4}/pod.json{6}.\n"
+      "Then let them begin, with the command below. Clients need {4}/pod.json{6}.\n"
       "Keep {4}/admin.token{7} for operators alone.\n\n"
-      "  tenure status --dir {4}\n",
+      "  tenure begin --dir {4}\n",
       server::to_text(pod->id), pod->options.servers, pod->options.racks, pod->options.shards,
       flags.out, pod->options.servers - 1, pod->options.tls ? " and ca.pem" : "",
       pod->options.tls ? " and ca.key" : "", advice_on_rollbacks(pod->options));

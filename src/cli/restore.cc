@@ -109,8 +109,9 @@ Result<> restore(const Flags& flags, const Contents& contents) {
         server::to_text(id), restoration->lost_through + 1);
     if (flags.out.empty()) return fmt::print("  tenure up --dir {}\n", flags.dir);
     fmt::print(
-        "Move each {}/server-N to its machine and start both daemons, as after `tenure init`.\n"
-        "The pod begins once every memory host has been up.\n",
+        "Move each {0}/server-N to its machine and start both daemons, as after `tenure init`.\n"
+        "Then let them begin:\n\n"
+        "  tenure begin --dir {0}\n\n",
         flags.out);
     if (!contents.has_archives) return;
     fmt::print(

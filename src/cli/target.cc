@@ -10,6 +10,9 @@
 
 #include <nlohmann/json.hpp>
 
+#include "cli/remote/beginning.h"
+#include "cli/remote/text.h"
+#include "server/config/beginning.h"
 #include "server/launch/pod_json.h"
 
 namespace tenure::cli {
@@ -19,10 +22,13 @@ constexpr const char* kGroup = "Which pod";
 
 // A pod that does not answer is named without its id, and the command itself says what is wrong.
 constexpr Duration kPatienceForName = 2s;
+// The daemons of a new pod may have been started a moment ago.
+constexpr Duration kPatienceForNewPod = 3s;
 
 struct Manner {
   bool learns_servers = false;
   bool names_pod = false;
+  bool lets_servers_begin = true;
   RunOnAll run_on_all;
 };
 
@@ -115,6 +121,12 @@ std::string_view advice_on_tls(const std::string& trouble) {
 
 }  // namespace
 
+std::filesystem::path folder_of(const std::string& dir) {
+  std::error_code ignored;
+  if (!std::filesystem::is_regular_file(dir, ignored)) return dir;
+  return std::filesystem::absolute(dir, ignored).parent_path();
+}
+
 void add_context_flags(CLI::App& command, Context& context) {
   command.add_option("--dir", context.dir, "A directory with the pod's pod.json")
       ->type_name("DIR")
@@ -187,6 +199,21 @@ void name_pod(client::Client& client, const Flags& flags, const Context& context
                                                                  : "at " + context.servers.front());
 }
 
+// The step is the same as that of `tenure begin`, so a first start needs no command of its own. A
+// failure is no reason to refuse the command, since the pod may be running.
+void let_servers_begin(const std::filesystem::path& dir, Duration timeout) {
+  const Result<server::Unbegun> unbegun = server::Unbegun::read(dir);
+  if (!unbegun || unbegun->servers.empty()) return;
+  const auto beginning = options_for({.dir = dir}).and_then([&](const client::Options& options) {
+    const bool is_new = unbegun->servers.size() == options.servers.size();
+    const Duration patience = is_new ? std::min(kPatienceForNewPod, timeout) : 0s;
+    return begin_servers(dir, options, patience, /*asks_all=*/false);
+  });
+  if (!beginning) return fmt::print(stderr, "No server could begin: {}\n", beginning.error());
+  if (beginning->begun_now.empty()) return;
+  fmt::print(stderr, "Begun now: {}\n", name_all("server", beginning->begun_now));
+}
+
 // All at once, so that the dead cost one timeout between them.
 Exit ask_all(const Flags& flags, const Manner& manner) {
   const Result<Contexts> contexts = Contexts::load();
@@ -233,6 +260,9 @@ Command::Run aim(CLI::App& command, std::function<Exit(Target)> run, const Manne
     const auto client =
         context.and_then([&](const Context& chosen) { return open(chosen, *flags, manner); });
     if (!client) return complain(Exit::kBadInput, client.error());
+    if (manner.lets_servers_begin && !context->dir.empty()) {
+      let_servers_begin(folder_of(context->dir), (*client)->options().call_timeout);
+    }
     if (manner.names_pod) name_pod(**client, *flags, *context);
     return run({**client, flags->json, context->dir});
   };
@@ -242,6 +272,10 @@ Command::Run aim(CLI::App& command, std::function<Exit(Target)> run, const Manne
 
 Command::Run on_pod(CLI::App& command, std::function<Exit(Target)> run) {
   return aim(command, std::move(run), {});
+}
+
+Command::Run on_pod_as_it_is(CLI::App& command, std::function<Exit(Target)> run) {
+  return aim(command, std::move(run), {.lets_servers_begin = false});
 }
 
 Command::Run on_whole_pod(CLI::App& command, std::function<Exit(Target)> run) {

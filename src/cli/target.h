@@ -23,6 +23,9 @@ struct NamedStatus {
 };
 using RunOnAll = std::function<Exit(const std::vector<NamedStatus>&, bool json)>;
 
+// --dir may name a pod's folder, or the pod.json in it.
+std::filesystem::path folder_of(const std::string& dir);
+
 // Declares --dir, --server, --token, --ca-file, --cert-file and --key-file.
 void add_context_flags(CLI::App& command, Context& context);
 
@@ -30,7 +33,11 @@ void add_context_flags(CLI::App& command, Context& context);
 Result<client::Options> options_for(const Context& context);
 
 // Declares the flags that choose a pod, and --json. Returns a command that runs `run` on that pod.
+// If it is named by the folder that `tenure init` or `restore` wrote, servers that wait begin
+// first.
 Command::Run on_pod(CLI::App& command, std::function<Exit(Target)> run);
+// The same without that step.
+Command::Run on_pod_as_it_is(CLI::App& command, std::function<Exit(Target)> run);
 // The same for a command that runs for long. It may turn to any server, and not only those named.
 Command::Run on_whole_pod(CLI::App& command, std::function<Exit(Target)> run);
 // The same for a command that changes a pod. It first names the pod, on standard error.

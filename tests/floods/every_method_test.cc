@@ -221,7 +221,7 @@ class EveryMethod : public testing::Test, public FloodedPod {
       static_cast<void>(node.keep_alive({.ttl = 1min, .server = kVia, .life = number}));
       return std::nullopt;
     };
-    // It is answered from the map, on the API's own thread.
+    // This and Begin are answered on the API's own thread.
     const auto describe = [](pod::Node&, uint32_t) { return std::nullopt; };
     const auto recover = [](pod::Node& node, uint32_t number) {
       return node.recover({GroupId(number % kServers)}, kIgnore);
@@ -246,7 +246,7 @@ class EveryMethod : public testing::Test, public FloodedPod {
             {"KeepAlive", "", kCalls, 20, keep_alive}, {"Describe", "", kCalls, 1000, describe},
             {"Recover", "", kCalls, 100, recover},     {"Vouch", "", kCalls, 100, vouch},
             {"Rebalance", "", 256, 100, rebalance},    {"ReadLog", "", kCalls, 100, read_log},
-            {"Change", "", kLargeCalls, 1, change}};
+            {"Change", "", kLargeCalls, 1, change},    {"Begin", "", kCalls, 1000, describe}};
   }
 
   const Epoch past_ = harness.epoch() + 2;

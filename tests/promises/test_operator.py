@@ -148,6 +148,7 @@ def test_making_a_pod_for_real_machines(pod, start_machine, tmp_path):
     for config in out.glob("server-*/server.toml"):
         give_own_ram(config)
         start_machine(config.parent)
+    succeeds(tenure, "begin", "--dir", out)
     succeeds(tenure, "doctor", "--dir", out)
     tenure("status", "--dir", out)
     tenure("certificate", "client", "alice", "--dir", out, "--out", out)

@@ -5,6 +5,7 @@
 
 #include "base/clock.h"
 #include "fabric/disk/bad_sectors.h"
+#include "fabric/disk/first_folder.h"
 #include "fabric/disk/reserve.h"
 #include "fabric/disk/witness.h"
 
@@ -27,6 +28,14 @@ Condition compare(const Change& log_synced, const LogStates& logs) {
 bool has_seen_later_journal(const LogStates& logs, std::map<LogPart, uint64_t> stamps_in_journal) {
   return std::ranges::any_of(
       logs, [&](const auto& log) { return log.second.journalled > stamps_in_journal[log.first]; });
+}
+
+// Before 0.4.0, `tenure init` and `restore` put such a journal straight into the memory's folder. A
+// host's first start gave it another origin, so this one has never run, though a copy of it may
+// have.
+bool is_copy_of_formatted(const Site& site, const Journal::Head& head) {
+  return site.must_have_begun && head.identity.origin == memory::Origin::kKept &&
+         head.mark == memory::Mark(0) && !has_begun(site);
 }
 
 Result<> check_only_sectors_fail(const Site& site) {
@@ -94,6 +103,8 @@ Result<Findings> inspect(const Site& site, const OnChange& on_change) {
     findings.evidence.witness = {witness_state->incarnation, witness_state->written};
     files.mark = witness_state->reached;
     if (witness_state->damaged) files.condition = Condition::kDamaged;
+  } else if (files.condition == Condition::kSound && is_copy_of_formatted(site, head)) {
+    files.condition = Condition::kMixed;
   }
   return findings;
 }

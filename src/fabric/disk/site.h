@@ -25,6 +25,8 @@ struct Site {
   uint64_t keep_bytes = 0;
   // Its changes are seldom, and are synced as soon as they are saved, whatever the durability.
   std::optional<memory::Space> lasting_space;
+  // Its memory was formatted elsewhere, so any number of copies of that may exist.
+  bool must_have_begun = false;
   // How long a sector must fail before it counts as damaged, as bad_sectors.h has it.
   Duration bad_after = 10s;
   // Set once a start has come to that: what cannot be read then reads as zeros.

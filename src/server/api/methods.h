@@ -28,6 +28,7 @@ void serve_candidates(Api& api, Rpc& rpc);
 void serve_set_candidates(Api& api, Rpc& rpc);
 void serve_status(Api& api, Rpc& rpc);
 void serve_ping(Api& api, Rpc& rpc);
+void serve_begin(Api& api, Rpc& rpc);
 void serve_recover(Api& api, Rpc& rpc);
 void serve_vouch(Api& api, Rpc& rpc);
 void serve_change(Api& api, Rpc& rpc);

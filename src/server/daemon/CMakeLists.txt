@@ -1,1 +1,1 @@
-tenure_library(daemon tenure_allocator tenure_config tenure_fabric spdlog::spdlog)
+tenure_library(daemon tenure_allocator tenure_config tenure_disk tenure_fabric spdlog::spdlog)

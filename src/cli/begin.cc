@@ -1,0 +1,66 @@
+#include "cli/remote/beginning.h"
+#include "cli/remote/output.h"
+#include "cli/remote/text.h"
+#include "cli/target.h"
+
+namespace tenure::cli::begin_command {
+namespace {
+
+void print_for_person(const Beginning& beginning, const std::string& dir) {
+  if (beginning.was_old_copy) {
+    fmt::print("{} is a copy from before the pod began, so it lets no server begin.\n", dir);
+  }
+  if (!beginning.begun_now.empty()) {
+    fmt::print("Begun now: {}.\n", name_all("server", beginning.begun_now));
+  }
+  if (!beginning.outstanding.empty()) {
+    fmt::print(
+        "Not begun: {} ({}).\nGroups with a majority of their memories decide meanwhile. Start "
+        "both "
+        "daemons there, and run this again.\n",
+        name_all("server", beginning.outstanding), beginning.why_outstanding);
+  }
+  if (!beginning.second_copies.empty()) {
+    const Finding finding = describe_second_copies(beginning.second_copies);
+    fmt::print("{}.\n{}\n", finding.what, finding.remedy);
+  }
+  if (beginning.outstanding.empty() && beginning.second_copies.empty()) {
+    fmt::print("No server waits to begin.\n");
+  }
+}
+
+Exit run(Target target) {
+  if (target.dir.empty()) {
+    return complain(Exit::kBadInput,
+                    "give the folder that `tenure init` or `restore` wrote, as --dir");
+  }
+  const client::Options& options = target.client.options();
+  const Result<Beginning> beginning =
+      begin_servers(folder_of(target.dir), options, options.call_timeout, /*asks_all=*/true);
+  if (!beginning) return complain(Exit::kFailed, beginning.error());
+  if (target.json) {
+    print_json({{"begun_now", beginning->begun_now},
+                {"outstanding", beginning->outstanding},
+                {"second_copies", beginning->second_copies},
+                {"folder_was_old_copy", beginning->was_old_copy}});
+  } else {
+    print_for_person(*beginning, target.dir);
+  }
+  return beginning->outstanding.empty() && beginning->second_copies.empty() ? Exit::kOk
+                                                                            : Exit::kFailed;
+}
+
+Command::Run define(CLI::App& command) {
+  command.footer(
+      "Each server begins once, so this is safe to repeat. Any other command with that --dir also\n"
+      "lets the servers begin that wait. Exits 1 if a server has yet to begin, or was started "
+      "from\n"
+      "a second copy of its folder.");
+  return on_pod_as_it_is(command, run);
+}
+
+const Command kBegin("begin", Section::kOperator,
+                     "Let the servers of a new or restored pod begin, once", define);
+
+}  // namespace
+}  // namespace tenure::cli::begin_command

@@ -1,0 +1,209 @@
+#include "cli/remote/beginning.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <future>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "base/clock.h"
+#include "cli/remote/text.h"
+#include "client/channel.h"
+#include "client/reply.h"
+#include "server/config/beginning.h"
+#include "tenure.grpc.pb.h"
+
+namespace tenure::cli {
+namespace {
+
+using server::kNoTicket;
+using server::Ticket;
+using server::Unbegun;
+using Addresses = std::map<ServerId, std::string>;
+using Starts = std::map<ServerId, client::Reply<v1::BeginResponse>>;
+
+constexpr Duration kPatienceForBegin = 2s;
+constexpr Duration kAskAgainAfter = 50ms;
+// A host that has been admitted has to sync its folder, and another command may be at work.
+constexpr Duration kLeastPatience = 5s;
+
+client::Reply<v1::BeginResponse> call_begin(ServerId id, const std::string& address,
+                                            const client::Options& options, Ticket ticket) {
+  const auto channel = client::open_channel(address, client::credentials_for(options), options);
+  grpc::ClientContext context;
+  client::authorize(context, options, options.pod_id);
+  context.set_deadline(std::chrono::system_clock::now() + kPatienceForBegin);
+  v1::BeginRequest request;
+  request.set_ticket(ticket);
+  v1::BeginResponse response;
+  const grpc::Status status = v1::Tenure::NewStub(channel)->Begin(&context, request, &response);
+  if (!status.ok()) return tl::unexpected(status);
+  if (response.server() == id.value) return response;
+  return tl::unexpected(grpc::Status(
+      grpc::UNAVAILABLE, fmt::format("server {}'s folder runs at {}", response.server(), address)));
+}
+
+// All at once, each with the ticket that it may begin with.
+Starts call_all(const Addresses& addresses, const client::Options& options,
+                const Unbegun& unbegun) {
+  std::map<ServerId, std::future<client::Reply<v1::BeginResponse>>> calls;
+  for (const auto& [id, address] : addresses) {
+    const auto noted = unbegun.servers.find(id);
+    calls[id] = std::async(std::launch::async, call_begin, id, address, options,
+                           noted == unbegun.servers.end() ? kNoTicket : noted->second);
+  }
+  Starts starts;
+  for (auto& [id, call] : calls) starts.emplace(id, call.get());
+  return starts;
+}
+
+Result<Addresses> read_addresses(const std::filesystem::path& file) {
+  return server::read_file(file).and_then([&](const std::string& text) -> Result<Addresses> {
+    try {
+      const auto pod = nlohmann::json::parse(text);
+      Addresses addresses;
+      for (const auto& server : pod.at("servers")) {
+        addresses[ServerId(server.at("id").get<uint32_t>())] = server.at("grpc");
+      }
+      return addresses;
+    } catch (const nlohmann::json::exception& error) {
+      return fail("{} is not a pod's file: {}", file.string(), error.what());
+    }
+  });
+}
+
+// Two commands that each chose a ticket for one server would let it begin twice.
+Result<Descriptor> lock_folder(const std::filesystem::path& dir) {
+  Descriptor folder(::open(dir.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  for (const Instant end = clock_now() + kLeastPatience; folder && clock_now() < end;) {
+    if (::flock(folder.get(), LOCK_EX | LOCK_NB) == 0) return folder;
+    std::this_thread::sleep_for(kAskAgainAfter);
+  }
+  return fail("cannot lock {}; run this again when no other command is using it", dir.string());
+}
+
+// Only this folder could have let them begin, and it would have noted their tickets first.
+bool is_old_copy(const Unbegun& unbegun, const Starts& starts) {
+  return std::ranges::any_of(starts, [&](const auto& start) {
+    const auto noted = unbegun.servers.find(start.first);
+    return noted != unbegun.servers.end() && noted->second == kNoTicket && start.second &&
+           start.second->has_begun();
+  });
+}
+
+// Chooses a ticket for each server that waits and has had none. Returns whether any server that
+// waits has yet to follow the ticket that was chosen for it.
+bool take_in(const Starts& starts, Unbegun& unbegun, Beginning& beginning) {
+  beginning.outstanding.clear();
+  beginning.second_copies.clear();
+  bool is_under_way = false;
+  for (const auto& [id, start] : starts) {
+    const auto noted = unbegun.servers.find(id);
+    const bool waits = start && start->waits();
+    const auto leave_outstanding = [&, id = id](const std::string& why) {
+      if (beginning.outstanding.empty()) beginning.why_outstanding = why;
+      beginning.outstanding.push_back(id.value);
+    };
+    if (noted == unbegun.servers.end()) {
+      if (waits) beginning.second_copies.push_back(id.value);
+    } else if (!start) {
+      leave_outstanding(start.error().error_message());
+    } else if (!waits && start->has_begun()) {
+      beginning.begun_now.push_back(id.value);
+      unbegun.servers.erase(noted);
+    } else if (!waits) {
+      // One that has started blank is refilled like any other.
+      if (!start->has_started()) leave_outstanding("its memory host is not running");
+    } else if (start->ticket() == kNoTicket) {
+      leave_outstanding("that needs the pod's admin token");
+    } else if (noted->second == kNoTicket || noted->second == start->ticket()) {
+      noted->second = start->ticket();
+      leave_outstanding("its memory host does not follow; see its log");
+      is_under_way = true;
+    } else {
+      beginning.second_copies.push_back(id.value);
+      unbegun.servers.erase(noted);
+    }
+  }
+  return is_under_way;
+}
+
+Result<bool> run_round(const std::filesystem::path& dir, Addresses addresses,
+                       const client::Options& options, bool asks_all, Beginning& beginning) {
+  const Result<Descriptor> lock = lock_folder(dir);
+  if (!lock) return tl::unexpected(lock.error());
+  const Result<Unbegun> on_disk = Unbegun::read(dir);
+  if (!on_disk) return tl::unexpected(on_disk.error());
+  std::erase_if(addresses, [&](const auto& server) {
+    return !asks_all && !on_disk->servers.contains(server.first);
+  });
+  // A ticket is sent only once it has been read back from the file.
+  const Starts starts = call_all(addresses, options, *on_disk);
+  Unbegun unbegun = *on_disk;
+  if (is_old_copy(unbegun, starts)) {
+    beginning.was_old_copy = true;
+    unbegun = {};
+  }
+  const bool is_under_way = take_in(starts, unbegun, beginning);
+  if (unbegun == *on_disk) return is_under_way;
+  return unbegun.write(dir).map([&] { return is_under_way; });
+}
+
+}  // namespace
+
+Result<Beginning> begin_servers(const std::filesystem::path& dir, const client::Options& options,
+                                Duration patience, bool asks_all) {
+  const Result<Addresses> addresses = read_addresses(dir / "pod.json");
+  if (!addresses) return tl::unexpected(addresses.error());
+  Beginning beginning;
+  Instant give_up = clock_now() + patience;
+  for (bool was_under_way = false;; std::this_thread::sleep_for(kAskAgainAfter)) {
+    const Result<bool> is_under_way = run_round(dir, *addresses, options, asks_all, beginning);
+    if (!is_under_way) return tl::unexpected(is_under_way.error());
+    if (*is_under_way && !was_under_way) give_up = std::max(give_up, clock_now() + kLeastPatience);
+    was_under_way = *is_under_way;
+    if (beginning.outstanding.empty() || clock_now() > give_up) return beginning;
+    if (!was_under_way && patience == 0s) return beginning;
+  }
+}
+
+Finding describe_second_copies(const std::vector<uint32_t>& servers) {
+  return {Finding::Severity::kCritical,
+          fmt::format("{}: the memory host has only a first folder, from `tenure init` or "
+                      "`restore`, that can no longer begin. It serves nothing, since it may be a "
+                      "second copy",
+                      name_all("server", servers)),
+          "If that machine's own memory is only out of place, put it back. Otherwise delete "
+          "memory/first there: the host then starts blank, and is refilled. A group that has lost "
+          "most of its memories so needs `tenure recover`, or a backup."};
+}
+
+std::vector<Finding> survey_first_folders(const v1::StatusResponse& status,
+                                          const client::Options& options,
+                                          const std::filesystem::path& dir) {
+  Addresses addresses;
+  for (const auto& server : status.servers()) {
+    if (server.memory_up() || server.standing() == v1::STANDING_REMOVED) continue;
+    addresses[ServerId(server.id())] = server.grpc();
+  }
+  std::vector<uint32_t> undecided;
+  std::vector<uint32_t> second_copies;
+  const Result<Unbegun> unbegun = dir.empty() ? fail("no folder") : Unbegun::read(dir);
+  for (const auto& [id, start] : call_all(addresses, options, {})) {
+    if (!start || !start->waits()) continue;
+    const bool is_spent = start->has_begun() || (unbegun && !unbegun->servers.contains(id));
+    (is_spent ? second_copies : undecided).push_back(id.value);
+  }
+  std::vector<Finding> findings;
+  if (!second_copies.empty()) findings.push_back(describe_second_copies(second_copies));
+  if (undecided.empty()) return findings;
+  findings.push_back(
+      {Finding::Severity::kCritical,
+       fmt::format("{}: the memory host has only a first folder, and waits to begin",
+                   name_all("server", undecided)),
+       "Run `tenure begin --dir DIR`, on the folder that `tenure init` or `restore` wrote."});
+  return findings;
+}
+
+}  // namespace tenure::cli

@@ -1,0 +1,35 @@
+// Lets the memories of a new or restored pod begin, each at most once. server/config/beginning.h
+// says how.
+#pragma once
+
+#include <filesystem>
+#include <map>
+
+#include "base/result.h"
+#include "cli/remote/diagnosis.h"
+#include "client/options.h"
+
+namespace tenure::cli {
+
+// What has become of the servers that were asked.
+struct Beginning {
+  std::vector<uint32_t> begun_now;
+  std::vector<uint32_t> outstanding;    // They may yet begin, but were not up or did not follow.
+  std::vector<uint32_t> second_copies;  // They wait in vain.
+  std::string why_outstanding;          // For the first of them.
+  // The operator's folder was a copy from before the pod began. It now lets no server begin.
+  bool was_old_copy = false;
+};
+
+// `dir` is the operator's folder. Waits this long for servers that may yet begin. Those that have
+// begun are asked only if `asks_all`.
+Result<Beginning> begin_servers(const std::filesystem::path& dir, const client::Options& options,
+                                Duration patience, bool asks_all);
+
+// Says which memory hosts wait in a first folder, and what to do. `dir` may be empty.
+std::vector<Finding> survey_first_folders(const v1::StatusResponse& status,
+                                          const client::Options& options,
+                                          const std::filesystem::path& dir);
+Finding describe_second_copies(const std::vector<uint32_t>& servers);
+
+}  // namespace tenure::cli
