@@ -138,7 +138,10 @@ bool Primary::take_over(Clock::duration patience) {
 
   copies_ = fence(token_, volume_.homes, members_, patience);
   if (copies_.empty()) return give_up("no copy obeys");
-  if (std::ranges::all_of(copies_, &Peer::is_blank)) return begin_anew();
+  if (std::ranges::all_of(copies_, &Peer::is_blank)) {
+    // A loss may have taken the volume's first set.
+    return begin_anew(listed.version() == 0 && !listed.in_doubt());
+  }
   const auto is_since_loss = [&](const Peer& copy) {
     return copy.reply.header.version.epoch > listed.lost_through();
   };
@@ -236,7 +239,7 @@ bool Primary::vouch_for_recent_files(Clock::duration patience) {
 }
 
 // Gives up unless every home has shown what it has. A blank file shows nothing, unless the volume
-// has never had a set, or an operator says that the disk is lost.
+// is known never to have had a set, or an operator says that the disk is lost.
 bool Primary::sees_every_disk(bool is_new) {
   if (copies_.size() < volume_.homes.size()) {
     return give_up(
@@ -255,8 +258,8 @@ bool Primary::sees_every_disk(bool is_new) {
 }
 
 // Every copy that answers is blank.
-bool Primary::begin_anew() {
-  if (!sees_every_disk(candidates_version_ == 0)) return false;
+bool Primary::begin_anew(bool is_new) {
+  if (!sees_every_disk(is_new)) return false;
   const auto rank = [&](const Peer& copy) {
     return std::pair(!contains(barred_, copy.server), copy.in_sync);
   };

@@ -60,7 +60,7 @@ class Primary {
   bool refill_before_serving();
   bool vouch_for_recent_files(Clock::duration patience);
   bool sees_every_disk(bool is_new = false);
-  bool begin_anew();
+  bool begin_anew(bool is_new);
   bool take_over_in_doubt();
   bool compare_copies();
   std::optional<std::string> read(uint64_t offset, uint32_t length);

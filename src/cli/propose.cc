@@ -45,11 +45,12 @@ std::string why_refused(client::Client& client, uint32_t shard, int32_t primary)
 std::string why_lost(client::Client& client, uint32_t shard, const Flags& flags, int32_t winner) {
   const auto set =
       winner < 0 ? candidates_of(client, shard) : v1::GetCandidatesResponse::Candidates();
-  if (set.version() > 0 && set.lost_through() != 0 && set.lost_through() != flags.lost_through) {
+  if (set.in_doubt() && set.lost_through() != flags.lost_through) {
     return fmt::format(
-        "shard {0} has no primary, and a recovery or a restore may have left its set in doubt. If "
+        "shard {0} has no primary, and a recovery or a restore may have left it in doubt. If "
         "server {1} will compare all copies before it serves, add --lost-through {2}. Otherwise "
-        "name the good copies with `tenure shards {0}=SERVERS --force`",
+        "name the good copies with `tenure shards {0}=SERVERS --force`, or, if it never had a set, "
+        "run `tenure resume`",
         shard, flags.primary, set.lost_through());
   }
   return fmt::format(

@@ -87,10 +87,9 @@ void print_doubt(const Recoveries& recoveries, uint32_t groups_in_pod) {
   fmt::print(
       "\nChanges of candidates are lost with those epochs. That puts in doubt every shard whose\n"
       "number, modulo {}, is among {}: a copy that was dropped may be a candidate again.\n"
-      "Those that have sets get no primary until their data path proposes one that will compare\n"
-      "all copies, or you name the good ones with `tenure shards SHARD=SERVERS --force`.\n"
-      "The pod refuses their changes until they have, or `tenure shards --force` names the "
-      "copies.\n",
+      "Unless the pod has `sets = false`, they get no primaries by themselves. If storage never\n"
+      "calls SetCandidates, end that wait with `tenure resume`. Otherwise let the data path\n"
+      "compare its copies, or name the good ones with `tenure shards SHARD=SERVERS --force`.\n",
       groups_in_pod, ranges(groups));
 }
 

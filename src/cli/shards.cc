@@ -93,7 +93,7 @@ Result<v1::SetCandidatesRequest> overruling(const Request& request, bool force,
   overrule.set_force(true);
   for (int i = 0; i < sets->candidates_size(); ++i) {
     // A loss may have taken the set itself.
-    const bool ends_doubt = force && sets->candidates(i).lost_through() != 0;
+    const bool ends_doubt = force && sets->candidates(i).in_doubt();
     if (sets->candidates(i).version() == 0 && !ends_doubt) continue;
     auto& entry = *overrule.add_entries();
     entry.set_shard(get.shards(i));

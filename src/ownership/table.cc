@@ -342,7 +342,7 @@ void Table::write_off(Epoch through, bool withholds_all) {
   last_loss_ = {known, settled_};
   is_decision_ = false;
   std::ranges::fill(tenures_began_, settled_ + 1);
-  withholds_all_ = withholds_all;
+  withholds_all_ = withholds_all && !planted(Bug::kLossNamesShardsWithoutSets);
   for (uint32_t index = 0; index < values_.size(); ++index) {
     if (!withholds_all_ && set_of(index).version == 0) continue;
     values_[index] = {};

@@ -32,34 +32,50 @@ def doubt_of(s, group):
     return s.clients.doubts.get(group, 0) if rows and rows[0] else None
 
 
-def propose_the_vacant(s, groups):
-    """The pod owes these shards primaries by itself, and it is a breach if one with a set has none. Then this does as a data path
-    is told to, so that the run can go on. A shard with no set is never helped."""
+def end_the_wait(s, losses):
+    """Does as the documents say: a data path proposes primaries for the shards that have sets, and an operator resumes the others.
+    Until then the pod must name nobody by itself: see `withheld_after_a_loss`. Afterwards it owes every shard a primary.
+    """
     clients = s.clients
-    shards = [shard for shard in range(clients.total) if shard % s.record.groups in groups]
+    shards = [shard for shard in range(clients.total) if shard % s.record.groups in losses]
 
-    def vacant():
-        """By shard with a set and no primary, its live candidates. None if the groups do not answer."""
-        server, live = s.rng.choice(s.pod.live()), set(clients.serving())
+    def look():
+        """By shard, its primary and its candidates' version and servers. None if the groups do not answer."""
+        server = s.rng.choice(s.pod.live())
         rows, sets = (clients.ask(method, server, shards) for method in ("Read", "GetCandidates"))
         if rows and sets and all(sets) and all(row[0] == DECIDED for row in rows):
-            return {
-                shard: sorted(live & set(servers))
-                for shard, (_, _, (primary, _)), (version, servers) in zip(shards, rows, sets)
-                if primary == NOBODY and version and live & set(servers)
-            }
+            return {shard: (row[2][0], *held) for shard, row, held in zip(shards, rows, sets)}
 
     def propose():
-        if found := vacant():
-            values = [(s.rng.choice(servers), next(clients.tags)) for servers in found.values()]
-            clients.ask("Propose", clients.server(), found, clients.current() + 2, False, values)
-        return found is None and "the groups do not answer" or found and f"{found} stay vacant"
+        if (found := look()) is None:
+            return "the groups do not answer"
+        live = set(clients.serving())
+        vacant = {
+            shard: sorted(live & set(servers))
+            for shard, (primary, version, servers) in found.items()
+            if primary == NOBODY and version and live & set(servers)
+        }
+        if vacant:
+            values = [(s.rng.choice(servers), next(clients.tags)) for servers in vacant.values()]
+            clients.ask("Propose", clients.server(), vacant, clients.current() + 2, False, values)
+        return vacant and f"{vacant} stay vacant"
 
-    s.wait("progress", lambda: vacant() is None and "the groups do not answer")
-    begin, found = now(), until(vacant, 3)
-    lack = found and f"no primary, though these candidates live: {found}"
-    s.record.waits.append(Wait("named_after_a_loss", s.label, begin, now(), lack))
-    s.wait("progress", propose)
+    def resume():
+        if (found := look()) is None:
+            return "the groups do not answer"
+        without_sets = [shard for shard, (_, version, _) in found.items() if not version]
+        if not without_sets:
+            return None
+        for loss in losses.values():
+            loss.resumed = min(loss.resumed, now())
+        child = s.pod.spawn("resume", ids(without_sets), "--confirm")
+        output = child.communicate()[0]
+        return child.returncode and f"`tenure resume` says: {output[-300:]}"
+
+    s.wait("progress", lambda: look() is None and "the groups do not answer")
+    sleep(3)  # A pod that names primaries by itself has time to show that.
+    s.wait("named_after_a_loss", propose)
+    s.wait("named_after_a_loss", resume)
 
 
 @act()
@@ -149,7 +165,7 @@ def recovery(s):
     s.linger(0, 1)
     s.revive("server", s.pod.servers)
     if hit:
-        propose_the_vacant(s, hit)
+        end_the_wait(s, losses)
     s.demand(steady=False)
     s.wait(
         "doubt_is_told",

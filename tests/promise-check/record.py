@@ -130,6 +130,7 @@ class Loss:
     lost_through: int
     end: float = inf
     also_lost: tuple = ()  # Earlier epochs that it showed as lost, as pairs of the first and last.
+    resumed: float = inf  # When an operator began `tenure resume`.
 
     def gives_up(self, epoch):
         """To show an epoch as lost is no excuse if every survivor had it."""

@@ -141,7 +141,7 @@ class Evidence:
         self.told[shard, epoch] = min(time, self.told.get((shard, epoch), inf))
 
     def follows_a_loss(self, shard, epoch):
-        """The first epoch after a recovery goes on from the last that was kept, and not from the one before it."""
+        """The first epoch after a recovery goes on from no primary, and not from the one before it."""
         return next(
             (
                 loss
@@ -237,12 +237,8 @@ def one_value(ev):
 def proposed(ev):
     for (shard, epoch), value in ev.each("proposed", ev.value.items()):
         before, allowed = ev.value.get((shard, epoch - 1)), ev.r.candidates.get(shard)
-        if loss := ev.follows_a_loss(shard, epoch):
-            before = (
-                value
-                if any(ev.value.get((shard, e)) == value for e in range(loss.known_through, epoch))
-                else before
-            )
+        if ev.follows_a_loss(shard, epoch):
+            before = (NOBODY, 0)
         if value == before:
             continue
         if allowed and ev.r.kind(shard) != NARROWED and value[0] not in allowed | {NOBODY}:
@@ -1186,8 +1182,27 @@ def doubt_is_told(ev):
             yield f"the restored pod does not say that the sets of groups {sure[:8]} are in doubt"
 
 
+@rule("D46")
+def withheld_after_a_loss(ev):
+    """Until an operator resumes it, a shard's first primary after a loss is a client's."""
+    for loss in ev.r.losses:
+        for shard in range(loss.group, ev.r.shards, ev.r.groups):
+            ev.checked["withheld_after_a_loss"] += 1
+            epoch = loss.lost_through + 1
+            while ev.value.get((shard, epoch)) == (NOBODY, 0):
+                epoch += 1
+            value = ev.value.get((shard, epoch))
+            if not value or value[1]:
+                continue
+            if ev.told[shard, epoch] < loss.resumed or epoch <= ev.settled.before(
+                loss.group, loss.resumed
+            ):
+                yield f"the pod gave shard {shard} to {value[0]} in epoch {epoch}, though the loss through {loss.lost_through} had left it in doubt"
+
+
 @rule("D10 D25")
 def named_after_a_loss(ev):
+    """Once the documents' steps have been taken."""
     yield from ev.failed_waits("named_after_a_loss")
 
 

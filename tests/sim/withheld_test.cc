@@ -1,4 +1,4 @@
-// After a loss a shard that has a set waits for a proposal that repeats `lost_through`.
+// After a loss every shard waits for a proposal that repeats `lost_through`, or for an operator.
 
 #include "sim/pod_map_scripts.h"
 
@@ -66,17 +66,41 @@ class Withheld : public PodMap, public testing::WithParamInterface<bool> {
 
 TEST_P(Withheld, OnlyAProposalThatRepeatsTheLossEndsTheWait) {
   const Epoch lost = lose_and_recover();
-  EXPECT_THAT(propose({}), ElementsAre(kNobody, kNobody, kNobody, kCopy));
+  EXPECT_THAT(propose({}), testing::Each(kNobody));
   EXPECT_THAT(propose({Epoch(), lost, lost + 1, lost - 1}),
-              ElementsAre(kNobody, kCopy, kNobody, kCopy));
-  EXPECT_THAT(propose({lost, Epoch(), lost, Epoch()}), testing::Each(kCopy));
+              ElementsAre(kNobody, kCopy, kNobody, kNobody));
+  EXPECT_THAT(propose({lost, Epoch(), lost, lost}), testing::Each(kCopy));
 }
 
 TEST_P(Withheld, ToKnowOfAnEarlierLossIsNotEnough) {
   const Epoch first = lose_and_recover();
   ASSERT_THAT(propose(std::vector(4, first)), testing::Each(kCopy));
   const Epoch second = lose_and_recover();
-  EXPECT_THAT(propose({first, second, first, first}), ElementsAre(kNobody, kCopy, kNobody, kCopy));
+  EXPECT_THAT(propose({first, second, first, first}),
+              ElementsAre(kNobody, kCopy, kNobody, kNobody));
+}
+
+TEST_P(Withheld, AnOperatorsWordEndsTheWaitOnlyForTheLossThatItNames) {
+  using enum ownership::SetVerdict;
+  const auto confirm = [&](Epoch lost) {
+    pod::SetAnswers answers;
+    pod().processes[2].call([&](pod::Node& node) {
+      ASSERT_TRUE(node.set_candidates(
+          {.entries = {{.shard = shard(3), .lost_through = lost, .unchanged = true}}},
+          [&](pod::SetAnswers given) { answers = std::move(given); }));
+    });
+    EXPECT_TRUE(run_until([&] { return !answers.empty(); }));
+    EXPECT_EQ(answers.at(0).version, 0);
+    return answers.at(0).verdict;
+  };
+  const Epoch first = lose_and_recover();
+  ASSERT_THAT(propose({}), testing::Each(kNobody));
+  EXPECT_EQ(confirm(first), kDecided);
+  EXPECT_THAT(propose({}), ElementsAre(kNobody, kNobody, kNobody, kCopy));
+  lose_and_recover();
+  ASSERT_THAT(propose({}), testing::Each(kNobody));
+  EXPECT_EQ(confirm(first), kRefused);
+  EXPECT_THAT(propose({}), testing::Each(kNobody));
 }
 
 INSTANTIATE_TEST_SUITE_P(AtOnce, Withheld, testing::Bool());

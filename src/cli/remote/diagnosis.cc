@@ -252,12 +252,14 @@ Finding describe_vacancies(const v1::StatusResponse& status) {
             "Bring back what is named below, or give those shards other candidates with "
             "`tenure shards`."};
   }
-  return {Severity::kCritical,
-          fmt::format("{}: a recovery or a restore has left sets in doubt, such as shard {}'s",
-                      what, group->withheld_shard()),
-          "Start their storage daemons, if those compare their copies and propose a primary. "
-          "Otherwise find each shard's good copies, and name them with "
-          "`tenure shards SHARD=SERVERS --force`. `tenure read` shows which shards have none."};
+  return {
+      Severity::kCritical,
+      fmt::format("{}: a recovery or a restore has left candidates in doubt, such as shard {}'s",
+                  what, group->withheld_shard()),
+      "If storage never calls SetCandidates, run `tenure resume`. If it does, start the storage "
+      "daemons, if those compare their copies and propose a primary. "
+      "Otherwise find each shard's good copies, and name them with "
+      "`tenure shards SHARD=SERVERS --force`. `tenure read` shows which shards have none."};
 }
 
 // Only a warning at worst, since epochs go on without it.

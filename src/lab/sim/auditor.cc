@@ -74,11 +74,16 @@ void Auditor::interpret(GroupId group, const Proposal& decided) {
   if (const auto* changed = std::get_if<std::vector<ownership::NewSet>>(&*change)) {
     for (const auto& [index, servers] : *changed) {
       const uint32_t shard = harness_.layout.shard_at(group, index);
+      audit.withheld.erase(index);
       sets.decided(shard, servers, decided, [&](ServerId primary, Epoch epoch) {
         return is_in_tenure(shard, primary, epoch);
       });
     }
     return;
+  }
+  if (const auto* ended = std::get_if<ownership::EndedDoubts>(&*change)) {
+    for (const uint32_t index : ended->indexes) audit.withheld.erase(index);
+    return harness_.count("doubts ended by an operator", ended->indexes.size());
   }
   if (const auto* growth = std::get_if<ownership::Growth>(&*change)) {
     audit.given_at.resize(growth->shards);
@@ -96,6 +101,7 @@ void Auditor::interpret(GroupId group, const Proposal& decided) {
     for (const auto& [index, value] : values) {
       if (!audit.early.insert({{epoch, index}, {value, &decided, true}}).second) continue;
       check_given({epoch, harness_.layout.shard_at(group, index)}, value);
+      check_released(group, {index, value}, true);
     }
   }
 }
@@ -126,6 +132,7 @@ void Auditor::fail_over(GroupId group, const ownership::Early& failover, const P
     } else if (unsettled > 2 || value.primary == ownership::kNoPrimary) {
       harness_.fail("failover", "{} is unsettled failover {}, to {}", instance, unsettled, value);
     }
+    check_released(group, {index, value}, false);
     stays ? check_named(instance, value) : check_given(instance, value);
     if (decision.at_once) harness_.count("values decided at once and put in force");
     audit.given_at.at(index) = harness_.now();
@@ -154,6 +161,13 @@ void Auditor::check_given(Instance instance, Value value) {
                 value, logged);
 }
 
+void Auditor::check_released(GroupId group, ownership::Assignment given, bool is_clients) {
+  if (given.value.primary == ownership::kNoPrimary) return;
+  if (!audits_[group.value].withheld.erase(given.index) || is_clients) return;
+  harness_.fail("candidates", "the pod gave shard {} to {}, though a loss had left it in doubt",
+                harness_.layout.shard_at(group, given.index), given.value);
+}
+
 void Auditor::settle(GroupId group, const ownership::Seal& seal, const Proposal& by) {
   Audit& audit = audits_[group.value];
   if (seal.epoch <= audit.settled)
@@ -180,6 +194,8 @@ void Auditor::settle(GroupId group, const ownership::Seal& seal, const Proposal&
       for (const auto& [index, value] : seal.changes) {
         if (!set(index, value, false)) continue;
         check_given({epoch, harness_.layout.shard_at(group, index)}, value);
+        check_released(group, {index, value},
+                       value.tag != 0 || std::ranges::binary_search(seal.untagged, index));
       }
     }
     for (auto early = audit.early.lower_bound({epoch, 0});
@@ -254,6 +270,13 @@ void Auditor::write_off(Audit& audit, const ownership::Table& restart) {
   audit.settled = audit.lost_through = restart.settled();
   audit.map_version = restart.map_version();
   audit.values.assign(restart.values().begin(), restart.values().end());
+  audit.withheld.clear();
+  for (uint32_t index = 0; harness_.layout.shape().keeps_sets && index < audit.values.size();
+       ++index) {
+    audit.withheld.insert(index);
+    if (audit.values[index].primary == ownership::kNoPrimary) continue;
+    return harness_.fail("candidates", "a shard keeps {} through a loss", audit.values[index]);
+  }
 }
 
 bool Auditor::is_in_history(GroupId group, Epoch epoch, uint32_t index) const {

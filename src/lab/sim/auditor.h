@@ -81,6 +81,7 @@ class Auditor {
     std::map<std::pair<Epoch, uint32_t>, Decision> early;  // By epoch and index.
     std::set<std::pair<Epoch, ServerId>> new_runs;
     Epoch lost_through;
+    std::set<uint32_t> withheld;  // By index: those that only a client may give a primary.
     std::deque<ownership::Early> failovers;
     uint64_t map_version = 0;
     std::vector<Instant> given_at;  // By index: when its primary's tenure was put in force.
@@ -95,6 +96,7 @@ class Auditor {
   void interpret(GroupId group, const Proposal& decided);
   void check_named(Instance instance, ownership::Value value);
   void check_given(Instance instance, ownership::Value value);
+  void check_released(GroupId group, ownership::Assignment given, bool is_clients);
   void check_sets(GroupId group, const ownership::Table& checkpoint,
                   const consensus::Record& record);
   void settle(GroupId group, const ownership::Seal& seal, const Proposal& by);

@@ -164,25 +164,33 @@ LivenessChecker::Complaint LivenessChecker::complain_of_resumable(GroupId group,
   return complain_of_memories(group, *status);
 }
 
-// After a loss, shards that have sets wait for an operator, who here confirms each as it is.
+// After a loss, shards wait for an operator, who here confirms the candidates of each as they are.
 void LivenessChecker::end_doubts(GroupId group) {
   const Epoch lost = auditor_.lost_through(group);
+  if (lost == Epoch(0) || !harness_.layout.shape().keeps_sets) return;
   const size_t shards = auditor_.values_in_force(group).size();
-  for (uint32_t index = 0; index < shards && lost != Epoch(0); ++index) {
+  pod::SetCandidatesCall call;
+  for (uint32_t index = 0; index < shards; ++index) {
     const uint32_t shard = harness_.layout.shard_at(group, index);
-    const ownership::CandidateSet set = auditor_.sets.set_of(shard);
-    if (set.version == 0 || doubts_ended_[shard] == lost) continue;
     // One that has had a primary since must find the next without help.
-    if (!auditor_.is_in_tenure(shard, ServerId(ownership::kNoPrimary), lost + 1)) continue;
-    harness_.count("sets confirmed after a loss");
-    const pod::SetCandidatesCall call{{}, {{shard, Epoch(0), set.version, set.servers}}};
-    auditor_.sets.asked({}, call.entries[0]);
-    pod_.any_process().call([=, this](pod::Node& node) {
-      std::ignore = node.set_candidates(call, [=, this](const pod::SetAnswers& answers) {
-        if (answers.at(0).verdict == ownership::SetVerdict::kDecided) doubts_ended_[shard] = lost;
-      });
-    });
+    if (doubts_ended_[shard] == lost ||
+        !auditor_.is_in_tenure(shard, ServerId(ownership::kNoPrimary), lost + 1))
+      continue;
+    call.entries.push_back({.shard = shard,
+                            .version = auditor_.sets.set_of(shard).version,
+                            .lost_through = lost,
+                            .unchanged = true});
   }
+  if (call.entries.empty()) return;
+  harness_.count("sets confirmed after a loss");
+  pod_.any_process().call([=, this](pod::Node& node) {
+    std::ignore = node.set_candidates(call, [=, this](const pod::SetAnswers& answers) {
+      for (size_t i = 0; i < answers.size(); ++i) {
+        if (answers[i].verdict == ownership::SetVerdict::kDecided)
+          doubts_ended_[call.entries[i].shard] = lost;
+      }
+    });
+  });
 }
 
 LivenessChecker::Complaint LivenessChecker::complain_of_primaries(GroupId group) const {

@@ -235,8 +235,9 @@ CandidateSets sets_of(const Layout& layout, GroupId group, const ownership::Tabl
     }
     const auto list =
         candidates_of(table, index, layout.candidates(), layout.shard_at(group, index));
-    sets.emplace_back(
-        CandidatesAnswer{{table.set_of(index).version, {list.begin(), list.end()}}, lost_through});
+    sets.emplace_back(CandidatesAnswer{{table.set_of(index).version, {list.begin(), list.end()}},
+                                       lost_through,
+                                       layout.shape().keeps_sets && table.is_in_doubt(index)});
   }
   return sets;
 }

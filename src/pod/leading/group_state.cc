@@ -31,11 +31,13 @@ bool has_long_to_wait(const ProposeRequest& propose, const Context& context) {
 }  // namespace
 
 GroupState::Term::Term(GroupState& group_state, consensus::TakeoverPlan plan)
-    : ledger(group_state.context_.layout.first_shards_in(group_state.group()),
-             [&context = group_state.context_, &campaign = group_state.campaign_, this] {
-               const Epoch ticked = latest_sign(context, *campaign.last_pre_vote(), recover_after);
-               return last_epoch_at_risk(context, ledger.table(), ticked);
-             }),
+    : ledger(
+          group_state.context_.layout.first_shards_in(group_state.group()),
+          [&context = group_state.context_, &campaign = group_state.campaign_, this] {
+            const Epoch ticked = latest_sign(context, *campaign.last_pre_vote(), recover_after);
+            return last_epoch_at_risk(context, ledger.table(), ticked);
+          },
+          group_state.context_.layout.shape().keeps_sets),
       leader(group_state, ledger, std::move(plan)),
       assigner(group_state.context_, group_state.services_.membership,
                group_state.services_.eligibility, group_state.group(), ledger.table(),

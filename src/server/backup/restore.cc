@@ -19,9 +19,10 @@ Result<EpochBump> plan_for(const Contents& contents, Epoch after) {
 
 // As after a recovery, a checkpoint writes off what is unknown and starts a branch, so that history
 // which was lost before it is held against no memory.
-consensus::Record record_of_loss(const LogId& log, const Contents::Group& group, Epoch through) {
+consensus::Record record_of_loss(const LogId& log, const Contents::Group& group, Epoch through,
+                                 bool keeps_sets) {
   ownership::Table table = group.table;
-  table.write_off(through, false);
+  table.write_off(through, keeps_sets);
   const Bytes state = table.snapshot();
   const uint64_t mark = table.settled().value;
   const Bytes payload =
@@ -135,7 +136,8 @@ Result<Restoration> prepare_restore(const Contents& contents, Epoch after) {
   move_addresses(restoration.past.map, restoration.plan);
   restoration.past.has_archives = contents.has_archives;
   restoration.past.last_record = [&contents, through = epoch_bump->lost_through](const LogId& log) {
-    return record_of_loss(log, contents.groups[log.group.value], through);
+    return record_of_loss(log, contents.groups[log.group.value], through,
+                          contents.pod.options.sets);
   };
   restoration.past.write_logs = [&contents](const pod::Layout& layout,
                                             std::span<const disk::Site> sites) {

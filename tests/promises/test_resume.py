@@ -1,0 +1,124 @@
+"""After a loss no shard has a primary, until its data path or an operator has spoken."""
+
+import json
+
+import grpc
+import pytest
+import tenure_pb2 as pb
+from local_pod import SLOW_TO_SUSPECT, LocalPod, eventually, tenure
+
+NOBODY = -1
+
+
+@pytest.fixture
+def restore(tmp_path):
+    """Stops a pod, and starts one from its backup. Returns that, and what the command said."""
+    restored = LocalPod(tmp_path / "restored")
+
+    def run(pod):
+        pod.down()
+        said = tenure("restore", tmp_path / "backup", "--dir", restored.dir, "--after-epoch", 0)
+        restored.up()
+        return restored, said.stdout
+
+    yield run
+    restored.destroy()
+
+
+def candidates(pod, shard):
+    return pod.call("GetCandidates", pb.GetCandidatesRequest(shards=[shard])).candidates[0]
+
+
+def vacancies(pod):
+    return sum(group.shards_without_primary for group in pod.status().groups)
+
+
+def doctor(pod):
+    return " ".join(pod.cli("doctor", check=False).stdout.split())
+
+
+def recover_from_lost_disks(pod):
+    """Returns what the command said."""
+    for memory in pod.memories[:3]:
+        memory.kill()
+    for memory in pod.memories[:3]:
+        memory.wipe()
+    pod.restart_dead()
+    eventually(lambda: all(g.needs_recovery for g in pod.status().groups), "every group refuses")
+    said = []
+
+    def recovers():
+        said.append(pod.cli("recover", "--confirm", check=False))
+        return said[-1].returncode == 0
+
+    eventually(recovers, "every group is recovered")
+    return "".join(done.stdout for done in said)
+
+
+def test_one_command_ends_the_wait_of_250000_shards_that_never_had_sets(make_pod):
+    pod = make_pod(shards=250_000, candidates=3, **SLOW_TO_SUSPECT)
+    pod.settles([7])
+    assert "No shard is in doubt" in pod.cli("resume").stdout
+    drawn = list(candidates(pod, 7).servers)
+    assert "`tenure resume`" in recover_from_lost_disks(pod)
+    eventually(lambda: "`tenure resume`" in doctor(pod), "doctor names the command")
+    assert pod.cli("resume", check=False).returncode == 1
+    eventually(lambda: vacancies(pod) == 250_000, "every shard is withheld")
+
+    done = json.loads(pod.cli("resume", "--confirm", "--json").stdout)
+    assert done == {"resumed": 250_000, "left": 0}
+    eventually(lambda: vacancies(pod) == 0, "every shard has a primary")
+    after = candidates(pod, 7)
+    assert (after.version, list(after.servers), after.in_doubt) == (0, drawn, False)
+
+
+def test_the_command_waits_for_the_lost_epochs_and_later_shards_need_none(pod):
+    pod.settles()
+    recover_from_lost_disks(pod)
+    assert "for 200 shards" in pod.cli("resume", "--confirm").stdout
+    pod.restart_processes()
+    pod.move(pod.shards, primary=1)
+    assert "No shard is in doubt" in pod.cli("resume", "--confirm").stdout
+
+
+def test_a_restore_names_no_copy_that_a_first_set_dropped(make_pod, restore, tmp_path):
+    pod = make_pod(**SLOW_TO_SUSPECT)
+    pod.cli("shards", "0=3,1", "1=2")
+    eventually(lambda: [p for p, _ in pod.settles([0, 1])] == [3, 2], "the lists are followed")
+    pod.set_as_primary(1, [2, 4])
+    pod.settles()
+    pod.cli("backup", tmp_path / "backup")
+    pod.set_as_primary(0, [1])
+    assert candidates(pod, 0).servers == [1]
+
+    restored, said = restore(pod)
+    assert "`tenure resume`" in said
+    assert set(restored.settles()) == {(NOBODY, 0)}
+    refused = restored.cli("resume", "--confirm", check=False)
+    assert refused.returncode == 1 and "shard 1 has a set" in refused.stderr
+    restored.cli("resume", "2-199", "--confirm")
+    assert [primary == NOBODY for primary, _ in restored.settles()] == [True] * 2 + [False] * 198
+    restored.cli("shards", "0=1", "--force")
+    restored.cli("resume", "1", "--confirm", "--force")
+    assert restored.settles([0, 1]) == [(1, 0), (2, 0)]
+    assert candidates(restored, 1).servers == [2, 4]
+
+
+def test_a_pod_without_sets_refuses_them_and_needs_no_word_after_a_loss(
+    make_pod, restore, tmp_path
+):
+    pod = make_pod(sets=False, **SLOW_TO_SUSPECT)
+    request = pb.SetCandidatesRequest(force=True, entries=[{"shard": 7, "servers": [1]}])
+    with pytest.raises(grpc.RpcError, match="sets = false"):
+        pod.call("SetCandidates", request)
+    _, value = pod.move(pod.shards, primary=4)
+    pod.cli("backup", tmp_path / "backup")
+
+    restored, _ = restore(pod)
+    assert NOBODY not in {primary for primary, _ in restored.settles()}
+    recover_from_lost_disks(restored)
+    assert "No shard is in doubt" in restored.cli("resume").stdout
+    eventually(lambda: restored.cli("read", "0-199", check=False).returncode == 0, "it settles")
+    assert NOBODY not in {primary for primary, _ in restored.settles()}
+    restored.cli("shards", "7=1", "--force")
+    assert restored.settles([7]) == [(1, 0)]
