@@ -6,4 +6,9 @@
 
 **Cause.** Only a leader says that a log is ahead. While there is none, a status gives the clocks' time as the pod's, and the library goes by that.
 
-**Still open.** `coming-epoch-has-settled-when-a-leader-dies-ahead`. No fix has been tried. The library could ask again while a group has no leader, but must still answer beside a group that is down.
+**Fix.** Both libraries ask again while the shard's group has no leader, or, without a shard, while no group has. That rule does not mention clocks. They must still answer beside a group that is down,
+so the wait ends after two timeouts or a second. The script that had shown the bug in the second of two pods then gave no settled epoch in ten.
+
+**Test.** `test_the_coming_epoch_waits_for_a_takeover_and_not_for_a_group_that_is_down`, and `ComingEpoch.NeedsTheLeaderOfTheShardsGroupOrElseAnyLeader`.
+
+**Cost.** `coming_epoch` and `tenure propose` take that much longer for a group that is down. If such a group's log is ahead, and it resumes just after the wait, the epoch may still have settled.

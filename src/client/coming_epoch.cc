@@ -14,6 +14,9 @@ constexpr Duration kTimeToPropose = 100ms;
 constexpr uint64_t kMaxTicksAhead = 64;  // One that is further away is refused.
 constexpr int kMostEpochsToPropose = 50;
 constexpr Duration kLookPause = 100ms;
+// A group that has had no leader for longer than both is down, and no proposal is in time for it.
+constexpr Duration kLeastWaitForLeader = 1s;
+constexpr int kTimeoutsToWaitForLeader = 2;
 
 struct Age {
   Duration since_genesis;
@@ -74,6 +77,13 @@ bool is_too_soon_to_propose(const v1::StatusResponse& pod, std::span<const uint3
   return false;
 }
 
+bool lacks_leader(const v1::StatusResponse& pod, std::span<const uint32_t> shards) {
+  if (pod.groups().empty()) return false;
+  if (shards.empty()) return std::ranges::none_of(pod.groups(), &v1::StatusResponse::Group::led);
+  return std::ranges::any_of(
+      shards, [&](uint32_t shard) { return !pod.groups()[shard % pod.groups_size()].led(); });
+}
+
 Reply<v1::StatusResponse> await_coming_epochs(Client& client, std::span<const uint32_t> shards,
                                               Timeout timeout) {
   const Duration limit = timeout.value_or(client.options().call_timeout);
@@ -81,7 +91,12 @@ Reply<v1::StatusResponse> await_coming_epochs(Client& client, std::span<const ui
   Duration left = limit;
   do {
     auto pod = client.status(left);
-    if (!pod || !is_too_soon_to_propose(*pod, shards)) return pod;
+    if (!pod) return pod;
+    const Duration patience =
+        std::max<Duration>(kLeastWaitForLeader, kTimeoutsToWaitForLeader * 1us * pod->timeout_us());
+    const bool awaits_leader = lacks_leader(*pod, shards) &&
+                               clock_now() - began + 2 * kLookPause < std::min(patience, limit);
+    if (!awaits_leader && !is_too_soon_to_propose(*pod, shards)) return pod;
     std::this_thread::sleep_for(kLookPause);
     left = limit - (clock_now() - began);
   } while (left > 0ns);

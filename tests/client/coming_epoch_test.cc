@@ -16,6 +16,16 @@ v1::StatusResponse pod_with_epochs_of(uint32_t epoch_ms) {
   return pod;
 }
 
+TEST(ComingEpoch, NeedsTheLeaderOfTheShardsGroupOrElseAnyLeader) {
+  v1::StatusResponse pod = pod_with_epochs_of(200);
+  pod.mutable_groups(1)->set_led(false);
+  EXPECT_TRUE(lacks_leader(pod, std::vector<uint32_t>{4, 5}));
+  EXPECT_FALSE(lacks_leader(pod, std::vector<uint32_t>{4, 6}));
+  EXPECT_FALSE(lacks_leader(pod, {}));
+  for (auto& group : *pod.mutable_groups()) group.set_led(false);
+  EXPECT_TRUE(lacks_leader(pod, {}));
+}
+
 TEST(ComingEpoch, IsThatOfTheShardsOwnGroup) {
   v1::StatusResponse pod = pod_with_epochs_of(200);
   pod.mutable_groups(1)->set_settled_epoch(3000);

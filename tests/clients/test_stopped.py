@@ -256,6 +256,28 @@ def test_the_coming_epoch_is_that_of_a_group_whose_leader_runs_the_last_release(
     assert client.coming_epoch(0) == 51
 
 
+@pytest.mark.parametrize("shard", [None, 0])
+def test_the_coming_epoch_waits_for_a_takeover_and_not_for_a_group_that_is_down(
+    client, monkeypatch, shard
+):
+    times = {"epoch_ms": 200, "memories_time_unix_ns": 10**10}
+    unled = pb.StatusResponse(
+        groups=[{}], pod_time_unix_ns=10**10, timeout_us=30_000_000, **times
+    )
+    ahead = {"led": True, "settled_epoch": 3000, "ahead_ms": 590_000}
+    statuses = [
+        unled,
+        unled,
+        pb.StatusResponse(groups=[ahead], pod_time_unix_ns=6 * 10**11, **times),
+    ]
+    monkeypatch.setattr(client, "status", lambda: statuses.pop(0))
+    assert client.coming_epoch(shard) == 3002
+
+    unled.timeout_us = 0
+    monkeypatch.setattr(client, "status", lambda: unled)
+    assert client.coming_epoch(shard) == 51
+
+
 def test_the_coming_epoch_is_near_enough_however_short_epochs_are(client, monkeypatch):
     now = {"pod_time_unix_ns": 10**10, "memories_time_unix_ns": 10**10}
     monkeypatch.setattr(client, "status", lambda: pb.StatusResponse(epoch_ms=1, **now))

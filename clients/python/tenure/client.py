@@ -13,7 +13,7 @@ import grpc
 from . import tenure_pb2 as pb
 from .keep_alive import KeepAlive
 from .link import TRANSPORT_ERRORS, Link, Stay
-from .coming_epoch import coming_epoch_in, is_too_soon_to_propose
+from .coming_epoch import coming_epoch_in, is_too_soon_to_propose, patience_for_leader_s
 from .hedged_requests import HedgedRequests
 from .runs import Run, runs_of_program
 from .values import Answer, Candidates, Error, NewCandidates, Outcome, SetAnswer, Value, Verdict
@@ -214,12 +214,16 @@ class Client:
         ahead, which a group refuses if it is over 64 ticks behind that.
         After a recovery it is beyond the epochs that were given up, and waits until that is in reach.
         """
-        deadline = time.monotonic() + self._timeout
-        while is_too_soon_to_propose(pod := self.status(), shard):
-            if time.monotonic() >= deadline:
-                raise Error(grpc.StatusCode.DEADLINE_EXCEEDED, _TOO_SOON)
+        began = time.monotonic()
+        while True:
+            pod = self.status()
+            waited_s = time.monotonic() - began
+            if is_too_soon_to_propose(pod, shard):
+                if waited_s >= self._timeout:
+                    raise Error(grpc.StatusCode.DEADLINE_EXCEEDED, _TOO_SOON)
+            elif waited_s >= min(patience_for_leader_s(pod, shard), self._timeout):
+                return coming_epoch_in(pod, shard)
             time.sleep(_REPEAT_PAUSE_S)
-        return coming_epoch_in(pod, shard)
 
     def pod_time(self) -> float | None:
         """Unix time by the clocks that make epochs tick. None until a server has told it.

@@ -7,6 +7,9 @@ from . import tenure_pb2 as pb
 _TIME_TO_PROPOSE_NS = 100_000_000  # So that a proposal reaches its leader before the tick.
 _MAX_TICKS_AHEAD = 64  # One that is further away is refused.
 _MOST_EPOCHS_TO_PROPOSE = 50
+# A group that has had no leader for longer than both is down, and no proposal is in time for it.
+_LEAST_WAIT_FOR_LEADER_S = 1.0
+_TIMEOUTS_TO_WAIT_FOR_LEADER = 2
 
 
 def coming_epoch_in(pod: pb.StatusResponse, shard: int | None) -> int:
@@ -26,6 +29,14 @@ def is_too_soon_to_propose(pod: pb.StatusResponse, shard: int | None) -> bool:
         >= max(_age_of(pod, group)[0], 0) // epoch_ns + _MAX_TICKS_AHEAD
         for group in _groups(pod, shard)
     )
+
+
+def patience_for_leader_s(pod: pb.StatusResponse, shard: int | None) -> float:
+    """Only a leader knows how far its log has come. Without a shard, any group's leader will do."""
+    if not pod.groups or any(pod.groups[group].led for group in _groups(pod, shard)):
+        return 0.0
+    timeout_s: float = pod.timeout_us / 1e6
+    return max(_LEAST_WAIT_FOR_LEADER_S, _TIMEOUTS_TO_WAIT_FOR_LEADER * timeout_s)
 
 
 def _groups(pod: pb.StatusResponse, shard: int | None) -> Sequence[int]:
