@@ -76,11 +76,11 @@ or [an open bug](../README.md#known-issues) with a test, or has no fix. The last
 | A caller asks for the coming epoch, names no shard, and means a group that is ahead | It means one that is over 64 ticks behind that | No epoch suits both. `coming_epoch(shard)` does |
 | Every copy of a volume has restarted, one has a file of the present set, and the others' disks are lost | That file is an old copy, and the other disks are only not mounted | D110 has it go on in the first. In the second that loses the writes since the copy was made |
 | A write to a volume went unanswered, and was never done. Others have written since | It was done, and they have written over it | A copy remembers only so many writes. To repeat it could undo theirs, so the client gets an I/O error |
-| A group has no room for another refusal, and a far proposal never comes again | A try of it comes when its epoch is near | D6 needs each refusal kept, and D98 a bound. So it is `UNAVAILABLE`, as it is while 0.2.0 may lead, which keeps none |
+| A group has no room for another refusal, and a far proposal never comes again | A try of it comes when its epoch is near | D6 needs each refusal kept, and D98 a bound. So it is `UNAVAILABLE` |
 | A process starts at a replaced server's address, or among programs with no newer map, and is the rightful one | It is the old machine's | It has the same key and id, and needs nothing on disk. [Keep such a machine down](../docs/fabric.md#replaced-and-removed-machines) |
 | In a cell that has been stalling or restarting, a process is silent for a timeout, and has stalled again | It has died | As L6. D30 has the pod wait, and D25 has it act. It waits [some timeouts more](../docs/failover.md) |
 | Many connections of one role and address are a crowd of modest clients | All but one are a flood | They take turns alike, so that one waits |
-| At a removal's last step, a copy that stays is in sync, as its set says | It has just been lost, and the primary's list is late, or went only to a leader that fell before any log took it. Until `tenure upgrade` that goes for every step, since the removal must first be called off | A removal must end in the first. The primary has heard no `DECIDED`, and must go on asking. [Keep a removed server's disks](../docs/candidates.md#the-last-copy) |
+| At a removal's last step, a copy that stays is in sync, as its set says | It has just been lost, and the primary's list is late, or went only to a leader that fell before any log took it. | A removal must end in the first. The primary has heard no `DECIDED`, and must go on asking. [Keep a removed server's disks](../docs/candidates.md#the-last-copy) |
 | A server is removed or replaced, and the other copy's server lives | That one died too lately to be suspected | As if it had died just afterwards. Keep the disks likewise |
 | A memory that is down is replaced, and stays down | It comes back just after the check | The dead must stay replaceable. Its log [is then as if it had never come back](bug-memory-that-votes-is-replaced-as-dead.md) |
 | A volume's set changed while all its daemons were down, and their files are the newest | Those files are old copies, and the newest lay on the disk that is blank | No primary has seen either. So [it waits for an operator](bug-unanswered-takeover-waits-for-an-operator.md) |

@@ -1,0 +1,2 @@
+set(PARTS_stored-opening 4)
+tenure_pytests(stored)

@@ -1,0 +1,134 @@
+"""What each earlier release has stored opens whole. See README.md."""
+
+import json
+import subprocess
+
+import pytest
+import tenure_pb2 as pb
+from local_pod import eventually
+from stored_pod import RAM
+
+RELEASES = ["0.1.0", "0.2.0", "0.3.0"]
+SERVING, LEAVING, REMOVED = "STANDING_SERVING", "STANDING_LEAVING", "STANDING_REMOVED"
+
+
+def recorded(top, name):
+    return json.loads((top / f"{name}.json").read_text())
+
+
+def check_history(pod, record):
+    assert pod.status().shards == record["shards"] and len(record["history"]) > 20
+    for epoch, digest in record["history"]:
+        eventually(
+            lambda: pod.digest(epoch, record["shards"]) == digest, f"epoch {epoch} is as it was"
+        )
+
+
+def check_candidates(pod, record):
+    """A server that was leaving may be in the lists or not."""
+    leaving = {id for id, standing in enumerate(record["standings"]) if standing == LEAVING}
+
+    def staying(candidates):
+        return [
+            ([id for id in servers if id not in leaving], version)
+            for servers, version in candidates
+        ]
+
+    assert staying(pod.candidates(record["shards"])) == staying(record["candidates"])
+
+
+def check_standings(pod, record):
+    wanted = [REMOVED if standing == LEAVING else standing for standing in record["standings"]]
+    eventually(lambda: pod.standings() == wanted, f"the standings are {wanted}")
+
+
+def check_primaries(pod, record):
+    """Each is a candidate, and is drained only for want of another."""
+    serving = {id for id, standing in enumerate(record["standings"]) if standing == SERVING}
+
+    def is_placed(primary, servers):
+        return primary in (serving.intersection(servers or serving) or {*servers, -1})
+
+    def are_placed():
+        primaries = pod.read(0, range(record["shards"])).primaries
+        lists = pod.call("GetCandidates", pb.GetCandidatesRequest(shards=range(record["shards"])))
+        return all(
+            is_placed(primary, one.servers) or (primary == -1 and one.lost_through)
+            for primary, one in zip(primaries, lists.candidates)
+        )
+
+    eventually(are_placed, "every shard has a primary among its candidates")
+
+
+def check_early_values(pod, record):
+    early = record["early"]
+    answers = pod.read(early["epoch"], early["shards"])
+    assert set(answers.outcomes) == {pb.OUTCOME_DECIDED} and set(answers.primaries) == {0}
+    assert answers.tags == early["tags"]
+
+
+def check_pod(pod, record):
+    pod.start()
+    assert pod.settled() >= record["history"][-1][0]
+    check_standings(pod, record)
+    check_history(pod, record)
+    check_candidates(pod, record)
+    check_early_values(pod, record)
+    check_primaries(pod, record)
+    pod.becomes_whole()
+
+
+def keep_ram(top):
+    """As when the machine has stayed on."""
+    subprocess.run(["cp", "-a", "--sparse=always", f"{top}/ram/.", RAM], check=True)
+
+
+@pytest.mark.parametrize("rebooted", [False, True], ids=["stopped", "rebooted"])
+@pytest.mark.parametrize("kind", ["local", "init"])
+@pytest.mark.parametrize("release", RELEASES)
+def test_a_stored_pod_gives_every_answer_that_it_gave(release, kind, rebooted, unpack, pod_in):
+    top = unpack(f"{release}-{kind}")
+    if not rebooted:
+        keep_ram(top)
+    pod, record = pod_in(top / "pod"), recorded(top, "pod")
+    check_pod(pod, record)
+
+    # A change rewrites the map, and a second start reads what this release has written.
+    pod.cli("shards", "5=2,0")
+    record["candidates"][5] = [[2, 0], 0]
+    pod.stop()
+    check_pod(pod, record)
+
+
+@pytest.mark.parametrize("release", RELEASES)
+def test_so_does_a_pod_that_an_earlier_release_restored(release, unpack, pod_in):
+    top = unpack(f"{release}-local")
+    check_pod(pod_in(top / "restored"), recorded(top, "restored"))
+
+
+def check_restore(pod, backup, record):
+    pod.cli("restore", backup, "--after-epoch", 0)
+    pod.start()
+    pod.settled()
+    check_standings(pod, record)
+    check_history(pod, record)
+    check_candidates(pod, record)
+
+
+@pytest.mark.parametrize("kind, backup", [("local", "full"), ("local", "later"), ("init", "full")])
+@pytest.mark.parametrize("release", RELEASES)
+def test_a_stored_backup_restores_every_answer(release, kind, backup, unpack, pod_in):
+    top = unpack(f"{release}-{kind}")
+    name = f"{backup}.backup"
+    check_restore(pod_in(top / "again"), top / name, recorded(top, name))
+
+
+@pytest.mark.parametrize("release", RELEASES[1:])
+def test_a_chain_of_backups_goes_on_across_the_upgrade(release, unpack, pod_in):
+    top = unpack(f"{release}-local")
+    pod, record = pod_in(top / "pod"), recorded(top, "pod")
+    pod.start()
+    check_standings(pod, record)
+    pod.cli("backup", top / "new.backup", "--since", top / "later.backup")
+    pod.stop()
+    check_restore(pod_in(top / "again"), top / "new.backup", record)
