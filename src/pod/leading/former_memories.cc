@@ -55,7 +55,11 @@ void FormerMemories::ask(ServerId memory) {
 
 bool FormerMemories::is_looking() const {
   return std::ranges::any_of(outsiders_, [&](const auto& entry) {
-    return !entry.second.has_answered() && context_.now() < entry.second.awaited_until;
+    const auto& [memory, outsider] = entry;
+    if (!outsider.has_answered()) return context_.now() < outsider.awaited_until;
+    // The way to a memory breaks for a moment when this process gives up its place there.
+    return outsider.state == State::kHolds && relays_.contact(memory) == Contact::kSilent &&
+           context_.now() < outsider.heard_at + Relays::time_to_reach(context_.tuning);
   });
 }
 

@@ -23,7 +23,7 @@ class FormerMemories {
   void beat();
 
   bool is_active() const { return !outsiders_.empty(); }
-  // Whether some that may be up have yet to answer.
+  // Whether some that may be up have yet to answer, or to answer again.
   bool is_looking() const;
   // As Settings::former. Among them is any cell where a majority of members could be unheard.
   std::vector<ServerId> found() const;
