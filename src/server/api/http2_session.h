@@ -62,6 +62,8 @@ class Http2Session {
   // For its calls. `respond` sends whatever the call now has: headers, messages, its status.
   void respond(Rpc& rpc);
   void reset(Rpc& rpc);
+  // Returns the ping's number, which is never 0.
+  uint64_t ping(Rpc& rpc);
   void stir(std::shared_ptr<Rpc> rpc);
   void put_off(Rpc& rpc);
   void trust() { owner_.on_trusted(); }
@@ -83,6 +85,7 @@ class Http2Session {
   std::set<int32_t> put_off_;  // Streams.
   IdleFrames idle_frames_;
   bool greeted_ = false;
+  uint32_t pings_ = 0;
   size_t fruitless_calls_ = 0;
   size_t most_calls_ = 0;  // At one time. nghttp2's table never shrinks.
   Instant sweeps_paid_until_ = kLongAgo;

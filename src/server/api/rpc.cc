@@ -106,7 +106,19 @@ void Rpc::take_turn(const Handler& handler) {
     RpcLoop::Task then = std::exchange(on_write_, nullptr);
     if (!finished_) then();
   }
+  if (on_confirmed_ && awaited_ping_ == 0) {
+    RpcLoop::Task then = std::exchange(on_confirmed_, nullptr);
+    if (!finished_) then();
+  }
   deliver_request();
+}
+
+// A client that has given a call up has reset its stream, and the reset comes before its answer to
+// any later ping on that connection.
+void Rpc::confirm_caller(RpcLoop::Task then) {
+  if (session_ == nullptr) return;
+  on_confirmed_ = std::move(then);
+  awaited_ping_ = session_->ping(*this);
 }
 
 void Rpc::read_with(Parser parser, const google::protobuf::Descriptor& type,
@@ -290,6 +302,7 @@ void Rpc::end() {
   on_read_ = nullptr;
   aside_ = nullptr;
   on_write_ = nullptr;
+  on_confirmed_ = nullptr;
   if (auto then = std::exchange(after_end_, nullptr)) then(!status_sent_);
 }
 
