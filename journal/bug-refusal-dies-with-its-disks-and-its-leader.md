@@ -1,5 +1,7 @@
 # A refusal dies with its disks and its leader
 
+[Mended since](bugs/far-refusal-is-lost.md), by the first way in the table below.
+
 **Showed.** As [before](bug-recovery-forgets-a-refusal.md), but the processes restarted too.
 
 **Found by** a fix of 0.3.0 or a separate review of one. Which was not recorded.

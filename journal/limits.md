@@ -30,7 +30,7 @@ or [an open bug](../README.md#known-issues) with a test, or has no fix. The last
 | L3 | `lone-survivor-of-a-thousand-is-late`. Separate machines have not been measured again |
 | L4, and L6 where no stall caused the failover | `overload-feeds-itself` |
 | L17 | `full-disks-hide-a-last-record-without-its-majority` |
-| L19, after a recovery | `refusal-dies-with-its-disks-and-its-leader` |
+| L19, after a recovery | [Mended](bugs/far-refusal-is-lost.md) |
 | L27, for waits | `waits-begin-again-when-every-machine-reboots`, `map-keeps-a-dead-memory-while-every-run-is-short` |
 | L30, with old images | `old-images-beside-an-absentee-pass-a-roll-call` |
 

@@ -419,7 +419,6 @@ def refused_never_wins(ev):
 
 @rule("D7")
 def refusal_has_cause(ev):
-    """A refusal holds for every try of that value (D6). So "too far" is judged by the first try."""
     versions, asked = Peaks(
         (shard, c.end, version) for c, shard, version, _ in decided_sets(ev)
     ), defaultdict(list)
@@ -430,15 +429,13 @@ def refusal_has_cause(ev):
     for call in (call for call in ev.answered if call.method == "Propose"):
         for shard, (server, tag), row in zip(call.shards, call.asked, call.rows):
             if row[0] == REFUSED:
-                began = min(one.start for one in ev.proposals[shard, call.epoch, (server, tag)])
                 ev.checked["refusal_has_cause"] += 1
                 first = versions.before(shard, call.start)
                 lists = [ev.r.candidates.get(shard)] * (not first) + [
                     servers for v, t, servers in asked[shard] if v >= first and t < call.end
                 ]
                 if not (
-                    call.epoch - ev.r.epoch_at(began - CLOCK_SLACK_S) > 64
-                    or any(one and server not in one for one in lists)
+                    any(one and server not in one for one in lists)
                     or ev.harmed(
                         server,
                         call.start,
@@ -478,12 +475,14 @@ def answered(ev):
                     "a time with no fault but of other processes", 0, range(ev.r.groups)
                 )
             if window and call.error != "CANCELLED":
+                is_far = call.epoch - ev.r.epoch_at(call.start - CLOCK_SLACK_S) > 64
+                wrongly_unavailable = ("Read",) if is_far else ("Read", "Propose")
                 ev.checked["answered"] += 1
                 lacking = [
                     s
                     for s, row in zip(call.shards, call.rows or ())
                     if s % ev.r.groups in window.groups
-                    and (not row or call.method in ("Read", "Propose") and row[0] == UNAVAILABLE)
+                    and (not row or call.method in wrongly_unavailable and row[0] == UNAVAILABLE)
                     and not ev.r.is_given_up(s, call.epoch, call.end)
                 ]
                 is_forgotten = call.life and ev.harmed(call.server, 0, call.end, ends_process)

@@ -1,0 +1,19 @@
+# A late `Change` that names no map undoes a later one
+
+**Problem.** A call without `made_on_map` counted from when it reached a server. Its cancellation was all that stopped a try which its caller had given up. If the network delivered the request and not yet the
+cancellation, a drain undid the undrain that had followed it.
+
+| Option | Verdict |
+|---|---|
+| Refuse such calls | Safe, and breaks every program that was written from the `.proto` |
+| Count them as made on the first map | Safe, but a program could drain a server and then never undrain it |
+| **Ask whether the caller still waits** | Chosen. No caller changes |
+
+**Fix.** The server notes its version of the map, and sends an HTTP/2 ping on the call's connection. A client that has given up has reset the stream, and the reset comes before the answer to that ping.
+So if the call is still open then, its caller waited at a moment when that map existed, and the call counts as made on it. If it is overtaken, the server does the same with the newer map.
+This takes the place of reasoning from the call's arrival, the pod's wall clock and the process's stalls.
+
+**Cost.** One round trip to the caller. A proxy that ends HTTP/2 answers the ping itself, so through one the guarantee reaches only as far as the proxy, unless the call names its map as the libraries do.
+A repeat that the caller itself sends after another's change is the later of the two, and no server can tell it from a new call.
+
+**Test.** `tests/promises/test_late_changes.py`. Before the fix the late try drained the server again.
