@@ -37,8 +37,12 @@ enum class Bug {
   kLossNamesShardsWithoutSets,  // After a loss, a shard whose first set may be lost has a primary.
   kAtOnceIgnoresSet,            // A value is decided at once for a server that has been dropped.
   kSetDespitePassedOver,   // Or though such a value, passed over by a failover, has yet to settle.
-  kGoByOldMap,             // A leader goes by its own map, though its group's log names a newer.
-  kAtOnceIgnoresMap,       // A value is decided at once for a server that the map leaves out.
+  kGoByOldMap,             // A leader's own map says who is drained, and not its group's roster.
+  kAtOnceIgnoresList,      // A value is decided at once for a server that a list leaves out.
+  kLateListWins,           // An operator's list takes the place of one with a later ticket.
+  kRetireLastCopy,         // A group lets a server be removed though it has a last copy.
+  kSetDespiteRetirement,   // A set may come to rely on a server that its group has let go.
+  kSetGainsReplaced,       // A set may gain a server whose blank machine is awaited.
   kForgetSets,             // A checkpoint leaves the shards' candidates out.
   kClientsValuesGoHome,    // Going home moves shards that clients placed.
   kGoHomeAtOnce,           // Shards go home to a server that has only just come back.

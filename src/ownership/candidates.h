@@ -7,11 +7,9 @@
 #include <span>
 #include <vector>
 
-#include "base/codec.h"
+#include "ownership/lists.h"
 
 namespace tenure::ownership {
-
-inline constexpr size_t kMaxCandidates = 16;
 
 // The candidates that an operator wants for one shard. None: any server.
 struct Choice {

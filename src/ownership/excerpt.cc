@@ -47,7 +47,10 @@ class Excerpt::Sieve {
                           [&](std::vector<Early>& earlies) { sift(earlies); },
                           [&](Failovers& failovers) { sift(failovers.moves); },
                           [&](Refusals& refusals) { refusals.proposals.clear(); },
-                          [](EndedDoubts& ended) { ended.indexes.clear(); }, [](MapVersion&) {},
+                          [](EndedDoubts& ended) { ended.indexes.clear(); },
+                          [](NewLists& lists) { lists.lists = {}; },
+                          [](Retirement& retirement) { retirement.servers.clear(); },
+                          [](OldMapRecord&) {}, [](Roster&) {}, [](Eviction) {},
                           [&](Growth& growth) { growth.shards = shards(); }},
                change);
   }

@@ -97,7 +97,7 @@ Bytes Ledger::snapshot() const {
 }
 
 void Ledger::write_off() {
-  table_.write_off(horizon_(), keeps_sets_);
+  write_off_ ? write_off_(table_, horizon_()) : table_.write_off(horizon_(), false);
   table_.inherit(std::exchange(bequest_, {}));
 }
 

@@ -14,10 +14,12 @@ inline constexpr size_t kBytesPerValue = 8;  // In the log, roughly.
 // tables of a few earlier segments, so that a late request costs no more than a timely one.
 class Ledger : public consensus::Machine {
  public:
-  // `horizon` gives the last epoch that anyone can have decided anything for. With
-  // `keeps_sets`, a loss withholds every shard.
-  Ledger(uint32_t shards, std::function<Epoch()> horizon, bool keeps_sets = false)
-      : table_(shards), horizon_(std::move(horizon)), keeps_sets_(keeps_sets) {}
+  using WriteOff = std::function<void(Table&, Epoch through)>;
+
+  // `horizon` gives the last epoch that anyone can have decided anything for. After a loss,
+  // `write_off` is to give up on the epochs through that one, in place of Table::write_off alone.
+  Ledger(uint32_t shards, std::function<Epoch()> horizon, WriteOff write_off = {})
+      : table_(shards), horizon_(std::move(horizon)), write_off_(std::move(write_off)) {}
 
   const Table& table() const { return table_; }
   // A table that knows this epoch, if one is at hand. Valid until the ledger changes.
@@ -61,7 +63,7 @@ class Ledger : public consensus::Machine {
   Refusals bequest_;
   mutable uint64_t effort_ = 0;
   std::function<Epoch()> horizon_;
-  bool keeps_sets_;
+  WriteOff write_off_;
 };
 
 }  // namespace tenure::ownership

@@ -19,18 +19,14 @@ std::span<const Life> lives_to_gain(const SealInput& input) {
   return input.lives_to_gain.empty() ? input.lives : input.lives_to_gain;
 }
 
-bool is_allowed(const SealInput& input, Assignment proposal) {
-  return input.allows ? input.allows(proposal)
-                      : is_among(input.candidates(proposal.index), proposal.value.primary);
-}
-
 void for_each_winner(const Table& table, const SealInput& input, std::span<uint8_t> decided,
                      auto take) {
   for (const auto proposals : input.proposals) {
     for (const auto& [index, value] : proposals) {
       TENURE_CHECK(index < decided.size());
       if (decided[index] || life_of(lives_to_gain(input), value.primary) >= Life::kDrained ||
-          !is_allowed(input, {index, value}) || table.is_refused(input.epoch, {index, value})) {
+          !is_among(input.candidates(index), value.primary) ||
+          table.is_refused(input.epoch, {index, value})) {
         continue;
       }
       take(Assignment{index, value});

@@ -18,8 +18,6 @@ struct SealInput {
   std::span<const Assignment> moves_home;
   // Otherwise only a proposal gives a primary to a shard that has no live one.
   bool fills_vacancies = true;
-  // If given, it says in place of `candidates` whether a proposal's server may have its shard.
-  std::function<bool(Assignment)> allows;
   // If given, these say in place of `lives` who may gain a shard. The others keep what they hold.
   std::span<const Life> lives_to_gain;
 };

@@ -60,10 +60,11 @@ std::optional<SetVerdict> verdict_on(const Table& table, std::optional<ServerId>
   return std::nullopt;
 }
 
-Candidates::List candidates_of(const Table& table, uint32_t index, const Candidates& by_map,
+Candidates::List candidates_of(const Table& table, uint32_t index, const Candidates& drawn,
                                uint32_t shard) {
-  const CandidateSet& set = table.set_of(index);
-  return set.version == 0 ? by_map.of(shard) : Candidates::List::chosen(set.servers);
+  const CandidateStore& chosen = table.chosen();
+  if (chosen.source_of(index) == CandidateStore::Source::kDrawn) return drawn.drawn_for(shard);
+  return Candidates::List::chosen(chosen.servers_of(index));
 }
 
 bool is_left_out(const Table& table, uint32_t index, int32_t primary) {

@@ -23,8 +23,8 @@ enum class SetVerdict : uint8_t { kDecided = 1, kDeposed, kConflict, kRefused, k
 std::optional<SetVerdict> verdict_on(const Table& table, std::optional<ServerId> primary,
                                      const SetRequest& request, Epoch known_loss = {});
 
-// The shard's set if it has one, and otherwise what the pod map says of it.
-Candidates::List candidates_of(const Table& table, uint32_t index, const Candidates& by_map,
+// The shard's set, or else its operator's list, or else those that are drawn for it.
+Candidates::List candidates_of(const Table& table, uint32_t index, const Candidates& drawn,
                                uint32_t shard);
 
 // Whether the shard has a set that leaves this server out.

@@ -117,6 +117,20 @@ std::vector<Value> Table::values_ahead(uint32_t index) const {
   return ahead;
 }
 
+CandidateSet Table::set_of(uint32_t index) const {
+  const uint64_t version = chosen_.version_of(index);
+  const std::span<const ServerId> servers = chosen_.servers_of(index);
+  return version == 0 ? CandidateSet() : CandidateSet{version, {servers.begin(), servers.end()}};
+}
+
+bool Table::would_evict(uint32_t index, ServerId server) const {
+  const std::span<const ServerId> servers = chosen_.servers_of(index);
+  return chosen_.version_of(index) > 0 && std::ranges::count(servers, server) > 0 &&
+         !is_in_doubt(index) && std::ranges::any_of(servers, [&](ServerId other) {
+           return other != server && roster_.stays(other);
+         });
+}
+
 size_t Table::early_count() const {
   size_t count = 0;
   for (const auto& [epoch, values] : early_) count += values.size();
@@ -135,9 +149,20 @@ bool Table::can_follow(const Change& change) const {
       },
       [&](const Failovers& failovers) { return fits(failovers); },
       [&](const std::vector<Early>& earlies) { return fits(earlies); },
-      [&](const MapVersion& map) {
-        return map.version > map_version_ && (!map.extract || map.extract->is_sound());
+      [&](const OldMapRecord& map) { return map.version > map_version(); },
+      [&](const Roster& roster) {
+        return roster.map_version > roster_.map_version && roster.map_version >= old_map_version_ &&
+               roster.is_sound();
       },
+      [](const NewLists& lists) {
+        return lists.ticket > 0 && lists.lists.is_sound(kMaxShardsPerGroup, kMaxServers);
+      },
+      [&](const Retirement& retirement) {
+        return std::ranges::all_of(retirement.servers, [&](ServerId server) {
+          return roster_.of(server).standing == Standing::kLeaving;
+        });
+      },
+      [](Eviction) { return true; },
       [&](const Refusals& refusals) { return fits(refusals.proposals); },
       [&](const EndedDoubts& ended) { return are_shards(ended.indexes); },
       [&](Growth growth) {
@@ -157,10 +182,14 @@ void Table::apply(const Change& change) {
                         [&](const std::vector<Early>& earlies) { decide_early(earlies); },
                         [&](const Failovers& failovers) { fail_over(failovers); },
                         [&](const std::vector<NewSet>& sets) { change_sets(sets); },
-                        [&](const MapVersion& map) {
-                          map_version_ = map.version;
-                          map_extract_ = map.extract;
+                        [&](const OldMapRecord& map) { old_map_version_ = map.version; },
+                        [&](const Roster& roster) {
+                          roster_ = roster;
+                          old_map_version_ = 0;
                         },
+                        [&](const NewLists& lists) { change_lists(lists); },
+                        [&](const Retirement& retirement) { roster_.retire(retirement.servers); },
+                        [&](Eviction eviction) { evict(eviction.server); },
                         [&](const Refusals& refusals) { refuse(refusals); },
                         [&](const EndedDoubts& ended) { end_doubts(ended); },
                         [&](Growth growth) { grow(growth.shards); }},
@@ -292,10 +321,9 @@ void Table::record(std::span<const ServerIncarnation> incarnations) {
 }
 
 void Table::change_sets(const std::vector<NewSet>& sets) {
-  sets_.resize(values_.size());
   if (last_loss_) doubt_ended_.resize(values_.size());
   for (const auto& [index, servers] : sets) {
-    sets_[index] = {sets_[index].version + 1, servers};
+    chosen_.put_set(index, chosen_.version_of(index) + 1, servers);
     if (last_loss_) doubt_ended_[index] = true;
   }
 }
@@ -305,6 +333,21 @@ void Table::end_doubts(const EndedDoubts& ended) {
   for (const uint32_t index : ended.indexes) doubt_ended_[index] = true;
   // The operator has answered for the whole group, so shards that are added later are new.
   if (std::ranges::all_of(doubt_ended_, std::identity())) withholds_all_ = false;
+}
+
+void Table::change_lists(const NewLists& lists) {
+  for (size_t place = 0; place < lists.lists.size(); ++place) {
+    chosen_.put_list(lists.lists.keys[place], lists.ticket, lists.lists.at(place));
+  }
+}
+
+void Table::evict(ServerId server) {
+  for (uint32_t index = 0; index < chosen_.size(); ++index) {
+    if (!would_evict(index, server)) continue;
+    auto [version, servers] = set_of(index);
+    servers.erase(std::remove(servers.begin(), servers.end(), server), servers.end());
+    chosen_.put_set(index, version + 1, servers);
+  }
 }
 
 void Table::refuse(const Refusals& refusals) {
@@ -344,7 +387,7 @@ void Table::write_off(Epoch through, bool withholds_all) {
   std::ranges::fill(tenures_began_, settled_ + 1);
   withholds_all_ = withholds_all && !planted(Bug::kLossNamesShardsWithoutSets);
   for (uint32_t index = 0; index < values_.size(); ++index) {
-    if (!withholds_all_ && set_of(index).version == 0) continue;
+    if (!withholds_all_ && chosen_.version_of(index) == 0) continue;
     values_[index] = {};
     untagged_[index] = false;
   }
@@ -372,11 +415,11 @@ Bytes Table::snapshot() const {
   for (uint32_t index = 0; index < untagged_.size(); ++index) {
     if (untagged_[index]) snapshot.untagged.push_back(index);
   }
-  if (!planted(Bug::kForgetSets)) snapshot.sets = sets_;
+  if (!planted(Bug::kForgetSets)) snapshot.chosen = chosen_;
   snapshot.doubt_ended = doubt_ended_;
   snapshot.withholds_all = withholds_all_;
-  snapshot.map_version = map_version_;
-  snapshot.map_extract = map_extract_;
+  snapshot.old_map_version = old_map_version_;
+  snapshot.roster = roster_;
   snapshot.refusals = refusals();
   return encode(snapshot);
 }
@@ -397,20 +440,24 @@ bool Table::restore(Snapshot snapshot) {
   last_loss_ = snapshot.last_loss;
   if (values_.size() < shards || !fits(snapshot.earlies) || !fits(snapshot.failovers) ||
       !are_shards(snapshot.untagged) || !fits(snapshot.refusals.proposals) ||
-      (snapshot.map_extract && !snapshot.map_extract->is_sound())) {
+      !snapshot.roster.is_sound()) {
     *this = Table(shards);
     return false;
   }
   tenures_began_ = std::move(snapshot.tenures_began);
-  sets_ = std::move(snapshot.sets);
+  chosen_ = std::move(snapshot.chosen);
+  for (uint32_t index = 0; index < snapshot.old_sets.size(); ++index) {
+    const auto& [version, servers] = snapshot.old_sets[index];
+    if (version > 0) chosen_.put_set(index, version, servers);
+  }
   doubt_ended_ = std::move(snapshot.doubt_ended);
   withholds_all_ = snapshot.withholds_all;
   grow(values_.size());
   for (const uint32_t index : snapshot.untagged) untagged_[index] = true;
   decide_early(snapshot.earlies);
   fail_over(snapshot.failovers);
-  map_version_ = snapshot.map_version;
-  map_extract_ = std::move(snapshot.map_extract);
+  old_map_version_ = snapshot.old_map_version;
+  roster_ = std::move(snapshot.roster);
   refuse(snapshot.refusals);
   TENURE_CHECK(tenures_began_.size() == values_.size() && untagged_.size() == values_.size());
   return true;

@@ -9,6 +9,9 @@
 #include <vector>
 
 #include "ownership/candidate_set.h"
+#include "ownership/candidate_store.h"
+#include "ownership/old_records.h"
+#include "ownership/roster.h"
 #include "ownership/value.h"
 
 namespace tenure::ownership {
@@ -59,24 +62,24 @@ struct Failovers {
   TENURE_FIELDS(moves, incarnations)
 };
 
-// What a leader needs of the pod map to choose one group's primaries.
-struct MapExtract {
-  std::vector<ServerId> not_serving;  // Rising.
-  Choices lists;                      // Of the group's shards that have no sets.
-  TENURE_FIELDS(not_serving, lists)
-
-  bool is_sound() const {
-    return std::ranges::is_sorted(not_serving) && lists.is_sound(kMaxServers);
-  }
+// Operators' lists, by index. A list for a shard that has yet to be added waits for it.
+struct NewLists {
+  uint64_t ticket = 0;  // A version of the pod map, which puts changes of lists in order.
+  Lists lists;
+  TENURE_FIELDS(ticket, lists)
 };
 
-// The records that follow may rest on this version of the pod map.
-struct MapVersion {
-  static constexpr size_t kFirstFields = 1;
+// These servers are leaving, and every shard can do without them. So that this stays true until
+// the next roster, no set may come to rely on them.
+struct Retirement {
+  std::vector<ServerId> servers;
+  TENURE_FIELDS(servers)
+};
 
-  uint64_t version = 0;
-  std::optional<MapExtract> extract;
-  TENURE_FIELDS(version, extract)
+// The server leaves every set for which Table::would_evict() holds.
+struct Eviction {
+  ServerId server;
+  TENURE_FIELDS(server)
 };
 
 // From now on no proposal of these values wins.
@@ -92,8 +95,9 @@ struct EndedDoubts {
 };
 
 // What one record of a group's log says.
-using Change = std::variant<Seal, std::vector<Early>, Growth, Failovers, std::vector<NewSet>,
-                            MapVersion, Refusals, EndedDoubts>;
+using Change =
+    std::variant<Seal, std::vector<Early>, Growth, Failovers, std::vector<NewSet>, OldMapRecord,
+                 Refusals, EndedDoubts, Roster, NewLists, Retirement, Eviction>;
 
 // A shard whose value differs from that of the epoch before.
 struct Move {
@@ -119,17 +123,20 @@ struct Snapshot {
   std::vector<Early> earlies;
   std::optional<Loss> last_loss;
   Failovers failovers;  // Those that have not settled, in order, and every incarnation on record.
-  std::vector<Epoch> tenures_began;  // By index.
-  std::vector<uint32_t> untagged;    // As in a seal.
-  std::vector<CandidateSet> sets;    // By index. Empty until a shard has one.
+  std::vector<Epoch> tenures_began;    // By index.
+  std::vector<uint32_t> untagged;      // As in a seal.
+  std::vector<CandidateSet> old_sets;  // By index. Only formats 1 and 2 have them here.
   // By index: whether the doubt that the last loss left has ended. Empty until one has.
   std::vector<uint8_t> doubt_ended;
-  uint64_t map_version = 0;
-  Refusals refusals;  // For epochs that have not settled.
-  std::optional<MapExtract> map_extract;
+  uint64_t old_map_version = 0;  // Of the last OldMapRecord, until a roster has followed.
+  Refusals refusals;             // For epochs that have not settled.
+  std::optional<OldMapRecord::Extract> old_extract;  // It is passed over.
   bool withholds_all = false;  // Otherwise the last loss withholds only shards that have sets.
+  CandidateStore chosen;
+  Roster roster;
   TENURE_FIELDS(settled, is_decision, values, earlies, last_loss, failovers, tenures_began,
-                untagged, sets, doubt_ended, map_version, refusals, map_extract, withholds_all)
+                untagged, old_sets, doubt_ended, old_map_version, refusals, old_extract,
+                withholds_all, chosen, roster)
 };
 
 // The values of one group's shards: in its last settled epoch, in every epoch since the table was
@@ -198,11 +205,14 @@ class Table {
   // failover has passed over are among them, since their seals will still name their primaries.
   std::vector<Value> values_ahead(uint32_t index) const;
 
-  bool has_sets() const { return !sets_.empty(); }
-  const CandidateSet& set_of(uint32_t index) const {
-    static const CandidateSet none;
-    return index < sets_.size() ? sets_[index] : none;
-  }
+  // With the pod's seed, these two say who may be given each shard. See candidates_of().
+  const CandidateStore& chosen() const { return chosen_; }
+  const Roster& roster() const { return roster_; }
+  // It is empty, and has version 0, unless the shard has a set.
+  CandidateSet set_of(uint32_t index) const;
+  // Whether the shard's set has the server, and another that stays. A set that is in doubt is left
+  // alone, since a change would end the doubt.
+  bool would_evict(uint32_t index, ServerId server) const;
 
   // Whether a loss may have taken changes of the shard's set, and nobody has set or confirmed it
   // since.
@@ -214,15 +224,15 @@ class Table {
   // The pod gives such a shard none until a client that knows of the loss has proposed one, or the
   // doubt has ended. That goes for shards that are added meanwhile too: they may have existed.
   bool is_withheld(uint32_t index) const {
-    return is_in_doubt(index) && (withholds_all_ || set_of(index).version > 0) &&
+    return is_in_doubt(index) && (withholds_all_ || chosen_.version_of(index) > 0) &&
            values_[index].primary == kNoPrimary &&
            tenures_began_[index] <= last_loss_->lost_through + 1 &&
            in_force(index).epoch == settled_;
   }
 
-  // The newest of the pod map on which any record may rest.
-  uint64_t map_version() const { return map_version_; }
-  const std::optional<MapExtract>& map_extract() const { return map_extract_; }
+  // The newest version of the pod map that the log has followed. It is the roster's, unless the log
+  // has had no roster since it was of format 2.
+  uint64_t map_version() const { return std::max(roster_.map_version, old_map_version_); }
 
   // Of an instance that has not settled.
   bool is_refused(Epoch epoch, Assignment proposal) const {
@@ -279,6 +289,8 @@ class Table {
   void record(std::span<const ServerIncarnation> incarnations);
   void change_sets(const std::vector<NewSet>& sets);
   void end_doubts(const EndedDoubts& ended);
+  void change_lists(const NewLists& lists);
+  void evict(ServerId server);
   void refuse(const Refusals& refusals);
   void forget_settled_refusals();
   bool are_shards(std::span<const uint32_t> indexes) const;
@@ -293,11 +305,11 @@ class Table {
   std::optional<Loss> last_loss_;
   std::vector<Epoch> tenures_began_;
   std::vector<bool> untagged_;
-  std::vector<CandidateSet> sets_;
+  CandidateStore chosen_;
+  Roster roster_;
   std::vector<uint8_t> doubt_ended_;
   bool withholds_all_ = false;
-  uint64_t map_version_ = 0;
-  std::optional<MapExtract> map_extract_;
+  uint64_t old_map_version_ = 0;
   absl::btree_set<Refusal> refusals_;
 
   std::map<Epoch, absl::btree_map<uint32_t, Value>> early_;

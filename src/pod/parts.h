@@ -75,19 +75,8 @@ struct Node::Parts {
   Proposers proposers{context, membership, routes, ring, batcher};
 
   std::map<GroupId, consensus::Waits> waits;
-  const LeaderServices services{membership,
-                                daemons,
-                                routes,
-                                eligibility,
-                                admission,
-                                memories,
-                                batcher,
-                                relays,
-                                proposers,
-                                observer,
-                                waits,
-                                watermarks,
-                                [this] { return map_cache.notices_posted_by(); }};
+  const LeaderServices services{membership, daemons, routes,    eligibility, admission, memories,
+                                batcher,    relays,  proposers, observer,    waits,     watermarks};
   CellState home{context, services, prober, context.home};
   Rescue rescue{context, membership, routes, prober, [this](CellId cell) {
                   return std::make_unique<CellState>(context, services, prober, cell);

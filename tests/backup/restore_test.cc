@@ -15,7 +15,7 @@ TEST(Restore, GivesThePodAMapAsNewAsAnyThatItsLogsName) {
                     .map = {.version = 3},
                     .taken_at = wall_now() - 1min};
   contents.groups.push_back({ownership::Table(1)});
-  contents.groups[0].table.apply(ownership::Change(ownership::MapVersion{5}));
+  contents.groups[0].table.apply(ownership::Change(ownership::OldMapRecord{5}));
   EXPECT_EQ(prepare_restore(contents, Epoch(0)).value().past.map.version, 5);
   std::filesystem::remove_all(folder);
 }
@@ -39,10 +39,14 @@ class Files : public testing::Test {
 
  private:
   static server::PodFile three_servers() {
-    server::PodFile pod{
-        .options = {.servers = 3, .racks = 3, .replicas = 3, .heartbeat_ms = 10, .timeout_ms = 50},
-        .id = PodId(7),
-        .genesis = WallTime(1h)};
+    server::PodFile pod{.options = {.servers = 3,
+                                    .racks = 3,
+                                    .replicas = 3,
+                                    .heartbeat_ms = 10,
+                                    .timeout_ms = 50,
+                                    .rollbacks = 1},
+                        .id = PodId(7),
+                        .genesis = WallTime(1h)};
     for (const uint32_t id : {0, 1, 2}) {
       pod.servers.push_back(
           {RackId(id), server::Address::parse(fmt::format("10.0.0.{}", id + 1)).value()});

@@ -41,7 +41,7 @@ TEST(LargestSettledState, FitsInACheckpoint) {
     size_t longest = kMaxCandidates;
     while (!takes(table, shards - kStep, longest)) --longest;
     ASSERT_GE(longest, 3U);
-    snapshot.sets.resize(shards, {.version = 200, .servers = list_of_length(longest)});
+    snapshot.old_sets.resize(shards, {.version = 200, .servers = list_of_length(longest)});
   }
   Table table(1);
   ASSERT_TRUE(table.restore(encode(snapshot)));
@@ -51,8 +51,8 @@ TEST(LargestSettledState, FitsInACheckpoint) {
 TEST(LargestSettledState, AListThatIsTooLongAlreadyMayShrink) {
   constexpr uint32_t kLast = kMaxShardsPerGroup - 1;
   Snapshot snapshot = widest_snapshot(kMaxShardsPerGroup);
-  snapshot.sets.resize(kMaxShardsPerGroup);
-  snapshot.sets.back() = {.version = 1, .servers = list_of_length(6)};
+  snapshot.old_sets.resize(kMaxShardsPerGroup);
+  snapshot.old_sets.back() = {.version = 1, .servers = list_of_length(6)};
   Table table(1);
   ASSERT_TRUE(table.restore(encode(snapshot)));
   EXPECT_TRUE(takes(table, kLast, 5));

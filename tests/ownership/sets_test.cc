@@ -158,7 +158,7 @@ TEST_F(Sets, ALossWithholdsShardsWithoutSetsUntilAnOperatorHasAnsweredForThatLos
   seal();
   EXPECT_NE(table.in_force(0).value.primary, kNoPrimary);
   EXPECT_EQ(table.in_force(1).value.primary, kNoPrimary);
-  EXPECT_FALSE(table.has_sets());
+  EXPECT_TRUE(table.chosen().empty());
 }
 
 TEST_F(Sets, AShardThatIsAddedAfterALossIsWithheldUntilAnOperatorHasAnsweredForAll) {

@@ -14,12 +14,12 @@ class PlantedOldMap : public OldMap {
 
 TEST_F(PlantedOldMap, GoByOldMapIsCaught) {
   planted_bug = Bug::kGoByOldMap;
-  lead_with_a_map_that_cannot_be_found();
+  propose_at_once_to_a_leader_that_missed_the_drain();
   EXPECT_EQ(failed_check(), "candidates");
 }
 
-TEST_F(PlantedOldMap, AtOnceIgnoresMapIsCaught) {
-  planted_bug = Bug::kAtOnceIgnoresMap;
+TEST_F(PlantedOldMap, AtOnceIgnoresListIsCaught) {
+  planted_bug = Bug::kAtOnceIgnoresList;
   propose_at_once_after(pod::Reshard{.candidates = {{kShard, ids(0, 2)}}});
   EXPECT_EQ(failed_check(), "candidates");
 }

@@ -13,7 +13,8 @@ class AssignerTest : public PassingTime {
   AssignerTest() {
     for (ServerId id; id.value < layout.servers(); ++id) membership.take({id, {clock.time(), 7}});
   }
-  void seal(Epoch epoch) { table.apply(ownership::Change(assigner.seal(epoch, {}))); }
+  void apply(const ownership::Change& change) { ASSERT_TRUE(table.apply(encode(change))); }
+  void seal(Epoch epoch) { apply(assigner.seal(epoch, {})); }
 
   const Tuning tuning{};
   const Context context{layout, tuning, clock, self, 1};
@@ -28,15 +29,13 @@ class AssignerTest : public PassingTime {
   Assigner assigner{context, membership, eligibility, group, table, effort};
 };
 
-TEST_F(AssignerTest, ALateSealPassesOverNoEpochOfAPrimaryThatTheMapHasDropped) {
+TEST_F(AssignerTest, ALateSealPassesOverNoEpochOfAPrimaryThatAListHasDropped) {
   seal(Epoch(1));
   const int32_t first = table.values()[0].primary;
-  table.apply(ownership::Change(std::vector<ownership::Early>{{Epoch(4), {{0, {first + 1, 7}}}}}));
+  apply(std::vector<ownership::Early>{{Epoch(4), {{0, {first + 1, 7}}}}});
   EXPECT_EQ(assigner.next_seal(Epoch(9)), Epoch(9));
 
-  PodMap map = layout.map();
-  map.candidates = map.candidates.with(std::vector<ownership::Choice>{{0, {ServerId(first)}}});
-  layout = layout.with(std::move(map)).value();
+  apply(ownership::NewLists{1, {{0, {ServerId(first)}}}});
   EXPECT_EQ(assigner.next_seal(Epoch(9)), Epoch(5));
   seal(Epoch(4));
   EXPECT_EQ(assigner.next_seal(Epoch(9)), Epoch(5));
@@ -45,96 +44,76 @@ TEST_F(AssignerTest, ALateSealPassesOverNoEpochOfAPrimaryThatTheMapHasDropped) {
   EXPECT_EQ(assigner.next_seal(Epoch(9)), Epoch(9));
 }
 
-TEST_F(AssignerTest, ByTheLogsExtractOfANewerMapAVacancyGoesToNoDrainedServer) {
-  seal(Epoch(1));
-  const std::vector<ownership::Choice> lists{{0, {ServerId(3), ServerId(4)}}};
-  const ownership::MapExtract extract{{ServerId(3)}, ownership::Choices().with(lists)};
-  table.apply(ownership::Change(ownership::MapVersion{1, extract}));
-  table.apply(ownership::Change(ownership::Seal{Epoch(2), {{0, {}}}}));
-  ASSERT_TRUE(table.restore(table.snapshot()));
-  seal(Epoch(3));
-  EXPECT_EQ(table.values()[0].primary, 4);
-}
-
-// Shard 0 has a list in the extract, and the next a set. Server 3 is drained.
-TEST_F(AssignerTest, TheLogsExtractOfANewerMapJudgesProposals) {
-  seal(Epoch(1));
-  const std::vector<ownership::Choice> lists{{0, {ServerId(3), ServerId(4)}}};
-  const ownership::MapExtract extract{{ServerId(3)}, ownership::Choices().with(lists)};
-  table.apply(ownership::Change(std::vector<ownership::NewSet>{{1, {ServerId(3), ServerId(5)}}}));
-  table.apply(ownership::Change(ownership::MapVersion{1, extract}));
-  const std::vector<ownership::Assignment> proposals{{0, {3, 7}}, {0, {5, 7}}, {0, {4, 7}},
-                                                     {1, {3, 7}}, {1, {4, 7}}, {1, {5, 7}}};
-  table.apply(ownership::Change(assigner.seal(Epoch(2), {proposals})));
-  seal(Epoch(3));
-  EXPECT_EQ(table.values()[0], (ownership::Value{4, 7}));
-  EXPECT_EQ(table.values()[1], (ownership::Value{5, 7}));
-
-  table.apply(ownership::Change(ownership::MapVersion{2}));
-  EXPECT_TRUE(assigner.winners(Epoch(4), {proposals}).values.empty());
-}
-
-TEST_F(AssignerTest, ALateSealKeepsWhatAProposalHasWonByTheLogsExtract) {
-  seal(Epoch(1));
-  const ownership::Value value{(table.values()[0].primary + 1) % 8, 7};
-  const std::vector<ownership::Choice> lists{{0, {}}};
-  const ownership::MapExtract extract{{}, ownership::Choices().with(lists)};
-  table.apply(ownership::Change(ownership::MapVersion{1, extract}));
-  const std::vector<ownership::Assignment> proposals{{0, value}};
-  table.apply(ownership::Change(std::vector{assigner.winners(Epoch(4), {proposals})}));
-  while (table.settled() < Epoch(9)) seal(assigner.next_seal(Epoch(9)));
-  EXPECT_EQ(table.values()[0], value);
-}
-
-// In either format.
-class AssignerWithAnOldMap : public AssignerTest, public testing::WithParamInterface<uint32_t> {
+// An earlier leader had a newer map. It drained server 3, gave shard 0 a list, added two shards and
+// gave the first of those to server 5.
+class AssignerWithAnOldMap : public AssignerTest {
  protected:
-  // An earlier leader has added two shards by a newer map, and given the first to server 5.
   AssignerWithAnOldMap() {
-    PodMap map = layout.map();
-    map.format = GetParam();
-    layout = layout.with(std::move(map)).value();
     seal(Epoch(1));
-    if (GetParam() >= 2) table.apply(ownership::Change(ownership::MapVersion{1}));
-    table.apply(ownership::Change(ownership::Growth{known + 2}));
-    table.apply(ownership::Change(ownership::Seal{Epoch(2), {{known, {5, 0}}}}));
+    apply(ownership::Roster{1, layout.servers(), {{ServerId(3), ownership::Standing::kDrained}}});
+    apply(ownership::NewLists{1, {{0, {ServerId(3), ServerId(4)}}}});
+    apply(ownership::Growth{known + 2});
+    apply(ownership::Seal{Epoch(2), {{0, {}}, {known, {5, 0}}}});
+    EXPECT_TRUE(table.restore(table.snapshot()));
   }
 };
 
-INSTANTIATE_TEST_SUITE_P(Format, AssignerWithAnOldMap, testing::Values(1, 2));
+TEST_F(AssignerWithAnOldMap, GivesAVacancyToNoDrainedServer) {
+  seal(Epoch(3));
+  EXPECT_EQ(table.values()[0].primary, 4);
+  EXPECT_EQ(std::ranges::count(table.values(), 3, &ownership::Value::primary), 0);
+}
 
-TEST_P(AssignerWithAnOldMap, TakesAShardFromAPrimaryThatItsSetLeavesOut) {
-  table.apply(ownership::Change(std::vector<ownership::NewSet>{{known, {ServerId(3)}}}));
+TEST_F(AssignerWithAnOldMap, JudgesProposalsByTheLog) {
+  apply(std::vector<ownership::NewSet>{{1, {ServerId(3), ServerId(5)}}});
+  const std::vector<ownership::Assignment> proposals{{0, {3, 7}}, {0, {5, 7}}, {0, {4, 7}},
+                                                     {1, {3, 7}}, {1, {4, 7}}, {1, {5, 7}}};
+  apply(assigner.seal(Epoch(3), {proposals}));
+  seal(Epoch(4));
+  EXPECT_EQ(table.values()[0], (ownership::Value{4, 7}));
+  EXPECT_EQ(table.values()[1], (ownership::Value{5, 7}));
+}
+
+TEST_F(AssignerWithAnOldMap, KeepsWhatAProposalHasWonThroughALateSeal) {
+  const std::vector<ownership::Assignment> proposals{{0, {4, 7}}};
+  apply(std::vector{assigner.winners(Epoch(4), {proposals})});
+  while (table.settled() < Epoch(9)) seal(assigner.next_seal(Epoch(9)));
+  EXPECT_EQ(table.values()[0], proposals[0].value);
+}
+
+TEST_F(AssignerWithAnOldMap, TakesAShardFromAPrimaryThatItsSetLeavesOut) {
+  apply(std::vector<ownership::NewSet>{{known, {ServerId(6)}}});
   EXPECT_EQ(assigner.next_seal(Epoch(9)), Epoch(3));
   seal(Epoch(3));
-  EXPECT_NE(table.values()[known].primary, 5);
+  EXPECT_EQ(table.values()[known].primary, 6);
 }
 
-// Of two, the missing map may have drained one. A log of format 1 says nothing of that.
-TEST_P(AssignerWithAnOldMap, GivesAShardToTheOnlyServerLeftInItsSet) {
-  table.apply(ownership::Change(std::vector<ownership::NewSet>{
-      {known, {ServerId(3)}}, {known + 1, {ServerId(3), ServerId(4)}}}));
+TEST_F(AssignerWithAnOldMap, GivesADrainedServerOnlyAShardThatHasNoOther) {
+  apply(std::vector<ownership::NewSet>{{known, {ServerId(3)}},
+                                       {known + 1, {ServerId(3), ServerId(4)}}});
   seal(Epoch(3));
   EXPECT_EQ(table.values()[known].primary, 3);
-  EXPECT_EQ(table.values()[known + 1].primary, GetParam() == 1 ? 3 : ownership::kNoPrimary);
+  EXPECT_EQ(table.values()[known + 1].primary, 4);
 }
 
-TEST_P(AssignerWithAnOldMap, LetsAValueAtOnceStandThroughALateSeal) {
-  table.apply(ownership::Change(std::vector<ownership::NewSet>{{known + 1, {}}}));
-  table.apply(ownership::Change(std::vector<ownership::Early>{{Epoch(4), {{known, {6, 7}}}}}));
+TEST_F(AssignerWithAnOldMap, GivesARemovedServerNothingThoughItLives) {
+  apply(ownership::Roster{2, layout.servers(), {{ServerId(3), ownership::Standing::kRemoved}}});
+  apply(std::vector<ownership::NewSet>{{known, {ServerId(3)}}});
+  seal(Epoch(3));
+  EXPECT_EQ(table.values()[known].primary, ownership::kNoPrimary);
+}
+
+TEST_F(AssignerWithAnOldMap, LetsAValueAtOnceStandThroughALateSeal) {
+  apply(std::vector<ownership::Early>{{Epoch(4), {{known, {6, 7}}}}});
   while (table.settled() < Epoch(9)) seal(assigner.next_seal(Epoch(9)));
   EXPECT_EQ(table.values()[known].primary, 6);
 }
 
-TEST_P(AssignerWithAnOldMap, PlacesNoShardThatItsMapHasYetToHearOfHoweverLongThatTakes) {
-  pass(tuning.patience * 3);
-  for (ServerId id; id.value < layout.servers(); ++id) membership.take({id, {clock.time(), 7}});
+TEST_F(AssignerWithAnOldMap, PlacesAShardThatItsMapLacksByItsList) {
+  apply(ownership::NewLists{1, {{known + 1, {ServerId(7), ServerId(2)}}}});
   seal(Epoch(3));
-  EXPECT_NE(table.values()[0].primary, ownership::kNoPrimary);
   EXPECT_EQ(table.values()[known].primary, 5);
-  EXPECT_EQ(table.values()[known + 1].primary, ownership::kNoPrimary);
-  EXPECT_TRUE(
-      assigner.failovers([](Epoch) { return Assigner::Proposals(); }, Epoch(9)).moves.empty());
+  EXPECT_EQ(table.values()[known + 1].primary, 7);
 }
 
 }  // namespace

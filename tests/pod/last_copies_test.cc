@@ -121,7 +121,7 @@ TEST_F(LastCopiesTest, AListThatIsHeldHidesNoLastCopy) {
 
 TEST_F(LastCopiesTest, ALeaderThatLacksTheMapOfItsLogCannotTellWhoLeaves) {
   give({kX, kY});
-  apply(ownership::MapVersion{2});
+  apply(ownership::Roster{2});
   EXPECT_EQ(verdict_on({kY}), SetVerdict::kUnavailable);
 }
 

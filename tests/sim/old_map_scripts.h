@@ -35,6 +35,14 @@ class OldMap : public Refusals {
     run_for(5s);
   }
 
+  // The drained server's process is dead by then, so only a value decided at once can name it.
+  void propose_at_once_to_a_leader_that_missed_the_drain() {
+    const Wire::CutId cut = cut_off();
+    EXPECT_EQ(decide(0, pod::Drain{ids(3, 3)}).verdict, kDecided);
+    lose_the_map(cut);
+    await(propose(kLate, harness().epoch() + 10, true));
+  }
+
   // The call comes to that process after the change has been carried out.
   std::optional<pod::Outcome> propose_at_once_after(pod::Change change) {
     const Wire::CutId cut = cut_off();

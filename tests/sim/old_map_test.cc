@@ -7,7 +7,7 @@ namespace {
 
 using pod::Outcome;
 
-TEST_F(OldMap, ALeaderThatLacksTheLogsMapSealsOnAndGivesNothingAwayUntilTheMapIsRestarted) {
+TEST_F(OldMap, ALeaderThatLacksTheLogsMapSealsOnByTheLogsLists) {
   lead_with_a_map_that_cannot_be_found();
   const pod::Node& late = pod().processes[kLate].node();
   ASSERT_LT(late.layout().map().version, map().version);
@@ -74,6 +74,11 @@ TEST_F(OldMap, ALoneLeaderReadsTheNoticesBeforeItMovesAShard) {
 TEST_F(OldMap, AValueAtOnceGivesNothingToADrainedServer) {
   EXPECT_EQ(propose_at_once_after(pod::Drain{ids(3, 3)}), Outcome::kDecided);
   EXPECT_NE(decided_.primary, kValue.primary);
+}
+
+TEST_F(OldMap, NorDoesItAtALeaderThatHasMissedTheDrain) {
+  propose_at_once_to_a_leader_that_missed_the_drain();
+  EXPECT_EQ(decided_.primary, kLate);
 }
 
 TEST_F(OldMap, AValueAtOnceGivesNothingToAFormerCandidate) {

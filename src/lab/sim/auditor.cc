@@ -89,10 +89,11 @@ void Auditor::interpret(GroupId group, const Proposal& decided) {
     audit.given_at.resize(growth->shards);
     return audit.values.resize(growth->shards);
   }
-  if (const auto* map = std::get_if<ownership::MapVersion>(&*change)) {
-    audit.map_version = map->version;
+  if (const auto* map = std::get_if<ownership::Roster>(&*change)) {
+    audit.roster = *map;
     return;
   }
+  if (std::holds_alternative<ownership::NewLists>(*change)) return;
   if (std::holds_alternative<ownership::Refusals>(*change)) {
     return harness_.count("records of refusals");
   }
@@ -102,6 +103,10 @@ void Auditor::interpret(GroupId group, const Proposal& decided) {
       if (!audit.early.insert({{epoch, index}, {value, &decided, true}}).second) continue;
       check_given({epoch, harness_.layout.shard_at(group, index)}, value);
       check_released(group, {index, value}, true);
+      if (value.primary == ownership::kNoPrimary || audit.roster.serves(ServerId(value.primary)))
+        continue;
+      harness_.fail("candidates", "epoch {} was decided ahead for {}, which does not serve", epoch,
+                    value);
     }
   }
 }
@@ -151,7 +156,8 @@ void Auditor::check_named(Instance instance, Value value) {
 void Auditor::check_given(Instance instance, Value value) {
   check_named(instance, value);
   if (value.primary == ownership::kNoPrimary || sets.set_of(instance.shard).version > 0) return;
-  const uint64_t logged = audits_[harness_.layout.group_of_shard(instance.shard).value].map_version;
+  const uint64_t logged =
+      audits_[harness_.layout.group_of_shard(instance.shard).value].roster.map_version;
   const auto allows = [&](const pod::Layout& layout) {
     return layout.map().version >= logged &&
            layout.candidates().allows(instance.shard, ServerId(value.primary));
@@ -236,7 +242,7 @@ void Auditor::check_checkpoint(GroupId group, const consensus::Entry& entry, con
     return kept.epoch == decided->epoch && kept.values == decided->values;
   };
   if (table.settled() != audit.settled || !std::ranges::equal(table.values(), audit.values) ||
-      table.early_count() != early || table.map_version() != audit.map_version ||
+      table.early_count() != early || table.roster() != audit.roster ||
       !std::ranges::equal(table.failovers(), failovers_after(group, audit.settled), is_same)) {
     harness_.fail("agreement", "a checkpoint of group {} differs from the log before it", group);
   }
@@ -268,7 +274,7 @@ void Auditor::write_off(Audit& audit, const ownership::Table& restart) {
                   restart.settled());
   }
   audit.settled = audit.lost_through = restart.settled();
-  audit.map_version = restart.map_version();
+  audit.roster = restart.roster();
   audit.values.assign(restart.values().begin(), restart.values().end());
   audit.withheld.clear();
   for (uint32_t index = 0; harness_.layout.shape().keeps_sets && index < audit.values.size();

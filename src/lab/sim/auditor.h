@@ -83,7 +83,7 @@ class Auditor {
     Epoch lost_through;
     std::set<uint32_t> withheld;  // By index: those that only a client may give a primary.
     std::deque<ownership::Early> failovers;
-    uint64_t map_version = 0;
+    ownership::Roster roster;
     std::vector<Instant> given_at;  // By index: when its primary's tenure was put in force.
 
     // Null, unless it has settled.

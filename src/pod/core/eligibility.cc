@@ -28,14 +28,13 @@ void Eligibility::beat(Instant now) {
   const std::vector<Life>& lives = view().lives;
   if (!std::exchange(has_new_runs_, false)) return;
   for (size_t server = 0; server < lives.size(); ++server) {
-    if (lives[server] == Life::kAlive) runs_[server].since = std::min(runs_[server].since, now);
+    if (lives[server] == Life::kAlive && layout_.is_serving(ServerId(server)))
+      runs_[server].since = std::min(runs_[server].since, now);
   }
 }
 
 Life Eligibility::life_of(ServerId server) const {
-  const Life life = std::max(membership_.lives()[server.value], daemons_.life_of(server));
-  if (life == Life::kDead || layout_.is_serving(server)) return life;
-  return life == Life::kAlive ? Life::kDrained : Life::kDoubtfulDrained;
+  return std::max(membership_.lives()[server.value], daemons_.life_of(server));
 }
 
 void Eligibility::review(ServerId server) {
@@ -46,7 +45,7 @@ void Eligibility::review(ServerId server) {
   view_.lives_to_gain[server.value] = is_unknown ? Life::kDead : life;
   Run& run = runs_[server.value];
   if (incarnation != 0 && incarnation != run.incarnation) run = {kNever, incarnation};
-  if (life > Life::kDoubtful) run.since = kNever;
+  if (life == Life::kDead || !layout_.is_serving(server)) run.since = kNever;
   has_new_runs_ |= life == Life::kAlive && run.since == kNever;
 
   if (!tuning_.fails_over_early) return;
@@ -54,8 +53,7 @@ void Eligibility::review(ServerId server) {
   if (before == Life::kDead) {
     view_.returns += life != Life::kDead;
   } else {
-    const bool is_doubtful = life == Life::kDoubtful || life == Life::kDoubtfulDrained;
-    view_.changes += is_new || (life != before && !is_doubtful);
+    view_.changes += is_new || (life != before && life != Life::kDoubtful);
   }
 }
 

@@ -4,8 +4,9 @@
 
 namespace tenure::pod {
 
-// Which servers may be primaries: what their processes, their storage daemons and the pod map leave
-// of each. It is worked out once for all the groups that a process leads, and only when asked.
+// Which servers are fit to be primaries, by their processes and their storage daemons. A group's
+// roster then says which of them are drained. It is worked out once for all the groups that a
+// process leads, and only when asked.
 class Eligibility {
  public:
   struct View {

@@ -7,7 +7,6 @@
 
 #include "base/overloaded.h"
 #include "base/planted.h"
-#include "pod/leading/candidacy.h"
 #include "pod/leading/last_copies.h"
 
 namespace tenure::pod {
@@ -227,17 +226,12 @@ CandidateSets sets_of(const Layout& layout, GroupId group, const ownership::Tabl
   CandidateSets sets;
   sets.reserve(get.indexes.size());
   const Epoch lost_through = table.last_loss() ? table.last_loss()->lost_through : Epoch(0);
-  const uint32_t known = Candidacy(layout, group, table).known_shards();
   for (const uint32_t index : get.indexes) {
-    if (index >= known && table.set_of(index).version == 0) {
-      sets.emplace_back();
-      continue;
-    }
-    const auto list =
-        candidates_of(table, index, layout.candidates(), layout.shard_at(group, index));
-    sets.emplace_back(CandidatesAnswer{{table.set_of(index).version, {list.begin(), list.end()}},
-                                       lost_through,
-                                       layout.shape().keeps_sets && table.is_in_doubt(index)});
+    const auto list = candidates_of(layout, group, table, index);
+    sets.emplace_back(
+        CandidatesAnswer{{table.chosen().version_of(index), {list.begin(), list.end()}},
+                         lost_through,
+                         layout.shape().keeps_sets && table.is_in_doubt(index)});
   }
   return sets;
 }
@@ -256,7 +250,7 @@ std::optional<SetAnswers> verdicts_on(const Layout& layout, const ownership::Tab
   for (const ownership::SetRequest& request : change.requests) {
     const auto verdict = verdict_on(layout, table, change, answers.size());
     if (!verdict) return std::nullopt;
-    answers.push_back({*verdict, table.set_of(request.index).version});
+    answers.push_back({*verdict, table.chosen().version_of(request.index)});
   }
   return answers;
 }

@@ -11,6 +11,11 @@ inline bool is_watch(const Incoming& incoming) {
   return std::holds_alternative<WatchRequest>(incoming.query.request);
 }
 
+inline ownership::Candidates::List candidates_of(const Layout& layout, GroupId group,
+                                                 const ownership::Table& table, uint32_t index) {
+  return candidates_of(table, index, layout.candidates(), layout.shard_at(group, index));
+}
+
 // So that beats stay on time, each queue is served only so far before other groups have a turn.
 inline uint64_t end_of_slice(uint64_t effort) {
   constexpr uint64_t kEffortInSlice = 1 << 13;

@@ -1,7 +1,7 @@
 #include "pod/leading/assigner.h"
 
 #include "base/planted.h"
-#include "ownership/set_request.h"
+#include "pod/leading/answers.h"
 
 namespace tenure::pod {
 namespace {
@@ -33,18 +33,19 @@ bool Assigner::awaits_servers() const {
 }
 
 // A seal cannot note the incarnation of a server that this process has never heard of. If it gave
-// that server a shard, the first news of it would look like a restart. A map that is missing is
-// usually in the notices, and without it the seal could place no shard.
+// that server a shard, the first news of it would look like a restart. A server that this
+// process's map lacks would pass for dead, and the newer map is usually in the notices.
 bool Assigner::awaits_news() const {
   if (context_.now() >= awaits_news_until_) return false;
-  return candidacy_.is_behind() ||
+  const ownership::Roster& roster = table_.roster();
+  return (roster.map_version > 0 && roster.servers > context_.layout.servers()) ||
          (context_.tuning.fails_over_early && membership_.has_unknown_servers());
 }
 
 ownership::Seal Assigner::seal(Epoch epoch, Proposals proposals) {
   const Eligibility::View& servers = eligibility_.view();
-  const std::vector<ownership::Assignment> moves_home = failback_.next_moves(eligibility_);
-  ownership::SealInput input = input_for(epoch, std::move(proposals), servers.lives);
+  const std::vector<ownership::Assignment> moves_home = failback_.next_moves(lives(), eligibility_);
+  ownership::SealInput input = input_for(epoch, std::move(proposals));
   input.incarnations = servers.incarnations;
   input.moves_home = moves_home;
   input.fills_vacancies = servers.fills_vacancies;
@@ -54,31 +55,27 @@ ownership::Seal Assigner::seal(Epoch epoch, Proposals proposals) {
 }
 
 // The epochs that a late seal passes over keep their primaries, and one that was dropped must not.
-// A value decided at once stands though the map has dropped its server since, but for one epoch.
-// Where the map is missing it must first come into force, to count as the shard's candidate.
+// A value decided at once stands though a list has dropped its server since, but for one epoch.
 Epoch Assigner::next_seal(Epoch due) const {
-  if (due == table_.settled() + 1) return due;
-  const uint32_t known = candidacy_.known_shards();
-  const bool has_lists = table_.has_sets() || context_.layout.candidates().any_chosen();
-  if (!has_lists && known >= table_.values().size()) return due;
+  if (due == table_.settled() + 1 || table_.chosen().empty()) return due;
   const auto is_dropped = [&](uint32_t index, ownership::Value value) {
     return value.primary != ownership::kNoPrimary &&
-           !ownership::is_among(candidacy_.of(index), value.primary);
+           !ownership::is_among(candidates_of(context_.layout, group_, table_, index),
+                                value.primary);
   };
   for (uint32_t index = 0; index < table_.values().size(); ++index) {
     if (is_dropped(index, table_.in_force(index).value)) return table_.settled() + 1;
   }
   table_.for_each_early(due, [&](Epoch epoch, uint32_t index, ownership::Value value) {
     if (epoch > table_.in_force(index).epoch && is_dropped(index, value)) {
-      due = std::min(due, index < known ? epoch + 1 : epoch);
+      due = std::min(due, epoch + 1);
     }
   });
   return due;
 }
 
-ownership::Early Assigner::winners(Epoch epoch, Proposals proposals) const {
-  return choose_proposals(table_,
-                          input_for(epoch, std::move(proposals), eligibility_.view().lives));
+ownership::Early Assigner::winners(Epoch epoch, Proposals proposals) {
+  return choose_proposals(table_, input_for(epoch, std::move(proposals)));
 }
 
 ownership::Failovers Assigner::failovers(std::function<Proposals(Epoch)> proposals,
@@ -86,7 +83,8 @@ ownership::Failovers Assigner::failovers(std::function<Proposals(Epoch)> proposa
   if (!is_time_to_look()) return {};
   const Eligibility::View& servers = eligibility_.view();
   effort_ += table_.values().size() / kShardsScannedPerEffort;
-  return make_failovers(table_, {.lives = servers.lives,
+  const std::vector<Life> lives = this->lives();
+  return make_failovers(table_, {.lives = lives,
                                  .incarnations = servers.incarnations,
                                  .candidates = candidates(),
                                  .proposals = std::move(proposals),
@@ -119,12 +117,13 @@ std::optional<Epoch> Assigner::first_epoch_for(const WatchRequest& watch) {
   return std::nullopt;
 }
 
-// A failover is a condition and not an event: a seal or a new map can bring one about, as a verdict
-// can. A record of failovers leaves none undone, and one of values decided at once makes none due.
+// A failover is a condition and not an event: a seal or a new roster can bring one about, as a
+// verdict can. A record of failovers leaves none undone, and one of values decided at once makes
+// none due.
 bool Assigner::is_time_to_look() {
   if (!context_.tuning.fails_over_early || membership_.is_gathering()) return false;
   const Eligibility::View& servers = eligibility_.view();
-  const Circumstances now{servers.changes, context_.layout.map().version,
+  const Circumstances now{servers.changes, table_.roster().map_version,
                           planted(Bug::kFailoverOnlyOnVerdict) ? Epoch() : table_.settled()};
   // A return helps only shards that have lost every candidate. After a mass fault each of hundreds
   // would cost a record in every group, so those that follow the first share one. The wait for it
@@ -137,27 +136,22 @@ bool Assigner::is_time_to_look() {
   return true;
 }
 
-ownership::SealInput Assigner::input_for(Epoch epoch, Proposals proposals,
-                                         std::span<const Life> lives) const {
-  const Layout& layout = context_.layout;
-  // A restart of the map may have forgotten the candidates that a primary was chosen from.
-  const bool is_new_map = sealed_by_map_ != layout.map().version;
+ownership::SealInput Assigner::input_for(Epoch epoch, Proposals proposals) {
+  lives_ = lives();
+  lives_to_gain_ = table_.roster().apply_to(eligibility_.view().lives_to_gain);
   // A recovery may have kept a primary, and lost the set that made it a candidate.
-  const bool may_have_sets = table_.has_sets() || !table_.is_decision();
+  const bool may_have_changed = !table_.chosen().empty() || !table_.is_decision();
   return {.epoch = epoch,
           .proposals = std::move(proposals),
-          .lives = lives,
+          .lives = lives_,
           .candidates = candidates(),
           .turn = group_.value,
-          .check_candidates = is_new_map || layout.candidates().any_chosen() || may_have_sets,
-          .allows = std::bind_front(&Candidacy::allows, &candidacy_),
-          .lives_to_gain = eligibility_.view().lives_to_gain};
+          .check_candidates = may_have_changed,
+          .lives_to_gain = lives_to_gain_};
 }
 
 ownership::CandidatesOf Assigner::candidates() const {
-  return [this, &lives = eligibility_.view().lives](uint32_t index) {
-    return candidacy_.of(index, lives);
-  };
+  return [this](uint32_t index) { return candidates_of(context_.layout, group_, table_, index); };
 }
 
 }  // namespace tenure::pod

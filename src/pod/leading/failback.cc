@@ -21,11 +21,11 @@ Failback::Failback(const Context& context, GroupId group, const ownership::Table
       candidates_(std::move(candidates)),
       effort_(effort) {}
 
-std::vector<ownership::Assignment> Failback::next_moves(Eligibility& eligibility) {
+std::vector<ownership::Assignment> Failback::next_moves(std::vector<Life> lives,
+                                                        const Eligibility& eligibility) {
   const Duration wait = context_.tuning.failback_after;
   const bool is_rebalancing = seals_to_rebalance_ > 0;
   if (wait == 0ns && !is_rebalancing) return {};
-  std::vector<Life> lives = eligibility.view().lives;
   for (size_t server = 0; server < lives.size() && !is_rebalancing; ++server) {
     const bool is_new = eligibility.serving_since(ServerId(server)) > context_.now() - wait &&
                         !planted(Bug::kGoHomeAtOnce);

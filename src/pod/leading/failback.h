@@ -19,7 +19,8 @@ class Failback {
            ownership::CandidatesOf candidates, uint64_t& effort);
 
   // For the next seal.
-  std::vector<ownership::Assignment> next_moves(Eligibility& eligibility);
+  std::vector<ownership::Assignment> next_moves(std::vector<Life> lives,
+                                                const Eligibility& eligibility);
   // Says what is out of place. If `confirmed`, that goes home now, whatever the pod's wait.
   Imbalance rebalance(Lives lives, bool confirmed);
 

@@ -7,6 +7,7 @@
 #include "pod/leading/last_copies.h"
 #include "pod/leading/log_settings.h"
 #include "pod/leading/recovery.h"
+#include "pod/map_records.h"
 
 namespace tenure::pod {
 namespace {
@@ -37,7 +38,10 @@ GroupState::Term::Term(GroupState& group_state, consensus::TakeoverPlan plan)
             const Epoch ticked = latest_sign(context, *campaign.last_pre_vote(), recover_after);
             return last_epoch_at_risk(context, ledger.table(), ticked);
           },
-          group_state.context_.layout.shape().keeps_sets),
+          [&layout = group_state.context_.layout, group = group_state.group()](
+              ownership::Table& table, Epoch through) {
+            write_off(layout, group, table, through);
+          }),
       leader(group_state, ledger, std::move(plan)),
       assigner(group_state.context_, group_state.services_.membership,
                group_state.services_.eligibility, group_state.group(), ledger.table(),
@@ -324,8 +328,8 @@ GroupStatus GroupState::status_as_leader() const {
   status.shards_failed_over = term()->request_queue.shards_failed_over();
   if (status.trouble.empty() && logged_map() > context_.layout.map().version) {
     status.trouble = fmt::format(
-        "its leader lacks version {} of the pod map, and so drains and moves home wait. Bring "
-        "back the map's memories, or make a change with --restart-map",
+        "its leader lacks version {} of the pod map, which its log has followed. Bring back the "
+        "map's memories, or make a change with --restart-map",
         logged_map());
   }
   status.needs_old_members = term()->leader.needs_old_members();

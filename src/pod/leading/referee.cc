@@ -2,12 +2,13 @@
 
 #include "base/planted.h"
 #include "ownership/placer.h"
-#include "ownership/set_request.h"
+#include "pod/leading/answers.h"
 
 namespace tenure::pod {
 namespace {
 
 using ownership::Assignment;
+using Source = ownership::CandidateStore::Source;
 
 // Each stays in the checkpoints until its epoch has settled.
 constexpr size_t kMostRefusals = 1 << 16;
@@ -18,20 +19,20 @@ bool Referee::is_too_far(Epoch epoch) const {
   return epoch > std::max(ticks_.furthest(), table_.settled());
 }
 
-bool Referee::lacks_map_for(const ProposeRequest& request) const {
-  return candidacy_.is_behind() || request.map_version > layout_.map().version;
+bool Referee::awaits_roster(const ProposeRequest& request) const {
+  return request.map_version > table_.roster().map_version;
 }
 
 bool Referee::may_decide_at_once(const ProposeRequest& request, uint32_t entry) const {
   const Assignment proposal = request.proposals[entry];
-  if (lacks_map_for(request) || table_.is_refused(request.epoch, proposal)) return false;
+  if (awaits_roster(request) || table_.is_refused(request.epoch, proposal)) return false;
   if (overlooks_loss(request, entry)) return false;
   const ServerId server(proposal.value.primary);
-  const bool is_serving = server.value < layout_.servers() && layout_.is_serving(server);
-  if (is_left_out(table_, proposal.index, proposal.value.primary)) {
-    return planted(Bug::kAtOnceIgnoresSet);
+  if (is_outsider(proposal)) {
+    const bool has_set = table_.chosen().version_of(proposal.index) > 0;
+    return planted(has_set ? Bug::kAtOnceIgnoresSet : Bug::kAtOnceIgnoresList);
   }
-  return (is_serving && !is_outsider(request, proposal)) || planted(Bug::kAtOnceIgnoresMap);
+  return planted(Bug::kGoByOldMap) ? layout_.is_serving(server) : table_.roster().serves(server);
 }
 
 std::vector<std::span<const Assignment>> Referee::admitted(const ProposeRequest& request) const {
@@ -51,11 +52,11 @@ std::optional<std::vector<Assignment>> Referee::refusals_in(const ProposeRequest
   std::vector<Assignment> refusals;
   for (const Assignment proposal : request.proposals) {
     if (can_never_win(request.epoch, proposal)) continue;
-    if (is_too_far(request.epoch) || !is_outsider(request, proposal)) return std::nullopt;
+    if (is_too_far(request.epoch) || !is_outsider(proposal)) return std::nullopt;
     if (table_.early_value(request.epoch, proposal.index) || planted(Bug::kRefuseWhilePending)) {
       continue;
     }
-    if (!candidacy_.is_as_born(proposal.index)) return std::nullopt;
+    if (table_.chosen().source_of(proposal.index) != Source::kDrawn) return std::nullopt;
     refusals.push_back(proposal);
   }
   return refusals;
@@ -69,11 +70,10 @@ std::vector<uint32_t> Referee::refused(const ProposeRequest& request, const Valu
   std::vector<uint32_t> entries;
   for (uint32_t entry = 0; entry < request.proposals.size(); ++entry) {
     const Assignment proposal = request.proposals[entry];
-    const bool is_refused =
-        std::ranges::binary_search(answer.undecided, entry)
-            ? can_never_win(request.epoch, proposal) ||
-                  (planted(Bug::kRefuseWhilePending) && is_outsider(request, proposal))
-            : answer.values[entry] != proposal.value && is_outsider(request, proposal);
+    const bool is_refused = std::ranges::binary_search(answer.undecided, entry)
+                                ? can_never_win(request.epoch, proposal) ||
+                                      (planted(Bug::kRefuseWhilePending) && is_outsider(proposal))
+                                : answer.values[entry] != proposal.value && is_outsider(proposal);
     if (is_refused) entries.push_back(entry);
   }
   return entries;
@@ -84,13 +84,10 @@ bool Referee::overlooks_loss(const ProposeRequest& request, uint32_t entry) cons
          request.known_loss(entry) != table_.last_loss()->lost_through;
 }
 
-bool Referee::is_outsider(const ProposeRequest& request, Assignment proposal) const {
+bool Referee::is_outsider(Assignment proposal) const {
   const int32_t primary = proposal.value.primary;
-  if (primary == ownership::kNoPrimary) return false;
-  if (lacks_map_for(request) || proposal.index >= candidacy_.known_shards()) {
-    return is_left_out(table_, proposal.index, primary);
-  }
-  return !ownership::is_among(candidacy_.of(proposal.index), primary);
+  return primary != ownership::kNoPrimary &&
+         !ownership::is_among(candidates_of(layout_, group_, table_, proposal.index), primary);
 }
 
 // Epochs beyond the pod's century have no ticks of their own, and so never come near.

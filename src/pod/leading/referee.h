@@ -1,7 +1,6 @@
 #pragma once
 
 #include "pod/core/messages.h"
-#include "pod/leading/candidacy.h"
 #include "pod/leading/ticks.h"
 
 namespace tenure::pod {
@@ -12,11 +11,11 @@ namespace tenure::pod {
 class Referee {
  public:
   Referee(const Layout& layout, GroupId group, const ownership::Table& table, const Ticks& ticks)
-      : layout_(layout), table_(table), ticks_(ticks), candidacy_(layout, group, table) {}
+      : layout_(layout), group_(group), table_(table), ticks_(ticks) {}
 
   bool is_too_far(Epoch epoch) const;
-  // Whether the log, or the process that took the call, knows of a newer map than this one's.
-  bool lacks_map_for(const ProposeRequest& request) const;
+  // Whether the process that took the call knows of a map that the log has yet to follow.
+  bool awaits_roster(const ProposeRequest& request) const;
   // Of an instance that is undecided.
   bool may_decide_at_once(const ProposeRequest& request, uint32_t entry) const;
   // The runs of its proposals that a seal or a failover may consider.
@@ -35,14 +34,14 @@ class Referee {
   // Whether it would end its shard's wait after a loss of which its maker does not know. It is only
   // passed over: the wait may have ended when another try comes.
   bool overlooks_loss(const ProposeRequest& request, uint32_t entry) const;
-  // Whether its server is known not to be a candidate.
-  bool is_outsider(const ProposeRequest& request, ownership::Assignment proposal) const;
+  // Whether its server is not a candidate.
+  bool is_outsider(ownership::Assignment proposal) const;
   bool can_never_win(Epoch epoch, ownership::Assignment proposal) const;
 
   const Layout& layout_;
+  const GroupId group_;
   const ownership::Table& table_;
   const Ticks& ticks_;
-  const Candidacy candidacy_;
 };
 
 }  // namespace tenure::pod

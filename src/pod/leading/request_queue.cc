@@ -4,6 +4,7 @@
 #include "base/planted.h"
 #include "pod/leading/answers.h"
 #include "pod/leading/last_copies.h"
+#include "pod/map_records.h"
 
 namespace tenure::pod {
 namespace {
@@ -62,7 +63,6 @@ RequestQueue::RequestQueue(const Context& context, const LeaderServices& service
       batcher_(services.batcher),
       observer_(services.observer),
       proposers_(services.proposers),
-      notices_posted_by_(services.notices_posted_by),
       group_(group),
       leader_(leader),
       table_(ledger.table()),
@@ -74,8 +74,10 @@ RequestQueue::RequestQueue(const Context& context, const LeaderServices& service
                std::bind_front(&RequestQueue::respond, this)) {}
 
 void RequestQueue::take(Incoming incoming) {
-  if (!is_valid(incoming.query.request, context_.layout.shards_in(group_))) return;
-  shards_ = std::max(shards_, context_.layout.shards_in(group_));
+  const uint32_t shards =
+      std::max<size_t>(context_.layout.shards_in(group_), table_.values().size());
+  if (!is_valid(incoming.query.request, shards)) return;
+  shards_ = std::max(shards_, shards);
   if (!held_.insert(key_of(incoming)).second) {
     if (history_.is_held_up(incoming)) batcher_.respond(incoming, Delayed{});
     return;
@@ -123,6 +125,7 @@ Instant RequestQueue::advance() {
   note_progress();
   note_failovers();
   note_map();
+  note_roster();
   if (leader_.idle()) {
     shards_failed_over_ += std::exchange(shards_failing_over_, 0);
     for (Incoming& incoming : std::exchange(in_record_, {})) unjudged_.push(std::move(incoming));
@@ -177,11 +180,23 @@ void RequestQueue::note_failovers() {
   }
 }
 
-// Proposals at once and lists may have been waiting for this map.
 void RequestQueue::note_map() {
   const uint64_t version = context_.layout.map().version;
   if (std::exchange(map_noted_, version) == version) return;
   judge_held_again();
+}
+
+bool RequestQueue::awaits_roster(const Request& request) const {
+  const bool needs_lists =
+      is_about_sets(request) || std::holds_alternative<RebalanceRequest>(request);
+  return needs_lists && lacks_old_lists(context_.layout, table_);
+}
+
+// Proposals at once may have been waiting for this roster too.
+void RequestQueue::note_roster() {
+  const uint64_t version = table_.roster().map_version;
+  if (std::exchange(roster_noted_, version) == version) return;
+  std::ranges::move(std::exchange(awaiting_roster_, {}), std::back_inserter(unsorted_));
   for (auto& [epoch, held] : awaiting_seal_) {
     const auto at_once = std::ranges::stable_partition(held, std::not_fn(is_at_once));
     std::ranges::move(at_once, std::back_inserter(unsorted_));
@@ -286,7 +301,9 @@ void RequestQueue::sort(Incoming incoming) {
   }
 
   const auto* propose = std::get_if<ProposeRequest>(&request);
-  if (std::holds_alternative<ChangeSetsRequest>(request)) {
+  if (awaits_roster(request)) {
+    awaiting_roster_.push_back(std::move(incoming));
+  } else if (std::holds_alternative<ChangeSetsRequest>(request)) {
     unjudged_.push(std::move(incoming));
   } else if (propose) {
     sort_proposal(std::move(incoming));
@@ -327,7 +344,7 @@ void RequestQueue::sort_at_once(Incoming incoming) {
   });
   if (has_any_to_decide) {
     at_once_.push(std::move(incoming));
-  } else if (!values.undecided.empty() && referee_.lacks_map_for(propose)) {
+  } else if (!values.undecided.empty() && referee_.awaits_roster(propose)) {
     await_seal(std::move(incoming));
   } else {
     respond(incoming, std::move(values));
@@ -355,8 +372,7 @@ void RequestQueue::answer_confirmed(Incoming incoming) {
     watch->epoch = table_.settled() + (table_.is_decision() ? 0 : 1);
     sort(std::move(incoming));
   } else if (const auto* rebalance = std::get_if<RebalanceRequest>(&request)) {
-    respond(incoming, assigner_.is_behind() ? Reply(Unavailable{})
-                                            : assigner_.rebalance(rebalance->confirmed));
+    respond(incoming, assigner_.rebalance(rebalance->confirmed));
   } else if (const auto* get = std::get_if<GetSetsRequest>(&request)) {
     respond(incoming, sets_of(context_.layout, group_, table_, *get));
   } else if (const auto* change = std::get_if<ChangeSetsRequest>(&request)) {

@@ -47,6 +47,8 @@ class RequestQueue {
   void note_progress();
   void note_failovers();
   void note_map();
+  void note_roster();
+  bool awaits_roster(const Request& request) const;
   void await_seal(Incoming incoming);
   void answer_with_failovers(Incoming incoming);
   FairQueue& queue_for(const Incoming& incoming);
@@ -89,7 +91,6 @@ class RequestQueue {
   Batcher& batcher_;
   Observer& observer_;
   Proposers& proposers_;
-  const std::function<Instant()> notices_posted_by_;
   GroupId group_;
   consensus::Leader& leader_;
   const ownership::Table& table_;
@@ -102,6 +103,7 @@ class RequestQueue {
   Ticks ticks_;
   const Referee referee_{context_.layout, group_, table_, ticks_};
   uint64_t map_noted_ = context_.layout.map().version;
+  uint64_t roster_noted_ = 0;
   Epoch settled_;
   Duration settle_time_{};
   uint64_t settled_by_map_ = 0;
@@ -123,6 +125,7 @@ class RequestQueue {
   std::vector<Incoming> unsorted_;
   FairQueue unjudged_;               // These take a pass over their entries to sort.
   std::vector<Incoming> too_early_;  // Proposals that are sorted again after the next seal.
+  std::vector<Incoming> awaiting_roster_;
   std::map<Epoch, std::vector<Incoming>> awaiting_seal_;
   // There is an answer for those in these four. They are answered a slice at a time, in this order.
   FairQueue watchers_;              // Of the newest epoch's changes, or of failovers.

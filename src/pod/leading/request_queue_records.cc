@@ -6,6 +6,7 @@
 #include "base/planted.h"
 #include "pod/leading/answers.h"
 #include "pod/leading/request_queue.h"
+#include "pod/map_records.h"
 
 namespace tenure::pod {
 namespace {
@@ -66,14 +67,12 @@ Instant RequestQueue::seals_from() const {
                                                          : opens_at_;
 }
 
-// The map's version goes first, so that no later leader can take an older one for the newest. It
-// follows the notices, so that a leader who finds the version finds the map.
+// A log of format 2 may rest on lists that only a newer map has. Nothing is decided without them.
 std::optional<Instant> RequestQueue::follow_map() {
-  const PodMap& map = context_.layout.map();
-  shards_ = std::max(shards_, context_.layout.shards_in(group_));
-  if (map.version > table_.map_version()) {
-    if (const Instant due = notices_posted_by_(); due > context_.now()) return due;
-    append(assigner_.map_record());
+  if (const auto change = next_record_from(context_.layout, group_, table_)) {
+    append(*change);
+  } else if (lacks_old_lists(context_.layout, table_)) {
+    return context_.now() + context_.pace.beat;
   } else if (table_.values().size() < shards_) {
     append(ownership::Growth{shards_});
   }

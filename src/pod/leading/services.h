@@ -24,7 +24,6 @@ struct LeaderServices {
   Observer& observer;
   std::map<GroupId, consensus::Waits>& waits;
   Watermarks& watermarks;
-  std::function<Instant()> notices_posted_by;  // As in MapCache.
 };
 
 }  // namespace tenure::pod

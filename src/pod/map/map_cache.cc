@@ -87,14 +87,8 @@ void MapCache::tend_notices(CellId cell, bool responsible) {
                          (!responsible || *notice.version == version());
     if (settled || context_.now() < notice.busy_until) continue;
     notice.busy_until = context_.now() + context_.tuning.timeout;
-    notice.may_be_written = responsible;
     read_heads(memory, responsible);
   }
-}
-
-Instant MapCache::notices_posted_by() const {
-  const auto is_due = [](const auto& entry) { return entry.second.may_be_written; };
-  return std::ranges::any_of(notices_, is_due) ? adopted_at_ + context_.pace.reply_wait : kLongAgo;
 }
 
 void MapCache::read_heads(ServerId memory, bool responsible) {
@@ -111,7 +105,6 @@ void MapCache::read_heads(ServerId memory, bool responsible) {
           const Head newest = (*heads)[second];
           notices_[memory].version = newest.version;
           notices_[memory].busy_until = kLongAgo;
-          notices_[memory].may_be_written = false;
           if (newest.version > version() || (responsible && newest.version == version())) {
             read_map(memory, second ? Region::kBuffer1 : Region::kBuffer0, newest, responsible);
           } else if (responsible && newest.version < map_for_notices().version) {

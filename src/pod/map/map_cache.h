@@ -21,15 +21,13 @@ class MapCache {
 
   bool has_heard_of_newer() const { return wanted_ > version(); }
   void hear_of(uint64_t version, ServerId from);
-  // A group of this cell cannot do without that version, so the notices there are read at once.
+  // The log of a group of this cell has followed that version, so the notices there are read at
+  // once.
   void seek(uint64_t version, CellId cell);
   void take(const Path& from, const MapNews& news);
   // Once a beat for each cell where this process has a place. If it is `responsible` for the cell,
   // or whoever is has not done so in time, it also brings the notices there up to date.
   void tend_notices(CellId cell, bool responsible);
-  // By when the writes that put a new map in those notices will be on their way, unless a memory is
-  // slow. What is posted after them reaches each memory after them.
-  Instant notices_posted_by() const;
 
  private:
   struct Head {
@@ -42,7 +40,6 @@ class MapCache {
     Incarnation incarnation;
     std::optional<uint64_t> version;  // Empty until it has been read.
     Instant busy_until = kLongAgo;
-    bool may_be_written = false;  // Once the read that is under way has been answered.
   };
 
   void read_heads(ServerId memory, bool responsible);

@@ -2,6 +2,7 @@
 
 #include "base/clock.h"
 #include "fabric/disk/log_loader.h"
+#include "pod/map_records.h"
 
 namespace tenure::backup {
 namespace {
@@ -20,9 +21,9 @@ Result<EpochBump> plan_for(const Contents& contents, Epoch after) {
 // As after a recovery, a checkpoint writes off what is unknown and starts a branch, so that history
 // which was lost before it is held against no memory.
 consensus::Record record_of_loss(const LogId& log, const Contents::Group& group, Epoch through,
-                                 bool keeps_sets) {
+                                 const pod::Layout& layout) {
   ownership::Table table = group.table;
-  table.write_off(through, keeps_sets);
+  pod::write_off(layout, log.group, table, through);
   const Bytes state = table.snapshot();
   const uint64_t mark = table.settled().value;
   const Bytes payload =
@@ -128,16 +129,21 @@ Result<Restoration> prepare_restore(const Contents& contents, Epoch after) {
   restoration.plan.lineage = epoch_bump->lineage;
   restoration.plan.genesis = epoch_bump->genesis;
   restoration.plan.format = restoration.past.map.format = pod::kNewestFormat;
-  // No leader would go by a map that is older than its log's, and no other will come.
+  // No log would follow a map that is older than its own, and no other will come.
   for (const Contents::Group& group : contents.groups) {
     uint64_t& version = restoration.past.map.version;
     version = std::max(version, group.table.map_version());
   }
   move_addresses(restoration.past.map, restoration.plan);
   restoration.past.has_archives = contents.has_archives;
-  restoration.past.last_record = [&contents, through = epoch_bump->lost_through](const LogId& log) {
-    return record_of_loss(log, contents.groups[log.group.value], through,
-                          contents.pod.options.sets);
+  // Contents::read has made the same layout.
+  const auto layout =
+      pod::Layout::make(contents.pod.shape()).and_then([&](const pod::Layout& first) {
+        return first.with(restoration.past.map);
+      });
+  restoration.past.last_record = [&contents, layout,
+                                  through = epoch_bump->lost_through](const LogId& log) {
+    return record_of_loss(log, contents.groups[log.group.value], through, layout.value());
   };
   restoration.past.write_logs = [&contents](const pod::Layout& layout,
                                             std::span<const disk::Site> sites) {

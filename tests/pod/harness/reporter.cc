@@ -129,7 +129,12 @@ void Reporter::report(GroupId group, const ownership::Change& change) {
           },
           [&](const Failovers& failovers) { report_all("failover into", failovers.moves); },
           [&](const std::vector<Early>& earlies) { report_all("decided ahead for", earlies); },
-          [](const MapVersion&) {},
+          [](const OldMapRecord&) {}, [](const Roster&) {},
+          [&](const NewLists&) { transcript_.list("record: lists in group(s) {}", group.value); },
+          [&](const Retirement&) {
+            transcript_.list("record: retirement in group(s) {}", group.value);
+          },
+          [&](Eviction) { transcript_.list("record: eviction in group(s) {}", group.value); },
           [&](const Refusals& refusals) { report_all("refused for", refusals.proposals); },
           [&](const ownership::EndedDoubts& ended) {
             transcript_.say(

@@ -1,0 +1,64 @@
+#pragma once
+
+#include "ownership/lists.h"
+
+namespace tenure::ownership {
+
+// The candidates that somebody has chosen for one group's shards, by index: operators' lists and
+// primaries' sets alike. All servers lie in one column, so a change costs by its own length.
+//
+// A shard's source only rises, and so does its number for as long as its source stays.
+class CandidateStore {
+ public:
+  enum class Source : uint8_t {
+    kDrawn,  // Nobody has chosen any, so they follow from the pod's seed.
+    kList,   // An operator's. The number is the ticket of the change.
+    kSet,    // The copies that are in sync. The number is the set's version.
+  };
+
+  // Every index from this one on is kDrawn.
+  uint32_t size() const { return sources_.size(); }
+  bool empty() const { return sources_.empty(); }
+  Source source_of(uint32_t index) const {
+    return index < size() ? sources_[index] : Source::kDrawn;
+  }
+  // In order of preference, and valid until the next change. Empty: any server, or drawn.
+  std::span<const ServerId> servers_of(uint32_t index) const {
+    if (index >= size()) return {};
+    return std::span(servers_).subspan(starts_[index], lengths_[index]);
+  }
+  // How often the shard's set has been changed. 0: it has none.
+  uint64_t version_of(uint32_t index) const {
+    return source_of(index) == Source::kSet ? numbers_[index] : 0;
+  }
+  // A set outranks every list, and a list outranks those with earlier tickets.
+  bool takes_list(uint32_t index, uint64_t ticket) const;
+
+  // Does nothing unless takes_list().
+  void put_list(uint32_t index, uint64_t ticket, std::span<const ServerId> servers);
+  void put_set(uint32_t index, uint64_t version, std::span<const ServerId> servers);
+
+ private:
+  friend struct Codec<CandidateStore>;
+
+  void put(uint32_t index, Source source, uint64_t number, std::span<const ServerId> servers);
+  void resize(size_t shards);
+  void compact();
+
+  std::vector<Source> sources_;
+  std::vector<uint64_t> numbers_;
+  std::vector<uint32_t> starts_;
+  std::vector<uint8_t> lengths_;
+  std::vector<ServerId> servers_;
+  size_t in_use_ = 0;  // The rest of servers_ is left over from lists that have been replaced.
+};
+
+}  // namespace tenure::ownership
+
+// A count, and then for each index its length and source in one byte. Unless it is drawn, there
+// follow its number, as the difference from the last of that source, and its servers.
+template <>
+struct tenure::Codec<tenure::ownership::CandidateStore> {
+  static void put(Bytes& out, const ownership::CandidateStore& store);
+  static void get(Reader& in, ownership::CandidateStore& store);
+};

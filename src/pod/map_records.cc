@@ -1,0 +1,73 @@
+#include "pod/map_records.h"
+
+#include <algorithm>
+
+namespace tenure::pod {
+namespace {
+
+constexpr size_t kMostOldListsInRecord = 1 << 14;
+
+ownership::NewLists missing_old_lists(const Layout& layout, GroupId group,
+                                      const ownership::CandidateStore& chosen) {
+  using Source = ownership::CandidateStore::Source;
+  const ownership::Choices& old = layout.map().candidates;
+  ownership::NewLists missing{layout.map().version};
+  for (size_t place = 0; place < old.shards.size() && missing.lists.size() < kMostOldListsInRecord;
+       ++place) {
+    if (layout.group_of_shard(old.shards[place]) != group) continue;
+    const uint32_t index = layout.index_of_shard(old.shards[place]);
+    const bool has_it =
+        chosen.source_of(index) == Source::kList &&
+        std::ranges::equal(chosen.servers_of(index), old.find(old.shards[place]).value());
+    if (!has_it && chosen.takes_list(index, missing.ticket))
+      missing.lists.add(index, old.find(old.shards[place]).value());
+  }
+  return missing;
+}
+
+}  // namespace
+
+ownership::Roster roster_of(const PodMap& map) {
+  ownership::Roster roster{map.version, static_cast<uint32_t>(map.servers.size())};
+  for (ServerId id; id.value < roster.servers; ++id) {
+    const ownership::Roster::Entry entry{id, static_cast<ownership::Standing>(map.standing_of(id)),
+                                         map.awaits_swap(id)};
+    if (entry != ownership::Roster::Entry{id}) roster.exceptions.push_back(entry);
+  }
+  return roster;
+}
+
+std::optional<ownership::Change> next_record_from(const Layout& layout, GroupId group,
+                                                  const ownership::Table& table) {
+  const PodMap& map = layout.map();
+  if (map.version < table.map_version()) return std::nullopt;
+  if (map.version > table.roster().map_version) {
+    ownership::NewLists missing = missing_old_lists(layout, group, table.chosen());
+    if (!missing.lists.empty()) return missing;
+    return roster_of(map);
+  }
+  if (table.values().size() < layout.shards_in(group)) {
+    return ownership::Growth{layout.shards_in(group)};
+  }
+  return std::nullopt;
+}
+
+bool lacks_old_lists(const Layout& layout, const ownership::Table& table) {
+  const uint64_t followed = table.roster().map_version;
+  return followed < table.map_version() ||
+         (followed < layout.map().version && layout.candidates().any_chosen());
+}
+
+void write_off(const Layout& layout, GroupId group, ownership::Table& table, Epoch through) {
+  const PodMap& map = layout.map();
+  while (const auto change = next_record_from(layout, group, table)) table.apply(*change);
+  if (map.version >= table.map_version()) {
+    // A Retirement may have been lost too, and the next map may rest on it.
+    ownership::Roster roster = roster_of(map);
+    roster.retire(roster.leaving());
+    table.apply(ownership::Change(std::move(roster)));
+  }
+  table.write_off(through, layout.shape().keeps_sets);
+}
+
+}  // namespace tenure::pod
