@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "base/clock.h"
+#include "cli/remote/beginning.h"
 #include "cli/remote/diagnosis.h"
 #include "cli/remote/key_survey.h"
 #include "cli/remote/output.h"
@@ -121,8 +122,11 @@ client::Reply<v1::StatusResponse> whole_status(client::Client& client) {
   }
 }
 
-std::vector<Finding> examine(const v1::StatusResponse& status, const client::Options& options) {
-  std::vector<Finding> findings = diagnose(status);
+std::vector<Finding> examine(const v1::StatusResponse& status, const client::Options& options,
+                             const std::string& dir = "") {
+  // These come first, since they are the cause of what the status shows.
+  std::vector<Finding> findings = survey_first_folders(status, options, folder_of(dir));
+  std::ranges::move(diagnose(status), std::back_inserter(findings));
   std::ranges::move(survey_keys(status, options), std::back_inserter(findings));
   return findings;
 }
@@ -130,7 +134,7 @@ std::vector<Finding> examine(const v1::StatusResponse& status, const client::Opt
 Exit run(Target target) {
   const auto status = whole_status(target.client);
   if (!status) return complain(status.error());
-  const std::vector<Finding> findings = examine(*status, target.client.options());
+  const std::vector<Finding> findings = examine(*status, target.client.options(), target.dir);
   target.json ? print_json(report_on(*status, findings)) : print_for_person(*status, findings);
   return findings.empty() ? Exit::kOk : Exit::kFailed;
 }

@@ -6,11 +6,13 @@
 #include <future>
 
 #include "fabric/disk/file_store.h"
+#include "fabric/disk/first_folder.h"
 #include "fabric/host_driver.h"
 #include "pod/pod_map.h"
 #include "server/config/version.h"
 #include "server/daemon/daemon.h"
 #include "server/daemon/dismissal.h"
+#include "server/daemon/first_start.h"
 #include "server/daemon/log.h"
 
 namespace tenure::server {
@@ -74,9 +76,15 @@ Result<> serve(const Config& config) {
       [&] { return fabric::HostDriver::open(fabric_config(config, Half::kMemory)); });
   if (!opened) return tl::unexpected(opened.error());
   fabric::HostDriver& driver = **opened;
-  const StopOnSignals stopper([&] { driver.stop(); });
+  std::atomic<bool> stopping = false;
+  const StopOnSignals stopper([&] {
+    stopping = true;
+    driver.stop();
+  });
 
   const PodOptions& options = config.pod.options;
+  // Only a local pod has that file, and its memories were formatted in place.
+  const bool must_have_begun = config.server.fault_control.empty();
   const disk::Site site{config.pod.id,
                         config.server.id,
                         config.server.memory_dir,
@@ -84,7 +92,12 @@ Result<> serve(const Config& config) {
                         std::make_shared<disk::SyncTimer>([&] { return driver.sync_delay(); }),
                         config.server.archive_dir,
                         config.server.archive_keep_mib << 20,
-                        memory::Space(pod::kMapGroup.value)};
+                        memory::Space(pod::kMapGroup.value),
+                        must_have_begun};
+  if (must_have_begun || disk::waits_to_begin(site)) {
+    Result<> begun = await_beginning(config.server, site, stopping);
+    if (!begun || disk::waits_to_begin(site)) return begun;
+  }
   DiskAlarm alarm;
   const auto wake = [&] {
     driver.wake();

@@ -43,7 +43,7 @@ Result<> await_beginning(const ServerFile& server, const disk::Site& site,
     const Result<Descriptor> posted = StartNotice{ticket, had_begun}.post(server);
     if (!posted) return tl::unexpected(posted.error());
     wait_with(ticket, server, site, stopping);
-    if (stopping) return {};
+    if (stopping && disk::waits_to_begin(site)) return {};
   }
   return disk::finish_beginning(site).map([&] {
     // A full ram_dir must not keep a memory down for the sake of a notice.

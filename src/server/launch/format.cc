@@ -6,8 +6,10 @@
 #include "base/clock.h"
 #include "fabric/disk/file.h"
 #include "fabric/disk/file_store.h"
+#include "fabric/disk/first_folder.h"
 #include "pod/core/pace.h"
 #include "pod/format.h"
+#include "server/config/beginning.h"
 #include "server/daemon/kept_file.h"
 #include "server/launch/certificates.h"
 #include "server/launch/new_folder.h"
@@ -92,8 +94,13 @@ Result<> write_pod(const PodFile& pod, const pod::Layout& layout, const Path& ou
     });
   };
   nlohmann::ordered_json clients = pod_json(pod, secrets);
+  Unbegun unbegun;
   for (size_t i = folders.size(); i-- > 0;) {
-    if (layout.is_removed(ServerId(i))) clients["servers"].erase(i);
+    if (layout.is_removed(ServerId(i))) {
+      clients["servers"].erase(i);
+    } else {
+      unbegun.servers[ServerId(i)] = kNoTicket;
+    }
   }
   // No daemon starts without pod.toml, so none can start from a memory that is half written.
   return format_servers(layout, common, folders, false, past)
@@ -102,6 +109,7 @@ Result<> write_pod(const PodFile& pod, const pod::Layout& layout, const Path& ou
         return write_file(out / kAdminTokenFile, secrets.token(Role::kAdmin) + "\n",
                           Readers::kOwner);
       })
+      .and_then([&] { return unbegun.write(out); })
       .and_then([&] { return write_pod_json(out, clients); });
 }
 
@@ -132,7 +140,9 @@ Result<> format_servers(const pod::Layout& layout, const ServerFile& common,
     const auto cell = layout.servers_in(layout.cell_of(server.id));
     server.cell.assign(cell.begin(), cell.end());
     if (past) server.map_file = "map";
-    sites[i] = {layout.shape().pod, server.id, folders[i] / server.memory_dir,
+    const Path memory_dir = folders[i] / server.memory_dir;
+    sites[i] = {layout.shape().pod, server.id,
+                run_here ? memory_dir : disk::first_folder(memory_dir),
                 run_here ? server.witness() : Path()};
     if (!server.archive_dir.empty()) sites[i].archive = folders[i] / server.archive_dir;
     return write_file(folders[i] / "server.toml", server.to_toml())

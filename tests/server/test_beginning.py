@@ -1,0 +1,189 @@
+"""A pod begins once, whichever of the steps of docs/deploy.md are repeated."""
+
+import json
+import shutil
+import signal
+import subprocess
+
+import pytest
+from harness import split_address
+from local_pod import PATIENCE_S, TENURE, eventually, tenure
+from machines import plan_for
+from ram import give_own_ram
+
+SERVERS = range(3)
+
+
+class Playbook:
+    """Unlike Machines, it copies the folders, and so can do that again."""
+
+    def __init__(self, top, ports, spawn):
+        self.top, self.dir, self.spawn, self.daemons = top, top / "pod", spawn, {}
+        addresses = [f"127.0.0.{2 + id}:{ports[id]}" for id in SERVERS]
+        (top / "plan.toml").write_text(plan_for(addresses, "timeout_ms = 1500"))
+        tenure("init", top / "plan.toml", "--out", self.dir)
+        self.reboot(SERVERS)
+
+    def machine(self, id):
+        return self.top / f"machine-{id}"
+
+    def copy(self, ids):
+        for id in ids:
+            shutil.copytree(self.dir / f"server-{id}", self.machine(id), dirs_exist_ok=True)
+
+    def start(self, ids):
+        for id in ids:
+            for half in "memory", "server":
+                config = self.machine(id) / "server.toml"
+                with open(self.top / f"{half}-{id}.log", "a") as log:
+                    command = [TENURE.with_name(f"tenure-{half}"), "--config", config]
+                    self.daemons[id, half] = self.spawn(command, stderr=log)
+
+    def deploy(self, ids):
+        self.copy(ids)
+        self.start(ids)
+
+    def reboot(self, ids):
+        """The daemons stop, and the next copy brings an empty ram_dir."""
+        for key in [key for key in self.daemons if key[0] in ids]:
+            self.daemons[key].terminate()
+            assert self.daemons.pop(key).wait(PATIENCE_S) == 0
+        for id in ids:
+            give_own_ram(self.dir / f"server-{id}/server.toml")
+
+    def reinstall(self, ids):
+        self.reboot(ids)
+        for id in ids:
+            shutil.rmtree(self.machine(id))
+        self.deploy(ids)
+
+    def run(self, *words, dir=None):
+        return tenure(*words, "--dir", dir or self.dir, check=False)
+
+    def begin(self, dir=None, timeout=PATIENCE_S):
+        return json.loads(self.run("begin", "--json", "--timeout", timeout, dir=dir).stdout)
+
+    def finds_second_copies(self, ids, dir=None):
+        eventually(lambda: self.begin(dir, 1)["second_copies"] == list(ids), "they are refused")
+
+    def decide(self):
+        propose = lambda: self.run("propose", 0, 1, "--tag", 77, "--json").stdout
+        return eventually(
+            lambda: [r for r in json.loads(propose() or "[]") if r["tag"] == 77], "77"
+        )
+
+    def read(self, decided):
+        done = self.run("read", 0, "--epoch", decided[0]["epoch"], "--json", "--timeout", 2)
+        return [(r["primary"], r["tag"]) for r in json.loads(done.stdout or "[]") if r["tag"]]
+
+    def becomes_well(self):
+        eventually(lambda: self.run("doctor").returncode == 0, "all is well")
+
+    def has_votes(self, id):
+        return (self.machine(id) / "memory/journal").exists()
+
+
+@pytest.fixture
+def playbook(pod, spawn, tmp_path):
+    pod.down()  # It lends its ports.
+    (tmp_path / "site").mkdir()
+    ports = [split_address(server["grpc"])[1] for server in pod.json["servers"]]
+    return Playbook(tmp_path / "site", ports, spawn)
+
+
+@pytest.fixture
+def decided(playbook):
+    playbook.deploy(SERVERS)
+    assert sorted(playbook.begin()["begun_now"]) == list(SERVERS)
+    return playbook.decide()
+
+
+def test_a_copy_over_running_servers_changes_nothing(playbook, decided):
+    playbook.copy(SERVERS)
+    assert playbook.run("begin").returncode == 0
+    playbook.reboot(SERVERS)
+    playbook.deploy(SERVERS)
+    eventually(lambda: playbook.read(decided) == [(1, 77)], "the value is kept")
+    playbook.becomes_well()
+
+
+def test_machines_that_are_all_reinstalled_serve_nothing_until_a_recovery(playbook, decided):
+    playbook.reinstall(SERVERS)
+    playbook.finds_second_copies(SERVERS)
+    assert playbook.run("begin").returncode == 1
+    assert playbook.run("read", 0, "--epoch", decided[0]["epoch"], "--timeout", 2).returncode == 1
+    assert not any(map(playbook.has_votes, SERVERS))
+    worst = json.loads(playbook.run("doctor", "--json").stdout)["findings"][0]
+    assert "second copy" in worst["what"] and "delete memory/first" in worst["remedy"]
+
+    for id in SERVERS:
+        shutil.rmtree(playbook.machine(id) / "memory/first")
+    eventually(lambda: "`tenure recover`" in playbook.run("doctor").stdout, "they are blank")
+    eventually(lambda: "refusing" in playbook.run("doctor").stdout, "the groups refuse")
+    assert playbook.run("read", 0, "--epoch", decided[0]["epoch"], "--timeout", 2).returncode == 1
+
+
+def test_one_reinstalled_machine_is_refilled_once_its_first_folder_is_deleted(playbook, decided):
+    playbook.reinstall([2])
+    eventually(lambda: "second copy" in playbook.run("doctor").stdout, "doctor says so")
+    shutil.rmtree(playbook.machine(2) / "memory/first")
+    playbook.becomes_well()
+    assert playbook.read(decided) == [(1, 77)]
+
+
+def test_an_old_copy_of_the_operators_folder_begins_nobody_beside_a_survivor(playbook, tmp_path):
+    old = shutil.copytree(playbook.dir, tmp_path / "old")
+    playbook.deploy(SERVERS)
+    playbook.decide()
+    playbook.reinstall([0, 1])
+    assert playbook.begin(old, 1)["folder_was_old_copy"]
+    playbook.reinstall([2])
+    playbook.finds_second_copies(SERVERS, old)
+    assert not any(map(playbook.has_votes, SERVERS))
+
+
+def test_a_server_that_is_down_at_the_first_start_begins_later(playbook):
+    playbook.deploy([0, 1])
+    eventually(lambda: playbook.begin(timeout=1)["outstanding"] == [2], "two have begun")
+    decided = playbook.decide()
+    playbook.deploy([2])
+    playbook.becomes_well()
+    assert "found=kept" in (playbook.top / "memory-2.log").read_text()
+    assert playbook.read(decided) == [(1, 77)] and not (playbook.dir / "unbegun").exists()
+
+
+@pytest.mark.parametrize("is_reinstalled", [False, True])
+def test_a_begin_that_is_broken_off_goes_on_only_with_the_same_hosts(
+    playbook, spawn, is_reinstalled
+):
+    playbook.deploy(SERVERS)
+    logs = [playbook.top / f"memory-{id}.log" for id in SERVERS]
+    eventually(lambda: all("waits_to_begin" in log.read_text() for log in logs), "they wait")
+    hosts = [playbook.daemons[id, "memory"] for id in SERVERS]
+    for host in hosts:
+        host.send_signal(signal.SIGSTOP)
+    begin = spawn([TENURE, "begin", "--dir", playbook.dir], stdout=subprocess.DEVNULL)
+    eventually(lambda: " 0\n" not in (playbook.dir / "unbegun").read_text(), "each has a ticket")
+    begin.kill()
+    for host in hosts:
+        host.send_signal(signal.SIGCONT)
+    if is_reinstalled:
+        playbook.reinstall(SERVERS)
+        playbook.finds_second_copies(SERVERS)
+    else:
+        assert playbook.run("begin").returncode == 0
+        playbook.decide()
+
+
+def test_only_the_operators_folder_and_an_admin_let_a_server_begin(playbook):
+    playbook.deploy(SERVERS)
+    pod = json.loads((playbook.dir / "pod.json").read_text())
+    outside = "--server", pod["servers"][0]["grpc"], "--ca-file", playbook.dir / "ca.pem"
+    doctor = lambda: tenure("doctor", *outside, "--token", pod["read_token"], check=False).stdout
+    eventually(lambda: "servers 0-2: the memory host has only" in doctor(), "all wait")
+    assert "`tenure begin --dir DIR`" in doctor()
+    refused = playbook.run("begin", "--token", pod["token"], "--timeout", 1)
+    assert refused.returncode == 1 and "admin token" in refused.stdout
+    assert not any(map(playbook.has_votes, SERVERS))
+    assert playbook.run("begin").returncode == 0
+    playbook.becomes_well()
