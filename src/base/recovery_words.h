@@ -1,5 +1,5 @@
-// How a RecoverResponse's `detail` begins when another server may do better. Servers of 0.2.0 say
-// it in no other way, so these words are a part of the API, and must never change.
+// How a RecoverResponse's `detail` begins when another server may do better. Both clients go by
+// that, so these words are a part of the API, and must never change.
 #pragma once
 
 #include <string_view>

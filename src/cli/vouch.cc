@@ -64,7 +64,7 @@ Waiting waiting_in(const Status& status, const std::vector<uint32_t>& servers,
   Waiting waiting;
   const auto is_named = [&](uint32_t id) { return std::ranges::count(servers, id) > 0; };
   for (const Status::Group& group : status.groups()) {
-    if (group.led() || group.whole_memories() > 0 || !group.filled().empty()) continue;
+    if (group.led()) continue;
     waiting.leaderless.push_back(group.id());
     if (group.leader() >= 0 || std::ranges::any_of(group.awaiting_vouch(), is_named)) {
       waiting.for_these.push_back(group.id());

@@ -11,7 +11,7 @@ namespace {
 
 // So that a proposal reaches its leader before the tick.
 constexpr Duration kTimeToPropose = 100ms;
-constexpr uint64_t kMaxTicksAhead = 64;  // One that is further away is unavailable.
+constexpr uint64_t kMaxTicksAhead = 64;  // One that is further away is refused.
 constexpr int kMostEpochsToPropose = 50;
 constexpr Duration kLookPause = 100ms;
 // A group that has had no leader for longer than both is down, and no proposal is in time for it.
@@ -24,16 +24,11 @@ struct Age {
   bool is_ahead = false;
 };
 
-// A leader of 0.2.0 does not say that it leads, but only a leader knows which are filled.
-bool is_led(const v1::StatusResponse::Group& group) {
-  return group.led() || !group.filled().empty();
-}
-
 // Of the time by which the shard's epochs tick.
 Age age_of(const v1::StatusResponse& pod, std::optional<uint32_t> shard) {
   const auto* group =
       shard && !pod.groups().empty() ? &pod.groups()[*shard % pod.groups_size()] : nullptr;
-  if (!group || !is_led(*group)) {
+  if (!group || !group->led()) {
     return {Duration(pod.pod_time_unix_ns() - pod.genesis_unix_ns()),
             pod.pod_time_unix_ns() > pod.memories_time_unix_ns()};
   }
@@ -45,7 +40,7 @@ Age age_of(const v1::StatusResponse& pod, std::optional<uint32_t> shard) {
 
 // The last epoch that a recovery or a restore gave up, until the group has sealed another. Or 0.
 uint64_t given_up_through(const v1::StatusResponse::Group& group) {
-  return is_led(group) && !group.sealed() && group.ahead_ms() == 0 ? group.settled_epoch() : 0;
+  return group.led() && !group.sealed() && group.ahead_ms() == 0 ? group.settled_epoch() : 0;
 }
 
 // Whether the group has one of the shards.

@@ -88,7 +88,7 @@ class KeepAlive::Caller : public std::enable_shared_from_this<Caller> {
     changed_.notify_all();
   }
 
-  // A call at another pod's server would end the run of that server's daemon, if it is of 0.2.0.
+  // Another pod's server answers UNAVAILABLE, and the daemon would go on calling it for ever.
   grpc::Status check_pod(v1::Tenure::Stub& stub) const {
     if (pod_.pod_id.empty()) return grpc::Status::OK;
     grpc::ClientContext context;

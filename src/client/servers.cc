@@ -13,7 +13,7 @@ namespace {
 constexpr Duration kGuessedPodTimeout = 60ms;
 constexpr Duration kReconnectEvery = 200ms;
 
-// The one by which `ahead` and `behind_ms` were measured. 0 from release 0.2.0, if it is not ready.
+// The one by which `ahead` and `behind_ms` were measured.
 Duration time_in(const v1::PingResponse& pod) {
   return Duration(std::max(pod.memories_time_unix_ns(), pod.guessed_time_unix_ns()));
 }
@@ -74,10 +74,10 @@ Duration Servers::lag_of(uint32_t group) const {
 // The server read the time at some moment since it was asked. A reply may have waited in the same
 // queue as the epochs, and must not hide their age. So the estimate begins with the earliest such
 // moment, and moves only as far as a reply proves it wrong. It goes by the server's uptime, since a
-// leap of the pod's time would pass for a reply that had waited less. Release 0.2.0 gives none.
+// leap of the pod's time would pass for a reply that had waited less.
 Instant Servers::note_time(size_t server, const v1::PingResponse& pod, Instant asked_at) {
   const Duration time = time_in(pod);
-  const Duration uptime = pod.uptime_ns() != 0 ? Duration(pod.uptime_ns()) : time;
+  const Duration uptime(pod.uptime_ns());
   if (uptime == 0ns) return clock_now();
   const auto [known, is_first] = started_at_.try_emplace(pod.server(), asked_at - uptime);
   // A server's first ping may have waited long for its connection.

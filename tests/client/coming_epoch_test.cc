@@ -49,14 +49,6 @@ TEST(ComingEpoch, GoesByTheClocksOfTheGroupsOwnMemories) {
   EXPECT_EQ(coming_epoch_in(pod, 1), 31);
 }
 
-TEST(ComingEpoch, IsThatOfAGroupWhoseLeaderRunsTheLastRelease) {
-  v1::StatusResponse pod = pod_with_epochs_of(200);
-  pod.set_pod_time_unix_ns(601'000'000'000);
-  pod.mutable_groups(0)->set_led(false);
-  pod.mutable_groups(0)->add_filled(0);
-  EXPECT_EQ(coming_epoch_in(pod, 0), 51);
-}
-
 TEST(ComingEpoch, IsBeyondThoseThatARecoveryGaveUp) {
   v1::StatusResponse pod = pod_with_epochs_of(200);
   pod.mutable_groups(1)->set_settled_epoch(113);

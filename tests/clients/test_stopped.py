@@ -247,15 +247,6 @@ def test_each_shard_has_a_coming_epoch_while_one_cell_is_ahead(make_pod):
         assert client.coming_epoch(8) < far < client.coming_epoch(0)
 
 
-def test_the_coming_epoch_is_that_of_a_group_whose_leader_runs_the_last_release(
-    client, monkeypatch
-):
-    now = {"pod_time_unix_ns": 600 * 10**9, "memories_time_unix_ns": 10 * 10**9}
-    status = pb.StatusResponse(epoch_ms=200, groups=[{"filled": [0]}], **now)
-    monkeypatch.setattr(client, "status", lambda: status)
-    assert client.coming_epoch(0) == 51
-
-
 @pytest.mark.parametrize("shard", [None, 0])
 def test_the_coming_epoch_waits_for_a_takeover_and_not_for_a_group_that_is_down(
     client, monkeypatch, shard

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from . import tenure_pb2 as pb
 
 _TIME_TO_PROPOSE_NS = 100_000_000  # So that a proposal reaches its leader before the tick.
-_MAX_TICKS_AHEAD = 64  # One that is further away is unavailable.
+_MAX_TICKS_AHEAD = 64  # One that is further away is refused.
 _MOST_EPOCHS_TO_PROPOSE = 50
 # A group that has had no leader for longer than both is down, and no proposal is in time for it.
 _LEAST_WAIT_FOR_LEADER_S = 1.0
@@ -43,21 +43,16 @@ def _groups(pod: pb.StatusResponse, shard: int | None) -> Sequence[int]:
     return range(len(pod.groups)) if shard is None else [shard % len(pod.groups)]
 
 
-def _is_led(group: pb.StatusResponse.Group) -> bool:
-    """A leader of 0.2.0 does not say that it leads, but only a leader knows which are filled."""
-    return group.led or bool(group.filled)
-
-
 def _given_up_through(pod: pb.StatusResponse, id: int) -> int:
     """The last epoch that a recovery or a restore gave up, until the group seals another. Or 0."""
     group: pb.StatusResponse.Group = pod.groups[id]
-    return group.settled_epoch if _is_led(group) and not group.sealed and not group.ahead_ms else 0
+    return group.settled_epoch if group.led and not group.sealed and not group.ahead_ms else 0
 
 
 def _age_of(pod: pb.StatusResponse, shard: int | None) -> tuple[int, bool]:
     """Of the time by which the shard's epochs tick, and whether that is a log's which is ahead."""
     group = None if shard is None else pod.groups[shard % len(pod.groups)]
-    if group is None or not _is_led(group):
+    if group is None or not group.led:
         is_ahead = pod.pod_time_unix_ns > pod.memories_time_unix_ns
         return pod.pod_time_unix_ns - pod.genesis_unix_ns, is_ahead
     if group.ahead_ms:

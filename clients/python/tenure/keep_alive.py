@@ -82,7 +82,7 @@ class KeepAlive:
             self._leaving.wait(min(self._period_s, _MOST_BETWEEN_CONNECTS_S))
 
     def _is_another_pod(self, channel: grpc.Channel) -> bool:
-        """A call there would end the run of that server's daemon, if it is of 0.2.0."""
+        """That one's server answers UNAVAILABLE, and would be called for ever."""
         if not self._link.pod_id:
             return False
         ping = channel.unary_unary(

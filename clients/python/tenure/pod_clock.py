@@ -24,7 +24,7 @@ class _Lag(NamedTuple):
 
 
 def _time_in(pod: pb.PingResponse) -> float:
-    """By which `ahead` and `behind_ms` were measured. 0 from release 0.2.0, if it is not ready."""
+    """By which `ahead` and `behind_ms` were measured."""
     return (pod.memories_time_unix_ns or pod.guessed_time_unix_ns) / 1e9
 
 
@@ -78,10 +78,10 @@ class PodClock:
         A reply may have waited in the same queue as the epochs, and must not hide their age. So the
         estimate begins with the earliest such moment, and moves only as far as a reply proves it wrong.
         It goes by the server's uptime, since a leap of the pod's time would pass for a reply that had
-        waited less. Release 0.2.0 gives none.
+        waited less.
         """
         time_s = _time_in(pod)
-        uptime_s = pod.uptime_ns / 1e9 or time_s
+        uptime_s = pod.uptime_ns / 1e9
         if not uptime_s:
             return time.monotonic()
         is_first = pod.server not in self._started_at

@@ -2,7 +2,7 @@
 
 namespace tenure::server {
 
-// The release and, if it was built in a git repository, the commit: such as 0.2.0+1a2b3c4.
+// The release and, if it was built in a git repository, the commit: such as 1.2.3+1a2b3c4.
 const char* program_version();
 
 }  // namespace tenure::server
