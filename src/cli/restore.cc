@@ -102,9 +102,10 @@ Result<> restore(const Flags& flags, const Contents& contents) {
     fmt::print(
         "\nRestored it as pod {}, which goes on at epoch {}. Note that for the next restore.\n"
         "The epochs between the backup and that one are unavailable for ever.\n"
-        "Candidates are as old as the backup, and so in doubt for every shard. A shard that has\n"
-        "a set has no primary until its data path proposes one that will compare all copies, or\n"
-        "you name the good ones with `tenure shards SHARD=SERVERS --force`.\n"
+        "Candidates are as old as the backup, and so in doubt. Unless the pod has `sets = false`,\n"
+        "no shard gets a primary by itself. If storage never calls SetCandidates, end that wait\n"
+        "with `tenure resume` once the pod runs. Otherwise let the data path compare its copies,\n"
+        "or name the good ones with `tenure shards SHARD=SERVERS --force`.\n"
         "Stop the original if it still runs, and give clients the new pod.json.\n\n",
         server::to_text(id), restoration->lost_through + 1);
     if (flags.out.empty()) return fmt::print("  tenure up --dir {}\n", flags.dir);

@@ -66,6 +66,7 @@ constexpr Planting kPlantings[] = {
     {"SetInOldTenure", Bug::kSetInOldTenure},
     {"SetAnyVersion", Bug::kSetAnyVersion},
     {"SetDespitePromise", Bug::kSetDespitePromise},
+    {"LossNamesShardsWithoutSets", Bug::kLossNamesShardsWithoutSets},
     {"SetDespitePassedOver", Bug::kSetDespitePassedOver},
     {"AtOnceIgnoresSet", Bug::kAtOnceIgnoresSet},
     {"ForgetSets", Bug::kForgetSets},

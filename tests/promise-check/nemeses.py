@@ -745,7 +745,11 @@ def cut_power(s, absent):
         s.fault("power", "server", rest, 300)
 
 
-@act(on_disk)
+def allows_one_absent(s):
+    return s.minority == 1 or s.args.rollbacks < s.minority
+
+
+@act(lambda s: on_disk(s) and allows_one_absent(s))
 def power_cut(s):
     """All come back, or all but one of each cell, who stays away beyond `replace_after_ms`."""
     cut_power(
@@ -761,6 +765,10 @@ def power_cut(s):
 def vouch(s):
     """Only a bare majority of some group comes back, and an operator vouches for the disks."""
     cut_power(s, s.rng.sample(list(s.group().memories), s.minority))
+    demand_with_vouches(s)
+
+
+def demand_with_vouches(s):
     done = threading.Event()
 
     def insist():
@@ -773,6 +781,13 @@ def vouch(s):
     finally:
         done.set()
         operator.join()
+
+
+@act(lambda s: on_disk(s) and not allows_one_absent(s))
+def power_cut_by_default(s):
+    """With `rollbacks` at a minority, all come back, or all but one, for whom the others are vouched for."""
+    cut_power(s, absent := s.rng.sample(list(s.group().memories), s.rng.choice([0, 1])))
+    demand_with_vouches(s) if absent else s.demand()
 
 
 @act()
@@ -1040,7 +1055,7 @@ def grow_in_storms(s):
     s.dismiss(guests)
 
 
-@act(lambda s: on_disk(s) and s.minority > 1)
+@act(lambda s: on_disk(s) and s.minority > 1 and allows_one_absent(s))
 def power_storm(s):
     """A storm in which machines lose power again and again, and one disk keeps coming back empty or old, as `rollbacks = 1` allows."""
     s.pod.save_copy(victim := s.rng.choice(s.group().memories))

@@ -72,7 +72,7 @@ def test_one_command_ends_the_wait_of_250000_shards_that_never_had_sets(make_pod
     assert (after.version, list(after.servers), after.in_doubt) == (0, drawn, False)
 
 
-def test_the_command_waits_for_the_lost_epochs_and_later_shards_need_none(pod):
+def test_the_command_waits_for_the_lost_epochs_and_its_word_outlasts_the_leaders(pod):
     pod.settles()
     recover_from_lost_disks(pod)
     assert "for 200 shards" in pod.cli("resume", "--confirm").stdout
@@ -111,14 +111,14 @@ def test_a_pod_without_sets_refuses_them_and_needs_no_word_after_a_loss(
     request = pb.SetCandidatesRequest(force=True, entries=[{"shard": 7, "servers": [1]}])
     with pytest.raises(grpc.RpcError, match="sets = false"):
         pod.call("SetCandidates", request)
-    _, value = pod.move(pod.shards, primary=4)
+    pod.move(pod.shards, primary=4)
     pod.cli("backup", tmp_path / "backup")
 
     restored, _ = restore(pod)
     assert NOBODY not in {primary for primary, _ in restored.settles()}
+    restored.cli("shards", "7=1", "--force")
+    assert restored.settles([7]) == [(1, 0)]
     recover_from_lost_disks(restored)
     assert "No shard is in doubt" in restored.cli("resume").stdout
     eventually(lambda: restored.cli("read", "0-199", check=False).returncode == 0, "it settles")
     assert NOBODY not in {primary for primary, _ in restored.settles()}
-    restored.cli("shards", "7=1", "--force")
-    assert restored.settles([7]) == [(1, 0)]
