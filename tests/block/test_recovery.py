@@ -161,3 +161,40 @@ def test_copies_in_doubt_that_have_one_version_and_differ_wait_for_an_operator(r
     rig.give_up_lost_disks()
     rig.mend()
     register.check()
+
+
+def test_a_volume_whose_first_set_is_lost_does_not_begin_blank(rig):
+    pod = rig.pod
+    pod.becomes_whole()
+    for memory in pod.memories[3:]:
+        memory.kill()
+    rig.start()
+    register = Register(rig, VOLUME)
+    rig.mend()
+    register.write()
+    make_the_pod_forget(rig, HOMES)
+    files = [rig.file(server, VOLUME) for server in HOMES]
+    for server, file in zip(HOMES, files):
+        file.rename(file.with_suffix(".away"))
+        rig.daemons[server].start()
+
+    def asks_for_the_disks():
+        assert all(rig.ask(server, VOLUME)[0] != DONE for server in HOMES)
+        return f"servers {HOMES} have empty files" in rig.log()
+
+    eventually(asks_for_the_disks, "it asks for the disks")
+    for server, file in zip(HOMES, files):
+        rig.daemons[server].kill()
+        file.with_suffix(".away").rename(file)
+    rig.mend()
+    register.check()
+
+
+def test_a_new_volume_in_doubt_begins_on_an_operators_word(rig):
+    rig.pod.becomes_whole()
+    make_the_pod_forget(rig, [])
+    rig.pod.cli("resume", VOLUME, "--confirm")
+    rig.start()
+    register = Register(rig, VOLUME)
+    register.write()
+    register.check()

@@ -6,7 +6,7 @@ import grpc
 
 from acts import COPY_IS_OLD_S
 from pod import memories
-from record import Recovery
+from record import DECIDED, NO_PRIMARY, Recovery
 from stage import PATIENCE_S, Stage, Stuck
 
 
@@ -29,6 +29,26 @@ async def too_much_lost(s: Stage) -> None:
         await asyncio.sleep(1)
     for group in sorted(groups):
         await recover(s, group)
+    await expect_no_primaries(s, groups)
+    # No set has changed since the copies were taken, so the operator's word is true.
+    await s.do(s.pod.run, "resume", "--confirm", "--force")
+
+
+async def expect_no_primaries(s: Stage, groups: set[int]) -> None:
+    """The audit's proposals know of no loss, so its shards must all wait for the operator."""
+    shards = [shard for shard in range(s.shape.shards) if shard % s.shape.groups in groups]
+    deadline, looks = s.clients.now() + PATIENCE_S, 0
+    while looks < 5 and s.clients.now() < deadline:
+        call = await s.clients.read(s.some(s.pod.servers, 1)[0], 0, shards)
+        decided = [answer for answer in call.answers if answer.outcome == DECIDED]
+        if named := [answer for answer in decided if answer.value[0] != NO_PRIMARY]:
+            s.record.mishaps.append(f"{len(named)} shards in doubt have primaries, as {named[0]}")
+            raise Stuck
+        looks += len(decided) == len(shards)
+        await asyncio.sleep(0.1)
+    if looks < 5:
+        s.record.mishaps.append(f"groups {sorted(groups)} do not settle after their recovery")
+        raise Stuck
 
 
 async def recover(s: Stage, group: int) -> None:
