@@ -57,8 +57,7 @@ or [an open bug](../README.md#known-issues) with a test, or has no fix. The last
 | L23, likewise | A process has lost its list of runs, and two call. The one with the later stamp is newer | The clock was set back between them, or the older repeats no stamp | A process answers a run though it reaches no memory, and needs nothing on disk. So no trace need be left. They still share no token |
 | L24 | A client that ignores `Failover`s has no news, and its primary lives | It has died since the last seal | Such a client hears only of seals, and none may come before its tick |
 | L24, the rest | A shard's primary dies for the third time in an epoch, and that is the last | Its primaries will go on dying as fast | Each failover uses an epoch up, so their number between two ticks needs some bound, or the log leaves time behind. Two is a choice, which D27 promises |
-| L25, the rest | After a loss, a shard has never had a set | Its first set, which dropped a server, was lost too | To wait would stop every shard of a pod that keeps no sets. `GetCandidates` says that it is in doubt |
-| L25, in a volume | The pod has no set for it, and all its disks are blank: it is new | The set was lost, and no disk is mounted yet | To wait would stop every new volume |
+| L25, the rest | After a loss, an operator says that a shard's candidates did not change | They did | Only the lost records knew. Without that word [every shard waits](bugs/restore-names-a-copy-that-a-first-set-dropped.md) |
 | L26, the rest | Other daemons, or their processes, will soon return | They never will | A lone survivor must not wait. Shards go home when they do |
 | L27, for a vouch | A new process finds heirs, and nobody has vouched | Somebody has, to a process that died before it wrote anything | It must not resume. `tenure vouch` repeats itself, and succeeds only once the groups have resumed, when the vouch is needed no more |
 | L28, the rest | Most of the map's memories have forgotten, and held no newer map | They held one, of which no server that answers knows, nor the caller | Promise 5 holds for the map too, so only an operator restarts it. [A roll call, or their word,](../docs/pod-map.md#is-the-map-the-newest) stands for the lost majority |
