@@ -20,6 +20,7 @@ and must go on deciding (promise 4), so a fork decides its instances again (prom
 Run 2 could be ruled out only if no group moved while any server is silent. But the two may as well be dead, and a change finishes whoever dies (D78). The numbers are [those of 0.2.0](../docs/promises-of-0.2.0.md).
 
 **Test.** `test_old_images_are_not_recovered_by_whoever_added_servers_since`, `ImagesBesideAnAbsentee.AreNotBelievedAgainstAnOperatorWhoKnowsOfTheChange`, and for the way out `Reinstalled.AnOperatorWhoKnowsOfAMapThatIsGoneGoesOnOnTheirWord`.
-What is left is `tests/defects/old-images-beside-an-absentee-pass-a-roll-call`, which is expected to fail.
 
 **Cost.** A small file in the home for each pod that was changed from there, a ping before each change, and a field in two requests. If a map that was decided is gone for good, a recovery waits for `--restart-map --map-is-newest`.
+
+**Closed** [since](operators-word.md).

@@ -13,4 +13,4 @@ To read all would keep the group down for hours, and save nothing: a recovery wr
 
 **Test.** `LostHistory.IsEveryHoleAfterWhatItCallsUnread`.
 
-**Still open.** `recovery-cannot-show-old-rot`. The hole itself is not shown, and a client that was written for 0.2.0 does not read the new field.
+**Closed** [since](bugs/unread-history-counted-as-kept.md).

@@ -8,7 +8,7 @@
 and all four are the same in both, since A acts only after B's backup was taken, and tells nobody. So B does the same in both, whatever the pod or the backups recorded beforehand.
 In the first run a plain restore must work (D103), and so B takes some epoch. In the second that epoch must be beyond A's (D88). The numbers are [those of 0.2.0](../docs/promises-of-0.2.0.md).
 
-**Fix.** **Open,** and there is none. If A may give `--after-epoch`, it can pass whatever B would take. And if it may not, the clock alone must put the two in order, whichever comes first, and keep them a year apart.
+**Fix.** There was none without an operator. If A may give `--after-epoch`, it can pass whatever B would take. And if it may not, the clock alone must put the two in order, whichever comes first, and keep them a year apart.
 Then restores that take turns between the sites each minute gain a year each minute, and so does a site that has seen none of them. Clients work out ticks from the genesis, in 64 bits of nanoseconds, which leaves room for 50 years: under an hour of such a clock.
 
 The one safe rule refuses in both runs: every restore that lacks `--after-epoch`, a pod's first too. The others that we weighed mend only some orders:
@@ -22,4 +22,4 @@ The one safe rule refuses in both runs: every restore that lacks `--after-epoch`
 
 What can be seen [is refused](bug-restores-that-share-no-count-go-back.md).
 
-**Test.** `tests/defects/sites-that-share-nothing-restore-out-of-order`, which is expected to fail.
+**Closed** [since](operators-word.md).

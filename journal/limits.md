@@ -32,7 +32,7 @@ or [an open bug](../README.md#known-issues) with a test, or has no fix. The last
 | L17 | `full-disks-hide-a-last-record-without-its-majority` |
 | L19, after a recovery | [Mended](bugs/far-refusal-is-lost.md) |
 | L27, for waits | `waits-begin-again-when-every-machine-reboots`, `map-keeps-a-dead-memory-while-every-run-is-short` |
-| L30, with old images | `old-images-beside-an-absentee-pass-a-roll-call` |
+| L30, with old images | [Mended](operators-word.md) |
 
 ## No fix
 
@@ -60,7 +60,7 @@ or [an open bug](../README.md#known-issues) with a test, or has no fix. The last
 | L25, the rest | After a loss, an operator says that a shard's candidates did not change | They did | Only the lost records knew. Without that word [every shard waits](bugs/restore-names-a-copy-that-a-first-set-dropped.md) |
 | L26, the rest | Other daemons, or their processes, will soon return | They never will | A lone survivor must not wait. Shards go home when they do |
 | L27, for a vouch | A new process finds heirs, and nobody has vouched | Somebody has, to a process that died before it wrote anything | It must not resume. `tenure vouch` repeats itself, and succeeds only once the groups have resumed, when the vouch is needed no more |
-| L28, the rest | Most of the map's memories have forgotten, and held no newer map | They held one, of which no server that answers knows, nor the caller | Promise 5 holds for the map too, so only an operator restarts it. [A roll call, or their word,](../docs/pod-map.md#is-the-map-the-newest) stands for the lost majority |
+| L28, the rest | Most of the map's memories have forgotten, and held no newer map | They held one, of which no server that answers knows, nor the caller | Promise 5 holds for the map too, so only an operator restarts it. [Their word](../docs/pod-map.md#is-the-map-the-newest) stands for the lost majority |
 | L29, the rest | The last process is leaving, and another will start | None will | If it stopped, promise 4 would fail |
 | L31 | A process has restarted, and missed a signal | Its last run took that signal, and somebody replays it | The sender hears the same, and must repeat it in the first, or failover waits. It costs time, and never a right answer |
 | L31, the rest | A server sends something | Whoever has its key sends the same | Only keys tell them apart, and the brief has no server that lies. A certificate is revoked [by its name](../docs/keys.md#clients-certificates), so no list is read |
@@ -88,5 +88,4 @@ or [an open bug](../README.md#known-issues) with a test, or has no fix. The last
 
 One limit that a fix added has been mended: [a lost map passed proposals over](bug-lost-map-passes-proposals-over.md).
 
-Three bugs that the README lists have such a proof too: [old images](bug-old-images-beside-an-absentee-pass-a-roll-call.md), [sites that share nothing](bug-sites-that-share-nothing-restore-out-of-order.md),
-and [a lost refusal](bug-refusal-dies-with-its-disks-and-its-leader.md). One limit that stood here [had a fix after all](bug-leap-hides-a-queue-from-a-table.md).
+Old images and restores at sites that share nothing had such proofs too, and [now take an operator's word](operators-word.md). One limit that stood here [had a fix after all](bug-leap-hides-a-queue-from-a-table.md).
