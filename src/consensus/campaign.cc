@@ -13,7 +13,7 @@ constexpr Duration kLongestRestIfUnreadable = 5min;
 
 std::optional<TakeoverPlan> Campaign::advance() {
   if (!pre_vote_ && environment_.now() < pre_vote_after_) return std::nullopt;
-  if (inquiry_ && !inquiry_->finished()) return std::nullopt;
+  if (gate_.is_inquiring()) return std::nullopt;
   if (!pre_vote_) pre_vote_ = std::make_unique<PreVote>(environment_, past_failures_);
   Missing missing = missing_from(pre_vote_->findings());
   // A pre-vote only reads, so it may hear members that the last ballot found to be of no use.
@@ -26,7 +26,7 @@ std::optional<TakeoverPlan> Campaign::advance() {
     rest(2);
     return std::nullopt;
   }
-  if (plan && awaits_inquiry(*plan->newest)) return std::nullopt;
+  if (plan && !gate_.lets_pass(pre_vote_)) return std::nullopt;
   if (plan) {
     plan->last_resort = has_excluded_;
     last_pre_vote_ = std::move(pre_vote_);
@@ -39,18 +39,6 @@ std::optional<TakeoverPlan> Campaign::advance() {
     refuse();
   }
   return plan;
-}
-
-bool Campaign::awaits_inquiry(const Record& newest) {
-  const std::vector<const Finding*> findings = pre_vote_->findings();
-  if (!Inquiry::is_needed(newest, findings)) return false;
-  // The memories that have yet to answer may have witnesses, or longer logs.
-  if (!pre_vote_->finished()) return true;
-  if (inquiry_ && inquiry_->covers(findings)) return false;
-  inquiry_.emplace(environment_, newest, findings);
-  // The next pre-vote starts from the watermark that the inquiry leaves.
-  pre_vote_.reset();
-  return true;
 }
 
 Trust Campaign::trust(const Missing& missing) const {
@@ -131,7 +119,7 @@ bool Campaign::is_cut_off() const {
 
 void Campaign::note_success() {
   last_pre_vote_.reset();
-  inquiry_.reset();
+  gate_.forget();
   trouble_.clear();
   past_failures_ = {};
   if (!holdup_) environment_.waits().absences = {};

@@ -44,8 +44,6 @@ class Campaign {
 
  private:
   Trust trust(const Missing& missing) const;
-  // Whether the takeover that the pre-vote allows must wait for an inquiry. Begins one if need be.
-  bool awaits_inquiry(const Record& newest);
   // Needs a holdup.
   bool works(const Member& member) const;
   void note_success();
@@ -57,7 +55,7 @@ class Campaign {
   double spread_;
   std::unique_ptr<PreVote> pre_vote_;
   std::unique_ptr<PreVote> last_pre_vote_;
-  std::optional<Inquiry> inquiry_;
+  InquiryGate gate_;
   bool refusing_ = false;
   std::string trouble_;
   Instant pre_vote_after_ = kLongAgo;

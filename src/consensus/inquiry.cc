@@ -5,11 +5,6 @@
 
 namespace tenure::consensus {
 
-bool Inquiry::is_needed(const Record& newest, Findings findings) {
-  return voters_of(newest, findings).size() < majority_of(newest.after.size()) &&
-         !planted(Bug::kNoInquiry);
-}
-
 Inquiry::Inquiry(Environment& environment, const Record& newest, Findings findings)
     : environment_(environment), heard_(all_that_answered(findings)) {
   ++awaited_;
@@ -65,6 +60,19 @@ void Inquiry::look_beyond_holes(const LogId& log, Position from, std::vector<Ext
                 --awaited_;
                 if (!searched.checkpoint.empty()) note({}, searched.position, searched.checkpoint);
               });
+}
+
+bool InquiryGate::lets_pass(std::unique_ptr<PreVote>& pre_vote) {
+  const Record& newest = *pre_vote->newest();
+  const std::vector<const Finding*> findings = pre_vote->findings();
+  const bool has_witnesses = voters_of(newest, findings).size() >= majority_of(newest.after.size());
+  if (has_witnesses || planted(Bug::kNoInquiry)) return true;
+  // The memories that have yet to answer may have witnesses, or longer logs.
+  if (!pre_vote->finished()) return false;
+  if (inquiry_ && inquiry_->covers(findings)) return true;
+  inquiry_.emplace(pre_vote->environment(), newest, findings);
+  pre_vote.reset();
+  return false;
 }
 
 }  // namespace tenure::consensus

@@ -43,6 +43,7 @@ class PreVote {
   // as it was at the start, since a leader may decide more while the memories are read.
   void go_by(Trust trust);
 
+  Environment& environment() const { return environment_; }
   bool finished() const { return awaited_ == 0; }
   std::vector<const Finding*> findings() const;
   // Of all the records found. May be null.

@@ -149,6 +149,25 @@ TEST_F(OldCopies, OfTheMapsLogDecideNoVersionAgain) {
   EXPECT_EQ(map().standing_of(ServerId(1)), pod::Standing::kDrained);
 }
 
+// A call that names an unknown shard is refused for good only by the newest map.
+TEST_F(OldCopies, OfTheMapsLogPassNoOldMapOffAsTheNewest) {
+  start_and_copy(5);
+  ASSERT_EQ(decide(0, pod::Reshard{.shards = 10}).verdict, kDecided);
+  ASSERT_EQ(decide(0, pod::Reshard{.shards = 20}).verdict, kDecided);
+  run_for(1s);
+  stop_memories();
+  for (Memory& memory : pod().memories) memory.update_logs_of_copy();
+  start_memories(pod().servers(), Back::kOld);
+  for (Process& process : pod().processes) process.empty_disk();
+  restart_processes(pod().servers());
+  std::optional<pod::Rejection> told;
+  pod().processes[4].call([&](pod::Node& node) {
+    node.confirm({pod::Rejection::Kind::kBeyondMap}, [&](auto given) { told = given; });
+  });
+  ASSERT_TRUE(run_until([&] { return told.has_value(); }));
+  EXPECT_EQ(told->kind, pod::Rejection::Kind::kBeyondMap);
+}
+
 // That process sleeps through the recovery, and then tells the others of the old branch.
 TEST_F(OldCopies, NeedOneRecoveryThoughAPeerKnowsOnlyTheLongerOldBranch) {
   start_and_copy(5);

@@ -34,7 +34,7 @@ void MapCheck::confirm(std::function<void(bool)> done) {
 void MapCheck::beat() {
   if (pre_vote_) {
     const bool has_quorum = pre_vote_->plan({}).has_value();
-    if (has_quorum || pre_vote_->finished()) {
+    if (has_quorum ? gate_.lets_pass(pre_vote_) : pre_vote_->finished()) {
       const uint64_t newest = has_quorum ? version_after(*pre_vote_->newest()) : UINT64_MAX;
       traces_ = traces_in(*pre_vote_, context_);
       pre_vote_.reset();
@@ -42,9 +42,14 @@ void MapCheck::beat() {
         waiter.done(newest <= waiter.version);
     }
   }
+  // Those whose pre-vote gave way to an inquiry wait for the next.
+  if (!pre_vote_) {
+    next_.insert(next_.begin(), present_.begin(), present_.end());
+    present_.clear();
+  }
   if (!pre_vote_ && next_.empty()) return;
   log_.want_map_replicas();
-  if (pre_vote_ || !log_.is_time_for_pre_vote(next_.front().since)) return;
+  if (pre_vote_ || gate_.is_inquiring() || !log_.is_time_for_pre_vote(next_.front().since)) return;
   present_ = std::exchange(next_, {});
   pre_vote_ = log_.pre_vote();
 }

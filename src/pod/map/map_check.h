@@ -36,6 +36,7 @@ class MapCheck {
   std::vector<Waiter> next_;
   std::vector<Waiter> present_;  // They came before the pre-vote began.
   std::unique_ptr<consensus::PreVote> pre_vote_;
+  consensus::InquiryGate gate_;
   Traces traces_;
 };
 
