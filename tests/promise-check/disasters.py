@@ -4,7 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 from time import monotonic as now, sleep
 from clients import Clients
 from disks import spoil
-from nemeses import Stuck, act
+from nemeses import Stuck, act, on_disk
 from pod import Pod, ids, until
 from record import DECIDED, NOBODY, Loss, Restore, Wait, Window
 
@@ -104,6 +104,42 @@ def recovery(s):
     for server in victims:
         s.pod.damage(("memory", server), s.rng.choice(["empty", "empty", "old"]), s.rng)
     s.revive("server", sorted(set(members) - set(away)))
+    twists = ["nothing", "reads fail", "processes die"]
+    recover_groups(s, hit, floor, before, begin, victims, twists, survivors, away)
+
+
+@act(on_disk)
+def old_copies(s):
+    """Every memory is put back from a copy, and has no witness. At least one process of each cell runs on, so every group must refuse."""
+    s.clients.keeps_sets = False
+    floor = list(s.clients.newest)
+    sleep(2)
+    if not s.wait("heals", s.health_lack):
+        raise Stuck
+    s.strike("kill", "memory", s.pod.servers)
+    for server in s.pod.servers:
+        s.pod.save_copy(server)
+    s.revive("memory", s.pod.servers)
+    s.demand(steady=False)
+    s.linger(1, 2)
+    hit = {g.id for g in s.status.groups}
+    before, begin = {g: s.clients.doubts.get(g, 0) for g in hit}, now()
+    s.strike("kill", "memory", s.pod.servers)
+    restarting = [
+        server
+        for cell in s.cells()
+        for server in s.rng.sample(cell, s.rng.choice([0, len(cell) - 1]))
+    ]
+    s.strike("kill", "process", restarting)
+    for server in s.pod.servers:
+        s.pod.damage(("memory", server), "old", s.rng)
+        s.pod.witness(server).unlink()
+    s.revive("server", s.pod.servers)
+    recover_groups(s, hit, floor, before, begin, s.pod.servers, ["nothing"])
+
+
+def recover_groups(s, hit, floor, before, begin, victims, twists, survivors=(), away=()):
+    """The groups that were `hit` at `begin` refuse. They had settled `floor`, and `before` has their earlier losses."""
     s.record.starved.append(Window(s.label, now(), frozenset(hit)))
     losses = {}
 
@@ -124,7 +160,7 @@ def recovery(s):
     s.linger()  # The groups must go on refusing, since a preview changes nothing.
     s.unsteady()
     s.record.losses += losses.values()
-    owed, twist = set(hit), s.rng.choice(["nothing", "reads fail", "processes die"])
+    owed, twist = set(hit), s.rng.choice(twists)
     print(f"{'':12}{ids(victims)} are lost to groups {ids(hit)}; meanwhile {twist}", flush=True)
 
     def confirm(meanwhile=lambda: None):

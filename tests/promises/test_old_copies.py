@@ -1,0 +1,70 @@
+"""Every memory is put back from an old copy, which no host can tell from a sound disk."""
+
+import json
+import shutil
+
+import pytest
+import tenure_pb2 as pb
+from local_pod import eventually, outcomes_of
+
+
+def copy_memories(pod):
+    for memory in pod.memories:
+        memory.stop()
+    for server, memory in enumerate(pod.memories):
+        shutil.copytree(memory.dir, pod.dir / f"copy-{server}")
+    pod.restart_dead()
+
+
+def swap_disks_and_copies(pod, restarting=()):
+    for program in *pod.memories, *restarting:
+        program.kill()
+    for server, memory in enumerate(pod.memories):
+        (pod.ram_dir() / f"memory-{server}.witness").unlink()
+        shutil.move(memory.dir, pod.dir / "aside")
+        shutil.move(pod.dir / f"copy-{server}", memory.dir)
+        shutil.move(pod.dir / "aside", pod.dir / f"copy-{server}")
+    pod.restart_dead()
+
+
+def roll_back(make_pod, running_on):
+    """Returns a pod that refuses, and an epoch that was reported and that the copies lack."""
+    pod = make_pod(servers=5, racks=5, durability="disk", timeout_ms=1000)
+    pod.move(pod.shards, primary=2)
+    copy_memories(pod)
+    pod.settles()
+    pod.move(pod.shards, primary=3)
+    lost = pod.epoch_now() + 1
+    pod.decided(lost)
+    swap_disks_and_copies(pod, restarting=pod.processes[: 5 - running_on])
+
+    def all_refuse():
+        groups = pod.status().groups
+        return all(group.needs_recovery and "old copies" in group.trouble for group in groups)
+
+    eventually(all_refuse, "every group asks for a recovery")
+    assert outcomes_of(pod.read(lost)) == {pb.OUTCOME_UNAVAILABLE}
+    return pod, lost
+
+
+@pytest.mark.parametrize("running_on", [5, 1])
+def test_a_recovery_gives_no_reported_instance_a_second_value(make_pod, running_on):
+    pod, lost = roll_back(make_pod, running_on)
+    for command in "status", "doctor":
+        eventually(lambda: "tenure recover" in pod.cli(command, check=False).stdout, "it says so")
+
+    done = json.loads(pod.cli("recover", "--confirm", "--json").stdout)
+    assert [plan["done"] for plan in done] == [True] * len(pod.groups)
+    pod.decided(max(plan["lost_through"] for plan in done) + 1)
+    pod.cli("resume", "--confirm")
+    pod.move(pod.shards, primary=1)
+    assert outcomes_of(pod.read(lost)) == {pb.OUTCOME_UNAVAILABLE}
+    again = pod.propose(lost, dict.fromkeys(pod.shards, (0, pod.fresh_tag())), at_once=True)
+    assert pb.OUTCOME_DECIDED not in again.outcomes
+
+
+def test_nothing_is_lost_if_the_newer_disks_are_put_back(make_pod):
+    pod, _ = roll_back(make_pod, running_on=5)
+    swap_disks_and_copies(pod)
+    pod.settles()
+    pod.read_back()
