@@ -45,6 +45,7 @@ def restore(tmp_path, file):
         pods.append(pod)
         said = tenure("restore", file, "--dir", pod.dir, "--after-epoch", after_epoch).stdout
         pod.up()
+        pod.cli("resume", "--confirm")
         pod.first_epoch = int(re.search(r"goes on at epoch (\d+)", said)[1])
         pod.ledger, pod.fresh_tag = original.ledger, original.fresh_tag
         return pod
@@ -159,6 +160,7 @@ def test_sites_that_share_nothing_restore_in_order_by_following_the_refusal(pod,
     tenure(*command, "--after-epoch", went_on_at + each_day)
     try:
         again.up()
+        again.cli("resume", "--confirm")
         assert again.move([0], primary=1)[0] > went_on_at + 364 * each_day
     finally:
         again.destroy()

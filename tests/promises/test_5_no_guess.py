@@ -98,6 +98,7 @@ def test_a_majority_that_forgets_stops_the_pod_until_an_operator_gives_epochs_up
     assert [plan["done"] for plan in done] == [True] * len(pod.groups)
     resumed = max(plan["lost_through"] for plan in done) + 1
     pod.decided(resumed)
+    pod.cli("resume", "--confirm")
     pod.becomes_whole()
 
     pod.restart_processes()

@@ -115,6 +115,8 @@ def test_doctor_names_the_way_on_for_shards_that_a_restore_left_in_doubt(make_po
         def advice():
             return " ".join(restored.cli("doctor", check=False).stdout.split())
 
+        eventually(lambda: "`tenure resume`" in advice(), "doctor names the command")
+        restored.cli("resume", "0-6,8-199", "--confirm")
         eventually(lambda: "such as shard 7" in advice(), "doctor names it")
         assert "`tenure shards SHARD=SERVERS --force`" in advice()
         restored.cli("shards", f"7={primary}", "--force")
@@ -149,9 +151,9 @@ def test_a_backup_has_the_sets(make_pod, tmp_path):
         unaware = restored.cli("propose", 7, primary, check=False)
         assert unaware.returncode == 1 and f"--lost-through {listed.lost_through}" in unaware.stderr
         assert restored.read(shards=[7]).primaries == [-1]
-        offer = ("propose", 7, primary, "--lost-through", listed.lost_through)
-        eventually(lambda: restored.cli(*offer, check=False).returncode == 0, "it will compare")
         for shard in (7, 8):
+            offer = ("propose", shard, primary, "--lost-through", listed.lost_through)
+            eventually(lambda: restored.cli(*offer, check=False).returncode == 0, "it will compare")
             eventually(lambda s=shard: confirms(s) == verdicts.REFUSED, "the set is in doubt")
         known = {"lost_through": listed.lost_through}
         eventually(lambda: confirms(7, **known) == verdicts.DECIDED, "it knows of the loss")

@@ -116,6 +116,8 @@ def test_recovering_groups_and_the_pod_map(pod):
     eventually(lambda: all(g.needs_recovery for g in pod.status().groups), "every group refuses")
     succeeds(pod.cli, "recover", "--confirm")
     succeeds(tenure, "server", "undrain", "--dir", pod.dir, 0, "--restart-map")
+    doctor_says("`tenure resume`")
+    succeeds(pod.cli, "resume", "--confirm")
     doctor_says("All is well")
 
 

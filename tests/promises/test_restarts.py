@@ -66,6 +66,7 @@ def test_after_a_power_cut_disks_that_were_written_behind_wait_for_an_operator(p
         return not reasons
 
     eventually(recovers, "every group is recovered")
+    pod.cli("resume", "--confirm")
     pod.move(pod.shards, primary=1)
     for epoch, shards in pod.ledger.decided().items():
         assert pb.OUTCOME_UNDECIDED not in pod.read(epoch, shards).outcomes
