@@ -69,7 +69,7 @@ class Site:
         return [server[field] for server in self.status()["servers"]]
 
     def logs(self):
-        return [log for m in self.machines for log in m.dir.glob("memory/log-[012]")]
+        return [log for m in self.machines for log in m.dir.glob("memory/**/log-[012]")]
 
     def move_all(self, times=4):
         """Proposes new values for all shards in some coming epochs, and notes those that win."""
