@@ -13,5 +13,5 @@ set_target_properties(tenure_standard_proto PROPERTIES UNITY_BUILD OFF)
 target_link_libraries(tenure_standard_proto PUBLIC tenure_messages)
 
 pkg_check_modules(NGHTTP2 REQUIRED IMPORTED_TARGET GLOBAL libnghttp2)
-tenure_library(api tenure_config tenure_fabric tenure_pod tenure_standard_proto PkgConfig::NGHTTP2
+tenure_library(api tenure_config tenure_daemon tenure_fabric tenure_pod tenure_standard_proto PkgConfig::NGHTTP2
                OpenSSL::SSL)

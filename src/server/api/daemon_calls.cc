@@ -1,12 +1,25 @@
 #include "server/api/daemon_calls.h"
 
 #include "base/clock.h"
+#include "server/api/daemon_hosts.h"
 #include "server/api/messages.h"
 #include "server/api/methods.h"
+#include "server/daemon/dismissal.h"
 
 namespace tenure::server {
 
+bool refuse_foreign_daemon(const Backend& backend, Rpc& rpc) {
+  // That was checked at its first call on this connection.
+  if (rpc.peer().is_daemon) return false;
+  const Result<> own = check_daemon_host(rpc.peer().address(), backend.config.server);
+  if (own) return false;
+  report_dismissing(backend.config.server, own.error());
+  rpc.finish(grpc::PERMISSION_DENIED, own.error());
+  return true;
+}
+
 void serve_keep_alive(Api& api, Rpc& rpc) {
+  if (refuse_foreign_daemon(api.backend, rpc)) return;
   rpc.peer().is_daemon = true;
   api.daemon.serve(rpc);
 }

@@ -5,6 +5,9 @@
 
 namespace tenure::server {
 
+// Ends the call, and says so, if its caller may not speak for this server's storage.
+bool refuse_foreign_daemon(const Backend& backend, Rpc& rpc);
+
 // Passes the storage daemon's KeepAlive requests to the Node, over however many streams, and tells
 // it when one is overdue. Only this thread can know that none is waiting in a socket.
 class DaemonCalls {

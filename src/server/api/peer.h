@@ -17,6 +17,7 @@ class Peer {
   explicit Peer(const fabric::SocketAddress& address)
       : address_(address), source_(address.source()) {}
 
+  const fabric::SocketAddress& address() const { return address_; }
   uint64_t source() const { return source_; }
 
   // The handshake showed a good certificate with this name.

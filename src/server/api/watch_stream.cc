@@ -231,6 +231,7 @@ void serve_watch(Api& api, Rpc& rpc) {
           "a run (a watch with a `life`, or a table with a `primary`) needs the pod's "
           "write token; to look on only, leave `life` out, or turn `exclusive` off");
     }
+    if (request.has_life() && refuse_foreign_daemon(api.backend, rpc)) return;
     std::make_shared<WatchStream>(api, rpc)->start(request);
   });
 }

@@ -25,6 +25,7 @@ Result<ServerFile> ServerFile::read(const Path& file) {
     get_path("secrets", server.secrets_file);
     root.get("listen", server.listen);
     root.get("allow_plaintext", server.allow_plaintext);
+    root.get("daemon_hosts", server.daemon_hosts);
     get_path("tls_certificate", server.tls_certificate);
     get_path("tls_key", server.tls_key);
     get_path("tls_client_ca", server.tls_client_ca);
@@ -44,6 +45,10 @@ Result<ServerFile> ServerFile::read(const Path& file) {
     if (root.has("address")) root.require("map");
     for (const char* key : {"version", "id", "cell", "pod", "secrets", "memory_dir", "ram_dir"}) {
       root.require(key);
+    }
+    if (!std::ranges::all_of(server.daemon_hosts,
+                             [](const std::string& host) { return Address{host}.is_numeric(); })) {
+      root.reject("daemon_hosts", "must list IP addresses without ports, such as [\"10.0.0.7\"]");
     }
     if (root.has("listen") && !Address{server.listen}.is_numeric()) {
       root.reject("listen", "must be an IP address without a port, such as \"0.0.0.0\" or \"::\"");

@@ -20,6 +20,8 @@ struct ServerFile {
   // quarter of a call's time (journal/grpc-threads.md). Off, since anyone on the path can then read
   // the tokens. Turn it on only where the network or a proxy keeps them secret.
   bool allow_plaintext = false;
+  // The IP addresses from which this server's storage daemon may call, besides this machine's own.
+  std::vector<std::string> daemon_hosts;
   Path tls_certificate;
   Path tls_key;
   // Whose certificates clients may show, so that one can be shut out without a new token for all.

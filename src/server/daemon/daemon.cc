@@ -89,7 +89,10 @@ fabric::Config fabric_config(const Config& config, Half half) {
       .pod = config.pod.id,
       .self = config.server.id,
       .machine = config.machine,
-      .on_dismissing = std::bind_front(report_dismissing, config.server),
+      .on_dismissing =
+          [server = config.server](const fabric::Dismissal& dismissal) {
+            report_dismissing(server, dismissal.why);
+          },
       .secret = Bytes(config.secrets.pod_key.begin(), config.secrets.pod_key.end()),
       .listen_host = config.server.listen,
       .memory_cost = options.memory_us * 1us,

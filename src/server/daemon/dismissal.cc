@@ -1,19 +1,34 @@
 #include "server/daemon/dismissal.h"
 
+#include <fmt/chrono.h>
 #include <spdlog/spdlog.h>
 
 namespace tenure::server {
 namespace {
 
 constexpr int kExitOfClone = 3;
+constexpr std::chrono::hours kRememberedFor{24};
+constexpr std::chrono::seconds kPauseBetweenRepeats{5};
+
+// The note, if it is younger than this.
+std::string note_within(std::chrono::seconds age, const ServerFile& server) {
+  std::error_code error;
+  const auto written = std::filesystem::last_write_time(server.last_dismissal(), error);
+  if (error || std::filesystem::file_time_type::clock::now() - written > age) return {};
+  return read_file(server.last_dismissal()).value_or("");
+}
 
 }  // namespace
 
-void report_dismissing(const ServerFile& server, const fabric::Dismissal& dismissal) {
-  spdlog::warn("event=dismissed detail={:?}", dismissal.why);
+void report_dismissing(const ServerFile& server, const std::string& why) {
+  if (note_within(kPauseBetweenRepeats, server).ends_with(why)) return;
+  spdlog::warn("event=dismissed detail={:?}", why);
   // The log has it in any case.
-  std::ignore = write_file(server.last_dismissal(), dismissal.why);
+  std::ignore = write_file(server.last_dismissal(),
+                           fmt::format("{:%FT%TZ} {}", fmt::gmtime(std::time(nullptr)), why));
 }
+
+std::string last_dismissal(const ServerFile& server) { return note_within(kRememberedFor, server); }
 
 int accept_dismissal(const fabric::Dismissal& dismissal) {
   spdlog::warn(

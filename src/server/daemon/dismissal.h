@@ -6,8 +6,11 @@
 
 namespace tenure::server {
 
-// Logs it, and notes it in `ram_dir` for `tenure doctor`.
-void report_dismissing(const ServerFile& server, const fabric::Dismissal& dismissal);
+// Logs it, and notes it in `ram_dir` for `tenure doctor`. One that keeps calling is reported only
+// now and then. From any thread.
+void report_dismissing(const ServerFile& server, const std::string& why);
+// The last that either daemon has reported within a day, after its time. Empty if there is none.
+std::string last_dismissal(const ServerFile& server);
 
 // Logs why this daemon stops, and yields its exit status. A clone's is one at which the shipped
 // units do not start it again.
