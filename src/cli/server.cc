@@ -28,7 +28,7 @@ Exit list(Target target) {
     if (!server.awaits_swap()) continue;
     fmt::print(
         "server {0} awaits its blank machine, and joins no set of copies in sync until then. If "
-        "none is to come, run `tenure server undrain {0}`\n",
+        "its replacement failed, repeat it, or call it off with `tenure server undrain {0}`\n",
         server.id());
   }
   for (const auto& group : status->groups()) {

@@ -92,12 +92,13 @@ std::string still_away(const Status& status, const Ids& ids) {
   return {};
 }
 
-// Undraining leaves the address alone, since a new machine may be starting there.
 std::string way_back_for(const Status::Server& replaced) {
   return fmt::format(
-      "\nServer {0} stays at {1}. If its old machine has another address, that stays shut out. To "
-      "let it back in, run `tenure server replace {0} --address OLD` with --like and --out, start "
-      "it from its own files, and undrain it again.",
+      "\nIf its replacement was decided, server {0} still awaits its new machine at {1}. To go "
+      "back "
+      "to the old one, run `tenure server replace {0} --address OLD` with --like and --out, and "
+      "start "
+      "it with the server.toml and map which that writes.",
       replaced.id(), replaced.grpc());
 }
 

@@ -220,7 +220,9 @@ Result<std::string> replace_locally(Changing& changing, const Replacement& wante
   const uint32_t id = wanted.id;
   auto pod = open_local_pod(changing);
   if (!pod) return tl::unexpected(pod.error());
-  const auto map = changing.decide(request).and_then(map_in);
+  v1::ChangeRequest first_step = request;
+  first_step.mutable_replace()->set_only_prepare(true);
+  const auto map = changing.decide(first_step).and_then(map_in);
   if (!map) return tl::unexpected(map.error());
   const bool serving = map->standing_of(ServerId(id)) == pod::Standing::kServing;
 
@@ -229,6 +231,7 @@ Result<std::string> replace_locally(Changing& changing, const Replacement& wante
     // A status may lag, so only that of a leader who has sealed well after the swap counts.
     if (!since) since = first_epoch_past_lag(status);
     if (!status.servers(id).memory_up()) return fmt::format("memory {} is down", id);
+    if (status.servers(id).awaits_swap()) return fmt::format("process {} has yet to start", id);
     for (const Status::Group& group : status.groups()) {
       if (!std::ranges::count(group.memories(), id)) continue;
       if (group.settled_epoch() >= since && std::ranges::count(group.filled(), id)) continue;
@@ -247,8 +250,12 @@ Result<std::string> replace_locally(Changing& changing, const Replacement& wante
                              error, id)
                        : error;
       })
-      .and_then([&](const auto&) { return pod->replace(ServerId(id)); })
-      .and_then([&] { return changing.await(0, lacking); })
+      .and_then(map_in)
+      .and_then([&](const pod::PodMap& decided) {
+        return pod->replace(ServerId(id), decided).and_then([&] {
+          return changing.await(decided.version, lacking);
+        });
+      })
       .and_then(
           [&](const Status&) { return serving ? undrain_and_await(changing, {id}, {id}) : ""; })
       .map([&](const auto&) {

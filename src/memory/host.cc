@@ -34,8 +34,6 @@ Host::Host(const HostSettings& settings, Identity identity, Store& store, OnRepl
       wall_clock_(settings.wall_clock),
       exited_process_(settings.exited_process),
       program_version_(settings.program_version),
-      found_no_files_(settings.found_no_files),
-      generation_(settings.generation),
       identity_(std::move(identity)),
       store_(store),
       on_reply_(std::move(on_reply)),
@@ -44,20 +42,17 @@ Host::Host(const HostSettings& settings, Identity identity, Store& store, OnRepl
                store, counters_) {}
 
 HostInfo Host::info() const {
-  return {
-      .incarnation = identity_.incarnation,
-      .forebears = identity_.forebears,
-      .origin = identity_.origin,
-      .disk_failing = store_.failing(),
-      .remote_accessors = places_.remote_accessors(),
-      .time = wall_clock_(),
-      .disk = store_.disk(),
-      .program_version = program_version_,
-      .inventory = store_.inventory(),
-      .short_of_room = store_.short_of_room(),
-      .disk_hangs = sync_watch_.hangs(),
-      .blank_since = found_no_files_ ? std::optional(wall_clock_() - time_in_use_) : std::nullopt,
-      .generation = generation_};
+  return {.incarnation = identity_.incarnation,
+          .forebears = identity_.forebears,
+          .origin = identity_.origin,
+          .disk_failing = store_.failing(),
+          .remote_accessors = places_.remote_accessors(),
+          .time = wall_clock_(),
+          .disk = store_.disk(),
+          .program_version = program_version_,
+          .inventory = store_.inventory(),
+          .short_of_room = store_.short_of_room(),
+          .disk_hangs = sync_watch_.hangs()};
 }
 
 void Host::receive(Sender from, Request request, Instant now) {
@@ -66,8 +61,6 @@ void Host::receive(Sender from, Request request, Instant now) {
     ++counters_.requests_dropped;
     return;
   }
-  first_request_ = std::min(first_request_, now);
-  time_in_use_ = now - first_request_;
   route(Job(from, std::move(request), identity_.incarnation), now);
 }
 

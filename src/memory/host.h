@@ -28,7 +28,7 @@ struct HostSettings {
   std::function<uint32_t()> exited_process = [] { return 0; };  // For HostInfo.
   std::string program_version;                                  // Likewise.
   bool found_no_files = false;                                  // At this start.
-  uint64_t generation = 0;                                      // For HostInfo.
+  uint64_t generation = 0;
 };
 
 // A memory host as a state machine: requests and the time in, replies out. One thread owns it. To
@@ -115,10 +115,6 @@ class Host {
   std::function<WallTime()> wall_clock_;
   std::function<uint32_t()> exited_process_;
   std::string program_version_;
-  bool found_no_files_;
-  const uint64_t generation_;
-  Instant first_request_ = kNever;
-  Duration time_in_use_{};  // From then until the last, whatever the wall clock has done.
   Identity identity_;
   Store& store_;
   OnReply on_reply_;

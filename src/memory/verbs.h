@@ -243,13 +243,9 @@ struct HostInfo {
   bool short_of_room = false;
   // Replies have been waiting for a sync for seconds, and for far longer than they lately did.
   bool disk_hangs = false;
-  // Only if this very start found no files: when it got its first request, by the host's clock.
-  std::optional<WallTime> blank_since;
-  // Of the machines that have had this server's id, a later one has a higher.
-  uint64_t generation = 0;
   TENURE_FIELDS(incarnation, forebears, origin, disk_failing, remote_accessors, time, disk,
                 oldest_unanswered, exited_process, program_version, unsynced, log_bytes, inventory,
-                short_of_room, disk_hangs, blank_since, generation)
+                short_of_room, disk_hangs)
 };
 
 // Zeros may follow the encoding.

@@ -356,15 +356,12 @@ struct ServerStatus {
   std::optional<DaemonSign> daemon;
   std::string process_version;
   std::string memory_version;
-  bool began_blank = false;             // That incarnation.
-  bool memory_hangs = false;            // Its host or its disk.
-  std::optional<WallTime> blank_since;  // As in HostInfo, but by the time of the cell.
-  uint64_t generation = 0;              // As in HostInfo.
+  bool memory_hangs = false;  // Its host or its disk.
 
   bool memory_works() const { return memory_up && !disk_failing && !memory_hangs; }
   TENURE_FIELDS(id, process_up, memory_up, incarnation, disk_failing, remote_accessors,
                 process_skew, memory_skew, disk, longest_stall, daemon, process_version,
-                memory_version, began_blank, memory_hangs, blank_since, generation)
+                memory_version, memory_hangs)
 };
 
 // Of the pod map's own log.
@@ -491,6 +488,8 @@ struct Replace {
   ServerId server;
   std::string address;  // Empty: the same.
   bool force = false;   // Even if it may have a shard's last copy in sync.
+  // Takes it out of the sets, but names no new machine, and leaves its address.
+  bool only_prepares = false;
 };
 
 struct Reshard {

@@ -8,14 +8,18 @@ bool PodMap::awaits_swap(ServerId server) const {
   return std::ranges::count(swaps, server, &Swap::server) > 0;
 }
 
-uint64_t PodMap::generation_of(ServerId server) const {
-  const auto successor = std::ranges::find(successors, server, &Successor::server);
-  return successor == successors.end() ? 0 : successor->generation;
+bool PodMap::awaits_new_machine(ServerId server) const {
+  return std::ranges::count(swaps, Swap{server, true}) > 0;
 }
 
-void PodMap::set_generation(ServerId server, uint64_t generation) {
-  std::erase_if(successors, [&](const Successor& any) { return any.server == server; });
-  if (generation != 0) successors.push_back({server, generation});
+uint64_t PodMap::machine_of(ServerId server) const {
+  const auto machine = std::ranges::find(machines, server, &Machine::server);
+  return machine == machines.end() ? 0 : machine->number;
+}
+
+void PodMap::set_machine(ServerId server, uint64_t number) {
+  std::erase_if(machines, [&](const Machine& any) { return any.server == server; });
+  machines.push_back({server, number});
 }
 
 bool PodMap::has(Standing standing) const {

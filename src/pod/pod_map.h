@@ -58,22 +58,19 @@ struct PodMap {
     friend bool operator==(const Group&, const Group&) = default;
     TENURE_FIELDS(home, goal)
   };
-  // A server whose replacement is decided, and whose blank machine has yet to be seen.
+  // A server that is being replaced. No set may gain it until its new machine has started.
   struct Swap {
     ServerId server;
-    WallTime since;
-    Incarnation old_memory;  // If that was up.
+    bool is_final = false;  // The map names the new machine, so it cannot be called off.
     friend bool operator==(const Swap&, const Swap&) = default;
-    TENURE_FIELDS(server, since, old_memory)
   };
-
-  // The machine that ended a server's last swap. An earlier one has no place, though it has had the
-  // same address.
-  struct Successor {
+  // A machine's number is one more than the version of the map in its folder, or 0 if that has
+  // none. Every machine that has had this server's id and has a lower number is dismissed.
+  struct Machine {
     ServerId server;
-    uint64_t generation = 0;
-    friend bool operator==(const Successor&, const Successor&) = default;
-    TENURE_FIELDS(server, generation)
+    uint64_t number = 0;
+    friend bool operator==(const Machine&, const Machine&) = default;
+    TENURE_FIELDS(server, number)
   };
 
   uint64_t version = 0;
@@ -85,7 +82,7 @@ struct PodMap {
   uint32_t format = 1;  // That of the release which decided this map.
   MapStamps stamps;
   std::vector<Swap> swaps;
-  std::vector<Successor> successors;
+  std::vector<Machine> machines;  // Of the servers that have been replaced.
   // A removal is at its last step, so no set may come to rely on servers that are leaving.
   bool removal_ends = false;
   // Those whose memories were up when they were told to leave. Nobody has given their disks up.
@@ -94,14 +91,15 @@ struct PodMap {
   std::vector<uint64_t> moved_in;
   friend bool operator==(const PodMap&, const PodMap&) = default;
   TENURE_FIELDS(version, shards, servers, groups, map_replicas, candidates, format, stamps, swaps,
-                successors, removal_ends, leaving_alive, moved_in)
+                machines, removal_ends, leaving_alive, moved_in)
 
   bool may_belong_to(PodId pod) const { return stamps.empty() || stamps.pod == pod; }
   Standing standing_of(ServerId server) const { return servers[server.value].standing; }
   bool stays(ServerId server) const { return standing_of(server) < Standing::kLeaving; }
   bool awaits_swap(ServerId server) const;
-  uint64_t generation_of(ServerId server) const;
-  void set_generation(ServerId server, uint64_t generation);
+  bool awaits_new_machine(ServerId server) const;
+  uint64_t machine_of(ServerId server) const;
+  void set_machine(ServerId server, uint64_t number);
   bool has(Standing standing) const;
   std::vector<ServerId> leaving() const;
   bool is_moving() const;
@@ -124,3 +122,21 @@ struct PodMap {
 };
 
 }  // namespace tenure::pod
+
+// Format 2 had a time and an incarnation after the server, and none of its swaps was final.
+template <>
+struct tenure::Codec<tenure::pod::PodMap::Swap> {
+  static void put(Bytes& out, const pod::PodMap::Swap& swap) {
+    tenure::put(out, swap.server);
+    tenure::put(out, WallTime());
+    tenure::put(out, uint64_t{swap.is_final});
+  }
+  static void get(Reader& in, pod::PodMap::Swap& swap) {
+    WallTime old_time;
+    uint64_t last_field = 0;
+    tenure::get(in, swap.server);
+    tenure::get(in, old_time);
+    tenure::get(in, last_field);
+    swap.is_final = old_time == WallTime() && last_field == 1;
+  }
+};

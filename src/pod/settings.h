@@ -63,6 +63,8 @@ struct Tuning {
   // before it has shown that it can do more. See Admission.
   size_t least_quota = 80'000;
   size_t first_quota = 360'000;
+  // The number of the machine that this process runs on: see PodMap::Machine.
+  uint64_t machine = 0;
   // Of this process, for Status. It rides in every beat, so it must be short.
   std::string_view program_version;
   // What the last run of this process was last told by Observer::on_map_remembered.

@@ -6,6 +6,7 @@
 #include <future>
 
 #include "pod/map/first_layout.h"
+#include "pod/map/old_maps.h"
 #include "pod/record_format.h"
 #include "server/api/events.h"
 #include "server/api/grpc_server.h"
@@ -33,7 +34,7 @@ bool has_place_in(const pod::Layout& layout, const Config& config) {
   const ServerId self = config.server.id;
   return self.value < layout.servers() && !layout.is_removed(self) &&
          address_of(self, layout.map(), config.pod) == config.own_address() &&
-         layout.map().generation_of(self) <= config.machine;
+         layout.map().machine_of(self) <= config.machine;
 }
 
 fabric::Directory directory_of(const pod::Layout& layout, const Config& config) {
@@ -42,9 +43,9 @@ fabric::Directory directory_of(const pod::Layout& layout, const Config& config) 
   for (ServerId id; id.value < layout.servers(); ++id) {
     if (layout.is_removed(id)) {
       directory.entries.push_back({id});
-    } else if (!map.servers[id.value].address.empty() || map.generation_of(id) != 0) {
-      directory.entries.push_back({id, endpoints_at(address_of(id, map, config.pod)).process.text(),
-                                   map.generation_of(id)});
+    } else if (!map.servers[id.value].address.empty() || map.machine_of(id) != 0) {
+      directory.entries.push_back(
+          {id, endpoints_at(address_of(id, map, config.pod)).process.text(), map.machine_of(id)});
     }
   }
   return directory;
@@ -57,9 +58,9 @@ fabric::Dismissal dismissal_by(const pod::Layout& layout, const Config& config) 
   if (self.value >= layout.servers() || layout.is_removed(self)) {
     return {.why = own + ", which has been removed"};
   }
-  return {.why = fmt::format("{}, which is now machine {} at {}", own,
-                             layout.map().generation_of(self),
-                             address_of(self, layout.map(), config.pod).of(Port::kGrpc))};
+  return {.why =
+              fmt::format("{}, which is now machine {} at {}", own, layout.map().machine_of(self),
+                          address_of(self, layout.map(), config.pod).of(Port::kGrpc))};
 }
 
 Result<> check_format(const pod::PodMap& map) {
@@ -69,16 +70,12 @@ Result<> check_format(const pod::PodMap& map) {
       map.format, pod::kNewestFormat);
 }
 
-Result<pod::Layout> first_layout(const Config& config, const KeptFile& kept_map) {
-  return CurrentLayout::from(config)
-      .map([&](const pod::Layout& given) {
-        const auto map = decode<pod::PodMap>(kept_map.read().value_or(""));
-        const pod::Layout layout = pod::first_layout(given, map, config.server.id);
-        return has_place_in(layout, config) ? layout : given;
-      })
-      .and_then([](const pod::Layout& layout) {
-        return check_format(layout.map()).map([&] { return layout; });
-      });
+Result<pod::Layout> first_layout(const Config& config, const pod::Layout& given,
+                                 const KeptFile& kept_map) {
+  const auto map = decode<pod::PodMap>(kept_map.read().value_or(""));
+  const pod::Layout newest = pod::first_layout(given, map, config.server.id);
+  const pod::Layout& layout = has_place_in(newest, config) ? newest : given;
+  return check_format(layout.map()).map([&] { return layout; });
 }
 
 // Keeps the order of the storage daemon's runs, and the process's waits, for the next start. They
@@ -214,10 +211,13 @@ Result<> serve(const Config& config) {
   }
   CurrentKeys keys(*std::move(first_keys));
   KeptFile kept_map(config.server.newest_map(), config.pod.id.value);
-  const auto layout = first_layout(config, kept_map);
+  const auto given = CurrentLayout::from(config);
+  if (!given) return tl::unexpected(given.error());
+  const auto layout = first_layout(config, *given, kept_map);
   if (!layout) return tl::unexpected(layout.error());
   pod::Tuning tuning = config.pod.tuning();
   tuning.program_version = program_version();
+  tuning.machine = pod::machine_in_folder(given->map(), config.server.id);
   // A copy that is put back cannot know what its process has learnt since.
   KeptFile remembered(config.server.remembered_map(), config.pod.id.value,
                       KeptFile::Copies::kAreIgnored);

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "pod/map/first_layout.h"
+#include "pod/map/old_maps.h"
 #include "pod/map/stamps.h"
 #include "pod/shapes.h"
 
@@ -61,7 +62,8 @@ class ChangesTest : public testing::Test {
 TEST_F(ChangesTest, EachChangesNothingTheSecondTime) {
   for (const Change& change :
        std::vector<Change>{Drain{{ServerId(7)}}, Add{{{RackId(0), "new"}}}, Remove{{first}},
-                           Replace{ServerId(8), "other"}, Reshard{300'000, {{5, {ServerId(1)}}}}}) {
+                           Replace{.server = ServerId(8), .only_prepares = true},
+                           Reshard{300'000, {{5, {ServerId(1)}}}}}) {
     const PodMap before = layout.map();
     EXPECT_FALSE(begin_change(layout, change, status).value() == before) << change.index();
     begin(change);
@@ -163,7 +165,7 @@ TEST_F(ChangesTest, ReplacementsThatAwaitTheirSwapsLeaveEveryLogAMajority) {
   const auto cell = layout.servers_in(layout.cell_of(first));
   const std::vector<ServerId> mates(cell.begin(), cell.end());
   begin(Replace{mates[0]});
-  begin(Replace{mates[5]});
+  begin(Replace{.server = mates[5], .only_prepares = true});
   EXPECT_EQ(refusal_of(Replace{mates[0]}), "") << "a repeat";
   for (const size_t third : {1, 2, 3, 4}) {
     EXPECT_THAT(refusal_of(Replace{.server = mates[third], .force = true}),
@@ -190,8 +192,9 @@ TEST_F(ChangesTest, NoGroupIsSentWhereSwapsCouldTakeItsMajority) {
   const auto there = servers_in(CellId(1));
   for (const ServerId id : {here[0], there[0], there[1]}) begin(Replace{id});
   const Remove remove{{here[4], here[5]}};
-  EXPECT_THAT(refusal_of(remove), HasSubstr("tenure server undrain"));
-  begin(Drain{.servers = {there[1]}, .drained = false});
+  EXPECT_THAT(refusal_of(remove), HasSubstr("start their blank machines"));
+  const PodMap map = layout.map();
+  layout = layout.with(with_machine_started(map, there[1], map.machine_of(there[1]), "")).value();
   begin(remove);
   EXPECT_TRUE(layout.map().is_moving());
 }
@@ -212,22 +215,37 @@ TEST_F(ChangesTest, NewcomersGetNoGroupWhileMostOfThemAwaitTheirSwaps) {
   EXPECT_FALSE(carry_on(layout, status, {}).has(Standing::kJoining));
 }
 
-TEST_F(ChangesTest, TheMapKnowsASuccessorsGenerationUntilItsServerMoves) {
+TEST_F(ChangesTest, OnlyTheMachineThatAReplacementNamesEndsTheWaitForIt) {
   const ServerId id(3);
-  PodMap map = layout.map();
-  map.swaps.push_back({id, {}, Incarnation(1)});
-  status.servers[3].began_blank = true;
-  status.servers[3].generation = 5;
-  layout = layout.with(map).value();
-  layout = layout.with(carry_on(layout, status, {})).value();
-  EXPECT_EQ(layout.map().generation_of(id), 5);
+  begin(Replace{.server = id, .only_prepares = true});
+  EXPECT_EQ(layout.map().machine_of(id), 0);
+  EXPECT_EQ(with_machine_started(layout.map(), id, 0, ""), layout.map());
 
-  status.servers[3] = {id};
-  for (GroupStatus& group : status.groups) group.led = true;
-  begin(Replace{.server = id});
-  EXPECT_EQ(layout.map().generation_of(id), 5);
+  const uint64_t machine = layout.map().version + 2;
   begin(Replace{.server = id, .address = "elsewhere"});
-  EXPECT_EQ(layout.map().generation_of(id), 0);
+  EXPECT_EQ(layout.map().machine_of(id), machine);
+  begin(Drain{{id}, false});
+  EXPECT_TRUE(layout.map().awaits_swap(id));
+  EXPECT_EQ(with_machine_started(layout.map(), id, machine - 1, "elsewhere"), layout.map());
+  EXPECT_EQ(with_machine_started(layout.map(), id, machine + 1, ""), layout.map());
+  EXPECT_FALSE(with_machine_started(layout.map(), id, machine, "elsewhere").awaits_swap(id));
+}
+
+TEST_F(ChangesTest, AMachineThatAnOlderReleasePutInPlaceIsNamedWhenItStarts) {
+  const ServerId id(3);
+  PodMap in_folder = layout.map();
+  in_folder.format = 1;
+  in_folder.version = 4;
+  EXPECT_EQ(
+      with_machine_started(layout.map(), id, machine_in_folder(in_folder, id), "").machine_of(id),
+      5);
+}
+
+TEST_F(ChangesTest, ASwapOfFormat2IsNotFinal) {
+  Bytes stored = encode(ServerId(3));
+  put(stored, WallTime(1h));
+  put(stored, Incarnation(1));
+  EXPECT_EQ(decode<PodMap::Swap>(stored), PodMap::Swap{ServerId(3)});
 }
 
 class CellsOfFewRacks : public ChangesTest {
@@ -348,7 +366,7 @@ TEST_F(ChangesTest, AServerThatIsDownCountsAmongTheAwaitedAndStaysReplaceable) {
   const auto mates = std::vector(layout.servers_in(layout.cell_of(first)).begin(),
                                  layout.servers_in(layout.cell_of(first)).end());
   begin(Replace{mates[0]});
-  begin(Replace{mates[1]});
+  begin(Replace{.server = mates[1], .only_prepares = true});
   status.servers[mates[2].value].memory_up = false;
   EXPECT_THAT(refusal_of(Replace{mates[2]}), HasSubstr("tenure server undrain"));
   begin(Drain{.servers = {mates[1]}, .drained = false});

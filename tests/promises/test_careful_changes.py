@@ -157,7 +157,7 @@ def test_an_undrain_that_calls_off_a_replacement_waits_for_no_dead_server(make_p
     pod.processes[2].kill()
     pod.memories[2].kill()
     eventually(lambda: not pod.status().servers[2].process_up, "it is missed")
-    replace = pb.ChangeRequest(replace={"server": 2})
+    replace = pb.ChangeRequest(replace={"server": 2, "only_prepare": True})
     eventually(lambda: pod.call("Change", replace).verdict == pb.ChangeResponse.DECIDED, "it goes")
     for id in set(pod.servers) - {2}:
         eventually(lambda: pod.status(id).servers[2].awaits_swap, "all have the map")

@@ -1,6 +1,7 @@
 """A machine that was replaced or removed comes back, and knows nothing of that."""
 
 import json
+import shutil
 import signal
 
 import pytest
@@ -25,6 +26,16 @@ def with_folder(machines, *change):
 
 def replace(machines, address):
     return with_folder(machines, "replace", 2, "--address", address, "--force")
+
+
+def go_back_to(old, machines, *address):
+    """Another replacement, whose number goes to the old machine."""
+    unused = with_folder(machines, "replace", 2, *address, "--force")
+    for name in "server.toml", "map":
+        shutil.copy(unused.dir / name, old.dir)
+    old.start_both()
+    await_health(machines)
+    assert old.process.poll() is None
 
 
 def power_off(machine):
@@ -133,7 +144,23 @@ def test_a_removed_machine_shows_no_life(site, elsewhere):
     assert exits(site) == before
 
 
-def test_a_machine_that_is_given_its_place_back_returns_with_its_old_map(site, elsewhere):
+def test_an_old_machine_is_dismissed_at_its_own_address_though_no_successor_has_run(site):
+    old = site[2]
+    with_folder(site, "replace", 2)
+    assert [old.process.wait(PATIENCE_S), old.memory.wait(PATIENCE_S)] == [0, 0]
+    operate(site, "server", "undrain", 2)
+    for machine in site[0], site[1]:
+        power_off(machine)
+    for machine in site[0], site[1], old:
+        machine.start_both()
+    assert [old.process.wait(PATIENCE_S), old.memory.wait(PATIENCE_S)] == [0, 0]
+    report = lambda: operate(site, "doctor", check=False).stdout
+    eventually(lambda: "is not server 2, which is now machine" in report(), "doctor names both")
+    assert "awaits its blank" in operate(site, "server", "list").stdout
+    go_back_to(old, site)
+
+
+def test_a_machine_is_given_its_place_back_by_another_replacement(site, elsewhere):
     old = site[2]
     power_off(old)
     successor = replace(site, elsewhere)
@@ -141,12 +168,7 @@ def test_a_machine_that_is_given_its_place_back_returns_with_its_old_map(site, e
     await_health(site)
     assert old.start("server").wait(PATIENCE_S) == 0
     power_off(successor)
-    replace(site, f"127.0.0.4:{site.ports[2]}")
-
-    old.start_both()
-    operate(site, "server", "undrain", 2)
-    await_health(site)
-    assert old.process.poll() is None
+    go_back_to(old, site, "--address", f"127.0.0.4:{site.ports[2]}")
 
 
 def test_a_replacement_at_another_address_can_be_taken_back(site, elsewhere):
@@ -157,7 +179,5 @@ def test_a_replacement_at_another_address_can_be_taken_back(site, elsewhere):
     eventually(lambda: "is down" in operate(site, "doctor", check=False).stdout, "it is missed")
     assert "replace 2 --address OLD" in operate(site, "server", "undrain", 2).stdout
 
-    with_folder(site, "replace", 2, "--address", own)
-    old.start("server")
-    operate(site, "server", "undrain", 2)
-    await_health(site)
+    power_off(old)
+    go_back_to(old, site, "--address", own)

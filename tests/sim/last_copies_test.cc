@@ -182,9 +182,9 @@ class ReplacedServer : public LastCopies {
     simulation_->primaries.expect_replacement(x_);
     auto is_decided = std::make_shared<bool>();
     pod().processes[0].call([=, this](pod::Node& node) {
-      ASSERT_TRUE(node.change({pod::Replace{x_}}, [=](const pod::Changed& changed) {
-        *is_decided = changed.verdict == kDecided;
-      }));
+      ASSERT_TRUE(node.change(
+          {pod::Replace{.server = x_, .only_prepares = only_prepares_}},
+          [=](const pod::Changed& changed) { *is_decided = changed.verdict == kDecided; }));
     });
     return is_decided;
   }
@@ -195,6 +195,8 @@ class ReplacedServer : public LastCopies {
     ASSERT_TRUE(*is_decided);
     ASSERT_THAT(simulation_->auditor.sets.set_of(kShard).servers, testing::ElementsAre(y_));
   }
+
+  bool only_prepares_ = false;
 };
 
 TEST_F(ReplacedServer, IsInNoSetOnceItsMachineIsBlank) {
@@ -206,7 +208,45 @@ TEST_F(ReplacedServer, IsInNoSetOnceItsMachineIsBlank) {
   EXPECT_EQ(set({y_, x_}, y_), SetVerdict::kDecided) << "the new machine may be added";
 }
 
+TEST_F(ReplacedServer, StaysOutThoughItIsUndrainedSinceABlankMachineMustCome) {
+  replace_x();
+  ASSERT_EQ(decide(0, pod::Drain{{x_}, false}).verdict, kDecided);
+  run_for(1s);
+  EXPECT_EQ(set({y_, x_}, y_), SetVerdict::kRefused);
+}
+
+TEST_F(ReplacedServer, IsNamedByNoLeaderHoweverOftenItsOldMachineStarts) {
+  replace_x();
+  for (int start = 0; start < 20; ++start) {
+    ASSERT_FALSE(pod().process(x_).running());
+    pod().process(x_).start();
+    // It beats once, and stalls before it has read the map.
+    run_for(start * 100us);
+    pod().process(x_).pause();
+    run_for(20ms);
+    EXPECT_FALSE(status_of(*simulation_, 20ms).servers.at(x_.value).process_up) << start;
+    pod().process(x_).resume();
+    run_for(200ms);
+  }
+}
+
+TEST_F(ReplacedServer, IsReplacedThoughItsOwnProcessWasAsked) {
+  const pod::ChangeCall call{.change = pod::Replace{x_}, .made_on = map().version};
+  simulation_->primaries.expect_replacement(x_);
+  pod().process(x_).call([&](pod::Node& node) { ASSERT_TRUE(node.change(call, [](auto) {})); });
+  ASSERT_TRUE(run_until([&] { return !pod().process(x_).running(); }));
+  const uint64_t machine = map().machine_of(x_);
+  std::optional<pod::Changed> again;
+  pod().processes[0].call([&](pod::Node& node) {
+    ASSERT_TRUE(node.change(call, [&](const pod::Changed& changed) { again = changed; }));
+  });
+  ASSERT_TRUE(run_until([&] { return again.has_value(); }));
+  EXPECT_EQ(again->verdict, kDecided) << again->reason;
+  EXPECT_EQ(map().machine_of(x_), machine);
+}
+
 TEST_F(ReplacedServer, StaysOutThroughAPowerCutOfTheOldMachineUntilItIsUndrained) {
+  only_prepares_ = true;
   replace_x();
   pod().memory(x_).die(Death::kPowerCut);
   pod().memory(x_).start(Back::kIntact);

@@ -70,8 +70,7 @@ TEST_F(LateChanges, AreKnownByTheMapThatTheyNameHoweverLateTheyArrive) {
   EXPECT_FALSE(is_drained());
 }
 
-// That version is its successor's generation.
-TEST_F(LateChanges, EachReplacementTakesAVersionOfTheMapAndItsLateTryTakesNone) {
+TEST_F(LateChanges, EachReplacementNamesAnotherMachineAndItsLateTryNamesNone) {
   pod().memory(kServer).die(Death::kKilled);
   run_for(500ms);
   for (int replacement = 0; replacement < 2; ++replacement) {
@@ -80,7 +79,9 @@ TEST_F(LateChanges, EachReplacementTakesAVersionOfTheMapAndItsLateTryTakesNone) 
       hand_over({.change = pod::Replace{kServer}, .made_on = made_on});
       const pod::Changed changed = answer();
       EXPECT_EQ(changed.verdict, kDecided);
-      EXPECT_EQ(changed.map_version, made_on + 1);
+      // The first replacement takes a version to bar the server from sets.
+      EXPECT_EQ(changed.map_version, made_on + 2 - replacement);
+      EXPECT_EQ(map().machine_of(kServer), changed.map_version + 1);
     }
   }
 }

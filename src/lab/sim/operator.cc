@@ -131,6 +131,12 @@ std::string Operator::complaint(bool changes_must_finish) {
   const pod::PodMap& map = harness_.layout.map();
   std::string complaint;
   for (const ServerId id : pod_.servers()) {
+    // A replacement may have been decided though its caller was not told. Until now the old machine
+    // has kept coming back.
+    if (!harness_.layout.is_removed(id) && pod_.process(id).machine() < map.machine_of(id)) {
+      harness_.count("new machines started late");
+      pod_.replace(id);
+    }
     const Process& process = pod_.process(id);
     if (process.running() && process.node().layout().map().version != map.version) {
       complaint = fmt::format("p{} lacks pod map {}", id, map.version);

@@ -72,6 +72,9 @@ void Pod::recover(GroupId group, bool without_vouch) {
 
 void Pod::replace(ServerId id) {
   process(id).crash();
+  if (process(id).machine() < harness.layout.map().machine_of(id)) {
+    process(id).configure(harness.layout);
+  }
   memory(id).die(Death::kKilled);
   memory(id).start(Back::kEmpty);
   process(id).start();
@@ -115,8 +118,13 @@ void Pod::carry_message(Traffic traffic, ServerId from, ServerId to, Bytes messa
   ++volume_.messages;
   hooks.sending(traffic, from, to, message);
   harness.absorb(checksum(message, 0));
-  wire.carry(traffic, from, to, [this, from, to, message = std::move(message)]() mutable {
-    process(to).receive(from, std::move(message));
+  const uint64_t machine = process(from).machine();
+  wire.carry(traffic, from, to, [=, this, message = std::move(message)]() mutable {
+    // As the fabric does. Memory hosts here take every machine, like real ones that have just
+    // started.
+    Process& receiver = process(to);
+    if (receiver.running() && machine < receiver.node().layout().map().machine_of(from)) return;
+    receiver.receive(from, std::move(message));
   });
 }
 

@@ -38,6 +38,8 @@ Now Process::clocks() const {
   return {harness_.now() + uptime_at_genesis_, harness_.wall() + skew_};
 }
 
+uint64_t Process::machine() const { return first_layout_.map().machine_of(id_); }
+
 void Process::start() {
   if (running_ || harness_.is_forgotten(id_) || harness_.layout.is_removed(id_)) return;
   TENURE_CHECK(!stepping_);
@@ -49,6 +51,7 @@ void Process::start() {
   ++life_;
   uptime_at_genesis_ = harness_.rng.across(1ms, 1000h);
   pod::Tuning tuning = harness_.plan.tuning;
+  tuning.machine = machine();
   tuning.remembered_map = remembered_map_;
   tuning.witnessed_map = witnessed_map_;
   node_ = std::make_unique<pod::Node>(pod::first_layout(first_layout_, kept_map_, id_), tuning, id_,
@@ -249,9 +252,16 @@ void Process::on_runs(const std::vector<pod::DaemonRun>& runs) {
 void Process::on_map(const pod::Layout& layout) {
   if (!running_) return;
   harness_.note("p{} goes by pod map {}", id_, layout.map().version);
-  if (keeps_disk_ && !layout.is_removed(id_)) kept_map_ = layout.map();
+  const bool is_replaced = machine() < layout.map().machine_of(id_);
+  if (keeps_disk_ && !layout.is_removed(id_) && !is_replaced) kept_map_ = layout.map();
   pod_.hooks.adopting(id_, layout.map());
   pod_.follow(layout);
+  if (!is_replaced) return;
+  // The daemon ends its step, and stops.
+  harness_.count("replaced machines stopped");
+  harness_.scheduler.after(0ns, [this, life = life_] {
+    if (life == life_) crash();
+  });
 }
 
 // The daemon stops, and is started again unless its own configuration is of the forgotten map.

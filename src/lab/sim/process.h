@@ -27,6 +27,8 @@ class Process : pod::Network, pod::Observer {
   // Only while it is running.
   const pod::Node& node() const { return *node_; }
   Now clocks() const;
+  // The number of the machine that it runs on.
+  uint64_t machine() const;
 
   // For its next start.
   void configure(const pod::Layout& layout) {

@@ -325,9 +325,6 @@ std::vector<ServerStatus> CellState::server_statuses() const {
     server.disk = info.disk;
     server.memory_version = info.program_version;
     server.remote_accessors = info.remote_accessors;
-    server.generation = info.generation;
-    server.began_blank = info.origin == memory::Origin::kEmpty;
-    if (info.blank_since) server.blank_since = *info.blank_since - server.memory_skew;
   }
   return servers;
 }

@@ -44,8 +44,9 @@ Board::~Board() {
 
 void Board::rearrange(std::span<const GroupId> groups_before) {
   const Layout& layout = context_.layout;
-  const auto memories =
-      layout.is_removed(context_.self) ? std::span<const ServerId>() : layout.servers_in(cell_);
+  const bool has_no_place = layout.is_removed(context_.self) ||
+                            context_.tuning.machine < layout.map().machine_of(context_.self);
+  const auto memories = has_no_place ? std::span<const ServerId>() : layout.servers_in(cell_);
   for (const View& view : std::exchange(views_, {})) {
     std::ranges::count(memories, view.memory) ? views_.push_back(view)
                                               : memories_.leave(view.memory);
@@ -222,7 +223,8 @@ void Board::take(View& view, Instant posted, ByteView slots) {
     const auto sum = Reader(slot).fixed<uint64_t>();
     if (sum == view.slots[place].checksum) continue;
     auto beat = parse_slot(slot, layout.shape().pod);
-    if (!beat) continue;
+    // Every machine has at least the map of its folder, and none beats by one that replaces it.
+    if (!beat || beat->map_version + 1 < layout.map().machine_of(beat->process)) continue;
     // Its stamp says how old it is. Should the clocks disagree, it is no older than our last read.
     const Instant heard = std::max(context_.clock.instant_of_past(beat->sign.stamp), view.read_at);
     view.slots[place] = {sum, beat->process, heard};

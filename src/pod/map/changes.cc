@@ -25,7 +25,7 @@ Result<> check_members(const PodMap& map, std::span<const ServerId> servers, Sta
   return {};
 }
 
-// Undraining also calls a removal or a replacement off.
+// Undraining also calls a removal off, or a replacement that has only been prepared.
 Result<> make(PodMap& map, const Layout&, const Drain& drain, const PodStatus&) {
   std::vector<ServerId> members = drain.servers;
   const std::vector<ServerId> leaving = drain.drained ? std::vector<ServerId>() : map.leaving();
@@ -33,7 +33,7 @@ Result<> make(PodMap& map, const Layout&, const Drain& drain, const PodStatus&) 
   return check_members(map, members, Standing::kDrained).map([&] {
     for (const ServerId id : drain.servers) {
       map.servers[id.value].standing = drain.drained ? Standing::kDrained : Standing::kServing;
-      if (!drain.drained) forget_swap(map, id);
+      if (!drain.drained && !map.awaits_new_machine(id)) forget_swap(map, id);
       std::erase(map.leaving_alive, id);
     }
     map.removal_ends &= map.has(Standing::kLeaving);
@@ -204,7 +204,7 @@ Result<> make(PodMap& map, const Layout& layout, const Remove& remove, const Pod
           id, layout.shape().replicas,
           map.swaps.empty() ? ""
                             : ". Swaps that are awaited may bar a cell too: start their blank "
-                              "machines, or call them off with `tenure server undrain`");
+                              "machines");
     }
   }
   for (const GroupStatus& group : status.groups) {
@@ -257,7 +257,7 @@ Result<> check_majority(ServerId emptied, const PodMap& map, const PodStatus& st
   if (doomed.size() > 1 && (others < needed || doomed.size() > holders.members - needed)) {
     return fail(
         "{} could lose its majority if servers {} were all swapped. First start the blank machines "
-        "of those that are awaited, or call off the replacement of those that still run with "
+        "of those that are awaited, or call off a replacement that has not been decided with "
         "`tenure server undrain`",
         holders.log, fmt::join(doomed, ", "));
   }
@@ -273,15 +273,6 @@ Result<> check_copying(ServerId emptied, const PodStatus& status, const GroupSta
       "memory {} may have history of group {} that its members have yet to copy. Try again once "
       "`tenure status` shows most of them whole. To give that history up, stop the memory host",
       emptied, group.id);
-}
-
-// Whatever the old machine has been given goes with it, so until then no set may gain the server.
-void await_swap(PodMap& map, ServerId id, const PodStatus& status) {
-  auto swap = std::ranges::find(map.swaps, id, &PodMap::Swap::server);
-  if (swap == map.swaps.end()) swap = map.swaps.insert(swap, {id, status.time});
-  if (id.value < status.servers.size() && status.servers[id.value].incarnation != Incarnation()) {
-    swap->old_memory = status.servers[id.value].incarnation;
-  }
 }
 
 Result<> make(PodMap& map, const Layout& layout, const Replace& replace, const PodStatus& status) {
@@ -306,12 +297,13 @@ Result<> make(PodMap& map, const Layout& layout, const Replace& replace, const P
     auto spared = check_last_copies(status, "With --force, what only this server has is given up");
     if (!spared) return spared;
   }
-  if (!replace.address.empty() && replace.address != map.servers[replace.server.value].address) {
-    map.servers[replace.server.value].address = replace.address;
-    // An earlier machine may be given its place back.
-    map.set_generation(replace.server, 0);
-  }
-  await_swap(map, replace.server, status);
+  // Whatever the old machine has been given goes with it, so until then no set may gain the server.
+  if (!map.awaits_swap(replace.server)) map.swaps.push_back({replace.server});
+  if (replace.only_prepares) return {};
+  std::ranges::find(map.swaps, replace.server, &PodMap::Swap::server)->is_final = true;
+  // This map gets the next version, and goes into the new machine's folder.
+  map.set_machine(replace.server, map.version + 2);
+  if (!replace.address.empty()) map.servers[replace.server.value].address = replace.address;
   return {};
 }
 

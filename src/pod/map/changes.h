@@ -33,6 +33,10 @@ std::vector<ServerId> removals_held_by(const GroupStatus& group, const PodMap& m
 PodMap carry_on(const Layout& layout, const PodStatus& status,
                 std::span<const ServerId> map_memories);
 
+// The map as a machine leaves it that has started: it names that machine, and awaits it no longer.
+// It is unchanged if a later one has the server, or if that has another address by now.
+PodMap with_machine_started(PodMap map, ServerId id, uint64_t machine, std::string_view address);
+
 // The map replicas may have been short for want of that server.
 void forget_swap(PodMap& map, ServerId id);
 // Puts working memories in the places of these map replicas, as far as there are any. Those that

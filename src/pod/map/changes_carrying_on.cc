@@ -8,12 +8,6 @@
 namespace tenure::pod {
 namespace {
 
-// The old machine may have begun blank too. If it was out of sight, only its age tells it apart.
-bool has_happened(const PodMap::Swap& swap, const ServerStatus& now) {
-  if (swap.old_memory == Incarnation()) return now.blank_since > swap.since;
-  return now.began_blank && now.incarnation != swap.old_memory;
-}
-
 void welcome(PodMap& map, const Layout& layout, const PodStatus& status) {
   // All at once, or groups would be shared out again for each.
   std::vector<bool> grown(map.cells());
@@ -96,12 +90,6 @@ PodMap carry_on(const Layout& layout, const PodStatus& status,
   }
   if (is_any_stranded) map.removal_ends = false;
   if (!may_have_last_copy) end_removals(map, needed);
-  for (const PodMap::Swap& swap : layout.map().swaps) {
-    const ServerStatus& now = status.servers[swap.server.value];
-    if (!has_happened(swap, now)) continue;
-    forget_swap(map, swap.server);
-    map.set_generation(swap.server, now.generation);
-  }
   if (map.has(Standing::kJoining) && !map.is_moving()) welcome(map, layout, status);
   return map;
 }

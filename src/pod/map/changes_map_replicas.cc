@@ -1,4 +1,4 @@
-// The changes that the reconciler makes to the map replicas, with no operator.
+// The changes that the reconciler makes to the map replicas and machines, with no operator.
 
 #include <algorithm>
 
@@ -10,6 +10,13 @@ void forget_swap(PodMap& map, ServerId id) {
   if (!map.awaits_swap(id)) return;
   std::erase_if(map.swaps, [&](const PodMap::Swap& swap) { return swap.server == id; });
   map.choose_map_replicas();
+}
+
+PodMap with_machine_started(PodMap map, ServerId id, uint64_t machine, std::string_view address) {
+  if (machine < map.machine_of(id) || map.servers[id.value].address != address) return map;
+  if (map.awaits_new_machine(id)) forget_swap(map, id);
+  if (machine > map.machine_of(id)) map.set_machine(id, machine);
+  return map;
 }
 
 void replace_map_replicas(PodMap& map, std::span<const ServerId> lost, const PodStatus& status,

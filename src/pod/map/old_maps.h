@@ -11,6 +11,12 @@ namespace tenure::pod {
 // counts as damage.
 inline bool is_stub(const PodMap& map) { return map.format == 2 && map.stamps.empty(); }
 
+// For Tuning::machine, by the map that a server's folder was written with. Before format 3 that did
+// not name the folder's machine.
+inline uint64_t machine_in_folder(const PodMap& map, ServerId self) {
+  return map.format < 3 && map.version > 0 ? map.version + 1 : map.machine_of(self);
+}
+
 // For a map that is about to be given the next version.
 inline void bring_to_newest_format(PodMap& map) {
   // Format 1 did not note who was up when told to leave, so no leaver's disk counts as given up.

@@ -14,18 +14,13 @@ bool is_forced(const Change& change) {
   return replace && replace->force;
 }
 
-// A successor's generation is the version of its map. So a replacement takes a new one, even if it
-// has nothing else to note.
-bool needs_later_version(const ChangeCall& call, const PodMap& newest) {
-  return std::holds_alternative<Replace>(call.change) && call.made_on == newest.version;
-}
-
-// The replacement without its new address, if it would give its server one.
-std::optional<Replace> in_place(const Change& change, const PodMap& map) {
-  const auto* replace = std::get_if<Replace>(&change);
-  if (!replace || replace->address.empty()) return std::nullopt;
-  if (replace->address == map.servers[replace->server.value].address) return std::nullopt;
-  return Replace{.server = replace->server, .force = replace->force};
+// As when the first try was made by the very process that it has dismissed.
+bool is_done_by_another_try(const ChangeCall& call, const PodMap& newest) {
+  const Replace& replace = std::get<Replace>(call.change);
+  return !replace.only_prepares && newest.awaits_new_machine(replace.server) &&
+         newest.machine_of(replace.server) > call.made_on.value_or(call.arrival->map_version) + 1 &&
+         (replace.address.empty() ||
+          replace.address == newest.servers[replace.server.value].address);
 }
 
 }  // namespace
@@ -109,10 +104,18 @@ bool Reconciler::is_abandoned(const PendingChange& pending) const {
 Result<PodMap> Reconciler::judge(PendingChange& pending, const Layout& newest,
                                  const consensus::Health& map_log) const {
   using enum PendingChange::Hitch;
-  const Change& change = pending.call.change;
+  Change change = pending.call.change;
   const PodStatus& status = pending.status;
   pending.hitch = kNone;
-  pending.owes_address = false;
+  // To name a new machine shuts the old one out, which may yet turn out to have a last copy. So
+  // that comes last, and with it the stamp, by which this call would overtake itself and its
+  // repeats.
+  auto* replace = std::get_if<Replace>(&change);
+  pending.owes_machine = false;
+  if (replace && is_done_by_another_try(pending.call, newest.map())) return newest.map();
+  pending.owes_machine = replace && !replace->only_prepares &&
+                         !(pending.is_out_of_sets && newest.map().awaits_swap(replace->server));
+  if (pending.owes_machine) replace->only_prepares = true;
   pending.judged_on = newest.map().version;
   Result<PodMap> map = begin_change(newest, change, status);
   if (!map) return map;
@@ -121,15 +124,12 @@ Result<PodMap> Reconciler::judge(PendingChange& pending, const Layout& newest,
     pending.hitch = kTooSoon;
     return tl::unexpected(spared.error());
   }
-  if (map->swaps != newest.map().swaps) {
+  if (map->swaps.size() > newest.map().swaps.size()) {
     pending.awaits_swap_from = newest.map().version + 1;
   } else if (!map->swaps.empty() && pending.awaits_swap_from == 0) {
     pending.awaits_swap_from = newest.map().version;
   }
-  if (*map == newest.map()) {
-    if (needs_later_version(pending.call, newest.map())) ++map->version;
-    return map;
-  }
+  if (*map == newest.map()) return map;
   if (is_late(pending, newest.map())) {
     pending.hitch = kOvertaken;
     return fail(
@@ -141,13 +141,7 @@ Result<PodMap> Reconciler::judge(PendingChange& pending, const Layout& newest,
     pending.hitch = kTooSoon;
     return fail("another removal has just begun; repeat this change");
   }
-  // A new address shuts the old machine out, which may yet turn out to have a last copy. So that
-  // comes last, and with it the stamp, by which this call would overtake itself and its repeats.
-  const bool may_move = pending.is_out_of_sets && map->swaps == newest.map().swaps;
-  if (const auto first_step = in_place(change, newest.map()); first_step && !may_move) {
-    pending.owes_address = true;
-    return begin_change(newest, *first_step, status);
-  }
+  if (pending.owes_machine) return map;
   stamp_change(*map, newest.shape().pod, change, context_.clock.time());
   return map;
 }
@@ -180,7 +174,7 @@ void Reconciler::conclude(const Pending& pending, Changed changed) {
   if (changed.verdict == Changed::Verdict::kDecided && may_be_in_a_set(*pending)) {
     return look_at_sets_again(pending);
   }
-  if (changed.verdict == Changed::Verdict::kDecided && pending->owes_address) {
+  if (changed.verdict == Changed::Verdict::kDecided && pending->owes_machine) {
     pending->has_begun = pending->is_out_of_sets = true;
     return begin(pending);
   }
@@ -237,10 +231,11 @@ void Reconciler::beat(bool leads_cell, const memory::HostInfo& own_memory) {
   is_first_ = leads_cell && ring_.proxy_for(CellId(0)) == context_.self;
   const bool stands_in = stand_in_.beat(map_replica_watch_.status());
   map_replica_watch_.beat(is_first_ || stands_in, own_memory);
+  announce_machine();
   if (!(leads_cell || stands_in) || busy_ || context_.now() < look_after_) return;
 
   const std::vector<ServerId> lost_spares = map_replica_watch_.take_lost_spares();
-  const bool has_work = context_.layout.is_in_flux() || !context_.layout.map().swaps.empty();
+  const bool has_work = context_.layout.is_in_flux();
   const bool spreads = is_time_to_spread();
   if (lost_spares.empty() && !spreads && !(has_work && leads_cell && is_in_charge())) return;
   busy_ = true;
@@ -248,6 +243,24 @@ void Reconciler::beat(bool leads_cell, const memory::HostInfo& own_memory) {
     carry_on_with(std::move(status), lost_spares, spreads, leads_cell && is_in_charge());
   };
   if (!splitter_.status(call_ids_.next(), seen, {context_.layout.map().leaving()})) busy_ = false;
+}
+
+// A new machine ends the wait for it by itself. One that an older release has put in a server's
+// place has yet to be named at all. Those take turns, since a whole pod may start with them.
+void Reconciler::announce_machine() {
+  const PodMap& map = context_.layout.map();
+  const ServerId self = context_.self;
+  const bool is_unnamed = context_.tuning.machine > map.machine_of(self) &&
+                          context_.now() >= started_at_ + context_.tuning.timeout * self.value;
+  if (context_.now() < announce_after_ || !(is_unnamed || map.awaits_new_machine(self))) return;
+  announce_after_ = kNever;
+  const auto amend = [this](const Layout& newest, const consensus::Health&) {
+    return with_machine_started(newest.map(), context_.self, context_.tuning.machine, address_);
+  };
+  const auto rest = [this](const Changed&) {
+    announce_after_ = context_.now() + context_.tuning.patience;
+  };
+  log_.propose({amend, rest});
 }
 
 std::optional<MapStatus> Reconciler::map_status() const {

@@ -51,7 +51,7 @@ class Reconciler {
     uint64_t looked_by = 0;  // The version of the map by which the groups had to give that status.
     uint64_t awaits_swap_from = 0;  // One by which no set gains that server. 0: there is none.
     bool is_out_of_sets = false;    // That server is, and can join none.
-    bool owes_address = false;      // The map that was proposed has left it its old one.
+    bool owes_machine = false;      // The map that was proposed has left it its old one.
     bool has_begun = false;         // So it can no longer be said that nothing has changed.
   };
   using Pending = std::shared_ptr<PendingChange>;
@@ -67,6 +67,7 @@ class Reconciler {
   bool may_be_in_a_set(const PendingChange& pending) const;
   void look_at_sets_again(const Pending& pending);
   void note_stall();
+  void announce_machine();
   bool is_time_to_spread();
   bool is_in_charge() const;
   void carry_on_with(PodStatus status, std::vector<ServerId> lost_spares, bool spreads,
@@ -86,6 +87,9 @@ class Reconciler {
   ChangeCall::Arrival last_awake_{context_.clock.monotonic()};
   ChangeCall::Arrival before_stall_;
   Instant backlog_until_ = kLongAgo;
+  const Instant started_at_ = context_.now();
+  const std::string address_ = context_.layout.map().servers[context_.self.value].address;
+  Instant announce_after_ = kLongAgo;
   bool busy_ = false;
   Instant look_after_ = kLongAgo;
   Instant spread_after_ = kLongAgo;

@@ -53,9 +53,10 @@ Result<pod::Change> to_change(const Request::Add& request, const Backend& backen
 
 Result<pod::Change> to_change(const Request::Replace& request, const Backend& backend) {
   const ServerId id(request.server());
-  if (request.address().empty()) return pod::Replace{.server = id, .force = request.force()};
-  return check_address(request.address(), id, backend).map([&](const std::string& address) {
-    return pod::Change(pod::Replace{id, address, request.force()});
+  const auto address = request.address().empty() ? Result<std::string>()
+                                                 : check_address(request.address(), id, backend);
+  return address.map([&](const std::string& spelt) {
+    return pod::Change(pod::Replace{id, spelt, request.force(), request.only_prepare()});
   });
 }
 

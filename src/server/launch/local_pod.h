@@ -116,8 +116,9 @@ class LocalPod {
   Result<std::vector<std::string>> free_addresses(uint32_t count) const;
   // Makes the files of the servers that this map adds, and starts those that are joining.
   Result<> bring_in(const pod::PodMap& map);
-  // Both kill the server's programs. The first starts them again with nothing in its memory.
-  Result<> replace(ServerId server);
+  // Both kill the server's programs. The first starts them again, blank, as the machine that `map`
+  // names.
+  Result<> replace(ServerId server, const pod::PodMap& map);
   Result<> retire(ServerId server);
 
   // Stops every program of the pod cleanly, whoever started it, paused ones too. Fails if one had

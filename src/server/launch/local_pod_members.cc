@@ -4,6 +4,21 @@
 #include "server/launch/local_pod_state.h"
 
 namespace tenure::server {
+namespace {
+
+// The map in its folder is what makes a server another machine.
+Result<> give_map(const Path& server_toml, const pod::PodMap& map) {
+  return ServerFile::read(server_toml).and_then([&](const ServerFile& server) -> Result<> {
+    if (!server.map_file.empty()) return write_file(server.map_file, encode(map));
+    return write_file(server_toml.parent_path() / "map", encode(map))
+        .and_then([&] { return read_file(server_toml); })
+        .and_then([&](const std::string& text) {
+          return write_file(server_toml, text + "\nmap = \"map\"\n");
+        });
+  });
+}
+
+}  // namespace
 
 Result<std::vector<std::string>> LocalPod::free_addresses(uint32_t count) const {
   return stake_more(state_->pod.id, count * kPortsPerServer).map([&](uint16_t port) {
@@ -30,13 +45,15 @@ Result<> LocalPod::bring_in(const pod::PodMap& map) {
   });
 }
 
-Result<> LocalPod::replace(ServerId id) {
+Result<> LocalPod::replace(ServerId id, const pod::PodMap& map) {
   for (const Half half : kHalves) kill(id, half);
   const LocalServer& server = servers().at(id.value);
   std::error_code ignored;
   std::filesystem::remove_all(server.memory.dir, ignored);
   std::filesystem::remove(server.witness, ignored);
-  return start_server(id).and_then([&] { return write_pod_json(); });
+  return give_map(folder_of(dir(), id.value) / "server.toml", map)
+      .and_then([&] { return start_server(id); })
+      .and_then([&] { return write_pod_json(); });
 }
 
 Result<> LocalPod::retire(ServerId id) {
