@@ -8,7 +8,7 @@ could also give its storage the tokens of the new machine's. A removed server ad
 
 **Cause.** The secret and the id are the same on both machines, and nothing else was asked of a peer. A new map changed whom a process dialled, but not whom it heard.
 
-**Fix.** A link begins with an [introduction](../docs/fabric.md#replaced-and-removed-machines), and whoever knows of a newer map without a place for that address dismisses the dialer, which stops.
+**Fix.** A link begins with an [introduction](../docs/fabric.md#one-machine-for-each-server), and whoever knows of a newer map without a place for that address dismisses the dialer, which stops.
 Processes tell memory hosts what their map says of addresses. A server that moves must ask for a new cookie for its signals, which goes only to its new address.
 
 To have the old machine remember its end would have left the first boot and the hang, and would keep out one that is given its place back.
@@ -18,7 +18,7 @@ To read the notices before the first beat would have delayed every rescue, and b
 
 **Cost.** One more frame on each new link. To a memory host it has about 20 bytes for each server that was added or replaced. A hello has 12 random bytes, where it had 16.
 
-**Limits.** They are [with the mechanism](../docs/fabric.md#replaced-and-removed-machines).
+**Limits.** They are [with the mechanism](../docs/fabric.md#one-machine-for-each-server).
 
 **Still open.** `replaced-machine-of-the-last-release-passes-for-its-successor`. A process of 0.2.0 says nothing on a link but its id, and until `tenure upgrade` the successor may rightly go back to that release.
 It could be kept off the memories afterwards, but would then never read the map that stops it.

@@ -1,0 +1,47 @@
+# Telling machines apart
+
+**The problem.** Every machine that has had a server's id has the same secret. Two faults followed.
+
+- A replaced machine passed for a successor of the same name. The map learnt of the successor only by inferring, from a blank memory, that the swap had happened, and until then only the listeners knew, in RAM.
+- A clone of a leader, at another address, took its original's links and grants in turns. Reads of the cell failed though every real server was healthy, and nothing named the cause.
+
+**The rule.** A server is the machine that the map names, and the one program that answers at its address. Both ends of every link apply it ([the fabric](../docs/fabric.md#one-machine-for-each-server)).
+
+## Replaced machines
+
+| Option | Verdict |
+|---|---|
+| A random id in the folder and in the map | A listener with an older map cannot tell a successor from a predecessor, so a version must go with it. Older folders would need a migration |
+| The version of the map that names the machine | Chosen. It is ordered, and unique, since a restart of the map jumps above every lost version. It is the number that folders had already, so those of older releases keep theirs |
+
+The number is now decided with the replacement, as its last step, once the server is out of its sets. The new process ends the wait for it by a map of its own. So a host no longer reports
+when it began blank, and no status is searched for a swap. A successor that an older release never noted names itself in the same way.
+
+A beat needed no new field, for which its slot has no room: every machine has at least the map of its folder, and none beats by a map that replaces it.
+
+`undrain` used to call a replacement off. It cannot now, since a blank machine must come and no set may gain the server before that. Going back is another replacement.
+
+## Clones
+
+A clone has every file, so no stored number helps. What it lacks is the address.
+
+| Option | Verdict |
+|---|---|
+| The first link keeps its place while it answers | A paused original loses to its clone, and a listener that has no link yet admits either |
+| Each process calls its own address at its start | The clone passes whenever the original is down or cut off from it |
+| Admit only links whose source is the server's address | Shuts out every server behind a gateway that translates addresses |
+| Challenge every link through the server's address | A handshake more on each link of a failover, and a cut of messages would cut memories off |
+| The source if it matches, and otherwise a call back | Chosen |
+
+The call back asks about one link, and not about a start, because an image of a running machine has the same start.
+
+## Wrong guesses
+
+- That a dismissal could be reported when it is sent. The late link of a process that has just restarted is disowned too, so only one that is acknowledged counts.
+- That a disowned link is always a clone's. It may be a replaced machine's, at a listener whose map lags. A test found that, by the exit status.
+- That the elder of two machines with one IP address should stay. A paused VM that wakes after a day would then dismiss the machine that has served since.
+
+## Cost
+
+A frame more on each link, in the listener's direction, which nothing waits for. After a restart, or from behind a gateway, a link waits for one more handshake, or 100 ms if the call back is cut.
+Memory hosts now look up every server's name, and dial the processes' ports. These were not timed.
