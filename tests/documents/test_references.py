@@ -14,7 +14,7 @@ DOCUMENTS = sorted(
     [*ROOT.glob("*.md"), *(p for top in FOLDERS for p in (ROOT / top).rglob("*.md"))]
 )
 # The journal speaks of the code as it was, so only its links have to hold.
-CURRENT = [document for document in DOCUMENTS if document.parent.name != "journal"]
+CURRENT = [document for document in DOCUMENTS if not document.is_relative_to(ROOT / "journal")]
 
 
 def dangling(documents, pattern, exists):
