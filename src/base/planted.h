@@ -73,6 +73,7 @@ enum class Bug {
   kVoteAcrossBranches,     // A memory that holds a fork still votes for the branch before it.
   kForkKeepsLoser,         // A recovery keeps the newest record, though it may have lost.
   kWaitForAllHeirs,        // Heirs count only all together, however long one stays away.
+  kAnyMapIsNewest,         // Without a quorum of its log, a pod map counts as the newest unasked.
   kMapKeepsItsDead,        // The pod map's log never replaces a memory that is gone.
   kSkipEmptyCells,         // A process looks for no groups in a cell that it knows to have none.
   kIgnoreKeptMap,          // A process starts from its first files, whatever map it has kept.

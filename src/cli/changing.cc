@@ -4,7 +4,6 @@
 
 #include "base/clock.h"
 #include "cli/remote/diagnosis.h"
-#include "cli/remote/known_map.h"
 #include "cli/remote/output.h"
 #include "cli/remote/text.h"
 #include "server/config/pod_file.h"
@@ -44,6 +43,14 @@ std::string what_holds_removals(const v1::StatusResponse& status) {
   return held ? fmt::format("{}. {}", held->what, held->remedy) : std::string();
 }
 
+CLI::Option* add_word_about_map(CLI::App& command, uint32_t& servers) {
+  return command
+      .add_option("--map-is-newest", servers,
+                  "Your word that the pod map is the newest, and that the pod has so many servers")
+      ->check(unlisted(CLI::PositiveNumber))
+      ->type_name("SERVERS");
+}
+
 Command::Run Changing::define(CLI::App& command,
                               std::function<Result<std::string>(Changing&)> run) {
   const auto flags = std::make_shared<Flags>();
@@ -51,13 +58,10 @@ Command::Run Changing::define(CLI::App& command,
       ->check(unlisted(CLI::Range(0.0, 1e7)))
       ->type_name("SECONDS")
       ->capture_default_str();
-  // ChangeRequest in tenure.proto says why these two are off, and when to give them.
+  // ChangeRequest in tenure.proto says why this is off, and when to give it.
   command.add_flag("--restart-map", flags->restart_map,
                    "If the pod map's log has lost its majority, go on from the newest map known");
-  command
-      .add_flag("--map-is-newest", flags->map_is_newest,
-                "Your word that no server which is off or cut off has a newer pod map")
-      ->needs("--restart-map");
+  add_word_about_map(command, flags->servers_in_newest_map)->needs("--restart-map");
   return on_named_pod(command, [flags, run = std::move(run)](Target target) {
     Changing changing(target, *flags);
     const Result<std::string> done = run(changing);
@@ -69,11 +73,8 @@ Command::Run Changing::define(CLI::App& command,
 }
 
 Result<v1::ChangeResponse> Changing::decide(v1::ChangeRequest request) {
-  const auto pod = target.client.ping();
-  if (!pod) return fail("{}", pod.error().error_message());
-  request.set_known_map(known_map(pod->pod_id()));
   request.set_restart_map(flags_.restart_map);
-  request.set_map_is_newest(flags_.map_is_newest);
+  request.set_servers_in_newest_map(flags_.servers_in_newest_map);
   const auto response = target.client.change(request);
   if (!response) {
     bad_input = response.error().error_code() == grpc::INVALID_ARGUMENT;
@@ -86,7 +87,6 @@ Result<v1::ChangeResponse> Changing::decide(v1::ChangeRequest request) {
     return fail("{}. The change may yet take effect, and is safe to repeat", response->reason());
   }
   version_ = response->map_version();
-  note_known_map(pod->pod_id(), version_);
   return *response;
 }
 

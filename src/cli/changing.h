@@ -9,6 +9,9 @@ namespace tenure::cli {
 // Empty if no shard or group does.
 std::string what_holds_removals(const v1::StatusResponse& status);
 
+// Declares --map-is-newest, which takes the number of servers.
+CLI::Option* add_word_about_map(CLI::App& command, uint32_t& servers);
+
 // One run of such a command. Each step yields an error that is fit to print.
 class Changing {
  public:
@@ -17,7 +20,7 @@ class Changing {
   struct Flags {
     double wait_s = 600;
     bool restart_map = false;
-    bool map_is_newest = false;
+    uint32_t servers_in_newest_map = 0;
   };
 
   // Declares the flags of all of them, and returns a command that runs `run`, which says what it

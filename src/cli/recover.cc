@@ -4,7 +4,7 @@
 #include <thread>
 
 #include "base/recovery_words.h"
-#include "cli/remote/known_map.h"
+#include "cli/changing.h"
 #include "cli/remote/output.h"
 #include "cli/remote/text.h"
 #include "cli/vouch.h"
@@ -22,6 +22,7 @@ struct Flags {
   bool without_vouch = false;
   bool without_unreadable = false;
   std::optional<uint64_t> after_epoch;
+  uint32_t servers_in_newest_map = 0;
 };
 
 struct Answer {
@@ -58,6 +59,7 @@ v1::RecoverRequest draft_request(const Flags& flags) {
   request.set_without_unreadable(flags.without_unreadable);
   request.set_after_epoch(flags.after_epoch.value_or(0));
   request.set_clocks_are_right(flags.after_epoch.has_value());
+  request.set_servers_in_newest_map(flags.servers_in_newest_map);
   return request;
 }
 
@@ -150,8 +152,6 @@ bool operator_consents() {
       "settled epochs beyond the clocks and all that survives. They may have, if most clocks were\n"
       "ahead and have been set back: then give --after-epoch. Check the clocks, and erase those "
       "disks.\n"
-      "If servers were put back from images of their disks, first start all that were added "
-      "since.\n"
       "Refusals may be lost too: a proposal that was refused could win if it is sent again.\n");
   return operator_types("lose these epochs");
 }
@@ -178,7 +178,6 @@ Exit recover(const std::vector<uint32_t>& groups, const Flags& flags, Target tar
   const auto pod = target.client.status();
   if (!pod) return complain(pod.error());
   v1::RecoverRequest request = draft_request(flags);
-  request.set_known_map(known_map(pod->pod_id()));
   Recoveries recoveries;
   grpc::Status status = ask(target.client, groups, request, recoveries);
   if (!status.ok()) return complain(status);
@@ -247,6 +246,7 @@ Command::Run define(CLI::App& command) {
   command.add_option(
       "--after-epoch", flags->after_epoch,
       "The clocks are right but were ahead, and no client has seen a later epoch settled");
+  add_word_about_map(command, flags->servers_in_newest_map);
   command.footer(
       "A group that has lost a majority of its memories cannot know its last decisions, and\n"
       "refuses. This shows what is known and what could be lost, and asks before it acts. The\n"

@@ -126,8 +126,6 @@ class ProcessDriver::Parts final : private pod::Observer {
   void on_map(const pod::Layout& layout) override { observer_.on_map(layout); }
   void on_map_forgotten() override { observer_.on_map_forgotten(); }
   void on_left_out_of_map() override { observer_.on_left_out_of_map(); }
-  void on_map_remembered(uint64_t version) override { observer_.on_map_remembered(version); }
-  void on_map_witnessed(uint64_t version) override { observer_.on_map_witnessed(version); }
 
   void publish_ballots() {
     auto& ballots = context->gauges->ballots;

@@ -413,10 +413,12 @@ struct RecoverCall {
   bool confirmed = false;      // False: only report what recovery would do.
   bool without_vouch = false;  // The operator cannot say that the heirs' disks are no old copies.
   Epoch after_epoch;           // One that the caller has seen settled, in any group.
-  bool clocks_are_right = false;     // So epochs that settled before their ticks are no bar.
-  Bytes preview;                     // The one that is confirmed, from a Recovery.
-  bool without_unreadable = false;   // What memories that answer cannot read now is given up.
-  uint64_t known_map = 0;            // A version of the pod map that the caller has seen decided.
+  bool clocks_are_right = false;    // So epochs that settled before their ticks are no bar.
+  Bytes preview;                    // The one that is confirmed, from a Recovery.
+  bool without_unreadable = false;  // What memories that answer cannot read now is given up.
+  // An operator's word that the pod map is the newest, for when its log has no quorum: the number
+  // of servers that the pod has. 0: no word.
+  uint32_t servers_in_newest_map = 0;
   std::optional<WallTime> given_at;  // Set by the process that takes the call.
   // So are these: the map that it checked, and why that may be an old one.
   std::optional<uint64_t> map_version;
@@ -424,8 +426,8 @@ struct RecoverCall {
   Epoch last_shown;  // And the known_through of the last preview that it passed on,
   std::vector<consensus::Marks> last_shown_lost{consensus::kAllMarks};  // and its also_lost.
   TENURE_FIELDS(group, confirmed, without_vouch, after_epoch, clocks_are_right, preview,
-                without_unreadable, given_at, map_version, doubt_about_map, last_shown, known_map,
-                last_shown_lost)
+                without_unreadable, given_at, map_version, doubt_about_map, last_shown,
+                servers_in_newest_map, last_shown_lost)
 };
 
 // An operator's word that these memories hold all that they ever acknowledged.
@@ -506,11 +508,10 @@ struct ChangeCall {
   };
 
   Change change;
-  bool restart_map = false;    // If the map's log has lost a majority of its votes.
-  bool map_is_newest = false;  // The operator's word, for a restart where no check can show that.
-  uint64_t known_map = 0;      // As in RecoverCall.
-  std::optional<uint64_t> made_on;  // A version of the map from before the call's first try.
-  std::optional<Arrival> arrival;   // Of this try. Empty: just now.
+  bool restart_map = false;            // If the map's log has lost a majority of its votes.
+  uint32_t servers_in_newest_map = 0;  // A restart needs it. As in RecoverCall.
+  std::optional<uint64_t> made_on;     // A version of the map from before the call's first try.
+  std::optional<Arrival> arrival;      // Of this try. Empty: just now.
   Instant deadline = kNever;
 };
 

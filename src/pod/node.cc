@@ -98,8 +98,9 @@ Node::Accepted Node::watch(WatchCall call, WatchSink sink) {
 
 void Node::confirm(Rejection rejection, Done<Rejection> done) {
   if (rejection.kind != Rejection::Kind::kBeyondMap) return done(std::move(rejection));
-  parts_->map_check.confirm([message = rejection.message, done = std::move(done)](bool is_newest) {
-    if (is_newest) return done({Rejection::Kind::kInvalid, message});
+  parts_->map_check.confirm([message = rejection.message,
+                             done = std::move(done)](MapCheck::Outcome outcome) {
+    if (outcome == MapCheck::Outcome::kNewest) return done({Rejection::Kind::kInvalid, message});
     done({Rejection::Kind::kBeyondMap,
           fmt::format("this server cannot confirm that its pod map is the newest, so try another. "
                       "By that map, {}",

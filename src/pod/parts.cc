@@ -68,7 +68,6 @@ void Node::Parts::deliver(const Path& from, Item item) {
                         [&](Delivery& delivery) { subscriptions.on_delivery(std::move(delivery)); },
                         [&](RelayedOp& relayed_op) { relays.take(from, std::move(relayed_op)); },
                         [&](RelayedOpDone& done) { relays.take(std::move(done)); },
-                        [&](RollCall& roll_call) { roll_caller.take(from, roll_call); },
                         [&](CallForHelp& call) { rescue.take(std::move(call)); },
                         [&](MapStatus& seen) { reconciler.stand_in().take(std::move(seen)); },
                         [&](Proposer& proposer) { proposers.take(from.to, proposer); },
@@ -155,7 +154,6 @@ void Node::Parts::beat() {
   if (!home.leads_any_group() && rescue.rescued_cells().empty()) relays.borrow_clocks();
   tend_notices();
   map_check.beat();
-  roll_caller.beat();
   reconciler.beat(leads_own_cell(), memories.last_info(context.self));
   if (wait_keeper.is_due()) keep_waits();
 }
@@ -202,14 +200,12 @@ void Node::Parts::follow_map() {
   membership.rearrange();
   prober.rearrange();
   map_log.rearrange();
-  roll_caller.rearrange();
   for_each_cell_state([](CellState& cell_state) { cell_state.rearrange(); });
   tend_notices();
 }
 
 Instant Node::Parts::advance() {
   follow_map();
-  roll_caller.advance();
   recovery_gate.advance();
   prober.advance();
   review();

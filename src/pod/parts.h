@@ -92,10 +92,8 @@ struct Node::Parts {
   MapCache map_cache{context, memories, observer, batcher};
   MapLog map_log{context, relays, map_cache, watermarks};
   MapCheck map_check{context, map_log};
-  RollCaller roll_caller{context, membership, routes, map_check, map_cache, batcher, observer};
-  Reconciler reconciler{context,  membership, call_ids,    ring,
-                        splitter, map_log,    roll_caller, batcher};
-  RecoveryGate recovery_gate{context, call_ids, splitter, roll_caller};
+  Reconciler reconciler{context, membership, call_ids, ring, splitter, map_log, batcher};
+  RecoveryGate recovery_gate{context, call_ids, splitter, map_check, map_cache};
   WaitKeeper wait_keeper{context, memories, observer,
                          waits,   map_log,  reconciler.map_replica_watch()};
 

@@ -67,10 +67,6 @@ struct Tuning {
   uint64_t machine = 0;
   // Of this process, for Status. It rides in every beat, so it must be short.
   std::string_view program_version;
-  // What the last run of this process was last told by Observer::on_map_remembered.
-  std::optional<uint64_t> remembered_map;
-  // Likewise by Observer::on_map_witnessed, if the machine has stayed on since.
-  std::optional<uint64_t> witnessed_map;
 };
 
 // How many cells a pod of this many servers is formatted with.

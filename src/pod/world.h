@@ -53,10 +53,6 @@ class Observer {
   virtual void on_map_forgotten() = 0;
   // Likewise, and its own server is among them. What it knows may be the last copy, and must stay.
   virtual void on_left_out_of_map() { on_map_forgotten(); }
-  // It has forgotten no map up to this one. See RollCaller, and Tuning::remembered_map.
-  virtual void on_map_remembered(uint64_t /*version*/) {}
-  // It goes by this map, and its disk is no old image. To be kept only in RAM.
-  virtual void on_map_witnessed(uint64_t /*version*/) {}
 };
 
 }  // namespace tenure::pod

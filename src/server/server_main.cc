@@ -104,14 +104,8 @@ class RunKeeper : public EventLog {
 // Passes each new pod map on to the fabric, to the other threads and to the next start.
 class MapFollower : public RunKeeper {
  public:
-  MapFollower(const Config& config, const pod::Layout& layout, KeptFile& kept_map,
-              KeptFile& remembered, KeptFile& witnessed)
-      : RunKeeper(config),
-        current(layout),
-        config_(config),
-        kept_map_(kept_map),
-        remembered_(remembered),
-        witnessed_(witnessed) {}
+  MapFollower(const Config& config, const pod::Layout& layout, KeptFile& kept_map)
+      : RunKeeper(config), current(layout), config_(config), kept_map_(kept_map) {}
 
   void on_map(const pod::Layout& layout) override {
     spdlog::info("event=pod_map version={}", layout.map().version);
@@ -137,8 +131,6 @@ class MapFollower : public RunKeeper {
         "event=map_forgotten detail=\"the pod map was restarted without some servers; start this "
         "process again\"");
     kept_map_.discard();
-    remembered_.discard();
-    witnessed_.discard();
     driver->stop();
   }
 
@@ -149,17 +141,12 @@ class MapFollower : public RunKeeper {
     driver->stop();
   }
 
-  void on_map_remembered(uint64_t version) override { remembered_.keep(encode(version)); }
-  void on_map_witnessed(uint64_t version) override { witnessed_.keep(encode(version)); }
-
   CurrentLayout current;
   fabric::ProcessDriver* driver = nullptr;  // Set before it runs.
 
  private:
   const Config& config_;
   KeptFile& kept_map_;
-  KeptFile& remembered_;
-  KeptFile& witnessed_;
 };
 
 // Takes new keys at each SIGHUP. It has a thread to itself, since a disk may keep it waiting.
@@ -218,12 +205,6 @@ Result<> serve(const Config& config) {
   pod::Tuning tuning = config.pod.tuning();
   tuning.program_version = program_version();
   tuning.machine = pod::machine_in_folder(given->map(), config.server.id);
-  // A copy that is put back cannot know what its process has learnt since.
-  KeptFile remembered(config.server.remembered_map(), config.pod.id.value,
-                      KeptFile::Copies::kAreIgnored);
-  tuning.remembered_map = decode<uint64_t>(remembered.read().value_or(""));
-  KeptFile witnessed(config.server.witnessed_map(), config.pod.id.value);
-  tuning.witnessed_map = decode<uint64_t>(witnessed.read().value_or(""));
 
   fabric::Config fabric = fabric_config(config, Half::kProcess);
   fabric.servers.resize(layout->servers());
@@ -231,7 +212,7 @@ Result<> serve(const Config& config) {
     fabric.servers[id.value] = endpoints_at(address_of(id, layout->map(), config.pod));
   }
   fabric.directory = directory_of(*layout, config);
-  MapFollower events(config, *layout, kept_map, remembered, witnessed);
+  MapFollower events(config, *layout, kept_map);
   const auto driver =
       open_patiently([&] { return fabric::ProcessDriver::open(fabric, *layout, tuning, events); });
   if (!driver) return tl::unexpected(driver.error());

@@ -28,7 +28,8 @@ def make_the_pod_forget(rig, dying_daemons):
         memory.wipe()
     pod.restart_dead()
     eventually(lambda: all(g.needs_recovery for g in pod.status().groups), "every group refuses")
-    assert "modulo 5, is among 0-4" in pod.cli("recover", "--confirm").stdout
+    said = pod.cli("recover", "--confirm", "--map-is-newest", len(pod.servers)).stdout
+    assert "modulo 5, is among 0-4" in said
 
 
 def drop_a_copy_and_make_the_pod_forget(rig, program=None):

@@ -118,10 +118,14 @@ TEST_F(ValuesAhead, AreRecoveredASliceAtATime) {
   uint32_t recovered = 0;
   for (GroupId group; group.value < kServers; ++group) {
     call([&, group](pod::Node& node) {
-      ASSERT_TRUE(node.recover({group, true, true}, [&](const pod::Recovery& recovery) {
-        EXPECT_TRUE(recovery.done) << recovery.detail;
-        ++recovered;
-      }));
+      ASSERT_TRUE(node.recover({.group = group,
+                                .confirmed = true,
+                                .without_vouch = true,
+                                .servers_in_newest_map = kServers},
+                               [&](const pod::Recovery& recovery) {
+                                 EXPECT_TRUE(recovery.done) << recovery.detail;
+                                 ++recovered;
+                               }));
     });
   }
   while (recovered < kServers) run_for(10ms);

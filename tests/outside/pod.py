@@ -80,14 +80,9 @@ class Pod:
         return range(first, first + count)
 
     def _restart_map(self, *command: str) -> None:
-        """Gives its word about the map only if it is asked to."""
+        """With its word that the map is the newest."""
         print("            with --restart-map", flush=True)
-        try:
-            self.run(*command, "--restart-map")
-        except RuntimeError as error:
-            if "add --map-is-newest" not in str(error):
-                raise
-            self.run(*command, "--restart-map", "--map-is-newest")
+        self.run(*command, "--restart-map", f"--map-is-newest={len(self.servers)}")
 
     def remove(self, guests: range, wait_s: int) -> None:
         self.run("server remove", f"{guests[0]}-{guests[-1]}", f"--wait={wait_s}")

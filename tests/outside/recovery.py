@@ -56,7 +56,12 @@ async def recover(s: Stage, group: int) -> None:
     while s.clients.now() < deadline:
         try:
             answer = await s.clients.ask(
-                s.some(s.pod.servers, 1)[0], "Recover", PATIENCE_S, group=group, confirmed=True
+                s.some(s.pod.servers, 1)[0],
+                "Recover",
+                PATIENCE_S,
+                group=group,
+                confirmed=True,
+                servers_in_newest_map=len(s.pod.servers),
             )
             if answer.done:
                 s.record.recoveries.append(

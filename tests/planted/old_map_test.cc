@@ -2,6 +2,7 @@
 
 #include "base/planted.h"
 #include "sim/old_map_scripts.h"
+#include "sim/reinstalled_scripts.h"
 
 namespace tenure::sim {
 namespace {
@@ -22,6 +23,24 @@ TEST_F(PlantedOldMap, AtOnceIgnoresListIsCaught) {
   planted_bug = Bug::kAtOnceIgnoresList;
   propose_at_once_after(pod::Reshard{.candidates = {{kShard, ids(0, 2)}}});
   EXPECT_EQ(failed_check(), "candidates");
+}
+
+class PlantedReinstalled : public Reinstalled {
+ protected:
+  void TearDown() override { planted_bug = Bug::kNone; }
+};
+
+TEST_F(PlantedReinstalled, AnyMapIsNewestIsCaught) {
+  planted_bug = Bug::kAnyMapIsNewest;
+  grow_and_stop();
+  reinstall(ids(0, 7));
+  pod().processes[0].call([&](pod::Node& node) {
+    std::ignore = node.recover({moved_, true}, [](auto) {});
+  });
+  run_for(2s);
+  switch_on(ids(8, 12));
+  run_for(2s);
+  EXPECT_TRUE(harness().failure());
 }
 
 }  // namespace

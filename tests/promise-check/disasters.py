@@ -9,9 +9,14 @@ from pod import Pod, ids, until
 from record import DECIDED, NOBODY, Loss, Restore, Wait, Window
 
 
+def word(s):
+    """The operator's, that the pod map is the newest."""
+    return f"--map-is-newest={len(s.pod.servers)}"
+
+
 def tenure_recover(s, groups, *flags, meanwhile=lambda: None):
     """By group, what the command said."""
-    child = s.pod.spawn("recover", ids(groups), "--json", *flags)
+    child = s.pod.spawn("recover", ids(groups), "--json", word(s), *flags)
     meanwhile()
     s.complaint = child.communicate()[0]
     for switched in list(s.switched) if "Set the clocks right" in s.complaint else ():
@@ -212,7 +217,9 @@ def recover_groups(s, hit, floor, before, begin, victims, twists, survivors=(), 
 
     def map_lack():
         if s.health_lack() and s.status.map_log.needs_restart:
-            s.pod.spawn("server undrain", s.clients.founders[0], "--restart-map").communicate()
+            s.pod.spawn(
+                "server undrain", s.clients.founders[0], "--restart-map", word(s)
+            ).communicate()
         return s.health_lack()
 
     if not s.wait("heals", map_lack):

@@ -19,12 +19,6 @@ def pytest_collection_modifyitems(items):
         items[:] = items[int(os.environ["GTEST_SHARD_INDEX"]) :: int(parts)]
 
 
-@pytest.fixture(autouse=True)
-def own_state_folder(monkeypatch, tmp_path_factory):
-    """So that restores are not counted in the user's home."""
-    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path_factory.mktemp("state")))
-
-
 @pytest.fixture
 def make_pod(tmp_path):
     """Takes the flags of `tenure up`, as keywords. One that is None is left to the command."""

@@ -79,11 +79,11 @@ def test_a_majority_that_forgets_stops_the_pod_until_an_operator_gives_epochs_up
     assert pod.status().groups[0].trouble in pod.cli("status").stdout
     assert "tenure recover" in pod.cli("doctor", check=False).stdout
 
-    # No process remembers, so the pod may have grown while those two memories were down.
-    assert "--restart-map" in pod.cli("recover", "--confirm", check=False).stdout
+    # The map's log lay on the same disks, so the pod may have grown while those two were down.
+    assert "--map-is-newest SERVERS" in pod.cli("recover", "--confirm", check=False).stdout
     restart = "server", "undrain", "--dir", pod.dir, 0, "--restart-map", "--wait", 0
-    assert "--map-is-newest" in tenure(*restart, check=False).stderr
-    assert "decided" in tenure(*restart, "--map-is-newest", check=False).stderr
+    assert "--map-is-newest SERVERS" in tenure(*restart, check=False).stderr
+    assert "decided" in tenure(*restart, "--map-is-newest", 5, check=False).stderr
     needs_recovery(pod)
     eventually(lambda: pod.status().map_log.has_quorum, "the map's log is back")
 
@@ -120,40 +120,41 @@ def test_a_healthy_group_cannot_be_recovered(pod):
         pod.decided(epoch)
 
 
-def test_old_images_are_not_recovered_by_whoever_added_servers_since(make_pod):
+def test_old_images_are_recovered_only_once_the_refusals_have_been_followed(make_pod):
     pod = make_pod(servers=8, racks=8)
     *imaged, absentee = pod.servers
-    eventually(lambda: (pod.ram_dir() / f"process-{absentee}.map").exists(), "it has its witness")
-    for id in imaged:  # Unlike a copy, and like an image, a link has the file's inode.
-        os.link(pod.processes[id].dir / "remembered", pod.dir / f"image-{id}")
     pod.processes[absentee].kill()
     pod.memories[absentee].kill()
     tenure("server", "add", "--dir", pod.dir, "--count", 5)
     pod.attach()
+    moved = [group.id for group in pod.status().groups if group.cell == 1]
+    epoch, value = pod.move(moved, primary=9)
     for program in pod.programs():
-        program.release()
+        program.kill()
     for id in imaged:
         pod.memories[id].wipe()
         pod.processes[id].wipe()
-        os.rename(pod.dir / f"image-{id}", pod.processes[id].dir / "remembered")
-        (pod.ram_dir() / f"memory-{id}.witness").unlink()
-        (pod.ram_dir() / f"process-{id}.map").unlink()
     for id in *imaged, absentee:
         pod.memories[id].start()
         pod.processes[id].start()
     needs_recovery(pod)
 
-    address = pod.json["servers"][absentee]["grpc"]
-    recover = "recover", "--server", address, "--confirm"
-    restart = "server", "undrain", "--dir", pod.dir, "--server", address, 0, "--restart-map"
+    def answers(words, *flags):
+        said = pod.cli("recover", "--confirm", *flags, check=False).stdout
+        assert "recovered. It is known" not in said
+        return words in said
 
-    def is_refused():
-        recovered = pod.cli(*recover, check=False).stdout
-        assert "recovered. It is known" not in recovered
-        return "a newer one is known" in recovered
+    eventually(lambda: answers("--map-is-newest SERVERS"), "it asks for the operator's word")
+    eventually(lambda: answers("this pod map has 8", "--map-is-newest", 13), "it is another map")
+    restart = "server", "undrain", "--dir", pod.dir, 0, "--restart-map", "--map-is-newest", 13
+    assert "start every server that is off" in tenure(*restart, check=False).stderr
 
-    eventually(is_refused, "the recovery is refused")
-    assert "--map-is-newest" in tenure(*restart, check=False).stderr
+    pod.restart_dead()
+    eventually(lambda: len(pod.status().servers) == 13, "the newer map gets round")
+    recover = "recover", "--confirm", "--map-is-newest", 13
+    eventually(lambda: pod.cli(*recover, check=False).returncode == 0, "the others are recovered")
+    assert set(pod.decided(epoch, moved)) == {value}
+    pod.becomes_whole()
 
 
 def test_a_confirmation_that_is_not_answered_is_not_called_refused(make_pod):
@@ -163,9 +164,10 @@ def test_a_confirmation_that_is_not_answered_is_not_called_refused(make_pod):
         memory.wipe()
     pod.restart_dead()
     needs_recovery(pod)
-    eventually(lambda: "would be" in pod.cli("recover", 0, check=False).stdout, "it is possible")
+    look = "recover", 0, "--map-is-newest", 3
+    eventually(lambda: "would be" in pod.cli(*look, check=False).stdout, "it is possible")
     keyboard, terminal = os.openpty()
-    command = [TENURE, "recover", "--dir", pod.dir, "0"]
+    command = [TENURE, "recover", "--dir", pod.dir, "0", "--map-is-newest", "3"]
     with subprocess.Popen(command, stdin=terminal, stdout=subprocess.PIPE, text=True) as recover:
         assert any("Refusals may be lost" in line for line in recover.stdout)
         for process in pod.processes:

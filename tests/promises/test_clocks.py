@@ -68,6 +68,7 @@ def test_a_log_that_was_ahead_is_recovered_from_beyond_all_that_it_had_settled(p
     refused = pod.cli("recover", "--confirm", check=False)
     assert refused.returncode == 1 and "recovered. It is known" not in refused.stdout
     assert "--after-epoch" in refused.stdout
-    done = json.loads(pod.cli("recover", "--confirm", "--after-epoch", seen, "--json").stdout)
+    words = "--after-epoch", seen, "--map-is-newest", len(pod.servers)
+    done = json.loads(pod.cli("recover", "--confirm", *words, "--json").stdout)
     assert min(plan["lost_through"] for plan in done) > seen + 64
     assert pod.decided(max(plan["lost_through"] for plan in done) + 1)

@@ -155,31 +155,15 @@ def test_the_pod_map_takes_a_vouch_though_a_memory_was_late_for_its_last_report(
 
 
 @pytest.mark.parametrize("reboots", [True, False])
-def test_a_roll_call_needs_something_that_no_old_image_has(make_pod, reboots):
+def test_a_pod_that_has_lost_every_disk_goes_on_only_on_the_operators_word(make_pod, reboots):
     pod = make_pod(durability="disk")
     pod.becomes_whole()
-    eventually(lambda: len(list(pod.ram_dir().glob("process-*.map"))) == 5, "each has a witness")
     pod.cut_power() if reboots else pod.kill_everything()
     for memory in pod.memories:
         memory.wipe()
     pod.restart_dead()
     eventually(lambda: all(g.needs_recovery for g in pod.status().groups), "every group refuses")
-    if reboots:
-        eventually(
-            lambda: "old images" in pod.cli("recover", "--confirm", check=False).stdout,
-            "the recovery is refused",
-        )
-        tenure(
-            "server",
-            "undrain",
-            "--dir",
-            pod.dir,
-            0,
-            "--restart-map",
-            "--map-is-newest",
-            "--wait",
-            0,
-            check=False,
-        )
-        eventually(lambda: pod.status().map_log.has_quorum, "the map's log is back")
-    eventually(lambda: pod.cli("recover", "--confirm", check=False).returncode == 0, "it is done")
+    recover = "recover", "--confirm"
+    eventually(lambda: "--map-is-newest" in pod.cli(*recover, check=False).stdout, "it is refused")
+    recover += "--map-is-newest", len(pod.servers)
+    eventually(lambda: pod.cli(*recover, check=False).returncode == 0, "it is done")

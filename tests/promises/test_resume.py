@@ -48,7 +48,9 @@ def recover_from_lost_disks(pod):
     said = []
 
     def recovers():
-        said.append(pod.cli("recover", "--confirm", check=False))
+        said.append(
+            pod.cli("recover", "--confirm", "--map-is-newest", len(pod.servers), check=False)
+        )
         return said[-1].returncode == 0
 
     eventually(recovers, "every group is recovered")

@@ -407,6 +407,7 @@ def test_a_memory_that_lacks_archived_history_votes_while_the_archives_are_away(
 
 def test_a_recovery_shows_what_only_an_archive_that_is_away_has_and_goes_on(site):
     def recover(wanted, *flags):
+        flags += "--map-is-newest", len(site.machines)
         done = site.cli("recover", 0, "--without-vouch", "--json", *flags, check=False)
         return next((row for row in json.loads(done.stdout or "[]") if row[wanted]), None)
 

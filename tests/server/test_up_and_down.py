@@ -51,12 +51,10 @@ def test_pod_json_describes_what_runs(pod):
             assert not Path(program["command"][-1]).is_relative_to(program["dir"])
 
 
-def test_a_process_keeps_nothing_on_disk_but_the_version_of_its_map(pod):
+def test_a_process_keeps_nothing_on_disk_while_the_map_is_the_first(pod):
     pod.move([0], 2)
     for server in pod.json["servers"]:
-        folder = Path(server["process"]["dir"])
-        eventually(lambda: [file.name for file in folder.iterdir()] == ["remembered"], "it is kept")
-        assert (folder / "remembered").stat().st_size <= 16
+        assert not list(Path(server["process"]["dir"]).iterdir())
         assert list(Path(server["memory"]["dir"]).iterdir())
 
 

@@ -52,7 +52,8 @@ class BadSpareInRecovery : public testing::Test {
     EXPECT_THAT(stalled.trouble, HasSubstr(advice));
     pod::Recovery preview;
     pod.processes.back().call([&](pod::Node& node) {
-      std::ignore = node.recover({}, [&](pod::Recovery answer) { preview = std::move(answer); });
+      std::ignore = node.recover(pod.with_word({}, node),
+                                 [&](pod::Recovery answer) { preview = std::move(answer); });
     });
     scheduler.run_for(5s);
     EXPECT_THAT(preview.detail, HasSubstr(advice));
@@ -120,7 +121,8 @@ TEST_F(BadSpareInMidFork, LeavesTheCallerWarnedThatItMayYetBeDone) {
   at_first_write([&] { pod.memory(spare).slow_disk(1h); });
   pod::Recovery answer;
   pod.processes.back().call([&](pod::Node& node) {
-    std::ignore = node.recover({.confirmed = true}, [&](auto given) { answer = std::move(given); });
+    std::ignore = node.recover(pod.with_word({.confirmed = true}, node),
+                               [&](auto given) { answer = std::move(given); });
   });
   scheduler.run_for(36s);
   EXPECT_THAT(answer.detail, HasSubstr("may yet take effect"));
@@ -236,7 +238,8 @@ TEST_F(BadMemberInMidFork, IsWaitedForIfMoreWouldBeLostThanWasConfirmed) {
   scheduler.run_for(1s);
   pod::Recovery answer;
   pod.processes.back().call([&](pod::Node& node) {
-    std::ignore = node.recover({.confirmed = true}, [&](auto given) { answer = std::move(given); });
+    std::ignore = node.recover(pod.with_word({.confirmed = true}, node),
+                               [&](auto given) { answer = std::move(given); });
   });
   scheduler.run_for(6s);
   EXPECT_TRUE(answer.done) << answer.detail;

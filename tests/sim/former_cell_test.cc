@@ -37,7 +37,7 @@ class FormerCell : public PodMap {
   pod::Recovery recover() { return recover(moved_); }
   pod::Recovery recover(GroupId group) {
     return await<pod::Recovery>([&](pod::Node& node, auto done) {
-      return node.recover({group, true}, done);
+      return node.recover(pod().with_word({group, true}, node), done);
     });
   }
   pod::GroupStatus status() {
@@ -78,7 +78,7 @@ TEST_F(FormerCell, GivesARecoveryAllFromBeforeTheMove) {
 TEST_F(FormerCell, IsFoundAgainIfTheLeaderDiesBeforeItHasCopiedIt) {
   wipe(ids(8, 12));
   pod().processes[12].call([&](pod::Node& node) {
-    std::ignore = node.recover({moved_, true}, [](const auto&) {});
+    std::ignore = node.recover(pod().with_word({moved_, true}, node), [](const auto&) {});
   });
   while (simulation_->auditor.lost_through(moved_) == Epoch() && harness().epoch() < Epoch(100)) {
     run_for(10us);
@@ -188,7 +188,7 @@ class SilentFormerCell : public FormerCell {
     FormerCell::SetUp();
     wipe(ids(8, 12));
     pod().processes[12].call([&](pod::Node& node) {
-      std::ignore = node.recover({moved_, true}, [](const auto&) {});
+      std::ignore = node.recover(pod().with_word({moved_, true}, node), [](const auto&) {});
     });
     const Epoch limit = harness().epoch() + 50;
     while (simulation_->auditor.lost_through(moved_) == Epoch() && harness().epoch() < limit) {

@@ -36,7 +36,7 @@ class Preview : public testing::Test {
   void begin(pod::RecoverCall call) {
     answer = {};
     pod.processes.back().call([this, call](pod::Node& node) {
-      std::ignore = node.recover(call, [this](auto given) { answer = given; });
+      std::ignore = node.recover(pod.with_word(call, node), [this](auto given) { answer = given; });
     });
   }
   pod::Recovery ask(pod::RecoverCall call = {}) {
@@ -112,8 +112,9 @@ class FrozenConfirmation : public Preview {
     pod.wire.heal(cut);
     const auto lost_through = [&] { return simulation.auditor.lost_through(GroupId(0)); };
     for (int tries = 0; tries < 100 && lost_through() == Epoch(0); ++tries) {
-      pod.processes.front().call(
-          [](pod::Node& node) { std::ignore = node.recover({.confirmed = true}, [](auto) {}); });
+      pod.processes.front().call([](pod::Node& node) {
+        std::ignore = node.recover(pod.with_word({.confirmed = true}, node), [](auto) {});
+      });
       scheduler.run_for(100ms);
     }
     const Epoch first_loss = lost_through();

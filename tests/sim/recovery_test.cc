@@ -29,7 +29,8 @@ class Loss : public testing::Test {
   pod::Recovery recover(pod::RecoverCall call = {.confirmed = true}) {
     pod::Recovery recovery;
     pod.processes.back().call([&](pod::Node& node) {
-      std::ignore = node.recover(call, [&](auto answer) { recovery = answer; });
+      std::ignore =
+          node.recover(pod.with_word(call, node), [&](auto answer) { recovery = answer; });
     });
     scheduler.run_for(500ms);
     return recovery;
@@ -102,7 +103,8 @@ TEST_F(Loss, IsNotCountedFromATimeThatIsFarAheadOfMostMemories) {
     scheduler.run_for(201ms);
     for (const ServerId id : pod.servers()) pod.skew(id, 0s);
     for (int i = 0; i < 30; ++i, scheduler.run_for(1ms)) {
-      pod.processes.back().call([&](pod::Node& node) { std::ignore = node.recover({}, count); });
+      pod.processes.back().call(
+          [&](pod::Node& node) { std::ignore = node.recover(pod.with_word({}, node), count); });
     }
   }
   scheduler.run_for(500ms);
@@ -321,8 +323,9 @@ TEST(Recovery, HeedsWhatOtherGroupsThatRefuseHaveSettled) {
   pod::Recovery recovery;
   for (const bool clocks_are_right : {false, true}) {
     pod.processes[0].call([&](pod::Node& node) {
-      std::ignore = node.recover({.confirmed = true, .clocks_are_right = clocks_are_right},
-                                 [&](auto answer) { recovery = answer; });
+      std::ignore = node.recover(
+          pod.with_word({.confirmed = true, .clocks_are_right = clocks_are_right}, node),
+          [&](auto answer) { recovery = answer; });
     });
     scheduler.run_for(1s);
     EXPECT_EQ(recovery.done, clocks_are_right) << recovery.detail;

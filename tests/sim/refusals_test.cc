@@ -73,7 +73,8 @@ class Outsider : public Refusals {
     run_for(1s);
     pod().processes[1].call([&](pod::Node& node) {
       const GroupId group = harness().layout.group_of_shard(kShard);
-      ASSERT_TRUE(node.recover({group, true}, [&](const pod::Recovery& got) { recovery_ = got; }));
+      ASSERT_TRUE(node.recover(pod().with_word({group, true}, node),
+                               [&](const pod::Recovery& got) { recovery_ = got; }));
     });
     run_for(3s);
     EXPECT_TRUE(recovery_.done) << recovery_.detail;

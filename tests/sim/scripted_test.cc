@@ -274,7 +274,8 @@ TEST(Recovery, IsRefusedWhileTheClocksAreBehindTheLog) {
     scheduler.run_for(500ms);
     pod::Recovery recovery;
     pod.processes.back().call([&](pod::Node& node) {
-      std::ignore = node.recover({GroupId(0), true}, [&](auto answer) { recovery = answer; });
+      std::ignore = node.recover(pod.with_word({GroupId(0), true}, node),
+                                 [&](auto answer) { recovery = answer; });
     });
     scheduler.run_for(500ms);
     return recovery;
@@ -338,7 +339,8 @@ TEST(Recovery, IsReportedByTheNextLeaderToo) {
   const auto recover = [&](bool confirmed) {
     pod::Recovery recovery;
     pod.processes.back().call([&](pod::Node& node) {
-      std::ignore = node.recover({GroupId(0), confirmed}, [&](auto answer) { recovery = answer; });
+      std::ignore = node.recover(pod.with_word({GroupId(0), confirmed}, node),
+                                 [&](auto answer) { recovery = answer; });
     });
     scheduler.run_for(500ms);
     return recovery;

@@ -32,7 +32,8 @@ class Withheld : public PodMap, public testing::WithParamInterface<bool> {
     run_for(500ms);
     pod::Recovery recovery;
     pod().processes[2].call([&](pod::Node& node) {
-      ASSERT_TRUE(node.recover({GroupId(0), true}, [&](auto given) { recovery = given; }));
+      ASSERT_TRUE(node.recover(pod().with_word({GroupId(0), true}, node),
+                               [&](auto given) { recovery = given; }));
     });
     EXPECT_TRUE(run_until([&] { return recovery.done; })) << recovery.detail;
     run_for(harness().layout.tick_of(recovery.lost_through) - harness().wall());

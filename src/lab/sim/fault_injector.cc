@@ -223,7 +223,6 @@ void FaultInjector::fail_reads(ServerId near) {
 void FaultInjector::cut_power(const std::vector<ServerId>& servers) {
   for (const ServerId id : servers) {
     kill_process(id);
-    pod_.process(id).lose_ram();
     kill_memory(id, Death::kPowerCut);
   }
 }

@@ -1,6 +1,7 @@
 #include "lab/sim/operator.h"
 
 #include "lab/sim/trace_text.h"
+#include "pod/map/operators_word.h"
 
 namespace tenure::sim {
 
@@ -21,7 +22,9 @@ void Operator::change(Process& via, pod::Change change, Done done) {
     }
     if (done) done(changed);
   };
-  via.call([call = pod::ChangeCall{std::move(change), true, true}, answered](pod::Node& node) {
+  via.call([change = std::move(change), answered](pod::Node& node) {
+    // This operator consents to a restart from whichever map is left.
+    const pod::ChangeCall call{change, true, pod::count_servers(node.layout())};
     std::ignore = node.change(call, answered);
   });
 }
@@ -120,7 +123,9 @@ std::string unfinished_in(const pod::PodMap& map) {
 
 // The map's log may have lost its votes, and only an operator restarts it.
 void Operator::nudge() {
-  if (harness_.now() < nudge_after_ || auditor_.recoverability().can_resume()) return;
+  const bool is_needed = pod_.is_map_in_doubt || !auditor_.recoverability().can_resume();
+  if (harness_.now() < nudge_after_ || !is_needed) return;
+  pod_.is_map_in_doubt = false;
   nudge_after_ = harness_.now() + harness_.plan.tuning.patience * 2;
   bring_back_machines();
   cut_wait_short();

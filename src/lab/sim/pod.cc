@@ -1,4 +1,5 @@
 #include "lab/sim/pod.h"
+#include "pod/map/operators_word.h"
 
 namespace tenure::sim {
 
@@ -51,19 +52,27 @@ void Pod::vouch() {
   any_process().call([call](pod::Node& node) { std::ignore = node.vouch(call, [](auto) {}); });
 }
 
+pod::RecoverCall Pod::with_word(pod::RecoverCall call, const pod::Node& via) const {
+  if (via.layout().map().version >= harness.layout.map().version) {
+    call.servers_in_newest_map = pod::count_servers(via.layout());
+  }
+  return call;
+}
+
 void Pod::recover(GroupId group, bool without_vouch) {
   if (without_vouch) suspicion.note_declined(group);
   any_process().call([this, group, without_vouch](pod::Node& node) {
-    std::ignore =
-        node.recover({group, true, without_vouch}, [=, this](const pod::Recovery& recovery) {
+    std::ignore = node.recover(
+        with_word({group, true, without_vouch}, node), [=, this](const pod::Recovery& recovery) {
           harness.note("recovery of g{}: {}: {}", group, recovery.done ? "done" : "not done",
                        recovery.detail);
-          is_map_in_doubt = recovery.detail.find("--restart-map") != std::string::npos;
+          is_map_in_doubt = recovery.detail.find("Start every server") != std::string::npos;
           if (recovery.done) harness.count("recovered by an operator");
           if (recovery.detail.find("Look at the loss again") == std::string::npos) return;
           harness.scheduler.after(0ns, [=, this] {
-            any_process().call([=](pod::Node& other) {
-              std::ignore = other.recover({group, false, without_vouch}, [](auto) {});
+            any_process().call([=, this](pod::Node& other) {
+              std::ignore =
+                  other.recover(with_word({group, false, without_vouch}, other), [](auto) {});
             });
           });
         });

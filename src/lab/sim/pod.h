@@ -59,6 +59,9 @@ class Pod {
   // How far ahead the clocks of enough memory hosts to be a group's majority have been.
   Duration majority_lead() const;
 
+  // The call with an operator's word about the map, if the newest that any process has had is that
+  // node's. The operator is truthful, and restarts the map where that word would be false.
+  pod::RecoverCall with_word(pod::RecoverCall call, const pod::Node& via) const;
   // What an operator does with `tenure recover`.
   void recover(GroupId group, bool without_vouch = false);
   // And with `tenure vouch`, for every running memory that is no old copy.

@@ -52,8 +52,6 @@ void Process::start() {
   uptime_at_genesis_ = harness_.rng.across(1ms, 1000h);
   pod::Tuning tuning = harness_.plan.tuning;
   tuning.machine = machine();
-  tuning.remembered_map = remembered_map_;
-  tuning.witnessed_map = witnessed_map_;
   node_ = std::make_unique<pod::Node>(pod::first_layout(first_layout_, kept_map_, id_), tuning, id_,
                                       harness_.rng.next(), clocks(), static_cast<Network&>(*this),
                                       static_cast<Observer&>(*this));

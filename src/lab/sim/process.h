@@ -42,16 +42,7 @@ class Process : pod::Network, pod::Observer {
   bool keeps_runs() const;
   void empty_disk() {
     kept_map_.reset();
-    remembered_map_.reset();
-    witnessed_map_.reset();
     kept_waits_.clear();
-  }
-  void lose_ram() { witnessed_map_.reset(); }
-  // Its disk as it was before the pod's first change. After a reboot nothing shows that.
-  void put_back_image(bool reboots = true) {
-    kept_map_.reset();
-    remembered_map_ = 0;
-    if (reboots) lose_ram();
   }
   void put_on_disk(pod::PodMap map) { kept_map_ = std::move(map); }
   void start();
@@ -104,8 +95,6 @@ class Process : pod::Network, pod::Observer {
   void on_map(const pod::Layout& layout) override;
   void on_map_forgotten() override;
   void on_waits(ByteView waits) override { kept_waits_ = waits; }
-  void on_map_remembered(uint64_t version) override { remembered_map_ = version; }
-  void on_map_witnessed(uint64_t version) override { witnessed_map_ = version; }
 
   void carry(Traffic traffic, ServerId to, Bytes message);
   bool should_hold(ServerId memory, const memory::Request& request);
@@ -121,10 +110,8 @@ class Process : pod::Network, pod::Observer {
   Pod& pod_;
   Harness& harness_;
   ServerId id_;
-  pod::Layout first_layout_;                    // All that its configuration says.
-  std::optional<pod::PodMap> kept_map_;         // On its disk.
-  std::optional<uint64_t> remembered_map_ = 0;  // As if the pod had run for a while.
-  std::optional<uint64_t> witnessed_map_;
+  pod::Layout first_layout_;             // All that its configuration says.
+  std::optional<pod::PodMap> kept_map_;  // On its disk.
   bool keeps_disk_;
   std::vector<pod::DaemonRun> kept_runs_;
   Bytes kept_waits_;  // Even through a power cut, so that safety is seen not to rest on their loss.

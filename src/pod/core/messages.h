@@ -258,15 +258,6 @@ struct MapNews {
   TENURE_FIELDS(version, map)
 };
 
-// Without a version it asks for one. See RollCaller.
-struct RollCall {
-  TENURE_MESSAGE
-  uint64_t id = 0;
-  std::optional<uint64_t> version;  // Of the map that its sender goes by.
-  bool remembers = false;
-  TENURE_FIELDS(id, version, remembers)
-};
-
 // From a leader in that cell that cannot commit, to one that may reach any of those memories.
 struct CallForHelp {
   TENURE_MESSAGE
@@ -288,8 +279,8 @@ struct Proposer {
 };
 
 using Item = std::variant<Signal, Query, Response, Forwarded, Referral, RelayedOp, RelayedOpDone,
-                          MapNews, Subscription, Delivery, RollCall, CallForHelp, Proposer,
-                          MapStatus, WatermarkRequest, WatermarkNews>;
+                          MapNews, Subscription, Delivery, CallForHelp, Proposer, MapStatus,
+                          WatermarkRequest, WatermarkNews>;
 
 static_assert([]<typename... Cases>(std::type_identity<std::variant<Cases...>>) {
   return (Message<Cases> && ...);

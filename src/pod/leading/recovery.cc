@@ -67,11 +67,7 @@ std::string doubt_about_clock(const Context& context, consensus::Findings findin
 }
 
 std::string doubt_about_map(const Context& context, const RecoverCall& call) {
-  if (!call.map_version) return "the server that was asked runs an older release. Ask another";
-  if (!call.doubt_about_map.empty()) {
-    return call.doubt_about_map +
-           ". If the map's log is lost, first run `tenure server undrain ID --restart-map`";
-  }
+  if (!call.doubt_about_map.empty()) return call.doubt_about_map;
   if (call.map_version == context.layout.map().version) return {};
   return "a new pod map is getting round. Try again in a moment";
 }

@@ -8,27 +8,23 @@ namespace tenure::pod {
 // only reads, and so disturbs no change. All who wait when one begins share it.
 class MapCheck {
  public:
-  // Where a log that shows no newer map is left, though its files may lack their last writes.
-  struct Traces {
-    bool on_most_disks = false;
-    // One that is no old copy: it has its witness, or more are left than may have been rolled back.
-    bool on_a_true_disk = false;
+  enum class Outcome {
+    kNewest,    // No newer map had been decided by the time of the call.
+    kOutdated,  // Some memory has a record of a newer one.
+    kUnknown,   // None has, but the log has no quorum.
   };
 
   MapCheck(const Context& context, MapLog& log) : context_(context), log_(log) {}
 
-  // Yields true only if no map newer than the present one had been decided by now. The caller
-  // limits how many are waiting.
-  void confirm(std::function<void(bool)> done);
-  // As the last pre-vote found them.
-  Traces traces() const { return traces_; }
+  // Judges the present map. The caller limits how many are waiting.
+  void confirm(std::function<void(Outcome)> done);
   void beat();
 
  private:
   struct Waiter {
     uint64_t version;
     Instant since;
-    std::function<void(bool)> done;
+    std::function<void(Outcome)> done;
   };
 
   const Context& context_;
@@ -37,7 +33,6 @@ class MapCheck {
   std::vector<Waiter> present_;  // They came before the pre-vote began.
   std::unique_ptr<consensus::PreVote> pre_vote_;
   consensus::InquiryGate gate_;
-  Traces traces_;
 };
 
 }  // namespace tenure::pod

@@ -4,6 +4,7 @@
 #include "consensus/tail.h"
 #include "pod/leading/log_settings.h"
 #include "pod/leading/recovery.h"
+#include "pod/map/operators_word.h"
 #include "pod/map/stamps.h"
 
 namespace tenure::pod {
@@ -152,7 +153,7 @@ bool MapLog::may_restart(const consensus::PreVote& refusal) {
                    : "the pod map's log refuses: " + refusal.trouble();
     return false;
   }
-  if (!proposal.bar_to_restart) {
+  if (!proposal.word_for_restart) {
     const std::vector<ServerId> heirs = refusal.awaiting_vouch();
     const std::string first = heirs.empty()
                                   ? ""
@@ -166,12 +167,10 @@ bool MapLog::may_restart(const consensus::PreVote& refusal) {
   }
   // By then it has heard of any newer map that a process or a notice still has.
   if (deadline - now() >= context_.tuning.patience * 3) return false;
-  const std::optional<std::string> bar = proposal.bar_to_restart();
-  if (bar && !bar->empty()) {
-    conclude(Verdict::kUnavailable,
-             *bar + ". Only if none that stays off can have a newer map, add --map-is-newest");
-  }
-  return bar && bar->empty();
+  std::string asked = ask_for_word(context_.layout, *proposal.word_for_restart);
+  if (asked.empty()) return true;
+  conclude(Verdict::kUnavailable, std::move(asked));
+  return false;
 }
 
 // The log may have moved to memories that only a newer map names, and be the last to have that map.

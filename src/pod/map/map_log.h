@@ -22,8 +22,8 @@ class MapLog : consensus::Environment, consensus::Machine {
     std::function<Result<PodMap>(const Layout&, const consensus::Health&)> amend;
     std::function<void(Changed)> done;
     // If this is given and the log has lost a majority of its votes, it starts again from the
-    // newest map known, once this yields "" as RollCaller::doubt does.
-    std::function<std::optional<std::string>()> bar_to_restart;
+    // newest map known. It is the operator's word, as in ChangeCall::servers_in_newest_map.
+    std::optional<uint32_t> word_for_restart;
     // Optional. Once this is true, the proposal is given up as unavailable.
     std::function<bool()> is_abandoned;
   };

@@ -87,12 +87,7 @@ void Reconciler::begin(const Pending& pending) {
   };
   proposal.done = [this, pending](Changed changed) { conclude(pending, std::move(changed)); };
   proposal.is_abandoned = [this, pending] { return is_abandoned(*pending); };
-  if (pending->call.restart_map) {
-    proposal.bar_to_restart = [this, has_word = pending->call.map_is_newest,
-                               known = pending->call.known_map, since = context_.now()] {
-      return has_word ? std::string() : roll_caller_.doubt(since, known);
-    };
-  }
+  if (pending->call.restart_map) proposal.word_for_restart = pending->call.servers_in_newest_map;
   log_.propose(std::move(proposal));
 }
 

@@ -4,7 +4,6 @@
 #include "pod/calls.h"
 #include "pod/core/membership.h"
 #include "pod/map/map_replica_watch.h"
-#include "pod/map/roll_caller.h"
 #include "pod/map/stand_in.h"
 
 namespace tenure::pod {
@@ -16,15 +15,13 @@ namespace tenure::pod {
 class Reconciler {
  public:
   Reconciler(const Context& context, const Membership& membership, CallIds& call_ids,
-             const Ring& ring, Splitter& splitter, MapLog& log, RollCaller& roll_caller,
-             Batcher& batcher)
+             const Ring& ring, Splitter& splitter, MapLog& log, Batcher& batcher)
       : context_(context),
         membership_(membership),
         call_ids_(call_ids),
         ring_(ring),
         splitter_(splitter),
         log_(log),
-        roll_caller_(roll_caller),
         stand_in_(context, membership, ring, batcher) {}
 
   Accepted change(CallId id, ChangeCall call, std::function<void(Changed)> done);
@@ -79,7 +76,6 @@ class Reconciler {
   const Ring& ring_;
   Splitter& splitter_;
   MapLog& log_;
-  RollCaller& roll_caller_;
   StandIn stand_in_;
   bool is_first_ = false;
   std::map<CallId, Pending> pending_;

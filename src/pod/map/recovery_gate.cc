@@ -1,5 +1,7 @@
 #include "pod/map/recovery_gate.h"
 
+#include "pod/map/operators_word.h"
+
 namespace tenure::pod {
 namespace {
 
@@ -49,13 +51,44 @@ void RecoveryGate::advance() {
     const auto at = next++;
     auto& [id, waiting] = *at;
     if (context_.now() >= waiting.ask_at) ask_groups(id, waiting);
-    std::optional<std::string> doubt = roll_caller_.doubt(waiting.since, waiting.call.known_map);
+    std::optional<std::string> doubt = doubt_about_map(waiting);
     if (!doubt || !waiting.has_heard_groups) continue;
     waiting.call.after_epoch = std::max(waiting.call.after_epoch, shown_);
     waiting.call.map_version = context_.layout.map().version;
     waiting.call.doubt_about_map = *std::move(doubt);
     if (splitter_.recover(id, waiting.call, waiting.done)) waiting_.erase(at);
   }
+}
+
+std::optional<std::string> RecoveryGate::doubt_about_map(const Waiting& waiting) {
+  const bool is_checked = checked_map_ && checked_map_->version == context_.layout.map().version &&
+                          (waiting.since <= checked_map_->began ||
+                           context_.clock.monotonic() < checked_map_->is_recent_until);
+  if (!is_checked) {
+    check_map();
+    return std::nullopt;
+  }
+  if (checked_map_->outcome == MapCheck::Outcome::kNewest) return "";
+  if (checked_map_->outcome == MapCheck::Outcome::kOutdated || map_cache_.has_heard_of_newer()) {
+    return "a newer pod map is known than the one that this server has. Start every server that "
+           "is off, and try again. If that map is gone for good, first run `tenure server undrain "
+           "ID --restart-map`, for any server that is serving";
+  }
+  return ask_for_word(context_.layout, waiting.call.servers_in_newest_map);
+}
+
+void RecoveryGate::check_map() {
+  if (std::exchange(is_checking_map_, true)) return;
+  map_check_.confirm([this, version = context_.layout.map().version,
+                      began = context_.now()](MapCheck::Outcome outcome) {
+    // It takes long to wait for silent memories, and an operator asks about one group after
+    // another.
+    const Duration timeout = context_.tuning.timeout;
+    const bool was_slow = context_.now() - began >= timeout;
+    checked_map_ = {version, outcome, began,
+                    was_slow ? context_.clock.monotonic() + timeout : kLongAgo};
+    is_checking_map_ = false;
+  });
 }
 
 // A group whose memories nobody has read yet, as just after a start, is given a while.

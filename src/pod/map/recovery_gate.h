@@ -1,7 +1,7 @@
 #pragma once
 
 #include "pod/asking/splitter.h"
-#include "pod/map/roll_caller.h"
+#include "pod/map/map_check.h"
 
 namespace tenure::pod {
 
@@ -9,9 +9,13 @@ namespace tenure::pod {
 // come. So the process that is asked for a recovery first finds that out, and passes it on.
 class RecoveryGate {
  public:
-  RecoveryGate(const Context& context, CallIds& call_ids, Splitter& splitter,
-               RollCaller& roll_caller)
-      : context_(context), call_ids_(call_ids), splitter_(splitter), roll_caller_(roll_caller) {}
+  RecoveryGate(const Context& context, CallIds& call_ids, Splitter& splitter, MapCheck& map_check,
+               const MapCache& map_cache)
+      : context_(context),
+        call_ids_(call_ids),
+        splitter_(splitter),
+        map_check_(map_check),
+        map_cache_(map_cache) {}
 
   Accepted recover(CallId id, RecoverCall call, std::function<void(Recovery)> done);
   void cancel(CallId id) { waiting_.erase(id); }
@@ -26,6 +30,16 @@ class RecoveryGate {
     bool has_heard_groups = false;
   };
 
+  struct CheckedMap {
+    uint64_t version = 0;
+    MapCheck::Outcome outcome{};
+    Instant began;
+    Instant is_recent_until;  // On the monotonic clock, which runs during a pause.
+  };
+
+  // Why the map may be an old one, or "" if it is not. Nothing until a check has ended.
+  std::optional<std::string> doubt_about_map(const Waiting& waiting);
+  void check_map();
   void ask_groups(CallId id, Waiting& waiting);
   WallTime earliest_arrival();
   void note_step();
@@ -33,7 +47,10 @@ class RecoveryGate {
   const Context& context_;
   CallIds& call_ids_;
   Splitter& splitter_;
-  RollCaller& roll_caller_;
+  MapCheck& map_check_;
+  const MapCache& map_cache_;
+  bool is_checking_map_ = false;
+  std::optional<CheckedMap> checked_map_;
   std::map<CallId, Waiting> waiting_;
   // An operator asks about one group after another, and each need not wait again for the silent.
   Epoch shown_;

@@ -113,8 +113,7 @@ Result<pod::ChangeCall> to_call(const Request& request, const Backend& backend) 
   // The servers of a removal are sent to every group's leader.
   if (longest_list_in(request) > int{kMaxServers}) return fail("that is too many servers");
   return to_change(request, backend).map([&](pod::Change change) {
-    pod::ChangeCall call{std::move(change), request.restart_map(), request.map_is_newest(),
-                         request.known_map()};
+    pod::ChangeCall call{std::move(change), request.restart_map(), request.servers_in_newest_map()};
     if (request.has_made_on_map()) call.made_on = request.made_on_map();
     return call;
   });

@@ -217,7 +217,7 @@ void serve_recover(Api& api, Rpc& rpc) {
     const pod::RecoverCall call{GroupId(request.group()),     request.confirmed(),
                                 request.without_vouch(),      Epoch(request.after_epoch()),
                                 request.clocks_are_right(),   request.preview(),
-                                request.without_unreadable(), request.known_map()};
+                                request.without_unreadable(), request.servers_in_newest_map()};
     ask<pod::Recovery>(api, rpc, call);
   });
 }

@@ -1,12 +1,10 @@
 #include "server/config/files.h"
 
 #include <fcntl.h>
-#include <pwd.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include "base/descriptor.h"
-#include "base/random.h"
 
 namespace tenure::server {
 namespace {
@@ -44,27 +42,12 @@ Result<std::string> read_file(const Path& file, Readers readers) {
               kMaxFileBytes >> 20);
 }
 
-// The number of an inode is soon used again, so the time of its birth counts too, where it has one.
-uint64_t identity_of(const Path& file) {
-  struct statx status {};
-  ::statx(AT_FDCWD, file.c_str(), 0, STATX_INO | STATX_BTIME, &status);
-  if ((status.stx_mask & STATX_BTIME) == 0) status.stx_btime = {};
-  return mix(mix(mix(status.stx_ino) + status.stx_btime.tv_sec) + status.stx_btime.tv_nsec);
-}
-
 Result<> write_file(const Path& file, std::string_view text, Readers readers) {
-  const auto text_for = [&](uint64_t) { return std::string(text); };
-  return write_file(file, text_for, readers);
-}
-
-Result<> write_file(const Path& file, const std::function<std::string(uint64_t)>& text_for,
-                    Readers readers) {
   if (auto made = make_folder(file.parent_path()); !made) return made;
   std::string draft = file.string() + ".XXXXXX";
   const Descriptor out(::mkostemp(draft.data(), O_CLOEXEC));
   bool ok = out && (readers == Readers::kOwner || ::fchmod(out.get(), 0644) == 0);
-  const std::string whole = ok ? text_for(identity_of(draft)) : "";
-  for (std::string_view text = whole; ok && !text.empty();) {
+  while (ok && !text.empty()) {
     const ssize_t count = ::write(out.get(), text.data(), text.size());
     ok = count > 0;
     if (ok) text.remove_prefix(count);
@@ -74,18 +57,6 @@ Result<> write_file(const Path& file, const std::function<std::string(uint64_t)>
   const std::string why = last_error();
   ::unlink(draft.c_str());
   return fail("cannot write {}: {}", file.string(), why);
-}
-
-Path users_folder() {
-  const char* state = std::getenv("XDG_STATE_HOME");
-  const char* home = std::getenv("HOME");
-  if (state && *state) return Path(state) / "tenure";
-  // A system service is started without it.
-  if (!home || !*home) {
-    const passwd* user = ::getpwuid(::geteuid());
-    home = user ? user->pw_dir : "";
-  }
-  return *home ? Path(home) / ".local/state/tenure" : Path();
 }
 
 Result<> make_folder(const Path& folder) {

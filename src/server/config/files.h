@@ -20,15 +20,6 @@ Result<std::string> read_file(const Path& file, Readers readers = Readers::kAnyo
 // waits until it is on disk. Makes its folder if need be.
 Result<> write_file(const Path& file, std::string_view text, Readers readers = Readers::kAnyone);
 
-// Tells a file from every copy of it, though not from an image of its file system.
-uint64_t identity_of(const Path& file);
-// As above, with a text that is made from the new file's identity.
-Result<> write_file(const Path& file, const std::function<std::string(uint64_t)>& text_for,
-                    Readers readers = Readers::kAnyone);
-
-// Where commands keep what this user must not forget. Empty if there is no home.
-Path users_folder();
-
 // Makes the folder and those above it, if need be, so that they outlast a power cut.
 Result<> make_folder(const Path& folder);
 // Likewise, and shuts other users out. Refuses one that another user made, as any can in /dev/shm.

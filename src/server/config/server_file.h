@@ -50,10 +50,8 @@ struct ServerFile {
   std::string to_toml() const;
 
   Path newest_map() const { return process_dir / "map"; }
-  Path remembered_map() const { return process_dir / "remembered"; }
   Path witness() const { return ram_dir / fmt::format("memory-{}.witness", id); }
   Path process_lock() const { return ram_dir / fmt::format("process-{}.life", id); }
-  Path witnessed_map() const { return ram_dir / fmt::format("process-{}.map", id); }
   Path daemon_runs() const { return ram_dir / fmt::format("process-{}.runs", id); }
   Path process_waits() const { return ram_dir / fmt::format("process-{}.waits", id); }
   Path last_dismissal() const { return ram_dir / fmt::format("server-{}.dismissal", id); }

@@ -12,14 +12,13 @@ constexpr Duration kPauseAfterFailedWrite = 10s;
 
 }  // namespace
 
-KeptFile::KeptFile(Path file, uint64_t seed, Copies copies)
-    : file_(std::move(file)), seed_(seed), copies_(copies) {}
+KeptFile::KeptFile(Path file, uint64_t seed) : file_(std::move(file)), seed_(seed) {}
 
 KeptFile::~KeptFile() { stop(); }
 
-std::string KeptFile::seal_of(std::string_view contents, uint64_t identity) const {
+std::string KeptFile::seal_of(std::string_view contents) const {
   Bytes seal;
-  put_fixed(seal, checksum(contents, copies_ == Copies::kCount ? seed_ : seed_ ^ identity));
+  put_fixed(seal, checksum(contents, seed_));
   return seal;
 }
 
@@ -27,15 +26,9 @@ std::optional<std::string> KeptFile::read() const {
   const Result<std::string> bytes = read_file(file_);
   if (!bytes) return std::nullopt;
   std::string contents = bytes->substr(std::min(bytes->size(), sizeof(uint64_t)));
-  if (bytes->starts_with(seal_of(contents, identity_of(file_)))) return contents;
-  spdlog::warn("event=file_ignored detail=\"{} is damaged, {}or another pod's\"", file_.string(),
-               copies_ == Copies::kCount ? "" : "a copy, ");
+  if (bytes->starts_with(seal_of(contents))) return contents;
+  spdlog::warn("event=file_ignored detail=\"{} is damaged, or another pod's\"", file_.string());
   return std::nullopt;
-}
-
-Result<> KeptFile::write(const std::string& contents) const {
-  return write_file(file_,
-                    [&](uint64_t identity) { return seal_of(contents, identity) + contents; });
 }
 
 void KeptFile::keep(std::string contents) {
@@ -71,7 +64,7 @@ void KeptFile::write_all() {
   while (unwritten_ && !stopping_) {
     std::string contents = *std::exchange(unwritten_, std::nullopt);
     lock.unlock();
-    const Result<> written = write(contents);
+    const Result<> written = write_file(file_, seal_of(contents) + contents);
     lock.lock();
     if (written) continue;
     spdlog::warn("event=file_not_kept detail=\"{}\"", written.error());

@@ -12,29 +12,24 @@ namespace tenure::server {
 // A thread of its own writes it, so that a slow disk holds nobody up.
 class KeptFile {
  public:
-  enum class Copies { kCount, kAreIgnored };
-
   // A file that was written with another `seed` counts as damaged.
-  KeptFile(Path file, uint64_t seed, Copies copies = Copies::kCount);
+  KeptFile(Path file, uint64_t seed);
   ~KeptFile();
 
   // Nothing if it is absent or damaged.
   std::optional<std::string> read() const;
-  // Returns when it is on disk. Not together with keep().
-  Result<> write(const std::string& contents) const;
   // Returns at once. It is tried until it succeeds, or newer contents come.
   void keep(std::string contents);
   // Returns when the file is gone. Nothing is kept afterwards.
   void discard();
 
  private:
-  std::string seal_of(std::string_view contents, uint64_t identity) const;
+  std::string seal_of(std::string_view contents) const;
   void write_all();
   void stop();
 
   const Path file_;
   const uint64_t seed_;
-  const Copies copies_;
   std::mutex mutex_;
   std::condition_variable changed_;
   std::optional<std::string> unwritten_;

@@ -10,7 +10,6 @@
 #include "pod/core/pace.h"
 #include "pod/format.h"
 #include "server/config/beginning.h"
-#include "server/daemon/kept_file.h"
 #include "server/launch/certificates.h"
 #include "server/launch/new_folder.h"
 #include "server/launch/pod_json.h"
@@ -53,14 +52,6 @@ Result<> write_certificates(const PodFile& pod, const std::vector<Path>& folders
                  });
   }
   return result;
-}
-
-// No map is newer yet. Otherwise each process would have to read that from the map's log, and a
-// loss that came first would leave the map in doubt.
-Result<> remember_first_map(const pod::Layout& layout, const Path& folder) {
-  const ServerFile server{.process_dir = folder / ServerFile::kUsualProcessDir};
-  return KeptFile(server.remembered_map(), layout.shape().pod.value, KeptFile::Copies::kAreIgnored)
-      .write(encode(layout.map().version));
 }
 
 Result<> write_pod(const PodFile& pod, const pod::Layout& layout, const Path& out,
@@ -147,7 +138,6 @@ Result<> format_servers(const pod::Layout& layout, const ServerFile& common,
     if (!server.archive_dir.empty()) sites[i].archive = folders[i] / server.archive_dir;
     return write_file(folders[i] / "server.toml", server.to_toml())
         .and_then([&] { return past ? write_file(folders[i] / server.map_file, map) : Result<>(); })
-        .and_then([&] { return run_here ? remember_first_map(layout, folders[i]) : Result<>(); })
         .and_then([&] { return make_folder(sites[i].dir); })
         .and_then([&] { return make_folder(sites[i].archive); });
   };

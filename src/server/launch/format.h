@@ -24,7 +24,7 @@ Result<pod::Layout> settle_plan(PodFile& pod, const Past* past);
 
 // Writes each server's server.toml into `folders[id]`, from `common` with the id and the cell
 // filled in, and formats its memory. Servers that will run from these very folders also get their
-// witnesses, and remember the map. The others get first folders, which have yet to begin.
+// witnesses. The others get first folders, which have yet to begin.
 Result<> format_servers(const pod::Layout& layout, const ServerFile& common,
                         const std::vector<Path>& folders, bool run_here, const Past* past);
 

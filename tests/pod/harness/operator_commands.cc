@@ -88,6 +88,7 @@ void rebalance(ScriptedPod& pod, Command& command) {
 
 void recover(ScriptedPod& pod, Command& command) {
   RecoverCall call{.confirmed = command.flag("confirmed")};
+  call.servers_in_newest_map = command.number("servers", 0);
   call.group = GroupId(std::stoul(command.word()));
   pod.call(command, [&](Node& node, const ScriptedPod::Say& say) {
     return node.recover(call, [say](const Recovery& recovery) {
