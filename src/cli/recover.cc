@@ -98,27 +98,24 @@ void print_doubt(const Recoveries& recoveries, uint32_t groups_in_pod) {
 std::string exceptions_in(const v1::RecoverResponse& recovery) {
   std::vector<std::string> parts;
   for (const auto& epochs : recovery.also_lost()) {
-    parts.push_back(fmt::format("{} to {}", epochs.first(), epochs.last()));
+    parts.push_back(fmt::format(
+        "epochs {} to {}, which {}", epochs.first(), epochs.last(),
+        epochs.unread() ? "have not been read and may be lost" : "no disk is known to have"));
   }
-  if (parts.empty()) return {};
-  return fmt::format(", but for epochs {}, which no disk is known to have", fmt::join(parts, ", "));
+  return parts.empty() ? "" : fmt::format(", but for {}", fmt::join(parts, ", and "));
 }
 
 void print_loss(uint32_t group, const v1::RecoverResponse& recovery) {
-  const uint64_t unread = recovery.unread_through();
-  const bool is_partly_read = unread > 0 && unread < recovery.known_through();
-  fmt::print("group {}: {}{} through epoch {}{}; epochs {} to {}{} unavailable for ever\n", group,
-             recovery.done() ? "recovered. It is known" : "known",
-             is_partly_read ? fmt::format(" from epoch {}", unread + 1) : "",
-             recovery.known_through(), exceptions_in(recovery), recovery.known_through() + 1,
-             recovery.lost_through(),
+  fmt::print("group {}: {} through epoch {}{}; epochs {} to {}{} unavailable for ever\n", group,
+             recovery.done() ? "recovered. It is known" : "known", recovery.known_through(),
+             exceptions_in(recovery), recovery.known_through() + 1, recovery.lost_through(),
              recovery.done() ? " are" : ", or later if you wait, would be");
-  if (unread == 0) return;
+  if (std::ranges::none_of(recovery.also_lost(), &v1::RecoverResponse::Epochs::unread)) return;
   fmt::print(
-      "  Epochs 1 to {} were not read. They are kept as they are, and may have damage that no "
-      "scrub\n"
-      "  has met: before you erase any disk or backup, see that `tenure backup` finds no hole\n",
-      unread);
+      "  Once recovered, it reads those and keeps all that it finds. Until `tenure status` shows "
+      "it\n"
+      "  whole, no server can be removed or replaced. Keep every backup until a new one is "
+      "whole\n");
 }
 
 void print(const Recoveries& recoveries, uint32_t groups_in_pod, bool json) {

@@ -321,8 +321,9 @@ struct GroupStatus {
   Duration log_behind{};             // By how much a clock that is behind makes its epochs late.
   std::optional<uint32_t> withheld;  // On request: one that has had no primary since a loss.
   std::vector<ServerId> drained_named_ahead;  // On request: by a decision for a coming epoch.
-  // Its members may have yet to copy history that lies only in cells which it has left.
-  bool needs_former_cells = false;
+  // Most members have yet to copy the history that a recovery has kept, or that lies in cells which
+  // it has left. Until they have read it, any memory may have the last sound copy of some epoch.
+  bool has_unread_history = false;
   // When it answered: its leader's idea of the pod's time, and the time by which its epochs tick.
   std::optional<WallTime> leaders_time;
   std::optional<WallTime> ticks_time;
@@ -335,7 +336,7 @@ struct GroupStatus {
                 trouble, needs_recovery, map_version, needs_old_members, sealed, log_ahead,
                 awaiting_vouch, resumed_on_trust, shards_failed_over, stranded, holdings,
                 shards_without_primary, shown_settled, outranked, shrunk, led, highest_listed,
-                log_behind, withheld, drained_named_ahead, needs_former_cells, leaders_time,
+                log_behind, withheld, drained_named_ahead, has_unread_history, leaders_time,
                 ticks_time, copies_from, awaits_news_of_copy, has_lost_history)
 };
 

@@ -319,8 +319,26 @@ TEST_F(ChangesTest, NoServerIsRemovedWhileAGroupCopiesFromItsFormerCells) {
   move_off(first);
   for (GroupStatus& group : status.groups) group.map_version = layout.map().version;
   ASSERT_EQ(standing_after_carrying_on(), Standing::kRemoved);
-  far_group().needs_former_cells = true;
+  far_group().has_unread_history = true;
   EXPECT_EQ(standing_after_carrying_on(), Standing::kLeaving);
+}
+
+TEST_F(ChangesTest, NoServerIsRemovedOrReplacedUntilARecoveredGroupHasReadItsHistory) {
+  far_group().has_unread_history = true;
+  for (const bool is_up : {true, false}) {
+    status.servers[first.value].memory_up = is_up;
+    for (const bool force : {false, true}) {
+      for (const Change& change : {Change(Remove{.servers = {first}, .force = force}),
+                                   Change(Replace{.server = first, .force = force})}) {
+        if (force && !is_up) {
+          EXPECT_EQ(refusal_of(change), "");
+        } else {
+          EXPECT_THAT(refusal_of(change), HasSubstr("still reading"));
+        }
+      }
+    }
+  }
+  EXPECT_EQ(refusal_of(Drain{{first}}), "");
 }
 
 TEST_F(ChangesTest, NoRunningServerIsReplacedWhileAGroupCopiesFromIt) {

@@ -2,12 +2,13 @@
 
 import json
 import os
+import random
 import subprocess
 
 import grpc
 import pytest
 import tenure_pb2 as pb
-from local_pod import TENURE, eventually, outcomes_of, tenure
+from local_pod import LOG_START, TENURE, eventually, outcomes_of, tenure
 from program import Program
 from traffic import traffic
 
@@ -113,6 +114,34 @@ def test_a_majority_that_forgets_stops_the_pod_until_an_operator_gives_epochs_up
     assert ended.value.code() == grpc.StatusCode.DATA_LOSS
 
 
+def test_a_recovery_calls_no_epoch_known_that_it_has_not_read(make_pod):
+    pod = make_pod(servers=3, replicas=3, shards=60_000, epoch_ms=50)
+    log, epochs = pod.memories[0].dir / "log-0", []
+    while log.stat().st_size < LOG_START + 9 * 2**20:
+        values = {shard: (len(epochs) % 2, random.getrandbits(32)) for shard in pod.shards[::3]}
+        epochs.append(pod.epoch_now() + 4)
+        pod.propose(epochs[-1], values)
+    pod.rot_everywhere(group=0, position=2**20)
+    for step in "kill", "wipe", "start":
+        for memory in pod.memories[1:]:
+            getattr(memory, step)()
+    needs_recovery(pod)
+
+    def recover(*flags):
+        done = pod.cli("recover", 0, "--map-is-newest", 3, *flags, check=False)
+        return done.stdout
+
+    eventually(lambda: "have not been read and may be lost" in recover(), "it shows the loss")
+    [done] = json.loads(recover("--confirm", "--json"))
+    eventually(lambda: "history is lost" in pod.status().groups[0].trouble, "it has read all")
+    lost = [
+        e for e in range(1, done["known_through"]) if outcomes_of(pod.read(e, [0])) == UNAVAILABLE
+    ]
+    assert lost
+    for epoch in lost:
+        assert any(span["first"] <= epoch <= span["last"] for span in done["also_lost"])
+
+
 def test_a_healthy_group_cannot_be_recovered(pod):
     assert pod.cli("recover", 0, "--confirm", check=False).returncode == 1
     assert "No group needs recovery" in pod.cli("recover", "--confirm").stdout
@@ -130,7 +159,7 @@ def test_old_images_are_recovered_only_once_the_refusals_have_been_followed(make
     moved = [group.id for group in pod.status().groups if group.cell == 1]
     epoch, value = pod.move(moved, primary=9)
     for program in pod.programs():
-        program.kill()
+        program.release()
     for id in imaged:
         pod.memories[id].wipe()
         pod.processes[id].wipe()

@@ -203,12 +203,12 @@ class SilentFormerCell : public FormerCell {
 
 TEST_F(SilentFormerCell, IsStillNeeded) {
   run_for(5s);
-  EXPECT_TRUE(status().needs_former_cells);
+  EXPECT_TRUE(status().has_unread_history);
   EXPECT_THAT(status().copies_from,
               testing::AllOf(testing::SizeIs(5), testing::IsSubsetOf(ids(0, 7))));
   come_back();
   expect_all_from_before_move();
-  EXPECT_FALSE(status().needs_former_cells);
+  EXPECT_FALSE(status().has_unread_history);
   EXPECT_THAT(status().copies_from, testing::IsEmpty());
 }
 
@@ -218,7 +218,7 @@ TEST_F(SilentFormerCell, IsNeededByANewLeaderThoughAMemberIsAway) {
   pod().memory(ServerId(8)).die(Death::kKilled);
   run_for(5s);
   ASSERT_TRUE(status().led);
-  EXPECT_TRUE(status().needs_former_cells);
+  EXPECT_TRUE(status().has_unread_history);
   come_back();
   expect_all_from_before_move();
 }
@@ -237,7 +237,7 @@ TEST_F(SilentFormerCellOfLongAgo, LeavesNoEpochUnavailableOnceItIsCopied) {
 }
 
 // The group has been recovered, and has yet to copy an epoch that only one server has. That
-// is told to leave, and then falls silent for longer than any member is waited for.
+// was told to leave before the loss, and now falls silent for longer than any member is waited for.
 class LeavingFormerCell : public FormerCell {
  protected:
   void SetUp() override {
@@ -247,16 +247,15 @@ class LeavingFormerCell : public FormerCell {
       const memory::Address early{memory::Space(moved_.value), memory::Region::kLog, 2};
       if (pod().memory(id).store().size(early.space, early.region) > 0) pod().memory(id).rot(early);
     }
+    ASSERT_EQ(decide(12, pod::Remove{leaving_}).verdict, kDecided);
     wipe(ids(8, 12));
     for (const ServerId id : ids(8, 12)) pod().memory(id).set_short_of_room(true);
     run_for(pod::Pace(harness().plan.tuning).between_infos + 1s);
     for (const GroupId group : harness().layout.groups_in(CellId(1))) {
       ASSERT_TRUE(recover(group).done);
     }
-    run_for(15s);
-    const pod::Changed removal = decide(12, pod::Remove{leaving_});
-    ASSERT_EQ(removal.verdict, kDecided) << removal.reason;
-    run_for(5s);
+    run_for(20s);
+    ASSERT_EQ(map().leaving(), leaving_);
     for (const ServerId id : leaving_) fail(id);
     for (const ServerId id : ids(8, 12)) pod().memory(id).set_short_of_room(false);
     run_for(harness().plan.tuning.replace_after + 10s);
@@ -327,6 +326,7 @@ class LeavingSurvivor : public FormerCell {
     survivor_ = std::ranges::min(status().memories);
     std::vector<ServerId> others = ids(8, 13);
     std::erase(others, survivor_);
+    ASSERT_EQ(decide(12, pod::Remove{{survivor_}}).verdict, kDecided);
     wipe(others);
     for (const ServerId id : others) pod().memory(id).set_short_of_room(true);
     run_for(pod::Pace(harness().plan.tuning).between_infos + 1s);
@@ -335,9 +335,7 @@ class LeavingSurvivor : public FormerCell {
     }
     run_for(15s);
     ASSERT_TRUE(can_read(after_move_));
-    const pod::Changed removal = decide(12, pod::Remove{{survivor_}});
-    ASSERT_EQ(removal.verdict, kDecided) << removal.reason;
-    run_for(5s);
+    ASSERT_EQ(map().leaving(), std::vector{survivor_});
     pod().memory(survivor_).die(Death::kKilled);
     for (const ServerId id : others) pod().memory(id).set_short_of_room(false);
     run_for(2 * harness().plan.tuning.replace_after + 10s);
@@ -402,9 +400,32 @@ TEST_F(EarlyLeaver, StaysUntilItHasBeenCopied) {
   EXPECT_EQ(map().leaving(), std::vector{survivor});
 }
 
+TEST_F(FormerCell, NoServerGoesUntilTheRecoveredHistoryHasBeenRead) {
+  wipe(ids(8, 12));
+  for (const ServerId id : ids(8, 12)) pod().memory(id).set_short_of_room(true);
+  run_for(pod::Pace(harness().plan.tuning).between_infos + 1s);
+  for (const GroupId group : harness().layout.groups_in(CellId(1))) {
+    ASSERT_TRUE(recover(group).done);
+  }
+  run_for(5s);
+  const pod::Remove removal{ids(7, 7)};
+  EXPECT_THAT(decide(12, removal).reason, testing::HasSubstr("waits for room"));
+  pod().memory(ServerId(6)).die(Death::kKilled);
+  run_for(2s);
+  EXPECT_THAT(decide(12, pod::Replace{ServerId(6)}).reason, testing::HasSubstr("still reading"));
+
+  pod().memory(ServerId(6)).start(Back::kIntact);
+  for (const ServerId id : ids(8, 12)) pod().memory(id).set_short_of_room(false);
+  run_for(3s);
+  const pod::Changed removed = decide(12, removal);
+  ASSERT_EQ(removed.verdict, kDecided) << removed.reason;
+  EXPECT_TRUE(run_until([&] { return !map().is_in_flux(); }));
+  expect_all_from_before_move();
+}
+
 TEST_F(SilentFormerCell, IsGivenUpInTheEnd) {
   run_for(harness().plan.tuning.replace_after + 5s);
-  EXPECT_FALSE(status().needs_former_cells);
+  EXPECT_FALSE(status().has_unread_history);
 }
 
 }  // namespace

@@ -165,10 +165,11 @@ TEST_F(ImagesBesideAnAbsentee, NorBesideOneThatHasRestarted) {
   expect_no_fork_and_no_restart(moved_);
 }
 
-TEST_F(ImagesBesideAnAbsentee, ThatHasHeardOfTheChangeAreBelievedOnNobodysWord) {
+TEST_F(ImagesBesideAnAbsentee, NorBesideOneThatHasHeardOfTheChangeAndSoTakesNoWord) {
   stage(/*is_restarted=*/false, /*hears=*/true);
-  EXPECT_FALSE(recover(moved_, 0).possible);
-  EXPECT_THAT(recover(moved_, 8).detail, HasSubstr("a newer pod map is known"));
+  expect_no_fork_and_no_restart(moved_);
+  const ServerId absentee = harness().layout.first_memories(pod::kMapGroup).back();
+  EXPECT_THAT(recover(moved_, 8, absentee.value).detail, HasSubstr("a newer pod map is known"));
 }
 
 TEST_F(Reinstalled, APodThatNeverGrewIsRecoveredOnTheOperatorsWord) {

@@ -112,7 +112,7 @@ class FrozenConfirmation : public Preview {
     pod.wire.heal(cut);
     const auto lost_through = [&] { return simulation.auditor.lost_through(GroupId(0)); };
     for (int tries = 0; tries < 100 && lost_through() == Epoch(0); ++tries) {
-      pod.processes.front().call([](pod::Node& node) {
+      pod.processes.front().call([this](pod::Node& node) {
         std::ignore = node.recover(pod.with_word({.confirmed = true}, node), [](auto) {});
       });
       scheduler.run_for(100ms);

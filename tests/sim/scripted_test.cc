@@ -218,11 +218,13 @@ TEST(Recovery, IsRefusedByACellThatHearsNoOtherAndSoMayHaveAnOldMap) {
   Simulation simulation(calm_plan(1, 16, 3, 16));
   Scheduler& scheduler = simulation.harness.scheduler;
   Pod& pod = simulation.pod;
-  const auto recover = [&] {
+  const auto recover = [&](uint32_t servers_in_newest_map = 0) {
     scheduler.run_for(2s);
     pod::Recovery recovery;
     pod.processes.front().call([&](pod::Node& node) {
-      std::ignore = node.recover({GroupId(0), true}, [&](auto answer) { recovery = answer; });
+      const pod::RecoverCall call{.confirmed = true,
+                                  .servers_in_newest_map = servers_in_newest_map};
+      std::ignore = node.recover(call, [&](auto answer) { recovery = answer; });
     });
     scheduler.run_for(1s);
     return recovery;
@@ -241,7 +243,8 @@ TEST(Recovery, IsRefusedByACellThatHearsNoOtherAndSoMayHaveAnOldMap) {
   pod.processes.back().start();
   EXPECT_FALSE(recover().possible);
   for (Process& process : pod.processes) process.start();
-  EXPECT_TRUE(recover().done);
+  EXPECT_FALSE(recover().possible);
+  EXPECT_TRUE(recover(16).done);
 }
 
 TEST(Recovery, IsAllowedWhereANeighbourLeadsTheOnlyOtherCell) {

@@ -333,8 +333,8 @@ GroupStatus GroupState::status_as_leader() const {
         logged_map());
   }
   status.needs_old_members = term()->leader.needs_old_members();
-  status.needs_former_cells =
-      former_.is_looking() || (status.needs_old_members && !settings_.former.empty());
+  const bool looks_back = !term()->leader.log().id.forks.empty() || !settings_.former.empty();
+  status.has_unread_history = former_.is_looking() || (looks_back && !term()->leader.is_filled());
   status.copies_from = copies_from();
   status.has_lost_history = term()->leader.has_lost_history();
   return status;

@@ -338,7 +338,31 @@ Result<> make(PodMap& map, const Layout& layout, const Reshard& reshard, const P
   return check_drawn(first_added, map, layout);
 }
 
+// Only an operator's word that a disk is gone for good lets a server go meanwhile, since the
+// reading may need its successor. A removal that has begun can be repeated, and waits.
+Result<> check_all_is_read(const PodMap& map, const Change& change, const PodStatus& status) {
+  const auto unread = std::ranges::find(status.groups, true, &GroupStatus::has_unread_history);
+  if (unread == status.groups.end()) return {};
+  for (const ServerId id : servers_given_up(change)) {
+    if (id.value >= map.servers.size() || !map.stays(id)) continue;
+    if (is_forced(change) && !is_memory_up(id, status)) continue;
+    return fail(
+        "group {} is still reading its old history, as after a recovery, and server {} may have "
+        "the last copy of some. Try again once `tenure status` shows most of the group's memories "
+        "whole. Or, if that server's disk is gone for good, stop its memory host and add --force. "
+        "The group says: {}",
+        unread->id, id, unread->trouble);
+  }
+  return {};
+}
+
 }  // namespace
+
+bool is_forced(const Change& change) {
+  if (const auto* remove = std::get_if<Remove>(&change)) return remove->force;
+  const auto* replace = std::get_if<Replace>(&change);
+  return replace && replace->force;
+}
 
 bool works(ServerId id, const PodStatus& status) {
   return id.value < status.servers.size() && status.servers[id.value].memory_works();
@@ -372,6 +396,8 @@ Result<> check_map_log(const PodMap& map, const Change& change, const PodStatus&
 }
 
 Result<PodMap> begin_change(const Layout& layout, const Change& change, const PodStatus& status) {
+  if (auto read = check_all_is_read(layout.map(), change, status); !read)
+    return tl::unexpected(read.error());
   PodMap map = layout.map();
   return std::visit([&](const auto& any) { return make(map, layout, any, status); }, change)
       .map([&] { return std::move(map); });

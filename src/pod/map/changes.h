@@ -17,6 +17,7 @@ bool works(ServerId id, const PodStatus& status);
 bool needs_status(const Change& change);
 // Those whose copies of shards it would take away. The status must have been asked about them.
 std::vector<ServerId> servers_given_up(const Change& change);
+bool is_forced(const Change& change);
 // Whether the map's own log can spare the memory that the change would empty.
 Result<> check_map_log(const PodMap& map, const Change& change, const PodStatus& status,
                        const consensus::Health& map_log);

@@ -66,7 +66,7 @@ PodMap carry_on(const Layout& layout, const PodStatus& status,
     // A leader with an older map could yet choose a memory that is leaving, or take a set that
     // relies on one.
     const bool is_current = report.led && report.map_version >= map.version;
-    may_have_last_copy |= !is_current || report.stranded || report.needs_former_cells;
+    may_have_last_copy |= !is_current || report.stranded || report.has_unread_history;
     is_any_stranded |= report.stranded.has_value();
     for (const ServerId id : removals_held_by(report, layout.map())) needed[id.value] = true;
     const auto has_arrived = [&](ServerId id) {

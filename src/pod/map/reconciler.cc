@@ -9,11 +9,6 @@ namespace {
 
 constexpr size_t kMostChangesWaiting = 64;
 
-bool is_forced(const Change& change) {
-  const auto* replace = std::get_if<Replace>(&change);
-  return replace && replace->force;
-}
-
 // As when the first try was made by the very process that it has dismissed.
 bool is_done_by_another_try(const ChangeCall& call, const PodMap& newest) {
   const Replace& replace = std::get<Replace>(call.change);
@@ -54,10 +49,12 @@ void Reconciler::look_at(const Pending& pending) {
   const PodMap& map = context_.layout.map();
   pending->leaving = map.leaving();
   const uint64_t version = pending->leaving.empty() && map.swaps.empty() ? 0 : map.version;
-  const bool has_force = is_forced(pending->call.change);
+  const Change& change = pending->call.change;
+  const bool has_force = is_forced(change) && std::holds_alternative<Replace>(change);
   const auto seen = [this, pending, version, has_force](PodStatus status) {
     const bool all_can_tell = std::ranges::all_of(status.groups, [&](const GroupStatus& group) {
-      return group.led && group.map_version >= version && (has_force || !group.awaits_news_of_copy);
+      return group.led && group.map_version >= version &&
+             (has_force || !(group.has_unread_history || group.awaits_news_of_copy));
     });
     if (context_.now() < pending->judge_by && !all_can_tell) return to_look_at_.push_back(pending);
     // One that has no leader is judged as such.

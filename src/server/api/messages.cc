@@ -238,12 +238,17 @@ v1::RecoverResponse to_message(const pod::Recovery& recovery) {
   out.set_possible(recovery.possible);
   out.set_done(recovery.done);
   out.set_known_through(recovery.known_through.value);
-  out.set_unread_through(recovery.unread_through.value);
   out.set_lost_through(recovery.lost_through.value);
   out.set_detail(recovery.detail);
   fill(out.mutable_awaiting_vouch(), recovery.awaiting_vouch);
   out.set_preview(recovery.preview);
   fill(out.mutable_unreadable(), recovery.unreadable);
+  if (recovery.unread_through != Epoch(0)) {
+    v1::RecoverResponse::Epochs& epochs = *out.add_also_lost();
+    epochs.set_first(1);
+    epochs.set_last(recovery.unread_through.value);
+    epochs.set_unread(true);
+  }
   for (const auto [first, last] : recovery.also_lost) {
     v1::RecoverResponse::Epochs& epochs = *out.add_also_lost();
     epochs.set_first(first);
