@@ -20,17 +20,20 @@ Result<EpochBump> plan_epoch_bump(const server::PodFile& original, WallTime take
         "right, give the highest epoch that storage has seen as --after-epoch",
         (taken_at - now) / 1s);
   }
+  server::Lineage lineage = original.lineage.value_or(server::Lineage{
+      original.id, original.genesis, static_cast<uint32_t>(original.servers.size())});
   const Duration epoch = original.options.epoch_ms * 1ms;
   const Epoch highest = std::max(rivals.saved, rivals.seen);
-  const Duration age = now - original.genesis;
+  // Counting the first pod's age twice puts a restore ahead of one that the operator overlooked,
+  // if that was the only one and has stopped.
+  const Duration age =
+      std::max(now - original.genesis, std::min(now - lineage.genesis, kMostAge) * 2);
   if (highest > Epoch((kMostAge - kYear) / epoch) || age > kMostAge - kYear) {
     return fail(
         "each restore skips a year of epochs, and this one would pass {} years in all. Check "
         "--after-epoch and this machine's clock",
         kMostAge / kYear);
   }
-  server::Lineage lineage = original.lineage.value_or(server::Lineage{
-      original.id, original.genesis, static_cast<uint32_t>(original.servers.size())});
   ++lineage.restores;
   const Duration since_genesis =
       std::max(age, epoch * static_cast<int64_t>(highest.value)) + kYear + kClockError;
