@@ -5,7 +5,7 @@
 namespace tenure::fabric {
 namespace {
 
-constexpr uint64_t kVersion = 1;
+constexpr uint64_t kVersion = 2;
 
 Result<Mapping> map_gauges(const std::filesystem::path& path, IfMissing if_missing, size_t groups) {
   constexpr size_t kBallots = std::tuple_size_v<decltype(Gauges::ballots)>;
@@ -38,6 +38,7 @@ Result<GaugeFile> GaugeFile::keep(const std::filesystem::path& path, size_t most
   gauges.links.set(0);
   gauges.ring_links.set(0);
   gauges.remote_accessors.set(0);
+  gauges.memory_protocol.set(0);
   return file;
 }
 

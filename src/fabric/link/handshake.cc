@@ -67,14 +67,17 @@ void Handshake::say_hello() {
 Result<> Handshake::hear_hello() {
   const auto hello = Reader(input_).fixed<Hello>();
   if (hello.magic != kMagic) return fail("it does not speak Tenure's fabric; check the ports");
+  peer_version_ = hello.version;
   if (!dialing_) {
     dialer_ = ServerId(hello.dialer);
     say_hello();
   }
 
   if (hello.version != kWireVersion) {
-    return fail("it speaks wire version {}, not {}; run the same release on every server",
-                hello.version, kWireVersion);
+    return fail(
+        "it speaks wire version {}, not {}, so it runs a release with another protocol; run the "
+        "same release on every server",
+        hello.version, kWireVersion);
   }
   if (hello.pod != terms_.pod.value) {
     return fail("it belongs to pod {:016x}, not {:016x}; check the addresses in both pods",

@@ -37,6 +37,7 @@ class Handshake {
   Carrier carrier() const { return terms_.carrier; }
   Half peer_half() const { return dialing_ ? terms_.half : Half::kProcess; }
   bool heard_hello() const { return input_.size() >= kHelloBytes; }
+  uint16_t peer_version() const { return peer_version_; }  // 0 until it has said hello.
 
   // Once nothing more is wanted.
   ServerId peer() const { return dialing_ ? terms_.listener : dialer_; }
@@ -54,6 +55,7 @@ class Handshake {
   bool dialing_ = false;
   ServerId dialer_;
   uint32_t servers_ = 0;
+  uint16_t peer_version_ = 0;
   Bytes hello_;
   Bytes input_;
   Bytes output_;

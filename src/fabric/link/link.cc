@@ -43,6 +43,9 @@ void Link::greet() {
     if (size <= 0) return close();
 
     const Result<> heard = handshake_->feed({bytes.data(), static_cast<size_t>(size)});
+    if (peer_half_ == Half::kMemory && handshake_->peer() == context_.config.self) {
+      context_.gauges->memory_protocol.set(handshake_->peer_version());
+    }
     const bool said = say(handshake_->take_output());
     if (!heard) return refuse(heard.error());
     if (!said) return;
