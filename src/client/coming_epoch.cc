@@ -11,7 +11,7 @@ namespace {
 
 // So that a proposal reaches its leader before the tick.
 constexpr Duration kTimeToPropose = 100ms;
-constexpr uint64_t kMaxTicksAhead = 64;  // One that is further away is refused.
+constexpr uint64_t kMaxTicksAhead = 64;  // One that is further away is unavailable.
 constexpr int kMostEpochsToPropose = 50;
 constexpr Duration kLookPause = 100ms;
 // A group that has had no leader for longer than both is down, and no proposal is in time for it.

@@ -211,7 +211,7 @@ class Client:
 
         It asks the pod, so it is right whatever this machine's clock says, and also while some logs
         are ahead of time. Without a shard it is that of most cells, or of the log that is furthest
-        ahead, which a group refuses if it is over 64 ticks behind that.
+        ahead, which a group does not take if it is over 64 ticks behind that.
         After a recovery it is beyond the epochs that were given up, and waits until that is in reach.
         """
         began = time.monotonic()

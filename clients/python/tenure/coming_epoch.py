@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from . import tenure_pb2 as pb
 
 _TIME_TO_PROPOSE_NS = 100_000_000  # So that a proposal reaches its leader before the tick.
-_MAX_TICKS_AHEAD = 64  # One that is further away is refused.
+_MAX_TICKS_AHEAD = 64  # One that is further away is unavailable.
 _MOST_EPOCHS_TO_PROPOSE = 50
 # A group that has had no leader for longer than both is down, and no proposal is in time for it.
 _LEAST_WAIT_FOR_LEADER_S = 1.0

@@ -19,7 +19,7 @@ class Outcome(enum.Enum):
     DECIDED = 1  # The value is final.
     UNDECIDED = 2  # Of a read: it was undecided at some moment during the call.
     UNAVAILABLE = 3  # No memory majority was reached in time. A proposal may yet win.
-    REFUSED = 4  # Of a proposal: not a candidate, or over 64 ticks away.
+    REFUSED = 4  # Of a proposal: its server is not a candidate.
 
 
 class Answer(NamedTuple):
