@@ -40,7 +40,8 @@ class FakePod::Service final : public v1::Tenure::Service {
       response->set_guessed_time_unix_ns(me_.guessed_time->count());
     }
     response->mutable_behind_ms()->insert(me_.behind_ms.begin(), me_.behind_ms.end());
-    if (genesis) response->set_uptime_ns(now.time_since_epoch().count());
+    response->set_uptime_ns(genesis ? now.time_since_epoch().count()
+                                    : me_.guessed_time.value_or(pod_.state_.time).count());
     if (request->has_servers_from_map() && pod_.state_.map_version >= request->servers_from_map()) {
       response->set_map_version(pod_.state_.map_version);
       response->mutable_servers()->Add(pod_.state_.listed.begin(), pod_.state_.listed.end());

@@ -45,7 +45,7 @@ class FakeServer(tenure_pb2_grpc.TenureServicer):
         shape = {"timeout_ms": self.timeout_ms, "epoch_ms": 10, "shards": 1, "groups": 1}
         shape |= {"pod_id": self.pod_id, "ahead": self.ahead}
         time_s = time.monotonic() - self.genesis_s if self.genesis_s else self.time_s
-        shape["uptime_ns"] = time.monotonic_ns() if self.genesis_s else 0
+        shape["uptime_ns"] = time.monotonic_ns() if self.genesis_s else round(time_s * 10**9)
         time.sleep(self.pings_return_in_s)
         return pb.PingResponse(memories_time_unix_ns=round(time_s * 10**9), **shape)
 
@@ -217,10 +217,15 @@ def test_late_pings_do_not_set_the_pods_time_back(servers):
 def test_a_log_is_ahead_until_a_ping_shows_that_its_tick_has_come():
     clock = PodClock()
     asked_at = time.monotonic() - 8
-    pod = pb.PingResponse(epoch_ms=200, memories_time_unix_ns=10**9, ahead={0: 20})
+    pod = pb.PingResponse(
+        epoch_ms=200, memories_time_unix_ns=10**9, uptime_ns=10**9, ahead={0: 20}
+    )
     clock.note(pod, asked_at)
     assert clock.epoch_ahead(0) >= 59
-    clock.note(pb.PingResponse(epoch_ms=200, memories_time_unix_ns=5 * 10**9), asked_at + 4)
+    clock.note(
+        pb.PingResponse(epoch_ms=200, memories_time_unix_ns=5 * 10**9, uptime_ns=5 * 10**9),
+        asked_at + 4,
+    )
     assert clock.epoch_ahead(0) == 0
 
 

@@ -195,8 +195,8 @@ def test_a_server_whose_cell_has_wrong_clocks_gives_the_coming_epoch_of_others(m
 
 def test_a_standby_whose_clocks_are_ahead_changes_neither_the_time_nor_what_is_late():
     clock, true_ns = PodClock(), 10**18
-    clock.note(pb.PingResponse(memories_time_unix_ns=true_ns), time.monotonic())
-    ahead = {"server": 1, "memories_time_unix_ns": true_ns + 3600 * 10**9}
+    clock.note(pb.PingResponse(memories_time_unix_ns=true_ns, uptime_ns=1), time.monotonic())
+    ahead = {"server": 1, "uptime_ns": 1, "memories_time_unix_ns": true_ns + 3600 * 10**9}
     for _ in range(2):
         clock.note(pb.PingResponse(behind_ms={0: 3_600_000}, **ahead), time.monotonic(), False)
     assert clock.now() < true_ns / 1e9 + 1800 and clock.lag_of(0) < 1800
@@ -204,13 +204,15 @@ def test_a_standby_whose_clocks_are_ahead_changes_neither_the_time_nor_what_is_l
 
 def test_a_guess_excuses_no_lag_by_the_right_time_and_does_not_set_that_back():
     clock, true_ns, hour_ns = PodClock(), 10**18, 3600 * 10**9
-    clock.note(pb.PingResponse(memories_time_unix_ns=true_ns), time.monotonic())
-    standby = pb.PingResponse(server=1, guessed_time_unix_ns=true_ns + hour_ns)
+    clock.note(pb.PingResponse(memories_time_unix_ns=true_ns, uptime_ns=1), time.monotonic())
+    standby = pb.PingResponse(server=1, guessed_time_unix_ns=true_ns + hour_ns, uptime_ns=1)
     standby.behind_ms[0] = 3_600_000
     for _ in range(2):
         clock.note(standby, time.monotonic(), False)
     assert clock.now() < true_ns / 1e9 + 1800 and clock.lag_of(0) < 1800
-    clock.note(pb.PingResponse(guessed_time_unix_ns=true_ns - hour_ns), time.monotonic())
+    clock.note(
+        pb.PingResponse(guessed_time_unix_ns=true_ns - hour_ns, uptime_ns=1), time.monotonic()
+    )
     assert clock.now() >= true_ns / 1e9
 
 
