@@ -235,7 +235,7 @@ struct HostInfo {
   // Those that can be read, but must be synced before their last write is acknowledged. Absent if
   // the host cannot say.
   std::optional<std::vector<Buffer>> unsynced;
-  // Where the log ends, in the space that a read of the info names. Hosts of 0.2.0 do not say.
+  // Where the log ends, in the space that a read of the info names.
   std::optional<uint64_t> log_bytes;
   // Changes whenever a read of kLosses may yield something new. While it is 0 there are none.
   uint64_t inventory = 0;

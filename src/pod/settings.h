@@ -27,7 +27,7 @@ struct Shape {
   PodId ancestor;  // If it was restored: the first pod of its lineage, whose candidates it keeps.
   WallTime genesis;
   Duration epoch = 200ms;
-  uint32_t format = kNewestFormat;  // Of records, until an upgrade raises it in the pod map.
+  uint32_t format = kNewestFormat;  // That of the release which formatted the pod.
 };
 
 // How a pod paces itself. Only `rollbacks` and the two versions of the map bear on safety.

@@ -113,10 +113,6 @@ class MapFollower : public RunKeeper {
     for (ServerId id; id.value < layout.servers(); ++id) {
       driver->set_endpoints(id, endpoints_at(address_of(id, layout.map(), config_.pod)));
     }
-    if (const Result<> readable = check_format(layout.map()); !readable) {
-      spdlog::error("event=too_old detail={:?}", readable.error());
-      driver->stop();
-    }
     if (has_place_in(layout, config_)) {
       kept_map_.keep(encode(layout.map()));
       driver->set_directory(directory_of(layout, config_));

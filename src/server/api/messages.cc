@@ -1,6 +1,7 @@
 #include "server/api/messages.h"
 
 #include "base/clock.h"
+#include "fabric/frame.h"
 #include "pod/map/changes.h"
 #include "server/config/version.h"
 #include "server/daemon/dismissal.h"
@@ -369,6 +370,8 @@ v1::PingResponse ping_response(const v1::PingRequest& request, const pod::Readin
   out.set_genesis_unix_ns(shape.genesis.time_since_epoch().count());
   out.set_shards(shape.shards);
   out.set_groups(layout->groups());
+  out.set_protocol(fabric::kWireVersion);
+  out.set_memory_protocol(backend.gauges().memory_protocol.get());
   if (request.keys()) {
     const auto keys = backend.keys.get();
     out.set_keys_digest(keys->digest);
