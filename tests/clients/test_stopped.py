@@ -60,7 +60,10 @@ def test_a_table_carries_on_after_a_recovery(pod, client):
         def recovered():
             needy = [group.id for group in pod.status().groups if group.needs_recovery]
             for group in needy:
-                pod.call("Recover", pb.RecoverRequest(group=group, confirmed=True))
+                request = pb.RecoverRequest(
+                    group=group, confirmed=True, servers_in_newest_map=len(pod.servers)
+                )
+                pod.call("Recover", request)
             return set(pod.read().outcomes) == {pb.OUTCOME_DECIDED}
 
         eventually(recovered, "every group is recovered")
