@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <map>
+#include <ranges>
 #include <thread>
 
 #include "base/clock.h"
@@ -60,9 +61,11 @@ void print_stall(const v1::StatusResponse& status) {
   fmt::print("Such a stall moves shards needlessly. `tenure history` lists the verdicts.\n");
 }
 
-Json report_on(const v1::StatusResponse& status, const std::vector<Finding>& findings) {
+Json report_on(const v1::StatusResponse& status, const Survey& survey) {
+  const std::vector<Finding>& findings = survey.findings;
   Json report = {{"healthy", findings.empty()},
                  {"findings", Json::array()},
+                 {"dismissed", survey.dismissed},
                  {"processes_to_spare", processes_to_spare(status)},
                  {"longest_stall",
                   {{"server", most_stalled(status).id()},
@@ -100,11 +103,22 @@ void print_spares(const v1::StatusResponse& status) {
              std::max(processes_to_spare(status), 0), table(rows));
 }
 
-void print_for_person(const v1::StatusResponse& status, const std::vector<Finding>& findings) {
-  if (findings.empty()) fmt::print("All is well.\n");
-  for (const auto& [severity, what, remedy] : findings) {
+void print_dismissed(const std::set<std::string>& dismissed) {
+  constexpr size_t kMostShown = 5;
+  if (dismissed.empty()) return;
+  fmt::print("\nThese were dismissed lately. Stop all daemons of their machines for good:\n");
+  // Each begins with its time.
+  for (const std::string& one : dismissed | std::views::reverse | std::views::take(kMostShown)) {
+    fmt::print("{}\n", one);
+  }
+}
+
+void print_for_person(const v1::StatusResponse& status, const Survey& survey) {
+  if (survey.findings.empty()) fmt::print("All is well.\n");
+  for (const auto& [severity, what, remedy] : survey.findings) {
     fmt::print("{:<9} {}\n{:<9} {}\n", name_of(severity), what, "", remedy);
   }
+  print_dismissed(survey.dismissed);
   print_spares(status);
   print_stall(status);
 }
@@ -122,21 +136,22 @@ client::Reply<v1::StatusResponse> whole_status(client::Client& client) {
   }
 }
 
-std::vector<Finding> examine(const v1::StatusResponse& status, const client::Options& options,
-                             const std::string& dir = "") {
+Survey examine(const v1::StatusResponse& status, const client::Options& options,
+               const std::string& dir = "") {
   // These come first, since they are the cause of what the status shows.
   std::vector<Finding> findings = survey_first_folders(status, options, folder_of(dir));
   std::ranges::move(diagnose(status), std::back_inserter(findings));
-  std::ranges::move(survey_keys(status, options), std::back_inserter(findings));
-  return findings;
+  Survey of_servers = survey_keys(status, options);
+  std::ranges::move(of_servers.findings, std::back_inserter(findings));
+  return {std::move(findings), std::move(of_servers.dismissed)};
 }
 
 Exit run(Target target) {
   const auto status = whole_status(target.client);
   if (!status) return complain(status.error());
-  const std::vector<Finding> findings = examine(*status, target.client.options(), target.dir);
-  target.json ? print_json(report_on(*status, findings)) : print_for_person(*status, findings);
-  return findings.empty() ? Exit::kOk : Exit::kFailed;
+  const Survey survey = examine(*status, target.client.options(), target.dir);
+  target.json ? print_json(report_on(*status, survey)) : print_for_person(*status, survey);
+  return survey.findings.empty() ? Exit::kOk : Exit::kFailed;
 }
 
 Exit run_on_all(const std::vector<NamedStatus>& pods, bool json) {
@@ -150,9 +165,10 @@ Exit run_on_all(const std::vector<NamedStatus>& pods, bool json) {
       rows.push_back({name, "no answer", status.error()});
       continue;
     }
-    const std::vector<Finding> findings = examine(*status, options);
+    const Survey survey = examine(*status, options);
+    const std::vector<Finding>& findings = survey.findings;
     all_are_well &= findings.empty();
-    reports[name] = report_on(*status, findings);
+    reports[name] = report_on(*status, survey);
     const std::string more =
         findings.size() > 1 ? fmt::format(" (and {} more)", findings.size() - 1) : "";
     rows.push_back(findings.empty()

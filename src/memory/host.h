@@ -27,8 +27,6 @@ struct HostSettings {
   std::function<WallTime()> wall_clock = [] { return WallTime(); };
   std::function<uint32_t()> exited_process = [] { return 0; };  // For HostInfo.
   std::string program_version;                                  // Likewise.
-  bool found_no_files = false;                                  // At this start.
-  uint64_t generation = 0;
 };
 
 // A memory host as a state machine: requests and the time in, replies out. One thread owns it. To

@@ -115,9 +115,7 @@ Result<> serve(const Config& config) {
                      .seed = random_id(),
                      .wall_clock = [&] { return driver.wall_clock(); },
                      .exited_process = [&] { return driver.exited_process(); },
-                     .program_version = program_version(),
-                     .found_no_files = (*store)->found() == memory::Origin::kEmpty,
-                     .generation = config.machine},
+                     .program_version = program_version()},
                     (*store)->identity(), **store, driver.on_reply());
   log_start(config, **store);
   alarm.watch(store->get());

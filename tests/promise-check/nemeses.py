@@ -941,10 +941,25 @@ def daemons(s):
     s.linger()
 
 
+def boot_again_and_again(s, server, config):
+    """That machine is no server, so it is no harm either: the pod owes all that it owed before."""
+    for _ in range(3):
+        begin, found = now(), s.pod.boot(server, config, s.args.patience)
+        s.record.waits.append(Wait("heals", s.label, begin, now(), found))
+
+
+@act()
+def clones(s):
+    """Copies of a leader and of a primary's server run beside them."""
+    for server in s.group().leader, *s.clients.owners[:1]:
+        boot_again_and_again(s, server, s.pod.copy_machine(server))
+
+
 @act()
 def replace_server(s):
-    """An operator puts a blank machine in a server's place."""
+    """An operator puts a blank machine in a server's place, and the old one comes back."""
     server = s.rng.choice(s.clients.founders)
+    old_machine = s.pod.copy_machine(server)
     s.strike(
         "kill",
         "process",
@@ -961,6 +976,8 @@ def replace_server(s):
         s.command("server undrain", server)
     window.end = now()
     del s.pod.down["process", server], s.pod.down["memory", server]
+    s.recover()
+    boot_again_and_again(s, server, old_machine)
 
 
 @act()

@@ -172,6 +172,43 @@ class Pod:
             f"/dev/shm/tenure-{os.getuid()}/{self.description['pod_id']}/memory-{server}.witness"
         )
 
+    def copy_machine(self, server):
+        """A second machine with that server's files of this moment, and an address of its own."""
+        own, copy = self.dir / f"servers/{server}", self.dir / f"servers/copy-of-{server}"
+        shutil.rmtree(copy, ignore_errors=True)
+        copy.mkdir()
+        if (own / "map").exists():
+            shutil.copy(own / "map", copy)
+        for half in HALVES:
+            (copy / self.folder((half, server)).name).mkdir()
+        ram = self.witness(server).with_name(copy.name)
+        lines = (own / "server.toml").read_text().splitlines()
+        lines = [line for line in lines if not line.startswith(("ram_dir", "archive_"))]
+        lines += [f'ram_dir = "{ram}"', 'listen = "127.0.0.9"', ""]
+        (copy / "server.toml").write_text("\n".join(lines))
+        return copy / "server.toml"
+
+    def boot(self, server, config, seconds):
+        """Runs both daemons of such a machine until its process ends. Says what is wrong, if anything."""
+        log = config.with_name("log")
+        with open(log, "wb") as out:
+            memory, process = (
+                subprocess.Popen(
+                    [*self.entry((half, server))["command"][:-1], config],
+                    stdin=subprocess.DEVNULL,
+                    stdout=out,
+                    stderr=out,
+                )
+                for half in ("memory", "process")
+            )
+        with suppress(subprocess.TimeoutExpired):
+            process.wait(seconds)
+        for child in memory, process:
+            child.kill()
+            child.wait()
+        text = log.read_text()
+        return "event=retired" not in text and f"a copy of server {server} stayed: {text[-300:]}"
+
     def save_copy(self, server):
         shutil.rmtree(copy := self.work / f"copy-{server}", ignore_errors=True)
         subprocess.run(

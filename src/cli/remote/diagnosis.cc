@@ -418,7 +418,7 @@ void look_for_absentees(std::vector<Finding>& findings, const v1::StatusResponse
        "added, but not yet joined", "Start both daemons on each: they all join together.");
   warn(&Server::awaits_swap,
        "replaced, and barred from sets of copies in sync until its blank machine is seen",
-       "Start that machine. If none is to come, or it runs already and this stays, run `tenure "
+       "Start that machine. If the replacement failed, repeat it, or call it off with `tenure "
        "server undrain`.");
 }
 

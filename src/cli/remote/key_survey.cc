@@ -68,6 +68,7 @@ struct KeySurvey {
     }
     by_digest[reply->keys_digest()].push_back(server);
     if (!reply->settings().empty()) by_settings[settings_in(*reply)].push_back(server);
+    if (!reply->dismissed().empty()) dismissed.insert(reply->dismissed());
     if (reply->reload_failed()) stale.push_back(server);
     if (reply->pod_key_waits()) rekeyed.push_back(server);
     const std::chrono::sys_seconds end{std::chrono::seconds(reply->certificate_expiry_unix_s())};
@@ -119,6 +120,7 @@ struct KeySurvey {
   }
 
   std::vector<uint32_t> shut, refusing, stale, rekeyed, expiring;
+  std::set<std::string> dismissed;
   std::string why_shut;  // The first of them.
   std::map<std::string, std::vector<uint32_t>> by_digest;
   std::map<Settings, std::vector<uint32_t>> by_settings;
@@ -137,10 +139,10 @@ std::map<uint32_t, std::future<Pinged>> ping_all(const v1::StatusResponse& statu
 
 }  // namespace
 
-std::vector<Finding> survey_keys(const v1::StatusResponse& status, const client::Options& options) {
+Survey survey_keys(const v1::StatusResponse& status, const client::Options& options) {
   KeySurvey survey;
   for (auto& [server, reply] : ping_all(status, options)) survey.add(server, reply.get());
-  return survey.findings();
+  return {survey.findings(), survey.dismissed};
 }
 
 std::map<uint32_t, Settings> survey_settings(const v1::StatusResponse& status,

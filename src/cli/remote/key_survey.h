@@ -2,14 +2,22 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "cli/remote/diagnosis.h"
 #include "client/options.h"
 
 namespace tenure::cli {
 
-// Asks every process that is up, all at once. Yields only warnings.
-std::vector<Finding> survey_keys(const v1::StatusResponse& status, const client::Options& options);
+struct Survey {
+  std::vector<Finding> findings;
+  // Programs of other machines that have been turned away. They harm nothing, so they are no
+  // findings.
+  std::set<std::string> dismissed;
+};
+
+// Asks every process that is up, all at once. Its findings are all warnings.
+Survey survey_keys(const v1::StatusResponse& status, const client::Options& options);
 
 using Settings = std::map<std::string, std::string>;  // As in a PingResponse.
 // Of those that answer, by server.

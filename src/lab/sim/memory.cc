@@ -112,7 +112,7 @@ void Memory::start(Back back) {
   const auto verdict = incarnation() == on_disk ? "kept" : name(disk_.identity.origin);
   harness_.note("m{} starts {} as {}: {}", id_, name(back), brief(incarnation()), verdict);
   harness_.count(fmt::format("memory started: {}", verdict));
-  run_host(evidence.files.condition == memory::Condition::kMissing);
+  run_host();
 }
 
 void Memory::tamper(Back back) {
@@ -173,7 +173,7 @@ void Memory::rot(memory::Address at) {
   ++losses_;
 }
 
-void Memory::run_host(bool found_no_files) {
+void Memory::run_host() {
   note_silence();
   is_hung_ = false;
   harness_.on_fault();
@@ -191,8 +191,7 @@ void Memory::run_host(bool found_no_files) {
       .keys_per_window = conditions.keys_per_window,
       .seed = harness_.rng.next(),
       .wall_clock = [this] { return harness_.wall() + skew_; },
-      .exited_process = [this] { return pod_.process(id_).exited(); },
-      .found_no_files = found_no_files};
+      .exited_process = [this] { return pod_.process(id_).exited(); }};
   host_ = std::make_unique<memory::Host>(
       settings, disk_.identity, disk_.store,
       [this](memory::Sender to, memory::Reply reply) { answer(to, std::move(reply)); });

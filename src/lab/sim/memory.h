@@ -103,7 +103,7 @@ class Memory {
   Disk blank_disk() const;
   void tamper(Back back);
   std::optional<memory::Address> damage(memory::Region region);
-  void run_host(bool found_no_files = false);
+  void run_host();
   void receive(ServerId from, uint64_t life, memory::Request request);
   void admit(Arrival arrival);
   void advance();
