@@ -6,11 +6,6 @@
 //   optional                   0, or 1 and the value
 //   variant                    varint index, then the value
 //   struct                     its fields, in order
-//   message                    varint length, then its fields
-//
-// A message is a struct that goes between processes, and says so with TENURE_MESSAGE. It may gain
-// fields at its end, so that neighbouring releases work together: a reader skips those that it does
-// not know, and gives those that are missing their defaults.
 //
 // A struct that is stored, and that is the last thing in its bytes, may gain fields at its end. It
 // says how many it had at first, as kFirstFields, and bytes that end after those, or after any
@@ -35,7 +30,7 @@
   auto fields() { return std::tie(__VA_ARGS__); } \
   auto fields() const { return std::tie(__VA_ARGS__); }
 
-#define TENURE_MESSAGE static constexpr bool kIsMessage = true;
+#define TENURE_MESSAGE
 
 namespace tenure {
 
@@ -228,30 +223,6 @@ struct Codec<std::variant<Cases...>> {
   }
 };
 
-template <typename T>
-concept Message = T::kIsMessage;
-
-template <Message T>
-struct Codec<T> {
-  static void put(Bytes& out, const T& value) {
-    // Most are short enough for the one byte that is kept for the length.
-    const size_t start = out.size();
-    out.push_back(0);
-    std::apply([&](const auto&... field) { (tenure::put(out, field), ...); }, value.fields());
-    char length[kMaxVarintBytes];
-    char* end = length;
-    put_varint(end, out.size() - start - 1);
-    out.replace(start, 1, length, end - length);
-  }
-  static void get(Reader& in, T& value) {
-    Reader body(in.take(in.varint()));
-    std::apply(
-        [&](auto&... field) { ((body.rest().empty() ? void() : tenure::get(body, field)), ...); },
-        value.fields());
-    if (!body.ok()) in.fail();
-  }
-};
-
 // 0 unless every field is flat.
 template <typename Fields>
 inline constexpr size_t kMostBytesOf = 0;
@@ -260,7 +231,8 @@ inline constexpr size_t kMostBytesOf<std::tuple<Fields&...>> = (0 + ... +
                                                                 Codec<Fields>::kMostBytes);
 
 template <typename T>
-requires requires(T value) { value.fields(); } &&(!Message<T>)struct Codec<T> {
+requires requires(T value) { value.fields(); }
+struct Codec<T> {
   static constexpr size_t kMostBytes = kMostBytesOf<decltype(std::declval<T&>().fields())>;
 
   static void put(Bytes& out, const T& value) requires(kMostBytes > 0) {

@@ -42,7 +42,6 @@ constexpr std::string_view name(DaemonSign::State state) {
 
 // A sign of life. Only the process itself issues one.
 struct Sign {
-  TENURE_MESSAGE
   WallTime stamp;            // The time, or just above every earlier stamp of this server.
   uint32_t incarnation = 0;  // Differs from run to run of the process. 0: it has never been seen.
   Fitness fitness{};
@@ -69,7 +68,6 @@ constexpr std::string_view name(Health health) {
 }
 
 struct Report {
-  TENURE_MESSAGE
   ServerId server;
   Sign sign;
   Health health{};

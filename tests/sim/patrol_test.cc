@@ -16,11 +16,9 @@ template <typename Kind>
 std::vector<Kind> items_in(ByteView message) {
   std::vector<Kind> items;
   for (Reader in(message); in.ok() && !in.rest().empty();) {
-    const ByteView rest = in.rest();
-    in.varint();
-    in.take(in.varint());
-    const auto item = decode<pod::Item>(rest.substr(0, rest.size() - in.rest().size()));
-    if (const auto* wanted = item ? std::get_if<Kind>(&*item) : nullptr) items.push_back(*wanted);
+    pod::Item item;
+    get(in, item);
+    if (const auto* wanted = std::get_if<Kind>(&item); wanted && in.ok()) items.push_back(*wanted);
   }
   return items;
 }

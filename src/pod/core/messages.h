@@ -15,7 +15,6 @@ inline constexpr Duration kOldestNews = 1h;
 
 // Some of what its sender knows of who lives and who leads.
 struct Signal {
-  TENURE_MESSAGE
   enum class Kind : uint8_t { kNews, kProbe, kReply };
   Kind kind{};
   std::vector<Report> reports;
@@ -25,7 +24,6 @@ struct Signal {
 };
 
 struct ProposeRequest {
-  TENURE_MESSAGE
   Epoch epoch;
   bool at_once = false;
   std::vector<ownership::Assignment> proposals;
@@ -47,7 +45,6 @@ struct ProposeRequest {
 };
 
 struct ReadRequest {
-  TENURE_MESSAGE
   Epoch epoch;  // 0: the newest.
   std::vector<uint32_t> indexes;
   bool early = false;  // With epoch 0: what is in force, even if it has not settled.
@@ -55,13 +52,11 @@ struct ReadRequest {
 };
 
 struct GetSetsRequest {
-  TENURE_MESSAGE
   std::vector<uint32_t> indexes;
   TENURE_FIELDS(indexes)
 };
 
 struct ChangeSetsRequest {
-  TENURE_MESSAGE
   std::optional<ServerId> primary;
   std::vector<ownership::SetRequest> requests;
   std::vector<Epoch> known_losses;  // Beside the requests.
@@ -74,7 +69,6 @@ struct ChangeSetsRequest {
 // Answered once the epoch has settled: with it, and perhaps some that follow. A request for the
 // changes of the very next epoch is answered sooner if there are failovers that are news to it.
 struct WatchRequest {
-  TENURE_MESSAGE
   // A fan-out cache asks for one of the last two, and is answered with the Handovers of one epoch.
   enum class Form : uint8_t { kSettled, kHandovers, kEpochOnly };
   Epoch epoch;  // With `whole`, as in a Topic.
@@ -89,13 +83,11 @@ struct WatchRequest {
 };
 
 struct RebalanceRequest {
-  TENURE_MESSAGE
   bool confirmed = false;
   TENURE_FIELDS(confirmed)
 };
 
 struct StatusRequest {
-  TENURE_MESSAGE
   std::vector<ServerId> leaving;  // Servers that are to be removed or replaced.
   bool counts_primaries = false;
   bool lists_sets = false;  // As they would be without those servers.
@@ -104,33 +96,28 @@ struct StatusRequest {
 };
 
 struct RecoverRequest {
-  TENURE_MESSAGE
   RecoverCall call;
   TENURE_FIELDS(call)
 };
 
 // Answered as a StatusRequest is.
 struct VouchRequest {
-  TENURE_MESSAGE
   consensus::Members memories;
   TENURE_FIELDS(memories)
 };
 
 struct LogRequest {
-  TENURE_MESSAGE
   consensus::Position from;
   TENURE_FIELDS(from)
 };
 
 // For the reconciler.
 struct MapRequest {
-  TENURE_MESSAGE
   TENURE_FIELDS()
 };
 
 // About a cell's servers; every other request but the one above is about a group.
 struct CellStatusRequest {
-  TENURE_MESSAGE
   CellId cell;
   TENURE_FIELDS(cell)
 };
@@ -141,21 +128,18 @@ using Request = std::variant<ProposeRequest, ReadRequest, WatchRequest, StatusRe
 
 // The leader has no time for such requests, and has done nothing about this one.
 struct Busy {
-  TENURE_MESSAGE
   Duration retry_after;
   TENURE_FIELDS(retry_after)
 };
 
 // Not the answer, which will follow: the leader waits for slow disks. A watch is never told so.
 struct Delayed {
-  TENURE_MESSAGE
   TENURE_FIELDS()
 };
 
 // One value for each entry of the request. A proposal is left undecided only if it is refused, or
 // is at once and has to wait for the tick.
 struct Values {
-  TENURE_MESSAGE
   // An entry of an early read whose value is a failover's.
   struct Later {
     uint32_t entry = 0;
@@ -172,7 +156,6 @@ struct Values {
 };
 
 struct Unavailable {
-  TENURE_MESSAGE
   bool for_ever = false;
   Values early;  // If the epoch's seal is lost, what had been decided ahead of it. May be empty.
   TENURE_FIELDS(for_ever, early)
@@ -187,7 +170,6 @@ using QueryId = Strong<struct QueryTag, uint64_t>;
 
 // Any query may be asked twice, and of a process that does not lead and so does not answer.
 struct Query {
-  TENURE_MESSAGE
   QueryId id;
   GroupId group;
   Request request;
@@ -198,7 +180,6 @@ struct Query {
 };
 
 struct Response {
-  TENURE_MESSAGE
   QueryId id;
   Reply reply;
   // So that a process which reports a decision knows how far the log is decided.
@@ -208,7 +189,6 @@ struct Response {
 
 // Asks another process to get a query answered, since its cell cannot be reached.
 struct Referral {
-  TENURE_MESSAGE
   Bytes query;
   Duration not_within;       // No answer is expected sooner.
   uint32_t earlier = 0;      // How often it had been referred when its sender got it.
@@ -220,7 +200,6 @@ struct Referral {
 // A message that goes round a cut: between `via` and its cell-mate it travels through memory. So it
 // does between a proxy, which is then `via` too, and a process of the cell that it visits.
 struct Forwarded {
-  TENURE_MESSAGE
   ServerId from;
   ServerId via;
   ServerId to;
@@ -232,7 +211,6 @@ using RelayedOpId = Strong<struct RelayedOpTag, uint64_t>;
 
 // An operation that a neighbour of the memory is asked to perform there.
 struct RelayedOp {
-  TENURE_MESSAGE
   RelayedOpId id;
   ServerId memory;
   memory::Verb verb;
@@ -240,7 +218,6 @@ struct RelayedOp {
 };
 
 struct RelayedOpDone {
-  TENURE_MESSAGE
   RelayedOpId id;
   std::optional<memory::Status> status;  // Empty: it timed out.
   Incarnation incarnation;
@@ -252,7 +229,6 @@ struct RelayedOpDone {
 
 // Without a map it asks for a newer one.
 struct MapNews {
-  TENURE_MESSAGE
   uint64_t version = 0;
   std::optional<Bytes> map;
   TENURE_FIELDS(version, map)
@@ -260,7 +236,6 @@ struct MapNews {
 
 // From a leader in that cell that cannot commit, to one that may reach any of those memories.
 struct CallForHelp {
-  TENURE_MESSAGE
   CellId cell;
   std::vector<ServerId> memories;
   TENURE_FIELDS(cell, memories)
@@ -268,7 +243,6 @@ struct CallForHelp {
 
 // That process has sent a proposal which waits for the epoch's seal. See Proposers.
 struct Proposer {
-  TENURE_MESSAGE
   GroupId group;
   ServerId process;
   Epoch epoch;
@@ -281,10 +255,6 @@ struct Proposer {
 using Item = std::variant<Signal, Query, Response, Forwarded, Referral, RelayedOp, RelayedOpDone,
                           MapNews, Subscription, Delivery, CallForHelp, Proposer, MapStatus,
                           WatermarkRequest, WatermarkNews>;
-
-static_assert([]<typename... Cases>(std::type_identity<std::variant<Cases...>>) {
-  return (Message<Cases> && ...);
-}(std::type_identity<Item>()));
 
 // How to reach a process.
 struct Path {

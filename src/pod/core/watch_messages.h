@@ -54,7 +54,6 @@ struct Handover {
 
 // A leader's answer to a fan-out cache.
 struct Handovers {
-  TENURE_MESSAGE
   Epoch epoch;
   std::vector<Handover> handovers;
   std::vector<uint32_t> renewed;  // These three are as in a Settled.
@@ -68,7 +67,6 @@ using SubscriptionId = Strong<struct SubscriptionTag, uint64_t>;
 // Asks a fan-out cache for one topic of many groups, as far as it concerns these primaries. It
 // replaces any earlier subscription of the same id.
 struct Subscription {
-  TENURE_MESSAGE
   SubscriptionId id;
   Topic topic;
   std::vector<int32_t> primaries;
@@ -96,7 +94,6 @@ struct LeadersLag {
 
 // Answers a subscription for some of its groups, or for none.
 struct Delivery {
-  TENURE_MESSAGE
   SubscriptionId id;
   GroupSet groups;
   GroupSet lost;  // Those of `groups` that have lost the epoch for good.

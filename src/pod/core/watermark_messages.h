@@ -15,14 +15,12 @@ struct GroupWatermark {
 };
 
 struct WatermarkRequest {
-  TENURE_MESSAGE
   uint64_t id = 0;
   std::vector<GroupId> groups;
   TENURE_FIELDS(id, groups)
 };
 
 struct WatermarkNews {
-  TENURE_MESSAGE
   uint64_t answers = 0;  // The id of the request, if there was one.
   std::vector<GroupWatermark> watermarks;
   TENURE_FIELDS(answers, watermarks)

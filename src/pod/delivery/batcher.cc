@@ -66,14 +66,9 @@ void Batcher::dispatch(const Path& path, Bytes message) {
 
 void Batcher::receive(const Path& from, ByteView message) {
   for (Reader in(message); !in.rest().empty();) {
-    // One that a later release has added is passed over, as if it were lost.
-    const ByteView rest = in.rest();
-    in.varint();
-    in.take(in.varint());
+    Item item;
+    get(in, item);
     if (!in.ok()) return;
-    auto decoded = decode<Item>(rest.substr(0, rest.size() - in.rest().size()));
-    if (!decoded) continue;
-    Item& item = *decoded;
     if (auto* forwarded = std::get_if<Forwarded>(&item)) {
       if (!from.via) forward(std::move(*forwarded), false);
     } else {

@@ -9,7 +9,6 @@ namespace tenure::pod {
 
 // What keeps a process from committing in the groups of a cell, or would if it led them.
 struct Holdups {
-  TENURE_MESSAGE
   bool in_any = false;
   uint64_t cut_off = 0;  // A bit for each group in which another process might do better.
   friend bool operator==(const Holdups&, const Holdups&) = default;
@@ -20,7 +19,6 @@ struct Holdups {
 
 // What a process writes into its slot on each memory of a cell, again and again.
 struct Beat {
-  TENURE_MESSAGE
   ServerId process;
   Sign sign;
   Fitness fitness{};             // In this cell, which may not be its own.
