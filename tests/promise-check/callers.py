@@ -121,6 +121,7 @@ def keys(s):
         "Read": 1,
         "GetCandidates": 1,
         "Status": 1,
+        "Begin": 1,
         "Propose": 2,
         "SetCandidates": 2,
         "Change": 3,

@@ -58,6 +58,25 @@ def few_bad_disks(s):
     read_old_epochs(s, s.since)
 
 
+@act()
+def files_vanish(s):
+    """Under every running host, the journal or the witness is deleted, or the journal is replaced by an older. All are killed later."""
+    for server in s.pod.servers:
+        s.pod.save_copy(server)
+    s.linger()
+    s.harm("fail-write", "memory", s.pod.servers)
+    for server in s.pod.servers:
+        journal = s.pod.folder(("memory", server)) / "journal"
+        old = s.pod.work / f"copy-{server}/journal"
+        s.rng.choice([journal.unlink, s.pod.witness(server).unlink, lambda: old.rename(journal)])()
+    s.linger()
+    s.demand(steady=False)
+    s.strike("kill", "server", s.pod.servers)
+    s.revive("server", s.pod.servers)
+    s.demand(steady=False)
+    read_old_epochs(s, s.since)
+
+
 @act(lambda s: s.minority > 1)
 def absent_in_many_ways(s):
     """Each of a minority of a group's memories is of no use in a way of its own, and stays so. Then the leader may die."""

@@ -10,13 +10,12 @@ namespace tenure::server {
 void serve_begin(Api& api, Rpc& rpc) {
   rpc.read<v1::BeginRequest>([&](const v1::BeginRequest& request) {
     const ServerFile& server = api.backend.config.server;
-    const bool is_admin = rpc.account().role == Role::kAdmin;
     const std::optional<StartNotice> notice = StartNotice::read(server);
-    if (request.ticket() != kNoTicket && !is_admin) {
+    if (request.ticket() != kNoTicket && !rpc.is_by_admin()) {
       return rpc.finish(grpc::PERMISSION_DENIED, "a `ticket` needs the pod's admin token");
     }
     if (request.ticket() != kNoTicket && notice && notice->waits_with == request.ticket()) {
-      spdlog::info("event=admin_call method=Begin");
+      spdlog::info("event=admin_call method=Begin {}", rpc.caller());
       if (const Result<> admitted = admit(server, request.ticket()); !admitted) {
         return rpc.finish(grpc::UNAVAILABLE, admitted.error());
       }
@@ -27,7 +26,7 @@ void serve_begin(Api& api, Rpc& rpc) {
       response.set_waits(notice->waits_with != kNoTicket);
       response.set_has_started(notice->waits_with == kNoTicket);
       response.set_has_begun(notice->has_begun);
-      if (is_admin) response.set_ticket(notice->waits_with);
+      if (rpc.is_by_admin()) response.set_ticket(notice->waits_with);
     }
     rpc.reply(response);
   });

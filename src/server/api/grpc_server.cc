@@ -82,8 +82,8 @@ void GrpcServer::admit(Rpc& rpc) {
   Places::Share place = places.take(rpc.account(), 1, shedding(api_, rpc));
   if (!place) return rpc.finish(grpc::RESOURCE_EXHAUSTED, "too many calls are open; retry later");
   rpc.hold(std::move(place));
-  const bool may_need_admin =
-      method->needs == Role::kAdmin || method->serve == serve_set_candidates;
+  const bool may_need_admin = method->needs == Role::kAdmin ||
+                              method->serve == serve_set_candidates || method->serve == serve_begin;
   if (role == Role::kAdmin && may_need_admin) {
     rpc.set_caller(rpc.peer().describe(keys->secrets, rpc.authorization()));
   }
