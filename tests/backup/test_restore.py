@@ -313,6 +313,7 @@ def test_a_pod_is_restored_onto_other_machines(pod, file, tmp_path):
         for name in "tenure-memory", "tenure-server":
             daemons.append(subprocess.Popen([TENURE.with_name(name), "--config", config]))
     try:
+        tenure("begin", "--dir", out)
         again = LocalPod(out)
         again.attach()
         again.ledger = pod.ledger

@@ -118,8 +118,10 @@ def test_machines_that_are_all_reinstalled_serve_nothing_until_a_recovery(playbo
 
     for id in SERVERS:
         shutil.rmtree(playbook.machine(id) / "memory/first")
-    eventually(lambda: "`tenure recover`" in playbook.run("doctor").stdout, "they are blank")
-    eventually(lambda: "refusing" in playbook.run("doctor").stdout, "the groups refuse")
+    eventually(lambda: "refusing" in playbook.run("doctor").stdout, "the blank groups refuse")
+    for words in ("recover", "--confirm", "--map-is-newest", 3), ("resume", "--confirm"):
+        eventually(lambda words=words: playbook.run(*words).returncode == 0, words[0])
+    assert playbook.decide()[0]["epoch"] > decided[0]["epoch"]
     assert playbook.run("read", 0, "--epoch", decided[0]["epoch"], "--timeout", 2).returncode == 1
 
 
