@@ -28,7 +28,9 @@ def tenure_recover(s, groups, *flags, meanwhile=lambda: None):
 
 
 def also_lost_in(row):
-    return tuple((int(span["first"]), int(span["last"])) for span in row.get("also_lost", ()))
+    """No act damages old history unseen, so epochs that are merely unread excuse nothing."""
+    spans = (span for span in row.get("also_lost", ()) if not span["unread"])
+    return tuple((int(span["first"]), int(span["last"])) for span in spans)
 
 
 def doubt_of(s, group):

@@ -6,7 +6,7 @@ from itertools import combinations
 
 import pytest
 import tenure_pb2 as pb
-from local_pod import eventually, outcomes_of, tenure
+from local_pod import eventually, outcomes_of
 from traffic import traffic
 
 

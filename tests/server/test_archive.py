@@ -428,7 +428,7 @@ def test_a_recovery_shows_what_only_an_archive_that_is_away_has_and_goes_on(site
 
     shown = eventually(lambda: recover("possible"), "it shows the loss")
     assert 0 in shown["unreadable"]
-    [lost] = shown["also_lost"]
+    [lost] = (span for span in shown["also_lost"] if not span["unread"])
     assert lost["first"] <= min(site.history) <= lost["last"] < max(site.history)
     eventually(lambda: recover("done", "--confirm"), "it recovers")
 
