@@ -82,6 +82,17 @@ TEST_F(OldCopies, AreRefusedIfOnlyAProcessOfAnotherCellHasReportedMore) {
   expect_recovery();
 }
 
+TEST_F(OldCopies, AreRefusedThoughTheOnlyProcessThatKnowsStallsForLongerThanTheTimeout) {
+  start_and_copy(5);
+  run_for(1s);
+  pod().processes[4].pause();
+  roll_back();
+  restart_processes(ids(0, 3));
+  run_for(200ms);
+  pod().processes[4].resume();
+  expect_recovery();
+}
+
 TEST_F(OldCopies, AreRefusedIfOnlyTheLogsShowMore) {
   start_and_copy(5);
   run_for(1s);

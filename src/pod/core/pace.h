@@ -18,7 +18,8 @@ struct Pace {
         retry(std::min(reply_wait, beat / 2) / 2),
         gathering(retry * 2),
         tolerance(suspicion / 4),
-        between_infos(std::min(beat * 64, timeout * 16)) {}
+        between_infos(std::min(beat * 64, timeout * 16)),
+        inquiry(std::max(timeout, tuning.patience / 4)) {}
 
   // Beats fall at the same moments in every process, so that those of the living are seen together.
   WallTime last_beat(WallTime time) const {
@@ -47,6 +48,9 @@ struct Pace {
   const Duration tolerance;
   // 640 ms. Between two questions to a host about itself and its accessors.
   const Duration between_infos;
+  // 250 ms. The longest that an Inquiry waits for a process. It is longer than the timeout, since
+  // the only process that can expose old copies may stall while the others start.
+  const Duration inquiry;
 };
 
 }  // namespace tenure::pod

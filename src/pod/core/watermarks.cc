@@ -7,7 +7,7 @@ namespace tenure::pod {
 namespace {
 
 // A request or its answer may be lost, so a server that is silent is asked this often.
-constexpr int kTriesInRound = 4;
+constexpr int kTriesInRound = 8;
 
 }  // namespace
 
@@ -89,14 +89,14 @@ void Watermarks::tell_peers() {
 
 void Watermarks::begin_round() {
   Round& round = rounds_[++last_id_] = std::exchange(next_round_, {});
-  round.ends_at = context_.now() + context_.pace.timeout;
+  round.ends_at = context_.now() + context_.pace.inquiry;
   for (ServerId server; server.value < context_.layout.servers(); ++server) {
     if (is_peer(server)) round.unheard.insert(server);
   }
 }
 
 void Watermarks::ask(uint64_t id, Round& round) {
-  round.ask_at = context_.now() + context_.pace.timeout / kTriesInRound;
+  round.ask_at = context_.now() + context_.pace.inquiry / kTriesInRound;
   const Bytes request =
       encode(Item(WatermarkRequest{id, {round.groups.begin(), round.groups.end()}}));
   for (const ServerId server : round.unheard) send(server, request);

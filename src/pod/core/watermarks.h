@@ -24,7 +24,7 @@ class Watermarks {
   GroupWatermark of(GroupId group) const;
   // By what this process has seen for itself.
   void raise(GroupId group, const consensus::Watermark& watermark);
-  // Calls back in a later step, once all servers have answered or the timeout has passed.
+  // Calls back in a later step, once all servers have answered or Pace::inquiry has passed.
   void ask_peers(GroupId group, Lifetime::Watch caller, std::function<void()> done);
 
   void take(const GroupWatermark& told);
