@@ -80,7 +80,8 @@ enum class Bug {
   kReadNewestRecord,       // Over full disks, the newest record that is found counts as decided.
   kIgnoreWatermark,        // A takeover adopts less than its process knows to be decided.
   kIgnorePeersWatermarks,  // A process believes only what it has seen decided itself.
-  kNoInquiry,              // Heirs resume with no question to the other processes or the logs.
+  kConfirmPastRecord,  // A leader confirms while a change that it posted before is still uncounted.
+  kNoInquiry,          // Heirs resume with no question to the other processes or the logs.
 };
 
 // It shows that the checks catch each of these. Off, since each breaks a promise: turn it on only

@@ -57,6 +57,11 @@ void Leader::flush() {
   // One round at a time serves every read index requested before it began.
   if (confirmed_round_ == round_ && round_ < wanted_round_) {
     round_ = wanted_round_;
+    // A process that reads over full disks takes no permission away, and reports a change that it
+    // finds on a majority. So the one in flight may have been reported before it is counted here.
+    ByteView entry = log_.newest.entry;
+    round_awaits_record_ = in_flight_ && pop_entry(entry).kind == EntryKind::kChange &&
+                           !planted(Bug::kConfirmPastRecord);
     ask_all_at_ = environment_.now() + environment_.settings().retry_after / 4;
   }
   for (const ReplicaProgress& progress : tracker_) {
@@ -190,7 +195,8 @@ void Leader::count_votes() {
     decide();
   }
   const auto has_confirmed = [&](const Replica& replica) { return replica.confirmed() >= round_; };
-  if (confirmed_round_ < round_ && is_quorum(members_, has_confirmed, Bug::kConfirmOnMajority)) {
+  if (confirmed_round_ < round_ && !round_awaits_record_ &&
+      is_quorum(members_, has_confirmed, Bug::kConfirmOnMajority)) {
     confirmed_round_ = round_;
   }
 }
@@ -198,7 +204,7 @@ void Leader::count_votes() {
 void Leader::decide() {
   TENURE_CHECK(in_flight_);
   environment_.note(Event::kRecordDecided, {});
-  in_flight_ = false;
+  in_flight_ = round_awaits_record_ = false;
   const Record& record = log_.newest;
   TENURE_CHECK(record.position == log_.tail_end() && record.before == members_);
   log_.append(record.entry);

@@ -71,7 +71,7 @@ class Leader {
   // Whether a checkpoint is due that does not fit in one write. The state should then grow no more.
   bool is_state_too_large() const { return too_large_at_.has_value(); }
 
-  // Once a read index is confirmed, no other leader had decided anything when it was drawn.
+  // Once a read index is confirmed, the machine has all that anyone had reported when it was drawn.
   uint64_t request_read_index() { return wanted_round_ = round_ + 1; }
   bool is_confirmed(uint64_t read_index) const { return confirmed_round_ >= read_index; }
 
@@ -172,6 +172,7 @@ class Leader {
   uint64_t wanted_round_ = 0;
   uint64_t round_ = 0;
   uint64_t confirmed_round_ = 0;
+  bool round_awaits_record_ = false;
   Instant ask_all_at_;
 
   ProgressTracker tracker_;

@@ -73,13 +73,15 @@ bool Process::step() {
   if (next == posted_.end()) return false;
   Posted posted = std::move(*next);
   posted_.erase(next);
+  const bool is_unanswered = unacknowledged.contains(posted.memory.value) &&
+                             std::holds_alternative<memory::Write>(posted.verb);
   Answer answer;
   if (flushing.erase(posted.memory.value)) {
     answer.status = memory::Status::kFlushed;
   } else if (contact(posted.memory) < posted.times_out_from && !losing.erase(posted.memory.value)) {
     answer = cell_.perform(settings_.self, posted.memory, std::move(posted.verb));
   }
-  if (!posted.caller.expired()) posted.done(answer);
+  if (!posted.caller.expired() && !is_unanswered) posted.done(answer);
   return true;
 }
 

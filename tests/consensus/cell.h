@@ -57,6 +57,8 @@ class Process : public Environment {
   std::set<uint32_t> delayed_from_first_write;
   // What it next sends to each of these is lost, and times out.
   std::set<uint32_t> losing;
+  // Its writes to these land, and their acknowledgements never arrive.
+  std::set<uint32_t> unacknowledged;
   // What it next sends to each of these is flushed, as by a broken connection.
   std::set<uint32_t> flushing;
   // It knows that it cannot reach these.

@@ -186,8 +186,8 @@ TEST_F(OldCopies, NeedOneRecoveryThoughAPeerKnowsOnlyTheLongerOldBranch) {
   pod().processes[0].pause();
   roll_back();
   run_for(1s);
-  pod().processes[4].call([](pod::Node& node) {
-    std::ignore = node.recover({kGroup, true}, [](const auto&) {});
+  pod().processes[4].call([this](pod::Node& node) {
+    std::ignore = node.recover(pod().with_word({kGroup, true}, node), [](const auto&) {});
   });
   ASSERT_TRUE(run_until([&] { return simulation_->auditor.lost_through(kGroup) != Epoch(); }));
   const Epoch lost = simulation_->auditor.lost_through(kGroup);
