@@ -23,7 +23,7 @@ Every pre-vote, takeover, recovery, read over full disks and check of the pod ma
 - The state machine of the consensus unit tests lets its mark fall in a recovery, which failed eight of them. Their processes now keep no watermark, so each script still shows what it did.
 
 **Cost.** About 25 bytes in a response, and up to 8 signals from each leading process for each beat in which it decided something. A takeover by heirs takes one more pre-vote and a round of signals,
-or the whole timeout if a process is dead. The code is about 400 lines.
+or 250 ms if a process is dead. The first version waited only for the timeout, and decided twice when the one process that knew stalled for 200 ms. The code is about 400 lines.
 
 **What is left** is in [the limits](limits.md#no-fix), as L11.
 
