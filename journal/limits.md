@@ -76,7 +76,7 @@ or [an open bug](../README.md#known-issues) with a test, or has no fix. The last
 | Every copy of a volume has restarted, one has a file of the present set, and the others' disks are lost | That file is an old copy, and the other disks are only not mounted | D110 has it go on in the first. In the second that loses the writes since the copy was made |
 | A write to a volume went unanswered, and was never done. Others have written since | It was done, and they have written over it | A copy remembers only so many writes. To repeat it could undo theirs, so the client gets an I/O error |
 | A group has no room for another refusal, and a far proposal never comes again | A try of it comes when its epoch is near | D6 needs each refusal kept, and D98 a bound. So it is `UNAVAILABLE` |
-| A server restarts from an old disk | It is a clone that has taken the original's IP address, and so cut it off | It has every file and the address. [One of the two is dismissed](../docs/fabric.md#one-machine-for-each-server) once the original is heard again |
+| A server restarts from an old disk | It is a clone that has taken the original's IP address, and so cut it off | It has every file and the address. [It is dismissed](../docs/fabric.md#one-machine-for-each-server) once the original is heard again |
 | In a cell that has been stalling or restarting, a process is silent for a timeout, and has stalled again | It has died | As L6. D30 has the pod wait, and D25 has it act. It waits [some timeouts more](../docs/failover.md) |
 | Many connections of one role and address are a crowd of modest clients | All but one are a flood | They take turns alike, so that one waits |
 | At a removal's last step, a copy that stays is in sync, as its set says | It has just been lost, and the primary's list is late, or went only to a leader that fell before any log took it. | A removal must end in the first. The primary has heard no `DECIDED`, and must go on asking. [Keep a removed server's disks](../docs/candidates.md#the-last-copy) |

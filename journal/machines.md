@@ -39,7 +39,7 @@ The call back asks about one link, and not about a start, because an image of a 
 
 - That a dismissal could be reported when it is sent. The late link of a process that has just restarted is disowned too, so only one that is acknowledged counts.
 - That a disowned link is always a clone's. It may be a replaced machine's, at a listener whose map lags. A test found that, by the exit status.
-- That the elder of two machines with one IP address should stay. A paused VM that wakes after a day would then dismiss the machine that has served since.
+- That the later of two machines with one IP address should stay, since it has served in the other's place by then. In a run on a bridge that dismissed the original, and kept the clone with its old data. Either may have missed writes, so the earlier stays.
 
 ## Cost
 

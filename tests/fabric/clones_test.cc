@@ -133,12 +133,12 @@ class OneAddress : public testing::Test {
   Instant now_;
 };
 
-TEST_F(OneAddress, OfTwoMachinesThatTakeTurnsTheEarlierIsDismissed) {
-  for (const uint64_t start : {2, 1, 2}) EXPECT_FALSE(answers(start));
-  const auto dismissal = answers(1);
+TEST_F(OneAddress, OfTwoMachinesThatTakeTurnsTheLaterIsDismissed) {
+  for (const uint64_t start : {1, 2, 1}) EXPECT_FALSE(answers(start));
+  const auto dismissal = answers(2);
   ASSERT_TRUE(dismissal);
-  EXPECT_THAT(dismissal->why, AllOf(HasSubstr("00:00:01Z) is a clone"), HasSubstr("00:00:02Z")));
-  EXPECT_FALSE(answers(2));
+  EXPECT_THAT(dismissal->why, AllOf(HasSubstr("00:00:02Z) is a clone"), HasSubstr("00:00:01Z")));
+  EXPECT_FALSE(answers(1));
 }
 
 TEST_F(OneAddress, RestartsAreNoClonesThoughTheClockGoesBack) {
@@ -146,9 +146,9 @@ TEST_F(OneAddress, RestartsAreNoClonesThoughTheClockGoesBack) {
 }
 
 TEST_F(OneAddress, ADelayedAnswerOfAnEndedProgramCountsForNothing) {
-  EXPECT_FALSE(answers(1));
-  EXPECT_FALSE(answers(2, 5s));
-  EXPECT_FALSE(answers(1));
+  EXPECT_FALSE(answers(2));
+  EXPECT_FALSE(answers(1, 5s));
+  EXPECT_FALSE(answers(2));
 }
 
 }  // namespace

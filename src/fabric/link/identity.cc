@@ -43,7 +43,7 @@ std::optional<Dismissal> StartsSeen::note(const Claimant& listener, Instant dial
   const Start& start = listener.says.start;
   // The answer on an older link may have been delayed, and come from a program that has ended.
   if (dialled_at < seen.at || start.id == seen.last.says.start.id) return std::nullopt;
-  if (start.id == seen.start_before && start.at < seen.last.says.start.at) {
+  if (start.id == seen.start_before && start.at > seen.last.says.start.at) {
     return dismissal_of_clone(listener, seen.last);
   }
   seen = {listener, now, seen.last.says.start.id};

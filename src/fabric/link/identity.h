@@ -29,7 +29,7 @@ Dismissal dismissal_of_clone(const Claimant& clone, const Claimant& rightful);
 class StartsSeen {
  public:
   // Notes who has answered on a link that was dialled at `dialled_at`. Of two such machines, it
-  // dismisses the one that started earlier, since the other has served in its place by then.
+  // takes the one that started later for the clone, so that all who see both agree.
   std::optional<Dismissal> note(const Claimant& listener, Instant dialled_at, Instant now);
 
  private:
