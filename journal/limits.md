@@ -45,7 +45,7 @@ or [an open bug](../README.md#known-issues) with a test, or has no fix. The last
 | L9, L13 | Three of five disks return from a power cut, or a first start, as they were | One is an old copy, and lacks a decision that the absent two have | To resume could decide twice. `rollbacks` and `tenure vouch` say which to assume |
 | L9, the minute | Four of five return as they were, and the fifth is dead | Two are old copies, and the fifth is still booting | Only a wait tells them apart. `replace_after_ms` says how long |
 | L10 | With memory durability, nothing was decided since the last sync | Something was, and the power cut took it | No disk has it, so the group refuses, and a recovery writes those epochs off. `tenure init` chooses disk durability |
-| L11 | Every machine loses power. Every disk is sound, and the log ends here | It went on, and more disks are old copies than `rollbacks` allows for, or a vouch is false. Their logs are as old as their journals, and every process that knew of more has restarted, or is silent for the timeout | Nothing in reach differs, since a process needs nothing on disk. To refuse in both is never to resume, and to wait for every process breaks promise 4. If a process or a log does show more, [the group refuses](watermarks.md) |
+| L11 | Every machine loses power. Every disk is sound, and the log ends here | It went on, and more disks are old copies than `rollbacks` allows for, or a vouch is false. Their logs are as old as their journals, and every process that knew of more has restarted, or is silent throughout the inquiry | Nothing in reach differs, since a process needs nothing on disk. To refuse in both is never to resume, and to wait for every process breaks promise 4. If a process or a log does show more, [the group refuses](watermarks.md) |
 | L12 | The lost memories held one value for an instance | They held another | Any answer would be a guess. Likewise for how far they got, if the clocks were ahead |
 | L12, the rest | A group's disks return as they were | It was recovered meanwhile, and these, which were given up, have taken the place of all that got the fork | As L11: no memory that answers has a trace of the fork, and no process that answers remembers it |
 | L14 | A cut falls in a change of members, and the side with a majority of the old sees it begun | The other side has seen it decided, and goes on with a majority of the new | It must wait. So must the other side, while the change may have lost |
