@@ -8,6 +8,7 @@
 #include "cli/remote/diagnosis.h"
 #include "cli/remote/key_survey.h"
 #include "cli/remote/output.h"
+#include "cli/remote/protocol_survey.h"
 #include "cli/remote/text.h"
 #include "cli/target.h"
 
@@ -140,6 +141,7 @@ Survey examine(const v1::StatusResponse& status, const client::Options& options,
                const std::string& dir = "") {
   // These come first, since they are the cause of what the status shows.
   std::vector<Finding> findings = survey_first_folders(status, options, folder_of(dir));
+  if (auto differing = survey_protocols(status, options)) findings.push_back(*std::move(differing));
   std::ranges::move(diagnose(status), std::back_inserter(findings));
   Survey of_servers = survey_keys(status, options);
   std::ranges::move(of_servers.findings, std::back_inserter(findings));

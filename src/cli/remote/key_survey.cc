@@ -7,42 +7,23 @@
 #include <map>
 
 #include "base/clock.h"
+#include "cli/remote/ping.h"
 #include "cli/remote/text.h"
-#include "client/channel.h"
-#include "client/reply.h"
-#include "tenure.grpc.pb.h"
 
 namespace tenure::cli {
 namespace {
-
-using Pinged = client::Reply<v1::PingResponse>;
 
 constexpr Duration kPatienceForPing = 5s;
 constexpr int kMostTries = 3;
 constexpr std::chrono::days kNoticeOfExpiry{30};
 
-Pinged ping_once(const std::string& address, const client::Options& options,
-                 const std::string& pod_id) {
-  const auto channel = client::open_channel(address, client::credentials_for(options), options);
-  grpc::ClientContext context;
-  client::authorize(context, options, pod_id);
-  context.set_deadline(std::chrono::system_clock::now() +
-                       std::min(kPatienceForPing, options.call_timeout));
-  v1::PingRequest request;
-  request.set_keys(true);
-  v1::PingResponse response;
-  const grpc::Status status = v1::Tenure::NewStub(channel)->Ping(&context, request, &response);
-  if (!status.ok()) return tl::unexpected(status);
-  return response;
-}
-
 // Now and then gRPC fails a connection that nothing is wrong with.
 Pinged ping_for_keys(const std::string& address, const client::Options& options,
                      const std::string& pod_id) {
-  Pinged reply = ping_once(address, options, pod_id);
+  Pinged reply = ping_server(address, options, pod_id, kPatienceForPing);
   for (int tries = 1;
        tries < kMostTries && !reply && reply.error().error_code() == grpc::UNAVAILABLE; ++tries) {
-    reply = ping_once(address, options, pod_id);
+    reply = ping_server(address, options, pod_id, kPatienceForPing);
   }
   return reply;
 }
