@@ -1,0 +1,40 @@
+# One release at a time
+
+This replaces [rolling upgrades](upgrades.md) across protocols.
+
+## The problem
+
+About 500 lines in 50 files existed only to run beside 0.2.0, or to write format 1. They had caused 13 bugs. Six were open, and five of those could lose data or answer wrongly.
+Most were the behaviour of the old program, which nobody can mend. A separate review also found that every planned change would need a twin for format 1.
+
+## Options
+
+| Option | For | Against |
+|---|---|---|
+| Keep rolling, with more guards in the new command | No stop | The old command and a bare call pass them. That is how the open bugs came about |
+| Stage the new binary, and switch all processes by one decided map | No stop that clients see | Hosts must refuse old accessors, and the switch must hand on sockets and incarnations. Not built |
+| **Another protocol is refused, and the pod stops and starts** | It only deletes. The handshake and the signals' key already had the version | One stop for each new protocol, no canary, and no way back but a backup |
+
+Messages lost their lengths too. A field that may be missing is a second protocol under the same number.
+
+## Marking the disks
+
+The first plan was to rewrite the journal's label in place before anything else. That was not needed: a host already writes its journal anew as it starts, and refuses
+writes until that has succeeded. So raising the labels' version is the whole mark. A crash before it leaves either no new label, and nothing of the new release, or a new label on some log, which
+is enough for an old host to refuse. `EarlierFormat` crashes a start at each of its syncs.
+
+By hand, the real programs of 0.1.0, 0.2.0 and 0.3.0 each refused a pod and a backup that this release had written, and the checksums of the memories' files and witnesses stayed the same.
+
+## What is left of the old formats
+
+- `pod/map/old_maps.h`. A removal that began in format 1 did not note whether its server was up, so it now counts as having been up. Otherwise the bug of format 1 would have outlived the format.
+- `kFirstFields` in the structs that are stored, `consensus/unnamed_forks`, and the checks of a backup's chain.
+
+## The test
+
+Three more builds gave way to 1.2 MB of files that the old programs wrote: `tests/stored`. A stored pod has fixed ports and a fixed folder in RAM, so the test runs in namespaces of its own.
+
+**Wrong guesses.** Making three pods at once under one path, each in its own mount namespace, failed for two of them. `tenure up` finds running programs by their command lines, and took the others' for its own.
+And a record of every epoch of a restored pod never ended, since a restore leaps over millions.
+
+The clients' fallback for a ping without an uptime looked unused, but seven tests had fake servers that relied on it. They now tell one.
