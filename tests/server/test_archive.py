@@ -196,6 +196,7 @@ def test_a_restore_leaves_old_history_in_archives(site, tmp_path):
         machine.edit("server.toml", "^archive_dir = .*", f'archive_dir = "{site.archive_dir}"')
         machine.start_both()
     machines.await_decisions()
+    site.cli("resume", "--confirm")
     site.becomes_whole()
     site.reads_the_same()
     site.cli("backup", tmp_path / "again")
