@@ -45,3 +45,4 @@ The call back asks about one link, and not about a start, because an image of a 
 
 A frame more on each link, in the listener's direction, which nothing waits for. After a restart, or from behind a gateway, a link waits for one more handshake, or 100 ms if the call back is cut.
 Memory hosts now look up every server's name, and dial the processes' ports. These were not timed.
+`src` grew by about 600 lines: the inference went, but clones had no check at all.
