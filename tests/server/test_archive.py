@@ -367,6 +367,16 @@ def test_while_the_archives_are_away_only_the_replacement_of_a_live_memory_waits
         folders = "--like", site.machines[1].dir / "server.toml", "--out", tmp_path / out
         return tenure("server", "replace", id, "--dir", site.dir, *folders, check=False)
 
+    def go_back(id, out):
+        """No blank machine is to come, so the old one takes its number."""
+        machine = site.machines[id]
+        for program in machine.process, machine.memory:
+            program.kill()
+            program.wait()
+        (tmp_path / out / f"server-{id}" / "map").rename(machine.dir / "map")
+        machine.edit("server.toml", f"^id = {id}$", f'id = {id}\nmap = "map"')
+        machine.start_both()
+
     site.archive_all()
     with unmounted(site.mount):
         site.restart_all()
@@ -379,10 +389,10 @@ def test_while_the_archives_are_away_only_the_replacement_of_a_live_memory_waits
         dead.memory.kill()
         dead.memory.wait()
         eventually(lambda: replace(2, "dead").returncode == 0, "a dead memory may be replaced")
-        dead.memory = dead.start("memory")
+        go_back(2, "dead")
     site.becomes_whole()
-    tenure("server", "undrain", 2, "--dir", site.dir)  # No blank machine is to come.
     eventually(lambda: replace(0, "live").returncode == 0, "so may a live one now")
+    go_back(0, "live")
     site.reads_the_same()
 
 
