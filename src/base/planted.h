@@ -40,6 +40,7 @@ enum class Bug {
   kGoByOldMap,             // A leader's own map says who is drained, and not its group's roster.
   kAtOnceIgnoresList,      // A value is decided at once for a server that a list leaves out.
   kLateListWins,           // An operator's list takes the place of one with a later ticket.
+  kResumeWithOldLists,     // A recovery that may have lost lists withholds no shard for that.
   kRetireLastCopy,         // A group lets a server be removed though it has a last copy.
   kSetDespiteRetirement,   // A set may come to rely on a server that its group has let go.
   kSetGainsReplaced,       // A set may gain a server whose blank machine is awaited.

@@ -89,7 +89,8 @@ void print_doubt(const Recoveries& recoveries, uint32_t groups_in_pod) {
   fmt::print(
       "\nChanges of candidates are lost with those epochs. That puts in doubt every shard whose\n"
       "number, modulo {}, is among {}: a copy that was dropped may be a candidate again.\n"
-      "Unless the pod has `sets = false`, they get no primaries by themselves. If storage never\n"
+      "Unless the pod has `sets = false` and no lists, they get no primaries by themselves.\n"
+      "First repeat any `tenure shards` that you ran in those epochs. Then, if storage never\n"
       "calls SetCandidates, end that wait with `tenure resume`. Otherwise let the data path\n"
       "compare its copies, or name the good ones with `tenure shards SHARD=SERVERS --force`.\n",
       groups_in_pod, ranges(groups));

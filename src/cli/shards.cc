@@ -1,19 +1,12 @@
-#include <absl/strings/ascii.h>
-
-#include <fstream>
-#include <map>
-#include <set>
-
 #include "cli/changing.h"
-#include "cli/remote/text.h"
-#include "ownership/candidates.h"
+#include "cli/shard_lists.h"
+#include "server/api/request_size.h"
+#include "server/config/pod_file.h"
 
 namespace tenure::cli::shards_command {
 namespace {
 
 using Request = v1::ChangeRequest::Shards;
-
-constexpr int kMostShards = ownership::Choices::kMostShards;
 
 struct Flags {
   uint32_t total = 0;
@@ -22,85 +15,91 @@ struct Flags {
   bool force = false;
 };
 
-Result<> add_choice(Request& request, const std::string& text) {
-  const auto trim = [](const std::string& part) {
-    return std::string(absl::StripAsciiWhitespace(part));
-  };
-  const size_t equals = text.find('=');
-  if (equals == text.npos) return fail("write {:?} as SHARDS=SERVERS, such as 0-99=3,7,11", text);
-  const std::string list = trim(text.substr(equals + 1));
-  const auto shards = parse_ranges(trim(text.substr(0, equals)), kMostShards);
-  const auto servers =
-      list == "any" ? std::vector<uint32_t>() : parse_ranges(list, ownership::kMaxCandidates);
-  if (!shards || !servers) return tl::unexpected(shards ? servers.error() : shards.error());
-  if (std::set(servers->begin(), servers->end()).size() < servers->size()) {
-    return fail("{:?} names a server twice", text);
-  }
-  if (request.candidates_size() + shards->size() > kMostShards) {
-    return fail("candidates can be set for at most {} shards", kMostShards);
-  }
-  for (const uint32_t shard : *shards) {
-    auto& choice = *request.add_candidates();
-    choice.set_shard(shard);
-    choice.mutable_servers()->Add(servers->begin(), servers->end());
-  }
-  return {};
-}
+// As many of the lists as fit in one call, and the sets that they are to overrule.
+struct Part {
+  v1::ChangeRequest change;
+  v1::SetCandidatesRequest overrule;
+};
 
-Result<> add_choices_from(Request& request, const std::string& file) {
-  std::ifstream in(file);
-  std::string line;
-  for (size_t number = 1; std::getline(in, line); ++number) {
-    line.resize(std::min(line.size(), line.find('#')));
-    if (absl::StripAsciiWhitespace(line).empty()) continue;
-    if (auto added = add_choice(request, line); !added) {
-      return fail("{}:{}: {}", file, number, added.error());
+// Each part adds the shards up to its last, so that every new shard is born with its list.
+std::vector<Part> split(const ownership::Lists& lists, uint32_t total, uint32_t present) {
+  std::vector<Part> parts(1);
+  for (size_t place = 0; place < lists.size(); ++place) {
+    if (place > 0 && place % server::kMaxRequestEntries == 0) {
+      const uint32_t reached = std::min(lists.keys[place - 1] + 1, total);
+      if (reached > present) parts.back().change.mutable_shards()->set_total(reached);
+      parts.emplace_back();
     }
+    auto& choice = *parts.back().change.mutable_shards()->add_candidates();
+    choice.set_shard(lists.keys[place]);
+    for (const ServerId server : lists.at(place)) choice.add_servers(server.value);
   }
-  if (!in.eof()) return fail("cannot read {}", file);
-  return {};
+  parts.back().change.mutable_shards()->set_total(total);
+  return parts;
 }
 
-Result<v1::ChangeRequest> request_for(const Flags& flags) {
-  v1::ChangeRequest request;
-  Request& shards = *request.mutable_shards();
-  shards.set_total(flags.total);
-  Result<> read = flags.file.empty() ? Result<>() : add_choices_from(shards, flags.file);
-  for (const std::string& choice : flags.choices) {
-    read = read.and_then([&] { return add_choice(shards, choice); });
-  }
-  if (read && flags.total == 0 && shards.candidates().empty()) {
-    return fail("give --total, --file, or some SHARDS=SERVERS");
-  }
-  return read.map([&] { return request; });
-}
-
-// For those of the shards whose primaries keep their candidates, where the pod map has no say.
-Result<v1::SetCandidatesRequest> overruling(const Request& request, bool force,
-                                            client::Client& client) {
-  const auto pod = client.ping();
+Result<bool> keeps_sets(client::Client& client) {
+  const auto pod = client.describe();
   if (!pod) return fail("{}", pod.error().error_message());
-  std::map<uint32_t, const v1::ChangeRequest::Choice*> choices;
-  for (const auto& choice : request.candidates()) {
-    if (choice.shard() < pod->shards()) choices[choice.shard()] = &choice;
-  }
+  return server::PodFile::parse(pod->pod_toml(), "the pod's pod.toml")
+      .map([](const server::PodFile& file) { return file.options.sets; });
+}
+
+// For those of the shards whose primaries keep their candidates, where a list has no say.
+Result<v1::SetCandidatesRequest> overruling(const Request& request, uint32_t present, bool force,
+                                            client::Client& client) {
   v1::GetCandidatesRequest get;
-  for (const auto& [shard, choice] : choices) get.add_shards(shard);
+  for (const auto& choice : request.candidates()) {
+    if (choice.shard() < present) get.add_shards(choice.shard());
+  }
   const auto sets = client.candidates(get);
   if (!sets) return fail("cannot read their candidates: {}", sets.error().error_message());
+  const Result<bool> makes_sets = force ? keeps_sets(client) : true;
+  if (!makes_sets) return tl::unexpected(makes_sets.error());
 
   v1::SetCandidatesRequest overrule;
   overrule.set_force(true);
   for (int i = 0; i < sets->candidates_size(); ++i) {
+    const auto& set = sets->candidates(i);
     // A loss may have taken the set itself.
-    const bool ends_doubt = force && sets->candidates(i).in_doubt();
-    if (sets->candidates(i).version() == 0 && !ends_doubt) continue;
+    if (set.version() == 0 && !(force && set.in_doubt())) continue;
     auto& entry = *overrule.add_entries();
     entry.set_shard(get.shards(i));
-    entry.set_version(sets->candidates(i).version());
-    *entry.mutable_servers() = choices[get.shards(i)]->servers();
+    entry.set_version(set.version());
+    if (*makes_sets) {
+      *entry.mutable_servers() = request.candidates(i).servers();
+    } else {
+      entry.set_unchanged(true);
+      entry.set_lost_through(set.lost_through());
+    }
   }
   return overrule;
+}
+
+Result<> find_sets(std::vector<Part>& parts, uint32_t present, bool force, client::Client& client) {
+  std::vector<uint32_t> with_sets;
+  for (Part& part : parts) {
+    auto overrule = overruling(part.change.shards(), present, force, client);
+    if (!overrule) return tl::unexpected(overrule.error());
+    part.overrule = *std::move(overrule);
+    for (const auto& entry : part.overrule.entries()) with_sets.push_back(entry.shard());
+  }
+  if (with_sets.empty() || force) return {};
+  return fail(
+      "nothing has changed: the candidates of {} of those shards, such as {}, are the copies that "
+      "their primaries know to be in sync. With --force a copy that is out of date may take over",
+      with_sets.size(), with_sets.front());
+}
+
+// The pod judges each part whole, so the first needs no check of its own.
+Result<> check_later_parts(const std::vector<Part>& parts, Changing& changing) {
+  for (size_t number = 1; number < parts.size(); ++number) {
+    v1::ChangeRequest check = parts[number].change;
+    check.mutable_shards()->set_only_check_from(parts[number - 1].change.shards().total());
+    if (auto sound = changing.decide(std::move(check)); !sound)
+      return tl::unexpected(sound.error());
+  }
+  return {};
 }
 
 // A verdict comes without its reason, so this gives all that can apply to an operator's list.
@@ -116,7 +115,7 @@ std::string_view advice_on(v1::SetCandidatesResponse::Verdict verdict) {
 Result<> overrule_primaries(const v1::SetCandidatesRequest& overrule, client::Client& client) {
   if (overrule.entries().empty()) return {};
   constexpr std::string_view kPartly =
-      "The pod map has changed, and other sets may have. It is safe to repeat";
+      "Lists have changed, and other sets may have. It is safe to repeat";
   const auto answers = client.set_candidates(overrule);
   if (!answers) return fail("{}. {}", answers.error().error_message(), kPartly);
   for (int i = 0; i < answers->verdicts_size(); ++i) {
@@ -128,30 +127,42 @@ Result<> overrule_primaries(const v1::SetCandidatesRequest& overrule, client::Cl
   return {};
 }
 
-Result<std::string> run(const Flags& flags, Changing& changing) {
-  const auto request = request_for(flags);
-  changing.bad_input = !request;
-  if (!request) return tl::unexpected(request.error());
-  const auto overrule = overruling(request->shards(), flags.force, changing.target.client);
-  if (!overrule) return tl::unexpected(overrule.error());
-  if (!overrule->entries().empty() && !flags.force) {
-    return fail(
-        "nothing has changed: the candidates of {} of those shards, such as {}, are the copies "
-        "that their primaries know to be in sync. With --force a copy that is out of date may take "
-        "over",
-        overrule->entries_size(), overrule->entries(0).shard());
+// Yields the version of the last map. No set is touched before the pod has accepted all the lists.
+Result<uint64_t> make(std::vector<Part> parts, Changing& changing) {
+  uint64_t version = 0;
+  for (Part& part : parts) {
+    const auto decided = changing.decide(std::move(part.change));
+    if (!decided && version == 0) return tl::unexpected(decided.error());
+    if (!decided) {
+      return fail("the first of the lists have been set, and the next were answered: {}",
+                  decided.error());
+    }
+    version = decided->map_version();
   }
-  // The pod judges the whole input as it decides the map, so no set is touched before that.
-  return changing.decide(*request)
-      .and_then([&](const v1::ChangeResponse& decided) {
-        return overrule_primaries(*overrule, changing.target.client).map([&] { return decided; });
-      })
-      .and_then([&](const v1::ChangeResponse& decided) {
-        return changing.await(decided.map_version(), [](const auto&) { return ""; });
-      })
+  for (const Part& part : parts) {
+    auto overruled = overrule_primaries(part.overrule, changing.target.client);
+    if (!overruled) return tl::unexpected(overruled.error());
+  }
+  return version;
+}
+
+Result<std::string> run(const Flags& flags, Changing& changing) {
+  const auto lists = read_shard_lists(flags.file, flags.choices);
+  changing.bad_input = !lists || (lists->empty() && flags.total == 0);
+  if (!lists) return tl::unexpected(lists.error());
+  if (changing.bad_input) return fail("give --total, --file, or some SHARDS=SERVERS");
+  const auto pod = changing.target.client.ping();
+  if (!pod) return fail("{}", pod.error().error_message());
+
+  std::vector<Part> parts = split(*lists, flags.total, pod->shards());
+  return find_sets(parts, pod->shards(), flags.force, changing.target.client)
+      .and_then([&] { return check_later_parts(parts, changing); })
+      .and_then([&] { return make(std::move(parts), changing); })
+      .and_then(
+          [&](uint64_t version) { return changing.await(version, [](const auto&) { return ""; }); })
       .map([&](const v1::StatusResponse& status) {
         return fmt::format("The pod has {} shards. Candidates were set for {}.", status.shards(),
-                           request->shards().candidates_size());
+                           lists->size());
       });
 }
 

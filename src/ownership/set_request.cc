@@ -8,14 +8,41 @@
 namespace tenure::ownership {
 namespace {
 
-// So that a checkpoint fits in one write, however far the group grows afterwards.
-size_t longest_list(uint32_t index) { return index < kMaxShardsPerGroup / 4 ? kMaxCandidates : 3; }
-
 bool is_in_tenure(const Table& table, ServerId primary, const SetRequest& request) {
   if (planted(Bug::kSetWithoutTenure)) return true;
   const auto [epoch, value] = table.in_force(request.index);
   return ServerId(value.primary) == primary && request.epoch <= epoch &&
          (request.epoch >= table.tenure_began(request.index) || planted(Bug::kSetInOldTenure));
+}
+
+// A set never gains a server that is removed or awaits its swap, and never loses the last one that
+// stays. But a primary may keep only servers that are leaving, and so hold their removal up.
+std::optional<SetVerdict> verdict_by_roster(const Roster& roster, bool is_by_primary,
+                                            const ServerList& before, const ServerList& after) {
+  const auto is_new = [&](ServerId id) { return !std::ranges::count(before, id); };
+  for (const ServerId id : after) {
+    if (!is_new(id)) continue;
+    // The roster that adds it may be on its way.
+    if (id.value >= roster.servers) return SetVerdict::kUnavailable;
+    if (roster.is_removed(id) || (roster.of(id).awaits_swap && !planted(Bug::kSetGainsReplaced)))
+      return SetVerdict::kRefused;
+  }
+  const auto has_one_that_stays = [&](const ServerList& set) {
+    return set.empty() || std::ranges::any_of(set, std::bind_front(&Roster::stays, &roster));
+  };
+  const auto are_all_removed = [&](const ServerList& set) {
+    return std::ranges::all_of(set, std::bind_front(&Roster::is_removed, &roster));
+  };
+  if (has_one_that_stays(after)) return std::nullopt;
+  if (are_all_removed(after) && !are_all_removed(before)) return SetVerdict::kRefused;
+  // A set that holds the removal up already may shrink, whoever asks.
+  const bool shrinks = !has_one_that_stays(before) && std::ranges::none_of(after, is_new);
+  if (!is_by_primary && !shrinks) return SetVerdict::kRefused;
+  // Only the next roster shows whether a server that has been retired is gone.
+  const auto is_retired = [&](ServerId id) { return roster.of(id).is_retired; };
+  if (std::ranges::any_of(after, is_retired) && !planted(Bug::kSetDespiteRetirement))
+    return SetVerdict::kUnavailable;
+  return std::nullopt;
 }
 
 }  // namespace
@@ -57,18 +84,14 @@ std::optional<SetVerdict> verdict_on(const Table& table, std::optional<ServerId>
       return SetVerdict::kRefused;
     }
   }
-  return std::nullopt;
+  return verdict_by_roster(table.roster(), primary.has_value(), set.servers, request.servers);
 }
 
 Candidates::List candidates_of(const Table& table, uint32_t index, const Candidates& drawn,
                                uint32_t shard) {
   const CandidateStore& chosen = table.chosen();
-  if (chosen.source_of(index) == CandidateStore::Source::kDrawn) return drawn.drawn_for(shard);
+  if (chosen.source_of(index) == CandidateStore::Source::kDrawn) return drawn.of(shard);
   return Candidates::List::chosen(chosen.servers_of(index));
-}
-
-bool is_left_out(const Table& table, uint32_t index, int32_t primary) {
-  return !is_among(table.set_of(index).servers, primary);
 }
 
 }  // namespace tenure::ownership

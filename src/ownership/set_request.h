@@ -17,6 +17,11 @@ struct SetRequest {
 // Numbered as in the client API.
 enum class SetVerdict : uint8_t { kDecided = 1, kDeposed, kConflict, kRefused, kUnavailable };
 
+// Of a set or a list, so that a checkpoint fits in one write however far the group grows.
+inline size_t longest_list(uint32_t index) {
+  return index < kMaxShardsPerGroup / 4 ? kMaxCandidates : 3;
+}
+
 // Empty if the request may go into the next record. Once it has, the verdict is kDecided, and so it
 // is for a repeat. Without a primary the request is an operator's, whose epoch is not looked at.
 // `known_loss` is the end of the last loss that the primary has allowed for.
@@ -26,8 +31,5 @@ std::optional<SetVerdict> verdict_on(const Table& table, std::optional<ServerId>
 // The shard's set, or else its operator's list, or else those that are drawn for it.
 Candidates::List candidates_of(const Table& table, uint32_t index, const Candidates& drawn,
                                uint32_t shard);
-
-// Whether the shard has a set that leaves this server out.
-bool is_left_out(const Table& table, uint32_t index, int32_t primary);
 
 }  // namespace tenure::ownership

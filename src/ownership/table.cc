@@ -154,9 +154,7 @@ bool Table::can_follow(const Change& change) const {
         return roster.map_version > roster_.map_version && roster.map_version >= old_map_version_ &&
                roster.is_sound();
       },
-      [](const NewLists& lists) {
-        return lists.ticket > 0 && lists.lists.is_sound(kMaxShardsPerGroup, kMaxServers);
-      },
+      [](const NewLists& lists) { return lists.is_sound(); },
       [&](const Retirement& retirement) {
         return std::ranges::all_of(retirement.servers, [&](ServerId server) {
           return roster_.of(server).standing == Standing::kLeaving;

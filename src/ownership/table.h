@@ -67,6 +67,8 @@ struct NewLists {
   uint64_t ticket = 0;  // A version of the pod map, which puts changes of lists in order.
   Lists lists;
   TENURE_FIELDS(ticket, lists)
+
+  bool is_sound() const { return ticket > 0 && lists.is_sound(kMaxShardsPerGroup, kMaxServers); }
 };
 
 // These servers are leaving, and every shard can do without them. So that this stays true until
@@ -253,6 +255,8 @@ class Table {
   // Gives up on every epoch through this one. Shards that have sets are withheld. So are all others
   // if `withholds_all`, as they must be wherever the lost records may have held a first set.
   void write_off(Epoch through, bool withholds_all);
+  // Of the last loss, until an operator has ended every doubt.
+  bool withholds_all() const { return withholds_all_; }
   const std::optional<Loss>& last_loss() const { return last_loss_; }
 
   Bytes snapshot() const;

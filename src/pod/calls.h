@@ -122,7 +122,7 @@ struct GetCandidatesCall {
   Modesty modesty = Modesty::kNone;
 };
 
-// With version 0 the servers are the pod map's.
+// With version 0 the servers are an operator's list, or are drawn.
 struct CandidatesAnswer : ownership::CandidateSet {
   Epoch lost_through;     // Not 0: the group's last loss, which may have taken changes of the set.
   bool in_doubt = false;  // Nobody has set or confirmed the candidates since that loss.
@@ -151,7 +151,6 @@ struct SetCandidatesCall {
 };
 
 struct SetAnswer {
-  TENURE_MESSAGE
   ownership::SetVerdict verdict = ownership::SetVerdict::kUnavailable;
   uint64_t version = 0;  // Of the shard's set, unless it is unavailable.
   TENURE_FIELDS(verdict, version)
@@ -165,7 +164,6 @@ struct RebalanceCall {
 
 // What going home would change, in one group or in all that answered.
 struct Imbalance {
-  TENURE_MESSAGE
   struct Share {
     ServerId server;
     uint32_t now = 0;  // Shards whose primary it is.
@@ -195,7 +193,6 @@ struct WatchCall {
 };
 
 struct Settled {
-  TENURE_MESSAGE
   GroupId group;
   Epoch epoch;
   std::vector<uint32_t> shards;
@@ -217,7 +214,6 @@ struct Settled {
 
 // These shards' instances of `epoch` are decided and in force, ahead of its tick.
 struct Failover {
-  TENURE_MESSAGE
   // One of the shards had this server as its primary in the last settled epoch, or in one since.
   struct Predecessor {
     uint32_t entry = 0;
@@ -258,31 +254,19 @@ struct WatchSink {
 
 // How many shards a server is the primary of, failovers included.
 struct Holding {
-  TENURE_MESSAGE
   ServerId server;
   uint32_t shards = 0;
   TENURE_FIELDS(server, shards)
 };
 
-// What is to take the place of this version of a shard's set.
-struct ShrunkSet {
-  TENURE_MESSAGE
-  uint32_t shard = 0;
-  uint64_t version = 0;
-  ownership::ServerList servers;
-  TENURE_FIELDS(shard, version, servers)
-};
-
-// A server in a shard's set.
+// A server in a shard's set or list.
 struct Listing {
-  TENURE_MESSAGE
   ServerId server;
   uint32_t shard = 0;
   TENURE_FIELDS(server, shard)
 };
 
 struct GroupStatus {
-  TENURE_MESSAGE
   GroupId id;
   std::optional<ServerId> leader;
   uint64_t ballot = 0;
@@ -312,12 +296,12 @@ struct GroupStatus {
   uint32_t shards_without_primary = 0;
   // The newest epoch that its log shows to have ticked. Empty until its memories have been read.
   std::optional<Epoch> shown_settled;
-  // Shards whose lists in the pod map would lose every server, but which have sets instead.
-  std::vector<uint32_t> outranked;
-  std::vector<ShrunkSet> shrunk;  // On request: the sets that can do without the servers that go.
+  // A shard that has no set, and would have no candidate without the servers that are to go.
+  std::optional<uint32_t> without_candidates;
+  bool has_retired = false;  // Some servers, which only the next map removes or releases.
   // It comes from a leader that has finished its takeover, and has memories that vote.
   bool led = false;
-  std::optional<Listing> highest_listed;  // On request: the highest id that is in any set.
+  std::optional<Listing> highest_listed;  // On request: the highest id in any set or list.
   Duration log_behind{};             // By how much a clock that is behind makes its epochs late.
   std::optional<uint32_t> withheld;  // On request: one that has had no primary since a loss.
   std::vector<ServerId> drained_named_ahead;  // On request: by a decision for a coming epoch.
@@ -335,13 +319,12 @@ struct GroupStatus {
   TENURE_FIELDS(id, leader, ballot, memories, voting, whole, filled, settled_epoch, settle_time,
                 trouble, needs_recovery, map_version, needs_old_members, sealed, log_ahead,
                 awaiting_vouch, resumed_on_trust, shards_failed_over, stranded, holdings,
-                shards_without_primary, shown_settled, outranked, shrunk, led, highest_listed,
-                log_behind, withheld, drained_named_ahead, has_unread_history, leaders_time,
-                ticks_time, copies_from, awaits_news_of_copy, has_lost_history)
+                shards_without_primary, shown_settled, without_candidates, has_retired, led,
+                highest_listed, log_behind, withheld, drained_named_ahead, has_unread_history,
+                leaders_time, ticks_time, copies_from, awaits_news_of_copy, has_lost_history)
 };
 
 struct ServerStatus {
-  TENURE_MESSAGE
   ServerId id;
   bool process_up = false;
   bool memory_up = false;
@@ -367,7 +350,6 @@ struct ServerStatus {
 
 // Of the pod map's own log.
 struct MapStatus {
-  TENURE_MESSAGE
   std::vector<ServerId> memories;
   std::vector<ServerId> voting;  // Those of `memories` that answer and have their vote.
   std::vector<ServerId> spares;  // Working memories that could take the place of one.
@@ -409,7 +391,6 @@ struct Readiness {
 };
 
 struct RecoverCall {
-  TENURE_MESSAGE
   GroupId group;
   bool confirmed = false;      // False: only report what recovery would do.
   bool without_vouch = false;  // The operator cannot say that the heirs' disks are no old copies.
@@ -437,7 +418,6 @@ struct VouchCall {
 };
 
 struct Recovery {
-  TENURE_MESSAGE
   bool possible = false;
   bool done = false;
   Epoch known_through;  // Epochs after this one, up to lost_through, stay unavailable for ever.
@@ -496,8 +476,10 @@ struct Replace {
 };
 
 struct Reshard {
-  uint32_t shards = 0;  // In all. 0: as many as there are.
-  std::vector<ownership::Choice> candidates;
+  uint32_t shards = 0;          // In all. 0: as many as there are.
+  ownership::Lists candidates;  // By shard.
+  // If given, the input is only checked, as if the pod had at least this many shards already.
+  std::optional<uint32_t> only_check_from;
 };
 
 using Change = std::variant<Drain, Add, Remove, Replace, Reshard>;

@@ -66,7 +66,7 @@ bool is_sound(const PodMap& map) {
   const auto is_member = [&](ServerId id) {
     return id.value < servers && map.standing_of(id) != Standing::kRemoved;
   };
-  return servers > 0 && servers <= kMaxServers && map.candidates.is_sound(servers) &&
+  return servers > 0 && servers <= kMaxServers && map.old_lists.is_sound(map.shards, servers) &&
          std::ranges::all_of(map.map_replicas, is_member) &&
          std::ranges::all_of(map.swaps, is_member, &PodMap::Swap::server) &&
          std::ranges::all_of(map.servers,
@@ -94,9 +94,6 @@ Result<Layout> Layout::with(PodMap map) const {
   if (map.shards > most_shards(groups())) {
     return fail("this pod's {} groups hold at most {} shards", groups(), most_shards(groups()));
   }
-  if (map.candidates.shards.size() > ownership::Choices::kMostShards) {
-    return fail("candidates can be set for at most {} shards", ownership::Choices::kMostShards);
-  }
   if (!map.may_belong_to(shape_.pod) || map.groups.size() != groups() ||
       map.shards < first_shards_ || map.servers.size() < first_servers_ || !is_sound(map)) {
     return fail("that is no map of this pod");
@@ -118,7 +115,6 @@ Result<Layout> Layout::with(PodMap map) const {
 void Layout::follow(PodMap map) {
   map_ = std::make_shared<const PodMap>(std::move(map));
   in_flux_ = map_->is_in_flux();
-  candidates_.choose({map_, &map_->candidates});
   shape_.shards = map_->shards;
 
   // Those that were in a cell at first keep their succession order.

@@ -48,6 +48,7 @@ class Layout {
   uint32_t shard_at(GroupId group, uint32_t index) const { return index * groups() + group.value; }
   uint32_t shards_in(GroupId group) const { return share_of(shape_.shards, group); }
   uint32_t first_shards_in(GroupId group) const { return share_of(first_shards_, group); }
+  // Those that are drawn. A group's table has the lists and sets that take their place.
   const ownership::Candidates& candidates() const { return candidates_; }
 
   // The newest epoch whose tick is at or before this time. 0 before the first.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/planted.h"
+
 namespace tenure::pod {
 namespace {
 
@@ -10,17 +12,16 @@ constexpr size_t kMostOldListsInRecord = 1 << 14;
 ownership::NewLists missing_old_lists(const Layout& layout, GroupId group,
                                       const ownership::CandidateStore& chosen) {
   using Source = ownership::CandidateStore::Source;
-  const ownership::Choices& old = layout.map().candidates;
+  const ownership::Lists& old = layout.map().old_lists;
   ownership::NewLists missing{layout.map().version};
-  for (size_t place = 0; place < old.shards.size() && missing.lists.size() < kMostOldListsInRecord;
+  for (size_t place = 0; place < old.size() && missing.lists.size() < kMostOldListsInRecord;
        ++place) {
-    if (layout.group_of_shard(old.shards[place]) != group) continue;
-    const uint32_t index = layout.index_of_shard(old.shards[place]);
-    const bool has_it =
-        chosen.source_of(index) == Source::kList &&
-        std::ranges::equal(chosen.servers_of(index), old.find(old.shards[place]).value());
+    if (layout.group_of_shard(old.keys[place]) != group) continue;
+    const uint32_t index = layout.index_of_shard(old.keys[place]);
+    const bool has_it = chosen.source_of(index) == Source::kList &&
+                        std::ranges::equal(chosen.servers_of(index), old.at(place));
     if (!has_it && chosen.takes_list(index, missing.ticket))
-      missing.lists.add(index, old.find(old.shards[place]).value());
+      missing.lists.add(index, old.at(place));
   }
   return missing;
 }
@@ -30,8 +31,7 @@ ownership::NewLists missing_old_lists(const Layout& layout, GroupId group,
 ownership::Roster roster_of(const PodMap& map) {
   ownership::Roster roster{map.version, static_cast<uint32_t>(map.servers.size())};
   for (ServerId id; id.value < roster.servers; ++id) {
-    const ownership::Roster::Entry entry{id, static_cast<ownership::Standing>(map.standing_of(id)),
-                                         map.awaits_swap(id)};
+    const ownership::Roster::Entry entry{id, map.standing_of(id), map.awaits_swap(id)};
     if (entry != ownership::Roster::Entry{id}) roster.exceptions.push_back(entry);
   }
   return roster;
@@ -55,7 +55,7 @@ std::optional<ownership::Change> next_record_from(const Layout& layout, GroupId 
 bool lacks_old_lists(const Layout& layout, const ownership::Table& table) {
   const uint64_t followed = table.roster().map_version;
   return followed < table.map_version() ||
-         (followed < layout.map().version && layout.candidates().any_chosen());
+         (followed < layout.map().version && !layout.map().old_lists.empty());
 }
 
 void write_off(const Layout& layout, GroupId group, ownership::Table& table, Epoch through) {
@@ -67,7 +67,9 @@ void write_off(const Layout& layout, GroupId group, ownership::Table& table, Epo
     roster.retire(roster.leaving());
     table.apply(ownership::Change(std::move(roster)));
   }
-  table.write_off(through, layout.shape().keeps_sets);
+  const bool has_lists =
+      (map.has_lists || !map.old_lists.empty()) && !planted(Bug::kResumeWithOldLists);
+  table.write_off(through, layout.shape().keeps_sets || has_lists);
 }
 
 }  // namespace tenure::pod

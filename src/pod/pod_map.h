@@ -7,7 +7,7 @@
 
 #include "base/codec.h"
 #include "memory/verbs.h"
-#include "ownership/candidates.h"
+#include "ownership/roster.h"
 
 namespace tenure::pod {
 
@@ -20,14 +20,7 @@ inline constexpr uint32_t kCellSize = 8;
 // A beat has room for a claim on this many.
 inline constexpr uint32_t kMaxGroupsPerCell = 32;
 
-// Numbered as in the client API. Only a server that is serving gains primaries.
-enum class Standing : uint8_t {
-  kServing,
-  kDrained,
-  kJoining,  // Added, and not yet seen running.
-  kLeaving,  // Its memory is being replaced in every log.
-  kRemoved,  // Its id is never used again.
-};
+using ownership::Standing;
 
 // Whose map it is, and when its parts were last changed: see pod/map/stamps.h. A map of format 1
 // has none, and nor has the one that a pod begins with.
@@ -74,24 +67,25 @@ struct PodMap {
   };
 
   uint64_t version = 0;
-  uint32_t shards = 0;
+  uint32_t shards = 0;  // As announced to callers. Each group's log grows to its share.
   std::vector<Server> servers;
   std::vector<Group> groups;
   std::vector<ServerId> map_replicas;  // The memories that the map's own log may use.
-  ownership::Choices candidates;
+  // By shard. Only a map of format 1 or 2 has any, and its successors until every log has them.
+  ownership::Lists old_lists;
   uint32_t format = 1;  // That of the release which decided this map.
   MapStamps stamps;
   std::vector<Swap> swaps;
   std::vector<Machine> machines;  // Of the servers that have been replaced.
-  // A removal is at its last step, so no set may come to rely on servers that are leaving.
-  bool removal_ends = false;
+  bool unused = false;            // Format 2 noted the last step of a removal here.
   // Those whose memories were up when they were told to leave. Nobody has given their disks up.
   std::vector<ServerId> leaving_alive;
   // By group: the version in which its cells last changed, or 0 if it has never left its first.
   std::vector<uint64_t> moved_in;
+  bool has_lists = false;  // Some group's log may have an operator's list.
   friend bool operator==(const PodMap&, const PodMap&) = default;
-  TENURE_FIELDS(version, shards, servers, groups, map_replicas, candidates, format, stamps, swaps,
-                machines, removal_ends, leaving_alive, moved_in)
+  TENURE_FIELDS(version, shards, servers, groups, map_replicas, old_lists, format, stamps, swaps,
+                machines, unused, leaving_alive, moved_in, has_lists)
 
   bool may_belong_to(PodId pod) const { return stamps.empty() || stamps.pod == pod; }
   Standing standing_of(ServerId server) const { return servers[server.value].standing; }

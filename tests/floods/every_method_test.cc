@@ -238,7 +238,7 @@ class EveryMethod : public testing::Test, public FloodedPod {
     const auto change = [](pod::Node& node, uint32_t number) {
       pod::Reshard reshard;
       for (uint32_t shard = 0; shard < kShards; ++shard) {
-        reshard.candidates.push_back({shard, {kVia, ServerId((shard + number) % kVia.value)}});
+        reshard.candidates.add(shard, std::array{kVia, ServerId((shard + number) % kVia.value)});
       }
       return node.change({std::move(reshard)}, kIgnore);
     };

@@ -42,11 +42,11 @@ class ChangesTest : public testing::Test {
       }
     }
   }
-  // At the last step.
+  // If every group then retires those that seem removable.
   Standing standing_after_carrying_on(std::vector<ServerId> map_memories = {}) const {
-    PodMap map = layout.map();
-    map.removal_ends = true;
-    return carry_on(layout.with(map).value(), status, map_memories).standing_of(first);
+    auto [map, removable] = carry_on(layout, status, map_memories);
+    remove_servers(map, removable);
+    return map.standing_of(first);
   }
   GroupStatus& far_group() {
     return *std::ranges::find_if(status.groups, [&](const GroupStatus& group) {
@@ -81,27 +81,31 @@ TEST_F(ChangesTest, NoNewcomerGetsAnIdThatASetStillHas) {
   EXPECT_EQ(refusal_of(add), "") << "a repeat adds nobody";
 }
 
-TEST_F(ChangesTest, AMapThatLetsSetsRelyOnLeaversRemovesNobody) {
+TEST_F(ChangesTest, RetirementsThatCannotEndInARemovalAreEndedByANewMap) {
   begin(Remove{{first}});
   move_off(first);
-  const auto carry_on_once = [&] {
-    for (GroupStatus& group : status.groups) group.map_version = layout.map().version;
-    PodMap map = carry_on(layout, status, {});
-    ++map.version;
-    layout = layout.with(map).value();
-  };
-  carry_on_once();
-  EXPECT_TRUE(layout.map().removal_ends);
+  for (GroupStatus& group : status.groups) group.map_version = layout.map().version;
+  status.groups[0].has_retired = true;
+  EXPECT_THAT(carry_on(layout, status, {}).removable, testing::ElementsAre(first));
+  EXPECT_TRUE(carry_on(layout, status, {}).map == layout.map());
   far_group().stranded = 7;
-  carry_on_once();
-  EXPECT_FALSE(layout.map().removal_ends);
-  far_group().stranded.reset();
-  carry_on_once();
-  EXPECT_TRUE(layout.map().removal_ends);
-  EXPECT_FALSE(layout.is_removed(first));
-  carry_on_once();
-  EXPECT_TRUE(layout.is_removed(first));
-  EXPECT_FALSE(layout.map().removal_ends);
+  EXPECT_TRUE(carry_on(layout, status, {}).removable.empty());
+  EXPECT_GT(carry_on(layout, status, {}).map.version, layout.map().version);
+  status.groups[0].has_retired = false;
+  EXPECT_TRUE(carry_on(layout, status, {}).map == layout.map());
+}
+
+TEST_F(ChangesTest, AnOldMapsListsGoOnlyOnceEveryGroupHasSealedByIt) {
+  PodMap map = layout.map();
+  map.version = 3;
+  map.old_lists = {{5, {first}}};
+  layout = layout.with(map).value();
+  for (GroupStatus& group : status.groups) group.map_version = 3;
+  far_group().map_version = 2;
+  EXPECT_FALSE(carry_on(layout, status, {}).map.old_lists.empty());
+  far_group().map_version = 3;
+  EXPECT_TRUE(carry_on(layout, status, {}).map.old_lists.empty());
+  EXPECT_TRUE(carry_on(layout, status, {}).map.has_lists);
 }
 
 TEST_F(ChangesTest, AServerIsRemovedOnlyOnceNoLogCanNeedItsMemory) {
@@ -127,16 +131,10 @@ TEST_F(ChangesTest, ARemovalMustLeaveEnoughWorkingMemories) {
 }
 
 TEST_F(ChangesTest, ARemovalMustLeaveEveryShardACandidate) {
-  begin(Reshard{0, {{5, {first}}}});
+  status.groups[5].without_candidates = 5;
   EXPECT_THAT(refusal_of(Remove{{first}}), HasSubstr("shard 5 would have no candidate"));
   status.groups[3].stranded = 3;
   EXPECT_THAT(refusal_of(Remove{{first}}), HasSubstr("shard 3 would have no copy in sync"));
-}
-
-TEST_F(ChangesTest, AListThatASetOutranksIsNoBarToARemoval) {
-  begin(Reshard{0, {{5, {first}}}});
-  status.groups[5].outranked = {5};
-  EXPECT_EQ(refusal_of(Remove{{first}}), "");
 }
 
 TEST_F(ChangesTest, TheLastStepOfARemovalAsksEveryGroupForLastCopies) {
@@ -205,14 +203,15 @@ TEST_F(ChangesTest, NewcomersGetNoGroupWhileMostOfThemAwaitTheirSwaps) {
   begin(add);
   for (ServerId id(12); id.value < 24; ++id) status.servers.push_back({id, true, true});
   const auto gains_groups = [&] {
-    return std::ranges::count(carry_on(layout, status, {}).groups, CellId(2), &PodMap::Group::goal);
+    return std::ranges::count(carry_on(layout, status, {}).map.groups, CellId(2),
+                              &PodMap::Group::goal);
   };
   for (const int mate : {0, 1, 2}) {
     EXPECT_TRUE(gains_groups());
     begin(Replace{layout.servers_in(CellId(2))[mate]});
   }
   EXPECT_FALSE(gains_groups());
-  EXPECT_FALSE(carry_on(layout, status, {}).has(Standing::kJoining));
+  EXPECT_FALSE(carry_on(layout, status, {}).map.has(Standing::kJoining));
 }
 
 TEST_F(ChangesTest, OnlyTheMachineThatAReplacementNamesEndsTheWaitForIt) {
@@ -266,7 +265,7 @@ class CellsOfFewRacks : public ChangesTest {
 
 TEST_F(CellsOfFewRacks, GetNoGroupFromOneThatHasMore) {
   grow(/*racks=*/4);
-  const PodMap map = carry_on(layout, status, {});
+  const PodMap map = carry_on(layout, status, {}).map;
   EXPECT_FALSE(map.has(Standing::kJoining));
   EXPECT_EQ(sent_to_third(map), 0);
 }
@@ -274,7 +273,7 @@ TEST_F(CellsOfFewRacks, GetNoGroupFromOneThatHasMore) {
 TEST_F(CellsOfFewRacks, GetTheirShareFromThoseThatHaveNoMore) {
   layout = Layout::make(shape_of(12, /*racks=*/1)).value();
   grow(/*racks=*/1);
-  EXPECT_GT(sent_to_third(carry_on(layout, status, {})), 0);
+  EXPECT_GT(sent_to_third(carry_on(layout, status, {}).map), 0);
 }
 
 TEST_F(CellsOfFewRacks, AreTheLastChoiceOfARemoval) {
@@ -293,7 +292,7 @@ using DISABLED_CellOfOneRack = CellsOfFewRacks;
 TEST_F(DISABLED_CellOfOneRack, LosesItsGroupsToOneThatHasMore) {
   layout = Layout::make(shape_of(12, /*racks=*/1)).value();
   grow(/*racks=*/8);
-  const PodMap map = carry_on(layout, status, {});
+  const PodMap map = carry_on(layout, status, {}).map;
   EXPECT_EQ(sent_to_third(map), map.groups.size());
 }
 
@@ -304,7 +303,7 @@ TEST_F(ChangesTest, NoShardIsAddedWhoseCandidatesAreAllGone) {
   layout = Layout::make(shape).value();
   const auto giving = [](uint32_t from, uint32_t total) {
     Reshard reshard{total};
-    while (from < total) reshard.candidates.push_back({from++, {ServerId(1)}});
+    while (from < total) reshard.candidates.add(from++, std::array{ServerId(1)});
     return reshard;
   };
   begin(giving(0, 12));
@@ -490,9 +489,9 @@ TEST_F(ChangesTest, NewcomersServeOnlyOnceAllOfThemRun) {
   begin(Add{{{RackId(0), "a"}, {RackId(1), "b"}}});
   status.servers.push_back({ServerId(12), true, true});
   status.servers.push_back({ServerId(13), true, false});
-  EXPECT_EQ(carry_on(layout, status, {}).standing_of(ServerId(12)), Standing::kJoining);
+  EXPECT_EQ(carry_on(layout, status, {}).map.standing_of(ServerId(12)), Standing::kJoining);
   status.servers.back().memory_up = true;
-  EXPECT_FALSE(carry_on(layout, status, {}).has(Standing::kJoining));
+  EXPECT_FALSE(carry_on(layout, status, {}).map.has(Standing::kJoining));
 }
 
 TEST_F(ChangesTest, NonsenseIsRefusedWithItsReason) {

@@ -1,51 +1,11 @@
 // A server that is removed or replaced takes nothing with it that the pod cannot spare.
 
-#include "sim/pod_map_scripts.h"
-#include "sim/scripts.h"
+#include "sim/last_copy_scripts.h"
 
 namespace tenure::sim {
 namespace {
 
-using ownership::SetVerdict;
 using testing::HasSubstr;
-
-class LastCopies : public PodMap {
- protected:
-  static constexpr uint32_t kShard = 0;
-
-  void SetUp() override {
-    plan_.tuning.replace_after = 60s;
-    start(plan_);
-    x_ = harness().layout.servers_in(CellId(0)).back();
-    y_ = harness().layout.servers_in(CellId(1))[4];
-    z_ = harness().layout.servers_in(CellId(1))[5];
-  }
-
-  // By an operator, unless a primary is given.
-  SetVerdict set(ownership::ServerList servers, std::optional<ServerId> primary = {}) {
-    const uint64_t version = simulation_->auditor.sets.set_of(kShard).version;
-    const Epoch epoch = primary ? simulation_->auditor.settled(GroupId(0)) : Epoch(0);
-    const auto verdict = std::make_shared<std::optional<SetVerdict>>();
-    simulation_->primaries.set(pod().processes[0], primary,
-                               {kShard, epoch, version, std::move(servers)},
-                               [verdict](pod::SetAnswer answer) { *verdict = answer.verdict; });
-    EXPECT_TRUE(run_until([&] { return verdict->has_value(); }));
-    return verdict->value_or(SetVerdict::kUnavailable);
-  }
-  bool is_removed(ServerId id) { return harness().layout.is_removed(id); }
-  void begin_removal_of_x() {
-    ASSERT_EQ(decide(0, pod::Remove{{x_}}).verdict, kDecided);
-    ASSERT_TRUE(run_until([&] {
-      return std::ranges::all_of(pod().processes, [&](const Process& process) {
-        return !process.node().layout().map().stays(x_);
-      });
-    }));
-    ASSERT_FALSE(is_removed(x_));
-  }
-
-  Plan plan_ = calm_plan(1, 16, 5, 16);
-  ServerId x_, y_, z_;
-};
 
 TEST_F(LastCopies, NoSetComesToRelyOnAServerThatIsLeaving) {
   ASSERT_EQ(set({x_, y_}), SetVerdict::kDecided);
@@ -174,30 +134,6 @@ TEST_F(LastCopies, AnEmptiedMemoryOfTheMapsLogShowsNoVoteUntilItHasOne) {
   EXPECT_EQ(later.voting.size(), 5);
   EXPECT_EQ(later.trouble, "");
 }
-
-class ReplacedServer : public LastCopies {
- protected:
-  // The simulator's operator would swap the machines at once.
-  std::shared_ptr<bool> begin_to_replace_x() {
-    simulation_->primaries.expect_replacement(x_);
-    auto is_decided = std::make_shared<bool>();
-    pod().processes[0].call([=, this](pod::Node& node) {
-      ASSERT_TRUE(node.change(
-          {pod::Replace{.server = x_, .only_prepares = only_prepares_}},
-          [=](const pod::Changed& changed) { *is_decided = changed.verdict == kDecided; }));
-    });
-    return is_decided;
-  }
-  void replace_x() {
-    ASSERT_EQ(set({y_, x_}), SetVerdict::kDecided);
-    const auto is_decided = begin_to_replace_x();
-    run_for(2s);
-    ASSERT_TRUE(*is_decided);
-    ASSERT_THAT(simulation_->auditor.sets.set_of(kShard).servers, testing::ElementsAre(y_));
-  }
-
-  bool only_prepares_ = false;
-};
 
 TEST_F(ReplacedServer, IsInNoSetOnceItsMachineIsBlank) {
   replace_x();
@@ -360,8 +296,11 @@ TEST_P(RestartedPod, WaitsToHearOfACopyThatLives) {
 
 INSTANTIATE_TEST_SUITE_P(SoonAfter, RestartedPod, testing::Range(0, 12));
 
+// Only servers whose memories are down can be replaced together. Their processes still run.
 TEST_F(ReplacedServer, KeepsItsAddressIfAnotherReplacementLeavesItTheLastCopy) {
   ASSERT_EQ(set({x_, y_}), SetVerdict::kDecided);
+  for (const ServerId id : {x_, y_}) pod().memory(id).die(Death::kKilled);
+  run_for(1s);
   std::map<ServerId, pod::Changed> answers;
   for (const ServerId id : {x_, y_}) {
     simulation_->primaries.expect_replacement(id);
@@ -381,28 +320,6 @@ TEST_F(ReplacedServer, KeepsItsAddressIfAnotherReplacementLeavesItTheLastCopy) {
   EXPECT_EQ(answers[other].verdict, kDecided);
   EXPECT_EQ(map().servers[other.value].address, fmt::format("new-{}", other));
 }
-
-class LeavingPrimary : public LastCopies {
- protected:
-  // Whichever it is by now.
-  SetVerdict keep_only_x() {
-    const SetVerdict verdict = set({x_}, x_);
-    return verdict == SetVerdict::kDeposed ? set({x_}, y_) : verdict;
-  }
-  Process& leader() {
-    return pod().process(status_of(*simulation_, 200ms).groups.at(0).leader.value());
-  }
-  static void restart(Process& process) {
-    process.crash();
-    process.start();
-  }
-  // Though the primary never asks again.
-  void expect_removal_to_wait() {
-    run_for(10s);
-    EXPECT_FALSE(is_removed(x_));
-    EXPECT_THAT(simulation_->auditor.sets.set_of(kShard).servers, testing::ElementsAre(x_));
-  }
-};
 
 TEST_F(LeavingPrimary, DropsItsLastPeerWhenThatDies) {
   ASSERT_EQ(set({x_, y_}), SetVerdict::kDecided);
@@ -481,66 +398,43 @@ TEST_F(LeavingPrimary, ThatFallsSilentHoldsARemovalUpOnlyUntilItIsOverruled) {
   EXPECT_TRUE(run_until([&] { return is_removed(x_); }));
 }
 
-TEST_F(LeavingPrimary, BarsNoChangeOfAnotherServer) {
+TEST_F(LeavingPrimary, BarsNoChangeOfAnotherServerThatIsDown) {
   ASSERT_EQ(decide(0, pod::Reshard{.candidates = {{kShard, {x_, y_}}}}).verdict, kDecided);
   run_for(1s);
   begin_removal_of_x();
   ASSERT_EQ(keep_only_x(), SetVerdict::kDecided);
+  pod().process(z_).crash();
+  run_for(500ms);
   EXPECT_EQ(decide(0, pod::Replace{z_}).verdict, kDecided);
 }
 
-// The primary is Y, whose own copy is lost when the leader has just learnt of the last step.
-class LastStep : public LeavingPrimary {
- protected:
-  void reach_last_step() {
-    ASSERT_EQ(set({y_, x_}), SetVerdict::kDecided);
-    run_for(1s);
-    leader_ = &leader();
-    begin_removal_of_x();
-    ASSERT_TRUE(run_until([&] { return leader_->node().layout().map().removal_ends; }));
-  }
-  std::shared_ptr<std::optional<SetVerdict>> ask_to_keep_only_x() {
-    const auto verdict = std::make_shared<std::optional<SetVerdict>>();
-    const Epoch epoch = simulation_->auditor.settled(GroupId(0));
-    const uint64_t version = simulation_->auditor.sets.set_of(kShard).version;
-    simulation_->primaries.set(pod().process(z_), y_, {kShard, epoch, version, {x_}},
-                               [verdict](pod::SetAnswer answer) { *verdict = answer.verdict; });
-    return verdict;
-  }
-
-  Process* leader_ = nullptr;
-};
-
-TEST_F(LastStep, IsPutOffByAListAndItsRepeatIsToldToWait) {
-  reach_last_step();
-  const auto first = ask_to_keep_only_x();
-  run_for(5ms);
-  const auto repeat = ask_to_keep_only_x();
-  expect_removal_to_wait();
-  EXPECT_EQ(*first, SetVerdict::kDecided);
-  EXPECT_EQ(*repeat, SetVerdict::kUnavailable);
-}
-
-TEST_F(LastStep, IsPutOffThoughTheLeaderFallsWithTheList) {
+TEST_F(LastStep, ThatIsDecidedLetsNoListRelyOnTheServerAndRefusesNoneBeforeItIsGone) {
   reach_last_step();
   const auto verdict = ask_to_keep_only_x();
-  run_for(5ms);
-  ASSERT_EQ(*verdict, std::nullopt);
+  ASSERT_TRUE(run_until([&] { return verdict->has_value(); }));
+  EXPECT_EQ(*verdict, SetVerdict::kUnavailable);
+  ASSERT_TRUE(run_until([&] { return is_removed(x_); }));
+  run_for(200ms);
+  EXPECT_EQ(set({x_}, y_), SetVerdict::kRefused);
+}
+
+TEST_F(LastStep, IsRefusedByAGroupWhoseSetHasChangedSinceItsReport) {
+  keep_only_x_just_before_the_last_step();
+  expect_removal_to_wait();
+}
+
+TEST_F(LastStep, IsFinishedByAnotherIfItsReconcilerFalls) {
+  reach_last_step();
   restart(*leader_);
-  expect_removal_to_wait();
-  EXPECT_EQ(*verdict, SetVerdict::kDecided);
+  EXPECT_TRUE(run_until([&] { return is_removed(x_); }));
 }
 
-// No log can take the list meanwhile, so the primary has to go on asking.
-TEST_F(LastStep, IsPutOffThoughThePodStandsStillWithTheList) {
+TEST_F(LastStep, IsTakenBackIfItsReconcilerFallsWithTheOtherCopy) {
   reach_last_step();
-  const auto verdict = ask_to_keep_only_x();
-  run_for(5ms);
-  for (const ServerId id : pod().servers()) pod().memory(id).pause();
-  run_for(40 * harness().plan.tuning.timeout);
-  ASSERT_EQ(*verdict, SetVerdict::kUnavailable);
-  ask_to_keep_only_x();
-  for (const ServerId id : pod().servers()) pod().memory(id).resume();
+  pod().process(y_).crash();
+  restart(*leader_);
+  run_for(3s);
+  EXPECT_EQ(set({x_}, x_), SetVerdict::kDecided);
   expect_removal_to_wait();
 }
 

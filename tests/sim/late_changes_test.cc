@@ -55,10 +55,12 @@ TEST_F(LateChanges, UndoNoLaterChangeOfAServer) {
 }
 
 TEST_F(LateChanges, UndoNoLaterChangeOfAShardThoughTheyWereNeverRepeated) {
-  stall_with({pod::Reshard{0, {{5, {ServerId(1)}}}}});
+  const pod::Reshard late{0, {{5, {ServerId(1)}}}};
+  simulation_->primaries.expect_lists(late.candidates);
+  stall_with({late});
   ASSERT_EQ(decide(0, pod::Reshard{0, {{5, {ServerId(2)}}}}).verdict, kDecided);
   wake();
-  EXPECT_THAT(map().candidates.servers, testing::ElementsAre(ServerId(2)));
+  EXPECT_THAT(simulation_->auditor.sets.candidates_of(5), testing::ElementsAre(ServerId(2)));
 }
 
 TEST_F(LateChanges, AreKnownByTheMapThatTheyNameHoweverLateTheyArrive) {

@@ -84,7 +84,7 @@ TEST_F(LostMap, NoticesThatAreDamagedInTurnAreWrittenAgain) {
   EXPECT_TRUE(run_until([&] { return pod().processes[0].node().layout().map() == map(); }));
 }
 
-TEST_F(LostMap, ShardsLeaveCandidatesThatARestartHasForgotten) {
+TEST_F(LostMap, ShardsKeepTheirListsThoughARestartHasForgottenTheChange) {
   Plan plan = calm_plan(1, 3, 3, 1);
   plan.shape.candidates = 1;
   start(plan);
@@ -94,8 +94,9 @@ TEST_F(LostMap, ShardsLeaveCandidatesThatARestartHasForgotten) {
   forget_map(ids(0, 2));
   spoil(memory::Space(pod::kMapGroup.value), ids(0, 2));
   ASSERT_EQ(decide(0, pod::Drain{}).verdict, kDecided);
-  ASSERT_FALSE(harness().layout.candidates().allows(0, other));
+  ASSERT_TRUE(harness().map_was_restarted);
   simulation_->examine();
+  EXPECT_EQ(ServerId(simulation_->auditor.values_in_force(GroupId(0))[0].primary), other);
 }
 
 TEST_F(LostMap, AProcessWithServersThatARestartHasForgottenStartsAfresh) {

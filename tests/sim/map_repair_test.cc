@@ -72,7 +72,7 @@ TEST_F(MapRepair, ReplacesAMemberHoweverLongTheLogAndSlowTheSpares) {
   start(plan);
   pod::Reshard reshard;
   for (uint32_t shard = 0; shard < plan.shape.shards; ++shard) {
-    reshard.candidates.push_back({shard, ids(0, 2)});
+    reshard.candidates.add(shard, ids(0, 2));
   }
   ASSERT_EQ(decide(0, reshard).verdict, kDecided);
   for (int turn = 0; turn < 60; ++turn) {

@@ -17,7 +17,8 @@ TEST_F(OldMap, ALeaderThatLacksTheLogsMapSealsOnByTheLogsLists) {
   EXPECT_THAT(late.led_groups(false).at(0).trouble, testing::HasSubstr("--restart-map"));
 
   ASSERT_EQ(decide(kLate, pod::Drain{}).verdict, kDecided);
-  EXPECT_TRUE(run_until([&] { return primary() == kLate; }));
+  run_for(1s);
+  EXPECT_EQ(primary(), ownership::kNoPrimary) << "a restart of the map forgets no list";
 }
 
 TEST_F(OldMap, ALostMapLeavesNoShardWithoutAPrimary) {

@@ -53,7 +53,7 @@ class Outsider : public Refusals {
     Plan plan = calm_plan(1, 5, 5, 16);
     plan.shape.candidates = 2;
     start(plan);
-    const auto candidates = harness().layout.candidates().drawn_for(kShard);
+    const auto candidates = harness().layout.candidates().of(kShard);
     candidate_ = {static_cast<int32_t>(candidates[0].value), 78};
     while (std::ranges::count(candidates, ServerId(outsider_.primary))) ++outsider_.primary;
   }

@@ -31,7 +31,7 @@ TEST_P(UnknownServers, GainNoShardByASealOrAProposal) {
   pod::ProposeCall call{.epoch = harness().epoch() + 1};
   for (uint32_t index = 0; index < before.size(); index += 2) {
     const uint32_t shard = index * layout.groups() + group.value;
-    const ServerId candidate = layout.candidates().drawn_for(shard).back();
+    const ServerId candidate = layout.candidates().of(shard).back();
     call.shards.push_back(shard);
     call.primaries.push_back(static_cast<int32_t>(candidate.value));
     call.tags.push_back(shard + 1);

@@ -12,6 +12,9 @@
 namespace tenure::scenario {
 namespace {
 
+// The bench sends them in one call.
+constexpr size_t kMostReshardedLists = 1 << 18;
+
 using server::Section;
 
 constexpr int64_t kMaxMs = 1'000'000'000;
@@ -159,7 +162,7 @@ Fault read_fault(Section& section, const server::PodOptions& pod) {
 }
 
 Reshard read_reshard(Section section, const server::PodOptions& pod) {
-  constexpr uint32_t kMost = ownership::Choices::kMostShards;
+  constexpr uint32_t kMost = kMostReshardedLists;
   Reshard reshard;
   section.get("at_ms", reshard.at, 1ms, 0, kMaxMs);
   section.get("add_shards", reshard.add_shards, 0, kMost);

@@ -8,8 +8,8 @@ using ownership::Value;
 
 Auditor::Auditor(Pod& pod) : sets(pod.harness), pod_(pod), harness_(pod.harness) {
   for (GroupId group; group.value < harness_.layout.groups(); ++group) {
-    audits_.push_back(
-        {LogOracle(pod, group), std::vector<Value>(harness_.layout.shards_in(group))});
+    audits_.push_back({LogOracle(pod, group), RosterOracle(harness_, sets, group),
+                       std::vector<Value>(harness_.layout.shards_in(group))});
   }
 }
 
@@ -64,6 +64,7 @@ void Auditor::interpret(GroupId group, const Proposal& decided) {
   if (!change)
     return harness_.fail("format", "group {} decided a record that makes no sense", group);
   audit.given_at.resize(audit.values.size());
+  audit.servers.decided(*change, audit.values.size(), decided);
   if (const auto* failovers = std::get_if<ownership::Failovers>(&*change)) {
     for (const ownership::Early& failover : failovers->moves) fail_over(group, failover, decided);
     return;
@@ -89,21 +90,21 @@ void Auditor::interpret(GroupId group, const Proposal& decided) {
     audit.given_at.resize(growth->shards);
     return audit.values.resize(growth->shards);
   }
-  if (const auto* map = std::get_if<ownership::Roster>(&*change)) {
-    audit.roster = *map;
-    return;
+  if (const auto* lists = std::get_if<ownership::NewLists>(&*change)) {
+    return sets.lists.decided(group, *lists);
   }
-  if (std::holds_alternative<ownership::NewLists>(*change)) return;
   if (std::holds_alternative<ownership::Refusals>(*change)) {
     return harness_.count("records of refusals");
   }
-  for (const auto& [epoch, values] : std::get<std::vector<ownership::Early>>(*change)) {
+  const auto* earlies = std::get_if<std::vector<ownership::Early>>(&*change);
+  if (!earlies) return;
+  for (const auto& [epoch, values] : *earlies) {
     if (epoch <= audit.settled) harness_.fail("agreement", "epoch {} was decided again", epoch);
     for (const auto& [index, value] : values) {
       if (!audit.early.insert({{epoch, index}, {value, &decided, true}}).second) continue;
       check_given({epoch, harness_.layout.shard_at(group, index)}, value);
       check_released(group, {index, value}, true);
-      if (value.primary == ownership::kNoPrimary || audit.roster.serves(ServerId(value.primary)))
+      if (value.primary == ownership::kNoPrimary || roster(group).serves(ServerId(value.primary)))
         continue;
       harness_.fail("candidates", "epoch {} was decided ahead for {}, which does not serve", epoch,
                     value);
@@ -152,19 +153,16 @@ void Auditor::check_named(Instance instance, Value value) {
   harness_.fail("candidates", "{} went to {}, which had been dropped", instance, value);
 }
 
-// Nor does a shard go to a server that only maps older than the log's would allow.
+// Nor does a shard go to a server that its list leaves out, or that the log has removed.
 void Auditor::check_given(Instance instance, Value value) {
   check_named(instance, value);
-  if (value.primary == ownership::kNoPrimary || sets.set_of(instance.shard).version > 0) return;
-  const uint64_t logged =
-      audits_[harness_.layout.group_of_shard(instance.shard).value].roster.map_version;
-  const auto allows = [&](const pod::Layout& layout) {
-    return layout.map().version >= logged &&
-           layout.candidates().allows(instance.shard, ServerId(value.primary));
-  };
-  if (allows(harness_.layout) || std::ranges::any_of(harness_.earlier_layouts, allows)) return;
-  harness_.fail("candidates", "{} went to {}, which is no candidate since pod map {}", instance,
-                value, logged);
+  const ServerId server(value.primary);
+  if (value.primary == ownership::kNoPrimary ||
+      (sets.allows(instance.shard, server) &&
+       !roster(harness_.layout.group_of_shard(instance.shard)).is_removed(server))) {
+    return;
+  }
+  harness_.fail("candidates", "{} went to {}, which is no candidate by the log", instance, value);
 }
 
 void Auditor::check_released(GroupId group, ownership::Assignment given, bool is_clients) {
@@ -233,6 +231,11 @@ void Auditor::check_checkpoint(GroupId group, const consensus::Entry& entry, con
     return harness_.fail("format", "group {} decided a checkpoint that makes no sense", group);
   }
   check_sets(group, table, by.record);
+  audit.servers.check(table, by.record.starts_branch());
+  for (const uint32_t shard : sets.lists.shards()) {
+    if (harness_.layout.group_of_shard(shard) == group)
+      sets.lists.check(shard, table, by.record.starts_branch());
+  }
   if (by.record.starts_branch()) return write_off(audit, table);
 
   const size_t early =
@@ -242,7 +245,7 @@ void Auditor::check_checkpoint(GroupId group, const consensus::Entry& entry, con
     return kept.epoch == decided->epoch && kept.values == decided->values;
   };
   if (table.settled() != audit.settled || !std::ranges::equal(table.values(), audit.values) ||
-      table.early_count() != early || table.roster() != audit.roster ||
+      table.early_count() != early ||
       !std::ranges::equal(table.failovers(), failovers_after(group, audit.settled), is_same)) {
     harness_.fail("agreement", "a checkpoint of group {} differs from the log before it", group);
   }
@@ -274,10 +277,11 @@ void Auditor::write_off(Audit& audit, const ownership::Table& restart) {
                   restart.settled());
   }
   audit.settled = audit.lost_through = restart.settled();
-  audit.roster = restart.roster();
   audit.values.assign(restart.values().begin(), restart.values().end());
+  audit.given_at.resize(audit.values.size());
   audit.withheld.clear();
-  for (uint32_t index = 0; harness_.layout.shape().keeps_sets && index < audit.values.size();
+  for (uint32_t index = 0; (harness_.layout.shape().keeps_sets || restart.withholds_all()) &&
+                           index < audit.values.size();
        ++index) {
     audit.withheld.insert(index);
     if (audit.values[index].primary == ownership::kNoPrimary) continue;

@@ -4,7 +4,7 @@
 
 #include "lab/sim/answer_checker.h"
 #include "lab/sim/log_oracle.h"
-#include "lab/sim/set_oracle.h"
+#include "lab/sim/roster_oracle.h"
 #include "ownership/table.h"
 
 namespace tenure::sim {
@@ -48,6 +48,9 @@ class Auditor {
   void refused(GroupId group);
 
   const LogOracle& log_oracle(GroupId group) const { return audits_[group.value].log_oracle; }
+  const ownership::Roster& roster(GroupId group) const {
+    return audits_[group.value].servers.roster();
+  }
   Recoverability recoverability(GroupId group) const { return log_oracle(group).recoverability(); }
   Epoch settled(GroupId group) const { return audits_[group.value].settled; }
   // Whether its decision is in the log as it now stands, and so not written off by an operator.
@@ -75,6 +78,7 @@ class Auditor {
   };
   struct Audit {
     LogOracle log_oracle;
+    RosterOracle servers;
     std::vector<ownership::Value> values;
     Epoch settled;
     std::map<Epoch, SettledEpochs> epochs;                 // By the last.
@@ -83,7 +87,6 @@ class Auditor {
     Epoch lost_through;
     std::set<uint32_t> withheld;  // By index: those that only a client may give a primary.
     std::deque<ownership::Early> failovers;
-    ownership::Roster roster;
     std::vector<Instant> given_at;  // By index: when its primary's tenure was put in force.
 
     // Null, unless it has settled.

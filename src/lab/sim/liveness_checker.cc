@@ -167,7 +167,8 @@ LivenessChecker::Complaint LivenessChecker::complain_of_resumable(GroupId group,
 // After a loss, shards wait for an operator, who here confirms the candidates of each as they are.
 void LivenessChecker::end_doubts(GroupId group) {
   const Epoch lost = auditor_.lost_through(group);
-  if (lost == Epoch(0) || !harness_.layout.shape().keeps_sets) return;
+  if (lost == Epoch(0) || !(harness_.layout.shape().keeps_sets || harness_.layout.map().has_lists))
+    return;
   const size_t shards = auditor_.values_in_force(group).size();
   pod::SetCandidatesCall call;
   for (uint32_t index = 0; index < shards; ++index) {

@@ -9,10 +9,14 @@ void Operator::change(Process& via, pod::Change change, Done done) {
   harness_.note("the operator asks p{} to {}", via.id(), name(change));
   if (const auto* asked = std::get_if<pod::Replace>(&change))
     sets_.expect_replacement(asked->server);
-  const auto answered = [this, change, done, counted = open_calls_](const pod::Changed& changed) {
+  const auto* reshard = std::get_if<pod::Reshard>(&change);
+  const auto check_lists = sets_.expect_lists(reshard ? reshard->candidates : ownership::Lists());
+  const auto answered = [this, change, done, check_lists,
+                         counted = open_calls_](const pod::Changed& changed) {
     const std::string outcome = fmt::format("{}: {}", name(change), name(changed.verdict));
     harness_.note("{} {}", outcome, changed.reason);
     harness_.count(outcome);
+    if (changed.verdict == pod::Changed::Verdict::kDecided) check_lists();
     const auto* replace = std::get_if<pod::Replace>(&change);
     if (replace && changed.verdict != pod::Changed::Verdict::kUnavailable) {
       sets_.replacement_ended(replace->server);
@@ -75,7 +79,7 @@ pod::Change Operator::draw_change() {
   pod::Reshard reshard{layout.shape().shards + rng_.between(0, 5)};
   for (uint32_t count = rng_.below(4); count > 0; --count) {
     const uint32_t shard = rng_.below(reshard.shards);
-    reshard.candidates.push_back({shard, some_servers(3)});
+    reshard.candidates.add(shard, some_servers(3));
   }
   return reshard;
 }

@@ -94,19 +94,40 @@ void SetChanger::set(Process& via, std::optional<ServerId> primary, Entry entry,
   });
 }
 
+// A shard may have been given a later list in place of this one.
+std::function<void()> SetChanger::expect_lists(const ownership::Lists& by_shard) {
+  auditor_.sets.lists.asked(by_shard);
+  std::vector<std::pair<uint32_t, size_t>> counts;
+  for (size_t place = 0; place < by_shard.size(); ++place) {
+    const uint32_t shard = by_shard.keys[place];
+    counts.emplace_back(shard, auditor_.sets.lists.count_of(shard));
+    for (const ServerId server : by_shard.at(place))
+      clients_.answer_checker().listed(shard, server);
+  }
+  return [this, counts] {
+    for (const auto& [shard, count] : counts) {
+      if (auditor_.sets.lists.count_of(shard) > count || auditor_.sets.has_had_set(shard)) continue;
+      harness_.fail("promise 2", "a list for shard {} was reported before its log had it", shard);
+    }
+  };
+}
+
 void SetChanger::give_up_last_copies() {
   const pod::PodMap& map = harness_.layout.map();
   const std::vector<ServerId> leaving = map.leaving();
-  const auto is_other_copy = [&](ServerId id) {
-    return id.value < map.servers.size() && map.stays(id) && pod_.process(id).running();
-  };
+  const auto stays = [&](ServerId id) { return id.value < map.servers.size() && map.stays(id); };
+  const auto is_other_copy = [&](ServerId id) { return stays(id) && pod_.process(id).running(); };
   const std::vector<ServerId> servers = pod_.servers();
   // No set may gain a server whose replacement is open.
   const auto heir = std::ranges::find_if(
       servers, [&](ServerId id) { return is_other_copy(id) && !map.awaits_swap(id); });
   if (heir == servers.end()) return;
   for (uint32_t shard = 0; shard < map.shards; ++shard) {
-    const ownership::CandidateSet held = auditor_.sets.set_of(shard);
+    // A list may have been decided just as the removal began.
+    const auto candidates = auditor_.sets.candidates_of(shard);
+    const ownership::CandidateSet held{auditor_.sets.set_of(shard).version,
+                                       {candidates.begin(), candidates.end()}};
+    if (held.version == 0 && std::ranges::any_of(candidates, stays)) continue;
     const bool may_be_in_doubt = told_of(shard).lost_through != Epoch(0);
     if (std::ranges::find_first_of(held.servers, leaving) == held.servers.end() ||
         (std::ranges::any_of(held.servers, is_other_copy) && !may_be_in_doubt)) {

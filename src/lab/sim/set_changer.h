@@ -33,6 +33,8 @@ class SetChanger {
            std::optional<Run> run = {});
   void expect_replacement(ServerId server) { auditor_.sets.asked_to_replace(server); }
   void replacement_ended(ServerId server) { auditor_.sets.replacement_ended(server); }
+  // Returns the check that is to be made if the change is DECIDED.
+  std::function<void()> expect_lists(const ownership::Lists& by_shard);
   // As an operator does for the shards that hold a removal up.
   void give_up_last_copies();
 

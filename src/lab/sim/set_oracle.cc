@@ -72,8 +72,9 @@ const Proposal* SetOracle::record_of(uint32_t shard, const CandidateSet& set) co
 
 ownership::Candidates::List SetOracle::candidates_of(uint32_t shard) const {
   const CandidateSet set = set_of(shard);
-  if (set.version == 0) return harness_.layout.candidates().of(shard);
-  return {set.servers.begin(), set.servers.end()};
+  if (set.version > 0) return {set.servers.begin(), set.servers.end()};
+  const ListOracle::List* list = lists.list_of(shard);
+  return list ? ownership::Candidates::List::chosen(*list) : harness_.layout.candidates().of(shard);
 }
 
 bool SetOracle::allows(uint32_t shard, ServerId server) const {

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "lab/sim/harness.h"
+#include "lab/sim/list_oracle.h"
 #include "lab/sim/proposals.h"
 #include "pod/calls.h"
 
@@ -15,7 +15,9 @@ class SetOracle {
   using Entry = pod::SetCandidatesCall::Entry;
   using IsInTenure = std::function<bool(ServerId primary, Epoch)>;
 
-  explicit SetOracle(Harness& harness) : harness_(harness) {}
+  explicit SetOracle(Harness& harness) : lists(harness), harness_(harness) {}
+
+  ListOracle lists;
 
   void asked(std::optional<ServerId> primary, const Entry& entry);
   // That entitles the pod to take this server, and no other, out of any set that has more, until
@@ -31,11 +33,14 @@ class SetOracle {
                const std::function<bool(const Proposal&)>& is_in_hole);
 
   bool has_any() const { return !shards_.empty(); }
+  bool has_had_set(uint32_t shard) const {
+    return shards_.contains(shard) && !shards_.at(shard).history.empty();
+  }
   // Version 0 if it has none.
   ownership::CandidateSet set_of(uint32_t shard) const;
   // The last record that gave it this one, if any did.
   const Proposal* record_of(uint32_t shard, const ownership::CandidateSet& set) const;
-  // By its set, or else by the newest map.
+  // By the log: its set, or else its list, or else those that are drawn.
   ownership::Candidates::List candidates_of(uint32_t shard) const;
   bool allows(uint32_t shard, ServerId server) const;
 

@@ -176,6 +176,11 @@ void Stopwatch::review_orphans(GroupId group, Instant since) {
   orphaned = has_orphans(group) ? std::optional(orphaned.value_or(since)) : std::nullopt;
 }
 
+ownership::Candidates::List Stopwatch::listed_for(uint32_t shard) const {
+  const ListOracle::List* list = auditor_.sets.lists.list_of(shard);
+  return list ? ownership::Candidates::List::chosen(*list) : harness_.layout.candidates().of(shard);
+}
+
 bool Stopwatch::has_orphans(GroupId group) const {
   const auto is_live = [&](ServerId id) { return !exemptions_.down_since(id); };
   // Nobody is to blame if the only candidates are cut off, or slow.
@@ -184,7 +189,7 @@ bool Stopwatch::has_orphans(GroupId group) const {
   for (uint32_t index = 0; index < in_force.size(); ++index) {
     const int32_t primary = in_force[index].value.primary;
     if (primary != ownership::kNoPrimary && is_live(ServerId(primary))) continue;
-    const auto candidates = harness_.layout.candidates().of(harness_.layout.shard_at(group, index));
+    const auto candidates = listed_for(harness_.layout.shard_at(group, index));
     if (candidates.empty()) return std::ranges::any_of(pod_.servers(), is_live);
     if (std::ranges::any_of(candidates, is_sound)) return true;
   }

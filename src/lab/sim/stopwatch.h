@@ -60,6 +60,7 @@ class Stopwatch {
   bool may_go_home(ownership::Value from, ownership::Value to) const;
   bool is_owed_for_restart(GroupId group, ServerId server) const;
   void review_orphans(GroupId group, Instant since);
+  ownership::Candidates::List listed_for(uint32_t shard) const;
   bool has_orphans(GroupId group) const;
   void time_waits(GroupId group);
 

@@ -24,6 +24,11 @@ class Splitter {
                           std::function<void(CandidateSets)> done);
   Accepted set_candidates(CallId id, SetCandidatesCall call, std::function<void(SetAnswers)> done);
 
+  // In splitter_rulings.cc. Each yields kDecided only if every group that it concerns has decided.
+  Accepted set_lists(CallId id, uint64_t ticket, std::shared_ptr<const ownership::Lists> lists,
+                     std::function<void(Ruling)> done);
+  Accepted let_go(CallId id, DepartureRequest request, std::function<void(Ruling)> done);
+
   Accepted rebalance(CallId id, RebalanceCall call, std::function<void(Imbalance)> done);
   Accepted status(CallId id, std::function<void(PodStatus)> done,
                   const StatusRequest& request = {});
@@ -73,12 +78,18 @@ class Splitter {
     std::function<Request(const Part&)> request;
   };
 
+  struct Rulings;
+  using AskGroup = std::function<void(GroupId, Request)>;
+
   Accepted begin(CallId id, const Batch& batch, std::function<void(Answers)> done);
   // For a call whose groups each reply with one Answer for each of their entries.
   template <typename Answer>
   Accepted ask_by_group(CallId id, std::span<const uint32_t> shards, Instant deadline,
                         Modesty modesty, std::function<Request(const Part&)> request,
                         std::function<void(std::vector<Answer>)> done);
+  // `ask_more` asks some of the requests, and returns whether any are left.
+  Accepted ask_for_rulings(CallId id, std::function<bool(const AskGroup&)> ask_more,
+                           std::function<void(Ruling)> done);
   void go_on_with(CallId id);
   Accepted check_shards(std::span<const uint32_t> shards) const;
   std::vector<Part> split(std::span<const uint32_t> shards, size_t most_entries);

@@ -103,7 +103,8 @@ Accepted Splitter::set_candidates(CallId id, SetCandidatesCall call,
   if (call.primary && call.primary->value >= layout.servers()) {
     return unknown_server(layout, call.primary->value);
   }
-  if (!layout.shape().keeps_sets) {
+  if (!layout.shape().keeps_sets &&
+      !std::ranges::all_of(call.entries, &SetCandidatesCall::Entry::unchanged)) {
     return invalid(
         "this pod was made with `sets = false`, so it takes no SetCandidates. Set candidates with "
         "`tenure shards`, or make a pod that keeps sets");

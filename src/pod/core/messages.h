@@ -82,17 +82,41 @@ struct WatchRequest {
   TENURE_FIELDS(epoch, whole, primary, form, next_failover, incarnation)
 };
 
+// The lists of an operator's change that belong to one group. It is answered with a Ruling.
+struct ListsRequest {
+  ownership::NewLists lists;
+  TENURE_FIELDS(lists)
+};
+
+// Asks a group to let servers go, as that version of the pod map wants. It is answered with a
+// Ruling.
+struct DepartureRequest {
+  uint64_t map_version = 0;
+  std::vector<ServerId> removed;
+  std::optional<ServerId> replaced;  // In place of `removed`.
+  bool force = false;                // Even if the server that is replaced has a last copy.
+  TENURE_FIELDS(map_version, removed, replaced, force)
+};
+
+struct Ruling {
+  // No leader says kUnanswered. That is for whoever adds the groups' rulings up.
+  enum class Verdict : uint8_t { kUnanswered, kDecided, kRefused };
+  Verdict verdict{};
+  std::string reason;
+  TENURE_FIELDS(verdict, reason)
+};
+
 struct RebalanceRequest {
   bool confirmed = false;
   TENURE_FIELDS(confirmed)
 };
 
 struct StatusRequest {
-  std::vector<ServerId> leaving;  // Servers that are to be removed or replaced.
+  std::vector<ServerId> going;  // To be removed or replaced. Empty: those that are leaving.
   bool counts_primaries = false;
-  bool lists_sets = false;  // As they would be without those servers.
+  bool finds_highest_listed = false;
   friend bool operator==(const StatusRequest&, const StatusRequest&) = default;
-  TENURE_FIELDS(leaving, counts_primaries, lists_sets)
+  TENURE_FIELDS(going, counts_primaries, finds_highest_listed)
 };
 
 struct RecoverRequest {
@@ -122,9 +146,10 @@ struct CellStatusRequest {
   TENURE_FIELDS(cell)
 };
 
-using Request = std::variant<ProposeRequest, ReadRequest, WatchRequest, StatusRequest,
-                             RecoverRequest, CellStatusRequest, LogRequest, VouchRequest,
-                             MapRequest, GetSetsRequest, ChangeSetsRequest, RebalanceRequest>;
+using Request =
+    std::variant<ProposeRequest, ReadRequest, WatchRequest, StatusRequest, RecoverRequest,
+                 CellStatusRequest, LogRequest, VouchRequest, MapRequest, GetSetsRequest,
+                 ChangeSetsRequest, RebalanceRequest, ListsRequest, DepartureRequest>;
 
 // The leader has no time for such requests, and has done nothing about this one.
 struct Busy {
@@ -164,7 +189,7 @@ struct Unavailable {
 using Reply = std::variant<Unavailable, Values, std::vector<Settled>, GroupStatus, Recovery,
                            std::vector<ServerStatus>, Handovers, LogPiece, Busy, Delayed,
                            std::optional<MapStatus>, std::vector<Failover>, CandidateSets,
-                           SetAnswers, Imbalance>;
+                           SetAnswers, Imbalance, Ruling>;
 
 using QueryId = Strong<struct QueryTag, uint64_t>;
 

@@ -7,7 +7,6 @@
 
 #include "base/overloaded.h"
 #include "base/planted.h"
-#include "pod/leading/last_copies.h"
 
 namespace tenure::pod {
 namespace {
@@ -155,12 +154,14 @@ size_t entries_of(const Request& request) {
                  [](const ReadRequest& read) { return read.indexes.size(); },
                  [](const GetSetsRequest& get) { return get.indexes.size(); },
                  [](const ChangeSetsRequest& change) { return change.requests.size(); },
+                 [](const ListsRequest& lists) { return lists.lists.lists.size(); },
                  [](const auto&) { return size_t{0}; }},
       request);
 }
 
 size_t weight_of(const Request& request) {
   const bool has_lists = std::holds_alternative<GetSetsRequest>(request) ||
+                         std::holds_alternative<ListsRequest>(request) ||
                          std::holds_alternative<ChangeSetsRequest>(request);
   return kWeightOfQuery + entries_of(request) * (has_lists ? kWeightOfList : 1);
 }
@@ -170,6 +171,8 @@ uint64_t effort_to_judge(const ownership::Table& table, const ChangeSetsRequest&
 }
 
 bool is_valid(const Request& request, uint32_t shards) {
+  // The shards of an operator's lists may be added afterwards.
+  if (const auto* lists = std::get_if<ListsRequest>(&request)) return lists->lists.is_sound();
   // Epoch 0 stands for the newest, which only a read or a watch can ask for.
   const auto* propose = std::get_if<ProposeRequest>(&request);
   return is_within(request, shards) && !(propose && propose->epoch == Epoch(0));
@@ -228,27 +231,25 @@ CandidateSets sets_of(const Layout& layout, GroupId group, const ownership::Tabl
   const Epoch lost_through = table.last_loss() ? table.last_loss()->lost_through : Epoch(0);
   for (const uint32_t index : get.indexes) {
     const auto list = candidates_of(layout, group, table, index);
-    sets.emplace_back(
-        CandidatesAnswer{{table.chosen().version_of(index), {list.begin(), list.end()}},
-                         lost_through,
-                         layout.shape().keeps_sets && table.is_in_doubt(index)});
+    sets.emplace_back(CandidatesAnswer{
+        {table.chosen().version_of(index), {list.begin(), list.end()}},
+        lost_through,
+        (layout.shape().keeps_sets || table.withholds_all()) && table.is_in_doubt(index)});
   }
   return sets;
 }
 
-std::optional<ownership::SetVerdict> verdict_on(const Layout& layout, const ownership::Table& table,
+std::optional<ownership::SetVerdict> verdict_on(const ownership::Table& table,
                                                 const ChangeSetsRequest& change, size_t place) {
-  const ownership::SetRequest& request = change.requests[place];
-  const auto verdict = verdict_on(table, change.primary, request, change.known_loss(place));
-  return verdict ? verdict : verdict_by_map(layout, table, change.primary, request);
+  return verdict_on(table, change.primary, change.requests[place], change.known_loss(place));
 }
 
-std::optional<SetAnswers> verdicts_on(const Layout& layout, const ownership::Table& table,
+std::optional<SetAnswers> verdicts_on(const ownership::Table& table,
                                       const ChangeSetsRequest& change) {
   SetAnswers answers;
   answers.reserve(change.requests.size());
   for (const ownership::SetRequest& request : change.requests) {
-    const auto verdict = verdict_on(layout, table, change, answers.size());
+    const auto verdict = verdict_on(table, change, answers.size());
     if (!verdict) return std::nullopt;
     answers.push_back({*verdict, table.chosen().version_of(request.index)});
   }

@@ -44,11 +44,11 @@ Values settled_values(const ownership::Table& table, Epoch epoch, const Request&
 Values values_in_force(const ownership::Table& table, const ReadRequest& read);
 CandidateSets sets_of(const Layout& layout, GroupId group, const ownership::Table& table,
                       const GetSetsRequest& get);
-// On one of its requests: as ownership::verdict_on, and by the pod map too.
-std::optional<ownership::SetVerdict> verdict_on(const Layout& layout, const ownership::Table& table,
+// On one of its requests.
+std::optional<ownership::SetVerdict> verdict_on(const ownership::Table& table,
                                                 const ChangeSetsRequest& change, size_t place);
 // Empty while some request could go into a record.
-std::optional<SetAnswers> verdicts_on(const Layout& layout, const ownership::Table& table,
+std::optional<SetAnswers> verdicts_on(const ownership::Table& table,
                                       const ChangeSetsRequest& change);
 
 // For a watch of such an epoch. Unless it asks for the whole, the table must know the epoch.

@@ -4,7 +4,6 @@
 
 #include "base/check.h"
 #include "pod/leading/answers.h"
-#include "pod/leading/last_copies.h"
 #include "pod/leading/log_settings.h"
 #include "pod/leading/recovery.h"
 #include "pod/map_records.h"
@@ -221,12 +220,8 @@ void GroupState::answer_status_requests() {
   GroupStatus answer = status(asked.counts_primaries);
   if (term() && term()->leader.leading()) {
     const ownership::Table& table = term()->ledger.table();
-    look_for_last_copies(context_.layout, table, services_.eligibility.wary_lives(),
-                         term()->request_queue.held_for_removal(), asked.leaving, answer);
-    if (asked.lists_sets) {
-      answer.shrunk = sets_without(context_.layout, group(), table, asked.leaving);
-      answer.highest_listed = highest_listed(context_.layout, group(), table);
-    }
+    Rulings(context_.layout, group(), table)
+        .report(asked, services_.eligibility.wary_lives(), answer);
     effort_ += table.values().size();
   }
   std::erase_if(status_requests_, [&](const Incoming& incoming) {

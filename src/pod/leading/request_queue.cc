@@ -3,7 +3,6 @@
 #include "base/check.h"
 #include "base/planted.h"
 #include "pod/leading/answers.h"
-#include "pod/leading/last_copies.h"
 #include "pod/map_records.h"
 
 namespace tenure::pod {
@@ -35,9 +34,17 @@ bool is_about_sets(const Request& request) {
          std::holds_alternative<ChangeSetsRequest>(request);
 }
 
+// The version of the pod map that a request for a Ruling rests on. Empty for any other request.
+std::optional<uint64_t> map_of_ruling(const Request& request) {
+  if (const auto* lists = std::get_if<ListsRequest>(&request)) return lists->lists.ticket;
+  if (const auto* going = std::get_if<DepartureRequest>(&request)) return going->map_version;
+  return std::nullopt;
+}
+
 bool is_by_operator(const Request& request) {
   const auto* change = std::get_if<ChangeSetsRequest>(&request);
-  return (change && !change->primary) || std::holds_alternative<RebalanceRequest>(request);
+  return (change && !change->primary) || std::holds_alternative<RebalanceRequest>(request) ||
+         map_of_ruling(request);
 }
 
 // Those that the last leader held are sent again. If it fell silent, so may the servers that they
@@ -61,6 +68,7 @@ RequestQueue::RequestQueue(const Context& context, const LeaderServices& service
     : context_(context),
       admission_(services.admission),
       batcher_(services.batcher),
+      eligibility_(services.eligibility),
       observer_(services.observer),
       proposers_(services.proposers),
       group_(group),
@@ -124,7 +132,6 @@ Instant RequestQueue::advance() {
   if (watchers_.empty()) answer_some(sealed_);
   note_progress();
   note_failovers();
-  note_map();
   note_roster();
   if (leader_.idle()) {
     shards_failed_over_ += std::exchange(shards_failing_over_, 0);
@@ -163,7 +170,6 @@ void RequestQueue::note_progress() {
   settle_time_ = std::max(context_.clock.time() - context_.layout.tick_of(settled_), 0ns);
   observer_.on_event(Event::kSealed, group_, {});
   std::ranges::move(std::exchange(too_early_, {}), std::back_inserter(unsorted_));
-  judge_held_again();
   while (!awaiting_seal_.empty() && awaiting_seal_.begin()->first <= settled_) {
     auto held = std::move(awaiting_seal_.extract(awaiting_seal_.begin()).mapped());
     for (Incoming& incoming : held) {
@@ -180,13 +186,8 @@ void RequestQueue::note_failovers() {
   }
 }
 
-void RequestQueue::note_map() {
-  const uint64_t version = context_.layout.map().version;
-  if (std::exchange(map_noted_, version) == version) return;
-  judge_held_again();
-}
-
 bool RequestQueue::awaits_roster(const Request& request) const {
+  if (const auto version = map_of_ruling(request)) return *version > table_.roster().map_version;
   const bool needs_lists =
       is_about_sets(request) || std::holds_alternative<RebalanceRequest>(request);
   return needs_lists && lacks_old_lists(context_.layout, table_);
@@ -261,31 +262,9 @@ void RequestQueue::judge_some() {
       continue;
     }
     effort_ += effort_to_judge(table_, *change);
-    if (hold_for_removal(incoming)) continue;
-    verdicts_on(context_.layout, table_, *change) ? await_confirmation(std::move(incoming))
-                                                  : changing_sets_.push(std::move(incoming));
+    verdicts_on(table_, *change) ? await_confirmation(std::move(incoming))
+                                 : changing_sets_.push(std::move(incoming));
   }
-}
-
-// Unanswered, it is asked again of the next leader. One for each shard is enough to stop the
-// removal, so a repeat is told at once that it is unavailable, and repeats do not pile up.
-bool RequestQueue::hold_for_removal(Incoming& incoming) {
-  const auto& change = std::get<ChangeSetsRequest>(incoming.query.request);
-  const auto index = awaits_removal(context_.layout, table_, change);
-  return index && awaiting_removal_.try_emplace(*index, std::move(incoming)).second;
-}
-
-// Those that must still wait are back at once, so that no report misses them.
-void RequestQueue::judge_held_again() {
-  for (auto& [index, incoming] : std::exchange(awaiting_removal_, {})) {
-    effort_ += effort_to_judge(table_, std::get<ChangeSetsRequest>(incoming.query.request));
-    if (!hold_for_removal(incoming)) unsorted_.push_back(std::move(incoming));
-  }
-}
-
-std::optional<uint32_t> RequestQueue::held_for_removal() const {
-  if (awaiting_removal_.empty()) return std::nullopt;
-  return awaiting_removal_.begin()->first;
 }
 
 void RequestQueue::sort(Incoming incoming) {
@@ -305,6 +284,8 @@ void RequestQueue::sort(Incoming incoming) {
     awaiting_roster_.push_back(std::move(incoming));
   } else if (std::holds_alternative<ChangeSetsRequest>(request)) {
     unjudged_.push(std::move(incoming));
+  } else if (map_of_ruling(request)) {
+    awaiting_ruling_.push(std::move(incoming));
   } else if (propose) {
     sort_proposal(std::move(incoming));
   } else if (epoch == Epoch(0) || std::holds_alternative<ReadRequest>(request)) {
@@ -377,8 +358,7 @@ void RequestQueue::answer_confirmed(Incoming incoming) {
     respond(incoming, sets_of(context_.layout, group_, table_, *get));
   } else if (const auto* change = std::get_if<ChangeSetsRequest>(&request)) {
     effort_ += effort_to_judge(table_, *change);
-    if (hold_for_removal(incoming)) return;
-    auto verdicts = verdicts_on(context_.layout, table_, *change);
+    auto verdicts = verdicts_on(table_, *change);
     verdicts ? respond(incoming, *std::move(verdicts)) : sort(std::move(incoming));
   } else if (epoch > table_.settled() || table_.settled() == Epoch(0)) {
     respond(incoming, early_values(table_, request));

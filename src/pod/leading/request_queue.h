@@ -12,15 +12,16 @@
 #include "pod/leading/fair_queue.h"
 #include "pod/leading/history_reader.h"
 #include "pod/leading/referee.h"
+#include "pod/leading/rulings.h"
 #include "pod/leading/services.h"
 #include "pod/leading/ticks.h"
 
 namespace tenure::pod {
 
 // A leader's requests from clients. It holds each until it can be answered, and decides which
-// record the group writes next: a seal that is due, then failovers, housekeeping, changes of
-// candidates, proposals at once and refusals. Whatever it still holds when the leader falls is
-// asked again of the next.
+// record the group writes next: a seal that is due, then failovers, housekeeping, operators'
+// changes, changes of sets, proposals at once and refusals. Whatever it still holds when the leader
+// falls is asked again of the next.
 class RequestQueue {
  public:
   RequestQueue(const Context& context, const LeaderServices& services, GroupId group,
@@ -38,15 +39,12 @@ class RequestQueue {
   // Of the pod map by which it sealed the last settled epoch. 0 if it was not this leader that did.
   uint64_t map_version() const { return settled_by_map_; }
   uint64_t shards_failed_over() const { return shards_failed_over_; }
-  // The index of a shard whose list awaits a removal's last step, which is thus to be put off.
-  std::optional<uint32_t> held_for_removal() const;
 
  private:
   Duration admit(const Incoming& incoming);
   Duration admit_by_quota(const Request& request);
   void note_progress();
   void note_failovers();
-  void note_map();
   void note_roster();
   bool awaits_roster(const Request& request) const;
   void await_seal(Incoming incoming);
@@ -55,8 +53,6 @@ class RequestQueue {
   void answer_some(FairQueue& queue);
   void answer_some_confirmed();
   void judge_some();
-  bool hold_for_removal(Incoming& incoming);
-  void judge_held_again();
   void sort(Incoming incoming);
   void sort_proposal(Incoming incoming);
   void sort_at_once(Incoming incoming);
@@ -82,6 +78,7 @@ class RequestQueue {
   // Empty once the log has all that this process's map asks of it. Otherwise, when to look again.
   std::optional<Instant> follow_map();
   bool fail_over();
+  bool rule();
   bool change_sets();
   bool refuse();
   Assigner::Proposals proposals_for(Epoch epoch);
@@ -89,6 +86,7 @@ class RequestQueue {
   const Context& context_;
   Admission& admission_;
   Batcher& batcher_;
+  Eligibility& eligibility_;
   Observer& observer_;
   Proposers& proposers_;
   GroupId group_;
@@ -102,7 +100,7 @@ class RequestQueue {
   Proposers::Waits awaited_ = proposers_.await(group_);
   Ticks ticks_;
   const Referee referee_{context_.layout, group_, table_, ticks_};
-  uint64_t map_noted_ = context_.layout.map().version;
+  const Rulings rulings_{context_.layout, group_, table_};
   uint64_t roster_noted_ = 0;
   Epoch settled_;
   Duration settle_time_{};
@@ -115,6 +113,7 @@ class RequestQueue {
   Instant failed_over_at_ = kLongAgo;
   uint64_t seals_in_a_row_ = 0;
   bool sealed_last_ = false;
+  bool ruled_last_ = false;
   bool changed_sets_last_ = false;
   bool refused_last_ = false;
   // The most that any map has given the group. A restart of the map may forget some, and requests
@@ -135,7 +134,7 @@ class RequestQueue {
   std::vector<Incoming> new_runs_;  // Watches, each with the first epoch that it may begin at.
   FairQueue at_once_;
   FairQueue changing_sets_;
-  std::map<uint32_t, Incoming> awaiting_removal_;  // By the index of the shard that waits.
+  FairQueue awaiting_ruling_;
   FairQueue refusing_;
   std::vector<Incoming> in_record_;
   std::deque<std::pair<uint64_t, Incoming>> awaiting_confirmation_;

@@ -43,7 +43,7 @@ Instant RequestQueue::write_next_record() {
     // Where a record takes longer than an epoch a seal is always due, yet members must change too,
     // and only a failover deals with a restart.
     const bool gives_way = ++seals_in_a_row_ % kSealsPerHousekeeping == 0;
-    if (!gives_way || !(leader_.keep_house(true) || fail_over() || change_sets()))
+    if (!gives_way || !(leader_.keep_house(true) || fail_over() || rule() || change_sets()))
       move_towards(epoch);
   } else {
     seals_in_a_row_ = 0;
@@ -53,13 +53,16 @@ Instant RequestQueue::write_next_record() {
   return epoch < ticks_.current() ? kNever : ticks_.next();
 }
 
-// These three take turns, so that no stream of one starves another.
+// These four take turns, so that no stream of one starves another.
 void RequestQueue::write_for_clients() {
+  ruled_last_ = !ruled_last_ && rule();
+  if (ruled_last_) return;
   const bool others_wait = !at_once_.empty() || !refusing_.empty();
   changed_sets_last_ = !(changed_sets_last_ && others_wait) && change_sets();
   if (changed_sets_last_) return;
   refused_last_ = (at_once_.empty() || !refused_last_) && refuse();
   if (!refused_last_ && !at_once_.empty()) decide_early(table_.settled());
+  if (leader_.idle()) ruled_last_ = rule();
 }
 
 Instant RequestQueue::seals_from() const {
@@ -192,6 +195,27 @@ bool RequestQueue::fail_over() {
   return true;
 }
 
+// A ruling needs no confirmation: a record stays in the log whoever leads, and a refusal is only a
+// reason to try again.
+bool RequestQueue::rule() {
+  while (!awaiting_ruling_.empty()) {
+    Incoming incoming = awaiting_ruling_.pop();
+    const Request& request = incoming.query.request;
+    const auto* lists = std::get_if<ListsRequest>(&request);
+    effort_ += lists ? weight_of(request) : table_.values().size();
+    Judgement judgement =
+        lists ? rulings_.judge(*lists)
+              : rulings_.judge(std::get<DepartureRequest>(request), eligibility_.wary_lives());
+    if (const auto* record = std::get_if<ownership::Change>(&judgement)) {
+      append(*record);
+      in_record_.push_back(std::move(incoming));
+      return true;
+    }
+    respond(incoming, std::get<Ruling>(std::move(judgement)));
+  }
+  return false;
+}
+
 // Requests are judged while no record is in flight, so by all that the log holds before this one.
 bool RequestQueue::change_sets() {
   std::vector<ownership::NewSet> sets;
@@ -206,7 +230,7 @@ bool RequestQueue::change_sets() {
     for (size_t place = 0; place < change.requests.size(); ++place) {
       const ownership::SetRequest& request = change.requests[place];
       if (taken.size() == before + kEnoughSetsInRecord) break;
-      if (verdict_on(context_.layout, table_, change, place)) continue;
+      if (verdict_on(table_, change, place)) continue;
       has_any_open = true;
       if (!taken.insert(request.index).second) continue;
       request.unchanged ? ended.indexes.push_back(request.index)

@@ -7,6 +7,7 @@
 
 #include "consensus/quorum.h"
 #include "pod/map/goals.h"
+#include "pod/map/resharding.h"
 
 namespace tenure::pod {
 namespace {
@@ -36,7 +37,6 @@ Result<> make(PodMap& map, const Layout&, const Drain& drain, const PodStatus&) 
       if (!drain.drained && !map.awaits_new_machine(id)) forget_swap(map, id);
       std::erase(map.leaving_alive, id);
     }
-    map.removal_ends &= map.has(Standing::kLeaving);
   });
 }
 
@@ -59,7 +59,7 @@ Result<> check_unlisted(ServerId id, const PodStatus& status) {
   for (const GroupStatus& group : status.groups) {
     if (!group.highest_listed || group.highest_listed->server < id) continue;
     return fail(
-        "the set of shard {0} has server {1}, which a restart of the pod map has forgotten, and a "
+        "shard {0} has the candidate {1}, which a restart of the pod map has forgotten, and a "
         "blank machine would pass for it. Let its primary drop it, or name the good copies with "
         "`tenure shards {0}=SERVERS --force`",
         group.highest_listed->shard, group.highest_listed->server);
@@ -136,20 +136,11 @@ Result<> check_last_copies(const PodStatus& status, std::string_view otherwise) 
   return {};
 }
 
-bool any_stays(const ownership::Candidates::List& candidates, const PodMap& map) {
-  return candidates.empty() ||
-         std::ranges::any_of(candidates, [&](ServerId id) { return map.stays(id); });
-}
-
-Result<> check_lists(const PodMap& map, const Layout& layout, const PodStatus& status) {
-  std::set<uint32_t> outranked;
+Result<> check_lists(const PodStatus& status) {
   for (const GroupStatus& group : status.groups) {
-    outranked.insert(group.outranked.begin(), group.outranked.end());
-  }
-  for (uint32_t shard = 0; shard < map.shards; ++shard) {
-    if (outranked.contains(shard) || any_stays(layout.candidates().of(shard), map)) continue;
+    if (!group.without_candidates) continue;
     return fail("shard {} would have no candidate left; give it others with `tenure shards`",
-                shard);
+                *group.without_candidates);
   }
   return {};
 }
@@ -215,7 +206,7 @@ Result<> make(PodMap& map, const Layout& layout, const Remove& remove, const Pod
   // They get their new goals only once they are back.
   for (const GroupId id : turning_back) map.groups[id.value] = layout.map().groups[id.value];
   return check_last_copies(status, "Only `tenure shards --force` gives up a last copy")
-      .and_then([&] { return check_lists(map, layout, status); })
+      .and_then([&] { return check_lists(status); })
       .and_then([&] { return remove.force ? Result<>() : check_history(down, layout, status); })
       .map([&] { map.choose_map_replicas(); });
 }
@@ -307,35 +298,8 @@ Result<> make(PodMap& map, const Layout& layout, const Replace& replace, const P
   return {};
 }
 
-// Candidates are drawn among the first servers, whatever has become of those.
-Result<> check_drawn(uint32_t first, const PodMap& map, const Layout& layout) {
-  for (uint32_t shard = first; shard < map.shards; ++shard) {
-    if (map.candidates.find(shard) || any_stays(layout.candidates().drawn_for(shard), map))
-      continue;
-    return fail(
-        "the candidates that are drawn for some new shards, such as {}, are all leaving or "
-        "removed. Give others in the same command: `tenure shards --total {} {}-{}=SERVERS`",
-        shard, map.shards, first, map.shards - 1);
-  }
-  return {};
-}
-
 Result<> make(PodMap& map, const Layout& layout, const Reshard& reshard, const PodStatus&) {
-  if (reshard.shards != 0 && reshard.shards < map.shards) {
-    return fail("the pod has {} shards, and none can be taken away", map.shards);
-  }
-  const uint32_t first_added = std::exchange(map.shards, std::max(map.shards, reshard.shards));
-  for (const auto& [shard, servers] : reshard.candidates) {
-    if (shard >= map.shards) {
-      return fail("there is no shard {}: the last is {}", shard, map.shards - 1);
-    }
-    if (servers.size() > ownership::kMaxCandidates) {
-      return fail("a shard has at most {} candidates", ownership::kMaxCandidates);
-    }
-    if (auto known = check_members(map, servers, Standing::kJoining); !known) return known;
-  }
-  map.candidates = map.candidates.with(reshard.candidates);
-  return check_drawn(first_added, map, layout);
+  return check_reshard(layout, reshard).and_then([&] { return add_shards(map, layout, reshard); });
 }
 
 // Only an operator's word that a disk is gone for good lets a server go meanwhile, since the
@@ -354,6 +318,30 @@ Result<> check_all_is_read(const PodMap& map, const Change& change, const PodSta
         unread->id, id, unread->trouble);
   }
   return {};
+}
+
+// Empty unless a change of that server is under way.
+std::string way_on_for(ServerId id, const PodMap& map) {
+  if (map.standing_of(id) == Standing::kJoining) {
+    return fmt::format("server {0} is still joining. Start it, or `tenure server remove {0}`", id);
+  }
+  if (map.standing_of(id) == Standing::kLeaving) {
+    return fmt::format(
+        "server {0} is still leaving. Wait for that, or call it off with `tenure server undrain "
+        "{0}`",
+        id);
+  }
+  if (!map.awaits_swap(id)) return {};
+  if (map.awaits_new_machine(id)) {
+    return fmt::format(
+        "server {0} awaits its blank machine. Start that, or give it another with `tenure server "
+        "replace {0}`",
+        id);
+  }
+  return fmt::format(
+      "the replacement of server {0} has only begun. Repeat it, or call it off with `tenure server "
+      "undrain {0}`",
+      id);
 }
 
 }  // namespace
@@ -376,6 +364,25 @@ bool needs_status(const Change& change) {
 std::vector<ServerId> servers_given_up(const Change& change) {
   if (const auto* remove = std::get_if<Remove>(&change)) return remove->servers;
   if (const auto* replace = std::get_if<Replace>(&change)) return {replace->server};
+  return {};
+}
+
+Result<> check_alone(const PodMap& map, const Change& change, const PodStatus& status) {
+  const auto check_others = [&](std::optional<ServerId> subject) -> Result<> {
+    for (ServerId id; id.value < map.servers.size(); ++id) {
+      if (id == subject) continue;
+      const std::string way_on = way_on_for(id, map);
+      if (way_on.empty()) continue;
+      return fail("servers are added, removed or replaced by one change at a time, and {}", way_on);
+    }
+    return {};
+  };
+  if (std::holds_alternative<Add>(change)) return check_others(std::nullopt);
+  for (const ServerId id : servers_given_up(change)) {
+    const bool is_up = works(id, status) && status.servers[id.value].process_up;
+    if (!is_up || map.standing_of(id) >= Standing::kJoining || map.awaits_swap(id)) continue;
+    if (auto alone = check_others(id); !alone) return alone;
+  }
   return {};
 }
 

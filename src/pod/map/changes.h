@@ -18,6 +18,10 @@ bool needs_status(const Change& change);
 // Those whose copies of shards it would take away. The status must have been asked about them.
 std::vector<ServerId> servers_given_up(const Change& change);
 bool is_forced(const Change& change);
+// For a change that is no repeat: whether it need not wait for another addition, removal or
+// replacement. A server that is down or joining never waits, so that no death holds a change up for
+// good, and an addition can be taken back.
+Result<> check_alone(const PodMap& map, const Change& change, const PodStatus& status);
 // Whether the map's own log can spare the memory that the change would empty.
 Result<> check_map_log(const PodMap& map, const Change& change, const PodStatus& status,
                        const consensus::Health& map_log);
@@ -28,11 +32,19 @@ Result<PodMap> begin_change(const Layout& layout, const Change& change, const Po
 // The servers that stay however long they are silent, since they may have history that it lacks.
 std::vector<ServerId> removals_held_by(const GroupStatus& group, const PodMap& map);
 
-// The map with every step taken that the status allows. Servers that have come up are given their
-// share of groups, groups whose memories have all moved go home, and servers that no log and no
-// shard needs any more are removed. `map_memories` are those of the map's own log.
-PodMap carry_on(const Layout& layout, const PodStatus& status,
-                std::span<const ServerId> map_memories);
+struct Progress {
+  // With every step taken that the status allows. Servers that have come up are given their share
+  // of groups, and groups whose memories have all moved go home.
+  PodMap map;
+  // If there is no such step: the leaving servers that no log and no shard seems to need any more.
+  std::vector<ServerId> removable;
+};
+
+// `map_memories` are those of the map's own log.
+Progress carry_on(const Layout& layout, const PodStatus& status,
+                  std::span<const ServerId> map_memories);
+// Every group must have retired them under this very map.
+void remove_servers(PodMap& map, std::span<const ServerId> servers);
 
 // The map as a machine leaves it that has started: it names that machine, and awaits it no longer.
 // It is unchanged if a later one has the server, or if that has another address by now.

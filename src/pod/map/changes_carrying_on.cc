@@ -23,24 +23,6 @@ void welcome(PodMap& map, const Layout& layout, const PodStatus& status) {
   map.choose_map_replicas();
 }
 
-// No group has reported a last copy. That stays true only under a map that bars sets from coming to
-// rely on those who leave. So such a map comes first, and the groups report again.
-void end_removals(PodMap& map, const std::vector<bool>& needed) {
-  std::vector<ServerId> ready = map.leaving();
-  std::erase_if(ready, [&](ServerId id) { return needed[id.value]; });
-  if (!map.removal_ends) {
-    map.removal_ends = !ready.empty();
-    return;
-  }
-  map.removal_ends = false;
-  for (const ServerId id : ready) {
-    map.servers[id.value].standing = Standing::kRemoved;
-    std::erase(map.map_replicas, id);
-    std::erase(map.leaving_alive, id);
-    forget_swap(map, id);
-  }
-}
-
 }  // namespace
 
 std::vector<ServerId> removals_held_by(const GroupStatus& group, const PodMap& map) {
@@ -51,23 +33,33 @@ std::vector<ServerId> removals_held_by(const GroupStatus& group, const PodMap& m
   return servers;
 }
 
-PodMap carry_on(const Layout& layout, const PodStatus& status,
-                std::span<const ServerId> map_memories) {
+void remove_servers(PodMap& map, std::span<const ServerId> servers) {
+  for (const ServerId id : servers) {
+    map.servers[id.value].standing = Standing::kRemoved;
+    std::erase(map.map_replicas, id);
+    std::erase(map.leaving_alive, id);
+    forget_swap(map, id);
+  }
+}
+
+Progress carry_on(const Layout& layout, const PodStatus& status,
+                  std::span<const ServerId> map_memories) {
   PodMap map = layout.map();
-  if (status.servers.size() != map.servers.size()) return map;
+  if (status.servers.size() != map.servers.size()) return {map};
 
   std::vector<bool> needed(map.servers.size());
   for (const ServerId id : map_memories) needed[id.value] = true;
-  bool may_have_last_copy = false;
-  bool is_any_stranded = false;
+  bool are_all_current = true;
+  bool holds_removals = false;
+  bool has_retired = false;
   std::vector<Load> loads = loads_of(map, layout);
   for (const GroupStatus& report : status.groups) {
     PodMap::Group& group = map.groups[report.id.value];
-    // A leader with an older map could yet choose a memory that is leaving, or take a set that
-    // relies on one.
+    // A leader with an older map could yet choose a memory that is leaving.
     const bool is_current = report.led && report.map_version >= map.version;
-    may_have_last_copy |= !is_current || report.stranded || report.has_unread_history;
-    is_any_stranded |= report.stranded.has_value();
+    are_all_current &= is_current;
+    holds_removals |= !is_current || report.stranded || report.has_unread_history;
+    has_retired |= is_current && report.has_retired;
     for (const ServerId id : removals_held_by(report, layout.map())) needed[id.value] = true;
     const auto has_arrived = [&](ServerId id) {
       return id.value < needed.size() && map.stays(id) && layout.cell_of(id) == group.goal;
@@ -88,10 +80,19 @@ PodMap carry_on(const Layout& layout, const PodStatus& status,
     for (const ServerId id : layout.servers_in(layout.cell_of(report.id))) needed[id.value] = true;
     for (const ServerId id : layout.servers_in(group.goal)) needed[id.value] = true;
   }
-  if (is_any_stranded) map.removal_ends = false;
-  if (!may_have_last_copy) end_removals(map, needed);
+  // A group seals by a map only once it has taken that map's lists into its log.
+  if (are_all_current && !map.old_lists.empty()) {
+    map.old_lists = {};
+    map.has_lists = true;
+  }
   if (map.has(Standing::kJoining) && !map.is_moving()) welcome(map, layout, status);
-  return map;
+  if (map != layout.map()) return {map};
+
+  std::vector<ServerId> removable = map.leaving();
+  std::erase_if(removable, [&](ServerId id) { return holds_removals || needed[id.value]; });
+  // Some sets cannot be changed while servers are retired, and any new map ends that.
+  if (removable.empty() && has_retired) ++map.version;
+  return {map, removable};
 }
 
 }  // namespace tenure::pod

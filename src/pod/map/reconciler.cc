@@ -2,12 +2,22 @@
 
 #include "base/check.h"
 #include "pod/map/changes.h"
+#include "pod/map/resharding.h"
 #include "pod/map/stamps.h"
 
 namespace tenure::pod {
 namespace {
 
 constexpr size_t kMostChangesWaiting = 64;
+
+constexpr char kOvertakenReason[] =
+    "what it changes has been changed by another call since this one was made, so this try did "
+    "nothing. Repeat it if it is still wanted";
+
+bool sets_lists(const Change& change) {
+  const auto* reshard = std::get_if<Reshard>(&change);
+  return reshard && !reshard->candidates.empty() && !reshard->only_check_from;
+}
 
 // As when the first try was made by the very process that it has dismissed.
 bool is_done_by_another_try(const ChangeCall& call, const PodMap& newest) {
@@ -42,42 +52,26 @@ void Reconciler::cancel(CallId id) {
   }
 }
 
-// A group that is just changing its leader is no reason to refuse, so it is given a while. So is
-// one that has yet to hear of the servers that are leaving already, or await their swaps, or
-// to hear whether another copy lives.
+// The groups have the last word on last copies. This look is so that a change which they would hold
+// up is refused before it has changed anything. A group that is just changing its leader is no
+// reason to refuse, so it is given a while. So is one that has yet to hear whether a copy lives.
 void Reconciler::look_at(const Pending& pending) {
-  const PodMap& map = context_.layout.map();
-  pending->leaving = map.leaving();
-  const uint64_t version = pending->leaving.empty() && map.swaps.empty() ? 0 : map.version;
   const Change& change = pending->call.change;
   const bool has_force = is_forced(change) && std::holds_alternative<Replace>(change);
-  const auto seen = [this, pending, version, has_force](PodStatus status) {
+  const auto seen = [this, pending, has_force](PodStatus status) {
     const bool all_can_tell = std::ranges::all_of(status.groups, [&](const GroupStatus& group) {
-      return group.led && group.map_version >= version &&
-             (has_force || !(group.has_unread_history || group.awaits_news_of_copy));
+      return group.led && (has_force || !(group.has_unread_history || group.awaits_news_of_copy));
     });
     if (context_.now() < pending->judge_by && !all_can_tell) return to_look_at_.push_back(pending);
-    // One that has no leader is judged as such.
-    const bool is_any_behind = std::ranges::any_of(status.groups, [&](const GroupStatus& group) {
-      return group.led && group.map_version < version;
-    });
-    pending->looked_by = is_any_behind ? 0 : version;
-    pending->is_out_of_sets = false;
     pending->status = std::move(status);
     begin(pending);
   };
-  const StatusRequest request{.leaving = servers_given_up(pending->call.change),
-                              .lists_sets = !std::holds_alternative<Remove>(pending->call.change)};
+  const StatusRequest request{.going = servers_given_up(change),
+                              .finds_highest_listed = std::holds_alternative<Add>(change)};
   if (!splitter_.status(call_ids_.next(), seen, request)) to_look_at_.push_back(pending);
 }
 
 void Reconciler::begin(const Pending& pending) {
-  pending->drop.entries.clear();
-  for (GroupStatus& group : pending->status.groups) {
-    for (auto& [shard, version, servers] : std::exchange(group.shrunk, {})) {
-      pending->drop.entries.push_back({shard, Epoch(0), version, std::move(servers)});
-    }
-  }
   MapLog::MapProposal proposal;
   proposal.amend = [this, pending](const Layout& newest, auto& health) {
     return judge(*pending, newest, health);
@@ -96,45 +90,71 @@ bool Reconciler::is_abandoned(const PendingChange& pending) const {
 Result<PodMap> Reconciler::judge(PendingChange& pending, const Layout& newest,
                                  const consensus::Health& map_log) const {
   using enum PendingChange::Hitch;
+  pending.hitch = kNone;
+  pending.judged_on = newest.map().version;
+  if (sets_lists(pending.call.change)) return judge_lists(pending, newest);
   Change change = pending.call.change;
   const PodStatus& status = pending.status;
-  pending.hitch = kNone;
   // To name a new machine shuts the old one out, which may yet turn out to have a last copy. So
   // that comes last, and with it the stamp, by which this call would overtake itself and its
   // repeats.
   auto* replace = std::get_if<Replace>(&change);
   pending.owes_machine = false;
-  if (replace && is_done_by_another_try(pending.call, newest.map())) return newest.map();
-  pending.owes_machine = replace && !replace->only_prepares &&
-                         !(pending.is_out_of_sets && newest.map().awaits_swap(replace->server));
+  if (replace && is_done_by_another_try(pending.call, newest.map())) {
+    pending.is_out_of_sets = true;
+    return newest.map();
+  }
+  pending.is_out_of_sets &= replace && newest.map().awaits_swap(replace->server);
+  pending.owes_machine = replace && !replace->only_prepares && !pending.is_out_of_sets;
   if (pending.owes_machine) replace->only_prepares = true;
-  pending.judged_on = newest.map().version;
   Result<PodMap> map = begin_change(newest, change, status);
   if (!map) return map;
+  const auto* reshard = std::get_if<Reshard>(&change);
+  if (reshard && reshard->only_check_from) return newest.map();
   // A leader that has just taken the log over does not know yet which memories are filled.
   if (auto spared = check_map_log(newest.map(), change, status, map_log); !spared) {
     pending.hitch = kTooSoon;
     return tl::unexpected(spared.error());
   }
-  if (map->swaps.size() > newest.map().swaps.size()) {
-    pending.awaits_swap_from = newest.map().version + 1;
-  } else if (!map->swaps.empty() && pending.awaits_swap_from == 0) {
-    pending.awaits_swap_from = newest.map().version;
-  }
   if (*map == newest.map()) return map;
   if (is_late(pending, newest.map())) {
     pending.hitch = kOvertaken;
-    return fail(
-        "what it changes has been changed by another call since this one was made, so this try "
-        "did nothing. Repeat it if it is still wanted");
+    return fail("{}", kOvertakenReason);
   }
-  if (!servers_given_up(change).empty() &&
-      !std::ranges::includes(pending.leaving, newest.map().leaving())) {
+  // The other change may be just about to end.
+  if (auto alone = check_alone(newest.map(), change, status); !alone) {
     pending.hitch = kTooSoon;
-    return fail("another removal has just begun; repeat this change");
+    return tl::unexpected(alone.error());
   }
   if (pending.owes_machine) return map;
   stamp_change(*map, newest.shape().pod, change, context_.clock.time());
+  return map;
+}
+
+// Lists take two maps. The first only stamps their shards, and its version is their ticket. The
+// second follows the groups' decisions, so that new shards are born with their lists.
+Result<PodMap> Reconciler::judge_lists(PendingChange& pending, const Layout& newest) const {
+  using enum PendingChange::Hitch;
+  const Change& change = pending.call.change;
+  PodMap map = newest.map();
+  if (pending.has_set_lists) {
+    // A group that has sealed by the version that the caller is told has thus applied the lists.
+    ++map.version;
+    return add_shards(map, newest, std::get<Reshard>(change)).map([&] { return map; });
+  }
+  if (auto accepted = begin_change(newest, change, {}); !accepted) return accepted;
+  if (is_late(pending, map)) {
+    pending.hitch = kOvertaken;
+    return fail("{}", kOvertakenReason);
+  }
+  if (!map.old_lists.empty()) {
+    pending.hitch = kTooSoon;
+    return fail(
+        "the groups are still copying the lists of an earlier release. Try again once each has a "
+        "leader; `tenure doctor` names any that has none");
+  }
+  map.has_lists = true;
+  stamp_change(map, newest.shape().pod, change, context_.clock.time());
   return map;
 }
 
@@ -160,16 +180,16 @@ void Reconciler::conclude(const Pending& pending, Changed changed) {
     changed.map_version = pending->judged_on;
     changed.overtaken = true;
   }
-  if (changed.verdict == Changed::Verdict::kDecided && !pending->drop.entries.empty()) {
-    return drop_from_sets(pending, std::move(changed));
+  if (changed.verdict != Changed::Verdict::kDecided) return finish(pending, std::move(changed));
+  const Change& change = pending->call.change;
+  if (sets_lists(change) && !pending->has_set_lists) return set_lists(pending, changed.map_version);
+  if (std::holds_alternative<Replace>(change) && !pending->is_out_of_sets) {
+    return evict(pending, std::move(changed));
   }
-  if (changed.verdict == Changed::Verdict::kDecided && may_be_in_a_set(*pending)) {
-    return look_at_sets_again(pending);
-  }
-  if (changed.verdict == Changed::Verdict::kDecided && pending->owes_machine) {
-    pending->has_begun = pending->is_out_of_sets = true;
-    return begin(pending);
-  }
+  finish(pending, std::move(changed));
+}
+
+void Reconciler::finish(const Pending& pending, Changed changed) {
   if (changed.verdict == Changed::Verdict::kRefused && pending->has_begun) {
     changed.verdict = Changed::Verdict::kUnavailable;
   }
@@ -177,35 +197,47 @@ void Reconciler::conclude(const Pending& pending, Changed changed) {
   pending->done(std::move(changed));
 }
 
-// A blank machine must not pass for a copy in sync, so a replacement is not decided before this.
-// Each set is changed at the version that was judged. If it has another, all is judged again.
-void Reconciler::drop_from_sets(const Pending& pending, Changed decided) {
+void Reconciler::set_lists(const Pending& pending, uint64_t ticket) {
   pending->has_begun = true;
-  const auto answered = [=, this, decided = std::move(decided)](const SetAnswers& answers) {
-    const auto dropped =
-        std::ranges::count(answers, ownership::SetVerdict::kDecided, &SetAnswer::verdict);
-    dropped == std::ssize(answers) ? conclude(pending, decided) : look_at_sets_again(pending);
+  const auto ruled = [this, pending](const Ruling& ruling) {
+    pending->has_set_lists = ruling.verdict == Ruling::Verdict::kDecided;
+    if (pending->has_set_lists) return begin(pending);
+    finish(pending,
+           {Changed::Verdict::kUnavailable,
+            fmt::format("{}, so only some of the lists may have been set", ruling.reason)});
   };
-  const SetCandidatesCall drop = std::exchange(pending->drop, {});
-  if (is_abandoned(*pending) || !splitter_.set_candidates(call_ids_.next(), drop, answered)) {
-    look_at_sets_again(pending);
+  const std::shared_ptr<const ownership::Lists> lists(
+      pending, &std::get<Reshard>(pending->call.change).candidates);
+  if (is_abandoned(*pending)) return ruled({.reason = "its time was up"});
+  if (auto accepted = splitter_.set_lists(call_ids_.next(), ticket, lists, ruled); !accepted) {
+    ruled({.reason = accepted.error().message});
   }
 }
 
-// Until a leader has the map that awaits the swap, it lets a set gain the server.
-bool Reconciler::may_be_in_a_set(const PendingChange& pending) const {
-  const auto* replace = std::get_if<Replace>(&pending.call.change);
-  const bool is_waived = replace && replace->force && context_.now() >= pending.judge_by;
-  return replace && !is_waived && pending.looked_by < pending.awaits_swap_from;
-}
-
-void Reconciler::look_at_sets_again(const Pending& pending) {
+// A blank machine must not pass for a copy in sync, so a replacement is not decided before this.
+void Reconciler::evict(const Pending& pending, Changed decided) {
   pending->has_begun = true;
-  if (context_.now() < pending->judge_by) return to_look_at_.push_back(pending);
-  conclude(pending,
+  const Replace& replace = std::get<Replace>(pending->call.change);
+  const DepartureRequest request{decided.map_version, {}, replace.server, replace.force};
+  const auto ruled = [this, pending, force = replace.force,
+                      decided = std::move(decided)](const Ruling& ruling) {
+    using enum Ruling::Verdict;
+    pending->is_out_of_sets =
+        ruling.verdict == kDecided || (force && ruling.verdict == kUnanswered);
+    if (pending->is_out_of_sets) {
+      return pending->owes_machine ? begin(pending) : finish(pending, decided);
+    }
+    if (context_.now() < pending->judge_by) return to_look_at_.push_back(pending);
+    finish(pending,
            {Changed::Verdict::kUnavailable,
-            "the server may still be in some set of copies in sync, so no blank machine may "
-            "take its place yet. Drain it, and try again"});
+            fmt::format("the server may still be in some set of copies in sync, since {}. No "
+                        "blank machine may take its place yet. Drain it, and try again",
+                        ruling.reason)});
+  };
+  if (is_abandoned(*pending)) return ruled({Ruling::Verdict::kRefused, "its time was up"});
+  if (auto accepted = splitter_.let_go(call_ids_.next(), request, ruled); !accepted) {
+    ruled({Ruling::Verdict::kRefused, accepted.error().message});
+  }
 }
 
 // What is read just after a stall may have lain in a socket for all of it.
@@ -219,7 +251,9 @@ void Reconciler::note_stall() {
 
 void Reconciler::beat(bool leads_cell, const memory::HostInfo& own_memory) {
   note_stall();
-  for (const Pending& pending : std::exchange(to_look_at_, {})) look_at(pending);
+  for (const Pending& pending : std::exchange(to_look_at_, {})) {
+    needs_status(pending->call.change) ? look_at(pending) : begin(pending);
+  }
   is_first_ = leads_cell && ring_.proxy_for(CellId(0)) == context_.self;
   const bool stands_in = stand_in_.beat(map_replica_watch_.status());
   map_replica_watch_.beat(is_first_ || stands_in, own_memory);
@@ -227,14 +261,14 @@ void Reconciler::beat(bool leads_cell, const memory::HostInfo& own_memory) {
   if (!(leads_cell || stands_in) || busy_ || context_.now() < look_after_) return;
 
   const std::vector<ServerId> lost_spares = map_replica_watch_.take_lost_spares();
-  const bool has_work = context_.layout.is_in_flux();
+  const bool has_work = context_.layout.is_in_flux() || !context_.layout.map().old_lists.empty();
   const bool spreads = is_time_to_spread();
   if (lost_spares.empty() && !spreads && !(has_work && leads_cell && is_in_charge())) return;
   busy_ = true;
   const auto seen = [=, this](PodStatus status) {
     carry_on_with(std::move(status), lost_spares, spreads, leads_cell && is_in_charge());
   };
-  if (!splitter_.status(call_ids_.next(), seen, {context_.layout.map().leaving()})) busy_ = false;
+  if (!splitter_.status(call_ids_.next(), seen)) busy_ = false;
 }
 
 // A new machine ends the wait for it by itself. One that an older release has put in a server's
@@ -284,22 +318,49 @@ bool Reconciler::is_in_charge() const {
 void Reconciler::carry_on_with(PodStatus status, std::vector<ServerId> lost_spares, bool spreads,
                                bool is_in_charge) {
   TENURE_CHECK(busy_);
-  const auto rest = [this](const Changed& = {}) {
-    busy_ = false;
-    look_after_ = context_.now() + context_.tuning.timeout;
-  };
-  const auto amend = [status = std::move(status), lost_spares = std::move(lost_spares), spreads,
-                      is_in_charge, seen = context_.layout.map().version](
+  const uint64_t seen = context_.layout.map().version;
+  const auto removable = std::make_shared<std::vector<ServerId>>();
+  const auto amend = [=, status = std::move(status), lost_spares = std::move(lost_spares)](
                          const Layout& newest, const consensus::Health& health) {
+    removable->clear();
     if (newest.map().version != seen) return newest.map();
-    PodMap map = is_in_charge ? carry_on(newest, status, health.memories) : newest.map();
+    Progress progress =
+        is_in_charge ? carry_on(newest, status, health.memories) : Progress{newest.map()};
+    PodMap& map = progress.map;
     replace_map_replicas(map, lost_spares, status, health.memories);
     if (spreads)
       spread_map_replicas(map, health.memories, [&](ServerId id) { return works(id, status); });
+    *removable = std::move(progress.removable);
     return map;
   };
-  if (amend(context_.layout, {}) == context_.layout.map()) return rest();
-  log_.propose({amend, rest});
+  if (amend(context_.layout, {}) == context_.layout.map() && removable->empty()) return rest();
+  // Only its leader knows which memories the map's log needs, so that is led even to decide
+  // nothing.
+  log_.propose({amend, [=, this](const Changed& changed) {
+                  const bool is_as_seen =
+                      changed.verdict == Changed::Verdict::kDecided && changed.map_version == seen;
+                  is_as_seen && !removable->empty() ? retire(*removable, seen) : rest();
+                }});
+}
+
+// A retirement lasts until the next map, so only that map may remove the servers. If a group
+// refuses, the next look at the status shows the others' retirements, and ends them.
+void Reconciler::retire(std::vector<ServerId> servers, uint64_t map_version) {
+  const auto remove = [=](const Layout& newest, const consensus::Health&) {
+    PodMap map = newest.map();
+    if (map.version == map_version) remove_servers(map, servers);
+    return map;
+  };
+  const auto ruled = [=, this](const Ruling& ruling) {
+    if (ruling.verdict != Ruling::Verdict::kDecided) return rest();
+    log_.propose({remove, [this](const Changed&) { rest(); }});
+  };
+  if (!splitter_.let_go(call_ids_.next(), {map_version, std::move(servers)}, ruled)) rest();
+}
+
+void Reconciler::rest() {
+  busy_ = false;
+  look_after_ = context_.now() + context_.tuning.timeout;
 }
 
 }  // namespace tenure::pod

@@ -39,17 +39,14 @@ class Reconciler {
     Instant judge_by;
     WallTime arrived_at;
     bool is_cancelled = false;
-    PodStatus status;               // By which it is judged, if it needs one.
-    std::vector<ServerId> leaving;  // When the status was asked for.
+    PodStatus status;  // By which it is judged, if it needs one.
     // Why it was last refused, if not for its own sake.
     enum class Hitch { kNone, kOvertaken, kTooSoon } hitch{};
     uint64_t judged_on = 0;
-    SetCandidatesCall drop;  // Takes a server that is replaced out of the sets, as of that status.
-    uint64_t looked_by = 0;  // The version of the map by which the groups had to give that status.
-    uint64_t awaits_swap_from = 0;  // One by which no set gains that server. 0: there is none.
-    bool is_out_of_sets = false;    // That server is, and can join none.
-    bool owes_machine = false;      // The map that was proposed has left it its old one.
-    bool has_begun = false;         // So it can no longer be said that nothing has changed.
+    bool is_out_of_sets = false;  // The server that is replaced is, and can join none.
+    bool owes_machine = false;    // The map that was proposed has left it its old one.
+    bool has_set_lists = false;   // Every group has decided those of the change.
+    bool has_begun = false;       // So it can no longer be said that nothing has changed.
   };
   using Pending = std::shared_ptr<PendingChange>;
 
@@ -60,15 +57,18 @@ class Reconciler {
                        const consensus::Health& map_log) const;
   bool is_late(const PendingChange& pending, const PodMap& newest) const;
   void conclude(const Pending& pending, Changed changed);
-  void drop_from_sets(const Pending& pending, Changed decided);
-  bool may_be_in_a_set(const PendingChange& pending) const;
-  void look_at_sets_again(const Pending& pending);
+  Result<PodMap> judge_lists(PendingChange& pending, const Layout& newest) const;
+  void set_lists(const Pending& pending, uint64_t ticket);
+  void evict(const Pending& pending, Changed decided);
+  void finish(const Pending& pending, Changed changed);
   void note_stall();
   void announce_machine();
   bool is_time_to_spread();
   bool is_in_charge() const;
   void carry_on_with(PodStatus status, std::vector<ServerId> lost_spares, bool spreads,
                      bool is_in_charge);
+  void retire(std::vector<ServerId> servers, uint64_t map_version);
+  void rest();
 
   const Context& context_;
   const Membership& membership_;

@@ -30,8 +30,8 @@ struct Subjects {
     }
   }
   void operator()(const Reshard& reshard) {
-    for (const ownership::Choice& choice : reshard.candidates) {
-      stamps.set(kStampsOfAKind + choice.shard % kStampsOfAKind);
+    for (const uint32_t shard : reshard.candidates.keys) {
+      stamps.set(kStampsOfAKind + shard % kStampsOfAKind);
     }
   }
 

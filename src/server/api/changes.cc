@@ -1,7 +1,6 @@
 #include "server/api/changes.h"
 
-#include <map>
-#include <set>
+#include <absl/container/flat_hash_map.h>
 
 namespace tenure::server {
 namespace {
@@ -62,18 +61,20 @@ Result<pod::Change> to_change(const Request::Replace& request, const Backend& ba
 
 Result<pod::Change> to_change(const Request::Shards& request) {
   pod::Reshard reshard{request.total()};
-  std::map<uint32_t, const Request::Choice*> first_choices;
+  if (request.has_only_check_from()) reshard.only_check_from = request.only_check_from();
+  absl::flat_hash_map<uint32_t, const Request::Choice*> first_choices;
+  first_choices.reserve(request.candidates_size());
   for (const Request::Choice& choice : request.candidates()) {
     const Request::Choice* first = first_choices.emplace(choice.shard(), &choice).first->second;
     if (!std::ranges::equal(first->servers(), choice.servers())) {
       return fail("shard {} is given two lists of candidates", choice.shard());
     }
-    std::set<uint32_t> named;
-    for (const uint32_t server : choice.servers()) {
-      if (named.insert(server).second) continue;
-      return fail("the candidates of shard {} name server {} twice", choice.shard(), server);
+    std::vector<ServerId> servers = ids_of(choice.servers());
+    reshard.candidates.add(choice.shard(), servers);
+    std::ranges::sort(servers);
+    if (const auto twice = std::ranges::adjacent_find(servers); twice != servers.end()) {
+      return fail("the candidates of shard {} name server {} twice", choice.shard(), *twice);
     }
-    reshard.candidates.push_back({choice.shard(), ids_of(choice.servers())});
   }
   return reshard;
 }

@@ -1,0 +1,82 @@
+#include "cli/shard_lists.h"
+
+#include <absl/strings/ascii.h>
+
+#include <fstream>
+#include <numeric>
+#include <set>
+
+#include "cli/remote/text.h"
+
+namespace tenure::cli {
+namespace {
+
+using ownership::Lists;
+
+// They are all held in RAM, and a mistyped range must not take all of it.
+constexpr uint32_t kMostListsInCommand = 1 << 24;
+
+Result<> add_line(Lists& lists, const std::string& text) {
+  const auto trim = [](const std::string& part) {
+    return std::string(absl::StripAsciiWhitespace(part));
+  };
+  const size_t equals = text.find('=');
+  if (equals == text.npos) return fail("write {:?} as SHARDS=SERVERS, such as 0-99=3,7,11", text);
+  const std::string list = trim(text.substr(equals + 1));
+  const auto shards = parse_ranges(trim(text.substr(0, equals)), kMostListsInCommand);
+  const auto servers =
+      list == "any" ? std::vector<uint32_t>() : parse_ranges(list, ownership::kMaxCandidates);
+  if (!shards || !servers) return tl::unexpected(shards ? servers.error() : shards.error());
+  if (std::set(servers->begin(), servers->end()).size() < servers->size()) {
+    return fail("{:?} names a server twice", text);
+  }
+  if (lists.size() + shards->size() > kMostListsInCommand) {
+    return fail("one command sets at most {} lists; give the rest to another", kMostListsInCommand);
+  }
+  const std::vector<ServerId> ids(servers->begin(), servers->end());
+  for (const uint32_t shard : *shards) lists.add(shard, ids);
+  return {};
+}
+
+Result<> add_file(Lists& lists, const std::string& file) {
+  std::ifstream in(file);
+  std::string line;
+  for (size_t number = 1; std::getline(in, line); ++number) {
+    line.resize(std::min(line.size(), line.find('#')));
+    if (absl::StripAsciiWhitespace(line).empty()) continue;
+    if (auto added = add_line(lists, line); !added) {
+      return fail("{}:{}: {}", file, number, added.error());
+    }
+  }
+  if (!in.eof()) return fail("cannot read {}", file);
+  return {};
+}
+
+Result<Lists> in_order(const Lists& lists) {
+  std::vector<uint32_t> places(lists.size());
+  std::iota(places.begin(), places.end(), 0);
+  std::ranges::sort(places, {}, [&](uint32_t place) { return lists.keys[place]; });
+  Lists sorted;
+  for (const uint32_t place : places) {
+    const uint32_t shard = lists.keys[place];
+    if (sorted.empty() || sorted.keys.back() != shard) {
+      sorted.add(shard, lists.at(place));
+    } else if (!std::ranges::equal(sorted.at(sorted.size() - 1), lists.at(place))) {
+      return fail("shard {} is given two lists of candidates", shard);
+    }
+  }
+  return sorted;
+}
+
+}  // namespace
+
+Result<Lists> read_shard_lists(const std::string& file, std::span<const std::string> arguments) {
+  Lists lists;
+  Result<> read = file.empty() ? Result<>() : add_file(lists, file);
+  for (const std::string& argument : arguments) {
+    read = read.and_then([&] { return add_line(lists, argument); });
+  }
+  return read.and_then([&] { return in_order(lists); });
+}
+
+}  // namespace tenure::cli

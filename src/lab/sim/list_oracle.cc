@@ -1,0 +1,79 @@
+#include "lab/sim/list_oracle.h"
+
+#include <algorithm>
+
+namespace tenure::sim {
+namespace {
+
+ListOracle::List as_list(std::span<const ServerId> servers) {
+  return {servers.begin(), servers.end()};
+}
+
+}  // namespace
+
+void ListOracle::asked(const ownership::Lists& by_shard) {
+  for (size_t place = 0; place < by_shard.size(); ++place) {
+    asked_.emplace(by_shard.keys[place], as_list(by_shard.at(place)));
+  }
+}
+
+void ListOracle::decided(GroupId group, const ownership::NewLists& record) {
+  for (size_t place = 0; place < record.lists.size(); ++place) {
+    const uint32_t shard = harness_.layout.shard_at(group, record.lists.keys[place]);
+    const List list = as_list(record.lists.at(place));
+    Shard& known = shards_[shard];
+    if (!asked_.contains({shard, list})) {
+      harness_.fail("candidates", "shard {} was given the list {}, which nobody asked for", shard,
+                    fmt::join(list, ","));
+    } else if (record.ticket < known.ticket) {
+      harness_.fail("candidates", "shard {} was given the list of change {} after that of {}",
+                    shard, record.ticket, known.ticket);
+    }
+    harness_.count("lists decided");
+    // Of two lists for a shard in one change, the first holds.
+    if (std::exchange(known.ticket, record.ticket) == record.ticket) continue;
+    known.history.push_back(known.list.emplace(list));
+  }
+}
+
+void ListOracle::check(uint32_t shard, const ownership::Table& checkpoint, bool restarts_log) {
+  using Source = ownership::CandidateStore::Source;
+  const uint32_t index = harness_.layout.index_of_shard(shard);
+  const Source source = checkpoint.chosen().source_of(index);
+  if (source == Source::kSet) return;
+  std::optional<List> kept;
+  if (source == Source::kList) kept = as_list(checkpoint.chosen().servers_of(index));
+  if (!kept && !shards_.contains(shard)) return;
+
+  Shard& known = shards_[shard];
+  if (restarts_log) known.ticket = 0;
+  if (kept == known.list) return;
+  if (!restarts_log) {
+    harness_.fail("agreement", "a checkpoint has another list for shard {} than the log", shard);
+  } else if (kept && !std::ranges::count(known.history, *kept)) {
+    harness_.fail("recovery", "shard {} resumes with a list that it never had", shard);
+  } else if (index < checkpoint.values().size() && !checkpoint.is_withheld(index) &&
+             !harness_.map_was_restarted) {
+    harness_.fail("recovery", "shard {} resumes with an older list, and is not withheld", shard);
+  }
+  harness_.count("lists that a recovery took back");
+  known.list = kept;
+}
+
+const ListOracle::List* ListOracle::list_of(uint32_t shard) const {
+  const auto found = shards_.find(shard);
+  return found != shards_.end() && found->second.list ? &*found->second.list : nullptr;
+}
+
+size_t ListOracle::count_of(uint32_t shard) const {
+  const auto found = shards_.find(shard);
+  return found == shards_.end() ? 0 : found->second.history.size();
+}
+
+std::vector<uint32_t> ListOracle::shards() const {
+  std::vector<uint32_t> all;
+  for (const auto& [shard, known] : shards_) all.push_back(shard);
+  return all;
+}
+
+}  // namespace tenure::sim

@@ -1,0 +1,97 @@
+#include "lab/sim/roster_oracle.h"
+
+#include <algorithm>
+
+#include "base/overloaded.h"
+
+namespace tenure::sim {
+
+using ownership::Roster;
+
+void RosterOracle::decided(const ownership::Change& change, uint32_t shards, const Proposal& by) {
+  const Overloaded take{[&](const Roster& next) {
+                          check_removals(next, shards);
+                          roster_ = next;
+                        },
+                        [&](const ownership::Retirement& retirement) {
+                          harness_.count("retirements");
+                          roster_.retire(retirement.servers);
+                        },
+                        [&](ownership::Eviction eviction) { evict(eviction.server, shards, by); },
+                        [&](const std::vector<ownership::NewSet>& sets) {
+                          for (const ownership::NewSet& set : sets) {
+                            check_gains(set);
+                            beyond_doubt_.insert(set.index);
+                          }
+                        },
+                        [&](const ownership::EndedDoubts& ended) {
+                          beyond_doubt_.insert(ended.indexes.begin(), ended.indexes.end());
+                        },
+                        [](const auto&) {}};
+  std::visit(take, change);
+}
+
+void RosterOracle::check_removals(const Roster& next, uint32_t shards) {
+  const auto is_removed = [&](ServerId id) { return next.is_removed(id); };
+  const auto goes_now = [&](ServerId id) {
+    return id.value < next.servers && is_removed(id) && !roster_.is_removed(id);
+  };
+  for (uint32_t index = 0; index < shards; ++index) {
+    const uint32_t shard = harness_.layout.shard_at(group_, index);
+    const auto candidates = sets_.candidates_of(shard);
+    if (std::ranges::none_of(candidates, goes_now) || !std::ranges::all_of(candidates, is_removed))
+      continue;
+    harness_.fail("last copy", "shard {} has only {}, and pod map {} has removed them", shard,
+                  fmt::join(candidates, ","), next.map_version);
+  }
+}
+
+void RosterOracle::check_gains(const ownership::NewSet& set) {
+  const uint32_t shard = harness_.layout.shard_at(group_, set.index);
+  const ownership::ServerList before = sets_.set_of(shard).servers;
+  for (const ServerId id : set.servers) {
+    if (std::ranges::count(before, id) || !(roster_.is_removed(id) || roster_.of(id).awaits_swap))
+      continue;
+    harness_.fail("candidates", "the set of shard {} gained {}, which is removed or being replaced",
+                  shard, id);
+  }
+}
+
+void RosterOracle::evict(ServerId server, uint32_t shards, const Proposal& by) {
+  harness_.count("evictions");
+  if (!roster_.of(server).awaits_swap) {
+    return harness_.fail("candidates", "server {} was evicted while no swap was awaited", server);
+  }
+  for (uint32_t index = 0; index < shards; ++index) {
+    const uint32_t shard = harness_.layout.shard_at(group_, index);
+    ownership::ServerList rest = sets_.set_of(shard).servers;
+    const auto gone = std::ranges::find(rest, server);
+    if (gone == rest.end() || is_in_doubt(index)) continue;
+    rest.erase(gone);
+    if (std::ranges::none_of(rest, [&](ServerId id) { return roster_.stays(id); })) continue;
+    sets_.decided(shard, rest, by, [](ServerId, Epoch) { return false; });
+  }
+}
+
+void RosterOracle::check(const ownership::Table& checkpoint, bool restarts_log) {
+  const Roster& kept = checkpoint.roster();
+  if (!restarts_log) {
+    if (kept == roster_) return;
+    return harness_.fail("agreement", "a checkpoint of group {} has another roster than the log",
+                         group_);
+  }
+  for (const Roster::Entry& entry : roster_.exceptions) {
+    // A restart of the map may have forgotten the removal itself.
+    if (!roster_.is_removed(entry.server) || kept.is_removed(entry.server) ||
+        harness_.map_was_restarted) {
+      continue;
+    }
+    harness_.fail("recovery", "group {} resumes with server {}, which had been removed", group_,
+                  entry.server);
+  }
+  roster_ = kept;
+  has_had_loss_ = true;
+  beyond_doubt_.clear();
+}
+
+}  // namespace tenure::sim

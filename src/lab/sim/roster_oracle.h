@@ -1,0 +1,36 @@
+#pragma once
+
+#include "lab/sim/set_oracle.h"
+
+namespace tenure::sim {
+
+// The Auditor's record of how servers stand in one group's log. It fails the run if a server is
+// removed with a shard's last copy, or if a set gains a server that it must not.
+class RosterOracle {
+ public:
+  RosterOracle(Harness& harness, SetOracle& sets, GroupId group)
+      : harness_(harness), sets_(sets), group_(group) {}
+
+  const ownership::Roster& roster() const { return roster_; }
+
+  // For every record, before the sets have taken it. The group has so many shards by then.
+  void decided(const ownership::Change& change, uint32_t shards, const Proposal& by);
+  // A checkpoint has the roster of the log. One that restarts the log brings no removed server
+  // back.
+  void check(const ownership::Table& checkpoint, bool restarts_log);
+
+ private:
+  void check_removals(const ownership::Roster& next, uint32_t shards);
+  void check_gains(const ownership::NewSet& set);
+  void evict(ServerId server, uint32_t shards, const Proposal& by);
+  bool is_in_doubt(uint32_t index) const { return has_had_loss_ && !beyond_doubt_.contains(index); }
+
+  Harness& harness_;
+  SetOracle& sets_;
+  GroupId group_;
+  ownership::Roster roster_;
+  bool has_had_loss_ = false;
+  std::set<uint32_t> beyond_doubt_;  // By index.
+};
+
+}  // namespace tenure::sim

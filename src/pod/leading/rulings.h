@@ -1,0 +1,39 @@
+// A leader's part in operators' changes of lists and of servers. It judges each request by its log,
+// while no record is in flight, and so in order with every change of a set.
+#pragma once
+
+#include "ownership/last_copies.h"
+#include "pod/core/messages.h"
+#include "pod/layout.h"
+
+namespace tenure::pod {
+
+// The answer, or else the record that must be decided before the request is judged again.
+using Judgement = std::variant<Ruling, ownership::Change>;
+
+class Rulings {
+ public:
+  Rulings(const Layout& layout, GroupId group, const ownership::Table& table)
+      : layout_(layout), group_(group), table_(table) {}
+
+  // For both, the log must have followed the map that the request names. `lives` are by server.
+  Judgement judge(const ListsRequest& request) const;
+  Judgement judge(const DepartureRequest& request, std::span<const Life> lives) const;
+
+  // Tells what would stand in the way of a removal or a replacement, before it begins or ends.
+  void report(const StatusRequest& request, std::span<const Life> lives, GroupStatus& status) const;
+
+ private:
+  Judgement judge_removal(const DepartureRequest& request, std::span<const Life> lives) const;
+  Judgement judge_replacement(const DepartureRequest& request, std::span<const Life> lives) const;
+  ownership::LastCopies last_copies(std::span<const ServerId> going,
+                                    std::span<const Life> lives) const;
+  std::optional<Listing> highest_listed() const;
+  std::optional<uint32_t> shard_at(std::optional<uint32_t> index) const;
+
+  const Layout& layout_;
+  const GroupId group_;
+  const ownership::Table& table_;
+};
+
+}  // namespace tenure::pod

@@ -1,0 +1,17 @@
+// The pod map's part in adding shards and setting their lists. The lists themselves go to the
+// groups' logs, between two maps: see docs/pod-map.md.
+#pragma once
+
+#include "pod/calls.h"
+#include "pod/layout.h"
+
+namespace tenure::pod {
+
+// Whether the whole input makes sense by this map.
+Result<> check_reshard(const Layout& layout, const Reshard& reshard);
+
+// Raises the number of shards in `map`, which is that of the layout, unless a new shard would have
+// no candidate that stays.
+Result<> add_shards(PodMap& map, const Layout& layout, const Reshard& reshard);
+
+}  // namespace tenure::pod

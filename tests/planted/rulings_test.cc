@@ -1,0 +1,60 @@
+// Random changes seldom fall between the steps of another, so scripts set these scenes.
+
+#include "base/planted.h"
+#include "sim/last_copy_scripts.h"
+#include "sim/list_scripts.h"
+
+namespace tenure::sim {
+namespace {
+
+template <typename Scene>
+class PlantedIn : public Scene {
+ protected:
+  std::string failed_check() {
+    return this->harness().failure() ? this->harness().failure()->check : "";
+  }
+  void TearDown() override { planted_bug = Bug::kNone; }
+};
+
+using PlantedLists = PlantedIn<Lists>;
+using PlantedLostList = PlantedIn<LostList>;
+using PlantedLastStep = PlantedIn<LastStep>;
+using PlantedReplacement = PlantedIn<ReplacedServer>;
+
+TEST_F(PlantedLists, LateListWinsIsCaught) {
+  planted_bug = Bug::kLateListWins;
+  send_a_list_late();
+  EXPECT_EQ(failed_check(), "candidates");
+}
+
+TEST_F(PlantedLostList, ResumeWithOldListsIsCaught) {
+  planted_bug = Bug::kResumeWithOldLists;
+  lose_a_list();
+  EXPECT_EQ(failed_check(), "recovery");
+}
+
+TEST_F(PlantedLastStep, RetireLastCopyIsCaught) {
+  planted_bug = Bug::kRetireLastCopy;
+  keep_only_x_just_before_the_last_step();
+  run_for(1s);
+  EXPECT_EQ(failed_check(), "last copy");
+}
+
+TEST_F(PlantedLastStep, SetDespiteRetirementIsCaught) {
+  planted_bug = Bug::kSetDespiteRetirement;
+  reach_last_step();
+  ask_to_keep_only_x();
+  run_for(1s);
+  EXPECT_EQ(failed_check(), "last copy");
+}
+
+TEST_F(PlantedReplacement, SetGainsReplacedIsCaught) {
+  planted_bug = Bug::kSetGainsReplaced;
+  replace_x();
+  simulation_->primaries.set(pod().processes[0], std::nullopt, {kShard, Epoch(0), 2, {y_, x_}});
+  run_for(1s);
+  EXPECT_EQ(failed_check(), "candidates");
+}
+
+}  // namespace
+}  // namespace tenure::sim

@@ -1,0 +1,116 @@
+#include "pod/map_records.h"
+
+#include <gmock/gmock.h>
+
+#include "pod/shapes.h"
+
+namespace tenure::pod {
+namespace {
+
+using testing::ElementsAre;
+
+class MapRecords : public testing::Test {
+ protected:
+  static constexpr GroupId kGroup{1};
+
+  void change_map(const std::function<void(PodMap&)>& change) {
+    PodMap map = layout.map();
+    change(map);
+    ++map.version;
+    layout = layout.with(map).value();
+  }
+  // As a map of format 2 had it, for the shard with index 2, and for one of another group.
+  void list_in_map(ServerId server) {
+    change_map([&](PodMap& map) {
+      map.old_lists = {{2, {ServerId(7)}}, {layout.shard_at(kGroup, 2), {server}}};
+    });
+  }
+  bool write_one(const Layout& by) {
+    const auto record = next_record_from(by, kGroup, table);
+    return record && table.apply(encode(*record)) && table.restore(table.snapshot());
+  }
+  void follow(const Layout& by) {
+    for (int records = 0; write_one(by); ++records) ASSERT_LT(records, 10);
+  }
+
+  Layout layout = Layout::make(shape_of(8)).value();
+  ownership::Table table{layout.shards_in(kGroup)};
+};
+
+TEST_F(MapRecords, APodThatHasNeverChangedNeedsNone) {
+  EXPECT_FALSE(next_record_from(layout, kGroup, table));
+  EXPECT_FALSE(lacks_old_lists(layout, table));
+}
+
+TEST_F(MapRecords, AnOldMapsListsComeBeforeAnythingElse) {
+  list_in_map(ServerId(3));
+  EXPECT_TRUE(lacks_old_lists(layout, table));
+  ASSERT_TRUE(write_one(layout));
+  EXPECT_THAT(table.chosen().servers_of(2), ElementsAre(ServerId(3)));
+  EXPECT_TRUE(table.chosen().servers_of(0).empty());
+  EXPECT_TRUE(lacks_old_lists(layout, table)) << "only the roster shows that they are all there";
+  follow(layout);
+  EXPECT_FALSE(lacks_old_lists(layout, table));
+  change_map([](PodMap& map) { map.old_lists = {}; });
+  follow(layout);
+  EXPECT_THAT(table.chosen().servers_of(2), ElementsAre(ServerId(3)));
+}
+
+TEST_F(MapRecords, ALogOfFormat2WaitsForTheMapThatItNames) {
+  list_in_map(ServerId(3));
+  table.apply(ownership::Change(ownership::OldMapRecord{2}));
+  EXPECT_FALSE(next_record_from(layout, kGroup, table));
+  EXPECT_TRUE(lacks_old_lists(layout, table));
+  list_in_map(ServerId(4));
+  follow(layout);
+  EXPECT_FALSE(lacks_old_lists(layout, table));
+  EXPECT_THAT(table.chosen().servers_of(2), ElementsAre(ServerId(4)));
+}
+
+TEST_F(MapRecords, TheNewerOfTwoOldMapsHoldsWhicheverLeaderComesFirst) {
+  list_in_map(ServerId(3));
+  const Layout older = layout;
+  list_in_map(ServerId(4));
+  for (const auto& [first, second] : {std::pair(older, layout), {layout, older}}) {
+    table = ownership::Table(layout.shards_in(kGroup));
+    ASSERT_TRUE(write_one(first));
+    follow(second);
+    follow(first);
+    EXPECT_THAT(table.chosen().servers_of(2), ElementsAre(ServerId(4)));
+  }
+}
+
+TEST_F(MapRecords, AnOldMapsListTakesNoSetsPlace) {
+  table.apply(ownership::Change(std::vector<ownership::NewSet>{{2, {ServerId(5)}}}));
+  list_in_map(ServerId(3));
+  follow(layout);
+  EXPECT_THAT(table.chosen().servers_of(2), ElementsAre(ServerId(5)));
+}
+
+TEST_F(MapRecords, ALossBringsBackNoRemovedServerAndForgetsNoShardOrRetirement) {
+  change_map([](PodMap& map) {
+    map.shards += 800;
+    map.servers[3].standing = Standing::kRemoved;
+    map.servers[4].standing = Standing::kLeaving;
+    std::erase(map.map_replicas, ServerId(3));
+  });
+  write_off(layout, kGroup, table, Epoch(70));
+  ASSERT_TRUE(table.restore(table.snapshot()));
+  EXPECT_TRUE(table.roster().is_removed(ServerId(3)));
+  EXPECT_TRUE(table.roster().of(ServerId(4)).is_retired);
+  EXPECT_EQ(table.values().size(), layout.shards_in(kGroup));
+}
+
+TEST_F(MapRecords, WithoutSetsALossWithholdsShardsOnlyOnceThePodHasLists) {
+  Shape shape = shape_of(8);
+  shape.keeps_sets = false;
+  layout = Layout::make(shape).value();
+  write_off(layout, kGroup, table, Epoch(70));
+  EXPECT_FALSE(table.is_withheld(2));
+  change_map([](PodMap& map) { map.has_lists = true; });
+  write_off(layout, kGroup, table, Epoch(140));
+  EXPECT_TRUE(table.is_withheld(2));
+}
+
+}  // namespace
+}  // namespace tenure::pod

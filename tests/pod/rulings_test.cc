@@ -1,0 +1,198 @@
+#include "pod/leading/rulings.h"
+
+#include <gmock/gmock.h>
+
+#include "pod/shapes.h"
+
+namespace tenure::pod {
+namespace {
+
+using ownership::ServerList;
+using ownership::SetVerdict;
+using testing::ElementsAre;
+using enum Ruling::Verdict;
+
+// X and Z are leaving, and Y stays. Y is the primary of shard 0.
+class RulingsTest : public testing::Test {
+ protected:
+  static constexpr ServerId kX{1};
+  static constexpr ServerId kY{2};
+  static constexpr ServerId kZ{3};
+
+  RulingsTest() {
+    stand({{kX, Standing::kLeaving}, {kZ, Standing::kLeaving}});
+    apply(ownership::Seal{Epoch(1), {{0, {kY.value, 0}}}});
+  }
+
+  // Whatever follows a checkpoint must go as it would have gone without one.
+  void apply(const ownership::Change& change) {
+    ASSERT_TRUE(table.apply(encode(change)));
+    ASSERT_TRUE(table.restore(table.snapshot()));
+  }
+  uint64_t version() const { return table.roster().map_version; }
+  void stand(std::vector<ownership::Roster::Entry> exceptions) {
+    apply(ownership::Roster{version() + 1, layout.servers(), std::move(exceptions)});
+  }
+  void give(ServerList servers) { apply(std::vector<ownership::NewSet>{{0, std::move(servers)}}); }
+  GroupStatus report(std::vector<ServerId> going = {}) {
+    GroupStatus status;
+    rulings.report({std::move(going)}, lives, status);
+    return status;
+  }
+  std::optional<SetVerdict> verdict_on(ServerList servers, std::optional<ServerId> primary = {}) {
+    return ownership::verdict_on(table, primary,
+                                 {0, Epoch(1), table.set_of(0).version, std::move(servers)});
+  }
+  // One record must be enough.
+  Ruling::Verdict settle(const std::function<Judgement()>& judge) {
+    if (const Judgement first = judge(); first.index() == 1) apply(std::get<1>(first));
+    return std::get<Ruling>(judge()).verdict;
+  }
+  Ruling::Verdict ask(const DepartureRequest& request) {
+    return settle([&] { return rulings.judge(request, lives); });
+  }
+  Ruling::Verdict list(uint64_t ticket, std::vector<ServerId> servers) {
+    return settle([&] { return rulings.judge(ListsRequest{{ticket, {{0, servers}}}}); });
+  }
+  Ruling::Verdict remove_x() { return ask({version(), {kX}}); }
+  Ruling::Verdict replace_x(bool force = false) { return ask({version(), {}, kX, force}); }
+  void await_swap_of_x() { stand({{kX, Standing::kServing, true}}); }
+
+  const Layout layout = Layout::make(shape_of(8)).value();
+  ownership::Table table{4};
+  const Rulings rulings{layout, GroupId(0), table};
+  std::vector<Life> lives = std::vector(8, Life::kAlive);
+};
+
+TEST_F(RulingsTest, AnotherCopyCountsIfItStaysAndIsUp) {
+  give({kX, kY});
+  EXPECT_FALSE(report().stranded);
+  EXPECT_TRUE(report({kY}).stranded);
+  lives[kY.value] = Life::kDead;
+  EXPECT_TRUE(report().stranded);
+  EXPECT_FALSE(report({ServerId(5)}).stranded) << "that one has no copy";
+}
+
+TEST_F(RulingsTest, ACopyThatIsDoubtfulDoesNotCountYet) {
+  give({kX, kY});
+  for (const Life life : {Life::kAlive, Life::kDoubtful, Life::kDead}) {
+    lives[kY.value] = life;
+    EXPECT_EQ(report().stranded.has_value(), life != Life::kAlive);
+    EXPECT_EQ(report().awaits_news_of_copy, life == Life::kDoubtful);
+    EXPECT_EQ(remove_x(), life == Life::kAlive ? kDecided : kRefused);
+  }
+}
+
+TEST_F(RulingsTest, ACopyThatIsDrainedCounts) {
+  give({kX, kY});
+  stand({{kX, Standing::kLeaving}, {kY, Standing::kDrained}});
+  EXPECT_EQ(remove_x(), kDecided);
+}
+
+TEST_F(RulingsTest, ASetHasOnlyLeaversOnlyIfItHadBefore) {
+  EXPECT_EQ(verdict_on({kX}), SetVerdict::kRefused);
+  give({kX, kY});
+  EXPECT_EQ(verdict_on({kX}), SetVerdict::kRefused);
+  give({kX, kZ});
+  EXPECT_EQ(verdict_on({kX}), std::nullopt);
+  give({kX});
+  EXPECT_EQ(verdict_on({kZ}), SetVerdict::kRefused);
+  EXPECT_EQ(verdict_on({kX, kY}), std::nullopt);
+}
+
+TEST_F(RulingsTest, APrimaryIsRefusedOnlyOnceItsCopiesAreRemoved) {
+  give({kX, kY});
+  EXPECT_EQ(verdict_on({kX}, kY), std::nullopt);
+  ASSERT_EQ(remove_x(), kDecided);
+  EXPECT_TRUE(report().has_retired);
+  EXPECT_EQ(verdict_on({kX}, kY), SetVerdict::kUnavailable);
+  EXPECT_EQ(verdict_on({kY}, kY), std::nullopt);
+  stand({{kX, Standing::kRemoved}});
+  EXPECT_EQ(verdict_on({kX}, kY), SetVerdict::kRefused);
+}
+
+TEST_F(RulingsTest, TheNextRosterEndsARetirementAndALateOneDoesNothing) {
+  give({kX, kY});
+  ASSERT_EQ(remove_x(), kDecided);
+  stand({{kX, Standing::kLeaving}});
+  EXPECT_EQ(ask({version() - 1, {kX}}), kRefused);
+  EXPECT_EQ(verdict_on({kX}, kY), std::nullopt);
+  EXPECT_EQ(ask({version(), {kY}}), kRefused) << "it is not leaving";
+}
+
+TEST_F(RulingsTest, ASetOfLeaversDoesNotShrinkToOneThatIsRemoved) {
+  give({kX, kZ});
+  stand({{kX, Standing::kRemoved}, {kZ, Standing::kLeaving}});
+  EXPECT_EQ(verdict_on({kX}), SetVerdict::kRefused);
+  EXPECT_EQ(verdict_on({kX}, kY), SetVerdict::kRefused);
+  EXPECT_EQ(verdict_on({kZ}, kY), std::nullopt);
+}
+
+TEST_F(RulingsTest, ASetWaitsForTheRosterThatAddsItsServer) {
+  EXPECT_EQ(verdict_on({kY, ServerId(8)}, kY), SetVerdict::kUnavailable);
+}
+
+TEST_F(RulingsTest, AListHoldsARemovalUpUnlessASetOutranksIt) {
+  stand({});
+  ASSERT_EQ(list(1, {kX}), kDecided);
+  EXPECT_EQ(report({kX}).without_candidates, 0);
+  EXPECT_FALSE(report({kX}).stranded) << "so it may be replaced";
+  stand({{kX, Standing::kLeaving}});
+  EXPECT_EQ(remove_x(), kRefused);
+  EXPECT_TRUE(report().stranded);
+  give({kY});
+  EXPECT_EQ(remove_x(), kDecided);
+}
+
+TEST_F(RulingsTest, AListThatComesLateGainsNoLeaverAndUndoesNothing) {
+  EXPECT_EQ(list(1, {kX}), kRefused);
+  stand({});
+  ASSERT_EQ(list(2, {kY}), kDecided);
+  EXPECT_EQ(list(1, {kX}), kDecided);
+  EXPECT_THAT(table.chosen().servers_of(0), ElementsAre(kY));
+}
+
+TEST_F(RulingsTest, AReplacementTakesItsServerOutOfEverySetInOneRecord) {
+  apply(std::vector<ownership::NewSet>{{0, {kX, kY}}, {1, {kZ, kX, kY}}, {2, {kY}}});
+  EXPECT_EQ(replace_x(), kRefused) << "until its swap is awaited, a set may gain it again";
+  await_swap_of_x();
+  EXPECT_EQ(replace_x(), kDecided);
+  EXPECT_EQ(table.set_of(0), (ownership::CandidateSet{2, {kY}}));
+  EXPECT_EQ(table.set_of(1), (ownership::CandidateSet{2, {kZ, kY}}));
+  EXPECT_EQ(table.set_of(2).version, 1);
+  EXPECT_EQ(verdict_on({kY, kX}, kY), SetVerdict::kRefused);
+}
+
+TEST_F(RulingsTest, OnlyForceReplacesALastCopyAndOnlyUnderItsOwnMap) {
+  apply(std::vector<ownership::NewSet>{{0, {kX}}, {1, {kX, kY}}});
+  await_swap_of_x();
+  await_swap_of_x();
+  EXPECT_EQ(replace_x(), kRefused);
+  EXPECT_EQ(ask({version() - 1, {}, kX, true}), kRefused);
+  EXPECT_THAT(table.set_of(1).servers, ElementsAre(kX, kY));
+  EXPECT_EQ(replace_x(true), kDecided);
+  EXPECT_THAT(table.set_of(0).servers, ElementsAre(kX));
+  EXPECT_THAT(table.set_of(1).servers, ElementsAre(kY));
+}
+
+TEST_F(RulingsTest, AReplacementWaitsForAValueThatNamesItsServer) {
+  give({kX, kY});
+  apply(std::vector<ownership::Early>{{Epoch(3), {{0, {kX.value, 7}}}}});
+  await_swap_of_x();
+  EXPECT_EQ(replace_x(true), kRefused);
+  apply(ownership::Seal{Epoch(3)});
+  EXPECT_EQ(replace_x(), kDecided);
+}
+
+TEST_F(RulingsTest, ASetInDoubtLetsNobodyGoAndIsLeftAsItIs) {
+  give({kX, kY});
+  table.write_off(Epoch(9), false);
+  EXPECT_EQ(remove_x(), kRefused);
+  await_swap_of_x();
+  EXPECT_EQ(replace_x(), kRefused);
+  EXPECT_EQ(replace_x(true), kDecided);
+  EXPECT_THAT(table.set_of(0).servers, ElementsAre(kX, kY));
+}
+
+}  // namespace
+}  // namespace tenure::pod

@@ -1,0 +1,106 @@
+// Operators' lists, which the groups' logs decide between two maps.
+
+#include "sim/list_scripts.h"
+
+namespace tenure::sim {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+TEST_F(Lists, AreInTheLogsOnceTheyAreDecidedAndNeverInTheMap) {
+  const size_t map_bytes = encode(map()).size();
+  pod::Reshard reshard{20'000};
+  for (uint32_t shard = 0; shard < reshard.shards; ++shard)
+    reshard.candidates.add(shard, ids(3, 5));
+  ASSERT_EQ(decide(0, reshard).verdict, kDecided);
+  EXPECT_EQ(candidates_of(19'999), ids(3, 5));
+  EXPECT_LT(encode(map()).size(), map_bytes + 200);
+  run_for(500ms);
+  EXPECT_EQ(primary_of(0), 3);
+  EXPECT_EQ(primary_of(19'999), 3);
+}
+
+TEST_F(Lists, ThatAreRefusedChangeNothing) {
+  const pod::PodMap before = map();
+  EXPECT_EQ(decide(0, pod::Reshard{20, {{1, ids(3, 3)}, {20, ids(3, 3)}}}).verdict, kRefused);
+  EXPECT_EQ(decide(0, pod::Reshard{20, {{1, ids(3, 3)}, {2, ids(16, 16)}}}).verdict, kRefused);
+  EXPECT_EQ(decide(0, pod::Reshard{1U << 30, {{1, ids(3, 3)}}}).verdict, kRefused);
+  run_for(500ms);
+  EXPECT_EQ(map(), before);
+  EXPECT_THAT(candidates_of(1), ElementsAre());
+}
+
+TEST_F(Lists, ThatAreOnlyCheckedChangeNothing) {
+  const pod::PodMap before = map();
+  pod::Reshard check{20, {{1, ids(3, 3)}}, 0};
+  EXPECT_EQ(ask_unwatched(0, check).verdict, kDecided);
+  check.candidates.add(2, ids(16, 16));
+  EXPECT_EQ(ask_unwatched(0, check).verdict, kRefused);
+  EXPECT_EQ(map(), before);
+}
+
+TEST_F(Lists, WaitOnlyForTheirOwnGroupsAndAddNoShardWithoutThem) {
+  const GroupId dead = harness().layout.groups_in(CellId(1)).front();
+  const GroupId live = harness().layout.groups_in(CellId(0)).front();
+  std::vector<ServerId> stopped = harness().layout.first_memories(dead);
+  std::ranges::sort(stopped, {}, [&](ServerId id) {
+    return std::ranges::count(harness().layout.first_memories(pod::kMapGroup), id);
+  });
+  stopped.resize(3);
+  for (const ServerId id : stopped) pod().memory(id).die(Death::kKilled);
+  run_for(500ms);
+  EXPECT_EQ(decide(0, pod::Reshard{0, {{live.value, ids(3, 3)}}}).verdict, kDecided);
+
+  const pod::Reshard growth{32, {{harness().layout.shard_at(dead, 1), ids(3, 3)}}};
+  const pod::Changed changed = decide(0, growth);
+  EXPECT_EQ(changed.verdict, kUnavailable);
+  EXPECT_THAT(changed.reason, HasSubstr(fmt::format("group {} has not answered", dead)));
+  EXPECT_EQ(map().shards, 16);
+  for (const ServerId id : stopped) pod().memory(id).start(Back::kIntact);
+  run_for(500ms);
+  EXPECT_EQ(decide(0, growth).verdict, kDecided);
+}
+
+TEST_F(Lists, ThatHaveTheirTicketAndComeLateUndoNothing) {
+  send_a_list_late();
+  EXPECT_EQ(candidates_of(kShard), ids(2, 2));
+}
+
+// The parameter is when the process that runs the change dies.
+class ListsOfADeadCaller : public Lists, public testing::WithParamInterface<int> {};
+
+TEST_P(ListsOfADeadCaller, LeaveNoNewShardToAnyServerAndCanBeRepeated) {
+  pod::Reshard reshard{48};
+  for (uint32_t shard = 16; shard < 48; ++shard) reshard.candidates.add(shard, ids(4, 4));
+  ask(kCaller, reshard);
+  run_for(GetParam() * 4ms);
+  pod().processes[kCaller].crash();
+  run_for(3s);
+  ASSERT_EQ(decide(0, reshard).verdict, kDecided);
+  run_for(500ms);
+  for (uint32_t shard = 16; shard < 48; ++shard) {
+    EXPECT_EQ(primary_of(shard), 4);
+    const Epoch settled = simulation_->auditor.settled(harness().layout.group_of_shard(shard));
+    for (int32_t other = 0; other < 16; ++other) {
+      EXPECT_EQ(simulation_->auditor.names(other, shard, Epoch(1), settled), other == 4);
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(AtAnyMoment, ListsOfADeadCaller, testing::Range(0, 12));
+
+TEST_F(LostList, LeavesItsShardWithoutAPrimaryUntilTheOperatorHasSpoken) {
+  lose_a_list();
+  ASSERT_EQ(candidates_of(kShard), ids(1, 1));
+  EXPECT_EQ(primary_of(kShard), ownership::kNoPrimary);
+  ASSERT_EQ(decide(2, pod::Reshard{0, {{kShard, ids(2, 2)}}}).verdict, kDecided);
+  pod::SetCandidatesCall resume{
+      .entries = {{.shard = kShard, .lost_through = lost_through_, .unchanged = true}}};
+  pod().processes[2].call(
+      [&](pod::Node& node) { ASSERT_TRUE(node.set_candidates(resume, [](auto) {})); });
+  EXPECT_TRUE(run_until([&] { return primary_of(kShard) == 2; }));
+}
+
+}  // namespace
+}  // namespace tenure::sim
