@@ -6,7 +6,7 @@ import time
 import grpc
 import tenure_pb2 as pb
 import tenure_pb2_grpc
-from local_pod import PATIENCE_S, SLOW_TO_SUSPECT
+from local_pod import PATIENCE_S, SLOW_TO_SUSPECT, eventually
 
 DRAIN = pb.ChangeRequest(drain={"servers": [2]})
 UNDRAIN = pb.ChangeRequest(undrain={"servers": [2]})
@@ -63,4 +63,21 @@ def test_changes_in_quick_turn_at_different_servers_are_all_decided(make_pod):
     for turn in range(10):
         answer = pod.call("Change", UNDRAIN if turn % 2 else DRAIN, via=turn % 5)
         assert answer.verdict == pb.ChangeResponse.DECIDED, answer
+    assert pod.status(4).servers[2].standing == pb.STANDING_SERVING
+
+
+def test_a_try_that_lay_in_a_paused_process_undoes_nothing_though_it_is_never_cancelled(make_pod):
+    pod = make_pod(**SLOW_TO_SUSPECT)
+    metadata = [("authorization", f"Bearer {pod.json['token']}")]
+    with grpc.insecure_channel(pod.json["servers"][4]["grpc"]) as channel:
+        stub = tenure_pb2_grpc.TenureStub(channel)
+        stub.Ping(pb.PingRequest(), metadata=metadata)
+        pod.processes[4].pause()
+        first_try = stub.Change.future(DRAIN, metadata=metadata)
+        eventually(lambda: not pod.status().servers[4].process_up, "the process is missed")
+        assert pod.call("Change", DRAIN).verdict == pb.ChangeResponse.DECIDED
+        assert pod.call("Change", UNDRAIN).verdict == pb.ChangeResponse.DECIDED
+        pod.processes[4].resume()
+        answer = first_try.result(PATIENCE_S)
+    assert answer.verdict == pb.ChangeResponse.UNAVAILABLE and answer.overtaken, answer.verdict
     assert pod.status(4).servers[2].standing == pb.STANDING_SERVING

@@ -64,8 +64,8 @@ using Respond = void (*)(Api&, Rpc&, const Held<T>&);
 // `start` is given what is to take the reply, and returns the call's handle. The Node's thread only
 // passes the reply on, and it becomes a message on the loop's. The call's places return then, so
 // replies that a client leaves unread keep nobody out.
-template <typename T, typename Start, typename Then = Respond<T>>
-void await_reply(Api& api, Rpc& rpc, Then respond, Start start) {
+template <typename T, typename Start>
+void await_reply(Api& api, Rpc& rpc, Respond<T> respond, Start start) {
   const auto held = std::make_shared<Backend::Handle>();
   *held = start([&api, respond, held, weak = rpc.weak_from_this()](Backend::Reply<T> reply) {
     const auto priority = reply ? RpcLoop::Priority::kInTurn : RpcLoop::Priority::kAtOnce;
@@ -229,25 +229,13 @@ void serve_vouch(Api& api, Rpc& rpc) {
   });
 }
 
-// For a call that names no map. If its caller still waits once this server knows of `version`, the
-// call counts as made on that map, however long it has been on its way.
-void change_on(uint64_t version, Api& api, Rpc& rpc, const std::shared_ptr<pod::ChangeCall>& call) {
-  const auto respond = [call](Api& api, Rpc& rpc, const Held<pod::Changed>& changed) {
-    changed->overtaken ? change_on(changed->map_version, api, rpc, call)
-                       : answer(api, rpc, changed);
-  };
-  rpc.confirm_caller([&api, &rpc, version, call, respond] {
-    call->made_on = version;
-    await_reply<pod::Changed>(api, rpc, respond, [&](Backend::Done<pod::Changed> done) {
-      return api.backend.ask(rpc.account(), *call, std::move(done));
-    });
-  });
-}
-
 void serve_change(Api& api, Rpc& rpc) {
   using Change = Converted<Result<pod::ChangeCall>>;
   const auto convert = [&backend = api.backend](v1::ChangeRequest& request) {
+    // Before the log, which may keep the loop waiting while the map goes on.
+    const pod::ChangeCall::Arrival arrival{clock_now(), backend.layout()->map().version};
     auto call = to_call(request, backend);
+    if (call) call->arrival = arrival;
     return Change{std::move(call), change_for_log(std::move(request))};
   };
   rpc.read_as<v1::ChangeRequest>(convert, [&](Change& change) {
@@ -255,8 +243,11 @@ void serve_change(Api& api, Rpc& rpc) {
     if (!change.call) return rpc.finish(grpc::INVALID_ARGUMENT, change.call.error());
     change.call->deadline = node_deadline(rpc);
     if (change.call->made_on) return ask<pod::Changed>(api, rpc, *std::move(change.call));
-    change_on(api.backend.layout()->map().version, api, rpc,
-              std::make_shared<pod::ChangeCall>(*std::move(change.call)));
+    // A call that names no map counts from its arrival. The network may have held it until its
+    // caller had given it up, so it goes on only if that caller still waits.
+    rpc.confirm_caller([&api, &rpc, call = *std::move(change.call)]() mutable {
+      ask<pod::Changed>(api, rpc, std::move(call));
+    });
   });
 }
 
