@@ -24,7 +24,6 @@ from record import (
 
 CLOCK_SLACK_S = 0.25  # A process follows its neighbours' clocks only to within a few beats.
 TRUE_CLOCK_SLACK_S = 0.0002  # For reading the wall clock beside the monotonic one.
-HORIZON_TICKS = 64
 BACKLOG_GAP_S = 0.025  # Keepalives are sent 50 ms apart. Closer ones were waiting to be read.
 KEEPALIVES_TO_WAIT = 20  # For a Failover that others have had. They show that its server runs.
 MAX_ACCESSORS = 8
@@ -576,16 +575,9 @@ def answers_well_formed(ev: Evidence) -> Breaches:
 
 @rule
 def refusals_have_cause(ev: Evidence) -> Breaches:
-    """Only a proposal that names no candidate, or a far epoch, is refused."""
-    near_s = ev.shape.tick(HORIZON_TICKS) / 2  # The other half is for wrong clocks.
+    """Only a proposal that names no candidate is refused, however far off its epoch is."""
     for call, shard, (primary, _), refused in ev.proposals.values():
-        tick = ev.shape.tick(call.epoch)
-        if (
-            refused
-            and primary in ev.shape.candidates[shard]
-            and shard not in ev.shape.narrowed
-            and call.end + slack_s(ev, call.end) - near_s < tick < call.start + near_s
-        ):
+        if refused and primary in ev.shape.candidates[shard] and shard not in ev.shape.narrowed:
             yield f"server {call.server} refused {primary} for shard {shard}, epoch {call.epoch}"
 
 

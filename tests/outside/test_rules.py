@@ -53,7 +53,7 @@ def honest() -> Record:
         call(1.5, 2, (DECIDED, 2, WON), value=WON, took=0.6),
         call(1.6, 2, (DECIDED, 2, WON), value=LOST, took=0.5),
         call(1.6, 2, (REFUSED, 2, NONE), value=NO_CANDIDATE),
-        call(1.6, 99, (REFUSED, 99, NONE), value=(1, 10)),
+        call(1.6, 99, (UNAVAILABLE, 99, NONE), value=(1, 10)),
         call(1.9, 2, (UNDECIDED, 2, NONE), took=0.5),  # Answered late, but begun in time.
         call(3.2, 0, (DECIDED, 3, WON)),
         call(3.2, 0, (DECIDED, 3, FIRST), shard=1),
@@ -162,7 +162,11 @@ DOCTORED = {
         "a tag is dropped": calls(call(4.1, 4, (DECIDED, 4, (1, 0)))),
         "a failover to no candidate": calls(call(4.1, 4, (DECIDED, 4, (3, 0)))),
         "a Failover to no candidate": early(Settled(3.6, 0, 4, {0: (3, 0)})),
-        "a refused proposal wins": calls(call(99.1, 99, (DECIDED, 99, (1, 10)))),
+        "a refused proposal wins": both(
+            lambda record: record.shape.narrowed.add(0),
+            calls(call(1.7, 98, (REFUSED, 98, NONE), value=(1, 13))),
+            calls(call(98.1, 98, (DECIDED, 98, (1, 13)))),
+        ),
         "a value for a later epoch": calls(call(4.1, 4, (DECIDED, 4, (2, 11)))),
         "a value before its proposal": calls(
             call(4.1, 4, (DECIDED, 4, (2, 12))), call(4.3, 4, (DECIDED, 4, (2, 12)), value=(2, 12))
@@ -295,7 +299,10 @@ DOCTORED = {
         "an internal error": calls(call(3.6, 1, code="INTERNAL")),
         "a loss that nobody chose": watch(1, endings=[(3.5, "DATA_LOSS")]),
     },
-    "refusals_have_cause": {"no cause": calls(call(3.6, 4, (REFUSED, 4, NONE), value=(2, 12)))},
+    "refusals_have_cause": {
+        "no cause": calls(call(3.6, 4, (REFUSED, 4, NONE), value=(2, 12))),
+        "a far epoch": calls(call(3.6, 400, (REFUSED, 400, NONE), value=(2, 12))),
+    },
     "losses_are_owned": {
         "too much is given up": adding("recoveries", Recovery(8, 0, 0, 70)),
         "a lost epoch returns": both(

@@ -486,7 +486,8 @@ class Clients:
         timer.cancel()
         del self.watching[id(stream)]
         stream.end, stream.ending = now(), rpc.code().name
-        if stream.news or stream.ending != "UNAVAILABLE":
+        # One with a life may have ended the last run, though its process died before any news.
+        if stream.news or stream.life or stream.ending != "UNAVAILABLE":
             self.record.streams.append(stream)
 
     def hear(self, stream, is_failover, group, epoch, values):

@@ -434,7 +434,10 @@ def refusal_has_cause(ev):
                 lists = [ev.r.candidates.get(shard)] * (not first) + [
                     servers for v, t, servers in asked[shard] if v >= first and t < call.end
                 ]
-                if not (
+                # A log may be ahead of time, and its newest epoch may be told a moment later.
+                settled = ev.settled.before(shard % ev.r.groups, call.end + 1)
+                is_far = call.epoch > max(ev.r.epoch_at(call.end), settled) + 65
+                if (is_far and not ev.anywhere("skew", call.start, call.end)) or not (
                     any(one and server not in one for one in lists)
                     or ev.harmed(
                         server,
@@ -485,10 +488,8 @@ def answered(ev):
                     and (not row or call.method in wrongly_unavailable and row[0] == UNAVAILABLE)
                     and not ev.r.is_given_up(s, call.epoch, call.end)
                 ]
-                is_forgotten = call.life and ev.harmed(call.server, 0, call.end, ends_process)
                 if lacking or call.error not in (
                     None,
-                    is_forgotten and "DATA_LOSS",
                     "UNAVAILABLE",
                     "RESOURCE_EXHAUSTED",
                 ):  # A connection may be down.
@@ -754,6 +755,20 @@ def replaced_runs_set_nothing(ev):
             if verdict not in (None, SET_DEPOSED, SET_UNAVAILABLE):
                 restarted = ev.harmed(call.server, own, call.end, ends_process)
                 yield f"{'L23: ' * bool(restarted)}{ev.name(call)} had verdict {verdict}, though a newer run had begun at {ev.at(min(newer))}"
+
+
+@rule("D24 D45")
+def runs_are_remembered(ev):
+    """A run that has been served is told to begin again only if its process has ended since."""
+    runs = runs_by_server(ev)
+    for call in ev.each("runs_are_remembered", (call for call in ev.r.calls if call.life)):
+        began, served = runs[call.server].get(call.life, (inf, inf))
+        if (
+            call.error == "DATA_LOSS"
+            and served < call.start
+            and not ev.harmed(call.server, began, call.end, ends_process)
+        ):
+            yield f"{ev.name(call)} was told DATA_LOSS, though its run was served at {ev.at(served)}"
 
 
 @rule("D24 D37")
@@ -1060,11 +1075,22 @@ def dropped_gain_nothing(ev):
 def deposed_has_cause(ev):
     epoch_after, runs = read_after(ev), runs_by_server(ev)
 
+    unserved = defaultdict(list)  # By server: the watches that may have begun a run.
+    for stream in (stream for stream in ev.r.streams if stream.life):
+        served = runs[stream.server][stream.life][1]
+        if stream.start < served:
+            # A process that is held up may read a watch only after it has been given up.
+            delays = [harm.over for harm in ev.harmed(stream.server, stream.start, stream.end)]
+            taken_by = min(served, max([stream.end, *delays]) + 1)
+            unserved[stream.server].append((stream.life, stream.start, taken_by))
+
     def may_be_replaced(call):
-        """Unless every other run that had asked by then was served before this one first asked."""
-        others = dict(runs[call.server])
-        own = others.pop(call.life, (inf,))[0]
-        return any(began < call.end and own < served for began, served in others.values())
+        """Whether the process may have taken another run's first watch after this one's."""
+        own = runs[call.server].get(call.life, (inf,))[0]
+        return any(
+            life != call.life and began < call.end and own < taken_by
+            for life, began, taken_by in unserved[call.server]
+        )
 
     for call, shard, (primary, token, _, _), _ in ev.each(
         "deposed_has_cause",
