@@ -3,6 +3,7 @@
 #include <condition_variable>
 #include <mutex>
 #include <thread>
+#include <utility>
 
 #include "base/clock.h"
 #include "client/channel.h"
@@ -43,7 +44,7 @@ class KeepAlive::Caller : public std::enable_shared_from_this<Caller> {
   void leave() {
     std::unique_lock lock(mutex_);
     is_leaving_ = true;
-    life_.reset();
+    if (life_) Life::give_back(options_.server, std::exchange(life_, nullptr));
     if (std::this_thread::get_id() == thread_id_ || !thread_.joinable()) return;
     std::thread thread = std::move(thread_);
     changed_.notify_all();

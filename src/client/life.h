@@ -19,9 +19,11 @@ struct Life {
   // For a KeepAlive that has never been answered: the life of a table that the program has made
   // since, or null. That table has ended the last, whose life the pod would now refuse.
   static std::shared_ptr<const Life> take_from_new_table(uint32_t server);
+  // For a KeepAlive that leaves. If a table has that life too, the program's next KeepAlive takes
+  // it again, since one with a new life would end the table.
+  static void give_back(uint32_t server, std::shared_ptr<const Life> life);
 
   uint64_t number = 0;
-  User first_user{};
 };
 
 // A run that has a watch, and can therefore change its server's sets.

@@ -109,7 +109,11 @@ void Node::confirm(Rejection rejection, Done<Rejection> done) {
 }
 
 tl::expected<void, Rejection> Node::keep_alive(const KeepAliveCall& call) {
-  return parts_->daemons.take(call);
+  const DaemonRun run{DaemonRun::Call::kKeepAlive, call.life};
+  const bool is_first_call = parts_->runs.age_on_list(run) == DaemonRuns::Age::kNew;
+  auto taken = parts_->daemons.take(call);
+  if (is_first_call) parts_->watches.end_run_if_replaced();
+  return taken;
 }
 
 void Node::note_daemon_silence() { parts_->daemons.note_silence(); }

@@ -56,13 +56,15 @@ TEST_F(KeepAliveTest, ARunHasOneLifeThroughARestartOfTheProcessAndEndsByLeaving)
   EXPECT_NE(requests().back().life(), first_run[0].life());
 }
 
-TEST_F(KeepAliveTest, OnlyTheFirstAfterAnExclusiveTableSharesItsLife) {
-  const auto tables = Life::take(1, Life::User::kTable);
-  for (const bool is_first : {true, false}) {
+TEST_F(KeepAliveTest, EachInTurnSharesTheLifeOfATableForAsLongAsThatIsOpen) {
+  auto tables = Life::take(1, Life::User::kTable);
+  const uint64_t life = tables->number;
+  for (const bool is_open : {true, true, false}) {
+    if (!is_open) tables.reset();
     const auto daemon = start();
     ASSERT_TRUE(gets_more(1));
     daemon->leave();
-    EXPECT_EQ(requests().back().life() == tables->number, is_first);
+    EXPECT_EQ(requests().back().life() == life, is_open);
   }
 }
 

@@ -48,7 +48,7 @@ class KeepAlive:
 
     def leave(self) -> None:
         """Fails the server's shards over now, and calls no more. It waits up to a second."""
-        drop_life(self._fields["life"])
+        drop_life(self._fields["life"], KeepAlive, keep_for=self._fields["server"])
         self._leaving.set()
         if threading.current_thread() is self._thread:
             return

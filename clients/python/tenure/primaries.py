@@ -119,7 +119,7 @@ class Primaries:
         raise self._failure
 
     def close(self) -> None:
-        drop_life(self._life)
+        drop_life(self._life, Primaries)
         self._fail(Error(grpc.StatusCode.CANCELLED, "the table was closed"))
         if threading.current_thread() is not self._thread:
             self._thread.join()

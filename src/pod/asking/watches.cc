@@ -102,6 +102,7 @@ Accepted Watches::admit_run(const WatchCall& call, Needs& first) {
                   "this process has not seen that run begin; watch from epoch 0"});
   }
   if (age == DaemonRuns::Age::kNew) end_last_run();
+  life_ = call.life;
   if (auto beginning = first.extract(kNewest)) {
     begun_by_run_ |= beginning.mapped();
     first[planted(Bug::kBeginAtNewest) ? kNewest : Topic::first_untold()] = beginning.mapped();
@@ -151,7 +152,13 @@ bool Watches::is_large() const {
   return context_.layout.cells() > context_.tuning.most_cells_without_fanout_cache;
 }
 
+void Watches::end_run_if_replaced() {
+  if (life_ && runs_.age_on_list({DaemonRun::Call::kWatch, *life_}) == DaemonRuns::Age::kOld)
+    end_last_run();
+}
+
 void Watches::end_last_run() {
+  life_.reset();
   begun_by_run_ = {};
   for (auto next = watches_.begin(); next != watches_.end();) {
     const auto& [id, watch] = *next++;

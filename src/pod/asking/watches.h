@@ -31,7 +31,9 @@ class Watches {
   Accepted begin(CallId id, const WatchCall& call, WatchSink sink);
   void resume(CallId id);
   void cancel(CallId id);
-  // Only the run whose watch began last may change this server's sets. A replaced run's entries are
+  // Ends the present run's watches if another run's KeepAlive has replaced it.
+  void end_run_if_replaced();
+  // Only the present run may change this server's sets. A replaced run's entries are
   // given an epoch that is in no tenure, so that each leader answers them kDeposed.
   Accepted admit_change(SetCandidatesCall& call) const;
 
@@ -94,7 +96,8 @@ class Watches {
   size_t topics_ = 0;
   std::deque<CallId> turns_;
   size_t effort_in_step_ = 0;
-  GroupSet begun_by_run_;  // By the current one.
+  std::optional<uint64_t> life_;  // Of the run that has watches here.
+  GroupSet begun_by_run_;         // By that one.
   GroupSet past_restart_;  // Their newest epochs are no tokens from before this process started.
 };
 

@@ -44,13 +44,16 @@ bool DaemonRuns::would_displace(DaemonRun run) const {
 DaemonRuns::Age DaemonRuns::age_of(DaemonRun run) const {
   if (const Age age = age_on_list(run); age != Age::kNew) return age;
   // It hung between its two calls, and was replaced.
-  const Call other = run.call == Call::kWatch ? Call::kKeepAlive : Call::kWatch;
-  if (age_on_list({other, run.life}) == Age::kOld) return Age::kOld;
+  if (age_in_call({Call::kWatch, run.life}) == Age::kOld) return Age::kOld;
   const auto mark = marks_.find(run);
   return mark != marks_.end() && mark->second < latest_.at(run.call) ? Age::kOld : Age::kNew;
 }
 
 DaemonRuns::Age DaemonRuns::age_on_list(DaemonRun run) const {
+  return age_in_call({Call::kKeepAlive, run.life}) == Age::kOld ? Age::kOld : age_in_call(run);
+}
+
+DaemonRuns::Age DaemonRuns::age_in_call(DaemonRun run) const {
   Age age = Age::kCurrent;
   for (auto listed = runs_.rbegin(); listed != runs_.rend(); ++listed) {
     if (listed->call != run.call) continue;

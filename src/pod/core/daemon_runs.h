@@ -27,11 +27,13 @@ class DaemonRuns {
   Age meet_again(DaemonRun run, uint64_t mark);
   // Whether to meet it would end another run, with nothing to show that it is the newer one.
   bool would_displace(DaemonRun run) const;
-  // It meets nobody, so kNew says that the run has not made that call here.
+  // It meets nobody, so kNew says that the run has not made that call here. A newer run's KeepAlive
+  // replaces the last run's watch too, since it brings the server new tokens.
   Age age_on_list(DaemonRun run) const;
 
  private:
   Age age_of(DaemonRun run) const;
+  Age age_in_call(DaemonRun run) const;
 
   Keep keep_;
   std::vector<DaemonRun> runs_;                 // The newest last.

@@ -37,9 +37,13 @@ void DaemonCalls::pass_on(Rpc& rpc, const pod::KeepAliveCall& call) {
     loop_.post([this, call, weak, share, reply = std::move(reply)] {
       --unanswered_;
       // A `leaving` may be passed over, and the run before it is then still due.
-      if (reply && !call.leaving) due_ = clock_now() + call.ttl;
-      set_alarm();
       const auto rpc = weak.lock();
+      if (reply && !call.leaving) {
+        due_ = clock_now() + call.ttl;
+        life_ = call.life;
+        if (rpc && !rpc->finished()) rpc->peer().daemon_life = life_;
+      }
+      set_alarm();
       if (!rpc) return;
       if (!reply) return refuse(*rpc, reply.error());
       v1::KeepAliveResponse response;

@@ -15,6 +15,9 @@ class DaemonCalls {
   DaemonCalls(Backend& backend, RpcLoop& loop) : backend_(backend), loop_(loop) {}
 
   void serve(Rpc& rpc);
+  // Whether that connection is of a run whose KeepAlive a newer run's has followed. This thread
+  // hears of that before it hears of the newer run's tokens.
+  bool is_replaced(const Peer& peer) const { return peer.daemon_life && peer.daemon_life != life_; }
 
  private:
   void pass_on(Rpc& rpc, const pod::KeepAliveCall& call);
@@ -23,6 +26,7 @@ class DaemonCalls {
   Backend& backend_;
   RpcLoop& loop_;
   size_t unanswered_ = 0;
+  uint64_t life_ = 0;          // Of the last request that was taken.
   uint64_t stamp_ = 0;         // The last.
   Instant due_ = kNever;       // Of the next request.
   Instant alarm_at_ = kNever;  // The earliest that is set.

@@ -47,7 +47,8 @@ class Peer {
   std::string describe(const Secrets& secrets, std::string_view authorization) const;
 
   Appetite appetite;
-  bool is_daemon = false;  // It has called KeepAlive.
+  bool is_daemon = false;               // It has called KeepAlive.
+  std::optional<uint64_t> daemon_life;  // Of its last KeepAlive that was taken.
 
  private:
   fabric::SocketAddress address_;

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "base/clock.h"
+#include "pod/core/daemon_runs.h"
 #include "server/api/messages.h"
 #include "server/api/methods.h"
 
@@ -48,6 +49,8 @@ class WatchStream : public std::enable_shared_from_this<WatchStream> {
     if (request.keepalive_ms() != 0) {
       keepalive_ = std::clamp<Duration>(request.keepalive_ms() * 1ms, kLeastKeepalive, 1min);
     }
+    is_own_without_life_ = !request.has_life() && request.has_primary() &&
+                           std::cmp_equal(request.primary(), api_.backend.config.server.id.value);
     is_early_ = request.early() && api_.backend.tuning.fails_over_early;
     handle_ = api_.backend.watch(rpc_.account(), to_call(request), sink(),
                                  handoff(&WatchStream::on_accepted), shedding(api_, rpc_));
@@ -110,6 +113,9 @@ class WatchStream : public std::enable_shared_from_this<WatchStream> {
   template <typename Batch>
   void on_news(const Batch& batch, bool full) {
     if (rpc_.finished()) return;
+    if (is_own_without_life_ && api_.daemon.is_replaced(rpc_.peer())) {
+      return refuse(rpc_, {pod::Rejection::Kind::kInvalid, pod::kOldRunMessage});
+    }
     const bool has_company = api_.backend.open_watches() > 1;
     for (const auto& news : batch) {
       backlog_.push_back({api_.encodings.of(news, has_company), weight_of(*news)});
@@ -214,6 +220,8 @@ class WatchStream : public std::enable_shared_from_this<WatchStream> {
   Instant last_write_;
   RpcLoop::Timer guard_timer_;
   RpcLoop::Timer keepalive_timer_;
+  // It follows this server's shards and names no life. On a daemon's connection it is that run's.
+  bool is_own_without_life_ = false;
   bool is_early_ = false;
   bool paused_ = false;
   bool guarded_ = false;
