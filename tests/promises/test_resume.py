@@ -124,3 +124,11 @@ def test_a_pod_without_sets_refuses_them_and_needs_no_word_after_a_loss(
     assert "No shard is in doubt" in restored.cli("resume").stdout
     eventually(lambda: restored.cli("read", "0-199", check=False).returncode == 0, "it settles")
     assert NOBODY not in {primary for primary, _ in restored.settles()}
+
+
+def test_a_server_of_a_pod_without_sets_can_be_replaced(make_pod):
+    pod = make_pod(sets=False, **SLOW_TO_SUSPECT)
+    pod.becomes_whole()
+    tenure("server", "replace", "--dir", pod.dir, 4)
+    pod.attach()
+    pod.move(pod.shards, primary=4)

@@ -155,6 +155,7 @@ Plan draw_plan(uint64_t seed, std::optional<uint32_t> servers) {
   if (plan.sync_writes && rng.chance(0.15)) plan.storm.slow_disks = draw_slow_disks(rng, plan);
   Rng storage_rng(mix(seed) + 2);
   if (storage_rng.chance(0.3)) plan.load.sets_per_timeout = storage_rng.between(1, 12);
+  plan.shape.keeps_sets = plan.load.sets_per_timeout > 0 || Rng(mix(seed) + 33).chance(0.5);
   if (storage_rng.chance(0.25) && plan.shape.shards < 1000) {
     plan.tuning.failback_after = storage_rng.across(1ms, 4 * plan.tuning.timeout);
   }
