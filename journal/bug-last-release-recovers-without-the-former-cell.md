@@ -8,6 +8,6 @@
 
 **Fix.** `tenure recover` refuses while such a process is up, if groups may have moved. The command of 0.2.0 and a bare `Recover` cannot be guarded: they reach the old process alone.
 
-**Cost.** [A recovery during an upgrade](../docs/upgrades.md#recovering-a-group-meanwhile) may need the roll finished first, or `--without-unreadable`.
+**Cost.** A recovery during an upgrade may need the roll finished first, or `--without-unreadable`.
 
 **Test.** `test_the_last_release_is_asked_for_no_recovery_once_groups_may_have_moved`.

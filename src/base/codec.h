@@ -30,8 +30,6 @@
   auto fields() { return std::tie(__VA_ARGS__); } \
   auto fields() const { return std::tie(__VA_ARGS__); }
 
-#define TENURE_MESSAGE
-
 namespace tenure {
 
 template <typename T>
