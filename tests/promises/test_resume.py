@@ -118,12 +118,20 @@ def test_a_pod_without_sets_refuses_them_and_needs_no_word_after_a_loss(
 
     restored, _ = restore(pod)
     assert NOBODY not in {primary for primary, _ in restored.settles()}
-    restored.cli("shards", "7=1", "--force")
-    assert restored.settles([7]) == [(1, 0)]
     recover_from_lost_disks(restored)
     assert "No shard is in doubt" in restored.cli("resume").stdout
     eventually(lambda: restored.cli("read", "0-199", check=False).returncode == 0, "it settles")
     assert NOBODY not in {primary for primary, _ in restored.settles()}
+
+
+def test_a_pod_without_sets_waits_if_it_may_have_lost_an_operators_list(make_pod):
+    pod = make_pod(sets=False, **SLOW_TO_SUSPECT)
+    pod.cli("shards", "7=1", "--force")
+    assert pod.settles([7]) == [(1, 0)]
+    recover_from_lost_disks(pod)
+    eventually(lambda: vacancies(pod) == 200, "every shard is withheld")
+    pod.cli("resume", "--confirm")
+    assert pod.settles([7]) == [(1, 0)]
 
 
 def test_a_server_of_a_pod_without_sets_can_be_replaced(make_pod):
