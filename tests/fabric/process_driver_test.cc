@@ -129,9 +129,12 @@ TEST_F(ProcessDriverTest, DoesNotJudgeACallByTheTimeBeforeAPause) {
   const std::jthread thread([&] { driver->run(); });
   const std::jthread other_thread([&] { other->run(); });
   const auto calls_after_a_pause = [&](ProcessDriver& one) {
+    // These hosts have no clocks, so only its uptime shows which moment a Node takes for now.
+    Instant started;
+    one.submit([&](pod::Node& node) { started = clock_now() - node.readiness().uptime; });
     return after_a_slow_answer(one, layout.shape().epoch * 3, [&](auto finish) {
-      one.submit([&, submitted = wall_now(), finish](pod::Node& node) {
-        stale += node.readiness().time < submitted - layout.shape().epoch;
+      one.submit([&, submitted = clock_now(), finish](pod::Node& node) {
+        stale += started + node.readiness().uptime < submitted - layout.shape().epoch;
         finish(true);
       });
     });
