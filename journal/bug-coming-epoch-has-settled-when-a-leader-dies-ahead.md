@@ -12,3 +12,6 @@ so the wait ends after two timeouts or a second. The script that had shown the b
 **Test.** `test_the_coming_epoch_waits_for_a_takeover_and_not_for_a_group_that_is_down`, and `ComingEpoch.NeedsTheLeaderOfTheShardsGroupOrElseAnyLeader`.
 
 **Cost.** `coming_epoch` and `tenure propose` take that much longer for a group that is down. If such a group's log is ahead, and it resumes just after the wait, the epoch may still have settled.
+
+**Separate review.** On real pods whose logs were 20 s ahead, it killed or paused the leader three times each. None of 13,000 coming epochs had settled, nor any that the leader gave on its return.
+Only mocked tests had been left, so `tests/clients/test_coming_epoch.py` now stages the takeover. It fails without the wait.

@@ -27,3 +27,14 @@ The promise check has the rule `replaced_runs_set_nothing`.
 
 **Cost.** A daemon's table fills up to 400 ms later, and a client that knows many servers opens one more connection. A primary's change is no longer hedged through a second server.
 While its own process is down, a run's table hears nothing, and says that it has stalled. A program that takes the epochs of a plain watch for tokens cannot be told from an onlooker, but it cannot change a set.
+
+**Separate review.** It ran daemons as programs of their own, in Python, in C++ and on generated code, with and without `keepalive` and `failover = "tick"`. They hung, woke and were replaced, and their process
+restarted with and without its list of runs. Among 61 runs and 400,000 tokens none was shared, and none of the 9,450 changes that replaced runs had answered was decided. That was after two mends (`tests/clients/test_replaced_by_keep_alive.py`):
+
+- A new run's first `KeepAlive` renews the server's tokens. The old table was given them, and could change sets until the new run watched. A life that is old in `KeepAlive` is now old in `Watch`.
+  So that a program can leave and call again, the libraries reuse the life of its open table. A second `KeepAlive` beside the first is a new run, and ends the table.
+- A daemon on generated code whose watch named no `life` was sent its successor's tokens. If that watch shares the connection of its `KeepAlive`, it now ends first.
+
+Without `KeepAlive` on that connection, such a watch is byte for byte an onlooker's, which the API must go on serving. It can change no set, and the `.proto` now says at `primary` and at `Failover` that it gives no token.
+A monitor with `primary` cannot keep working unchanged: 0.3.0's README gave daemons the same line. A call without a `life` cannot reach the Node, since the API refuses it unless it is forced or empty.
+A table that is refused still becomes its program's newest run, so other clients of that program get `DATA_LOSS` from `set_candidates` until it is made an onlooker's, as its refusal says.

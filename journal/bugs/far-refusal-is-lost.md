@@ -10,3 +10,6 @@ for an epoch that a recovery writes off. That removes the second limit on refusa
 
 **Tests.** `Outsider.*`. `AFarProposalIsNotRefusedSinceItCanWinAfterARecovery` stages the old proof, in which the first answer was `REFUSED`. Tests that used a far epoch as the quickest way to a
 refusal now use a server that is no candidate.
+
+**Separate review.** On a real pod it proposed candidates and others from 60 ticks ahead to the last epoch that there is. From 66 ticks to the end of the century each was `UNAVAILABLE` at once, and `tenure propose` named the cause.
+The `.proto` still promised `REFUSED`, and both checkers still let some far refusals pass. All three are mended.

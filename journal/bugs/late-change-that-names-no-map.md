@@ -10,10 +10,13 @@ cancellation, a drain undid the undrain that had followed it.
 | **Ask whether the caller still waits** | Chosen. No caller changes |
 
 **Fix.** The server notes its version of the map, and sends an HTTP/2 ping on the call's connection. A client that has given up has reset the stream, and the reset comes before the answer to that ping.
-So if the call is still open then, its caller waited at a moment when that map existed, and the call counts as made on it. If it is overtaken, the server does the same with the newer map.
-This takes the place of reasoning from the call's arrival, the pod's wall clock and the process's stalls.
+So if the call is still open then, its caller waited when it arrived, and it counts from that arrival as before.
 
 **Cost.** One round trip to the caller. A proxy that ends HTTP/2 answers the ping itself, so through one the guarantee reaches only as far as the proxy, unless the call names its map as the libraries do.
 A repeat that the caller itself sends after another's change is the later of the two, and no server can tell it from a new call.
 
 **Test.** `tests/promises/test_late_changes.py`. Before the fix the late try drained the server again.
+
+**Separate review.** The first fix put the ping in place of the reasoning from a call's arrival, and made an overtaken try again on the newer map. That brought an older bug back. A try lay in a paused process,
+and its caller repeated it elsewhere without cancelling it, which the `.proto` allows. The process woke, its ping was answered, and the try undid the undrain that had followed. The simulator's `LateChanges.*` still passed,
+since they drive the Node, whose check real servers no longer used. Now both checks hold, and an overtaken try is `UNAVAILABLE`. The test is `test_a_try_that_lay_in_a_paused_process_undoes_nothing_though_it_is_never_cancelled`.

@@ -10,3 +10,6 @@ So 168 of 800 shards went to servers that had been dead for seconds. A separate 
 **Cost.** A proposal for a live server loses its turn if a new leader has not heard of that server within half an epoch. A proposal `at_once` is decided whatever becomes of its server, as before.
 
 **Test.** `UnknownServers.*`, with early failover and without.
+
+**Separate review.** It killed a real pod of 16 servers, once with its memories and once without, and started one process. In no epoch did any of that cell's 400 shards go to another server than that one.
+With the fix undone, both cases of the test fail.
