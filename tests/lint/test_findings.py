@@ -11,7 +11,7 @@ ROOT = Path(__file__).parents[2]
 
 
 def lint(tree, check, file, text):
-    """Runs the check on a built tree whose only source is this file."""
+    """Runs the check on a built tree whose only unit is this file, after a sound neighbour."""
 
     def run(*command):
         return subprocess.run(command, cwd=tree, capture_output=True, text=True)
@@ -24,7 +24,10 @@ def lint(tree, check, file, text):
     run("git", "init")
     unit = tree / "build/Unity/unit.cxx"
     unit.parent.mkdir(parents=True)
-    unit.write_text(f'#include "{tree / file}"\n')
+    neighbour = tree / "src/pod/neighbour.cc"
+    neighbour.parent.mkdir(parents=True, exist_ok=True)
+    neighbour.write_text("#include <map>\nstd::map<int, int> none() { return {}; }\n")
+    unit.write_text(f'#include "{neighbour}"\n#include "{tree / file}"\n')
     command = f"g++ -std=c++20 -O2 -o x.cc.o -c {unit}"
     run(*command.split())
     for folder in ["memory", "consensus", "ownership", "pod"]:
@@ -65,6 +68,9 @@ def test_passes_sound_code(tmp_path):
             "steady_clock::now",
         ),
         ("tidy", "src/pod/x.cc", "bool f(int x) { return x == x; }", "misc-redundant-expression"),
+        ("tidy", "src/pod/x.cc", "#include <set>\nusing std::set;\n", "x.cc:2:12: error: using"),
+        ("tidy", "src/pod/x.cc", "#include <set>\n#include <set>\n", "duplicate include"),
+        ("tidy", "src/pod/x.cc", "std::map<int, int> leans;\n", "does not name a template"),
     ],
 )
 def test_finds(tmp_path, check, file, text, finding):
