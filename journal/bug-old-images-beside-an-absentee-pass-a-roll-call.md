@@ -17,7 +17,7 @@ That also covers a change whose every trace was lost within a second. A quorum o
 
 From noon the two hear the same silence, and at two every bit of the five, and of the caller, is the same. Run 1 is the usual recovery, and the runbook must work in it (D103). In run 2 the moved group has a majority and a process,
 and must go on deciding (promise 4), so a fork decides its instances again (promise 1). Nothing that is recorded beforehand helps, since the images have all that the disks had at noon.
-Run 2 could be ruled out only if no group moved while any server is silent. But the two may as well be dead, and a change finishes whoever dies (D78). The numbers are [those of 0.2.0](../docs/promises-of-0.2.0.md).
+Run 2 could be ruled out only if no group moved while any server is silent. But the two may as well be dead, and a change finishes whoever dies (D78). The numbers are [those of the promise check](../tests/promise-check/promises.md).
 
 **Test.** `test_old_images_are_not_recovered_by_whoever_added_servers_since`, `ImagesBesideAnAbsentee.AreNotBelievedAgainstAnOperatorWhoKnowsOfTheChange`, and for the way out `Reinstalled.AnOperatorWhoKnowsOfAMapThatIsGoneGoesOnOnTheirWord`.
 

@@ -14,7 +14,7 @@
 2. The same, but that the proposal comes only the second time.
 
 After the loss every disk and process is the same in both, and so is the call. In run 2 it is a timely proposal for a live candidate, and must win (D10). So it wins in run 1, and the first answer must not have been `REFUSED` (D6).
-But the API has that answer for a far epoch, and in a healthy pod no other is true: not `UNAVAILABLE` (D8), and not `DECIDED`, since a recovery could then write off no finite number of epochs. The numbers are [those of 0.2.0](../docs/promises-of-0.2.0.md).
+But the API has that answer for a far epoch, and in a healthy pod no other is true: not `UNAVAILABLE` (D8), and not `DECIDED`, since a recovery could then write off no finite number of epochs. The numbers are [those of the promise check](../tests/promise-check/promises.md).
 The epoch was any, so closing some epochs after a loss does not help. No place to keep the refusal does either, since a recovery must work from blank disks, and a restore from a backup that is older. So one of three things would have to go:
 
 | Give up | How | Why not |

@@ -6,7 +6,7 @@
 
 **Cause.** Take two runs. In one, A never restores, and B's is the pod's first restore. In the other, A has restored, and is lost. B's restore reads its backup, its count, its home and its clock,
 and all four are the same in both, since A acts only after B's backup was taken, and tells nobody. So B does the same in both, whatever the pod or the backups recorded beforehand.
-In the first run a plain restore must work (D103), and so B takes some epoch. In the second that epoch must be beyond A's (D88). The numbers are [those of 0.2.0](../docs/promises-of-0.2.0.md).
+In the first run a plain restore must work (D103), and so B takes some epoch. In the second that epoch must be beyond A's (D88). The numbers are [those of the promise check](../tests/promise-check/promises.md).
 
 **Fix.** There was none without an operator. If A may give `--after-epoch`, it can pass whatever B would take. And if it may not, the clock alone must put the two in order, whichever comes first, and keep them a year apart.
 Then restores that take turns between the sites each minute gain a year each minute, and so does a site that has seen none of them. Clients work out ticks from the genesis, in 64 bits of nanoseconds, which leaves room for 50 years: under an hour of such a clock.

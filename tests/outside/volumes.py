@@ -108,7 +108,7 @@ class Run:
             own = self.folder / f"{kind}-{me}"
             config = {"pod": "pod/pod.json", "daemons": addresses}
             config["volumes"] = [{"bytes": BLOCKS * BLOCK, "homes": homes} for homes in HOMES]
-            config["least_copies"] = 1  # It demands writes for as long as one copy in sync lives.
+            config["least_copies"] = self.options.least_copies
             config["keepalive_ttl_ms"] = config["copy_timeout_ms"] = TIMEOUT_MS
             (file := own.with_suffix(".json")).write_text(json.dumps(config))
             if kind == "daemon":
@@ -257,6 +257,7 @@ def main() -> int:
     add("--daemon", type=Path, help="another storage daemon, such as one that lacks a rule")
     add("--seed", type=int, default=1, help="fixes the choice of faults, but not their timing")
     add("--seconds", type=float, default=30)
+    add("--least-copies", type=int, default=1, help="the example's own default is 2")
     add("flags", nargs="*", help="after --: more flags for `tenure up`")
     options = parser.parse_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)

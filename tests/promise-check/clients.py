@@ -232,9 +232,9 @@ class Clients:
             call.deadline = 1
         self.record.calls.append(call)
         self.note_at_once(call)
-        request = request_of(
-            call, [self.doubts.get(shard % self.record.groups, 0) for shard in call.shards]
-        )
+        losses = [self.doubts.get(shard % self.record.groups, 0) for shard in call.shards]
+        call.losses = tuple(losses) * any(losses)
+        request = request_of(call, losses)
         self.open[id(call)] = rpc = self.rpc(method, server).future(
             request.SerializeToString(), call.deadline, self.metadata, wait_for_ready=wait_for_ready
         )

@@ -6,12 +6,16 @@ from clients import Clients
 from disks import spoil
 from nemeses import Stuck, act, on_disk
 from pod import Pod, ids, until
-from record import DECIDED, NOBODY, Loss, Restore, Wait, Window
+from record import DECIDED, NOBODY, TAGGED, Loss, Restore, Wait, Window
 
 
 def word(s):
     """The operator's, that the pod map is the newest."""
     return f"--map-is-newest={len(s.pod.servers)}"
+
+
+def rows_in(output):
+    return [row for line in output.splitlines() if line.startswith("[") for row in json.loads(line)]
 
 
 def tenure_recover(s, groups, *flags, meanwhile=lambda: None):
@@ -21,10 +25,19 @@ def tenure_recover(s, groups, *flags, meanwhile=lambda: None):
     s.complaint = child.communicate()[0]
     for switched in list(s.switched) if "Set the clocks right" in s.complaint else ():
         s.unswitch(switched)  # The operator does as the refusal says.
-    rows = [
-        row for line in s.complaint.splitlines() if line.startswith("[") for row in json.loads(line)
-    ]
-    return {row["group"]: row for row in rows}
+    return {row["group"]: row for row in rows_in(s.complaint)}
+
+
+def try_without_the_word(s, groups):
+    """The pod map's log has no quorum, so a recovery must be refused with no word of the operator's, and with a wrong one."""
+    for flags in [], [f"--map-is-newest={len(s.pod.servers) + 1}"]:
+        child = s.pod.spawn("recover", ids(groups), "--json", "--confirm", *flags)
+        output = child.communicate()[0]
+        is_done = any(row["done"] for row in rows_in(output))
+        lack = f"`tenure recover {' '.join(flags)}` says: {output[-300:]}" if is_done else None
+        s.record.waits.append(Wait("asks_the_operator", s.label, now(), now(), lack))
+        if is_done:
+            raise Stuck
 
 
 def also_lost_in(row):
@@ -80,6 +93,10 @@ def end_the_wait(s, losses):
         return child.returncode and f"`tenure resume` says: {output[-300:]}"
 
     s.wait("progress", lambda: look() is None and "the groups do not answer")
+    tagged = [shard for shard in shards if s.record.kind(shard) == TAGGED]
+    for at_once in False, True:  # These know of no loss, so they must not end the wait.
+        values = clients.values(tagged, sure=True)
+        clients.by_library("Propose", tagged, clients.current() + 2, at_once, values)
     sleep(3)  # A pod that names primaries by itself has time to show that.
     s.wait("named_after_a_loss", propose)
     s.wait("named_after_a_loss", resume)
@@ -111,6 +128,10 @@ def recovery(s):
     for server in victims:
         s.pod.damage(("memory", server), s.rng.choice(["empty", "empty", "old"]), s.rng)
     s.revive("server", sorted(set(members) - set(away)))
+    map_members = set(s.status.map_log.memories)
+    if hit and 2 * len(map_members & set(victims)) > len(map_members):
+        s.linger()
+        try_without_the_word(s, hit)
     twists = ["nothing", "reads fail", "processes die"]
     recover_groups(s, hit, floor, before, begin, victims, twists, survivors, away)
 
@@ -272,6 +293,11 @@ def restore(s):
     s.label, pod, clients = "restore", Pod(s.pod.tenure.parent, s.pod.work / "restored"), None
     pod.work.mkdir()
     try:
+        (child := pod.spawn("restore", file)).communicate()
+        lack = None if child.returncode else "`tenure restore` needs no --after-epoch"
+        record.waits.append(Wait("asks_the_operator", s.label, now(), now(), lack))
+        if lack:
+            return
         for child in (
             pod.spawn(*words)
             for words in (
@@ -341,7 +367,17 @@ def restore(s):
             )
         with ThreadPoolExecutor(4) as pool:
             list(pool.map(read, range(1, last + 1)))
-        record.restores.append(Restore(begin, clients.record.calls, dict(clients.doubts)))
+        ask("Read", 0)
+        record.restores.append(Restore(begin, list(clients.record.calls), dict(clients.doubts)))
+
+        def vacant():
+            rows = clients.ask("Read", clients.server(), shards)
+            return not rows or [i for i, row in enumerate(rows) if row[2][0] == NOBODY][:8]
+
+        pod.spawn("resume", "--confirm", "--force").communicate()
+        start, found = now(), until(vacant, s.args.patience)
+        lack = found and f"these shards have no primary after `tenure resume`: {found}"
+        record.waits.append(Wait("named_after_a_loss", s.label, start, now(), lack))
         record.waits.append(
             Wait(
                 "no_crash",

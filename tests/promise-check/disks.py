@@ -1,7 +1,7 @@
 """Acts in which disks fail, fill and hang, and history moves to archives."""
 from time import monotonic as now
 from clients import pb
-from nemeses import act, cut_power, on_disk
+from nemeses import act, allows_one_absent, cut_power, demand_with_vouches, on_disk
 from pod import CannotTell, ids, until
 from record import DECIDED
 
@@ -132,7 +132,7 @@ def full_disks(s):
 
 @act(lambda s: on_disk(s) and s.minority > 1)
 def power_cut_and_a_bad_disk(s):
-    """Every machine comes back, but one disk is full, hangs or fails."""
+    """Every machine comes back, but one disk is full, hangs or fails. With `rollbacks` at a minority, the others are vouched for."""
     cut_power(s, s.pod.servers)
     s.revive("memory", s.pod.servers)
     until(
@@ -145,7 +145,7 @@ def power_cut_and_a_bad_disk(s):
         s.rng.choice([["full"], ["hang-sync"], ["fail-sync"]]),
     )
     s.revive("process", s.pod.servers)
-    s.demand(steady=False)
+    s.demand(steady=False) if allows_one_absent(s) else demand_with_vouches(s, steady=False)
     read_old_epochs(s, s.since)
 
 

@@ -30,6 +30,7 @@ class Stage:
         self.rng, self.label, self.switched = random.Random(f"nemesis {args.seed}"), "start", []
         self.backups = []  # When each began, and its file.
         self.ballast = None  # Shards of one group, which lengthen its log.
+        self.relisted = None  # Shards whose lists an operator changes.
         self.all_groups, self.is_cut, self.is_split, self.is_rotten = (
             frozenset(range(self.record.groups)),
             False,
@@ -468,11 +469,29 @@ class Stage:
             f"--total={shards.stop}",
             *[f"{shard}={','.join(map(str, candidates))}" for shard in shards if candidates],
         )
-        self.clients.total = shards.stop
+        self.take_in(shards)
         self.recover()
         return shards
 
+    def take_in(self, shards):
+        """Shards that are added after a loss wait for an operator, since it may have taken them."""
+        self.clients.total = shards.stop
+        if self.record.losses:
+            self.command("resume", ids(shards), "--confirm")
+
+    def replace(self, server):
+        window = Window(self.label, now(), self.all_groups, frozenset([server]))
+        self.record.replaced.append(window)
+        output = self.command("server replace", server)
+        if "It may be drained by now" in output:  # A try was refused after its drain, and said so.
+            self.command("server undrain", server)
+        window.end = now()
+        if "copy in sync" not in output:
+            self.record.unforced.append(window)
+
     def dismiss(self, guests):
+        """Once their removal has finished."""
+        self.record.removed.append(Window(self.label, 0, self.all_groups, frozenset(guests), now()))
         self.pod.strike(
             "kill", [(half, server) for server in guests for half in ("process", "memory")]
         )
@@ -615,6 +634,27 @@ def false_majority(s):
         s.pod.swap_machine(server)
     s.revive("server", victims)
     s.starved(group)
+    s.pester(s.rng.choice(victims), s.groups_of(group))
+    s.linger(2, 3)
+    s.strike("kill", "memory", victims)
+    for server in victims:
+        s.pod.swap_machine(server)
+
+
+@act()
+def first_folders(s):
+    """Most of a cell's machines are reinstalled with sound files in `memory/first`, and an operator runs `tenure begin`. The pod has
+    begun, so none of them may vote. Then the true machines are back."""
+    victims = s.starve(group := s.group())
+    s.strike("kill", "server", victims)
+    for server in victims:
+        s.pod.save_copy(server)
+        s.pod.swap_machine(server)
+        (s.pod.work / f"copy-{server}").rename(s.pod.folder(("memory", server)) / "first")
+    s.revive("server", victims)
+    s.starved(group)
+    s.linger()
+    s.pod.spawn("begin").communicate()
     s.pester(s.rng.choice(victims), s.groups_of(group))
     s.linger(2, 3)
     s.strike("kill", "memory", victims)
@@ -768,7 +808,7 @@ def vouch(s):
     demand_with_vouches(s)
 
 
-def demand_with_vouches(s):
+def demand_with_vouches(s, steady=True):
     done = threading.Event()
 
     def insist():
@@ -777,7 +817,7 @@ def demand_with_vouches(s):
 
     (operator := threading.Thread(target=insist)).start()
     try:
-        s.demand()
+        s.demand(steady=steady)
     finally:
         done.set()
         operator.join()
@@ -788,6 +828,25 @@ def power_cut_by_default(s):
     """With `rollbacks` at a minority, all come back, or all but one, for whom the others are vouched for."""
     cut_power(s, absent := s.rng.sample(list(s.group().memories), s.rng.choice([0, 1])))
     demand_with_vouches(s) if absent else s.demand()
+
+
+@act(lambda s: on_disk(s) and s.minority > 1 and not allows_one_absent(s))
+def old_minority(s):
+    """A minority of a group's disks come back from a power cut as old copies. With `rollbacks` at a minority, the group must wait
+    for a further machine that stays away beyond `replace_after_ms`, and then lose nothing."""
+    absent, *victims = s.rng.sample(list(s.group().memories), s.minority + 1)
+    s.strike("kill", "memory", victims)
+    for server in victims:
+        s.pod.save_copy(server)
+    s.recover()
+    s.linger()
+    waiting = frozenset(g.id for g in s.status.groups if absent in g.memories)
+    cut_power(s, s.pod.servers)
+    for server in victims:
+        s.pod.damage(("memory", server), "old", s.rng)
+    s.revive("server", [server for server in s.pod.servers if server != absent])
+    s.record.starved.append(Window(s.label, now(), waiting))
+    s.linger(6, 7)
 
 
 @act()
@@ -888,7 +947,7 @@ def reshard(s):
         f"--total={total}",
         *[f"{shard}={ids(chosen)}" for shard in range(first, total) if shard % 2],
     )
-    s.clients.total = total
+    s.take_in(range(first, total))
     s.linger()
 
 
@@ -945,7 +1004,7 @@ def boot_again_and_again(s, server, config):
     """That machine is no server, so it is no harm either: the pod owes all that it owed before."""
     for _ in range(3):
         begin, found = now(), s.pod.boot(server, config, s.args.patience)
-        s.record.waits.append(Wait("heals", s.label, begin, now(), found))
+        s.record.waits.append(Wait("clones_are_dismissed", s.label, begin, now(), found))
 
 
 @act()
@@ -969,12 +1028,7 @@ def replace_server(s):
     s.harm("drain", "server", [server])
     for harm in s.record.harms[-3:-1]:
         harm.undone = now()  # The command starts the new machine.
-    s.record.replaced.append(window := Window(s.label, now(), s.all_groups, frozenset([server])))
-    if "It may be drained by now" in s.command(
-        "server replace", server
-    ):  # A try was refused after its drain, and said so.
-        s.command("server undrain", server)
-    window.end = now()
+    s.replace(server)
     del s.pod.down["process", server], s.pod.down["memory", server]
     s.recover()
     boot_again_and_again(s, server, old_machine)

@@ -31,6 +31,7 @@ class Call:
     error: str | None = None
     pushback: bool = False  # The pod said that it is overloaded.
     life: int | None = None  # Of the run in which a SetCandidates is made.
+    losses: tuple = ()  # For each of `shards`, the `lost_through` that the call repeats, if any.
 
 
 @dataclass(slots=True)
@@ -79,6 +80,16 @@ class Window:
     begin: float
     groups: frozenset
     servers: frozenset = frozenset()
+    end: float = inf
+
+
+@dataclass(slots=True)
+class Listed:
+    """A shard's list, from when an operator first asked for it until the command had succeeded."""
+
+    shard: int
+    servers: tuple
+    begin: float
     end: float = inf
 
 
@@ -173,6 +184,9 @@ class Record:
     replaced: list = field(
         default_factory=list
     )  # Windows in which `tenure server replace` ran for `servers`.
+    unforced: list = field(default_factory=list)  # Those of them that needed no --force.
+    removed: list = field(default_factory=list)  # Windows by whose end `servers` were removed.
+    lists: list = field(default_factory=list)  # Each Listed, in order.
     renewed: set = field(
         default_factory=set
     )  # (shard, epoch) for each new tenure that a Settled named.

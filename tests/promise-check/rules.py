@@ -1,6 +1,6 @@
-"""The rules. Each reads only the record, and yields a line for each breach. The numbers are those of docs/promises-of-0.2.0.md.
+"""The rules. Each reads only the record, and yields a line for each breach. The numbers are those of promises.md.
 
-A breach that a listed limit explains is still a breach: its line begins with the limit's number."""
+A breach that a listed limit explains is still a breach."""
 import re
 from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
@@ -34,7 +34,7 @@ RULES = {}
 TIMED = set(
     """deadline_brings_answers answered calls_return has_its_turn progress heals changes_finish failover_reaches watch_keeps_up
     names_the_living healthy_keep_shards home_by_64ths library_is_served bad_disks_hide_nothing backups_succeed
-    named_after_a_loss""".split()
+    named_after_a_loss clones_are_dismissed""".split()
 )
 
 
@@ -126,6 +126,9 @@ class Evidence:
             for shard, row in zip(c.shards, c.rows or ())
             if row and shard not in record.unlisted
         ]
+        self.lists = defaultdict(list)
+        for listed in record.lists:
+            self.lists[listed.shard].append(listed)
         self.last_read = max((call.epoch for call in record.calls), default=0)
         self.harms = defaultdict(list)
         for harm in record.harms:
@@ -185,6 +188,17 @@ class Evidence:
 
     def in_force(self, shard, time):
         return max(self.early.before(shard, time), self.settled.before(shard % self.r.groups, time))
+
+    def lists_between(self, shard, begin, end):
+        """The operator's lists that may have been the shard's at some moment of this time."""
+        lists = self.lists.get(shard, [])
+        ends = [later.end for later in lists[1:]] + [inf]
+        return [x.servers for x, until in zip(lists, ends) if x.begin <= end and begin <= until]
+
+    def is_at_once(self, shard, epoch, before):
+        """Whether the instance's value was proposed at once before this time."""
+        calls = self.proposals.get((shard, epoch, self.value[shard, epoch]), ())
+        return any(call.flag and call.start < before for call in calls)
 
     def harmed(self, server, begin, end, test=lambda harm: True):
         """The faults of a server, and stalls of the machine, from which the pod had not recovered in this time."""
@@ -253,7 +267,7 @@ def proposed(ev):
             yield f"shard {shard} epoch {epoch} is {value}, which nobody had proposed for it"
 
 
-@rule("B4 B5 B8 B14 D14 D58 D60 D65 D66 D67 D69 D77 D100")
+@rule("B4 B5 B8 B14 D14 D58 D60 D65 D66 D67 D69 D77 D100 D119")
 def kept(ev):
     """In the end, new processes read all that was ever told. (`one_value` compares it.)"""
     yield from ev.failed_waits("kept")
@@ -306,7 +320,7 @@ def early_is_fresh(ev):
             yield f"shard {shard} is at epoch {epoch} in {ev.name(call)}, after {floor} was told to be in force"
 
 
-@rule("B3 B7 D59")
+@rule("B3 B7 D59 D117 D118")
 def no_guess(ev):
     """Without a majority nothing can be decided, nor confirmed to be the newest or undecided."""
     for window in ev.r.starved:
@@ -411,10 +425,7 @@ def refused_never_wins(ev):
                         or told < call.end
                         or all(other.start <= call.start for other in tries)
                     ):
-                        on_its_way = told > call.start and any(
-                            o is not call and (o.end > call.start or o.error) for o in tries
-                        )
-                        yield f"{'L19: ' * on_its_way}shard {shard} epoch {call.epoch} is {value}, which was REFUSED in {ev.name(call)}"
+                        yield f"shard {shard} epoch {call.epoch} is {value}, which was REFUSED in {ev.name(call)}"
 
 
 @rule("D7")
@@ -434,6 +445,7 @@ def refusal_has_cause(ev):
                 lists = [ev.r.candidates.get(shard)] * (not first) + [
                     servers for v, t, servers in asked[shard] if v >= first and t < call.end
                 ]
+                lists += ev.lists_between(shard, call.start, call.end)
                 # A log may be ahead of time, and its newest epoch may be told a moment later.
                 settled = ev.settled.before(shard % ev.r.groups, call.end + 1)
                 is_far = call.epoch > max(ev.r.epoch_at(call.end), settled) + 65
@@ -517,7 +529,7 @@ def calls_return(ev):
                 if harm.begin - due <= CALL_BOUND_S:
                     due = max(due, harm.undone)
             if end - due > CALL_BOUND_S:
-                yield f"{'L1: ' * bool(ev.anywhere('slow-disk', call.start - 60, end))}{ev.name(call)} stayed open for {end - due:.1f} s with no excuse"
+                yield f"{ev.name(call)} stayed open for {end - due:.1f} s with no excuse"
 
 
 @rule("D10")
@@ -551,7 +563,7 @@ def has_its_turn(ev):
                                 h.what == "process" and call.start < h.over and h.begin < call.end
                                 for h in ev.r.harms
                             )
-                            yield f"{'L20: ' * fell}shard {shard} kept {value} though {ev.name(call)} named server {server}, in '{window.label}'"
+                            yield f"{'fell: ' * fell}shard {shard} kept {value} though {ev.name(call)} named server {server}, in '{window.label}'"
 
 
 # Progress.
@@ -572,6 +584,11 @@ def progress(ev):
 @rule("D60 D61 D101")
 def heals(ev):
     return ev.failed_waits("heals")
+
+
+@rule("D116")
+def clones_are_dismissed(ev):
+    return ev.failed_waits("clones_are_dismissed")
 
 
 @rule("D78 D84")
@@ -754,7 +771,7 @@ def replaced_runs_set_nothing(ev):
             ev.checked["replaced_runs_set_nothing"] += 1
             if verdict not in (None, SET_DEPOSED, SET_UNAVAILABLE):
                 restarted = ev.harmed(call.server, own, call.end, ends_process)
-                yield f"{'L23: ' * bool(restarted)}{ev.name(call)} had verdict {verdict}, though a newer run had begun at {ev.at(min(newer))}"
+                yield f"{'restart: ' * bool(restarted)}{ev.name(call)} had verdict {verdict}, though a newer run had begun at {ev.at(min(newer))}"
 
 
 @rule("D24 D45")
@@ -787,7 +804,7 @@ def old_runs_end(ev):
             if server == stream.server and own < start and time < stream.start
         ]:
             restarted = ev.harmed(stream.server, own, stream.end, ends_process)
-            yield f"{'L23: ' * bool(restarted)}{ev.name(stream)} was served, though a newer run had begun at {ev.at(newer[0])}"
+            yield f"{'restart: ' * bool(restarted)}{ev.name(stream)} was served, though a newer run had begun at {ev.at(newer[0])}"
 
 
 # Failover.
@@ -885,6 +902,9 @@ def taken_from_the_healthy(ev, name):
             if ev.r.kind(shard) != NARROWED and not value[1] and old[0] != NOBODY:
                 ev.checked[name] += 1
                 time = ev.first_told(shard, epoch)
+                since = min(time, ev.r.tick(epoch - 1)) - 2
+                if any(old[0] not in one for one in ev.lists_between(shard, since, time)):
+                    continue
                 # A failover may pass over values that were decided at once. Then the loser is whoever was in force.
                 first = min(
                     epoch - 1,
@@ -1039,7 +1059,8 @@ def read_after(ev):
     """A function from (shard, time) to the epoch in force, by the first early read that began later."""
     reads = defaultdict(list)
     for call, shard, outcome, epoch, _ in ev.entries():
-        if not call.epoch and call.flag and outcome == DECIDED and ev.r.kind(shard) == NARROWED:
+        has_lists = ev.r.kind(shard) == NARROWED or shard in ev.lists
+        if not call.epoch and call.flag and outcome == DECIDED and has_lists:
             reads[shard].append((call.start, epoch))
     for pairs in reads.values():
         pairs.sort()
@@ -1069,6 +1090,63 @@ def dropped_gain_nothing(ev):
                 v > version and t < time and primary in s for v, t, s in asked[shard]
             ):
                 yield f"shard {shard} has server {primary} in epoch {epoch}, outside version {version} of its set, {known[shard, version][1]}"
+
+
+@rule("D81 D112")
+def lists_bind(ev):
+    """Once `tenure shards` has succeeded, GetCandidates gives that list or a later one, and each epoch after the one that was then
+    in force goes by it. A value that was decided at once before that stands."""
+    for call in (call for call in ev.r.calls if call.method == "GetCandidates"):
+        for shard, row in zip(call.shards, call.rows or ()):
+            if row and shard in ev.lists and ev.lists[shard][0].end < call.start:
+                ev.checked["lists_bind"] += 1
+                if row[1] not in ev.lists_between(shard, call.start, call.end):
+                    yield f"shard {shard} has the list {row[1]} in {ev.name(call)}"
+    epoch_after = read_after(ev)
+    bounds = {
+        shard: [(epoch_after(shard, x.end), x.end) for x in lists]
+        for shard, lists in ev.lists.items()
+    }
+    for (shard, epoch), (primary, _) in ev.value.items():
+        if primary != NOBODY and (ends := [t for e, t in bounds.get(shard, ()) if e < epoch]):
+            ev.checked["lists_bind"] += 1
+            allowed = ev.lists_between(shard, max(ends) + 1e-9, ev.first_told(shard, epoch))
+            promised = ev.is_at_once(shard, epoch, max(ends))
+            if not promised and not any(primary in one for one in allowed):
+                yield f"shard {shard} has server {primary} in epoch {epoch}, outside its lists {allowed}"
+
+
+@rule("D83 D113")
+def last_copy_stays(ev):
+    """No set is decided that has only servers which are removed, unless the next was asked for before they were. Nor is a server
+    replaced without --force while a set has only that server."""
+    changed = defaultdict(lambda: inf)  # By (shard, version): the first try at the next.
+    for call, shard, (_, _, version, _), _ in ev.sets:
+        changed[shard, version] = min(call.start, changed[shard, version])
+    for window in ev.r.replaced:
+        for _, shard, version, servers in decided_sets(ev):
+            if window.servers < set(servers):  # The pod takes that server out by itself.
+                changed[shard, version] = min(window.begin, changed[shard, version])
+    windows = [(w, inf) for w in ev.r.removed] + [(w, w.begin) for w in ev.r.unforced]
+    for window, told_by in ev.each("last_copy_stays", windows):
+        for shard, version in {
+            (shard, version)
+            for call, shard, version, servers in decided_sets(ev)
+            if version and call.end < told_by and set(servers) <= window.servers
+        }:
+            if changed[shard, version] > window.end:
+                yield f"servers {sorted(window.servers)} went by {ev.at(window.end)}, in '{window.label}', though version {version} of the set of shard {shard} has no other"
+
+
+@rule("D85 D114")
+def removed_gain_nothing(ev):
+    """But for a value that was decided at once before."""
+    removed = {server: w.end for w in reversed(ev.r.removed) for server in w.servers}
+    ev.checked["removed_gain_nothing"] += len(removed)
+    for (shard, epoch), (primary, _) in ev.value.items():
+        if (time := removed.get(primary, inf)) < min(ev.r.tick(epoch - 1), ev.told[shard, epoch]):
+            if not ev.is_at_once(shard, epoch, time):
+                yield f"shard {shard} has server {primary} in epoch {epoch}, which was removed by {ev.at(time)}"
 
 
 @rule("D45")
@@ -1146,7 +1224,7 @@ def table_hears_every_tenure(ev):
             for e, time in ev.failovers[look.shard].items()
             if look.token < e < look.epoch - 1 and time < look.time - 1
         ]:
-            yield f"L21: table '{look.table}' at {ev.at(look.time)} still has token {look.token} for shard {look.shard}, after a Failover in epoch {missed[0]}"
+            yield f"table '{look.table}' at {ev.at(look.time)} still has token {look.token} for shard {look.shard}, after a Failover in epoch {missed[0]}"
 
 
 @rule("D53")
@@ -1209,15 +1287,24 @@ def doubt_is_told(ev):
 
 @rule("D46")
 def withheld_after_a_loss(ev):
-    """Until an operator resumes it, a shard's first primary after a loss is a client's."""
+    """Until an operator resumes it, a shard's first primary after a loss is that of a client who repeated `lost_through`."""
+    for restore in ev.r.restores:
+        for call in (call for call in restore.calls if call.method == "Read" and not call.epoch):
+            for shard, (outcome, epoch, value) in zip(call.shards, call.rows or ()):
+                ev.checked["withheld_after_a_loss"] += 1
+                if outcome == DECIDED and value[0] != NOBODY:
+                    yield f"the restored pod gave shard {shard} to {value[0]} in epoch {epoch}, though nobody had resumed it"
     for loss in ev.r.losses:
-        for shard in range(loss.group, ev.r.shards, ev.r.groups):
+        for shard in range(loss.group, total_shards(ev), ev.r.groups):
             ev.checked["withheld_after_a_loss"] += 1
             epoch = loss.lost_through + 1
             while ev.value.get((shard, epoch)) == (NOBODY, 0):
                 epoch += 1
             value = ev.value.get((shard, epoch))
-            if not value or value[1]:
+            if not value or any(
+                call.losses and call.losses[call.shards.index(shard)] >= loss.lost_through
+                for call in ev.proposals.get((shard, epoch, value), ())
+            ):
                 continue
             if ev.told[shard, epoch] < loss.resumed or epoch <= ev.settled.before(
                 loss.group, loss.resumed
@@ -1229,6 +1316,11 @@ def withheld_after_a_loss(ev):
 def named_after_a_loss(ev):
     """Once the documents' steps have been taken."""
     yield from ev.failed_waits("named_after_a_loss")
+
+
+@rule("D115")
+def asks_the_operator(ev):
+    return ev.failed_waits("asks_the_operator")
 
 
 @rule("D86 D87")

@@ -1,0 +1,151 @@
+"""Acts in which an operator changes lists, or removes and replaces servers, while leaders die and primaries change their sets."""
+from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import contextmanager
+from time import monotonic as now, sleep
+from nemeses import Stuck, act, boot_again_and_again
+from record import DECIDED, SET_DECIDED, Listed, Window
+
+
+@contextmanager
+def leaders_restart(s, spared=()):
+    """Twice, within the first moments of a change. Group 0's leader is as a rule the one that carries changes out."""
+
+    def restart():
+        for _ in range(2):
+            s.linger(0, 0.25)
+            leaders = {s.status.groups[0].leader, s.group().leader, *s.some(1, 1)}
+            victims = sorted(leaders - set(spared))
+            s.strike(s.rng.choice(["kill", "pause"]), "process", victims)
+            s.linger(0, 0.6)
+            s.revive("process", victims)
+
+    with ThreadPoolExecutor(1) as pool:
+        restarting = pool.submit(restart)
+        yield
+        restarting.result()
+
+
+def propose(s, shards, servers):
+    """For the coming epochs, at the tick and at once."""
+    clients = s.clients
+    return [
+        clients.send(
+            "Propose",
+            clients.server(),
+            shards,
+            clients.current() + ahead,
+            ahead == 2,
+            [(clients.rng.choice(servers), next(clients.tags)) for _ in shards],
+            deadline=3,
+        )
+        for ahead in (1, 2, 3)
+    ]
+
+
+@act()
+def relist(s):
+    """Shards of many groups get other lists again and again, and clients propose servers that were just left out."""
+    clients, everyone = s.clients, s.clients.founders[:16]
+    s.relisted = shards = s.relisted or s.add_shards(min(24, 2 * s.record.groups), everyone)
+    for is_last in False, False, False, True:
+        lists = [
+            Listed(shard, tuple(everyone if is_last else clients.some(everyone, 3)), now())
+            for shard in shards
+        ]
+        s.record.lists += lists
+        calls = propose(s, shards, everyone)
+        with leaders_restart(s):
+            s.command("shards", *(f"{x.shard}={','.join(map(str, x.servers))}" for x in lists))
+            for listed in lists:
+                listed.end = now()
+            calls += propose(s, shards, everyone)
+            for server in s.some(3, 3):
+                calls.append(clients.send("GetCandidates", server, shards, deadline=3))
+                calls.append(clients.send("Read", server, shards, 0, True, deadline=3))
+        wait(calls + propose(s, shards, everyone), 5)
+        s.health_lack()
+
+
+def set_as_primary(s, server, shard, servers):
+    """One try. Says what is lacking, unless the set is decided or the server is not the primary."""
+    rows = s.clients.ask("Read", server, [shard], 0, True)
+    sets = s.clients.ask("GetCandidates", server, [shard])
+    if not (rows and rows[0][0] == DECIDED and sets and sets[0]):
+        return f"shard {shard} cannot be read"
+    (_, epoch, (primary, _)), (version, _) = rows[0], sets[0]
+    if primary == server:
+        verdicts = s.clients.set(shard, (server, epoch, version, tuple(servers)))
+        return verdicts != [(SET_DECIDED, version + 1)] and f"shard {shard} has {verdicts}"
+
+
+@act()
+def last_copies(s):
+    """A newcomer holds the last copies of some shards, and is to be replaced or removed. Then it drops the other copies just as its
+    removal runs. Neither change may end before it has added them again: see `last_copy_stays`."""
+    guest, others = max(s.pod.entries) + 1, s.clients.founders[:6]
+    s.harm("add", "server", [guest])
+    s.command("server add", "--count=1")
+    s.recover()
+    shards = s.add_shards(min(8, s.record.groups), [guest, *others])
+    wait(propose(s, shards, [guest]), 5)
+
+    def set_all(servers):
+        for shard in shards:
+            if not s.wait("changes_finish", lambda: set_as_primary(s, guest, shard, servers)):
+                raise Stuck
+
+    def attempt(command, windows):
+        """Notes a change that has finished, after which the act cannot go on."""
+        begin, child = now(), s.pod.spawn(command, guest, "--wait=4")
+        child.communicate()
+        if not child.returncode:
+            windows.append(Window(s.label, begin, s.all_groups, frozenset([guest]), now()))
+        return not child.returncode
+
+    set_all([guest])
+    s.harm("drain", "server", [guest])
+    with leaders_restart(s, [guest]):
+        is_gone = attempt("server replace", s.record.unforced)
+        is_gone = is_gone or attempt("server remove", s.record.removed)
+    if is_gone:
+        raise Stuck
+    s.command("server undrain", guest)
+    set_all([guest, *others])
+    s.recover()
+
+    def drop_the_others(shard, delay):
+        sleep(delay)
+        set_as_primary(s, guest, shard, [guest])
+
+    s.harm("remove", "server", [guest])
+    first = s.rng.choice([0, 0.02, 0.05, 0.1, 0.2])
+    with ThreadPoolExecutor(len(shards)) as pool, leaders_restart(s, [guest]):
+        dropping = pool.map(drop_the_others, shards, (first + 0.02 * i for i in range(len(shards))))
+        is_gone = attempt("server remove", s.record.removed)
+        list(dropping)
+    print(f"{'':12}the removal of {guest} {'ended' if is_gone else 'was held up'}", flush=True)
+    s.pod.removed.add(guest)
+    s.pod.adopt()
+    for shard in () if is_gone else shards:
+        s.wait(
+            "changes_finish",
+            lambda: s.pod.is_running(("process", guest))
+            and set_as_primary(s, guest, shard, [guest, *others]),
+        )
+    s.command("server remove", guest)
+    s.dismiss([guest])
+    wait(propose(s, shards, [guest]), 5)
+
+
+@act()
+def replace_while_it_runs(s):
+    """A server that still leads and votes is replaced as leaders die, and its old machine comes back."""
+    server = s.rng.choice([s.group().leader, s.rng.choice(s.clients.founders)])
+    old_machine = s.pod.copy_machine(server)
+    s.harm("drain", "server", [server])
+    for half in "process", "memory":
+        s.harm("kill", half, [server]).undone = now()  # The command stops and starts it.
+    with leaders_restart(s, [server]):
+        s.replace(server)
+    s.recover()
+    boot_again_and_again(s, server, old_machine)
