@@ -7,7 +7,8 @@ namespace tenure::ownership {
 
 // The index of one shard of each kind that would suffer if some servers went.
 struct LastCopies {
-  // Its set is in doubt, or has no other server that stays and may be alive.
+  // It is withheld, or its set is in doubt, or that has no other server that stays and may be
+  // alive.
   std::optional<uint32_t> stranded;
   // The other servers of its set are doubtful at best. They will soon be heard, or found dead.
   std::optional<uint32_t> unsure;

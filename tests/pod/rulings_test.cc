@@ -184,6 +184,14 @@ TEST_F(RulingsTest, AReplacementWaitsForAValueThatNamesItsServer) {
   EXPECT_EQ(replace_x(), kDecided);
 }
 
+TEST_F(RulingsTest, AShardThatMayHaveLostItsFirstSetLetsNobodyGoUntilItsDoubtHasEnded) {
+  table.write_off(Epoch(9), true);
+  EXPECT_EQ(report({kY}).stranded, 0);
+  EXPECT_EQ(remove_x(), kRefused);
+  apply(ownership::EndedDoubts{{0, 1, 2, 3}});
+  EXPECT_EQ(remove_x(), kDecided);
+}
+
 TEST_F(RulingsTest, ASetInDoubtLetsNobodyGoAndIsLeftAsItIs) {
   give({kX, kY});
   table.write_off(Epoch(9), false);

@@ -118,13 +118,22 @@ class LastStep : public LeavingPrimary {
                                [verdict](pod::SetAnswer answer) { *verdict = answer.verdict; });
     return verdict;
   }
-  // A first run finds the moment, and a second, which goes just as that did, sends the list then.
+  // The reconciler takes the map's log over between the groups' reports and their last step. A
+  // first run finds that moment, and a second, which goes just as that did, sends the list then.
   void keep_only_x_just_before_the_last_step() {
+    Instant taken_over_at;
+    pod().hooks.posting = [&, checks = pod().hooks.posting](ServerId process, ServerId memory,
+                                                            const memory::Request& request) {
+      for (const memory::Op& op : request.ops) {
+        const auto* grant = std::get_if<memory::Grant>(&op.verb);
+        if (grant && grant->space.value == pod::kMapGroup.value) taken_over_at = harness().now();
+      }
+      checks(process, memory, request);
+    };
     reach_last_step();
-    const Instant retired_at = harness().now();
     start(plan_);
     begin_removal();
-    run_for(retired_at - 1ms - harness().now());
+    run_for(taken_over_at - 100us - harness().now());
     const auto verdict = ask_to_keep_only_x();
     run_until([&] { return verdict->has_value(); });
     ASSERT_EQ(*verdict, SetVerdict::kDecided);

@@ -121,8 +121,8 @@ Result<> check_last_copies(const PodStatus& status, std::string_view otherwise) 
     if (group.stranded) {
       return fail(
           "shard {} would have no copy in sync left that is up and beyond doubt; bring one back, "
-          "or "
-          "let its primary set another first. {}",
+          "or let its primary set another first. After a recovery or a restore, see `tenure "
+          "resume`. {}",
           *group.stranded, otherwise);
     }
     if (!group.led) {
