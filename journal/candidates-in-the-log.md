@@ -19,16 +19,15 @@ polling, with lists that leaders held in RAM. And no failover can be derived fro
 
 ## The records
 
-They are the cases of `ownership::Change`, by number. The first seven keep their bytes.
+They are cases of `ownership::Change`, by number. The earlier ones keep their bytes.
 
 | No. | Record | Fields | Means |
 |---|---|---|---|
-| 0 to 4, 6 | `Seal`, early values, `Growth`, `Failovers`, `NewSet`s, `Refusals` | As before | As before |
-| 5 | `OldMapRecord` | Version, extract | Formats 1 and 2 only. It is read for its version, and never written |
-| 7 | `Roster` | `map_version`, `servers`, `exceptions` | Takes the place of the last roster, and so ends every retirement. About 5 bytes in a calm pod |
-| 8 | `NewLists` | `ticket`, indexes, ends, servers | Operators' lists. An index may lie beyond the table: the list then waits for its shard. About 10 bytes for one list |
-| 9 | `Retirement` | `servers` | These leaving servers have no last copy here. Until the next roster no set or list comes to rely on them |
-| 10 | `Eviction` | `server` | The server leaves every set that has another server that stays and is not in doubt. Each such set's version rises by one |
+| 5 | `OldMapRecord` | Version, extract | Format 2 only. It is read for its version, and never written |
+| 8 | `Roster` | `map_version`, `servers`, `exceptions` | Takes the place of the last roster, and so ends every retirement. 4 bytes in a small calm pod |
+| 9 | `NewLists` | `ticket`, indexes, ends, servers | Operators' lists. An index may lie beyond the table: the list then waits for its shard. 12 bytes for one list of three |
+| 10 | `Retirement` | `servers` | These leaving servers have no last copy here. Until the next roster no set comes to rely on them |
+| 11 | `Eviction` | `server` | The server leaves every set that has another server that stays and is not in doubt. Each such set's version rises by one |
 
 A checkpoint gains the store and the roster. Its old fields for sets and for the extract are read, and written empty.
 "This server is out of sync for all of my shards" would be an `Eviction` with a primary, and a shard's creation a `NewLists` and a `Growth` in one record.
@@ -36,28 +35,49 @@ A checkpoint gains the store and the roster. Its old fields for sets and for the
 ## The changes
 
 The map's log still puts operators' changes in order, so its stamps still stop late tries. The map keeps what processes need to find groups and to check calls:
-servers, cells, addresses, standings as they are wanted, and the number of shards that has been announced. No decision reads it.
+servers, cells, addresses, standings as they are wanted, and the number of shards that has been announced. Only `pod/map_records.cc` carries any of that to a table.
 
 - **Drain, undrain, add.** The map changes. A leader whose process has a newer map than its log writes a `Roster`, and a `Growth` if need be, before anything else. A leader whose process has an older map
   goes by its log like any other.
 - **Lists.** (1) The whole input is checked against the newest map, so a refusal changes nothing. A map is decided that only stamps the shards, and its version is the change's **ticket**.
   (2) Each group that is concerned is sent its lists, and decides them as `NewLists`. A shard takes a list only if it has no set and no list with a later ticket, so a late try undoes nothing.
-  (3) A second map announces the new number of shards, and notes in `lists_decided_in` that lists were decided. New shards are thus born with their lists.
-  A change that stops between these steps is `UNAVAILABLE`, may have reached some groups, and is safe to repeat.
+  (3) A second map announces the new number of shards. New shards are thus born with their lists, and a group that has sealed by the version that the caller is told has applied them.
+  A change that stops between these steps is `UNAVAILABLE`, may have reached some groups, and is safe to repeat. A call takes 262,144 lists, so the command has the pod check all later parts before it makes the first.
 - **Removal.** The map makes the servers leaving, and their memories move as before. Then the reconciler proposes a `Retirement` to each group, bound to the map's version. A leader decides it in order with
-  `SetCandidates`, or refuses because of a last copy. If all decide it, the very next map removes the servers. Otherwise the next map changes nothing, and its roster ends the retirements.
-  Between the two, a primary's list that has only retired servers is `UNAVAILABLE`. Nothing is held in RAM.
-- **Replacement.** The map awaits the swap, so no set gains the server. Then each group is proposed an `Eviction`, which it decides or refuses. Once all have decided it, the map gives the new address.
-- **One at a time.** While servers are joining or leaving, or a swap is awaited, another addition, removal or replacement is refused. `undrain` is the way back from a removal or a replacement, and
-  removing the newcomers from an addition. A server that is down can always be removed or replaced, which is the way on when one dies in the middle.
+  `SetCandidates`, or refuses because of a last copy. If all decide it, the very next map removes the servers. Otherwise a map that changes nothing ends the retirements.
+  Between the two, a primary's list that would rely on a retired server is `UNAVAILABLE`. Nothing is held in RAM. The groups' status is still asked, for the moves of memories, and so that a change which would be held up is refused before it begins. Safety no longer rests on it.
+- **Replacement.** The map awaits the swap, so no set gains the server. Then each group is proposed an `Eviction`, which it decides or refuses. Once all have decided it, the map names the new machine.
+- **One at a time.** While servers are joining or leaving, or a swap is awaited, another addition, removal or replacement is refused. `undrain` is the way back from a removal, and
+  removing the newcomers from an addition. A server that is down can always be removed or replaced, which is the way on when one dies in the middle. So the checks for several swaps at once had to stay.
 
 ## Losses
 
 The checkpoint that a recovery or a restore begins with takes its roster and its number of shards from the newest map, so no removed server comes back. Servers that are leaving count as retired there, since
-their `Retirement` may have been lost. If the log that is kept ends before the map `lists_decided_in`, lists may have been lost. Every shard of that group is then withheld, as one whose set is in doubt is.
+their `Retirement` may have been lost. Lists cannot be brought back. The map notes that the pod has ever had any (`has_lists`), and a loss then withholds every shard of the group, as in a pod that keeps sets.
+A withheld shard lets none of its candidates be removed or replaced, since its first set may be among the lost records.
 
 ## Migration
 
 A map of format 1 or 2 may still hold lists. A leader copies its group's share into the log as `NewLists`, with that map's version as the ticket, and then writes the `Roster`. It writes nothing else before that,
-and nothing at all while its old log names a newer map than its process has. Once every group has a roster of the newest map, the reconciler decides a map without the lists. Until then no list can be changed.
-A restore makes the same records part of its first checkpoint.
+and nothing at all while its old log names a newer map than its process has. Once every group has sealed by the newest map, the reconciler decides a map without the lists. Until then no list can be changed.
+A restore makes the same records part of its first checkpoint. A log of format 1 names no map, so a leader that has found only an old one goes by that until the newer comes, as it always did.
+
+## Options that were left
+
+| Option | Why not |
+|---|---|
+| Lists with no map at all, for one record in all | Clients date a `Change` by the map's version. Two changes in a row would bear the same date, and a late try of the first would undo the second. Creating shards one by one will need its own request ids |
+| One ticket for each group, and not for each shard | Changes of different shards would overtake each other. A list needs no version, so its ticket lies in that column for nothing |
+| The number of shards only in the logs | Every process checks calls against it, and `Ping` tells it. It would have to be gossiped, and a growth would not be atomic |
+| A roster only when a standing changes | A leader that skips a drain and its undrain would leave the log open to one that has only the drain. A roster for every map costs 4 bytes |
+| Groups retire a leaver as soon as they can, for good | While another group holds the removal up, the other copy may die. The leaver then has the last one, and its primary could not drop its dead peer |
+| Noting in the map when lists were last decided, to withhold only if the kept log ends before that | It was the first design. It needs rules for holes and for a second loss, and says nothing of lists that were set after a backup. The flag only costs pods with `sets = false` a `tenure resume` |
+
+## Measured
+
+MEASURED
+
+## Wrong guesses
+
+- The first scene for a list that comes between a group's report and its `Retirement` sent it 1 ms before the record. The planted bug was not caught: the whole window is shorter than that, and the report had seen the list.
+- Allowing one change at a time was expected to delete checks. It deleted one, since dead servers must stay replaceable whatever else goes on.

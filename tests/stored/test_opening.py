@@ -60,6 +60,21 @@ def check_primaries(pod, record):
     eventually(are_placed, "every shard has a primary among its candidates")
 
 
+def check_lists_hold_from_the_start(pod, record):
+    """The lists were in the map, and no leader may decide before its log has them."""
+    listed = {
+        shard: {*servers, -1} for shard, (servers, _) in enumerate(record["candidates"]) if servers
+    }
+    for shard in record["early"]["shards"]:
+        listed.pop(shard, None)
+    newest = pod.settled()
+    for epoch in range(max(newest - 25, record["history"][-1][0]), newest + 1):
+        answers = pod.read(epoch, listed)
+        assert all(
+            primary in allowed for primary, allowed in zip(answers.primaries, listed.values())
+        )
+
+
 def check_early_values(pod, record):
     early = record["early"]
     answers = pod.read(early["epoch"], early["shards"])
@@ -70,6 +85,7 @@ def check_early_values(pod, record):
 def check_pod(pod, record):
     pod.start()
     assert pod.settled() >= record["history"][-1][0]
+    check_lists_hold_from_the_start(pod, record)
     check_standings(pod, record)
     check_history(pod, record)
     check_candidates(pod, record)

@@ -1,0 +1,32 @@
+"""Every shard may have a list, however many calls the command needs for them."""
+
+import tenure_pb2 as pb
+from local_pod import SLOW_TO_SUSPECT
+
+TOTAL = 300_000
+
+
+def lists_of(pod, shards):
+    reply = pod.call("GetCandidates", pb.GetCandidatesRequest(shards=shards))
+    return [list(one.servers) for one in reply.candidates]
+
+
+def test_more_lists_than_one_call_takes(make_pod):
+    pod = make_pod(servers=5, shards=100, **SLOW_TO_SUSPECT)
+    first, last = f"0-{TOTAL - 2}=1,2", TOTAL - 1
+
+    # The mistake is in the second call's part.
+    refused = pod.cli("shards", "--total", TOTAL, first, f"{last}=9", check=False)
+    assert refused.returncode == 1 and "nothing has changed: there is no server 9" in refused.stderr
+    assert pod.call("Status", pb.StatusRequest()).shards == 100
+    assert lists_of(pod, [0, 99]) == [[], []]
+
+    before = pod.epoch_now()
+    pod.cli("shards", "--total", TOTAL, first, f"{last}=3")
+    added = [100, 262_143, 262_144, last]
+    assert lists_of(pod, [0, *added]) == [[1, 2]] * 4 + [[3]]
+    assert pod.settles(added) == [(1, 0)] * 3 + [(3, 0)]
+    for epoch in range(before, pod.epoch_now()):
+        for (primary, _), home in zip(pod.decided(epoch, added), [1, 1, 1, 3]):
+            assert primary in (-1, home), f"a new shard is born with its list, not so in {epoch}"
+    assert len(pod.call("Describe", pb.DescribeRequest()).map) < 1000
