@@ -73,10 +73,6 @@ A restore makes the same records part of its first checkpoint. A log of format 1
 | Groups retire a leaver as soon as they can, for good | While another group holds the removal up, the other copy may die. The leaver then has the last one, and its primary could not drop its dead peer |
 | Noting in the map when lists were last decided, to withhold only if the kept log ends before that | It was the first design. It needs rules for holes and for a second loss, and says nothing of lists that were set after a backup. The flag only costs pods with `sets = false` a `tenure resume` |
 
-## Measured
-
-MEASURED
-
 ## Wrong guesses
 
 - The first scene for a list that comes between a group's report and its `Retirement` sent it 1 ms before the record. The planted bug was not caught: the whole window is shorter than that, and the report had seen the list.

@@ -36,7 +36,7 @@ std::string what_holds_removals(const v1::StatusResponse& status) {
     return fmt::format(
         "servers that are leaving have the last live copy in sync of shard {0}. They stay until it "
         "has another, or `tenure shards {0}=SERVERS --force` gives that up. `tenure server "
-        "undrain` calls their removal off",
+        "undrain` calls their removal off. After a recovery or a restore, see `tenure resume`",
         group.stranded_shard());
   }
   const std::optional<Finding> held = find_removal_held_by_history(status);

@@ -8,6 +8,10 @@ namespace {
 
 using Request = v1::ChangeRequest::Shards;
 
+// Shards that are added after a loss wait as the others of their group do.
+constexpr char kWithheldNote[] =
+    "\nSome shards have had no primary since a recovery or a restore: see `tenure resume`.";
+
 struct Flags {
   uint32_t total = 0;
   std::vector<std::string> choices;
@@ -161,8 +165,10 @@ Result<std::string> run(const Flags& flags, Changing& changing) {
       .and_then(
           [&](uint64_t version) { return changing.await(version, [](const auto&) { return ""; }); })
       .map([&](const v1::StatusResponse& status) {
-        return fmt::format("The pod has {} shards. Candidates were set for {}.", status.shards(),
-                           lists->size());
+        const bool are_any_withheld =
+            std::ranges::any_of(status.groups(), &v1::StatusResponse::Group::has_withheld_shard);
+        return fmt::format("The pod has {} shards. Candidates were set for {}.{}", status.shards(),
+                           lists->size(), are_any_withheld ? kWithheldNote : "");
       });
 }
 

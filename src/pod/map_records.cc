@@ -67,8 +67,9 @@ void write_off(const Layout& layout, GroupId group, ownership::Table& table, Epo
     roster.retire(roster.leaving());
     table.apply(ownership::Change(std::move(roster)));
   }
-  const bool has_lists =
-      (map.has_lists || !map.old_lists.empty()) && !planted(Bug::kResumeWithOldLists);
+  // A restart of the map may have forgotten that there are any.
+  const bool has_lists = (map.has_lists || !map.old_lists.empty() || !table.chosen().empty()) &&
+                         !planted(Bug::kResumeWithOldLists);
   table.write_off(through, layout.shape().keeps_sets || has_lists);
 }
 

@@ -11,6 +11,8 @@ class FormerCell : public PodMap {
  protected:
   void SetUp() override {
     plan_.tuning.checkpoint_bytes = 64;
+    // Otherwise a recovery's doubts would hold every removal up, whatever became of the history.
+    plan_.shape.keeps_sets = false;
     start(plan_);
     run_for(time_before_move_);
     before_move_ = harness().epoch() - 1;
