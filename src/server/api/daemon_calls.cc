@@ -9,9 +9,9 @@
 namespace tenure::server {
 
 bool refuse_foreign_daemon(const Backend& backend, Rpc& rpc) {
-  // That was checked at its first call on this connection.
-  if (rpc.peer().is_daemon) return false;
+  if (rpc.peer().is_on_daemon_host) return false;
   const Result<> own = check_daemon_host(rpc.peer().address(), backend.config.server);
+  rpc.peer().is_on_daemon_host = own.has_value();
   if (own) return false;
   report_dismissing(backend.config.server, own.error());
   rpc.finish(grpc::PERMISSION_DENIED, own.error());

@@ -47,6 +47,7 @@ class Peer {
   std::string describe(const Secrets& secrets, std::string_view authorization) const;
 
   Appetite appetite;
+  bool is_on_daemon_host = false;       // As an earlier call on this connection has shown.
   bool is_daemon = false;               // It has called KeepAlive.
   std::optional<uint64_t> daemon_life;  // Of its last KeepAlive that was taken.
 

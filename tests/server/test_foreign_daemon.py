@@ -1,0 +1,61 @@
+"""A clone of a running machine has a daemon with the present run's life, and its tokens."""
+
+import contextlib
+import os
+import select
+import socket
+import subprocess
+import sys
+import threading
+
+import grpc
+import pytest
+import tenure_pb2 as pb
+import tenure_pb2_grpc
+from local_pod import CHANNEL_OPTIONS, PATIENCE_S, SLOW_TO_SUSPECT
+
+SERVER, SHARD = 2, 0
+CLONE = "192.0.2.7"  # In the test's own network it can be bound, but no interface has it.
+UNSHARE = ["unshare", "--map-root-user", "--net"]
+
+
+def relay_from_clone(listener, address):
+    host, port = address.split(":")
+    with contextlib.suppress(OSError), listener.accept()[0] as near:
+        with socket.create_connection((host, int(port)), source_address=(CLONE, 0)) as far:
+            while True:
+                for end in select.select([near, far], [], [])[0]:
+                    if not (received := end.recv(1 << 16)):
+                        return
+                    (far if end is near else near).sendall(received)
+
+
+def run_in_own_network(test):
+    if subprocess.run([*UNSHARE, "ip", "link", "set", "lo", "up"], check=False).returncode != 0:
+        pytest.skip("it needs a network of its own, and `ip`")
+    script = f'ip link set lo up && ip route add local {CLONE} dev lo && exec "$@"'
+    pytest_again = [sys.executable, "-B", "-m", "pytest", "-pno:cacheprovider", "-ppod_fixtures"]
+    command = [*UNSHARE, "sh", "-c", script, "sh", *pytest_again, f"{__file__}::{test}"]
+    subprocess.run(command, env=os.environ | {"HAS_OWN_NETWORK": "1"}, check=True)
+
+
+def test_it_neither_watches_in_that_run_nor_changes_a_set(make_pod, request):
+    if "HAS_OWN_NETWORK" not in os.environ:
+        return run_in_own_network(request.node.name)
+    pod = make_pod(**SLOW_TO_SUSPECT)
+    pod.move([SHARD], SERVER)
+    life = pod.begin_run(SERVER)
+    entry = {"shard": SHARD, "epoch": pod.read(shards=[SHARD]).epochs[0], "servers": [SERVER]}
+    change = pb.SetCandidatesRequest(primary=SERVER, life=life, entries=[entry])
+    metadata = [("authorization", f"Bearer {pod.json['write_token']}")]
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        route = listener, pod.json["servers"][SERVER]["grpc"]
+        threading.Thread(target=relay_from_clone, args=route, daemon=True).start()
+        address = f"127.0.0.1:{listener.getsockname()[1]}"
+        with grpc.insecure_channel(address, CHANNEL_OPTIONS) as channel:
+            clone = tenure_pb2_grpc.TenureStub(channel)
+            with pytest.raises(grpc.RpcError, match="daemon_hosts"):
+                next(clone.Watch(pb.WatchRequest(primary=SERVER, life=life), PATIENCE_S, metadata))
+            with pytest.raises(grpc.RpcError, match="daemon_hosts"):
+                clone.SetCandidates(change, PATIENCE_S, metadata)
+    assert pod.call("SetCandidates", change, SERVER).verdicts == [pb.SetCandidatesResponse.DECIDED]
