@@ -35,6 +35,8 @@ restarted with and without its list of runs. Among 61 runs and 400,000 tokens no
   So that a program can leave and call again, the libraries reuse the life of its open table. A second `KeepAlive` beside the first is a new run, and ends the table.
 - A daemon on generated code whose watch named no `life` was sent its successor's tokens. If that watch shares the connection of its `KeepAlive`, it now ends first.
 
+A clone of a running machine knows the present run's life, and could change sets though its watch was refused. `SetCandidates` now checks its caller's machine too (`tests/server/test_foreign_daemon.py`).
+
 Without `KeepAlive` on that connection, such a watch is byte for byte an onlooker's, which the API must go on serving. It can change no set, and the `.proto` now says at `primary` and at `Failover` that it gives no token.
 A monitor with `primary` cannot keep working unchanged: 0.3.0's README gave daemons the same line. A call without a `life` cannot reach the Node, since the API refuses it unless it is forced or empty.
 A table that is refused still becomes its program's newest run, so other clients of that program get `DATA_LOSS` from `set_candidates` until it is made an onlooker's, as its refusal says.
