@@ -8,7 +8,7 @@ target_compile_features(tenure_client PUBLIC cxx_std_20)
 set_target_properties(tenure_client PROPERTIES EXPORT_NAME client)
 # So that it can go into a user's shared library.
 set_target_properties(tenure_client tenure_base tenure_proto PROPERTIES POSITION_INDEPENDENT_CODE ON)
-write_basic_package_version_file(TenureConfigVersion.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(TenureConfigVersion.cmake COMPATIBILITY SameMajorVersion)
 
 install(TARGETS tenure_client tenure_base tenure_proto EXPORT Tenure
         ARCHIVE DESTINATION lib COMPONENT client INCLUDES DESTINATION include)
