@@ -73,6 +73,22 @@ A restore makes the same records part of its first checkpoint. A log of format 1
 | Groups retire a leaver as soon as they can, for good | While another group holds the removal up, the other copy may die. The leaver then has the last one, and its primary could not drop its dead peer |
 | Noting in the map when lists were last decided, to withhold only if the kept log ends before that | It was the first design. It needs rules for holes and for a second loss, and says nothing of lists that were set after a backup. The flag only costs pods with `sets = false` a `tenure resume` |
 
+## Measured
+
+`tenure shards` in a local pod of 16 servers and a million shards, with `durability = "memory"` and a timeout of 500 ms. Each list is three random servers. The two programs took turns, on three seeds, on a
+machine of 32 cores whose load was between 60 and 120. The command's time includes waiting for the next seal, up to 200 ms. Bytes are the growth of all copies of the logs, in whole pages.
+
+| Lists set | Before, at 6c51a194 | After | Map's log, before | After |
+|---|---|---|---|---|
+| One, in a pod that has none | 219, 248, 282 ms | 186, 256, 268 ms | 41 kB | 41 kB |
+| 250,000 | 1,934, 1,771, 1,517 ms | 820, 787, 1,040 ms | 11 MB | Under a page |
+| One more | 994, 1,043, 943 ms | 209, 223, 320 ms | 11 MB | Under a page |
+| A million | Refused | 3,625, 3,383, 3,617 ms | | Under a page |
+| One more after the million | | 323, 194, 407 ms | | 20 kB |
+
+Before, one more list also wrote 11 to 36 MB into the groups' logs, as extracts and the checkpoints that they brought on, and three of the twelve changes that it accepted changed the ballots of 8 groups. Now it writes 41 kB at most, and no ballot changed.
+The 250,000 lists write 13 MB there (15 before), and the million 86 MB, with the moves and checkpoints that follow. A first run, at a lower load, set the million in 2.4 s. That time has not been profiled.
+
 ## Wrong guesses
 
 - The first scene for a list that comes between a group's report and its `Retirement` sent it 1 ms before the record. The planted bug was not caught: the whole window is shorter than that, and the report had seen the list.

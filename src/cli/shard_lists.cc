@@ -15,6 +15,7 @@ using ownership::Lists;
 
 // They are all held in RAM, and a mistyped range must not take all of it.
 constexpr uint32_t kMostListsInCommand = 1 << 24;
+constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 
 Result<> add_line(Lists& lists, const std::string& text) {
   const auto trim = [](const std::string& part) {
@@ -42,6 +43,13 @@ Result<> add_file(Lists& lists, const std::string& file) {
   std::ifstream in(file);
   std::string line;
   for (size_t number = 1; std::getline(in, line); ++number) {
+    if (number == 1 && line.starts_with(kByteOrderMark)) line.erase(0, kByteOrderMark.size());
+    if (line.find('\0') != line.npos) return fail("{} is not UTF-8 text; save it as that", file);
+    // A comment would hide all that follows it.
+    if (absl::StripAsciiWhitespace(line).find('\r') != line.npos) {
+      return fail("{}:{}: its line ends are carriage returns; save it with LF or CRLF", file,
+                  number);
+    }
     line.resize(std::min(line.size(), line.find('#')));
     if (absl::StripAsciiWhitespace(line).empty()) continue;
     if (auto added = add_line(lists, line); !added) {

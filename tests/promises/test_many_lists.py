@@ -30,3 +30,15 @@ def test_more_lists_than_one_call_takes(make_pod):
         for (primary, _), home in zip(pod.decided(epoch, added), [1, 1, 1, 3]):
             assert primary in (-1, home), f"a new shard is born with its list, not so in {epoch}"
     assert len(pod.call("Describe", pb.DescribeRequest()).map) < 1000
+
+
+def test_a_file_of_lists_is_read_whole_or_refused(make_pod, tmp_path):
+    pod, file = make_pod(servers=5, shards=100, **SLOW_TO_SUSPECT), tmp_path / "lists"
+    for data, cause in (b"# B\r0=1\r", "carriage returns"), ("0=1\n".encode("utf-16"), "UTF-8"):
+        file.write_bytes(data)
+        refused = pod.cli("shards", "--file", file, "1=2", check=False)
+        assert refused.returncode == 2 and cause in refused.stderr
+    assert lists_of(pod, [0, 1]) == [[], []]
+    file.write_bytes("0=1\r\n".encode("utf-8-sig"))
+    pod.cli("shards", "--file", file, "1=2")
+    assert lists_of(pod, [0, 1]) == [[1], [2]]
