@@ -2,14 +2,16 @@
 import signal
 import subprocess
 import sys
-from contextlib import suppress
+from concurrent.futures import wait
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from time import monotonic as now, sleep
 import grpc
 import tenure
+from changes import add_guest, leaders_restart, propose
 from clients import pb
 from nemeses import act
-from record import Wait
+from record import DECIDED, Wait
 
 
 @act()
@@ -58,6 +60,63 @@ def late_changes(s):
             s.record.waits.append(
                 Wait("changes_happen_once", s.label, now(), now(), lack if undone else None)
             )
+
+
+def set_outside_a_run(s, primary, shard):
+    """With the right epoch and version, but with no life or an unknown one, at the primary's process and at another."""
+    rows = s.clients.ask("Read", primary, [shard], 0, True)
+    for epoch in (epoch for outcome, epoch, _ in rows if outcome == DECIDED):
+        entries = [dict(shard=shard, epoch=epoch, version=0, servers=[primary])]
+        for server in primary, s.rng.choice(s.clients.founders):
+            for life in None, 1:
+                request = pb.SetCandidatesRequest(primary=primary, life=life, entries=entries)
+                reply = s.clients.unrecorded("SetCandidates", server, request)
+                lack = reply and f"server {server} gave life {life} the verdict {reply.verdicts}"
+                s.record.waits.append(Wait("only_runs_set", s.label, now(), now(), lack))
+
+
+@act(lambda s: not s.args.keepalive)
+def rival_runs(s):
+    """Runs of a newcomer's storage follow each other, each with the library's default table, while its process and leaders restart."""
+    guest, _, shards = add_guest(s)
+    tables = []
+
+    def begin_run(stack):
+        run = len(s.record.tokens)
+        s.record.tokens.append(set())
+        client = stack.enter_context(s.clients.new_library())
+        table = tenure.Primaries(
+            client,
+            primary=guest,
+            on_tenure=lambda shard, owner: owner and s.record.tokens[run].add((shard, owner.token)),
+        )
+        tables.append(stack.enter_context(table))
+
+    def is_current(table):
+        try:
+            return bool(table.owner(shards[0])) or None
+        except tenure.Error as error:
+            return False if error.code == grpc.StatusCode.INVALID_ARGUMENT else None
+
+    def lack():
+        wait(propose(s, shards, [guest]), 5)
+        states = [is_current(table) for table in tables]
+        return states != [False] * (len(tables) - 1) + [True] and f"the tables are {states}"
+
+    with ExitStack() as stack:
+        for _ in range(4):
+            s.harm("restart", "daemon", [guest])
+            with leaders_restart(s, [guest]):
+                begin_run(stack)
+                s.linger(0, 0.3)
+                s.strike("kill", "process", restarting := s.rng.choice([[], [guest]]))
+                s.revive("process", restarting)
+            s.wait("old_runs_end", lack)
+            set_outside_a_run(s, guest, shards[0])
+    s.harm("remove", "server", [guest])
+    s.pod.removed.add(guest)
+    s.command("server remove", guest)
+    s.dismiss([guest])
 
 
 @act()

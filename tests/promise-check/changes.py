@@ -2,6 +2,7 @@
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import contextmanager
 from time import monotonic as now, sleep
+from clients import pb
 from nemeses import Stuck, act, boot_again_and_again
 from record import DECIDED, SET_DECIDED, Listed, Window
 
@@ -48,6 +49,11 @@ def relist(s):
     clients, everyone = s.clients, s.clients.founders[:16]
     s.relisted = shards = s.relisted or s.add_shards(min(24, 2 * s.record.groups), everyone)
     for is_last in False, False, False, True:
+        # A change that is only checked must leave no trace, so the record does not have it.
+        trial = [dict(shard=shard, servers=clients.some(everyone, 3)) for shard in shards]
+        request = pb.ChangeRequest(shards=dict(candidates=trial, only_check_from=clients.total))
+        clients.unrecorded("Change", clients.server(), request)
+        clients.ask("GetCandidates", clients.server(), shards)
         lists = [
             Listed(shard, tuple(everyone if is_last else clients.some(everyone, 3)), now())
             for shard in shards
@@ -66,6 +72,17 @@ def relist(s):
         s.health_lack()
 
 
+def add_guest(s):
+    """A new server, the other candidates of some new shards of which it is the primary, and those shards."""
+    guest, others = max(s.pod.entries) + 1, s.clients.founders[:6]
+    s.harm("add", "server", [guest])
+    s.command("server add", "--count=1")
+    s.recover()
+    shards = s.add_shards(min(8, s.record.groups), [guest, *others])
+    wait(propose(s, shards, [guest]), 5)
+    return guest, others, shards
+
+
 def set_as_primary(s, server, shard, servers):
     """One try. Says what is lacking, unless the set is decided or the server is not the primary."""
     rows = s.clients.ask("Read", server, [shard], 0, True)
@@ -82,12 +99,7 @@ def set_as_primary(s, server, shard, servers):
 def last_copies(s):
     """A newcomer holds the last copies of some shards, and is to be replaced or removed. Then it drops the other copies just as its
     removal runs. Neither change may end before it has added them again: see `last_copy_stays`."""
-    guest, others = max(s.pod.entries) + 1, s.clients.founders[:6]
-    s.harm("add", "server", [guest])
-    s.command("server add", "--count=1")
-    s.recover()
-    shards = s.add_shards(min(8, s.record.groups), [guest, *others])
-    wait(propose(s, shards, [guest]), 5)
+    guest, others, shards = add_guest(s)
 
     def set_all(servers):
         for shard in shards:
@@ -149,3 +161,21 @@ def replace_while_it_runs(s):
         s.replace(server)
     s.recover()
     boot_again_and_again(s, server, old_machine)
+
+
+@act()
+def replacement_called_off(s):
+    """A replacement is only prepared, as leaders die, and is then called off. The machine is not dismissed, and goes on."""
+    server = s.rng.choice(s.clients.founders)
+    s.harm("drain", "server", [server])
+    s.record.replaced.append(window := Window(s.label, now(), s.all_groups, frozenset([server])))
+    request = pb.ChangeRequest(replace=dict(server=server, only_prepare=True))
+    with leaders_restart(s, [server]):
+        for _ in range(3):
+            s.clients.unrecorded("Change", s.clients.server(), request)
+    s.command("server undrain", server)
+    window.end = now()
+    s.wait(
+        "changes_finish",
+        lambda: s.health_lack() or s.status.servers[server].awaits_swap and "a swap is awaited",
+    )

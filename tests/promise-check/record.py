@@ -187,6 +187,7 @@ class Record:
     unforced: list = field(default_factory=list)  # Those of them that needed no --force.
     removed: list = field(default_factory=list)  # Windows by whose end `servers` were removed.
     lists: list = field(default_factory=list)  # Each Listed, in order.
+    tokens: list = field(default_factory=list)  # For each run's table, its (shard, token) pairs.
     renewed: set = field(
         default_factory=set
     )  # (shard, epoch) for each new tenure that a Settled named.

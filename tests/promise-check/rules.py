@@ -745,6 +745,23 @@ def runs_share_nothing(ev):
                 yield f"group {group} epoch {epoch} is in {ev.name(other)} and in {ev.name(stream)}"
 
 
+@rule("D23")
+def tables_share_no_token(ev):
+    """Each run's tokens for a shard are above those of every run before it."""
+    highest = {}
+    for run, tokens in enumerate(ev.r.tokens):
+        for shard, token in ev.each("tables_share_no_token", tokens):
+            if token <= highest.get(shard, 0):
+                yield f"run {run} has token {token} for shard {shard}, and an earlier one had {highest[shard]}"
+        for shard, token in tokens:
+            highest[shard] = max(token, highest.get(shard, 0))
+
+
+@rule("D42")
+def only_runs_set(ev):
+    return ev.failed_waits("only_runs_set")
+
+
 def ends_process(harm):
     return harm.how in ("kill", "power") and harm.what != "memory"
 
