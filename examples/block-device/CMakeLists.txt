@@ -2,7 +2,7 @@
 cmake_minimum_required(VERSION 3.25)
 if(NOT TARGET Tenure::client)
   project(BlockDevice LANGUAGES CXX)
-  find_package(Tenure 0.3 REQUIRED)
+  find_package(Tenure 0.4 REQUIRED)
 endif()
 find_package(nlohmann_json REQUIRED)
 find_package(OpenSSL REQUIRED)
