@@ -56,7 +56,8 @@ std::vector<Bytes> seeds() {
   const Bytes checkpoint = consensus::make_checkpoint({consensus::extend_index({}, 0, {}), {}});
   const Bytes seal = encode(ownership::Change(ownership::Seal{Epoch(1), {{0, {2, 9}}}}));
   // It has every field, since within a step more bytes follow.
-  const Closing closing{.map = pod::Layout::make(pod.shape())->map(), .has_archives = true};
+  Closing closing{.map = pod::Layout::make(pod.shape())->map(), .has_archives = true};
+  closing.map.has_lists = true;
   const Bytes sound = script<Step>({{Opening{pod.to_toml()}},
                                     {Stretch{GroupId(0)}, {checkpoint}, {seal}},
                                     {Stretch{GroupId(1), consensus::Position(50)}, {checkpoint}},

@@ -86,6 +86,7 @@ def test_its_daemons_serve_its_client_library_and_stop_when_it_is_removed(
     for machine in formatted:
         machine.bin = package / "usr/bin"
         machine.start_both()
+    tenure("begin", "--dir", formatted.dir)
 
     assert [entry.name for entry in (package / "usr/include").iterdir()] == ["tenure"]
     search = os.environ | {"PKG_CONFIG_PATH": str(package / "usr/lib/pkgconfig")}
