@@ -33,7 +33,7 @@ function(tenure_add_test name)
   set(tests "")
   math(EXPR last "${PARTS_${name}} - 1")
   foreach(index RANGE ${last})
-    string(SUBSTRING abcdefghijklmnopqrstuvwxyz ${index} 1 letter)
+    string(SUBSTRING abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ ${index} 1 letter)
     add_test(NAME ${name}_${letter}
       COMMAND env GTEST_TOTAL_SHARDS=${PARTS_${name}} GTEST_SHARD_INDEX=${index} ${ARGN})
     list(APPEND tests ${name}_${letter})

@@ -1,6 +1,6 @@
 set_property(DIRECTORY PROPERTY LABELS computes)
 
-set(PARTS_sim 16)
+set(PARTS_sim 47)
 tenure_tests(sim tenure_allocator tenure_sim)
 
 # In place of the thousands of seeds, which would take too long.
