@@ -106,6 +106,7 @@ void Memory::start(Back back) {
   if (incarnation() != on_disk) {
     if (inherits) parents_.emplace(incarnation(), on_disk);
     if (inherits) pod_.suspicion.note_heir({id_, incarnation()});
+    if (inherits && back == Back::kOld) pod_.suspicion.note_unnoticed_copy(id_);
   } else if (on_disk != before || disk_.store.written() != written) {
     harness_.fail("incarnation", "m{} forgot writes and kept its incarnation", id_);
   }
@@ -133,6 +134,12 @@ void Memory::tamper(Back back) {
     disk_.condition = memory::Condition::kDamaged;
     ++losses_;  // Even if that buffer was empty: the host no longer trusts any of its files.
   }
+}
+
+void Memory::put_back_copy_with_witness() {
+  tamper(Back::kOld);
+  witness_ = {incarnation(), disk_.store.written()};
+  pod_.suspicion.note_unnoticed_copy(id_);
 }
 
 void Memory::update_logs_of_copy() {

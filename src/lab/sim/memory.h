@@ -77,6 +77,8 @@ class Memory {
   void copy_disk() { old_disk_ = disk_; }
   // That copy then differs from the disk only in its buffers, as if just the journal were old.
   void update_logs_of_copy();
+  // Puts that copy back now, with a witness that matches it, as a copy of `ram_dir` would.
+  void put_back_copy_with_witness();
 
   // Adds what the host has counted to the tally, once, when the host or the run ends.
   void hand_in_counters();

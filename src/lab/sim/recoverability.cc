@@ -35,7 +35,11 @@ bool Recoverability::can_resume(std::optional<ServerId> led_by, Doubt doubt) con
   };
   const uint32_t rollbacks =
       doubt == Doubt::kAfterWait ? suspicion.rollbacks_in_the_end() : suspicion.rollbacks_now();
-  return newest && !lacks_decision(newest->record) &&
+  // Only old copies excuse a quorum that lacks a decision. Any other such quorum is a bug, which a
+  // watermark would hide behind a recovery.
+  const bool may_have_gone_back =
+      suspicion.may_have_more_old_copies_than(doubt == Doubt::kNone ? 0 : rollbacks);
+  return newest && !(may_have_gone_back && lacks_decision(newest->record)) &&
          has_quorum(newest->record, rollbacks, part_of) && can_load(newest->record, newest_of);
 }
 

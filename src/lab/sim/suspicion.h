@@ -41,6 +41,11 @@ class Suspicion {
   }
   bool is_old_copy(ServerId memory) const { return old_copies_.contains(memory); }
   size_t old_copies() const { return old_copies_.size(); }
+  // A scene may put back a copy that roll_back() has not allowed.
+  void note_unnoticed_copy(ServerId memory) { has_unallowed_copy_ |= !is_old_copy(memory); }
+  bool may_have_more_old_copies_than(uint32_t allowed) const {
+    return has_unallowed_copy_ || old_copies() > allowed;
+  }
 
   void note_vouch(const consensus::Member& heir) {
     vouched_.emplace(heir.memory, heir.incarnation);
@@ -59,6 +64,7 @@ class Suspicion {
   std::optional<Instant> first_heir_at_;
   std::map<std::pair<ServerId, Incarnation>, Instant> heirs_since_;
   std::set<ServerId> old_copies_;
+  bool has_unallowed_copy_ = false;
   std::set<std::pair<ServerId, Incarnation>> vouched_;
   std::set<GroupId> declined_;
 };
