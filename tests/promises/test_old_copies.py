@@ -2,10 +2,19 @@
 
 import json
 import shutil
+import subprocess
 
 import pytest
 import tenure_pb2 as pb
 from local_pod import eventually, outcomes_of
+
+
+def witness_of(pod, server):
+    return pod.ram_dir() / f"memory-{server}.witness"
+
+
+def copy_sparsely(source, target):
+    subprocess.run(["cp", "-p", "--sparse=always", source, target], check=True)
 
 
 def copy_memories(pod):
@@ -13,21 +22,24 @@ def copy_memories(pod):
         memory.stop()
     for server, memory in enumerate(pod.memories):
         shutil.copytree(memory.dir, pod.dir / f"copy-{server}")
+        copy_sparsely(witness_of(pod, server), pod.dir / f"witness-{server}")
     pod.restart_dead()
 
 
-def swap_disks_and_copies(pod, restarting=()):
+def swap_disks_and_copies(pod, restarting=(), with_witnesses=False):
     for program in *pod.memories, *restarting:
         program.kill()
     for server, memory in enumerate(pod.memories):
-        (pod.ram_dir() / f"memory-{server}.witness").unlink()
+        witness_of(pod, server).unlink()
+        if with_witnesses:
+            copy_sparsely(pod.dir / f"witness-{server}", witness_of(pod, server))
         shutil.move(memory.dir, pod.dir / "aside")
         shutil.move(pod.dir / f"copy-{server}", memory.dir)
         shutil.move(pod.dir / "aside", pod.dir / f"copy-{server}")
     pod.restart_dead()
 
 
-def roll_back(make_pod, running_on):
+def roll_back(make_pod, running_on, with_witnesses=False):
     """Returns a pod that refuses, and an epoch that was reported and that the copies lack."""
     pod = make_pod(servers=5, racks=5, durability="disk", timeout_ms=1000)
     pod.move(pod.shards, primary=2)
@@ -36,7 +48,7 @@ def roll_back(make_pod, running_on):
     pod.move(pod.shards, primary=3)
     lost = pod.epoch_now() + 1
     pod.decided(lost)
-    swap_disks_and_copies(pod, restarting=pod.processes[: 5 - running_on])
+    swap_disks_and_copies(pod, pod.processes[: 5 - running_on], with_witnesses)
 
     def all_refuse():
         groups = pod.status().groups
@@ -61,6 +73,10 @@ def test_a_recovery_gives_no_reported_instance_a_second_value(make_pod, running_
     assert outcomes_of(pod.read(lost)) == {pb.OUTCOME_UNAVAILABLE}
     again = pod.propose(lost, dict.fromkeys(pod.shards, (0, pod.fresh_tag())), at_once=True)
     assert pb.OUTCOME_DECIDED not in again.outcomes
+
+
+def test_one_process_exposes_copies_that_have_their_witnesses(make_pod):
+    roll_back(make_pod, running_on=1, with_witnesses=True)
 
 
 def test_nothing_is_lost_if_the_newer_disks_are_put_back(make_pod):

@@ -93,6 +93,24 @@ TEST_F(OldCopies, AreRefusedThoughTheOnlyProcessThatKnowsStallsForLongerThanTheT
   expect_recovery();
 }
 
+// No host and no quorum can tell these from the memories that they replace, so there is no inquiry.
+class OldCopiesWithWitnesses : public OldCopies, public testing::WithParamInterface<Duration> {};
+
+TEST_P(OldCopiesWithWitnesses, AreRefusedIfOneProcessHasRunOn) {
+  start_and_copy(5);
+  run_for(1s);
+  pod().processes[4].pause();
+  stop_memories();
+  for (Memory& memory : pod().memories) memory.put_back_copy_with_witness();
+  start_memories(pod().servers(), Back::kIntact);
+  restart_processes(ids(0, 3));
+  run_for(GetParam());
+  pod().processes[4].resume();
+  expect_recovery();
+}
+
+INSTANTIATE_TEST_SUITE_P(Stalls, OldCopiesWithWitnesses, testing::Values(0ms, 200ms));
+
 TEST_F(OldCopies, AreRefusedIfOnlyTheLogsShowMore) {
   start_and_copy(5);
   run_for(1s);

@@ -11,6 +11,18 @@ constexpr int kTriesInRound = 8;
 
 }  // namespace
 
+Watermarks::Watermarks(const Context& context, Network& network)
+    : context_(context), network_(network) {
+  // In a pod that has yet to tick, every process is new, and none has anything to tell.
+  if (context.current_epoch() == Epoch(0)) return;
+  const auto groups = context.layout.groups_in(context.home);
+  next_round_.groups = first_asked_ = {groups.begin(), groups.end()};
+}
+
+bool Watermarks::awaits_first_news(GroupId group) const {
+  return first_asked_.contains(group) && !known_.contains(group);
+}
+
 GroupWatermark Watermarks::of(GroupId group) const {
   const auto found = known_.find(group);
   return found == known_.end() ? GroupWatermark{group} : found->second;
@@ -48,6 +60,11 @@ void Watermarks::take(ServerId from, const WatermarkNews& news) {
   const auto round = rounds_.find(news.answers);
   if (round == rounds_.end()) return;
   round->second.unheard.erase(from);
+  const auto is_unheard = [&](ServerId mate) { return round->second.unheard.contains(mate); };
+  if (news.answers == first_id_ &&
+      std::ranges::none_of(context_.layout.servers_in(context_.home), is_unheard)) {
+    first_asked_.clear();
+  }
   if (round->second.unheard.empty()) end_round(news.answers);
 }
 
@@ -104,6 +121,7 @@ void Watermarks::ask(uint64_t id, Round& round) {
 
 void Watermarks::end_round(uint64_t id) {
   const auto ended = rounds_.extract(id);
+  if (id == first_id_) first_asked_.clear();
   for (const auto& [caller, done] : ended.mapped().callers) {
     if (!caller.expired()) done();
   }

@@ -15,17 +15,22 @@ namespace tenure::pod {
 // rises, and only by what was decided, so any source may raise it in any order.
 //
 // A process learns from its own decisions and from every response that it gets. It tells its
-// cell-mates of its own within a beat, and the other servers in turn. It asks them all only for an
-// Inquiry. Nothing here depends on who is thought to be alive or to lead.
+// cell-mates of its own within a beat, and the other servers in turn. It asks them all when it
+// starts, about the groups of its own cell, and for an Inquiry. Nothing here depends on who is
+// thought to be alive or to lead.
 class Watermarks {
  public:
-  Watermarks(const Context& context, Network& network) : context_(context), network_(network) {}
+  Watermarks(const Context& context, Network& network);
 
   GroupWatermark of(GroupId group) const;
   // By what this process has seen for itself.
   void raise(GroupId group, const consensus::Watermark& watermark);
   // Calls back in a later step, once all servers have answered or Pace::inquiry has passed.
   void ask_peers(GroupId group, Lifetime::Watch caller, std::function<void()> done);
+  // A process that has just started takes no group of its cell over before it knows as much as one
+  // that has run on, or its cell-mates have had time to answer. Old copies that have their
+  // witnesses get no Inquiry.
+  bool awaits_first_news(GroupId group) const;
 
   void take(const GroupWatermark& told);
   void take(ServerId from, const WatermarkRequest& request);
@@ -55,10 +60,12 @@ class Watermarks {
   std::map<GroupId, GroupWatermark> known_;
   std::set<GroupId> untold_;
   uint64_t turn_ = context_.self.value;
+  std::set<GroupId> first_asked_;  // Until its cell-mates have answered, or that round ends.
   Round next_round_;
   std::map<uint64_t, Round> rounds_;
   // An answer to an earlier run of this process must not pass for one to this run.
   uint64_t last_id_ = uint64_t{context_.incarnation} << 32;
+  const uint64_t first_id_ = last_id_ + 1;
 };
 
 }  // namespace tenure::pod

@@ -234,6 +234,7 @@ void GroupState::answer_status_requests() {
 }
 
 void GroupState::campaign(Candidate& candidate) {
+  if (services_.watermarks.awaits_first_news(group())) return;
   if (auto plan = campaign_.advance()) {
     begin_term(std::move(*plan));
   } else if (campaign_.refusal() && now() >= candidate.complain_at) {
