@@ -28,3 +28,7 @@ A false word can still have an instance decided twice, and the count does not ca
 
 **Tests.** `OldMapLeft.*`, `ImagesBesideAnAbsentee.*`, the planted `kAnyMapIsNewest`, `test_old_images_are_recovered_only_once_the_refusals_have_been_followed`
 and `test_sites_that_share_nothing_restore_in_order_by_following_the_refusal`.
+
+**Separate review.** On real pods, the refusals of `recover`, `doctor` and each change were followed after a loss of three disks of five, after a second loss, and in a restored pod, with the recovery and the restart of the map in both orders.
+Each led to a working pod. But with the restart first, the runbook's `tenure server undrain 0 --restart-map` was silent for ten minutes: it waited for groups that waited for the same operator. The tests had hidden that with `--wait 0`.
+It now ends once the map has got round, and names `tenure recover`.

@@ -120,9 +120,13 @@ Result<Changing::Status> Changing::await(uint64_t version,
   };
   const auto give_up = clock_now() + flags_.wait_s * 1s;
   for (;; std::this_thread::sleep_for(kLookEvery)) {
-    Result<Status> done = status().and_then(look);
+    const Result<Status> now = status();
+    Result<Status> done = now.and_then(look);
     if (done) return done;
-    if (clock_now() < give_up) continue;
+    // Groups often lose their memories together with the map, and then wait for this very operator.
+    const bool is_in_vain = flags_.restart_map && now && now->map_version() >= version &&
+                            std::ranges::any_of(now->groups(), &Status::Group::needs_recovery);
+    if (clock_now() < give_up && !is_in_vain) continue;
     return fail("the change is decided and goes on, but is not finished: {}", done.error());
   }
 }

@@ -82,9 +82,10 @@ def test_a_majority_that_forgets_stops_the_pod_until_an_operator_gives_epochs_up
 
     # The map's log lay on the same disks, so the pod may have grown while those two were down.
     assert "--map-is-newest SERVERS" in pod.cli("recover", "--confirm", check=False).stdout
-    restart = "server", "undrain", "--dir", pod.dir, 0, "--restart-map", "--wait", 0
+    restart = "server", "undrain", "--dir", pod.dir, 0, "--restart-map"
     assert "--map-is-newest SERVERS" in tenure(*restart, check=False).stderr
-    assert "decided" in tenure(*restart, "--map-is-newest", 5, check=False).stderr
+    said = tenure(*restart, "--map-is-newest", 5, check=False).stderr
+    assert "decided" in said and "`tenure recover`" in said
     needs_recovery(pod)
     eventually(lambda: pod.status().map_log.has_quorum, "the map's log is back")
 
