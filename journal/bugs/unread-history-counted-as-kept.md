@@ -18,3 +18,7 @@ Now they also say how far the copy has come. They do so in the scrub's progress,
 **Cost.** After a recovery, servers stay for as long as one copy of the history takes.
 
 **Tests.** `test_a_recovery_calls_no_epoch_known_that_it_has_not_read`, `FormerCell.NoServerGoesUntilTheRecoveredHistoryHasBeenRead`, `LostHistory.IsReadAfterTheForkThoughTheLeaderChanges`, `LostHistory.LeavesTheMembersFilledWhileTheScrubMeetsItAgain`.
+
+**Separate review.** Only a leader reported the ban, so `tenure server replace --force` took a running server of a former cell while the group had no leader, before its recovery or after it.
+That is now refused for a group that has moved, until the group is led or that memory host is stopped (`ChangesTest.NorIsOneThatRunsReplacedByForceWhileAGroupThatHasMovedHasNoLeader`). Every other change was refused already.
+The mark in the scrub's progress was read against a second fork, an heir, a new member and an older release's buffers, and no way was found to lose it or to mistake a time for it. A client that ignores `also_lost` still gets no wrong value: a read of such an epoch is right or `UNAVAILABLE`.

@@ -340,6 +340,18 @@ TEST_F(ChangesTest, NoServerIsRemovedOrReplacedUntilARecoveredGroupHasReadItsHis
   EXPECT_EQ(refusal_of(Drain{{first}}), "");
 }
 
+TEST_F(ChangesTest, NorIsOneThatRunsReplacedByForceWhileAGroupThatHasMovedHasNoLeader) {
+  const Replace forced{.server = first, .force = true};
+  far_group().led = false;
+  ASSERT_EQ(refusal_of(forced), "");
+  PodMap map = layout.map();
+  map.moved_in.assign(map.groups.size(), ++map.version);
+  layout = layout.with(std::move(map)).value();
+  EXPECT_THAT(refusal_of(forced), HasSubstr("stop its memory host"));
+  status.servers[first.value].memory_up = false;
+  EXPECT_EQ(refusal_of(forced), "");
+}
+
 TEST_F(ChangesTest, NoRunningServerIsReplacedWhileAGroupCopiesFromIt) {
   ASSERT_EQ(refusal_of(Replace{first}), "");
   far_group().copies_from = {first};

@@ -305,17 +305,26 @@ Result<> make(PodMap& map, const Layout& layout, const Reshard& reshard, const P
 // Only an operator's word that a disk is gone for good lets a server go meanwhile, since the
 // reading may need its successor. A removal that has begun can be repeated, and waits.
 Result<> check_all_is_read(const PodMap& map, const Change& change, const PodStatus& status) {
-  const auto unread = std::ranges::find(status.groups, true, &GroupStatus::has_unread_history);
+  // Only a leader can tell. Without one, every change but a forced replacement is refused anyway,
+  // and so is that in the group's own cell. But the group may have left history in any other.
+  const bool passes_leaderless = is_forced(change) && std::holds_alternative<Replace>(change);
+  const auto unread = std::ranges::find_if(status.groups, [&](const GroupStatus& group) {
+    return group.has_unread_history ||
+           (passes_leaderless && !group.led && map.last_move_of(group.id) > 0);
+  });
   if (unread == status.groups.end()) return {};
   for (const ServerId id : servers_given_up(change)) {
     if (id.value >= map.servers.size() || !map.stays(id)) continue;
     if (is_forced(change) && !is_memory_up(id, status)) continue;
     return fail(
-        "group {} is still reading its old history, as after a recovery, and server {} may have "
+        "group {} {}, and server {} may have "
         "the last copy of some. Try again once `tenure status` shows most of the group's memories "
         "whole. Or, if that server's disk is gone for good, stop its memory host and add --force. "
         "The group says: {}",
-        unread->id, id, unread->trouble);
+        unread->id,
+        unread->has_unread_history ? "is still reading its old history, as after a recovery"
+                                   : "has no leader to say where its history lies",
+        id, unread->trouble);
   }
   return {};
 }
