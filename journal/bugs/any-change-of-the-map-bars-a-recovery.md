@@ -17,3 +17,5 @@ But the pod had replaced the dead among the map's own memories, which is a new v
 **Cost.** A byte for each group in the map. A map of an older format, a restored one and a restarted one cannot say, and count as having moved every group.
 
 **Test.** `OtherCellIsOff.*`, which stages it without a seed. Both failed before the fix.
+
+**Separate review.** This was read, and not tried on real processes. The review looked for a way in which a group's memories change cells while `moved_in` stays: a move that turns back, a server that changes its cell, a restarted map, and a map of an older format. It found none.

@@ -16,3 +16,6 @@ A confirmation shows that nobody has *decided* more, and that was taken to mean 
 **Cost.** A read that needs a confirmation, and arrives while a change is being written, waits for that write: one sync at most, as a rule. This has not been measured.
 
 **Test.** `ReaderOverFullDisks.*`, which stages it without a seed, with the guard and without.
+
+**Separate review.** This was read, and the full disks were not staged on real processes. The review looked for a round that waits for ever. The next decision ends the wait, a record that is posted later does not renew it, and only one round runs at a time.
+Reads under load through twelve power cuts of real memories were all right.

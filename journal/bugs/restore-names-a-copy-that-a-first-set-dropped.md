@@ -25,3 +25,7 @@ The checkpoint that starts the branch says so, and is not derived from the log. 
 **Test.** `tests/promises/test_resume.py`, `Withheld.*`, `Sets.ALossWithholds*`, `test_a_volume_whose_first_set_is_lost_does_not_begin_blank`, the planted bug `LossNamesShardsWithoutSets`, and `withheld_after_a_loss` in the promise check.
 
 **Cost.** One more command after each recovery and restore, for a user who has no sets. Its word can be false. `resume` refuses where it sees a set, unless it is forced.
+
+**Separate review.** On real pods, no shard had a primary after two losses in a row, a restart of every process, a power cut, a rebalance, a drain, a new list, added shards, or proposals without `lost_through`.
+Nor had any after a loss that followed `tenure resume`, or in the restore of a pod that had been resumed. The same held for the backups and the pods that 0.1.0, 0.2.0 and 0.3.0 stored, and `tests/stored` now checks it for their backups.
+A loss that an older release has recovered from stays as that release left it: only shards with sets are withheld.

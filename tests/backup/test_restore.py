@@ -137,6 +137,13 @@ def test_each_restore_is_clear_of_all_before_it(pod, restore, file):
     assert outcomes_of(third.read(second.epoch_now() + 100_000)) == UNAVAILABLE
 
 
+def test_a_restore_opens_no_plaintext_port_to_a_network_unasked(pod, file, tmp_path):
+    pod.cli("backup", file)
+    out, addresses = tmp_path / "out", ",".join(f"192.0.2.{n}" for n in range(1, 6))
+    flags = "--out", out, "--addresses", addresses, "--after-epoch", 0
+    assert "--allow-plaintext" in tenure("restore", file, *flags, check=False).stderr
+
+
 def test_sites_that_share_nothing_restore_in_order_by_following_the_refusal(pod, tmp_path):
     here, there, again = tmp_path / "here", tmp_path / "there", LocalPod(tmp_path / "again")
     for site in here, there:

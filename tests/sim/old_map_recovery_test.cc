@@ -170,6 +170,14 @@ TEST_F(ImagesBesideAnAbsentee, NorBesideOneThatHasHeardOfTheChangeAndSoTakesNoWo
   expect_no_fork_and_no_restart(moved_);
   const ServerId absentee = harness().layout.first_memories(pod::kMapGroup).back();
   EXPECT_THAT(recover(moved_, 8, absentee.value).detail, HasSubstr("a newer pod map is known"));
+
+  // The servers that are off are gone for good, so the operator follows that refusal.
+  ASSERT_EQ(restart_map(8).verdict, kDecided);
+  run_for(500ms);
+  GroupId stayed;
+  while (harness().layout.map().groups.at(stayed.value).goal != CellId(0)) ++stayed;
+  const pod::Recovery recovery = recover(stayed, 0, absentee.value);
+  EXPECT_TRUE(recovery.done) << recovery.detail;
 }
 
 TEST_F(Reinstalled, APodThatNeverGrewIsRecoveredOnTheOperatorsWord) {

@@ -129,6 +129,9 @@ def check_restore(pod, backup, record):
     check_standings(pod, record)
     check_history(pod, record)
     check_candidates(pod, record)
+    assert set(pod.read(0, range(record["shards"])).primaries) == {-1}
+    pod.cli("resume", "--confirm", "--force")
+    eventually(lambda: max(pod.read(0, range(record["shards"])).primaries) >= 0, "they resume")
 
 
 @pytest.mark.parametrize("kind, backup", [("local", "full"), ("local", "later"), ("init", "full")])
