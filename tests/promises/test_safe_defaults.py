@@ -1,5 +1,7 @@
 """A pod that is made with no word on durability or `rollbacks` takes no risk."""
 
+import re
+import resource
 import shutil
 import time
 import tomllib
@@ -60,6 +62,30 @@ def test_one_server_that_stays_dead_after_a_power_cut_costs_a_vouch(make_pod):
     pod.read_back(via)
     pod.move(pod.shards, primary=via, via=via)
     map_goes_on(pod, via)
+
+
+@pytest.mark.parametrize("disk", ["full", "hung"])
+def test_so_does_one_bad_disk_and_doctor_gives_the_command(make_pod, disk):
+    pod = make_pod(durability=None, replace_after_ms=REPLACE_AFTER_MS)
+    bad, *heirs = cut_power_under_load(pod)
+    for memory in pod.memories:
+        memory.start()
+    log = pod.dir / "restarted.log"
+    eventually(lambda: log.read_text().count("event=started") == len(pod.memories), "hosts serve")
+    if disk == "full":
+        resource.prlimit(pod.memories[bad].pid, resource.RLIMIT_FSIZE, (1, resource.RLIM_INFINITY))
+    else:
+        pod.cli("fault", "slow-disk", "--pick", f"ids:{bad}", "--by-ms", 600_000)
+    pod.restart_dead()
+    refuses_beyond_the_wait(pod, heirs[0], sorted(heirs))
+    eventually(lambda: pod.status().map_log.awaiting_vouch, "the pod map asks for one too")
+    [advised] = re.findall(r"`tenure vouch ([-,\d]+)`", pod.cli("doctor", check=False).stdout)
+    # Server 0 reports on the pod map's log, and must see that another has resumed it.
+    last = "--server", pod.json["servers"][-1]["grpc"], "--token", pod.json["token"]
+    tenure("vouch", advised, "--confirm", *last)
+    pod.read_back(heirs[0])
+    pod.move(pod.shards, primary=heirs[0], via=heirs[0])
+    map_goes_on(pod, heirs[0])
 
 
 def test_two_old_copies_and_two_that_lagged_do_not_decide_again(make_pod, tmp_path):

@@ -130,8 +130,13 @@ MapStatus MapReplicaWatch::assess(const PreVote& pre_vote) const {
                    .needs_restart = pre_vote.needs_recovery()};
   if (!status.has_quorum) status.awaiting_vouch = pre_vote.awaiting_vouch();
   // Only a ballot shows that heirs wait for a member which answers, and takes no write.
-  if (status.has_quorum && !consensus::missing_from(pre_vote.findings()).heirs.empty()) {
+  if (status.has_quorum) {
+    // Since that ballot, another process may have had a vouch and admitted them.
+    const consensus::Members heirs = consensus::missing_from(pre_vote.findings()).heirs;
     status.awaiting_vouch = log_.awaiting_vouch();
+    std::erase_if(status.awaiting_vouch, [&](ServerId id) {
+      return !std::ranges::count(heirs, id, &consensus::Member::memory);
+    });
     status.has_quorum = status.awaiting_vouch.empty();
   }
   const Record* record = pre_vote.newest();
