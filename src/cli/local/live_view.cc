@@ -89,10 +89,26 @@ bool anything_runs(LocalPod& pod) {
   });
 }
 
+auto client_of(const LocalPod& pod) {
+  client::Options options{.token = pod.tokens().read, .call_timeout = 2s};
+  for (const server::LocalServer& server : pod.servers()) options.servers.push_back(server.grpc);
+  if (pod.options().tls) options.tls = {server::read_file(pod.ca_file()).value_or("")};
+  return client::Client::open(std::move(options));
+}
+
+// The pod's options have only the number that it began with.
+uint32_t shards_of(const LocalPod& pod) {
+  const auto client = client_of(pod);
+  if (!client) return pod.options().shards;
+  const auto ping = (*client)->ping();
+  return ping ? ping->shards() : pod.options().shards;
+}
+
 }  // namespace
 
 void introduce(const LocalPod& pod, bool detached) {
   const server::PodOptions& options = pod.options();
+  const auto servers = std::ranges::count(pod.servers(), false, &server::LocalServer::removed);
   const std::string tenure = shell_word(program_invocation_name);
   const std::string dir = shell_word(pod.dir());
   std::string text = fmt::format(
@@ -102,9 +118,9 @@ void introduce(const LocalPod& pod, bool detached) {
       "  Look inside  {8} status --dir {9}\n"
       "  Kill most    {8} fault --dir {9} kill --pick random:{10} --for-ms 10000\n"
       "  Stop         {11}\n",
-      server::to_text(pod.layout().shape().pod), options.servers, options.shards, options.epoch_ms,
+      server::to_text(pod.layout().shape().pod), servers, shards_of(pod), options.epoch_ms,
       options.timeout_ms, options.tls ? "https" : "http", pod.servers().front().http,
-      pod.tokens().read, tenure, dir, options.servers * 3 / 4,
+      pod.tokens().read, tenure, dir, servers * 3 / 4,
       detached ? fmt::format("{} down --dir {}", tenure, dir) : "Ctrl-C");
   if (!detached) text += "\n    epoch      settle   processes   memories   shards\n";
   std::fputs(text.c_str(), stdout);
@@ -112,10 +128,7 @@ void introduce(const LocalPod& pod, bool detached) {
 }
 
 Result<> show_epochs(LocalPod& pod, const Interrupt& interrupt) {
-  client::Options options{.token = pod.tokens().read, .call_timeout = 2s};
-  for (const server::LocalServer& server : pod.servers()) options.servers.push_back(server.grpc);
-  if (pod.options().tls) options.tls = {server::read_file(pod.ca_file()).value_or("")};
-  const auto client = client::Client::open(std::move(options));
+  const auto client = client_of(pod);
   if (!client) return tl::unexpected(client.error());
 
   // Status asks every cell, so a large pod or a short epoch is not shown every epoch.
