@@ -38,3 +38,15 @@ Three more builds gave way to 1.2 MB of files that the old programs wrote: `test
 And a record of every epoch of a restored pod never ended, since a restore leaps over millions.
 
 The clients' fallback for a ping without an uptime looked unused, but seven tests had fake servers that relied on it. They now tell one.
+
+## Separate review
+
+Real pods of all three releases, of 24 and 48 servers, went to this one with lists, sets and moved groups. Among them were a removal and a replacement under way, servers that had been down while lists changed,
+two servers left on the old release, five kills of everything during the first start, and reboots. Every answer and every list stayed, no shard had a primary outside its list or set, and the old `tenure up` refused the result.
+Pods of 0.2.0 and 0.3.0 were also rolled under load, against the advice: of 82,000 instances each, none had two values.
+
+- **The pod of 0.1.0 that did not decide** is no defect. That release's `init` chose memory durability, so the killed host lost its vote in the reboot. Made again, such a pod asked for `tenure vouch`, and then had all its history.
+- **The changelog's steps were incomplete.** They left out the storage daemons, whose old library cannot change a set, and the edits that must come before the start. They are now one list.
+- **The examples and the manual asked CMake for `Tenure 0.3`,** which the installed 0.4.0 does not satisfy. A test of the block device failed on that.
+- **A comment on `kWireVersion` still said that a new field needs no new number.** `WireVersion` now pins the form of the messages to it. It does not see the handshake's bytes, or a change of meaning.
+- `tenure up` gave the size that a pod began with, however it had grown. That is mended.

@@ -24,3 +24,7 @@ if the last copy is then lost, an operator must follow the daemon's advice.
 So a repeat is refused too.
 
 **Tests.** `tests/promises/test_safe_defaults.py`, `ConfigTest.RollbacksAreAMinorityUnlessThePlanSaysOtherwise`, `tests/block/test_two_copies.py`.
+
+**Separate review.** It cut the power under the default `rollbacks`, with one disk full, nearly full or hung, and while groups moved. Each time the pod refused, and the vouch that `doctor` named resumed it.
+But beside a hung disk [the pod map was said to wait on](bugs/resumed-map-is-said-to-wait.md). The promise check held with `--rollbacks 2` and 14 power cuts, and `tests/block/test_faults.py` and both kinds of the demo passed.
+By the code, a read can see a write that waits on one copy. That goes back only if an operator gives the disk up, and it was never acknowledged, so the guide now says so and nothing else was changed.

@@ -8,7 +8,7 @@
 
 namespace tenure::fabric {
 
-// Programs that differ in this cannot talk. A message that gains a field needs no new one.
+// Programs that differ in this cannot talk. Any change of a message needs a new one.
 inline constexpr uint16_t kWireVersion = 6;
 
 // Both buffers of a group fit in one.

@@ -12,8 +12,14 @@ FAILOVER_S = 3 * TIMEOUT_MS / 1000
 
 
 @pytest.fixture
-def rig(make_pod, tmp_path):
-    rig = Rig(make_pod(keepalive=True, timeout_ms=TIMEOUT_MS, epoch_ms=50), tmp_path, [HOMES])
+def least_copies():
+    return 1
+
+
+@pytest.fixture
+def rig(make_pod, tmp_path, least_copies):
+    pod = make_pod(keepalive=True, timeout_ms=TIMEOUT_MS, epoch_ms=50)
+    rig = Rig(pod, tmp_path, [HOMES], least_copies=least_copies)
     yield rig
     rig.stop()
 
@@ -62,6 +68,7 @@ def check_what_is_answered(rig, register):
                 register.expect(number_in(data))
 
 
+@pytest.mark.parametrize("least_copies", [1, None], ids=["one", "default"])
 def test_a_copy_whose_removal_the_pod_has_forgotten_is_not_believed(rig):
     register = drop_a_copy_and_make_the_pod_forget(rig)
     check_what_is_answered(rig, register)

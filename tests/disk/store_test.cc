@@ -57,11 +57,14 @@ TEST_F(Files, OfAnotherPodOrServerAreAnErrorAndStayUntouched) {
 }
 
 TEST_F(Files, OfAnotherVersionAreAnError) {
-  Bytes label = read_file(journal()).substr(0, kLabelBytes - 8);
-  label[kJournalMagic.size()] = 1;
-  put_fixed(label, checksum(label, 0));
-  write_file(journal(), label);
-  EXPECT_THAT(error_of_opening(site), HasSubstr("has format version 1"));
+  for (const uint32_t version : {kOldestFormatVersion - 1, kFormatVersion + 1}) {
+    Bytes label = read_file(journal()).substr(0, kLabelBytes - 8);
+    label[kJournalMagic.size()] = static_cast<char>(version);
+    put_fixed(label, checksum(label, 0));
+    write_file(journal(), label);
+    EXPECT_THAT(error_of_opening(site), HasSubstr("has format version " + std::to_string(version)));
+    EXPECT_EQ(read_file(journal()), label);
+  }
 }
 
 TEST_F(Files, InUseAreAnError) {

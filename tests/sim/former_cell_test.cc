@@ -400,6 +400,8 @@ TEST_F(EarlyLeaver, StaysUntilItHasBeenCopied) {
   for (const ServerId id : others) pod().memory(id).set_short_of_room(false);
   run_for(3 * harness().plan.tuning.replace_after + 10s);
   EXPECT_EQ(map().leaving(), std::vector{survivor});
+  pod().memory(survivor).start(Back::kIntact);
+  EXPECT_TRUE(run_until([&] { return map().standing_of(survivor) == pod::Standing::kRemoved; }));
 }
 
 TEST_F(FormerCell, NoServerGoesUntilTheRecoveredHistoryHasBeenRead) {
