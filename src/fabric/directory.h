@@ -16,8 +16,11 @@ namespace tenure::fabric {
 struct Directory {
   struct Entry {
     ServerId server;
-    std::string address;   // Of its process. Empty: it has been removed.
+    // Of its process, if the map has one. That of pod.toml does not belong here: an operator may
+    // edit it, so programs with one version of the map can differ on it.
+    std::string address;
     uint64_t machine = 0;  // Every machine with a lower number has been replaced.
+    bool is_removed() const { return address.empty() && machine == 0; }
     friend bool operator==(const Entry&, const Entry&) = default;
     TENURE_FIELDS(server, address, machine)
   };
@@ -36,7 +39,7 @@ struct Directory {
   }
   bool has_place_for(ServerId server, uint64_t machine) const {
     const Entry* entry = find(server);
-    return entry == nullptr || (!entry->address.empty() && entry->machine <= machine);
+    return entry == nullptr || (!entry->is_removed() && entry->machine <= machine);
   }
 };
 

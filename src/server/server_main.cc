@@ -43,9 +43,11 @@ fabric::Directory directory_of(const pod::Layout& layout, const Config& config) 
   for (ServerId id; id.value < layout.servers(); ++id) {
     if (layout.is_removed(id)) {
       directory.entries.push_back({id});
-    } else if (!map.servers[id.value].address.empty() || map.machine_of(id) != 0) {
+    } else if (!map.servers[id.value].address.empty()) {
       directory.entries.push_back(
           {id, endpoints_at(address_of(id, map, config.pod)).process.text(), map.machine_of(id)});
+    } else if (map.machine_of(id) != 0) {
+      directory.entries.push_back({.server = id, .machine = map.machine_of(id)});
     }
   }
   return directory;

@@ -23,7 +23,7 @@ class ReplacedMachine : public CarrierTest {
     peer.transport.set_directory(rig.config.directory);
   }
   void replace_in_place() {
-    rig.config.directory = giving_a(old_place, 5, 6);
+    rig.config.directory = {5, {{.server = kA, .machine = 6}}};
     peer.transport.set_directory(rig.config.directory);
   }
   bool old_one_tries_until(const std::function<void()>& attempt,
@@ -124,6 +124,20 @@ TEST_P(ReplacedMachine, IsDismissedThoughAllHaveRestarted) {
   rig.start_host(kB);
   rig.connect_to_host(rig.start_process(kC), kB);
   EXPECT_FALSE(host_serves_old_one());
+}
+
+TEST_P(ReplacedMachine, ASuccessorAtTheSameAddressIsServedAndMayRestart) {
+  rig.connect_to_host(rig.start_process(kC), kB);
+  rig.config.directory = {5, {{.server = kC, .machine = 6}}};
+  rig.config.machine = 6;
+  peer.transport.set_directory(rig.config.directory);
+  for (int start = 0; start < 2; ++start) {
+    rig.stop_process(kC);
+    Process& successor = rig.start_process(kC);
+    rig.connect_to_host(successor, kB);
+    rig.connect_to_process(successor, peer);
+    EXPECT_FALSE(successor.context->dismissal);
+  }
 }
 
 TEST_P(ReplacedMachine, SignalsInVainAtItsOwnAddress) {

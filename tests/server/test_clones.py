@@ -1,7 +1,9 @@
 """A second machine starts from a copy of a server's folder, beside the first."""
 
+import contextlib
 import json
 import shutil
+import subprocess
 
 import pytest
 from local_pod import PATIENCE_S, eventually, tenure
@@ -74,3 +76,23 @@ def test_quick_restarts_are_no_clones(site):
         eventually(lambda: len(machine.events("started")) > starts, "it has started")
     eventually(lambda: doctor(site).returncode == 0, "all is well")
     assert json.loads(doctor(site, "--json").stdout)["dismissed"] == []
+
+
+def test_a_clone_that_its_own_memory_host_dismisses_is_not_given_its_originals_address(site):
+    clone = clone_of(site, site[0])
+    clone.start("memory")
+    eventually(lambda: (clone.dir / "memory.log").read_text().count("=started") == 2, "it serves")
+    for machine in site[1], site[2]:
+        for program in machine.process, machine.memory:
+            program.kill()
+
+    def is_dismissed():
+        """The host admits the first start that it meets, and asks about the next."""
+        process = clone.start("server")
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            process.wait(2)
+        process.kill()
+        return process.wait() == 3
+
+    eventually(is_dismissed, "its host has dismissed it")
+    assert "the process on this machine (" in clone.events("retired")[-1]

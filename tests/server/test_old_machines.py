@@ -181,3 +181,28 @@ def test_a_replacement_at_another_address_can_be_taken_back(site, elsewhere):
 
     power_off(old)
     go_back_to(old, site, "--address", own)
+
+
+def test_a_successor_is_not_dismissed_while_its_address_is_edited_one_server_at_a_time(site):
+    with_folder(site, "replace", 2)
+    assert site[2].process.wait(PATIENCE_S) == 0
+    power_off(site[2])
+    successor = site[-1]
+    # It has both addresses, as a machine does while its network is renumbered.
+    hosts = "127.0.0.4", "127.0.0.9"
+    successor.edit("server.toml", r"^(id = 2)$", r'\1\nlisten = "0.0.0.0"')
+    tenure("certificate", "server", *hosts, "--dir", site.dir, "--out", successor.dir)
+    successor.start_both()
+    await_health(site)
+
+    machines = site[0], site[1], successor
+    for machine in machines:
+        machine.edit("pod.toml", *hosts)
+    for id, machine in enumerate(machines):
+        operate(site, "server", "drain", id)
+        assert all(other.process.poll() is None for other in machines)
+        power_off(machine)
+        machine.start_both()
+        operate(site, "server", "undrain", id)
+    await_health(site)
+    assert not any(machine.events("retired") for machine in machines)

@@ -7,7 +7,8 @@ namespace tenure::fabric {
 std::string Claimant::describe() const {
   const std::time_t started = says.start.at.time_since_epoch() / 1s;
   return fmt::format("the {} on {} (machine {}, started {:%FT%TZ})",
-                     half == Half::kProcess ? "process" : "memory host", host, says.machine,
+                     half == Half::kProcess ? "process" : "memory host",
+                     is_on_this_machine ? "this machine" : host, says.machine,
                      fmt::gmtime(started));
 }
 
@@ -15,15 +16,16 @@ std::optional<Dismissal> dismissal_by_map(const Claimant& claimant, const Direct
   const Directory::Entry* entry = directory.find(claimant.server);
   if (entry == nullptr) return std::nullopt;
   // Older releases moved a server without naming its machine, so there only the address tells.
-  const bool has_moved = claimant.half == Half::kProcess &&
+  const bool has_moved = claimant.half == Half::kProcess && !entry->address.empty() &&
                          claimant.says.directory.version < directory.version &&
                          claimant.says.address != entry->address;
   if (!has_moved && directory.has_place_for(claimant.server, claimant.says.machine)) {
     return std::nullopt;
   }
-  const std::string fate = entry->address.empty() ? "has been removed"
-                                                  : fmt::format("is now machine {} at {}",
-                                                                entry->machine, entry->address);
+  const std::string place = entry->address.empty() ? "its address in pod.toml" : entry->address;
+  const std::string fate = entry->is_removed()
+                               ? "has been removed"
+                               : fmt::format("is now machine {} at {}", entry->machine, place);
   return Dismissal{.why = fmt::format("{} is not server {}, which {}", claimant.describe(),
                                       claimant.server, fate)};
 }

@@ -15,6 +15,8 @@ struct Claimant {
   Half half{};
   std::string host;  // Where its packets come from.
   Introduction says;
+  // It is linked by rings. `host` is then this server's address, which a clone's machine lacks.
+  bool is_on_this_machine = false;
 
   std::string describe() const;
 };

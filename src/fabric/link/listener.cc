@@ -146,11 +146,12 @@ void Listener::on_introduction(Link& link, Directory directory) {
 Endpoint Listener::home_of(const Claimant& claimant) const {
   const Config& config = context_.config;
   const Directory::Entry* entry = config.directory.find(claimant.server);
+  const bool is_in_map = entry != nullptr && !entry->address.empty();
   const bool knows_more = claimant.says.directory.version > config.directory.version;
-  if (!knows_more && entry == nullptr && claimant.server.value < config.servers.size()) {
+  if (!knows_more && !is_in_map && claimant.server.value < config.servers.size()) {
     return config.servers[claimant.server.value].process;
   }
-  const std::string& text = knows_more || entry == nullptr ? claimant.says.address : entry->address;
+  const std::string& text = knows_more || !is_in_map ? claimant.says.address : entry->address;
   return Endpoint::parse(text).value_or(Endpoint());
 }
 
