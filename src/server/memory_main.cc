@@ -106,6 +106,7 @@ Result<> serve(const Config& config) {
   const auto store =
       open_patiently([&] { return disk::FileStore::open(site, options.durability, wake); });
   if (!store) return tl::unexpected(store.error());
+  if (must_have_begun) note_start(config.server, site);
 
   memory::Host host({.owner = config.server.id,
                      .residents = config.server.cell,

@@ -189,3 +189,55 @@ def test_only_the_operators_folder_and_an_admin_let_a_server_begin(playbook):
     assert not any(map(playbook.has_votes, SERVERS))
     assert playbook.run("begin").returncode == 0
     playbook.becomes_well()
+
+
+def test_servers_that_started_blank_never_begin_once_the_pod_has_run_without_that(playbook):
+    playbook.copy(SERVERS)
+    for id in 1, 2:
+        shutil.rmtree(playbook.machine(id) / "memory")
+    playbook.start(SERVERS)
+    assert playbook.begin()["begun_now"] == [0]
+    eventually(lambda: "refusing" in playbook.run("doctor").stdout, "the blank groups refuse")
+    for words in ("recover", "--confirm", "--map-is-newest", 3), ("resume", "--confirm"):
+        eventually(lambda words=words: playbook.run(*words).returncode == 0, words[0])
+    decided = playbook.decide()
+
+    playbook.reinstall(SERVERS)
+    eventually(lambda: not playbook.begin(timeout=1)["outstanding"], "all have answered")
+    done = playbook.run("read", 0, "--epoch", decided[0]["epoch"], "--timeout", 5)
+    assert done.returncode == 1, done.stdout
+    playbook.finds_second_copies(SERVERS)
+
+
+def test_a_host_that_cannot_start_beside_another_pods_files_begins_once_they_are_gone(
+    playbook, decided
+):
+    playbook.reboot(SERVERS)
+    shutil.rmtree(playbook.dir)
+    tenure("init", playbook.top / "plan.toml", "--out", playbook.dir)
+    playbook.reboot(SERVERS)
+    playbook.deploy(SERVERS)
+    for id in SERVERS:
+        assert playbook.daemons.pop((id, "memory")).wait(PATIENCE_S) == 2
+    assert playbook.begin(timeout=2)["outstanding"] == list(SERVERS)
+    playbook.reinstall(SERVERS)
+    assert sorted(playbook.begin()["begun_now"]) == list(SERVERS)
+
+
+def test_the_first_folder_copied_over_a_successor_does_not_dismiss_it(playbook, decided):
+    new = playbook.top / "new"
+    folders = "--like", playbook.machine(0) / "server.toml", "--out", new
+    playbook.becomes_well()
+    assert playbook.run("server", "replace", 2, *folders).returncode == 0
+    playbook.reboot([2])
+    shutil.rmtree(playbook.machine(2))
+    give_own_ram((new / "server-2").rename(playbook.machine(2)) / "server.toml")
+    playbook.start([2])
+    playbook.becomes_well()
+
+    playbook.reboot([2])
+    playbook.deploy([2])
+    has_ended = lambda: playbook.daemons[2, "server"].poll() is not None
+    eventually(lambda: has_ended() or playbook.run("doctor").returncode == 0, "it is judged")
+    assert not has_ended()
+    assert playbook.read(decided) == [(1, 77)]

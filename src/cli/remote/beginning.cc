@@ -112,9 +112,12 @@ bool take_in(const Starts& starts, Unbegun& unbegun, Beginning& beginning) {
     } else if (!waits && start->has_begun()) {
       beginning.begun_now.push_back(id.value);
       unbegun.servers.erase(noted);
+    } else if (!waits && start->has_started()) {
+      // It has started blank. If most of a group have, a recovery follows, and their first folders
+      // would then be a second majority.
+      unbegun.servers.erase(noted);
     } else if (!waits) {
-      // One that has started blank is refilled like any other.
-      if (!start->has_started()) leave_outstanding("its memory host is not running");
+      leave_outstanding("its memory host is not running");
     } else if (start->ticket() == kNoTicket) {
       leave_outstanding("that needs the pod's admin token");
     } else if (noted->second == kNoTicket || noted->second == start->ticket()) {

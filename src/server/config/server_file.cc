@@ -37,6 +37,9 @@ Result<ServerFile> ServerFile::read(const Path& file) {
     get_path("ram_dir", server.ram_dir);
     get_path("fault_control", server.fault_control);
     root.get("address", server.address);
+    // The first server.toml names no map, and a playbook may copy it over a successor's.
+    const Path map = std::filesystem::absolute(file).parent_path() / "map";
+    if (std::error_code ignored; std::filesystem::exists(map, ignored)) server.map_file = map;
     get_path("map", server.map_file);
     root.reject_the_rest();
     if (root.has("address") && !Address::parse(server.address)) {

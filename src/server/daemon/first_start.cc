@@ -11,6 +11,12 @@ namespace {
 
 constexpr Duration kLookForAdmissionEvery = 20ms;
 
+// The last run's notice outlives a disk that was wiped, and tells an old copy of the operator's
+// folder for what it is.
+bool had_begun(const ServerFile& server) {
+  return StartNotice::read(server).value_or(StartNotice{}).has_begun;
+}
+
 // A failure is tried again, since a host that exits takes its only ticket with it.
 void wait_with(Ticket ticket, const ServerFile& server, const disk::Site& site,
                const std::atomic<bool>& stopping) {
@@ -35,20 +41,21 @@ void wait_with(Ticket ticket, const ServerFile& server, const disk::Site& site,
 
 Result<> await_beginning(const ServerFile& server, const disk::Site& site,
                          const std::atomic<bool>& stopping) {
-  // The last run's notice outlives a disk that was wiped, and tells an old copy of the operator's
-  // folder for what it is.
-  const bool had_begun = StartNotice::read(server).value_or(StartNotice{}).has_begun;
   if (disk::waits_to_begin(site)) {
     const Ticket ticket = random_id();
-    const Result<Descriptor> posted = StartNotice{ticket, had_begun}.post(server);
+    const Result<Descriptor> posted = StartNotice{ticket, had_begun(server)}.post(server);
     if (!posted) return tl::unexpected(posted.error());
     wait_with(ticket, server, site, stopping);
     if (stopping && disk::waits_to_begin(site)) return {};
   }
   return disk::finish_beginning(site).map([&] {
-    // A full ram_dir must not keep a memory down for the sake of a notice.
-    std::ignore = StartNotice{kNoTicket, had_begun || disk::has_begun(site)}.post(server);
+    if (disk::has_begun(site)) note_start(server, site);
   });
+}
+
+void note_start(const ServerFile& server, const disk::Site& site) {
+  // A full ram_dir must not keep a memory down for the sake of a notice.
+  std::ignore = StartNotice{kNoTicket, had_begun(server) || disk::has_begun(site)}.post(server);
 }
 
 }  // namespace tenure::server

@@ -11,5 +11,8 @@ namespace tenure::server {
 // the operator's folder lets that begin, until that is deleted, or until `stopping` is set.
 Result<> await_beginning(const ServerFile& server, const disk::Site& site,
                          const std::atomic<bool>& stopping);
+// Once its files have opened. The operator's folder then lets this server begin no more, so a host
+// that cannot start must not call this.
+void note_start(const ServerFile& server, const disk::Site& site);
 
 }  // namespace tenure::server

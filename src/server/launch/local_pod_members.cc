@@ -4,21 +4,6 @@
 #include "server/launch/local_pod_state.h"
 
 namespace tenure::server {
-namespace {
-
-// The map in its folder is what makes a server another machine.
-Result<> give_map(const Path& server_toml, const pod::PodMap& map) {
-  return ServerFile::read(server_toml).and_then([&](const ServerFile& server) -> Result<> {
-    if (!server.map_file.empty()) return write_file(server.map_file, encode(map));
-    return write_file(server_toml.parent_path() / "map", encode(map))
-        .and_then([&] { return read_file(server_toml); })
-        .and_then([&](const std::string& text) {
-          return write_file(server_toml, text + "\nmap = \"map\"\n");
-        });
-  });
-}
-
-}  // namespace
 
 Result<std::vector<std::string>> LocalPod::free_addresses(uint32_t count) const {
   return stake_more(state_->pod.id, count * kPortsPerServer).map([&](uint16_t port) {
@@ -51,7 +36,8 @@ Result<> LocalPod::replace(ServerId id, const pod::PodMap& map) {
   std::error_code ignored;
   std::filesystem::remove_all(server.memory.dir, ignored);
   std::filesystem::remove(server.witness, ignored);
-  return give_map(folder_of(dir(), id.value) / "server.toml", map)
+  // The map in its folder is what makes a server another machine.
+  return write_file(folder_of(dir(), id.value) / "map", encode(map))
       .and_then([&] { return start_server(id); })
       .and_then([&] { return write_pod_json(); });
 }
