@@ -81,6 +81,8 @@ std::string still_named(const Status& status, const Ids& ids) {
 
 std::string still_away(const Status& status, const Ids& ids) {
   for (const uint32_t id : ids) {
+    // Its old machine has been dismissed, though an earlier status may have shown that as up.
+    if (status.servers(id).awaits_swap()) continue;
     if (!status.servers(id).process_up()) return fmt::format("process {} is down", id);
     if (!status.servers(id).memory_up()) return fmt::format("memory {} is down", id);
     for (const Status::Group& group : status.groups()) {

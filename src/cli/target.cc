@@ -308,6 +308,10 @@ Exit complain(const grpc::Status& status) {
                       "the token is missing, or not this pod's; give one from its pod.json with "
                       "--token or TENURE_TOKEN. A certificate's name must be in its secrets.toml");
     case grpc::PERMISSION_DENIED:
+      // A storage daemon on another machine is refused whatever its token.
+      if (status.error_message().find("token") == std::string::npos) {
+        return complain(Exit::kFailed, status.error_message());
+      }
       return complain(
           Exit::kFailed,
           status.error_message() +

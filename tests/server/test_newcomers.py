@@ -3,7 +3,18 @@
 import shutil
 
 import pytest
-from local_pod import eventually, tenure
+from local_pod import PATIENCE_S, eventually, tenure
+
+
+@pytest.fixture
+def site(formatted):
+    """Its test replaces server 2, whose machine alone must then stop."""
+    for machine in formatted:
+        machine.start_both()
+    formatted.await_decisions()
+    yield formatted
+    assert [formatted[2].memory.wait(PATIENCE_S), formatted[2].process.wait(PATIENCE_S)] == [0, 0]
+    assert [(m.memory.poll(), m.process.poll()) for m in formatted[:2]] == [(None, None)] * 2
 
 
 def replace(machines, out, *flags):
@@ -12,29 +23,29 @@ def replace(machines, out, *flags):
 
 
 @pytest.mark.parametrize("kept", ["memory", "process"])
-def test_a_successor_is_not_given_what_its_forerunner_kept(machines, tmp_path, kept):
+def test_a_successor_is_not_given_what_its_forerunner_kept(site, tmp_path, kept):
     ignored = shutil.ignore_patterns("memory", "process")
-    folder = shutil.copytree(machines[2].dir, tmp_path / "new/server-2", ignore=ignored)
+    folder = shutil.copytree(site[2].dir, tmp_path / "new/server-2", ignore=ignored)
     (folder / kept).mkdir()
     (folder / kept / "old").touch()
-    refused = replace(machines, folder.parent)
+    refused = replace(site, folder.parent)
     assert refused.returncode == 2 and "another --out" in refused.stderr
     assert not (folder / "map").exists()
 
     (folder / kept / "old").unlink()
-    eventually(lambda: replace(machines, folder.parent).returncode == 0, "a blank folder will do")
+    eventually(lambda: replace(site, folder.parent).returncode == 0, "a blank folder will do")
 
 
 @pytest.mark.parametrize("file", ["pod.toml", "secrets.toml"])
-def test_the_files_of_the_server_that_is_replaced_do_not_count(machines, tmp_path, file):
-    old = {"pod.toml": "early", "secrets.toml": machines.json["read_token"]}[file]
+def test_the_files_of_the_server_that_is_replaced_do_not_count(site, tmp_path, file):
+    old = {"pod.toml": "early", "secrets.toml": site.json["read_token"]}[file]
     new = {"pod.toml": "tick", "secrets.toml": "a-token-that-only-it-takes"}[file]
-    machines[2].edit(file, f'"{old}"', f'"{new}"')
-    machines[2].process.kill()
-    machines[2].process.wait()
-    machines[2].process = machines[2].start("server")
-    through = "--server", machines.json["servers"][2]["grpc"]
-    eventually(lambda: replace(machines, tmp_path / "new", *through).returncode == 0, "it passes")
+    site[2].edit(file, f'"{old}"', f'"{new}"')
+    site[2].process.kill()
+    site[2].process.wait()
+    site[2].process = site[2].start("server")
+    through = "--server", site.json["servers"][2]["grpc"]
+    eventually(lambda: replace(site, tmp_path / "new", *through).returncode == 0, "it passes")
 
 
 @pytest.mark.parametrize("archive", ["archive", "/mnt/archive"])
