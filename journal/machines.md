@@ -46,3 +46,18 @@ The call back asks about one link, and not about a start, because an image of a 
 A frame more on each link, in the listener's direction, which nothing waits for. After a restart, or from behind a gateway, a link waits for one more handshake, or 100 ms if the call back is cut.
 Memory hosts now look up every server's name, and dial the processes' ports. These were not timed.
 `src` grew by about 600 lines: the inference went, but clones had no check at all.
+
+## Separate review
+
+It ran five servers on a bridge under load, two of them with packets that left from a second address. In 122 faults (restarts in bursts, pauses, one-way cuts, a closed process port and a throttled link) no right machine was dismissed,
+and no answer contradicted another. A clone that started again and again during half of them was dismissed 838 times. Of two machines with one IP address the clone went, in 6 runs of 6.
+Ten restarts and takeovers, in three alternating runs against 0.3.0, gave medians of 37-86 ms against 53-81, and 34-60 against 51-67. The machine was crowded, so that rules out a wait of 100 ms but not one of a few.
+
+The documents' own steps did dismiss a right machine, in two ways. Both are mended.
+
+- **An edited address.** For a server that was replaced in place, the directory carried the address from the sender's `pod.toml`. While an edit of that went round, the next drain raised the map's version, and the server looked moved.
+  A memory host could also have kept the old address until the map changed. The directory now has only the map's addresses.
+- **The playbook again.** The first `server.toml` names no `map`, so its copy over a successor made that machine 0. A `map` beside the file now counts without being named. A folder from `restore` or `add` still overwrites the `map` itself, and the deployment guide says so.
+
+A clone that its own memory host dismissed was also named by its original's address, and `tenure keepalive` advised a token where none would help. `undrain` waited for a machine that had just been dismissed, if the status still showed it as up. All three are mended.
+`doctor` still exits with 0 while a dismissed clone calls, and does not name one whose original is down.

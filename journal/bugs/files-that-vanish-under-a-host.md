@@ -25,3 +25,8 @@ One from since then is an old copy like any other, which the witness or `rollbac
 - Writing the journal anew as soon as a log is lost would throw away the journal's own copy of the newest entries. It waits until the log is mended.
 
 The tests are in `tests/disk/disturbed_test.cc`.
+
+## Separate review
+
+Under load, it deleted every `ram_dir`, copied old journals over three of five in place and old logs over a fourth, and deleted the fifth's journal and then 40 witnesses. After a kill every memory kept its incarnation, and all 4,150 instances read the same.
+Journals from after the last compaction, on two of five, were found old with a witness. Without one the group lost nothing. A reading of the witness's move found no view of a saved change that outlives it, in either thread.

@@ -35,3 +35,11 @@ only the operator's folder is there. The rule is per server and needs no quorum:
 - An older release's folder has its journal in the memory's own place. One that no host has ever started counts as an old copy, so such a pod must be formatted anew.
 
 The simulator has no operator's folder and formats in place, so the tests are on real daemons: `tests/server/test_beginning.py` and `tests/disk/first_folder_test.cc`.
+
+## Separate review
+
+A first start with three commands at once, hosts that were killed as they started, and one late server ended in a sound pod. But the pod could begin twice with no old copy of `unbegun`.
+A server that had started blank stayed in that file for ever. If two of three did, a recovery followed. After a reinstall their first folders then began, as a majority, and a decided epoch read as undecided.
+
+Such a server now leaves the file. So a host says that it has started only once its files have opened, or one that fails beside another pod's files would lose its beginning.
+If no command with that `--dir` ever sees it run, it stays in the file, which is why the deployment guide has that deleted before a recovery.
