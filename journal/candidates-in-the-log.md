@@ -93,3 +93,5 @@ The 250,000 lists write 13 MB there (15 before), and the million 86 MB, with the
 
 - The first scene for a list that comes between a group's report and its `Retirement` sent it 1 ms before the record. The planted bug was not caught: the whole window is shorter than that, and the report had seen the list.
 - Allowing one change at a time was expected to delete checks. It deleted one, since dead servers must stay replaceable whatever else goes on.
+
+**Separate review of the migration.** It upgraded [real pods of several cells](one-release-at-a-time.md#separate-review), and started the processes with the oldest maps first. No list changed, and no shard left its list or set.

@@ -43,6 +43,7 @@ The clients' fallback for a ping without an uptime looked unused, but seven test
 
 Real pods of all three releases, of 24 and 48 servers, went to this one with lists, sets and moved groups. Among them were a removal and a replacement under way, servers that had been down while lists changed,
 two servers left on the old release, five kills of everything during the first start, and reboots. Every answer and every list stayed, no shard had a primary outside its list or set, and the old `tenure up` refused the result.
+A pod from 0.3.0's `init` finished an addition and a replacement from folders that the old command had written.
 Pods of 0.2.0 and 0.3.0 were also rolled under load, against the advice: of 82,000 instances each, none had two values.
 
 - **The pod of 0.1.0 that did not decide** is no defect. That release's `init` chose memory durability, so the killed host lost its vote in the reboot. Made again, such a pod asked for `tenure vouch`, and then had all its history.
