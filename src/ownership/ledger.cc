@@ -98,7 +98,6 @@ Bytes Ledger::snapshot() const {
 
 void Ledger::write_off() {
   write_off_ ? write_off_(table_, horizon_()) : table_.write_off(horizon_(), false);
-  table_.inherit(std::exchange(bequest_, {}));
 }
 
 void Ledger::keep(Table table) {

@@ -33,9 +33,6 @@ class Ledger : public consensus::Machine {
   bool recall(ByteView entries, ByteView beyond = {}, size_t slice = SIZE_MAX);
   bool is_recalling() const { return recall_.has_value(); }
 
-  // They are known from elsewhere than the log, and outlive the next write_off().
-  void bequeath(Refusals refusals) { bequest_ = std::move(refusals); }
-
   // Roughly, how many values it has passed over since this was last asked, that no change named:
   // those of checkpoints, and those that were decided early and have settled.
   uint64_t take_effort() { return std::exchange(effort_, 0); }
@@ -60,7 +57,6 @@ class Ledger : public consensus::Machine {
   Table table_;
   std::list<Table> earlier_;  // The most recently used first.
   std::optional<Recall> recall_;
-  Refusals bequest_;
   mutable uint64_t effort_ = 0;
   std::function<Epoch()> horizon_;
   WriteOff write_off_;

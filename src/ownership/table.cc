@@ -363,14 +363,6 @@ Refusals Table::refusals() const {
   return {std::move(refused)};
 }
 
-void Table::inherit(const Refusals& refusals) {
-  for (const auto& [epoch, proposals] : refusals.proposals) {
-    for (const Assignment& proposal : proposals) {
-      if (fits(epoch, {&proposal, 1})) refusals_.insert(refusal_of(epoch, proposal));
-    }
-  }
-}
-
 void Table::forget_settled_refusals() {
   const auto is_open = [&](const Refusal& refusal) { return std::get<Epoch>(refusal) > settled_; };
   refusals_.erase(refusals_.begin(), std::ranges::find_if(refusals_, is_open));

@@ -241,8 +241,6 @@ class Table {
     return !refusals_.empty() && refusals_.contains(refusal_of(epoch, proposal));
   }
   Refusals refusals() const;
-  // Takes those of an earlier table of this group that still matter.
-  void inherit(const Refusals& refusals);
   size_t refusal_count() const { return refusals_.size(); }
 
   bool can_follow(const Change& change) const;

@@ -14,6 +14,26 @@ TEST(Rollbacks, EndInARecoveryOnEverySeed) {
   expect_no_failure(options, sweep(options));
 }
 
+using StartInALargePod = PodMap;
+
+TEST_F(StartInALargePod, AsksItsCellMatesAndFewOthersHowFarTheLogsAreDecided) {
+  start(calm_plan(1, 200, 5, 200));
+  const ServerId restarted(100);
+  std::set<ServerId> asked;
+  pod().hooks.sending = [&](Traffic, ServerId from, ServerId to, ByteView message) {
+    const auto item = from == restarted ? decode<pod::Item>(message) : std::nullopt;
+    if (item && std::holds_alternative<pod::WatermarkRequest>(*item)) asked.insert(to);
+  };
+  pod().process(restarted).crash();
+  pod().process(restarted).start();
+  run_for(500ms);
+  pod().hooks.sending = [](auto&&...) {};
+  for (const ServerId mate : harness().layout.servers_in(harness().layout.cell_of(restarted))) {
+    EXPECT_EQ(asked.contains(mate), mate != restarted);
+  }
+  EXPECT_LT(asked.size(), 100);
+}
+
 class OldCopies : public PodMap {
  protected:
   void start_and_copy(uint32_t servers) {

@@ -8,6 +8,9 @@ namespace {
 
 // A request or its answer may be lost, so a server that is silent is asked this often.
 constexpr int kTriesInRound = 8;
+// Beside its cell-mates. If every process that starts asked all the others, a mass restart would
+// cost by the square of the pod.
+constexpr uint32_t kOthersAskedAtStart = 64;
 
 }  // namespace
 
@@ -107,9 +110,14 @@ void Watermarks::tell_peers() {
 void Watermarks::begin_round() {
   Round& round = rounds_[++last_id_] = std::exchange(next_round_, {});
   round.ends_at = context_.now() + context_.pace.inquiry;
-  for (ServerId server; server.value < context_.layout.servers(); ++server) {
+  const Layout& layout = context_.layout;
+  const uint32_t servers = layout.servers();
+  const uint32_t asked = round.callers.empty() ? std::min(kOthersAskedAtStart, servers) : servers;
+  const auto ask_too = [&](ServerId server) {
     if (is_peer(server)) round.unheard.insert(server);
-  }
+  };
+  std::ranges::for_each(layout.servers_in(context_.home), ask_too);
+  for (uint32_t i = 1; i <= asked; ++i) ask_too(ServerId((context_.self.value + i) % servers));
 }
 
 void Watermarks::ask(uint64_t id, Round& round) {

@@ -15,9 +15,9 @@ namespace tenure::pod {
 // rises, and only by what was decided, so any source may raise it in any order.
 //
 // A process learns from its own decisions and from every response that it gets. It tells its
-// cell-mates of its own within a beat, and the other servers in turn. It asks them all when it
-// starts, about the groups of its own cell, and for an Inquiry. Nothing here depends on who is
-// thought to be alive or to lead.
+// cell-mates of its own within a beat, and the other servers in turn. When it starts it asks its
+// cell-mates and some dozens of others about its cell's groups. For an Inquiry it asks all. Nothing
+// here depends on who is thought to be alive or to lead.
 class Watermarks {
  public:
   Watermarks(const Context& context, Network& network);

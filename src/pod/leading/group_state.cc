@@ -139,9 +139,6 @@ void GroupState::end_term(const consensus::Leader::Ending& ending) {
   note(Event::kDeposed, ending.reason);
   if (!term()->leader.members().empty()) last_members_ = term()->leader.members();
   campaign_.note_ending(ending);
-  if (const auto& table = term()->ledger.table();
-      table.refusal_count() > 0 && !term()->leader.is_replaying())
-    refusals_ = table.refusals();
   std::get<Leading>(role_).campaigns_again ? role_ = new_candidate() : role_ = Follower();
   wake();
 }
@@ -383,7 +380,6 @@ void GroupState::begin_recovery(Previews::Confirmation confirmation) {
       campaign_.begin_recovery(ballot_above_all(context_, ticked), vouch_in(call));
   plan.consent = confirmation.consent;
   begin_term(std::move(plan));
-  term()->ledger.bequeath(refusals_);
   term()->recover_after = call.after_epoch;
   term()->confirmed = std::move(confirmation.consent.shown);
   term()->recoverer = std::move(confirmation.incoming);

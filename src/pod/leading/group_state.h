@@ -141,8 +141,6 @@ class GroupState : public consensus::Environment {
   consensus::Campaign campaign_{*this, random_};
   FormerMemories former_{context_, services_.relays, settings_};
   Previews previews_{context_, services_, *this, former_};
-  // As of its last term. The disks that a recovery finds may be older.
-  ownership::Refusals refusals_;
   consensus::Members last_members_;        // Of its last term, or else the first. Only a hint.
   std::map<ServerId, Instant> missed_at_;  // When each leaving memory was last found silent.
   Instant trust_alarm_until_ = kLongAgo;
