@@ -10,7 +10,7 @@ A failover costs by the shard: each moved shard is chosen, written five times, a
 
 ## Rules for both
 
-- Format 3 and the messages may change until the release. There is one protocol in a pod, so no field is optional for the sake of an older program.
+- Format 3 and the messages may change until the release. There is one protocol in a pod, so no field is optional for the sake of an older program. `WireVersion.*` in `tests/pod` pins the messages' form.
 - What formats 1 and 2 stored is read for ever. A case of `ownership::Change` keeps its number and its meaning. A case that is no longer written is still replayed.
 - Liveness is advice. Only a record on a majority of a group's memories decides, so nothing below bears on the first three promises but the records.
 - A record's effect is a function of the table before it and the pod's fixed shape. It reads no map, no clock and no liveness.
@@ -32,7 +32,7 @@ fabric's pulse thread, and the half that decides who leads. Splitting `pod/leadi
 
 ## A group's records
 
-[Candidates in the log](candidates-in-the-log.md) has the roster, the lists, retirements and evictions, which are *built*. These follow them.
+[Candidates in the log](candidates-in-the-log.md) has the roster, the lists, retirements and evictions, which are *built* as cases 8 to 11, and `EndedDoubts` is case 7. These follow them, from 12 on.
 
 | Record | Fields | Takes the place of |
 |---|---|---|
@@ -42,6 +42,8 @@ fabric's pulse thread, and the half that decides who leads. Splitting `pod/leadi
 | `Deaths` | A list of (index, epoch of birth) | |
 | `OutOfSync` | `primary`, its run, and `server`, which leaves every set of that primary's that the guards of `SetCandidates` allow | Thousands of `NewSet`s |
 | `HandOver` | A list of (index, token, next primary) | A planned move in a seal, where the old primary has released the shard |
+
+Today a change of lists is put in order by the map's log, and costs two maps. `Births` and `Deaths` go straight to the group, since a thousand a second cannot pass through the map.
 
 Bitmaps and weights are run-length coded, so a view of one death is some 20 bytes at any size of pod. A shard's epoch of birth is in its row, and every request for a shard carries an epoch or
 a token, so nothing that was sent for a deleted shard touches its successor.
@@ -109,6 +111,7 @@ heir the rows that it gains, since 1,000 servers cannot each keep a column of 5 
   If nobody can read a cell's board, whoever is first in rank for it writes the row from probes alone.
 - **A row vouches for its survivors** by its time. A server is *alive* for a failover if that time is after the newest victim was suspected, so nobody has to issue a new sign of life.
 - **An exit goes out at once,** in a round of its own. Otherwise rounds are 5 ms apart while any row changes, and an epoch apart in calm. Followers read the rows from the board, where their leader puts them.
+- **[Watermarks](watermarks.md)** are *built*, and bear on safety, so they stay apart from liveness. A leader now sends one to each cell-mate after a decision. `Progress` may carry them in the `Beat` and the `Round` instead, if the question at a start and the inquiry stay.
 - **Leading needs no message.** A group is overdue when its leader's pulse is old, its loop is stuck, or its settled epoch lags. Each process campaigns when that has lasted for its rank's time.
 - **Delivery** keeps `Query`, `Response`, `Forwarded` for mail, `Referral` with only its query, and `RelayedOp` for the map's log and for moves. `Proposer` goes, for one fixed wait.
 
