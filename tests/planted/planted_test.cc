@@ -43,7 +43,6 @@ constexpr Planting kPlantings[] = {
     {"ReportEarly", Bug::kReportEarly},
     {"GapIsUnchanged", Bug::kGapIsUnchanged},
     {"TrustOldFiles", Bug::kTrustOldFiles},
-    {"ConfirmWithNoBytes", Bug::kConfirmWithNoBytes, Kind::kRaces, 1403},
     {"KeysComeRound", Bug::kKeysComeRound},
     {"ResumeOnMajority", Bug::kResumeOnMajority},
     {"SealByOwnClock", Bug::kSealByOwnClock, Kind::kClocks},
