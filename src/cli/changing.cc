@@ -72,6 +72,15 @@ Command::Run Changing::define(CLI::App& command,
   });
 }
 
+Result<std::string> Changing::through(client::Client& other,
+                                      const std::function<Result<std::string>(Changing&)>& steps) {
+  Changing there({other, target.json, target.dir}, flags_);
+  Result<std::string> done = steps(there);
+  bad_input = there.bad_input;
+  version_ = there.version_;
+  return done;
+}
+
 Result<v1::ChangeResponse> Changing::decide(v1::ChangeRequest request) {
   request.set_restart_map(flags_.restart_map);
   request.set_servers_in_newest_map(flags_.servers_in_newest_map);

@@ -27,6 +27,10 @@ class Changing {
   // did.
   static Command::Run define(CLI::App& command, std::function<Result<std::string>(Changing&)> run);
 
+  // Takes these steps with another client of the same pod.
+  Result<std::string> through(client::Client& other,
+                              const std::function<Result<std::string>(Changing&)>& steps);
+
   Result<v1::ChangeResponse> decide(v1::ChangeRequest request);
   // That these files, which have this id, are of the pod that is to be changed.
   Result<> check_pod(PodId id, std::string_view files);

@@ -16,8 +16,6 @@ using server::Authority;
 using server::LocalPod;
 using Status = v1::StatusResponse;
 
-constexpr Duration kPatienceForAnother = 5s;
-
 server::Path folder_for(uint32_t id, const Folders& folders) {
   return server::Path(folders.out) / fmt::format("server-{}", id);
 }
@@ -71,31 +69,10 @@ Result<> check_keys(const v1::DescribeResponse& pod, const server::Config& like)
       like.file.string());
 }
 
-// The server that is to be replaced is asked only if no other is in reach.
-client::Reply<v1::DescribeResponse> describe_pod(client::Client& client,
-                                                 std::optional<uint32_t> replaced) {
-  const auto asked = client.ping();
-  if (!asked) return tl::unexpected(asked.error());
-  if (asked->server() != replaced) return client.describe();
-  const auto status = client.status();
-  if (!status) return tl::unexpected(status.error());
-  client::Options options = client.options();
-  options.servers.clear();
-  options.preferred.reset();
-  options.learn_servers = false;
-  for (const Status::Server& server : status->servers()) {
-    if (server.process_up() && server.id() != replaced) options.servers.push_back(server.grpc());
-  }
-  if (const auto others = client::Client::open(options)) {
-    if (auto pod = (*others)->describe(kPatienceForAnother)) return pod;
-  }
-  return client.describe();
-}
-
 // A newcomer gets copies of them.
 Result<> check_files(Changing& changing, const server::Config& like,
                      std::optional<uint32_t> replaced) {
-  const auto pod = describe_pod(changing.target.client, replaced);
+  const auto pod = changing.target.client.describe();
   changing.bad_input = pod.has_value();
   if (!pod) return fail("{}", pod.error().error_message());
   return check_settings(*pod, like).and_then([&] { return check_keys(*pod, like); }).and_then([&] {
@@ -264,6 +241,39 @@ Result<std::string> replace_locally(Changing& changing, const Replacement& wante
       });
 }
 
+Result<std::string> replace_as_aimed(Changing& changing, const Replacement& wanted,
+                                     const Folders& folders) {
+  v1::ChangeRequest request;
+  request.mutable_replace()->set_server(wanted.id);
+  request.mutable_replace()->set_address(wanted.address);
+  request.mutable_replace()->set_force(wanted.force);
+  if (LocalPod::is_in(changing.target.dir) && wanted.address.empty()) {
+    return replace_locally(changing, wanted, request);
+  }
+  const auto authority = prepare(changing, folders, wanted.id);
+  if (!authority) return tl::unexpected(authority.error());
+  return changing.decide(request).and_then(map_in).and_then(
+      [&](const pod::PodMap& map) { return write_folders(map, {wanted.id}, folders, *authority); });
+}
+
+Result<std::unique_ptr<client::Client>> client_of_others(Changing& changing, uint32_t replaced) {
+  const auto status = changing.status();
+  if (!status) return tl::unexpected(status.error());
+  client::Options options = changing.target.client.options();
+  options.servers.clear();
+  options.preferred.reset();
+  for (const Status::Server& server : status->servers()) {
+    if (server.id() == replaced || server.standing() == v1::STANDING_REMOVED) continue;
+    options.servers.push_back(server.grpc());
+  }
+  auto others = client::Client::open(std::move(options));
+  if (others && (*others)->ping()) return others;
+  return fail(
+      "nothing has changed: server {} cannot be replaced through itself, and no other answers at "
+      "its address in the pod map. Start another server's process, or name one with --server",
+      replaced);
+}
+
 }  // namespace
 
 Result<std::string> add(Changing& changing, const Newcomers& newcomers, const Folders& folders) {
@@ -322,18 +332,16 @@ Result<std::string> remove(Changing& changing, const Ids& ids, bool force) {
   });
 }
 
+// The process of a server that is replaced stops as soon as it hears of that, perhaps before it has
+// sent the answer from which the new folder is written. Its settings and keys do not count either.
 Result<std::string> replace(Changing& changing, const Replacement& wanted, const Folders& folders) {
-  v1::ChangeRequest request;
-  request.mutable_replace()->set_server(wanted.id);
-  request.mutable_replace()->set_address(wanted.address);
-  request.mutable_replace()->set_force(wanted.force);
-  if (LocalPod::is_in(changing.target.dir) && wanted.address.empty()) {
-    return replace_locally(changing, wanted, request);
-  }
-  const auto authority = prepare(changing, folders, wanted.id);
-  if (!authority) return tl::unexpected(authority.error());
-  return changing.decide(request).and_then(map_in).and_then(
-      [&](const pod::PodMap& map) { return write_folders(map, {wanted.id}, folders, *authority); });
+  const auto steps = [&](Changing& aimed) { return replace_as_aimed(aimed, wanted, folders); };
+  const auto asked = changing.target.client.ping();
+  if (!asked) return fail("{}", asked.error().error_message());
+  if (asked->server() != wanted.id) return steps(changing);
+  return client_of_others(changing, wanted.id).and_then([&](const auto& others) {
+    return changing.through(*others, steps);
+  });
 }
 
 }  // namespace tenure::cli

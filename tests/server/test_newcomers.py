@@ -46,6 +46,24 @@ def test_the_files_of_the_server_that_is_replaced_do_not_count(site, tmp_path, f
     site[2].process = site[2].start("server")
     through = "--server", site.json["servers"][2]["grpc"]
     eventually(lambda: replace(site, tmp_path / "new", *through).returncode == 0, "it passes")
+    # Its process may stop before its answer has left, so it must not be asked for the change.
+    site[2].process.wait(PATIENCE_S)
+    assert not site[2].events("admin_call method=Change")
+
+
+def test_a_server_is_not_replaced_through_itself_while_no_other_answers(site, tmp_path):
+    for machine in site[:2]:
+        machine.process.kill()
+        machine.process.wait()
+    attempt = lambda: replace(site, tmp_path / "new", "--server", site.json["servers"][2]["grpc"])
+    refused = attempt()
+    assert refused.returncode == 1 and "Start another server's process" in refused.stderr
+    assert not site[2].events("admin_call method=Change") and not (tmp_path / "new").exists()
+
+    for machine in site[:2]:
+        machine.process = machine.start("server")
+    eventually(lambda: attempt().returncode == 0, "it passes")
+    assert (tmp_path / "new/server-2/map").exists()
 
 
 @pytest.mark.parametrize("archive", ["archive", "/mnt/archive"])
