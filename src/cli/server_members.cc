@@ -256,22 +256,50 @@ Result<std::string> replace_as_aimed(Changing& changing, const Replacement& want
       [&](const pod::PodMap& map) { return write_folders(map, {wanted.id}, folders, *authority); });
 }
 
-Result<std::unique_ptr<client::Client>> client_of_others(Changing& changing, uint32_t replaced) {
+Result<std::string> remove_as_aimed(Changing& changing, const Ids& ids, bool force) {
+  v1::ChangeRequest request;
+  request.set_force_removal(force);
+  request.mutable_remove()->mutable_servers()->Add(ids.begin(), ids.end());
+  if (LocalPod::is_in(changing.target.dir)) {
+    if (const auto pod = open_local_pod(changing); !pod) return tl::unexpected(pod.error());
+  }
+  const auto before = changing.status();
+  if (!before) return tl::unexpected(before.error());
+  const auto after = changing.decide(request).and_then(
+      [&](const auto& decided) { return changing.await_rest(decided.map_version()); });
+  if (!after) return tl::unexpected(after.error());
+  for (const uint32_t id : ids) {
+    if (after->servers(id).standing() == v1::STANDING_REMOVED) continue;
+    return fail("server {} stays: somebody has undrained it, which calls its removal off", id);
+  }
+
+  const std::string done =
+      fmt::format("Removed {}. {}", name_all("server", ids), moves_between(*before, *after));
+  if (!LocalPod::is_in(changing.target.dir))
+    return done + " Their daemons can be stopped for good.";
+  return LocalPod::open(changing.target.dir).and_then([&](LocalPod pod) -> Result<std::string> {
+    for (const uint32_t id : ids) {
+      if (id >= pod.servers().size()) continue;
+      if (auto retired = pod.retire(ServerId(id)); !retired) return tl::unexpected(retired.error());
+    }
+    return done;
+  });
+}
+
+// Null if none of them answers.
+std::unique_ptr<client::Client> client_of_others(Changing& changing, const Ids& leavers) {
   const auto status = changing.status();
-  if (!status) return tl::unexpected(status.error());
+  if (!status) return nullptr;
   client::Options options = changing.target.client.options();
   options.servers.clear();
   options.preferred.reset();
   for (const Status::Server& server : status->servers()) {
-    if (server.id() == replaced || server.standing() == v1::STANDING_REMOVED) continue;
+    if (std::ranges::count(leavers, server.id()) || server.standing() == v1::STANDING_REMOVED)
+      continue;
     options.servers.push_back(server.grpc());
   }
   auto others = client::Client::open(std::move(options));
-  if (others && (*others)->ping()) return others;
-  return fail(
-      "nothing has changed: server {} cannot be replaced through itself, and no other answers at "
-      "its address in the pod map. Start another server's process, or name one with --server",
-      replaced);
+  return others && (*others)->ping() ? *std::move(others) : nullptr;
 }
 
 }  // namespace
@@ -302,34 +330,14 @@ Result<std::string> add(Changing& changing, const Newcomers& newcomers, const Fo
       });
 }
 
+// The process of a server that is removed stops, and could not tell that the removal has ended.
 Result<std::string> remove(Changing& changing, const Ids& ids, bool force) {
-  v1::ChangeRequest request;
-  request.set_force_removal(force);
-  request.mutable_remove()->mutable_servers()->Add(ids.begin(), ids.end());
-  if (LocalPod::is_in(changing.target.dir)) {
-    if (const auto pod = open_local_pod(changing); !pod) return tl::unexpected(pod.error());
-  }
-  const auto before = changing.status();
-  if (!before) return tl::unexpected(before.error());
-  const auto after = changing.decide(request).and_then(
-      [&](const auto& decided) { return changing.await_rest(decided.map_version()); });
-  if (!after) return tl::unexpected(after.error());
-  for (const uint32_t id : ids) {
-    if (after->servers(id).standing() == v1::STANDING_REMOVED) continue;
-    return fail("server {} stays: somebody has undrained it, which calls its removal off", id);
-  }
-
-  const std::string done =
-      fmt::format("Removed {}. {}", name_all("server", ids), moves_between(*before, *after));
-  if (!LocalPod::is_in(changing.target.dir))
-    return done + " Their daemons can be stopped for good.";
-  return LocalPod::open(changing.target.dir).and_then([&](LocalPod pod) -> Result<std::string> {
-    for (const uint32_t id : ids) {
-      if (id >= pod.servers().size()) continue;
-      if (auto retired = pod.retire(ServerId(id)); !retired) return tl::unexpected(retired.error());
-    }
-    return done;
-  });
+  const auto steps = [&](Changing& aimed) { return remove_as_aimed(aimed, ids, force); };
+  const auto asked = changing.target.client.ping();
+  if (!asked) return fail("{}", asked.error().error_message());
+  if (!std::ranges::count(ids, asked->server())) return steps(changing);
+  const auto others = client_of_others(changing, ids);
+  return others ? changing.through(*others, steps) : steps(changing);
 }
 
 // The process of a server that is replaced stops as soon as it hears of that, perhaps before it has
@@ -339,9 +347,13 @@ Result<std::string> replace(Changing& changing, const Replacement& wanted, const
   const auto asked = changing.target.client.ping();
   if (!asked) return fail("{}", asked.error().error_message());
   if (asked->server() != wanted.id) return steps(changing);
-  return client_of_others(changing, wanted.id).and_then([&](const auto& others) {
+  if (const auto others = client_of_others(changing, {wanted.id})) {
     return changing.through(*others, steps);
-  });
+  }
+  return fail(
+      "nothing has changed: server {} cannot be replaced through itself, and no other answers at "
+      "its address in the pod map. Start another server's process, or name one with --server",
+      wanted.id);
 }
 
 }  // namespace tenure::cli
