@@ -5,6 +5,7 @@
 
 #include "base/recovery_words.h"
 #include "cli/changing.h"
+#include "cli/remote/beginning.h"
 #include "cli/remote/output.h"
 #include "cli/remote/text.h"
 #include "cli/vouch.h"
@@ -198,6 +199,14 @@ Exit recover(const std::vector<uint32_t>& groups, const Flags& flags, Target tar
     if (possible.empty()) return Exit::kFailed;
     if (target.json || !operator_consents()) {
       return complain(Exit::kFailed, "nothing has changed; --confirm gives those epochs up");
+    }
+  }
+  if (!possible.empty() && !target.dir.empty()) {
+    if (const Result<> ended = end_beginning(folder_of(target.dir)); !ended) {
+      return complain(Exit::kFailed,
+                      fmt::format("{}. Nothing has changed: delete `unbegun` from the pod's "
+                                  "folder, and run this again",
+                                  ended.error()));
     }
   }
   request.set_confirmed(true);

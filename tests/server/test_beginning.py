@@ -31,9 +31,9 @@ class Playbook:
         for id in ids:
             shutil.copytree(self.dir / f"server-{id}", self.machine(id), dirs_exist_ok=True)
 
-    def start(self, ids):
+    def start(self, ids, halves=("memory", "server")):
         for id in ids:
-            for half in "memory", "server":
+            for half in halves:
                 config = self.machine(id) / "server.toml"
                 with open(self.top / f"{half}-{id}.log", "a") as log:
                     command = [TENURE.with_name(f"tenure-{half}"), "--config", config]
@@ -241,3 +241,26 @@ def test_the_first_folder_copied_over_a_successor_does_not_dismiss_it(playbook, 
     eventually(lambda: has_ended() or playbook.run("doctor").returncode == 0, "it is judged")
     assert not has_ended()
     assert playbook.read(decided) == [(1, 77)]
+
+
+def test_servers_that_no_command_has_seen_never_begin_after_a_recovery(playbook):
+    """Their memory hosts start blank, and they have no process that could say so."""
+    playbook.copy(SERVERS)
+    for id in 1, 2:
+        shutil.rmtree(playbook.machine(id) / "memory")
+    playbook.start([0])
+    playbook.start([1, 2], halves=["memory"])
+    eventually(lambda: playbook.begin(timeout=1)["outstanding"] == [1, 2], "one has begun")
+    preview = "recover", "--map-is-newest", 3
+    eventually(lambda: "would be unavailable" in playbook.run(*preview).stdout, "a preview")
+    assert (playbook.dir / "unbegun").exists()
+    for words in (*preview, "--confirm"), ("resume", "--confirm"):
+        eventually(lambda words=words: playbook.run(*words).returncode == 0, words[0])
+    propose = lambda: playbook.run("propose", 0, 0, "--tag", 77, "--json").stdout
+    decided = eventually(lambda: [r for r in json.loads(propose() or "[]") if r["tag"] == 77], "77")
+
+    playbook.reinstall(SERVERS)
+    eventually(lambda: not playbook.begin(timeout=1)["outstanding"], "all have answered")
+    done = playbook.run("read", 0, "--epoch", decided[0]["epoch"], "--timeout", 5)
+    assert done.returncode == 1, done.stdout
+    playbook.finds_second_copies(SERVERS)

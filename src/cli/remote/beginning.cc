@@ -171,6 +171,11 @@ Result<Beginning> begin_servers(const std::filesystem::path& dir, const client::
   }
 }
 
+Result<> end_beginning(const std::filesystem::path& dir) {
+  if (const auto unbegun = Unbegun::read(dir); unbegun && unbegun->servers.empty()) return {};
+  return lock_folder(dir).and_then([&](const Descriptor&) { return Unbegun{}.write(dir); });
+}
+
 Finding describe_second_copies(const std::vector<uint32_t>& servers) {
   return {Finding::Severity::kCritical,
           fmt::format("{}: the memory host has only a first folder, from `tenure init` or "

@@ -26,6 +26,10 @@ struct Beginning {
 Result<Beginning> begin_servers(const std::filesystem::path& dir, const client::Options& options,
                                 Duration patience, bool asks_all);
 
+// Lets no further server begin. A recovery gives up most of a group's memories, and if those have
+// yet to begin, their first folders would be a second majority.
+Result<> end_beginning(const std::filesystem::path& dir);
+
 // Says which memory hosts wait in a first folder, and what to do. `dir` may be empty.
 std::vector<Finding> survey_first_folders(const v1::StatusResponse& status,
                                           const client::Options& options,
