@@ -60,4 +60,18 @@ The documents' own steps did dismiss a right machine, in two ways. Both are mend
 - **The playbook again.** The first `server.toml` names no `map`, so its copy over a successor made that machine 0. A `map` beside the file now counts without being named. A folder from `restore` or `add` still overwrites the `map` itself, and the deployment guide says so.
 
 A clone that its own memory host dismissed was also named by its original's address, and `tenure keepalive` advised a token where none would help. `undrain` waited for a machine that had just been dismissed, if the status still showed it as up. All three are mended.
-`doctor` still exits with 0 while a dismissed clone calls, and does not name one whose original is down.
+
+## What is left
+
+Three are known issues, with scripts in `tests/defects`. None was seen to lose data or to answer wrongly.
+
+| Script | Why it is not mended |
+|---|---|
+| `earlier-folder-dismisses-a-successor` | Both folders have a `map`. The newest would have to win under another name, and be told from what another pod left there |
+| `edited-address-is-down-until-peers-restart` | Addresses would have to be reloaded. To admit the new one unasked would admit clones |
+| `doctor-misses-a-clone-whose-original-is-down` | Nobody can disown its links, so it looks like a server behind a gateway whose port is cut. `doctor` needs a report of its own for links that wait |
+
+Two are no bugs.
+
+- **A clone's memory host at another address runs on.** Peers call only the server's address, so it has no vote. The documents say so, and `doctor` says to stop all daemons of that machine.
+- **`doctor` exits with 0 while a clone calls.** The status says whether the pod is impaired, and a dismissed clone impairs nothing. `doctor` names it for a day, also under `dismissed` in its JSON. Nobody learns when a clone has been stopped for good, so a failure would outlast its remedy by that day.

@@ -40,3 +40,4 @@ A clone of a running machine knows the present run's life, and could change sets
 Without `KeepAlive` on that connection, such a watch is byte for byte an onlooker's, which the API must go on serving. It can change no set, and the `.proto` now says at `primary` and at `Failover` that it gives no token.
 A monitor with `primary` cannot keep working unchanged: 0.3.0's README gave daemons the same line. A call without a `life` cannot reach the Node, since the API refuses it unless it is forced or empty.
 A table that is refused still becomes its program's newest run, so other clients of that program get `DATA_LOSS` from `set_candidates` until it is made an onlooker's, as its refusal says.
+That is the known issue `refused-table-becomes-its-programs-run`. To note a run only at its table's first news would mend it, but two tables' news can come in either order, so both libraries would need to order their runs.

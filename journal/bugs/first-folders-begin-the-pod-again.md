@@ -42,4 +42,16 @@ A first start with three commands at once, hosts that were killed as they starte
 A server that had started blank stayed in that file for ever. If two of three did, a recovery followed. After a reinstall their first folders then began, as a majority, and a decided epoch read as undecided.
 
 Such a server now leaves the file. So a host says that it has started only once its files have opened, or one that fails beside another pod's files would lose its beginning.
-If no command with that `--dir` ever sees it run, it stays in the file, which is why the deployment guide has that deleted before a recovery.
+
+A server that no command with that `--dir` saw still stayed in the file. The deployment guide had the file deleted before a recovery, but the runbook's steps did not.
+Two of three servers ran only their memory hosts, blank. After `recover --dir`, a reinstall and `begin`, a decided epoch again read as undecided (`test_servers_that_no_command_has_seen_never_begin_after_a_recovery`).
+
+A group runs only once a majority has begun, or after a recovery. In the first case those that stay in the file are a minority. So it is the recovery that must end the file, and `tenure recover --dir` now deletes it just before it confirms.
+A server of another cell that had yet to begin is then refilled like any blank one.
+
+| Option | Why not |
+|---|---|
+| A late server begins only while one that has begun answers | That one may be the recovery's survivor |
+| Refuse a recovery without `--dir` | It would bar whoever has only a context and a token, in a disaster, though nearly every pod has long had no such file |
+
+A recovery without that `--dir` cannot reach the file, and no reinstalled machine knows of it. So that stays a step for the operator, now in the runbook too.

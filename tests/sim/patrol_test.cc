@@ -408,6 +408,26 @@ TEST_F(CellWithoutConnections, IsReachedThoughTheNextCannotReachItsMemoriesAndIt
   EXPECT_EQ(*answered, kRounds);
 }
 
+// tests/defects/stand-in-gives-way-twice-running
+using DISABLED_FlappingHeir = CellWithoutConnections;
+
+// About one read in 200 is lost, so it takes many rounds to show that with any seed.
+TEST_F(DISABLED_FlappingHeir, CostsNoRead) {
+  close(0);
+  pod.wire.cut(around(cell(1), {.messages = false, .only_from = cell(0)}));
+  expect_all_to_read({0});
+  for (int round = 0; round < 1500 && !HasFailure(); ++round) {
+    simulation.clients.read(pod.process(cell(2).back()), Epoch(0), {0}, [=](const auto& answers) {
+      EXPECT_EQ(answers.outcomes[0], pod::Outcome::kDecided) << "in round " << round;
+    });
+    const auto cut =
+        pod.wire.cut(around({cell(1).front()}, {.memory = false, .spares_signals = true}));
+    run_for(harness.plan.tuning.timeout * 5);
+    pod.wire.heal(cut);
+    run_for(harness.plan.tuning.timeout * 2);
+  }
+}
+
 TEST_F(CellWithoutConnections, LosesItsVisitorOnceItTakesThemAgain) {
   const auto cut = pod.wire.cut(around(cell(0), {.memory = false, .spares_signals = true}));
   EXPECT_TRUE(reads_first_shard(cell(2).back(), 2s));
