@@ -95,3 +95,11 @@ The 250,000 lists write 13 MB there (15 before), and the million 86 MB, with the
 - Allowing one change at a time was expected to delete checks. It deleted one, since dead servers must stay replaceable whatever else goes on.
 
 **Separate review of the migration.** It upgraded [real pods of several cells](one-release-at-a-time.md#separate-review), and started the processes with the oldest maps first. No list changed, and no shard left its list or set.
+
+## Separate review
+
+On real pods it killed half of the processes during 14 changes of 60,000 lists, and five during each of two removals and two replacements, all under load. No shard left its list, and each refusal changed nothing,
+also that of a list of four beyond a group's first 262,144 shards. It ran 7,500 new seeds with changes. Two stalled, by a fault of the simulator's operator.
+It found and mended [a removal that could take a last copy after a loss](bugs/removal-takes-a-copy-that-a-lost-set-had.md) and [a list that was reported and not set](bugs/list-is-passed-over-by-an-old-count-of-shards.md).
+The lists that a failed change leaves behind can give a later shard only a removed server, which is a known issue. Neither library finishes a change of lists whose first try has died, since it cannot tell that try from a later change.
+Three of the 14 commands ended so, and a repeat finished each. [Its reading of the tests](reviews/0.4.0-lists.md) is apart.

@@ -20,15 +20,18 @@ LastCopies find_last_copies(const Table& table, const CandidatesOf& candidates,
   };
   const auto is_dead = [](Life any) { return any == Life::kDead; };
   for (uint32_t index = 0; index < table.values().size() && !found.stranded; ++index) {
+    const bool has_set = table.chosen().version_of(index) > 0;
+    // The records that were lost may have left any server with the only copy, in this set or not.
+    if (table.is_in_doubt(index) && (has_set || table.withholds_all())) {
+      found.stranded = index;
+      continue;
+    }
     const Candidates::List servers = candidates(index);
-    // The loss may have taken the shard's first set, with any of its candidates as the only copy.
-    const bool is_withheld = table.is_withheld(index);
-    if (std::ranges::none_of(servers, goes) && !(is_withheld && servers.empty())) continue;
-    if (table.chosen().version_of(index) == 0 && !is_withheld) {
+    if (std::ranges::none_of(servers, goes)) continue;
+    if (!has_set) {
       if (!found.without_candidates && std::ranges::none_of(servers, stays))
         found.without_candidates = index;
-    } else if (table.is_in_doubt(index) || std::ranges::all_of(servers, is_dead, life)) {
-      // In a set that is in doubt, the others may have been dropped.
+    } else if (std::ranges::all_of(servers, is_dead, life)) {
       found.stranded = index;
     } else if (std::ranges::none_of(servers, is_sure, life)) {
       found.unsure = index;

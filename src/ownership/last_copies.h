@@ -7,8 +7,7 @@ namespace tenure::ownership {
 
 // The index of one shard of each kind that would suffer if some servers went.
 struct LastCopies {
-  // It is withheld, or its set is in doubt, or that has no other server that stays and may be
-  // alive.
+  // A loss has left it in doubt, or its set has no other server that stays and may be alive.
   std::optional<uint32_t> stranded;
   // The other servers of its set are doubtful at best. They will soon be heard, or found dead.
   std::optional<uint32_t> unsure;

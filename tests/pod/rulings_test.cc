@@ -192,6 +192,34 @@ TEST_F(RulingsTest, AShardThatMayHaveLostItsFirstSetLetsNobodyGoUntilItsDoubtHas
   EXPECT_EQ(remove_x(), kDecided);
 }
 
+// The lost records may have added X, and then dropped Y.
+TEST_F(RulingsTest, AServerThatASetInDoubtLacksMayHaveItsLastCopy) {
+  give({kY});
+  table.write_off(Epoch(9), true);
+  apply(ownership::EndedDoubts{{1, 2, 3}});
+  EXPECT_EQ(report({kX}).stranded, 0);
+  EXPECT_EQ(remove_x(), kRefused);
+  await_swap_of_x();
+  EXPECT_EQ(replace_x(), kRefused);
+  apply(ownership::EndedDoubts{{0}});
+  EXPECT_EQ(replace_x(), kDecided);
+}
+
+// A primary that has been proposed after a loss has yet to compare the copies.
+TEST_F(RulingsTest, APrimaryDoesNotEndTheDoubtOfAShardThatMayHaveLostItsFirstSet) {
+  table.write_off(Epoch(9), true);
+  apply(ownership::EndedDoubts{{1, 2, 3}});
+  apply(ownership::Seal{Epoch(10), {{0, {kY.value, 7}}}});
+  EXPECT_EQ(remove_x(), kRefused);
+  give({kY});
+  EXPECT_EQ(remove_x(), kDecided);
+}
+
+TEST_F(RulingsTest, ALossHoldsNobodyInAPodWithoutSetsOrLists) {
+  table.write_off(Epoch(9), false);
+  EXPECT_EQ(remove_x(), kDecided);
+}
+
 TEST_F(RulingsTest, ASetInDoubtLetsNobodyGoAndIsLeftAsItIs) {
   give({kX, kY});
   table.write_off(Epoch(9), false);

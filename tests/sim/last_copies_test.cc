@@ -423,6 +423,28 @@ TEST_F(LastStep, IsRefusedByAGroupWhoseSetHasChangedSinceItsReport) {
   expect_removal_to_wait();
 }
 
+TEST_F(LastStep, IsPutOffThoughTheLeaderFallsWithTheList) {
+  reach_moment_before_the_last_step();
+  const auto verdict = ask_to_keep_only_x();
+  run_for(100us);
+  ASSERT_EQ(*verdict, std::nullopt);
+  restart(*leader_);
+  expect_removal_to_wait();
+  EXPECT_EQ(*verdict, SetVerdict::kDecided);
+}
+
+// No log can take the list meanwhile, so the primary has to go on asking.
+TEST_F(LastStep, IsPutOffThoughThePodStandsStillWithTheList) {
+  reach_moment_before_the_last_step();
+  const auto verdict = ask_to_keep_only_x();
+  for (const ServerId id : pod().servers()) pod().memory(id).pause();
+  run_for(40 * harness().plan.tuning.timeout);
+  ASSERT_EQ(*verdict, SetVerdict::kUnavailable);
+  ask_to_keep_only_x();
+  for (const ServerId id : pod().servers()) pod().memory(id).resume();
+  expect_removal_to_wait();
+}
+
 TEST_F(LastStep, IsFinishedByAnotherIfItsReconcilerFalls) {
   reach_last_step();
   restart(*leader_);

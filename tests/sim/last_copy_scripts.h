@@ -119,8 +119,8 @@ class LastStep : public LeavingPrimary {
     return verdict;
   }
   // The reconciler takes the map's log over between the groups' reports and their last step. A
-  // first run finds that moment, and a second, which goes just as that did, sends the list then.
-  void keep_only_x_just_before_the_last_step() {
+  // first run finds that moment, and a second, which goes just as that did, stops there.
+  void reach_moment_before_the_last_step() {
     Instant taken_over_at;
     pod().hooks.posting = [&, checks = pod().hooks.posting](ServerId process, ServerId memory,
                                                             const memory::Request& request) {
@@ -134,6 +134,9 @@ class LastStep : public LeavingPrimary {
     start(plan_);
     begin_removal();
     run_for(taken_over_at - 100us - harness().now());
+  }
+  void keep_only_x_just_before_the_last_step() {
+    reach_moment_before_the_last_step();
     const auto verdict = ask_to_keep_only_x();
     run_until([&] { return verdict->has_value(); });
     ASSERT_EQ(*verdict, SetVerdict::kDecided);

@@ -67,17 +67,22 @@ TEST_F(MapRepair, ReplacesAMemberWhoseWholeCellIsGone) {
 
 TEST_F(MapRepair, ReplacesAMemberHoweverLongTheLogAndSlowTheSpares) {
   Plan plan = replacing_after(1s, 8);
-  plan.shape.shards = 30'000;
   plan.sync_writes = true;
   start(plan);
-  pod::Reshard reshard;
-  for (uint32_t shard = 0; shard < plan.shape.shards; ++shard) {
-    reshard.candidates.add(shard, ids(0, 2));
+  // Every record holds a whole map, so these make the log as long as a large pod's.
+  pod::PodMap large = map();
+  for (auto& server : large.servers) server.address = std::string(20'000, 'a');
+  harness().layout = harness().layout.with(large).value();
+  for (Process& process : pod().processes) {
+    process.crash();
+    process.configure(harness().layout);
+    process.start();
   }
-  ASSERT_EQ(decide(0, reshard).verdict, kDecided);
+  run_for(1s);
   for (int turn = 0; turn < 60; ++turn) {
     ASSERT_EQ(decide(0, pod::Drain{ids(7, 7), turn % 2 == 0}).verdict, kDecided);
   }
+  ASSERT_GT(encode(map()).size(), 150'000);
   for (const ServerId id : ids(5, 7)) pod().memory(id).slow_disk(350ms);
   const ServerId victim = members().back();
   pod().memory(victim).die(Death::kKilled);

@@ -51,6 +51,9 @@ class Auditor {
   const ownership::Roster& roster(GroupId group) const {
     return audits_[group.value].servers.roster();
   }
+  bool is_in_doubt(GroupId group, uint32_t index) const {
+    return audits_[group.value].servers.is_in_doubt(index);
+  }
   Recoverability recoverability(GroupId group) const { return log_oracle(group).recoverability(); }
   Epoch settled(GroupId group) const { return audits_[group.value].settled; }
   // Whether its decision is in the log as it now stands, and so not written off by an operator.

@@ -33,6 +33,7 @@ void ListOracle::decided(GroupId group, const ownership::NewLists& record) {
     // Of two lists for a shard in one change, the first holds.
     if (std::exchange(known.ticket, record.ticket) == record.ticket) continue;
     known.history.push_back(known.list.emplace(list));
+    known.newest_ticket = std::max(known.newest_ticket, record.ticket);
   }
 }
 
@@ -65,9 +66,9 @@ const ListOracle::List* ListOracle::list_of(uint32_t shard) const {
   return found != shards_.end() && found->second.list ? &*found->second.list : nullptr;
 }
 
-size_t ListOracle::count_of(uint32_t shard) const {
+uint64_t ListOracle::newest_ticket_of(uint32_t shard) const {
   const auto found = shards_.find(shard);
-  return found == shards_.end() ? 0 : found->second.history.size();
+  return found == shards_.end() ? 0 : found->second.newest_ticket;
 }
 
 std::vector<uint32_t> ListOracle::shards() const {

@@ -24,8 +24,8 @@ class ListOracle {
 
   // Null if it has none.
   const List* list_of(uint32_t shard) const;
-  // How many lists it has been given.
-  size_t count_of(uint32_t shard) const;
+  // The highest ticket of all the lists that it has been given, or 0.
+  uint64_t newest_ticket_of(uint32_t shard) const;
   // All that have been given any.
   std::vector<uint32_t> shards() const;
 
@@ -34,6 +34,7 @@ class ListOracle {
     std::optional<List> list;
     uint64_t ticket = 0;
     std::vector<List> history;
+    uint64_t newest_ticket = 0;  // Whatever a recovery has taken back.
   };
 
   Harness& harness_;

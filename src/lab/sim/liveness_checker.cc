@@ -144,6 +144,8 @@ LivenessChecker::Complaint LivenessChecker::complain_of_resumable(GroupId group,
     return "waits for its lost epochs to pass";
   }
   if (!is_on_time(group)) return fmt::format("does not settle on time. {}", status->trouble);
+  if (auditor_.roster(group).map_version < harness_.layout.map().version)
+    return "has not taken the newest pod map into its log";
   end_doubts(group);
   if (Complaint complaint = complain_of_primaries(group); !complaint.empty()) return complaint;
   if (awaits_slow_verdict(group)) return "has a dead primary, and timeouts are stretched";
@@ -173,10 +175,12 @@ void LivenessChecker::end_doubts(GroupId group) {
   pod::SetCandidatesCall call;
   for (uint32_t index = 0; index < shards; ++index) {
     const uint32_t shard = harness_.layout.shard_at(group, index);
-    // One that has had a primary since must find the next without help.
-    if (doubts_ended_[shard] == lost ||
-        !auditor_.is_in_tenure(shard, ServerId(ownership::kNoPrimary), lost + 1))
-      continue;
+    // One that has had a primary since must find the next without help, unless its doubt holds a
+    // removal up.
+    const bool is_needed =
+        auditor_.is_in_tenure(shard, ServerId(ownership::kNoPrimary), lost + 1) ||
+        (auditor_.is_in_doubt(group, index) && harness_.layout.map().has(pod::Standing::kLeaving));
+    if (doubts_ended_[shard] == lost || !is_needed) continue;
     call.entries.push_back({.shard = shard,
                             .version = auditor_.sets.set_of(shard).version,
                             .lost_through = lost,

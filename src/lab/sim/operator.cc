@@ -157,7 +157,9 @@ std::string Operator::complaint(bool changes_must_finish) {
     complaint = "a decided map is unknown";
   if (!complaint.empty() && harness_.now() >= overrule_after_) {
     overrule_after_ = harness_.now() + harness_.plan.tuning.timeout;
-    sets_.give_up_last_copies();
+    ownership::Lists lists = sets_.give_up_last_copies();
+    if (!lists.empty() && open_calls_.use_count() == 1)
+      change(pod_.any_process(), pod::Reshard{0, std::move(lists)});
   }
   if (!complaint.empty() || pod_.is_map_in_doubt) nudge();
   return complaint.empty() && open_calls_.use_count() > 1 ? "a change is unanswered" : complaint;

@@ -10,11 +10,13 @@ using ownership::Roster;
 
 void RosterOracle::decided(const ownership::Change& change, uint32_t shards, const Proposal& by) {
   const Overloaded take{[&](const Roster& next) {
+                          check_against_map(next);
                           check_removals(next, shards);
                           roster_ = next;
                         },
                         [&](const ownership::Retirement& retirement) {
                           harness_.count("retirements");
+                          check_doubts();
                           roster_.retire(retirement.servers);
                         },
                         [&](ownership::Eviction eviction) { evict(eviction.server, shards, by); },
@@ -29,6 +31,33 @@ void RosterOracle::decided(const ownership::Change& change, uint32_t shards, con
                         },
                         [](const auto&) {}};
   std::visit(take, change);
+}
+
+// The other checks go by the roster, so it must say what operators have decided.
+void RosterOracle::check_against_map(const Roster& roster) {
+  const auto check = [&](const pod::Layout& layout) {
+    const pod::PodMap& map = layout.map();
+    if (map.version == 0 || map.version != roster.map_version) return;
+    bool agrees = roster.servers == map.servers.size();
+    for (ServerId id; id.value < map.servers.size(); ++id) {
+      agrees &= roster.of(id).standing == map.standing_of(id) &&
+                roster.of(id).awaits_swap == map.awaits_swap(id);
+    }
+    if (agrees) return;
+    harness_.fail("candidates", "the roster of group {} differs from pod map {}", group_,
+                  map.version);
+  };
+  check(harness_.layout);
+  std::ranges::for_each(harness_.earlier_layouts, check);
+}
+
+// The records that were lost may have left any server with a shard's last copy.
+void RosterOracle::check_doubts() {
+  for (uint32_t index = 0; harness_.layout.shape().keeps_sets && index < shards_at_loss_; ++index) {
+    if (!is_in_doubt(index)) continue;
+    return harness_.fail("last copy", "a server was retired while shard {} was in doubt",
+                         harness_.layout.shard_at(group_, index));
+  }
 }
 
 void RosterOracle::check_removals(const Roster& next, uint32_t shards) {
@@ -89,7 +118,9 @@ void RosterOracle::check(const ownership::Table& checkpoint, bool restarts_log) 
     harness_.fail("recovery", "group {} resumes with server {}, which had been removed", group_,
                   entry.server);
   }
+  check_against_map(kept);
   roster_ = kept;
+  shards_at_loss_ = checkpoint.values().size();
   has_had_loss_ = true;
   beyond_doubt_.clear();
 }

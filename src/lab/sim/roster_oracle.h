@@ -4,14 +4,16 @@
 
 namespace tenure::sim {
 
-// The Auditor's record of how servers stand in one group's log. It fails the run if a server is
-// removed with a shard's last copy, or if a set gains a server that it must not.
+// The Auditor's record of how servers stand in one group's log. It fails the run if a roster
+// differs from its map, if a server is removed with a shard's last copy, or if a set gains a server
+// that it must not.
 class RosterOracle {
  public:
   RosterOracle(Harness& harness, SetOracle& sets, GroupId group)
       : harness_(harness), sets_(sets), group_(group) {}
 
   const ownership::Roster& roster() const { return roster_; }
+  bool is_in_doubt(uint32_t index) const { return has_had_loss_ && !beyond_doubt_.contains(index); }
 
   // For every record, before the sets have taken it. The group has so many shards by then.
   void decided(const ownership::Change& change, uint32_t shards, const Proposal& by);
@@ -20,16 +22,18 @@ class RosterOracle {
   void check(const ownership::Table& checkpoint, bool restarts_log);
 
  private:
+  void check_against_map(const ownership::Roster& roster);
+  void check_doubts();
   void check_removals(const ownership::Roster& next, uint32_t shards);
   void check_gains(const ownership::NewSet& set);
   void evict(ServerId server, uint32_t shards, const Proposal& by);
-  bool is_in_doubt(uint32_t index) const { return has_had_loss_ && !beyond_doubt_.contains(index); }
 
   Harness& harness_;
   SetOracle& sets_;
   GroupId group_;
   ownership::Roster roster_;
   bool has_had_loss_ = false;
+  uint32_t shards_at_loss_ = 0;
   std::set<uint32_t> beyond_doubt_;  // By index.
 };
 

@@ -94,25 +94,24 @@ void SetChanger::set(Process& via, std::optional<ServerId> primary, Entry entry,
   });
 }
 
-// A shard may have been given a later list in place of this one.
+// A later change may have given a shard its list in place of this one. An earlier one is no excuse.
 std::function<void()> SetChanger::expect_lists(const ownership::Lists& by_shard) {
   auditor_.sets.lists.asked(by_shard);
-  std::vector<std::pair<uint32_t, size_t>> counts;
   for (size_t place = 0; place < by_shard.size(); ++place) {
-    const uint32_t shard = by_shard.keys[place];
-    counts.emplace_back(shard, auditor_.sets.lists.count_of(shard));
     for (const ServerId server : by_shard.at(place))
-      clients_.answer_checker().listed(shard, server);
+      clients_.answer_checker().listed(by_shard.keys[place], server);
   }
-  return [this, counts] {
-    for (const auto& [shard, count] : counts) {
-      if (auditor_.sets.lists.count_of(shard) > count || auditor_.sets.has_had_set(shard)) continue;
+  return [this, shards = by_shard.keys, asked_on = harness_.layout.map().version] {
+    for (const uint32_t shard : shards) {
+      if (auditor_.sets.lists.newest_ticket_of(shard) > asked_on ||
+          auditor_.sets.has_had_set(shard))
+        continue;
       harness_.fail("promise 2", "a list for shard {} was reported before its log had it", shard);
     }
   };
 }
 
-void SetChanger::give_up_last_copies() {
+ownership::Lists SetChanger::give_up_last_copies() {
   const pod::PodMap& map = harness_.layout.map();
   const std::vector<ServerId> leaving = map.leaving();
   const auto stays = [&](ServerId id) { return id.value < map.servers.size() && map.stays(id); };
@@ -121,7 +120,8 @@ void SetChanger::give_up_last_copies() {
   // No set may gain a server whose replacement is open.
   const auto heir = std::ranges::find_if(
       servers, [&](ServerId id) { return is_other_copy(id) && !map.awaits_swap(id); });
-  if (heir == servers.end()) return;
+  ownership::Lists lists;
+  if (heir == servers.end()) return lists;
   for (uint32_t shard = 0; shard < map.shards; ++shard) {
     // A list may have been decided just as the removal began.
     const auto candidates = auditor_.sets.candidates_of(shard);
@@ -134,6 +134,10 @@ void SetChanger::give_up_last_copies() {
       continue;
     }
     harness_.count("last copies given up");
+    if (!harness_.layout.shape().keeps_sets) {
+      lists.add(shard, std::array{*heir});
+      continue;
+    }
     // No set may leave out a server that a final value names for a coming epoch.
     ownership::ServerList list{*heir};
     for (const ServerId id : held.servers) {
@@ -141,6 +145,7 @@ void SetChanger::give_up_last_copies() {
     }
     set(pod_.any_process(), std::nullopt, {shard, Epoch(0), held.version, std::move(list)});
   }
+  return lists;
 }
 
 SetChanger::Told SetChanger::told_of(uint32_t shard) {

@@ -35,8 +35,9 @@ class SetChanger {
   void replacement_ended(ServerId server) { auditor_.sets.replacement_ended(server); }
   // Returns the check that is to be made if the change is DECIDED.
   std::function<void()> expect_lists(const ownership::Lists& by_shard);
-  // As an operator does for the shards that hold a removal up.
-  void give_up_last_copies();
+  // As an operator does for the shards that hold a removal up. A pod that keeps no sets needs
+  // lists instead, which are returned.
+  ownership::Lists give_up_last_copies();
 
  private:
   struct Tenure {
