@@ -1,5 +1,6 @@
 #include "cli/changing.h"
 #include "cli/shard_lists.h"
+#include "pod/pod_map.h"
 #include "server/api/request_size.h"
 #include "server/config/pod_file.h"
 
@@ -40,6 +41,16 @@ std::vector<Part> split(const ownership::Lists& lists, uint32_t total, uint32_t 
   }
   parts.back().change.mutable_shards()->set_total(total);
   return parts;
+}
+
+// A Ping may tell of an old map, and the shards that this lacks may have sets by now.
+Result<uint32_t> count_shards(Changing& changing) {
+  v1::ChangeRequest no_change;
+  no_change.mutable_shards();
+  const auto newest = changing.decide(std::move(no_change));
+  if (!newest) return tl::unexpected(newest.error());
+  if (const auto map = decode<pod::PodMap>(newest->map())) return map->shards;
+  return fail("the pod's map is unreadable; use the release that the pod runs");
 }
 
 Result<bool> keeps_sets(client::Client& client) {
@@ -155,11 +166,11 @@ Result<std::string> run(const Flags& flags, Changing& changing) {
   changing.bad_input = !lists || (lists->empty() && flags.total == 0);
   if (!lists) return tl::unexpected(lists.error());
   if (changing.bad_input) return fail("give --total, --file, or some SHARDS=SERVERS");
-  const auto pod = changing.target.client.ping();
-  if (!pod) return fail("{}", pod.error().error_message());
+  const Result<uint32_t> present = count_shards(changing);
+  if (!present) return tl::unexpected(present.error());
 
-  std::vector<Part> parts = split(*lists, flags.total, pod->shards());
-  return find_sets(parts, pod->shards(), flags.force, changing.target.client)
+  std::vector<Part> parts = split(*lists, flags.total, *present);
+  return find_sets(parts, *present, flags.force, changing.target.client)
       .and_then([&] { return check_later_parts(parts, changing); })
       .and_then([&] { return make(std::move(parts), changing); })
       .and_then(

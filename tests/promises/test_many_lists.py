@@ -1,7 +1,10 @@
 """Every shard may have a list, however many calls the command needs for them."""
 
+from concurrent.futures import ThreadPoolExecutor
+
+import grpc
 import tenure_pb2 as pb
-from local_pod import SLOW_TO_SUSPECT
+from local_pod import CHANNEL_OPTIONS, PATIENCE_S, SLOW_TO_SUSPECT, tenure
 
 TOTAL = 300_000
 
@@ -42,3 +45,39 @@ def test_a_file_of_lists_is_read_whole_or_refused(make_pod, tmp_path):
     file.write_bytes("0=1\r\n".encode("utf-8-sig"))
     pod.cli("shards", "--file", file, "1=2")
     assert lists_of(pod, [0, 1]) == [[1], [2]]
+
+
+class WithAnOldMap(grpc.GenericRpcHandler):
+    """Passes calls on to a pod. Ping tells of fewer shards, as a process that has just started may."""
+
+    def __init__(self, pod, shards):
+        self.channel = grpc.insecure_channel(pod.json["servers"][0]["grpc"], CHANNEL_OPTIONS)
+        self.shards = shards
+
+    def service(self, call):
+        def pass_on(request, _):
+            ask = self.channel.unary_unary(call.method)
+            answer = ask(request, metadata=call.invocation_metadata, timeout=PATIENCE_S)
+            if not call.method.endswith("/Ping"):
+                return answer
+            ping = pb.PingResponse.FromString(answer)
+            ping.shards = self.shards
+            return ping.SerializeToString()
+
+        return grpc.unary_unary_rpc_method_handler(pass_on)
+
+
+def test_a_set_is_found_though_the_server_asked_has_yet_to_hear_of_its_shard(make_pod):
+    pod = make_pod(servers=5, shards=100, **SLOW_TO_SUSPECT)
+    pod.cli("shards", "--total", 200, "150=1,2")
+    assert pod.set_as_primary(150, [1]) == pb.SetCandidatesResponse.DECIDED
+    late = grpc.server(ThreadPoolExecutor(4), [WithAnOldMap(pod, shards=100)])
+    address = f"127.0.0.1:{late.add_insecure_port('127.0.0.1:0')}"
+    late.start()
+    try:
+        command = "shards", "--server", address, "--token", pod.json["token"], "150=3"
+        assert "nothing has changed" in tenure(*command, check=False).stderr
+        tenure(*command, "--force")
+    finally:
+        late.stop(0)
+    assert lists_of(pod, [150]) == [[3]]
