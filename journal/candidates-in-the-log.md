@@ -99,7 +99,7 @@ The 250,000 lists write 13 MB there (15 before), and the million 86 MB, with the
 ## Separate review
 
 On real pods it killed half of the processes during 14 changes of 60,000 lists, and five during each of two removals and two replacements, all under load. No shard left its list, and each refusal changed nothing,
-also that of a list of four beyond a group's first 262,144 shards. It ran 7,500 new seeds with changes. Two stalled, by a fault of the simulator's operator.
+also that of a list of four beyond a group's first 262,144 shards. It ran 7,500 new seeds with changes, of which two stalled by a fault of the simulator's operator, and 2,000 more that were weighted to reach 1,130 evictions.
 It found and mended [a removal that could take a last copy after a loss](bugs/removal-takes-a-copy-that-a-lost-set-had.md) and [a list that was reported and not set](bugs/list-is-passed-over-by-an-old-count-of-shards.md).
 The lists that a failed change leaves behind can give a later shard only a removed server, which is a known issue. Neither library finishes a change of lists whose first try has died, since it cannot tell that try from a later change.
 Three of the 14 commands ended so, and a repeat finished each. [Its reading of the tests](reviews/0.4.0-lists.md) is apart.

@@ -62,6 +62,23 @@ TEST_F(Lists, WaitOnlyForTheirOwnGroupsAndAddNoShardWithoutThem) {
   EXPECT_EQ(decide(0, growth).verdict, kDecided);
 }
 
+using DISABLED_ListOfAFailedChange = Lists;
+
+TEST_F(DISABLED_ListOfAFailedChange, LeavesNoLaterShardWithOnlyARemovedServer) {
+  constexpr uint32_t kNewShard = 16;
+  ask(kCaller, pod::Reshard{kNewShard + 1, {{kNewShard, ids(7, 7)}}});
+  while (!simulation_->auditor.sets.lists.list_of(kNewShard)) run_for(1us);
+  pod().processes[kCaller].crash();
+  pod().processes[kCaller].start();
+  run_for(3s);
+  ASSERT_EQ(map().shards, kNewShard);
+  ASSERT_EQ(decide(0, pod::Remove{ids(7, 7)}).verdict, kDecided);
+  ASSERT_TRUE(run_until([&] { return harness().layout.is_removed(ServerId(7)); }));
+  ASSERT_EQ(decide(0, pod::Reshard{kNewShard + 1}).verdict, kDecided);
+  run_for(1s);
+  EXPECT_NE(primary_of(kNewShard), ownership::kNoPrimary);
+}
+
 TEST_F(Lists, ThatHaveTheirTicketAndComeLateUndoNothing) {
   send_a_list_late();
   EXPECT_EQ(candidates_of(kShard), ids(2, 2));

@@ -11,8 +11,8 @@ namespace {
 constexpr size_t kMostChangesWaiting = 64;
 
 constexpr char kOvertakenReason[] =
-    "what it changes has been changed by another call since this one was made, so this try did "
-    "nothing. Repeat it if it is still wanted";
+    "what it changes has been changed by another call since this one was made, or by an earlier "
+    "try of this one, so this try did nothing. Repeat it if it is still wanted";
 
 bool sets_lists(const Change& change) {
   const auto* reshard = std::get_if<Reshard>(&change);
