@@ -78,6 +78,7 @@ def add_guest(s):
     s.harm("add", "server", [guest])
     s.command("server add", "--count=1")
     s.recover()
+    s.end_doubts()
     shards = s.add_shards(min(8, s.record.groups), [guest, *others])
     wait(propose(s, shards, [guest]), 5)
     return guest, others, shards

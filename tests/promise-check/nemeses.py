@@ -479,6 +479,11 @@ class Stage:
         if self.record.losses:
             self.command("resume", ids(shards), "--confirm")
 
+    def end_doubts(self):
+        """No server can be removed while a shard is in doubt, and nobody keeps the sets of past acts."""
+        if self.record.losses:
+            self.command("resume", "--confirm", "--force")
+
     def replace(self, server):
         window = Window(self.label, now(), self.all_groups, frozenset([server]))
         self.record.replaced.append(window)
@@ -922,6 +927,7 @@ def grow(s):
     s.recover()
     lone_fresh(s, s.rng.choice([guests, s.clients.founders])[-1])
     s.recover()
+    s.end_doubts()
     s.harm("remove", "server", guests)
     s.strike("kill", "process", absent := s.rng.sample(s.clients.founders, 2))
     s.pod.removed.update(guests)
@@ -1115,6 +1121,7 @@ def grow_in_storms(s):
     storm(s, 3)
     s.recover()
     adding.communicate()
+    s.end_doubts()
     s.harm("remove", "server", guests)
     s.pod.removed.update(guests)
     s.pod.adopt()
