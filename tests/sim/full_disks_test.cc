@@ -161,6 +161,48 @@ TEST_P(FullDisks, LetABackupHaveAllThatWasReportedAndNothingThatMayLose) {
   }
 }
 
+// The last memory of the seal's majority is killed before it answers. That write counts like any
+// other, unless the pod promises a sync, which it never had.
+TEST_P(FullDisks, LeaveASealReadableThatLandedUnansweredUnlessItNeedsASync) {
+  Plan grouped = calm_plan(1, 5, 5, 5);
+  grouped.sync_writes = GetParam();
+  Simulation torn(grouped);
+  Harness& harness = torn.harness;
+  const GroupId group(0);
+  Memory& third = torn.pod.memories[2];
+  const auto has_landed = [&] {
+    const auto held = StoredLog(torn.pod, group).newest_in(third);
+    return held->record.position == torn.auditor.log_oracle(group).last_decided().record.end();
+  };
+  harness.scheduler.run_for(1s);
+  for (Memory& memory : torn.pod.memories | std::views::drop(3)) memory.set_disk(Access::kFailed);
+  // A host answers for all groups together, so it may stall in the write for a later group.
+  for (int tick = 0; tick < 20 && !has_landed(); ++tick) {
+    third.set_disk(Access::kDone);
+    harness.run_until(harness.epoch() + 1, 50ms);
+    third.stall_next_write();
+    harness.run_until(harness.epoch() + 1, 5ms);
+  }
+  ASSERT_TRUE(has_landed());
+  const Epoch epoch = harness.epoch();
+  ASSERT_EQ(torn.auditor.settled(group) + 1, epoch);
+
+  torn.pod.processes.front().crash();
+  third.die(Death::kKilled);
+  third.set_disk(Access::kFailed);
+  third.start(Back::kIntact);
+  harness.scheduler.run_for(1s);
+  std::optional<Outcome> outcome;
+  torn.clients.read(torn.pod.processes.back(), epoch, {0},
+                    [&](const pod::Answers& answers) { outcome = answers.outcomes[0]; });
+  harness.scheduler.run_for(2s);
+  EXPECT_EQ(outcome, GetParam() ? Outcome::kUnavailable : Outcome::kDecided);
+
+  // The oracle now holds every later ballot to whatever was reported.
+  for (Memory& memory : torn.pod.memories) memory.set_disk(Access::kDone);
+  expect_progress(torn);
+}
+
 INSTANTIATE_TEST_SUITE_P(Synced, FullDisks, testing::Bool(), testing::PrintToStringParamName());
 
 }  // namespace

@@ -79,9 +79,11 @@ const Proposal* LogOracle::kept_on_full_disks() {
       const auto is_its = [&](const auto& given) { return given.by == member; };
       if (std::ranges::any_of(acknowledgements, is_its)) return Part::kSurely;
       const auto held = stored_log_.newest_in(memory);
-      const bool is_synced = memory.incarnation() != member.incarnation ||
-                             memory.store().is_synced(memory::Space(group_.value));
-      if (!held || !is_synced || held->written_for != member.incarnation ||
+      // Where writes are not synced, one that has landed is as safe as one that was acknowledged.
+      const bool is_safe = !harness_.plan.sync_writes ||
+                           memory.incarnation() != member.incarnation ||
+                           memory.store().is_synced(memory::Space(group_.value));
+      if (!held || !is_safe || held->written_for != member.incarnation ||
           held->ballot != proposal.ballot || !is_same(held->record, proposal.record)) {
         return Part::kNone;
       }
