@@ -32,3 +32,5 @@ Four faults were planted by hand, and the 500 seeds of `Changes.HoldUnderRandomF
 | A checkpoint forgets lists | "a checkpoint has another list" |
 | A shard's second list is answered, and never written | "was reported before its log had it" |
 | A roster leaves drains out | "differs from pod map", and without that check "stays with 2, which is drained" |
+
+The review also changed one workload. After a loss, the promise check's operator runs `tenure resume --force` before it removes a server, since [any shard in doubt now holds that up](../bugs/removal-takes-a-copy-that-a-lost-set-had.md).
