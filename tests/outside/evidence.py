@@ -97,11 +97,27 @@ class Evidence:
         return bool(proposal and proposal.call.at_once and proposal.call.epoch == epoch)
 
     def asked_for_at(self, shard: int, epoch: int, value: Value) -> float | None:
-        """When this value was proposed for this very instance, or announced as its failover."""
+        """When this value was proposed for this very instance, or its failover announced."""
         proposal = self.proposals.get(value[1])
         if proposal and (proposal.shard, proposal.call.epoch) == (shard, epoch):
             return proposal.call.start
-        return self.failovers.get(shard, {}).get(epoch) if value[1] == 0 else None
+        if value[1] != 0:
+            return None
+        if epoch in self.failovers.get(shard, ()):
+            return self.failovers[shard][epoch]
+        # A group may fall when only filtered watchers have heard of a failover. It moved all the
+        # shards of its victim, so one of the others in that group dates it.
+        before = self.value(shard, epoch - 1)
+        if before is None or before[0] == value[0]:
+            return None
+        times = [
+            told[epoch]
+            for other, told in self.failovers.items()
+            if epoch in told
+            and other % self.shape.groups == shard % self.shape.groups
+            and (self.value(other, epoch - 1) or (None,))[0] == before[0]
+        ]
+        return min(times, default=None)
 
     def may_be_failover(self, shard: int, epoch: int) -> bool:
         """No watcher need have heard of one, so any sign that its last primary was dead will do."""

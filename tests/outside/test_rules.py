@@ -402,6 +402,29 @@ def test_a_harmed_server_may_lose_a_shard_by_a_failover_that_no_watcher_heard_of
 
 
 @pytest.mark.parametrize(
+    "neighbours_primary, told_at, value, is_kept",
+    [
+        (1, 3.6, (0, 0), True),
+        (0, 3.6, (0, 0), False),  # Another server's failover.
+        (1, 8.5, (0, 0), False),  # After the recovery.
+        (1, 3.6, (1, 0), False),  # It has not moved.
+    ],
+)
+def test_a_recovery_keeps_a_failover_that_was_told_only_in_part(
+    neighbours_primary, told_at, value, is_kept
+):
+    record = Record(honest().shape)
+    record.calls += [
+        call(3.2, 3, (DECIDED, 3, (1, 0))),
+        call(3.2, 3, (DECIDED, 3, (neighbours_primary, 0)), shard=1),
+        call(9, 4, (DECIDED, 4, value)),
+    ]
+    early(Settled(told_at, 0, 4, {1: (2, 0)}), primary=2)(record)
+    record.recoveries.append(Recovery(8, 0, 3, 70))
+    assert ("losses_are_owned" not in check(record)) == is_kept
+
+
+@pytest.mark.parametrize(
     "harmed, settled_at, broken", [(1, 9.5, set()), (2, 9.5, {"proposed"}), (1, 8.5, {"proposed"})]
 )
 def test_a_group_that_is_behind_renews_a_restarted_server_in_an_epoch_long_due(
