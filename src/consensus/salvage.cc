@@ -212,12 +212,14 @@ class Salvage : public std::enable_shared_from_this<Salvage> {
 
   // A checkpoint says nothing that the entries before it do not, so a hole that has taken only a
   // checkpoint can be filled. Either its damaged bytes show that it was that one, or a record says
-  // that one lay there and the log goes on just where this one ends.
+  // that one lay there and the log goes on just where this one ends. A log that needs no history
+  // keeps its hole: the pod map's checkpoints also hold what a process has learnt outside the log.
   void rebuild_checkpoint() {
     const Position position = log().tail_end();
     const auto goes_further = [&](const Finding& finding) { return end_of(finding) > position; };
     if (std::ranges::none_of(findings_, goes_further)) return look_beyond();
     if (log().tail.empty()) return try_in_hole(first_record(log().id, {}));
+    if (!environment_.settings().needs_history) return look_beyond();
     replay_in_slices(environment_, log().tail_start, log().tail, {}, machine_, index_, caller_,
                      [this, self = shared_from_this()](bool made_sense) {
                        made_sense ? try_in_hole(next_checkpoint()) : look_beyond();

@@ -67,6 +67,32 @@ TEST_F(LostMap, IsReadFromACheckpointEvenWithoutAQuorum) {
   EXPECT_TRUE(run_until([&] { return pod().processes[0].node().layout().map() == map(); }));
 }
 
+// The process that restarts the log has a newer map than the checkpoint had, and one as long.
+TEST_F(LostMap, ARestartMakesUpNoCheckpointThatHasRotted) {
+  Plan plan = calm_plan(1, 3, 3, 3);
+  plan.tuning.checkpoint_bytes = 1;
+  start(plan);
+  const LogOracle& log_oracle = simulation_->map_auditor.log_oracle();
+  const auto last = [&] { return log_oracle.last_decided().record; };
+  const auto has_changes_after_checkpoint = [&] {
+    const auto checkpoint = log_oracle.decided().find(last().checkpoint);
+    return checkpoint->first.value > 0 && std::distance(checkpoint, log_oracle.decided().end()) > 2;
+  };
+  for (bool drained = true; !has_changes_after_checkpoint(); drained = !drained) {
+    ASSERT_EQ(decide(0, pod::Drain{ids(1, 1), drained}).verdict, kDecided);
+    ASSERT_LT(map().version, 20);
+    run_for(500ms);
+  }
+  const auto servers = map().servers;
+  const memory::Space space(pod::kMapGroup.value);
+  pod().memories[0].rot({space, memory::Region::kLog, last().checkpoint.value + 25});
+  ruin_map_log(ids(1, 2));
+  ASSERT_EQ(decide(0, pod::Drain{}).verdict, kDecided);
+  ASSERT_TRUE(harness().map_was_restarted);
+  EXPECT_EQ(map().servers, servers);
+  simulation_->examine();
+}
+
 TEST_F(LostMap, NoticesThatAreDamagedInTurnAreWrittenAgain) {
   start(calm_plan(1, 3, 3, 3));
   ASSERT_EQ(decide(0, pod::Drain{ids(1, 1), true}).verdict, kDecided);
