@@ -36,7 +36,7 @@ Archive::Segment Archive::segment_reaching(uint64_t mark) {
   if (!piece) return {};
   const bool ends_at_hole = hole_.first == piece->range.from + piece->entries.size();
   return {piece->state, piece->entries,
-          piece->state == State::kLost && ends_at_hole ? beyond_hole_ : ByteView()};
+          piece->state == State::kLost && ends_at_hole ? beyond_hole_ : ByteView(), bracket.marks};
 }
 
 Archive::Bracket Archive::checkpoints_around(Position position) {
@@ -52,7 +52,9 @@ Archive::Bracket Archive::narrow(IsBefore is_before) {
     if (upper == index->end()) return {State::kLost, {log_.tail_start, log_.tail_start}};
     const bool is_first = upper == index->begin();
     const Range range{is_first ? upper->position : upper[-1].position, upper->position};
-    if (!is_first && upper[-1].number + 1 == upper->number) return {State::kFound, range};
+    if (!is_first && upper[-1].number + 1 == upper->number) {
+      return {.state = State::kFound, .range = range, .marks = {upper[-1].mark, upper->mark}};
+    }
     if (cached && upper + 1 == index->end() && cached->state == State::kUnavailable) {
       // It is told of once: the next to ask may fare better.
       cached->good_until = kLongAgo;

@@ -13,11 +13,20 @@ class Archive {
  public:
   enum class State { kPending, kFound, kUnavailable, kLost };
 
+  // Those after one checkpoint's, up to and including the next one's.
+  struct Marks {
+    uint64_t after = 0;
+    uint64_t through = 0;
+
+    bool contains(uint64_t mark) const { return after < mark && mark <= through; }
+  };
+
   struct Segment {
     State state = State::kPending;
     // Valid until the next request. Unless it was found whole, this is the part that could be read.
     ByteView entries;
     ByteView beyond;  // What is sound after that, with holes between.
+    Marks marks;      // It is the answer for each of these too. They may be none.
   };
 
   Archive(Environment& environment, const Log& log) : environment_(environment), log_(log) {}
@@ -32,6 +41,7 @@ class Archive {
     Range range;
     // If it is kUnavailable: no nearer ones will be found until some memory comes back.
     bool is_out_of_reach = false;
+    Marks marks;  // None, unless the state is kFound.
 
     // Whether what follows a hole here is worth a search: a reader needs the segment's checkpoint.
     bool is_read_beyond(Position hole) const { return state == State::kFound && range.from < hole; }

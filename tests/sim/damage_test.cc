@@ -61,6 +61,55 @@ TEST(DeadMemory, IsReplacedThoughItAloneHasSomeOldHistory) {
   EXPECT_TRUE(simulation.auditor.recoverability(kGroup).is_whole(simulation.pod.memories[3]));
 }
 
+// The segment after it is whole, and the readers of that one must still get their values.
+TEST(LostSegment, IsSearchedForOnceForAllWhoWaitForItsEpochs) {
+  Plan plan = small_plan(1, 3);
+  plan.tuning.checkpoint_bytes = 2000;
+  Simulation simulation(plan);
+  Scheduler& scheduler = simulation.harness.scheduler;
+  scheduler.run_for(5005ms);
+  rot(simulation, {0, 1, 2}, 100);
+  simulation.pod.processes.front().crash();
+  scheduler.run_for(1s);
+
+  size_t reads_of_hole = 0;
+  auto& posting = simulation.pod.hooks.posting;
+  posting = [&, usual = posting](ServerId process, ServerId memory,
+                                 const memory::Request& request) {
+    usual(process, memory, request);
+    for (const memory::Op& op : request.ops) {
+      const auto* read = std::get_if<memory::Read>(&op.verb);
+      reads_of_hole += read && read->from.region == Region::kLog && read->from.offset <= 100;
+    }
+  };
+  std::map<uint64_t, pod::Outcome> outcomes;
+  const auto cost_of_reading = [&](uint64_t first, uint64_t last) {
+    for (uint64_t epoch = first; epoch <= last; ++epoch) {
+      simulation.clients.read(
+          simulation.pod.processes.back(), Epoch(epoch), {0},
+          [&, epoch](const pod::Answers& answers) { outcomes[epoch] = answers.outcomes[0]; });
+    }
+    scheduler.run_for(1s);
+    return std::exchange(reads_of_hole, 0);
+  };
+  const size_t alone = cost_of_reading(20, 20);
+  ASSERT_GT(alone, 0);
+  ASSERT_EQ(outcomes.at(20), pod::Outcome::kUnavailable);
+  EXPECT_LE(cost_of_reading(20, 300), 2 * alone);
+
+  ASSERT_EQ(outcomes.size(), 281);
+  EXPECT_EQ(outcomes.at(40), pod::Outcome::kUnavailable);
+  const auto is_decided = [](const auto& one) { return one.second == pod::Outcome::kDecided; };
+  const auto first_kept = std::ranges::find_if(outcomes, is_decided);
+  ASSERT_NE(first_kept, outcomes.end());
+  EXPECT_TRUE(std::all_of(first_kept, outcomes.end(), is_decided));
+  // A lone reader, who shares no search, is told the same at the segment's end.
+  const uint64_t last_lost = first_kept->first - 1;
+  cost_of_reading(last_lost, last_lost);
+  EXPECT_EQ(outcomes.at(last_lost), pod::Outcome::kUnavailable);
+  EXPECT_FALSE(simulation.harness.failure());
+}
+
 TEST(DeadMemory, IsReplacedThoughNoLeaderLastsForTheWait) {
   Plan plan = small_plan(1, 4);
   plan.tuning.replace_after = 1s;
