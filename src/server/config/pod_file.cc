@@ -180,6 +180,8 @@ std::string PodFile::to_toml() const {
                         servers[i].address.of(Port::kGrpc), servers[i].rack, i);
   }
   text += "]\n\n[pod]\n";
+  PodOptions stated = options;
+  stated.rollbacks = rollbacks_of(options);
   std::string_view table = "pod";
   for_each_option(
       [&](const OptionKey& key, auto value) {
@@ -187,7 +189,7 @@ std::string PodFile::to_toml() const {
         if (std::exchange(table, key.table) != key.table) text += fmt::format("\n[{}]\n", table);
         text += fmt::format("{} = {}\n", key.name, server::to_toml(value));
       },
-      options);
+      stated);
   if (lineage) {
     text += fmt::format("\n[lineage]\n{}servers = {}\nrestores = {}\n",
                         birth_to_toml(lineage->pod, lineage->genesis), lineage->servers,
