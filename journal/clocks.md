@@ -29,7 +29,7 @@ If most clocks *were* ahead, no protocol can know, and the future gets sealed. A
 | **An epoch also ticks two epochs' time after the last one settled** | Built. It has no state and no mode. If the last seal was not early, this one cannot be, so it is safe to have on always. The clocks catch up after twice their error |
 
 The same rule once carried a group whose answering memories have no majority for the tick, such as three of which one is behind.
-It fell behind without limit, and now [keeps its pace by dead reckoning](bug-one-slow-clock-stops-moves-and-tables.md).
+It fell behind without limit, and now [keeps its pace by dead reckoning](bugs/one-slow-clock-stops-moves-and-tables.md).
 
 Groups that are ahead keep their own pace, so their epochs may differ by a few. `Status` gives the furthest as `pod_time_unix_ns`.
 

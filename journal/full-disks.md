@@ -16,8 +16,8 @@ acknowledged writes when it stopped, so a reboot onto a larger disk cost it its 
 A reader holds no permission, and ends when a memory comes or goes or a disk has room. It needs a survey that found a quorum,
 so without a memory majority reads are still refused.
 
-It leaves out the newest record, unless the memories [show that it won](bug-full-disks-hide-decided-values.md). Seen on a majority, that may still be unsynced, or its leader may be answering "undecided". So the last epoch that
-was reported can be unavailable until there is room. A backup [asks the memories for it](bug-backup-on-full-disks-lacks-the-last-epoch.md). `kReadNewestRecord` is the planted bug.
+It leaves out the newest record, unless the memories [show that it won](bugs/full-disks-hide-decided-values.md). Seen on a majority, that may still be unsynced, or its leader may be answering "undecided". So the last epoch that
+was reported can be unavailable until there is room. A backup [asks the memories for it](bugs/backup-on-full-disks-lacks-the-last-epoch.md). `kReadNewestRecord` is the planted bug.
 
 ## Stopping
 

@@ -21,7 +21,7 @@ The second is one line, in place of the body of `Desk::move_towards`: `seal(firs
 thought, and it passes the test of a stall. But where a record takes longer than an epoch it never catches up, and no shard fails over on time again.
 
 **Chosen: the third.** However long the stall, it costs one record more, and only if proposals wait. It needs no new format, since values decided at once
-already lie ahead of a seal. Beyond a million early values in a group, the rest [wait for a further record](bug-late-leader-passes-over-a-million-proposals.md).
+already lie ahead of a seal. Beyond a million early values in a group, the rest [wait for a further record](bugs/late-leader-passes-over-a-million-proposals.md).
 
 **Under a flood,** dropping proposals had shed load, and an early value is dearer than a sealed one: 45,000 proposals for a group of 150,000 shards took 7.0 ms
 that way and 3.1 ms by a seal, with the next seal in both. So we also tried a seal for each epoch while no more than four behind. These are missed epochs, with needless failovers in brackets. The runs took turns

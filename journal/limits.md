@@ -7,21 +7,21 @@ or [an open bug](../README.md#known-issues) with a test, or has no fix. The last
 
 | # | By |
 |---|---|
-| L1 | [A sync time expires](bug-dead-slow-disk-puts-calls-off.md), and [a hung disk puts off no call](bug-hung-disk-holds-calls-for-a-minute.md) |
-| L2 | The seeds' causes: [one](bug-one-slow-read-stretches-timeouts-for-good.md), [two](bug-restart-during-a-fill-leaves-memories-never-whole.md), [three](bug-old-beat-revives-a-dead-server.md), [four](bug-dead-slow-disk-puts-calls-off.md), [five](bug-stale-route-waits-for-gossip.md), [six](bug-back-off-outlives-its-rescue.md) |
-| L16 | [A stale member bars no recovery](bug-stale-member-bars-recovery-after-a-move.md) |
-| L19, in part | [A refusal is in the log](bug-refused-try-wins-later.md) |
-| L20, in part | [A leader that falls at the tick](bug-timely-proposal-loses-its-turn.md), [also in a mass fault](bug-late-proposer-loses-its-turn-in-a-mass-fault.md), and [one that is late with a million values](bug-late-leader-passes-over-a-million-proposals.md). And [a proposer that nobody awaits](bug-unawaited-proposer-loses-its-turn.md) |
-| L21 | [Every table hears of each tenure](bug-table-keeps-a-token-that-the-pod-refuses.md) |
+| L1 | [A sync time expires](bugs/dead-slow-disk-puts-calls-off.md), and [a hung disk puts off no call](bugs/hung-disk-holds-calls-for-a-minute.md) |
+| L2 | The seeds' causes: [one](bugs/one-slow-read-stretches-timeouts-for-good.md), [two](bugs/restart-during-a-fill-leaves-memories-never-whole.md), [three](bugs/old-beat-revives-a-dead-server.md), [four](bugs/dead-slow-disk-puts-calls-off.md), [five](bugs/stale-route-waits-for-gossip.md), [six](bugs/back-off-outlives-its-rescue.md) |
+| L16 | [A stale member bars no recovery](bugs/stale-member-bars-recovery-after-a-move.md) |
+| L19, in part | [A refusal is in the log](bugs/refused-try-wins-later.md) |
+| L20, in part | [A leader that falls at the tick](bugs/timely-proposal-loses-its-turn.md), [also in a mass fault](bugs/late-proposer-loses-its-turn-in-a-mass-fault.md), and [one that is late with a million values](bugs/late-leader-passes-over-a-million-proposals.md). And [a proposer that nobody awaits](bugs/unawaited-proposer-loses-its-turn.md) |
+| L21 | [Every table hears of each tenure](bugs/table-keeps-a-token-that-the-pod-refuses.md) |
 | L22 | [Only a named run gets a token or changes a set](bugs/default-tables-give-two-runs-one-token.md) |
-| L23, in part | [The order of runs outlasts the process](bug-woken-old-run-ends-the-new-one.md) |
-| L25, in part | [Sets are in doubt after a loss](bug-recovery-names-a-dropped-copy.md), and [only a client that knows so ends the wait](bug-any-proposal-ends-the-wait-after-a-loss.md) |
-| L26, in part | [An outage between two ticks](bug-first-daemon-back-between-two-ticks-takes-every-shard.md) |
-| L27, in part | Waits outlast [their leaders](bug-waits-begin-again-with-each-leader.md) and [their processes](bug-waits-begin-again-when-every-process-restarts.md) |
-| L28, in part | [A restart of the map needs the newest](bug-forgotten-id-is-given-to-a-blank-server.md) |
-| L29, in part | [The map allows for slow disks, and finds those that hang](bug-pod-map-on-bad-disks.md) |
-| L30, in part | [A recovery needs the newest map](bug-recover-while-the-new-cell-is-down-decides-twice.md) |
-| L32, in part | [No repeated write lands after another's](bug-dead-clients-write-undoes-the-next-clients.md) |
+| L23, in part | [The order of runs outlasts the process](bugs/woken-old-run-ends-the-new-one.md) |
+| L25, in part | [Sets are in doubt after a loss](bugs/recovery-names-a-dropped-copy.md), and [only a client that knows so ends the wait](bugs/any-proposal-ends-the-wait-after-a-loss.md) |
+| L26, in part | [An outage between two ticks](bugs/first-daemon-back-between-two-ticks-takes-every-shard.md) |
+| L27, in part | Waits outlast [their leaders](bugs/waits-begin-again-with-each-leader.md) and [their processes](bugs/waits-begin-again-when-every-process-restarts.md) |
+| L28, in part | [A restart of the map needs the newest](bugs/forgotten-id-is-given-to-a-blank-server.md) |
+| L29, in part | [The map allows for slow disks, and finds those that hang](bugs/pod-map-on-bad-disks.md) |
+| L30, in part | [A recovery needs the newest map](bugs/recover-while-the-new-cell-is-down-decides-twice.md) |
+| L32, in part | [No repeated write lands after another's](bugs/dead-clients-write-undoes-the-next-clients.md) |
 
 ## Open
 
@@ -52,7 +52,7 @@ or [an open bug](../README.md#known-issues) with a test, or has no fix. The last
 | L15 | A process has only an old map, and all that this names is down | The pod has grown, by servers that run no process | It has no address to ask, and nobody to call it |
 | L18 | Every archive is away, and holds one history | It holds another | The bytes are nowhere in reach. `archive_keep_mib` says how much stays |
 | L20, the rest | A failover takes an instance, and no proposal comes | One is on its way | To wait is to fail over at the tick, as `failover = "tick"` does |
-| L20, likewise | A new leader has not been told of proposers. A process shows life, and has nothing to send | It has a proposal, and stalls just then | Any wait is too short for some stall, and to wait a whole timeout [missed epochs](bug-late-proposer-loses-its-turn-in-a-mass-fault.md) |
+| L20, likewise | A new leader has not been told of proposers. A process shows life, and has nothing to send | It has a proposal, and stalls just then | Any wait is too short for some stall, and to wait a whole timeout [missed epochs](bugs/late-proposer-loses-its-turn-in-a-mass-fault.md) |
 | L23, the rest | A run has just started | An older one hung before its first call | The calls are the same |
 | L23, likewise | A process has lost its list of runs, and two call. The one with the later stamp is newer | The clock was set back between them, or the older repeats no stamp | A process answers a run though it reaches no memory, and needs nothing on disk. So no trace need be left. They still share no token |
 | L24 | A client that ignores `Failover`s has no news, and its primary lives | It has died since the last seal | Such a client hears only of seals, and none may come before its tick |
@@ -81,11 +81,11 @@ or [an open bug](../README.md#known-issues) with a test, or has no fix. The last
 | Many connections of one role and address are a crowd of modest clients | All but one are a flood | They take turns alike, so that one waits |
 | At a removal's last step, a copy that stays is in sync, as its set says | It has just been lost, and the primary's list is late, or went only to a leader that fell before any log took it. | A removal must end in the first. The primary has heard no `DECIDED`, and must go on asking. [Keep a removed server's disks](../docs/candidates.md#the-last-copy) |
 | A server is removed or replaced, and the other copy's server lives | That one died too lately to be suspected | As if it had died just afterwards. Keep the disks likewise |
-| A memory that is down is replaced, and stays down | It comes back just after the check | The dead must stay replaceable. Its log [is then as if it had never come back](bug-memory-that-votes-is-replaced-as-dead.md) |
-| A volume's set changed while all its daemons were down, and their files are the newest | Those files are old copies, and the newest lay on the disk that is blank | No primary has seen either. So [it waits for an operator](bug-unanswered-takeover-waits-for-an-operator.md) |
-| A backup has no note of archives, and its pod had none | Its pod had some | The files are the same. It [restores into `memory/`](bug-restore-ignores-the-archive.md), and the guide says how to move history on |
+| A memory that is down is replaced, and stays down | It comes back just after the check | The dead must stay replaceable. Its log [is then as if it had never come back](bugs/memory-that-votes-is-replaced-as-dead.md) |
+| A volume's set changed while all its daemons were down, and their files are the newest | Those files are old copies, and the newest lay on the disk that is blank | No primary has seen either. So [it waits for an operator](bugs/unanswered-takeover-waits-for-an-operator.md) |
+| A backup has no note of archives, and its pod had none | Its pod had some | The files are the same. It [restores into `memory/`](bugs/restore-ignores-the-archive.md), and the guide says how to move history on |
 | A stopping host's child waits for an archive's mount, which will answer | It never will | No signal ends that wait. The child holds no lock or port, and ends with `umount -f` |
 
-One limit that a fix added has been mended: [a lost map passed proposals over](bug-lost-map-passes-proposals-over.md).
+One limit that a fix added has been mended: [a lost map passed proposals over](bugs/lost-map-passes-proposals-over.md).
 
-Old images and restores at sites that share nothing had such proofs too, and [now take an operator's word](operators-word.md). One limit that stood here [had a fix after all](bug-leap-hides-a-queue-from-a-table.md).
+Old images and restores at sites that share nothing had such proofs too, and [now take an operator's word](operators-word.md). One limit that stood here [had a fix after all](bugs/leap-hides-a-queue-from-a-table.md).

@@ -3,8 +3,8 @@
 **The problem.** Two mechanisms inferred from local notes what they could not know.
 
 - The [roll call](roll-call.md) took a pod map for the newest if every server that it named remembered no other. An old image of a disk remembers the same.
-  Five fixes added inodes, a witness in RAM and a note in the user's home, and [one case was left](bug-old-images-beside-an-absentee-pass-a-roll-call.md) in which a recovery forked a group that had moved.
-- Restores were counted beside the backup and in the user's home. [A site that shared neither](bug-sites-that-share-nothing-restore-out-of-order.md) numbered its epochs behind an earlier restore's.
+  Five fixes added inodes, a witness in RAM and a note in the user's home, and [one case was left](bugs/old-images-beside-an-absentee-pass-a-roll-call.md) in which a recovery forked a group that had moved.
+- Restores were counted beside the backup and in the user's home. [A site that shared neither](bugs/sites-that-share-nothing-restore-out-of-order.md) numbered its epochs behind an earlier restore's.
 
 Both entries show two runs that look the same to the program and need different answers. So no further note can help.
 

@@ -1,6 +1,6 @@
 # When a proposal may be refused
 
-Since 0.3.0 a refusal is written in the log after all, within a limit, because what this page leaves open [was met](bug-refused-try-wins-later.md). The rest is how 0.2.0 did it.
+Since 0.3.0 a refusal is written in the log after all, within a limit, because what this page leaves open [was met](bugs/refused-try-wins-later.md). The rest is how 0.2.0 did it.
 
 The API says that a proposal is always safe to repeat, and that a refused one never wins. Both held alone and not together. A
 process refused by its own map and clock, and never looked at the instance. So a value that had won was `REFUSED` on the second

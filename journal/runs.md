@@ -36,5 +36,5 @@ The three ways above, and the resumed watch, are planted bugs, and each is caugh
 
 ## Since then
 
-The order of runs [outlasts the process](bug-woken-old-run-ends-the-new-one.md), a new run [ends the last one's tenures](bug-two-runs-act-as-one-primary.md), and
-[every table hears of that](bug-table-keeps-a-token-that-the-pod-refuses.md).
+The order of runs [outlasts the process](bugs/woken-old-run-ends-the-new-one.md), a new run [ends the last one's tenures](bugs/two-runs-act-as-one-primary.md), and
+[every table hears of that](bugs/table-keeps-a-token-that-the-pod-refuses.md).

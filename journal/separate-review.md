@@ -55,7 +55,7 @@ A separate review, by someone who had written none of them, read every change to
 |---|---|
 | The oracle excuses a second fork beside a full disk, if a member has died (f0b29b89) | **Looser:** any death since the first fork did, however long ago, and no test staged it. It must now be within two patiences of the ballot, as long as a call waits for its preview. `ExcusesAnotherForkJustAfterADeathButNotLongAfter` |
 | The simulated operator confirms sets after a loss (18e6cfa7) | The promise had changed, and the demand for a primary is the same. But **looser:** it also helped a shard that had had a primary since the loss. Now only one that has had none |
-| A test waits for the file of runs before it kills the process (69d32b9d) | Stricter for its own bug, which needs that file. But **looser** in that no test was left that killed a process as it answered. A new one does, and its old run repeats its stamp, as both libraries do. The file was written just after the answer. That [is mended](bug-run-is-answered-before-it-is-kept.md), and the wait is gone |
+| A test waits for the file of runs before it kills the process (69d32b9d) | Stricter for its own bug, which needs that file. But **looser** in that no test was left that killed a process as it answered. A new one does, and its old run repeats its stamp, as both libraries do. The file was written just after the answer. That [is mended](bugs/run-is-answered-before-it-is-kept.md), and the wait is gone |
 | The Python example catches `Stalled` | Right for an example. But its test became **looser:** an `owner` that always raised would have passed. After a stall, a table of that pod must now answer |
 | `rescue.txt` hands the groups back later | The rule changed on purpose, and the script shows that nothing moves before. But it was **looser** by an epoch. It now names the tick of the handover |
 | The proof `read-among-unready-servers-misses-the-one-that-answers` became tests with fakes | **Looser:** no test saw a real server's ping name what it rescues. One now does |
@@ -94,7 +94,7 @@ Another reader, who had written none of them either, judged these, and planted 3
 | `mark_at` names its checkpoint's position, and `unanswered_in_a_round` asks no dead process | As strict. No older test that uses the second leaves such a process dead |
 | `FormerCell` runs for longer before the move, and `StaleSpare` picks its spare by its log | As strict. Each fails without its guard |
 | The wait for the file of runs (69d32b9d) is gone | Stricter: the test is as it first was, and another kills the process behind a flood of runs |
-| `LeavingPrimary` repeats its list after 20 timeouts, where it waited 2 s | **Looser, because the system is:** 87be32f6 has a refusal hold a removal up for 30 timeouts, which are 1.8 s. It still fails if there is no hold. The two `RefusedPrimary` scenes that need longer were not shortened, but kept as [a bug](bug-leader-falls-before-a-removal-notes-its-wait.md) |
+| `LeavingPrimary` repeats its list after 20 timeouts, where it waited 2 s | **Looser, because the system is:** 87be32f6 has a refusal hold a removal up for 30 timeouts, which are 1.8 s. It still fails if there is no hold. The two `RefusedPrimary` scenes that need longer were not shortened, but kept as [a bug](bugs/leader-falls-before-a-removal-notes-its-wait.md) |
 
 | Tests that had never been seen to fail | Planted bugs caught | What passed |
 |---|---|---|
@@ -103,12 +103,12 @@ Another reader, who had written none of them either, judged these, and planted 3
 | `ReplacedMachine` | 4 of 7 | A host, or a process, kept the old machine's link: the test had waited until it was closed as idle. And a removed server's signals were taken. Tests now see all three |
 | Former cells, in a replacement and an upgrade | 7 of 8 | No leader named the memories that it copies from. `SilentFormerCell.IsStillNeeded` now sees that |
 
-The fixes for [a checkpoint that misplaces itself](bug-checkpoint-that-misplaces-itself-keeps-a-leader-searching.md) and [a refused list](bug-refused-list-hides-a-last-copy.md) were read too, and no fault was found. Every checkpoint that 0.2.0
+The fixes for [a checkpoint that misplaces itself](bugs/checkpoint-that-misplaces-itself-keeps-a-leader-searching.md) and [a refused list](bugs/refused-list-hides-a-last-copy.md) were read too, and no fault was found. Every checkpoint that 0.2.0
 or this release writes ends its index with its own position, so the first refuses no sound log. Each test fails without its fix.
 
 ## The tests of a removal's last step
 
-[That fix](bug-leader-falls-before-a-removal-notes-its-wait.md) changed the rule, and so the tests. Someone who had written neither read them. **Two checks had been lost, and are back.**
+[That fix](bugs/leader-falls-before-a-removal-notes-its-wait.md) changed the rule, and so the tests. Someone who had written neither read them. **Two checks had been lost, and are back.**
 
 | The change | Verdict |
 |---|---|

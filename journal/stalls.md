@@ -165,7 +165,7 @@ disk too is emptied. We could count members outside the cell as lost. But to a p
 
 ## A call that is put off for a disk that is no longer slow
 
-**This one was [mended later](bug-dead-slow-disk-puts-calls-off.md).** At commit a1cd95d, seed 36309725 of `--kind clocks` fails with "p4 never answered a call made at 457.773 ms". The call was still open after 2.2 s.
+**This one was [mended later](bugs/dead-slow-disk-puts-calls-off.md).** At commit a1cd95d, seed 36309725 of `--kind clocks` fails with "p4 never answered a call made at 457.773 ms". The call was still open after 2.2 s.
 
 A leader answers "delayed" while any memory of its cell last reported a slow sync, and each such answer renews the caller's patience, for a minute at most. In this run the syncs of two memories
 took a second during the storm. One of them then died, and both still counted as slow 1.2 s after the storm. The call named a shard of a group that changed leaders and was then recovered,

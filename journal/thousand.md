@@ -78,7 +78,7 @@ Nothing changes below 11.5 servers to a core. **260 itself was not timed:** 230 
 
 ## Left open
 
-The brakes that the first two items lack [were added later](bug-overload-feeds-itself.md).
+The brakes that the first two items lack [were added later](bugs/overload-feeds-itself.md).
 
 - **The cascade.** When cores are short it is the leaders who are late. Each that is suspected costs eight takeovers, which make its successor late. With 256 servers on 6 cores, which is a third more than
   the pace is meant for, the restart of 129 missed 19 epochs of 40 in five runs of five at 52 and 175 ms, and 8 to 17 at 52 and 240 with patient probes. Once, with other programs taking half of the machine,

@@ -5,7 +5,7 @@
 **No decision was lost by the pod.** In both, the storm destroyed two of a group's three memories, so the group rightly asked for a recovery. It never got one.
 Two memories of the *other* cell stayed dead, and every recovery was refused, since "the log of memory 9, 10 cannot be read now, and may hold more". The group had never been in that cell.
 
-**Cause.** [An earlier fix](../bug-stale-spare-hides-a-former-cell.md) passes over a silent cell only if the surviving log names the present version of the map, since the group may have moved since.
+**Cause.** [An earlier fix](stale-spare-hides-a-former-cell.md) passes over a silent cell only if the surviving log names the present version of the map, since the group may have moved since.
 But the pod had replaced the dead among the map's own memories, which is a new version too. So the very deaths that silenced the cell also raised the bar.
 
 **Wrong guess.** The message suggested a needless recovery, or a record that a takeover had missed. The traces show neither.

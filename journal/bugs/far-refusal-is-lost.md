@@ -1,7 +1,7 @@
 # A refusal of a far epoch is lost in a recovery
 
 **Problem.** `REFUSED` promises that a proposal never wins. A refusal is a record, a recovery can lose it, and a recovery writes off only the epochs that were near.
-[The earlier entry](../bug-refusal-dies-with-its-disks-and-its-leader.md) shows that no place to keep it helps, and that the API had to change.
+[The earlier entry](refusal-dies-with-its-disks-and-its-leader.md) shows that no place to keep it helps, and that the API had to change.
 
 **Fix.** A proposal for an epoch over 64 ticks away is `UNAVAILABLE`, whoever it names. Only an epoch beyond the pod's century, which never comes, is still refused. Every refusal in a log is then
 for an epoch that a recovery writes off. That removes the second limit on refusals, their own quota, and a leader's handing of refusals to the recovery that it makes.

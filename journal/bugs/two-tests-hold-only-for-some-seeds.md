@@ -6,7 +6,7 @@ Each failed once, when [an unrelated change](../watermarks.md) shifted the simul
 
 **Showed.** `CellWithoutConnections.IsReachedThoughTheNextCannotReachItsMemoriesAndItsLeaderFlaps` failed with 9 seeds, each time by one read of 40, which was `UNAVAILABLE` after its second of patience.
 
-**Cause.** A stand-in is to [stay for sixteen timeouts](../bug-stand-in-gives-way-for-ever.md) between two absences. The time of the last absence is kept in its visit, and `Router::beat` erases a visit that no request renews during the absence.
+**Cause.** A stand-in is to [stay for sixteen timeouts](stand-in-gives-way-for-ever.md) between two absences. The time of the last absence is kept in its visit, and `Router::beat` erases a visit that no request renews during the absence.
 The next visit gives way at once. All nine runs had absences closer than the 1,440 ms that this rule allows. With seed 10, two of 480 ms began 690 ms apart, around the read that failed.
 
 **Not mended.** In a copy that kept that time apart from the visit, all 40 seeds passed. That fix was tried with no other test, and it changes when heirs get their places. So this is the known issue `stand-in-gives-way-twice-running`.

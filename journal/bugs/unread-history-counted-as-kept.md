@@ -1,6 +1,6 @@
 # History that nobody had read counted as kept
 
-**Showed.** A recovery reads only the end of a long history. It told of the rest in [a field of its own](../bug-recovery-calls-unread-epochs-known.md), so a client that went by `also_lost` took a rotten epoch for known,
+**Showed.** A recovery reads only the end of a long history. It told of the rest in [a field of its own](recovery-calls-unread-epochs-known.md), so a client that went by `also_lost` took a rotten epoch for known,
 and an operator could remove the server that had its last sound copy.
 
 **Fix.** Unread epochs are listed in `also_lost`. Removals and replacements are refused until most members have read all the history. Only `--force`, for a server that is down, goes past that, since the reading may need that server's successor.

@@ -284,7 +284,7 @@ Command::Run define(CLI::App& command) {
       ->capture_default_str();
   // It lets routine backups succeed again after a loss. None by default, so that no loss goes
   // unseen. Give it once the loss is known to be for good. Not measured
-  // (journal/bug-nightly-backup-destroys-the-only-copy.md).
+  // (journal/bugs/nightly-backup-destroys-the-only-copy.md).
   command
       .add_option("--accept-lost", flags->accept_lost,
                   "Succeed though the pod has lost this much of its history")

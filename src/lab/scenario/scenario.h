@@ -56,7 +56,7 @@ struct Fault {
   Duration until{};               // 0: it repeats for as long as the run lasts.
   // It is put off while any memory lacks what it had, so a slow machine loses no majority by
   // accident. Off, since faults are otherwise to strike on time. Turn it on for one that counts on
-  // the repair of the last. Not measured (journal/bug-scenarios-assume-speed.md).
+  // the repair of the last. Not measured (journal/bugs/scenarios-assume-speed.md).
   bool after_repairs = false;
   Back back = Back::kIntact;
   Links links = Links::kBoth;

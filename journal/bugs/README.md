@@ -1,0 +1,41 @@
+# Bugs
+
+## Found or mended for 0.4.0
+
+[any-change-of-the-map-bars-a-recovery](any-change-of-the-map-bars-a-recovery.md) · [audit-misses-a-failover-told-in-part](audit-misses-a-failover-told-in-part.md) · [default-tables-give-two-runs-one-token](default-tables-give-two-runs-one-token.md) · [each-reader-searches-for-a-lost-segment](each-reader-searches-for-a-lost-segment.md) · [far-refusal-is-lost](far-refusal-is-lost.md) · [files-that-vanish-under-a-host](files-that-vanish-under-a-host.md) · [first-folders-begin-the-pod-again](first-folders-begin-the-pod-again.md) · [late-change-that-names-no-map](late-change-that-names-no-map.md) · [leader-confirms-what-a-reader-has-outdated](leader-confirms-what-a-reader-has-outdated.md) · [list-is-passed-over-by-an-old-count-of-shards](list-is-passed-over-by-an-old-count-of-shards.md) · [mismatches-with-the-system](mismatches-with-the-system.md) · [oracle-asks-for-a-sync-that-is-not-promised](oracle-asks-for-a-sync-that-is-not-promised.md) · [planted-empty-confirmation-goes-uncaught](planted-empty-confirmation-goes-uncaught.md) · [removal-takes-a-copy-that-a-lost-set-had](removal-takes-a-copy-that-a-lost-set-had.md) · [replaced-server-stops-before-it-answers](replaced-server-stops-before-it-answers.md) · [restart-of-the-map-makes-up-a-checkpoint](restart-of-the-map-makes-up-a-checkpoint.md) · [restore-names-a-copy-that-a-first-set-dropped](restore-names-a-copy-that-a-first-set-dropped.md) · [resumed-map-is-said-to-wait](resumed-map-is-said-to-wait.md) · [seal-names-a-server-never-heard-of](seal-names-a-server-never-heard-of.md) · [simulated-operator-sends-sets-to-a-pod-without-them](simulated-operator-sends-sets-to-a-pod-without-them.md) · [two-tests-hold-only-for-some-seeds](two-tests-hold-only-for-some-seeds.md) · [unread-history-counted-as-kept](unread-history-counted-as-kept.md)
+
+## Mended in 0.3.0
+
+Worst first. Each says how it showed, its cause, its fix and its test. Those that are still open are in [the README](../../README.md#known-issues).
+
+| Cause | Bugs |
+|---|---|
+| A fork does not meet the old branch | [recover-while-the-new-cell-is-down-decides-twice](recover-while-the-new-cell-is-down-decides-twice.md) · [recover-ignores-what-other-lost-groups-show](recover-ignores-what-other-lost-groups-show.md) · [fork-leaves-out-a-member-that-answers](fork-leaves-out-a-member-that-answers.md) · [fork-leaves-out-a-member-that-lags](fork-leaves-out-a-member-that-lags.md) · [returning-memory-undoes-a-second-recovery](returning-memory-undoes-a-second-recovery.md) · [rollbacks-beyond-a-minority-are-not-honoured](rollbacks-beyond-a-minority-are-not-honoured.md) · [later-restore-goes-back-a-year](later-restore-goes-back-a-year.md) · [old-copies-of-every-process-dir-pass-a-roll-call](old-copies-of-every-process-dir-pass-a-roll-call.md) · [old-images-of-every-server-pass-a-roll-call](old-images-of-every-server-pass-a-roll-call.md) · [woken-process-excuses-a-server-that-moved-groups](woken-process-excuses-a-server-that-moved-groups.md) · [fork-names-a-record-that-lost](fork-names-a-record-that-lost.md) · [recovery-takes-up-a-dead-branch](recovery-takes-up-a-dead-branch.md) · [roll-call-excuses-those-who-alone-knew](roll-call-excuses-those-who-alone-knew.md) · [restores-that-share-no-count-go-back](restores-that-share-no-count-go-back.md) · [recovery-takes-up-a-long-dead-branch](recovery-takes-up-a-long-dead-branch.md) · [wait-for-the-absent-ends-early](wait-for-the-absent-ends-early.md) |
+| A recovery gives up too much | [recover-drops-all-history-on-a-failed-read](recover-drops-all-history-on-a-failed-read.md) · [recover-loses-more-than-it-shows](recover-loses-more-than-it-shows.md) · [recovery-calls-epochs-known-that-no-disk-has](recovery-calls-epochs-known-that-no-disk-has.md) · [long-silence-ends-a-removal-that-loses-history](long-silence-ends-a-removal-that-loses-history.md) · [recovery-calls-unread-epochs-known](recovery-calls-unread-epochs-known.md) · [vouch-promises-a-log-that-nobody-has-read](vouch-promises-a-log-that-nobody-has-read.md) · [silence-ends-the-removal-of-a-survivor](silence-ends-the-removal-of-a-survivor.md) · [removal-of-a-down-server-gives-up-history](removal-of-a-down-server-gives-up-history.md) · [second-fork-loses-more-than-was-confirmed](second-fork-loses-more-than-was-confirmed.md) · [second-recovery-overstates-its-loss](second-recovery-overstates-its-loss.md) · [recovery-calls-epochs-known-whose-archive-is-away](recovery-calls-epochs-known-whose-archive-is-away.md) · [recover-ignores-logs-beyond-the-journal](recover-ignores-logs-beyond-the-journal.md) · [old-confirmation-consents-to-a-later-loss](old-confirmation-consents-to-a-later-loss.md) · [restart-of-the-map-strands-moved-groups](restart-of-the-map-strands-moved-groups.md) · [one-lost-checkpoint-hides-sound-history](one-lost-checkpoint-hides-sound-history.md) · [loser-wins-beyond-a-hole](loser-wins-beyond-a-hole.md) · [recovery-forgets-a-refusal](recovery-forgets-a-refusal.md) · [recovery-misses-a-fork-of-the-last-release](recovery-misses-a-fork-of-the-last-release.md) · [recovery-stops-at-a-hole-in-the-last-segment](recovery-stops-at-a-hole-in-the-last-segment.md) · [recovery-takes-a-hung-member-for-a-spare](recovery-takes-a-hung-member-for-a-spare.md) · [recovery-without-a-checkpoint-hides-history-that-returns](recovery-without-a-checkpoint-hides-history-that-returns.md) · [recovery-ignores-the-cell-that-a-group-has-left](recovery-ignores-the-cell-that-a-group-has-left.md) · [removal-ends-while-a-former-cell-is-silent](removal-ends-while-a-former-cell-is-silent.md) · [refilled-history-stays-unavailable-for-a-minute](refilled-history-stays-unavailable-for-a-minute.md) · [stale-spare-hides-a-former-cell](stale-spare-hides-a-former-cell.md) · [last-release-recovers-without-the-former-cell](last-release-recovers-without-the-former-cell.md) |
+| A disk's error is misread | [failed-reads-end-a-removal-that-loses-history](failed-reads-end-a-removal-that-loses-history.md) · [read-error-at-start-erases-the-journal](read-error-at-start-erases-the-journal.md) · [failed-sync-forgets-an-unreadable-journal](failed-sync-forgets-an-unreadable-journal.md) · [clean-stop-after-a-failed-write-back-loses-history](clean-stop-after-a-failed-write-back-loses-history.md) · [scrub-stops-at-a-bad-sector](scrub-stops-at-a-bad-sector.md) · [unreadable-sector-stops-the-scrub](unreadable-sector-stops-the-scrub.md) · [storage-that-keeps-a-probe-passes-for-working](storage-that-keeps-a-probe-passes-for-working.md) · [failed-seek-counts-as-readable](failed-seek-counts-as-readable.md) |
+| Copies are miscounted | [archive-that-lost-files-counts-as-whole](archive-that-lost-files-counts-as-whole.md) · [restored-memory-with-short-logs-counts-as-whole](restored-memory-with-short-logs-counts-as-whole.md) · [disks-replaced-by-the-runbook-lose-the-map](disks-replaced-by-the-runbook-lose-the-map.md) · [replace-takes-the-maps-majority](replace-takes-the-maps-majority.md) · [memory-that-votes-is-replaced-as-dead](memory-that-votes-is-replaced-as-dead.md) · [lagging-memory-overwrites-the-last-sound-copy](lagging-memory-overwrites-the-last-sound-copy.md) · [catch-up-that-ends-within-an-entry-loses-history](catch-up-that-ends-within-an-entry-loses-history.md) · [memory-that-gives-no-read-counts-as-whole](memory-that-gives-no-read-counts-as-whole.md) · [groups-without-their-archives-pass-for-leaderless](groups-without-their-archives-pass-for-leaderless.md) · [truncated-log-counts-as-whole](truncated-log-counts-as-whole.md) · [wiped-entry-is-lost-from-the-last-buffer](wiped-entry-is-lost-from-the-last-buffer.md) · [replacements-together-take-the-majority](replacements-together-take-the-majority.md) · [replacement-of-a-restarting-server-is-not-counted](replacement-of-a-restarting-server-is-not-counted.md) · [removal-ends-before-a-recovery-has-filled-its-members](removal-ends-before-a-recovery-has-filled-its-members.md) · [groups-move-onto-servers-that-await-swaps](groups-move-onto-servers-that-await-swaps.md) · [added-rack-gets-whole-groups](added-rack-gets-whole-groups.md) |
+| Backups and files | [nightly-backup-destroys-the-only-copy](nightly-backup-destroys-the-only-copy.md) · [backup-on-full-disks-breaks-its-chain](backup-on-full-disks-breaks-its-chain.md) · [incremental-backups-never-fetch-history-that-returned](incremental-backups-never-fetch-history-that-returned.md) · [backup-calls-unavailable-history-lost](backup-calls-unavailable-history-lost.md) · [power-cut-empties-a-new-pods-settings](power-cut-empties-a-new-pods-settings.md) · [init-deletes-the-folder-that-it-refuses](init-deletes-the-folder-that-it-refuses.md) · [destroying-a-copy-takes-the-originals-witnesses](destroying-a-copy-takes-the-originals-witnesses.md) · [backup-excuses-history-lost-after-a-restore](backup-excuses-history-lost-after-a-restore.md) · [backup-on-full-disks-lacks-the-last-epoch](backup-on-full-disks-lacks-the-last-epoch.md) · [destroy-deletes-a-backup-in-the-pods-folder](destroy-deletes-a-backup-in-the-pods-folder.md) · [down-hides-a-stop-that-was-not-clean](down-hides-a-stop-that-was-not-clean.md) · [moved-pod-loses-its-witnesses](moved-pod-loses-its-witnesses.md) · [full-backup-takes-a-running-incrementals-base](full-backup-takes-a-running-incrementals-base.md) · [backup-drops-what-a-recovery-kept-beyond-a-hole](backup-drops-what-a-recovery-kept-beyond-a-hole.md) |
+| The last copy in sync | [removal-takes-the-last-copy-in-sync](removal-takes-the-last-copy-in-sync.md) · [replace-takes-the-last-copy-in-sync](replace-takes-the-last-copy-in-sync.md) · [recovery-names-a-dropped-copy](recovery-names-a-dropped-copy.md) · [forgotten-id-is-given-to-a-blank-server](forgotten-id-is-given-to-a-blank-server.md) · [dropped-server-is-named-by-a-passed-over-value](dropped-server-is-named-by-a-passed-over-value.md) · [blank-server-stays-in-sets-after-any-loss](blank-server-stays-in-sets-after-any-loss.md) · [leaving-primary-stops-its-volume](leaving-primary-stops-its-volume.md) · [recovery-names-a-copy-that-needs-no-other](recovery-names-a-copy-that-needs-no-other.md) · [replaced-server-returns-to-its-set](replaced-server-returns-to-its-set.md) · [swap-ends-when-the-old-machine-returns](swap-ends-when-the-old-machine-returns.md) · [old-leader-keeps-a-replaced-server-in-its-sets](old-leader-keeps-a-replaced-server-in-its-sets.md) · [old-process-stops-an-upgraded-pod](old-process-stops-an-upgraded-pod.md) · [stub-reaches-a-notice-and-ends-a-swap](stub-reaches-a-notice-and-ends-a-swap.md) · [old-process-forgets-that-it-is-too-old](old-process-forgets-that-it-is-too-old.md) · [replace-in-mid-roll-is-refused-by-chance](replace-in-mid-roll-is-refused-by-chance.md) · [drain-returns-before-a-decided-move](drain-returns-before-a-decided-move.md) · [leaving-primary-cannot-drop-its-dead-peer](leaving-primary-cannot-drop-its-dead-peer.md) · [any-proposal-ends-the-wait-after-a-loss](any-proposal-ends-the-wait-after-a-loss.md) · [doctor-blames-live-candidates](doctor-blames-live-candidates.md) · [removal-takes-a-last-copy-whose-set-it-refused](removal-takes-a-last-copy-whose-set-it-refused.md) · [removal-takes-a-last-copy-whose-first-set-it-refused](removal-takes-a-last-copy-whose-first-set-it-refused.md) · [new-leader-forgets-that-a-removal-must-wait](new-leader-forgets-that-a-removal-must-wait.md) · [refused-first-set-bars-every-removal](refused-first-set-bars-every-removal.md) · [leader-falls-before-a-removal-notes-its-wait](leader-falls-before-a-removal-notes-its-wait.md) · [refused-list-hides-a-last-copy](refused-list-hides-a-last-copy.md) · [restarted-pod-takes-a-dead-copy-for-a-live-one](restarted-pod-takes-a-dead-copy-for-a-live-one.md) · [last-release-leads-and-a-removal-takes-the-last-copy](last-release-leads-and-a-removal-takes-the-last-copy.md) · [removal-passes-an-old-process-that-the-command-cannot-reach](removal-passes-an-old-process-that-the-command-cannot-reach.md) · [failed-replacement-shuts-the-last-copy-out](failed-replacement-shuts-the-last-copy-out.md) · [leaving-primary-cannot-drop-its-peer-before-the-upgrade](leaving-primary-cannot-drop-its-peer-before-the-upgrade.md) · [set-of-leavers-shrinks-to-a-removed-server](set-of-leavers-shrinks-to-a-removed-server.md) |
+| Changes that are refused, repeated or misdirected | [refused-shards-force-has-changed-the-sets](refused-shards-force-has-changed-the-sets.md) · [forced-set-is-refused-without-a-reason](forced-set-is-refused-without-a-reason.md) · [bad-input-moves-shards](bad-input-moves-shards.md) · [late-try-undoes-a-later-change](late-try-undoes-a-later-change.md) · [stalled-server-undoes-a-later-change](stalled-server-undoes-a-later-change.md) · [another-pods-map-takes-over](another-pods-map-takes-over.md) · [client-adopts-another-pod](client-adopts-another-pod.md) · [reused-address-takes-a-call](reused-address-takes-a-call.md) · [who-owns-takes-a-word-for-shard-0](who-owns-takes-a-word-for-shard-0.md) · [unanswered-confirmation-passes-for-a-refusal](unanswered-confirmation-passes-for-a-refusal.md) · [added-shards-have-only-removed-candidates](added-shards-have-only-removed-candidates.md) · [newcomer-gets-the-settings-of-init](newcomer-gets-the-settings-of-init.md) [undrain-trusts-a-status-that-lags](undrain-trusts-a-status-that-lags.md) · [replace-ships-the-memory-of-init](replace-ships-the-memory-of-init.md) · [replaced-server-is-asked-for-its-settings](replaced-server-is-asked-for-its-settings.md) · [like-makes-a-relative-archive-absolute](like-makes-a-relative-archive-absolute.md) · [upgrade-ends-while-a-memory-host-is-old-or-down](upgrade-ends-while-a-memory-host-is-old-or-down.md) |
+| An old map, and untrue refusals | [old-map-gives-shards-to-former-candidates](old-map-gives-shards-to-former-candidates.md) · [at-once-through-an-old-map](at-once-through-an-old-map.md) · [old-map-keeps-a-dropped-primary](old-map-keeps-a-dropped-primary.md) · [old-map-calls-a-good-request-malformed](old-map-calls-a-good-request-malformed.md) · [refused-by-an-old-map-and-then-wins](refused-by-an-old-map-and-then-wins.md) · [refused-try-wins-later](refused-try-wins-later.md) · [at-once-is-unavailable-in-a-healthy-pod](at-once-is-unavailable-in-a-healthy-pod.md) · [late-seal-keeps-a-former-candidate](late-seal-keeps-a-former-candidate.md) · [primary-outside-its-set](primary-outside-its-set.md) · [woken-leader-refuses-a-timely-proposal](woken-leader-refuses-a-timely-proposal.md) · [log-names-a-map-that-no-notice-has](log-names-a-map-that-no-notice-has.md) · [lasting-refusals-fill-a-group](lasting-refusals-fill-a-group.md) · [lost-map-leaves-shards-without-primaries](lost-map-leaves-shards-without-primaries.md) · [lost-map-passes-proposals-over](lost-map-passes-proposals-over.md) |
+| Runs and tokens | [two-runs-act-as-one-primary](two-runs-act-as-one-primary.md) · [woken-old-run-ends-the-new-one](woken-old-run-ends-the-new-one.md) · [replaced-machine-passes-for-its-successor](replaced-machine-passes-for-its-successor.md) · [replaced-machine-passes-for-a-successor-of-its-name](replaced-machine-passes-for-a-successor-of-its-name.md) · [table-keeps-a-token-that-the-pod-refuses](table-keeps-a-token-that-the-pod-refuses.md) · [table-in-a-backlog-passes-for-current](table-in-a-backlog-passes-for-current.md) · [run-that-hung-between-its-calls-ends-the-new-one](run-that-hung-between-its-calls-ends-the-new-one.md) · [restart-during-a-loss-keeps-its-tag](restart-during-a-loss-keeps-its-tag.md) · [runs-lose-their-order-in-a-reboot](runs-lose-their-order-in-a-reboot.md) · [run-is-answered-before-it-is-kept](run-is-answered-before-it-is-kept.md) · [forked-worker-inherits-a-life](forked-worker-inherits-a-life.md) · [keep-alive-dies-with-a-replaced-table](keep-alive-dies-with-a-replaced-table.md) · [daemon-that-calls-a-starting-process-is-called-old](daemon-that-calls-a-starting-process-is-called-old.md) · [watch-of-shards-hides-a-new-tenure](watch-of-shards-hides-a-new-tenure.md) · [skips-of-two-streams-overlap](skips-of-two-streams-overlap.md) · [late-leaving-ends-a-newer-run](late-leaving-ends-a-newer-run.md) · [leap-hides-a-queue-from-a-table](leap-hides-a-queue-from-a-table.md) · [ignored-leaving-delays-a-dead-daemons-failover](ignored-leaving-delays-a-dead-daemons-failover.md) · [namesake-is-named-at-each-start](namesake-is-named-at-each-start.md) · [second-successor-has-the-firsts-generation](second-successor-has-the-firsts-generation.md) · [lag-outlives-the-time-it-was-measured-by](lag-outlives-the-time-it-was-measured-by.md) |
+| The block device | [empty-copy-wipes-the-good-ones](empty-copy-wipes-the-good-ones.md) · [dead-clients-write-undoes-the-next-clients](dead-clients-write-undoes-the-next-clients.md) · [failed-sync-leaves-a-stale-copy-in-sync](failed-sync-leaves-a-stale-copy-in-sync.md) · [left-out-copy-passes-for-equal](left-out-copy-passes-for-equal.md) · [one-slow-read-keeps-a-volume-in-doubt](one-slow-read-keeps-a-volume-in-doubt.md) · [unmounted-last-copy-loses-its-writes](unmounted-last-copy-loses-its-writes.md) · [blank-last-copy-is-believed-after-a-recovery](blank-last-copy-is-believed-after-a-recovery.md) · [missing-disk-passes-for-an-empty-one](missing-disk-passes-for-an-empty-one.md) · [blank-files-count-as-an-answer](blank-files-count-as-an-answer.md) |
+| Crashes | [year-old-beat-crashes-whoever-reads-it](year-old-beat-crashes-whoever-reads-it.md) · [full-dev-shm-kills-processes](full-dev-shm-kills-processes.md) · [one-ping-takes-a-gigabyte](one-ping-takes-a-gigabyte.md) · [table-calls-back-after-it-is-destroyed](table-calls-back-after-it-is-destroyed.md) · [commands-abort-on-a-full-disk](commands-abort-on-a-full-disk.md) · [checkpoint-that-misplaces-itself-keeps-a-leader-searching](checkpoint-that-misplaces-itself-keeps-a-leader-searching.md) |
+| Ways in | [local-user-takes-a-link-to-the-memory](local-user-takes-a-link-to-the-memory.md) · [local-user-freezes-both-daemons](local-user-freezes-both-daemons.md) · [added-server-revives-a-retired-token](added-server-revives-a-retired-token.md) · [stranger-owns-every-volume](stranger-owns-every-volume.md) · [expired-certificate-keeps-its-role](expired-certificate-keeps-its-role.md) |
+| Strangers | [strangers-lock-newcomers-out](strangers-lock-newcomers-out.md) · [strangers-hoard-refused-calls](strangers-hoard-refused-calls.md) · [strangers-fail-health-checks](strangers-fail-health-checks.md) · [priority-frames-stall-the-api](priority-frames-stall-the-api.md) · [silent-strangers-fill-a-daemon](silent-strangers-fill-a-daemon.md) · [local-user-takes-the-ram-folder](local-user-takes-the-ram-folder.md) · [local-user-blocks-tenure-up](local-user-blocks-tenure-up.md) · [handshakes-from-its-own-address-keep-a-client-out](handshakes-from-its-own-address-keep-a-client-out.md) |
+| One reader harms all | [status-calls-kill-the-leaders](status-calls-kill-the-leaders.md) · [one-read-stalls-every-leader-in-turn](one-read-stalls-every-leader-in-turn.md) · [unread-replies-lock-everyone-out](unread-replies-lock-everyone-out.md) · [cancelled-watches-fill-the-leader](cancelled-watches-fill-the-leader.md) · [future-watches-block-all-new-watches](future-watches-block-all-new-watches.md) · [future-watches-fill-the-fanout-caches](future-watches-fill-the-fanout-caches.md) · [values-ahead-stall-every-successor](values-ahead-stall-every-successor.md) · [large-state-stalls-its-leader](large-state-stalls-its-leader.md) · [excerpt-stalls-its-leader](excerpt-stalls-its-leader.md) · [junk-frames-keep-others-waiting](junk-frames-keep-others-waiting.md) · [modest-crowd-takes-every-reserve](modest-crowd-takes-every-reserve.md) · [readers-bytes-end-others-calls](readers-bytes-end-others-calls.md) · [writers-connections-shut-admins-out](writers-connections-shut-admins-out.md) · [largest-calls-hold-up-the-api](largest-calls-hold-up-the-api.md) · [held-back-bytes-keep-a-modest-call-waiting](held-back-bytes-keep-a-modest-call-waiting.md) · [one-role-fills-a-server](one-role-fills-a-server.md) · [many-connections-keep-a-modest-call-waiting](many-connections-keep-a-modest-call-waiting.md) |
+| Reloads | [reload-of-the-authority-moves-shards](reload-of-the-authority-moves-shards.md) · [reload-takes-an-expired-certificate](reload-takes-an-expired-certificate.md) · [reload-reports-a-pod-key-that-it-does-not-use](reload-reports-a-pod-key-that-it-does-not-use.md) |
+| A memory that answers, and does not work | [power-cut-and-one-full-disk](power-cut-and-one-full-disk.md) · [power-cut-and-one-hung-disk](power-cut-and-one-hung-disk.md) · [hung-hosts-pile-up-unnoticed](hung-hosts-pile-up-unnoticed.md) · [one-hung-host-stops-takeovers-on-slow-disks](one-hung-host-stops-takeovers-on-slow-disks.md) · [one-hung-spare-bars-recovery](one-hung-spare-bars-recovery.md) · [stuck-disk-silences-its-host](stuck-disk-silences-its-host.md) · [leader-that-cannot-commit-never-gives-way](leader-that-cannot-commit-never-gives-way.md) · [hung-disk-stalls-a-recovery-in-silence](hung-disk-stalls-a-recovery-in-silence.md) · [hung-archive-bars-a-restart](hung-archive-bars-a-restart.md) · [hung-disk-bars-a-stop](hung-disk-bars-a-stop.md) · [hung-disk-holds-calls-for-a-minute](hung-disk-holds-calls-for-a-minute.md) · [leader-counts-on-a-blank-member](leader-counts-on-a-blank-member.md) · [pod-map-on-bad-disks](pod-map-on-bad-disks.md) |
+| History outgrows its room | [refill-outruns-the-archive-and-fills-disks](refill-outruns-the-archive-and-fills-disks.md) · [one-dead-server-fills-the-disks-of-its-cell](one-dead-server-fills-the-disks-of-its-cell.md) · [recovery-fills-every-disk-that-has-an-archive](recovery-fills-every-disk-that-has-an-archive.md) · [recovered-group-needs-its-archive-to-seal](recovered-group-needs-its-archive-to-seal.md) · [restore-ignores-the-archive](restore-ignores-the-archive.md) · [log-ends-at-8-tib](log-ends-at-8-tib.md) · [checkpoint-too-large-stops-the-group](checkpoint-too-large-stops-the-group.md) · [settled-state-outgrows-a-checkpoint](settled-state-outgrows-a-checkpoint.md) · [full-disks-hide-decided-values](full-disks-hide-decided-values.md) · [failing-syncs-stop-reads-of-history](failing-syncs-stop-reads-of-history.md) · [slow-archives-fail-a-read-at-once](slow-archives-fail-a-read-at-once.md) · [full-disks-hide-all-that-a-recovery-kept](full-disks-hide-all-that-a-recovery-kept.md) · [full-disks-hide-a-last-record-without-its-majority](full-disks-hide-a-last-record-without-its-majority.md) · [memory-runs-out-of-spaces](memory-runs-out-of-spaces.md) · [block-daemon-with-many-volumes-hangs-in-silence](block-daemon-with-many-volumes-hangs-in-silence.md) |
+| Waits and work that begin again | [pod-map-with-a-past-is-never-repaired](pod-map-with-a-past-is-never-repaired.md) · [power-cut-while-groups-move](power-cut-while-groups-move.md) · [cold-start-never-ends](cold-start-never-ends.md) · [waits-begin-again-with-each-leader](waits-begin-again-with-each-leader.md) · [process-with-short-stalls-never-takes-over](process-with-short-stalls-never-takes-over.md) · [restart-during-a-fill-leaves-memories-never-whole](restart-during-a-fill-leaves-memories-never-whole.md) · [long-catch-up-begins-again-with-each-leader](long-catch-up-begins-again-with-each-leader.md) · [wait-after-a-recovery-begins-again-with-each-leader](wait-after-a-recovery-begins-again-with-each-leader.md) · [starved-heirs-wait-many-times-over](starved-heirs-wait-many-times-over.md) · [map-stays-in-the-first-cells](map-stays-in-the-first-cells.md) · [map-waits-again-after-a-power-cut](map-waits-again-after-a-power-cut.md) · [pod-map-never-admits-its-heirs](pod-map-never-admits-its-heirs.md) · [many-reboots-cost-sound-disks-their-votes](many-reboots-cost-sound-disks-their-votes.md) · [waits-begin-again-when-every-process-restarts](waits-begin-again-when-every-process-restarts.md) · [map-keeps-a-dead-memory-while-its-reconcilers-restart](map-keeps-a-dead-memory-while-its-reconcilers-restart.md) · [removal-waits-again-with-each-leader](removal-waits-again-with-each-leader.md) |
+| Clocks, and measures that go stale | [suspended-machine-is-never-heard-again](suspended-machine-is-never-heard-again.md) · [one-slow-clock-stops-moves-and-tables](one-slow-clock-stops-moves-and-tables.md) · [running-watches-crawl-through-a-leap](running-watches-crawl-through-a-leap.md) · [one-slow-read-stretches-timeouts-for-good](one-slow-read-stretches-timeouts-for-good.md) · [old-beat-revives-a-dead-server](old-beat-revives-a-dead-server.md) · [start-under-a-fast-clock-doubles-the-failover](start-under-a-fast-clock-doubles-the-failover.md) · [dead-slow-disk-puts-calls-off](dead-slow-disk-puts-calls-off.md) · [watch-remembers-old-ticks](watch-remembers-old-ticks.md) · [second-recovery-blames-the-clocks](second-recovery-blames-the-clocks.md) · [short-stall-makes-a-call-miss-its-deadline](short-stall-makes-a-call-miss-its-deadline.md) · [call-waits-to-the-last-for-a-tick-beyond-its-deadline](call-waits-to-the-last-for-a-tick-beyond-its-deadline.md) · [table-on-a-queued-link-passes-for-current](table-on-a-queued-link-passes-for-current.md) · [coming-epoch-is-refused-beside-a-log-that-is-ahead](coming-epoch-is-refused-beside-a-log-that-is-ahead.md) · [coming-epoch-is-one-that-a-recovery-gave-up](coming-epoch-is-one-that-a-recovery-gave-up.md) · [coming-epoch-is-refused-under-the-last-release](coming-epoch-is-refused-under-the-last-release.md) · [proposal-at-the-furthest-epoch-is-unavailable](proposal-at-the-furthest-epoch-is-unavailable.md) · [proposal-made-after-a-stall-gives-up-before-its-tick](proposal-made-after-a-stall-gives-up-before-its-tick.md) · [server-in-a-small-cell-goes-by-its-own-clock](server-in-a-small-cell-goes-by-its-own-clock.md) · [client-goes-by-the-clocks-of-its-servers-cell](client-goes-by-the-clocks-of-its-servers-cell.md) · [table-passes-for-current-in-a-cell-that-is-behind](table-passes-for-current-in-a-cell-that-is-behind.md) · [table-at-an-unready-server-says-stalled](table-at-an-unready-server-says-stalled.md) · [unready-server-lets-an-old-table-pass-for-current](unready-server-lets-an-old-table-pass-for-current.md) · [one-fast-clock-prolongs-a-recovery](one-fast-clock-prolongs-a-recovery.md) · [doctor-judges-a-group-by-another-cells-time](doctor-judges-a-group-by-another-cells-time.md) · [table-behind-caches-stalls-in-a-cell-that-is-ahead](table-behind-caches-stalls-in-a-cell-that-is-ahead.md) · [time-swings-in-a-cell-that-is-ahead](time-swings-in-a-cell-that-is-ahead.md) · [late-process-holds-calls-for-half-a-minute](late-process-holds-calls-for-half-a-minute.md) · [late-process-gives-up-on-slow-disks](late-process-gives-up-on-slow-disks.md) · [late-process-holds-a-status-for-half-a-minute](late-process-holds-a-status-for-half-a-minute.md) |
+| Nobody checks that a rescue worked | [new-leader-that-cannot-commit-keeps-old-mates-out](new-leader-that-cannot-commit-keeps-old-mates-out.md) · [dead-cell-waits-for-a-rescuer-that-cannot-reach-it](dead-cell-waits-for-a-rescuer-that-cannot-reach-it.md) · [verdicts-of-a-cut-leader-reach-nobody](verdicts-of-a-cut-leader-reach-nobody.md) · [crash-loop-keeps-the-rescuer-out](crash-loop-keeps-the-rescuer-out.md) · [dead-server-in-a-dark-cell-keeps-its-shards](dead-server-in-a-dark-cell-keeps-its-shards.md) · [leader-that-takes-no-connection-is-never-bypassed](leader-that-takes-no-connection-is-never-bypassed.md) · [stuck-leader-keeps-outsiders-away](stuck-leader-keeps-outsiders-away.md) · [back-off-outlives-its-rescue](back-off-outlives-its-rescue.md) · [stale-route-waits-for-gossip](stale-route-waits-for-gossip.md) · [cell-that-takes-no-connection-is-never-bypassed](cell-that-takes-no-connection-is-never-bypassed.md) · [second-visitor-is-crowded-out](second-visitor-is-crowded-out.md) · [cell-without-connections-or-its-neighbours-memories-finds-no-way](cell-without-connections-or-its-neighbours-memories-finds-no-way.md) · [restart-in-a-broken-ring-leaves-a-cell-unreached](restart-in-a-broken-ring-leaves-a-cell-unreached.md) · [stand-in-keeps-the-place-of-a-cell-that-returns](stand-in-keeps-the-place-of-a-cell-that-returns.md) · [stand-in-gives-way-for-ever](stand-in-gives-way-for-ever.md) · [python-keep-alive-hangs-after-a-reset](python-keep-alive-hangs-after-a-reset.md) · [python-hedges-go-to-servers-that-are-gone](python-hedges-go-to-servers-that-are-gone.md) · [dead-cell-without-its-first-memories-is-judged-late](dead-cell-without-its-first-memories-is-judged-late.md) |
+| Duels | [beat-overflows-its-slot](beat-overflows-its-slot.md) · [two-cut-leaders-bury-a-healthy-cell](two-cut-leaders-bury-a-healthy-cell.md) · [busy-leaders-are-deposed-with-no-fault](busy-leaders-are-deposed-with-no-fault.md) · [slow-memories-make-healthy-leaders-duel](slow-memories-make-healthy-leaders-duel.md) · [late-leaders-duel-on-some-slow-disks](late-leaders-duel-on-some-slow-disks.md) · [moving-group-loses-its-old-cell](moving-group-loses-its-old-cell.md) · [split-cell-with-full-disks-never-rests](split-cell-with-full-disks-never-rests.md) · [healed-cut-deposes-a-working-leader](healed-cut-deposes-a-working-leader.md) · [crash-loop-of-one-process-slows-every-failover](crash-loop-of-one-process-slows-every-failover.md) |
+| No way forward or back | [one-death-stops-a-move-for-good](one-death-stops-a-move-for-good.md) · [stale-member-bars-recovery-after-a-move](stale-member-bars-recovery-after-a-move.md) · [one-death-during-a-recovery-stops-the-group](one-death-during-a-recovery-stops-the-group.md) · [takeovers-repeat-for-ever-over-a-spares-buffer](takeovers-repeat-for-ever-over-a-spares-buffer.md) · [one-dead-server-bars-recovery-after-a-power-cut](one-dead-server-bars-recovery-after-a-power-cut.md) · [new-pod-cannot-pass-a-roll-call](new-pod-cannot-pass-a-roll-call.md) · [disk-that-fails-in-mid-fork-needs-an-operator](disk-that-fails-in-mid-fork-needs-an-operator.md) · [move-through-an-old-relay-never-ends](move-through-an-old-relay-never-ends.md) · [vouch-goes-by-a-report-that-missed-a-memory](vouch-goes-by-a-report-that-missed-a-memory.md) |
+| One server's word is final | [search-never-looks-beyond-its-standbys](search-never-looks-beyond-its-standbys.md) · [candidates-calls-are-never-hedged](candidates-calls-are-never-hedged.md) · [one-server-without-the-token-ends-a-client](one-server-without-the-token-ends-a-client.md) · [watch-covers-only-two-sides-of-a-cut](watch-covers-only-two-sides-of-a-cut.md) · [python-detours-stall-a-watch](python-detours-stall-a-watch.md) · [watches-take-the-main-link-from-each-other](watches-take-the-main-link-from-each-other.md) · [candidates-of-a-dead-group-starve-a-python-client](candidates-of-a-dead-group-starve-a-python-client.md) · [one-way-cut-sends-hedges-to-the-wrong-side](one-way-cut-sends-hedges-to-the-wrong-side.md) |
+| Slow is taken for dead | [clients-never-finish-on-a-narrow-link](clients-never-finish-on-a-narrow-link.md) · [python-watch-from-the-past-starts-over](python-watch-from-the-past-starts-over.md) · [slow-pod-stops-every-takeover-of-a-volume](slow-pod-stops-every-takeover-of-a-volume.md) · [timely-proposal-loses-its-turn](timely-proposal-loses-its-turn.md) · [late-proposer-loses-its-turn-in-a-mass-fault](late-proposer-loses-its-turn-in-a-mass-fault.md) · [unawaited-proposer-loses-its-turn](unawaited-proposer-loses-its-turn.md) · [slow-hedge-is-never-waited-for](slow-hedge-is-never-waited-for.md) · [calls-never-end-among-unready-servers](calls-never-end-among-unready-servers.md) · [hedge-misses-a-rescuer-that-is-not-ready](hedge-misses-a-rescuer-that-is-not-ready.md) · [map-replaces-a-member-that-is-merely-slow](map-replaces-a-member-that-is-merely-slow.md) · [python-watch-goes-to-and-fro](python-watch-goes-to-and-fro.md) · [python-watch-starves-while-hedges-move-its-client](python-watch-starves-while-hedges-move-its-client.md) |
+| Volumes stop beside good copies | [hung-disk-blocks-the-daemons-port](hung-disk-blocks-the-daemons-port.md) · [volumes-stop-while-their-copies-live](volumes-stop-while-their-copies-live.md) · [gateway-without-a-table-hangs](gateway-without-a-table-hangs.md) · [unanswered-takeover-waits-for-an-operator](unanswered-takeover-waits-for-an-operator.md) · [removed-home-stops-its-volume-at-the-next-restart](removed-home-stops-its-volume-at-the-next-restart.md) · [removed-home-keeps-other-copies-out](removed-home-keeps-other-copies-out.md) · [removed-home-stops-its-volume-after-a-recovery](removed-home-stops-its-volume-after-a-recovery.md) · [removed-home-outside-the-set-stops-its-volume](removed-home-outside-the-set-stops-its-volume.md) |
+| Tests that were wrong | [audit-dates-a-failover-by-the-clock](audit-dates-a-failover-by-the-clock.md) · [bench-takes-a-renewal-for-a-wrong-answer](bench-takes-a-renewal-for-a-wrong-answer.md) · [scenarios-assume-speed](scenarios-assume-speed.md) · [simulated-operator-leaves-a-step-out](simulated-operator-leaves-a-step-out.md) |
+| Others | [refused-recovery-is-put-to-another-server](refused-recovery-is-put-to-another-server.md) · [late-seals-starve-a-refusal](late-seals-starve-a-refusal.md) · [late-leader-passes-over-a-million-proposals](late-leader-passes-over-a-million-proposals.md) · [first-daemon-back-between-two-ticks-takes-every-shard](first-daemon-back-between-two-ticks-takes-every-shard.md) · [first-copy-overtakes-the-archives-folder](first-copy-overtakes-the-archives-folder.md) · [restore-forgets-the-timeout](restore-forgets-the-timeout.md) · [restore-refuses-a-rack-that-add-took](restore-refuses-a-rack-that-add-took.md) · [endless-timeout-ends-at-once-in-python](endless-timeout-ends-at-once-in-python.md) · [doctor-blames-a-healthy-server-by-chance](doctor-blames-a-healthy-server-by-chance.md) · [undrain-waits-for-the-wrong-things](undrain-waits-for-the-wrong-things.md) · [python-watch-left-by-break-deadlocks-its-client](python-watch-left-by-break-deadlocks-its-client.md) · [doctor-misses-settings-that-differ](doctor-misses-settings-that-differ.md) · [doctor-misses-a-stuck-swap-or-removal](doctor-misses-a-stuck-swap-or-removal.md) · [ipv6-address-in-another-spelling-takes-no-tls-client](ipv6-address-in-another-spelling-takes-no-tls-client.md) |
+
+These were open at that release, and have entries of their own, worst first: [old-images-beside-an-absentee-pass-a-roll-call](old-images-beside-an-absentee-pass-a-roll-call.md) · [sites-that-share-nothing-restore-out-of-order](sites-that-share-nothing-restore-out-of-order.md) · [refusal-dies-with-its-disks-and-its-leader](refusal-dies-with-its-disks-and-its-leader.md) · [overload-feeds-itself](overload-feeds-itself.md) · [last-beat-outlives-its-verdict](last-beat-outlives-its-verdict.md) · [slow-clock-keeps-a-group-behind-after-an-outage](slow-clock-keeps-a-group-behind-after-an-outage.md) · [coming-epoch-has-settled-when-a-leader-dies-ahead](coming-epoch-has-settled-when-a-leader-dies-ahead.md) · [volume-with-no-process-at-home-cannot-fail-over](volume-with-no-process-at-home-cannot-fail-over.md) · [one-restart-counts-as-three](one-restart-counts-as-three.md) · [slow-clock-makes-a-far-proposal-unavailable](slow-clock-makes-a-far-proposal-unavailable.md)
