@@ -39,6 +39,10 @@ def check_candidates(pod, record):
 
 def check_standings(pod, record):
     wanted = [REMOVED if standing == LEAVING else standing for standing in record["standings"]]
+    pod.settled()
+    if LEAVING in pod.standings():
+        # No server goes while a recovery, even of an earlier release, leaves a set in doubt.
+        pod.cli("resume", "--confirm", "--force")
     eventually(lambda: pod.standings() == wanted, f"the standings are {wanted}")
 
 
