@@ -106,6 +106,16 @@ def test_a_restore_names_no_copy_that_a_first_set_dropped(make_pod, restore, tmp
     assert candidates(restored, 1).servers == [2, 4]
 
 
+def test_a_restored_pod_takes_a_change_after_one_that_changed_nothing(make_pod, restore, tmp_path):
+    pod = make_pod(**SLOW_TO_SUSPECT)
+    pod.cli("shards", "0=3,1")
+    pod.cli("backup", tmp_path / "backup")
+    restored, _ = restore(pod)
+    for request in pb.ChangeRequest(shards={}), pb.ChangeRequest(drain={"servers": [2]}):
+        answer = restored.call("Change", request)
+        assert answer.verdict == pb.ChangeResponse.DECIDED, answer.reason
+
+
 def test_a_pod_without_sets_refuses_them_and_needs_no_word_after_a_loss(
     make_pod, restore, tmp_path
 ):

@@ -51,10 +51,16 @@ void MapLog::rearrange() {
   settings_ = settings_for(context_, kMapGroup);
   settings_.needs_history = false;
   settings_.mark_after = version_after;
-  // The map that a restored pod begins with has a version too, but only a log stamps one.
-  const PodMap& map = context_.layout.map();
-  if (!map.stamps.empty() && map.stamps.pod == settings_.pod)
-    raise_watermark({.mark = map.version});
+  raise_watermark({.mark = context_.layout.map().version});
+}
+
+// The map that a restored pod begins with has a version too, which its log has never decided. Only
+// a log stamps a map.
+void MapLog::raise_watermark(const consensus::Watermark& to) {
+  const MapStamps& stamps = newest().map().stamps;
+  consensus::Watermark decided = to;
+  if (stamps.empty() || stamps.pod != settings_.pod) decided.mark = 0;
+  if (decided != consensus::Watermark()) watermarks_.raise(kMapGroup, decided);
 }
 
 consensus::Watermark MapLog::watermark() const { return watermarks_.of(kMapGroup).watermark; }

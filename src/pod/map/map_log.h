@@ -78,9 +78,7 @@ class MapLog : consensus::Environment, consensus::Machine {
   }
   consensus::Waits& waits() override { return waits_; }
   consensus::Watermark watermark() const override;
-  void raise_watermark(const consensus::Watermark& to) override {
-    watermarks_.raise(kMapGroup, to);
-  }
+  void raise_watermark(const consensus::Watermark& to) override;
   void ask_peers(Lifetime::Watch caller, std::function<void()> done) override {
     watermarks_.ask_peers(kMapGroup, std::move(caller), std::move(done));
   }
