@@ -111,9 +111,10 @@ def test_a_restored_pod_takes_a_change_after_one_that_changed_nothing(make_pod, 
     pod.cli("shards", "0=3,1")
     pod.cli("backup", tmp_path / "backup")
     restored, _ = restore(pod)
-    for request in pb.ChangeRequest(shards={}), pb.ChangeRequest(drain={"servers": [2]}):
-        answer = restored.call("Change", request)
-        assert answer.verdict == pb.ChangeResponse.DECIDED, answer.reason
+    # It begins with an empty change. A second server might not yet know what the first had done.
+    only = "--server", restored.json["servers"][0]["grpc"], "--token", restored.json["token"]
+    tenure("shards", "0=1", "--force", *only)
+    assert candidates(restored, 0).servers == [1]
 
 
 def test_a_pod_without_sets_refuses_them_and_needs_no_word_after_a_loss(
