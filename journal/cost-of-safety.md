@@ -1,12 +1,68 @@
 # What the safety fixes of 0.4.0 cost in time
 
-Old is 6c51a194, the release 0.3.0. New is 4e24f582, on the way to 0.4.0. Later commits were not timed.
+Two sets of runs compared 6c51a194, the release 0.3.0 ("old"), with commits on the way to 0.4.0 ("new").
 
-`dense` was slower on the new build with each of three seeds, and both builds broke the progress rule
-in it once. The scenarios of 250,000 shards or fewer show no clear cost. Those of a thousand servers
-vary too much to tell.
+- **Full runs of d3c50da5, on a calm host, show no slowdown** in `dense`, `majority-dies`, `production`
+  or `thousand`, and no violation. `dense` and `thousand` miss epochs on both builds, and their failovers
+  are far from the target of 100 ms.
+- **Short runs of the earlier 4e24f582, on a host that was short of CPU,** had `dense` slower on the new
+  build with each of three seeds, and both builds broke the progress rule in it once. The scenarios of
+  250,000 shards or fewer showed no clear cost. Those of a thousand servers varied too much to tell.
 
-## Method
+The sets differ in the commit, the seeds, the length and the host's load, so they do not show why the
+slowdown went away. Nor do they show that the new build copes with a starved host as well as the old.
+Commits after d3c50da5 were not timed.
+
+## Full runs of d3c50da5
+
+The machine was virtual: 32 cores of an AMD EPYC, Linux 6.18.44. It ran nothing else, but its host had
+other tenants. Old and new took turns, with the seeds 9271, 9272 and 9273. Both ran the new commit's
+scenario files at full length, in the table's order. No run was killed, dropped or repeated. With the
+two commits checked out side by side as `old` and `new`, in each:
+
+```sh
+make build
+../new/tools/measure dense 9271 --tenure build/bin/tenure --keep reports --limit-s 90
+```
+
+In each turn of about 173 s, the machine's cores waited for the host's for this many seconds in all:
+old 19.3 / 3.5 / 2.0, new 2.8 / 3.4 / 6.2. Each cell has the three seeds in order.
+
+| Scenario | Build | Violations | Missed epochs | Needless failovers | Worst failover, ms | Median settle, ms | Cores |
+|---|---|---|---|---|---|---|---|
+| `dense` | old | 0 / 0 / 0 | 39 / 26 / 21 | 0 / 0 / 0 | 903 / 993 / 874 | 49.3 / 42.3 / 39.2 | 8.7 / 7.0 / 7.1 |
+|  | new | 0 / 0 / 0 | 27 / 24 / 25 | 0 / 0 / 0 | 929 / 784 / 918 | 38.5 / 40.1 / 40.5 | 7.7 / 7.4 / 7.1 |
+| `majority-dies` | old | 0 / 0 / 0 | 0 / 0 / 0 | 0 / 0 / 0 | 78 / 74 / 71 | 7.2 / 7.1 / 6.9 | 4.2 / 3.9 / 3.9 |
+|  | new | 0 / 0 / 0 | 0 / 0 / 0 | 0 / 0 / 0 | 70 / 72 / 74 | 6.6 / 6.9 / 7.6 | 4.2 / 4.0 / 4.0 |
+| `production` | old | 0 / 0 / 0 | 0 / 0 / 0 | 23526 / 0 / 0 | 103 / 95 / 96 | 25.6 / 21.9 / 21.8 | 7.8 / 7.0 / 6.9 |
+|  | new | 0 / 0 / 0 | 0 / 0 / 0 | 0 / 0 / 0 | 92 / 103 / 95 | 23.4 / 22.3 / 23.4 | 7.2 / 7.2 / 7.2 |
+| `thousand` | old | 0 / 0 / 0 | 8 / 6 / 3 | 0 / 0 / 0 | 703 / 585 / 471 | 27.3 / 26.2 / 23.7 | 15.6 / 14.6 / 13.6 |
+|  | new | 0 / 0 / 0 | 3 / 6 / 3 | 0 / 0 / 0 | 481 / 500 / 538 | 22.4 / 23.4 / 22.7 | 14.0 / 14.2 / 14.1 |
+
+Each fault's failover, in ms:
+
+| Scenario | Build | 9271 | 9272 | 9273 |
+|---|---|---|---|---|
+| `dense` | old | 565, 894, 456, 834, 647, 812, 903 | 792, 993, 728, 935, 683, 905, 813 | 561, 874, 516, 679, 514, 726, 632 |
+|  | new | 635, 832, 179, 814, 661, 678, 929 | 732, 534, 771, 775, 645, 784, 735 | 653, 793, 481, 657, 657, 918, 626 |
+| `majority-dies` | old | 71, 62, 67, 67, 62, 64, 67, 65, 72, 68, 78, 60, 66 | 71, 63, 66, 68, 62, 65, 66, 60, 74, 69, 69, 63, 63 | 71, 61, 65, 68, 60, 65, 66, 61, 65, 69, 66, 63, 64 |
+|  | new | 70, 66, 66, 69, 65, 66, 65, 63, 65, 65, 69, 59, 65 | 72, 61, 65, 67, 63, 62, 67, 59, 69, 66, 69, 60, 62 | 65, 62, 65, 67, 58, 64, 68, 62, 63, 70, 67, 74, 66 |
+| `production` | old | 100, 89, 87, 103, 79, 91, 95, 73 | 95, 78, 83, 81, 74, 82, 87, 74 | 96, 83, 78, 87, 80, 84, 84, 76 |
+|  | new | 92, 84, 79, 92, 78, 84, 84, 74 | 103, 78, 79, 85, 77, 76, 81, 103 | 95, 82, 77, 86, 77, 84, 86, 74 |
+| `thousand` | old | 505, 703 | 457, 585 | 471, 456 |
+|  | new | 481, 470 | 500, 462 | 538, 463 |
+
+No median of the first table is worse on the new build than the old build's range. Memory (`pss_mb`) is
+1% to 2% higher in two scenarios: 531 to 534 MB against 519 to 528 in `majority-dies`, and 8,992 to 9,108
+against 8,879 to 8,934 in `thousand`.
+
+The old build's first turn waited longest for the host, which widens the old range. About 10 s of that
+wait (steal time in `/proc/stat`) fell on `production`, the one run with needless failovers. Three runs
+give no tail, and cannot show a difference smaller than their spread.
+
+## Short runs of 4e24f582
+
+### Method
 
 The machine was virtual: 32 cores of an AMD EPYC, 125 GiB, Linux 6.18.44. It ran nothing else, but its
 host had other tenants. Old and new took turns, with the seeds 8141, 8142 and 8143. Both ran the new
@@ -25,7 +81,7 @@ and began no more after 300 s.
 host's for this many seconds in all: old 138 / 148 / 2,678, new 156 / 220 / 998. It is not known which
 scenarios the waits fell on.
 
-## Figures
+### Figures
 
 Each cell has the three seeds in order. K: the run was killed at the limit of 75 s and gave no report.
 S: the run was skipped, because its turn had used up its 300 s.
@@ -71,14 +127,14 @@ S: the run was skipped, because its turn had used up its 300 s.
 | `stalls` | old | 0 / S / S | 0 / S / S | 0 / S / S | 96.9 / S / S | 3.2 / S / S | 2.26 / S / S |
 |  | new | 0 / 0 / 0 | 0 / 0 / 0 | 0 / 0 / 0 | 96.0 / 96.4 / 97.1 | 3.3 / 3.7 / 3.2 | 2.42 / 2.42 / 2.08 |
 
-## Violations
+### Violations
 
 `dense` with seed 8143 had 3 on the old build and 16 on the new. Only the first example of each was kept:
 "progress: group 1 never settled epoch 33, though it has a live process and its memories" on the new,
 and the same of group 25 and epoch 59 on the old. The rules of the other 17 are not known. The host's
 shortage may explain them, but that was not shown, and the runs were not repeated.
 
-## Worse than the old range
+### Worse than the old range
 
 - **`dense`.** Every new worst failover (864 to 16,249 ms) is above every old one (658 to 826 ms). With the
   two calmer seeds it is 2.2 and 1.3 times the old. The medians of missed epochs, settling and cores are
@@ -95,9 +151,10 @@ shortage may explain them, but that was not shown, and the runs were not repeate
 **A guess at the cause in `dense`:** e2179708, "Let a leader decide by its log's lists and roster alone".
 It replaced the lookup of a shard's candidates, which a failover makes for each shard that it moves, and
 `dense` has 20 times the usual shards on each server. Nothing was profiled or bisected. Full runs of
-`dense` on that commit and its parent would test the guess.
+`dense` on that commit and its parent would test the guess. The full runs above include that commit
+and show no slowdown, so they do not support it.
 
-## Better than the old range
+### Better than the old range
 
 - `steady` settles in 2.9 ms against 3.2 to 3.7, on 2.10 cores against 2.36 to 2.69.
 - The worst failover of `majority-dies` is 70 ms against 71 to 74.
@@ -106,7 +163,7 @@ It replaced the lookup of a shard's candidates, which a failover makes for each 
 
 The first three are medians, and small enough to be noise.
 
-## What these runs cannot show
+### What these runs cannot show
 
 Three short runs give no tail, and nothing that builds up over time. The shortening cut off these faults:
 
