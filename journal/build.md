@@ -159,3 +159,30 @@ The README's bench makes a full pod, whose timeout suits all of the machine's co
 for so long that the bench called it a lack of progress. That test now claims more than half of the cores.
 
 `make run` and the block device's demo worked for both users, and for root on two cores too. The demo first had to learn to install Python.
+
+## CI in a quarter of an hour
+
+**Problem.** `.ci/run` took 37 minutes on 32 cores. Its steps ran one after another, it built three more releases, and it ended with tests that block nothing.
+
+| CPU from cold, in seconds | |
+|---|---|
+| The optimised build | 1,450 |
+| Its tests | 4,700 |
+| Builds for ASan, TSan and libFuzzer | 1,950, 1,200 and 950 |
+| The simulator's tests under ASan | **7,900** |
+| clang-tidy, a file at a time | About 4,600, from three files |
+
+So the floor is the CPU: about 12 minutes of 32 cores. Each figure is one run on a busy machine.
+
+| Tried | Result |
+|---|---|
+| Stored files in place of three builds, and no expected failures | Kept. Not timed by itself |
+| Steps as a graph, with all that only computes at a low priority beside the real pods | Kept. The cores are then busy throughout |
+| clang-tidy on a unit's files joined, and `g++ -fsyntax-only` on each | Kept. `src/pod` takes 57 s and not about 780, and a file alone 4 s and not 11 |
+| ASan at `-O2`, or with shorter stacks | 4% and 6% less on two tests. Dropped |
+| `-fdelayed-template-parsing`, or jemalloc, under clang-tidy | 8 to 23% less. Dropped for the joined units |
+| The idle class for the other sanitizers' builds | They starved, and ended last. Only the lint has it now |
+| The simulator's tests in 47 parts, not 16 | Kept. One part still needs over 7 minutes of CPU under ASan, and ends last |
+
+What is left is that last part, which cannot begin until `tests/sim` has been compiled for ASan as one unit (338 s on a full machine). The simulator's profile is flat, and most of it is beats,
+so cheaper liveness will shorten CI too.

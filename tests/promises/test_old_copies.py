@@ -27,6 +27,10 @@ def copy_memories(pod):
 
 
 def swap_disks_and_copies(pod, restarting=(), with_witnesses=False):
+    # A leader would refill the first copy that returned from its own log, and rightly go on.
+    running_on = [process for process in pod.processes if process not in restarting]
+    for process in running_on:
+        process.pause()
     for program in *pod.memories, *restarting:
         program.kill()
     for server, memory in enumerate(pod.memories):
@@ -36,6 +40,13 @@ def swap_disks_and_copies(pod, restarting=(), with_witnesses=False):
         shutil.move(memory.dir, pod.dir / "aside")
         shutil.move(pod.dir / f"copy-{server}", memory.dir)
         shutil.move(pod.dir / "aside", pod.dir / f"copy-{server}")
+    for memory in pod.memories:
+        memory.start()
+    eventually(
+        lambda: all(witness_of(pod, id).exists() for id in pod.servers), "every memory is back"
+    )
+    for process in running_on:
+        process.resume()
     pod.restart_dead()
 
 
