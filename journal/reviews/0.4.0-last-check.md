@@ -25,7 +25,10 @@ The verdicts come from reading, unless they say otherwise.
 | `LogOracle::kept_on_full_disks` | Wider, and rightly so. Where no write is synced, no reader can tell an unanswered write from an answered one. It still wants a majority under one ballot, and a test holds both cases |
 | `begin` in `test_packages.py`, and the seed of `backup_fuzz.cc` | Only their set-up changed |
 | `tools/lsan-suppressions.txt` | Narrow. Debian's library has no symbol for that function's threads, so the line matches only what the call itself allocates |
-| `tools/test`, `tools/sanitize`, `tools/lint` | Every test that CMake listed for 0.3.0 is still listed, and each has a step. A choice of no tests is now an error under the sanitizers too. Lint gained types, and exempts nothing new. CI no longer runs `tests/upgrade`, which is gone, or the expected failures |
+| `LostMap.ARestartMakesUpNoCheckpointThatHasRotted`, `LostSegment.*`, and the test of a restored pod's map | They only add, and no checker changed with them |
+| `tenure resume` in `tests/stored` | As strict. It runs only where a server is leaving, in pods that were recovered, and that server must still go. It does not assert that the removal waited |
+| The pause in `test_old_copies.py` | As strict: the same assertions, without the race of seed 851002 below. No test has a leader refill an old copy |
+| `tools/test`, `tools/sanitize`, `tools/lint` | Every test that CMake listed for 0.3.0 is still listed, and each has a step. A choice of no tests is now an error under the sanitizers too. The step `build` can link the programs again while `pods` runs them, if their version has changed meanwhile, which failed three tests once. Lint gained types, and exempts nothing new. CI no longer runs `tests/upgrade`, which is gone, or the expected failures |
 
 ## The list of promises
 
@@ -36,3 +39,24 @@ The verdicts come from reading, unless they say otherwise.
 - D46 says that shards which are added after a loss wait too. `withheld_after_a_loss` does not judge those, since it stops at the group's first `tenure resume`.
 - D117 does not say that the servers of `init` wait for `tenure begin`, or that none may begin after a recovery.
 - No row has `sets = false`, the refusal of a `ram_dir` on a disk, or that `only_check_from` changes nothing and `only_prepare` can be called off. The last two are played all the same.
+
+## The promise check, at edd108c8
+
+Each seed was new and ran once, with disk durability, on 32 cores beside CI, at a load of 15 to 200.
+**No run gave an instance two values, or lost a decision beyond what a recovery showed.** Two runs had breaches, and both are traced.
+
+| Seed | Servers | Acts | Calls | Faults | Result |
+|---|---|---|---|---|---|
+| 851001 | 5 | Those that began within 300 s, with archives | 176,392 | 256 | **`progress`**, once |
+| 851002 | 16 | With keepalive, TLS, going home and the default `rollbacks`. It stopped at `old_copies`, before history was read back | 92,592 | 354 | **`no_guess`, `recovery_keeps`** |
+| 851004 | 16 | The same pod, and the acts that 851002 had not reached | 70,866 | 325 | All held |
+| 851005 | 48 | Losses and changes, with the default `rollbacks`. Time ran out before `grow` | 62,668 | 337 | All held |
+
+The block device, with two copies (seed 851003): 610 faults, 137,488 blocks written, 308,742 read, none wrong.
+
+**Seed 851001** met [a known bug](../bugs/one-fast-clock-prolongs-a-recovery.md). One memory's clock was 30 s ahead, so the groups waited for 43 s after their recovery, and the check allows 30. They then went on, and everything read back.
+
+**Seed 851002** is an error of the act. Every memory was put back from a copy that was 2 s old. One cell refused, as the act expects of all. The other, whose leader had run on, resumed, and the epochs that its copies lacked read back unchanged.
+Its memories had returned over 50 ms. A leader refills the first old copy that it meets from its own log, before it sees that the majority is gone, so the next takeover finds every decision.
+The logs do not show the refill, so it was staged on five real servers. With one memory back 0.3 s early the pod resumed, and new processes read the same values. With all back together it refused.
+D118 now allows for this. The act `old_copies` still demands a refusal, and so can fail again in this way.
