@@ -183,7 +183,7 @@ So the floor is the CPU: about 12 minutes of 32 cores. Each figure is one run on
 | `-fdelayed-template-parsing`, or jemalloc, under clang-tidy | 8 to 23% less. Dropped for the joined units |
 | The idle class for the other sanitizers' builds | They starved, and ended last. Only the lint has it now |
 | The builds for TSan and libFuzzer only after that for ASan | ASan's ended no sooner (465 s against 467), and they ended last. Undone |
-| The simulator's tests in 47 parts, not 16 | Kept. One part still needs over 7 minutes of CPU under ASan, and ends last |
+| The simulator's tests in 47 parts, not 16 | Kept. One test, `MapAfterBlackout.ResumesThoughItsReconcilerChanges`, needs about 8 minutes of CPU under ASan, so its part ends last |
 
 **The aim is missed.** In the quietest run, from cold but with its packages installed, every other step had ended after 14.5 minutes, and that part was still running when the run was stopped at 18.
 So what is left is that part, which cannot begin until `tests/sim` has been compiled for ASan as one unit (338 s on a full machine). The simulator's profile is flat, and most of it is beats,
