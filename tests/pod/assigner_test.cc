@@ -1,4 +1,4 @@
-#include "pod/leading/assigner.h"
+#include "pod/deciding/assigner.h"
 
 #include <gtest/gtest.h>
 

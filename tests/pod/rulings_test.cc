@@ -1,4 +1,4 @@
-#include "pod/leading/rulings.h"
+#include "pod/deciding/rulings.h"
 
 #include <gmock/gmock.h>
 

@@ -1,7 +1,7 @@
 // How far a recovery writes off, and who leads after it. The auditor fails any run in which an
 // epoch that was decided is not written off.
 
-#include "pod/leading/recovery.h"
+#include "pod/deciding/recovery.h"
 #include "sim/scripts.h"
 
 namespace tenure::sim {

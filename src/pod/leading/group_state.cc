@@ -3,9 +3,9 @@
 #include <set>
 
 #include "base/check.h"
-#include "pod/leading/answers.h"
-#include "pod/leading/log_settings.h"
-#include "pod/leading/recovery.h"
+#include "pod/deciding/answers.h"
+#include "pod/deciding/log_settings.h"
+#include "pod/deciding/recovery.h"
 #include "pod/map_records.h"
 
 namespace tenure::pod {

@@ -5,11 +5,11 @@
 
 #include "consensus/campaign.h"
 #include "ownership/ledger.h"
-#include "pod/leading/former_memories.h"
-#include "pod/leading/log_exporter.h"
-#include "pod/leading/previews.h"
-#include "pod/leading/request_queue.h"
-#include "pod/leading/services.h"
+#include "pod/deciding/former_memories.h"
+#include "pod/deciding/log_exporter.h"
+#include "pod/deciding/previews.h"
+#include "pod/deciding/request_queue.h"
+#include "pod/deciding/services.h"
 
 namespace tenure::pod {
 

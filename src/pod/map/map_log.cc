@@ -2,8 +2,8 @@
 
 #include "base/check.h"
 #include "consensus/tail.h"
-#include "pod/leading/log_settings.h"
-#include "pod/leading/recovery.h"
+#include "pod/deciding/log_settings.h"
+#include "pod/deciding/recovery.h"
 #include "pod/map/operators_word.h"
 #include "pod/map/stamps.h"
 

@@ -1,4 +1,4 @@
-#include "pod/leading/proposers.h"
+#include "pod/deciding/proposers.h"
 
 #include <set>
 

@@ -3,7 +3,7 @@
 #include "ownership/failover.h"
 #include "pod/core/eligibility.h"
 #include "pod/core/messages.h"
-#include "pod/leading/failback.h"
+#include "pod/deciding/failback.h"
 
 namespace tenure::pod {
 

@@ -1,4 +1,4 @@
-#include "pod/leading/former_memories.h"
+#include "pod/deciding/former_memories.h"
 
 #include "consensus/quorum.h"
 

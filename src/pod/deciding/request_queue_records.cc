@@ -4,8 +4,8 @@
 
 #include "base/check.h"
 #include "base/planted.h"
-#include "pod/leading/answers.h"
-#include "pod/leading/request_queue.h"
+#include "pod/deciding/answers.h"
+#include "pod/deciding/request_queue.h"
 #include "pod/map_records.h"
 
 namespace tenure::pod {

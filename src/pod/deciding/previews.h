@@ -5,8 +5,8 @@
 #include "consensus/pre_vote.h"
 #include "ownership/ledger.h"
 #include "pod/core/context.h"
-#include "pod/leading/former_memories.h"
-#include "pod/leading/services.h"
+#include "pod/deciding/former_memories.h"
+#include "pod/deciding/services.h"
 
 namespace tenure::pod {
 

@@ -1,4 +1,4 @@
-#include "pod/leading/answers.h"
+#include "pod/deciding/answers.h"
 
 #include <absl/container/flat_hash_map.h>
 

@@ -1,6 +1,6 @@
-#include "pod/leading/log_settings.h"
+#include "pod/deciding/log_settings.h"
 
-#include "pod/leading/recovery.h"
+#include "pod/deciding/recovery.h"
 
 namespace tenure::pod {
 namespace {

@@ -1,8 +1,8 @@
-#include "pod/leading/referee.h"
+#include "pod/deciding/referee.h"
 
 #include "base/planted.h"
 #include "ownership/placer.h"
-#include "pod/leading/answers.h"
+#include "pod/deciding/answers.h"
 
 namespace tenure::pod {
 namespace {

@@ -1,9 +1,9 @@
-#include "pod/leading/history_reader.h"
+#include "pod/deciding/history_reader.h"
 
 #include <algorithm>
 
 #include "base/check.h"
-#include "pod/leading/answers.h"
+#include "pod/deciding/answers.h"
 
 namespace tenure::pod {
 namespace {

@@ -1,9 +1,9 @@
-#include "pod/leading/ticks.h"
+#include "pod/deciding/ticks.h"
 
 #include <absl/container/inlined_vector.h>
 
 #include "base/planted.h"
-#include "pod/leading/recovery.h"
+#include "pod/deciding/recovery.h"
 
 namespace tenure::pod {
 namespace {

@@ -1,8 +1,8 @@
-#include "pod/leading/request_queue.h"
+#include "pod/deciding/request_queue.h"
 
 #include "base/check.h"
 #include "base/planted.h"
-#include "pod/leading/answers.h"
+#include "pod/deciding/answers.h"
 #include "pod/map_records.h"
 
 namespace tenure::pod {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "pod/core/messages.h"
-#include "pod/leading/ticks.h"
+#include "pod/deciding/ticks.h"
 
 namespace tenure::pod {
 

@@ -5,8 +5,8 @@
 #include "consensus/waits.h"
 #include "pod/core/admission.h"
 #include "pod/core/eligibility.h"
+#include "pod/deciding/proposers.h"
 #include "pod/delivery/relays.h"
-#include "pod/leading/proposers.h"
 
 namespace tenure::pod {
 

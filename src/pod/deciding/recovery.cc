@@ -1,4 +1,4 @@
-#include "pod/leading/recovery.h"
+#include "pod/deciding/recovery.h"
 
 #include <fmt/format.h>
 

@@ -1,7 +1,7 @@
-#include "pod/leading/assigner.h"
+#include "pod/deciding/assigner.h"
 
 #include "base/planted.h"
-#include "pod/leading/answers.h"
+#include "pod/deciding/answers.h"
 
 namespace tenure::pod {
 namespace {

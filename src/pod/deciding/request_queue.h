@@ -8,13 +8,13 @@
 #include "consensus/leader.h"
 #include "ownership/ledger.h"
 #include "pod/core/failover_cache.h"
-#include "pod/leading/assigner.h"
-#include "pod/leading/fair_queue.h"
-#include "pod/leading/history_reader.h"
-#include "pod/leading/referee.h"
-#include "pod/leading/rulings.h"
-#include "pod/leading/services.h"
-#include "pod/leading/ticks.h"
+#include "pod/deciding/assigner.h"
+#include "pod/deciding/fair_queue.h"
+#include "pod/deciding/history_reader.h"
+#include "pod/deciding/referee.h"
+#include "pod/deciding/rulings.h"
+#include "pod/deciding/services.h"
+#include "pod/deciding/ticks.h"
 
 namespace tenure::pod {
 

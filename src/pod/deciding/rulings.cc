@@ -1,10 +1,10 @@
-#include "pod/leading/rulings.h"
+#include "pod/deciding/rulings.h"
 
 #include <algorithm>
 
 #include "base/check.h"
 #include "base/planted.h"
-#include "pod/leading/answers.h"
+#include "pod/deciding/answers.h"
 
 namespace tenure::pod {
 namespace {

@@ -1,4 +1,4 @@
-#include "pod/leading/failback.h"
+#include "pod/deciding/failback.h"
 
 #include "base/planted.h"
 

@@ -1,4 +1,4 @@
-#include "pod/leading/log_exporter.h"
+#include "pod/deciding/log_exporter.h"
 
 #include "consensus/holes.h"
 

@@ -1,8 +1,8 @@
-#include "pod/leading/previews.h"
+#include "pod/deciding/previews.h"
 
 #include <fmt/format.h>
 
-#include "pod/leading/recovery.h"
+#include "pod/deciding/recovery.h"
 
 namespace tenure::pod {
 namespace {
