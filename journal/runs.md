@@ -38,3 +38,16 @@ The three ways above, and the resumed watch, are planted bugs, and each is caugh
 
 The order of runs [outlasts the process](bugs/woken-old-run-ends-the-new-one.md), a new run [ends the last one's tenures](bugs/two-runs-act-as-one-primary.md), and
 [every table hears of that](bugs/table-keeps-a-token-that-the-pod-refuses.md).
+
+## A bare watch, weighed again
+
+Two daemons that use generated code, send neither a `life` nor a `KeepAlive`, and take the epochs of a `Watch` for tokens, get the same ones. Can the pod prevent that?
+
+| Option | Why not |
+|---|---|
+| Refuse a watch that has a `primary` and no `life` | It is the first `.proto`'s own call, which must go on working, and a monitor sends the same bytes |
+| Let each such watch begin a run | A monitor would end the real daemon's run, and so would the daemon's own reconnection |
+| Hide epochs from such a watch | A `Read` tells them too, and they are the answer that was asked for |
+
+The pod sees the same bytes from two daemons as from a daemon and a monitor, and each gets what was decided. So this is a limit and no wrong answer. Neither can change a set.
+The `.proto` says so in its first lines, and the promises list it. A daemon that follows the first `.proto` and calls `KeepAlive` is covered.
