@@ -35,9 +35,46 @@ std::vector<Monitor::Finding> Monitor::review(bool is_well) {
     const Health health = judge(member);
     if (health > membership_.health_of(member)) findings.push_back({member, health});
   }
+  const std::vector<Member> before = std::exchange(members_, {});
+  for (const ServerId server : context_.layout.servers_in(cell_)) {
+    const auto known = std::ranges::find(before, server, &Member::server);
+    members_.push_back(assess(known == before.end() ? Member{server} : *known));
+  }
+  const auto gist = [](const Member& member) {
+    return std::tuple(member.server, member.run, member.health, member.is_stuck, member.daemon);
+  };
+  version_ += !std::ranges::equal(members_, before, {}, gist, gist);
   // With no board to read, only time passes.
   review_at_ = sight == Sight::kClear ? kNever : read_due_;
   return findings;
+}
+
+Monitor::Member Monitor::assess(const Member& before) {
+  const ServerId server = before.server;
+  if (server == context_.self) {
+    return {server, context_.incarnation,     Health::kAlive,
+            false,  membership_.own().daemon, context_.now()};
+  }
+  Member member{.server = server,
+                .heard = std::max(board_.heard(server), prober_.answered_at(server))};
+  if (const auto found = board_.presences().find(server); found != board_.presences().end()) {
+    member.run = found->second.beat.sign.incarnation;
+    member.daemon = found->second.beat.sign.daemon;
+  }
+  member.health = detector_.judge({.heard = member.heard,
+                                   .ignores_probes = prober_.ignores(server),
+                                   .has_exited = has_exited(server, member.run)});
+  // Only a sign of life undoes a verdict, though the judge has lost sight of the board since.
+  if (is_death(before.health) && member.heard == before.heard) member.health = before.health;
+  return member;
+}
+
+WallTime Monitor::alive_as_of() const {
+  Instant heard = context_.now();
+  for (const Member& member : members_) {
+    if (member.health == Health::kAlive && member.run != 0) heard = std::min(heard, member.heard);
+  }
+  return context_.clock.time() - (context_.now() - heard);
 }
 
 Health Monitor::judge(ServerId process) {

@@ -19,6 +19,16 @@ class Monitor {
     Health health;
   };
 
+  // One of the cell's own servers, by this board and this process's probes alone.
+  struct Member {
+    ServerId server;
+    uint32_t run = 0;  // Its process's incarnation. 0: it has never been seen.
+    Health health{};
+    bool is_stuck = false;  // It pulses, but its loop does not step.
+    DaemonSign daemon;
+    Instant heard = kLongAgo;
+  };
+
   Monitor(const Context& context, const Membership& membership, Memories& memories, Prober& prober,
           CellId cell, Board& board);
 
@@ -34,10 +44,17 @@ class Monitor {
   std::optional<Instant> as_of() const {
     return may_miss_members_ ? std::nullopt : detector_.as_of();
   }
+  // In the cell's order, as of the last review. They include this process, in its own cell.
+  const std::vector<Member>& members() const { return members_; }
+  // Rises whenever anything of a member changes but when it was heard.
+  uint64_t version() const { return version_; }
+  // The pod's time by which every member that is called alive had been heard.
+  WallTime alive_as_of() const;
   // Whether it is on the board, and neither suspected there nor known to have exited.
   bool is_present(const Board::Presence& presence) const;
 
  private:
+  Member assess(const Member& before);
   Health judge(ServerId process);
   bool has_exited(ServerId process, uint32_t incarnation) const;
 
@@ -48,6 +65,8 @@ class Monitor {
   const CellId cell_;
   Board& board_;
   FailureDetector detector_;
+  std::vector<Member> members_;
+  uint64_t version_ = 0;
   bool may_miss_members_ = false;
   Instant read_due_ = kNever;
   Instant review_at_ = kNever;

@@ -34,6 +34,7 @@ class Prober {
   // Of a process that has not been probed lately, neither is true.
   bool answers(ServerId process) const;
   bool ignores(ServerId process) const;
+  Instant answered_at(ServerId process) const { return peers_[process.value].answered_at; }
   // Of one that ignores probes: since when.
   Instant ignores_since(ServerId process) const { return peers_[process.value].deadline; }
   // Rises whenever a process begins to do either.
