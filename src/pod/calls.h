@@ -12,6 +12,7 @@
 #include "base/codec.h"
 #include "consensus/record.h"
 #include "memory/verbs.h"
+#include "ownership/follower.h"
 #include "ownership/set_request.h"
 #include "pod/health.h"
 
@@ -192,6 +193,13 @@ struct WatchCall {
   bool skips = false;  // Whether the watcher understands Settled::skipped.
 };
 
+// A watch of the records themselves, for whoever folds them with an ownership::Follower.
+struct FollowCall {
+  std::vector<GroupId> groups;  // Empty: all.
+  // Empty, or one for each of `groups`. A group with the default begins with its newest rows.
+  std::vector<ownership::Cursor> cursors;
+};
+
 struct Settled {
   GroupId group;
   Epoch epoch;
@@ -236,6 +244,8 @@ using SharedSettled = std::shared_ptr<const Settled>;
 using SharedEpochs = std::vector<SharedSettled>;
 using SharedFailover = std::shared_ptr<const Failover>;
 using SharedFailovers = std::vector<SharedFailover>;
+// Each is an encoded ownership::Records.
+using SharedRecords = std::vector<std::shared_ptr<const Bytes>>;
 
 struct WatchSink {
   // Returns false if the watcher's queue is now full. Then nothing more is fetched for it until
@@ -250,6 +260,10 @@ struct WatchSink {
   // Optional, and alike for all watches: whether the thread that serves them has yet to take much
   // of what they were given. Meanwhile only coming epochs are fetched.
   std::function<bool()> is_behind;
+  // Only for a FollowCall, which gets nothing else. It returns as `settled` does. A group's records
+  // come after each seal and each failover. Rows take their place after a loss, or if the cursor is
+  // too far behind.
+  std::function<bool(SharedRecords)> records;
 };
 
 // How many shards a server is the primary of, failovers included.

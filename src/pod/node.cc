@@ -96,6 +96,10 @@ Node::Accepted Node::watch(WatchCall call, WatchSink sink) {
       [&](CallId id) { return parts_->watches.begin(id, call, std::move(sink)); });
 }
 
+Node::Accepted Node::follow(FollowCall, WatchSink) {
+  return tl::unexpected(Rejection{Rejection::Kind::kInvalid, "records cannot be followed yet"});
+}
+
 void Node::confirm(Rejection rejection, Done<Rejection> done) {
   if (rejection.kind != Rejection::Kind::kBeyondMap) return done(std::move(rejection));
   parts_->map_check.confirm([message = rejection.message,

@@ -57,6 +57,7 @@ class Node {
   // Done once the change is decided. From then on it is carried out, though the call be cancelled.
   Accepted change(ChangeCall call, Done<Changed> done);
   Accepted watch(WatchCall call, WatchSink sink);
+  Accepted follow(FollowCall call, WatchSink sink);
   // Yields what to tell the caller. A rejection that is kBeyondMap becomes kInvalid only once this
   // process has confirmed that its map is the newest. Any other is yielded at once.
   void confirm(Rejection rejection, Done<Rejection> done);
