@@ -88,15 +88,12 @@ Seal make_seal(const Table& table, const SealInput& input) {
   // What the epoch would hold if the seal changed nothing.
   std::vector<Value> next(table.values().begin(), table.values().end());
   std::vector<uint8_t> decided(next.size());
-  bool any_early = false;
   table.for_each_early(input.epoch, [&](Epoch epoch, uint32_t index, Value value) {
     next[index] = value;
     decided[index] = epoch == input.epoch;
-    any_early = true;
   });
 
-  const std::vector<Value> with_early = any_early ? next : std::vector<Value>();
-  const std::span<const Value> unchanged = with_early.empty() ? table.values() : with_early;
+  const std::vector<Value> unchanged = next;
   const std::vector<uint8_t> was_decided = decided;
   for_each_winner(table, input, decided,
                   [&](Assignment winner) { next[winner.index] = winner.value; });

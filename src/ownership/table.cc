@@ -18,20 +18,13 @@ bool are_of_servers(std::span<const ServerIncarnation> incarnations) {
 
 Value Table::value_in(Epoch epoch, uint32_t index) const {
   TENURE_CHECK(epoch == settled_ || knows(epoch));
-  if (index >= values_.size()) return {};
-  return epoch == settled_ ? values_[index] : undo_from(first_undo_after(epoch), index);
+  if (index >= size()) return {};
+  return epoch == settled_ ? rows_[index] : moves_.value_in(epoch, index, rows_);
 }
 
 std::vector<Move> Table::moves_in(Epoch epoch) const {
   TENURE_CHECK(knows(epoch));
-  const uint32_t end = first_undo_after(epoch);
-  uint32_t next = first_undo_after(epoch - 1);
-  std::vector<Move> moves;
-  moves.reserve(end - next);
-  for (; next < end; ++next) {
-    moves.push_back({undo_[next].index, undo_[next].from, undo_from(end, undo_[next].index)});
-  }
-  return moves;
+  return moves_.in(epoch, rows_);
 }
 
 std::span<const uint32_t> Table::renewals_in(Epoch epoch) const {
@@ -42,24 +35,9 @@ std::span<const uint32_t> Table::renewals_in(Epoch epoch) const {
 
 Epoch Table::first_news_from(Epoch epoch) const {
   TENURE_CHECK(knows(epoch));
-  const auto move = std::ranges::lower_bound(starts_, epoch, {}, &Start::epoch);
   const auto renewal = renewals_.lower_bound(epoch);
-  return std::min(move == starts_.end() ? settled_ + 1 : move->epoch,
+  return std::min(moves_.first_from(epoch).value_or(settled_ + 1),
                   renewal == renewals_.end() ? settled_ + 1 : renewal->first);
-}
-
-uint32_t Table::first_undo_after(Epoch epoch) const {
-  const auto start = std::ranges::upper_bound(starts_, epoch, {}, &Start::epoch);
-  return start == starts_.end() ? undo_.size() : start->undo;
-}
-
-Value Table::undo_from(uint32_t first, uint32_t index) const {
-  Value value = values_[index];
-  for (uint32_t at = last_undo_[index]; at >= first; at = undo_[at].previous) {
-    value = undo_[at].from;
-    ++moves_undone_;
-  }
-  return value;
 }
 
 std::optional<Value> Table::early_value(Epoch epoch, uint32_t index) const {
@@ -86,7 +64,7 @@ std::vector<Epoch> Table::early_epochs() const {
 }
 
 std::vector<Value> Table::values_in_force() const {
-  std::vector<Value> values = values_;
+  std::vector<Value> values(rows_.begin(), rows_.end());
   for (const Early& failover : failovers_) {
     for (const auto& [index, value] : failover.values) values[index] = value;
   }
@@ -144,8 +122,7 @@ bool Table::can_follow(const Change& change) const {
                are_shards(seal.untagged) && std::ranges::is_sorted(seal.new_runs);
       },
       [&](const std::vector<NewSet>& sets) {
-        return std::ranges::all_of(sets,
-                                   [&](const NewSet& set) { return set.index < values_.size(); });
+        return std::ranges::all_of(sets, [&](const NewSet& set) { return set.index < size(); });
       },
       [&](const Failovers& failovers) { return fits(failovers); },
       [&](const std::vector<Early>& earlies) { return fits(earlies); },
@@ -164,7 +141,7 @@ bool Table::can_follow(const Change& change) const {
       [&](const Refusals& refusals) { return fits(refusals.proposals); },
       [&](const EndedDoubts& ended) { return are_shards(ended.indexes); },
       [&](Growth growth) {
-        return growth.shards >= values_.size() && growth.shards <= kMaxShardsPerGroup;
+        return growth.shards >= size() && growth.shards <= kMaxShardsPerGroup;
       }};
   return std::visit(follows, change);
 }
@@ -213,32 +190,21 @@ void Table::apply_after_hole(ByteView bytes) {
   restored_at_ = settled_;
 }
 
-void Table::grow(size_t shards) {
-  TENURE_CHECK(shards >= values_.size());
-  values_.resize(shards);
-  last_undo_.resize(shards);
-  tenures_began_.resize(shards);
-  untagged_.resize(shards);
-}
+void Table::grow(size_t shards) { rows_.grow(shards); }
 
 void Table::settle(const Seal& seal) {
   // An epoch settles once.
   TENURE_CHECK(seal.epoch > settled_);
-  // Growing by steps would touch twice the memory, just when watchers are waiting.
-  if (undo_.size() == 1) {
-    size_t moves = seal.changes.size();
-    for (const Early& failover : failovers_) moves += failover.values.size();
-    undo_.reserve(1 + moves);
-  }
   for_each_early(seal.epoch, [&](Epoch epoch, uint32_t index, Value value) {
     set(epoch, index, value);
     const auto at_once = early_.find(epoch);
-    untagged_[index] = value.tag == 0 && at_once != early_.end() && at_once->second.contains(index);
+    rows_.set_untagged(
+        index, value.tag == 0 && at_once != early_.end() && at_once->second.contains(index));
   });
   early_.erase(early_.begin(), early_.upper_bound(seal.epoch));
   record(seal.incarnations);
   for (const Assignment& change : seal.changes) set(seal.epoch, change.index, change.value);
-  for (const uint32_t index : seal.untagged) untagged_[index] = true;
+  for (const uint32_t index : seal.untagged) rows_.set_untagged(index, true);
   note_renewals(seal);
   std::erase_if(failovers_, [&](const Early& failover) { return failover.epoch <= seal.epoch; });
   settled_ = seal.epoch;
@@ -250,18 +216,18 @@ void Table::settle(const Seal& seal) {
 // A tenure that begins with the same primary need not show in any value.
 void Table::note_renewals(const Seal& seal) {
   const auto note = [&](Epoch epoch, uint32_t index, int32_t primary) {
-    if (undo_from(first_undo_after(epoch - 1), index).primary == primary)
+    if (moves_.value_in(epoch - 1, index, rows_).primary == primary)
       renewals_[epoch].push_back(index);
   };
   for (const auto& [epoch, values] : failovers_) {
     if (epoch > seal.epoch) continue;
     for (const auto& [index, value] : values) note(epoch, index, value.primary);
   }
-  for (uint32_t index = 0; !seal.new_runs.empty() && index < values_.size(); ++index) {
-    const int32_t primary = values_[index].primary;
+  for (uint32_t index = 0; !seal.new_runs.empty() && index < size(); ++index) {
+    const int32_t primary = rows_[index].primary;
     if (!std::ranges::binary_search(seal.new_runs, ServerId(primary))) continue;
-    if (tenures_began_[index] >= seal.epoch) continue;
-    tenures_began_[index] = seal.epoch;
+    if (rows_.began(index) >= seal.epoch) continue;
+    rows_.set_began(index, seal.epoch);
     note(seal.epoch, index, primary);
   }
   for (auto next = renewals_.upper_bound(settled_); next != renewals_.end(); ++next)
@@ -269,19 +235,11 @@ void Table::note_renewals(const Seal& seal) {
 }
 
 void Table::set(Epoch epoch, uint32_t index, Value value) {
-  if (values_[index] == value) return;
-  if (values_[index].primary != value.primary) {
-    tenures_began_[index] = std::max(tenures_began_[index], epoch);
-  }
-  untagged_[index] = false;
-  const auto number = static_cast<uint32_t>(undo_.size());
-  if (starts_.empty() || starts_.back().epoch != epoch) {
-    // History only grows at its end.
-    TENURE_CHECK(epoch > settled_ && (starts_.empty() || starts_.back().epoch < epoch));
-    starts_.push_back({epoch, number});
-  }
-  undo_.push_back(
-      {index, std::exchange(last_undo_[index], number), std::exchange(values_[index], value)});
+  const Value from = rows_[index];
+  if (from == value) return;
+  if (from.primary != value.primary && rows_.began(index) < epoch) rows_.set_began(index, epoch);
+  moves_.add(epoch, index, from);
+  rows_.put(index, value);
 }
 
 void Table::decide_early(const std::vector<Early>& earlies) {
@@ -296,7 +254,7 @@ void Table::decide_early(const std::vector<Early>& earlies) {
 }
 
 void Table::fail_over(const Failovers& failovers) {
-  if (!failovers.moves.empty()) last_failover_.resize(values_.size());
+  if (!failovers.moves.empty()) last_failover_.resize(size());
   for (const auto& [epoch, moves] : failovers.moves) {
     TENURE_CHECK(epoch > settled_);
     std::vector<Assignment>& kept = failovers_.emplace_back(Early{epoch}).values;
@@ -304,7 +262,7 @@ void Table::fail_over(const Failovers& failovers) {
     for (const auto& [index, value] : moves) {
       if (last_failover_[index].epoch >= epoch) continue;
       last_failover_[index] = {epoch, early_value(epoch, index).value_or(value)};
-      tenures_began_[index] = epoch;
+      rows_.set_began(index, epoch);
       kept.push_back({index, last_failover_[index].value});
     }
   }
@@ -319,7 +277,7 @@ void Table::record(std::span<const ServerIncarnation> incarnations) {
 }
 
 void Table::change_sets(const std::vector<NewSet>& sets) {
-  if (last_loss_) doubt_ended_.resize(values_.size());
+  if (last_loss_) doubt_ended_.resize(size());
   for (const auto& [index, servers] : sets) {
     chosen_.put_set(index, chosen_.version_of(index) + 1, servers);
     if (last_loss_) doubt_ended_[index] = true;
@@ -327,7 +285,7 @@ void Table::change_sets(const std::vector<NewSet>& sets) {
 }
 
 void Table::end_doubts(const EndedDoubts& ended) {
-  doubt_ended_.resize(values_.size());
+  doubt_ended_.resize(size());
   for (const uint32_t index : ended.indexes) doubt_ended_[index] = true;
   // The operator has answered for the whole group, so shards that are added later are new.
   if (std::ranges::all_of(doubt_ended_, std::identity())) withholds_all_ = false;
@@ -374,12 +332,10 @@ void Table::write_off(Epoch through, bool withholds_all) {
   for (const Epoch epoch : early_epochs()) settled_ = std::max(settled_, epoch);
   last_loss_ = {known, settled_};
   is_decision_ = false;
-  std::ranges::fill(tenures_began_, settled_ + 1);
   withholds_all_ = withholds_all && !planted(Bug::kLossNamesShardsWithoutSets);
-  for (uint32_t index = 0; index < values_.size(); ++index) {
-    if (!withholds_all_ && chosen_.version_of(index) == 0) continue;
-    values_[index] = {};
-    untagged_[index] = false;
+  for (uint32_t index = 0; index < size(); ++index) {
+    rows_.set_began(index, settled_ + 1);
+    if (withholds_all_ || chosen_.version_of(index) > 0) rows_.put(index, {});
   }
   restored_at_ = settled_;
   early_.clear();
@@ -388,73 +344,8 @@ void Table::write_off(Epoch through, bool withholds_all) {
   forget_settled_refusals();
 }
 
-Bytes Table::snapshot() const {
-  TENURE_CHECK(tenures_began_.size() == values_.size() && untagged_.size() == values_.size());
-  Snapshot snapshot{settled_, is_decision_, values_, {}, last_loss_};
-  for (const auto& [epoch, values] : early_) {
-    Early& early = snapshot.earlies.emplace_back(Early{epoch});
-    for (const auto& [index, value] : values) early.values.push_back({index, value});
-  }
-  auto& moves = planted(Bug::kForgetFailovers) ? snapshot.earlies : snapshot.failovers.moves;
-  moves.insert(moves.end(), failovers_.begin(), failovers_.end());
-  for (ServerId id; id.value < incarnations_.size(); ++id) {
-    const uint32_t incarnation = incarnations_[id.value];
-    if (incarnation != 0) snapshot.failovers.incarnations.push_back({id, incarnation});
-  }
-  snapshot.tenures_began = tenures_began_;
-  for (uint32_t index = 0; index < untagged_.size(); ++index) {
-    if (untagged_[index]) snapshot.untagged.push_back(index);
-  }
-  if (!planted(Bug::kForgetSets)) snapshot.chosen = chosen_;
-  snapshot.doubt_ended = doubt_ended_;
-  snapshot.withholds_all = withholds_all_;
-  snapshot.old_map_version = old_map_version_;
-  snapshot.roster = roster_;
-  snapshot.refusals = refusals();
-  return encode(snapshot);
-}
-
-bool Table::restore(ByteView bytes) {
-  if (auto snapshot = decode<Snapshot>(bytes)) return restore(*std::move(snapshot));
-  *this = Table(first_shards_);
-  return bytes.empty();
-}
-
-bool Table::restore(Snapshot snapshot) {
-  const uint32_t shards = first_shards_;
-  *this = Table(0);
-  first_shards_ = shards;
-  restored_at_ = settled_ = snapshot.settled;
-  is_decision_ = snapshot.is_decision;
-  values_ = std::move(snapshot.values);
-  last_loss_ = snapshot.last_loss;
-  if (values_.size() < shards || !fits(snapshot.earlies) || !fits(snapshot.failovers) ||
-      !are_shards(snapshot.untagged) || !fits(snapshot.refusals.proposals) ||
-      !snapshot.roster.is_sound()) {
-    *this = Table(shards);
-    return false;
-  }
-  tenures_began_ = std::move(snapshot.tenures_began);
-  chosen_ = std::move(snapshot.chosen);
-  for (uint32_t index = 0; index < snapshot.old_sets.size(); ++index) {
-    const auto& [version, servers] = snapshot.old_sets[index];
-    if (version > 0) chosen_.put_set(index, version, servers);
-  }
-  doubt_ended_ = std::move(snapshot.doubt_ended);
-  withholds_all_ = snapshot.withholds_all;
-  grow(values_.size());
-  for (const uint32_t index : snapshot.untagged) untagged_[index] = true;
-  decide_early(snapshot.earlies);
-  fail_over(snapshot.failovers);
-  old_map_version_ = snapshot.old_map_version;
-  roster_ = std::move(snapshot.roster);
-  refuse(snapshot.refusals);
-  TENURE_CHECK(tenures_began_.size() == values_.size() && untagged_.size() == values_.size());
-  return true;
-}
-
 bool Table::are_shards(std::span<const uint32_t> indexes) const {
-  return std::ranges::all_of(indexes, [&](uint32_t index) { return index < values_.size(); });
+  return std::ranges::all_of(indexes, [&](uint32_t index) { return index < size(); });
 }
 
 bool Table::fits(const Failovers& failovers) const {
@@ -467,7 +358,7 @@ bool Table::fits(const Failovers& failovers) const {
 
 bool Table::fits(Epoch epoch, std::span<const Assignment> assignments) const {
   return epoch > settled_ && std::ranges::all_of(assignments, [&](const Assignment& assignment) {
-           return assignment.index < values_.size();
+           return assignment.index < size() && Rows::can_hold(assignment.value);
          });
 }
 

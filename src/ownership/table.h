@@ -8,138 +8,12 @@
 #include <span>
 #include <vector>
 
-#include "ownership/candidate_set.h"
-#include "ownership/candidate_store.h"
-#include "ownership/old_records.h"
-#include "ownership/roster.h"
-#include "ownership/value.h"
+#include "ownership/moves.h"
+#include "ownership/records.h"
+#include "ownership/rows.h"
+#include "ownership/snapshot.h"
 
 namespace tenure::ownership {
-
-// From now on, whatever this server holds was given to this run of it.
-struct ServerIncarnation {
-  ServerId server;
-  uint32_t incarnation = 0;
-  friend bool operator==(ServerIncarnation, ServerIncarnation) = default;
-  TENURE_FIELDS(server, incarnation)
-};
-
-// Settles every epoch up to this one. Those before it are unchanged, but for values decided early.
-struct Seal {
-  static constexpr size_t kFirstFields = 2;
-
-  Epoch epoch;
-  std::vector<Assignment> changes;
-  std::vector<ServerIncarnation> incarnations;
-  // The shards whose values in this epoch are a client's, though no tag shows it.
-  std::vector<uint32_t> untagged;
-  // Servers whose storage has a new run, rising. What they hold in this epoch is given them anew.
-  std::vector<ServerId> new_runs;
-  TENURE_FIELDS(epoch, changes, incarnations, untagged, new_runs)
-};
-
-// Values decided ahead of their epoch's seal: at once, or by a leader that is too late for one.
-struct Early {
-  Epoch epoch;
-  std::vector<Assignment> values;
-  TENURE_FIELDS(epoch, values)
-};
-
-// A group's checkpoint must fit in one write.
-inline constexpr uint32_t kMaxShardsPerGroup = 1 << 20;
-
-// The group has this many shards from now on. The new ones had no primary in any earlier epoch.
-struct Growth {
-  uint32_t shards = 0;
-  TENURE_FIELDS(shards)
-};
-
-// Values that are in force from now on, ahead of their epochs' seals. This record decides them,
-// unless they were decided at once. Within an epoch the indexes rise.
-struct Failovers {
-  std::vector<Early> moves;
-  std::vector<ServerIncarnation> incarnations;
-  TENURE_FIELDS(moves, incarnations)
-};
-
-// Operators' lists, by index. A list for a shard that has yet to be added waits for it.
-struct NewLists {
-  uint64_t ticket = 0;  // A version of the pod map, which puts changes of lists in order.
-  Lists lists;
-  TENURE_FIELDS(ticket, lists)
-
-  bool is_sound() const { return ticket > 0 && lists.is_sound(kMaxShardsPerGroup, kMaxServers); }
-};
-
-// These servers are leaving, and every shard can do without them. So that this stays true until
-// the next roster, no set may come to rely on them.
-struct Retirement {
-  std::vector<ServerId> servers;
-  TENURE_FIELDS(servers)
-};
-
-// The server leaves every set for which Table::would_evict() holds.
-struct Eviction {
-  ServerId server;
-  TENURE_FIELDS(server)
-};
-
-// From now on no proposal of these values wins.
-struct Refusals {
-  std::vector<Early> proposals;
-  TENURE_FIELDS(proposals)
-};
-
-// An operator's word that the last loss took no change of these shards' candidates.
-struct EndedDoubts {
-  std::vector<uint32_t> indexes;
-  TENURE_FIELDS(indexes)
-};
-
-// What one record of a group's log says.
-using Change =
-    std::variant<Seal, std::vector<Early>, Growth, Failovers, std::vector<NewSet>, OldMapRecord,
-                 Refusals, EndedDoubts, Roster, NewLists, Retirement, Eviction>;
-
-// A shard whose value differs from that of the epoch before.
-struct Move {
-  uint32_t index = 0;
-  Value from;
-  Value to;
-};
-
-// Epochs that a recovery has written off: those after the first, through the second.
-struct Loss {
-  Epoch known_through;
-  Epoch lost_through;
-  TENURE_FIELDS(known_through, lost_through)
-};
-
-// What a checkpoint holds.
-struct Snapshot {
-  static constexpr size_t kFirstFields = 5;
-
-  Epoch settled;
-  bool is_decision = false;
-  std::vector<Value> values;
-  std::vector<Early> earlies;
-  std::optional<Loss> last_loss;
-  Failovers failovers;  // Those that have not settled, in order, and every incarnation on record.
-  std::vector<Epoch> tenures_began;    // By index.
-  std::vector<uint32_t> untagged;      // As in a seal.
-  std::vector<CandidateSet> old_sets;  // By index. Only formats 1 and 2 have them here.
-  // By index: whether the doubt that the last loss left has ended. Empty until one has.
-  std::vector<uint8_t> doubt_ended;
-  uint64_t old_map_version = 0;  // Of the last OldMapRecord, until a roster has followed.
-  Refusals refusals;             // For epochs that have not settled.
-  std::optional<OldMapRecord::Extract> old_extract;  // It is passed over.
-  bool withholds_all = false;  // Otherwise the last loss withholds only shards that have sets.
-  CandidateStore chosen;
-  Roster roster;
-  TENURE_FIELDS(settled, is_decision, values, earlies, last_loss, failovers, tenures_began,
-                untagged, old_sets, doubt_ended, old_map_version, refusals, old_extract,
-                withholds_all, chosen, roster)
-};
 
 // The values of one group's shards: in its last settled epoch, in every epoch since the table was
 // restored, and ahead of their seals.
@@ -158,17 +32,19 @@ class Table {
   Epoch settled() const { return settled_; }
   // Whether values() is that epoch's decision. It is not before the first seal, or after a loss.
   bool is_decision() const { return is_decision_; }
-  std::span<const Value> values() const { return values_; }
+  uint32_t size() const { return rows_.size(); }
+  // Each shard's value in that epoch, by index.
+  const Rows& values() const { return rows_; }
 
   // Whether it has settled this epoch since it was restored. The next five need that.
   bool knows(Epoch epoch) const { return epoch > restored_at_ && epoch <= settled_; }
   Value value_in(Epoch epoch, uint32_t index) const;
   std::vector<Move> moves_in(Epoch epoch) const;
   bool has_moved_in(Epoch epoch, uint32_t index) const {
-    return undo_from(first_undo_after(epoch - 1), index) != value_in(epoch, index);
+    return moves_.value_in(epoch - 1, index, rows_) != value_in(epoch, index);
   }
   // What all such look-ups have cost so far. Each undoes every later move of its shard.
-  uint64_t moves_undone() const { return moves_undone_; }
+  uint64_t moves_undone() const { return moves_.undone(); }
   // The shards that were given anew to the primary that they had in the epoch before, rising.
   std::span<const uint32_t> renewals_in(Epoch epoch) const;
   // The first from this one on that has a move or a renewal, or has not settled.
@@ -191,7 +67,7 @@ class Table {
   // A shard's last failover, or else its value in the last settled epoch.
   InForce in_force(uint32_t index) const {
     const bool is_ahead = index < last_failover_.size() && last_failover_[index].epoch > settled_;
-    return is_ahead ? last_failover_[index] : InForce{settled_, values_[index]};
+    return is_ahead ? last_failover_[index] : InForce{settled_, rows_[index]};
   }
   std::vector<Value> values_in_force() const;
   // The highest in which any shard's value is in force.
@@ -200,9 +76,9 @@ class Table {
   bool is_new_incarnation(ServerId server, std::span<const uint32_t> incarnations) const;
 
   // The epoch in which the primary that is in force was given the shard, or given it anew.
-  Epoch tenure_began(uint32_t index) const { return tenures_began_[index]; }
+  Epoch tenure_began(uint32_t index) const { return rows_.began(index); }
   // Whether a client chose its value in the last settled epoch. Otherwise the pod did.
-  bool is_clients(uint32_t index) const { return values_[index].tag != 0 || untagged_[index]; }
+  bool is_clients(uint32_t index) const { return rows_.is_clients(index); }
   // Those that were decided at once, and have yet to settle, but for the one in force. Those that a
   // failover has passed over are among them, since their seals will still name their primaries.
   std::vector<Value> values_ahead(uint32_t index) const;
@@ -227,9 +103,8 @@ class Table {
   // doubt has ended. That goes for shards that are added meanwhile too: they may have existed.
   bool is_withheld(uint32_t index) const {
     return is_in_doubt(index) && (withholds_all_ || chosen_.version_of(index) > 0) &&
-           values_[index].primary == kNoPrimary &&
-           tenures_began_[index] <= last_loss_->lost_through + 1 &&
-           in_force(index).epoch == settled_;
+           rows_[index].primary == kNoPrimary &&
+           rows_.began(index) <= last_loss_->lost_through + 1 && in_force(index).epoch == settled_;
   }
 
   // The newest version of the pod map that the log has followed. It is the roster's, unless the log
@@ -263,17 +138,6 @@ class Table {
   bool restore(Snapshot snapshot);
 
  private:
-  // One shard's move, and the number of its move before.
-  struct Undo {
-    uint32_t index;
-    uint32_t previous;
-    Value from;
-  };
-  struct Start {
-    Epoch epoch;
-    uint32_t undo;
-  };
-
   using Refusal = std::tuple<Epoch, uint32_t, int32_t, uint32_t>;
 
   static Refusal refusal_of(Epoch epoch, Assignment proposal) {
@@ -284,8 +148,6 @@ class Table {
   void settle(const Seal& seal);
   void set(Epoch epoch, uint32_t index, Value value);
   void note_renewals(const Seal& seal);
-  uint32_t first_undo_after(Epoch epoch) const;
-  Value undo_from(uint32_t first, uint32_t index) const;
   void decide_early(const std::vector<Early>& earlies);
   void fail_over(const Failovers& failovers);
   void record(std::span<const ServerIncarnation> incarnations);
@@ -303,10 +165,8 @@ class Table {
   uint32_t first_shards_;
   Epoch settled_;
   bool is_decision_ = false;
-  std::vector<Value> values_;
+  Rows rows_;
   std::optional<Loss> last_loss_;
-  std::vector<Epoch> tenures_began_;
-  std::vector<bool> untagged_;
   CandidateStore chosen_;
   Roster roster_;
   std::vector<uint8_t> doubt_ended_;
@@ -320,10 +180,7 @@ class Table {
   std::vector<uint32_t> incarnations_;  // By server. 0: none.
 
   Epoch restored_at_;
-  std::vector<Undo> undo_{1};  // Number 0 stands for none.
-  std::vector<Start> starts_;  // Of each epoch that has moves.
-  std::vector<uint32_t> last_undo_;
-  mutable uint64_t moves_undone_ = 0;
+  Moves moves_;
   std::map<Epoch, std::vector<uint32_t>> renewals_;
 };
 

@@ -53,7 +53,8 @@ class Auditor {
 
   void visit_settled() {
     if (visitor_.settled && table_.is_decision())
-      visitor_.settled(table_.settled(), table_.values());
+      visitor_.settled(table_.settled(),
+                       std::vector(table_.values().begin(), table_.values().end()));
   }
 
   void visit_early(Epoch epoch, uint32_t index) {

@@ -183,7 +183,7 @@ Values settled_values(const ownership::Table& table, Epoch epoch, const Request&
   answer.values.resize(entries_of(request));
   ownership::Value* next = answer.values.data();
   // The usual case, in a loop so bare that its cache misses overlap.
-  if (const auto values = table.values();
+  if (const auto& values = table.values();
       epoch == table.settled() && is_within(request, values.size())) {
     for_each_index(request, [&](uint32_t index) { *next++ = values[index]; });
     return answer;

@@ -1,0 +1,99 @@
+// What the records of a group's log say.
+#pragma once
+
+#include <variant>
+#include <vector>
+
+#include "ownership/candidate_set.h"
+#include "ownership/old_records.h"
+#include "ownership/roster.h"
+#include "ownership/value.h"
+
+namespace tenure::ownership {
+
+// From now on, whatever this server holds was given to this run of it.
+struct ServerIncarnation {
+  ServerId server;
+  uint32_t incarnation = 0;
+  friend bool operator==(ServerIncarnation, ServerIncarnation) = default;
+  TENURE_FIELDS(server, incarnation)
+};
+
+// Settles every epoch up to this one. Those before it are unchanged, but for values decided early.
+struct Seal {
+  static constexpr size_t kFirstFields = 2;
+
+  Epoch epoch;
+  std::vector<Assignment> changes;
+  std::vector<ServerIncarnation> incarnations;
+  // The shards whose values in this epoch are a client's, though no tag shows it.
+  std::vector<uint32_t> untagged;
+  // Servers whose storage has a new run, rising. What they hold in this epoch is given them anew.
+  std::vector<ServerId> new_runs;
+  TENURE_FIELDS(epoch, changes, incarnations, untagged, new_runs)
+};
+
+// Values decided ahead of their epoch's seal: at once, or by a leader that is too late for one.
+struct Early {
+  Epoch epoch;
+  std::vector<Assignment> values;
+  TENURE_FIELDS(epoch, values)
+};
+
+// A group's checkpoint must fit in one write.
+inline constexpr uint32_t kMaxShardsPerGroup = 1 << 20;
+
+// The group has this many shards from now on. The new ones had no primary in any earlier epoch.
+struct Growth {
+  uint32_t shards = 0;
+  TENURE_FIELDS(shards)
+};
+
+// Values that are in force from now on, ahead of their epochs' seals. This record decides them,
+// unless they were decided at once. Within an epoch the indexes rise.
+struct Failovers {
+  std::vector<Early> moves;
+  std::vector<ServerIncarnation> incarnations;
+  TENURE_FIELDS(moves, incarnations)
+};
+
+// Operators' lists, by index. A list for a shard that has yet to be added waits for it.
+struct NewLists {
+  uint64_t ticket = 0;  // A version of the pod map, which puts changes of lists in order.
+  Lists lists;
+  TENURE_FIELDS(ticket, lists)
+
+  bool is_sound() const { return ticket > 0 && lists.is_sound(kMaxShardsPerGroup, kMaxServers); }
+};
+
+// These servers are leaving, and every shard can do without them. So that this stays true until
+// the next roster, no set may come to rely on them.
+struct Retirement {
+  std::vector<ServerId> servers;
+  TENURE_FIELDS(servers)
+};
+
+// The server leaves every set for which Table::would_evict() holds.
+struct Eviction {
+  ServerId server;
+  TENURE_FIELDS(server)
+};
+
+// From now on no proposal of these values wins.
+struct Refusals {
+  std::vector<Early> proposals;
+  TENURE_FIELDS(proposals)
+};
+
+// An operator's word that the last loss took no change of these shards' candidates.
+struct EndedDoubts {
+  std::vector<uint32_t> indexes;
+  TENURE_FIELDS(indexes)
+};
+
+// What one record of a group's log says.
+using Change =
+    std::variant<Seal, std::vector<Early>, Growth, Failovers, std::vector<NewSet>, OldMapRecord,
+                 Refusals, EndedDoubts, Roster, NewLists, Retirement, Eviction>;
+
+}  // namespace tenure::ownership

@@ -1,0 +1,105 @@
+#pragma once
+
+#include <iterator>
+#include <span>
+#include <vector>
+
+#include "ownership/value.h"
+
+namespace tenure::ownership {
+
+// One row for each of a group's shards, kept as columns: its settled value, the epoch in which its
+// tenure began, and whether a client chose that value without a tag. As a range, it is the values.
+//
+// held_by() always agrees with the column of primaries.
+class Rows {
+ public:
+  class Iterator;
+  using value_type = Value;
+  using const_iterator = Iterator;
+
+  // This stands for kNoPrimary in the column of primaries.
+  static constexpr uint16_t kNone = 0xffff;
+
+  static bool can_hold(Value value) {
+    return value.primary >= kNoPrimary && value.primary < static_cast<int32_t>(kMaxServers);
+  }
+
+  uint32_t size() const { return primaries_.size(); }
+  // The new rows have no primary.
+  void grow(uint32_t size);
+
+  Value operator[](uint32_t index) const {
+    return {static_cast<int16_t>(primaries_[index]), tags_[index]};
+  }
+  Iterator begin() const;
+  Iterator end() const;
+  std::span<const uint16_t> primaries() const { return primaries_; }
+  std::span<const uint32_t> tags() const { return tags_; }
+  // How many rows have this primary, which may be kNoPrimary.
+  uint32_t held_by(int32_t primary) const {
+    const auto slot = static_cast<size_t>(primary) + 1;
+    return slot < held_.size() ? held_[slot] : 0;
+  }
+  // The row is no longer untagged.
+  void put(uint32_t index, Value value) {
+    const auto slot = static_cast<size_t>(value.primary) + 1;
+    if (slot >= held_.size()) held_.resize(slot + 1);
+    ++held_[slot];
+    --held_[static_cast<uint16_t>(primaries_[index] + 1)];
+    primaries_[index] = static_cast<uint16_t>(value.primary);
+    tags_[index] = value.tag;
+    untagged_[index] = false;
+  }
+
+  Epoch began(uint32_t index) const {
+    return Epoch(began_[index] | (began_high_.empty() ? 0 : uint64_t{began_high_[index]} << 32));
+  }
+  void set_began(uint32_t index, Epoch epoch) {
+    began_[index] = static_cast<uint32_t>(epoch.value);
+    if (epoch.value >> 32 == 0 && began_high_.empty()) return;
+    began_high_.resize(size());
+    began_high_[index] = epoch.value >> 32;
+  }
+
+  bool is_untagged(uint32_t index) const { return untagged_[index]; }
+  void set_untagged(uint32_t index, bool is) { untagged_[index] = is; }
+  bool is_clients(uint32_t index) const { return tags_[index] != 0 || untagged_[index]; }
+
+ private:
+  std::vector<uint16_t> primaries_;
+  std::vector<uint32_t> tags_;
+  std::vector<uint32_t> began_;
+  std::vector<uint32_t> began_high_;  // Empty until an epoch needs more than 32 bits.
+  std::vector<bool> untagged_;
+  std::vector<uint32_t> held_{0};  // By primary + 1.
+};
+
+class Rows::Iterator {
+ public:
+  using iterator_category = std::forward_iterator_tag;
+  using value_type = Value;
+  using difference_type = std::ptrdiff_t;
+  using pointer = void;
+  using reference = Value;
+
+  Iterator() = default;
+  Iterator(const Rows& rows, uint32_t index) : rows_(&rows), index_(index) {}
+
+  Value operator*() const { return (*rows_)[index_]; }
+  Iterator& operator++() {
+    ++index_;
+    return *this;
+  }
+  Iterator operator++(int) { return {*rows_, index_++}; }
+  friend bool operator==(Iterator, Iterator) = default;
+
+ private:
+  const Rows* rows_ = nullptr;
+  uint32_t index_ = 0;
+};
+
+inline Rows::Iterator Rows::begin() const { return {*this, 0}; }
+inline Rows::Iterator Rows::end() const { return {*this, size()}; }
+
+}  // namespace tenure::ownership

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "ownership/candidate_store.h"
+#include "ownership/records.h"
+
+namespace tenure::ownership {
+
+// Epochs that a recovery has written off: those after the first, through the second.
+struct Loss {
+  Epoch known_through;
+  Epoch lost_through;
+  TENURE_FIELDS(known_through, lost_through)
+};
+
+// What a checkpoint holds.
+struct Snapshot {
+  static constexpr size_t kFirstFields = 5;
+
+  Epoch settled;
+  bool is_decision = false;
+  std::vector<Value> values;
+  std::vector<Early> earlies;
+  std::optional<Loss> last_loss;
+  Failovers failovers;  // Those that have not settled, in order, and every incarnation on record.
+  std::vector<Epoch> tenures_began;    // By index.
+  std::vector<uint32_t> untagged;      // As in a seal.
+  std::vector<CandidateSet> old_sets;  // By index. Only formats 1 and 2 have them here.
+  // By index: whether the doubt that the last loss left has ended. Empty until one has.
+  std::vector<uint8_t> doubt_ended;
+  uint64_t old_map_version = 0;  // Of the last OldMapRecord, until a roster has followed.
+  Refusals refusals;             // For epochs that have not settled.
+  std::optional<OldMapRecord::Extract> old_extract;  // It is passed over.
+  bool withholds_all = false;  // Otherwise the last loss withholds only shards that have sets.
+  CandidateStore chosen;
+  Roster roster;
+  TENURE_FIELDS(settled, is_decision, values, earlies, last_loss, failovers, tenures_began,
+                untagged, old_sets, doubt_ended, old_map_version, refusals, old_extract,
+                withholds_all, chosen, roster)
+};
+
+}  // namespace tenure::ownership
