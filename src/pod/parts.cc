@@ -70,7 +70,6 @@ void Node::Parts::deliver(const Path& from, Item item) {
                         [&](RelayedOpDone& done) { relays.take(std::move(done)); },
                         [&](CallForHelp& call) { rescue.take(std::move(call)); },
                         [&](MapStatus& seen) { reconciler.stand_in().take(std::move(seen)); },
-                        [&](Proposer& proposer) { proposers.take(from.to, proposer); },
                         [&](MapNews& news) { map_cache.take(from, news); }, [](Forwarded&) {}},
              item);
 }
@@ -146,7 +145,6 @@ void Node::Parts::beat() {
   clear_stale_routes();
   rescue.beat(home.leads_any_group());
   router.beat();
-  proposers.beat(home.leads_cell());
   splitter.beat();
   shared_status.beat();
   relays.beat();
@@ -217,7 +215,6 @@ Instant Node::Parts::advance() {
   for_each_cell_state([&](CellState& cell_state) { due = std::min(due, advance(cell_state)); });
   due = std::min({due, watches.deliver(), fanout_cache.advance(), subscriptions.advance()});
   due = std::min(due, router.advance());
-  proposers.advance();
   return std::min({due, spread_news(spreads_news), prober.advance(), daemons.due()});
 }
 

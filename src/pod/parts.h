@@ -72,11 +72,10 @@ struct Node::Parts {
   Ring ring{layout, membership, prober, context.home};
   Gossip gossip{context, membership, routes, network, prober, ring};
   Relays relays{context, routes, memories, batcher, ring};
-  Proposers proposers{context, membership, routes, ring, batcher};
 
   std::map<GroupId, consensus::Waits> waits;
-  const LeaderServices services{membership, daemons, routes,    eligibility, admission, memories,
-                                batcher,    relays,  proposers, observer,    waits,     watermarks};
+  const LeaderServices services{membership, daemons, routes,   eligibility, admission, memories,
+                                batcher,    relays,  observer, waits,       watermarks};
   CellState home{context, services, prober, context.home};
   Rescue rescue{context, membership, routes, prober, [this](CellId cell) {
                   return std::make_unique<CellState>(context, services, prober, cell);

@@ -37,13 +37,12 @@ TEST(Beat, FitsItsSlotAtItsLongest) {
                               Fitness::kUnfit,
                               true,
                               {.runs = 10'000}},
-                     .skew = Duration::min(),
+                     .skew = -std::chrono::milliseconds(kCentury),
                      .rounds = std::vector(kMaxGroupsPerCell, kCentury),
                      .mail_written = uint64_t{1} << 41,
                      .map_version = kCentury,
                      .program_version = "0.3.0+a8c9316",
-                     .holdups = {true, UINT32_MAX},
-                     .proposers_told = UINT32_MAX};
+                     .holdups = {true, UINT32_MAX}};
   const Bytes slot = make_slot_that_fits(longest, kOwnPod);
   EXPECT_LE(slot.size(), memory::kBoardSlotBytes);
   const auto beat = parse_slot(slot, kOwnPod);

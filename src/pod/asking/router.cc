@@ -8,22 +8,12 @@ namespace {
 constexpr size_t kMostOpenToHelp = 1 << 15;
 // They last as long as their groups have no leader, and must leave room for calls.
 constexpr size_t kMostOpenToHelpOrphans = kMostOpenToHelp / 2;
-// An answer that is later than this share of an epoch leaves time enough to go round a cut.
-constexpr int kLateInEpoch = 4;
 // In bytes that are sent. A new leader is not handed all that was open at the last in one step.
 constexpr size_t kMostReviewInStep = 1 << 19;
 constexpr size_t kEffortOfLook = 16;
 // Room for a proposal for every shard. A small request counts for more than its bytes.
 constexpr size_t kMostBytesOfOrphans = 4 << 20;
 constexpr size_t kLeastBytesOfOrphan = 1 << 10;
-// After the last request that needed it.
-constexpr int kTimeoutsOfVisit = 64;
-// Enough to attach, and to find where the members beat.
-constexpr int kTimeoutsToReachBoard = 3;
-// Enough for another to find that its connections fail, and then to get there.
-constexpr int kTimeoutsOfGivingWay = 8;
-// Between two such times, or an heir that flaps would keep its stand-in away for ever.
-constexpr int kTimeoutsOfStay = 16;
 
 }  // namespace
 
@@ -81,10 +71,7 @@ void Router::on_referral(const Path& from, const Referral& referral) {
   const auto [entry, is_new] = open_.try_emplace(id);
   Open& open = entry->second;
   if (is_new) open = open_for(std::move(*query), not_before, {});
-  open.is_to_visit |= referral.is_to_visit;
-  // One that has come back is still answered to whoever asked, and ends when that one stops.
-  if (is_new || referral.earlier < open.referrals) {
-    open.referrals = std::min(referral.earlier, UINT32_MAX - 1) + 1;
+  if (is_new || open.referrer) {
     open.referrer = from;
     open.is_orphan = referral.is_orphan;
     open.ends_at = not_before + context_.tuning.patience;
@@ -138,13 +125,24 @@ Router::Open Router::open_for(Query query, Instant not_before, OnReply on_reply)
 
 void Router::on_response(const Path& from, Response response) {
   if (!from.via) connections_.on_response(from.to);
-  // The callback may withdraw requests, this one too.
-  auto node = open_.extract(response.id);
-  if (!node) return;
-  const Open& open = node.mapped();
-  // It has a leader, though perhaps none that can be heard from here.
-  if (open.needs_leader) absences_[open.group->value].since = kNever;
-  if (!open.on_reply(response.reply)) open_.insert(std::move(node));
+  const auto entry = open_.find(response.id);
+  if (entry == open_.end()) return;
+  // The group has a leader, though perhaps none that can be heard from here.
+  if (entry->second.needs_leader) absences_[entry->second.group->value].since = kNever;
+  answer(response.id, std::move(response.reply));
+}
+
+// The callback may withdraw requests, this one too.
+void Router::answer(QueryId id, Reply reply) {
+  auto node = open_.extract(id);
+  if (node && !node.mapped().on_reply(reply)) open_.insert(std::move(node));
+}
+
+// A failed connection is checked again within a timeout, so a way that has healed shows by then.
+// Watches and orphans have no caller who could go elsewhere with the answer.
+bool Router::is_undeliverable(const Open& open) const {
+  return open.needs_leader && !open.is_watch && !open.is_orphan &&
+         open.hopeless_since < context_.now() - context_.pace.timeout;
 }
 
 // A verdict alone opens no new way to a leader. In a mass fault they come by the dozen, just when
@@ -154,20 +152,26 @@ Instant Router::advance() {
   is_review_due_ |= std::exchange(news_seen_, news) != news;
   if (!review_from_ && !std::exchange(is_review_due_, false)) return kNever;
   auto next = open_.lower_bound(std::exchange(review_from_, std::nullopt).value_or(QueryId()));
+  std::vector<QueryId> undeliverable;
   while (next != open_.end() && effort_in_step_ < kMostReviewInStep) {
     effort_in_step_ += kEffortOfLook;
     if (next->second.ends_at < context_.now()) {
       next = open_.erase(next);
-    } else if (Open& open = next++->second; send_if_due(open)) {
+    } else if (auto& [id, open] = *next++; send_if_due(open)) {
       effort_in_step_ += open.item.size();
+    } else if (is_undeliverable(open)) {
+      undeliverable.push_back(id);
     }
   }
   if (next != open_.end()) review_from_ = next->first;
+  for (const QueryId id : undeliverable) answer(id, Unavailable{});
   return review_from_ || is_review_due_ ? context_.now() : kNever;
 }
 
 bool Router::send_if_due(Open& open) {
   const std::optional<Route> route = route_for(open);
+  open.hopeless_since =
+      route && route->is_hopeless ? std::min(open.hopeless_since, context_.now()) : kNever;
   if (!route || (route == open.route && context_.now() < open.again_at)) return false;
   const Tuning& tuning = context_.tuning;
   open.wait = route == open.route ? std::min(open.wait * 2, tuning.patience / 2) : open.first_wait;
@@ -184,11 +188,7 @@ bool Router::send_if_due(Open& open) {
     return true;
   }
   const Duration not_within = std::max(open.not_before, context_.now()) - context_.now();
-  const Referral referral{.query = open.item,
-                          .not_within = not_within,
-                          .earlier = open.referrals,
-                          .is_to_visit = route->asks_to_visit,
-                          .is_orphan = open.is_orphan};
+  const Referral referral{open.item, not_within, open.is_orphan};
   batcher_.send(route->path, encode(Item(referral)));
   return true;
 }
@@ -196,8 +196,7 @@ bool Router::send_if_due(Open& open) {
 Instant Router::late_after(Instant not_before) const {
   const Instant now = context_.now();
   const Duration epoch = context_.layout.shape().epoch;
-  return std::clamp(not_before, now, now + epoch) +
-         std::clamp(epoch / kLateInEpoch, context_.pace.suspicion, context_.pace.timeout);
+  return std::clamp(not_before, now, now + epoch) + context_.pace.late_answer(epoch);
 }
 
 std::optional<Router::Route> Router::route_for(const Open& open) {
@@ -224,123 +223,53 @@ std::optional<Router::Route> Router::route_for(const Open& open) {
   return prober_.ignores(*proxy) ? Route{path_to(*proxy)} : route_by_connection(open, *proxy, {});
 }
 
-// Where no connection leads into a cell, somebody has to go to its board.
+// Where no connection leads into a cell, its proxy has to go to its board.
 Router::Route Router::route_by_connection(const Open& open, ServerId process, Ballot ballot) {
   const CellId cell = context_.layout.cell_of(process);
-  const std::optional<Path> path = connection_to(process);
-  const Route own{path.value_or(Path{process}), ballot};
-  if (cell == context_.home || !connections_.fails(process)) {
-    // Should that connection fail, the next to be tried has been checked by then.
-    if (open.referrer && context_.now() >= open.late_at) connection_between(cell, context_.home);
-    return own;
+  if (const std::optional<Path> path = connection_to(process)) {
+    if (path->via == context_.self && visits_.contains(cell)) visit(cell);
+    // Whoever has referred a request has tried the cell's other processes already.
+    if (!open.referrer || !path->via || path->via == context_.self) return {*path, ballot};
   }
-  const bool is_asked = open.referrer || open.is_to_visit;
-  if (batcher_.can_mail_to(cell)) {
-    if (is_asked || (visits_.contains(cell) && leads_own_cell())) visit(cell);
-    return own;
+  const std::optional<ServerId> proxy = cell == context_.home ? std::nullopt : proxy_of(cell);
+  if (proxy == context_.self) {
+    const bool may_board = visit(cell);
+    const std::optional<Path> path = connection_to(process);
+    if (path || may_board) return {path.value_or(Path{process}), ballot};
+  } else if (proxy && !open.referrer) {
+    connections_.check(*proxy);
+    if (const auto path = connection_to(*proxy)) return {*path, ballot, /*refers=*/true};
   }
-  // Whoever has referred it has tried the cell's other processes already.
-  if (path && !is_asked) return own;
-  if (const auto visitor = open.is_to_visit ? std::nullopt : path_to_visitor_of(cell, is_asked))
-    return {*visitor, ballot, /*refers=*/true};
-  if (visit(cell)) return own;
-  std::optional<Path> stand_in = connection_between(context_.home, cell);
-  if (!stand_in) stand_in = path_to_neighbour(Side::kAfter, cell);
-  if (!stand_in) stand_in = path_to_own_visitor();
-  if (!stand_in) stand_in = open.referrer;
-  return stand_in ? Route{*stand_in, ballot, /*refers=*/true, /*asks_to_visit=*/true} : own;
+  return {.path = {process}, .ballot = ballot, .is_hopeless = true};
 }
 
-// Each step brings a request nearer to the cell's successor on the ring. A leader that can connect
-// to none that is nearer mails it to the one before, on whose board the spare place is its own.
-std::optional<Path> Router::path_to_visitor_of(CellId cell, bool is_referred) {
-  if (const auto path = connection_between(cell, context_.home)) return path;
-  const auto own_leader = ring_.leader_of(context_.home);
-  if (!is_referred && own_leader && own_leader != context_.self) return path_to(*own_leader);
-  return path_to_neighbour(Side::kBefore, cell);
-}
-
-std::optional<Path> Router::path_to_neighbour(Side side, CellId short_of) {
-  const uint32_t cells = context_.layout.cells();
-  const uint32_t step = side == Side::kAfter ? 1 : cells - 1;
-  const auto beyond = [&](CellId cell) { return CellId((cell.value + step) % cells); };
-  for (CellId cell = beyond(context_.home); cell != short_of; cell = beyond(cell)) {
-    const auto leader = ring_.leader_of(cell);
-    if (!leader) continue;
-    connections_.check(*leader);
-    if (!connections_.fails(*leader)) return Path{*leader};
-    if (!visit(cell)) break;
-    return batcher_.can_mail_to(cell) ? Path{*leader, context_.self} : Path{*leader};
-  }
-  return std::nullopt;
-}
-
-// The next leader is asked to come to this cell's board, by a request that it can only mail here.
-// That fits in a datagram, which needs no connection.
-std::optional<Path> Router::path_to_own_visitor() {
-  const auto next = ring_.proxy_for(CellId((context_.home.value + 1) % context_.layout.cells()));
-  if (next && next != context_.self && context_.now() >= invite_at_) {
-    invite_at_ = context_.now() + context_.pace.timeout;
-    const Query query{.id = invitation_id_, .request = CellStatusRequest{context_.home}};
-    batcher_.signal(*next, encode(Item(Referral{.query = encode(Item(query))})));
-  }
-  const auto visitor = batcher_.mail(context_.home).visitor();
-  return visitor ? std::optional(Path{*visitor, visitor}) : std::nullopt;
-}
-
-// If none nearby does, the fault may be here.
-std::optional<Path> Router::connection_between(CellId after, CellId before) {
-  for (uint32_t distance = 1; distance <= Ring::kFanOut; ++distance) {
-    const CellId next((after.value + distance) % context_.layout.cells());
-    if (next == before) break;
-    const auto leader = ring_.leader_of(next);
-    if (!leader) continue;
-    connections_.check(*leader);
-    if (!connections_.fails(*leader)) return Path{*leader};
-  }
-  return std::nullopt;
+std::optional<ServerId> Router::proxy_of(CellId cell) const {
+  return ring_.proxy_for(CellId((cell.value + 1) % context_.layout.cells()));
 }
 
 bool Router::visit(CellId cell) {
   const Instant now = context_.now();
   Visit& visit = visits_.try_emplace(cell, Visit{.off_board_since = now}).first->second;
-  visit.until = now + context_.pace.timeout * kTimeoutsOfVisit;
-  return now < visit.off_board_since + context_.pace.timeout * kTimeoutsToReachBoard;
-}
-
-Router::Heir Router::heir_to(CellId cell) {
-  const auto after = [&](CellId id) { return CellId((id.value + 1) % context_.layout.cells()); };
-  for (CellId next = after(cell); next != context_.home; next = after(next)) {
-    const auto leader = ring_.leader_of(next);
-    if (!leader) continue;
-    connections_.check(*leader);
-    return {leader, membership_.incarnation_of(*leader), connections_.fails(*leader)};
-  }
-  return {};
+  visit.until = now + context_.pace.detour();
+  return now < visit.off_board_since + context_.pace.boarding();
 }
 
 void Router::beat() {
   const Instant now = context_.now();
   is_review_due_ = true;
   for (auto& [cell, visit] : visits_) {
-    // Also at first: the heir may have failed only because its forerunner still had the place.
-    const Heir before = std::exchange(visit.heir, heir_to(cell));
-    visit.is_heirs_turn |= visit.heir.has_new_chance_since(before);
-    const bool has_stayed = visit.gives_way_until < now - context_.pace.timeout * kTimeoutsOfStay;
-    if (has_stayed && std::exchange(visit.is_heirs_turn, false))
-      visit.until = visit.gives_way_until = now + context_.pace.timeout * kTimeoutsOfGivingWay;
-    if (batcher_.can_mail_to(cell) || now < visit.gives_way_until) visit.off_board_since = now;
-    // The next leader will need the place.
-    if (!leads_own_cell()) visit.until = std::min(visit.until, now + context_.tuning.patience);
+    if (batcher_.can_mail_to(cell)) visit.off_board_since = now;
   }
-  std::erase_if(visits_, [&](const auto& entry) { return entry.second.until < now; });
+  // A process that is no longer the proxy leaves at once, since the next one needs the place.
+  std::erase_if(visits_, [&](const auto& entry) {
+    return entry.second.until < now || proxy_of(entry.first) != context_.self;
+  });
 }
 
 std::vector<CellId> Router::cells_to_visit() const {
   std::vector<CellId> cells;
-  for (const auto& [cell, visit] : visits_) {
-    if (context_.now() >= visit.gives_way_until) cells.push_back(cell);
-  }
+  cells.reserve(visits_.size());
+  for (const auto& [cell, visit] : visits_) cells.push_back(cell);
   return cells;
 }
 

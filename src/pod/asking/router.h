@@ -13,10 +13,10 @@ namespace tenure::pod {
 //
 // When an answer is late the leader is probed. If it lives and yet ignores that, or takes no
 // connection, the request goes by mail: from this process if it is on the leader's board, or else
-// from one there that answers. If none does, it is referred to the leader of the next cell, which
-// visits that board. A board has one place to spare, so no other goes there unless that one fails,
-// and a stand-in gives way whenever that one may have become able. A cell that gets on no board
-// asks the next leader to come to its own.
+// from one there that answers. If none does, it is referred to the cell's proxy: the leader of the
+// next cell, which takes the board's one spare place. A request is referred once at most. Where
+// mail and the proxy both fail, a call's request is answered Unavailable, and its client goes to a
+// nearer server.
 class Router {
  public:
   // Returns false to have the request asked again later.
@@ -38,7 +38,7 @@ class Router {
 
   void on_response(const Path& from, Response response);
   void on_referral(const Path& from, const Referral& referral);
-  // Those on whose boards this process is to be, since only mail gets there.
+  // The cells whose proxy this process is, and on whose boards it has to be to send them mail.
   std::vector<CellId> cells_to_visit() const;
   void beat();
   void begin_step() { effort_in_step_ = 0; }
@@ -50,7 +50,7 @@ class Router {
     Path path;
     Ballot ballot;
     bool refers = false;
-    bool asks_to_visit = false;
+    bool is_hopeless = false;  // Every way has failed. This one is tried in case it heals.
     friend bool operator==(const Route&, const Route&) = default;
   };
   struct Open {
@@ -66,32 +66,16 @@ class Router {
     Duration wait{};
     Instant late_at = kNever;
     Instant again_at = kNever;
+    Instant hopeless_since = kNever;
     Instant ends_at = kNever;  // Only another process's request ends by itself.
-    // Of such a request: how often it has been referred, and who did so last.
-    uint32_t referrals = 0;
+    // Who has referred such a request.
     std::optional<Path> referrer;
-    bool is_to_visit = false;  // As in Referral.
     bool is_orphan = false;
-  };
-  // Whose the spare place on a board is, if not this cell's.
-  struct Heir {
-    std::optional<ServerId> leader;
-    uint32_t incarnation = 0;
-    bool is_cut_off = false;  // It takes no connection from here.
-
-    bool has_new_chance_since(const Heir& before) const {
-      return leader && (leader != before.leader || incarnation != before.incarnation ||
-                        (before.is_cut_off && !is_cut_off));
-    }
   };
   struct Visit {
     Instant until;
     Instant off_board_since;
-    Heir heir;
-    bool is_heirs_turn = false;  // It has had a new chance, and the place has not been left since.
-    Instant gives_way_until = kLongAgo;
   };
-  enum class Side { kBefore, kAfter };
   struct Absence {
     Instant since = kNever;
     Instant checked = kLongAgo;
@@ -104,18 +88,12 @@ class Router {
   Path path_to(ServerId process);
   std::optional<Path> connection_to(ServerId process);
   Route route_by_connection(const Open& open, ServerId process, Ballot ballot);
-  // Empty if this process is to go there itself.
-  std::optional<Path> path_to_visitor_of(CellId cell, bool is_referred);
-  // To the nearest leader on that side of this cell, by mail if need be.
-  std::optional<Path> path_to_neighbour(Side side, CellId short_of);
-  // By mail on this cell's own board. Empty until a visitor has come.
-  std::optional<Path> path_to_own_visitor();
-  // The first of the leaders after one cell and before another that takes a connection.
-  std::optional<Path> connection_between(CellId after, CellId before);
+  // Also of a cell that answers probes.
+  std::optional<ServerId> proxy_of(CellId cell) const;
   // Goes to that board, or stays there. False once it has had time to get there, and has not.
   bool visit(CellId cell);
-  Heir heir_to(CellId cell);
-  bool leads_own_cell() const { return ring_.leader_of(context_.home) == context_.self; }
+  bool is_undeliverable(const Open& open) const;
+  void answer(QueryId id, Reply reply);
   // Returns whether it did.
   bool send_if_due(Open& open);
 
@@ -127,8 +105,6 @@ class Router {
   Ring& ring_;
   ConnectionChecks connections_{context_, batcher_};
   QueryId last_id_;
-  const QueryId invitation_id_ = last_id_;  // ask() never gives it out.
-  Instant invite_at_ = kLongAgo;
   std::map<QueryId, Open> open_;
   std::vector<Absence> absences_;
   std::map<CellId, Visit> visits_;

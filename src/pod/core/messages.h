@@ -212,14 +212,12 @@ struct Response {
   TENURE_FIELDS(id, reply, watermark)
 };
 
-// Asks another process to get a query answered, since its cell cannot be reached.
+// Asks a cell's proxy to get a query answered, since its sender cannot reach that cell.
 struct Referral {
   Bytes query;
-  Duration not_within;       // No answer is expected sooner.
-  uint32_t earlier = 0;      // How often it had been referred when its sender got it.
-  bool is_to_visit = false;  // Whoever should have gone to that cell's board did not get there.
-  bool is_orphan = false;    // No call waits for its answer.
-  TENURE_FIELDS(query, not_within, earlier, is_to_visit, is_orphan)
+  Duration not_within;     // No answer is expected sooner.
+  bool is_orphan = false;  // No call waits for its answer.
+  TENURE_FIELDS(query, not_within, is_orphan)
 };
 
 // A message that goes round a cut: between `via` and its cell-mate it travels through memory. So it
@@ -266,20 +264,9 @@ struct CallForHelp {
   TENURE_FIELDS(cell, memories)
 };
 
-// That process has sent a proposal which waits for the epoch's seal. See Proposers.
-struct Proposer {
-  GroupId group;
-  ServerId process;
-  Epoch epoch;
-  // Its sender's run counts these from 1, so that a gap shows.
-  uint32_t incarnation = 0;
-  uint32_t number = 0;
-  TENURE_FIELDS(group, process, epoch, incarnation, number)
-};
-
-using Item = std::variant<Signal, Query, Response, Forwarded, Referral, RelayedOp, RelayedOpDone,
-                          MapNews, Subscription, Delivery, CallForHelp, Proposer, MapStatus,
-                          WatermarkRequest, WatermarkNews>;
+using Item =
+    std::variant<Signal, Query, Response, Forwarded, Referral, RelayedOp, RelayedOpDone, MapNews,
+                 Subscription, Delivery, CallForHelp, MapStatus, WatermarkRequest, WatermarkNews>;
 
 // How to reach a process.
 struct Path {

@@ -31,6 +31,15 @@ struct Pace {
   // The nearest such moment. A seal that begins there does not wait behind everyone's beats.
   WallTime between_beats(WallTime time) const { return last_beat(time) + beat / 2; }
 
+  // How long after its tick a seal may begin, and still be known everywhere before the next.
+  static Duration seal_slack(Duration epoch) { return epoch * 3 / 4; }
+  // 50 ms. An answer is late, and the way to the leader is checked. There is time left to go round.
+  Duration late_answer(Duration epoch) const { return std::clamp(epoch / 4, suspicion, timeout); }
+  // 168 ms. A proxy has had time to attach to a cell's memories, and to find its members' beats.
+  Duration boarding() const { return timeout * 3; }
+  // 3.6 s. For so long after its last use, a way round a failed connection is kept.
+  Duration detour() const { return timeout * 64; }
+
   const Duration beat;
   // 56 ms. A process that is silent for this long is dead, and its shards move.
   const Duration timeout;

@@ -47,19 +47,6 @@ bool is_by_operator(const Request& request) {
          map_of_ruling(request);
 }
 
-// Those that the last leader held are sent again. If it fell silent, so may the servers that they
-// came through, and their clients must first find others.
-Duration wait_for_proposals(const Context& context, const LeaderServices& services, GroupId group) {
-  // Where beats are slow the seal is late enough already.
-  constexpr int kLongestWaitsInEpoch = 10;
-  const Pace& pace = context.pace;
-  const Duration for_clients =
-      std::min(pace.overdue, context.layout.shape().epoch / kLongestWaitsInEpoch);
-  const auto last = services.routes.leader_of(group);
-  const bool fell_silent = last && services.membership.health_of(*last) == Health::kSuspect;
-  return fell_silent ? std::max(for_clients, pace.reply_wait) : pace.reply_wait;
-}
-
 }  // namespace
 
 RequestQueue::RequestQueue(const Context& context, const LeaderServices& services, GroupId group,
@@ -70,13 +57,12 @@ RequestQueue::RequestQueue(const Context& context, const LeaderServices& service
       batcher_(services.batcher),
       eligibility_(services.eligibility),
       observer_(services.observer),
-      proposers_(services.proposers),
+      seal_hold_(context, services.membership),
       group_(group),
       leader_(leader),
       table_(ledger.table()),
       assigner_(assigner),
       effort_(effort),
-      opens_at_(context.now() + wait_for_proposals(context, services, group)),
       ticks_(context.layout, context.clock, leader, table_, services.waits[group]),
       history_(context, services.admission, group, leader, ledger, effort,
                std::bind_front(&RequestQueue::respond, this)) {}
@@ -89,12 +75,6 @@ void RequestQueue::take(Incoming incoming) {
   if (!held_.insert(key_of(incoming)).second) {
     if (history_.is_held_up(incoming)) batcher_.respond(incoming, Delayed{});
     return;
-  }
-  // A process sends all of them at once, but perhaps in several messages.
-  if (std::holds_alternative<ProposeRequest>(incoming.query.request)) {
-    const auto wait = awaited_.named.extract(incoming.from.to);
-    if (wait && context_.now() < wait.mapped().until)
-      opens_at_ = std::max(opens_at_, context_.now() + context_.pace.retry);
   }
   weight_held_[incoming.query.request.index()] += weight_of(incoming.query.request);
   if (const Duration wait = admit(incoming); wait > 0ns) return respond(incoming, Busy{wait});
@@ -209,7 +189,6 @@ void RequestQueue::await_seal(Incoming incoming) {
   const auto* watch = std::get_if<WatchRequest>(&incoming.query.request);
   if (watch && lacks_failovers(table_, *watch)) return watchers_.push(std::move(incoming));
   const Epoch epoch = epoch_of(incoming.query.request);
-  if (!watch) proposers_.hold({group_, incoming.from.to, epoch});
   awaiting_seal_[epoch].push_back(std::move(incoming));
 }
 

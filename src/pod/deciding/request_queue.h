@@ -13,6 +13,7 @@
 #include "pod/deciding/history_reader.h"
 #include "pod/deciding/referee.h"
 #include "pod/deciding/rulings.h"
+#include "pod/deciding/seal_hold.h"
 #include "pod/deciding/services.h"
 #include "pod/deciding/ticks.h"
 
@@ -63,7 +64,6 @@ class RequestQueue {
   // In request_queue_records.cc.
   Instant write_next_record();
   // When a seal that is due may be written, as far as can be told now.
-  Instant seals_from() const;
   void write_for_clients();
   void append(const ownership::Change& change);
   Epoch due_epoch() const;
@@ -88,16 +88,12 @@ class RequestQueue {
   Batcher& batcher_;
   Eligibility& eligibility_;
   Observer& observer_;
-  Proposers& proposers_;
+  SealHold seal_hold_;
   GroupId group_;
   consensus::Leader& leader_;
   const ownership::Table& table_;
   Assigner& assigner_;
   uint64_t& effort_;
-  // Until then, proposals that the last leader held are on their way here.
-  Instant opens_at_;
-  // Those who are known to have had some there, and have yet to send them again.
-  Proposers::Waits awaited_ = proposers_.await(group_);
   Ticks ticks_;
   const Referee referee_{context_.layout, group_, table_, ticks_};
   const Rulings rulings_{context_.layout, group_, table_};

@@ -27,13 +27,14 @@ constexpr double kBusyShareOfEpoch = 0.25;
 
 Instant RequestQueue::write_next_record() {
   if (const auto due = follow_map()) return *due;
-  if (ticks_.current() > table_.settled() && context_.now() < seals_from()) {
+  const Instant seals_from = seal_hold_.review(table_.settled() + 1);
+  if (ticks_.current() > table_.settled() && context_.now() < seals_from) {
     // A dead primary's shards do not wait for a proposer that is late. After an outage they do, or
     // their failovers would be dated back to its beginning.
     const bool is_outage = context_.clock.time() >
                            context_.layout.tick_of(table_.settled() + 1) + context_.tuning.patience;
-    if (context_.now() >= opens_at_ && !is_outage) fail_over();
-    return leader_.idle() ? seals_from() : kNever;
+    if (!seal_hold_.holds_failovers() && !is_outage) fail_over();
+    return leader_.idle() ? std::min(seals_from, context_.now() + context_.pace.retry) : kNever;
   }
   const Epoch epoch = due_epoch();
   const bool follows_seal = std::exchange(sealed_last_, false);
@@ -63,11 +64,6 @@ void RequestQueue::write_for_clients() {
   refused_last_ = (at_once_.empty() || !refused_last_) && refuse();
   if (!refused_last_ && !at_once_.empty()) decide_early(table_.settled());
   if (leader_.idle()) ruled_last_ = rule();
-}
-
-Instant RequestQueue::seals_from() const {
-  return proposers_.holds_up(awaited_, table_.settled()) ? context_.now() + context_.pace.retry
-                                                         : opens_at_;
 }
 
 // A log of format 2 may rest on lists that only a newer map has. Nothing is decided without them.

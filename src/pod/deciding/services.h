@@ -5,7 +5,6 @@
 #include "consensus/waits.h"
 #include "pod/core/admission.h"
 #include "pod/core/eligibility.h"
-#include "pod/deciding/proposers.h"
 #include "pod/delivery/relays.h"
 
 namespace tenure::pod {
@@ -20,7 +19,6 @@ struct LeaderServices {
   Memories& memories;
   Batcher& batcher;
   Relays& relays;
-  Proposers& proposers;
   Observer& observer;
   std::map<GroupId, consensus::Waits>& waits;
   Watermarks& watermarks;

@@ -69,7 +69,6 @@ void CellState::open_group_states() {
 }
 
 void CellState::beat() {
-  board_.note_proposers_told(services_.proposers.told());
   board_.beat();
   std::vector<ServerId> needed;
   for (const auto& group_state : group_states_) {
@@ -84,8 +83,6 @@ CellState::Review CellState::review(bool news, bool is_well) {
   // A newcomer has its places one by one, and starts to warm up as soon as it has enough.
   news |= fitness_ == Fitness::kUnfit && board_.fitness() != Fitness::kUnfit && is_of_use();
   if (!board_.take_news() && !news && !monitor_.is_due()) return {};
-  for (const auto& [process, presence] : board_.presences())
-    services_.proposers.take(presence.beat);
   fitness_ = is_of_use() ? board_.fitness() : Fitness::kUnfit;
   // A process is judged by each group's majority as well as by its beats.
   holdups_ = {};

@@ -28,9 +28,8 @@ struct Beat {
   uint64_t map_version = 0;
   std::string program_version;
   Holdups holdups;
-  uint32_t proposers_told = 0;  // The number of the last Proposer that this run has sent.
   TENURE_FIELDS(process, sign, fitness, skew, rounds, mail_written, map_version, program_version,
-                holdups, proposers_told)
+                holdups)
 };
 
 Bytes make_slot(const Beat& beat, PodId pod);

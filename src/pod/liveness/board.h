@@ -44,7 +44,6 @@ class Board {
   // What the next beat is to say. Returns whether that cannot wait, since either of the first
   // two has changed or mail has been sent.
   bool note_claims(const std::vector<uint64_t>& rounds, Fitness fitness, Holdups holdups);
-  void note_proposers_told(uint32_t number) { own_.proposers_told = number; }
   // The others take notice only of a new sign of life.
   void beat_out_of_turn();
   // Makes sure of one read at that moment or later. Returns when to call again.

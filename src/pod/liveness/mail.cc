@@ -68,10 +68,6 @@ void Mail::collect(ServerId memory, uint32_t place, ServerId sender, uint64_t li
                    uint64_t written) {
   Cursor& cursor = cursors_[sender];
   const bool is_proxy = context_.layout.cell_of(sender) != context_.layout.cell_of(memory);
-  if (is_proxy) {
-    visitor_ = sender;
-    visited_at_ = context_.now();
-  }
   // A proxy writes as soon as it arrives, perhaps before its first beat has been read.
   if (cursor.life != life) cursor = {life, is_proxy ? 0 : written};
   if (written <= cursor.read) return;
@@ -81,11 +77,6 @@ void Mail::collect(ServerId memory, uint32_t place, ServerId sender, uint64_t li
                           static_cast<uint32_t>(written - from)};
   memories_.post(memory, Memories::kBoardLane, read, lifetime_.watch(),
                  [this, life, from](Answer& answer) { unpack(life, from, answer.data); });
-}
-
-std::optional<ServerId> Mail::visitor() const {
-  if (visited_at_ < context_.now() - context_.pace.timeout) return std::nullopt;
-  return visitor_;
 }
 
 void Mail::unpack(uint64_t life, uint64_t offset, ByteView letters) {

@@ -28,8 +28,6 @@ class Mail {
 
   // A beat of that life of a process, in that place, announces this much.
   void collect(ServerId memory, uint32_t place, ServerId sender, uint64_t life, uint64_t written);
-  // The process of another cell that beats on this board, and so reads this mail.
-  std::optional<ServerId> visitor() const;
   // What every other process has sent, to whomever.
   std::vector<Bytes> take_arrived() { return std::exchange(arrived_, {}); }
 
@@ -56,8 +54,6 @@ class Mail {
   size_t waiting_bytes_ = 0;
   bool unannounced_ = false;
   std::map<ServerId, Cursor> cursors_;
-  ServerId visitor_;
-  Instant visited_at_ = kLongAgo;
   std::vector<Bytes> arrived_;
   Lifetime lifetime_;
 };
