@@ -30,10 +30,15 @@ enum class Bug {
   kIgnoreRestart,          // A server that is back before it is missed keeps its tokens.
   kNarrowFilter,           // A filter looks only at a failover's own primary and the settled one.
   kForgetFailovers,        // A checkpoint has their values as decided, but not as in force.
-  kSetWithoutTenure,       // Anyone may change a shard's candidates.
-  kSetInOldTenure,         // A primary may do so with a token from before it lost the shard.
-  kSetAnyVersion,          // A request to do so is taken however late it comes.
-  kSetDespitePromise,      // A candidate is dropped though a value decided at once names it.
+  kViewIgnoresSets,    // A view goes by the drawn candidates, though the shard has a set or a list.
+  kViewIgnoresAtOnce,  // It takes an instance that was decided at once.
+  kViewNamesDoubtful,  // It gives a shard to a server that has not been heard from.
+  kWaitingTenureGoesOn,         // A restart ends no tenure of a shard that has to wait.
+  kForgetEndedTenures,          // Or a checkpoint forgets that it did.
+  kSetWithoutTenure,            // Anyone may change a shard's candidates.
+  kSetInOldTenure,              // A primary may do so with a token from before it lost the shard.
+  kSetAnyVersion,               // A request to do so is taken however late it comes.
+  kSetDespitePromise,           // A candidate is dropped though a value decided at once names it.
   kLossNamesShardsWithoutSets,  // After a loss, a shard whose first set may be lost has a primary.
   kAtOnceIgnoresSet,            // A value is decided at once for a server that has been dropped.
   kSetDespitePassedOver,   // Or though such a value, passed over by a failover, has yet to settle.

@@ -30,6 +30,7 @@ class Candidates {
   // In order of preference, and each in another rack. Empty: any server.
   List of(uint32_t shard) const;
   bool allows(uint32_t shard, ServerId server) const;
+  uint32_t count() const { return count_; }
 
  private:
   // Draws them in order, until one is wanted.

@@ -44,9 +44,8 @@ class Attempt {
         lives_(lives),
         placer_(lives, table.values_in_force(), input.turn),
         unsettled_(table.values().size()) {
-    for (const Early& failover : table.failovers()) {
-      for (const Assignment& move : failover.values) ++unsettled_[move.index];
-    }
+    for (uint32_t index = 0; index < table.size(); ++index)
+      unsettled_[index] = table.row_at(index).hops;
   }
 
   // Returns false if the shard has to wait.

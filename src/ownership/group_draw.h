@@ -9,14 +9,28 @@ namespace tenure::ownership {
 // All that a view reads of the pod's fixed shape: which shards a table's rows are, and the
 // candidates that were drawn for them. By default it is a pod's only group, and any server will do.
 struct GroupDraw {
+  // So many rows take a few tenths of a millisecond to draw.
+  static constexpr uint32_t kRowsInSlice = 1 << 13;
+
   Candidates candidates{{}, 0, 0};
   GroupId group;
   uint32_t groups = 1;
-  // For a table that has only some of the group's shards: each row's index in the group.
-  std::shared_ptr<const std::vector<uint32_t>> indexes;
+  // The candidates of the first rows, one row after another. Copies share it, so they belong to one
+  // thread.
+  std::shared_ptr<std::vector<uint16_t>> ahead = std::make_shared<std::vector<uint16_t>>();
 
-  uint32_t index_of(uint32_t row) const { return indexes ? (*indexes)[row] : row; }
-  uint32_t shard_of(uint32_t row) const { return index_of(row) * groups + group.value; }
+  uint32_t shard_of(uint32_t row) const { return row * groups + group.value; }
+  Candidates::List of(uint32_t row) const;
+  // Empty unless the row has been drawn ahead.
+  std::span<const uint16_t> drawn_ahead(uint32_t row) const {
+    const size_t first = size_t{row} * candidates.count();
+    if (first >= ahead->size()) return {};
+    return std::span(*ahead).subspan(first, candidates.count());
+  }
+  // To draw a shard's candidates takes ten times as long as the rest of its failover, so whoever
+  // has time before a fault draws them ahead. This does one slice of the first `rows`, and returns
+  // whether any are left. It changes no result.
+  bool draw_ahead(uint32_t rows) const;
 };
 
 }  // namespace tenure::ownership

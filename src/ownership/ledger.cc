@@ -46,7 +46,7 @@ bool Ledger::recall(ByteView entries, ByteView beyond, size_t slice) {
   const uint64_t segment = consensus::checksum_in(entries);
   const size_t size = entries.size();
   if (!begun || begun->segment != segment || begun->bytes_done > size) {
-    begun = {segment, Table(table_.first_shards())};
+    begun = {segment, table_.blank()};
     const auto checkpoint = consensus::parse_checkpoint(consensus::pop_entry(entries));
     if (!checkpoint || !begun->table.restore(checkpoint->state)) return true;
   } else {
@@ -78,7 +78,7 @@ bool Ledger::recall(ByteView entries, ByteView beyond, size_t slice) {
 bool Ledger::restore(ByteView state) {
   earlier_.remove_if(
       [&](const Table& old) { return old.settled() + kRecentEpochs < table_.settled(); });
-  if (table_.knows(table_.settled())) keep(std::exchange(table_, Table(table_.first_shards())));
+  if (table_.knows(table_.settled())) keep(std::exchange(table_, table_.blank()));
   effort_ += state.size() / kBytesPerValue;
   return table_.restore(state);
 }

@@ -18,8 +18,11 @@ class Ledger : public consensus::Machine {
 
   // `horizon` gives the last epoch that anyone can have decided anything for. After a loss,
   // `write_off` is to give up on the epochs through that one, in place of Table::write_off alone.
-  Ledger(uint32_t shards, std::function<Epoch()> horizon, WriteOff write_off = {})
-      : table_(shards), horizon_(std::move(horizon)), write_off_(std::move(write_off)) {}
+  Ledger(uint32_t shards, std::function<Epoch()> horizon, WriteOff write_off = {},
+         GroupDraw draw = {})
+      : table_(shards, std::move(draw)),
+        horizon_(std::move(horizon)),
+        write_off_(std::move(write_off)) {}
 
   const Table& table() const { return table_; }
   // A table that knows this epoch, if one is at hand. Valid until the ledger changes.

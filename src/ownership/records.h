@@ -7,7 +7,7 @@
 #include "ownership/candidate_set.h"
 #include "ownership/old_records.h"
 #include "ownership/roster.h"
-#include "ownership/value.h"
+#include "ownership/view.h"
 
 namespace tenure::ownership {
 
@@ -30,7 +30,9 @@ struct Seal {
   std::vector<uint32_t> untagged;
   // Servers whose storage has a new run, rising. What they hold in this epoch is given them anew.
   std::vector<ServerId> new_runs;
-  TENURE_FIELDS(epoch, changes, incarnations, untagged, new_runs)
+  // It places the orphans whose instances in this epoch are still open. It has no runs or pins.
+  std::optional<View> view;
+  TENURE_FIELDS(epoch, changes, incarnations, untagged, new_runs, view)
 };
 
 // Values decided ahead of their epoch's seal: at once, or by a leader that is too late for one.
@@ -94,6 +96,6 @@ struct EndedDoubts {
 // What one record of a group's log says.
 using Change =
     std::variant<Seal, std::vector<Early>, Growth, Failovers, std::vector<NewSet>, OldMapRecord,
-                 Refusals, EndedDoubts, Roster, NewLists, Retirement, Eviction>;
+                 Refusals, EndedDoubts, Roster, NewLists, Retirement, Eviction, View>;
 
 }  // namespace tenure::ownership

@@ -33,9 +33,10 @@ struct Snapshot {
   bool withholds_all = false;  // Otherwise the last loss withholds only shards that have sets.
   CandidateStore chosen;
   Roster roster;
+  std::vector<uint32_t> ended;  // The shards whose tenures a restart has ended.
   TENURE_FIELDS(settled, is_decision, values, earlies, last_loss, failovers, tenures_began,
                 untagged, old_sets, doubt_ended, old_map_version, refusals, old_extract,
-                withholds_all, chosen, roster)
+                withholds_all, chosen, roster, ended)
 };
 
 }  // namespace tenure::ownership

@@ -40,40 +40,45 @@ Epoch Table::first_news_from(Epoch epoch) const {
                   renewal == renewals_.end() ? settled_ + 1 : renewal->first);
 }
 
+void Table::forget_moves() {
+  moves_ = {};
+  renewals_.clear();
+  restored_at_ = settled_;
+}
+
 std::optional<Value> Table::early_value(Epoch epoch, uint32_t index) const {
   if (const auto values = early_.find(epoch); values != early_.end()) {
     const auto value = values->second.find(index);
     if (value != values->second.end()) return value->second;
   }
-  if (index >= last_failover_.size() || last_failover_[index].epoch < epoch) return std::nullopt;
-  for (const Early& failover : failovers_) {
-    if (failover.epoch != epoch) continue;
-    const auto move = std::ranges::lower_bound(failover.values, index, {}, &Assignment::index);
-    if (move != failover.values.end() && move->index == index) return move->value;
-  }
-  return std::nullopt;
+  return hops_.value_in(epoch, index);
 }
 
 std::vector<Epoch> Table::early_epochs() const {
-  std::vector<Epoch> epochs;
+  std::vector<Epoch> epochs(failovers().begin(), failovers().end());
   for (const auto& [epoch, values] : early_) epochs.push_back(epoch);
-  for (const Early& failover : failovers_) epochs.push_back(failover.epoch);
   std::ranges::sort(epochs);
   epochs.erase(std::unique(epochs.begin(), epochs.end()), epochs.end());
   return epochs;
 }
 
 std::vector<Value> Table::values_in_force() const {
-  std::vector<Value> values(rows_.begin(), rows_.end());
-  for (const Early& failover : failovers_) {
-    for (const auto& [index, value] : failover.values) values[index] = value;
-  }
+  std::vector<Value> values(size());
+  for (uint32_t index = 0; index < size(); ++index) values[index] = in_force(index).value;
   return values;
+}
+
+Early Table::failover(uint32_t number) const {
+  Early moves{failovers()[number]};
+  hops_.for_each(number, [&](uint32_t index, Value value) {
+    moves.values.push_back({index, value});
+  });
+  return moves;
 }
 
 Epoch Table::furthest_in_force() const {
   Epoch furthest = settled_;
-  for (const Early& failover : failovers_) furthest = std::max(furthest, failover.epoch);
+  for (const Epoch epoch : failovers()) furthest = std::max(furthest, epoch);
   return furthest;
 }
 
@@ -119,8 +124,10 @@ bool Table::can_follow(const Change& change) const {
   const Overloaded follows{
       [&](const Seal& seal) {
         return fits(seal.epoch, seal.changes) && are_of_servers(seal.incarnations) &&
-               are_shards(seal.untagged) && std::ranges::is_sorted(seal.new_runs);
+               are_shards(seal.untagged) && std::ranges::is_sorted(seal.new_runs) &&
+               (!seal.view || (fits(*seal.view) && seal.view->runs.empty()));
       },
+      [&](const View& view) { return fits(view); },
       [&](const std::vector<NewSet>& sets) {
         return std::ranges::all_of(sets, [&](const NewSet& set) { return set.index < size(); });
       },
@@ -154,6 +161,7 @@ std::optional<Change> Table::parse(ByteView bytes) const {
 
 void Table::apply(const Change& change) {
   std::visit(Overloaded{[&](const Seal& seal) { settle(seal); },
+                        [&](const View& view) { take_view(view); },
                         [&](const std::vector<Early>& earlies) { decide_early(earlies); },
                         [&](const Failovers& failovers) { fail_over(failovers); },
                         [&](const std::vector<NewSet>& sets) { change_sets(sets); },
@@ -195,40 +203,48 @@ void Table::grow(size_t shards) { rows_.grow(shards); }
 void Table::settle(const Seal& seal) {
   // An epoch settles once.
   TENURE_CHECK(seal.epoch > settled_);
-  for_each_early(seal.epoch, [&](Epoch epoch, uint32_t index, Value value) {
-    set(epoch, index, value);
-    const auto at_once = early_.find(epoch);
-    rows_.set_untagged(
-        index, value.tag == 0 && at_once != early_.end() && at_once->second.contains(index));
-  });
-  early_.erase(early_.begin(), early_.upper_bound(seal.epoch));
+  for (const Epoch epoch : early_epochs()) {
+    if (epoch <= seal.epoch) settle_early(epoch);
+  }
   record(seal.incarnations);
   for (const Assignment& change : seal.changes) set(seal.epoch, change.index, change.value);
   for (const uint32_t index : seal.untagged) rows_.set_untagged(index, true);
-  note_renewals(seal);
-  std::erase_if(failovers_, [&](const Early& failover) { return failover.epoch <= seal.epoch; });
+  if (seal.view) place_orphans(seal);
+  early_.erase(early_.begin(), early_.upper_bound(seal.epoch));
+  hops_.forget_through(seal.epoch, rows_);
+  renew(seal);
+  absl::erase_if(ended_, [&](const auto& mark) { return tenure_began(mark.first) != mark.second; });
   settled_ = seal.epoch;
   is_decision_ = true;
   forget_settled_refusals();
   TENURE_CHECK(early_.empty() || early_.begin()->first > settled_);
 }
 
-// A tenure that begins with the same primary need not show in any value.
-void Table::note_renewals(const Seal& seal) {
-  const auto note = [&](Epoch epoch, uint32_t index, int32_t primary) {
-    if (moves_.value_in(epoch - 1, index, rows_).primary == primary)
-      renewals_[epoch].push_back(index);
-  };
-  for (const auto& [epoch, values] : failovers_) {
-    if (epoch > seal.epoch) continue;
-    for (const auto& [index, value] : values) note(epoch, index, value.primary);
+void Table::settle_early(Epoch epoch) {
+  for (uint32_t number = 0; number < failovers().size(); ++number) {
+    if (failovers()[number] != epoch) continue;
+    hops_.for_each(number, [&](uint32_t index, Value value) {
+      // A tenure that begins with the same primary need not show in any value.
+      if (rows_[index].primary == value.primary) renewals_[epoch].push_back(index);
+      rows_.set_began(index, epoch);
+      rows_.set_untagged(index, false);
+      set(epoch, index, value);
+    });
   }
+  const auto at_once = early_.find(epoch);
+  if (at_once == early_.end()) return;
+  for (const auto& [index, value] : at_once->second) {
+    set(epoch, index, value);
+    rows_.set_untagged(index, value.tag == 0);
+  }
+}
+
+void Table::renew(const Seal& seal) {
   for (uint32_t index = 0; !seal.new_runs.empty() && index < size(); ++index) {
-    const int32_t primary = rows_[index].primary;
-    if (!std::ranges::binary_search(seal.new_runs, ServerId(primary))) continue;
-    if (rows_.began(index) >= seal.epoch) continue;
+    if (!std::ranges::binary_search(seal.new_runs, ServerId(rows_[index].primary))) continue;
+    if (tenure_began(index) >= seal.epoch) continue;
     rows_.set_began(index, seal.epoch);
-    note(seal.epoch, index, primary);
+    renewals_[seal.epoch].push_back(index);
   }
   for (auto next = renewals_.upper_bound(settled_); next != renewals_.end(); ++next)
     std::ranges::sort(next->second);
@@ -254,16 +270,12 @@ void Table::decide_early(const std::vector<Early>& earlies) {
 }
 
 void Table::fail_over(const Failovers& failovers) {
-  if (!failovers.moves.empty()) last_failover_.resize(size());
   for (const auto& [epoch, moves] : failovers.moves) {
-    TENURE_CHECK(epoch > settled_);
-    std::vector<Assignment>& kept = failovers_.emplace_back(Early{epoch}).values;
-    kept.reserve(moves.size());
+    const bool has_begun = hops_.begin(epoch);
+    TENURE_CHECK(epoch > settled_ && has_begun);
     for (const auto& [index, value] : moves) {
-      if (last_failover_[index].epoch >= epoch) continue;
-      last_failover_[index] = {epoch, early_value(epoch, index).value_or(value)};
-      rows_.set_began(index, epoch);
-      kept.push_back({index, last_failover_[index].value});
+      if (in_force(index).epoch >= epoch) continue;
+      hops_.add(rows_, index, early_value(epoch, index).value_or(value));
     }
   }
   record(failovers.incarnations);
@@ -339,7 +351,8 @@ void Table::write_off(Epoch through, bool withholds_all) {
   }
   restored_at_ = settled_;
   early_.clear();
-  failovers_.clear();
+  hops_ = {};
+  ended_.clear();
   doubt_ended_.clear();
   forget_settled_refusals();
 }
@@ -353,7 +366,12 @@ bool Table::fits(const Failovers& failovers) const {
     return std::ranges::is_sorted(failover.values, {}, &Assignment::index);
   };
   return fits(failovers.moves) && std::ranges::all_of(failovers.moves, rises) &&
-         are_of_servers(failovers.incarnations);
+         are_of_servers(failovers.incarnations) &&
+         hops_.epochs().size() + failovers.moves.size() <= Hops::kMostFailovers;
+}
+
+bool Table::fits(const View& view) const {
+  return view.is_sound() && (view.pins.empty() || view.pins.back().index < size());
 }
 
 bool Table::fits(Epoch epoch, std::span<const Assignment> assignments) const {

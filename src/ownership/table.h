@@ -8,6 +8,8 @@
 #include <span>
 #include <vector>
 
+#include "ownership/group_draw.h"
+#include "ownership/hops.h"
 #include "ownership/moves.h"
 #include "ownership/records.h"
 #include "ownership/rows.h"
@@ -19,16 +21,18 @@ namespace tenure::ownership {
 // restored, and ahead of their seals.
 class Table {
  public:
-  struct InForce {
-    Epoch epoch;
-    Value value;
-    friend bool operator==(InForce, InForce) = default;
-  };
+  using InForce = Hops::Hop;
 
   // With as many shards as the group was formatted with.
-  explicit Table(uint32_t shards) : first_shards_(shards) { grow(shards); }
+  explicit Table(uint32_t shards, GroupDraw draw = {})
+      : first_shards_(shards), draw_(std::move(draw)) {
+    grow(shards);
+  }
 
   uint32_t first_shards() const { return first_shards_; }
+  const GroupDraw& draw() const { return draw_; }
+  // The same group's, before its first record.
+  Table blank() const { return Table(first_shards_, draw_); }
   Epoch settled() const { return settled_; }
   // Whether values() is that epoch's decision. It is not before the first seal, or after a loss.
   bool is_decision() const { return is_decision_; }
@@ -49,6 +53,8 @@ class Table {
   std::span<const uint32_t> renewals_in(Epoch epoch) const;
   // The first from this one on that has a move or a renewal, or has not settled.
   Epoch first_news_from(Epoch epoch) const;
+  // From now on it knows only the epochs that are still to settle.
+  void forget_moves();
 
   // Of an instance that has not settled: whatever was decided, whether or not it is in force.
   std::optional<Value> early_value(Epoch epoch, uint32_t index) const;
@@ -61,29 +67,46 @@ class Table {
   // Not counting failovers.
   size_t early_count() const;
 
-  // Those that have not settled, in the order of the log. Until the next seal the list only grows.
-  // Every instance of a shard before the last of its failovers is decided.
-  std::span<const Early> failovers() const { return failovers_; }
+  // The epochs of those that have not settled, in the order of the log. Until the next seal the
+  // list only grows. Every instance of a shard before the last of its failovers is decided.
+  std::span<const Epoch> failovers() const { return hops_.epochs(); }
+  // Calls visit(index, value) for each move of the failover with that number, with indexes rising.
+  void for_each_in_failover(uint32_t number, auto visit) const { hops_.for_each(number, visit); }
+  Early failover(uint32_t number) const;
   // A shard's last failover, or else its value in the last settled epoch.
   InForce in_force(uint32_t index) const {
-    const bool is_ahead = index < last_failover_.size() && last_failover_[index].epoch > settled_;
-    return is_ahead ? last_failover_[index] : InForce{settled_, rows_[index]};
+    return hops_.count_of(index) > 0 ? hops_.last_of(index) : InForce{settled_, rows_[index]};
+  }
+  // How many shards have this primary in force. It may be kNoPrimary.
+  uint32_t held_in_force(int32_t primary) const {
+    return rows_.held_by(primary) + hops_.gain_of(primary);
   }
   std::vector<Value> values_in_force() const;
   // The highest in which any shard's value is in force.
   Epoch furthest_in_force() const;
   // Whether these, which are by server, know of another run of it than the one on record.
   bool is_new_incarnation(ServerId server, std::span<const uint32_t> incarnations) const;
+  // Whether the server has a shard in force that was given to a run before the one on record.
+  bool has_ended_tenure(int32_t primary) const;
+  bool has_ended_tenures() const { return !ended_.empty(); }
+  // Whether the view, as the next record, would move any shard. It looks no further than the first.
+  bool would_fail_over(const View& view) const;
+  // All that a Rule reads of a shard.
+  Row row_at(uint32_t index) const;
+  Shard shard_at(uint32_t index) const;
 
   // The epoch in which the primary that is in force was given the shard, or given it anew.
-  Epoch tenure_began(uint32_t index) const { return rows_.began(index); }
+  Epoch tenure_began(uint32_t index) const {
+    return hops_.count_of(index) > 0 ? hops_.last_of(index).epoch : rows_.began(index);
+  }
   // Whether a client chose its value in the last settled epoch. Otherwise the pod did.
   bool is_clients(uint32_t index) const { return rows_.is_clients(index); }
   // Those that were decided at once, and have yet to settle, but for the one in force. Those that a
   // failover has passed over are among them, since their seals will still name their primaries.
   std::vector<Value> values_ahead(uint32_t index) const;
 
-  // With the pod's seed, these two say who may be given each shard. See candidates_of().
+  // Its set, or else its operator's list, or else those that were drawn. Empty: any server.
+  Candidates::List candidates_of(uint32_t index) const;
   const CandidateStore& chosen() const { return chosen_; }
   const Roster& roster() const { return roster_; }
   // It is empty, and has version 0, unless the shard has a set.
@@ -138,6 +161,7 @@ class Table {
   bool restore(Snapshot snapshot);
 
  private:
+  class Pass;
   using Refusal = std::tuple<Epoch, uint32_t, int32_t, uint32_t>;
 
   static Refusal refusal_of(Epoch epoch, Assignment proposal) {
@@ -147,9 +171,12 @@ class Table {
   void grow(size_t shards);
   void settle(const Seal& seal);
   void set(Epoch epoch, uint32_t index, Value value);
-  void note_renewals(const Seal& seal);
+  void settle_early(Epoch epoch);
+  void place_orphans(const Seal& seal);
+  void renew(const Seal& seal);
   void decide_early(const std::vector<Early>& earlies);
   void fail_over(const Failovers& failovers);
+  void take_view(const View& view);
   void record(std::span<const ServerIncarnation> incarnations);
   void change_sets(const std::vector<NewSet>& sets);
   void end_doubts(const EndedDoubts& ended);
@@ -159,10 +186,12 @@ class Table {
   void forget_settled_refusals();
   bool are_shards(std::span<const uint32_t> indexes) const;
   bool fits(const Failovers& failovers) const;
+  bool fits(const View& view) const;
   bool fits(Epoch epoch, std::span<const Assignment> assignments) const;
   bool fits(const std::vector<Early>& earlies) const;
 
   uint32_t first_shards_;
+  GroupDraw draw_;
   Epoch settled_;
   bool is_decision_ = false;
   Rows rows_;
@@ -175,9 +204,10 @@ class Table {
   absl::btree_set<Refusal> refusals_;
 
   std::map<Epoch, absl::btree_map<uint32_t, Value>> early_;
-  std::vector<Early> failovers_;
-  std::vector<InForce> last_failover_;  // By index, settled or not. Empty until there is one.
+  Hops hops_;
   std::vector<uint32_t> incarnations_;  // By server. 0: none.
+  // By index, when each tenure began that a restart has ended, and whose shard has had to wait.
+  absl::btree_map<uint32_t, Epoch> ended_;
 
   Epoch restored_at_;
   Moves moves_;
@@ -191,9 +221,9 @@ void Table::for_each_early(Epoch through, Visit visit) const {
     if (const auto at_once = early_.find(epoch); at_once != early_.end()) {
       for (const auto& [index, value] : at_once->second) visit(epoch, index, value);
     }
-    for (const Early& failover : failovers_) {
-      if (failover.epoch != epoch) continue;
-      for (const auto& [index, value] : failover.values) visit(epoch, index, value);
+    for (uint32_t number = 0; number < failovers().size(); ++number) {
+      if (failovers()[number] != epoch) continue;
+      hops_.for_each(number, [&](uint32_t index, Value value) { visit(epoch, index, value); });
     }
   }
 }

@@ -14,7 +14,11 @@ Bytes Table::snapshot() const {
     for (const auto& [index, value] : values) early.values.push_back({index, value});
   }
   auto& moves = planted(Bug::kForgetFailovers) ? snapshot.earlies : snapshot.failovers.moves;
-  moves.insert(moves.end(), failovers_.begin(), failovers_.end());
+  for (uint32_t number = 0; number < failovers().size(); ++number)
+    moves.push_back(failover(number));
+  for (const auto& [index, began] : ended_) {
+    if (!planted(Bug::kForgetEndedTenures)) snapshot.ended.push_back(index);
+  }
   for (ServerId id; id.value < incarnations_.size(); ++id) {
     const uint32_t incarnation = incarnations_[id.value];
     if (incarnation != 0) snapshot.failovers.incarnations.push_back({id, incarnation});
@@ -34,22 +38,23 @@ Bytes Table::snapshot() const {
 
 bool Table::restore(ByteView bytes) {
   if (auto snapshot = decode<Snapshot>(bytes)) return restore(*std::move(snapshot));
-  *this = Table(first_shards_);
+  *this = blank();
   return bytes.empty();
 }
 
 bool Table::restore(Snapshot snapshot) {
   const uint32_t shards = first_shards_;
-  *this = Table(0);
+  *this = Table(0, draw_);
   first_shards_ = shards;
   restored_at_ = settled_ = snapshot.settled;
   is_decision_ = snapshot.is_decision;
   grow(snapshot.values.size());
   last_loss_ = snapshot.last_loss;
   if (size() < shards || !fits(snapshot.earlies) || !fits(snapshot.failovers) ||
-      !are_shards(snapshot.untagged) || !fits(snapshot.refusals.proposals) ||
-      !snapshot.roster.is_sound() || !std::ranges::all_of(snapshot.values, Rows::can_hold)) {
-    *this = Table(shards);
+      !are_shards(snapshot.untagged) || !are_shards(snapshot.ended) ||
+      !fits(snapshot.refusals.proposals) || !snapshot.roster.is_sound() ||
+      !std::ranges::all_of(snapshot.values, Rows::can_hold)) {
+    *this = blank();
     return false;
   }
   snapshot.tenures_began.resize(size());
@@ -67,6 +72,7 @@ bool Table::restore(Snapshot snapshot) {
   for (const uint32_t index : snapshot.untagged) rows_.set_untagged(index, true);
   decide_early(snapshot.earlies);
   fail_over(snapshot.failovers);
+  for (const uint32_t index : snapshot.ended) ended_[index] = tenure_began(index);
   old_map_version_ = snapshot.old_map_version;
   roster_ = std::move(snapshot.roster);
   refuse(snapshot.refusals);

@@ -24,14 +24,17 @@ bool View::has_restarted(int32_t primary) const {
 
 Rule::Rule(const View& view) : view_(view) {
   for (const View::Server server : view.servers) best_of_all_ = std::min(best_of_all_, server.life);
-  if (best_of_all_ == Life::kDead) return;
+  if (best_of_all_ == Life::kDead) {
+    slots_ = {kNoPrimary};
+    return;
+  }
   const bool has_weights = std::ranges::any_of(view.servers, [&](View::Server server) {
     return server.life == best_of_all_ && server.weight > 0;
   });
   for (size_t id = 0; id < view.servers.size(); ++id) {
     const View::Server server = view.servers[id];
     if (server.life != best_of_all_) continue;
-    slots_.insert(slots_.end(), has_weights ? server.weight : 1, static_cast<uint16_t>(id));
+    slots_.insert(slots_.end(), has_weights ? server.weight : 1, static_cast<int16_t>(id));
   }
 }
 
@@ -83,8 +86,7 @@ int32_t Rule::heir(uint32_t index, std::span<const ServerId> candidates) const {
   for (const ServerId server : candidates) {
     if (view_.of(server.value).life == best) return server.value;
   }
-  const uint32_t point = index * view_.stride + view_.offset;
-  return slots_[(uint64_t{point} * slots_.size()) >> 32];
+  return heir_of_all(index);
 }
 
 bool Rule::is_orphan(Row row, const Shard& shard) const {

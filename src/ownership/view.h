@@ -3,6 +3,7 @@
 // released it never changes, and a better one gets the next number.
 #pragma once
 
+#include "base/random.h"
 #include "ownership/placer.h"
 
 namespace tenure::ownership {
@@ -32,7 +33,7 @@ struct View {
   };
   // A client's proposal, which wins if the view gives that instance to an orphan.
   struct Pin {
-    uint32_t index = 0;  // In the group, even for a table that has only some of its shards.
+    uint32_t index = 0;
     Epoch epoch;
     Value value;
     friend bool operator==(Pin, Pin) = default;
@@ -43,13 +44,14 @@ struct View {
   Epoch furthest;  // Nothing is decided beyond it.
   Servers servers;
   bool fills_vacancies = true;  // Otherwise a shard whose primary is gone, or none, waits.
-  // The weights divide a circle of 2^32 points. A shard's point is index * stride + offset.
-  uint32_t stride = 0;
-  uint32_t offset = 0;
+  // Each server has as many slots as its weight. A hash of a shard's index and the salt picks its
+  // slot. If the shards are dealt, they take the slots in turn instead, starting at the salt.
+  uint32_t salt = 0;
+  bool is_dealt = false;
   std::vector<Run> runs;  // Rising.
   std::vector<Pin> pins;  // Rising, by index and then by epoch.
   friend bool operator==(const View&, const View&) = default;
-  TENURE_FIELDS(rule, furthest, servers, fills_vacancies, stride, offset, runs, pins)
+  TENURE_FIELDS(rule, furthest, servers, fills_vacancies, salt, is_dealt, runs, pins)
 
   // A view from a peer or a disk must pass this before a Rule is made of it.
   bool is_sound() const;
@@ -94,11 +96,14 @@ class Rule {
 
   // The best life among the candidates. Those that have it are eligible.
   Life best_life(std::span<const ServerId> candidates) const;
-  // The first eligible candidate, or where any server will do, the one whose weight covers the
-  // shard's point. None if all are dead.
+  // The first eligible candidate, or else heir_of_all(). None if all are dead.
   int32_t heir(uint32_t index, std::span<const ServerId> candidates) const;
-  // Who is eligible where any server will do, each as many times as its weight, rising.
-  std::span<const uint16_t> slots() const { return slots_; }
+  // For a shard that any server may hold: the eligible server that has its slot.
+  int32_t heir_of_all(uint32_t index) const {
+    const auto count = static_cast<uint32_t>(slots_.size());
+    const uint64_t hash = mix(uint64_t{view_.salt} << 32 | index) >> 32;
+    return slots_[view_.is_dealt ? (index + view_.salt) % count : (hash * count) >> 32];
+  }
 
  private:
   bool is_orphan(Row row, const Shard& shard) const;
@@ -106,7 +111,7 @@ class Rule {
 
   const View& view_;
   Life best_of_all_ = Life::kDead;
-  std::vector<uint16_t> slots_;
+  std::vector<int16_t> slots_;  // Rising, and never empty.
 };
 
 }  // namespace tenure::ownership

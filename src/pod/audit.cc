@@ -10,7 +10,8 @@ using consensus::Position;
 
 class Auditor {
  public:
-  Auditor(uint32_t shards, const AuditVisitor& visitor) : table_(shards), visitor_(visitor) {}
+  Auditor(ownership::Table blank, const AuditVisitor& visitor)
+      : table_(std::move(blank)), visitor_(visitor) {}
 
   // After a gap, nothing can be understood until the next checkpoint.
   void skip() { in_step_ = false; }
@@ -41,10 +42,13 @@ class Auditor {
       table_.apply(change);
       return visit_settled();
     }
+    uint32_t number = table_.failovers().size();
     table_.apply(change);
-    const auto* failovers = std::get_if<ownership::Failovers>(&change);
-    const auto* earlies =
-        failovers ? &failovers->moves : std::get_if<std::vector<ownership::Early>>(&change);
+    for (; number < table_.failovers().size(); ++number) {
+      const Epoch epoch = table_.failovers()[number];
+      table_.for_each_in_failover(number, [&](uint32_t index, auto) { visit_early(epoch, index); });
+    }
+    const auto* earlies = std::get_if<std::vector<ownership::Early>>(&change);
     if (!earlies) return;
     for (const ownership::Early& early : *earlies) {
       for (const ownership::Assignment& value : early.values) visit_early(early.epoch, value.index);
@@ -80,7 +84,7 @@ void audit(const Layout& layout, GroupId group, GroupRegions regions, bool accep
   consensus::LogId log{pod, group};
   if (newest) log.forks = newest->record.forks;
 
-  Auditor auditor(layout.first_shards_in(group), visitor);
+  Auditor auditor(ownership::Table(layout.first_shards_in(group), layout.draw_of(group)), visitor);
   Position reached;
   for (uint64_t offset = 0; offset < regions.log.size();) {
     const ByteView rest = regions.log.substr(offset);

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "ownership/group_draw.h"
 #include "pod/pod_map.h"
 #include "pod/settings.h"
 
@@ -50,6 +51,7 @@ class Layout {
   uint32_t first_shards_in(GroupId group) const { return share_of(first_shards_, group); }
   // Those that are drawn. A group's table has the lists and sets that take their place.
   const ownership::Candidates& candidates() const { return candidates_; }
+  ownership::GroupDraw draw_of(GroupId group) const { return {candidates_, group, groups()}; }
 
   // The newest epoch whose tick is at or before this time. 0 before the first.
   Epoch epoch_at(WallTime time) const;

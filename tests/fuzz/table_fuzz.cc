@@ -35,7 +35,7 @@ void read_past(Ledger& ledger, Epoch epoch) {
 
 void compare_excerpt(ByteView log, Epoch epoch) {
   const std::vector<uint32_t> indexes{3, 0, kShards, 3};
-  Excerpt excerpt(epoch, indexes);
+  Excerpt excerpt(Table(kShards), epoch, indexes);
   excerpt.read(log);
   const auto values = excerpt.values();
   Ledger ledger(kShards, {});

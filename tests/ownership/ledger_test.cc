@@ -111,7 +111,7 @@ std::vector<Change> some_changes(Random& random, Table& table) {
 // An entry at a time.
 std::optional<std::vector<Value>> excerpt(ByteView log, Epoch epoch,
                                           const std::vector<uint32_t>& indexes) {
-  Excerpt excerpt(epoch, indexes);
+  Excerpt excerpt(Table(40), epoch, indexes);
   while (!excerpt.read(log, 1)) continue;
   return excerpt.values();
 }
@@ -143,7 +143,7 @@ TEST(Excerpt, TakesALongSegmentASliceAtATime) {
   std::vector<Change> seals;
   for (Epoch epoch(1); epoch <= Epoch(1000); ++epoch) seals.emplace_back(Seal{epoch});
   const Bytes log = log_of(start, seals);
-  Excerpt excerpt(Epoch(1000), {7});
+  Excerpt excerpt(start, Epoch(1000), {7});
   int slices = 1;
   while (!excerpt.read(log, log.size() / 10)) ++slices;
   EXPECT_GE(slices, 10);

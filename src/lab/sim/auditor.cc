@@ -241,8 +241,8 @@ void Auditor::check_checkpoint(GroupId group, const consensus::Entry& entry, con
   const size_t early =
       std::count_if(audit.early.lower_bound({audit.settled + 1, 0}), audit.early.end(),
                     [](const auto& entry) { return entry.second.at_once; });
-  const auto is_same = [](const ownership::Early& kept, const ownership::Early* decided) {
-    return kept.epoch == decided->epoch && kept.values == decided->values;
+  const auto is_same = [&, number = 0U](Epoch epoch, const ownership::Early* decided) mutable {
+    return epoch == decided->epoch && table.failover(number++).values == decided->values;
   };
   if (table.settled() != audit.settled || !std::ranges::equal(table.values(), audit.values) ||
       table.early_count() != early ||

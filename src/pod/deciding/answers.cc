@@ -299,7 +299,7 @@ bool lacks_failovers(const ownership::Table& table, const WatchRequest& watch) {
 
 Failover failover_at(const Layout& layout, GroupId group, const ownership::Table& table,
                      uint32_t number) {
-  const ownership::Early& moves = table.failovers()[number];
+  const ownership::Early moves = table.failover(number);
   Failover failover{group, moves.epoch, number};
   failover.shards.reserve(moves.values.size());
   failover.primaries.reserve(moves.values.size());

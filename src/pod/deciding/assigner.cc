@@ -108,7 +108,8 @@ std::optional<Epoch> Assigner::first_epoch_for(const WatchRequest& watch) {
   if (has_restarted && std::ranges::any_of(table_.values_in_force(), holds))
     return table_.furthest_in_force() + 1;
   // A failover has ended one of its tenures, and the watch would be told of that tenure first.
-  for (const auto& [epoch, moves] : table_.failovers()) {
+  for (uint32_t number = 0; number < table_.failovers().size(); ++number) {
+    const auto [epoch, moves] = table_.failover(number);
     for (const auto& [index, value] : moves) {
       if (holds(table_.values()[index]) || (holds(value) && table_.in_force(index).epoch > epoch))
         return table_.furthest_in_force();

@@ -120,7 +120,7 @@ bool HistoryReader::answer_by_excerpt(ByteView entries) {
     return false;
   }
   if (!excerpt_ || !excerpt_->is_of(read->epoch, read->indexes)) {
-    excerpt_.emplace(read->epoch, read->indexes);
+    excerpt_.emplace(ledger_.table().blank(), read->epoch, read->indexes);
   }
   if (!excerpt_->read(entries, consensus::kBytesInSlice * kExcerptsPerTable)) return true;
   auto values = excerpt_->values();

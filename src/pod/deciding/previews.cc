@@ -42,7 +42,7 @@ bool Previews::is_current(const consensus::PreVote& refusal) const {
 
 void Previews::read(const consensus::PreVote& refusal) {
   const GroupId group = environment_.settings().group;
-  reading_ = std::make_unique<Reading>(context_.now(), context_.layout.first_shards_in(group));
+  reading_ = std::make_unique<Reading>(context_.now(), context_.layout, group);
   salvage(environment_, reading_->ledger, refusal.findings(), reading_->lifetime.watch(),
           [this](consensus::Remains remains) { replay(std::move(remains)); });
 }

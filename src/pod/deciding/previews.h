@@ -35,8 +35,10 @@ class Previews {
     Instant since;
   };
   struct Reading {
-    Reading(Instant now, uint32_t first_shards)
-        : began(now), ledger(first_shards, [] { return Epoch(); }) {}
+    Reading(Instant now, const Layout& layout, GroupId group)
+        : began(now),
+          ledger(
+              layout.first_shards_in(group), [] { return Epoch(); }, {}, layout.draw_of(group)) {}
 
     Instant began;
     ownership::Ledger ledger;

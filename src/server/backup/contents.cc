@@ -55,7 +55,8 @@ class Examination {
     ByteView entries = tail_;
     const auto checkpoint =
         entries.empty() ? std::nullopt : parse_checkpoint(consensus::pop_entry(entries));
-    ownership::Table table(layout_->first_shards_in(GroupId(contents_.groups.size())));
+    const GroupId group(contents_.groups.size());
+    ownership::Table table(layout_->first_shards_in(group), layout_->draw_of(group));
     if (!checkpoint || !table.restore(checkpoint->state)) return nonsense();
     while (!entries.empty()) {
       const auto [kind, payload] = consensus::pop_entry(entries);

@@ -129,7 +129,7 @@ void Reporter::report(GroupId group, const ownership::Change& change) {
           },
           [&](const Failovers& failovers) { report_all("failover into", failovers.moves); },
           [&](const std::vector<Early>& earlies) { report_all("decided ahead for", earlies); },
-          [](const OldMapRecord&) {}, [](const Roster&) {},
+          [](const View&) {}, [](const OldMapRecord&) {}, [](const Roster&) {},
           [&](const NewLists&) { transcript_.list("record: lists in group(s) {}", group.value); },
           [&](const Retirement&) {
             transcript_.list("record: retirement in group(s) {}", group.value);

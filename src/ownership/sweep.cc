@@ -1,0 +1,86 @@
+#include "ownership/sweep.h"
+
+#include <algorithm>
+
+#include "base/planted.h"
+
+namespace tenure::ownership {
+namespace {
+
+constexpr int kLifeShift = 24;
+constexpr uint32_t kPlaceUnit = 1 << 16;
+
+uint32_t rank_of(Life life, uint16_t server) {
+  return static_cast<uint32_t>(life) << kLifeShift | server;
+}
+
+uint32_t best_rank(std::span<const uint32_t> ranks, const auto& candidates) {
+  uint32_t best = UINT32_MAX;
+  uint32_t place = 0;
+  for (const auto candidate : candidates) {
+    const size_t server = std::min<size_t>(ServerId(candidate).value, ranks.size() - 1);
+    best = std::min(best, ranks[server] + (place += kPlaceUnit));
+  }
+  return best;
+}
+
+}  // namespace
+
+Sweep::Sweep(const View& view, const CandidateStore& chosen, const GroupDraw& draw)
+    : chosen_(chosen), draw_(draw), rule_(view) {
+  for (int32_t id = 0; id <= std::ssize(view.servers); ++id) {
+    is_concerned_.push_back(view.of(id).is_gone);
+    ranks_.push_back(rank_of(view.of(id).life, id));
+  }
+  for (const View::Run run : view.runs) is_concerned_[run.server.value] = true;
+}
+
+std::span<uint32_t> Sweep::concerned(const Rows& rows, const Hops& hops, uint32_t first) {
+  auto primaries = rows.primaries().subspan(first, std::min(kRowsInBlock, rows.size() - first));
+  std::array<uint16_t, kRowsInBlock> in_force;
+  if (!hops.empty()) {
+    std::ranges::copy(primaries, in_force.begin());
+    hops.overlay(first, std::span(in_force).first(primaries.size()));
+    primaries = std::span(in_force).first(primaries.size());
+  }
+  const std::span is_concerned(is_concerned_);
+  size_t found = 0;
+  uint32_t row = first;
+  for (const uint16_t primary : primaries) {
+    rows_[found] = row++;
+    found += is_concerned[std::min<size_t>(primary, is_concerned.size() - 1)];
+  }
+  return std::span(rows_).first(found);
+}
+
+std::span<uint16_t> Sweep::heirs(std::span<const uint32_t> rows, bool only_sure) {
+  std::array<uint16_t, static_cast<size_t>(Life::kDead) + 1> none_if;  // By life.
+  for (size_t number = 0; number < none_if.size(); ++number) {
+    const auto life = static_cast<Life>(number);
+    none_if[number] = (only_sure ? is_sure(life) : life != Life::kDead) ? 0 : Rows::kNone;
+  }
+  uint16_t* heir = heirs_.data();
+  if (chosen_.empty() && draw_.candidates.count() == 0) {
+    const uint16_t none = none_if[static_cast<size_t>(rule_.best_life({}))];
+    for (const uint32_t row : rows) *heir++ = rule_.heir_of_all(row) | none;
+  } else {
+    for (const uint32_t row : rows) {
+      const Rank best = best_of(row);
+      *heir++ = static_cast<uint16_t>(best) | none_if[best >> kLifeShift];
+    }
+  }
+  return std::span(heirs_).first(rows.size());
+}
+
+inline Sweep::Rank Sweep::best_of(uint32_t row) const {
+  if (chosen_.source_of(row) != CandidateStore::Source::kDrawn && !planted(Bug::kViewIgnoresSets)) {
+    const std::span<const ServerId> chosen = chosen_.servers_of(row);
+    if (!chosen.empty()) return best_rank(ranks_, chosen);
+  } else if (draw_.candidates.count() > 0) {
+    const std::span<const uint16_t> drawn = draw_.drawn_ahead(row);
+    return drawn.empty() ? best_rank(ranks_, draw_.of(row)) : best_rank(ranks_, drawn);
+  }
+  return rank_of(rule_.best_life({}), rule_.heir_of_all(row));
+}
+
+}  // namespace tenure::ownership
