@@ -9,7 +9,6 @@
 namespace tenure::client {
 namespace {
 
-constexpr int kPingsPerSilence = 3;
 constexpr int kWavesPerSilence = 5;
 // Even to a server that is never quiet, for the pod's time and for news of its servers.
 constexpr Duration kMostBetweenPings = 250ms;
@@ -96,12 +95,17 @@ void Link::note_calm(Instant now) {
   if (!repeats_ && now - strained_at_ >= kCalmAfter) lenience_ = 1;
 }
 
+Instant Link::next_ping() const {
+  const Instant latest = pinged_at_ + kMostBetweenPings;
+  // The first after a move is prompt, since it brings that server's time and its list of servers.
+  if (stake_ == Stake::kNothing && pinged_at_ != moved_at_) return latest;
+  return std::min(heard_at_ + patience().quiet(stake_), latest);
+}
+
 Instant Link::judge(Instant now) {
   note_calm(now);
-  const Duration quiet = patience().silence() / kPingsPerSilence;
   if (!ping_) {
-    const Instant ping_at = std::min(heard_at_ + quiet, pinged_at_ + kMostBetweenPings);
-    if (now < ping_at) return ping_at;
+    if (const Instant ping_at = next_ping(); now < ping_at) return ping_at;
     pinged_at_ = now;
     ping_ = servers_.ping(
         *server_, [this, server = *server_](auto reply) { on_ping(server, reply); },
@@ -109,7 +113,8 @@ Instant Link::judge(Instant now) {
   }
   if (search_) return kNever;
   // Counted from the ping, so that a client that was held up does not blame the server.
-  const Instant suspect_at = std::max(heard_at_, pinged_at_ - quiet) + patience().limit();
+  const Instant suspect_at =
+      std::max(heard_at_ + patience().limit(), pinged_at_ + patience().for_answer());
   if (now < suspect_at) return suspect_at;
   was_silent_ = true;
   start(search_, {.start = now});

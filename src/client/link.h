@@ -45,6 +45,8 @@ class Link {
   void limit_wave_gap(Duration most) { most_wave_gap_ = most; }
   // As in Patience.
   void set_watches(bool watches) { watches_ = watches; }
+  // With nothing at stake it pings only for the pod's time, and for news of its servers.
+  void set_stake(Stake stake) { stake_ = stake; }
   // Whether some call that a move has cut short is still open. Patience does not shrink meanwhile.
   void set_repeats(bool repeats) { repeats_ = repeats; }
   // The next poll moves there.
@@ -58,6 +60,7 @@ class Link {
  private:
   Patience patience() const;
   void note_calm(Instant now);
+  Instant next_ping() const;
   Instant judge(Instant now);
   void on_ping(size_t server, const Reply<v1::PingResponse>& reply);
   void start(std::optional<Search>& search, Search::Plan plan);
@@ -92,6 +95,7 @@ class Link {
   // While its server is a poor one: the scout's finds when it was chosen.
   std::optional<uint64_t> poor_since_;
   bool watches_ = false;
+  Stake stake_ = Stake::kCalls;
 };
 
 }  // namespace tenure::client

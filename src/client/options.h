@@ -36,9 +36,9 @@ struct Options {
   Duration call_timeout = 30s;
   // Silence after which the client looks for another server. 0: chosen from the pod's timeout.
   Duration silence{};
-  // How many servers the client stays connected to, so that moving needs no handshake. Each one
-  // that exits costs the client's thread a third of a millisecond, just when it should be moving.
-  size_t standbys = 16;
+  // How many servers the client stays connected to. A handshake costs its thread over half a
+  // millisecond, so a search that must connect first is too slow for a failover.
+  size_t standbys = 64;
   // Calls beyond this many in flight fail at once with RESOURCE_EXHAUSTED.
   size_t max_calls = 1 << 16;
   // So does a call that has waited this long behind many others for the client's own thread.

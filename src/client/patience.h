@@ -6,6 +6,13 @@
 
 namespace tenure::client {
 
+// What would suffer if a link's server fell silent now.
+enum class Stake {
+  kNothing,  // The client is idle, or has no other server to go to.
+  kWatches,
+  kCalls,
+};
+
 // How long a server may say nothing before the client looks for another.
 //
 // Calls can wait for a server that is busy with them. A watch cannot: it must be at a live server
@@ -21,6 +28,11 @@ struct Patience {
   Duration silence() const { return usual * (watches ? std::max(lenience / 2, 1) : lenience); }
   // For a watch, little over half of the timeout at most.
   Duration limit() const { return silence() + (watches ? std::min(grace, silence() / 3) : grace); }
+  // The part of that which a ping has for its answer.
+  Duration for_answer() const { return limit() - quiet(Stake::kCalls); }
+  // How long a server may be quiet before it is pinged. Watches need only have moved by the time
+  // that the pod decides, which leaves them time for half as many pings.
+  Duration quiet(Stake stake) const { return silence() * (stake == Stake::kCalls ? 1 : 2) / 3; }
 };
 
 }  // namespace tenure::client

@@ -74,6 +74,12 @@ void Progress::restart_main(Instant now) {
   for (auto& [id, group] : groups_) group.main = {group.any.epoch, now};
 }
 
+Instant Progress::first_due() const {
+  Instant first = kNever;
+  for (const auto& [id, group] : groups_) first = std::min(first, next_due(group.main));
+  return first;
+}
+
 Progress::Overdue Progress::overdue(Instant now, Duration margin) const {
   Overdue overdue;
   for (const auto& [id, group] : groups_) {

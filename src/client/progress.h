@@ -46,6 +46,8 @@ class Progress {
                   uint64_t skipped = 0);
   // The main stream starts afresh, and is given time.
   void restart_main(Instant now);
+  // When the main stream next owes an epoch of some group.
+  Instant first_due() const;
   Overdue overdue(Instant now, Duration margin) const;
   // A group that has had no epoch, from any stream, for its longest_wait.
   std::optional<uint32_t> stalled(Instant now, Duration stale_after) const;

@@ -40,7 +40,7 @@ void Search::begin_round() {
   order_.clear();
   add(servers_.standbys().first(servers_.given_standbys()));
   add(servers_.standbys().subspan(servers_.given_standbys()));
-  connected_ = order_.size();
+  standbys_ = order_.size();
   add(servers_.others());
   next_ = 0;
 }
@@ -54,12 +54,26 @@ std::optional<size_t> Search::found(Instant now) const {
   return is_over(now) ? best_ : std::nullopt;
 }
 
+// The caller's own standbys are one tier, the other standbys another, and the rest a third.
+size_t Search::end_of_tier() const {
+  if (next_ >= standbys_) return order_.size();
+  const size_t given = std::min(servers_.given_standbys(), standbys_);
+  return next_ < given ? given : standbys_;
+}
+
+// A standby whose connection has closed has most likely exited, and costs twice as much to ask.
+size_t Search::bring_connected_forward() {
+  const std::span rest = std::span(order_).first(end_of_tier()).subspan(next_);
+  const auto is_connected = [&](size_t server) { return servers_.is_connected(server); };
+  return rest.size() - std::ranges::stable_partition(rest, is_connected).size();
+}
+
 void Search::send_wave(Instant now) {
   const auto ping = [this](size_t server) {
     if (server == plan_.never) return;
     // Nothing reconnects to a server that is no standby, so a failure of long ago would stand. Only
     // a ping that waits learns better: some of gRPC's pollers carry on no handshake without one.
-    const bool waits = !first_round_ || (next_ >= connected_ && servers_.has_failed(server));
+    const bool waits = !first_round_ || (next_ >= standbys_ && servers_.has_failed(server));
     if (waits) servers_.hurry(server);
     if (pings_.contains(server)) return;
     pings_[server] = servers_.ping(
@@ -72,13 +86,14 @@ void Search::send_wave(Instant now) {
     return;
   }
 
-  size_t limit = next_ < connected_ ? connected_ : order_.size();
-  if (next_ < servers_.given_standbys()) limit = servers_.given_standbys();
-  const size_t most = next_ < connected_ ? next_ * kWidening : next_ + kConnectedAtOnce;
+  const size_t connected = bring_connected_forward();
+  const size_t limit = connected > 0 ? next_ + connected : end_of_tier();
+  const size_t most = connected > 0 || next_ == 0 ? next_ * kWidening : next_ + kConnectedAtOnce;
   const size_t end = std::min(std::max(kFirstWave, most), limit);
   for (; next_ < end; ++next_) ping(order_[next_]);
   if (next_ < order_.size()) {
-    int gaps = next_ < connected_ ? 1 : kGapsBeforeConnecting;
+    const bool is_cheap = next_ < std::min(kFirstWave, standbys_) || bring_connected_forward() > 0;
+    int gaps = is_cheap ? 1 : kGapsBeforeConnecting;
     if (plan_.prefers_given && next_ == servers_.given_standbys()) gaps = kGapsForFirstChoice;
     wave_at_ = pings_.empty() ? now : now + plan_.wave_gap * gaps;
     return;

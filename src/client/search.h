@@ -45,6 +45,9 @@ class Search {
 
  private:
   void begin_round();
+  // Puts the connected ones first among those that are next to be asked, and counts them.
+  size_t bring_connected_forward();
+  size_t end_of_tier() const;
   void send_wave(Instant now);
   void on_reply(size_t server, const Reply<v1::PingResponse>& reply);
 
@@ -52,7 +55,7 @@ class Search {
   Plan plan_;
   std::mt19937_64 random_;
   std::vector<size_t> order_;
-  size_t connected_ = 0;  // How many at the front of order_ need no handshake.
+  size_t standbys_ = 0;  // How many of them are at the front of order_.
   size_t next_ = 0;
   bool first_round_ = true;
   Instant wave_at_;

@@ -12,6 +12,8 @@ namespace {
 
 constexpr Duration kGuessedPodTimeout = 60ms;
 constexpr Duration kReconnectEvery = 200ms;
+// Connecting to all standbys at once would hold the client's thread for tens of milliseconds.
+constexpr Duration kBetweenGreetings = 2ms;
 
 // The one by which `ahead` and `behind_ms` were measured.
 Duration time_in(const v1::PingResponse& pod) {
@@ -120,18 +122,21 @@ Duration Servers::pod_timeout() const {
 }
 
 Instant Servers::poll(Instant now) {
-  if (now >= reconnect_at_) {
-    for (const size_t server : standbys()) keep_connected(server);
-    reconnect_at_ = now + kReconnectEvery;
+  if (now < reconnect_at_) return reconnect_at_;
+  while (next_to_greet_ < standbys_) {
+    const size_t server = shuffled_[next_to_greet_++];
+    if (connections_[server].greeting || is_connected(server)) continue;
+    greet(server);
+    return reconnect_at_ = now + kBetweenGreetings;
   }
-  return reconnect_at_;
+  next_to_greet_ = 0;
+  return reconnect_at_ = now + kReconnectEvery;
 }
 
 // Merely asking a channel to connect is not enough: some of gRPC's pollers carry a handshake on
 // only for a call that waits for it.
-void Servers::keep_connected(size_t server) {
+void Servers::greet(size_t server) {
   Connection& standby = connection(server);
-  if (standby.greeting || standby.channel->GetState(false) == GRPC_CHANNEL_READY) return;
   Done<v1::PingResponse> done = [&standby](auto) { standby.greeting.reset(); };
   standby.greeting = call(server, &v1::Tenure::Stub::AsyncPing, v1::PingRequest(),
                           clock_now() + kPingTimeout, std::move(done), Unconnected::kWait);
@@ -147,6 +152,11 @@ void Servers::hurry(size_t server) {
 
 bool Servers::has_failed(size_t server) {
   return connection(server).channel->GetState(false) == GRPC_CHANNEL_TRANSIENT_FAILURE;
+}
+
+bool Servers::is_connected(size_t server) const {
+  const auto& channel = connections_[server].channel;
+  return channel && channel->GetState(false) == GRPC_CHANNEL_READY;
 }
 
 void Servers::make_standby(size_t server) {

@@ -88,6 +88,7 @@ class Servers {
   void hurry(size_t server);
   // Whether the last attempt to connect to it failed, however long ago.
   bool has_failed(size_t server);
+  bool is_connected(size_t server) const;
 
   template <typename Request, typename Response>
   Attempt call(size_t server, Method<Request, Response> method, const Request& request,
@@ -141,7 +142,7 @@ class Servers {
   void note_ahead(size_t server, const v1::PingResponse& pod, Instant told_at);
   void learn_servers(const v1::PingResponse& pod);
   Connection& connection(size_t server);
-  void keep_connected(size_t server);
+  void greet(size_t server);
   Attempt begin(const std::shared_ptr<Rpc>& rpc, Instant deadline) const;
   void read_next(const std::shared_ptr<Stream>& stream, bool open);
 
@@ -157,6 +158,7 @@ class Servers {
   size_t given_standbys_;
   size_t standbys_;
   Instant reconnect_at_ = kLongAgo;
+  size_t next_to_greet_ = 0;  // A place among the standbys.
   std::optional<v1::PingResponse> pod_;
   grpc::Status rejection_;
   uint64_t next_map_version_ = 0;

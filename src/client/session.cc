@@ -64,9 +64,16 @@ void Session::unwatch(const std::shared_ptr<Subscription>& subscription) {
   future.wait();
 }
 
+Stake Session::stake() const {
+  if (options_.keeps_to_one_server()) return Stake::kNothing;
+  if (!calls_.empty()) return Stake::kCalls;
+  return subscriptions_.empty() ? Stake::kNothing : Stake::kWatches;
+}
+
 Instant Session::poll() {
   const Instant instant = clock_now();
   main_.set_watches(std::ranges::any_of(subscriptions_, &Subscription::has_every_group));
+  main_.set_stake(stake());
   scout_.poll(instant);  // The links may be waiting for what it has found.
   Instant due = main_.poll(instant);
   for (const auto& subscription : subscriptions_) due = std::min(due, subscription->poll(instant));

@@ -42,6 +42,7 @@ class Session {
   // Why a call should not even be sent.
   std::optional<grpc::Status> refusal(const Pushback* pushback, Instant called_at) const;
   void unwatch(const std::shared_ptr<Subscription>& subscription);
+  Stake stake() const;
   void on_main_moved();
   void on_spare_moved();
   void promote_for_watches();

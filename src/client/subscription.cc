@@ -80,7 +80,7 @@ Instant Subscription::poll(Instant now) {
   if (now >= review_at_) {
     if (progress_ && links_.main.server() && links_.servers.size() > 1) review_detour(now);
     review_stall(now);
-    review_at_ = now + margin() / kReviewsPerMargin;
+    review_at_ = next_review(now);
   }
   return std::min({review_at_, main_due, reopen_if_due(*detour_, now)});
 }
@@ -98,6 +98,13 @@ void Subscription::begin(const v1::PingResponse& pod, Instant now) {
 // A seal may rightly wait out the pod's timeout, and a takeover after that.
 Duration Subscription::margin() const {
   return links_.servers.pod_timeout() * 3 / 2 + links_.servers.grace();
+}
+
+// While all is well it sleeps until some group could be overdue.
+Instant Subscription::next_review(Instant now) const {
+  const Instant soon = now + margin() / kReviewsPerMargin;
+  if (!has_every_group() || needs_spare() || stall_ != grpc::OK) return soon;
+  return std::max(soon, progress_->first_due() + std::min(margin(), options_.stale_after));
 }
 
 void Subscription::review_detour(Instant now) {

@@ -47,6 +47,7 @@ class Subscription {
 
   void begin(const v1::PingResponse& pod, Instant now);
   Duration margin() const;
+  Instant next_review(Instant now) const;
   void review_detour(Instant now);
   void drop_detours();
   void review_stall(Instant now);

@@ -20,6 +20,8 @@ _FIRST_WAVE = 16
 _PING_TIMEOUT_S = 2.0
 _ROUND_PAUSE_S = 0.05
 _PATROL_EVERY_S = 0.05
+# With nothing at stake it pings only for the pod's time, and for news of its servers.
+_MOST_BETWEEN_PINGS_S = 0.25
 # When no other server answers either, calls are left at a silent one for this long.
 _MOST_SILENCE_S = 1.0
 _ENDLESS_S = 365 * 24 * 3600
@@ -67,6 +69,7 @@ class Stay:
 
     def __init__(self, channel: grpc.Channel, metadata: Sequence[tuple[str, str]]) -> None:
         self.over = threading.Event()
+        self._stirred = threading.Event()  # By a call, or by its end.
         self.left_alive: str | None = None  # The server, if it ended because another was preferred.
         self._channel = channel
         self._metadata = metadata
@@ -87,6 +90,7 @@ class Stay:
                 start = self._channel.unary_unary(*route).future
             call = start(request, timeout=as_limit(timeout), metadata=self._metadata)
             self._calls.add(call)
+        self._stirred.set()
         try:
             yield call
         finally:
@@ -102,9 +106,16 @@ class Stay:
     def has_repeats(self) -> bool:
         return bool(self._repeats)
 
+    def await_call(self, timeout: float) -> None:
+        """Returns early if a call or a watch is open or begins, or if the stay ends."""
+        self._stirred.clear()
+        if not self._calls and not self.over.is_set():
+            self._stirred.wait(timeout)
+
     def end(self) -> None:
         with self._lock:
             self.over.set()
+            self._stirred.set()
             for call in self._calls.copy():
                 call.cancel()
 
@@ -264,7 +275,7 @@ class Link:
 
     @property
     def _silence_s(self) -> float:
-        return 0.6 * (self._pod.timeout_ms if self._pod else 200) / 1000
+        return 0.55 * (self._pod.timeout_ms if self._pod else 200) / 1000
 
     def _run(self) -> None:
         was_silent = False
@@ -298,8 +309,8 @@ class Link:
         assert self._stay
         patrol_at = 0.0
         turns = itertools.count()
-        while not self._failure and not self._stay.over.wait(self._silence_s / 4):
-            asked_at, usual_s = time.monotonic(), self._silence_s * 3 / 4
+        while not self._failure and self._await_next_ping(self._stay):
+            asked_at, usual_s = time.monotonic(), self._silence_s / 2
             if address not in self._ask([address], usual_s * self._lenience, self._stay.over):
                 return address in self._pings and not self._stay.over.is_set()
             if time.monotonic() - asked_at > usual_s or self._stay.has_repeats():
@@ -315,6 +326,22 @@ class Link:
                 for _ in self._unsurveyed[:_FIRST_WAVE]:
                     self._ping(self._unsurveyed.pop(), waits_to_connect=True)
         return False
+
+    def _await_next_ping(self, stay: Stay) -> bool:
+        """False if the stay is over."""
+        stay.over.wait(self._silence_s / 2)
+        rest_s = _MOST_BETWEEN_PINGS_S - self._silence_s / 2
+        if len(self._addresses) == 1 and not self._learns:
+            stay.over.wait(rest_s)  # There is no other server to go to.
+        elif not self._is_exploring():
+            stay.await_call(rest_s)
+        return not stay.over.is_set()
+
+    def _is_exploring(self) -> bool:
+        """Whether it has yet to learn of the pod's servers, to connect to one, or to end a survey."""
+        has_list = self._next_map_version > 0 or not self._learns
+        has_greeted = all(address in self._pinged_at for address in self._addresses[:_STANDBYS])
+        return not has_list or not has_greeted or bool(self._unsurveyed)
 
     def _check_on_another(self) -> None:
         """Servers other than the standbys may have died or been removed since they answered."""
@@ -347,7 +374,9 @@ class Link:
             if self._stay and time.monotonic() > give_up_at:
                 self._stay.end()
             standbys = self._addresses[:_STANDBYS]
-            order = random.sample(standbys, len(standbys)) + self._addresses[_STANDBYS:]
+            order = random.sample(standbys, len(standbys))
+            order.sort(key=lambda address: address not in self._answering)
+            order += self._addresses[_STANDBYS:]
             order = [address for address in order if address != avoided]
             asked = 0
             while asked < len(order):
@@ -398,7 +427,9 @@ class Link:
         """Pings them. Like _answers, but it ends once each has answered or failed, or it is `over`."""
         for address in addresses:
             self._ping(address)
-        return self._answers(
+            # Sending a wave takes milliseconds, and the first answer makes the rest needless.
+            yield from self._answers(0)
+        yield from self._answers(
             patience_s,
             lambda: self._pings.keys().isdisjoint(addresses) or bool(over and over.is_set()),
         )
