@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 
 namespace tenure::client {
 
@@ -16,5 +17,7 @@ struct Owner {
   uint64_t token = 0;
   friend bool operator==(Owner, Owner) = default;
 };
+
+using VisitOwner = std::function<void(uint32_t shard, const Owner&)>;
 
 }  // namespace tenure::client

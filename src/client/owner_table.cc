@@ -4,29 +4,21 @@
 #include <utility>
 
 namespace tenure::client {
-namespace {
-
-constexpr uint32_t kMostShards = 1 << 30;  // In any pod.
-
-}  // namespace
 
 template <typename Message, typename Visit>
 void OwnerTable::for_each_entry(const Message& message, Visit visit) {
   const int size = std::min({message.shards_size(), message.primaries_size(), message.tags_size()});
   for (int place = 0; place < size; ++place) {
     const uint32_t shard = message.shards(place);
-    if (shard >= kMostShards) continue;
-    if (shard >= entries_.size()) entries_.resize(shard + 1);
     visit(shard, entries_[shard], Entry{message.primaries(place), message.tags(place)});
   }
 }
 
 OwnerTable::Shards OwnerTable::apply(const v1::Settled& settled) {
-  Group& group = groups_.at(settled.group());
   const uint64_t epoch = settled.epoch();
   // In epochs that were missed, a shard may have gone to another server and come back. A watch that
   // begins again may have missed a failover of this very epoch.
-  const bool after_gap = epoch > std::exchange(group.settled, epoch) + 1 || group.next_is_whole;
+  const bool after_gap = epoch > std::exchange(settled_, epoch) + 1 || next_is_whole_;
   Shards news;
   for_each_entry(settled, [&](uint32_t shard, Entry& entry, Entry value) {
     if (epoch <= entry.said) return;
@@ -35,20 +27,17 @@ OwnerTable::Shards OwnerTable::apply(const v1::Settled& settled) {
     entry = {value.primary, value.tag, epoch, entry.since};
     if (!goes_on && begin_tenure(entry, epoch)) news.push_back(shard);
   });
-  if (!std::exchange(group.next_is_whole, false)) return news;
+  if (!std::exchange(next_is_whole_, false)) return news;
 
-  group.listed_whole = epoch;
-  for (size_t shard = settled.group(); shard < entries_.size(); shard += groups_.size()) {
-    Entry& entry = entries_[shard];
-    if (entry.said < epoch && std::exchange(entry.since, 0) != 0) news.push_back(shard);
-  }
+  listed_whole_ = epoch;
+  std::ranges::copy(end_tenures_said_before(epoch), std::back_inserter(news));
   return news;
 }
 
 OwnerTable::Shards OwnerTable::apply(const v1::Failover& failover) {
   const uint64_t epoch = failover.epoch();
   Shards news;
-  if (failover.group() >= groups() || epoch <= groups_[failover.group()].listed_whole) return news;
+  if (epoch <= listed_whole_) return news;
   for_each_entry(failover, [&](uint32_t shard, Entry& entry, Entry value) {
     // One that comes late, in the midst of a tenure, names the same server and still ends it.
     const bool splits_tenure = entry.since != 0 && epoch > entry.since;
@@ -67,23 +56,29 @@ bool OwnerTable::begin_tenure(Entry& entry, uint64_t epoch) const {
   return std::exchange(entry.since, since) != since;
 }
 
-void OwnerTable::restart() {
-  for (Group& group : groups_) group.next_is_whole = true;
-}
-
-OwnerTable::Shards OwnerTable::clear() {
+OwnerTable::Shards OwnerTable::end_tenures_said_before(uint64_t epoch) {
   Shards lost;
-  for (uint32_t shard = 0; shard < entries_.size(); ++shard) {
-    if (std::exchange(entries_[shard].since, 0) != 0) lost.push_back(shard);
+  for (auto& [shard, entry] : entries_) {
+    if (entry.said < epoch && std::exchange(entry.since, 0) != 0) lost.push_back(shard);
   }
+  std::ranges::sort(lost);
   return lost;
 }
 
+Owner OwnerTable::owner_by(const Entry& entry) const {
+  return {entry.primary, entry.tag, std::max(entry.said, settled_), entry.since};
+}
+
 std::optional<Owner> OwnerTable::owner(uint32_t shard) const {
-  if (shard >= entries_.size() || entries_[shard].since == 0) return std::nullopt;
-  const Entry& entry = entries_[shard];
-  return Owner{entry.primary, entry.tag, std::max(entry.said, settled(shard % groups())),
-               entry.since};
+  const auto found = entries_.find(shard);
+  if (found == entries_.end() || found->second.since == 0) return std::nullopt;
+  return owner_by(found->second);
+}
+
+void OwnerTable::for_each(const VisitOwner& visit) const {
+  for (const auto& [shard, entry] : entries_) {
+    if (entry.since != 0) visit(shard, owner_by(entry));
+  }
 }
 
 }  // namespace tenure::client

@@ -54,106 +54,142 @@ Reply<std::unique_ptr<Primaries>> Primaries::follow(Client& client, TableOptions
   });
 }
 
-struct Primaries::Listener {
-  explicit Listener(decltype(TableOptions::on_tenure) on_tenure) : call(std::move(on_tenure)) {}
+// Each has a lock of its own, so that a look-up waits for no other group's failover.
+struct Primaries::Group {
+  Group(uint32_t id, std::optional<int32_t> primary) : id(id), listed(primary) {}
 
-  decltype(TableOptions::on_tenure) call;
+  const GroupTable& table() const { return listed; }
+
+  const uint32_t id;
+  std::mutex mutex;
+  OwnerTable listed;
+  Instant settled_at = kLongAgo;
+  Instant changed_at = kLongAgo;
+};
+
+// A callback may destroy the table, and must outlive that itself.
+struct Primaries::Listener {
+  explicit Listener(TableOptions options) : options(std::move(options)) {}
+
+  const TableOptions options;
   std::atomic<bool> is_gone = false;
 };
 
-template <typename Message>
-void Primaries::apply(const Message& message) {
-  std::unique_lock lock(mutex_);
-  const OwnerTable::Shards news = owner_table_->apply(message);
-  if (std::is_same_v<Message, v1::Settled>) heard_at_[message.group()] = clock_now();
-  lock.unlock();
-  changed_.notify_all();
-  tell(news);
-}
-
-void Primaries::end(grpc::Status why) {
-  std::unique_lock lock(mutex_);
-  const bool is_replaced = life_ && why.error_code() == grpc::INVALID_ARGUMENT;
-  const OwnerTable::Shards lost = is_replaced ? owner_table_->clear() : OwnerTable::Shards();
-  ended_ = std::move(why);
-  changed_.notify_all();
-  lock.unlock();
-  tell(lost);
-}
-
-void Primaries::tell(const std::vector<uint32_t>& shards) {
-  if (!on_tenure_) return;
-  // Only this thread changes the table. A callback may destroy it, and must outlive that itself.
-  const std::shared_ptr<Listener> listener = on_tenure_;
-  for (const uint32_t shard : shards) {
-    listener->call(shard, look_up(shard));
-    if (listener->is_gone) return;
-  }
-}
-
-std::optional<Owner> Primaries::look_up(uint32_t shard) const {
-  std::optional<Owner> owner = owner_table_->owner(shard);
-  if (owner && life_) owner->token = owner->since;
-  return owner;
-}
-
 Primaries::Primaries(Session& session, const v1::PingResponse& pod, TableOptions options,
                      std::shared_ptr<const Life> life)
-    : session_(session),
-      pod_(pod),
-      life_(std::move(life)),
-      owner_table_(std::make_unique<OwnerTable>(pod.groups(), options.primary)),
-      heard_at_(pod.groups(), kLongAgo) {
-  if (options.on_tenure) on_tenure_ = std::make_shared<Listener>(std::move(options.on_tenure));
+    : session_(session), pod_(pod), life_(std::move(life)) {
+  for (uint32_t id = 0; id < groups(); ++id)
+    groups_.push_back(std::make_unique<Group>(id, options.primary));
   v1::WatchRequest request;
   request.set_early(options.early);
   request.set_skip_unchanged(true);
   if (options.primary) request.set_primary(*options.primary);
   if (life_) request.set_life(life_->number);
+  listener_ = std::make_shared<Listener>(std::move(options));
   const auto take = [this](const auto& message) { apply(message); };
   Watcher watcher{.settled = take,
                   .ended = [this](grpc::Status why) { end(std::move(why)); },
                   .failover = take,
-                  .stalled =
-                      [this](grpc::Status why) {
-                        const std::lock_guard lock(mutex_);
-                        stalled_ = std::move(why);
-                        changed_.notify_all();
-                      },
-                  .restarted =
-                      [this] {
-                        const std::lock_guard lock(mutex_);
-                        owner_table_->restart();
-                      }};
+                  .stalled = [this](grpc::Status why) { note_stall(std::move(why)); },
+                  .restarted = [this] { restart(); }};
   watch_ = Watch(session.watch(std::move(request), std::move(watcher)));
 }
 
-Primaries::~Primaries() {
-  if (on_tenure_) on_tenure_->is_gone = true;
+Primaries::~Primaries() { listener_->is_gone = true; }
+
+template <typename Message>
+void Primaries::apply(const Message& message) {
+  if (message.group() >= groups()) return;
+  Group& group = *groups_[message.group()];
+  std::unique_lock lock(group.mutex);
+  const OwnerTable::Shards news = group.listed.apply(message);
+  group.changed_at = clock_now();
+  if (std::is_same_v<Message, v1::Settled>) group.settled_at = group.changed_at;
+  lock.unlock();
+  if (announce(group.id)) tell(news);
+}
+
+void Primaries::note_stall(grpc::Status why) {
+  const std::lock_guard lock(mutex_);
+  stalled_ = std::move(why);
+}
+
+void Primaries::restart() {
+  for (const auto& group : groups_) {
+    const std::lock_guard lock(group->mutex);
+    group->listed.restart();
+  }
+}
+
+void Primaries::end(grpc::Status why) {
+  std::unique_lock lock(mutex_);
+  const bool is_replaced = life_ && why.error_code() == grpc::INVALID_ARGUMENT;
+  ended_ = std::move(why);
+  has_ended_ = true;
+  OwnerTable::Shards lost;
+  for (const auto& group : groups_) {
+    const std::lock_guard group_lock(group->mutex);
+    if (is_replaced) std::ranges::copy(group->listed.clear(), std::back_inserter(lost));
+  }
+  changed_.notify_all();
+  lock.unlock();
+  tell(lost);
+}
+
+bool Primaries::announce(uint32_t group) {
+  std::unique_lock lock(mutex_);
+  changed_.notify_all();
+  lock.unlock();
+  const std::shared_ptr<Listener> listener = listener_;
+  if (listener->options.on_news) listener->options.on_news(group);
+  return !listener->is_gone;
+}
+
+void Primaries::tell(const std::vector<uint32_t>& shards) {
+  const std::shared_ptr<Listener> listener = listener_;
+  if (!listener->options.on_tenure) return;
+  for (const uint32_t shard : shards) {
+    listener->options.on_tenure(shard, last_known(shard));
+    if (listener->is_gone) return;
+  }
+}
+
+Owner Primaries::with_token(Owner owner) const {
+  if (life_) owner.token = owner.since;
+  return owner;
 }
 
 Reply<Owner> Primaries::owner(uint32_t shard) const {
-  const std::lock_guard lock(mutex_);
-  if (grpc::Status status = currency(shard % pod_.groups()); !status.ok()) {
-    return tl::unexpected(std::move(status));
+  Group& group = *groups_[shard % groups()];
+  std::unique_lock lock(group.mutex);
+  if (!is_current(group)) {
+    const uint64_t settled = group.table().settled();
+    lock.unlock();
+    return tl::unexpected(why_not_current(group.id, settled));
   }
-  if (const auto owner = look_up(shard)) return *owner;
+  if (const auto owner = group.table().owner(shard)) return with_token(*owner);
   return tl::unexpected(grpc::Status(grpc::NOT_FOUND, "the table has no such shard"));
 }
 
 // It is worked out here, since the client's own thread may be what has stopped.
-grpc::Status Primaries::currency(uint32_t group) const {
-  if (!ended_.ok()) return ended_;
+bool Primaries::is_current(const Group& group) const {
+  const Instant now = clock_now();
   const Duration epoch_length = pod_.epoch_ms() * 1ms;
   const Duration limit = longest_wait(epoch_length, session_.options().stale_after);
-  const uint64_t settled = owner_table_->settled(group);
+  const uint64_t settled = group.table().settled();
   // Epochs that keep coming may still be old ones, out of a backlog.
   const WallTime tick(Duration(pod_.genesis_unix_ns()) + epoch_length * settled);
   // A log that is ahead of time goes at half pace, and no clock shows how far it has come.
-  const uint64_t lacked = std::max(session_.epoch_ahead(group), settled) - settled;
-  const bool behind = session_.pod_time().value_or(tick) - tick > limit + session_.lag_of(group) ||
-                      lacked > static_cast<uint64_t>(limit / (2 * epoch_length));
-  if (heard_at_[group] >= clock_now() - limit && !behind) return grpc::Status::OK;
+  const uint64_t lacked = std::max(session_.epoch_ahead(group.id), settled) - settled;
+  const bool behind =
+      session_.pod_time(now).value_or(tick) - tick > limit + session_.lag_of(group.id) ||
+      lacked > static_cast<uint64_t>(limit / (2 * epoch_length));
+  return !has_ended_ && group.settled_at >= now - limit && !behind;
+}
+
+grpc::Status Primaries::why_not_current(uint32_t group, uint64_t settled) const {
+  const std::lock_guard lock(mutex_);
+  if (!ended_.ok()) return ended_;
   if (!stalled_.ok()) return stalled_;
   if (settled == 0) return {grpc::UNAVAILABLE, "the table has not filled yet"};
   return {grpc::UNAVAILABLE,
@@ -161,16 +197,32 @@ grpc::Status Primaries::currency(uint32_t group) const {
 }
 
 std::optional<Owner> Primaries::last_known(uint32_t shard) const {
-  const std::lock_guard lock(mutex_);
-  return look_up(shard);
+  Group& group = *groups_[shard % groups()];
+  const std::lock_guard lock(group.mutex);
+  const std::optional<Owner> owner = group.table().owner(shard);
+  return owner ? std::optional(with_token(*owner)) : std::nullopt;
+}
+
+Primaries::AsOf Primaries::for_each_in(uint32_t group, const VisitOwner& visit) const {
+  Group& own = *groups_.at(group);
+  const std::lock_guard lock(own.mutex);
+  if (life_) {
+    own.table().for_each([&](uint32_t shard, Owner owner) { visit(shard, with_token(owner)); });
+  } else {
+    own.table().for_each(visit);
+  }
+  return {own.table().settled(), own.changed_at};
 }
 
 Reply<void> Primaries::wait_for(uint64_t epoch, Duration timeout) const {
+  const auto has_it = [&](const auto& group) {
+    const std::lock_guard lock(group->mutex);
+    return group->table().settled() >= std::max<uint64_t>(epoch, 1);
+  };
+  auto lacking = groups_.begin();
   const auto reached = [&] {
-    for (uint32_t group = 0; group < pod_.groups(); ++group) {
-      if (owner_table_->settled(group) < std::max<uint64_t>(epoch, 1)) return false;
-    }
-    return true;
+    lacking = std::find_if_not(lacking, groups_.end(), has_it);
+    return lacking == groups_.end();
   };
   std::unique_lock lock(mutex_);
   changed_.wait_for(lock, timeout, [&] { return reached() || !ended_.ok(); });

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <memory>
 #include <mutex>
@@ -11,7 +12,6 @@
 
 namespace tenure::client {
 
-class OwnerTable;
 class Session;
 struct Life;
 
@@ -26,6 +26,9 @@ struct TableOptions {
   std::function<void(uint32_t shard, std::optional<Owner>)> on_tenure;
   // False: only look on at `primary`'s shards. That ends no run, and gives no token.
   bool exclusive = true;
+  // Runs on the client's thread once the table has taken in an epoch or a failover of a group. In a
+  // mass failover that is a few dozen calls, where `on_tenure` has millions. It may drop the table.
+  std::function<void(uint32_t group)> on_news;
 };
 
 // A local table of every shard's primary, which a watch keeps up to date. Any thread may ask it.
@@ -50,31 +53,47 @@ class Primaries {
   Reply<Owner> owner(uint32_t shard) const;
   // However old. For a data path that fences, and would go on while the pod cannot be reached.
   std::optional<Owner> last_known(uint32_t shard) const;
+  // How far one group has come.
+  struct AsOf {
+    uint64_t settled = 0;  // 0: it has not filled yet.
+    Instant changed_at;    // Look-ups have given the same answers since then.
+  };
+  uint32_t groups() const { return pod_.groups(); }
+  // Visits what last_known() gives for each shard of a group, all as of one moment and in no order.
+  // The group's news and look-ups wait meanwhile, so `visit` must be quick and not use the table.
+  AsOf for_each_in(uint32_t group, const VisitOwner& visit) const;
   // Waits until the table has this settled epoch, or a later one, for every shard. Fails with
   // DEADLINE_EXCEEDED, or with whatever has ended the watch.
   Reply<void> wait_for(uint64_t epoch, Duration timeout) const;
 
  private:
+  struct Group;
   struct Listener;
 
   Primaries(Session& session, const v1::PingResponse& pod, TableOptions options,
             std::shared_ptr<const Life> life);
   template <typename Message>
   void apply(const Message& message);
+  void note_stall(grpc::Status why);
+  void restart();
   void end(grpc::Status why);
+  // False if a callback has destroyed the table.
+  bool announce(uint32_t group);
   void tell(const std::vector<uint32_t>& shards);
-  std::optional<Owner> look_up(uint32_t shard) const;
-  grpc::Status currency(uint32_t group) const;
+  Owner with_token(Owner owner) const;
+  bool is_current(const Group& group) const;
+  grpc::Status why_not_current(uint32_t group, uint64_t settled) const;
 
   const Session& session_;
   const v1::PingResponse pod_;
-  std::shared_ptr<Listener> on_tenure_;
+  std::shared_ptr<Listener> listener_;
   const std::shared_ptr<const Life> life_;  // Null in an onlooker's table.
 
-  mutable std::mutex mutex_;
+  std::vector<std::unique_ptr<Group>> groups_;
+  std::atomic<bool> has_ended_ = false;
+
+  mutable std::mutex mutex_;  // It is taken before any group's.
   mutable std::condition_variable changed_;
-  std::unique_ptr<OwnerTable> owner_table_;
-  std::vector<Instant> heard_at_;  // By group.
   grpc::Status stalled_;
   grpc::Status ended_;
   Watch watch_;  // Last, so that it stops first.

@@ -48,15 +48,16 @@ Servers::Servers(Loop& loop, const Options& options, uint64_t seed)
   std::shuffle(shuffled_.begin(), shuffled_.end(), random_);
 }
 
-std::optional<WallTime> Servers::pod_time() const {
+std::optional<WallTime> Servers::pod_time(Instant now) const {
   const Duration ahead = pod_time_ahead_;
   if (ahead == Duration::zero()) return std::nullopt;
-  return WallTime(clock_now().time_since_epoch() + ahead);
+  return WallTime(now.time_since_epoch() + ahead);
 }
 
 // No ping is heard while the client's thread is in callbacks, and the log goes on meanwhile. Only a
 // ping can tell that the time has caught up: the next may be in a queue, and name a later epoch.
 uint64_t Servers::epoch_ahead(uint32_t group) const {
+  if (!knows_of_skew_) return 0;
   const std::lock_guard lock(ahead_mutex_);
   const auto found = ahead_.find(group);
   if (found == ahead_.end() || time_told_at_.load() >= found->second.ticks_at) return 0;
@@ -64,6 +65,7 @@ uint64_t Servers::epoch_ahead(uint32_t group) const {
 }
 
 Duration Servers::lag_of(uint32_t group) const {
+  if (!knows_of_skew_) return 0ns;
   const std::lock_guard lock(ahead_mutex_);
   const auto found = behind_.find(group);
   if (found == behind_.end() || clock_now() >= found->second.lapses) return 0ns;
@@ -101,6 +103,7 @@ void Servers::note_ahead(size_t server, const v1::PingResponse& pod, Instant tol
   const Duration epoch_length = std::max(pod.epoch_ms(), 1U) * 1ms;
   const Duration time = time_in(pod);
   const std::lock_guard lock(ahead_mutex_);
+  if (!pod.ahead().empty() || !pod.behind_ms().empty()) knows_of_skew_ = true;
   // With no time that could end an estimate, each ping does.
   if (time == 0ns && server == timekeeper_) ahead_.clear();
   for (const auto& one : pod.ahead()) {

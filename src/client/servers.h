@@ -69,7 +69,7 @@ class Servers {
   // Cells may differ on the time, so only one server's is taken.
   void take_time_from(size_t server) { timekeeper_ = server; }
   // These three from any thread.
-  std::optional<WallTime> pod_time() const;
+  std::optional<WallTime> pod_time(Instant now = clock_now()) const;
   uint64_t epoch_ahead(uint32_t group) const;
   Duration lag_of(uint32_t group) const;
   // The silence after which the pod counts a process as dead, or a guess until that is known.
@@ -167,6 +167,7 @@ class Servers {
   std::atomic<Duration> pod_time_ahead_{};      // Of the monotonic clock. 0: not known.
   Duration sure_time_ahead_ = Duration::min();  // Likewise, by the last time that was no guess.
   std::atomic<Instant> time_told_at_;
+  std::atomic<bool> knows_of_skew_ = false;  // Until then, look-ups need not take this mutex.
   mutable std::mutex ahead_mutex_;
   std::map<uint32_t, Ahead> ahead_;  // By group.
   std::map<uint32_t, Lag> behind_;   // Likewise, and under the same mutex.

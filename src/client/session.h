@@ -24,7 +24,9 @@ class Session {
 
   bool on_own_thread() const { return loop_.is_current(); }
   const Options& options() const { return options_; }
-  std::optional<WallTime> pod_time() const { return servers_.pod_time(); }
+  std::optional<WallTime> pod_time(Instant now = clock_now()) const {
+    return servers_.pod_time(now);
+  }
   uint64_t epoch_ahead(uint32_t group) const { return servers_.epoch_ahead(group); }
   Duration lag_of(uint32_t group) const { return servers_.lag_of(group); }
 

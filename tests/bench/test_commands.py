@@ -133,7 +133,8 @@ def test_a_record_of_the_faults_tells_needed_failovers_from_needless_ones(make_p
     assert bench.communicate() and bench.returncode == 0
     report = json.loads(out.read_text())
     assert [fault["servers"] for fault in report["faults"]] == [[0]]
-    assert 0 < report["failover_ms"]["max"] <= report["failover_at_tick_ms"]["max"]
+    assert report["failover_ms"]["max"] > 0
+    assert 0 < report["failover_by_watch_ms"]["max"] <= report["failover_at_tick_ms"]["max"]
     assert 0 < report["needless_failovers"] < report["shards_failed_over"]
     assert report["timeout_ms"] > report["heartbeat_ms"] > 0
 

@@ -108,4 +108,5 @@ def test_every_server_watches_its_own_shards_through_a_mass_fault(run):
     report = run("server-watchers")
     assert sum(report["shards_failed_over_by_epoch"]) > report["shards"] / 3
     assert report["server_watch_settle_ms"]["max"] > 0
+    assert report["failover_at_servers_ms"]["max"] > 0
     assert report["traffic"]["messages_per_second"] > 0 and report["traffic"]["connections"] > 0

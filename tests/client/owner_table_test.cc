@@ -26,7 +26,7 @@ v1::Settled settled(auto... fields) { return news<v1::Settled>(fields...); }
 v1::Failover failover(auto... fields) { return news<v1::Failover>(fields...); }
 
 TEST(OwnerTable, ATenureKeepsItsTokenAsEpochsPassAndTagsChange) {
-  OwnerTable table(1, {});
+  OwnerTable table;
   EXPECT_THAT(table.apply(settled(3, kP)), ElementsAre(0));
   EXPECT_THAT(table.apply(settled(4, kP, 9)), IsEmpty());
   EXPECT_THAT(table.apply(settled(5)), IsEmpty());
@@ -35,7 +35,7 @@ TEST(OwnerTable, ATenureKeepsItsTokenAsEpochsPassAndTagsChange) {
 
 TEST(OwnerTable, ARenewalBeginsOneTenureWhetherOrNotItsFailoverCame) {
   for (const bool has_failover : {false, true}) {
-    OwnerTable table(1, kP);
+    OwnerTable table(kP);
     table.apply(settled(3, kP));
     v1::Settled renewal = settled(4, kP);
     renewal.add_renewed(0);
@@ -50,11 +50,11 @@ TEST(OwnerTable, TheHighestEpochWinsInWhateverOrderAndHoweverOftenItIsTold) {
   for (const std::optional<int32_t> filter : {std::optional<int32_t>(), std::optional(kP)}) {
     std::vector steps{kToQ, kToQ, kBackToP, kBackToP, kSettle, kSettle};
     do {
-      OwnerTable table(1, filter);
+      OwnerTable table(filter);
       table.apply(settled(7, kP));
       size_t tenures_of_nine = 0;
       for (const Step step : steps) {
-        const uint64_t next = table.settled(0) + 1;
+        const uint64_t next = table.settled() + 1;
         const auto told = step == kSettle ? table.apply(settled(next, next == 8 ? kQ : kP))
                           : step == kToQ  ? table.apply(failover(8, kQ))
                                           : table.apply(failover(9, kP));
@@ -69,7 +69,7 @@ TEST(OwnerTable, TheHighestEpochWinsInWhateverOrderAndHoweverOftenItIsTold) {
 }
 
 TEST(OwnerTable, AFailoverToTheSameServerBeginsATenureEvenAfterItsEpochHasSettled) {
-  OwnerTable table(1, kP);
+  OwnerTable table(kP);
   table.apply(settled(7, kP));
   table.apply(settled(8));
   table.apply(settled(9, kP, 1));
@@ -78,7 +78,7 @@ TEST(OwnerTable, AFailoverToTheSameServerBeginsATenureEvenAfterItsEpochHasSettle
 }
 
 TEST(OwnerTable, AServerDoesNotHoldWhatItsFirstListLeavesOut) {
-  OwnerTable table(1, kP);
+  OwnerTable table(kP);
   table.apply(failover(8, kP));
   EXPECT_THAT(table.apply(settled(9)), ElementsAre(0));
   EXPECT_THAT(table.apply(failover(8, kP)), IsEmpty());
@@ -87,7 +87,7 @@ TEST(OwnerTable, AServerDoesNotHoldWhatItsFirstListLeavesOut) {
 }
 
 TEST(OwnerTable, EpochsThatWereMissedEndEveryTenure) {
-  OwnerTable table(1, kP);
+  OwnerTable table(kP);
   table.apply(settled(7, kP));
   table.restart();
   EXPECT_THAT(table.apply(settled(8, kP)), ElementsAre(0)) << "its failover may have been missed";

@@ -21,6 +21,15 @@ bool well_formed(const pod::Settled& settled, const Geometry& geometry) {
          std::ranges::all_of(settled.primaries, in_pod);
 }
 
+bool well_formed(const TableChange& change, const Geometry& geometry) {
+  if (change.group.value >= geometry.groups) return false;
+  const uint32_t shards = geometry.all_shards_in(change.group.value);
+  return std::ranges::all_of(change.entries, [&](const TableChange::Entry& entry) {
+    return entry.index < shards && entry.value.primary >= ownership::kNoPrimary &&
+           entry.value.primary < static_cast<int32_t>(geometry.servers());
+  });
+}
+
 bool well_formed(const Failover& failover, const Geometry& geometry) {
   return well_formed(static_cast<const pod::Settled&>(failover), geometry) &&
          failover.epoch > Epoch(0) &&

@@ -41,6 +41,18 @@ struct FailedOver {
   Failover failover;
 };
 
+// A server's own watch has told it that it holds these shards.
+struct Handed {
+  struct Gain {
+    GroupId group;
+    Epoch epoch;
+    size_t shards = 0;  // How many of those below are of this group and epoch.
+  };
+  ServerId server;
+  std::vector<Gain> gains;
+  std::vector<uint32_t> shards;
+};
+
 // What the faults in force amount to, from now on.
 struct Conditions {
   std::vector<bool> live;     // By server.
@@ -67,7 +79,7 @@ struct Resharding {
 
 struct Event {
   using What = std::variant<Proposing, Reading, ProposeEnded, ReadEnded, Watched, FailedOver,
-                            Conditions, Resharding>;
+                            TableChange, Handed, Conditions, Resharding>;
   Instant at;
   What what;
 };
@@ -81,6 +93,7 @@ struct Share {
 
 // Whether the columns are equal, and name only shards of the group and servers of the pod.
 bool well_formed(const pod::Settled& settled, const Geometry& geometry);
+bool well_formed(const TableChange& change, const Geometry& geometry);
 // Likewise, and whether every shard has a primary.
 bool well_formed(const Failover& failover, const Geometry& geometry);
 

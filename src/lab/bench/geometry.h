@@ -34,6 +34,9 @@ struct Geometry {
   uint32_t candidates_per_shard = 0;  // 0: any server.
   std::vector<uint16_t> candidates;   // Those of shard 0, then those of shard 1, and so on.
   Reshard reshard;
+  // Whether a client keeps the library's table, and whether every server watches its own shards.
+  bool has_table = false;
+  bool has_server_watchers = false;
 
   uint32_t servers() const { return static_cast<uint32_t>(racks.size()); }
   uint32_t shards_in(uint32_t group) const { return (shards - group + groups - 1) / groups; }

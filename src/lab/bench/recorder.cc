@@ -18,6 +18,8 @@ size_t entries_of(const Event::What& what) {
          std::visit(Overloaded{
                         [](const Watched& seen) { return seen.settled.shards.size(); },
                         [](const FailedOver& seen) { return seen.failover.shards.size(); },
+                        [](const TableChange& change) { return change.entries.size(); },
+                        [](const Handed& handed) { return handed.shards.size(); },
                         [](const Conditions& now) { return now.clock_lead.size(); },
                         [](const Resharding&) { return size_t{0}; },
                         [](const auto& other) { return other.call->shards.size(); },

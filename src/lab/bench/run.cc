@@ -33,12 +33,18 @@ constexpr uint32_t kMaxEvaluators = 8;
 // Slewing moves both of a machine's clocks alike, so they part only by an error in reading them.
 constexpr Duration kLeastClockStep = 1ms;
 
+Geometry geometry_for(const scenario::Scenario& scenario, const System& system) {
+  Geometry geometry = with_reshard(system.geometry(), scenario);
+  geometry.has_server_watchers = scenario.server_watchers;
+  return geometry;
+}
+
 class Run {
  public:
   Run(const scenario::Scenario& scenario, System& system, const RunOptions& options)
       : scenario_(scenario),
         system_(system),
-        geometry_(with_reshard(system.geometry(), scenario)),
+        geometry_(geometry_for(scenario, system)),
         options_(options),
         seeds_(~scenario.seed),
         phases_(scenario, geometry_),
@@ -65,7 +71,8 @@ class Run {
   // thousand streams begin, the others would take their servers for dead.
   Result<> start_server_watchers() {
     if (!scenario_.server_watchers) return {};
-    if (auto started = server_watchers_.emplace(geometry_).start(system_); !started) return started;
+    server_watchers_.emplace(geometry_, evaluators_.recorder());
+    if (auto started = server_watchers_->start(system_); !started) return started;
     const Instant give_up = clock_now() + std::max(kWarmUpPatience, geometry_.epoch * 4);
     // For their first listings, and then for the epochs that those have held up.
     for (int round = 0; round < 2; ++round) {
@@ -84,7 +91,7 @@ class Run {
     auto watching = connect_watchers(system_, options_.watchers, seeds_.next());
     if (!watching) return tl::unexpected(watching.error());
     watchers_.emplace(std::move(*watching), system_, evaluators_.recorder(), seeds_.next());
-    return {};
+    return watchers_->keep_table();
   }
 
   // Until clients hold an epoch that ticked after they began, and a live primary for every shard.
@@ -290,7 +297,8 @@ class Run {
         progress.epochs.push_back(timing.of(next_to_show_));
       for (; strikes_shown_ < faults.strikes.size(); ++strikes_shown_) {
         const FaultReport fault = report_of(faults.strikes[strikes_shown_], timing, window_);
-        if (fault.failover_at_tick && !fault.failover_at_tick->finished) break;
+        if (fault.failover && !(fault.failover->finished && fault.failover_at_tick->finished))
+          break;
         progress.faults.push_back(fault);
       }
     });

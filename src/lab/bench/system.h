@@ -25,6 +25,19 @@ struct Watcher {
   std::function<void(Failover)> failover;
 };
 
+// What look-ups in a client's table give for one group, where that differs from the last time.
+struct TableChange {
+  struct Entry {
+    uint32_t index = 0;
+    ownership::Value value;
+    Epoch failover;  // The epoch for which it has that value, if that is not the settled one. Or 0.
+  };
+  GroupId group;
+  Epoch settled;
+  Instant usable_from;
+  std::vector<Entry> entries;
+};
+
 // One client. It is told of no fault: it finds a live server and retries by itself. Any thread may
 // call it, and no call waits. Callbacks may run on any thread, but one at a time.
 class Client {
@@ -53,7 +66,7 @@ class OwnWatchSink {
   // What follows is from a new stream, which begins at each group's newest epoch.
   virtual void on_stream(ServerId server) = 0;
   virtual void on_settled(ServerId server, std::span<const pod::Settled> epochs) = 0;
-  virtual void on_failover(ServerId server, const Failover& failover) = 0;
+  virtual void on_failovers(ServerId server, std::vector<Failover> failovers) = 0;
 };
 
 // One of a server's two programs, or the stand-in for its storage daemon.
@@ -196,6 +209,13 @@ class System {
   virtual const Geometry& geometry() const = 0;
   // A client that begins at this server, if it answers.
   virtual Result<std::unique_ptr<Client>> connect(ServerId first_choice) = 0;
+  // Only if the geometry says so: such a client keeps a table of every shard, with the library's
+  // defaults, until the result is destroyed. `changed` runs for each group one at a time.
+  using TableSink = std::function<void(TableChange)>;
+  virtual Result<std::shared_ptr<void>> keep_table(ServerId /*first_choice*/,
+                                                   const TableSink& /*changed*/) {
+    return fail("this system's clients keep no table");
+  }
   // Every server watches its own shards through its own process, and again whenever that has
   // restarted, until the result is destroyed.
   virtual Result<std::shared_ptr<void>> watch_own_shards(OwnWatchSink&) {

@@ -8,11 +8,16 @@ using pod::Outcome;
 using Claim = GroupChecker::Claim;
 
 Checker::Checker(const Geometry& geometry, Share share)
-    : geometry_(geometry), share_(share), exemptions_(geometry), groups_(geometry.groups) {
+    : geometry_(geometry),
+      share_(share),
+      exemptions_(geometry),
+      groups_(geometry.groups),
+      tables_(geometry.groups) {
   for (uint32_t id = 0; id < geometry.groups; ++id) {
     if (!share.has(id)) continue;
     groups_[id] =
         std::make_unique<GroupChecker>(geometry, GroupId(id), exemptions_, spill_, violations_);
+    tables_[id] = std::make_unique<TableChecker>(geometry, groups_[id]->history(), violations_);
   }
 }
 
@@ -130,6 +135,18 @@ void Checker::on(const Watched& event, Instant at) {
   }
   entries_checked_ += settled.shards.size();
   groups_[settled.group.value]->on_watched(event.watcher, settled, at);
+  entries_checked_ += tables_[settled.group.value]->catch_up();
+}
+
+void Checker::on(const TableChange& event, Instant) {
+  if (!share_.has(event.group.value)) return;
+  if (!well_formed(event, geometry_)) {
+    return violations_.add(Rule::kForm,
+                           "in epoch {} of group {} the table lost a shard, or made one up",
+                           event.settled, event.group);
+  }
+  tables_[event.group.value]->take(event);
+  entries_checked_ += tables_[event.group.value]->catch_up();
 }
 
 void Checker::on(const FailedOver& event, Instant at) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "lab/bench/check/group_checker.h"
+#include "lab/bench/check/table_checker.h"
 
 namespace tenure::bench {
 
@@ -32,6 +33,8 @@ class Checker {
   void on(const ReadEnded& event, Instant at);
   void on(const Watched& event, Instant at);
   void on(const FailedOver& event, Instant at);
+  void on(const TableChange& event, Instant at);
+  void on(const Handed&, Instant) {}  // See own_shards.h.
   void on(const Conditions& event, Instant at);
   void on(const Resharding& event, Instant at);
 
@@ -47,6 +50,7 @@ class Checker {
   Violations violations_;
   Exemptions exemptions_;
   std::vector<std::unique_ptr<GroupChecker>> groups_;  // Null outside the share.
+  std::vector<std::unique_ptr<TableChecker>> tables_;  // Likewise.
   // For each entry of a read in flight, what was known when it was sent.
   absl::flat_hash_map<const pod::ReadCall*, std::vector<Floor>> floors_;
   uint64_t entries_checked_ = 0;

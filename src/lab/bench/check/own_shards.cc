@@ -143,8 +143,6 @@ std::span<const OwnStream::Early> OwnStream::failovers_of(GroupId group) const {
   return found == failovers_.end() ? std::span<const Early>() : found->second;
 }
 
-Epoch OwnStream::reached() const { return std::ranges::min(runs_, {}, &Run::last).last; }
-
 uint64_t check_own_streams(const Geometry& geometry, GroupId group, const History& history,
                            std::span<const OwnStream* const> streams, Violations& violations) {
   std::map<Epoch, std::vector<size_t>> beginning;

@@ -47,8 +47,6 @@ class OwnStream {
   const Run& run_of(GroupId group) const { return runs_[group.value]; }
   std::span<const Early> failovers_of(GroupId group) const;
   const absl::flat_hash_map<uint32_t, Belief>& beliefs() const { return beliefs_; }
-  // The last epoch that it has of every group.
-  Epoch reached() const;
   uint64_t entries() const { return entries_; }
 
  private:

@@ -1,12 +1,55 @@
 #include "lab/bench/load/server_watchers.h"
 
 #include "base/clock.h"
+#include "base/priority.h"
 #include "lab/bench/measure/distribution.h"
 
 namespace tenure::bench {
+namespace {
 
-ServerWatchers::ServerWatchers(const Geometry& geometry)
-    : geometry_(geometry), servers_(geometry.servers()) {}
+constexpr size_t kMostEntriesCheckedAtOnce = 64;
+constexpr Duration kCheckEvery = 20ms;
+
+}  // namespace
+
+ServerWatchers::ServerWatchers(const Geometry& geometry, Recorder& recorder)
+    : geometry_(geometry),
+      recorder_(recorder),
+      servers_(geometry.servers()),
+      checker_([this](const std::stop_token& stop) {
+        make_thread_background();
+        for (; !stop.stop_requested(); std::this_thread::sleep_for(kCheckEvery)) run_checks();
+      }) {}
+
+void ServerWatchers::run_checks() {
+  for (Server& server : servers_) {
+    std::unique_lock lock(server.mutex);
+    while (!server.checks.empty()) {
+      const auto check = std::move(server.checks.front());
+      lock.unlock();
+      check();
+      lock.lock();
+      server.checks.pop_front();
+    }
+  }
+}
+
+template <typename Lists>
+size_t ServerWatchers::record_gains(ServerId server, const Lists& lists) {
+  Handed handed{server};
+  size_t entries = 0;
+  for (const pod::Settled& list : lists) {
+    const size_t before = handed.shards.size();
+    for (size_t i = 0; i < std::min(list.shards.size(), list.primaries.size()); ++i) {
+      if (std::cmp_equal(list.primaries[i], server.value)) handed.shards.push_back(list.shards[i]);
+    }
+    const size_t gained = handed.shards.size() - before;
+    if (gained > 0) handed.gains.push_back({list.group, list.epoch, gained});
+    entries += list.shards.size();
+  }
+  if (!handed.gains.empty()) recorder_.record(std::move(handed));
+  return entries;
+}
 
 Result<> ServerWatchers::start(System& system) {
   return system.watch_own_shards(*this).map([&](auto watching) { watching_ = watching; });
@@ -26,18 +69,29 @@ void ServerWatchers::on_stream(ServerId id) {
   server.streams.emplace_back(geometry_, id);
   server.ready_since = kNever;
   server.reached = {};
+  server.last_epochs.assign(geometry_.groups, Epoch(0));
 }
 
 void ServerWatchers::on_settled(ServerId id, std::span<const pod::Settled> epochs) {
   const Instant now = clock_now();
+  const size_t entries = record_gains(id, epochs);
   Server& server = servers_[id.value];
   const std::lock_guard lock(server.mutex);
-  OwnStream& stream = server.streams.back();
-  for (const pod::Settled& settled : epochs) {
-    stream.take(settled, server.violations);
-    server.newest = std::max(server.newest, settled.epoch);
+  const auto check = [&server, &stream = server.streams.back()](std::span<const pod::Settled> all) {
+    for (const pod::Settled& settled : all) stream.take(settled, server.violations);
+  };
+  if (server.checks.empty() && entries <= kMostEntriesCheckedAtOnce) {
+    check(epochs);
+  } else {
+    server.checks.emplace_back(std::bind_front(check, std::vector(epochs.begin(), epochs.end())));
   }
-  const Epoch reached = stream.reached();
+  for (const pod::Settled& settled : epochs) {
+    server.newest = std::max(server.newest, settled.epoch);
+    if (settled.group.value >= geometry_.groups) continue;
+    Epoch& last = server.last_epochs[settled.group.value];
+    if (last == Epoch(0) || settled.epoch == last + 1) last = settled.epoch;
+  }
+  const Epoch reached = std::ranges::min(server.last_epochs);
   if (reached != Epoch(0) && server.reached == Epoch(0)) {
     server.ready_since = now;
     server.reached = reached;
@@ -49,10 +103,14 @@ void ServerWatchers::on_settled(ServerId id, std::span<const pod::Settled> epoch
   }
 }
 
-void ServerWatchers::on_failover(ServerId id, const Failover& failover) {
+void ServerWatchers::on_failovers(ServerId id, std::vector<Failover> failovers) {
+  record_gains(id, failovers);
   Server& server = servers_[id.value];
   const std::lock_guard lock(server.mutex);
-  server.streams.back().take(failover, server.violations);
+  server.checks.emplace_back(
+      [&server, &stream = server.streams.back(), all = std::move(failovers)] {
+        for (const Failover& failover : all) stream.take(failover, server.violations);
+      });
 }
 
 bool ServerWatchers::have(Epoch epoch) {
@@ -64,6 +122,8 @@ bool ServerWatchers::have(Epoch epoch) {
 
 Epoch ServerWatchers::stop() {
   watching_.reset();
+  checker_ = {};
+  run_checks();
   Epoch newest;
   for (const Server& server : servers_) newest = std::max(newest, server.newest);
   return newest;

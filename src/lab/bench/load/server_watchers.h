@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <mutex>
+#include <thread>
 
 #include "lab/bench/check/own_shards.h"
 #include "lab/bench/evaluators.h"
@@ -20,7 +21,7 @@ struct ServerWatchFigures {
 // Every server watches its own shards, through its own process. Any thread may call it.
 class ServerWatchers : private OwnWatchSink {
  public:
-  explicit ServerWatchers(const Geometry& geometry);
+  ServerWatchers(const Geometry& geometry, Recorder& recorder);
 
   Result<> start(System& system);
   void set_live(const std::vector<bool>& live);
@@ -38,8 +39,12 @@ class ServerWatchers : private OwnWatchSink {
     std::mutex mutex;
     std::deque<OwnStream> streams;  // One for each life of its process.
     Violations violations;
-    Instant live_since = kLongAgo;  // kNever while it is not live.
-    Instant ready_since = kNever;   // When the stream had its first epoch of every group.
+    // Large lists are checked later, or the next server's list would wait for that. A check stays
+    // here while it runs, and nothing else touches its stream meanwhile.
+    std::deque<std::function<void()>> checks;
+    std::vector<Epoch> last_epochs;  // By group, on the present stream.
+    Instant live_since = kLongAgo;   // kNever while it is not live.
+    Instant ready_since = kNever;    // When the stream had its first epoch of every group.
     Epoch reached;
     Epoch newest;
     std::vector<std::pair<Epoch, Duration>> times;
@@ -47,10 +52,16 @@ class ServerWatchers : private OwnWatchSink {
 
   void on_stream(ServerId server) override;
   void on_settled(ServerId server, std::span<const pod::Settled> epochs) override;
-  void on_failover(ServerId server, const Failover& failover) override;
+  void on_failovers(ServerId server, std::vector<Failover> failovers) override;
+  // Returns how many entries the lists have.
+  template <typename Lists>
+  size_t record_gains(ServerId server, const Lists& lists);
+  void run_checks();
 
   const Geometry& geometry_;
+  Recorder& recorder_;
   std::vector<Server> servers_;
+  std::jthread checker_;
   std::shared_ptr<void> watching_;
 };
 

@@ -41,6 +41,14 @@ Watchers::Watchers(Clients measured, System& system, Recorder& recorder, uint64_
   }
 }
 
+Result<> Watchers::keep_table() {
+  const Geometry& geometry = system_.geometry();
+  if (!geometry.has_table) return {};
+  const ServerId first(mix(Random(random_).next()) % geometry.servers());
+  const auto record = [this](TableChange change) { recorder_.record(std::move(change)); };
+  return system_.keep_table(first, record).map([&](auto table) { table_ = table; });
+}
+
 Result<> Watchers::set_slow(uint32_t count) {
   const Geometry& geometry = system_.geometry();
   while (slow_.size() > count) slow_.pop_back();
@@ -65,6 +73,7 @@ Result<> Watchers::set_slow(uint32_t count) {
 
 void Watchers::stop() {
   slow_.clear();
+  table_.reset();
   measured_.clear();
 }
 

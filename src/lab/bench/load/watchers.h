@@ -14,6 +14,8 @@ class Watchers {
   // The clients share the groups out among them, and begin to watch.
   Watchers(Clients measured, System& system, Recorder& recorder, uint64_t seed);
 
+  // One more client keeps the library's table, if the system has one.
+  Result<> keep_table();
   // Starts or ends slow watchers until there are so many.
   Result<> set_slow(uint32_t count);
   void stop();
@@ -29,6 +31,7 @@ class Watchers {
   Recorder& recorder_;
   Random random_;
   Clients measured_;
+  std::shared_ptr<void> table_;
   std::list<Slow> slow_;
   uint32_t last_watcher_ = kMeasuredWatcher;
 };

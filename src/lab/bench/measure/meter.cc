@@ -6,13 +6,25 @@
 
 namespace tenure::bench {
 
-Meter::Group::Group(uint32_t id, GroupTally& tally, uint32_t shards)
+Meter::Group::Group(uint32_t id, GroupTally& tally, const Geometry& geometry)
     : id(id),
       tally(tally),
-      tags(shards),
-      at_tick{tally.stranded_at_tick, std::vector(shards, ownership::kNoPrimary)},
+      tags(geometry.all_shards_in(id)),
+      at_tick{tally.stranded_at_tick, std::vector(tags.size(), ownership::kNoPrimary)},
       early{tally.stranded, at_tick.primaries},
-      failed_over_to(shards) {}
+      table{tally.stranded_in_table},
+      servers{tally.stranded_at_servers},
+      failed_over_to(tags.size()) {
+  if (geometry.has_table) table.primaries = at_tick.primaries;
+  if (geometry.has_server_watchers) servers.primaries = at_tick.primaries;
+  handed_in.resize(servers.primaries.size());
+}
+
+// A table's change is recorded a little after its time, and a fault may have come between the two.
+void Meter::View::mark(Instant at) {
+  marked_at = std::max(marked_at, at);
+  bench::mark(stranded, stranded_shards > 0, marked_at);
+}
 
 Meter::Meter(const Geometry& geometry, std::span<GroupTally> tallies, Share share)
     : geometry_(geometry),
@@ -21,7 +33,7 @@ Meter::Meter(const Geometry& geometry, std::span<GroupTally> tallies, Share shar
       exemptions_(geometry) {
   for (uint32_t id = 0; id < geometry.groups; ++id) {
     if (!share.has(id)) continue;
-    groups_[id] = std::make_unique<Group>(id, tallies[id], geometry.all_shards_in(id));
+    groups_[id] = std::make_unique<Group>(id, tallies[id], geometry);
   }
   count_stranded(kLongAgo);
 }
@@ -30,6 +42,8 @@ bool Meter::heeds(const Event& event) {
   return std::visit(Overloaded{
                         [](const Watched& seen) { return seen.watcher == kMeasuredWatcher; },
                         [](const FailedOver& seen) { return seen.watcher == kMeasuredWatcher; },
+                        [](const TableChange&) { return true; },
+                        [](const Handed&) { return true; },
                         [](const Proposing&) { return true; },
                         [](const Conditions&) { return true; },
                         [](const Resharding&) { return true; },
@@ -43,6 +57,8 @@ void Meter::on_event(const Event& event) {
   std::visit(Overloaded{
                  [&](const Watched& seen) { on_settled(seen.settled, event.at); },
                  [&](const FailedOver& seen) { on_failover(seen.failover, event.at); },
+                 [&](const TableChange& change) { on_table(change); },
+                 [&](const Handed& handed) { on_handed(handed, event.at); },
                  [&](const Proposing& proposing) { on_proposing(proposing); },
                  [&](const Conditions& conditions) { on_conditions(conditions, event.at); },
                  [&](const Resharding& resharding) {
@@ -96,7 +112,7 @@ void Meter::on_failover(const Failover& failover, Instant at) {
     group->failed_over_to[index] = failover.epoch;
     learn(group->early, failover.shards[i], failover.primaries[i]);
   }
-  mark(group->early.stranded, group->early.stranded_shards > 0, at);
+  group->early.mark(at);
 }
 
 void Meter::on_settled(const pod::Settled& settled, Instant at) {
@@ -119,10 +135,32 @@ void Meter::on_settled(const pod::Settled& settled, Instant at) {
     if (settled.epoch < group->failed_over_to[index]) continue;
     learn(group->early, shard, settled.primaries[i]);
   }
-  for (View* view : {&group->at_tick, &group->early}) {
-    mark(view->stranded, view->stranded_shards > 0, at);
-  }
+  for (View* view : {&group->at_tick, &group->early}) view->mark(at);
   receipt.without_primary = count_without_primary(*group, settled.epoch);
+}
+
+void Meter::on_table(const TableChange& change) {
+  Group* group = find(change.group);
+  if (!group || !well_formed(change, geometry_)) return;
+  for (const TableChange::Entry& entry : change.entries)
+    learn(group->table, entry.index * geometry_.groups + group->id, entry.value.primary);
+  group->table.mark(change.usable_from);
+}
+
+void Meter::on_handed(const Handed& handed, Instant at) {
+  std::span rest(handed.shards);
+  for (const Handed::Gain& gain : handed.gains) {
+    const auto shards = std::exchange(rest, rest.subspan(gain.shards)).first(gain.shards);
+    Group* group = find(gain.group);
+    if (!group) continue;
+    for (const uint32_t shard : shards) {
+      const uint32_t index = shard / geometry_.groups;
+      if (index >= group->handed_in.size() || gain.epoch <= group->handed_in[index]) continue;
+      group->handed_in[index] = gain.epoch;
+      learn(group->servers, shard, static_cast<int32_t>(handed.server.value));
+    }
+    group->servers.mark(at);
+  }
 }
 
 // Call it while the group still has the values of the epoch before.
@@ -200,14 +238,14 @@ void Meter::learn(View& view, uint32_t shard, int32_t primary) const {
 void Meter::count_stranded(Instant at) {
   for (const auto& group : groups_) {
     if (!group) continue;
-    for (View* view : {&group->at_tick, &group->early}) {
+    for (View* view : {&group->at_tick, &group->early, &group->table, &group->servers}) {
       view->stranded_shards = 0;
       uint32_t shard = group->id;
       for (const int32_t primary : view->primaries) {
         view->stranded_shards += stranded(shard, primary);
         shard += geometry_.groups;
       }
-      mark(view->stranded, view->stranded_shards > 0, at);
+      view->mark(at);
     }
   }
 }

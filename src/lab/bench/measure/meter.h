@@ -21,11 +21,13 @@ struct GroupTally {
     uint32_t without_primary = 0;
   };
   std::vector<Receipt> received;  // For each epoch from the geometry's first.
-  // While some shard had a live candidate, and clients knew no live primary for it.
+  // While some shard had a live candidate, and a plain watch knew no live primary for it.
   Intervals stranded;
-  Intervals stranded_at_tick;  // The same for a client that ignores Failover.
-  uint64_t moves = 0;          // Instances that decided a client's value.
-  uint64_t timely_moves = 0;   // Instances with a timely move to a server that stayed live.
+  Intervals stranded_at_tick;     // The same for a client that ignores Failover.
+  Intervals stranded_in_table;    // The same for the library's table.
+  Intervals stranded_at_servers;  // While no live server had been told that it holds such a shard.
+  uint64_t moves = 0;             // Instances that decided a client's value.
+  uint64_t timely_moves = 0;      // Instances with a timely move to a server that stayed live.
   uint64_t timely_moves_won = 0;
   uint64_t moves_preempted = 0;  // Proposals whose instances decided a failover's value.
   uint64_t shards_gone_home = 0;
@@ -61,15 +63,21 @@ class Meter {
     Intervals& stranded;
     std::vector<int32_t> primaries;  // By index.
     uint32_t stranded_shards = 0;
+    Instant marked_at = kLongAgo;
+
+    void mark(Instant at);
   };
   struct Group {
-    Group(uint32_t id, GroupTally& tally, uint32_t shards);
+    Group(uint32_t id, GroupTally& tally, const Geometry& geometry);
 
     uint32_t id;
     GroupTally& tally;
     std::vector<uint32_t> tags;  // By index, in the last settled epoch.
     View at_tick;
     View early;
+    View table;  // These two have no shards unless the geometry has such clients.
+    View servers;
+    std::vector<Epoch> handed_in;  // By index: the highest epoch in which a server was told of it.
     std::vector<Epoch> failed_over_to;  // By index: the highest epoch of any Failover.
     std::map<Epoch, std::vector<uint32_t>> failovers;  // Indexes, until their epochs settle.
     std::map<Epoch, std::vector<Move>> moves;          // Likewise.
@@ -83,6 +91,8 @@ class Meter {
   void on_proposing(const Proposing& event);
   void on_failover(const Failover& failover, Instant at);
   void on_settled(const pod::Settled& settled, Instant at);
+  void on_table(const TableChange& change);
+  void on_handed(const Handed& handed, Instant at);
   void on_conditions(const Conditions& conditions, Instant at);
   void count_changes(Group& group, const pod::Settled& settled, GroupTally::Receipt& receipt);
   uint32_t count_without_primary(const Group& group, Epoch epoch) const;

@@ -13,7 +13,9 @@ Timing::Timing(const Geometry& geometry, std::span<const GroupTally> tallies,
       end_(end),
       left_out_(left_out(faults, geometry.groups)),
       stranded_(in_any_group(&GroupTally::stranded)),
-      stranded_at_tick_(in_any_group(&GroupTally::stranded_at_tick)) {}
+      stranded_at_tick_(in_any_group(&GroupTally::stranded_at_tick)),
+      stranded_in_table_(in_any_group(&GroupTally::stranded_in_table)),
+      stranded_at_servers_(in_any_group(&GroupTally::stranded_at_servers)) {}
 
 Intervals Timing::in_any_group(Intervals GroupTally::*which) const {
   std::vector<Interval> all;
@@ -57,7 +59,15 @@ EpochTiming Timing::of(Epoch epoch) const {
 }
 
 std::optional<Elapsed> Timing::failover(const Strike& strike) const {
+  return until_served(geometry_.has_table ? stranded_in_table_ : stranded_, strike);
+}
+
+std::optional<Elapsed> Timing::failover_by_watch(const Strike& strike) const {
   return until_served(stranded_, strike);
+}
+
+std::optional<Elapsed> Timing::failover_at_servers(const Strike& strike) const {
+  return geometry_.has_server_watchers ? until_served(stranded_at_servers_, strike) : std::nullopt;
 }
 
 std::optional<Elapsed> Timing::failover_at_tick(const Strike& strike) const {
@@ -70,6 +80,11 @@ std::optional<Elapsed> Timing::until_served(const Intervals& stranded, const Str
   }
   const Instant done = first_gap(stranded, strike.at);
   return Elapsed{.time = std::min(done, end_) - strike.at, .finished = done <= end_};
+}
+
+bool Timing::all_primaries_live() const {
+  return !overlaps(stranded_, end_, end_) && !overlaps(stranded_in_table_, end_, end_) &&
+         !overlaps(stranded_at_servers_, end_, end_);
 }
 
 bool Timing::received_through(Epoch epoch) const {

@@ -30,13 +30,18 @@ class Timing {
          Instant end);
 
   EpochTiming of(Epoch epoch) const;
-  // Empty for a fault that takes no process down.
+  // By the library's table, if there is one. Empty for a fault that takes no process down.
   std::optional<Elapsed> failover(const Strike& strike) const;
-  // The same for a client that ignores Failover.
+  // The same for a plain watch.
+  std::optional<Elapsed> failover_by_watch(const Strike& strike) const;
+  // Until every new primary has its own list. Empty unless the servers watch.
+  std::optional<Elapsed> failover_at_servers(const Strike& strike) const;
+  // For a client that ignores Failover.
   std::optional<Elapsed> failover_at_tick(const Strike& strike) const;
   // Whether clients have every epoch up to this one, of every group that is not left out now.
   bool received_through(Epoch epoch) const;
-  bool all_primaries_live() const { return !overlaps(stranded_, end_, end_); }
+  // By the plain watch, the table and the servers' own watches alike.
+  bool all_primaries_live() const;
 
  private:
   Intervals in_any_group(Intervals GroupTally::*which) const;
@@ -49,6 +54,8 @@ class Timing {
   std::vector<Intervals> left_out_;  // By group.
   Intervals stranded_;               // In any group that was not left out.
   Intervals stranded_at_tick_;
+  Intervals stranded_in_table_;
+  Intervals stranded_at_servers_;
 };
 
 }  // namespace tenure::bench

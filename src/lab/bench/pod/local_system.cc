@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/clock.h"
+#include "lab/bench/pod/kept_table.h"
 #include "lab/bench/pod/own_watches.h"
 #include "lab/bench/pod/pod_client.h"
 #include "lab/bench/pod/reshard.h"
@@ -25,7 +26,8 @@ Geometry geometry_of(const server::LocalPod& pod) {
                     .heartbeat = pod.options().heartbeat_ms * 1ms,
                     .timeout = pod.options().timeout_ms * 1ms,
                     .failback_after = pod.options().failback_after_ms * 1ms,
-                    .candidates_per_shard = shape.candidates};
+                    .candidates_per_shard = shape.candidates,
+                    .has_table = true};
   geometry.candidates.reserve(size_t{shape.shards} * shape.candidates);
   for (uint32_t shard = 0; shard < shape.shards; ++shard) {
     for (const ServerId id : layout.candidates().of(shard)) geometry.candidates.push_back(id.value);
@@ -71,6 +73,11 @@ LocalSystem::LocalSystem(server::LocalPod& pod, client::Options options,
 
 Result<std::unique_ptr<Client>> LocalSystem::connect(ServerId first_choice) {
   return connect_to_pod(options_, first_choice);
+}
+
+Result<std::shared_ptr<void>> LocalSystem::keep_table(ServerId first_choice,
+                                                      const TableSink& changed) {
+  return keep_table_of_pod(options_, first_choice, geometry_, changed);
 }
 
 Result<std::shared_ptr<void>> LocalSystem::watch_own_shards(OwnWatchSink& sink) {

@@ -15,6 +15,8 @@ class LocalSystem : public System, private Placement, private Internals {
 
   const Geometry& geometry() const override { return geometry_; }
   Result<std::unique_ptr<Client>> connect(ServerId first_choice) override;
+  Result<std::shared_ptr<void>> keep_table(ServerId first_choice,
+                                           const TableSink& changed) override;
   Result<> begin_runs() override;
   Result<Epoch> reshard(uint32_t total, const Reshard& change,
                         const std::stop_token& stop) override;

@@ -12,7 +12,8 @@
 namespace tenure::bench {
 namespace {
 
-constexpr size_t kOwnWatchesPerThread = 64;
+// Real servers would not wait for each other, so even a small pod's watches get this many.
+constexpr size_t kOwnWatchThreads = 16;
 constexpr Duration kRewatchPause = 200ms;
 
 // The watches of a run of servers.
@@ -57,11 +58,10 @@ class OwnWatches {
 
   void pass_on(Watch& watch, const v1::WatchResponse& response) {
     if (!std::exchange(watch.heard, true)) sink_.on_stream(watch.server);
-    for (const v1::Failover& message : response.failovers()) {
-      Failover failover;
-      copy_columns(message, failover);
-      sink_.on_failover(watch.server, failover);
-    }
+    std::vector<Failover> failovers;
+    for (const v1::Failover& one : response.failovers())
+      copy_columns(one, failovers.emplace_back());
+    if (!failovers.empty()) sink_.on_failovers(watch.server, std::move(failovers));
     const size_t size = response.settled_size();
     epochs_.resize(std::max(epochs_.size(), size));
     auto out = epochs_.begin();
@@ -92,8 +92,9 @@ void give_each_client_a_poller() {
 std::shared_ptr<void> start_own_watches(const client::Options& options, OwnWatchSink& sink) {
   auto threads = std::make_shared<std::deque<OwnWatches>>();
   const size_t servers = options.servers.size();
-  for (size_t first = 0; first < servers; first += kOwnWatchesPerThread) {
-    threads->emplace_back(options, sink, first, std::min(first + kOwnWatchesPerThread, servers));
+  const size_t each = (servers - 1) / kOwnWatchThreads + 1;
+  for (size_t first = 0; first < servers; first += each) {
+    threads->emplace_back(options, sink, first, std::min(first + each, servers));
   }
   return threads;
 }

@@ -4,6 +4,7 @@
 
 #include "base/clock.h"
 #include "client/client.h"
+#include "lab/bench/pod/kept_table.h"
 #include "lab/bench/pod/pod_client.h"
 #include "lab/bench/pod/reshard.h"
 
@@ -22,6 +23,11 @@ class RemoteSystem : public System, private Placement {
   const Geometry& geometry() const override { return geometry_; }
   Result<std::unique_ptr<Client>> connect(ServerId first_choice) override {
     return connect_to_pod(options_, first_choice);
+  }
+
+  Result<std::shared_ptr<void>> keep_table(ServerId first_choice,
+                                           const TableSink& changed) override {
+    return keep_table_of_pod(options_, first_choice, geometry_, changed);
   }
 
   Result<> begin_runs() override { return begin_runs_of_pod(options_); }
@@ -85,7 +91,8 @@ Result<std::unique_ptr<System>> join_pod(client::Options options, Duration clock
                     .timeout = status->timeout_us() * 1us,
                     .failback_after = status->failback_after_ms() * 1ms,
                     .clock_error = clock_error,
-                    .candidates_per_shard = status->candidates()};
+                    .candidates_per_shard = status->candidates(),
+                    .has_table = true};
   for (const auto& server : status->servers()) geometry.racks.emplace_back(server.rack());
   if (const auto learnt = learn_candidates(**client, geometry); !learnt) {
     return tl::unexpected(learnt.error());

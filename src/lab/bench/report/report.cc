@@ -62,6 +62,14 @@ std::optional<Distribution> Report::failover_at_tick_ms() const {
   return distribution_ms(present(faults, &FaultReport::failover_at_tick));
 }
 
+std::optional<Distribution> Report::failover_by_watch_ms() const {
+  return distribution_ms(present(faults, &FaultReport::failover_by_watch));
+}
+
+std::optional<Distribution> Report::failover_at_servers_ms() const {
+  return distribution_ms(present(faults, &FaultReport::failover_at_servers));
+}
+
 std::optional<Distribution> Report::repair_ms() const { return distribution_ms(repairs); }
 
 std::optional<double> Report::reads_answered() const {
@@ -74,8 +82,11 @@ std::optional<double> Report::history_bytes_per_epoch() const {
 
 uint64_t Report::unfinished() const {
   uint64_t count = server_watches.unfinished;
-  for (const auto& times :
-       {present(epochs, &EpochTiming::settle), present(faults, &FaultReport::failover), repairs}) {
+  for (const FaultReport& fault : faults) {
+    const auto times = {fault.failover, fault.failover_by_watch, fault.failover_at_servers};
+    count += std::ranges::any_of(times, [](const auto& time) { return time && !time->finished; });
+  }
+  for (const auto& times : {present(epochs, &EpochTiming::settle), repairs}) {
     count += std::ranges::count(times, false, &Elapsed::finished);
   }
   return count;
@@ -87,7 +98,9 @@ FaultReport report_of(const Strike& strike, const Timing& timing, const Window& 
                      .at = strike.at - window.start,
                      .signalling = strike.signalling,
                      .failover = timing.failover(strike),
-                     .failover_at_tick = timing.failover_at_tick(strike)};
+                     .failover_at_tick = timing.failover_at_tick(strike),
+                     .failover_by_watch = timing.failover_by_watch(strike),
+                     .failover_at_servers = timing.failover_at_servers(strike)};
   if (strike.undone) report.undone = *strike.undone - window.start;
   if (strike.fault.harm == scenario::Harm::kTear || strike.fault.harm == scenario::Harm::kHold) {
     report.caught_write = strike.caught_write;

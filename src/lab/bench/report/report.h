@@ -18,6 +18,8 @@ struct FaultReport {
   Duration signalling{};
   std::optional<Elapsed> failover;
   std::optional<Elapsed> failover_at_tick;
+  std::optional<Elapsed> failover_by_watch;
+  std::optional<Elapsed> failover_at_servers;
   std::optional<bool> caught_write;  // Empty unless it is a tear or a hold.
 };
 
@@ -76,6 +78,8 @@ struct Report {
   std::optional<Distribution> settle_ms() const;
   std::optional<Distribution> failover_ms() const;
   std::optional<Distribution> failover_at_tick_ms() const;
+  std::optional<Distribution> failover_by_watch_ms() const;
+  std::optional<Distribution> failover_at_servers_ms() const;
   std::optional<Distribution> repair_ms() const;
   std::optional<double> reads_answered() const;
   std::optional<double> history_bytes_per_epoch() const;
