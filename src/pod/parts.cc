@@ -145,7 +145,6 @@ void Node::Parts::beat() {
   clear_stale_routes();
   rescue.beat(home.leads_any_group());
   router.beat();
-  splitter.beat();
   shared_status.beat();
   relays.beat();
   // One that may seal has the clocks of its groups' memories, and heeds no others.
@@ -214,7 +213,7 @@ Instant Node::Parts::advance() {
   Instant due = membership.gathering_ends();
   for_each_cell_state([&](CellState& cell_state) { due = std::min(due, advance(cell_state)); });
   due = std::min({due, watches.deliver(), fanout_cache.advance(), subscriptions.advance()});
-  due = std::min(due, router.advance());
+  due = std::min({due, splitter.advance(), router.advance()});
   return std::min({due, spread_news(spreads_news), prober.advance(), daemons.due()});
 }
 

@@ -161,6 +161,16 @@ TEST(CallersDeadline, IsKeptThroughAShortStallIfTheTickIsBeyondIt) {
   EXPECT_TRUE(is_answered);
 }
 
+// The process gets 10 ms in every 400.
+void starve(Scheduler& scheduler, Process& process, Duration length) {
+  for (; length > 0ns; length -= 400ms) {
+    scheduler.run_for(10ms);
+    process.pause();
+    scheduler.run_for(390ms);
+    process.resume();
+  }
+}
+
 // The parameter: whether it is a proposal for a coming tick, and not a read.
 using CallWithNoDeadline = testing::TestWithParam<bool>;
 
@@ -183,19 +193,13 @@ TEST_P(CallWithNoDeadline, EndsThoughItsProcessKeepsBeingLate) {
     ASSERT_TRUE(GetParam() ? node.propose({epoch, {0, 15}, {3, 3}, {7, 7}}, done)
                            : node.read({.shards = {0, 15}}, done));
   });
-  for (int stall = 0; stall < 20; ++stall) {
-    scheduler.run_for(10ms);
-    process.pause();
-    scheduler.run_for(390ms);
-    process.resume();
-  }
+  starve(scheduler, process, 8s);
   EXPECT_EQ(outcomes, std::vector({pod::Outcome::kUnavailable, pod::Outcome::kDecided}));
 }
 
 INSTANTIATE_TEST_SUITE_P(ForATick, CallWithNoDeadline, testing::Bool());
 
-// tests/defects/late-process-gives-up-on-slow-disks
-TEST(DISABLED_LateProcess, LetsACallWithNoDeadlineWaitForSlowDisks) {
+TEST(LateProcess, LetsACallWithNoDeadlineWaitForSlowDisks) {
   Plan plan = calm_plan(1, 16, 5, 16);
   plan.tuning = pod::tuning_for(16, plan.shape.epoch, 20ms, 400ms);
   plan.load = {};
@@ -206,26 +210,54 @@ TEST(DISABLED_LateProcess, LetsACallWithNoDeadlineWaitForSlowDisks) {
   scheduler.run_for(1s);
   for (uint32_t id = 0; id < 8; ++id) simulation.pod.memories[id].slow_disk(8s);
   scheduler.run_for(30s);
-  const auto starve = [&](int stalls) {
-    for (int stall = 0; stall < stalls; ++stall) {
-      scheduler.run_for(10ms);
-      process.pause();
-      scheduler.run_for(390ms);
-      process.resume();
-    }
-  };
-  starve(20);
+  starve(scheduler, process, 8s);
   std::vector<pod::Outcome> outcomes;
   const auto done = [&](const pod::Answers& answers) { outcomes = answers.outcomes; };
   const Epoch epoch = simulation.harness.epoch() + 5;
   simulation.clients.answer_checker().proposed({epoch, 0}, {3, 7}, false);
   process.call([&](pod::Node& node) { ASSERT_TRUE(node.propose({epoch, {0}, {3}, {7}}, done)); });
-  starve(150);
+  starve(scheduler, process, 60s);
   EXPECT_EQ(outcomes, std::vector({pod::Outcome::kDecided}));
 }
 
-// tests/defects/stall-across-a-deadline-loses-the-answers
-TEST(DISABLED_StallAcrossADeadline, LeavesACallTheAnswersOfItsHealthyGroups) {
+TEST(LateProcess, AnswersAStatusThoughNobodyElseDoes) {
+  Plan plan = calm_plan(1, 7, 3, 7);
+  plan.tuning = pod::tuning_for(7, plan.shape.epoch, 10ms, 400ms);
+  plan.load = {};
+  Simulation simulation(plan);
+  Scheduler& scheduler = simulation.harness.scheduler;
+  Process& process = simulation.pod.processes.back();
+  scheduler.run_for(1s);
+  starve(scheduler, process, 8s);
+  for (uint32_t id = 0; id < 4; ++id) simulation.pod.memories[id].pause();
+  for (uint32_t id = 0; id < 6; ++id) simulation.pod.processes[id].crash();
+  bool is_answered = false;
+  process.call([&](pod::Node& node) {
+    ASSERT_TRUE(node.status([&](const pod::PodStatus&) { is_answered = true; }));
+  });
+  starve(scheduler, process, 10s);
+  EXPECT_TRUE(is_answered);
+}
+
+TEST(CallersDeadline, LeavesAProposalATickThatComesJustBeforeIt) {
+  Plan plan = calm_plan(1, 5, 5, 5);
+  plan.tuning = pod::tuning_for(5, plan.shape.epoch, 10ms, 400ms);
+  plan.load = {};
+  Simulation simulation(plan);
+  Process& process = simulation.pod.processes[2];
+  simulation.harness.run_until(Epoch(5), 0ms);
+  std::vector<pod::Outcome> outcomes;
+  simulation.clients.answer_checker().proposed({Epoch(7), 0}, {3, 7}, false);
+  process.call([&](pod::Node& node) {
+    pod::ProposeCall call{Epoch(7), {0}, {3}, {7}};
+    call.deadline = process.clocks().instant + plan.shape.epoch * 2 + 40ms;
+    ASSERT_TRUE(node.propose(call, [&](const pod::Answers& all) { outcomes = all.outcomes; }));
+  });
+  simulation.harness.scheduler.run_for(1s);
+  EXPECT_EQ(outcomes, std::vector({pod::Outcome::kDecided}));
+}
+
+TEST(StallAcrossADeadline, LeavesACallTheAnswersOfItsHealthyGroups) {
   Plan plan = calm_plan(1, 16, 5, 16);
   plan.tuning = pod::tuning_for(16, plan.shape.epoch, 20ms, 200ms);
   Simulation simulation(plan);

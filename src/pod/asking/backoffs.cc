@@ -7,12 +7,13 @@ namespace tenure::pod {
 
 void Backoffs::grant(GroupId group, Duration length) {
   ends_.resize(context_.layout.groups(), kLongAgo);
-  ends_[group.value] = context_.now() + std::clamp(length, 0ns, context_.layout.shape().epoch);
+  ends_[group.value] =
+      context_.clock.unslowed() + std::clamp(length, 0ns, context_.layout.shape().epoch);
 }
 
 Duration Backoffs::of(GroupId group) const {
   if (group.value >= ends_.size()) return Duration::zero();
-  return std::max(ends_[group.value], context_.now()) - context_.now();
+  return std::max(ends_[group.value], context_.clock.unslowed()) - context_.clock.unslowed();
 }
 
 Duration Backoffs::of_most(std::span<const uint32_t> shards) const {

@@ -5,8 +5,6 @@ namespace {
 
 // They are a timeout apart, so a process that is only busy has had time to answer something.
 constexpr int kChecksUntilFailure = 3;
-// Later than so many timeouts after the last check, what was found is forgotten.
-constexpr int kMemoryTimeouts = 64;
 
 }  // namespace
 
@@ -16,7 +14,7 @@ void ConnectionChecks::check(ServerId process) {
   const Duration timeout = context_.pace.timeout;
   Doubt& doubt = doubts_.try_emplace(process, Doubt{.checked_at = now}).first->second;
   if (now - doubt.checked_at < timeout) return;
-  if (now - doubt.checked_at > timeout * kMemoryTimeouts) doubt.checks = 0;
+  if (now - doubt.checked_at > context_.pace.detour()) doubt.checks = 0;
   doubt = {now, std::min(doubt.checks + 1, kChecksUntilFailure)};
   // No open query has this id.
   batcher_.send({process}, encode(Item(Query{.request = MapRequest{}})));
@@ -25,7 +23,7 @@ void ConnectionChecks::check(ServerId process) {
 bool ConnectionChecks::fails(ServerId process) const {
   const auto doubt = doubts_.find(process);
   return doubt != doubts_.end() && doubt->second.checks == kChecksUntilFailure &&
-         context_.now() - doubt->second.checked_at <= context_.pace.timeout * kMemoryTimeouts;
+         context_.now() - doubt->second.checked_at <= context_.pace.detour();
 }
 
 }  // namespace tenure::pod

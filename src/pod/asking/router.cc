@@ -110,15 +110,12 @@ Router::Open Router::open_for(Query query, Instant not_before, OnReply on_reply)
                       std::holds_alternative<ChangeSetsRequest>(request) ||
                       std::holds_alternative<LogRequest>(request);
   open.is_watch = std::holds_alternative<WatchRequest>(request);
+  const auto* propose = std::get_if<ProposeRequest>(&request);
+  const bool is_for_tick = propose && !propose->at_once;
   // Under load, proposers are answered for much of an epoch after the tick. Asking again then would
   // double the load, and come too late to win.
-  const auto* propose = std::get_if<ProposeRequest>(&request);
-  const Tuning& tuning = context_.tuning;
-  open.first_wait = tuning.timeout * 2;
-  if (propose && !propose->at_once) {
-    open.first_wait =
-        std::min(open.first_wait + context_.layout.shape().epoch, tuning.patience / 2);
-  }
+  open.first_wait =
+      context_.pace.first_repeat() + (is_for_tick ? context_.layout.shape().epoch : 0ns);
   open.item = encode(Item(std::move(query)));
   return open;
 }
@@ -150,7 +147,8 @@ bool Router::is_undeliverable(const Open& open) const {
 Instant Router::advance() {
   const uint64_t news = routes_.version() + prober_.version();
   is_review_due_ |= std::exchange(news_seen_, news) != news;
-  if (!review_from_ && !std::exchange(is_review_due_, false)) return kNever;
+  if (!review_from_ && !std::exchange(is_review_due_, false)) return next_beat_needed();
+  if (!review_from_) quiet_until_ = quiet_until_unslowed_ = kNever;
   auto next = open_.lower_bound(std::exchange(review_from_, std::nullopt).value_or(QueryId()));
   std::vector<QueryId> undeliverable;
   while (next != open_.end() && effort_in_step_ < kMostReviewInStep) {
@@ -165,32 +163,49 @@ Instant Router::advance() {
   }
   if (next != open_.end()) review_from_ = next->first;
   for (const QueryId id : undeliverable) answer(id, Unavailable{});
-  return review_from_ || is_review_due_ ? context_.now() : kNever;
+  return review_from_ || is_review_due_ ? context_.now() : next_beat_needed();
+}
+
+Instant Router::next_beat_needed() const {
+  if (visits_.empty() && (open_.empty() || quiet_until_ == kNever)) return kNever;
+  const Clock& clock = context_.clock;
+  const Duration quiet = visits_.empty() ? std::max(quiet_until_, clock.now()) - clock.now() : 0ns;
+  return clock.instant_of(context_.pace.last_beat(clock.time() + quiet) + context_.pace.beat);
 }
 
 bool Router::send_if_due(Open& open) {
   const std::optional<Route> route = route_for(open);
   open.hopeless_since =
       route && route->is_hopeless ? std::min(open.hopeless_since, context_.now()) : kNever;
-  if (!route || (route == open.route && context_.now() < open.again_at)) return false;
-  const Tuning& tuning = context_.tuning;
-  open.wait = route == open.route ? std::min(open.wait * 2, tuning.patience / 2) : open.first_wait;
+  const bool is_due = route && (route != open.route || context_.now() >= open.again_at ||
+                                context_.clock.unslowed() >= open.again_by_unslowed);
+  if (is_due) send(open, *route);
+  // Any other way than straight to a leader has to be probed at every beat.
+  const bool is_straight =
+      route && route->ballot != Ballot() && *route == Route{{route->path.to}, route->ballot};
+  quiet_until_ = is_straight ? std::min({quiet_until_, open.late_at, open.ends_at}) : kLongAgo;
+  quiet_until_unslowed_ = std::min(quiet_until_unslowed_, open.again_by_unslowed);
+  return is_due;
+}
+
+void Router::send(Open& open, const Route& route) {
+  const Instant now = context_.now();
+  const Duration not_within = std::max(open.not_before, now) - now;
+  const bool is_repeat = std::exchange(open.route, route) == route;
+  if (!is_repeat) open.late_at = late_after(open.not_before);
+  open.wait = std::min(is_repeat ? open.wait * 2 : open.first_wait, context_.pace.longest_repeat());
   // A log that is ahead of time settles epochs long before their ticks.
-  const Duration longest_rest = context_.layout.shape().epoch;
-  open.again_at =
-      std::clamp(open.not_before, context_.now(), context_.now() + longest_rest) + open.wait;
-  if (route != open.route) open.late_at = late_after(open.not_before);
-  open.route = route;
-  if (!route->refers) {
-    const bool can_wait =
-        !open.is_watch && open.not_before > context_.now() + context_.pace.overdue;
-    can_wait ? batcher_.leave(route->path, open.item) : batcher_.send(route->path, open.item);
-    return true;
+  const Duration rest = std::min(not_within, context_.layout.shape().epoch);
+  open.again_at = now + rest + open.wait;
+  if (!open.is_watch)
+    open.again_by_unslowed = context_.clock.unslowed() + rest + context_.pace.longest_repeat();
+  if (route.refers) {
+    batcher_.send(route.path, encode(Item(Referral{open.item, not_within, open.is_orphan})));
+  } else if (!open.is_watch && not_within > context_.pace.overdue) {
+    batcher_.leave(route.path, open.item);
+  } else {
+    batcher_.send(route.path, open.item);
   }
-  const Duration not_within = std::max(open.not_before, context_.now()) - context_.now();
-  const Referral referral{open.item, not_within, open.is_orphan};
-  batcher_.send(route->path, encode(Item(referral)));
-  return true;
 }
 
 Instant Router::late_after(Instant not_before) const {
@@ -256,7 +271,10 @@ bool Router::visit(CellId cell) {
 
 void Router::beat() {
   const Instant now = context_.now();
-  is_review_due_ = true;
+  // A verdict may have ended a claim. advance() does not hurry for that.
+  is_review_due_ |=
+      std::exchange(membership_seen_, membership_.version()) != membership_.version() ||
+      now >= quiet_until_ || context_.clock.unslowed() >= quiet_until_unslowed_;
   for (auto& [cell, visit] : visits_) {
     if (batcher_.can_mail_to(cell)) visit.off_board_since = now;
   }

@@ -66,6 +66,9 @@ class Router {
     Duration wait{};
     Instant late_at = kNever;
     Instant again_at = kNever;
+    // A late process asks again less often, so that overload does not feed itself. But only the
+    // answer to a repeat can put a call off, so a call's request is repeated by then at the latest.
+    Instant again_by_unslowed = kNever;
     Instant hopeless_since = kNever;
     Instant ends_at = kNever;  // Only another process's request ends by itself.
     // Who has referred such a request.
@@ -92,10 +95,12 @@ class Router {
   std::optional<ServerId> proxy_of(CellId cell) const;
   // Goes to that board, or stays there. False once it has had time to get there, and has not.
   bool visit(CellId cell);
+  Instant next_beat_needed() const;
   bool is_undeliverable(const Open& open) const;
   void answer(QueryId id, Reply reply);
   // Returns whether it did.
   bool send_if_due(Open& open);
+  void send(Open& open, const Route& route);
 
   const Context& context_;
   const Membership& membership_;
@@ -110,6 +115,10 @@ class Router {
   std::map<CellId, Visit> visits_;
   size_t bytes_of_orphans_ = 0;
   uint64_t news_seen_ = 0;
+  uint64_t membership_seen_ = 0;
+  // Until then, nothing but news can make a request go again.
+  Instant quiet_until_ = kNever;
+  Instant quiet_until_unslowed_ = kNever;
   bool is_review_due_ = false;
   std::optional<QueryId> review_from_;  // Where the last step left a review off.
   size_t effort_in_step_ = 0;

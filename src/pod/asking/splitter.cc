@@ -14,8 +14,6 @@ constexpr size_t kMostQueriesOpen = 1 << 20;
 constexpr size_t kMostEntriesInQuery = 1 << 16;
 // A leader answers these as they arrive, in one step.
 constexpr size_t kMostFarEntriesInQuery = 1 << 13;
-// By so much may a process that keeps being late stretch the patience of a call with no deadline.
-constexpr Duration kMostStretch = 5s;
 constexpr uint32_t kNoPart = UINT32_MAX;
 
 void fill_in(Answers& answers, std::span<const uint32_t> entries, const Values& values,
@@ -205,10 +203,14 @@ Instant Splitter::await_tick(Call& call, Epoch epoch) {
   const Epoch awaited = std::min(epoch, furthest);
   const WallTime tick = context_.layout.tick_of(awaited);
   const Duration wait = std::max(tick - context_.clock.time(), 0ns);
-  // The patience begins when beat() sees the tick. This is only a bound, which must hold however
-  // the rate of now() changes, and if the clocks are set back.
-  call.deadline = context_.now() + wait * kSlowdownWhileAhead + context_.tuning.patience;
-  call.patient_since = context_.clock.unslowed();
+  // The patience begins when review() sees the tick. This is only a bound, which must hold if the
+  // clocks are set back.
+  call.deadline = context_.clock.unslowed() + wait * kSlowdownWhileAhead + context_.tuning.patience;
+  if (const Instant ticks_at = context_.clock.monotonic() + wait;
+      ticks_at - context_.pace.beat <= call.last_chance) {
+    call.answer_by =
+        std::clamp(ticks_at + context_.layout.shape().epoch, call.answer_by, call.last_chance);
+  }
   if (wait > 0ns) call.awaits = awaited;
   // By this clock the leader will turn it away at once, but the leader's own may differ.
   return epoch > furthest ? kLongAgo : context_.clock.instant_of(tick);
@@ -234,7 +236,7 @@ std::vector<Splitter::Part> Splitter::split(std::span<const uint32_t> shards, si
 Accepted Splitter::rebalance(CallId id, RebalanceCall call, std::function<void(Imbalance)> done) {
   const Layout& layout = context_.layout;
   const auto pod = std::make_shared<Imbalance>();
-  Accepted accepted = open(id, context_.now() + context_.tuning.patience, 0,
+  Accepted accepted = open(id, context_.tuning.patience, 0,
                            [pod, done = std::move(done)] { done(std::move(*pod)); });
   if (!accepted) return accepted;
   for (ServerId server; server.value < layout.servers(); ++server) pod->shares.push_back({server});
@@ -260,14 +262,15 @@ Accepted Splitter::status(CallId id, std::function<void(PodStatus)> done,
                           const StatusRequest& request) {
   const Layout& layout = context_.layout;
   const auto pod = std::make_shared<PodStatus>();
-  Accepted accepted = open(id, context_.now() + context_.tuning.timeout * 4, 0,
-                           [this, pod, done = std::move(done)] {
-                             strike_lost_votes(*pod);
-                             pod->time = context_.clock.time();
-                             pod->verdicts = membership_.verdicts().newest();
-                             done(std::move(*pod));
-                           });
+  Accepted accepted =
+      open(id, context_.pace.long_patience(), 0, [this, pod, done = std::move(done)] {
+        strike_lost_votes(*pod);
+        pod->time = context_.clock.time();
+        pod->verdicts = membership_.verdicts().newest();
+        done(std::move(*pod));
+      });
   if (!accepted) return accepted;
+  calls_.at(id).judge_at = context_.now() + context_.pace.roll_call();
 
   for (ServerId server; server.value < layout.servers(); ++server) pod->servers.push_back({server});
   for (CellId cell; cell.value < layout.cells(); ++cell) {
@@ -323,7 +326,7 @@ Accepted Splitter::vouch(CallId id, const VouchCall& call,
     }
   }
   const auto unheard = std::make_shared<std::vector<GroupId>>();
-  Accepted accepted = open(id, context_.now() + context_.tuning.patience, 0,
+  Accepted accepted = open(id, context_.tuning.patience, 0,
                            [unheard, done = std::move(done)] { done(std::move(*unheard)); });
   if (!accepted) return accepted;
   for (GroupId group; group.value < layout.groups(); ++group) {
@@ -353,7 +356,7 @@ Accepted Splitter::ask_one(CallId id, GroupId group, Request request,
     return invalid("there is no group {}: the last is {}", group, context_.layout.groups() - 1);
   }
   const auto answer = std::make_shared<std::optional<T>>();
-  Accepted accepted = open(id, context_.now() + context_.tuning.patience * 4, 0,
+  Accepted accepted = open(id, context_.pace.long_patience(), 0,
                            [answer, done = std::move(done)] { done(std::move(*answer)); });
   if (!accepted) return accepted;
   ask(id, group, std::move(request), kLongAgo, [answer](Reply& reply) {
@@ -362,29 +365,32 @@ Accepted Splitter::ask_one(CallId id, GroupId group, Request request,
   return {};
 }
 
-Accepted Splitter::open(CallId id, Instant deadline, size_t entries, std::function<void()> finish) {
+Accepted Splitter::open(CallId id, Duration patience, size_t entries,
+                        std::function<void()> finish) {
   if (calls_.size() >= kMaxOpenCalls || router_.open() >= kMostQueriesOpen ||
       entries_open_ + entries > kMostEntriesOpen) {
     return overloaded("calls");
   }
   TENURE_CHECK(!calls_.contains(id));
   entries_open_ += entries;
-  calls_.emplace(id, Call{deadline, entries, std::move(finish)});
+  calls_.emplace(id, Call{context_.clock.unslowed() + patience, entries, std::move(finish)});
+  review_at_ = std::min(review_at_, context_.clock.monotonic() + context_.pace.between_reviews());
   return {};
 }
 
 Accepted Splitter::open_until(CallId id, Instant callers_deadline, Modesty modesty, size_t entries,
                               std::function<void()> finish) {
-  Accepted accepted =
-      open(id, context_.now() + context_.tuning.patience, entries, std::move(finish));
+  Accepted accepted = open(id, context_.tuning.patience, entries, std::move(finish));
   if (!accepted) return accepted;
   Call& call = calls_.at(id);
-  // Deadlines are looked at once a beat.
-  call.last_chance = callers_deadline - context_.pace.beat;
-  if (const Instant now = context_.clock.monotonic(); callers_deadline != kNever)
-    call.half_time = now + (callers_deadline - now) / 2;
-  call.is_open_ended = callers_deadline == kNever;
-  call.patient_since = context_.clock.unslowed();
+  if (const Instant now = context_.clock.monotonic(); callers_deadline != kNever) {
+    // Calls are reviewed once a beat at most, and a process that is well may stall for a timeout.
+    call.last_chance = callers_deadline - context_.pace.beat;
+    const Instant half_time = now + (callers_deadline - now) / 2;
+    call.answer_by =
+        std::min(call.last_chance, std::max(call.last_chance - context_.pace.timeout, half_time));
+    review_at_ = std::min(review_at_, std::max(call.answer_by, half_time));
+  }
   call.modesty = modesty;
   return {};
 }
@@ -409,28 +415,12 @@ void Splitter::ask(CallId id, GroupId group, Request request, Instant not_before
 }
 
 void Splitter::put_off(Call& call) {
-  const Instant now = context_.now();
+  const Instant now = context_.clock.unslowed();
   call.delayed_until = std::min(call.delayed_until, now + kLongestDelay);
   call.deadline =
       std::max(call.deadline, std::min(now + context_.tuning.patience, call.delayed_until));
-  call.patient_since = context_.clock.unslowed();
-}
-
-// A process may stall for the timeout and yet count as well. A call whose tick would come too late
-// has nothing to gain by running that risk.
-Instant Splitter::last_chance(const Call& call) const {
-  if (!call.awaits || call.last_chance == kNever) return call.last_chance;
-  const Clock& clock = context_.clock;
-  const Duration to_tick = context_.layout.tick_of(*call.awaits) - clock.time();
-  if (to_tick <= call.last_chance + context_.pace.beat - clock.monotonic()) return call.last_chance;
-  return std::min(call.last_chance,
-                  std::max(call.last_chance - context_.pace.timeout, call.half_time));
-}
-
-// The clock for timeouts may all but stand still, and only a caller's deadline would bound that.
-bool Splitter::is_overstretched(const Call& call) const {
-  return call.is_open_ended && !call.awaits &&
-         context_.clock.unslowed() - call.patient_since > context_.tuning.patience + kMostStretch;
+  // A leader also puts off a call for a far tick, which may lie beyond the deadline.
+  if (!call.awaits) call.answer_by = call.last_chance;
 }
 
 void Splitter::finish(CallId id) {
@@ -448,18 +438,27 @@ void Splitter::cancel(CallId id) {
   for (const QueryId query : node.mapped().queries) router_.withdraw(query);
 }
 
-void Splitter::beat() {
+Duration Splitter::review(Call& call) const {
+  const Clock& clock = context_.clock;
+  if (call.awaits && *call.awaits <= context_.current_epoch()) {
+    call.deadline = std::min(call.deadline, clock.unslowed() + context_.tuning.patience);
+    call.awaits.reset();
+    call.has_ticked = true;
+  }
+  Duration left = std::min(call.deadline - clock.unslowed(), context_.pace.between_reviews());
+  if (call.answer_by != kNever) left = std::min(left, call.answer_by - clock.monotonic());
+  if (call.judge_at != kNever) left = std::min(left, call.judge_at - clock.now());
+  return std::max(left, 0ns);
+}
+
+Instant Splitter::advance() {
+  const Instant now = context_.clock.monotonic();
+  if (now < review_at_) return context_.clock.from_monotonic(review_at_);
+  review_at_ = kNever;
   for (auto next = calls_.begin(); next != calls_.end();) {
     auto& [id, call] = *next++;
-    // Timeouts stand still while the process is paused, but ticks do not.
-    if (call.awaits && *call.awaits <= context_.current_epoch()) {
-      call.deadline = std::min(call.deadline, context_.now() + context_.tuning.patience);
-      call.patient_since = context_.clock.unslowed();
-      call.awaits.reset();
-      call.has_ticked = true;
-    }
-    if (call.deadline > context_.now() && last_chance(call) > context_.clock.monotonic() &&
-        !is_overstretched(call)) {
+    if (const Duration left = review(call); left > 0ns) {
+      review_at_ = std::min(review_at_, now + std::max(left, context_.pace.beat));
       continue;
     }
     // They were sent in time, and keep their turn however long their groups have no leader.
@@ -468,6 +467,7 @@ void Splitter::beat() {
     }
     finish(id);
   }
+  return context_.clock.from_monotonic(review_at_);
 }
 
 }  // namespace tenure::pod

@@ -12,6 +12,10 @@ namespace tenure::pod {
 
 // Clients' calls that have one answer: splits each into a request for each group, and puts the
 // answers together again. A leader works on a request in one go, so a large one is split further.
+//
+// A caller's waits run on Clock::unslowed(), and its own deadline on the monotonic clock. So a
+// process that is starved of CPU says UNAVAILABLE as soon as any other, and the caller can leave
+// it.
 class Splitter {
  public:
   Splitter(const Context& context, const Membership& membership, const Admission& admission,
@@ -38,21 +42,26 @@ class Splitter {
   Accepted read_log(CallId id, LogCall call, std::function<void(std::optional<LogPiece>)> done);
   void cancel(CallId id);
 
-  // Ends the calls whose time is up, with what they have.
-  void beat();
+  // Ends the calls whose time is up, with what they have. Returns when to call again.
+  Instant advance();
   // Once in a step: goes on with a call that is too large for one. Returns when to call again.
   Instant send_some();
 
  private:
   struct Call {
-    Instant deadline;
+    Instant deadline;  // When its patience ends.
     size_t entries = 0;
     std::function<void()> finish;
     std::vector<QueryId> queries;
     size_t unanswered = 0;
-    // To answer before the caller gives up. By the monotonic clock, which no stall holds back.
+    // On the monotonic clock: the last moment to answer before the caller gives up, and the moment
+    // at which it is answered. That leaves room for a stall, unless an answer is known to be
+    // coming.
     Instant last_chance = kNever;
-    Instant half_time = kNever;
+    Instant answer_by = kNever;
+    // Of a status: from then on, whoever has not answered counts as down. That is a judgement of
+    // others, so it is on the detector's clock.
+    Instant judge_at = kNever;
     std::optional<Epoch> awaits;     // A tick that has not come.
     Instant delayed_until = kNever;  // How far slow disks may put the deadline off.
     Modesty modesty = Modesty::kNone;
@@ -60,8 +69,6 @@ class Splitter {
     std::function<bool()> ask_more;
     std::vector<QueryId> for_tick;  // Those of its queries that are proposals for the tick.
     bool has_ticked = false;
-    bool is_open_ended = false;  // Its caller gave no deadline.
-    Instant patient_since;       // When its patience last began, by Clock::unslowed().
   };
   // The entries of a call that belong to one group.
   struct Part {
@@ -102,16 +109,15 @@ class Splitter {
   template <typename T>
   Accepted ask_one(CallId id, GroupId group, Request request,
                    std::function<void(std::optional<T>)> done);
-  Accepted open(CallId id, Instant deadline, size_t entries, std::function<void()> finish);
+  Accepted open(CallId id, Duration patience, size_t entries, std::function<void()> finish);
   // The same, given the deadline of the caller.
   Accepted open_until(CallId id, Instant callers_deadline, Modesty modesty, size_t entries,
                       std::function<void()> finish);
   void ask(CallId id, GroupId group, Request request, Instant not_before,
            std::function<void(Reply&)> take);
   void put_off(Call& call);
-  // When it must be answered, for its caller's sake.
-  Instant last_chance(const Call& call) const;
-  bool is_overstretched(const Call& call) const;
+  // Notes a tick that has come. Returns how long the call may be left alone, or 0 if it must end.
+  Duration review(Call& call) const;
   void finish(CallId id);
 
   const Context& context_;
@@ -122,6 +128,7 @@ class Splitter {
   Backoffs from_reads_{context_};
   std::map<CallId, Call> calls_;
   std::deque<CallId> sending_;  // Those that have more to ask.
+  Instant review_at_ = kNever;  // On the monotonic clock.
   size_t entries_open_ = 0;
   std::vector<uint32_t> part_of_group_;  // Scratch for split().
 };

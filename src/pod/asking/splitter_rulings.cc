@@ -64,7 +64,7 @@ Accepted Splitter::let_go(CallId id, DepartureRequest request, std::function<voi
 Accepted Splitter::ask_for_rulings(CallId id, std::function<bool(const AskGroup&)> ask_more,
                                    std::function<void(Ruling)> done) {
   const auto rulings = std::make_shared<Rulings>();
-  Accepted accepted = open(id, context_.now() + context_.tuning.patience, 0,
+  Accepted accepted = open(id, context_.tuning.patience, 0,
                            [rulings, done = std::move(done)] { done(rulings->sum()); });
   if (!accepted) return accepted;
 

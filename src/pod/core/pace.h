@@ -12,6 +12,7 @@ struct Pace {
   explicit Pace(const Tuning& tuning)
       : beat(tuning.heartbeat),
         timeout(tuning.timeout),
+        patience(tuning.patience),
         suspicion(std::min(timeout, std::max(beat * 5 / 2, timeout / 3))),
         overdue(std::min(beat * 3 / 2, suspicion)),
         reply_wait((timeout - beat) / 8),
@@ -39,10 +40,21 @@ struct Pace {
   Duration boarding() const { return timeout * 3; }
   // 3.6 s. For so long after its last use, a way round a failed connection is kept.
   Duration detour() const { return timeout * 64; }
+  // 112 ms. A request goes again by the same way. The wait then doubles, up to 500 ms.
+  Duration first_repeat() const { return std::max(timeout * 2, patience / 10); }
+  Duration longest_repeat() const { return patience / 2; }
+  // 250 ms. A status is complete, and whoever has not answered counts as down.
+  Duration roll_call() const { return std::max(timeout * 4, inquiry); }
+  // 4 s. A status, a recovery or a read of a log ends, whatever has been heard.
+  Duration long_patience() const { return patience * 4; }
+  // 125 ms. An open call is looked at this often at least, since a clock may have been set.
+  Duration between_reviews() const { return patience / 8; }
 
   const Duration beat;
   // 56 ms. A process that is silent for this long is dead, and its shards move.
   const Duration timeout;
+  // 1 s. A call that has had no answer is UNAVAILABLE.
+  const Duration patience;
   // 25 ms. It is suspected: it gains no shard, and another leads in its place.
   const Duration suspicion;
   // 15 ms. What comes at every beat has been missed.
