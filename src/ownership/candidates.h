@@ -30,7 +30,9 @@ class Candidates {
   // In order of preference, and each in another rack. Empty: any server.
   List of(uint32_t shard) const;
   bool allows(uint32_t shard, ServerId server) const;
+  std::span<const RackId> racks() const { return racks_; }
   uint32_t count() const { return count_; }
+  uint64_t seed() const { return seed_; }
 
  private:
   // Draws them in order, until one is wanted.

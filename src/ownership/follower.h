@@ -8,6 +8,10 @@
 
 namespace tenure::ownership {
 
+// Client libraries outlive a pod's release, and are sent records only if they name this format. It
+// is that of the stored records, and the structs below may change only together with it.
+inline constexpr uint32_t kRecordsFormat = 3;
+
 // How far a follower has come in one group's log. It means the same to every leader, so a follower
 // may resume at any server. The default stands for one that has nothing yet.
 struct Cursor {
@@ -44,7 +48,7 @@ class Follower {
     kReplaced,    // It has a new table, and may have passed over some epochs.
     kRepeat,      // It had all of that.
     kGap,         // It lacks what comes before. Follow again from cursor().
-    kUnreadable,  // It has dropped its table, and needs rows again.
+    kUnreadable,  // It needs rows again. Its table has the records before the unreadable one.
   };
   // Called once the table has the record. After a seal the table knows each epoch that it settled.
   using OnRecord = std::function<void(const Change&)>;
@@ -56,8 +60,10 @@ class Follower {
 
   const Cursor& cursor() const { return cursor_; }
   bool has_rows() const { return cursor_ != Cursor(); }
-  // Only if it has rows.
+  // Only once it has had rows.
   const Table& table() const { return table_; }
+  // The table remembers each epoch's moves until this is called.
+  void forget_moves() { table_.forget_moves(); }
 
  private:
   Verdict drop();
