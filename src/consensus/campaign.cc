@@ -11,8 +11,9 @@ constexpr Duration kLongestRestIfUnreadable = 5min;
 
 }  // namespace
 
-std::optional<TakeoverPlan> Campaign::advance() {
-  if (!pre_vote_ && environment_.now() < pre_vote_after_) return std::nullopt;
+std::optional<TakeoverPlan> Campaign::advance(std::optional<Duration> worth) {
+  const Instant rests_until = worth ? std::max(pre_vote_after_, challenge_after_) : pre_vote_after_;
+  if (!pre_vote_ && environment_.now() < rests_until) return std::nullopt;
   if (gate_.is_inquiring()) return std::nullopt;
   if (!pre_vote_) pre_vote_ = std::make_unique<PreVote>(environment_, past_failures_);
   Missing missing = missing_from(pre_vote_->findings());
@@ -20,6 +21,10 @@ std::optional<TakeoverPlan> Campaign::advance() {
   if (holdup_) std::ranges::copy(holdup_->absent, std::back_inserter(missing.absent));
   pre_vote_->go_by(trust(missing));
   std::optional<TakeoverPlan> plan = pre_vote_->plan(highest_);
+  if (worth && !pre_vote_->promises_takeover_within(*worth)) {
+    if (pre_vote_->finished()) concede(*worth);
+    return std::nullopt;
+  }
   if (plan && refusing_ && pre_vote_->newest_ballot() > last_pre_vote_->newest_ballot()) {
     // Many stand for a group that refuses. Whoever has just resumed it needs time to be seen.
     withdraw();
@@ -59,6 +64,14 @@ void Campaign::refuse() {
   rest(last_pre_vote_->failed_to_load() ? 6 : 1.5);
 }
 
+// What has not changed for long is looked at seldom.
+void Campaign::concede(Duration worth) {
+  withdraw();
+  is_no_better_ = true;
+  challenge_after_ =
+      environment_.now() + std::min(worth, environment_.settings().takeover_limit) / 4;
+}
+
 TakeoverPlan Campaign::begin_recovery(Ballot floor, Vouch vouch) {
   TENURE_CHECK(refusal() != nullptr);
   pre_vote_.reset();
@@ -77,7 +90,8 @@ void Campaign::vouch_for(const Members& heirs) {
 
 void Campaign::withdraw() {
   pre_vote_.reset();
-  refusing_ = false;
+  refusing_ = is_no_better_ = false;
+  challenge_after_ = kLongAgo;
   if (rest_if_unreadable_ == 0s) trouble_.clear();
 }
 
@@ -86,35 +100,10 @@ void Campaign::follow(Leader& leader) {
   awaiting_vouch_ = holdup_ ? leader.awaiting_vouch() : std::vector<ServerId>();
   if (leader.leading()) note_success();
   if (!holdup_) return;
-  held_up_among_ = leader.members_at_stake();
   environment_.waits().absences.note(*holdup_, environment_.unslowed());
   if (!leader.ending() && leader.has_working_quorum(trust(*holdup_))) {
     leader.give_way("another ballot can do without the memories that hold this one up");
   }
-}
-
-bool Campaign::works(const Member& member) const {
-  if (!std::ranges::count(holdup_->absent, member)) return true;
-  return !is_absent(environment_, member.memory) &&
-         is_or_succeeds(environment_.last_info(member.memory), member.incarnation);
-}
-
-bool Campaign::is_held_up() const {
-  return holdup_ && std::ranges::any_of(held_up_among_, [&](const Members& members) {
-           return !majority(members, [&](const Member& member) { return works(member); });
-         });
-}
-
-bool Campaign::is_cut_off() const {
-  const auto answers = [&](const Member& member) {
-    return environment_.contact(member.memory) != Contact::kSilent;
-  };
-  const auto does_work = [&](const Member& member) { return works(member); };
-  const auto may_work = [&](const Member& member) { return works(member) || !answers(member); };
-  return holdup_ && std::ranges::any_of(held_up_among_, [&](const Members& members) {
-           return majority(members, answers) && !majority(members, does_work) &&
-                  majority(members, may_work);
-         });
 }
 
 void Campaign::note_success() {

@@ -15,8 +15,9 @@ class Campaign {
   Campaign(Environment& environment, Random& random, double spread = 1)
       : environment_(environment), random_(random), spread_(spread) {}
 
-  // While the process campaigns and has no ballot.
-  std::optional<TakeoverPlan> advance();
+  // While the process campaigns and has no ballot. If the group has a live leader, `worth` is the
+  // longest takeover that is worth deposing it for, and the pre-vote must promise one so quick.
+  std::optional<TakeoverPlan> advance(std::optional<Duration> worth = {});
   // Needs a refusal().
   TakeoverPlan begin_recovery(Ballot floor, Vouch vouch);
   // Takes an operator's word for these heirs. See Trust.
@@ -35,19 +36,16 @@ class Campaign {
   const PreVote* refusal() const { return refusing_ ? last_pre_vote() : nullptr; }
   // As Leader::awaiting_vouch, of its last ballot.
   const std::vector<ServerId>& awaiting_vouch() const { return awaiting_vouch_; }
-  // Whether members that do not work hold up its ballot, or would as they did its last one.
-  bool is_held_up() const;
-  // Whether those answer, and a process that reaches the silent ones could do without them.
-  bool is_cut_off() const;
+  // Whether its last pre-vote has shown that it could do no better than the live leader.
+  bool is_no_better() const { return is_no_better_; }
   // Why the last pre-vote or ballot came to nothing.
   const std::string& trouble() const { return trouble_; }
 
  private:
   Trust trust(const Missing& missing) const;
-  // Needs a holdup.
-  bool works(const Member& member) const;
   void note_success();
   void refuse();
+  void concede(Duration worth);
   void rest(double retries);
 
   Environment& environment_;
@@ -57,13 +55,14 @@ class Campaign {
   std::unique_ptr<PreVote> last_pre_vote_;
   InquiryGate gate_;
   bool refusing_ = false;
+  bool is_no_better_ = false;
   std::string trouble_;
   Instant pre_vote_after_ = kLongAgo;
+  Instant challenge_after_ = kLongAgo;  // Likewise, against a live leader.
 
   Ballot highest_;
   PastFailures past_failures_;
   std::optional<Missing> holdup_;  // Of the last ballot.
-  std::array<Members, 2> held_up_among_;
   std::vector<ServerId> awaiting_vouch_;
   bool has_excluded_ = false;  // Since it last led.
   Duration rest_if_unreadable_{};

@@ -6,6 +6,12 @@
 #include "consensus/tail.h"
 
 namespace tenure::consensus {
+namespace {
+
+// A takeover and a few records, counted in round trips that each wait for a sync.
+constexpr int kStepsOfTakeover = 16;
+
+}  // namespace
 
 PreVote::PreVote(Environment& environment, PastFailures past_failures)
     : environment_(environment),
@@ -20,8 +26,12 @@ PreVote::PreVote(Environment& environment, PastFailures past_failures)
                           memory::Address from, uint32_t length, OnAnswer done) {
       environment.post(memory, memory::Read{from, length}, caller, std::move(done));
     };
-    inspect(settings_, memory, read, [this](std::optional<Finding> finding) {
-      if (finding) findings_.push_back(std::move(*finding));
+    const Instant asked = environment.now();
+    inspect(settings_, memory, read, [this, asked](std::optional<Finding> finding) {
+      if (finding) {
+        findings_.push_back(std::move(*finding));
+        round_trips_.push_back(environment_.now() - asked);
+      }
       if (--awaited_ == 0) try_loading();
     });
   }
@@ -105,6 +115,17 @@ std::optional<TakeoverPlan> PreVote::plan(Ballot floor) const {
     plan.memories.push_back(finding->memory);
   }
   return plan;
+}
+
+bool PreVote::promises_takeover_within(Duration limit) const {
+  std::vector<const Finding*> prompt = heeded();
+  std::erase_if(prompt, [&](const Finding* finding) {
+    const memory::HostInfo& info = finding->info;
+    const Duration step = round_trips_[finding - findings_.data()] + info.disk.sync_time;
+    return info.disk_failing || info.disk_hangs || step > limit / kStepsOfTakeover;
+  });
+  const Verdict verdict = judge(settings_, prompt, trust_);
+  return verdict.may_lead() && verdict.newest->record.after == newest()->after;
 }
 
 TakeoverPlan PreVote::plan_to_recover(Ballot floor, Vouch vouch) const {

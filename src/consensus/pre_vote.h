@@ -52,6 +52,9 @@ class PreVote {
 
   // As soon as the findings allow a takeover. Its ballot is above `floor` and all that were seen.
   std::optional<TakeoverPlan> plan(Ballot floor) const;
+  // Whether memories with working disks make a quorum, and have answered quickly enough for a whole
+  // takeover to fit in that time.
+  bool promises_takeover_within(Duration limit) const;
   // To restart a hopeless group on the memories that answer.
   TakeoverPlan plan_to_recover(Ballot floor, Vouch vouch) const;
 
@@ -86,6 +89,7 @@ class PreVote {
   PastFailures past_failures_;
   Trust trust_;
   std::vector<Finding> findings_;
+  std::vector<Duration> round_trips_;  // Of each finding.
   size_t awaited_ = 0;
   Tail tail_ = Tail::kNotTried;
   Lifetime lifetime_;

@@ -138,7 +138,7 @@ void Node::cancel(CallId call) {
   parts_->reconciler.cancel(call);
 }
 
-bool Node::ready() const { return parts_->home.fitness() != Fitness::kUnfit; }
+bool Node::ready() const { return !parts_->home.is_blind(); }
 
 const Layout& Node::layout() const { return parts_->layout; }
 
@@ -153,7 +153,7 @@ Readiness Node::readiness() const {
     if (leader && !parts_->prober.ignores(*leader)) readiness.near_groups.push_back(group);
   }
   for (const auto& [cell, rescued_cell] : parts_->rescue.rescued_cells()) {
-    if (rescued_cell.cell_state->fitness() == Fitness::kUnfit) continue;
+    if (rescued_cell.cell_state->is_blind()) continue;
     for (const auto& group_state : rescued_cell.cell_state->group_states()) {
       if (group_state->claim()) readiness.rescued_groups.push_back(group_state->group());
     }

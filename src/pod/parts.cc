@@ -68,7 +68,6 @@ void Node::Parts::deliver(const Path& from, Item item) {
                         [&](Delivery& delivery) { subscriptions.on_delivery(std::move(delivery)); },
                         [&](RelayedOp& relayed_op) { relays.take(from, std::move(relayed_op)); },
                         [&](RelayedOpDone& done) { relays.take(std::move(done)); },
-                        [&](CallForHelp& call) { rescue.take(std::move(call)); },
                         [&](MapStatus& seen) { reconciler.stand_in().take(std::move(seen)); },
                         [&](MapNews& news) { map_cache.take(from, news); }, [](Forwarded&) {}},
              item);
@@ -143,7 +142,6 @@ void Node::Parts::beat() {
   watermarks.beat();
   for_each_cell_state([](CellState& cell_state) { cell_state.beat(); });
   clear_stale_routes();
-  rescue.beat(home.leads_any_group());
   router.beat();
   shared_status.beat();
   relays.beat();
@@ -249,12 +247,8 @@ void Node::Parts::review() {
     gossip.tell_own_cell();
   }
   const bool has_news = std::exchange(news_seen_, news()) != news();
-  if (has_news) {
-    std::vector<CellId> cells;
-    if (leads_own_cell()) cells = ring.watch_predecessors(gossip.has_recent_changes());
-    std::ranges::copy(router.cells_to_visit(), std::back_inserter(cells));
-    rescue.review(std::move(cells));
-  }
+  if (has_news)
+    rescue.review(leads_own_cell(), gossip.has_recent_changes(), router.cells_to_visit());
   bool is_well = false;
   for_each_cell_state(
       [&](CellState& cell_state) { is_well |= cell_state.board().fitness() == Fitness::kPrompt; });
@@ -272,9 +266,11 @@ void Node::Parts::review() {
     if (is_first && leads_own_cell()) gossip.tell_next_cells();
   }
   const Sign& own = membership.own();
-  if (own.fitness != home.fitness() || own.leads != home.leads_cell()) {
-    membership.issue(home.fitness(), home.leads_cell());
-  }
+  const Fitness fitness = home.is_blind()     ? Fitness::kUnfit
+                          : home.is_stalled() ? Fitness::kSlow
+                                              : Fitness::kPrompt;
+  if (own.fitness != fitness || own.leads != home.leads_cell())
+    membership.issue(fitness, home.leads_cell());
 }
 
 uint64_t Node::Parts::news() const {
@@ -283,8 +279,8 @@ uint64_t Node::Parts::news() const {
 
 // One that is cut off from the board takes itself for the only one there.
 bool Node::Parts::leads_own_cell() const {
-  return home.leads_cell() && (home.fitness() != Fitness::kUnfit ||
-                               ring.first_to_answer_in(context.home) == context.self);
+  return home.leads_cell() &&
+         (!home.is_blind() || ring.first_to_answer_in(context.home) == context.self);
 }
 
 }  // namespace tenure::pod

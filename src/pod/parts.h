@@ -77,7 +77,7 @@ struct Node::Parts {
   const LeaderServices services{membership, daemons, routes,   eligibility, admission, memories,
                                 batcher,    relays,  observer, waits,       watermarks};
   CellState home{context, services, prober, context.home};
-  Rescue rescue{context, membership, routes, prober, [this](CellId cell) {
+  Rescue rescue{context, membership, routes, prober, ring, [this](CellId cell) {
                   return std::make_unique<CellState>(context, services, prober, cell);
                 }};
 

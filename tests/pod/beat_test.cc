@@ -42,13 +42,13 @@ TEST(Beat, FitsItsSlotAtItsLongest) {
                      .mail_written = uint64_t{1} << 41,
                      .map_version = kCentury,
                      .program_version = "0.3.0+a8c9316",
-                     .holdups = {true, UINT32_MAX}};
+                     .stalled = UINT32_MAX};
   const Bytes slot = make_slot_that_fits(longest, kOwnPod);
   EXPECT_LE(slot.size(), memory::kBoardSlotBytes);
   const auto beat = parse_slot(slot, kOwnPod);
   ASSERT_TRUE(beat);
   EXPECT_EQ(beat->rounds, longest.rounds);
-  EXPECT_EQ(beat->holdups, longest.holdups);
+  EXPECT_EQ(beat->stalled, longest.stalled);
 }
 
 }  // namespace

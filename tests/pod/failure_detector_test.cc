@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "pod/leading/succession.h"
-
 namespace tenure::pod {
 namespace {
 
@@ -105,18 +103,6 @@ TEST_F(FailureDetectorTest, ADarkCellGetsAWholeTimeoutFromWhenItIsWatched) {
 TEST_F(FailureDetectorTest, AnExitNeedsNoWait) {
   evidence.has_exited = true;
   EXPECT_EQ(see(kBlind, 1000), kExited);
-}
-
-TEST(Succession, FitMembersComeFirstAndAmongThemTheHolder) {
-  const std::vector<Contender> line{{.process = ServerId(2), .claim = Ballot(9), .order = 2},
-                                    {.process = ServerId(1), .claim = Ballot(5), .order = 1},
-                                    {.process = ServerId(3), .order = 3},
-                                    {.process = ServerId(9), .outsider = true},
-                                    {.process = ServerId(4), .fitness = Fitness::kSlow, .order = 4},
-                                    {.process = ServerId(0), .fitness = Fitness::kUnfit}};
-  for (size_t place = 0; place < line.size(); ++place) {
-    EXPECT_EQ(succession_rank(line, line[place]), place);
-  }
 }
 
 }  // namespace

@@ -257,16 +257,9 @@ struct MapNews {
   TENURE_FIELDS(version, map)
 };
 
-// From a leader in that cell that cannot commit, to one that may reach any of those memories.
-struct CallForHelp {
-  CellId cell;
-  std::vector<ServerId> memories;
-  TENURE_FIELDS(cell, memories)
-};
-
 using Item =
     std::variant<Signal, Query, Response, Forwarded, Referral, RelayedOp, RelayedOpDone, MapNews,
-                 Subscription, Delivery, CallForHelp, MapStatus, WatermarkRequest, WatermarkNews>;
+                 Subscription, Delivery, MapStatus, WatermarkRequest, WatermarkNews>;
 
 // How to reach a process.
 struct Path {

@@ -20,7 +20,9 @@ struct Pace {
         gathering(retry * 2),
         tolerance(suspicion / 4),
         between_infos(std::min(beat * 64, timeout * 16)),
-        inquiry(std::max(timeout, tuning.patience / 4)) {}
+        inquiry(std::max(timeout, tuning.patience / 4)),
+        stall(std::max(timeout, tuning.patience / 10)),
+        longest_margin(tuning.patience * 16) {}
 
   // Beats fall at the same moments in every process, so that those of the living are seen together.
   WallTime last_beat(WallTime time) const {
@@ -72,6 +74,27 @@ struct Pace {
   // 250 ms. The longest that an Inquiry waits for a process. It is longer than the timeout, since
   // the only process that can expose old copies may stall while the others start.
   const Duration inquiry;
+
+  // The waits of leading. See leading/rank.h.
+  //
+  // 100 ms. A leader that has decided nothing for this long, though it tried, is stalled.
+  const Duration stall;
+  // 16 s. The most that needless takeovers add to the wait for a live leader.
+  const Duration longest_margin;
+  // 224 ms. The most that they and slow disks add if it is gone, since that delays a real failover.
+  const Duration longest_vacancy = timeout * 4;
+  // 896 ms. A group that has not been overdue for this long forgets them.
+  const Duration calm = timeout * 16;
+  // 56 ms. From one rank to the next, on the board.
+  const Duration rank_step = timeout;
+  // 448 ms. The same, against a leader that works. A newcomer waits one more, since it may be about
+  // to die again, and has yet to learn who lives.
+  const Duration handover = timeout * 8;
+  // 168 ms. The same, off the board. It is enough to attach, to give verdicts and to hold a
+  // pre-vote.
+  const Duration visit = timeout * 3;
+  // 2.2 s. A visit lasts no longer, even if a pre-vote still reads a log from slow memories.
+  const Duration longest_visit = timeout * 40;
 };
 
 }  // namespace tenure::pod

@@ -15,10 +15,6 @@ constexpr uint64_t kMostEffortInStep = 1 << 16;
 // before the next seal.
 constexpr double kHandoverFrom = 0.125;
 constexpr double kHandoverUntil = 0.625;
-// Enough for a takeover and a few records.
-constexpr int kSyncsOfProbation = 16;
-// On a clock that a mass restart slows, these last about until the others' clocks have recovered.
-constexpr int kTimeoutsOfProbation = 8;
 
 }  // namespace
 
@@ -59,7 +55,8 @@ void CellState::open_group_states() {
     group_states_.push_back(is_new ? std::make_unique<GroupState>(context_, services_, group)
                                    : std::move(*old));
     group_states_.back()->rearrange();
-    turns_.push_back(is_new ? Turn{context_.now()} : turns_before[old - before.begin()]);
+    turns_.push_back(is_new ? Turn(context_.pace, context_.self, context_.now())
+                            : turns_before[old - before.begin()]);
     rounds_.push_back(consensus::round_of(group_states_.back()->claim().value_or(Ballot())));
   }
   for (const auto& group_state : before) {
@@ -70,28 +67,18 @@ void CellState::open_group_states() {
 
 void CellState::beat() {
   board_.beat();
-  std::vector<ServerId> needed;
   for (const auto& group_state : group_states_) {
-    std::ranges::copy(group_state->needed_memories(), std::back_inserter(needed));
     group_state->reach_out();
     group_state->wake();
   }
-  help_caller_.beat(std::move(needed));
 }
 
 CellState::Review CellState::review(bool news, bool is_well) {
   // A newcomer has its places one by one, and starts to warm up as soon as it has enough.
-  news |= fitness_ == Fitness::kUnfit && board_.fitness() != Fitness::kUnfit && is_of_use();
+  news |= is_blind_ && board_.fitness() != Fitness::kUnfit;
+  news |= context_.now() >= next_turn_;
   if (!board_.take_news() && !news && !monitor_.is_due()) return {};
-  fitness_ = is_of_use() ? board_.fitness() : Fitness::kUnfit;
-  // A process is judged by each group's majority as well as by its beats.
-  holdups_ = {};
-  for (size_t slot = 0; slot < group_states_.size(); ++slot) {
-    const GroupState& group_state = *group_states_[slot];
-    if (group_state.is_cut_off()) holdups_.cut_off |= Holdups::bit_of(slot);
-    holdups_.in_any |= group_state.is_held_up();
-    fitness_ = std::max(fitness_, group_state.fitness());
-  }
+  is_blind_ = board_.fitness() == Fitness::kUnfit;
   return {.findings = monitor_.review(is_well), .claims = consider()};
 }
 
@@ -100,17 +87,22 @@ Instant CellState::advance() {
   if (std::exchange(membership_seen_, membership) != membership) {
     for (const auto& group_state : group_states_) group_state->wake();
   }
-  const Instant due = advance_group_states();
+  Instant due = std::min(advance_group_states(), next_turn_);
   services_.memories.flush();
+  for (const auto& group_state : group_states_) {
+    if (group_state->stalls_at() > context_.now()) due = std::min(due, group_state->stalls_at());
+  }
   return due;
 }
 
 bool CellState::note_claims() {
   TENURE_CHECK(rounds_.size() == group_states_.size() && turns_.size() == group_states_.size());
+  stalled_ = 0;
   for (size_t slot = 0; slot < group_states_.size(); ++slot) {
     rounds_[slot] = consensus::round_of(group_states_[slot]->claim().value_or(Ballot()));
+    if (group_states_[slot]->stalls_at() <= context_.now()) stalled_ |= Beat::bit_of(slot);
   }
-  return board_.note_claims(rounds_, fitness_, holdups_);
+  return board_.note_claims(rounds_, stalled_, is_blind_);
 }
 
 Instant CellState::advance_group_states() {
@@ -125,88 +117,78 @@ Instant CellState::advance_group_states() {
 }
 
 std::vector<CellState::Claim> CellState::consider() {
+  next_turn_ = kNever;
   if (context_.layout.is_removed(context_.self)) {
     leads_cell_ = false;
     return {};
   }
-  auto ranking = contenders();
-  const size_t place_in_cell = succession_rank(ranking, ranking.front());
-  const bool is_any_held_up = std::ranges::any_of(
-      ranking, [&](const Contender& any) { return holdups_of(any.process).in_any; });
-  if (monitor_.as_of()) grace_.review(ranking, sync_time(), context_.now());
+  std::vector<Contender> ranked = contenders();
+  const Duration sync_time = this->sync_time();
   std::vector<Claim> claims;
-  std::vector<Contender> for_group;
   for (size_t slot = 0; slot < group_states_.size(); ++slot) {
-    for_group = ranking;
-    for (Contender& contender : for_group) {
-      contender.claim = claim_of(contender.process, slot);
-      if (holdups_of(contender.process).cut_off & Holdups::bit_of(slot))
-        contender.fitness = Fitness::kUnfit;
+    for (Contender& any : ranked) {
+      const uint64_t round = rounds_of(any.process)[slot];
+      any.claim = round ? std::optional(consensus::make_ballot(round, any.process)) : std::nullopt;
+      any.is_stalled = round && (stalled_of(any.process) & Beat::bit_of(slot));
     }
-    const size_t place =
-        is_any_held_up ? succession_rank(for_group, for_group.front()) : place_in_cell;
-    if (const auto claim = consider(slot, for_group, place))
+    if (const auto claim = consider(slot, ranked, sync_time))
       claims.push_back({group_states_[slot]->group(), *claim});
   }
-  if (cell_ != context_.home || !monitor_.as_of()) return claims;
-  std::erase_if(ranking, [](const Contender& contender) { return contender.outsider; });
-  leads_cell_ = succession_rank(ranking, ranking.front()) == 0;
+  if (cell_ == context_.home && monitor_.as_of())
+    leads_cell_ =
+        std::ranges::find(ranked, false, &Contender::is_outsider)->process == context_.self;
   return claims;
 }
 
-std::optional<Ballot> CellState::consider(size_t slot, std::span<const Contender> ranking,
-                                          size_t place) {
+std::optional<Ballot> CellState::consider(size_t slot, std::span<const Contender> ranked,
+                                          Duration sync_time) {
   GroupState& group_state = *group_states_[slot];
-  auto& [held_at, outranked_at] = turns_[slot];
-  if (place != 0) outranked_at = context_.now();
+  Turn& turn = turns_[slot];
+  const Instant now = context_.now();
+  const Contender* holder = holder_of(ranked);
   // A newcomer cannot tell yet who is absent. Nor can one that has just got sight of the board
   // again, so a campaign that it began while blind ends.
-  if (!monitor_.as_of() || is_led_unseen(group_state)) {
-    held_at = context_.now();
+  if (!monitor_.as_of() || (is_blind_ && has_holder_by_route(group_state.group())) ||
+      (!holder && awaits_first_member())) {
+    turn.lose_sight();
     group_state.set_campaigning(false);
     return std::nullopt;
   }
-  const Contender& self = ranking.front();
-  const Contender* holder = holder_of(ranking);
-  const Duration grace = holder ? grace_.for_outranked() : grace_.for_absent();
-  // Those further back try in their turn, in case they reach memories that the first does not.
-  const Duration timeout = context_.pace.timeout;
-  const bool is_its_turn = context_.now() - held_at >= grace + timeout * static_cast<int>(place);
-  if (holder) {
-    const bool is_fitter = holder->fitness > self.fitness;
-    if (!is_fitter) held_at = context_.now();
-    if (holder != &self && group_state.claim() && group_state.claim() < holder->claim) {
-      group_state.resign(fmt::format("process {} has a higher ballot", holder->process));
-    }
-    // A working leader hands over where it disturbs no seal.
-    const bool is_good_time = holder == &self || is_fitter || is_mid_epoch();
-    const bool is_grace_over = holder == &self || context_.now() >= outranked_at + grace;
-    const bool stays = holder->outsider && holder != &self && !is_fitter && is_on_probation();
-    group_state.set_campaigning(place == 0 ? is_good_time && is_grace_over && !stays
-                                           : is_fitter && is_its_turn);
-    // A rescuer leaves a cell to whoever the routes name, and so would never see that beat age.
-    if (holder != &self && board_.presences().at(holder->process).is_undated) return std::nullopt;
+  turn.see(ranked, sync_time, has_waited_, now);
+  const bool has_come = turn.comes_at() <= now;
+  if (!has_come) next_turn_ = std::min(next_turn_, turn.comes_at());
+  if (!holder) {
+    group_state.set_campaigning(has_come);
+    return std::nullopt;
+  }
+  if (holder->process == context_.self) {
+    group_state.set_campaigning(holder == &ranked.front());
     return holder->claim;
   }
-  // In a pod that is just starting, there is time to wait for whoever comes first in the succession
-  // order.
-  if (self.order != 0 && context_.layout.is_starting_at(context_.clock.time() + timeout)) {
-    held_at = context_.now();
+  if (group_state.claim() && group_state.claim() < holder->claim)
+    group_state.resign(fmt::format("process {} has a higher ballot", holder->process));
+  // A working leader is deposed only where that disturbs no seal.
+  if (has_come && !is_blind_ && (holder->is_stalled || holder->is_blind || is_mid_epoch())) {
+    group_state.set_campaigning(true, turn.worth(now));
+  } else {
     group_state.set_campaigning(false);
-    return std::nullopt;
   }
-  group_state.set_campaigning(is_its_turn || is_overdue_);
-  return std::nullopt;
+  // A rescuer leaves a cell to whoever the routes name, and so would never see that beat age.
+  return board_.presences().at(holder->process).is_undated ? std::nullopt : holder->claim;
 }
 
-// A moving group can be led through relays, by processes that cannot read its board and so see no
-// rival there. They go by the routes.
-bool CellState::is_led_unseen(const GroupState& group_state) {
-  if (board_.fitness() != Fitness::kUnfit) return false;
-  const std::optional<Ballot> claim = services_.routes.claim_on(group_state.group());
-  if (!claim || consensus::proposer_of(*claim) == context_.self) return false;
-  prober_.probe(consensus::proposer_of(*claim));
-  return !prober_.ignores(consensus::proposer_of(*claim));
+// A moving group can be led through relays, by processes that cannot read its board.
+bool CellState::has_holder_by_route(GroupId group) {
+  const std::optional<ServerId> leader = services_.routes.leader_of(group);
+  if (!leader || leader == context_.self) return false;
+  prober_.probe(*leader);
+  return !prober_.ignores(*leader);
+}
+
+// In a pod that is just starting, the first in rank may not be there yet, and nothing is overdue.
+bool CellState::awaits_first_member() const {
+  return context_.layout.is_starting_at(context_.clock.time() + context_.pace.timeout) &&
+         context_.layout.servers_in(cell_).front() != context_.self;
 }
 
 // Any of the cell's disks may be a group's, so the slowest may make up its majority.
@@ -226,56 +208,40 @@ std::vector<Contender> CellState::contenders() const {
   const auto members = context_.layout.servers_in(cell_);
   std::vector<Contender> contenders;
   contenders.reserve(memory::kPlaces);
-  const auto add = [&](ServerId process, Fitness fitness, uint32_t incarnation) {
-    const size_t rank = std::ranges::find(members, process) - members.begin();
+  const auto add = [&](ServerId process, uint32_t run, bool is_blind) {
+    const size_t order = std::ranges::find(members, process) - members.begin();
+    const auto claims = std::ranges::count_if(rounds_of(process), std::identity());
     contenders.push_back({.process = process,
-                          .fitness = fitness,
-                          .outsider = rank == members.size(),
-                          .claim = claim_of(process, std::nullopt),
-                          .order = static_cast<uint32_t>(rank == members.size() ? 0 : rank),
+                          .run = run,
+                          .is_blind = is_blind,
+                          .is_outsider = order == members.size(),
                           .standing = context_.layout.map().standing_of(process),
-                          .incarnation = incarnation});
+                          .claims = static_cast<uint32_t>(claims),
+                          .order = static_cast<uint32_t>(order)});
   };
-  add(context_.self, fitness_, context_.incarnation);
+  add(context_.self, context_.incarnation, is_blind_);
   for (const auto& [process, presence] : board_.presences()) {
     if (monitor_.is_present(presence))
-      add(process, presence.beat.fitness, presence.beat.sign.incarnation);
+      add(process, presence.beat.sign.incarnation, presence.beat.is_blind);
   }
+  sort_by_rank(contenders);
   return contenders;
 }
 
-std::optional<Ballot> CellState::claim_of(ServerId process, std::optional<size_t> slot) const {
+std::span<const uint64_t> CellState::rounds_of(ServerId process) const {
   const std::vector<uint64_t>& rounds =
       process == context_.self ? rounds_ : board_.presences().at(process).beat.rounds;
-  TENURE_CHECK(!slot || *slot < rounds.size());
-  const uint64_t round = slot ? rounds[*slot] : rounds.empty() ? 0 : std::ranges::max(rounds);
-  return round == 0 ? std::nullopt : std::optional(consensus::make_ballot(round, process));
+  TENURE_CHECK(rounds.size() == group_states_.size());
+  return rounds;
 }
 
-const Holdups& CellState::holdups_of(ServerId process) const {
-  return process == context_.self ? holdups_ : board_.presences().at(process).beat.holdups;
+uint64_t CellState::stalled_of(ServerId process) const {
+  return process == context_.self ? stalled_ : board_.presences().at(process).beat.stalled;
 }
 
 bool CellState::is_trying() const {
-  return fitness_ != Fitness::kUnfit &&
+  return !is_blind_ &&
          (!monitor_.as_of() || std::ranges::any_of(group_states_, &GroupState::is_trying));
-}
-
-bool CellState::is_of_use() const {
-  return needed_.empty() || std::ranges::any_of(needed_, [&](ServerId memory) {
-           return services_.memories.contact(memory) != Contact::kSilent;
-         });
-}
-
-// A process that dies soon after each start would depose a rescuer before that had decided
-// anything. And a newcomer is still learning who lives, and would hold a seal up for that.
-bool CellState::is_on_probation() const {
-  if (context_.now() - began_ < context_.pace.timeout * kTimeoutsOfProbation) return true;
-  return std::ranges::any_of(context_.layout.servers_in(cell_), [&](ServerId memory) {
-    const Duration sync_time = services_.memories.last_info(memory).disk.sync_time;
-    return context_.now() - began_ <
-           std::min(sync_time, context_.tuning.patience) * kSyncsOfProbation;
-  });
 }
 
 bool CellState::is_mid_epoch() const {

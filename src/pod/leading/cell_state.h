@@ -1,9 +1,7 @@
 #pragma once
 
-#include "pod/leading/grace.h"
 #include "pod/leading/group_state.h"
-#include "pod/leading/help_caller.h"
-#include "pod/leading/succession.h"
+#include "pod/leading/rank.h"
 #include "pod/liveness/monitor.h"
 
 namespace tenure::pod {
@@ -11,9 +9,8 @@ namespace tenure::pod {
 // A process's presence in one cell, its own or one that it rescues: a place on the board, and a
 // group state for each group.
 //
-// A cell has one leader, the first in the succession order of those on the board, and it leads all
-// of the cell's groups. The others, each in turn, try any group that it leaves without a leader.
-// But while some group is held up, each has an order of its own, so that it takes no other along.
+// It ranks those on the board, and lets each group campaign when its Turn comes. So in time the
+// first in rank leads all of the cell's groups that it can.
 class CellState {
  public:
   struct Claim {
@@ -40,10 +37,8 @@ class CellState {
   Instant advance();
   // Tells the board what it leads now. Returns whether that calls for a beat out of turn.
   bool note_claims();
-  // The others have had their turns, so a group without a holder is tried at once.
-  void set_overdue(bool is_overdue) { is_overdue_ = is_overdue; }
-  // Unless there are none, it is unfit here while it reaches none of these memories.
-  void set_needed(std::vector<ServerId> memories) { needed_ = std::move(memories); }
+  // It has waited for its rank off the board, so a group without a holder is tried at once.
+  void set_has_waited(bool has_waited) { has_waited_ = has_waited; }
   // Whether a pre-vote has yet to show if it can lead some group.
   bool is_trying() const;
 
@@ -52,38 +47,30 @@ class CellState {
   Board& board() { return board_; }
   Monitor& monitor() { return monitor_; }
   CellId cell() const { return cell_; }
-  // As those off the board are to see it: one that reads the board can judge and act for the cell.
-  Fitness fitness() const {
-    return board_.fitness() == Fitness::kUnfit ? fitness_ : std::min(fitness_, Fitness::kSlow);
-  }
-  // Whether it comes first in the succession order, among the cell's own processes.
+  // Whether it reaches no majority of the cell's memories.
+  bool is_blind() const { return is_blind_; }
+  bool is_stalled() const { return stalled_ != 0; }
+  // Whether it ranks first among the cell's own processes.
   bool leads_cell() const { return leads_cell_; }
   bool leads_any_group() const { return std::ranges::any_of(rounds_, std::identity()); }
   std::vector<ServerStatus> server_statuses() const;
 
  private:
-  // Of one group.
-  struct Turn {
-    Instant held_at;                  // When it was last seen to have a holder.
-    Instant outranked_at = kLongAgo;  // When this process last did not come first for it.
-  };
-
   // In turn, for as long as the step has effort left.
   Instant advance_group_states();
   void open_group_states();
   std::vector<Claim> consider();
   // Returns the claim that stands on the group, if any.
-  std::optional<Ballot> consider(size_t slot, std::span<const Contender> ranking, size_t place);
-  bool is_led_unseen(const GroupState& group_state);
+  std::optional<Ballot> consider(size_t slot, std::span<const Contender> ranked,
+                                 Duration sync_time);
+  bool has_holder_by_route(GroupId group);
+  bool awaits_first_member() const;
   Duration sync_time() const;
-  // This process first, then the others present, with their claims on any group.
+  // This process and the others that are present, by rank.
   std::vector<Contender> contenders() const;
-  // Without a slot, the highest.
-  std::optional<Ballot> claim_of(ServerId process, std::optional<size_t> slot) const;
-  const Holdups& holdups_of(ServerId process) const;
+  std::span<const uint64_t> rounds_of(ServerId process) const;
+  uint64_t stalled_of(ServerId process) const;
   bool is_mid_epoch() const;
-  bool is_of_use() const;
-  bool is_on_probation() const;
 
   const Context& context_;
   const LeaderServices& services_;
@@ -91,20 +78,17 @@ class CellState {
   CellId cell_;
   Board board_;
   Monitor monitor_;
-  Grace grace_{context_.pace};
   std::vector<std::unique_ptr<GroupState>> group_states_;
   std::vector<Turn> turns_;
   std::vector<uint64_t> rounds_;
   size_t next_slot_ = 0;
   uint64_t effort_left_ = 0;  // In this step.
   uint64_t membership_seen_ = 0;
-  Fitness fitness_ = Fitness::kUnfit;
-  Holdups holdups_;
+  uint64_t stalled_ = 0;  // As in Beat.
+  Instant next_turn_ = kNever;
+  bool is_blind_ = true;
   bool leads_cell_ = false;
-  bool is_overdue_ = false;
-  std::vector<ServerId> needed_;
-  HelpCaller help_caller_{context_, services_.membership, services_.batcher, cell_};
-  const Instant began_ = context_.now();
+  bool has_waited_ = false;
 };
 
 }  // namespace tenure::pod

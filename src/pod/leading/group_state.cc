@@ -50,11 +50,7 @@ GroupState::Term::Term(GroupState& group_state, consensus::TakeoverPlan plan)
       log_exporter(group_state, group_state.services_.batcher, leader) {}
 
 GroupState::GroupState(const Context& context, const LeaderServices& services, GroupId group)
-    : context_(context), services_(services), settings_(settings_for(context, group)) {
-  const Layout& layout = context.layout;
-  if (layout.servers_in(layout.cell_of(group)).size() < layout.shape().replicas) return;
-  for (const ServerId memory : layout.first_memories(group)) last_members_.push_back({memory, {}});
-}
+    : context_(context), services_(services), settings_(settings_for(context, group)) {}
 
 void GroupState::rearrange() {
   settings_ = settings_for(context_, group());
@@ -82,40 +78,18 @@ std::optional<Ballot> GroupState::claim() const {
   return term() ? std::optional(term()->leader.ballot()) : std::nullopt;
 }
 
-// Leaders and followers are judged alike, or each would outrank whoever had just taken over.
-Fitness GroupState::fitness() const {
-  const bool leads = term() && term()->leader.leading();
-  if (goal_) return Fitness::kPrompt;
-  const consensus::Members& members = leads ? term()->leader.members() : last_members_;
-  const auto is_prompt = [&](const consensus::Member& member) {
-    return services_.memories.answers_within(member.memory, context_.pace.suspicion);
-  };
-  const auto answers = [&](const consensus::Member& member) {
-    return services_.memories.contact(member.memory) != Contact::kSilent;
-  };
-  if (consensus::majority(members, is_prompt)) return Fitness::kPrompt;
-  // Unless a record waits for them, those that are silent may have been replaced.
-  const bool is_slow = consensus::majority(members, answers) || (leads && !term()->leader.idle());
-  return is_slow ? Fitness::kSlow : Fitness::kPrompt;
-}
-
-std::vector<ServerId> GroupState::needed_memories() const {
-  if (!term() || !campaign_.is_cut_off()) return {};
-  std::vector<ServerId> memories = status().memories;
-  std::erase_if(memories, [&](ServerId memory) { return contact(memory) != Contact::kSilent; });
-  return memories;
-}
-
-void GroupState::set_campaigning(bool wanted) {
+void GroupState::set_campaigning(bool wanted, std::optional<Duration> worth) {
   if (auto* leading = std::get_if<Leading>(&role_)) {
     leading->campaigns_again = wanted;
     return;
   }
-  if (wanted == std::holds_alternative<Candidate>(role_)) return;
-  campaign_.withdraw();
-  previews_.forget();
-  wanted ? role_ = new_candidate() : role_ = Follower();
-  wake();
+  if (wanted != std::holds_alternative<Candidate>(role_)) {
+    campaign_.withdraw();
+    previews_.forget();
+    wanted ? role_ = new_candidate() : role_ = Follower();
+    wake();
+  }
+  if (wanted) std::get<Candidate>(role_).worth = worth;
 }
 
 // A refusal that passes in a moment is not worth a word.
@@ -137,7 +111,6 @@ void GroupState::resign(std::string reason) {
 
 void GroupState::end_term(const consensus::Leader::Ending& ending) {
   note(Event::kDeposed, ending.reason);
-  if (!term()->leader.members().empty()) last_members_ = term()->leader.members();
   campaign_.note_ending(ending);
   std::get<Leading>(role_).campaigns_again ? role_ = new_candidate() : role_ = Follower();
   wake();
@@ -232,7 +205,7 @@ void GroupState::answer_status_requests() {
 
 void GroupState::campaign(Candidate& candidate) {
   if (services_.watermarks.awaits_first_news(group())) return;
-  if (auto plan = campaign_.advance()) {
+  if (auto plan = campaign_.advance(candidate.worth)) {
     begin_term(std::move(*plan));
   } else if (campaign_.refusal() && now() >= candidate.complain_at) {
     note(Event::kRefusing, campaign_.trouble());
@@ -261,6 +234,8 @@ void GroupState::serve() {
     term()->log_exporter.advance();
   }
   leader.flush();
+  term()->stalls_at =
+      leader.idle() ? kNever : std::min(term()->stalls_at, now() + context_.pace.stall);
   services_.memories.flush_if_heavy();
   if (leader.ending()) return end_term(*leader.ending());
   if (auto plan = leader.plan_to_fork_again()) fork_again(*std::move(plan));
@@ -408,6 +383,7 @@ consensus::Ballots GroupState::ballots_of_fork(ByteView state) const {
 }
 
 void GroupState::note(Event event, std::string_view detail) {
+  if (event == Event::kRecordDecided && term()) term()->stalls_at = kNever;
   if (event == Event::kResumedOnTrust) trust_alarm_until_ = now() + kTrustAlarmLasts;
   if (event == Event::kHistoryLost && !former_.is_active()) former_.look();
   services_.observer.on_event(event, group(), detail);

@@ -13,7 +13,7 @@
 
 namespace tenure::pod {
 
-// One process's part in one group. It follows until the order of succession tells it to campaign.
+// One process's part in one group. It follows until its turn comes to campaign.
 // Then it holds a pre-vote, takes over if the memories allow, and leads until it is deposed.
 class GroupState : public consensus::Environment {
  public:
@@ -22,15 +22,12 @@ class GroupState : public consensus::Environment {
   GroupId group() const { return settings_.group; }
   std::optional<Ballot> claim() const;
   bool is_refusing() const { return !term() && campaign_.refusal(); }
-  bool is_trying() const { return std::holds_alternative<Candidate>(role_) && !is_refusing(); }
+  bool is_trying() const {
+    return std::holds_alternative<Candidate>(role_) && !is_refusing() && !campaign_.is_no_better();
+  }
   GroupStatus status(bool counts_primaries = false) const;
-  // By how a record fares, or would if it led.
-  Fitness fitness() const;
-  // As in Campaign.
-  bool is_held_up() const { return campaign_.is_held_up(); }
-  bool is_cut_off() const { return campaign_.is_cut_off(); }
-  // The silent members, if it has a ballot and cannot commit for want of them.
-  std::vector<ServerId> needed_memories() const;
+  // When it will have tried for too long to decide something. Never, unless it is trying now.
+  Instant stalls_at() const { return term() ? term()->stalls_at : kNever; }
 
   // The version of the pod map that its log names. 0 unless it has a ballot.
   uint64_t logged_map() const { return term() ? term()->ledger.table().map_version() : 0; }
@@ -39,7 +36,8 @@ class GroupState : public consensus::Environment {
   void rearrange();
   // Once a beat: keeps ways open to the cell that the group is moving to, and to former ones.
   void reach_out();
-  void set_campaigning(bool wanted);
+  // `worth` is as in Campaign::advance.
+  void set_campaigning(bool wanted, std::optional<Duration> worth = {});
   void resign(std::string reason);
   void take(Incoming incoming);
 
@@ -63,11 +61,13 @@ class GroupState : public consensus::Environment {
     Epoch recover_after;                          // As in RecoverCall.
     std::optional<consensus::Preview> confirmed;  // If it began with a recovery.
     std::optional<Incoming> recoverer;            // Waits for the takeover to end.
+    Instant stalls_at = kNever;
   };
 
   struct Follower {};
   struct Candidate {
     Instant complain_at;  // If it is still refused then.
+    std::optional<Duration> worth;
   };
   struct Leading {
     std::unique_ptr<Term> term;
@@ -141,7 +141,6 @@ class GroupState : public consensus::Environment {
   consensus::Campaign campaign_{*this, random_};
   FormerMemories former_{context_, services_.relays, settings_};
   Previews previews_{context_, services_, *this, former_};
-  consensus::Members last_members_;        // Of its last term, or else the first. Only a hint.
   std::map<ServerId, Instant> missed_at_;  // When each leaving memory was last found silent.
   Instant trust_alarm_until_ = kLongAgo;
   std::variant<Follower, Candidate, Leading> role_;

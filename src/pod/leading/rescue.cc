@@ -13,93 +13,196 @@ namespace {
 constexpr ptrdiff_t kMostUnproven = 8;
 // Cells whose groups it has had to take show that it is not. So many of them earn one more.
 constexpr ptrdiff_t kTakenForOneMore = 2;
-constexpr int kMostBeatsOfBackOff = 20;
+// In trouble it probes so many cells at once, and as many more beyond twice the silent ones. So a
+// lone survivor finds all the dead in a few round trips.
+constexpr uint32_t kCellsProbedAhead = 5;
 
 }  // namespace
 
-void Rescue::beat(bool leads_at_home) {
-  const bool leads = leads_at_home || std::ranges::any_of(rescued_cells_, [](const auto& entry) {
-                       return entry.second.cell_state->leads_any_group();
-                     });
-  patrol_.beat(leads, [&](CellId cell) {
-    return rescued_cells_.contains(cell) && rescued_cells_.at(cell).cell_state->is_trying();
-  });
+void Rescue::review(bool leads_cell, bool in_trouble, std::vector<CellId> proxied) {
+  const Layout& layout = context_.layout;
+  const Instant now = context_.now();
+  cells_.resize(layout.cells());
+  Turns turns;
+  // A pod that is starting has cells that are not there yet.
+  if (layout.is_starting_at(context_.clock.time()) || layout.is_removed(context_.self)) {
+    began_ = now;
+  } else {
+    // Only the first rank is in a hurry, and its walk ends at the first cell that answers.
+    const bool whole = now >= whole_walk_at_;
+    if (whole) whole_walk_at_ = now + context_.pace.rank_step;
+    for (GroupId group; whole && group.value < layout.groups(); ++group) watch(group);
+    turns = walk_ring(leads_cell, in_trouble, whole);
+    std::ranges::copy(proxied, std::back_inserter(turns.first));
+    std::erase_if(turns.first, [&](CellId cell) { return has_other_rescuer(cell); });
+  }
+  // A back-off is from one rescue, and must not delay the next.
+  std::erase_if(backs_off_until_,
+                [&](const auto& entry) { return !std::ranges::count(turns.first, entry.first); });
+  for (auto entry = rescued_cells_.begin(); entry != rescued_cells_.end();) {
+    const bool is_first = std::ranges::count(turns.first, entry->first) > 0;
+    entry = stays(entry->first, entry->second, is_first) ? std::next(entry)
+                                                         : rescued_cells_.erase(entry);
+  }
+  set_out(turns);
 }
 
-void Rescue::review(std::vector<CellId> predecessors) {
+Rescue::Turns Rescue::walk_ring(bool leads_cell, bool in_trouble, bool whole) {
+  const Layout& layout = context_.layout;
+  if (!leads_cell && !whole) return {};
+  // One that cannot read its own board ranks below all who can, and nobody may tell it of their
+  // deaths. It may still be the only one that reaches another cell's memories.
+  const bool is_blind = ring_.needs_rescue(context_.home);
+  if (is_blind && leads_cell) ring_.watch(ring_.successor_of(context_.home));
+
+  Turns turns;
+  int ahead = leads_cell && !is_blind ? 0 : ranks_in_rows_above(leads_cell);
+  uint32_t horizon = !leads_cell ? 0 : in_trouble ? kCellsProbedAhead : 1;
+  for (uint32_t back = 1; back < layout.cells() && (whole || back <= horizon); ++back) {
+    const CellId cell((context_.home.value + layout.cells() - back) % layout.cells());
+    if (layout.servers_in(cell).empty()) {
+      horizon += back <= horizon;
+      continue;
+    }
+    const bool has_own = !ring_.needs_rescue(cell);
+    if (back <= horizon) {
+      ring_.watch(cell);
+      if (has_own && ring_.contact_in(cell)) horizon = back;
+    }
+    const int rank = ahead + has_own;
+    if (rank == 0) horizon = std::max(horizon, back * 2 + kCellsProbedAhead);
+    ahead += is_blind ? !has_own && !ring_.is_silent(cell) : has_own;
+    if (planted(Bug::kSkipEmptyCells) && layout.groups_in(cell).empty()) continue;
+    if (rank == 0) {
+      turns.first.push_back(cell);
+    } else if (whole && !rescued_cells_.contains(cell) && has_waited(cell, rank)) {
+      turns.later.push_back(cell);
+    }
+  }
+  return turns;
+}
+
+int Rescue::ranks_in_rows_above(bool leads_cell) const {
+  int live_cells = 0;
+  for (CellId cell; cell.value < context_.layout.cells(); ++cell)
+    live_cells += !ring_.needs_rescue(cell);
+  if (leads_cell) return live_cells;
+  const auto mates = context_.layout.servers_in(context_.home);
+  const auto rows = 1 + std::count_if(mates.begin(), std::ranges::find(mates, context_.self),
+                                      [&](ServerId id) { return !membership_.is_dead(id); });
+  return static_cast<int>(rows) * std::max(live_cells, 1);
+}
+
+bool Rescue::has_waited(CellId cell, int rank) {
+  CellWatch& watch = cells_[cell.value];
+  const Instant since = in_order_at(cell);
+  Instant due = since + context_.pace.timeout * 2 + context_.pace.visit * rank;
+  if (since <= watch.came_at) due = std::max(due, watch.back_at);
+  const bool is_due = context_.now() >= due;
+  if (std::exchange(watch.has_asked, is_due) || !is_due) return is_due;
+  // A reply tells of its sender's whole cell, and of who leads there.
+  for (const ServerId server : context_.layout.servers_in(cell)) {
+    if (!membership_.is_dead(server)) prober_.probe(server);
+  }
+  for (const GroupId group : context_.layout.groups_in(cell)) {
+    if (const auto leader = routes_.leader_of(group)) prober_.probe(*leader);
+  }
+  return false;
+}
+
+bool Rescue::stays(CellId cell, RescuedCell& rescued_cell, bool is_first) {
+  const Pace& pace = context_.pace;
   const Instant now = context_.now();
-  // A pod that is starting has cells that are not there yet.
-  if (context_.layout.is_starting_at(context_.clock.time())) predecessors.clear();
-  std::erase_if(predecessors, [&](CellId cell) {
-    return has_other_rescuer(cell) ||
-           (planted(Bug::kSkipEmptyCells) && context_.layout.groups_in(cell).empty());
-  });
-  const std::vector<CellId> visits = patrol_.visits();
-  // A back-off is from one rescue, and must not delay the next.
-  std::erase_if(begin_after_,
-                [&](const auto& entry) { return !std::ranges::count(predecessors, entry.first); });
-
-  for (auto& [cell, rescued_cell] : rescued_cells_) {
-    const CellState& cell_state = *rescued_cell.cell_state;
-    if (cell_state.leads_any_group() || cell_state.fitness() != Fitness::kUnfit)
-      rescued_cell.useful_at = now;
+  auto& [cell_state, came_at, useful_at, turn_ends, is_visit] = rescued_cell;
+  const bool leads = cell_state->leads_any_group();
+  if (leads || !cell_state->is_blind()) useful_at = now;
+  if (now < turn_ends && in_order_at(cell) > came_at) turn_ends = now;
+  if (now < turn_ends && cell_state->is_trying())
+    turn_ends = std::min(now + pace.visit, came_at + pace.longest_visit);
+  cell_state->set_has_waited(now < turn_ends);
+  is_visit = !is_first && !leads;
+  if (leads || now < turn_ends) return true;
+  if (is_first) {
+    // Two that cannot hear each other both rank first. Each may hold a few places, and neither
+    // enough.
+    if (now - useful_at <= context_.tuning.patience) return true;
+    backs_off_until_[cell] =
+        now + std::chrono::duration_cast<Duration>(pace.visit * random_.fraction());
+  } else if (turn_ends != kLongAgo) {
+    const auto ranks =
+        std::ranges::count_if(membership_.lives(), [](Life life) { return life != Life::kDead; });
+    cells_[cell.value] = {came_at, now + pace.visit * static_cast<int>(ranks)};
   }
-  std::erase_if(rescued_cells_, [&](const auto& entry) {
-    const auto& [cell, rescued_cell] = entry;
-    if (rescued_cell.cell_state->leads_any_group() || std::ranges::count(visits, cell))
-      return false;
-    if (!std::ranges::count(predecessors, cell)) return true;
-    // Two rescuers that cannot hear each other may each hold a few places, and neither enough.
-    if (now - rescued_cell.useful_at <= context_.tuning.patience) return false;
-    const auto beats = static_cast<int>(kMostBeatsOfBackOff * random_.fraction());
-    begin_after_[cell] = now + context_.pace.beat * beats;
-    return true;
-  });
+  return false;
+}
 
-  auto unproven = std::ranges::count_if(rescued_cells_, [](const auto& entry) {
-    return !entry.second.cell_state->monitor().as_of();
-  });
-  const auto taken = std::ranges::count_if(
-      rescued_cells_, [](const auto& entry) { return entry.second.cell_state->leads_any_group(); });
-  for (const CellId cell : predecessors) {
-    if (unproven >= std::max(kMostUnproven, taken / kTakenForOneMore)) break;
-    const bool backs_off = begin_after_.contains(cell) && now < begin_after_.at(cell);
-    if (rescued_cells_.contains(cell) || backs_off) continue;
+void Rescue::set_out(const Turns& turns) {
+  const Instant now = context_.now();
+  ptrdiff_t unproven = 0;
+  ptrdiff_t taken = 0;
+  for (const auto& [cell, rescued_cell] : rescued_cells_) {
+    unproven += !rescued_cell.cell_state->monitor().as_of();
+    taken += rescued_cell.cell_state->leads_any_group();
+  }
+  const auto go_to = [&](CellId cell, bool has_waited) {
     TENURE_CHECK(cell != context_.home);
-    rescued_cells_.emplace(cell, RescuedCell{make_cell_state_(cell), now});
+    const bool backs_off = backs_off_until_.contains(cell) && now < backs_off_until_.at(cell);
+    if (rescued_cells_.contains(cell) || backs_off ||
+        unproven >= std::max(kMostUnproven, taken / kTakenForOneMore)) {
+      return;
+    }
     ++unproven;
-  }
-  for (const CellId cell : visits) {
-    if (!rescued_cells_.contains(cell))
-      rescued_cells_.emplace(cell, RescuedCell{make_cell_state_(cell), now});
-  }
-  for (auto& [cell, rescued_cell] : rescued_cells_) {
-    CellState& cell_state = *rescued_cell.cell_state;
-    const bool is_patrolled = std::ranges::count(visits, cell) > 0;
-    cell_state.set_overdue(is_patrolled);
-    cell_state.set_needed(is_patrolled && !cell_state.leads_any_group() ? patrol_.needed_in(cell)
-                                                                        : std::vector<ServerId>());
-    rescued_cell.is_visit =
-        !std::ranges::count(predecessors, cell) && !cell_state.leads_any_group();
-  }
+    rescued_cells_.emplace(
+        cell, RescuedCell{make_cell_state_(cell), now, now,
+                          has_waited ? now + context_.pace.visit : kLongAgo, has_waited});
+  };
+  for (const CellId cell : turns.first) go_to(cell, false);
+  for (const CellId cell : turns.later) go_to(cell, true);
 }
 
 bool Rescue::may_judge(ServerId process) const {
   const auto entry = rescued_cells_.find(context_.layout.cell_of(process));
   return entry == rescued_cells_.end() || !entry->second.is_visit ||
-         patrol_.is_long_unheard(process);
+         membership_.heard(process) <= context_.now() - context_.pace.timeout * 5;
 }
 
-bool Rescue::has_other_rescuer(CellId cell) const {
+bool Rescue::has_other_rescuer(CellId cell) {
   const auto groups = context_.layout.groups_in(cell);
-  // A process that cannot read its own board may never hear of that rescuer's death.
-  const bool is_blind = membership_.own().fitness == Fitness::kUnfit;
   return !groups.empty() && std::ranges::all_of(groups, [&](GroupId group) {
     const auto leader = routes_.leader_of(group);
-    return leader && leader != context_.self && context_.layout.cell_of(*leader) != cell &&
-           membership_.health_of(*leader) == Health::kAlive &&
-           !(is_blind && prober_.ignores(*leader));
+    if (!leader || leader == context_.self || context_.layout.cell_of(*leader) == cell)
+      return false;
+    prober_.probe(*leader);
+    return membership_.health_of(*leader) == Health::kAlive && !prober_.ignores(*leader);
   });
+}
+
+// A process that dies at every takeover makes claims too, so a new one does not count at once. One
+// that has restarted holds no ballot of before, and may not live to clear the route.
+void Rescue::watch(GroupId group) {
+  GroupWatch& watch = groups_[group.value];
+  const std::optional<Ballot> claim = routes_.claim_on(group);
+  const bool is_new = std::exchange(watch.claim, claim) != claim;
+  if (!claim) return;
+  const ServerId leader = consensus::proposer_of(*claim);
+  const uint32_t before = std::exchange(watch.run, membership_.incarnation_of(leader));
+  if (is_new || (before != 0 && before != watch.run)) {
+    watch.counts_from =
+        context_.now() + (is_new ? context_.pace.timeout * 2 : context_.pace.longest_visit);
+  }
+  const bool is_stalled = membership_.report_of(leader).sign.fitness == Fitness::kSlow;
+  if (context_.now() >= watch.counts_from && !is_stalled)
+    watch.led_at = std::max(watch.led_at, membership_.heard(leader));
+}
+
+Instant Rescue::in_order_at(CellId cell) const {
+  Instant oldest = context_.now();
+  for (const GroupId group : context_.layout.groups_in(cell))
+    oldest = std::min(oldest, groups_[group.value].led_at);
+  for (const ServerId server : context_.layout.servers_in(cell)) {
+    if (!membership_.is_dead(server)) oldest = std::min(oldest, membership_.heard(server));
+  }
+  return std::max(oldest, began_);
 }
 
 }  // namespace tenure::pod

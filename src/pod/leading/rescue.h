@@ -3,53 +3,85 @@
 #include "pod/core/membership.h"
 #include "pod/core/routes.h"
 #include "pod/leading/cell_state.h"
-#include "pod/leading/patrol.h"
 #include "pod/liveness/ring.h"
 
 namespace tenure::pod {
 
-// The cells that this process serves from outside, because none of their own processes can. It
-// takes the free place on each of their memories, and gives it up once their groups have gone home.
-// It sets out on mere silence, since it reads the board before it takes a group or judges anyone.
+// Decides in which other cells this process takes the spare place on the memories.
+//
+// The ranks of rank.h go on round the ring: after the cell's own processes come the leaders of the
+// following cells, then one more process of each, and so on. Those known to be gone have no rank. A
+// process sets out once the cell has been overdue for the time of its rank. That is on mere
+// hearsay, since it reads the board before it takes a group or judges anyone. It stays while it
+// leads a group there or ranks first. Otherwise it leaves the place to the next, and waits for a
+// whole round.
 class Rescue {
  public:
   struct RescuedCell {
     std::unique_ptr<CellState> cell_state;
-    Instant useful_at;
-    bool is_visit = false;  // The ring does not send it here, and it leads nothing.
+    Instant came_at;
+    Instant useful_at;             // When it last could read the board.
+    Instant turn_ends = kLongAgo;  // Unless it came without a wait.
+    bool is_visit = false;         // Others rank above it, and it leads nothing here.
   };
   using MakeCellState = std::function<std::unique_ptr<CellState>(CellId)>;
 
   Rescue(const Context& context, const Membership& membership, const Routes& routes, Prober& prober,
-         MakeCellState make_cell_state)
+         Ring& ring, MakeCellState make_cell_state)
       : context_(context),
         membership_(membership),
         routes_(routes),
         prober_(prober),
-        make_cell_state_(std::move(make_cell_state)),
-        patrol_(context, membership, routes, prober) {}
+        ring_(ring),
+        make_cell_state_(std::move(make_cell_state)) {}
 
-  void beat(bool leads_at_home);
-  void take(CallForHelp call) { patrol_.take(std::move(call)); }
-  // Begins and ends rescues, given the cells before this one on the ring that need them or its
-  // mail. The patrol adds its own.
-  void review(std::vector<CellId> predecessors);
+  // After any news, and at each beat. `leads_cell`: its own. `in_trouble`: others have just died.
+  // `proxied`: the cells whose mail it has to carry.
+  void review(bool leads_cell, bool in_trouble, std::vector<CellId> proxied);
   const std::map<CellId, RescuedCell>& rescued_cells() const { return rescued_cells_; }
   // On a mere visit it judges only those whom nobody else seems to judge.
   bool may_judge(ServerId process) const;
 
  private:
-  bool has_other_rescuer(CellId cell) const;
+  // Where it is this process's turn, nearest first.
+  struct Turns {
+    std::vector<CellId> first;
+    std::vector<CellId> later;  // It has waited for those who rank above it.
+  };
+  struct CellWatch {
+    Instant came_at = kLongAgo;
+    Instant back_at = kLongAgo;  // No sooner, for what was overdue when it last came.
+    bool has_asked = false;
+  };
+  struct GroupWatch {
+    std::optional<Ballot> claim;
+    uint32_t run = 0;  // Of the process that it names.
+    Instant counts_from = kNever;
+    Instant led_at = kLongAgo;
+  };
+
+  Turns walk_ring(bool leads_cell, bool in_trouble, bool whole);
+  int ranks_in_rows_above(bool leads_cell) const;
+  bool has_waited(CellId cell, int rank);
+  bool stays(CellId cell, RescuedCell& rescued_cell, bool is_first);
+  void set_out(const Turns& turns);
+  bool has_other_rescuer(CellId cell);
+  void watch(GroupId group);
+  Instant in_order_at(CellId cell) const;
 
   const Context& context_;
   const Membership& membership_;
   const Routes& routes_;
-  const Prober& prober_;
+  Prober& prober_;
+  Ring& ring_;
   const MakeCellState make_cell_state_;
-  Patrol patrol_;
   Random random_{context_.seed};
   std::map<CellId, RescuedCell> rescued_cells_;
-  std::map<CellId, Instant> begin_after_;
+  std::vector<CellWatch> cells_;
+  std::vector<GroupWatch> groups_{context_.layout.groups()};
+  std::map<CellId, Instant> backs_off_until_;
+  Instant began_ = context_.now();
+  Instant whole_walk_at_ = began_;
 };
 
 }  // namespace tenure::pod

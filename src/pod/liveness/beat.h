@@ -7,29 +7,21 @@
 
 namespace tenure::pod {
 
-// What keeps a process from committing in the groups of a cell, or would if it led them.
-struct Holdups {
-  bool in_any = false;
-  uint64_t cut_off = 0;  // A bit for each group in which another process might do better.
-  friend bool operator==(const Holdups&, const Holdups&) = default;
-  TENURE_FIELDS(in_any, cut_off)
-
-  static uint64_t bit_of(size_t slot) { return uint64_t{1} << slot % 64; }
-};
-
 // What a process writes into its slot on each memory of a cell, again and again.
 struct Beat {
   ServerId process;
   Sign sign;
-  Fitness fitness{};             // In this cell, which may not be its own.
+  bool is_blind = true;          // It reaches no majority in this cell, which may not be its own.
   Duration skew{};               // Of its own wall clock.
   std::vector<uint64_t> rounds;  // Of its claim on each of the cell's groups, or 0.
   uint64_t mail_written = 0;
   uint64_t map_version = 0;
   std::string program_version;
-  Holdups holdups;
-  TENURE_FIELDS(process, sign, fitness, skew, rounds, mail_written, map_version, program_version,
-                holdups)
+  uint64_t stalled = 0;  // A bit for each of those groups in which it has long decided nothing.
+  TENURE_FIELDS(process, sign, is_blind, skew, rounds, mail_written, map_version, program_version,
+                stalled)
+
+  static uint64_t bit_of(size_t slot) { return uint64_t{1} << slot % 64; }
 };
 
 Bytes make_slot(const Beat& beat, PodId pod);

@@ -32,7 +32,7 @@ Board::Board(const Context& context, const Membership& membership, Memories& mem
       memories_(memories),
       cell_(cell),
       mail_(mail),
-      own_{.process = context.self, .fitness = Fitness::kUnfit} {
+      own_{.process = context.self} {
   rearrange({});
   beat();
 }
@@ -163,12 +163,10 @@ bool Board::is_place_due(const View& view) const {
   return cell_ != context_.home && context_.now() >= view.written_at + context_.pace.suspicion;
 }
 
-bool Board::note_claims(const std::vector<uint64_t>& rounds, Fitness fitness, Holdups holdups) {
-  own_.holdups = holdups;
-  const bool mailed = mail_.take_unannounced();
-  if (!mailed && rounds == own_.rounds && fitness == own_.fitness) return false;
-  own_.rounds = rounds;
-  own_.fitness = fitness;
+bool Board::note_claims(const std::vector<uint64_t>& rounds, uint64_t stalled, bool is_blind) {
+  auto said = std::tie(own_.rounds, own_.stalled, own_.is_blind);
+  if (!mail_.take_unannounced() && said == std::tie(rounds, stalled, is_blind)) return false;
+  said = std::tie(rounds, stalled, is_blind);
   return true;
 }
 
@@ -282,7 +280,7 @@ void Board::take(Beat beat, Instant heard, bool undated) {
   // up, its last ones stand.
   if (beat.map_version != own_.map_version) {
     beat.rounds = presence.beat.rounds;
-    beat.holdups = presence.beat.holdups;
+    beat.stalled = presence.beat.stalled;
   }
   beat.rounds.resize(own_.rounds.size());
   if (is_same_run && beat.program_version.empty())

@@ -41,9 +41,9 @@ class Board {
   void rearrange(std::span<const GroupId> groups_before);
   // Writes this process's newest sign of life, and reads the others'.
   void beat();
-  // What the next beat is to say. Returns whether that cannot wait, since either of the first
-  // two has changed or mail has been sent.
-  bool note_claims(const std::vector<uint64_t>& rounds, Fitness fitness, Holdups holdups);
+  // What the next beat is to say. Returns whether that cannot wait, since any of it has changed or
+  // mail has been sent.
+  bool note_claims(const std::vector<uint64_t>& rounds, uint64_t stalled, bool is_blind);
   // The others take notice only of a new sign of life.
   void beat_out_of_turn();
   // Makes sure of one read at that moment or later. Returns when to call again.
