@@ -1,11 +1,8 @@
 """A clone of a running machine has a daemon with the present run's life, and its tokens."""
 
 import contextlib
-import os
 import select
 import socket
-import subprocess
-import sys
 import threading
 
 import grpc
@@ -13,10 +10,10 @@ import pytest
 import tenure_pb2 as pb
 import tenure_pb2_grpc
 from local_pod import CHANNEL_OPTIONS, PATIENCE_S, SLOW_TO_SUSPECT
+from own_network import ip, ran_in_own_network
 
 SERVER, SHARD = 2, 0
 CLONE = "192.0.2.7"  # In the test's own network it can be bound, but no interface has it.
-UNSHARE = ["unshare", "--map-root-user", "--net"]
 
 
 def relay_from_clone(listener, address):
@@ -30,18 +27,10 @@ def relay_from_clone(listener, address):
                     (far if end is near else near).sendall(received)
 
 
-def run_in_own_network(test):
-    if subprocess.run([*UNSHARE, "ip", "link", "set", "lo", "up"], check=False).returncode != 0:
-        pytest.skip("it needs a network of its own, and `ip`")
-    script = f'ip link set lo up && ip route add local {CLONE} dev lo && exec "$@"'
-    pytest_again = [sys.executable, "-B", "-m", "pytest", "-pno:cacheprovider", "-ppod_fixtures"]
-    command = [*UNSHARE, "sh", "-c", script, "sh", *pytest_again, f"{__file__}::{test}"]
-    subprocess.run(command, env=os.environ | {"HAS_OWN_NETWORK": "1"}, check=True)
-
-
 def test_it_neither_watches_in_that_run_nor_changes_a_set(make_pod, request):
-    if "HAS_OWN_NETWORK" not in os.environ:
-        return run_in_own_network(request.node.name)
+    if ran_in_own_network(request):
+        return
+    ip(f"route add local {CLONE} dev lo")
     pod = make_pod(**SLOW_TO_SUSPECT)
     pod.move([SHARD], SERVER)
     life = pod.begin_run(SERVER)

@@ -30,6 +30,7 @@ _CALM_AFTER_S = 1.0
 _MOST_LENIENCE = 256
 _LEAST_BETWEEN_UNREADY_S = 1.0  # It may be that no server is ready.
 _SURVEY_REST_PER_SERVER_S = 0.03
+_WAIT_FOR_NEARER_S = 0.5
 _REJECTED_PAUSE_S = 0.5
 _CHANNEL_OPTIONS = [
     ("grpc.use_local_subchannel_pool", 1),
@@ -153,6 +154,7 @@ class Link:
         self._lenience = 1
         self._strained_at = 0.0  # When it last moved, or a ping was late.
         self._left_unready_at = 0.0
+        self._tried: set[str] = set()  # Those whose ping has ended, once at least.
         self._unsurveyed: list[str] = []
         self._next_survey_at = 0.0
 
@@ -189,12 +191,19 @@ class Link:
     def spare(self, shard: int | None) -> tuple[str, Stay] | None:
         """The address of another server that has lately answered, and a way to call it.
 
-        If it can, one that is near the shard's group; or, without a shard, near any.
+        If it can, one that is near the shard's group; or, without a shard, near any. A new client
+        waits a moment for the servers that it has yet to hear from.
         """
         with self._changed:
             if not self._pod or self._failure:
                 return None
             groups = range(self._pod.groups) if shard is None else [shard % self._pod.groups]
+            self._changed.wait_for(
+                lambda: self._tried.issuperset(self._addresses)
+                or all(self.is_near(group, None) for group in groups)
+                or self.nearer(groups),
+                0 if shard is None else _WAIT_FOR_NEARER_S,
+            )
             address = self.nearer(groups) or self.any_other()
             return (address, self.visit(address)) if address else None
 
@@ -453,26 +462,34 @@ class Link:
                 if error.code() != grpc.StatusCode.DEADLINE_EXCEEDED:
                     self._trouble = error.details()
                 with self._changed:
-                    self._answering.pop(address, None)
+                    self._note_ping(address, None)
                     if error.code() not in TRANSPORT_ERRORS | {grpc.StatusCode.DEADLINE_EXCEEDED}:
                         self.rejection = Error(error.code(), error.details())
                         self._rejecting.add(address)
-                        self._changed.notify_all()
                 continue
             self.pod_id = self.pod_id or pod.pod_id
             if pod.pod_id != self.pod_id:
                 self._trouble = f"{address} belongs to another pod"
                 with self._changed:
-                    self._answering.pop(address, None)
+                    self._note_ping(address, None)
                     if self._stay and address == self._address:
                         self._stay.end()
                 continue
             self._pod = self._pod or pod
             with self._changed:
-                self._answering[address] = pod
+                self._note_ping(address, pod)
             self.clock.note(pod, self._pinged_at[address], address == self._address)
             self._learn(pod)
             yield address
+
+    def _note_ping(self, address: str, pod: pb.PingResponse | None) -> None:
+        """The caller holds the lock."""
+        if pod is None:
+            self._answering.pop(address, None)
+        else:
+            self._answering[address] = pod
+        self._tried.add(address)
+        self._changed.notify_all()
 
     def _learn(self, pod: pb.PingResponse) -> None:
         self.rejection = None

@@ -1,0 +1,28 @@
+"""Runs a test again in a network namespace of its own, where it may change routes and rules."""
+
+import os
+import subprocess
+import sys
+
+import pytest
+
+UNSHARE = ["unshare", "--map-root-user", "--net"]
+
+
+def ran_in_own_network(request):
+    """Returns False to the inner run, which then does the work."""
+    if "HAS_OWN_NETWORK" in os.environ:
+        return False
+    if subprocess.run([*UNSHARE, "ip", "link", "set", "lo", "up"], check=False).returncode != 0:
+        pytest.skip("it needs a network of its own, and `ip`")
+    script = 'ip link set lo up && exec "$@"'
+    pytest_again = [sys.executable, "-B", "-m", "pytest", "-pno:cacheprovider", "-ppod_fixtures"]
+    test = f"{request.path}::{request.node.name}"
+    command = [*UNSHARE, "sh", "-c", script, "sh", *pytest_again, test]
+    subprocess.run(command, env=os.environ | {"HAS_OWN_NETWORK": "1"}, check=True)
+    return True
+
+
+def ip(command):
+    assert "HAS_OWN_NETWORK" in os.environ
+    subprocess.run(["ip", *command.split()], check=True)
