@@ -40,7 +40,8 @@ GroupState::Term::Term(GroupState& group_state, consensus::TakeoverPlan plan)
           [&layout = group_state.context_.layout, group = group_state.group()](
               ownership::Table& table, Epoch through) {
             write_off(layout, group, table, through);
-          }),
+          },
+          group_state.draw_),
       leader(group_state, ledger, std::move(plan)),
       assigner(group_state.context_, group_state.services_.membership,
                group_state.services_.eligibility, group_state.group(), ledger.table(),
@@ -62,6 +63,10 @@ void GroupState::rearrange() {
 }
 
 void GroupState::reach_out() {
+  // A rescuer has no time for this, and any process of the cell may be the next to lead.
+  if (context_.layout.cell_of(group()) == context_.home) {
+    draw_.draw_ahead(context_.layout.shards_in(group()));
+  }
   if (former_.is_active()) {
     const bool is_well =
         term() && term()->leader.leading() && term()->leader.health().trouble.empty();

@@ -34,7 +34,8 @@ class GroupState : public consensus::Environment {
 
   // Follows the context's layout.
   void rearrange();
-  // Once a beat: keeps ways open to the cell that the group is moving to, and to former ones.
+  // Once a beat: draws candidates ahead, and keeps ways open to the cell that the group is moving
+  // to, and to former ones.
   void reach_out();
   // `worth` is as in Campaign::advance.
   void set_campaigning(bool wanted, std::optional<Duration> worth = {});
@@ -130,6 +131,7 @@ class GroupState : public consensus::Environment {
   const Context& context_;
   const LeaderServices& services_;
   consensus::Settings settings_;
+  const ownership::GroupDraw draw_ = context_.layout.draw_of(settings_.group);
   std::optional<CellId> goal_;  // While the group is moving.
   Instant due_ = kNever;
 
