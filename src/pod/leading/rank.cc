@@ -52,7 +52,9 @@ void Turn::see(std::span<const Contender> ranked, Duration sync_time, bool has_w
       comes_at_ = since_ + margin_ + pace_->rank_step * rank_;
       break;
     case State::kOutranked:
-      comes_at_ = std::max(since_, began_ + pace_->handover) + margin_ + pace_->handover * rank_;
+      // A process that dies soon after each start must not keep a rescuer from its work.
+      comes_at_ = std::max(since_, holder->is_outsider ? began_ + pace_->handover : kLongAgo) +
+                  margin_ + pace_->handover * rank_;
       break;
   }
 }
