@@ -41,33 +41,35 @@ enum class Bug {
   kSetDespitePromise,           // A candidate is dropped though a value decided at once names it.
   kLossNamesShardsWithoutSets,  // After a loss, a shard whose first set may be lost has a primary.
   kAtOnceIgnoresSet,            // A value is decided at once for a server that has been dropped.
-  kSetDespitePassedOver,   // Or though such a value, passed over by a failover, has yet to settle.
-  kGoByOldMap,             // A leader's own map says who is drained, and not its group's roster.
-  kAtOnceIgnoresList,      // A value is decided at once for a server that a list leaves out.
-  kLateListWins,           // An operator's list takes the place of one with a later ticket.
-  kResumeWithOldLists,     // A recovery that may have lost lists withholds no shard for that.
-  kRetireLastCopy,         // A group lets a server be removed though it has a last copy.
-  kSetDespiteRetirement,   // A set may come to rely on a server that its group has let go.
-  kSetGainsReplaced,       // A set may gain a server whose blank machine is awaited.
-  kForgetSets,             // A checkpoint leaves the shards' candidates out.
-  kClientsValuesGoHome,    // Going home moves shards that clients placed.
-  kGoHomeAtOnce,           // Shards go home to a server that has only just come back.
-  kDaemonNeverLate,        // A server keeps its shards though its storage daemon has hung.
-  kIgnoreDaemonRestart,    // A daemon that is back before it is missed keeps its tokens.
-  kTrustSuspectDaemon,     // Shards go to a server whose daemon hung with their last primary's.
-  kNoColdStart,            // The first daemon to call, or to come back, takes every shard.
-  kBeginAtNewest,          // A daemon's new run is sent the epoch that its last run may have had,
-  kBeginAtFailover,        // or one in which that was sent a failover.
-  kOldRunWatchesOn,        // A daemon's old run goes on hearing what the new one does.
-  kOldRunKeepsTenure,      // Or it can go on changing its shards' candidates.
-  kOldRunChangesSets,      // Or it can do so with an epoch that it has read.
-  kForgetRuns,             // A process that restarts takes any run for the newest.
-  kAnyRunResumes,          // A run resumes its watch at a process that has not seen it begin.
-  kUnsharedWatches,        // Each watch asks the leaders for itself.
-  kUnrationedWatches,      // A process asks at once for every old table that its watches want.
-  kAskForFarEpochs,        // A watch asks for its first epoch however far off that is.
-  kAnswerAllAtOnce,        // A leader answers all that it can in one step.
-  kResumeOnMajority,       // Heirs count as if no disk could have been rolled back,
+  kSetDespitePassedOver,  // Or though such a value, passed over by a failover, has yet to settle.
+  kGoByOldMap,            // A leader's own map says who is drained, and not its group's roster.
+  kAtOnceIgnoresList,     // A value is decided at once for a server that a list leaves out.
+  kLateListWins,          // An operator's list takes the place of one with a later ticket.
+  kResumeWithOldLists,    // A recovery that may have lost lists withholds no shard for that.
+  kRetireLastCopy,        // A group lets a server be removed though it has a last copy.
+  kSetDespiteRetirement,  // A set may come to rely on a server that its group has let go.
+  kSetGainsReplaced,      // A set may gain a server whose blank machine is awaited.
+  kForgetSets,            // A checkpoint leaves the shards' candidates out.
+  kClientsValuesGoHome,   // Going home moves shards that clients placed.
+  kGoHomeAtOnce,          // Shards go home to a server that has only just come back.
+  kDaemonNeverLate,       // A server keeps its shards though its storage daemon has hung.
+  kIgnoreDaemonRestart,   // A daemon that is back before it is missed keeps its tokens.
+  kTrustSuspectDaemon,    // Shards go to a server whose daemon hung with their last primary's.
+  kNoColdStart,           // The first daemon to call, or to come back, takes every shard.
+  kBeginAtNewest,         // A daemon's new run is sent the epoch that its last run may have had,
+  kBeginAtFailover,       // or one in which that was sent a failover.
+  kOldRunWatchesOn,       // A daemon's old run goes on hearing what the new one does.
+  kOldRunKeepsTenure,     // Or it can go on changing its shards' candidates.
+  kOldRunChangesSets,     // Or it can do so with an epoch that it has read.
+  kForgetRuns,            // A process that restarts takes any run for the newest.
+  kAnyRunResumes,         // A run resumes its watch at a process that has not seen it begin.
+  kUnsharedWatches,       // Each watch asks the leaders for itself.
+  kUnrationedWatches,     // A process asks at once for every old table that its watches want.
+  kAskForFarEpochs,       // A watch asks for its first epoch however far off that is.
+  kCachedNewest,          // A watch begins at an epoch that was the newest for an earlier one.
+  kFollowAcrossFork,  // A follower of records goes on across a recovery with the rows that it has.
+  kAnswerAllAtOnce,   // A leader answers all that it can in one step.
+  kResumeOnMajority,  // Heirs count as if no disk could have been rolled back,
   kTakeOverOnMajority,     // or do so only in a takeover,
   kDecideOnMajority,       // in deciding,
   kConfirmOnMajority,      // or in confirming.

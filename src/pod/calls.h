@@ -22,7 +22,7 @@ inline constexpr size_t kMaxCallEntries = 1 << 20;
 // Whoever hands calls to a Node shares fewer than these out among its callers.
 inline constexpr size_t kMaxOpenCalls = 1 << 16;
 inline constexpr size_t kMaxWatches = 1 << 14;
-// A watch that resumes may begin with a topic for each group, and each topic has a feed.
+// A watch of records has a topic for each group, and so may one that resumes.
 inline constexpr size_t kMaxTopics = 1 << 17;
 
 // Work and room are reckoned in entries. A query, and a list of candidates, weigh as much as these.
@@ -206,37 +206,21 @@ struct Settled {
   std::vector<uint32_t> shards;
   std::vector<int32_t> primaries;
   std::vector<uint32_t> tags;
-  // Further groups that have settled this epoch, with nothing to list. It never leaves the process.
+  // Further groups that have settled this epoch, with nothing to list.
   std::vector<GroupId> unchanged;
-  // In the changes of an epoch that no filter has been applied to: who had each shard before.
-  std::vector<int32_t> previous;
   // Those of `shards` that stay with their primary, in a new tenure. They rise.
   std::vector<uint32_t> renewed;
-  Epoch ahead;  // Not 0: the group's newest settled epoch, which the pod's time does not tell.
-  Epoch quiet_through;  // Not 0: a long run of epochs follows in which nothing changes, up to this.
-  uint64_t skipped = 0;  // Such epochs just before this one. It never leaves the process.
-  std::optional<WallTime> leaders_time;  // In the last of a leader's reply: when it answered.
-  TENURE_FIELDS(group, epoch, shards, primaries, tags, previous, renewed, ahead, quiet_through,
-                leaders_time)
+  uint64_t skipped = 0;  // So many epochs just before this one have no change either.
 };
 
 // These shards' instances of `epoch` are decided and in force, ahead of its tick.
 struct Failover {
-  // One of the shards had this server as its primary in the last settled epoch, or in one since.
-  struct Predecessor {
-    uint32_t entry = 0;
-    int32_t primary = 0;
-    TENURE_FIELDS(entry, primary)
-  };
-
   GroupId group;
   Epoch epoch;
   uint32_t number = 0;  // Among those of its group that are beyond the last settled epoch.
   std::vector<uint32_t> shards;
   std::vector<int32_t> primaries;
   std::vector<uint32_t> tags;
-  std::vector<Predecessor> predecessors;  // As far as a filter may yet need them.
-  TENURE_FIELDS(group, epoch, number, shards, primaries, tags, predecessors)
 };
 
 // Every watch that is to hear the same is handed the same one.

@@ -96,8 +96,9 @@ Node::Accepted Node::watch(WatchCall call, WatchSink sink) {
       [&](CallId id) { return parts_->watches.begin(id, call, std::move(sink)); });
 }
 
-Node::Accepted Node::follow(FollowCall, WatchSink) {
-  return tl::unexpected(Rejection{Rejection::Kind::kInvalid, "records cannot be followed yet"});
+Node::Accepted Node::follow(FollowCall call, WatchSink sink) {
+  return parts_->accept(
+      [&](CallId id) { return parts_->watches.begin(id, call, std::move(sink)); });
 }
 
 void Node::confirm(Rejection rejection, Done<Rejection> done) {
@@ -146,8 +147,8 @@ Readiness Node::readiness() const {
   Readiness readiness{.ready = ready(),
                       .time = parts_->clock.time(),
                       .uptime = parts_->clock.uptime(),
-                      .ahead = parts_->watches.ahead(),
-                      .behind = parts_->watches.behind()};
+                      .ahead = parts_->feeds.lags().ahead(),
+                      .behind = parts_->feeds.lags().behind()};
   for (const GroupId group : layout().groups_in(parts_->context.home)) {
     const std::optional<ServerId> leader = parts_->routes.leader_of(group);
     if (leader && !parts_->prober.ignores(*leader)) readiness.near_groups.push_back(group);

@@ -22,6 +22,7 @@ void Node::Parts::begin_step(Now now) {
   for_each_cell_state([&](CellState& cell_state) { cell_state.begin_step(cells); });
   router.begin_step();
   watches.begin_step();
+  fanout_cache.begin_step();
 }
 
 Instant Node::Parts::end_step() {
@@ -65,7 +66,10 @@ void Node::Parts::deliver(const Path& from, Item item) {
                         [&](Subscription& subscription) {
                           fanout_cache.take(from, std::move(subscription));
                         },
-                        [&](Delivery& delivery) { subscriptions.on_delivery(std::move(delivery)); },
+                        [&](Delivery& delivery) {
+                          subscriptions.note_delivery(from.to, delivery.line);
+                          feeds.take(std::move(delivery));
+                        },
                         [&](RelayedOp& relayed_op) { relays.take(from, std::move(relayed_op)); },
                         [&](RelayedOpDone& done) { relays.take(std::move(done)); },
                         [&](MapStatus& seen) { reconciler.stand_in().take(std::move(seen)); },
@@ -210,7 +214,8 @@ Instant Node::Parts::advance() {
 
   Instant due = membership.gathering_ends();
   for_each_cell_state([&](CellState& cell_state) { due = std::min(due, advance(cell_state)); });
-  due = std::min({due, watches.deliver(), fanout_cache.advance(), subscriptions.advance()});
+  due = std::min({due, watches.deliver(), fanout_cache.advance(),
+                  feeds.advance(!watches.are_sinks_behind()), subscriptions.advance()});
   due = std::min({due, splitter.advance(), router.advance()});
   return std::min({due, spread_news(spreads_news), prober.advance(), daemons.due()});
 }

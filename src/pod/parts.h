@@ -85,8 +85,9 @@ struct Node::Parts {
   Splitter splitter{context, membership, admission, router};
   SharedStatus shared_status{call_ids, splitter};
   Subscriptions subscriptions{context, membership, batcher, ring};
-  FanoutCache fanout_cache{context, batcher, router, subscriptions};
-  Watches watches{context, router, subscriptions, runs};
+  Feeds feeds{context, router, subscriptions};
+  FanoutCache fanout_cache{context, batcher, feeds};
+  Watches watches{context, router, feeds, runs};
 
   MapCache map_cache{context, memories, observer, batcher};
   MapLog map_log{context, relays, map_cache, watermarks};

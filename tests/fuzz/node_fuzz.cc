@@ -6,6 +6,7 @@
 #include "fuzz/target.h"
 #include "ownership/table.h"
 #include "pod/core/messages.h"
+#include "pod/core/page.h"
 #include "pod/liveness/beat.h"
 
 namespace tenure::fuzz {
@@ -259,11 +260,16 @@ std::vector<Bytes> message_seeds() {
       pod::Forwarded{stranger, mate, SmallPod::server_of(0), encode(query(pod::StatusRequest{}))};
   const size_t groups = SmallPod::layout().groups_in(CellId(0)).size();
   const pod::Beat beat{.process = mate, .sign = sign, .rounds = std::vector<uint64_t>(groups, 2)};
+  const pod::Topic first = pod::Topic::whole(Epoch(1));
+  const pod::Subscription subscription{{{pod::Channel::Kind::kShares, {1}}},
+                                       {{first, pod::GroupSet::of(GroupId(0))}}};
   return {
       script<Step>({ask(pod::ProposeRequest{Epoch(22), true, {{0, {1, 5}}}}),
                     ask(pod::ProposeRequest{Epoch(21), false, {{1, {2, 5}}}})}),
       script<Step>({ask(pod::ReadRequest{Epoch(2), {0, 1}}), ask(pod::ReadRequest{{}, {1}}),
-                    ask(pod::WatchRequest{Epoch(1), true, 1})}),
+                    ask(pod::WatchRequest{{pod::Channel::Kind::kShares, {1}}, first}),
+                    ask(pod::WatchRequest{{pod::Channel::Kind::kRecords}, first}),
+                    Message{0, mate, pod::Item(subscription)}}),
       script<Step>({ask(pod::ChangeSetsRequest{{}, {{0, {}, 0, {ServerId(1), ServerId(99)}}}}),
                     ask(pod::GetSetsRequest{{0, 1}}), ask(pod::RebalanceRequest{true})}),
       script<Step>({ask(pod::RecoverRequest{{.confirmed = true}}),
@@ -275,12 +281,15 @@ std::vector<Bytes> message_seeds() {
 
 std::vector<Bytes> answer_seeds() {
   using Kind = Call::Kind;
-  const pod::Settled settled{GroupId(0), Epoch(1), {0, 9}, {1, 2}, {0, 0}};
+  pod::PageWriter page(false);
+  page.begin_listing(Epoch(1));
+  page.add(1, 0, {1, 7});
+  const pod::WatchReply settled{pod::Topic::changes(Epoch(2)), page.finish()};
   const memory::HostInfo heir{Incarnation(77), {Incarnation(1)}, {}, false, {ServerId(2)}};
   return {
       script<Step>({FalseResponse{0, pod::Values{Epoch(2), {{1, 1}}, {0}}},
                     Call{1, Kind::kRead, Epoch(2), {0}}, Call{1, Kind::kPropose, Epoch(21), {3}}}),
-      script<Step>({FalseResponse{0, std::vector{settled}}, Call{1, Kind::kWatch, Epoch(1), {0}}}),
+      script<Step>({FalseResponse{0, settled}, Call{1, Kind::kWatch, Epoch(1), {0}}}),
       script<Step>({FalseResponse{0, std::vector{pod::ServerStatus{ServerId(1)}}},
                     Call{1, Kind::kStatus}, Call{1, Kind::kRecover}}),
       script<Step>({StrayReply{0, 1, {Incarnation(2), {{memory::OpId(40)}}}},

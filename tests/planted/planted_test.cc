@@ -53,6 +53,8 @@ constexpr Planting kPlantings[] = {
     {"IgnoreRestart", Bug::kIgnoreRestart},
     {"DaemonNeverLate", Bug::kDaemonNeverLate, Kind::kDaemons, 1},
     {"IgnoreDaemonRestart", Bug::kIgnoreDaemonRestart, Kind::kDaemons, 31},
+    {"CachedNewest", Bug::kCachedNewest},
+    {"FollowAcrossFork", Bug::kFollowAcrossFork},
     {"BeginAtNewest", Bug::kBeginAtNewest},
     {"BeginAtFailover", Bug::kBeginAtFailover},
     {"OldRunWatchesOn", Bug::kOldRunWatchesOn},

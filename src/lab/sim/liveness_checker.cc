@@ -153,6 +153,10 @@ LivenessChecker::Complaint LivenessChecker::complain_of_resumable(GroupId group,
   // These get their news by way of two fan-out caches.
   const Duration detour =
       2 * (harness_.plan.conditions.message_delay + harness_.plan.conditions.step_delay);
+  if (follower_ && !is_on_time(follower_->reached(group), detour)) {
+    return fmt::format("is late at a follower of records, through server {}",
+                       follower_->via().id());
+  }
   for (const Watcher& watcher : server_watchers_) {
     if (!watcher.via().running() || is_on_time(watcher.reached(group), detour)) continue;
     // A watch skips nothing, so it must wait for an epoch that only a dead memory has.

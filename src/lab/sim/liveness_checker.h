@@ -1,6 +1,7 @@
 #pragma once
 
 #include "lab/sim/read_back.h"
+#include "lab/sim/record_follower.h"
 #include "lab/sim/watcher.h"
 
 namespace tenure::sim {
@@ -19,6 +20,10 @@ class LivenessChecker {
   void examine();
   // Adds a condition of rest: `more` says what keeps the pod from it, or nothing.
   void expect(std::function<std::string()> more) { more_ = std::move(more); }
+  void expect_on_time(RecordFollower& follower) {
+    follower.calm_down();
+    follower_ = &follower;
+  }
   // Either side may rightly keep a group, and a client's server may not reach it. But leadership
   // must come to rest again, with every group sealing on time.
   void examine_under_cut();
@@ -48,6 +53,7 @@ class LivenessChecker {
   ReadBack read_back_;
   Watcher watcher_;
   const std::deque<Watcher>& server_watchers_;
+  const RecordFollower* follower_ = nullptr;
   std::function<Complaint()> more_;
   Instant deadline_;
   pod::PodStatus status_;

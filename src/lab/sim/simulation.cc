@@ -153,6 +153,7 @@ void Simulation::run_storm() {
   for (uint32_t i = 0; i < harness.plan.load.watchers; ++i) {
     watchers_.emplace_back(pod, clients, Watcher::Behaviour::kRandom);
   }
+  if (harness.plan.load.watchers > 0) follower_.emplace(pod, auditor, clients, true);
   // Some storms begin before the pod has found its feet.
   harness.scheduler.run_for(harness.plan.tuning.timeout * harness.rng.between(1, 6) / 2);
   for (const auto& [id, time] : harness.plan.storm.slow_disks) pod.memory(id).slow_disk(time);
@@ -172,6 +173,7 @@ void Simulation::examine() {
   clients.stop_load();
   primaries.stop();
   LivenessChecker liveness_checker(pod, auditor, clients, server_watchers_);
+  if (follower_) liveness_checker.expect_on_time(*follower_);
   liveness_checker.expect([this] {
     if (harness.plan.storm.changes > 0) return human.complaint();
     if (pod.is_map_in_doubt) human.nudge();

@@ -51,6 +51,7 @@ class Simulation {
   std::optional<Stopwatch> stopwatch_;
   std::deque<Watcher> watchers_;
   std::deque<Watcher> server_watchers_;
+  std::optional<RecordFollower> follower_;
   std::optional<RunWatchers> run_watchers_;
   // By group: the last under which a record was posted.
   std::vector<consensus::Ballot> last_ballots_;

@@ -6,311 +6,320 @@
 namespace tenure::pod {
 namespace {
 
+using Stage = Topic::Stage;
+
 constexpr size_t kRationedPerGroup = 4;
-// Beyond what watches are reading.
-constexpr size_t kMostEntriesCached = 1 << 21;
-constexpr size_t kEntriesOfKept = 64;
-constexpr size_t kLeastQueueToSweep = 64;
+constexpr size_t kMostBytesKept = 48 << 20;
+constexpr size_t kBytesOfKept = 1 << 10;
+// A page of values takes about so many times its size, once it has been expanded.
+constexpr size_t kGrowthOfValues = 6;
+// In entries, like all effort.
+constexpr size_t kEffortOfPlace = 32;
+constexpr size_t kEffortOfPage = 8;
+
+// Otherwise a peer's garbled answer could send a reader round in a circle.
+bool leads_on(const Feeds::Key& key, Topic next) {
+  const Topic& topic = key.topic;
+  if (next.stage == Stage::kLost) return !key.channel.has_records();
+  if (next.stage == Stage::kWhole) {
+    return topic.is_number() || (topic.stage == Stage::kChanges && key.channel.has_records());
+  }
+  return next.stage == Stage::kChanges && !topic.is_number() &&
+         (topic.stage == Stage::kWhole ? next.epoch > topic.epoch : next > topic);
+}
 
 }  // namespace
 
-class Feeds::Source : public std::enable_shared_from_this<Source> {
- public:
-  struct Query {
-    QueryId id;
-    bool rationed = false;
-    Instant asked;  // On the monotonic clock.
-  };
-
-  Source(Feeds& feeds, const Feed::Key& key)
-      : feed(key, feeds.context_.layout.groups()), feeds_(feeds) {}
-  Source(const Source&) = delete;
-  Source& operator=(const Source&) = delete;
-  ~Source() {
-    // An old epoch is work for its leader, and so keeps its place in the ration until it is
-    // answered.
-    if (!feed.key.topic.is_newest()) {
-      std::erase_if(queries, [](const auto& entry) { return entry.second.rationed; });
-    }
-    while (!queries.empty()) feeds_.end_query(*this, queries.begin()->first);
-    if (subscription) feeds_.subscriptions_.withdraw(*subscription);
-    const auto shared = feeds_.shared_.find(feed.key);
-    if (shared != feeds_.shared_.end() && shared->second.expired()) feeds_.shared_.erase(shared);
-  }
-
-  Feed feed;
-  GroupSet wanted;  // Each is queued, asked for or known.
-  std::map<GroupId, Query> queries;
-  std::optional<SubscriptionId> subscription;
-
- private:
-  Feeds& feeds_;
-};
-
+// Nonces start at random, so that a delivery to an earlier life of this process matches nothing.
 Feeds::Feeds(const Context& context, Router& router, Subscriptions& subscriptions)
     : context_(context),
       router_(router),
       subscriptions_(subscriptions),
-      rations_(context.layout.groups()) {}
+      nonce_(mix(context.seed + 3) >> 1) {}
 
-Feeds::Held Feeds::open(const Feed::Key& key) {
-  Weak& shared = shared_[key];
-  Held held = planted(Bug::kUnsharedWatches) ? nullptr : shared.lock();
-  if (!held) shared = held = std::make_shared<Source>(*this, key);
-  return held;
+// The newest epoch is the newest only for those who wanted it before the leader was asked. So each
+// process on the way joins requests for it only until it has passed them on.
+Feeds::Feed& Feeds::open(Key key) {
+  if (key.topic.is_number()) key.topic.offset = nonce_;
+  const auto [entry, is_new] = feeds_.try_emplace(key);
+  if (is_new) entry->second = {std::move(key), ++last_number_};
+  return entry->second;
 }
 
-Feed& Feeds::feed_of(const Held& held) { return held->feed; }
+void Feeds::want(Feed& feed, const GroupSet& groups, bool is_callers) {
+  const GroupSet more = groups - feed.asked - feed.known;
+  if (more.empty()) return;
+  const bool is_rationed =
+      !is_coming(feed.key.topic) || (is_callers && feed.key.channel.has_records());
+  is_rationed ? enqueue(feed, more - feed.refused) : ask(feed, more);
+}
 
-size_t Feeds::want(const Held& held, const GroupSet& groups) {
-  Source& source = *held;
-  const Feed::Key& key = source.feed.key;
-  const GroupSet more = groups - source.wanted;
-  if (more.empty()) return 0;
-  source.wanted |= more;
-  const bool coming = is_coming(key.topic);
-  if (coming) coming_.try_emplace(key, held);
-  if (!key.from_fanout_cache) {
-    const std::vector<GroupId> list = more.list();
-    for (const GroupId group : list) {
-      coming ? ask_leader(source, group, false) : enqueue(held, group);
-    }
-    return list.size();
+void Feeds::close_if_unused(Feed& feed) {
+  if (!feed.readers.empty()) return;
+  ration_for(feed.key).queue.erase(feed.number);
+  feed.queued = feed.refused = {};
+  const Topic topic = feed.key.topic;
+  if (!is_coming(topic)) {
+    stop_asking(feed, feed.asked - (topic.is_number() ? GroupSet() : feed.rationed));
   }
-  if (!source.subscription) {
-    source.subscription =
-        subscriptions_.place({}, key.topic, {*key.primary}, [this, &source](Delivery& delivery) {
-          for (const auto& [group, epoch] : delivery.ahead) note_ahead(group, epoch);
-          note_lags(delivery);
-          keep(source, delivery.groups, source.feed.add(context_.layout, delivery));
-        });
-  }
-  subscriptions_.extend(*source.subscription, more);
-  return 1;
+  if (feed.asked.empty() && feed.known.empty()) feeds_.erase(feeds_.find(feed.key));
 }
 
 // The last epoch to have ticked may not have settled yet, so the one before it is still news.
 bool Feeds::is_coming(Topic topic) const {
   const Epoch current = context_.current_epoch();
-  return !topic.is_newest() && topic.epoch <= current + kMaxTicksAhead &&
+  return !topic.is_number() && topic.epoch <= current + kMaxTicksAhead &&
          topic.epoch + 1 >= current;
 }
 
-Instant Feeds::tick_of(Topic topic) const {
-  return context_.clock.instant_of(context_.layout.tick_of(topic.epoch));
+Feeds::Ration& Feeds::ration_for(const Key& key) {
+  Lane lane = key.topic.is_number() ? Lane::kNumbers : Lane::kTablesAndHistory;
+  if (key.channel.has_records() && key.topic.stage == Stage::kChanges) lane = Lane::kRecords;
+  Ration& ration = rations_[{key.source, lane}];
+  ration.open.resize(context_.layout.groups());
+  return ration;
 }
 
-Feeds::Ration& Feeds::ration_for(Topic topic, GroupId group) {
-  return rations_[group.value][topic.is_newest() ? 0 : 1];
+void Feeds::enqueue(Feed& feed, const GroupSet& groups) {
+  if (groups.empty()) return;
+  Ration& ration = ration_for(feed.key);
+  feed.queued |= groups;
+  ration.may_ask |= groups;
+  ration.queue.emplace(feed.number, &feed);
 }
 
-void Feeds::give_back(Topic topic, GroupId group) {
-  TENURE_CHECK(ration_for(topic, group).open > 0);
-  --ration_for(topic, group).open;
-  may_ask_.add(group);
-}
-
-void Feeds::enqueue(const Held& held, GroupId group) {
-  std::deque<Weak>& queue = ration_for(held->feed.key.topic, group).queue;
-  // While a group does not answer, watches come and go.
-  if (queue.size() >= kLeastQueueToSweep && std::has_single_bit(queue.size())) {
-    std::erase_if(queue, [](const Weak& queued) { return queued.expired(); });
-  }
-  queue.push_back(held);
-  may_ask_.add(group);
-}
-
-void Feeds::ask_leader(Source& source, GroupId group, bool rationed) {
-  using Form = WatchRequest::Form;
-  const auto& [topic, primary, from_fanout_cache] = source.feed.key;
-  WatchRequest request{topic.epoch, topic.whole, primary,
-                       topic.is_newest() ? Form::kEpochOnly : Form::kSettled,
-                       source.feed.failovers.next_of(group)};
-  if (topic.is_newest() && primary == static_cast<int32_t>(context_.self.value))
-    request.incarnation = context_.incarnation;
-  // A new run is answered at a seal.
-  const Topic awaited =
-      topic == Topic::first_untold() ? Topic{context_.current_epoch() + 1} : topic;
-  const auto on_reply = [this, weak = source.weak_from_this(), topic = topic, group](Reply& reply) {
-    if (const Held held = weak.lock()) return take(*held, group, reply);
-    give_back(topic, group);
-    return true;
-  };
-  TENURE_CHECK(!source.queries.contains(group));
-  source.queries[group] = {router_.ask(group, request, tick_of(awaited), on_reply), rationed,
-                           context_.clock.monotonic()};
-  ration_for(topic, group).open += rationed ? 1 : 0;
-}
-
-bool Feeds::take(Source& source, GroupId group, Reply& reply) {
-  Feed& feed = source.feed;
-  if (auto* failovers = std::get_if<std::vector<Failover>>(&reply)) {
-    if (!feed.failovers.add(std::move(*failovers))) return false;
-    keep(source, {}, 0);
-    // The epoch itself is still to come.
-    const bool rationed = source.queries.at(group).rationed;
-    end_query(source, group);
-    ask_leader(source, group, rationed);
-    return true;
-  }
-  const auto* unavailable = std::get_if<Unavailable>(&reply);
-  const auto* newest = std::get_if<Handovers>(&reply);
-  auto* epochs = std::get_if<std::vector<Settled>>(&reply);
-  size_t entries = 0;
-  if (unavailable && unavailable->for_ever) {
-    feed.add_lost(group);
-  } else if (newest && feed.key.topic.is_newest()) {
-    feed.add_newest(group, newest->epoch);
-  } else if (epochs && !feed.key.topic.is_newest()) {
-    if (!epochs->empty()) {
-      const Settled& last = epochs->back();
-      if (last.leaders_time) {
-        note_lag(group,
-                 -context_.clock.skew_of(*last.leaders_time, source.queries.at(group).asked));
+Instant Feeds::ask_queued(Ration& ration) {
+  Instant due = kNever;
+  if (ration.may_ask.empty()) return due;
+  GroupSet free = ration.may_ask - ration.full;
+  for (auto next = ration.queue.begin(); next != ration.queue.end() && !free.empty();) {
+    Feed& feed = *next->second;
+    const Key& key = feed.key;
+    // A thousand watches that begin together cost each leader a few confirmations.
+    const bool is_paced = key.topic.is_number() && key.source == Source::kLeaders &&
+                          key.channel.primaries.empty() && has_fanout_caches(context_);
+    if (is_paced && context_.now() < next_number_at_) {
+      due = next_number_at_;
+    } else if (feed.queued.meets(free)) {
+      if (is_paced) next_number_at_ = context_.now() + linger(context_);
+      const GroupSet groups = feed.queued & free;
+      for (const GroupId group : groups.list()) {
+        const bool is_full = ++ration.open[group.value] == kRationedPerGroup;
+        if (is_full && !planted(Bug::kUnrationedWatches)) ration.full.add(group);
       }
-      note_ahead(group, last.ahead);
+      free = free - ration.full;
+      feed.rationed |= groups;
+      ask(feed, groups);
     }
-    entries = feed.add(group, std::move(*epochs));
+    next = feed.queued.empty() ? ration.queue.erase(next) : std::next(next);
   }
-  if (feed.known().has(group)) {
-    GroupSet one;
-    one.add(group);
-    keep(source, one, entries);
-  } else if (source.queries.at(group).rationed) {
-    // What cannot be had yet must not keep others out of the ration.
-    const Tuning& tuning = context_.tuning;
-    const Duration wait =
-        tick_of(feed.key.topic) > context_.now() ? tuning.patience : tuning.timeout;
-    refused_.emplace(context_.now() + wait, std::pair(source.weak_from_this(), group));
-  } else {
-    return false;
+  if (due == kNever) ration.may_ask = {};
+  return due;
+}
+
+void Feeds::ask(Feed& feed, const GroupSet& groups) {
+  const auto& [topic, channel, source] = feed.key;
+  if (topic.is_number() && topic.offset == nonce_ && !planted(Bug::kCachedNewest)) ++nonce_;
+  feed.queued = feed.queued - groups;
+  feed.refused = feed.refused - groups;
+  feed.asked |= groups;
+  if (source != Source::kLeaders) {
+    return subscriptions_.add(channel, source == Source::kSlices, topic, groups);
   }
-  end_query(source, group);
+  for (const GroupId group : groups.list()) ask_leader(feed, group);
+}
+
+void Feeds::ask_leader(Feed& feed, GroupId group) {
+  const auto& [topic, channel, source] = feed.key;
+  WatchRequest request{channel, topic};
+  if (topic.is_number() && channel.primaries.size() == 1 &&
+      ServerId(channel.primaries.front()) == context_.self) {
+    request.incarnation = context_.incarnation;
+  }
+  // A new run is answered at a seal.
+  const Epoch awaited = topic.stage == Stage::kUntold ? context_.current_epoch() + 1 : topic.epoch;
+  const Instant tick = context_.clock.instant_of(context_.layout.tick_of(awaited));
+  const auto on_reply = [this, &feed, group, asked = context_.clock.monotonic()](Reply& reply) {
+    return take(feed, group, reply, asked);
+  };
+  TENURE_CHECK(!feed.queries.contains(group));
+  feed.queries[group] = router_.ask(group, std::move(request), tick, on_reply);
+}
+
+bool Feeds::take(Feed& feed, GroupId group, Reply& reply, Instant asked) {
+  const GroupSet one = GroupSet::of(group);
+  Delivery::Answer answer{.groups = one};
+  if (auto* news = std::get_if<WatchReply>(&reply)) {
+    const LeadersClock clock{group, news->settled,
+                             news->time.time_since_epoch() - asked.time_since_epoch()};
+    lags_.take(one, {&clock, 1});
+    answer.next = news->next;
+    if (!news->page.empty()) answer.pages.push_back({group, std::move(news->page)});
+  } else if (const auto* none = std::get_if<Unavailable>(&reply); none && none->for_ever) {
+    answer.next = {Stage::kLost};
+  }
+  if (take(feed, std::move(answer))) return true;
+  if (!feed.rationed.has(group)) return false;
+  // What cannot be had yet must not keep others out of the ration.
+  stop_asking(feed, one);
+  feed.refused |= one;
+  has_refusals_ = true;
   return true;
 }
 
-void Feeds::end_query(Source& source, GroupId group) {
-  const Source::Query query = source.queries.extract(group).mapped();
-  router_.withdraw(query.id);
-  if (query.rationed) give_back(source.feed.key.topic, group);
-}
-
-void Feeds::keep(Source& source, const GroupSet& groups, size_t entries) {
-  const auto waiting = std::exchange(source.feed.waiting, {});
-  woken_.insert(woken_.end(), waiting.begin(), waiting.end());
-  if (groups.empty()) return;
-  // A leader that is on time by its own cell's clocks cannot know that this cell's are behind.
-  const Topic topic = source.feed.key.topic;
-  if (!topic.is_newest() && topic.epoch > context_.current_epoch() + 1) {
-    for (const GroupId group : (groups - source.feed.lost()).list()) note_ahead(group, topic.epoch);
-  }
-  entries += kEntriesOfKept + source.feed.failovers.entries_of(groups);
-  entries_kept_ += entries;
-  // Long enough for every watch that begins while this epoch is the newest.
-  const Instant until = context_.now() + context_.layout.shape().epoch + context_.tuning.timeout;
-  kept_.push_back({source.shared_from_this(), groups, entries, until});
-}
-
-void Feeds::note_ahead(GroupId group, Epoch epoch) {
-  if (epoch == Epoch(0) || group.value >= context_.layout.groups()) return;
-  if (epoch >= context_.current_epoch()) {
-    ahead_[group] = std::max(ahead_[group], epoch);
-  } else {
-    note_behind(group, context_.clock.time() - context_.layout.tick_of(epoch));
-  }
-}
-
-void Feeds::note_lags(const Delivery& delivery) {
-  GroupSet lagging;
-  for (const auto [group, length] : delivery.lags) {
-    note_lag(group, length);
-    lagging.add(group);
-  }
-  const GroupSet on_time = delivery.groups - lagging;
-  std::erase_if(skewed_since_, [&](const auto& one) { return on_time.has(one.first); });
-}
-
-// A group that keeps the time of its own cell seems late here, if this cell's clocks are ahead. It
-// takes a while to be sure, since no two processes see a leap of all clocks at once.
-void Feeds::note_lag(GroupId group, Duration lag) {
-  if (lag <= context_.layout.shape().epoch) {
-    skewed_since_.erase(group);
-    return;
-  }
-  const Instant since = skewed_since_.try_emplace(group, context_.now()).first->second;
-  if (context_.now() - since >= context_.tuning.timeout) note_behind(group, lag);
-}
-
-void Feeds::note_behind(GroupId group, Duration lag) {
-  behind_[group] = {lag, context_.clock.offset(),
-                    context_.now() + context_.layout.shape().epoch + context_.tuning.patience};
-}
-
-std::vector<std::pair<GroupId, Duration>> Feeds::behind() const {
-  std::vector<std::pair<GroupId, Duration>> still;
-  for (const auto& [group, lag] : behind_) {
-    // If the time has been set back since, the group is behind it by that much less.
-    const Duration length = lag.length - std::max(lag.offset - context_.clock.offset(), 0ns);
-    if (context_.now() < lag.lapses && length > 0ns) still.emplace_back(group, length);
-  }
-  return still;
-}
-
-Epoch Feeds::newest_among(const GroupSet& groups) const {
-  Epoch newest = context_.current_epoch();
-  for (const auto& [group, epoch] : ahead_) {
-    if (epoch > newest && groups.has(group)) newest = epoch;
-  }
-  return newest;
-}
-
-std::vector<std::pair<GroupId, Epoch>> Feeds::ahead() const {
-  std::vector<std::pair<GroupId, Epoch>> still;
-  std::ranges::copy_if(ahead_, std::back_inserter(still),
-                       [&](const auto& one) { return one.second > context_.current_epoch(); });
-  return still;
-}
-
-std::vector<CallId> Feeds::take_woken() { return std::exchange(woken_, {}); }
-
-Instant Feeds::advance() {
-  // "Newest" is true only of what leaders are asked after the watch began.
-  while (!shared_.empty() && shared_.begin()->first.topic.is_newest()) {
-    shared_.erase(shared_.begin());
-  }
-  while (!coming_.empty() && !is_coming(coming_.begin()->first.topic))
-    coming_.erase(coming_.begin());
-  forget_old();
-  std::erase_if(ahead_, [now = context_.current_epoch()](auto one) { return one.second < now; });
-  while (!refused_.empty() && refused_.begin()->first <= context_.now()) {
-    auto [weak, group] = std::move(refused_.extract(refused_.begin()).mapped());
-    if (const Held held = weak.lock()) enqueue(held, group);
-  }
-  return refused_.empty() ? kNever : refused_.begin()->first;
-}
-
-void Feeds::ask_queued() {
-  for (const GroupId group : std::exchange(may_ask_, {}).list()) {
-    for (auto& [open, queue] : rations_[group.value]) {
-      for (; !queue.empty() && (open < kRationedPerGroup || planted(Bug::kUnrationedWatches));
-           queue.pop_front()) {
-        if (const Held held = queue.front().lock()) ask_leader(*held, group, true);
-      }
+// A fan-out cache reads ahead, so an answer may be for a topic that nobody here has reached yet.
+void Feeds::take(Delivery delivery) {
+  Key key{
+      {}, std::move(delivery.line.channel), delivery.line.slice ? Source::kSlices : Source::kCell};
+  GroupSet answered;
+  for (Delivery::Answer& answer : delivery.answers) {
+    if (!answer.groups.fits(context_.layout.groups())) continue;
+    answered |= answer.groups;
+    key.topic = answer.topic;
+    if (const auto found = feeds_.find(key); found != feeds_.end()) {
+      take(found->second, std::move(answer));
+    } else if (!key.topic.is_number()) {
+      take(open(key), std::move(answer));
     }
   }
+  lags_.take(answered, delivery.clocks);
 }
 
-// A watch that has yet to read what is forgotten wants it again.
+bool Feeds::take(Feed& feed, Delivery::Answer answer) {
+  const GroupSet groups = answer.groups - feed.known;
+  if (groups.empty() || !leads_on(feed.key, answer.next)) return false;
+  stop_asking(feed, groups & feed.asked);
+  feed.queued = feed.queued - groups;
+  feed.refused = feed.refused - groups;
+  feed.known |= groups;
+  feed.next[answer.next] |= groups;
+  size_t bytes = kBytesOfKept;
+  for (auto& [group, page] : answer.pages) {
+    if (!groups.has(group)) continue;
+    bytes += page.size() * (feed.key.channel.has_records() ? 1 : kGrowthOfValues);
+    feed.pages[group] = std::make_shared<Page>(group, std::move(page));
+  }
+  if (answer.next.stage == Stage::kChanges) lags_.note_settled(groups, answer.next.epoch - 1);
+  // It stays long enough for every watch that begins while this epoch is the newest.
+  const Instant until = context_.now() + context_.layout.shape().epoch + context_.tuning.timeout;
+  kept_.push_back({&feed, groups, bytes, until});
+  bytes_kept_ += bytes;
+  for (const auto& [number, reader] : feed.readers) reader->wake_();
+  return true;
+}
+
+void Feeds::stop_asking(Feed& feed, const GroupSet& groups) {
+  if (groups.empty()) return;
+  const auto& [topic, channel, source] = feed.key;
+  if (source == Source::kLeaders) {
+    for (const GroupId group : groups.list())
+      router_.withdraw(feed.queries.extract(group).mapped());
+  } else {
+    subscriptions_.remove(channel, source == Source::kSlices, topic, groups);
+  }
+  feed.asked = feed.asked - groups;
+  if (!feed.rationed.meets(groups)) return;
+  Ration& ration = ration_for(feed.key);
+  const GroupSet freed = feed.rationed & groups;
+  for (const GroupId group : freed.list()) --ration.open[group.value];
+  feed.rationed = feed.rationed - freed;
+  ration.full = ration.full - freed;
+  ration.may_ask |= freed;
+}
+
+Instant Feeds::advance(bool may_ask) {
+  forget_old();
+  if (context_.now() >= review_at_) {
+    review_at_ = context_.now() + context_.tuning.timeout;
+    has_refusals_ = false;
+    for (auto next = feeds_.begin(); next != feeds_.end();) {
+      Feed& feed = next++->second;
+      if (!feed.refused.empty()) enqueue(feed, std::exchange(feed.refused, {}));
+      close_if_unused(feed);
+    }
+  }
+  Instant due = has_refusals_ ? review_at_ : kNever;
+  if (!may_ask) return due;
+  for (auto& [name, ration] : rations_) due = std::min(due, ask_queued(ration));
+  return due;
+}
+
+// A reader that has yet to read what is forgotten has been woken, and wants it again in its turn.
 void Feeds::forget_old() {
-  while (!kept_.empty() &&
-         (entries_kept_ > kMostEntriesCached || kept_.front().until <= context_.now())) {
-    const auto& [held, groups, entries, until] = kept_.front();
-    held->feed.forget(groups);
-    held->wanted = held->wanted - groups;
-    TENURE_CHECK(entries <= entries_kept_);
-    entries_kept_ -= entries;
+  while (!kept_.empty() && (kept_.front().until <= context_.now() ||
+                            (bytes_kept_ > kMostBytesKept && kept_.size() > 1))) {
+    const auto& [feed, groups, bytes, until] = kept_.front();
+    feed->known = feed->known - groups;
+    for (auto& [topic, with_it] : feed->next) with_it = with_it - groups;
+    std::erase_if(feed->next, [](const auto& entry) { return entry.second.empty(); });
+    absl::erase_if(feed->pages, [&gone = groups](const auto& one) { return gone.has(one.first); });
+    TENURE_CHECK(bytes <= bytes_kept_);
+    bytes_kept_ -= bytes;
     kept_.pop_front();
   }
+}
+
+void Feeds::Reader::want(const Key& key, const GroupSet& groups, bool is_callers) {
+  if (groups.empty()) return;
+  auto& [feed, wanted] = places_[key];
+  if (!feed) {
+    Key own = key;
+    if (planted(Bug::kUnsharedWatches)) own.topic.branch = number_;
+    feed = &feeds_.open(std::move(own));
+    feed->readers.emplace(number_, this);
+  }
+  wanted |= groups;
+  feeds_.want(*feed, groups, is_callers);
+  if (feed->known.meets(groups)) wake_();
+}
+
+void Feeds::Reader::keep_only(const Needs& needs) {
+  for (auto& [key, place] : places_) {
+    const auto need = needs.find(key.topic);
+    place.groups = need == needs.end() ? GroupSet() : place.groups & need->second;
+  }
+  leave_empty_places();
+}
+
+void Feeds::Reader::leave_empty_places() {
+  std::erase_if(places_, [&](const auto& entry) {
+    const auto& [feed, groups] = entry.second;
+    if (!groups.empty()) return false;
+    feed->readers.erase(feed->readers.find(number_));
+    feeds_.close_if_unused(*feed);
+    return true;
+  });
+}
+
+void Feeds::Reader::read(size_t& effort, size_t most_effort, const Visit& visit) {
+  for (auto& [key, place] : places_) {
+    auto& [feed, wanted] = place;
+    if (wanted.is_within(feed->asked)) continue;
+    effort += kEffortOfPlace;
+    for (const auto& [next, groups] : feed->next) {
+      if (!groups.meets(wanted)) continue;
+      GroupSet quiet = groups & wanted;
+      for (const auto& [group, page] : feed->pages) {
+        if (!quiet.has(group)) continue;
+        quiet.remove(group);
+        if (effort >= most_effort) continue;
+        effort += kEffortOfPage;
+        wanted.remove(group);
+        visit(key.topic, next, GroupSet::of(group), page);
+      }
+      wanted = wanted - quiet;
+      if (!quiet.empty()) visit(key.topic, next, quiet, nullptr);
+    }
+    if (feed->known.meets(wanted)) wake_();
+    feeds_.want(*feed, wanted - feed->queued - feed->refused, false);
+  }
+  effort += places_.size();
+  leave_empty_places();
+}
+
+bool Feeds::Reader::awaits(Epoch epoch) const {
+  const auto first = places_.lower_bound({Topic::changes(epoch)});
+  return first != places_.end() && first->first.topic.epoch == epoch;
 }
 
 }  // namespace tenure::pod

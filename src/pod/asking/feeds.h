@@ -1,92 +1,139 @@
 #pragma once
 
-#include <array>
+#include <absl/container/btree_map.h>
+
 #include <deque>
 
-#include "pod/asking/feed.h"
+#include "pod/asking/lags.h"
 #include "pod/asking/router.h"
 #include "pod/asking/subscriptions.h"
+#include "pod/core/page.h"
 
 namespace tenure::pod {
 
-// Fills the feeds that the watches of one process read. However many watches want a topic of a
-// group, it is fetched once and kept for a moment (journal/shared-watches.md).
+// The answers that this process has or awaits, for its own watches and for those who subscribe to
+// it. However many want a topic of a group, it is fetched once and kept for a moment
+// (journal/shared-watches.md). No table is kept, so a process may begin or stop doing this at will.
 //
 // Coming epochs cost a leader one answer each. All else could be asked for without end, so it is
 // rationed: a process has only a few such requests open for each group, and the rest queue here.
 // A leader works on a request though its watch be cancelled, so neither bound ends with the watch.
 class Feeds {
  public:
-  // A feed, and what is being fetched for it. That stops when the last holder lets go.
-  class Source;
-  using Held = std::shared_ptr<Source>;
+  enum class Source : uint8_t { kLeaders, kSlices, kCell };
+  struct Key {
+    Topic topic;
+    Channel channel;
+    Source source{};
+    friend auto operator<=>(const Key&, const Key&) = default;
+  };
+  class Reader;
 
   Feeds(const Context& context, Router& router, Subscriptions& subscriptions);
 
-  Held open(const Feed::Key& key);
-  static Feed& feed_of(const Held& held);
-  // Returns for how many of them it has had to queue or ask a request.
-  size_t want(const Held& held, const GroupSet& groups);
-  // The watches whose feeds have had news.
-  std::vector<CallId> take_woken();
-  // Forgets what is old, and queues again what was refused. Returns when to call again.
-  Instant advance();
-  // Asks for what has queued, as far as the rations allow.
-  void ask_queued();
-  // These two are as in Readiness.
-  std::vector<std::pair<GroupId, Epoch>> ahead() const;
-  std::vector<std::pair<GroupId, Duration>> behind() const;
-  // The newest epoch that has ticked, or that one of them is known to have settled.
-  Epoch newest_among(const GroupSet& groups) const;
+  void take(Delivery delivery);
+  // Forgets what is old. If `may_ask`, it asks for what has queued, as far as the rations allow.
+  // Returns when to call again.
+  Instant advance(bool may_ask);
+  const Lags& lags() const { return lags_; }
 
  private:
-  using Weak = std::weak_ptr<Source>;
-  struct Ration {
-    size_t open = 0;
-    std::deque<Weak> queue;
+  // One key's answers. No group is in two of `queued`, `refused`, `asked` and `known`.
+  struct Feed {
+    Key key;
+    uint64_t number = 0;  // Its place in a queue.
+    GroupSet queued;
+    GroupSet refused;  // They are queued again after a pause.
+    GroupSet asked;
+    GroupSet rationed;  // Those of `asked` that have a place in a ration.
+    GroupSet known;
+    absl::btree_map<GroupId, QueryId> queries;
+    Needs next;  // The known groups, by the topic that follows.
+    absl::btree_map<GroupId, SharedPage> pages;
+    // By their numbers, for a fixed order. One that wants several nonces may be here twice.
+    absl::btree_multimap<uint64_t, Reader*> readers;
   };
-  struct Lag {
-    Duration length{};
-    Duration offset{};  // Of the clock that it was measured by.
-    Instant lapses;
+  // No kind of request waits for another.
+  enum class Lane : uint8_t { kNumbers, kTablesAndHistory, kRecords };
+  struct Ration {
+    std::vector<uint8_t> open;  // By group.
+    GroupSet full;
+    GroupSet may_ask;  // Those that may have both room and a queue.
+    std::map<uint64_t, Feed*> queue;
   };
   struct Kept {
-    Held held;
+    Feed* feed;
     GroupSet groups;
-    size_t entries = 0;
+    size_t bytes = 0;
     Instant until;
   };
 
+  Feed& open(Key key);
+  void want(Feed& feed, const GroupSet& groups, bool is_callers);
+  void close_if_unused(Feed& feed);
   bool is_coming(Topic topic) const;
-  Instant tick_of(Topic topic) const;
-  Ration& ration_for(Topic topic, GroupId group);
-  void give_back(Topic topic, GroupId group);
-  void enqueue(const Held& held, GroupId group);
-  void ask_leader(Source& source, GroupId group, bool rationed);
-  bool take(Source& source, GroupId group, Reply& reply);
-  void end_query(Source& source, GroupId group);
-  void keep(Source& source, const GroupSet& groups, size_t entries);
-  void note_ahead(GroupId group, Epoch epoch);
-  void note_lags(const Delivery& delivery);
-  void note_lag(GroupId group, Duration lag);
-  void note_behind(GroupId group, Duration lag);
+  Ration& ration_for(const Key& key);
+  void enqueue(Feed& feed, const GroupSet& groups);
+  Instant ask_queued(Ration& ration);
+  void ask(Feed& feed, const GroupSet& groups);
+  void ask_leader(Feed& feed, GroupId group);
+  bool take(Feed& feed, GroupId group, Reply& reply, Instant asked);
+  bool take(Feed& feed, Delivery::Answer answer);
+  void stop_asking(Feed& feed, const GroupSet& groups);
   void forget_old();
 
   const Context& context_;
   Router& router_;
   Subscriptions& subscriptions_;
-  std::map<Feed::Key, Weak> shared_;
-  // By group. A watch that begins at the newest epoch does not wait for those that catch up.
-  std::vector<std::array<Ration, 2>> rations_;
-  GroupSet may_ask_;  // Those whose ration may have both room and a queue.
-  std::multimap<Instant, std::pair<Weak, GroupId>> refused_;  // By when to ask again.
-  std::map<GroupId, Epoch> ahead_;
-  std::map<GroupId, Lag> behind_;
-  std::map<GroupId, Instant> skewed_since_;
-  std::vector<CallId> woken_;
-  std::map<Feed::Key, Held> coming_;
-  size_t entries_kept_ = 0;
+  Lags lags_{context_};
+  std::map<Key, Feed> feeds_;
+  // Each source has its own, since a process may be its own fan-out cache.
+  std::map<std::pair<Source, Lane>, Ration> rations_;
+  uint64_t last_number_ = 0;
+  uint64_t nonce_;  // No topic that has it has been asked for yet.
+  Instant next_number_at_ = kLongAgo;
+  Instant review_at_ = kLongAgo;
+  bool has_refusals_ = false;
+  size_t bytes_kept_ = 0;
   std::deque<Kept> kept_;  // The oldest first.
+};
+
+// One watch's or one subscriber's places in the feeds. It must not outlive them.
+class Feeds::Reader {
+ public:
+  // These groups go from that topic to the next. A page is of one group, and may be null.
+  using Visit =
+      std::function<void(Topic topic, Topic next, const GroupSet& groups, const SharedPage& page)>;
+
+  // `wake` is called when there may be more to read. It must only take note.
+  Reader(Feeds& feeds, std::function<void()> wake)
+      : feeds_(feeds), number_(++feeds.last_number_), wake_(std::move(wake)) {}
+  Reader(const Reader&) = delete;
+  Reader& operator=(const Reader&) = delete;
+  ~Reader() { keep_only({}); }
+
+  // A topic `is_callers` if no answer has named it, so that it may be anything.
+  void want(const Key& key, const GroupSet& groups, bool is_callers = false);
+  void keep_only(const Needs& needs);
+  // Hands out what has been answered, which is then no longer wanted, until `effort` has reached
+  // `most_effort`. The visitor adds its own, and must not call this reader.
+  void read(size_t& effort, size_t most_effort, const Visit& visit);
+  // Whether it wants the changes of this epoch in some group.
+  bool awaits(Epoch epoch) const;
+
+ private:
+  friend class Feeds;
+  struct Place {
+    Feed* feed = nullptr;
+    GroupSet groups;
+  };
+
+  void leave_empty_places();
+
+  Feeds& feeds_;
+  const uint64_t number_;
+  const std::function<void()> wake_;
+  std::map<Key, Place> places_;
 };
 
 }  // namespace tenure::pod

@@ -14,111 +14,80 @@ uint32_t cells_in_slice(const Layout& layout) {
 
 }  // namespace
 
-uint32_t slices_in(const Layout& layout) {
-  return slice_of(layout, CellId(layout.cells() - 1)) + 1;
-}
-
-uint32_t slice_of(const Layout& layout, CellId cell) { return cell.value / cells_in_slice(layout); }
-
-// Ids start at random, so that a delivery to an earlier life of this process matches nothing.
-Subscriptions::Subscriptions(const Context& context, const Membership& membership, Batcher& batcher,
-                             const Ring& ring)
-    : context_(context),
-      membership_(membership),
-      batcher_(batcher),
-      ring_(ring),
-      last_id_(mix(context.incarnation) >> 1) {}
-
-SubscriptionId Subscriptions::place(std::optional<uint32_t> slice, Topic topic,
-                                    std::vector<int32_t> primaries, OnDelivery on_delivery) {
-  Subscription subscription{++last_id_, topic, std::move(primaries), {}, slice.has_value()};
-  filled_.emplace(last_id_, Open{std::move(subscription), slice, std::move(on_delivery),
-                                 context_.clock.offset()});
-  return last_id_;
-}
-
-void Subscriptions::extend(SubscriptionId id, const GroupSet& groups) {
-  if (groups.empty()) return;
-  waiting_.insert(filled_.extract(id));
-  Open& open = waiting_.at(id);
-  open.subscription.groups |= groups;
-  open.again_at = kLongAgo;
-}
-
-void Subscriptions::withdraw(SubscriptionId id) {
-  waiting_.erase(id);
-  filled_.erase(id);
-}
-
-GroupSet Subscriptions::awaited(SubscriptionId id) const {
-  const auto found = waiting_.find(id);
-  return found == waiting_.end() ? GroupSet() : found->second.subscription.groups;
-}
-
-void Subscriptions::on_delivery(Delivery delivery) {
-  std::erase_if(avoided_, [&](const auto& entry) { return entry.second.probe == delivery.id; });
-  const auto found = waiting_.find(delivery.id);
-  if (found == waiting_.end()) return;
-  Open& open = found->second;
-  if (delivery.shards.size() != open.subscription.primaries.size()) return;
-  keep_only(open.subscription.groups, delivery);
-  for (LeadersLag& lag : delivery.lags) lag.length += leap_since(open);
-  open.subscription.groups = open.subscription.groups - delivery.groups;
-  for (const Failover& failover : delivery.failovers) open.subscription.failovers.pass(failover);
-  open.again_at = kLongAgo;
-  open.overdue_since = kNever;
-  if (open.subscription.groups.empty()) filled_.insert(waiting_.extract(found));
-  open.on_delivery(delivery);
-}
-
-// A delivery does not say which sending it answers, so all go by the time as it ran at first.
-Duration Subscriptions::leap_since(const Open& open) const {
-  return context_.clock.offset() - open.first_offset;
-}
-
-// A delivery may come twice, or cross with a newer subscription.
-void Subscriptions::keep_only(const GroupSet& groups, Delivery& delivery) const {
-  delivery.groups = delivery.groups & groups;
-  delivery.lost = delivery.lost & delivery.groups;
-  for (std::vector<ShardValue>& shards : delivery.shards) {
-    std::erase_if(shards, [&](const ShardValue& one) {
-      return !delivery.groups.has(context_.layout.group_of_shard(one.shard));
-    });
+void Subscriptions::add(const Channel& channel, bool by_slice, Topic topic,
+                        const GroupSet& groups) {
+  const auto add_to = [&](std::optional<uint32_t> slice, const GroupSet& share) {
+    Open& open = lines_[{channel, slice}];
+    open.needs[topic] |= share;
+    open.again_at = kLongAgo;
+  };
+  if (!by_slice) return add_to(std::nullopt, groups);
+  const Layout& layout = context_.layout;
+  const uint32_t cells = cells_in_slice(layout);
+  std::vector<GroupSet> shares(cells);
+  for (const GroupId group : groups.list()) shares[layout.cell_of(group).value / cells].add(group);
+  for (uint32_t slice = 0; slice < shares.size(); ++slice) {
+    if (!shares[slice].empty()) add_to(slice, shares[slice]);
   }
-  std::erase_if(delivery.failovers, [&](const Failover& one) { return !groups.has(one.group); });
-  std::erase_if(delivery.lags, [&](LeadersLag one) { return !delivery.groups.has(one.group); });
-  std::erase_if(delivery.newest, [&](Newest one) { return !delivery.groups.has(one.group); });
+}
+
+void Subscriptions::remove(const Channel& channel, bool by_slice, Topic topic,
+                           const GroupSet& groups) {
+  for (auto next = lines_.lower_bound({channel});
+       next != lines_.end() && next->first.channel == channel;) {
+    Needs& needs = next->second.needs;
+    const auto need = needs.find(topic);
+    if (next->first.slice.has_value() == by_slice && need != needs.end()) {
+      need->second = std::move(need->second) - groups;
+      if (need->second.empty()) needs.erase(need);
+    }
+    next = needs.empty() ? lines_.erase(next) : std::next(next);
+  }
+}
+
+void Subscriptions::note_delivery(ServerId from, const Line& line) {
+  avoided_.erase(from);
+  const auto found = lines_.find(line);
+  if (found == lines_.end() || found->second.sent_to != from) return;
+  found->second.again_at = kLongAgo;
+  found->second.overdue_since = kNever;
 }
 
 Instant Subscriptions::advance() {
-  if (waiting_.empty()) return kNever;
+  if (lines_.empty()) return kNever;
   probe_avoided();
   Instant due = kNever;
-  for (auto& [id, open] : waiting_) {
-    send_if_due(open);
+  for (auto& [line, open] : lines_) {
+    send_if_due(line, open);
     due = std::min(due, open.again_at);
   }
   return due;
 }
 
-void Subscriptions::send_if_due(Open& open) {
+void Subscriptions::send_if_due(const Line& line, Open& open) {
   const Instant now = context_.now();
   const Tuning& tuning = context_.tuning;
   if (open.again_at != kLongAgo && now >= open.again_at) avoid_if_silent(open);
   const ServerId fanout_cache =
-      open.slice ? fanout_cache_of_slice(*open.slice) : fanout_cache_of_cell();
+      line.slice ? fanout_cache_of_slice(*line.slice) : fanout_cache_of_cell();
   if (std::exchange(open.sent_to, fanout_cache) != fanout_cache) {
     open.overdue_since = kNever;
   } else if (now < open.again_at) {
     return;
   }
+  Subscription subscription{line};
+  Epoch furthest;
+  for (const auto& [topic, groups] : open.needs) {
+    subscription.needs.push_back({topic, groups});
+    furthest = std::max(furthest, topic.epoch);
+  }
   // A seal may rightly wait for a dead leader to be missed, and for a takeover.
-  const Instant tick =
-      context_.clock.instant_of(context_.layout.tick_of(open.subscription.topic.epoch));
-  open.subscription.within = std::clamp(tick - now, 0ns, tuning.patience * 2) + tuning.timeout * 2;
-  open.subscription.senders_time = context_.clock.time() - leap_since(open);
-  open.again_at = now + open.subscription.within + tuning.timeout;
-  batcher_.send({fanout_cache}, encode(Item(open.subscription)));
+  const Instant tick = context_.clock.instant_of(context_.layout.tick_of(furthest));
+  subscription.within = std::clamp(tick - now, 0ns, tuning.patience * 2) + tuning.timeout * 2;
+  subscription.sent = context_.clock.monotonic().time_since_epoch();
+  subscription.offset = context_.clock.offset();
+  open.again_at = now + subscription.within + tuning.timeout;
+  batcher_.send({fanout_cache}, encode(Item(std::move(subscription))));
 }
 
 // Going round a fan-out cache that is merely busy would only make more work, so the first is given
@@ -128,16 +97,16 @@ void Subscriptions::avoid_if_silent(Open& open) {
   const bool may_be_busy =
       avoided_.empty() && context_.now() - open.overdue_since < context_.tuning.patience;
   if (may_be_busy || open.sent_to == context_.self) return;
-  avoided_.try_emplace(*open.sent_to, Avoided{++last_id_, context_.now()});
+  avoided_.try_emplace(*open.sent_to, context_.now());
 }
 
+// A subscription for nothing is answered at once.
 void Subscriptions::probe_avoided() {
   std::erase_if(avoided_, [&](const auto& entry) { return membership_.is_dead(entry.first); });
-  for (auto& [fanout_cache, avoided] : avoided_) {
-    if (context_.now() < avoided.probe_at) continue;
-    avoided.probe_at = context_.now() + context_.tuning.timeout * 4;
-    const Subscription probe{avoided.probe, {Epoch(1)}, {ownership::kNoPrimary}};
-    batcher_.send({fanout_cache}, encode(Item(probe)));
+  for (auto& [fanout_cache, probe_at] : avoided_) {
+    if (context_.now() < probe_at) continue;
+    probe_at = context_.now() + context_.tuning.timeout * 4;
+    batcher_.send({fanout_cache}, encode(Item(Subscription())));
   }
 }
 
@@ -146,7 +115,8 @@ ServerId Subscriptions::fanout_cache_of_cell() const {
   return avoided_.contains(leader) ? context_.self : leader;
 }
 
-// Leaders have enough to do.
+// Leaders have enough to do. A suspect is left at once, so that its successor has its connections
+// by the time that the failovers come.
 ServerId Subscriptions::fanout_cache_of_slice(uint32_t slice) const {
   const Layout& layout = context_.layout;
   const uint32_t end = std::min((slice + 1) * cells_in_slice(layout), layout.cells());
@@ -154,8 +124,12 @@ ServerId Subscriptions::fanout_cache_of_slice(uint32_t slice) const {
   for (uint32_t back = 1; back <= layout.cells(); ++back) {
     const CellId cell((end + layout.cells() - back) % layout.cells());
     const auto members = layout.servers_in(cell);
+    const std::optional<ServerId> leader = ring_.leader_of(cell);
     for (auto member = members.rbegin(); member != members.rend(); ++member) {
-      if (*member == ring_.leader_of(cell) || membership_.is_dead(*member)) continue;
+      if (*member == leader || membership_.is_dead(*member) ||
+          membership_.health_of(*member) == Health::kSuspect) {
+        continue;
+      }
       if (!avoided_.contains(*member)) return *member;
       if (++avoided == kMostAvoided) return context_.self;
     }

@@ -9,26 +9,22 @@ namespace {
 // In entries, like a leader's.
 constexpr size_t kMostWatchEffortInStep = 1 << 15;
 constexpr size_t kEffortOfTurn = 64;
-constexpr size_t kEffortOfCursor = 32;
+constexpr size_t kEffortOfTopic = 32;
 // Nothing tells the Node when the sinks have caught up.
 constexpr Duration kPauseWhileBehind = 1ms;
-// Beyond this many, every shard from the leaders is cheaper than a subscription for each filter.
-constexpr size_t kMostFiltersForFanoutCache = 4 * kCellSize;
+// A watch asks for the tables of about so many shards at once, and then gives its watcher the time
+// to say that it is full. So no process holds the table of a large pod.
+constexpr uint32_t kShardsAskedAtOnce = 1 << 19;
 
-// Likewise than a request for each. After a mass fault, the watches of the dead move in.
-constexpr size_t kMostFiltersForLeaders = 8;
-
+// Beyond this many, all shares are cheaper than a request for each filter.
+constexpr size_t kMostFilters = 8;
+// A filter counts for as long as leaders may hold requests that have it.
 constexpr uint64_t kEpochsOfDroppedFilter = 3;
 
 constexpr Epoch kInNoTenure{UINT64_MAX};
 
-constexpr Topic kNewest{Epoch(0), true};
-
-// A fan-out cache fetches one epoch at a time, and for every primary. Leaders are better at
-// catching up. The shorter the epochs, the less a watch gains on them with each round.
-uint64_t most_epochs_behind_for_fanout_cache(const Layout& layout) {
-  return std::clamp<int64_t>(layout.shape().epoch / 1ms, 16, 128);
-}
+constexpr Topic kNewest{Topic::Stage::kNewest};
+constexpr Topic kUntold{Topic::Stage::kUntold};
 
 }  // namespace
 
@@ -41,39 +37,58 @@ Accepted Watches::begin(CallId id, const WatchCall& call, WatchSink sink) {
   if (!call.resume_after.empty() && call.resume_after.size() != call.groups.size()) {
     return invalid("resume_after must have one entry for each of groups");
   }
-  if (watches_.size() >= kMaxWatches) return overloaded("watches");
-
-  Watch watch{std::move(sink), call.primary,          call.fold,
-              call.early,      call.life.has_value(), call.skips};
-  GroupSet listed;
-  for (size_t i = 0; i < (call.groups.empty() ? layout.groups() : call.groups.size()); ++i) {
-    const GroupId group = call.groups.empty() ? GroupId(i) : call.groups[i];
-    if (group.value >= layout.groups()) {
-      return invalid("there is no group {}: the last is {}", group, layout.groups() - 1);
-    }
-    Topic first{call.from_epoch, true};
-    if (!call.resume_after.empty()) {
-      first.whole = call.resume_after[i] == Epoch(0);
-      first.epoch =
-          first.whole ? Epoch(0) : std::max(call.resume_after[i], call.resume_after[i] + 1);
-    }
-    if (!listed.has(group)) watch.idle[first].add(group);
-    listed.add(group);
-  }
-  watch.topics = watch.idle.size();
-  if (topics_ + watch.topics > kMaxTopics) return overloaded("watches");
+  const auto first_topic = [&](size_t place) {
+    const bool resumes = !call.resume_after.empty();
+    const Epoch epoch = resumes ? call.resume_after[place] : call.from_epoch;
+    if (epoch == Epoch(0)) return kNewest;
+    return resumes ? Topic::changes(std::max(epoch, epoch + 1)) : Topic::whole(epoch);
+  };
+  Watch watch{
+      std::move(sink), {call.primary, call.fold, call.early, call.skips}, call.life.has_value()};
+  if (Accepted admitted = admit(watch, call.groups, first_topic); !admitted) return admitted;
   if (call.life) {
     if (Accepted admitted = admit_run(call, watch.idle); !admitted) return admitted;
-  } else if (is_own(watch) && is_large() && context_.tuning.fails_over_early) {
+  } else if (is_own(watch) && has_fanout_caches(context_) && context_.tuning.fails_over_early) {
     begin_after_restart(watch);
   }
+  start(id, std::move(watch));
+  return {};
+}
+
+Accepted Watches::begin(CallId id, const FollowCall& call, WatchSink sink) {
+  if (!call.cursors.empty() && call.cursors.size() != call.groups.size()) {
+    return invalid("cursors must have one entry for each of groups");
+  }
+  const auto first_topic = [&](size_t place) {
+    const bool resumes = !call.cursors.empty() && call.cursors[place].epoch != Epoch(0);
+    return resumes ? Topic::after(call.cursors[place]) : kNewest;
+  };
+  Watch watch{std::move(sink), {.has_records = true}};
+  return admit(watch, call.groups, first_topic).map([&] { start(id, std::move(watch)); });
+}
+
+Accepted Watches::admit(Watch& watch, const std::vector<GroupId>& groups,
+                        const std::function<Topic(size_t)>& first_topic) const {
+  if (watches_.size() >= kMaxWatches) return overloaded("watches");
+  const uint32_t all = context_.layout.groups();
+  for (size_t place = 0; place < (groups.empty() ? all : groups.size()); ++place) {
+    const GroupId group = groups.empty() ? GroupId(place) : groups[place];
+    if (group.value >= all) return invalid("there is no group {}: the last is {}", group, all - 1);
+    if (!watch.unanswered.has(group)) watch.idle[first_topic(place)].add(group);
+    watch.unanswered.add(group);
+  }
+  watch.topics = watch.form.has_records ? watch.unanswered.list().size() : watch.idle.size();
+  if (topics_ + watch.topics > kMaxTopics) return overloaded("watches");
+  return {};
+}
+
+void Watches::start(CallId id, Watch watch) {
   topics_ += watch.topics;
-  ++filters_[call.primary].watches;
+  watch.reader = std::make_unique<Feeds::Reader>(feeds_, [this, id] { wake(id); });
   std::swap(watch.idle, watch.far);
   take_near(id, watch);
   watches_.emplace(id, std::move(watch));
   wake(id);
-  return {};
 }
 
 // It also moves the groups that begin, from their newest epochs to their first untold ones.
@@ -105,7 +120,7 @@ Accepted Watches::admit_run(const WatchCall& call, Needs& first) {
   life_ = call.life;
   if (auto beginning = first.extract(kNewest)) {
     begun_by_run_ |= beginning.mapped();
-    first[planted(Bug::kBeginAtNewest) ? kNewest : Topic::first_untold()] = beginning.mapped();
+    first[planted(Bug::kBeginAtNewest) ? kNewest : kUntold] = beginning.mapped();
   }
   return {};
 }
@@ -139,17 +154,13 @@ void Watches::begin_after_restart(Watch& watch) const {
   if (newest == watch.idle.end() || started_at_ < first_tick) return;
   watch.awaits_untold = newest->second - past_restart_;
   if (watch.awaits_untold.empty()) return;
-  watch.idle[Topic::first_untold()] = watch.awaits_untold;
+  watch.idle[kUntold] = watch.awaits_untold;
   newest->second = newest->second & past_restart_;
   if (newest->second.empty()) watch.idle.erase(newest);
 }
 
 bool Watches::is_own(const Watch& watch) const {
-  return watch.primary == static_cast<int32_t>(context_.self.value);
-}
-
-bool Watches::is_large() const {
-  return context_.layout.cells() > context_.tuning.most_cells_without_fanout_cache;
+  return watch.form.primary == static_cast<int32_t>(context_.self.value);
 }
 
 void Watches::end_run_if_replaced() {
@@ -175,24 +186,22 @@ void Watches::follow_horizon() {
     if (epoch > horizon_.furthest()) break;
     wake(id);
   }
-  std::erase_if(filters_, [&](const auto& entry) {
-    const auto& [watches, dropped_in] = entry.second;
-    return watches == 0 && context_.current_epoch() >= dropped_in + kEpochsOfDroppedFilter;
-  });
 }
 
 // Only a watch's first epochs can be far. Any other follows one that has settled.
 void Watches::take_near(CallId id, Watch& watch) {
   if (watch.far.empty()) return;
-  far_.erase({watch.far.begin()->first.epoch, id});
-  effort_in_step_ += watch.far.size() * kEffortOfCursor;
+  far_.erase({std::exchange(watch.first_far, Epoch(UINT64_MAX)), id});
+  effort_in_step_ += watch.far.size() * kEffortOfTopic;
   for (const auto& [topic, groups] : std::exchange(watch.far, {})) {
     const GroupSet near =
         planted(Bug::kAskForFarEpochs) ? groups : horizon_.near(topic.epoch, groups);
     if (!near.empty()) watch.idle[topic] |= near;
-    if (!(groups - near).empty()) watch.far[topic] = groups - near;
+    if (groups.is_within(near)) continue;
+    watch.far[topic] = groups - near;
+    watch.first_far = std::min(watch.first_far, topic.epoch);
   }
-  if (!watch.far.empty()) far_.emplace(watch.far.begin()->first.epoch, id);
+  if (!watch.far.empty()) far_.emplace(watch.first_far, id);
 }
 
 void Watches::wake(CallId id) {
@@ -202,22 +211,19 @@ void Watches::wake(CallId id) {
 
 Instant Watches::deliver() {
   follow_horizon();
-  for (const CallId id : feeds_.take_woken()) wake(id);
+  if (context_.now() >= rest_ends_) {
+    rest_ends_ = kNever;
+    for (const CallId id : std::exchange(resting_, {})) wake(id);
+  }
   while (!turns_.empty() && effort_in_step_ < kMostWatchEffortInStep) {
     const auto found = watches_.find(turns_.front());
     turns_.pop_front();
     if (found != watches_.end()) take_turn(found->first, found->second);
   }
-  Instant due = feeds_.advance();
-  if (are_sinks_behind()) {
-    due = std::min(due, context_.now() + kPauseWhileBehind);
-  } else {
-    feeds_.ask_queued();
-  }
-  return turns_.empty() ? due : context_.now();
+  if (!turns_.empty()) return context_.now();
+  return std::min(rest_ends_, are_sinks_behind() ? context_.now() + kPauseWhileBehind : kNever);
 }
 
-// Each watch has a backlog of its own, but thousands of those together would fill the machine.
 bool Watches::are_sinks_behind() const {
   if (watches_.empty()) return false;
   const WatchSink& any = watches_.begin()->second.sink;
@@ -226,77 +232,73 @@ bool Watches::are_sinks_behind() const {
 
 void Watches::take_turn(CallId id, Watch& watch) {
   watch.queued = false;
-  Feed::Reading reading{watch.primary, watch.fold, watch.skips, watch.idle, effort_in_step_};
+  WatchBatch batch(context_.layout, watch.form, effort_in_step_);
   std::optional<std::pair<GroupId, Epoch>> lost;
-  for (auto& [key, cursor] : watch.cursors) {
-    Feed& feed = Feeds::feed_of(cursor.feed);
-    if (watch.early) {
-      feed.read_failovers(cursor.groups, cursor.failovers, reading, kMostWatchEffortInStep);
+  const auto visit = [&](Topic topic, Topic next, const GroupSet& groups, const SharedPage& page) {
+    if (next.stage == Topic::Stage::kLost) {
+      lost = {groups.list().front(), topic.epoch};
+      return;
     }
-    const GroupSet read = feed.read(cursor.groups, reading, kMostWatchEffortInStep);
-    cursor.groups = cursor.groups - read;
-    if (key.topic.whole && !key.topic.is_newest()) past_restart_ |= read & watch.awaits_untold;
-    if (const GroupSet gone = cursor.groups & feed.lost(); !gone.empty()) {
-      lost = {gone.list().front(), key.topic.epoch};
-    }
-  }
-  if (!reading.failovers.empty())
-    watch.paused |= !watch.sink.failovers(std::move(reading.failovers));
-  if (!reading.epochs.empty()) watch.paused |= !watch.sink.settled(std::move(reading.epochs));
+    watch.idle[batch.add(topic, next, groups, page)] |= groups;
+    watch.unanswered = std::move(watch.unanswered) - groups;
+    if (topic.stage == Topic::Stage::kWhole) past_restart_ |= groups & watch.awaits_untold;
+  };
+  watch.reader->read(effort_in_step_, kMostWatchEffortInStep, visit);
+  watch.paused |= !batch.hand_to(watch.sink);
   if (lost) {
     watch.sink.lost(lost->first, lost->second);
     return cancel(id);
   }
   take_near(id, watch);
-  follow(id, watch);
-  effort_in_step_ += kEffortOfTurn + watch.cursors.size() * kEffortOfCursor;
+  if (!watch.paused) follow(id, watch);
+  effort_in_step_ += kEffortOfTurn;
 }
 
 void Watches::follow(CallId id, Watch& watch) {
-  std::erase_if(watch.cursors, [&](const auto& entry) {
-    const auto& [key, cursor] = entry;
-    if (!cursor.groups.empty()) {
-      if (!key.from_fanout_cache || key_for(watch, key.topic, cursor.groups).from_fanout_cache)
-        return false;
-      watch.idle[key.topic] |= cursor.groups;
+  const Layout& layout = context_.layout;
+  uint32_t shards = resting_.contains(id) ? kShardsAskedAtOnce : 0;
+  for (auto& [topic, groups] : std::exchange(watch.idle, {})) {
+    if (topic.stage == Topic::Stage::kWhole && !watch.form.primary) {
+      for (const GroupId group : groups.list()) {
+        if (shards < kShardsAskedAtOnce) {
+          shards += layout.shards_in(group);
+          continue;
+        }
+        groups.remove(group);
+        watch.idle[topic].add(group);
+      }
     }
-    Feeds::feed_of(cursor.feed).waiting.erase(id);
-    return true;
-  });
-  if (!watch.paused) {
-    for (const auto& [topic, groups] : std::exchange(watch.idle, {})) {
-      const Feed::Key key = key_for(watch, topic, groups);
-      Cursor& cursor = watch.cursors[key];
-      if (!cursor.feed) cursor.feed = feeds_.open(key);
-      cursor.groups |= groups;
-    }
+    watch.reader->want(key_for(watch, topic), groups, groups.meets(watch.unanswered));
+    effort_in_step_ += kEffortOfTopic;
   }
-  for (const auto& [key, cursor] : watch.cursors) {
-    Feed& feed = Feeds::feed_of(cursor.feed);
-    effort_in_step_ += feeds_.want(cursor.feed, cursor.groups) * kEffortOfCursor;
-    feed.waiting.insert(id);
-    const bool has_failovers =
-        watch.early && feed.failovers.has_news(cursor.groups, cursor.failovers);
-    if (has_failovers || !(cursor.groups & feed.known()).empty()) wake(id);
-  }
+  if (watch.idle.empty() && shards < kShardsAskedAtOnce) return;
+  resting_.insert(id);
+  rest_ends_ = std::min(rest_ends_, context_.now() + context_.pace.between_deliveries);
 }
 
-// A leader filters for a process whose watches have only a few filters, which is the usual case.
-// It goes through an epoch once for each, so otherwise it sends the process everything.
-Feed::Key Watches::key_for(const Watch& watch, Topic topic, const GroupSet& groups) const {
-  const Epoch current = feeds_.newest_among(groups);
-  const bool is_recent =
-      topic.is_newest() || topic.epoch >= current ||
-      current - topic.epoch <= most_epochs_behind_for_fanout_cache(context_.layout);
-  // Leaders must know that it is the server's own. In a large pod only a new run is worth that.
-  if (topic.is_newest() && is_own(watch) && (watch.has_life || !is_large()))
-    return {topic, watch.primary};
-  if (watch.primary && is_large() && is_recent && filters_.size() <= kMostFiltersForFanoutCache) {
-    return {topic, watch.primary, true};
-  }
-  const bool are_few =
-      filters_.size() <= kMostFiltersForLeaders && !filters_.contains(std::nullopt);
-  return {topic, are_few ? watch.primary : std::nullopt};
+// Every server may follow its own shards or the records, so in a large pod those go through the
+// fan-out caches. The values of all shards are too many to pass through a cell's leader.
+Feeds::Key Watches::key_for(const Watch& watch, Topic topic) {
+  using enum Feeds::Source;
+  const Feeds::Source nearest = has_fanout_caches(context_) ? kCell : kLeaders;
+  if (watch.form.has_records) return {topic, {Channel::Kind::kRecords}, nearest};
+  const std::optional<int32_t> primary = watch.form.primary;
+  if (!primary) return {topic, {Channel::Kind::kValues}, kLeaders};
+  if (!is_own(watch) && !has_own_channel(*primary))
+    return {topic, {Channel::Kind::kShares}, kLeaders};
+  // Leaders must hear of a new run from its own process.
+  const bool begins_run = topic.is_number() && watch.has_life;
+  return {topic, {Channel::Kind::kShares, {*primary}}, begins_run ? kLeaders : nearest};
+}
+
+bool Watches::has_own_channel(int32_t primary) {
+  const Epoch now = context_.current_epoch();
+  std::erase_if(filters_, [&](const auto& filter) {
+    return filter.second > now || filter.second + kEpochsOfDroppedFilter <= now;
+  });
+  if (filters_.size() >= kMostFilters && !filters_.contains(primary)) return false;
+  filters_[primary] = now;
+  return true;
 }
 
 void Watches::resume(CallId id) {
@@ -310,11 +312,7 @@ void Watches::cancel(CallId id) {
   const auto node = watches_.extract(id);
   if (!node) return;
   const Watch& watch = node.mapped();
-  for (const auto& [key, cursor] : watch.cursors) Feeds::feed_of(cursor.feed).waiting.erase(id);
-  if (!watch.far.empty()) far_.erase({watch.far.begin()->first.epoch, id});
-  Filter& filter = filters_.at(watch.primary);
-  filter.dropped_in = context_.current_epoch();
-  if (--filter.watches == 0 && !watch.primary) filters_.erase(watch.primary);
+  far_.erase({watch.first_far, id});
   topics_ -= watch.topics;
   TENURE_CHECK(!watches_.empty() || (topics_ == 0 && far_.empty()));
 }

@@ -5,30 +5,26 @@
 #include "pod/asking/feeds.h"
 #include "pod/asking/horizon.h"
 #include "pod/asking/rejection.h"
+#include "pod/asking/watch_batch.h"
 #include "pod/core/daemon_runs.h"
 
 namespace tenure::pod {
 
-// Clients' watches. Each wants every group's next epoch, and wants another only when the watcher
-// has taken that one. So a slow watcher costs no leader anything, and a new leader carries on
-// where the old one stopped, with no gap and no repeat. Watches take turns, as many in a step as
-// leave the beats on time. Failovers come while an epoch is awaited, in the same way.
-//
-// Their feeds come from the leaders. But in a large pod those of a single primary come from a
-// fan-out cache, since every server may have such a watch.
+// Clients' watches, of values or of records. Each wants one topic of every group, and wants the
+// next only when the watcher has room for it. So a slow watcher costs no leader anything, and a new
+// leader carries on where the old one stopped, with no gap and no repeat. Watches take turns, as
+// many in a step as keep it short.
 //
 // A watch with a life is of the program that acts as this server. A new run ends the watches of
 // the last, and only then asks how far anyone can have been told. So they share no token. The
 // seal with which it begins ends the last run's tenures.
 class Watches {
  public:
-  Watches(const Context& context, Router& router, Subscriptions& subscriptions, DaemonRuns& runs)
-      : context_(context),
-        feeds_(context, router, subscriptions),
-        horizon_(context, router),
-        runs_(runs) {}
+  Watches(const Context& context, Router& router, Feeds& feeds, DaemonRuns& runs)
+      : context_(context), feeds_(feeds), horizon_(context, router), runs_(runs) {}
 
   Accepted begin(CallId id, const WatchCall& call, WatchSink sink);
+  Accepted begin(CallId id, const FollowCall& call, WatchSink sink);
   void resume(CallId id);
   void cancel(CallId id);
   // Ends the present run's watches if another run's KeepAlive has replaced it.
@@ -40,59 +36,53 @@ class Watches {
   void begin_step() { effort_in_step_ = 0; }
   // Hands watchers what has arrived. Returns when to call again.
   Instant deliver();
-  auto ahead() const { return feeds_.ahead(); }
-  auto behind() const { return feeds_.behind(); }
+  // Each watch has a backlog of its own, but thousands of those together would fill the machine.
+  bool are_sinks_behind() const;
 
  private:
-  struct Cursor {
-    Feeds::Held feed;
-    GroupSet groups;
-    FailoverCursor failovers;
-  };
-  // Each of its groups is far, idle or at a cursor.
+  // Each of its groups is far, idle or wanted by the reader.
   struct Watch {
     WatchSink sink;
-    std::optional<int32_t> primary;
-    bool fold = false;
-    bool early = false;
+    WatchBatch::Form form;
     bool has_life = false;
-    bool skips = false;
     size_t topics = 0;       // With which it began.
+    GroupSet unanswered;     // These are still at the topics that the caller named.
     GroupSet awaits_untold;  // See begin_after_restart().
     Needs far;               // It is to begin with these, once they are near.
+    Epoch first_far;
     Needs idle;
-    std::map<Feed::Key, Cursor> cursors;
+    std::unique_ptr<Feeds::Reader> reader;
     bool paused = false;
     bool queued = false;
   };
 
-  struct Filter {
-    size_t watches = 0;
-    Epoch dropped_in;  // By the last of them.
-  };
-
+  // `first_topic` is given each place in `groups`.
+  Accepted admit(Watch& watch, const std::vector<GroupId>& groups,
+                 const std::function<Topic(size_t)>& first_topic) const;
+  void start(CallId id, Watch watch);
   Accepted admit_run(const WatchCall& call, Needs& first);
   void begin_after_restart(Watch& watch) const;
   bool is_own(const Watch& watch) const;
-  bool is_large() const;
   void end_last_run();
   void follow_horizon();
   void take_near(CallId id, Watch& watch);
   void wake(CallId id);
-  bool are_sinks_behind() const;
   void take_turn(CallId id, Watch& watch);
   void follow(CallId id, Watch& watch);
-  Feed::Key key_for(const Watch& watch, Topic topic, const GroupSet& groups) const;
+  Feeds::Key key_for(const Watch& watch, Topic topic);
+  bool has_own_channel(int32_t primary);
 
   const Context& context_;
   const Instant started_at_ = context_.now();
-  Feeds feeds_;
+  Feeds& feeds_;
   Horizon horizon_;
   DaemonRuns& runs_;
   std::map<CallId, Watch> watches_;
   std::set<std::pair<Epoch, CallId>> far_;  // Each by the first of its far epochs.
-  // A filter counts for as long as leaders may hold requests that have it.
-  std::map<std::optional<int32_t>, Filter> filters_;
+  std::set<CallId> resting_;                // They ask for more tables only after a pause.
+  Instant rest_ends_ = kNever;
+  // Other servers whose shares are asked for by themselves, with the epoch in which each last was.
+  std::map<int32_t, Epoch> filters_;
   size_t topics_ = 0;
   std::deque<CallId> turns_;
   size_t effort_in_step_ = 0;

@@ -10,9 +10,27 @@ namespace tenure::pod {
 // Some of a pod's groups, a bit for each, so that a thousand of them cost about as much as one.
 class GroupSet {
  public:
+  static GroupSet of(GroupId group) {
+    GroupSet set;
+    set.add(group);
+    return set;
+  }
+
   bool has(GroupId group) const { return (word(group.value / kBits) & bit_of(group)) != 0; }
   bool empty() const {
     return std::ranges::all_of(words_, [](uint64_t bits) { return bits == 0; });
+  }
+  bool meets(const GroupSet& other) const {
+    for (size_t i = 0; i < words_.size(); ++i) {
+      if ((words_[i] & other.word(i)) != 0) return true;
+    }
+    return false;
+  }
+  bool is_within(const GroupSet& other) const {
+    for (size_t i = 0; i < words_.size(); ++i) {
+      if ((words_[i] & ~other.word(i)) != 0) return false;
+    }
+    return true;
   }
   // Whether each of them is a group of a pod that has this many.
   bool fits(uint32_t groups) const {
@@ -23,6 +41,9 @@ class GroupSet {
   void add(GroupId group) {
     words_.resize(std::max<size_t>(words_.size(), group.value / kBits + 1));
     words_[group.value / kBits] |= bit_of(group);
+  }
+  void remove(GroupId group) {
+    if (has(group)) words_[group.value / kBits] &= ~bit_of(group);
   }
   GroupSet& operator|=(const GroupSet& other) {
     words_.resize(std::max(words_.size(), other.words_.size()));

@@ -66,22 +66,6 @@ struct ChangeSetsRequest {
   TENURE_FIELDS(primary, requests, known_losses)
 };
 
-// Answered once the epoch has settled: with it, and perhaps some that follow. A request for the
-// changes of the very next epoch is answered sooner if there are failovers that are news to it.
-struct WatchRequest {
-  // A fan-out cache asks for one of the last two, and is answered with the Handovers of one epoch.
-  enum class Form : uint8_t { kSettled, kHandovers, kEpochOnly };
-  Epoch epoch;  // With `whole`, as in a Topic.
-  bool whole = false;
-  std::optional<int32_t> primary;
-  Form form = Form::kSettled;
-  uint32_t next_failover = 0;  // It has those with lower numbers.
-  // Not 0, and with epoch 0: it comes from `primary`'s own process, which has this incarnation.
-  // Unless it is `whole`, a new run of that server's storage begins with the answer.
-  uint32_t incarnation = 0;
-  TENURE_FIELDS(epoch, whole, primary, form, next_failover, incarnation)
-};
-
 // The lists of an operator's change that belong to one group. It is answered with a Ruling.
 struct ListsRequest {
   ownership::NewLists lists;
@@ -186,10 +170,9 @@ struct Unavailable {
   TENURE_FIELDS(for_ever, early)
 };
 
-using Reply = std::variant<Unavailable, Values, std::vector<Settled>, GroupStatus, Recovery,
-                           std::vector<ServerStatus>, Handovers, LogPiece, Busy, Delayed,
-                           std::optional<MapStatus>, std::vector<Failover>, CandidateSets,
-                           SetAnswers, Imbalance, Ruling>;
+using Reply = std::variant<Unavailable, Values, WatchReply, GroupStatus, Recovery,
+                           std::vector<ServerStatus>, LogPiece, Busy, Delayed,
+                           std::optional<MapStatus>, CandidateSets, SetAnswers, Imbalance, Ruling>;
 
 using QueryId = Strong<struct QueryTag, uint64_t>;
 

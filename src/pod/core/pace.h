@@ -19,6 +19,7 @@ struct Pace {
         retry(std::min(reply_wait, beat / 2) / 2),
         gathering(retry * 2),
         tolerance(suspicion / 4),
+        between_deliveries(timeout / 10),
         between_infos(std::min(beat * 64, timeout * 16)),
         inquiry(std::max(timeout, tuning.patience / 4)),
         stall(std::max(timeout, tuning.patience / 10)),
@@ -69,6 +70,9 @@ struct Pace {
   const Duration gathering;
   // 6 ms. A process that is always later than this itself stretches all of these waits.
   const Duration tolerance;
+  // 6 ms. Between two deliveries of a fan-out cache to one subscriber, unless the second ends an
+  // epoch. Likewise between two requests of one watch for large tables.
+  const Duration between_deliveries;
   // 640 ms. Between two questions to a host about itself and its accessors.
   const Duration between_infos;
   // 250 ms. The longest that an Inquiry waits for a process. It is longer than the timeout, since

@@ -1,112 +1,144 @@
-// What watches, fan-out caches and leaders say to each other in a large pod. See fanout_cache.h.
+// What watches, fan-out caches and leaders say to each other. docs/architecture.md tells the whole.
+//
+// A watch stands at some topic in each group. The answer for a topic names the next one, and has a
+// page with what lies between. An answer stays true for ever, so anybody may keep it and pass it
+// on.
 #pragma once
 
-#include "ownership/value.h"
+#include <map>
+
 #include "pod/calls.h"
 #include "pod/core/group_set.h"
 
 namespace tenure::pod {
 
-// What a watch needs next of a group: an epoch's changes, all of its values, or, with epoch 0, the
-// number of the newest. If that is not `whole`, it is the first of which nobody has been told.
+// What the pages hold. pod/core/page.h has their bytes.
+struct Channel {
+  enum class Kind : uint8_t {
+    kValues,   // Those of every shard.
+    kShares,   // The same, sorted by the servers that hold, gain or lose them.
+    kRecords,  // An encoded ownership::Records.
+  };
+
+  Kind kind{};
+  std::vector<int32_t> primaries;  // Whose shares, rising. Empty: everyone's.
+  friend auto operator<=>(const Channel&, const Channel&) = default;
+  TENURE_FIELDS(kind, primaries)
+
+  bool has_records() const { return kind == Kind::kRecords; }
+};
+
+// What a watch needs next of a group. It means the same to every leader.
 struct Topic {
-  static Topic first_untold() { return {}; }
+  enum class Stage : uint8_t {
+    kNewest,   // The number of the newest settled epoch.
+    kUntold,   // The number of the first epoch of which nobody has been told.
+    kWhole,    // Every value of the epoch, or for records the rows of that one or of a later one.
+    kChanges,  // What the epoch changes, or until it settles any further failover.
+    kLost,     // Only in an answer: the epoch is lost for good.
+  };
 
+  static Topic whole(Epoch epoch) { return {Stage::kWhole, epoch}; }
+  static Topic changes(Epoch epoch) { return {Stage::kChanges, epoch}; }
+  static Topic after(ownership::Cursor cursor) {
+    return {Stage::kChanges, cursor.epoch, cursor.position, cursor.branch};
+  }
+
+  Stage stage{};
   Epoch epoch;
-  bool whole = false;
-  bool is_newest() const { return epoch == Epoch(0); }
+  // For records, a position in the log. For other changes, the number of the next failover. For a
+  // number of an epoch, a nonce: that answer is true only for watches that began before it.
+  uint64_t offset = 0;
+  uint64_t branch = 0;  // For records.
   friend auto operator<=>(const Topic&, const Topic&) = default;
-  TENURE_FIELDS(epoch, whole)
+  TENURE_FIELDS(stage, epoch, offset, branch)
+
+  bool is_number() const { return stage == Stage::kNewest || stage == Stage::kUntold; }
+  ownership::Cursor cursor() const { return {epoch, offset, branch}; }
 };
 
-// How far someone has come through the failovers of one topic: for each group, the number of the
-// first that it lacks. Every leader numbers them alike, so this holds wherever it asks next.
-class FailoverCursor {
- public:
-  uint32_t next_of(GroupId group) const {
-    return group.value < next_.size() ? next_[group.value] : 0;
-  }
-  bool is_past(const Failover& failover) const { return failover.number < next_of(failover.group); }
-  // The group must be one of the pod's.
-  void pass(const Failover& failover) {
-    next_.resize(std::max<size_t>(next_.size(), failover.group.value + 1));
-    if (!is_past(failover)) next_[failover.group.value] = failover.number + 1;
-  }
+// Groups, by what is needed next of each.
+using Needs = std::map<Topic, GroupSet>;
 
-  TENURE_FIELDS(next_)
-
- private:
-  std::vector<uint32_t> next_;
-};
-
-struct ShardValue {
-  uint32_t shard = 0;
-  ownership::Value value;
-  TENURE_FIELDS(shard, value)
-};
-
-// A shard's value, and who was its primary before. In a whole listing that is the same server.
-struct Handover {
-  ShardValue to;
-  int32_t from = ownership::kNoPrimary;
-  TENURE_FIELDS(to, from)
-};
-
-// A leader's answer to a fan-out cache.
-struct Handovers {
-  Epoch epoch;
-  std::vector<Handover> handovers;
-  std::vector<uint32_t> renewed;  // These three are as in a Settled.
-  Epoch ahead;
-  std::optional<WallTime> leaders_time;
-  TENURE_FIELDS(epoch, handovers, renewed, ahead, leaders_time)
-};
-
-using SubscriptionId = Strong<struct SubscriptionTag, uint64_t>;
-
-// Asks a fan-out cache for one topic of many groups, as far as it concerns these primaries. It
-// replaces any earlier subscription of the same id.
-struct Subscription {
-  SubscriptionId id;
+// Asks a leader about one topic. It is held until there is an answer.
+struct WatchRequest {
+  Channel channel;
   Topic topic;
-  std::vector<int32_t> primaries;
-  GroupSet groups;
-  bool from_leaders = false;  // Otherwise the fan-out cache gets it from those of the slices.
-  Duration within{};          // By then it is answered, if need be with nothing.
-  FailoverCursor failovers;   // It is answered at once if a further one concerns it.
-  std::optional<WallTime> senders_time;
-  TENURE_FIELDS(id, topic, primaries, groups, from_leaders, within, failovers, senders_time)
+  // Not 0, and for a number: it comes from the own process of the channel's only primary, which has
+  // this incarnation. With kUntold, a new run of that server's storage begins with the answer.
+  uint32_t incarnation = 0;
+  bool whole = false;  // Set by the leader, for its HistoryReader.
+  TENURE_FIELDS(channel, topic, incarnation)
+
+  std::optional<ServerId> own_server() const {
+    if (incarnation == 0 || channel.primaries.size() != 1) return std::nullopt;
+    const ServerId server(channel.primaries.front());
+    return server.value < kMaxServers ? std::optional(server) : std::nullopt;
+  }
 };
 
-struct Newest {
+struct WatchReply {
+  Topic next;
+  Bytes page;     // Empty if there is nothing to list.
+  Epoch settled;  // Not 0: the group's newest settled epoch, which the pod's time does not tell.
+  WallTime time;  // The leader's, when it answered.
+  TENURE_FIELDS(next, page, settled, time)
+};
+
+// A process has one subscription on each line.
+struct Line {
+  Channel channel;
+  // To the fan-out cache of this slice, which asks the leaders. Empty: to that of its own cell.
+  std::optional<uint32_t> slice;
+  friend auto operator<=>(const Line&, const Line&) = default;
+  TENURE_FIELDS(channel, slice)
+};
+
+// Asks a fan-out cache about many groups. It replaces the last one on its line, and is answered by
+// one Delivery. So a slow subscriber gets fewer and larger ones.
+struct Subscription {
+  struct Need {
+    Topic topic;
+    GroupSet groups;
+    TENURE_FIELDS(topic, groups)
+  };
+
+  Line line;
+  std::vector<Need> needs;
+  Duration within{};  // By then it is answered, if need be with nothing.
+  Duration sent{};    // On its sender's monotonic clock,
+  Duration offset{};  // of which its time was so far ahead.
+  TENURE_FIELDS(line, needs, within, sent, offset)
+};
+
+// What a leader's last answer showed of the time by which its group goes.
+struct LeadersClock {
   GroupId group;
-  Epoch epoch;
-  TENURE_FIELDS(group, epoch)
+  Epoch settled;      // As in a WatchReply.
+  Duration offset{};  // The most by which its time is ahead of the receiver's monotonic clock.
+  TENURE_FIELDS(group, settled, offset)
 };
 
-// The time of a group's leader is behind some clock by at least this much, whatever the
-// delays were. So it is below zero where they agree.
-struct LeadersLag {
-  GroupId group;
-  Duration length{};
-  TENURE_FIELDS(group, length)
-};
-
-// Answers a subscription for some of its groups, or for none.
 struct Delivery {
-  SubscriptionId id;
-  GroupSet groups;
-  GroupSet lost;  // Those of `groups` that have lost the epoch for good.
-  // For each primary of the subscription, the shards that it holds, gains or loses.
-  std::vector<std::vector<ShardValue>> shards;
-  std::vector<Newest> newest;  // If that is the topic.
-  std::vector<Failover>
-      failovers;                  // Of any of the subscription's groups, and for all its primaries.
-  std::vector<uint32_t> renewed;  // These two are as in a Settled.
-  std::vector<Newest> ahead;
-  // Behind the subscriber's time. A cell's cache tells only of those of over an epoch.
-  std::vector<LeadersLag> lags;
-  TENURE_FIELDS(id, groups, lost, shards, newest, failovers, renewed, ahead, lags)
+  struct GroupPage {
+    GroupId group;
+    Bytes bytes;
+    TENURE_FIELDS(group, bytes)
+  };
+  // The same answer for many groups. Those that have nothing to list cost a bit each.
+  struct Answer {
+    Topic topic;
+    Topic next;
+    GroupSet groups;
+    std::vector<GroupPage> pages;
+    TENURE_FIELDS(topic, next, groups, pages)
+  };
+
+  Line line;
+  std::vector<Answer> answers;  // One may be for the topic that an earlier one leads to.
+  // From a cell's cache, only those that differ from the subscriber's time.
+  std::vector<LeadersClock> clocks;
+  TENURE_FIELDS(line, answers, clocks)
 };
 
 }  // namespace tenure::pod

@@ -6,15 +6,9 @@
 #include <set>
 
 #include "base/overloaded.h"
-#include "base/planted.h"
 
 namespace tenure::pod {
 namespace {
-
-constexpr size_t kMostEpochsInAnswer = 64;
-// A shorter run of epochs without news is soon gone through one by one.
-constexpr uint64_t kLeastEpochsToSkip = 1024;
-constexpr size_t kEnoughEntriesInAnswer = 1 << 15;
 
 template <typename Visit>
 void for_each_index(const Request& request, Visit visit) {
@@ -29,108 +23,6 @@ void for_each_index(const Request& request, Visit visit) {
   }
 }
 
-// Those of the epoch, and one that changes nothing for each renewal that has none.
-std::vector<ownership::Move> news_in(const ownership::Table& table, Epoch epoch) {
-  std::vector<ownership::Move> moves = table.moves_in(epoch);
-  for (const uint32_t index : table.renewals_in(epoch)) {
-    const ownership::Value value = table.value_in(epoch, index);
-    if (!table.has_moved_in(epoch, index)) moves.push_back({index, value, value});
-  }
-  return moves;
-}
-
-std::vector<uint32_t> renewed_shards(const Layout& layout, GroupId group,
-                                     const ownership::Table& table, Epoch epoch,
-                                     std::optional<int32_t> primary = {}) {
-  std::vector<uint32_t> shards;
-  for (const uint32_t index : table.renewals_in(epoch)) {
-    if (!primary || primary == table.value_in(epoch, index).primary)
-      shards.push_back(layout.shard_at(group, index));
-  }
-  return shards;
-}
-
-std::vector<Settled> settled_epochs(const Layout& layout, GroupId group,
-                                    const ownership::Table& table, const WatchRequest& watch,
-                                    uint64_t& effort) {
-  std::vector<Settled> epochs;
-  size_t entries = 0;  // Whether or not they pass the filter.
-  const auto add = [&](const ownership::Move& move) {
-    ++entries;
-    if (watch.primary && watch.primary != move.from.primary && watch.primary != move.to.primary)
-      return;
-    epochs.back().shards.push_back(layout.shard_at(group, move.index));
-    epochs.back().primaries.push_back(move.to.primary);
-    epochs.back().tags.push_back(move.to.tag);
-  };
-  const auto make_room = [&](size_t moves) {
-    if (watch.primary) return;
-    epochs.back().shards.reserve(moves);
-    epochs.back().primaries.reserve(moves);
-    epochs.back().tags.reserve(moves);
-  };
-  const auto effort_so_far = [&, before = table.moves_undone()] {
-    return entries + (table.moves_undone() - before) / kMovesUndonePerEffort;
-  };
-  Epoch epoch = watch.epoch;
-  do {
-    epochs.push_back({group, epoch});
-    if (watch.whole && epoch == watch.epoch) {
-      make_room(table.values().size());
-      for (uint32_t index = 0; index < table.values().size(); ++index) {
-        const ownership::Value value = table.value_in(epoch, index);
-        add({index, value, value});
-      }
-    } else {
-      const std::vector<ownership::Move> moves = news_in(table, epoch);
-      epochs.back().renewed = renewed_shards(layout, group, table, epoch, watch.primary);
-      make_room(moves.size());
-      std::ranges::for_each(moves, add);
-      if (!watch.primary) {
-        epochs.back().previous.reserve(moves.size());
-        for (const auto& move : moves) epochs.back().previous.push_back(move.from.primary);
-      }
-    }
-  } while (table.knows(++epoch) && epochs.size() < kMostEpochsInAnswer &&
-           effort_so_far() < kEnoughEntriesInAnswer);
-  if (table.knows(epoch)) {
-    const Epoch news = table.first_news_from(epoch);
-    if (news - epoch >= kLeastEpochsToSkip) epochs.back().quiet_through = news - 1;
-  }
-  effort += entries;
-  return epochs;
-}
-
-Handovers handovers_in(const Layout& layout, GroupId group, const ownership::Table& table,
-                       const WatchRequest& watch) {
-  Handovers answer{watch.epoch};
-  if (watch.whole) {
-    answer.handovers.reserve(table.values().size());
-    for (uint32_t index = 0; index < table.values().size(); ++index) {
-      const ownership::Value value = table.value_in(watch.epoch, index);
-      answer.handovers.push_back({{layout.shard_at(group, index), value}, value.primary});
-    }
-  } else {
-    answer.renewed = renewed_shards(layout, group, table, watch.epoch);
-    for (const auto& [index, from, to] : news_in(table, watch.epoch)) {
-      answer.handovers.push_back({{layout.shard_at(group, index), to}, from.primary});
-    }
-  }
-  return answer;
-}
-
-// Calls visit(primary) for each instance of the shard from the last settled one to before `epoch`.
-template <typename Visit>
-void for_each_predecessor(const ownership::Table& table, uint32_t index, Epoch epoch, Visit visit) {
-  visit(table.values()[index].primary);
-  if (planted(Bug::kNarrowFilter)) return;
-  for (Epoch between = table.settled() + 1; between < epoch; ++between) {
-    const auto value = table.early_value(between, index);
-    if (!value) return;
-    visit(value->primary);
-  }
-}
-
 bool is_within(const Request& request, uint32_t shards) {
   bool within = true;
   for_each_index(request, [&](uint32_t index) { within &= index < shards; });
@@ -140,6 +32,7 @@ bool is_within(const Request& request, uint32_t shards) {
 }  // namespace
 
 Epoch epoch_of(const Request& request) {
+  if (const auto* watch = std::get_if<WatchRequest>(&request)) return watch->topic.epoch;
   return std::visit(
       [](const auto& any) {
         if constexpr (requires { any.epoch; }) return any.epoch;
@@ -174,6 +67,11 @@ bool is_valid(const Request& request, uint32_t shards) {
   // The shards of an operator's lists may be added afterwards.
   if (const auto* lists = std::get_if<ListsRequest>(&request)) return lists->lists.is_sound();
   // Epoch 0 stands for the newest, which only a read or a watch can ask for.
+  if (const auto* watch = std::get_if<WatchRequest>(&request)) {
+    return watch->topic.stage < Topic::Stage::kLost &&
+           watch->topic.is_number() == (watch->topic.epoch == Epoch(0)) &&
+           watch->channel.primaries.size() <= 1;
+  }
   const auto* propose = std::get_if<ProposeRequest>(&request);
   return is_within(request, shards) && !(propose && propose->epoch == Epoch(0));
 }
@@ -284,47 +182,6 @@ std::vector<ServerId> drained_named_ahead(const Layout& layout, const ownership:
     if (layout.map().standing_of(server) == Standing::kDrained) named.insert(server);
   });
   return {named.begin(), named.end()};
-}
-
-void note_ahead(Epoch settled, Reply& reply) {
-  if (auto* handovers = std::get_if<Handovers>(&reply)) handovers->ahead = settled;
-  auto* epochs = std::get_if<std::vector<Settled>>(&reply);
-  if (epochs && !epochs->empty()) epochs->back().ahead = settled;
-}
-
-bool lacks_failovers(const ownership::Table& table, const WatchRequest& watch) {
-  return watch.epoch == table.settled() + 1 && !watch.whole &&
-         watch.next_failover < table.failovers().size();
-}
-
-Failover failover_at(const Layout& layout, GroupId group, const ownership::Table& table,
-                     uint32_t number) {
-  const ownership::Early moves = table.failover(number);
-  Failover failover{group, moves.epoch, number};
-  failover.shards.reserve(moves.values.size());
-  failover.primaries.reserve(moves.values.size());
-  failover.tags.reserve(moves.values.size());
-  failover.predecessors.reserve(moves.values.size());
-  for (const auto& [index, value] : moves.values) {
-    const auto entry = static_cast<uint32_t>(failover.shards.size());
-    for_each_predecessor(table, index, moves.epoch, [&](int32_t primary) {
-      failover.predecessors.push_back({entry, primary});
-    });
-    failover.shards.push_back(layout.shard_at(group, index));
-    failover.primaries.push_back(value.primary);
-    failover.tags.push_back(value.tag);
-  }
-  return failover;
-}
-
-Reply watched_epochs(const Layout& layout, GroupId group, const ownership::Table& table,
-                     const WatchRequest& watch, uint64_t& effort) {
-  if (watch.form == WatchRequest::Form::kSettled)
-    return settled_epochs(layout, group, table, watch, effort);
-  if (watch.form == WatchRequest::Form::kEpochOnly) return Handovers{watch.epoch};
-  Handovers answer = handovers_in(layout, group, table, watch);
-  effort += answer.handovers.size();
-  return answer;
 }
 
 }  // namespace tenure::pod

@@ -51,19 +51,9 @@ std::optional<ownership::SetVerdict> verdict_on(const ownership::Table& table,
 std::optional<SetAnswers> verdicts_on(const ownership::Table& table,
                                       const ChangeSetsRequest& change);
 
-// For a watch of such an epoch. Unless it asks for the whole, the table must know the epoch.
-// Adds to `effort` the entries that it went through.
+// For a watch of an epoch that the table knows. It is in listings.cc.
 Reply watched_epochs(const Layout& layout, GroupId group, const ownership::Table& table,
                      const WatchRequest& watch, uint64_t& effort);
-
-// Tells a watch how far the log has come, while it is so far off the time that no clock can.
-void note_ahead(Epoch settled, Reply& reply);
-
-// Whether a watch of an epoch that has not settled has yet to be shown some failover.
-bool lacks_failovers(const ownership::Table& table, const WatchRequest& watch);
-// One of the table's failovers, for every watch.
-Failover failover_at(const Layout& layout, GroupId group, const ownership::Table& table,
-                     uint32_t number);
 
 // Fills in its holdings, and its shards without a primary.
 void count_primaries(const Layout& layout, const ownership::Table& table, GroupStatus& status);

@@ -94,10 +94,10 @@ ownership::Failovers Assigner::failovers(std::function<Proposals(Epoch)> proposa
 }
 
 std::optional<Epoch> Assigner::first_epoch_for(const WatchRequest& watch) {
-  const int32_t primary = watch.primary.value_or(ownership::kNoPrimary);
-  const ServerId server(primary);
-  if (watch.incarnation == 0 || server.value >= context_.layout.servers() ||
-      !context_.tuning.fails_over_early || !table_.is_decision()) {
+  const ServerId server = watch.own_server().value_or(ServerId(kMaxServers));
+  const auto primary = static_cast<int32_t>(server.value);
+  if (server.value >= context_.layout.servers() || !context_.tuning.fails_over_early ||
+      !table_.is_decision()) {
     return std::nullopt;
   }
   const bool has_restarted = membership_.incarnation_of(server) != watch.incarnation ||

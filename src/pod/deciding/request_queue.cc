@@ -129,6 +129,7 @@ Instant RequestQueue::advance() {
     answer_some(whole_tables_);
   }
   const Instant due = leader_.idle() ? write_next_record() : kNever;
+  publisher_.note_proposal();
 
   // Old segments take work, so one is read at a time, and a seal never waits behind many.
   const bool recalling = history_.advance();
@@ -142,8 +143,6 @@ void RequestQueue::note_progress() {
   if (settled_ == table_.settled()) return;
   TENURE_CHECK(settled_ < table_.settled());
   settled_ = table_.settled();
-  failovers_noted_ = 0;
-  failovers_ = FailoverCache(context_.layout.groups());
   ticks_.note_settled();
   effort_ += table_.values().size();
   settled_by_map_ = assigner_.sealed_by_map();
@@ -159,8 +158,7 @@ void RequestQueue::note_progress() {
 }
 
 void RequestQueue::note_failovers() {
-  const size_t failovers = table_.failovers().size();
-  if (std::exchange(failovers_noted_, failovers) == failovers) return;
+  if (!publisher_.note_decisions()) return;
   if (auto held = awaiting_seal_.extract(table_.settled() + 1)) {
     for (Incoming& incoming : held.mapped()) await_seal(std::move(incoming));
   }
@@ -187,37 +185,30 @@ void RequestQueue::note_roster() {
 
 void RequestQueue::await_seal(Incoming incoming) {
   const auto* watch = std::get_if<WatchRequest>(&incoming.query.request);
-  if (watch && lacks_failovers(table_, *watch)) return watchers_.push(std::move(incoming));
+  if (watch && publisher_.has_news_for(*watch)) return watchers_.push(std::move(incoming));
   const Epoch epoch = epoch_of(incoming.query.request);
   awaiting_seal_[epoch].push_back(std::move(incoming));
-}
-
-void RequestQueue::answer_with_failovers(Incoming incoming) {
-  auto& watch = std::get<WatchRequest>(incoming.query.request);
-  std::vector<Failover> failovers;
-  for (uint32_t next = failovers_.next_of(group_); next < table_.failovers().size(); ++next) {
-    failovers.push_back(failover_at(context_.layout, group_, table_, next));
-  }
-  failovers_.add(std::move(failovers));
-  const auto filter = watch.primary ? std::span(&*watch.primary, 1) : std::span<int32_t>();
-  const uint32_t from = std::exchange(watch.next_failover, failovers_.next_of(group_));
-  failovers = failovers_.read(group_, filter, from, effort_);
-  failovers.empty() ? await_seal(std::move(incoming)) : respond(incoming, std::move(failovers));
 }
 
 // For one whose epoch has settled.
 FairQueue& RequestQueue::queue_for(const Incoming& incoming) {
   const auto* watch = std::get_if<WatchRequest>(&incoming.query.request);
   if (!watch) return readers_;
-  const bool is_news = !watch->whole || watch->form == WatchRequest::Form::kEpochOnly;
-  return is_news && watch->epoch == table_.settled() ? watchers_ : whole_tables_;
+  const Topic& topic = watch->topic;
+  const bool is_news = topic.stage != Topic::Stage::kWhole && topic.epoch == table_.settled();
+  return is_news ? watchers_ : whole_tables_;
 }
 
 void RequestQueue::answer_some(FairQueue& queue) {
   for (const uint64_t end = end_of_slice(effort_); !queue.empty() && effort_ < end;) {
     Incoming incoming = queue.pop();
-    epoch_of(incoming.query.request) > table_.settled() ? answer_with_failovers(std::move(incoming))
-                                                        : history_.answer(std::move(incoming));
+    auto* watch = std::get_if<WatchRequest>(&incoming.query.request);
+    if (watch) watch->whole = watch->topic.stage == Topic::Stage::kWhole;
+    if (watch && (!publisher_.needs_history(*watch) || table_.knows(watch->topic.epoch))) {
+      respond(incoming, publisher_.answer(table_, *watch));
+    } else {
+      history_.answer(std::move(incoming));
+    }
   }
 }
 
@@ -320,16 +311,17 @@ void RequestQueue::await_confirmation(Incoming incoming) {
 void RequestQueue::answer_confirmed(Incoming incoming) {
   Request& request = incoming.query.request;
   const Epoch epoch = epoch_of(request);
-  if (auto* watch = std::get_if<WatchRequest>(&request); watch && !watch->whole) {
+  auto* watch = std::get_if<WatchRequest>(&request);
+  if (watch && watch->topic.stage == Topic::Stage::kUntold) {
     const Epoch told =
         planted(Bug::kBeginAtFailover) ? table_.settled() : table_.furthest_in_force();
-    if (!watch->primary || watch->incarnation == 0) return respond(incoming, Handovers{told + 1});
-    watch->epoch = told + 1;
+    if (!watch->own_server()) return respond(incoming, WatchReply{Topic::whole(told + 1)});
+    watch->topic.epoch = told + 1;
     new_runs_.push_back(std::move(incoming));
   } else if (watch) {
     if (const auto first = assigner_.first_epoch_for(*watch))
-      return respond(incoming, Handovers{*first});
-    watch->epoch = table_.settled() + (table_.is_decision() ? 0 : 1);
+      return respond(incoming, WatchReply{Topic::whole(*first)});
+    watch->topic.epoch = table_.settled() + (table_.is_decision() ? 0 : 1);
     sort(std::move(incoming));
   } else if (const auto* rebalance = std::get_if<RebalanceRequest>(&request)) {
     respond(incoming, assigner_.rebalance(rebalance->confirmed));
@@ -357,15 +349,10 @@ void RequestQueue::respond(const Incoming& incoming, Reply reply) {
     const auto* propose = std::get_if<ProposeRequest>(&incoming.query.request);
     if (propose) values->refused = referee_.refused(*propose, *values);
   }
-  if (is_watch(incoming) && table_.is_decision() &&
-      (table_.settled() > context_.current_epoch() || log_behind() > 0ns)) {
-    note_ahead(table_.settled(), reply);
-  }
-  if (auto* epochs = std::get_if<std::vector<Settled>>(&reply); epochs && !epochs->empty()) {
-    epochs->back().leaders_time = context_.clock.time();
-  }
-  if (auto* handovers = std::get_if<Handovers>(&reply)) {
-    handovers->leaders_time = context_.clock.time();
+  if (auto* news = std::get_if<WatchReply>(&reply)) {
+    const bool is_off_time = table_.settled() > context_.current_epoch() || log_behind() > 0ns;
+    if (is_off_time && table_.is_decision()) news->settled = table_.settled();
+    news->time = context_.clock.time();
   }
   const bool was_held = held_.erase(key_of(incoming)) == 1;
   const size_t weight = weight_of(incoming.query.request);

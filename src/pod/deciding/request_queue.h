@@ -7,10 +7,10 @@
 
 #include "consensus/leader.h"
 #include "ownership/ledger.h"
-#include "pod/core/failover_cache.h"
 #include "pod/deciding/assigner.h"
 #include "pod/deciding/fair_queue.h"
 #include "pod/deciding/history_reader.h"
+#include "pod/deciding/publisher.h"
 #include "pod/deciding/referee.h"
 #include "pod/deciding/rulings.h"
 #include "pod/deciding/seal_hold.h"
@@ -49,7 +49,6 @@ class RequestQueue {
   void note_roster();
   bool awaits_roster(const Request& request) const;
   void await_seal(Incoming incoming);
-  void answer_with_failovers(Incoming incoming);
   FairQueue& queue_for(const Incoming& incoming);
   void answer_some(FairQueue& queue);
   void answer_some_confirmed();
@@ -97,14 +96,13 @@ class RequestQueue {
   Ticks ticks_;
   const Referee referee_{context_.layout, group_, table_, ticks_};
   const Rulings rulings_{context_.layout, group_, table_};
+  Publisher publisher_{context_, group_, leader_, table_, effort_};
   uint64_t roster_noted_ = 0;
   Epoch settled_;
   Duration settle_time_{};
   uint64_t settled_by_map_ = 0;
   std::optional<Epoch> seal_waiting_;  // For the record of early values that went before it.
-  size_t failovers_noted_ = 0;         // Of the table's.
-  FailoverCache failovers_{context_.layout.groups()};  // Those that a watch has asked for.
-  size_t shards_failing_over_ = 0;                     // In the record that is in flight.
+  size_t shards_failing_over_ = 0;     // In the record that is in flight.
   uint64_t shards_failed_over_ = 0;
   Instant failed_over_at_ = kLongAgo;
   uint64_t seals_in_a_row_ = 0;

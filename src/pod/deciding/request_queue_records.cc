@@ -169,12 +169,12 @@ std::vector<ServerId> RequestQueue::begin_runs(Epoch epoch) {
   std::set<ServerId> servers;
   for (Incoming& incoming : std::exchange(new_runs_, {})) {
     auto& watch = std::get<WatchRequest>(incoming.query.request);
-    if (watch.epoch > epoch) {
+    if (watch.topic.epoch > epoch) {
       new_runs_.push_back(std::move(incoming));
       continue;
     }
-    if (*watch.primary >= 0 && !planted(Bug::kOldRunKeepsTenure)) servers.emplace(*watch.primary);
-    watch = {.epoch = epoch, .whole = true, .form = WatchRequest::Form::kEpochOnly};
+    if (!planted(Bug::kOldRunKeepsTenure)) servers.insert(*watch.own_server());
+    watch.topic.epoch = epoch;
     awaiting_seal_[epoch].push_back(std::move(incoming));
   }
   return {servers.begin(), servers.end()};

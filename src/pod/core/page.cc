@@ -1,0 +1,118 @@
+#include "pod/core/page.h"
+
+#include <algorithm>
+
+namespace tenure::pod {
+namespace {
+
+constexpr size_t kLeastBytesOfEntry = 2;
+// A listing costs about as much as this many entries.
+constexpr size_t kEffortOfListing = 16;
+
+// Fills the columns of a Settled or of a Failover, and returns the shards that are renewed.
+template <typename Listing>
+std::vector<uint32_t> read_entries(Reader& source, const Layout& layout, Listing& listing) {
+  std::vector<uint32_t> renewed;
+  Reader in = source;
+  const size_t most = in.rest().size() / kLeastBytesOfEntry;
+  listing.shards.reserve(most);
+  listing.primaries.reserve(most);
+  listing.tags.reserve(most);
+  const uint32_t groups = layout.groups();
+  uint32_t shard = listing.group.value;
+  for (uint64_t head = in.varint(); head-- != 0; head = in.varint()) {
+    const auto zigzag = static_cast<uint32_t>(head / 4);
+    shard += (zigzag >> 1 ^ (0 - (zigzag & 1))) * groups;
+    listing.shards.push_back(shard);
+    listing.primaries.push_back(static_cast<int32_t>(in.varint() - 1));
+    listing.tags.push_back((head & 2) != 0 ? in.fixed<uint32_t>() : 0);
+    if ((head & 1) != 0) renewed.push_back(shard);
+  }
+  source = in;
+  if (!in.rest().empty()) {
+    listing.shards.shrink_to_fit();
+    listing.primaries.shrink_to_fit();
+    listing.tags.shrink_to_fit();
+  }
+  std::ranges::sort(renewed);
+  return renewed;
+}
+
+void put_share(Bytes& page, int32_t primary, ByteView listings) {
+  put(page, primary);
+  Codec<Bytes>::put(page, listings);
+}
+
+}  // namespace
+
+void PageWriter::begin_listing(Epoch epoch, std::optional<uint32_t> failover) {
+  ++listing_;
+  epoch_ = epoch;
+  kind_ = failover ? uint64_t{*failover} + 1 : 0;
+}
+
+Bytes PageWriter::finish() {
+  size_t size = 0;
+  for (Share& share : shares_) {
+    if (share.used == 0) continue;
+    share.bytes.resize(share.used);
+    put_varint(share.bytes, 0);
+    size += share.bytes.size() + kMaxVarintBytes;
+  }
+  if (!has_shares_) return shares_.empty() ? Bytes() : std::move(shares_.front().bytes);
+  Bytes page;
+  page.reserve(size);
+  int32_t primary = ownership::kNoPrimary;
+  for (const Share& share : shares_) {
+    if (share.used != 0) put_share(page, primary, share.bytes);
+    ++primary;
+  }
+  return page;
+}
+
+ByteView Page::share_of(int32_t primary) {
+  if (shares_.empty()) {
+    for (Reader in(bytes_); !in.rest().empty();) {
+      int32_t owner = 0;
+      get(in, owner);
+      const ByteView listings = in.take(in.varint());
+      if (shares_.empty() || shares_.back().first < owner) shares_.emplace_back(owner, listings);
+    }
+  }
+  const auto found =
+      std::ranges::lower_bound(shares_, primary, {}, &std::pair<int32_t, ByteView>::first);
+  return found != shares_.end() && found->first == primary ? found->second : ByteView();
+}
+
+Bytes Page::part_for(std::span<const int32_t> primaries) {
+  if (primaries.empty()) return bytes_;
+  Bytes part;
+  for (const int32_t primary : primaries) {
+    if (const ByteView share = share_of(primary); !share.empty()) put_share(part, primary, share);
+  }
+  return part;
+}
+
+const Page::Expansion& Page::expand(const Layout& layout, std::optional<int32_t> primary,
+                                    size_t& effort) {
+  const auto [entry, is_new] = expansions_.try_emplace(primary);
+  Expansion& expansion = entry->second;
+  if (!is_new) return expansion;
+  for (Reader in(primary ? share_of(*primary) : bytes_); !in.rest().empty();) {
+    const Epoch epoch(in.varint());
+    if (const uint64_t kind = in.varint(); kind == 0) {
+      Settled settled{group_, epoch};
+      settled.renewed = read_entries(in, layout, settled);
+      effort += kEffortOfListing + settled.shards.size();
+      if (in.ok()) expansion.epochs.push_back(std::make_shared<Settled>(std::move(settled)));
+    } else {
+      Failover failover{group_, epoch, static_cast<uint32_t>(kind - 1)};
+      read_entries(in, layout, failover);
+      effort += kEffortOfListing + failover.shards.size();
+      if (in.ok()) expansion.failovers.push_back(std::make_shared<Failover>(std::move(failover)));
+    }
+  }
+  return expansion;
+}
+
+}  // namespace tenure::pod

@@ -1,0 +1,94 @@
+#include "pod/deciding/listings.h"
+
+#include <algorithm>
+
+#include "base/planted.h"
+#include "pod/deciding/answers.h"
+
+namespace tenure::pod {
+namespace {
+
+// A shorter run of epochs without news is soon gone through one by one.
+constexpr uint64_t kLeastEpochsToSkip = 1024;
+constexpr size_t kEnoughEntriesInPage = 1 << 15;
+
+// Each of these three returns the number of shards that it has listed.
+size_t list_whole(const ownership::Table& table, Epoch epoch, PageWriter& page) {
+  const uint32_t shards = table.values().size();
+  const bool is_last = epoch == table.settled();
+  for (uint32_t index = 0; index < shards; ++index) {
+    const ownership::Value value = is_last ? table.values()[index] : table.value_in(epoch, index);
+    page.add(value.primary, index, value);
+  }
+  return shards;
+}
+
+size_t list_changes(const ownership::Table& table, Epoch epoch, PageWriter& page) {
+  const std::span<const uint32_t> renewals = table.renewals_in(epoch);
+  const std::vector<ownership::Move> moves = table.moves_in(epoch);
+  for (const auto& [index, from, to] : moves) {
+    if (from.primary == to.primary) {
+      page.add(to.primary, index, to, std::ranges::binary_search(renewals, index));
+    } else {
+      page.add(to.primary, index, to);
+      page.add(from.primary, index, to);
+    }
+  }
+  for (const uint32_t index : renewals) {
+    if (table.has_moved_in(epoch, index)) continue;
+    const ownership::Value value = table.value_in(epoch, index);
+    page.add(value.primary, index, value, true);
+  }
+  return moves.size() + renewals.size();
+}
+
+// It concerns the primary of each of the shard's instances from the last settled one on.
+size_t list_failover(const ownership::Table& table, uint32_t number, PageWriter& page) {
+  const Epoch epoch = table.failovers()[number];
+  const Epoch first = planted(Bug::kNarrowFilter) ? epoch : table.settled() + 1;
+  page.begin_listing(epoch, number);
+  size_t moves = 0;
+  table.for_each_in_failover(number, [&](uint32_t index, ownership::Value value) {
+    ++moves;
+    page.add(value.primary, index, value);
+    page.add(table.values()[index].primary, index, value);
+    for (Epoch between = first; between < epoch; ++between) {
+      const auto passed = table.early_value(between, index);
+      if (!passed) break;
+      page.add(passed->primary, index, value);
+    }
+  });
+  return moves;
+}
+
+}  // namespace
+
+Topic list_values(const ownership::Table& table, Topic topic, PageWriter& page, uint64_t& effort) {
+  const auto has_room = [&, end = effort + kEnoughEntriesInPage, undone = table.moves_undone()] {
+    return effort + (table.moves_undone() - undone) / kMovesUndonePerEffort < end;
+  };
+  if (topic.epoch > table.settled()) {
+    while (topic.offset < table.failovers().size() && has_room()) {
+      effort += list_failover(table, topic.offset++, page);
+    }
+    return topic;
+  }
+  const Epoch end = topic.epoch + kMostEpochsInPage;
+  Epoch epoch = topic.epoch;
+  do {
+    page.begin_listing(epoch);
+    const bool is_whole = topic.stage == Topic::Stage::kWhole && epoch == topic.epoch;
+    effort += is_whole ? list_whole(table, epoch, page) : list_changes(table, epoch, page);
+  } while (table.knows(++epoch) && epoch < end && has_room());
+  const Epoch news = table.knows(epoch) ? table.first_news_from(epoch) : epoch;
+  return Topic::changes(news >= end + kLeastEpochsToSkip ? news : epoch);
+}
+
+Reply watched_epochs(const Layout&, GroupId group, const ownership::Table& table,
+                     const WatchRequest& watch, uint64_t& effort) {
+  PageWriter writer(watch.channel.kind == Channel::Kind::kShares);
+  const Topic next = list_values(table, watch.topic, writer, effort);
+  return WatchReply{next, Page(group, writer.finish()).part_for(watch.channel.primaries)};
+}
+
+}  // namespace tenure::pod

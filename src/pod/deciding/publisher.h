@@ -1,0 +1,62 @@
+#pragma once
+
+#include <deque>
+
+#include "consensus/leader.h"
+#include "pod/core/context.h"
+#include "pod/core/messages.h"
+#include "pod/core/page.h"
+
+namespace tenure::pod {
+
+// A leader's answers to watches. It writes each page once, however many processes ask and whichever
+// shares they want. It keeps nothing for any one of them.
+class Publisher {
+ public:
+  Publisher(const Context& context, GroupId group, const consensus::Leader& leader,
+            const ownership::Table& table, uint64_t& effort)
+      : context_(context), group_(group), leader_(leader), table_(table), effort_(effort) {}
+
+  // Call it before any other, once a record may have been decided. Returns whether there is news.
+  bool note_decisions();
+  // Call it once a record may have been proposed. A checkpoint will empty the log's tail, and a
+  // follower that is a moment late must not need all the rows for that.
+  void note_proposal();
+
+  // For a watch of an epoch that has not settled: whether it can be answered all the same.
+  bool has_news_for(const WatchRequest& watch) const;
+  // Whether the answer needs the table that knows the watch's epoch. Any other takes the newest.
+  bool needs_history(const WatchRequest& watch) const;
+  Reply answer(const ownership::Table& table, const WatchRequest& watch);
+
+ private:
+  struct Written {
+    Channel::Kind kind;
+    Topic topic;
+    Topic next;
+    SharedPage page;
+  };
+  struct Segment {
+    consensus::Position checkpoint;
+    consensus::Run changes;  // All entries after it.
+    Instant until;
+  };
+
+  uint64_t branch() const;
+  Written write(const ownership::Table& table, Channel::Kind kind, Topic topic);
+  // Empty if they are not at hand, or the cursor is not of this log.
+  std::optional<ownership::Records> records_after(ownership::Cursor cursor) const;
+
+  const Context& context_;
+  const GroupId group_;
+  const consensus::Leader& leader_;
+  const ownership::Table& table_;
+  uint64_t& effort_;
+  std::pair<Epoch, size_t> in_force_;  // The settled epoch, and the number of failovers.
+  // The end of the last seal, failover or checkpoint. Other records wait for the next of those.
+  consensus::Position news_end_;
+  std::deque<Written> written_;  // Since then, the newest first.
+  std::deque<Segment> earlier_;  // The oldest first.
+};
+
+}  // namespace tenure::pod

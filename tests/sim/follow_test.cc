@@ -1,0 +1,169 @@
+// Followers of records: what they cost, and where they can resume.
+
+#include <gtest/gtest.h>
+
+#include "lab/sim/simulation.h"
+
+namespace tenure::sim {
+namespace {
+
+// With fan-out caches, or without.
+class Following : public testing::TestWithParam<bool> {
+ protected:
+  static constexpr uint32_t kServers = 16;
+
+  void start(uint32_t shards, uint32_t moves_per_epoch = 0) {
+    Plan plan = calm_plan(1, kServers, 5, shards);
+    plan.load.moves_per_epoch = moves_per_epoch;
+    plan.load.calls_per_epoch = 1;
+    plan.tuning.checkpoint_bytes = 0;
+    if (GetParam()) plan.tuning.most_cells_without_fanout_cache = 0;
+    simulation_.emplace(plan);
+    run_epochs(3);
+    if (moves_per_epoch > 0) simulation_->clients.start_load();
+  }
+
+  RecordFollower& follow(uint32_t via) {
+    RecordFollower& follower = followers_.emplace_back(simulation_->pod, simulation_->auditor,
+                                                       simulation_->clients, false);
+    follower.move_to(process(via));
+    return follower;
+  }
+
+  // It ends in the middle of an epoch.
+  void run_epochs(uint64_t epochs) {
+    Harness& harness = simulation_->harness;
+    harness.run_until(harness.epoch() + epochs, harness.plan.shape.epoch / 2);
+  }
+
+  // The bytes of all messages between processes while this runs.
+  uint64_t bytes_for(const std::function<void()>& action) {
+    uint64_t bytes = 0;
+    simulation_->pod.hooks.sending = [&](Traffic traffic, ServerId, ServerId, ByteView message) {
+      if (traffic == Traffic::kMessage) bytes += message.size();
+    };
+    action();
+    simulation_->pod.hooks.sending = [](auto&&...) {};
+    return bytes;
+  }
+
+  bool is_current(const RecordFollower& follower) {
+    for (GroupId group; group.value < kServers; ++group) {
+      const ownership::Table& table = follower.of(group).table();
+      if (table.settled() != simulation_->auditor.settled(group)) return false;
+      uint32_t index = 0;
+      for (const ownership::Value value : simulation_->auditor.values_in_force(group)) {
+        if (table.in_force(index++).value != value) return false;
+      }
+    }
+    return true;
+  }
+
+  Process& process(uint32_t id) { return simulation_->pod.processes[id]; }
+  consensus::Position checkpoint() {
+    return simulation_->auditor.log_oracle(GroupId(0)).last_decided().record.checkpoint;
+  }
+
+  void TearDown() override {
+    const auto& failure = simulation_->harness.failure();
+    EXPECT_FALSE(failure) << failure->check << ": " << failure->detail;
+  }
+
+  std::optional<Simulation> simulation_;
+  std::deque<RecordFollower> followers_;
+};
+
+INSTANTIATE_TEST_SUITE_P(, Following, testing::Bool());
+
+TEST_P(Following, NeedsNoRowsAgainAcrossCheckpointsServersAndLeaders) {
+  start(64, 40);
+  RecordFollower& follower = follow(3);
+  const consensus::Position first = checkpoint();
+  for (uint32_t round = 0; round < 15; ++round) {
+    run_epochs(1);
+    ASSERT_TRUE(is_current(follower)) << round;
+    if (round % 5 == 2) process(round / 5).crash();
+    follower.move_to(process(3 + round % 13));
+  }
+  EXPECT_GT(checkpoint(), first);
+  EXPECT_EQ(follower.tables_taken(), kServers);
+}
+
+TEST_P(Following, OneThatIsLateForACheckpointGetsRecordsAndOneFarBehindGetsRows) {
+  start(64, 40);
+  RecordFollower& follower = follow(3);
+  const auto sleep_through = [&](uint64_t epochs) {
+    follower.hold(true);
+    run_epochs(epochs);
+    follower.hold(false);
+    run_epochs(2);
+    EXPECT_TRUE(is_current(follower));
+  };
+  run_epochs(1);
+  const consensus::Position first = checkpoint();
+  for (int round = 0; round < 3; ++round) sleep_through(3);
+  EXPECT_GT(checkpoint(), first);
+  EXPECT_EQ(follower.tables_taken(), kServers);
+  sleep_through(30);
+  EXPECT_GT(follower.tables_taken(), kServers);
+}
+
+TEST_P(Following, ACalmEpochCostsByTheGroupAndNotByTheShard) {
+  start(16'000);
+  const uint64_t unfollowed = bytes_for([&] { run_epochs(1); });
+  const RecordFollower& follower = follow(3);
+  run_epochs(2);
+  EXPECT_LT(bytes_for([&] { run_epochs(1); }), unfollowed + kServers * 400);
+  EXPECT_TRUE(is_current(follower));
+}
+
+TEST_P(Following, ACrowdThatChangesServersCostsThePodWhatOneFollowerDoes) {
+  start(1600);
+  follow(3);
+  const auto move_all_to = [&](uint32_t via) {
+    run_epochs(3);
+    return bytes_for([&] {
+      for (RecordFollower& follower : followers_) follower.move_to(process(via));
+      run_epochs(1);
+    });
+  };
+  const uint64_t alone = move_all_to(4);
+  while (followers_.size() < 50) follow(4);
+  EXPECT_LT(move_all_to(3), alone * 3 / 2);
+  for (const RecordFollower& follower : followers_) {
+    EXPECT_TRUE(is_current(follower));
+    EXPECT_EQ(follower.tables_taken(), kServers);
+  }
+}
+
+TEST_P(Following, ACursorThatIsNotOfTheLogIsAnsweredWithRows) {
+  start(64);
+  const RecordFollower& follower = follow(3);
+  run_epochs(1);
+  const ownership::Cursor real = follower.of(GroupId(0)).cursor();
+  const std::vector<ownership::Cursor> cursors{{real.epoch, real.position - 1, real.branch},
+                                               {real.epoch, UINT64_MAX, real.branch},
+                                               {real.epoch, real.position, real.branch + 1},
+                                               {Epoch(1), 5, 0}};
+  std::vector<std::vector<bool>> had_rows(cursors.size());
+  process(4).call([&](pod::Node& node) {
+    for (size_t i = 0; i < cursors.size(); ++i) {
+      const auto take = [&had_rows, i](const pod::SharedRecords& batch) {
+        had_rows[i].push_back(!decode<ownership::Records>(*batch.at(0))->rows.empty());
+        return true;
+      };
+      ASSERT_TRUE(node.follow({{GroupId(0)}, {cursors[i]}}, {.records = take}));
+    }
+    EXPECT_FALSE(node.follow({{GroupId(0)}, {real, real}}, {}));
+    EXPECT_FALSE(node.follow({{GroupId(kServers)}}, {}));
+  });
+  run_epochs(2);
+  for (const std::vector<bool>& answers : had_rows) {
+    ASSERT_GE(answers.size(), 2);
+    EXPECT_TRUE(answers.front());
+    EXPECT_EQ(std::count(answers.begin(), answers.end(), true), 1);
+  }
+}
+
+}  // namespace
+}  // namespace tenure::sim
