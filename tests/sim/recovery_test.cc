@@ -98,7 +98,8 @@ TEST_F(Loss, IsNotCountedFromATimeThatIsFarAheadOfMostMemories) {
   const auto count = [&](const pod::Recovery& preview) {
     refusals += !preview.possible && preview.detail.starts_with("this process's time is far ahead");
   };
-  for (int round = 0; round < 20; ++round) {
+  // A pre-vote falls into that moment in only about one round of twenty.
+  for (int round = 0; round < 200; ++round) {
     for (const ServerId id : pod.servers()) pod.skew(id, 5min);
     scheduler.run_for(201ms);
     for (const ServerId id : pod.servers()) pod.skew(id, 0s);
