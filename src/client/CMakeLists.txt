@@ -1,5 +1,6 @@
 find_package(OpenSSL REQUIRED GLOBAL)
-tenure_library(client OpenSSL::Crypto tenure_base tenure_proto)
+tenure_library(client OpenSSL::Crypto tenure_ownership tenure_proto)
+set(installed tenure_client tenure_ownership tenure_consensus tenure_base tenure_proto)
 
 # `cmake --install build --component client` installs it for find_package(Tenure) and pkg-config.
 include(CMakePackageConfigHelpers)
@@ -7,10 +8,14 @@ set(package lib/cmake/Tenure)
 target_compile_features(tenure_client PUBLIC cxx_std_20)
 set_target_properties(tenure_client PROPERTIES EXPORT_NAME client)
 # So that it can go into a user's shared library.
-set_target_properties(tenure_client tenure_base tenure_proto PROPERTIES POSITION_INDEPENDENT_CODE ON)
+set_target_properties(${installed} PROPERTIES POSITION_INDEPENDENT_CODE ON)
+# That alone would keep the compiler from inlining their functions, in the daemons too.
+foreach(library ${installed})
+  target_compile_options(${library} PRIVATE -fno-semantic-interposition)
+endforeach()
 write_basic_package_version_file(TenureConfigVersion.cmake COMPATIBILITY SameMajorVersion)
 
-install(TARGETS tenure_client tenure_base tenure_proto EXPORT Tenure
+install(TARGETS ${installed} EXPORT Tenure
         ARCHIVE DESTINATION lib COMPONENT client INCLUDES DESTINATION include)
 install(SCRIPT ${PROJECT_SOURCE_DIR}/cmake/InstallHeaders.cmake COMPONENT client)
 install(CODE "tenure_install_headers(${PROJECT_SOURCE_DIR}/src ${CMAKE_CURRENT_BINARY_DIR}/installed

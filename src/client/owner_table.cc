@@ -5,6 +5,13 @@
 
 namespace tenure::client {
 
+OwnerTable::OwnerTable(const GroupTable& earlier)
+    : settled_(earlier.settled()), listed_whole_(settled_), next_is_whole_(settled_ == 0) {
+  earlier.for_each([&](uint32_t shard, const Owner& owner) {
+    entries_[shard] = {owner.primary, owner.tag, owner.epoch, owner.since};
+  });
+}
+
 template <typename Message, typename Visit>
 void OwnerTable::for_each_entry(const Message& message, Visit visit) {
   const int size = std::min({message.shards_size(), message.primaries_size(), message.tags_size()});

@@ -18,6 +18,8 @@ class OwnerTable final : public GroupTable {
 
   // With `primary`, for a watch of that server's shards only.
   explicit OwnerTable(std::optional<int32_t> primary = {}) : primary_(primary) {}
+  // For a watch that resumes where that table of all the group's shards has stopped.
+  explicit OwnerTable(const GroupTable& earlier);
 
   // These return the shards of which a tenure has begun, or that `primary` has lost.
   Shards apply(const v1::Settled& settled);

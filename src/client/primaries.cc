@@ -6,6 +6,7 @@
 #include <atomic>
 
 #include "base/clock.h"
+#include "client/folded_table.h"
 #include "client/life.h"
 #include "client/owner_table.h"
 #include "client/progress.h"
@@ -58,10 +59,18 @@ Reply<std::unique_ptr<Primaries>> Primaries::follow(Client& client, TableOptions
 struct Primaries::Group {
   Group(uint32_t id, std::optional<int32_t> primary) : id(id), listed(primary) {}
 
-  const GroupTable& table() const { return listed; }
+  const GroupTable& table() const {
+    return folded ? *folded : static_cast<const GroupTable&>(listed);
+  }
+  // The watch has turned into a plain one, if it was not one already.
+  OwnerTable& stop_folding() {
+    if (folded) listed = OwnerTable(*std::exchange(folded, nullptr));
+    return listed;
+  }
 
   const uint32_t id;
   std::mutex mutex;
+  std::unique_ptr<FoldedTable> folded;
   OwnerTable listed;
   Instant settled_at = kLongAgo;
   Instant changed_at = kLongAgo;
@@ -92,7 +101,9 @@ Primaries::Primaries(Session& session, const v1::PingResponse& pod, TableOptions
                   .failover = take,
                   .stalled = [this](grpc::Status why) { note_stall(std::move(why)); },
                   .restarted = [this] { restart(); }};
-  watch_ = Watch(session.watch(std::move(request), std::move(watcher)));
+  // One server's share of a failover is less work than all of its records.
+  std::optional<Folding> records = request.has_primary() ? std::nullopt : std::optional(folding());
+  watch_ = Watch(session.watch(std::move(request), std::move(watcher), std::move(records)));
 }
 
 Primaries::~Primaries() { listener_->is_gone = true; }
@@ -102,11 +113,48 @@ void Primaries::apply(const Message& message) {
   if (message.group() >= groups()) return;
   Group& group = *groups_[message.group()];
   std::unique_lock lock(group.mutex);
-  const OwnerTable::Shards news = group.listed.apply(message);
+  const OwnerTable::Shards news = group.stop_folding().apply(message);
   group.changed_at = clock_now();
   if (std::is_same_v<Message, v1::Settled>) group.settled_at = group.changed_at;
   lock.unlock();
   if (announce(group.id)) tell(news);
+}
+
+Folding Primaries::folding() {
+  const auto cursor = [this](uint32_t group) {
+    const auto& folded = groups_[group]->folded;
+    return encode(folded ? folded->cursor() : ownership::Cursor());
+  };
+  return {cursor, std::bind_front(&Primaries::fold, this)};
+}
+
+Folding::Folded Primaries::fold(const v1::Draw& draw, ByteView bytes) {
+  const auto records = decode<ownership::Records>(bytes);
+  if (!records || records->group.value >= groups()) return {};
+  Group& group = *groups_[records->group.value];
+  std::unique_lock lock(group.mutex);
+  if (!group.folded) {
+    const auto candidates = candidates_by(draw);
+    if (!candidates) return {};
+    const TableOptions& options = listener_->options;
+    const FoldedTable::Wishes wishes{options.early, options.on_tenure != nullptr};
+    group.folded = std::make_unique<FoldedTable>(
+        ownership::GroupDraw{*candidates, records->group, groups()}, wishes);
+  }
+  FoldedTable& table = *group.folded;
+  const uint64_t settled = table.settled();
+  const ownership::Cursor cursor = table.cursor();
+  const Folding::Verdict verdict = table.take(*records);
+  const Folding::Folded folded{verdict, group.id,
+                               std::min(table.settled(), records->to.epoch.value - 1)};
+  if (table.cursor() == cursor) return folded;
+  group.changed_at = clock_now();
+  if (table.settled() > settled) group.settled_at = group.changed_at;
+  lock.unlock();
+
+  table.draw_ahead();
+  if (announce(group.id) && listener_->options.on_tenure) tell(table.take_new_tenures());
+  return folded;
 }
 
 void Primaries::note_stall(grpc::Status why) {
@@ -117,7 +165,7 @@ void Primaries::note_stall(grpc::Status why) {
 void Primaries::restart() {
   for (const auto& group : groups_) {
     const std::lock_guard lock(group->mutex);
-    group->listed.restart();
+    group->stop_folding().restart();
   }
 }
 

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "client/client.h"
+#include "client/folding.h"
 #include "client/owner.h"
 
 namespace tenure::client {
@@ -22,6 +23,7 @@ struct TableOptions {
   // False: a failover shows only once its epoch has settled.
   bool early = true;
   // Runs on the client's thread when a shard's tenure begins, and so for every shard at first.
+  // A table of all shards leaves out a tenure that is over by the time that it hears of it.
   // Empty: `primary` has lost the shard. It may drop the table, and is then not called again.
   std::function<void(uint32_t shard, std::optional<Owner>)> on_tenure;
   // False: only look on at `primary`'s shards. That ends no run, and gives no token.
@@ -32,7 +34,8 @@ struct TableOptions {
 };
 
 // A local table of every shard's primary, which a watch keeps up to date. Any thread may ask it.
-// It carries on by itself after epochs that were lost.
+// It carries on by itself after epochs that were lost. A table of all shards is sent the records
+// of the pod's logs, and works their moves out by itself.
 //
 // Only a run's table gives tokens. It can lag, so a token is not a lease: a primary sends it with
 // each write on the data path, and the receiver refuses one below the highest that it has seen.
@@ -74,6 +77,8 @@ class Primaries {
             std::shared_ptr<const Life> life);
   template <typename Message>
   void apply(const Message& message);
+  Folding folding();
+  Folding::Folded fold(const v1::Draw& draw, ByteView bytes);
   void note_stall(grpc::Status why);
   void restart();
   void end(grpc::Status why);

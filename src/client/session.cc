@@ -34,9 +34,10 @@ void Session::close() {
   servers_.rest();
 }
 
-std::shared_ptr<void> Session::watch(v1::WatchRequest request, Watcher watcher) {
-  const auto subscription =
-      std::make_shared<Subscription>(links_, options_, std::move(request), std::move(watcher));
+std::shared_ptr<void> Session::watch(v1::WatchRequest request, Watcher watcher,
+                                     std::optional<Folding> folding) {
+  const auto subscription = std::make_shared<Subscription>(links_, options_, std::move(request),
+                                                           std::move(watcher), std::move(folding));
   loop_.post([this, subscription] { subscriptions_.push_back(subscription); });
   return {subscription.get(), [this, subscription](void*) { unwatch(subscription); }};
 }

@@ -38,7 +38,8 @@ class Session {
     return servers_.pushback_on<Request>()->holds(clock_now());
   }
   // The watch lasts as long as what this returns.
-  std::shared_ptr<void> watch(v1::WatchRequest request, Watcher watcher);
+  std::shared_ptr<void> watch(v1::WatchRequest request, Watcher watcher,
+                              std::optional<Folding> folding = {});
 
  private:
   // Why a call should not even be sent.

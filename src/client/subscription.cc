@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/clock.h"
+#include "ownership/follower.h"
 
 namespace tenure::client {
 namespace {
@@ -41,11 +42,12 @@ v1::Settled part_after(uint64_t epoch, v1::Settled skip) {
 }  // namespace
 
 Subscription::Subscription(const Links& links, const Options& options, v1::WatchRequest request,
-                           Watcher watcher)
+                           Watcher watcher, std::optional<Folding> folding)
     : links_(links),
       options_(options),
       request_(std::move(request)),
       watcher_(std::move(watcher)),
+      folding_(std::move(folding)),
       began_at_(clock_now()),
       main_(links.main),
       detour_(std::make_shared<Leg>(links.spare)) {}
@@ -171,7 +173,8 @@ void Subscription::reopen(Leg& leg) {
   if (stopped_ || !progress_) return;
   const size_t server = *leg.link.server();
   leg.streams.clear();
-  for (const v1::WatchRequest& request : progress_->requests(leg.groups)) {
+  for (v1::WatchRequest& request : progress_->requests(leg.groups)) {
+    if (folding_) ask_for_records(request);
     std::set<uint32_t> unlisted;
     if (request.resume_after().empty())
       unlisted = {request.groups().begin(), request.groups().end()};
@@ -185,9 +188,35 @@ void Subscription::reopen(Leg& leg) {
   leg.reopen_at = kNever;
 }
 
+// The request keeps its epochs, for a server that will not send records.
+void Subscription::ask_for_records(v1::WatchRequest& request) const {
+  request.set_records_format(ownership::kRecordsFormat);
+  for (const uint32_t group : request.groups()) request.add_cursors(folding_->cursor(group));
+}
+
+bool Subscription::on_records(Leg& leg, ByteView records, Instant arrived) {
+  if (!folding_ || !draw_) return false;
+  const auto [verdict, group, epoch] = folding_->take(*draw_, records);
+  if (stopped_ || verdict == Folding::Verdict::kGap) return false;
+  if (&leg == &main_) no_room_ = grpc::Status::OK;
+  // Records may settle any number of epochs at once.
+  const bool is_next = epoch != 0 && progress_->receive(group, epoch, &leg == &main_, arrived,
+                                                        false, epoch) == Progress::Verdict::kNext;
+  if (is_next && &leg != &main_) carriers_[group] = leg.shared_from_this();
+  if (verdict == Folding::Verdict::kUnreadable) folding_.reset();
+  return folding_.has_value();
+}
+
 void Subscription::on_response(Leg& leg, size_t server, std::set<uint32_t>& unlisted,
                                const v1::WatchResponse& response) {
   const Instant arrived = clock_now();
+  if (response.has_draw()) draw_ = response.draw();
+  for (const std::string& records : response.records()) {
+    if (on_records(leg, records, arrived)) continue;
+    if (stopped_) return;
+    leg.reopen_at = std::min(leg.reopen_at, arrived + kReopenPause);
+  }
+  if (response.settled_size() + response.failovers_size() > 0) folding_.reset();
   for (const v1::Settled& settled : response.settled()) {
     if (&leg == &main_) no_room_ = grpc::Status::OK;
     const bool whole = unlisted.erase(settled.group()) > 0;
@@ -228,6 +257,7 @@ void Subscription::restart() {
   main_.streams.clear();
   drop_detours();
   progress_.reset();
+  folding_.reset();
   request_.clear_from_epoch();
   request_.clear_resume_after();
   began_at_ = clock_now();

@@ -6,6 +6,7 @@
 #include <set>
 #include <vector>
 
+#include "client/folding.h"
 #include "client/links.h"
 #include "client/progress.h"
 #include "client/watcher.h"
@@ -20,7 +21,7 @@ namespace tenure::client {
 class Subscription {
  public:
   Subscription(const Links& links, const Options& options, v1::WatchRequest request,
-               Watcher watcher);
+               Watcher watcher, std::optional<Folding> folding);
 
   void on_main_moved();
   void on_spare_moved();
@@ -56,6 +57,9 @@ class Subscription {
   Instant reopen_if_due(Leg& leg, Instant now);
   void on_response(Leg& leg, size_t server, std::set<uint32_t>& unlisted,
                    const v1::WatchResponse& response);
+  void ask_for_records(v1::WatchRequest& request) const;
+  // False if the stream is of no more use.
+  bool on_records(Leg& leg, ByteView records, Instant arrived);
   void on_ended(Leg& leg, size_t server, const grpc::Status& status);
   void restart();
   void end(const grpc::Status& status);
@@ -64,6 +68,8 @@ class Subscription {
   const Options& options_;
   v1::WatchRequest request_;
   Watcher watcher_;
+  std::optional<Folding> folding_;  // Empty once the watch is a plain one.
+  std::optional<v1::Draw> draw_;
   bool stopped_ = false;
   std::optional<Progress> progress_;  // Empty until the pod's shape is known.
   Instant began_at_;

@@ -14,6 +14,7 @@ Follower::Verdict Follower::take(const Records& records, const OnRecord& on_reco
     if (position < cursor_.position) continue;
     const std::optional<Change> change = table_.parse(bytes);
     if (!change) return drop();
+    table_.forget_moves();
     table_.apply(*change);
     if (on_record) on_record(*change);
   }
@@ -23,7 +24,6 @@ Follower::Verdict Follower::take(const Records& records, const OnRecord& on_reco
 }
 
 Follower::Verdict Follower::drop() {
-  table_.restore(ByteView());
   cursor_ = {};
   return Verdict::kUnreadable;
 }

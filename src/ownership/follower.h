@@ -62,8 +62,6 @@ class Follower {
   bool has_rows() const { return cursor_ != Cursor(); }
   // Only once it has had rows.
   const Table& table() const { return table_; }
-  // The table remembers each epoch's moves until this is called.
-  void forget_moves() { table_.forget_moves(); }
 
  private:
   Verdict drop();

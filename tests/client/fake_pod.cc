@@ -141,9 +141,16 @@ class FakePod::Service final : public v1::Tenure::Service {
     ++me_.open_watches;
     v1::WatchResponse response;
     size_t failovers = 0;
+    size_t records = 0;
     std::optional<grpc::StatusCode> end;
     const auto has_news = [&] {
       if ((end = reason_to_end(cursors))) return true;
+      if (me_.has_records && request->records_format() != 0) {
+        while (records < pod_.state_.records.size())
+          response.add_records(pod_.state_.records[records++]);
+        response.mutable_draw();
+        return response.records_size() > 0;
+      }
       fill(*request, cursors, response);
       while (request->early() && failovers < pod_.state_.failovers.size()) {
         *response.add_failovers() = pod_.state_.failovers[failovers++];

@@ -27,10 +27,11 @@ class FakePod {
     bool ready = true;
     std::optional<Duration> guessed_time;  // It tells this in place of the pod's.
     std::map<uint32_t, uint64_t> behind_ms;
-    bool overloaded = false;  // It refuses proposals, and pushes back for a second.
-    bool skips = false;       // Its watches leap to the newest epoch.
-    bool has_room = true;     // For watches.
-    bool refuses = false;     // Every proposal and recovery.
+    bool overloaded = false;   // It refuses proposals, and pushes back for a second.
+    bool skips = false;        // Its watches leap to the newest epoch.
+    bool has_records = false;  // It sends State::records, and nothing else, to a watch that asks.
+    bool has_room = true;      // For watches.
+    bool refuses = false;      // Every proposal and recovery.
     std::optional<grpc::StatusCode> turns_away_with;  // PERMISSION_DENIED spares pings.
     Duration read_takes{};  // Meanwhile its pings wait, as behind a large answer on a narrow link.
     bool pings_pass_reads = false;
@@ -62,6 +63,7 @@ class FakePod {
     std::vector<std::string> listed;     // What pings say of the servers.
     uint64_t map_version = 0;
     std::vector<v1::Failover> failovers;  // Every early watch is sent them all.
+    std::vector<std::string> records;
 
     void fail_over(uint32_t shard, uint64_t its_epoch, int32_t primary);
   };

@@ -1,0 +1,91 @@
+#include "client/folded_table.h"
+
+#include <algorithm>
+#include <set>
+
+namespace tenure::client {
+
+using ownership::Follower;
+
+std::optional<ownership::Candidates> candidates_by(const v1::Draw& draw) {
+  const std::vector<RackId> racks(draw.racks().begin(), draw.racks().end());
+  const size_t distinct = std::set(racks.begin(), racks.end()).size();
+  if (racks.size() > kMaxServers ||
+      draw.candidates() > std::min<size_t>(distinct, ownership::kMaxCandidates)) {
+    return std::nullopt;
+  }
+  return ownership::Candidates(racks, draw.candidates(), draw.seed());
+}
+
+Folding::Verdict FoldedTable::take(const ownership::Records& records) {
+  const Follower::Verdict verdict = fold(records);
+  if (verdict == Follower::Verdict::kUnreadable) return Folding::Verdict::kUnreadable;
+  return verdict == Follower::Verdict::kGap ? Folding::Verdict::kGap : Folding::Verdict::kTaken;
+}
+
+Follower::Verdict FoldedTable::fold(const ownership::Records& records) {
+  if (records.rows.empty() || records.to <= cursor()) {
+    Epoch settled = table().settled();
+    return follower_.take(records, [&](const ownership::Change&) {
+      if (wishes_.tells_tenures) note_record(std::exchange(settled, table().settled()));
+    });
+  }
+  Follower next(table().blank());
+  const Follower::Verdict verdict = next.take(records);
+  if (verdict == Follower::Verdict::kReplaced) follower_ = std::move(next);
+  may_be_any_ = true;
+  return verdict;
+}
+
+void FoldedTable::note_record(Epoch settled_before) {
+  may_be_any_ = may_be_any_ || !table().failovers().empty();
+  for (Epoch epoch = settled_before + 1; !may_be_any_ && table().knows(epoch); ++epoch) {
+    epoch = table().first_news_from(epoch);
+    if (!table().knows(epoch)) return;
+    for (const ownership::Move& move : table().moves_in(epoch)) touched_.push_back(move.index);
+    std::ranges::copy(table().renewals_in(epoch), std::back_inserter(touched_));
+  }
+}
+
+void FoldedTable::draw_ahead() const {
+  while (table().draw().draw_ahead(table().size())) continue;
+}
+
+std::vector<uint32_t> FoldedTable::take_new_tenures() {
+  std::vector<uint32_t> shards;
+  const auto look_at = [&](uint32_t index) {
+    const Epoch since = began(index);
+    if (std::exchange(told_[index], since) != since)
+      shards.push_back(table().draw().shard_of(index));
+  };
+  const uint32_t first_unknown = std::exchange(may_be_any_, false) ? 0 : told_.size();
+  told_.resize(table().size());
+  std::ranges::for_each(std::exchange(touched_, {}), look_at);
+  for (uint32_t index = first_unknown; index < told_.size(); ++index) look_at(index);
+  return shards;
+}
+
+// The log names no epoch for a shard that has never had a primary.
+Epoch FoldedTable::began(uint32_t index) const {
+  return std::max(wishes_.is_early ? table().tenure_began(index) : table().values().began(index),
+                  Epoch(1));
+}
+
+Owner FoldedTable::owner_at(uint32_t index) const {
+  const auto [epoch, value] =
+      wishes_.is_early ? table().in_force(index)
+                       : ownership::Table::InForce{table().settled(), table().values()[index]};
+  return {value.primary, value.tag, epoch.value, began(index).value};
+}
+
+std::optional<Owner> FoldedTable::owner(uint32_t shard) const {
+  const uint32_t index = shard / table().draw().groups;
+  return index < table().size() ? std::optional(owner_at(index)) : std::nullopt;
+}
+
+void FoldedTable::for_each(const VisitOwner& visit) const {
+  for (uint32_t index = 0; index < table().size(); ++index)
+    visit(table().draw().shard_of(index), owner_at(index));
+}
+
+}  // namespace tenure::client

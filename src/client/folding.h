@@ -1,0 +1,28 @@
+#pragma once
+
+#include <functional>
+
+#include "base/bytes.h"
+#include "tenure.pb.h"
+
+namespace tenure::client {
+
+// How a watcher takes the records of groups' logs in place of lists of shards. A mass failover is
+// then a few bytes for each group.
+//
+// The watch turns into a plain one, for good, if a server has records of another format or one of
+// them is unreadable. Each group's next Settled then follows the last epoch that records brought.
+struct Folding {
+  enum class Verdict { kTaken, kGap, kUnreadable };
+  struct Folded {
+    Verdict verdict = Verdict::kUnreadable;
+    uint32_t group = 0;
+    uint64_t settled = 0;  // The last epoch that the stream has brought of that group. 0: none.
+  };
+
+  // Where the group is to resume.
+  std::function<Bytes(uint32_t group)> cursor;
+  std::function<Folded(const v1::Draw&, ByteView records)> take;
+};
+
+}  // namespace tenure::client
