@@ -39,10 +39,13 @@ struct Pace {
   static Duration seal_slack(Duration epoch) { return epoch * 3 / 4; }
   // 50 ms. An answer is late, and the way to the leader is checked. There is time left to go round.
   Duration late_answer(Duration epoch) const { return std::clamp(epoch / 4, suspicion, timeout); }
+  // 56 ms. Between two checks of a connection. A loop that is merely busy must not fail three, or
+  // everyone who waits for it would dial its cell-mates too.
+  Duration between_checks() const { return std::max(timeout, patience / 20); }
   // 168 ms. A proxy has had time to attach to a cell's memories, and to find its members' beats.
-  Duration boarding() const { return timeout * 3; }
+  Duration boarding() const { return between_checks() * 3; }
   // 3.6 s. For so long after its last use, a way round a failed connection is kept.
-  Duration detour() const { return timeout * 64; }
+  Duration detour() const { return between_checks() * 64; }
   // 112 ms. A request goes again by the same way. The wait then doubles, up to 500 ms.
   Duration first_repeat() const { return std::max(timeout * 2, patience / 10); }
   Duration longest_repeat() const { return patience / 2; }
