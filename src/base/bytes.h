@@ -83,16 +83,6 @@ class Reader {
     return 0;
   }
 
-  // Eight bytes at a time, and without asking whether each would fit a number.
-  void skip_varints(uint64_t count) {
-    constexpr uint64_t kLowBits = 0x0101'0101'0101'0101;
-    while (count >= sizeof(uint64_t) && rest_.size() >= sizeof(uint64_t)) {
-      const uint64_t last_bytes = ~fixed<uint64_t>() >> 7 & kLowBits;
-      count -= last_bytes * kLowBits >> 56;
-    }
-    for (; count > 0 && ok_; --count) varint();
-  }
-
  private:
   ByteView rest_;
   bool ok_ = true;

@@ -178,21 +178,6 @@ struct Codec<std::vector<T>> {
   }
 };
 
-// Of such a list, gets only the items at these rising indexes. Any beyond its end are left alone.
-template <Flat T>
-void get_some(Reader& in, std::span<const uint32_t> indexes, std::span<T> items) {
-  constexpr uint64_t kVarintsPerItem = Codec<T>::kMostBytes / kMaxVarintBytes;
-  const uint64_t count = in.varint();
-  if (count > in.rest().size()) return in.fail();
-  uint64_t next = 0;
-  for (size_t i = 0; i < indexes.size() && indexes[i] < count; ++i) {
-    in.skip_varints((indexes[i] - next) * kVarintsPerItem);
-    tenure::get(in, items[i]);
-    next = indexes[i] + 1;
-  }
-  in.skip_varints((count - next) * kVarintsPerItem);
-}
-
 template <typename T>
 struct Codec<std::optional<T>> {
   static void put(Bytes& out, const std::optional<T>& maybe) {

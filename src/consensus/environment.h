@@ -158,6 +158,9 @@ class Machine {
   // Whether records are to say that write_off() put the mark where it is.
   virtual bool mark_is_written_off() const { return false; }
   virtual Bytes snapshot() const = 0;
+  // A short change can be much work. So many bytes of ordinary changes would take as long to apply
+  // as all those since the last restore() did.
+  virtual uint64_t work_in_bytes() const { return 0; }
   // Later records have been lost: whatever they may have decided must never be decided again.
   virtual void write_off() = 0;
 };

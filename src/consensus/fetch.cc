@@ -57,12 +57,13 @@ class Fetch : public std::enable_shared_from_this<Fetch> {
         [self = shared_from_this(), length](Answer& answer) { self->take(answer, length); });
   }
 
-  void take(const Answer& answer, uint64_t length) {
+  void take(Answer& answer, uint64_t length) {
     if (answer.status == memory::Status::kUnreadable) return narrow(length);
     if (!answer.ok()) return try_next_source(true);
     const ByteView bytes = ByteView(answer.data).substr(0, length);
     if (const uint64_t sound = sound_prefix(log_, rest().from, bytes); sound > 0) {
-      return keep(bytes.substr(0, sound));
+      answer.data.resize(sound);
+      return keep(std::move(answer.data));
     }
     const auto shown = std::ranges::find_if(request_.candidates, [&](const Record& record) {
       return comes_next(record) && is_remnant_of(record.entry, bytes);
@@ -74,8 +75,8 @@ class Fetch : public std::enable_shared_from_this<Fetch> {
     try_next_source(false);
   }
 
-  void keep(ByteView entries) {
-    fetched_.entries.append(entries);
+  void keep(Bytes entries) {
+    fetched_.entries.empty() ? fetched_.entries = std::move(entries) : fetched_.entries += entries;
     fetched_.silent.clear();
     fetched_.unreadable.clear();
     failed_.clear();

@@ -4,15 +4,31 @@
 
 #include "base/check.h"
 #include "base/planted.h"
+#include "base/random.h"
 
 namespace tenure::consensus {
 namespace {
 
-// Changes of this many times a checkpoint's size earn the next one. More would save space, and
-// cost time in every takeover and in every read of an old epoch.
-constexpr uint64_t kChangesPerCheckpoint = 2;
+// At a bad moment a checkpoint waits for this many times what would earn it. One mass failover is
+// several times the work, and its moment is the worst of all.
+constexpr uint64_t kOverdueChanges = 2;
+constexpr uint64_t kOverdueWork = 32;
 // One write must hold it, and its record's head or the entries that a copy has fetched before it.
 constexpr uint64_t kMostCheckpointBytes = memory::kMaxOpBytes - (1 << 20) - kEntryHeaderBytes;
+
+// How many bytes of changes earn the next checkpoint. More save space, and cost time in a takeover
+// and in a read of an old epoch (journal/packed-columns.md). So a small state gets about eight
+// times its size, and a large one about once. That varies by a quarter, or all groups would write
+// their checkpoints in the same epoch, and have their longest tails just before.
+uint64_t changes_per_checkpoint(const Settings& settings, const Log& log) {
+  constexpr uint64_t kTinyBytes = 1 << 10;  // Such a state has no space worth saving.
+  const uint64_t size = claimed_entry_size(log.tail);
+  const uint64_t least = settings.checkpoint_bytes;
+  if (size < kTinyBytes) return std::max(least, 2 * size);
+  const uint64_t usual = std::max(size, 8 * std::min(size, 2 * least));
+  const uint64_t chance = mix(log.tail_start.value + settings.group.value);
+  return std::max(least, usual - usual / 4 + chance % (usual / 2));
+}
 
 }  // namespace
 
@@ -129,10 +145,11 @@ bool Leader::keep_house(bool bad_moment) {
     propose(EntryKind::kMembers, make_members(members_, log_.id.forks), members_);
     return true;
   }
-  const uint64_t checkpoint_size = claimed_entry_size(log_.tail);
-  const uint64_t due_after =
-      std::max<uint64_t>(settings.checkpoint_bytes, checkpoint_size * kChangesPerCheckpoint);
-  if (log_.tail.size() - checkpoint_size < due_after * (bad_moment ? 2 : 1)) return false;
+  const uint64_t changes = log_.tail.size() - claimed_entry_size(log_.tail);
+  const uint64_t work = machine_.work_in_bytes();
+  const uint64_t earned = bad_moment ? std::max(changes / kOverdueChanges, work / kOverdueWork)
+                                     : std::max(changes, work);
+  if (earned < changes_per_checkpoint(settings, log_)) return false;
   // A state is at its largest with much that has yet to settle, so it waits for the next mark.
   if (too_large_at_ == machine_.mark()) return false;
   const Bytes payload = next_checkpoint();

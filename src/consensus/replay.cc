@@ -5,6 +5,9 @@
 namespace tenure::consensus {
 namespace {
 
+// The logs of dozens of groups may arrive in one step.
+constexpr size_t kBytesAtOnce = kBytesInSlice / 4;
+
 class Replay : public std::enable_shared_from_this<Replay> {
  public:
   Replay(Environment& environment, Position from, ByteView entries, std::span<const Run> beyond,
@@ -21,7 +24,7 @@ class Replay : public std::enable_shared_from_this<Replay> {
     for (const Run& run : beyond) bytes_left_ += run.entries.size();
   }
 
-  void start() { bytes_left_ <= kBytesInSlice ? apply_slice() : await_step(); }
+  void start() { bytes_left_ <= kBytesAtOnce ? apply_slice() : await_step(); }
 
  private:
   void await_step() {
@@ -29,8 +32,10 @@ class Replay : public std::enable_shared_from_this<Replay> {
   }
 
   void apply_slice() {
+    const uint64_t enough_work = machine_.work_in_bytes() + kBytesInSlice;
     for (const size_t before = bytes_left_; bytes_left_ > 0;) {
-      if (before - bytes_left_ >= kBytesInSlice) return await_step();
+      if (before - bytes_left_ >= kBytesInSlice || machine_.work_in_bytes() >= enough_work)
+        return await_step();
       if (!apply_entry()) return done_(false);
     }
     done_(true);

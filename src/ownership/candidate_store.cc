@@ -1,10 +1,10 @@
 #include "ownership/candidate_store.h"
 
 #include <algorithm>
-#include <array>
 
 #include "base/check.h"
 #include "base/planted.h"
+#include "ownership/packed.h"
 
 namespace tenure::ownership {
 
@@ -61,53 +61,49 @@ void CandidateStore::compact() {
 }  // namespace tenure::ownership
 
 namespace tenure {
-namespace {
 
 using ownership::CandidateStore;
 
-constexpr uint64_t kSources = 3;
-
-}  // namespace
-
 void Codec<CandidateStore>::put(Bytes& out, const CandidateStore& store) {
-  put_varint(out, store.size());
-  std::array<uint64_t, kSources> last{};
-  for (uint32_t index = 0; index < store.size(); ++index) {
-    char bytes[(2 + ownership::kMaxCandidates) * kMaxVarintBytes];
-    char* end = bytes;
-    const auto source = static_cast<uint64_t>(store.sources_[index]);
-    put_varint(end, store.lengths_[index] * kSources + source);
-    if (store.sources_[index] != CandidateStore::Source::kDrawn) {
-      const uint64_t number = store.numbers_[index];
-      tenure::put(end, static_cast<int64_t>(number - std::exchange(last[source], number)));
-      for (const ServerId server : store.servers_of(index)) tenure::put(end, server);
-    }
-    out.append(bytes, end - bytes);
-  }
+  using ownership::put_packed;
+  const uint32_t size = store.size();
+  put_varint(out, size);
+  ownership::put_column(out, store.sources_);
+  ownership::put_column(out, store.lengths_);
+  put_packed(out, size, [&](size_t index) { return store.numbers_[index]; });
+  put_packed(out, size, [&](size_t index) { return store.numbers_[index] >> 32; });
+  uint32_t next = 0;
+  std::span<const ServerId> rest;
+  put_packed(out, store.in_use_, [&](size_t) {
+    while (rest.empty()) rest = store.servers_of(next++);
+    return std::exchange(rest, rest.subspan(1)).front().value;
+  });
 }
 
 void Codec<CandidateStore>::get(Reader& in, CandidateStore& store) {
-  const uint64_t count = in.varint();
-  if (count > in.rest().size()) return in.fail();
+  using enum CandidateStore::Source;
+  using ownership::get_packed;
+  const size_t size = ownership::get_packed_count(in);
   store = {};
-  store.resize(count);
-  std::array<uint64_t, kSources> last{};
-  for (uint32_t index = 0; index < count && in.ok(); ++index) {
-    const uint64_t head = in.varint();
-    const uint64_t source = head % kSources;
-    const uint64_t length = head / kSources;
-    if (head == 0) continue;
-    int64_t step = 0;
-    tenure::get(in, step);
-    last[source] += static_cast<uint64_t>(step);
-    if (source == 0 || length > ownership::kMaxCandidates || last[source] == 0) return in.fail();
-    store.sources_[index] = static_cast<CandidateStore::Source>(source);
-    store.numbers_[index] = last[source];
-    store.starts_[index] = store.servers_.size();
-    store.lengths_[index] = length;
-    for (uint64_t i = 0; i < length; ++i) tenure::get(in, store.servers_.emplace_back());
+  store.sources_ = ownership::get_column<CandidateStore::Source>(in, size);
+  store.lengths_ = ownership::get_column<uint8_t>(in, size);
+  store.resize(size);
+  const std::span numbers(store.numbers_);
+  get_packed(in, size, [=](size_t index, uint64_t low) { numbers[index] = low; });
+  get_packed(in, size, [=](size_t index, uint64_t high) { numbers[index] |= high << 32; });
+  size_t in_use = 0;
+  for (size_t index = 0; index < size; ++index) {
+    const CandidateStore::Source source = store.sources_[index];
+    const size_t longest = source == kDrawn ? 0 : ownership::kMaxCandidates;
+    if (source > kSet || store.lengths_[index] > longest ||
+        (source == kDrawn) != (numbers[index] == 0)) {
+      return in.fail();
+    }
+    store.starts_[index] = std::exchange(in_use, in_use + store.lengths_[index]);
   }
-  store.in_use_ = store.servers_.size();
+  store.servers_.resize(store.in_use_ = in_use);
+  const std::span servers(store.servers_);
+  get_packed(in, in_use, [=](size_t place, uint32_t id) { servers[place] = ServerId(id); });
 }
 
 }  // namespace tenure

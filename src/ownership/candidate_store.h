@@ -55,8 +55,7 @@ class CandidateStore {
 
 }  // namespace tenure::ownership
 
-// A count, and then for each index its length and source in one byte. Unless it is drawn, there
-// follow its number, as the difference from the last of that source, and its servers.
+// Packed columns. See ownership/packed.h.
 template <>
 struct tenure::Codec<tenure::ownership::CandidateStore> {
   static void put(Bytes& out, const ownership::CandidateStore& store);

@@ -13,6 +13,29 @@ constexpr size_t kEarlierTables = 3;
 // Late requests are about recent epochs. Older tables are worth their RAM only until a checkpoint.
 constexpr uint64_t kRecentEpochs = 32;
 
+// Work is counted in the bytes of a seal that would take as long to apply.
+constexpr uint64_t kBytesPerDerivedMove = 24;
+constexpr uint64_t kBytesPerRowSwept = 1;
+constexpr uint64_t kBytesPerRowCopied = 2;
+
+uint64_t effort_to_copy(const Table& table) {
+  return table.size() * kBytesPerRowCopied / kBytesPerValue + table.chosen().size();
+}
+
+// Returns the work, or nothing if the bytes make no sense.
+std::optional<uint64_t> apply_to(Table& table, ByteView bytes) {
+  const std::optional<Change> change = table.parse(bytes);
+  if (!change) return std::nullopt;
+  const uint64_t before = table.move_count();
+  table.apply(*change);
+  const uint64_t moves = table.move_count() - before;
+  const auto* seal = std::get_if<Seal>(&*change);
+  const uint64_t named = seal ? std::min(moves, seal->changes.size()) : 0;
+  const bool sweeps = seal ? seal->view.has_value() : std::holds_alternative<View>(*change);
+  return std::max(bytes.size(), named * kBytesPerValue) + (moves - named) * kBytesPerDerivedMove +
+         (sweeps ? table.size() * kBytesPerRowSwept : 0);
+}
+
 // Whatever came before it. A value that was proposed at once may have lost to an earlier one.
 std::vector<Early> values_decided_by(const Change& change) {
   if (const auto* seal = std::get_if<Seal>(&change); seal && !seal->changes.empty()) {
@@ -45,22 +68,29 @@ bool Ledger::recall(ByteView entries, ByteView beyond, size_t slice) {
   if (entries.empty()) return true;
   const uint64_t segment = consensus::checksum_in(entries);
   const size_t size = entries.size();
+  uint64_t work = 0;
   if (!begun || begun->segment != segment || begun->bytes_done > size) {
-    begun = {segment, table_.blank()};
+    begun = {segment, unrestored()};
     const auto checkpoint = consensus::parse_checkpoint(consensus::pop_entry(entries));
     if (!checkpoint || !begun->table.restore(checkpoint->state)) return true;
+    work = size - entries.size();
+    effort_ += effort_to_copy(begun->table);
   } else {
     entries.remove_prefix(begun->bytes_done);
   }
   Table& table = begun->table;
   while (!entries.empty()) {
-    if (const size_t done = size - entries.size(); done - begun->bytes_done >= slice) {
-      recall_ = {segment, std::move(table), done};
+    if (work >= slice) {
+      recall_ = {segment, std::move(table), size - entries.size()};
       return false;
     }
     const consensus::Entry entry = consensus::pop_entry(entries);
     if (entry.kind == consensus::EntryKind::kMembers) continue;
-    if (entry.kind != consensus::EntryKind::kChange || !table.apply(entry.payload)) break;
+    if (entry.kind != consensus::EntryKind::kChange) break;
+    const std::optional<uint64_t> more = apply_to(table, entry.payload);
+    if (!more) break;
+    work += consensus::kEntryHeaderBytes + *more;
+    effort_ += *more / kBytesPerValue;
   }
   while (!beyond.empty()) {
     const consensus::Entry entry = consensus::pop_entry(beyond);
@@ -78,22 +108,25 @@ bool Ledger::recall(ByteView entries, ByteView beyond, size_t slice) {
 bool Ledger::restore(ByteView state) {
   earlier_.remove_if(
       [&](const Table& old) { return old.settled() + kRecentEpochs < table_.settled(); });
-  if (table_.knows(table_.settled())) keep(std::exchange(table_, table_.blank()));
-  effort_ += state.size() / kBytesPerValue;
-  return table_.restore(state);
+  if (table_.knows(table_.settled())) keep(std::exchange(table_, unrestored()));
+  const bool made_sense = table_.restore(state);
+  effort_ += effort_to_copy(table_);
+  work_in_bytes_ = 0;
+  return made_sense;
 }
 
 bool Ledger::apply(ByteView change) {
   const size_t before = table_.early_count();
-  const bool made_sense = table_.apply(change);
-  effort_ += before - std::min(before, table_.early_count());
-  return made_sense;
+  const std::optional<uint64_t> work = apply_to(table_, change);
+  if (!work) return false;
+  work_in_bytes_ += *work;
+  effort_ += std::max(*work / kBytesPerValue, before - std::min(before, table_.early_count()));
+  return true;
 }
 
 Bytes Ledger::snapshot() const {
-  Bytes state = table_.snapshot();
-  effort_ += state.size() / kBytesPerValue;
-  return state;
+  effort_ += effort_to_copy(table_);
+  return table_.snapshot();
 }
 
 void Ledger::write_off() {

@@ -8,7 +8,7 @@
 
 namespace tenure::ownership {
 
-inline constexpr size_t kBytesPerValue = 8;  // In the log, roughly.
+inline constexpr size_t kBytesPerValue = 6;  // In a seal, roughly.
 
 // A group's table as the state machine of its log, whose mark is the last settled epoch; and the
 // tables of a few earlier segments, so that a late request costs no more than a timely one.
@@ -20,10 +20,11 @@ class Ledger : public consensus::Machine {
   // `write_off` is to give up on the epochs through that one, in place of Table::write_off alone.
   Ledger(uint32_t shards, std::function<Epoch()> horizon, WriteOff write_off = {},
          GroupDraw draw = {})
-      : table_(shards, std::move(draw)),
+      : table_(Table::unrestored(shards, std::move(draw))),
         horizon_(std::move(horizon)),
         write_off_(std::move(write_off)) {}
 
+  // It has no rows until restore(), with which every log begins.
   const Table& table() const { return table_; }
   // A table that knows this epoch, if one is at hand. Valid until the ledger changes.
   const Table* find(Epoch epoch);
@@ -32,12 +33,11 @@ class Ledger : public consensus::Machine {
   // Keeps the table of these sound entries, which start with a checkpoint. It knows only the epochs
   // that they settle: history that is missing never passes for history in which nothing changed.
   // Of any entries `beyond` a hole it keeps the values that they prove, as if decided early.
-  // False if it has stopped after `slice` bytes. It goes on if it is given the same entries next.
+  // False if it has stopped after `slice` bytes, or their worth of work. It goes on if it is given
+  // the same entries next.
   bool recall(ByteView entries, ByteView beyond = {}, size_t slice = SIZE_MAX);
-  bool is_recalling() const { return recall_.has_value(); }
 
-  // Roughly, how many values it has passed over since this was last asked, that no change named:
-  // those of checkpoints, and those that were decided early and have settled.
+  // Its work since this was last asked, roughly in values.
   uint64_t take_effort() { return std::exchange(effort_, 0); }
 
   bool restore(ByteView state) override;
@@ -46,6 +46,7 @@ class Ledger : public consensus::Machine {
   uint64_t mark() const override { return table_.settled().value; }
   bool mark_is_written_off() const override { return table_.last_loss() && !table_.is_decision(); }
   Bytes snapshot() const override;
+  uint64_t work_in_bytes() const override { return work_in_bytes_; }
   void write_off() override;
 
  private:
@@ -55,12 +56,14 @@ class Ledger : public consensus::Machine {
     size_t bytes_done = 0;
   };
 
+  Table unrestored() const { return Table::unrestored(table_.first_shards(), table_.draw()); }
   void keep(Table table);
 
   Table table_;
   std::list<Table> earlier_;  // The most recently used first.
   std::optional<Recall> recall_;
   mutable uint64_t effort_ = 0;
+  uint64_t work_in_bytes_ = 0;
   std::function<Epoch()> horizon_;
   WriteOff write_off_;
 };

@@ -6,15 +6,10 @@
 
 namespace tenure::ownership {
 
-void Moves::add(Epoch epoch, uint32_t index, Value from) {
-  const auto number = static_cast<uint32_t>(undo_.size());
-  if (starts_.empty() || starts_.back().epoch != epoch) {
-    // History only grows at its end.
-    TENURE_CHECK(starts_.empty() || starts_.back().epoch < epoch);
-    starts_.push_back({epoch, number});
-  }
-  if (index >= last_undo_.size()) last_undo_.resize(index + 1);
-  undo_.push_back({index, std::exchange(last_undo_[index], number), from});
+void Moves::begin(Epoch epoch) {
+  // History only grows at its end.
+  TENURE_CHECK(starts_.empty() || starts_.back().epoch < epoch);
+  starts_.push_back({epoch, count_});
 }
 
 std::optional<Epoch> Moves::first_from(Epoch epoch) const {
@@ -23,33 +18,49 @@ std::optional<Epoch> Moves::first_from(Epoch epoch) const {
 }
 
 Value Moves::value_in(Epoch epoch, uint32_t index, const Rows& now) const {
-  return undo_from(first_undo_after(epoch), index, now[index]);
+  return undo_from(first_after(epoch), index, now);
 }
 
 std::vector<Move> Moves::in(Epoch epoch, const Rows& now) const {
-  const uint32_t end = first_undo_after(epoch);
-  uint32_t next = first_undo_after(epoch - 1);
+  const uint32_t end = first_after(epoch);
+  uint32_t next = first_after(epoch - 1);
   std::vector<Move> moves;
   moves.reserve(end - next);
   for (; next < end; ++next) {
-    const uint32_t index = undo_[next].index;
-    moves.push_back({index, undo_[next].from, undo_from(end, index, now[index])});
+    const auto [index, from] = before(next);
+    moves.push_back({index, from, undo_from(end, index, now)});
   }
   return moves;
 }
 
-uint32_t Moves::first_undo_after(Epoch epoch) const {
+uint32_t Moves::first_after(Epoch epoch) const {
   const auto start = std::ranges::upper_bound(starts_, epoch, {}, &Start::epoch);
-  return start == starts_.end() ? undo_.size() : start->undo;
+  return start == starts_.end() ? count_ : start->number;
 }
 
-Value Moves::undo_from(uint32_t first, uint32_t index, Value value) const {
-  if (index >= last_undo_.size()) return value;
-  for (uint32_t at = last_undo_[index]; at >= first; at = undo_[at].previous) {
-    value = undo_[at].from;
+inline Assignment Moves::before(uint32_t number) const {
+  const Page& page = pages_[number / kMovesInPage];
+  const uint32_t place = number % kMovesInPage;
+  return {page.indexes[place], {page.primaries[place], page.tags[place]}};
+}
+
+inline Value Moves::undo_from(uint32_t first, uint32_t index, const Rows& now) const {
+  if (first == count_) return now[index];
+  if (previous_.size() < count_ || last_.size() < now.size()) link(now.size());
+  uint32_t earliest = 0;
+  for (uint32_t at = last_[index]; at > first; at = previous_[at - 1]) {
+    earliest = at;
     ++undone_;
   }
-  return value;
+  return earliest == 0 ? now[index] : before(earliest - 1).value;
+}
+
+void Moves::link(uint32_t rows) const {
+  last_.resize(rows);
+  auto number = static_cast<uint32_t>(previous_.size());
+  previous_.resize(count_);
+  for (; number < count_; ++number)
+    previous_[number] = std::exchange(last_[before(number).index], number + 1);
 }
 
 }  // namespace tenure::ownership

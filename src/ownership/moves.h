@@ -1,5 +1,8 @@
 #pragma once
 
+#include <array>
+#include <deque>
+#include <optional>
 #include <vector>
 
 #include "ownership/rows.h"
@@ -14,10 +17,21 @@ struct Move {
 };
 
 // The history of a table's rows: for each move, the value that it replaced.
+//
+// A mass failover or a takeover adds millions of moves that nobody looks up. So to add one only
+// appends it, and the first look-up that needs them links each shard's moves together.
 class Moves {
  public:
   // Epochs never fall, and a shard moves at most once in each.
-  void add(Epoch epoch, uint32_t index, Value from);
+  void add(Epoch epoch, uint32_t index, Value from) {
+    if (starts_.empty() || starts_.back().epoch != epoch) begin(epoch);
+    const uint32_t place = count_++ % kMovesInPage;
+    Page& page = place == 0 ? pages_.emplace_back() : pages_.back();
+    page.indexes[place] = index;
+    page.tags[place] = from.tag;
+    page.primaries[place] = static_cast<int16_t>(from.primary);
+  }
+  uint32_t count() const { return count_; }
 
   // The first epoch from this one on that has a move.
   std::optional<Epoch> first_from(Epoch epoch) const;
@@ -28,23 +42,31 @@ class Moves {
   uint64_t undone() const { return undone_; }
 
  private:
-  // One shard's move, and the number of its move before.
-  struct Undo {
-    uint32_t index;
-    uint32_t previous;
-    Value from;
+  static constexpr uint32_t kMovesInPage = 128;
+
+  struct Page {
+    std::array<uint32_t, kMovesInPage> indexes;
+    std::array<uint32_t, kMovesInPage> tags;
+    std::array<int16_t, kMovesInPage> primaries;
   };
   struct Start {
     Epoch epoch;
-    uint32_t undo;
+    uint32_t number;  // Moves are numbered from 0.
   };
 
-  uint32_t first_undo_after(Epoch epoch) const;
-  Value undo_from(uint32_t first, uint32_t index, Value value) const;
+  void begin(Epoch epoch);
+  uint32_t first_after(Epoch epoch) const;
+  // The shard of the move that has this number, with its value before that.
+  Assignment before(uint32_t number) const;
+  Value undo_from(uint32_t first, uint32_t index, const Rows& now) const;
+  void link(uint32_t rows) const;
 
-  std::vector<Undo> undo_{1};  // Number 0 stands for none.
+  uint32_t count_ = 0;
+  std::deque<Page> pages_;
   std::vector<Start> starts_;  // Of each epoch that has moves.
-  std::vector<uint32_t> last_undo_;
+  // These hold a move's number + 1, or 0 for none: each shard's last, and each move's previous.
+  mutable std::vector<uint32_t> last_;
+  mutable std::vector<uint32_t> previous_;
   mutable uint64_t undone_ = 0;
 };
 

@@ -21,8 +21,6 @@ struct ServerIncarnation {
 
 // Settles every epoch up to this one. Those before it are unchanged, but for values decided early.
 struct Seal {
-  static constexpr size_t kFirstFields = 2;
-
   Epoch epoch;
   std::vector<Assignment> changes;
   std::vector<ServerIncarnation> incarnations;
@@ -32,7 +30,6 @@ struct Seal {
   std::vector<ServerId> new_runs;
   // It places the orphans whose instances in this epoch are still open. It has no runs or pins.
   std::optional<View> view;
-  TENURE_FIELDS(epoch, changes, incarnations, untagged, new_runs, view)
 };
 
 // Values decided ahead of their epoch's seal: at once, or by a leader that is too late for one.
@@ -99,3 +96,11 @@ using Change =
                  Refusals, EndedDoubts, Roster, NewLists, Retirement, Eviction, View>;
 
 }  // namespace tenure::ownership
+
+// Its lists are packed columns. It begins with a 0, where a seal of formats 1 and 2 has its epoch,
+// and it must be the last thing in its bytes.
+template <>
+struct tenure::Codec<tenure::ownership::Seal> {
+  static void put(Bytes& out, const ownership::Seal& seal);
+  static void get(Reader& in, ownership::Seal& seal);
+};

@@ -1,6 +1,9 @@
 #include "ownership/rows.h"
 
+#include <numeric>
+
 #include "base/check.h"
+#include "ownership/packed.h"
 
 namespace tenure::ownership {
 
@@ -11,7 +14,60 @@ void Rows::grow(uint32_t size) {
   tags_.resize(size);
   began_.resize(size);
   if (!began_high_.empty()) began_high_.resize(size);
-  untagged_.resize(size);
+  untagged_.resize(words_for(size));
+}
+
+// Neighbours are counted in separate lanes, or a run of one primary would wait for each increment.
+bool Rows::count_held() {
+  constexpr size_t kLanes = 4;
+  std::vector<std::array<uint32_t, kLanes>> counts(1);
+  size_t slots = counts.size();
+  const std::span<const uint16_t> column = primaries_;
+#pragma GCC unroll 4
+  for (size_t index = 0; index < column.size(); ++index) {
+    const auto slot = static_cast<uint16_t>(column[index] + 1);
+    if (slot >= slots) [[unlikely]] {
+      if (slot > kMaxServers) return false;
+      counts.resize(slots = slot + 1);
+    }
+    ++counts[slot][index % kLanes];
+  }
+  held_.clear();
+  for (const auto& lanes : counts) held_.push_back(std::reduce(lanes.begin(), lanes.end()));
+  return true;
 }
 
 }  // namespace tenure::ownership
+
+namespace tenure {
+
+using ownership::get_column;
+using ownership::put_column;
+using ownership::Rows;
+
+void Codec<Rows>::put(Bytes& out, const Rows& rows) {
+  put_varint(out, rows.size());
+  // One more than each, so that a row without a primary does not widen its block.
+  ownership::put_packed(out, rows.size(), [column = rows.primaries()](size_t index) {
+    return static_cast<uint16_t>(column[index] + 1);
+  });
+  put_column(out, rows.tags_);
+  put_column(out, rows.untagged_);
+  put_column(out, rows.began_);
+  tenure::put(out, !rows.began_high_.empty());
+  put_column(out, rows.began_high_);
+}
+
+void Codec<Rows>::get(Reader& in, Rows& rows) {
+  const size_t size = ownership::get_packed_count(in);
+  rows.primaries_ = get_column<uint16_t>(in, size, Rows::kNone);
+  if (!rows.count_held()) in.fail();
+  rows.tags_ = get_column<uint32_t>(in, size);
+  rows.untagged_ = get_column<uint32_t>(in, Rows::words_for(size));
+  rows.began_ = get_column<uint32_t>(in, size);
+  bool has_high = false;
+  tenure::get(in, has_high);
+  rows.began_high_ = get_column<uint32_t>(in, has_high ? size : 0);
+}
+
+}  // namespace tenure

@@ -49,7 +49,7 @@ class Rows {
     --held_[static_cast<uint16_t>(primaries_[index] + 1)];
     primaries_[index] = static_cast<uint16_t>(value.primary);
     tags_[index] = value.tag;
-    untagged_[index] = false;
+    set_untagged(index, false);
   }
 
   Epoch began(uint32_t index) const {
@@ -62,17 +62,29 @@ class Rows {
     began_high_[index] = epoch.value >> 32;
   }
 
-  bool is_untagged(uint32_t index) const { return untagged_[index]; }
-  void set_untagged(uint32_t index, bool is) { untagged_[index] = is; }
-  bool is_clients(uint32_t index) const { return tags_[index] != 0 || untagged_[index]; }
+  bool is_untagged(uint32_t index) const {
+    return (untagged_[index / kFlagsInWord] >> index % kFlagsInWord & 1) != 0;
+  }
+  void set_untagged(uint32_t index, bool is) {
+    if (is != is_untagged(index)) untagged_[index / kFlagsInWord] ^= 1U << index % kFlagsInWord;
+  }
+  bool is_clients(uint32_t index) const { return tags_[index] != 0 || is_untagged(index); }
 
  private:
+  friend struct Codec<Rows>;
+
+  static constexpr uint32_t kFlagsInWord = 32;
+
+  static size_t words_for(size_t rows) { return (rows + kFlagsInWord - 1) / kFlagsInWord; }
+  // Returns false if some primary is no server.
+  bool count_held();
+
   std::vector<uint16_t> primaries_;
   std::vector<uint32_t> tags_;
   std::vector<uint32_t> began_;
   std::vector<uint32_t> began_high_;  // Empty until an epoch needs more than 32 bits.
-  std::vector<bool> untagged_;
-  std::vector<uint32_t> held_{0};  // By primary + 1.
+  std::vector<uint32_t> untagged_;    // A bit for each row.
+  std::vector<uint32_t> held_{0};     // By primary + 1.
 };
 
 class Rows::Iterator {
@@ -103,3 +115,10 @@ inline Rows::Iterator Rows::begin() const { return {*this, 0}; }
 inline Rows::Iterator Rows::end() const { return {*this, size()}; }
 
 }  // namespace tenure::ownership
+
+// Packed columns. See ownership/packed.h.
+template <>
+struct tenure::Codec<tenure::ownership::Rows> {
+  static void put(Bytes& out, const ownership::Rows& rows);
+  static void get(Reader& in, ownership::Rows& rows);
+};

@@ -2,6 +2,7 @@
 
 #include "ownership/candidate_store.h"
 #include "ownership/records.h"
+#include "ownership/rows.h"
 
 namespace tenure::ownership {
 
@@ -12,19 +13,19 @@ struct Loss {
   TENURE_FIELDS(known_through, lost_through)
 };
 
-// What a checkpoint holds.
+// What a checkpoint holds. Only formats 1 and 2 fill in the old fields, but for the version.
 struct Snapshot {
   static constexpr size_t kFirstFields = 5;
 
   Epoch settled;
   bool is_decision = false;
-  std::vector<Value> values;
+  std::vector<Value> old_values;
   std::vector<Early> earlies;
   std::optional<Loss> last_loss;
   Failovers failovers;  // Those that have not settled, in order, and every incarnation on record.
-  std::vector<Epoch> tenures_began;    // By index.
-  std::vector<uint32_t> untagged;      // As in a seal.
-  std::vector<CandidateSet> old_sets;  // By index. Only formats 1 and 2 have them here.
+  std::vector<Epoch> old_tenures_began;  // By index.
+  std::vector<uint32_t> old_untagged;    // As in a seal.
+  std::vector<CandidateSet> old_sets;    // By index.
   // By index: whether the doubt that the last loss left has ended. Empty until one has.
   std::vector<uint8_t> doubt_ended;
   uint64_t old_map_version = 0;  // Of the last OldMapRecord, until a roster has followed.
@@ -34,9 +35,10 @@ struct Snapshot {
   CandidateStore chosen;
   Roster roster;
   std::vector<uint32_t> ended;  // The shards whose tenures a restart has ended.
-  TENURE_FIELDS(settled, is_decision, values, earlies, last_loss, failovers, tenures_began,
-                untagged, old_sets, doubt_ended, old_map_version, refusals, old_extract,
-                withholds_all, chosen, roster, ended)
+  std::optional<Rows> rows;
+  TENURE_FIELDS(settled, is_decision, old_values, earlies, last_loss, failovers, old_tenures_began,
+                old_untagged, old_sets, doubt_ended, old_map_version, refusals, old_extract,
+                withholds_all, chosen, roster, ended, rows)
 };
 
 }  // namespace tenure::ownership

@@ -33,6 +33,8 @@ class Table {
   const GroupDraw& draw() const { return draw_; }
   // The same group's, before its first record.
   Table blank() const { return Table(first_shards_, draw_); }
+  // It has no rows until it is restored, so it costs nothing to make.
+  static Table unrestored(uint32_t first_shards, GroupDraw draw);
   Epoch settled() const { return settled_; }
   // Whether values() is that epoch's decision. It is not before the first seal, or after a loss.
   bool is_decision() const { return is_decision_; }
@@ -47,6 +49,7 @@ class Table {
   bool has_moved_in(Epoch epoch, uint32_t index) const {
     return moves_.value_in(epoch - 1, index, rows_) != value_in(epoch, index);
   }
+  uint32_t move_count() const { return moves_.count(); }
   // What all such look-ups have cost so far. Each undoes every later move of its shard.
   uint64_t moves_undone() const { return moves_.undone(); }
   // The shards that were given anew to the primary that they had in the epoch before, rising.

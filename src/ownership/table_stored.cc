@@ -6,9 +6,34 @@
 #include "ownership/table.h"
 
 namespace tenure::ownership {
+namespace {
+
+std::optional<Rows> old_rows(const Snapshot& snapshot) {
+  Rows rows;
+  rows.grow(snapshot.old_values.size());
+  for (uint32_t index = 0; index < rows.size(); ++index) {
+    if (!Rows::can_hold(snapshot.old_values[index])) return std::nullopt;
+    rows.put(index, snapshot.old_values[index]);
+    if (index < snapshot.old_tenures_began.size())
+      rows.set_began(index, snapshot.old_tenures_began[index]);
+  }
+  for (const uint32_t index : snapshot.old_untagged) {
+    if (index >= rows.size()) return std::nullopt;
+    rows.set_untagged(index, true);
+  }
+  return rows;
+}
+
+}  // namespace
+
+Table Table::unrestored(uint32_t first_shards, GroupDraw draw) {
+  Table table(0, std::move(draw));
+  table.first_shards_ = first_shards;
+  return table;
+}
 
 Bytes Table::snapshot() const {
-  Snapshot snapshot{settled_, is_decision_, {rows_.begin(), rows_.end()}, {}, last_loss_};
+  Snapshot snapshot{settled_, is_decision_, {}, {}, last_loss_};
   for (const auto& [epoch, values] : early_) {
     Early& early = snapshot.earlies.emplace_back(Early{epoch});
     for (const auto& [index, value] : values) early.values.push_back({index, value});
@@ -23,10 +48,7 @@ Bytes Table::snapshot() const {
     const uint32_t incarnation = incarnations_[id.value];
     if (incarnation != 0) snapshot.failovers.incarnations.push_back({id, incarnation});
   }
-  for (uint32_t index = 0; index < size(); ++index) {
-    snapshot.tenures_began.push_back(rows_.began(index));
-    if (rows_.is_untagged(index)) snapshot.untagged.push_back(index);
-  }
+  snapshot.rows = rows_;
   if (!planted(Bug::kForgetSets)) snapshot.chosen = chosen_;
   snapshot.doubt_ended = doubt_ended_;
   snapshot.withholds_all = withholds_all_;
@@ -43,24 +65,17 @@ bool Table::restore(ByteView bytes) {
 }
 
 bool Table::restore(Snapshot snapshot) {
-  const uint32_t shards = first_shards_;
-  *this = Table(0, draw_);
-  first_shards_ = shards;
+  *this = unrestored(first_shards_, draw_);
   restored_at_ = settled_ = snapshot.settled;
   is_decision_ = snapshot.is_decision;
-  grow(snapshot.values.size());
+  if (!snapshot.rows) snapshot.rows = old_rows(snapshot);
+  if (snapshot.rows) rows_ = std::move(*snapshot.rows);
   last_loss_ = snapshot.last_loss;
-  if (size() < shards || !fits(snapshot.earlies) || !fits(snapshot.failovers) ||
-      !are_shards(snapshot.untagged) || !are_shards(snapshot.ended) ||
-      !fits(snapshot.refusals.proposals) || !snapshot.roster.is_sound() ||
-      !std::ranges::all_of(snapshot.values, Rows::can_hold)) {
+  if (!snapshot.rows || size() < first_shards_ || !fits(snapshot.earlies) ||
+      !fits(snapshot.failovers) || !are_shards(snapshot.ended) ||
+      !fits(snapshot.refusals.proposals) || !snapshot.roster.is_sound()) {
     *this = blank();
     return false;
-  }
-  snapshot.tenures_began.resize(size());
-  for (uint32_t index = 0; index < size(); ++index) {
-    rows_.put(index, snapshot.values[index]);
-    rows_.set_began(index, snapshot.tenures_began[index]);
   }
   chosen_ = std::move(snapshot.chosen);
   for (uint32_t index = 0; index < snapshot.old_sets.size(); ++index) {
@@ -69,7 +84,6 @@ bool Table::restore(Snapshot snapshot) {
   }
   doubt_ended_ = std::move(snapshot.doubt_ended);
   withholds_all_ = snapshot.withholds_all;
-  for (const uint32_t index : snapshot.untagged) rows_.set_untagged(index, true);
   decide_early(snapshot.earlies);
   fail_over(snapshot.failovers);
   for (const uint32_t index : snapshot.ended) ended_[index] = tenure_began(index);

@@ -63,24 +63,5 @@ TEST(Codec, RejectsACountWithoutItsElements) {
   EXPECT_FALSE(decode<std::vector<uint64_t>>(encode(uint64_t{1} << 60)));
 }
 
-TEST(Codec, GetsSomeItemsOfAListAndPassesTheRest) {
-  // Runs of short numbers, and long ones that straddle the words by which they are skipped.
-  std::vector<uint64_t> list;
-  for (uint64_t i = 0; i < 100; ++i) list.push_back(i < 40 ? i : uint64_t{1} << (i * 5 % 64));
-  const Bytes bytes = encode(list) + "rest";
-  for (uint32_t index = 0; index + 1 < list.size(); ++index) {
-    Reader in(bytes);
-    std::vector<uint64_t> items(3, 7);
-    get_some(in, std::vector{index, 99U, 100U}, std::span(items));
-    EXPECT_EQ(items, (std::vector<uint64_t>{list[index], list[99], 7}));
-    EXPECT_EQ(in.rest(), "rest");
-  }
-  for (size_t size = 0; size < encode(list).size(); ++size) {
-    Reader in(ByteView(bytes).substr(0, size));
-    get_some(in, {}, std::span<uint64_t>());
-    EXPECT_FALSE(in.ok()) << size;
-  }
-}
-
 }  // namespace
 }  // namespace tenure

@@ -4,7 +4,6 @@
 #include "base/overloaded.h"
 #include "consensus/checkpoint.h"
 #include "fuzz/target.h"
-#include "ownership/excerpt.h"
 #include "ownership/ledger.h"
 
 namespace tenure::fuzz {
@@ -33,25 +32,11 @@ void read_past(Ledger& ledger, Epoch epoch) {
   }
 }
 
-void compare_excerpt(ByteView log, Epoch epoch) {
-  const std::vector<uint32_t> indexes{3, 0, kShards, 3};
-  Excerpt excerpt(Table(kShards), epoch, indexes);
-  excerpt.read(log);
-  const auto values = excerpt.values();
-  Ledger ledger(kShards, {});
-  ledger.recall(log);
-  const Table* table = ledger.find(epoch);
-  if (table == nullptr) return;
-  TENURE_CHECK(values.has_value());
-  for (size_t i = 0; i < indexes.size(); ++i) {
-    TENURE_CHECK((*values)[i] == table->value_in(epoch, indexes[i]));
-  }
-}
-
 }  // namespace
 
 void run(ByteView input) {
   Ledger ledger(kShards, [] { return Epoch(); });
+  ledger.restore({});
   const Table& table = ledger.table();
   Bytes log;
   const auto restore = [&](const Restore& snapshot) {
@@ -83,7 +68,6 @@ void run(ByteView input) {
   ledger.recall(log);
   for (const Epoch epoch : {Epoch(1), Epoch(4), table.settled(), Epoch(UINT64_MAX)}) {
     read_past(ledger, epoch);
-    compare_excerpt(log, epoch);
   }
 }
 

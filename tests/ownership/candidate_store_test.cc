@@ -5,6 +5,7 @@
 #include <map>
 
 #include "base/random.h"
+#include "ownership/packed.h"
 #include "ownership/table.h"
 
 namespace tenure::ownership {
@@ -68,11 +69,18 @@ TEST(CandidateStore, AgreesWithAPlainMapThroughChangesAndCheckpoints) {
 }
 
 TEST(CandidateStore, RefusesBytesThatAreNoStore) {
-  EXPECT_TRUE(decode<CandidateStore>(Bytes("\x01\x04\x02\x07", 4)));
-  EXPECT_FALSE(decode<CandidateStore>(Bytes("\x01\x04\x02", 3))) << "a server is missing";
-  EXPECT_FALSE(decode<CandidateStore>(Bytes("\x01\x03\x02\x07", 4))) << "drawn, with a server";
-  EXPECT_FALSE(decode<CandidateStore>(Bytes("\x01\x05\x00\x07", 4))) << "a set of version 0";
-  EXPECT_FALSE(decode<CandidateStore>(Bytes("\x01\x34\x02", 3) + Bytes(17, '\1'))) << "too long";
+  const auto decodes = [](uint32_t source, uint32_t length, uint32_t number, size_t servers) {
+    Bytes bytes = "\x01";
+    for (const uint32_t field : {source, length, number, 0U}) put_column(bytes, std::vector{field});
+    put_column(bytes, std::vector(servers, 7U));
+    return decode<CandidateStore>(bytes).has_value();
+  };
+  EXPECT_TRUE(decodes(1, 1, 1, 1));
+  EXPECT_FALSE(decodes(1, 1, 1, 0)) << "a server is missing";
+  EXPECT_FALSE(decodes(0, 1, 0, 1)) << "drawn, with a server";
+  EXPECT_FALSE(decodes(2, 1, 0, 1)) << "a set of version 0";
+  EXPECT_FALSE(decodes(1, 17, 1, 17)) << "too long";
+  EXPECT_FALSE(decodes(3, 1, 1, 1)) << "no such source";
   EXPECT_FALSE(decode<CandidateStore>(Bytes("\xff\xff\xff\x7f", 4))) << "more than the bytes";
 }
 

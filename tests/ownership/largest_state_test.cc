@@ -19,8 +19,8 @@ ServerList list_of_length(size_t length) {
 Snapshot widest_snapshot(uint32_t shards) {
   const Epoch epoch(uint64_t{1} << 28);
   Snapshot snapshot{.settled = epoch, .is_decision = true, .last_loss = Loss{Epoch(1), Epoch(2)}};
-  snapshot.values.assign(shards, {.primary = 200, .tag = 1U << 31});
-  snapshot.tenures_began.assign(shards, epoch);
+  snapshot.old_values.assign(shards, {.primary = 200, .tag = 1U << 31});
+  snapshot.old_tenures_began.assign(shards, epoch);
   snapshot.doubt_ended.assign(shards, 1);
   return snapshot;
 }

@@ -4,7 +4,6 @@
 
 #include "base/random.h"
 #include "consensus/checkpoint.h"
-#include "ownership/excerpt.h"
 
 namespace tenure::ownership {
 namespace {
@@ -78,6 +77,7 @@ TEST(Ledger, GivesNothingForEpochsThatWereWrittenOff) {
 
 TEST(Ledger, KeepsTheEpochsBeforeACheckpointAtHand) {
   Ledger ledger(1, {});
+  ASSERT_TRUE(ledger.restore({}));
   ASSERT_TRUE(ledger.apply(encode(Change(Seal{Epoch(1), {{0, {1, 7}}}}))));
   ASSERT_TRUE(ledger.restore(ledger.snapshot()));
   ASSERT_TRUE(ledger.find(Epoch(1)));
@@ -108,15 +108,7 @@ std::vector<Change> some_changes(Random& random, Table& table) {
   return changes;
 }
 
-// An entry at a time.
-std::optional<std::vector<Value>> excerpt(ByteView log, Epoch epoch,
-                                          const std::vector<uint32_t>& indexes) {
-  Excerpt excerpt(Table(40), epoch, indexes);
-  while (!excerpt.read(log, 1)) continue;
-  return excerpt.values();
-}
-
-TEST(Excerpt, GivesWhatTheWholeTableGivesAndNothingElse) {
+TEST(Ledger, RecallsWhatTheTableGaveAndNothingElse) {
   for (uint64_t seed = 0; seed < 200; ++seed) {
     Random random(seed);
     Table table(40);
@@ -127,27 +119,29 @@ TEST(Excerpt, GivesWhatTheWholeTableGivesAndNothingElse) {
 
     std::vector<uint32_t> indexes(random.below(8));
     for (uint32_t& index : indexes) index = random.below(table.values().size() + 2);
+    Ledger ledger(40, {});
+    while (!ledger.recall(log, {}, 1)) continue;
     for (Epoch epoch; epoch <= table.settled() + 1; ++epoch) {
-      const auto values = excerpt(log, epoch, indexes);
-      ASSERT_EQ(values.has_value(), epoch > start.settled() && epoch <= table.settled());
-      for (size_t i = 0; values && i < indexes.size(); ++i) {
-        ASSERT_EQ(values->at(i), table.value_in(epoch, indexes[i])) << "seed " << seed;
+      const Table* past = ledger.find(epoch);
+      ASSERT_EQ(past != nullptr, epoch > start.settled() && epoch <= table.settled());
+      for (size_t i = 0; past && i < indexes.size(); ++i) {
+        ASSERT_EQ(past->value_in(epoch, indexes[i]), table.value_in(epoch, indexes[i]))
+            << "seed " << seed;
       }
     }
   }
-  EXPECT_FALSE(excerpt({}, Epoch(1), {}));
 }
 
-TEST(Excerpt, TakesALongSegmentASliceAtATime) {
+TEST(Ledger, TakesALongSegmentASliceAtATime) {
   const Table start(40);
   std::vector<Change> seals;
   for (Epoch epoch(1); epoch <= Epoch(1000); ++epoch) seals.emplace_back(Seal{epoch});
   const Bytes log = log_of(start, seals);
-  Excerpt excerpt(start, Epoch(1000), {7});
+  Ledger ledger(40, {});
   int slices = 1;
-  while (!excerpt.read(log, log.size() / 10)) ++slices;
+  while (!ledger.recall(log, {}, log.size() / 10)) ++slices;
   EXPECT_GE(slices, 10);
-  EXPECT_TRUE(excerpt.values());
+  EXPECT_TRUE(ledger.find(Epoch(1000)));
 }
 
 TEST(Table, ACheckpointKeepsValuesDecidedAhead) {

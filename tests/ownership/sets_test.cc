@@ -187,7 +187,8 @@ TEST_F(Sets, ACheckpointOfTheFirstFormatKeepsEverySetInDoubt) {
   table.write_off(Epoch(5), /*withholds_all=*/false);
   seal();
   set(list_of({0, 1}));
-  const Snapshot snapshot = decode<Snapshot>(table.snapshot()).value();
+  Snapshot snapshot = decode<Snapshot>(table.snapshot()).value();
+  snapshot.old_values.assign(table.values().begin(), table.values().end());
   Bytes first_nine_fields;
   std::apply(
       [&, number = 0](const auto&... field) mutable {

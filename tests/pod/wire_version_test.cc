@@ -59,7 +59,7 @@ TEST(WireVersion, RisesWhenAMessageChangesItsForm) {
               ownership::Change, ownership::Snapshot, memory::Request, memory::Reply,
               memory::HostInfo, fabric::Introduction, fabric::Dismissal>("protocol");
   EXPECT_EQ(std::pair(int{fabric::kWireVersion}, checksum(form, 0)),
-            std::pair(6, 15015144310832829234UL))
+            std::pair(6, 16449726679788713705UL))
       << "Raise kWireVersion, unless no release has had this one yet. Then note both numbers here.";
 }
 

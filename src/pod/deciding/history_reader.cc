@@ -12,9 +12,6 @@ using consensus::Archive;
 
 constexpr size_t kMostWaiting = 1024;
 constexpr size_t kLargeGroup = 1 << 14;
-// A segment's table costs about as much as this many excerpts.
-constexpr size_t kExcerptsPerTable = 4;
-constexpr size_t kMostShardsInExcerpt = 256;
 
 }  // namespace
 
@@ -85,8 +82,6 @@ bool HistoryReader::recall() {
   reading_since_ = is_pending ? std::min(reading_since_, context_.now()) : kNever;
   if (is_pending) return false;
 
-  effort_ += segment.entries.size() / ownership::kBytesPerValue;
-  if (!ledger_.is_recalling() && answer_by_excerpt(segment.entries)) return true;
   if (!ledger_.recall(segment.entries, segment.beyond, consensus::kBytesInSlice)) return true;
   const bool found = ledger_.find(epoch) != nullptr;
   std::erase_if(waiting_, [&, end = end_of_slice(effort_)](const Incoming& incoming) {
@@ -103,32 +98,6 @@ bool HistoryReader::recall() {
                                    .early = before ? early_values(*before, request) : Values()});
     return true;
   });
-  return true;
-}
-
-// A lone read of a few shards is not worth a table, until its segment is asked for again and again.
-bool HistoryReader::answer_by_excerpt(ByteView entries) {
-  const Incoming& incoming = waiting_.front();
-  const auto* read = std::get_if<ReadRequest>(&incoming.query.request);
-  const uint64_t segment = consensus::checksum_in(entries);
-  if (std::exchange(excerpted_segment_, segment) != segment) {
-    excerpts_in_a_row_ = 0;
-    excerpt_.reset();
-  }
-  if (!read || read->indexes.size() > kMostShardsInExcerpt ||
-      excerpts_in_a_row_ + waiting_.size() > kExcerptsPerTable) {
-    return false;
-  }
-  if (!excerpt_ || !excerpt_->is_of(read->epoch, read->indexes)) {
-    excerpt_.emplace(ledger_.table().blank(), read->epoch, read->indexes);
-  }
-  if (!excerpt_->read(entries, consensus::kBytesInSlice * kExcerptsPerTable)) return true;
-  auto values = excerpt_->values();
-  excerpt_.reset();
-  if (!values) return false;
-  ++excerpts_in_a_row_;
-  respond_(incoming, Values{read->epoch, *std::move(values)});
-  waiting_.pop_front();
   return true;
 }
 

@@ -3,7 +3,6 @@
 #include <deque>
 
 #include "consensus/leader.h"
-#include "ownership/excerpt.h"
 #include "ownership/ledger.h"
 #include "pod/core/admission.h"
 #include "pod/core/context.h"
@@ -31,7 +30,6 @@ class HistoryReader {
   bool answer_at_hand(const Incoming& incoming);
   bool recall();
   // Returns whether it has answered, or has more to read in the next step.
-  bool answer_by_excerpt(ByteView entries);
 
   const Context& context_;
   const Admission& admission_;
@@ -43,9 +41,6 @@ class HistoryReader {
   const Respond respond_;
   std::deque<Incoming> waiting_;
   Instant reading_since_ = kNever;
-  uint64_t excerpted_segment_ = 0;             // Known by its first checksum.
-  std::optional<ownership::Excerpt> excerpt_;  // Of that, while it is unfinished.
-  size_t excerpts_in_a_row_ = 0;
 };
 
 }  // namespace tenure::pod

@@ -37,6 +37,7 @@ bool Referee::may_decide_at_once(const ProposeRequest& request, uint32_t entry) 
 
 std::vector<std::span<const Assignment>> Referee::admitted(const ProposeRequest& request) const {
   const std::span proposals(request.proposals);
+  if (!table_.last_loss()) return {proposals};
   std::vector<std::span<const Assignment>> runs;
   for (uint32_t first = 0, end = 0; first < proposals.size(); first = ++end) {
     while (end < proposals.size() && !overlooks_loss(request, end)) ++end;

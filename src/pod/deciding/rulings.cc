@@ -104,7 +104,7 @@ ownership::LastCopies Rulings::last_copies(std::span<const ServerId> going,
 
 std::optional<Listing> Rulings::highest_listed() const {
   std::optional<Listing> highest;
-  for (uint32_t index = 0; index < table_.values().size(); ++index) {
+  for (uint32_t index = 0; index < std::min(table_.size(), table_.chosen().size()); ++index) {
     for (const ServerId id : table_.chosen().servers_of(index)) {
       if (!highest || id > highest->server) highest = {id, layout_.shard_at(group_, index)};
     }
