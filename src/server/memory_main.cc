@@ -13,6 +13,7 @@
 #include "server/daemon/daemon.h"
 #include "server/daemon/dismissal.h"
 #include "server/daemon/first_start.h"
+#include "server/daemon/heap.h"
 #include "server/daemon/log.h"
 
 namespace tenure::server {
@@ -120,6 +121,7 @@ Result<> serve(const Config& config) {
                     (*store)->identity(), **store, driver.on_reply());
   log_start(config, **store);
   alarm.watch(store->get());
+  trim_heap();
   announce_ready();
   driver.run(host);
   alarm.watch(nullptr);

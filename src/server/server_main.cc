@@ -13,6 +13,7 @@
 #include "server/config/version.h"
 #include "server/daemon/daemon.h"
 #include "server/daemon/dismissal.h"
+#include "server/daemon/heap.h"
 #include "server/daemon/kept_file.h"
 #include "server/daemon/log.h"
 #include "server/daemon/run_file.h"
@@ -230,6 +231,7 @@ Result<> serve(const Config& config) {
   const StopOnSignals stopper([&] { (*driver)->stop(); });
   spdlog::info("event=started version={} pod={} grpc={}", program_version(), to_text(config.pod.id),
                config.listen_address().of(Port::kGrpc));
+  trim_heap();
   announce_ready();
   (*driver)->run();
   const std::optional<fabric::Dismissal>& dismissal = (*driver)->dismissal();

@@ -18,6 +18,28 @@ TEST_F(Routing, CallsGoRoundALeaderThatTakesNoConnection) {
   }
 }
 
+// At a short timeout, a busy loop would otherwise make every asker dial the leader's whole cell.
+TEST(ShortTimeout, SendsNoCallRoundAConnectionThatIsOnlyBrieflyStuck) {
+  Plan plan = calm_plan(1, 16, 5, 16);
+  plan.tuning = pod::tuning_for(16, plan.shape.epoch, 3ms, 15ms);
+  plan.load = {};
+  Simulation simulation(plan);
+  Pod& pod = simulation.pod;
+  simulation.harness.scheduler.run_for(1s);
+  std::vector<bool> leader(16);
+  leader[0] = true;
+  pod.wire.cut({.picked = leader, .memory = false, .spares_signals = true});
+  size_t detours = 0;
+  pod.hooks.sending = [&](Traffic, ServerId from, ServerId, ByteView sent) {
+    if (from == ServerId(15)) detours += items_in<pod::Forwarded>(sent).size();
+  };
+  simulation.clients.read(pod.processes.back(), Epoch(0), {0}, [](const auto&) {});
+  simulation.harness.scheduler.run_for(150ms);
+  EXPECT_EQ(detours, 0);
+  simulation.harness.scheduler.run_for(50ms);
+  EXPECT_GT(detours, 0);
+}
+
 class CellWithoutConnections : public CellsOfEight {
  protected:
   using CellsOfEight::CellsOfEight;

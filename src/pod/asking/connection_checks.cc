@@ -3,7 +3,8 @@
 namespace tenure::pod {
 namespace {
 
-// They are a timeout apart, so a process that is only busy has had time to answer something.
+// They are a timeout or more apart, so a process that is only busy has had time to answer
+// something.
 constexpr int kChecksUntilFailure = 3;
 
 }  // namespace
@@ -11,9 +12,8 @@ constexpr int kChecksUntilFailure = 3;
 void ConnectionChecks::check(ServerId process) {
   if (process == context_.self) return;
   const Instant now = context_.now();
-  const Duration timeout = context_.pace.timeout;
   Doubt& doubt = doubts_.try_emplace(process, Doubt{.checked_at = now}).first->second;
-  if (now - doubt.checked_at < timeout) return;
+  if (now - doubt.checked_at < context_.pace.between_checks()) return;
   if (now - doubt.checked_at > context_.pace.detour()) doubt.checks = 0;
   doubt = {now, std::min(doubt.checks + 1, kChecksUntilFailure)};
   // No open query has this id.

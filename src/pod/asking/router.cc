@@ -135,11 +135,11 @@ void Router::answer(QueryId id, Reply reply) {
   if (node && !node.mapped().on_reply(reply)) open_.insert(std::move(node));
 }
 
-// A failed connection is checked again within a timeout, so a way that has healed shows by then.
+// A failed connection is checked once more first, since it may have healed.
 // Watches and orphans have no caller who could go elsewhere with the answer.
 bool Router::is_undeliverable(const Open& open) const {
   return open.needs_leader && !open.is_watch && !open.is_orphan &&
-         open.hopeless_since < context_.now() - context_.pace.timeout;
+         open.hopeless_since < context_.now() - context_.pace.between_checks();
 }
 
 // A verdict alone opens no new way to a leader. In a mass fault they come by the dozen, just when

@@ -137,7 +137,7 @@ void RequestQueue::decide_early(Epoch next_seal) {
       for (uint32_t entry = 0; entry < propose.proposals.size(); ++entry) {
         if (referee_.may_decide_at_once(propose, entry)) values.push_back(propose.proposals[entry]);
       }
-      effort_ += propose.proposals.size();
+      effort_ += weight_of(incoming.query.request);
       in_record_.push_back(std::move(incoming));
     }
   }
@@ -254,7 +254,7 @@ bool RequestQueue::refuse() {
        !refusing_.empty() && effort_ < end;) {
     Incoming incoming = refusing_.pop();
     const auto& propose = std::get<ProposeRequest>(incoming.query.request);
-    effort_ += propose.proposals.size();
+    effort_ += weight_of(incoming.query.request);
     auto refusals = propose.epoch > table_.settled() ? referee_.refusals_in(propose) : std::nullopt;
     if (refusals && !refusals->empty() &&
         referee_.has_room_for_refusals(count + refusals->size())) {
