@@ -12,5 +12,7 @@
 
 **Cost.** A log that is ahead of time has that much less time to answer such a call.
 
-**Still open.** `stall-across-a-deadline-loses-the-answers`. A process that does not run cannot answer, and no margin is longer than every stall. For a call whose answers may still come,
+**Left open at first.** `stall-across-a-deadline-loses-the-answers`. A process that does not run cannot answer, and no margin is longer than every stall. For a call whose answers may still come,
 a wider margin would only turn those into `UNAVAILABLE`, on every slow call and not only in a stall.
+
+**Mended** by [one clock for a caller's waits](../delivery.md#a-callers-waits). The test is `StallAcrossADeadline.*`.

@@ -13,6 +13,8 @@ It is the last resort: [to go through whoever holds a place](second-visitor-is-c
 
 **Cost.** No new message: the datagram is a referral of a request for the cell's status, once a timeout. Each cell on the way takes some timeouts to find it, so the first calls are `UNAVAILABLE`.
 
-**Still open.** `ring-broken-twice-leaves-no-way`. With up to two such cuts, 12 pods of 32 leave calls unanswered, where 18 did. In some a cell has no link left at all. The others need a way across the ring,
+**Left open at first.** `ring-broken-twice-leaves-no-way`. With up to two such cuts, 12 pods of 32 leave calls unanswered, where 18 did. In some a cell has no link left at all. The others need a way across the ring,
 and so a second spare place on a board, or turns at the one. Neither was tried.
 Those pods had no restarts. With one, [a single cut can be enough](restart-in-a-broken-ring-leaves-a-cell-unreached.md).
+
+**Since.** Chains and stand-ins [are gone](../delivery.md). Such a call is soon `UNAVAILABLE`, and the libraries ask a nearer server.

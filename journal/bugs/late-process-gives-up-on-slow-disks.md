@@ -8,6 +8,6 @@
 
 **Tried.** A minute for a call that has been put off, and then only for one whose open query has. Both mend this, and bring the older bug back: a leader also says `Delayed` for a far tick, even just after it has lost its majority.
 
-**Still open.** `Delayed` would have to give its reason, or such a call be repeated by the clock that is never slow.
+**Left open at first.** `Delayed` would have to give its reason, or such a call be repeated by the clock that is never slow.
 
-**Test.** `tests/defects/late-process-gives-up-on-slow-disks`.
+**Mended** by [one clock for a caller's waits](../delivery.md#a-callers-waits). The test is `LateProcess.*`.

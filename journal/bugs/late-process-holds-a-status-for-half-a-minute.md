@@ -6,6 +6,6 @@
 
 **Cause.** Only calls that bring their caller's deadline to the splitter are bounded by a clock that never runs slow. `Status`, `Rebalance`, `Vouch`, `Recover` and reads of a log are not.
 
-**Still open.** For these the splitter cannot tell whether the caller has chosen to wait. And the pod judges changes by the same status, in which a cell that has not answered is down. To cut it short at a starved process could let a running server pass for a stopped one.
+**Left open at first.** For these the splitter cannot tell whether the caller has chosen to wait. And the pod judges changes by the same status, in which a cell that has not answered is down. To cut it short at a starved process could let a running server pass for a stopped one.
 
-**Test.** `tests/defects/late-process-holds-a-status-for-half-a-minute`.
+**Mended** by [one clock for a caller's waits](../delivery.md#a-callers-waits). The test is `LateProcess.*`.

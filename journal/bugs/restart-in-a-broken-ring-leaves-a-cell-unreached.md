@@ -15,5 +15,7 @@ Without the fix for a broken ring, 46 did, and those five were among them.
 
 **Cost.** In that state a letter is written on up to all of the cell's memories, and not on two.
 
-**Still open.** `restart-in-a-broken-ring-leaves-a-cell-unreached`. In the one of those five that was traced, the next leader loses its place to a stand-in, which does not learn of it and stays.
+**Left open at first.** `restart-in-a-broken-ring-leaves-a-cell-unreached`. In the one of those five that was traced, the next leader loses its place to a stand-in, which does not learn of it and stays.
 It could give way whenever a member of that cell restarts. That was not tried: each time it does, the calls that need it wait for eight timeouts.
+
+**Since.** Chains and stand-ins [are gone](../delivery.md). Such a call is soon `UNAVAILABLE`, and the libraries ask a nearer server.
