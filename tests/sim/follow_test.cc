@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "lab/sim/simulation.h"
 
 namespace tenure::sim {
@@ -163,6 +165,45 @@ TEST_P(Following, ACursorThatIsNotOfTheLogIsAnsweredWithRows) {
     EXPECT_TRUE(answers.front());
     EXPECT_EQ(std::count(answers.begin(), answers.end(), true), 1);
   }
+}
+
+// As its own fan-out cache, it must not wait for a ration that its watches have used up.
+TEST_P(Following, TheLastProcessBeginsManyKindsOfWatchAtOnce) {
+  start(64);
+  for (uint32_t id = 1; id < kServers; ++id) process(id).crash();
+  run_epochs(3);
+  std::set<int32_t> told;
+  process(0).call([&](pod::Node& node) {
+    for (int32_t primary = 0; primary < 8; ++primary) {
+      const auto take = [&told, primary](const pod::SharedEpochs&) {
+        told.insert(primary);
+        return true;
+      };
+      ASSERT_TRUE(node.watch({.primary = primary}, {take}));
+    }
+  });
+  run_epochs(3);
+  EXPECT_EQ(told.size(), 8);
+}
+
+TEST_P(Following, AWatcherThatIsFullIsFetchedOnlyPartOfALargeTable) {
+  constexpr uint32_t kShards = 1'200'000;
+  start(kShards);
+  size_t told = 0;
+  bool has_room = false;
+  pod::CallId watch;
+  const auto take = [&](const pod::SharedEpochs& epochs) {
+    for (const pod::SharedSettled& one : epochs) told += one->shards.size();
+    return has_room;
+  };
+  process(3).call([&](pod::Node& node) { watch = node.watch({}, {take}).value(); });
+  run_epochs(1);
+  EXPECT_GT(told, 0);
+  EXPECT_LT(told, kShards / 2);
+  has_room = true;
+  process(3).call([&](pod::Node& node) { node.resume(watch); });
+  run_epochs(1);
+  EXPECT_EQ(told, kShards);
 }
 
 }  // namespace

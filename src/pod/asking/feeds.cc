@@ -12,7 +12,7 @@ constexpr size_t kRationedPerGroup = 4;
 constexpr size_t kMostBytesKept = 48 << 20;
 constexpr size_t kBytesOfKept = 1 << 10;
 // A page of values takes about so many times its size, once it has been expanded.
-constexpr size_t kGrowthOfValues = 6;
+constexpr size_t kGrowthOfValues = 4;
 // In entries, like all effort.
 constexpr size_t kEffortOfPlace = 32;
 constexpr size_t kEffortOfPage = 8;

@@ -5,7 +5,6 @@
 namespace tenure::pod {
 namespace {
 
-constexpr size_t kLeastBytesOfEntry = 2;
 // A listing costs about as much as this many entries.
 constexpr size_t kEffortOfListing = 16;
 
@@ -14,20 +13,20 @@ template <typename Listing>
 std::vector<uint32_t> read_entries(Reader& source, const Layout& layout, Listing& listing) {
   std::vector<uint32_t> renewed;
   Reader in = source;
-  const size_t most = in.rest().size() / kLeastBytesOfEntry;
+  const size_t most = in.rest().size() / kBytesOfPageEntry;
   listing.shards.reserve(most);
   listing.primaries.reserve(most);
   listing.tags.reserve(most);
-  const uint32_t groups = layout.groups();
-  uint32_t shard = listing.group.value;
-  for (uint64_t head = in.varint(); head-- != 0; head = in.varint()) {
-    const auto zigzag = static_cast<uint32_t>(head / 4);
-    shard += (zigzag >> 1 ^ (0 - (zigzag & 1))) * groups;
+  while (!in.rest().empty() && in.rest().front() != 0) {
+    const auto low = in.fixed<uint8_t>();
+    const uint64_t entry = uint64_t{in.fixed<uint32_t>()} << 8 | low;
+    const uint32_t shard = layout.shard_at(listing.group, entry >> 16);
     listing.shards.push_back(shard);
-    listing.primaries.push_back(static_cast<int32_t>(in.varint() - 1));
-    listing.tags.push_back((head & 2) != 0 ? in.fixed<uint32_t>() : 0);
-    if ((head & 1) != 0) renewed.push_back(shard);
+    listing.primaries.push_back((static_cast<uint16_t>(entry) >> 3) - 1);
+    listing.tags.push_back((entry & 4) != 0 ? in.fixed<uint32_t>() : 0);
+    if ((entry & 2) != 0) renewed.push_back(shard);
   }
+  in.take(1);
   source = in;
   if (!in.rest().empty()) {
     listing.shards.shrink_to_fit();
@@ -49,6 +48,22 @@ void PageWriter::begin_listing(Epoch epoch, std::optional<uint32_t> failover) {
   ++listing_;
   epoch_ = epoch;
   kind_ = failover ? uint64_t{*failover} + 1 : 0;
+}
+
+PageWriter::Share& PageWriter::prepare(size_t slot) {
+  if (slot >= shares_.size()) shares_.resize(slot + 1);
+  Share& share = shares_[slot];
+  // The end of the last listing, the head of this one, and an entry.
+  const size_t needed = share.used + 1 + 2 * kMaxVarintBytes + kRoomForEntry;
+  if (needed > share.bytes.size()) share.bytes.resize(2 * needed);
+  if (std::exchange(share.listing, listing_) == listing_) return share;
+  char* out = share.bytes.data() + share.used;
+  if (share.used != 0) put_varint(out, 0);
+  put_varint(out, epoch_.value);
+  put_varint(out, kind_);
+  share.used = out - share.bytes.data();
+  share.last_index = UINT32_MAX;
+  return share;
 }
 
 Bytes PageWriter::finish() {

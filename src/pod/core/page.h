@@ -4,8 +4,8 @@
 //   page of values   listings
 //   page of shares   for each primary that has any, rising: the primary, and its listings as bytes
 //   listing          its epoch; 0, or 1 + the number of the failover; entries; 0
-//   entry            1 + (the step from the last index, zigzag) * 4 + has a tag * 2 + is renewed;
-//                    1 + its primary; its tag in 4 bytes, if it has one
+//   entry            5 bytes. From the lowest bit: 1; is renewed; has a tag; 1 + its primary in 13
+//                    bits; its index in 24. Then its tag in 4 bytes, if it has one
 #pragma once
 
 #include <map>
@@ -17,6 +17,9 @@ namespace tenure::pod {
 
 // If an answer leads further than this, nothing changes in the rest of its epochs.
 inline constexpr uint64_t kMostEpochsInPage = 64;
+
+inline constexpr size_t kBytesOfPageEntry = 5;
+static_assert(kMaxServers < 1 << 13 && ownership::kMaxShardsPerGroup <= 1 << 24);
 
 class PageWriter {
  public:
@@ -36,8 +39,11 @@ class PageWriter {
     uint32_t last_index = 0;
   };
 
-  // The end of one listing, the head of the next, an entry, and the end of that listing.
-  static constexpr size_t kRoomForEntry = 4 * kMaxVarintBytes + sizeof(uint32_t) + 2;
+  // An entry is stored as one word and its tag, whether or not it has one.
+  static constexpr size_t kRoomForEntry = sizeof(uint64_t) + sizeof(uint32_t);
+
+  // Makes the share, its room and the head of its listing, as far as it lacks them.
+  Share& prepare(size_t slot);
 
   const bool has_shares_;
   std::vector<Share> shares_;  // By primary + 1.
@@ -46,33 +52,21 @@ class PageWriter {
   uint64_t kind_ = 0;
 };
 
+// Entries have a fixed size, since a processor cannot predict the lengths of varints.
 inline void PageWriter::add(int32_t server, uint32_t index, ownership::Value value,
                             bool is_renewed) {
   const size_t slot = has_shares_ ? server + 1 : 0;
-  if (slot >= shares_.size()) shares_.resize(slot + 1);
-  Share& share = shares_[slot];
-  const bool is_first = std::exchange(share.listing, listing_) != listing_;
-  const uint32_t last_index = std::exchange(share.last_index, index);
-  if (!is_first && last_index == index) return;
-  if (share.used + kRoomForEntry > share.bytes.size()) {
-    share.bytes.resize(2 * (share.used + kRoomForEntry));
-  }
-  char* const start = share.bytes.data();
-  char* out = start + share.used;
-  if (is_first) {
-    if (out != start) put_varint(out, 0);
-    put_varint(out, epoch_.value);
-    put_varint(out, kind_);
-  }
-  const int64_t step = int64_t{index} - (is_first ? 0 : last_index);
-  const uint64_t zigzag = step < 0 ? -2 * step - 1 : 2 * step;
-  put_varint(out, 1 + zigzag * 4 + (value.tag != 0 ? 2 : 0) + (is_renewed ? 1 : 0));
-  put_varint(out, value.primary + 1);
-  if (value.tag != 0) {
-    std::memcpy(out, &value.tag, sizeof value.tag);
-    out += sizeof value.tag;
-  }
-  share.used = out - start;
+  const bool is_ready = slot < shares_.size() && shares_[slot].listing == listing_ &&
+                        shares_[slot].used + kRoomForEntry <= shares_[slot].bytes.size();
+  Share& share = is_ready ? shares_[slot] : prepare(slot);
+  if (std::exchange(share.last_index, index) == index) return;
+  const uint64_t has_tag = value.tag != 0 ? 1 : 0;
+  const uint64_t entry = uint64_t{index} << 16 | static_cast<uint64_t>(value.primary + 1) << 3 |
+                         has_tag << 2 | (is_renewed ? 3 : 1);
+  char* const out = share.bytes.data() + share.used;
+  share.used += kBytesOfPageEntry + has_tag * sizeof value.tag;
+  std::memcpy(out, &entry, sizeof entry);
+  std::memcpy(out + kBytesOfPageEntry, &value.tag, sizeof value.tag);
 }
 
 // A page as it has arrived, for all in this process who read it. Any bytes may have been given.

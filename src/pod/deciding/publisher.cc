@@ -1,7 +1,6 @@
 #include "pod/deciding/publisher.h"
 
 #include "base/planted.h"
-#include "ownership/ledger.h"
 #include "pod/deciding/listings.h"
 
 namespace tenure::pod {
@@ -11,8 +10,9 @@ constexpr size_t kMostPagesWritten = 8;
 constexpr size_t kMostEarlierSegments = 4;
 // A follower that lacks more than this is better served by the rows.
 constexpr uint64_t kMostBytesOfRecords = 16 << 20;
-// So many are copied in the time that it takes to list one entry.
+// So many are handled in the time that it takes to list one entry.
 constexpr size_t kBytesCopiedPerEffort = 16;
+constexpr size_t kRowsPackedPerEffort = 3;
 
 }  // namespace
 
@@ -80,7 +80,7 @@ Publisher::Written Publisher::write(const ownership::Table& table, Channel::Kind
   } else if (topic.stage == Topic::Stage::kWhole) {
     next = Topic::after({table_.settled() + 1, leader_.log().tail_end().value, branch()});
     page = encode(ownership::Records{group_, {}, next.cursor(), table_.snapshot()});
-    effort_ += page.size() / ownership::kBytesPerValue;
+    effort_ += table_.size() / kRowsPackedPerEffort;
   } else if (const auto records = records_after(topic.cursor())) {
     next = Topic::after(records->to);
     page = encode(*records);
