@@ -81,18 +81,18 @@ client's table or a server's slice, draws its columns beforehand, in calm epochs
 
 ## Messages about what is decided
 
+These are *built*, and differ from the first plan, in which each server folded every view over its own rows. [Records for tables, and shares for servers](watch-pages.md) has the figures.
+
 | Message | Fields | Takes the place of |
 |---|---|---|
-| `Follow` | `group`; the position and branch reached, or none; `slice`: all, or one server | `WatchRequest`, `Subscription` and `FailoverCursor`, between processes |
-| `Records` | `group`; the position that they begin at; rows, in pieces, if the follower had none or is too far behind; then decided records as they lie in the log | `Settled`, `Failover`, `Handovers` and `Delivery`, between processes |
+| `WatchRequest` | The channel: records, all values, or some servers' shares of them. The topic: an epoch, and a position and branch, or the number of the next failover | Itself, and `FailoverCursor` |
+| `WatchReply` | The next topic, and a page. For records that is a `Records`: the rows if the follower had none or is too far behind, and otherwise decided records as they lie in the log | `Settled`, `Failover` and `Handovers`, between processes |
+| `Subscription`, `Delivery` | The same for many groups, with a bit for each group that has no page | Themselves |
 
-Both are in the `.proto` too, for the C++ library, which links `src/ownership` and folds them as a leader does. `Watch` and `Read` keep their answers: the caller's own server follows, and expands.
+`Records` go on to the C++ library, which links `src/ownership` and folds them as a leader does. `Watch` and `Read` keep their answers. For a `Watch` the leader sorts the moves by server, once, and the caller's own
+process expands its **share**. No process but the leader keeps a table.
 
-A position orders seals and failovers alike, and is the same at every leader, so a cursor is one number. A server's **slice** is the rows in which it is a candidate. It gets every view whole, and of other
-records the entries in its slice, with the whole row when a shard enters it. A shard that any server may hold is in no slice until it is given. For those, whoever holds the whole table sends each
-heir the rows that it gains, since 1,000 servers cannot each keep a column of 5 million primaries. A calm epoch is then one empty seal for each group, and a fan-out cache sends those as one bitmap.
-
-`Serve`, the storage daemon's stream, is its server's slice, expanded. It needs no message between processes beyond these and the two records above.
+`Serve`, the storage daemon's stream, is its server's share. It needs no message between processes beyond these and the two records above.
 
 ## Messages about who lives
 
