@@ -1,5 +1,6 @@
 """A watch that outlives its servers."""
 
+import functools
 import queue
 import threading
 import time
@@ -25,6 +26,8 @@ _MOST_STALLS = 64
 _NO_ROOM_S = 1.0  # So is another tried if this one has had no room for the watch for so long.
 # Another server could do better.
 _PASSING = TRANSPORT_ERRORS | {grpc.StatusCode.UNAUTHENTICATED, grpc.StatusCode.RESOURCE_EXHAUSTED}
+# Making a Value costs more than all else that a shard takes, and a failover has one for each server.
+_shared_value = functools.lru_cache(maxsize=1 << 12)(Value)
 
 
 class Watch:
@@ -297,4 +300,4 @@ def _settled_of(news: pb.Settled) -> Settled:
 
 
 def _values_of(news: pb.Settled | pb.Failover) -> dict[int, Value]:
-    return dict(zip(news.shards, map(Value, news.primaries, news.tags)))
+    return dict(zip(news.shards, map(_shared_value, news.primaries, news.tags)))
