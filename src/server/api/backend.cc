@@ -127,22 +127,41 @@ Backend::Handle Backend::status(Caller caller, Done<std::shared_ptr<const pod::P
                [](pod::Node& node, auto answer) { return node.shared_status(std::move(answer)); });
 }
 
-Backend::Handle Backend::watch(Caller caller, pod::WatchCall call, pod::WatchSink sink,
-                               Done<void> accepted, std::function<void()> give_way) {
+template <typename Begin>
+Backend::Handle Backend::begin_watch(Caller caller, size_t topics, size_t names,
+                                     Done<void> accepted, std::function<void()> give_way,
+                                     Begin begin) {
   // A list that names groups again and again takes room too.
   constexpr size_t kNamesPerTopic = 512;
+  const size_t room = std::max(
+      {kLeastTopics, std::min<size_t>(topics, layout()->groups()), names / kNamesPerTopic});
+  return submit(std::make_shared<Call>(Call{watches_.take(caller, room, std::move(give_way))}),
+                std::move(accepted),
+                [begin = std::move(begin)](pod::Node& node, auto accept) mutable {
+                  auto id = begin(node);
+                  if (id) accept();
+                  return id;
+                });
+}
+
+Backend::Handle Backend::watch(Caller caller, pod::WatchCall call, pod::WatchSink sink,
+                               Done<void> accepted, std::function<void()> give_way) {
   const absl::flat_hash_set<Epoch> epochs(call.resume_after.begin(), call.resume_after.end());
-  const size_t topics =
-      std::max({kLeastTopics, std::min<size_t>(epochs.size(), layout()->groups()),
-                (call.groups.size() + call.resume_after.size()) / kNamesPerTopic});
-  return submit(
-      std::make_shared<Call>(Call{watches_.take(caller, topics, std::move(give_way))}),
-      std::move(accepted),
-      [call = std::move(call), sink = std::move(sink)](pod::Node& node, auto accept) mutable {
-        auto id = node.watch(std::move(call), std::move(sink));
-        if (id) accept();
-        return id;
-      });
+  const size_t names = call.groups.size() + call.resume_after.size();
+  return begin_watch(caller, epochs.size(), names, std::move(accepted), std::move(give_way),
+                     [call = std::move(call), sink = std::move(sink)](pod::Node& node) mutable {
+                       return node.watch(std::move(call), std::move(sink));
+                     });
+}
+
+Backend::Handle Backend::watch(Caller caller, pod::FollowCall call, pod::WatchSink sink,
+                               Done<void> accepted, std::function<void()> give_way) {
+  const size_t names =
+      call.groups.size() + call.cursors.size() * sizeof(ownership::Cursor) / sizeof(Epoch);
+  return begin_watch(caller, 1, names, std::move(accepted), std::move(give_way),
+                     [call = std::move(call), sink = std::move(sink)](pod::Node& node) mutable {
+                       return node.follow(std::move(call), std::move(sink));
+                     });
 }
 
 void Backend::keep_alive(pod::KeepAliveCall call, Done<void> done) {

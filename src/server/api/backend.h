@@ -45,6 +45,8 @@ class Backend {
   // handle is held, and `give_way` is as for Places.
   Handle watch(Caller caller, pod::WatchCall call, pod::WatchSink sink, Done<void> accepted,
                std::function<void()> give_way);
+  Handle watch(Caller caller, pod::FollowCall call, pod::WatchSink sink, Done<void> accepted,
+               std::function<void()> give_way);
   // These two go ahead of all other calls and are never refused, so that clients cannot cost a
   // daemon its shards. At most kMaxKeepAlives may be unanswered.
   void keep_alive(pod::KeepAliveCall call, Done<void> done);
@@ -86,6 +88,9 @@ class Backend {
   Handle submit(Handle call, Done<T> done, Start start);
   template <typename T, typename Start>
   Handle start(Caller caller, size_t entries, Done<T> done, Start start);
+  template <typename Begin>
+  Handle begin_watch(Caller caller, size_t topics, size_t names, Done<void> accepted,
+                     std::function<void()> give_way, Begin begin);
   void give_way(const Handle& call);
 
   const CurrentLayout& layout_;

@@ -21,6 +21,10 @@ Buffers::Piece Encodings::of(const pod::SharedFailover& failover, bool may_be_sh
   return encode(failover, may_be_shared);
 }
 
+Buffers::Piece Encodings::of(const std::shared_ptr<const Bytes>& records, bool may_be_shared) {
+  return encode(records, may_be_shared);
+}
+
 template <typename News>
 Buffers::Piece Encodings::encode(const std::shared_ptr<const News>& news, bool remember) {
   if (const auto found = remembered_.find(news.get()); found != remembered_.end()) {

@@ -8,8 +8,8 @@
 
 namespace tenure::server {
 
-// The Node hands the same Settled or Failover to every watch that is to hear it, and this encodes
-// it once.
+// The Node hands the same Settled, Failover or records to every watch that is to hear it, and this
+// encodes it once.
 class Encodings {
  public:
   Encodings(RpcLoop& loop, Buffers& buffers) : loop_(loop), buffers_(buffers) {}
@@ -17,6 +17,9 @@ class Encodings {
   // As a part of a WatchResponse. It is remembered for a moment if others may want it.
   Buffers::Piece of(const pod::SharedSettled& settled, bool may_be_shared);
   Buffers::Piece of(const pod::SharedFailover& failover, bool may_be_shared);
+  Buffers::Piece of(const std::shared_ptr<const Bytes>& records, bool may_be_shared);
+  // For a part that is encoded already.
+  Buffers::Piece keep(std::string part) { return buffers_.keep(std::move(part)); }
 
  private:
   template <typename News>

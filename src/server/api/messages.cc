@@ -3,6 +3,7 @@
 #include "base/clock.h"
 #include "fabric/frame.h"
 #include "pod/map/changes.h"
+#include "pod/record_format.h"
 #include "server/config/version.h"
 #include "server/daemon/dismissal.h"
 
@@ -125,10 +126,14 @@ void fill_columns(auto& out, const auto& listing) {
   fill(out.mutable_tags(), listing.tags);
 }
 
-void append_field(std::string& response, int number, const google::protobuf::MessageLite& message) {
+void begin_field(std::string& response, int number, size_t length) {
   constexpr int kWithLength = 2;
   response.push_back(static_cast<char>(number << 3 | kWithLength));
-  put_varint(response, message.ByteSizeLong());
+  put_varint(response, length);
+}
+
+void append_field(std::string& response, int number, const google::protobuf::MessageLite& message) {
+  begin_field(response, number, message.ByteSizeLong());
   const size_t start = response.size();
   response.resize(start + message.GetCachedSize());
   message.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(&response[start]));
@@ -204,6 +209,23 @@ pod::WatchCall to_call(const v1::WatchRequest& request) {
           .early = request.early(),
           .life = request.has_life() ? std::optional(request.life()) : std::nullopt,
           .skips = request.skip_unchanged()};
+}
+
+static_assert(ownership::kRecordsFormat == pod::kNewestFormat);
+
+bool wants_records(const v1::WatchRequest& request) {
+  return request.records_format() == ownership::kRecordsFormat && !request.has_primary() &&
+         !request.has_life();
+}
+
+Result<pod::FollowCall> to_follow_call(const v1::WatchRequest& request) {
+  pod::FollowCall call{.groups = to_vector<GroupId>(request.groups())};
+  for (const std::string& bytes : request.cursors()) {
+    const auto cursor = decode<ownership::Cursor>(bytes);
+    if (!cursor) return fail("a cursor is malformed; leave `records_format` out for a plain watch");
+    call.cursors.push_back(*cursor);
+  }
+  return call;
 }
 
 v1::Answers to_message(const pod::Answers& answers) {
@@ -344,6 +366,19 @@ void append(std::string& response, const pod::Failover& failover) {
   out.set_epoch(failover.epoch.value);
   fill_columns(out, failover);
   append_field(response, v1::WatchResponse::kFailoversFieldNumber, out);
+}
+
+void append(std::string& response, const Bytes& records) {
+  begin_field(response, v1::WatchResponse::kRecordsFieldNumber, records.size());
+  response += records;
+}
+
+void append(std::string& response, const ownership::Candidates& drawn) {
+  v1::Draw out;
+  for (const RackId rack : drawn.racks()) out.add_racks(rack.value);
+  out.set_candidates(drawn.count());
+  out.set_seed(drawn.seed());
+  append_field(response, v1::WatchResponse::kDrawFieldNumber, out);
 }
 
 v1::PingResponse ping_response(const v1::PingRequest& request, const pod::Readiness& readiness,

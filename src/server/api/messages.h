@@ -10,6 +10,8 @@ pod::ProposeCall to_call(const v1::ProposeRequest& request);
 pod::ReadCall to_call(const v1::ReadRequest& request);
 pod::KeepAliveCall to_call(const v1::KeepAliveRequest& request);
 pod::WatchCall to_call(const v1::WatchRequest& request);
+bool wants_records(const v1::WatchRequest& request);
+Result<pod::FollowCall> to_follow_call(const v1::WatchRequest& request);
 
 v1::Answers to_message(const pod::Answers& answers);
 pod::GetCandidatesCall to_call(const v1::GetCandidatesRequest& request);
@@ -26,6 +28,8 @@ v1::StatusResponse to_message(const pod::PodStatus& status, const Backend& backe
 // To an encoded WatchResponse.
 void append(std::string& response, const pod::Settled& settled);
 void append(std::string& response, const pod::Failover& failover);
+void append(std::string& response, const Bytes& records);
+void append(std::string& response, const ownership::Candidates& drawn);
 
 v1::DescribeResponse describe_response(const Backend& backend);
 v1::PingResponse ping_response(const v1::PingRequest& request, const pod::Readiness& readiness,

@@ -27,6 +27,8 @@ size_t weight_of(const pod::Settled& settled) {
 
 size_t weight_of(const pod::Failover& failover) { return failover.shards.size() + 8; }
 
+size_t weight_of(const Bytes& records) { return records.size() / 8 + 8; }
+
 // For a watcher that takes only a Failover for a new tenure. If it was behind it has missed that,
 // and a new run's tenures begin with none.
 pod::SharedFailover renewals_as_failover(const pod::Settled& settled) {
@@ -45,14 +47,15 @@ class WatchStream : public std::enable_shared_from_this<WatchStream> {
  public:
   WatchStream(Api& api, Rpc& rpc) : api_(api), rpc_(rpc) {}
 
-  void start(const v1::WatchRequest& request) {
+  template <typename Call>
+  void start(const v1::WatchRequest& request, Call call) {
     if (request.keepalive_ms() != 0) {
       keepalive_ = std::clamp<Duration>(request.keepalive_ms() * 1ms, kLeastKeepalive, 1min);
     }
     is_own_without_life_ = !request.has_life() && request.has_primary() &&
                            std::cmp_equal(request.primary(), api_.backend.config.server.id.value);
     is_early_ = request.early() && api_.backend.tuning.fails_over_early;
-    handle_ = api_.backend.watch(rpc_.account(), to_call(request), sink(),
+    handle_ = api_.backend.watch(rpc_.account(), std::move(call), sink(),
                                  handoff(&WatchStream::on_accepted), shedding(api_, rpc_));
     rpc_.on_end([self = shared_from_this()](bool) { self->let_go(); });
   }
@@ -84,7 +87,8 @@ class WatchStream : public std::enable_shared_from_this<WatchStream> {
             .lost = handoff(&WatchStream::on_lost),
             .failovers = sink_for<pod::SharedFailovers>(),
             .superseded = handoff(&WatchStream::on_superseded),
-            .is_behind = [&api = api_] { return api.posted_for_watches >= kPostedEntries; }};
+            .is_behind = [&api = api_] { return api.posted_for_watches >= kPostedEntries; },
+            .records = sink_for<pod::SharedRecords>()};
   }
 
   template <typename Batch>
@@ -116,6 +120,7 @@ class WatchStream : public std::enable_shared_from_this<WatchStream> {
     if (is_own_without_life_ && api_.daemon.is_replaced(rpc_.peer())) {
       return refuse(rpc_, {pod::Rejection::Kind::kInvalid, pod::kOldRunMessage});
     }
+    if (std::is_same_v<Batch, pod::SharedRecords> && !std::exchange(has_draw_, true)) queue_draw();
     const bool has_company = api_.backend.open_watches() > 1;
     for (const auto& news : batch) {
       backlog_.push_back({api_.encodings.of(news, has_company), weight_of(*news)});
@@ -128,6 +133,14 @@ class WatchStream : public std::enable_shared_from_this<WatchStream> {
     }
     paused_ |= full;
     send();
+  }
+
+  void queue_draw() {
+    Bytes draw;
+    append(draw, api_.backend.layout()->candidates());
+    const size_t weight = weight_of(draw);
+    *backlog_weight_ += weight;
+    backlog_.push_back({api_.encodings.keep(std::move(draw)), weight});
   }
 
   void on_lost(GroupId group, Epoch first_lost) {
@@ -223,6 +236,7 @@ class WatchStream : public std::enable_shared_from_this<WatchStream> {
   // It follows this server's shards and names no life. On a daemon's connection it is that run's.
   bool is_own_without_life_ = false;
   bool is_early_ = false;
+  bool has_draw_ = false;
   bool paused_ = false;
   bool guarded_ = false;
   bool cancelled_ = false;
@@ -240,7 +254,11 @@ void serve_watch(Api& api, Rpc& rpc) {
           "write token; to look on only, leave `life` out, or turn `exclusive` off");
     }
     if (request.has_life() && refuse_foreign_daemon(api.backend, rpc)) return;
-    std::make_shared<WatchStream>(api, rpc)->start(request);
+    const auto stream = std::make_shared<WatchStream>(api, rpc);
+    if (!wants_records(request)) return stream->start(request, to_call(request));
+    Result<pod::FollowCall> call = to_follow_call(request);
+    if (!call) return rpc.finish(grpc::INVALID_ARGUMENT, call.error());
+    stream->start(request, *std::move(call));
   });
 }
 
