@@ -34,7 +34,6 @@ A short fixed wait loses moves. A long one delays every takeover, and at a timeo
 [The patch](alternatives/fixed-seal-hold.patch), on 70aeabd1, has both and the experiment. We chose the last rule, which is `SealHold` and needs no message.
 
 **The cost.** A silent leader is itself in doubt, so a seal that falls due just after its takeover waits for its verdict: 17 ms more on average. Proposals at once and changes of sets wait behind that seal.
-Thousands of small ones then went into one record, in a step of 33 million blocks where `EveryMethod.*` allows 30. A record now counts a request's weight, and not only its entries.
 
 ## A caller's waits
 
@@ -63,6 +62,10 @@ This is from `/proc/PID/smaps` of every seventh program of a calm `thousand` at 
 | Rings | 222 | 140 |
 | The witness | | 238 |
 
-- 1,350 kB of each process were 2,000 empty `std::deque`s in `Feeds`, two for each group. They are lists now.
+- 1,350 kB of each process were 2,000 empty `std::deque`s in `Feeds`, two for each group. They went with the old feeds.
 - An idle host has only 274 kB in use. Giving free pages back once it is ready takes it from 2.0 MB to 1.7.
 - One arena, or smaller thread caches, gained no more than the 0.3 MB by which runs differed.
+
+**The whole pod did not shrink.** At 6691e005, with other changes between, it took 7,905 MB, of which the heaps and stacks were 3,059 kB a process and 2,563 a host.
+With `dirty_decay_ms:0` the anonymous pages fell only from 2,970 to 2,929 kB, and from 2,529 to 2,160. So most of them are not free pages, and a host at work has not been profiled.
+A process of a lone cell has 1,392 kB in use: 262 of candidates drawn ahead, 233 of layouts, 220 in three copies of the servers' addresses, and 116 for the log's queue.

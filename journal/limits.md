@@ -52,7 +52,7 @@ or [an open bug](../README.md#known-issues) with a test, or has no fix. The last
 | L15 | A process has only an old map, and all that this names is down | The pod has grown, by servers that run no process | It has no address to ask, and nobody to call it |
 | L18 | Every archive is away, and holds one history | It holds another | The bytes are nowhere in reach. `archive_keep_mib` says how much stays |
 | L20, the rest | A failover takes an instance, and no proposal comes | One is on its way | To wait is to fail over at the tick, as `failover = "tick"` does |
-| L20, likewise | A new leader has not been told of proposers. A process shows life, and has nothing to send | It has a proposal, and stalls just then | Any wait is too short for some stall, and to wait a whole timeout [missed epochs](bugs/late-proposer-loses-its-turn-in-a-mass-fault.md) |
+| L20, likewise | After a takeover a process shows life, and has nothing to send | It has a proposal, and stalls just then | Any wait is too short for some stall, and to wait a whole timeout [missed epochs](bugs/late-proposer-loses-its-turn-in-a-mass-fault.md) |
 | L23, the rest | A run has just started | An older one hung before its first call | The calls are the same |
 | L23, likewise | A process has lost its list of runs, and two call. The one with the later stamp is newer | The clock was set back between them, or the older repeats no stamp | A process answers a run though it reaches no memory, and needs nothing on disk. So no trace need be left. They still share no token |
 | L24 | A client that ignores `Failover`s has no news, and its primary lives | It has died since the last seal | Such a client hears only of seals, and none may come before its tick |

@@ -113,7 +113,7 @@ process expands its **share**. No process but the leader keeps a table.
 - **An exit goes out at once,** in a round of its own. Otherwise rounds are 5 ms apart while any row changes, and an epoch apart in calm. Followers read the rows from the board, where their leader puts them.
 - **[Watermarks](watermarks.md)** are *built*, and bear on safety, so they stay apart from liveness. A leader now sends one to each cell-mate after a decision. `Progress` may carry them in the `Beat` and the `Round` instead, if the question at a start and the inquiry stay.
 - **Leading needs no message.** A group is overdue when its leader's pulse is old, its loop is stuck, or its settled epoch lags. Each process campaigns when that has lasted for its rank's time.
-- **Delivery** keeps `Query`, `Response`, `Forwarded` for mail, `Referral` with only its query, and `RelayedOp` for the map's log and for moves. `Proposer` goes, for one fixed wait.
+- **Delivery** keeps `Query`, `Response`, `Forwarded` for mail, `Referral` with only its query, and `RelayedOp` for the map's log and for moves. `Proposer` goes: a new leader holds its seal while any server is in doubt, since [a fixed wait lost](delivery.md).
 
 ## What was considered, and left
 
