@@ -83,11 +83,13 @@ static void compare(uint32_t servers, uint32_t shards, uint64_t seed) {
     for (const auto& one : own.expand(layout, id, effort).failovers) gains += one->shards.size();
   }
   fmt::print("  shares: {:.1f} MB, survivors {:.0f} ms, leaders {:.0f} ms, {} gains\n",
-             bytes * groups / 1e6, (cpu_ms() - written) * groups, (written - start) * groups, gains);
+             bytes * groups / 1e6, (cpu_ms() - written) * groups, (written - start) * groups,
+             gains);
 }
 
 int main() {
-  for (const auto [servers, shards] : {std::pair(48, 250'000), {48, 5'000'000}, {1000, 5'208'000}}) {
+  for (const auto [servers, shards] :
+       {std::pair(48, 250'000), {48, 5'000'000}, {1000, 5'208'000}}) {
     for (uint64_t seed = 1; seed <= 3; ++seed) compare(servers, shards, seed);
   }
 }
