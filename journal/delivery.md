@@ -67,5 +67,10 @@ This is from `/proc/PID/smaps` of every seventh program of a calm `thousand` at 
 - One arena, or smaller thread caches, gained no more than the 0.3 MB by which runs differed.
 
 **The whole pod did not shrink.** At 6691e005, with other changes between, it took 7,905 MB, of which the heaps and stacks were 3,059 kB a process and 2,563 a host.
-With `dirty_decay_ms:0` the anonymous pages fell only from 2,970 to 2,929 kB, and from 2,529 to 2,160. So most of them are not free pages, and a host at work has not been profiled.
+With `dirty_decay_ms:0`, whose cost in CPU we did not measure, it took 7,167 MB. The anonymous pages fell only from 2,970 to 2,929 kB, and from 2,529 to 2,160. So most of them are not free pages, and a host at work has not been profiled.
 A process of a lone cell has 1,392 kB in use: 262 of candidates drawn ahead, 233 of layouts, 220 in three copies of the servers' addresses, and 116 for the log's queue.
+
+## Still open: a new leader's longest step
+
+At 70aeabd1, `EveryMethod.DoesNoMoreToALeadersSuccessor` had a step of 33 million blocks, where it allows 30. Later commits pass, with 13 million, but none set out to mend it.
+Samples of that step show a leader that takes, refuses and judges a flood of one-shard proposals. We guessed at the record that holds them, and made it count their weight. That changed nothing.
