@@ -70,7 +70,8 @@ This is from `/proc/PID/smaps` of every seventh program of a calm `thousand` at 
 With `dirty_decay_ms:0`, whose cost in CPU we did not measure, it took 7,167 MB. The anonymous pages fell only from 2,970 to 2,929 kB, and from 2,529 to 2,160. So most of them are not free pages, and a host at work has not been profiled.
 A process of a lone cell has 1,392 kB in use: 262 of candidates drawn ahead, 233 of layouts, 220 in three copies of the servers' addresses, and 116 for the log's queue.
 
-## Still open: a new leader's longest step
+## A new leader's longest step
 
-At 70aeabd1, `EveryMethod.DoesNoMoreToALeadersSuccessor` had a step of 33 million blocks, where it allows 30. Later commits pass, with 13 million, but none set out to mend it.
+At 70aeabd1, `EveryMethod.DoesNoMoreToALeadersSuccessor` had a step of 33 million blocks, where it allows 30. A later commit passed, but only by its timing.
 Samples of that step show a leader that takes, refuses and judges a flood of one-shard proposals. We guessed at the record that holds them, and made it count their weight. That changed nothing.
+The router counted a request only by its bytes, and the leader's judging only by its entries. With a fixed cost for each request in both, that flood has no step over 14 million at the same commit.

@@ -11,6 +11,8 @@ constexpr size_t kMostOpenToHelpOrphans = kMostOpenToHelp / 2;
 // In bytes that are sent. A new leader is not handed all that was open at the last in one step.
 constexpr size_t kMostReviewInStep = 1 << 19;
 constexpr size_t kEffortOfLook = 16;
+// Even the smallest request costs its leader as much as so many bytes of a large one.
+constexpr size_t kEffortOfRequest = 128;
 // Room for a proposal for every shard. A small request counts for more than its bytes.
 constexpr size_t kMostBytesOfOrphans = 4 << 20;
 constexpr size_t kLeastBytesOfOrphan = 1 << 10;
@@ -156,7 +158,7 @@ Instant Router::advance() {
     if (next->second.ends_at < context_.now()) {
       next = open_.erase(next);
     } else if (auto& [id, open] = *next++; send_if_due(open)) {
-      effort_in_step_ += open.item.size();
+      effort_in_step_ += kEffortOfRequest + open.item.size();
     } else if (is_undeliverable(open)) {
       undeliverable.push_back(id);
     }
