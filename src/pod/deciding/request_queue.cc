@@ -227,7 +227,7 @@ void RequestQueue::judge_some() {
     Incoming incoming = unjudged_.pop();
     const auto* change = std::get_if<ChangeSetsRequest>(&incoming.query.request);
     if (!change || leader_.is_read_only()) {
-      effort_ += entries_of(incoming.query.request);
+      effort_ += weight_of(incoming.query.request);
       sort(std::move(incoming));
       continue;
     }
