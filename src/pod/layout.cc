@@ -33,7 +33,11 @@ Result<> validate(const Shape& shape) {
     return fail("candidates stand in different racks, so use at most {}, or 0 for any server",
                 most);
   }
-  if (shape.groups_per_server == 0 || shape.groups_per_server > kMaxGroupsPerServer) {
+  if (shape.groups_per_cell > kCellSize) {
+    return fail("groups_per_cell must be 1 to {}; for more, set groups_per_server", kCellSize);
+  }
+  if (shape.groups_per_cell == 0 &&
+      (shape.groups_per_server == 0 || shape.groups_per_server > kMaxGroupsPerServer)) {
     return fail("groups_per_server must be 1 to {}", kMaxGroupsPerServer);
   }
   if (shape.epoch < 1ms || shape.epoch > 1h) return fail("an epoch lasts from 1 ms to 1 hour");
@@ -85,7 +89,7 @@ Result<Layout> Layout::make(Shape shape) {
   if (auto valid = validate(shape); !valid) return tl::unexpected(valid.error());
   Layout layout(std::move(shape));
   if (const uint64_t most = most_shards(layout.groups()); layout.shape_.shards > most) {
-    return fail("this pod holds at most {} shards; add servers or raise groups_per_server", most);
+    return fail("this pod holds at most {} shards; add servers or groups", most);
   }
   return layout;
 }
@@ -165,12 +169,17 @@ void Layout::form_cells() {
 }
 
 void Layout::place_groups() {
+  const auto add_to = [&](CellId cell) {
+    if (servers_in(cell).size() < shape_.replicas || groups() == shape_.shards) return;
+    cells_[cell.value].groups.emplace_back(groups());
+    cell_of_group_.push_back(cell);
+  };
+  for (uint32_t round = 0; round < shape_.groups_per_cell; ++round) {
+    for (CellId cell; cell.value < cells(); ++cell) add_to(cell);
+  }
+  if (shape_.groups_per_cell != 0) return;
   for (uint32_t round = 0; round < shape_.groups_per_server; ++round) {
-    for (const CellId cell : cell_of_server_) {
-      if (servers_in(cell).size() < shape_.replicas || groups() == shape_.shards) continue;
-      cells_[cell.value].groups.emplace_back(groups());
-      cell_of_group_.push_back(cell);
-    }
+    for (const CellId cell : cell_of_server_) add_to(cell);
   }
 }
 
@@ -188,7 +197,10 @@ std::vector<ServerId> Layout::first_memories(GroupId group) const {
   const auto turn = std::find(siblings.begin(), siblings.end(), group) - siblings.begin();
   std::vector<ServerId> rest(servers_in(cell).begin(), servers_in(cell).end());
   TENURE_CHECK(rest.size() >= shape_.replicas);
-  std::rotate(rest.begin(), rest.begin() + turn % std::ssize(rest), rest.end());
+  // A few groups begin far apart, so that they share the cell's memories evenly.
+  const auto first =
+      shape_.groups_per_cell == 0 ? turn : turn * std::ssize(rest) / std::ssize(siblings);
+  std::rotate(rest.begin(), rest.begin() + first % std::ssize(rest), rest.end());
 
   std::vector<ServerId> chosen;
   const auto in_same_rack = [&](ServerId server) {

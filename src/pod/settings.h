@@ -24,6 +24,7 @@ struct Shape {
   // Whether SetCandidates is allowed. A loss then withholds every shard of its group.
   bool keeps_sets = true;
   uint32_t groups_per_server = 1;
+  uint32_t groups_per_cell = 0;  // Unless it is 0, it takes the place of `groups_per_server`.
   PodId ancestor;  // If it was restored: the first pod of its lineage, whose candidates it keeps.
   WallTime genesis;
   Duration epoch = 200ms;

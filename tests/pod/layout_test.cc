@@ -54,5 +54,19 @@ TEST(Layout, AnEpochBeginsAtItsTickAndNotBefore) {
   EXPECT_GT(layout.tick_of(Epoch(UINT64_MAX)), layout.tick_of(Epoch(7)));
 }
 
+TEST(Layout, AFewGroupsToACellShareItsMemoriesEvenly) {
+  for (const uint32_t per_cell : {2, 3, 4}) {
+    Shape shape = shape_of(48, 8);
+    shape.groups_per_cell = per_cell;
+    const Layout layout = Layout::make(shape).value();
+    ASSERT_EQ(layout.groups(), 6 * per_cell);
+    std::vector<int> held(48);
+    for (GroupId group; group.value < layout.groups(); ++group) {
+      for (const ServerId memory : layout.first_memories(group)) ++held[memory.value];
+    }
+    EXPECT_LE(std::ranges::max(held), std::ranges::min(held) + 1) << per_cell;
+  }
+}
+
 }  // namespace
 }  // namespace tenure::pod

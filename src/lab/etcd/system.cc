@@ -32,7 +32,7 @@ Plan plan_for(const scenario::Scenario& scenario, const Options& options) {
   Plan plan{.host = fmt::format("127.{}.{}.{}", 128 + (pid >> 16), pid >> 8 & 255, pid & 255),
             .members = pod.replicas,
             .shards = pod.shards,
-            .groups = std::min(pod.servers * pod.groups_per_server, pod.shards),
+            .groups = std::min(pod.servers * std::max(pod.groups_per_server, 1U), pod.shards),
             .candidates_per_shard = pod.candidates,
             .seed = scenario.seed,
             .packing = options.packing,

@@ -7,6 +7,7 @@
 #include "lab/scenario/overrides.h"
 #include "pod/calls.h"
 #include "pod/layout.h"
+#include "server/config/option_keys.h"
 #include "server/config/toml_file.h"
 
 namespace tenure::scenario {
@@ -39,7 +40,10 @@ void check_shape(Section& section, const server::PodOptions& pod) {
   check("replicas");
   shape.candidates = pod.candidates;
   check("candidates");
-  shape.groups_per_server = pod.groups_per_server;
+  const server::PodOptions chosen = server::with_groups_chosen(pod);
+  shape.groups_per_cell = chosen.groups_per_cell;
+  check("groups_per_cell");
+  shape.groups_per_server = chosen.groups_per_server;
   check("groups_per_server");
   shape.epoch = pod.epoch_ms * 1ms;
   check("epoch_ms");

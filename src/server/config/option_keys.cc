@@ -21,6 +21,9 @@ Result<> check_ranges(const PodOptions& options) {
     return fail("timeout_ms must be longer than heartbeat_ms; by 50 ms or more works well");
   }
   const uint32_t most = most_rollbacks(options);
+  if (result && options.groups_per_cell != 0 && options.groups_per_server != 0) {
+    return fail("groups_per_cell and groups_per_server exclude each other; give one of them");
+  }
   if (result && rollbacks_of(options) > most) {
     return fail("rollbacks must be at most {}, a minority of {} replicas, not {}; lower it", most,
                 options.replicas, rollbacks_of(options));
@@ -28,11 +31,20 @@ Result<> check_ranges(const PodOptions& options) {
   return result;
 }
 
+PodOptions with_groups_chosen(PodOptions options) {
+  if (options.groups_per_cell == 0 && options.groups_per_server == 0) options.groups_per_server = 1;
+  return options;
+}
+
 Result<> check_same(const PodOptions& wanted, const PodOptions& actual) {
   PodOptions filled = wanted;
   filled.racks = std::min(wanted.racks, wanted.servers);
   if (filled.heartbeat_ms == 0) filled.heartbeat_ms = actual.heartbeat_ms;
   if (filled.timeout_ms == 0) filled.timeout_ms = actual.timeout_ms;
+  if (filled.groups_per_cell == 0 && filled.groups_per_server == 0) {
+    filled.groups_per_cell = actual.groups_per_cell;
+    filled.groups_per_server = actual.groups_per_server;
+  }
   if (!filled.rollbacks) filled.rollbacks = actual.rollbacks;
 
   std::vector<std::string> differences;

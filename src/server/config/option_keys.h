@@ -50,7 +50,9 @@ void for_each_option(Visit visit, Options&... options) {
   visit(
       K{"pod", "keepalive", "A server is a primary only while its storage daemon calls KeepAlive"},
       options.keepalive...);
-  visit(K{"pod", "groups_per_server", "More groups make smaller records", 1},
+  visit(K{"pod", "groups_per_cell", "Fewer groups fail over sooner; 0: chosen to suit the pod"},
+        options.groups_per_cell...);
+  visit(K{"pod", "groups_per_server", "In place of groups_per_cell, for more and smaller groups"},
         options.groups_per_server...);
   visit(K{"pod", "replace_after_ms", "How long a memory may stay away before it is replaced", 1},
         options.replace_after_ms...);
@@ -98,6 +100,9 @@ inline uint32_t most_rollbacks(const PodOptions& options) {
 inline uint32_t rollbacks_of(const PodOptions& options) {
   return options.rollbacks.value_or(most_rollbacks(options));
 }
+
+// The same options, with the number of groups stated. A formatted pod's file always states it.
+PodOptions with_groups_chosen(PodOptions options);
 
 // Fails, naming each difference, unless a pod that has `actual` is what `wanted` asks for.
 Result<> check_same(const PodOptions& wanted, const PodOptions& actual);

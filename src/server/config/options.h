@@ -44,7 +44,9 @@ struct PodOptions {
   // 57 to 70 ms for 25 of 48, with a ttl of 50. Off, since no server is then a primary until its
   // daemon calls KeepAlive. Turn it on once every daemon does (journal/keepalive.md).
   bool keepalive = false;
-  uint32_t groups_per_server = 1;
+  // At most one of these is given. If neither is, with_groups_chosen() chooses.
+  uint32_t groups_per_server = 0;
+  uint32_t groups_per_cell = 0;
   uint32_t replace_after_ms = 60'000;
   std::optional<uint32_t> rollbacks;  // Empty: a minority of `replicas`, which is the most.
   // For gRPC and HTTP: it hides tokens and answers from the network. Off in local pods, which keep

@@ -30,6 +30,7 @@ std::string fingerprint(const PodFile& pod) {
   if (pod.format > 1) put(bytes, pod.format);
   // The files of older pods do not mention sets, and those pods keep them.
   if (!shape.keeps_sets) put(bytes, shape.keeps_sets);
+  if (shape.groups_per_cell != 0) put(bytes, shape.groups_per_cell);
   return fmt::format("{:016x}", checksum(bytes, shape.pod.value));
 }
 
@@ -180,7 +181,7 @@ std::string PodFile::to_toml() const {
                         servers[i].address.of(Port::kGrpc), servers[i].rack, i);
   }
   text += "]\n\n[pod]\n";
-  PodOptions stated = options;
+  PodOptions stated = with_groups_chosen(options);
   stated.rollbacks = rollbacks_of(options);
   std::string_view table = "pod";
   for_each_option(
@@ -212,13 +213,15 @@ std::map<std::string, std::string> PodFile::settings() const {
 }
 
 pod::Shape PodFile::shape() const {
+  const PodOptions chosen = with_groups_chosen(options);
   pod::Shape shape{.pod = id,
                    .shards = options.shards,
                    .replicas = options.replicas,
                    .candidates = options.candidates,
                    .candidate_seed = options.candidate_seed,
                    .keeps_sets = options.sets,
-                   .groups_per_server = options.groups_per_server,
+                   .groups_per_server = chosen.groups_per_server,
+                   .groups_per_cell = chosen.groups_per_cell,
                    .genesis = genesis,
                    .epoch = std::chrono::milliseconds(options.epoch_ms),
                    .format = format};

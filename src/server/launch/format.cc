@@ -108,6 +108,7 @@ Result<> write_pod(const PodFile& pod, const pod::Layout& layout, const Path& ou
 
 Result<pod::Layout> settle_plan(PodFile& pod, const Past* past) {
   pod.id = PodId(random_id());
+  pod.options = with_groups_chosen(pod.options);
   pod.options.rollbacks = rollbacks_of(pod.options);
   return pod::Layout::make(pod.shape())
       .and_then([&](const pod::Layout& layout) -> Result<pod::Layout> {
