@@ -25,6 +25,20 @@ size_t cells_for(size_t servers) {
   return 1 + (std::max<size_t>(servers, 1) - 1) / memory::kMaxRemoteAccessors;
 }
 
+// A takeover, a seal and a watch each cost by the group, so a large pod has as few as it can bear.
+// See journal/fewer-groups.md.
+uint32_t groups_per_cell_for(uint32_t servers, uint32_t shards) {
+  // One process takes so many over between suspicion and the timeout.
+  constexpr size_t kHarmlessGroups = 48;
+  // A step that handles every shard of a larger group would hold its thread for too long.
+  constexpr size_t kShardsInGroup = 1 << 17;
+  // A single group would leave some of the cell's memories idle.
+  constexpr size_t kFewest = 2;
+  const size_t groups = std::max(kHarmlessGroups, shards / kShardsInGroup + 1);
+  const size_t per_cell = std::max(kFewest, (groups - 1) / cells_for(servers) + 1);
+  return per_cell * cells_for(servers) < servers ? per_cell : 0;
+}
+
 Tuning tuning_for(uint32_t servers, Duration epoch, Duration heartbeat, Duration timeout) {
   Tuning tuning;
   if (timeout == 0ns) timeout = std::max(kTimeoutOnMachines, heartbeat * kLeastBeatsPerTimeout);

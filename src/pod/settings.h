@@ -73,6 +73,9 @@ struct Tuning {
 // How many cells a pod of this many servers is formatted with.
 size_t cells_for(size_t servers);
 
+// For a new pod. 0: a group for each server.
+uint32_t groups_per_cell_for(uint32_t servers, uint32_t shards);
+
 // Unless both are given.
 inline constexpr int kBeatsPerTimeout = 5;
 // With fewer than this, a timeout leaves no room to suspect before it condemns.

@@ -68,5 +68,14 @@ TEST(Layout, AFewGroupsToACellShareItsMemoriesEvenly) {
   }
 }
 
+TEST(Layout, ALargePodHasFewGroupsUnlessTheyWouldBeLarge) {
+  for (uint32_t servers = 3; servers <= 48; ++servers)
+    EXPECT_EQ(groups_per_cell_for(servers, 250'000), 0);
+  EXPECT_EQ(groups_per_cell_for(96, 500'000), 4);
+  EXPECT_EQ(groups_per_cell_for(1000, 5'208'000), 2);
+  EXPECT_EQ(groups_per_cell_for(1000, 60'000'000), 4);
+  EXPECT_EQ(groups_per_cell_for(1000, 150'000'000), 0);
+}
+
 }  // namespace
 }  // namespace tenure::pod

@@ -129,6 +129,9 @@ Plan draw_shipped_plan(uint64_t seed, std::optional<uint32_t> servers) {
   if (rng.chance(0.5)) shared = rng.among({Cpu{8, 8}, Cpu{48, 32}, Cpu{48, 16}});
 
   Plan plan = shipped_plan(seed, size, shared);
+  // Large pods from before release 0.4 have a group for each server.
+  if (mix(seed + 1) % 2)
+    plan.shape.groups_per_cell = pod::groups_per_cell_for(size, plan.shape.shards);
   plan.shape.candidates = rng.among({0, 3});
   plan.sync_writes = rng.chance(0.5);
   for (uint32_t count = rng.between(1, 3); count > 0; --count) {

@@ -9,12 +9,11 @@ namespace tenure::pod {
 namespace {
 
 // When every cell seems silent, it may be that this process is starved. So it looks at a few boards
-// at a time, and does not add to the load all at once.
+// at a time, and does not add to the load all at once. Each cell whose groups it has had to take
+// earns one more.
 constexpr ptrdiff_t kMostUnproven = 8;
-// Cells whose groups it has had to take show that it is not. So many of them earn one more.
-constexpr ptrdiff_t kTakenForOneMore = 2;
-// In trouble it probes so many cells at once, and as many more beyond twice the silent ones. So a
-// lone survivor finds all the dead in a few round trips.
+// In trouble it probes so many cells at once, and each silent one makes it look so many further. So
+// a lone survivor finds all the dead in a few round trips.
 constexpr uint32_t kCellsProbedAhead = 5;
 
 }  // namespace
@@ -66,11 +65,14 @@ Rescue::Turns Rescue::walk_ring(bool leads_cell, bool in_trouble, bool whole) {
     }
     const bool has_own = !ring_.needs_rescue(cell);
     if (back <= horizon) {
-      ring_.watch(cell);
+      // Where it leads, the board shows who comes back.
+      const auto there = rescued_cells_.find(cell);
+      if (has_own || there == rescued_cells_.end() || !there->second.cell_state->leads_any_group())
+        ring_.watch(cell);
       if (has_own && ring_.contact_in(cell)) horizon = back;
     }
     const int rank = ahead + has_own;
-    if (rank == 0) horizon = std::max(horizon, back * 2 + kCellsProbedAhead);
+    if (rank == 0) horizon = std::max(horizon, (back + 1) * kCellsProbedAhead);
     ahead += is_blind ? !has_own && !ring_.is_silent(cell) : has_own;
     if (planted(Bug::kSkipEmptyCells) && layout.groups_in(cell).empty()) continue;
     if (rank == 0) {
@@ -147,8 +149,7 @@ void Rescue::set_out(const Turns& turns) {
   const auto go_to = [&](CellId cell, bool has_waited) {
     TENURE_CHECK(cell != context_.home);
     const bool backs_off = backs_off_until_.contains(cell) && now < backs_off_until_.at(cell);
-    if (rescued_cells_.contains(cell) || backs_off ||
-        unproven >= std::max(kMostUnproven, taken / kTakenForOneMore)) {
+    if (rescued_cells_.contains(cell) || backs_off || unproven >= kMostUnproven + taken) {
       return;
     }
     ++unproven;

@@ -4,6 +4,8 @@
 
 #include <vector>
 
+#include "pod/settings.h"
+
 namespace tenure::server {
 
 Result<> check_ranges(const PodOptions& options) {
@@ -32,7 +34,9 @@ Result<> check_ranges(const PodOptions& options) {
 }
 
 PodOptions with_groups_chosen(PodOptions options) {
-  if (options.groups_per_cell == 0 && options.groups_per_server == 0) options.groups_per_server = 1;
+  if (options.groups_per_cell != 0 || options.groups_per_server != 0) return options;
+  options.groups_per_cell = pod::groups_per_cell_for(options.servers, options.shards);
+  options.groups_per_server = options.groups_per_cell == 0 ? 1 : 0;
   return options;
 }
 
