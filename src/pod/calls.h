@@ -242,7 +242,7 @@ struct WatchSink {
   // Only for a watch that has a life. A newer run has begun, and this watch is over.
   std::function<void(Rejection)> superseded;
   // Optional, and alike for all watches: whether the thread that serves them has yet to take much
-  // of what they were given. Meanwhile only coming epochs are fetched.
+  // of what they were given. Meanwhile only coming epochs are fetched, and no onlooker begins.
   std::function<bool()> is_behind;
   // Only for a FollowCall, which gets nothing else. It returns as `settled` does. A group's records
   // come after each seal and each failover. Rows take their place after a loss, or if the cursor is

@@ -206,5 +206,37 @@ TEST_P(Following, AWatcherThatIsFullIsFetchedOnlyPartOfALargeTable) {
   EXPECT_EQ(told, kShards);
 }
 
+TEST_P(Following, ACrowdBeginsOnlyAsFastAsItsListingsAreSentAndDelaysNoRunningWatch) {
+  constexpr size_t kShards = 1600;
+  constexpr size_t kCrowd = 200;
+  start(kShards);
+  size_t posted = 0;
+  size_t sent = 0;
+  Epoch reached;
+  const auto is_behind = [&] { return posted - sent > 4 * kShards; };
+  const auto note = [&](const pod::SharedEpochs& epochs) {
+    reached = epochs.back()->epoch;
+    return true;
+  };
+  const auto post = [&](const pod::SharedEpochs& epochs) {
+    for (const pod::SharedSettled& one : epochs) posted += one->shards.size();
+    return true;
+  };
+  const auto watch = [&](const pod::WatchSink& sink) {
+    process(3).call([sink](pod::Node& node) { ASSERT_TRUE(node.watch({}, sink)); });
+  };
+  watch({.settled = note, .is_behind = is_behind});
+  run_epochs(1);
+  for (size_t i = 0; i < kCrowd; ++i) watch({.settled = post, .is_behind = is_behind});
+  run_epochs(2);
+  EXPECT_LE(posted, 5 * kShards);
+  EXPECT_EQ(reached, simulation_->harness.epoch());
+  for (size_t round = 0; round < kCrowd; ++round) {
+    sent = posted;
+    simulation_->harness.scheduler.run_for(2ms);
+  }
+  EXPECT_EQ(posted, kCrowd * kShards);
+}
+
 }  // namespace
 }  // namespace tenure::sim

@@ -85,6 +85,9 @@ Accepted Watches::admit(Watch& watch, const std::vector<GroupId>& groups,
 void Watches::start(CallId id, Watch watch) {
   topics_ += watch.topics;
   watch.reader = std::make_unique<Feeds::Reader>(feeds_, [this, id] { wake(id); });
+  for (const auto& [topic, groups] : watch.idle) {
+    if (topic.stage != Topic::Stage::kChanges) watch.unlisted |= groups;
+  }
   std::swap(watch.idle, watch.far);
   take_near(id, watch);
   watches_.emplace(id, std::move(watch));
@@ -206,7 +209,9 @@ void Watches::take_near(CallId id, Watch& watch) {
 
 void Watches::wake(CallId id) {
   const auto found = watches_.find(id);
-  if (found != watches_.end() && !std::exchange(found->second.queued, true)) turns_.push_back(id);
+  if (found == watches_.end() || std::exchange(found->second.queued, true)) return;
+  const Watch& watch = found->second;
+  (watch.unlisted.empty() || watch.has_life ? turns_ : first_turns_).push_back(id);
 }
 
 Instant Watches::deliver() {
@@ -215,12 +220,13 @@ Instant Watches::deliver() {
     rest_ends_ = kNever;
     for (const CallId id : std::exchange(resting_, {})) wake(id);
   }
-  while (!turns_.empty() && effort_in_step_ < kMostWatchEffortInStep) {
-    const auto found = watches_.find(turns_.front());
-    turns_.pop_front();
+  while (!turns_.empty() || (!first_turns_.empty() && !are_sinks_behind())) {
+    if (effort_in_step_ >= kMostWatchEffortInStep) return context_.now();
+    std::deque<CallId>& queue = turns_.empty() ? first_turns_ : turns_;
+    const auto found = watches_.find(queue.front());
+    queue.pop_front();
     if (found != watches_.end()) take_turn(found->first, found->second);
   }
-  if (!turns_.empty()) return context_.now();
   return std::min(rest_ends_, are_sinks_behind() ? context_.now() + kPauseWhileBehind : kNever);
 }
 
@@ -241,7 +247,9 @@ void Watches::take_turn(CallId id, Watch& watch) {
     }
     watch.idle[batch.add(topic, next, groups, page)] |= groups;
     watch.unanswered = std::move(watch.unanswered) - groups;
-    if (topic.stage == Topic::Stage::kWhole) past_restart_ |= groups & watch.awaits_untold;
+    if (topic.stage != Topic::Stage::kWhole) return;
+    watch.unlisted = std::move(watch.unlisted) - groups;
+    past_restart_ |= groups & watch.awaits_untold;
   };
   watch.reader->read(effort_in_step_, kMostWatchEffortInStep, visit);
   watch.paused |= !batch.hand_to(watch.sink);

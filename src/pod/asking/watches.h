@@ -15,6 +15,9 @@ namespace tenure::pod {
 // leader carries on where the old one stopped, with no gap and no repeat. Watches take turns, as
 // many in a step as keep it short.
 //
+// First listings get only the time that is left. Otherwise a crowd that begins would make running
+// watches late, and their clients would join it at another server.
+//
 // A watch with a life is of the program that acts as this server. A new run ends the watches of
 // the last, and only then asks how far anyone can have been told. So they share no token. The
 // seal with which it begins ends the last run's tenures.
@@ -47,6 +50,7 @@ class Watches {
     bool has_life = false;
     size_t topics = 0;       // With which it began.
     GroupSet unanswered;     // These are still at the topics that the caller named.
+    GroupSet unlisted;       // These have yet to be listed whole.
     GroupSet awaits_untold;  // See begin_after_restart().
     Needs far;               // It is to begin with these, once they are near.
     Epoch first_far;
@@ -85,6 +89,7 @@ class Watches {
   std::map<int32_t, Epoch> filters_;
   size_t topics_ = 0;
   std::deque<CallId> turns_;
+  std::deque<CallId> first_turns_;  // Of onlookers that have yet to be sent some first listing.
   size_t effort_in_step_ = 0;
   std::optional<uint64_t> life_;  // Of the run that has watches here.
   GroupSet begun_by_run_;         // By that one.
