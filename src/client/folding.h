@@ -1,6 +1,8 @@
 #pragma once
 
 #include <functional>
+#include <span>
+#include <vector>
 
 #include "base/bytes.h"
 #include "tenure.pb.h"
@@ -22,7 +24,8 @@ struct Folding {
 
   // Where the group is to resume.
   std::function<Bytes(uint32_t group)> cursor;
-  std::function<Folded(const v1::Draw&, ByteView records)> take;
+  // Each is an encoded ownership::Records, and gets one result.
+  std::function<std::vector<Folded>(const v1::Draw&, std::span<const Bytes>)> take;
 };
 
 }  // namespace tenure::client

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <map>
 
 #include "base/clock.h"
 #include "client/folded_table.h"
@@ -11,6 +12,7 @@
 #include "client/owner_table.h"
 #include "client/progress.h"
 #include "client/sessions.h"
+#include "client/share_out.h"
 
 namespace tenure::client {
 
@@ -67,6 +69,7 @@ struct Primaries::Group {
     if (folded) listed = OwnerTable(*std::exchange(folded, nullptr));
     return listed;
   }
+  Folding::Folded fold(const ownership::Records& records);
 
   const uint32_t id;
   std::mutex mutex;
@@ -74,7 +77,23 @@ struct Primaries::Group {
   OwnerTable listed;
   Instant settled_at = kLongAgo;
   Instant changed_at = kLongAgo;
+  bool has_news = false;  // It has folded something that the listener has yet to hear of.
 };
+
+Folding::Folded Primaries::Group::fold(const ownership::Records& records) {
+  std::unique_lock lock(mutex);
+  const uint64_t settled = folded->settled();
+  const ownership::Cursor cursor = folded->cursor();
+  const Folding::Verdict verdict = folded->take(records);
+  if (folded->cursor() != cursor) {
+    has_news = true;
+    changed_at = clock_now();
+  }
+  if (folded->settled() > settled) settled_at = changed_at;
+  lock.unlock();
+  folded->draw_ahead();
+  return {verdict, id, std::min(folded->settled(), records.to.epoch.value - 1)};
+}
 
 // A callback may destroy the table, and must outlive that itself.
 struct Primaries::Listener {
@@ -128,33 +147,40 @@ Folding Primaries::folding() {
   return {cursor, std::bind_front(&Primaries::fold, this)};
 }
 
-Folding::Folded Primaries::fold(const v1::Draw& draw, ByteView bytes) {
-  const auto records = decode<ownership::Records>(bytes);
-  if (!records || records->group.value >= groups()) return {};
-  Group& group = *groups_[records->group.value];
-  std::unique_lock lock(group.mutex);
-  if (!group.folded) {
-    const auto candidates = candidates_by(draw);
-    if (!candidates) return {};
-    const TableOptions& options = listener_->options;
-    const FoldedTable::Wishes wishes{options.early, options.on_tenure != nullptr};
-    group.folded = std::make_unique<FoldedTable>(
-        ownership::GroupDraw{*candidates, records->group, groups()}, wishes);
-  }
-  FoldedTable& table = *group.folded;
-  const uint64_t settled = table.settled();
-  const ownership::Cursor cursor = table.cursor();
-  const Folding::Verdict verdict = table.take(*records);
-  const Folding::Folded folded{verdict, group.id,
-                               std::min(table.settled(), records->to.epoch.value - 1)};
-  if (table.cursor() == cursor) return folded;
-  group.changed_at = clock_now();
-  if (table.settled() > settled) group.settled_at = group.changed_at;
-  lock.unlock();
+bool Primaries::begin_folding(Group& group, const v1::Draw& draw) const {
+  const auto candidates = candidates_by(draw);
+  if (!candidates) return false;
+  const TableOptions& options = listener_->options;
+  const std::lock_guard lock(group.mutex);
+  group.folded = std::make_unique<FoldedTable>(
+      ownership::GroupDraw{*candidates, GroupId(group.id), groups()},
+      FoldedTable::Wishes{options.early, options.on_tenure != nullptr});
+  return true;
+}
 
-  table.draw_ahead();
-  if (announce(group.id) && listener_->options.on_tenure) tell(table.take_new_tenures());
-  return folded;
+std::vector<Folding::Folded> Primaries::fold(const v1::Draw& draw, std::span<const Bytes> batch) {
+  std::vector<std::optional<ownership::Records>> decoded;
+  std::map<uint32_t, std::vector<size_t>> places;  // In the batch, by group.
+  for (const Bytes& bytes : batch) {
+    const auto& records = decoded.emplace_back(decode<ownership::Records>(bytes));
+    if (!records || records->group.value >= groups()) continue;
+    Group& group = *groups_[records->group.value];
+    if (group.folded || begin_folding(group, draw)) places[group.id].push_back(decoded.size() - 1);
+  }
+  const std::vector jobs(places.begin(), places.end());
+  std::vector<Folding::Folded> results(batch.size());
+  share_out(jobs.size(), [&](size_t job) {
+    Group& group = *groups_[jobs[job].first];
+    for (const size_t place : jobs[job].second) results[place] = group.fold(*decoded[place]);
+  });
+
+  const std::shared_ptr<Listener> listener = listener_;
+  for (size_t job = 0; job < jobs.size() && !listener->is_gone; ++job) {
+    Group& group = *groups_[jobs[job].first];
+    if (std::exchange(group.has_news, false) && announce(group.id) && listener->options.on_tenure)
+      tell(group.folded->take_new_tenures());
+  }
+  return results;
 }
 
 void Primaries::note_stall(grpc::Status why) {

@@ -35,7 +35,8 @@ struct TableOptions {
 
 // A local table of every shard's primary, which a watch keeps up to date. Any thread may ask it.
 // It carries on by itself after epochs that were lost. A table of all shards is sent the records
-// of the pod's logs, and works their moves out by itself.
+// of the pod's logs, and works their moves out by itself. With millions of shards it uses up to
+// eight threads for that.
 //
 // Only a run's table gives tokens. It can lag, so a token is not a lease: a primary sends it with
 // each write on the data path, and the receiver refuses one below the highest that it has seen.
@@ -78,7 +79,8 @@ class Primaries {
   template <typename Message>
   void apply(const Message& message);
   Folding folding();
-  Folding::Folded fold(const v1::Draw& draw, ByteView bytes);
+  bool begin_folding(Group& group, const v1::Draw& draw) const;
+  std::vector<Folding::Folded> fold(const v1::Draw& draw, std::span<const Bytes> batch);
   void note_stall(grpc::Status why);
   void restart();
   void end(grpc::Status why);

@@ -14,6 +14,9 @@ constexpr int kReviewsPerMargin = 8;
 constexpr Duration kMostSparePatience = 3s;
 // In a mass fault most groups are overdue for a moment, and handshakes would only add to it.
 constexpr Duration kSparePatienceToScout = 1s;
+// After folding for longer than this it pauses as long, and takes in what has come meanwhile. Those
+// groups can then be folded side by side.
+constexpr Duration kFoldingPause = 500us;
 constexpr Duration kReopenPause = 20ms;
 // A restart fetches every shard again.
 constexpr Duration kLeastBetweenRestarts = 1s;
@@ -72,6 +75,7 @@ void Subscription::stop() {
 }
 
 Instant Subscription::poll(Instant now) {
+  if (now >= fold_at_) fold();
   if (!stopped_ && !progress_ && links_.main.server() && now >= main_.reopen_at) {
     begin(*links_.servers.pod(), now);
   }
@@ -84,7 +88,8 @@ Instant Subscription::poll(Instant now) {
     review_stall(now);
     review_at_ = next_review(now);
   }
-  return std::min({review_at_, main_due, reopen_if_due(*detour_, now)});
+  const Instant fold_due = unfolded_.empty() ? kNever : fold_at_;
+  return std::min({review_at_, fold_due, main_due, reopen_if_due(*detour_, now)});
 }
 
 void Subscription::begin(const v1::PingResponse& pod, Instant now) {
@@ -194,17 +199,31 @@ void Subscription::ask_for_records(v1::WatchRequest& request) const {
   for (const uint32_t group : request.groups()) request.add_cursors(folding_->cursor(group));
 }
 
-bool Subscription::on_records(Leg& leg, ByteView records, Instant arrived) {
-  if (!folding_ || !draw_) return false;
-  const auto [verdict, group, epoch] = folding_->take(*draw_, records);
-  if (stopped_ || verdict == Folding::Verdict::kGap) return false;
-  if (&leg == &main_) no_room_ = grpc::Status::OK;
-  // Records may settle any number of epochs at once.
-  const bool is_next = epoch != 0 && progress_->receive(group, epoch, &leg == &main_, arrived,
-                                                        false, epoch) == Progress::Verdict::kNext;
-  if (is_next && &leg != &main_) carriers_[group] = leg.shared_from_this();
+void Subscription::fold() {
+  if (unfolded_.empty() || stopped_) return;
+  const std::vector<Bytes> batch = std::exchange(unfolded_, {});
+  const std::vector<Arrival> arrivals = std::exchange(arrivals_, {});
+  const Instant began = clock_now();
+  const std::vector<Folding::Folded> results = folding_ && draw_
+                                                   ? folding_->take(*draw_, batch)
+                                                   : std::vector<Folding::Folded>(batch.size());
+  if (clock_now() - began > kFoldingPause) fold_at_ = clock_now() + kFoldingPause;
+  for (size_t place = 0; place < batch.size() && !stopped_; ++place)
+    note_folded(arrivals[place], results[place]);
+}
+
+void Subscription::note_folded(const Arrival& arrival, const Folding::Folded& folded) {
+  const auto [verdict, group, epoch] = folded;
+  Leg& leg = arrival.detour ? *arrival.detour : main_;
+  leg.link.heard_from(arrival.server);  // The time that folding took is not the server's silence.
   if (verdict == Folding::Verdict::kUnreadable) folding_.reset();
-  return folding_.has_value();
+  if (verdict != Folding::Verdict::kTaken)
+    leg.reopen_at = std::min(leg.reopen_at, arrival.at + kReopenPause);
+  if (verdict == Folding::Verdict::kGap || epoch == 0) return;
+  if (!arrival.detour) no_room_ = grpc::Status::OK;
+  // Records may settle any number of epochs at once.
+  const auto progress = progress_->receive(group, epoch, !arrival.detour, arrival.at, false, epoch);
+  if (progress == Progress::Verdict::kNext && arrival.detour) carriers_[group] = arrival.detour;
 }
 
 void Subscription::on_response(Leg& leg, size_t server, std::set<uint32_t>& unlisted,
@@ -212,9 +231,8 @@ void Subscription::on_response(Leg& leg, size_t server, std::set<uint32_t>& unli
   const Instant arrived = clock_now();
   if (response.has_draw()) draw_ = response.draw();
   for (const std::string& records : response.records()) {
-    if (on_records(leg, records, arrived)) continue;
-    if (stopped_) return;
-    leg.reopen_at = std::min(leg.reopen_at, arrived + kReopenPause);
+    unfolded_.push_back(records);
+    arrivals_.push_back({&leg == &main_ ? nullptr : leg.shared_from_this(), server, arrived});
   }
   if (response.settled_size() + response.failovers_size() > 0) folding_.reset();
   for (const v1::Settled& settled : response.settled()) {

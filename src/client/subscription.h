@@ -46,6 +46,13 @@ class Subscription {
     Instant reopen_at = kLongAgo;
   };
 
+  // Of one group's records.
+  struct Arrival {
+    std::shared_ptr<Leg> detour;  // Null: they came on the main leg.
+    size_t server;
+    Instant at;
+  };
+
   void begin(const v1::PingResponse& pod, Instant now);
   Duration margin() const;
   Instant next_review(Instant now) const;
@@ -58,8 +65,8 @@ class Subscription {
   void on_response(Leg& leg, size_t server, std::set<uint32_t>& unlisted,
                    const v1::WatchResponse& response);
   void ask_for_records(v1::WatchRequest& request) const;
-  // False if the stream is of no more use.
-  bool on_records(Leg& leg, ByteView records, Instant arrived);
+  void fold();
+  void note_folded(const Arrival& arrival, const Folding::Folded& folded);
   void on_ended(Leg& leg, size_t server, const grpc::Status& status);
   void restart();
   void end(const grpc::Status& status);
@@ -70,6 +77,9 @@ class Subscription {
   Watcher watcher_;
   std::optional<Folding> folding_;  // Empty once the watch is a plain one.
   std::optional<v1::Draw> draw_;
+  std::vector<Bytes> unfolded_;
+  std::vector<Arrival> arrivals_;  // One for each of those.
+  Instant fold_at_ = kLongAgo;
   bool stopped_ = false;
   std::optional<Progress> progress_;  // Empty until the pod's shape is known.
   Instant began_at_;
