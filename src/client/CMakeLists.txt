@@ -1,16 +1,19 @@
 find_package(OpenSSL REQUIRED GLOBAL)
-tenure_library(client OpenSSL::Crypto tenure_ownership tenure_proto)
-set(installed tenure_client tenure_ownership tenure_consensus tenure_base tenure_proto)
+tenure_library(client OpenSSL::Crypto tenure_base tenure_proto)
+# The archive has its own copy of the code that folds records, so users need name no more archives.
+target_sources(tenure_client PRIVATE $<TARGET_OBJECTS:tenure_ownership>
+                                     $<TARGET_OBJECTS:tenure_consensus>)
+set(installed tenure_client tenure_base tenure_proto)
 
 # `cmake --install build --component client` installs it for find_package(Tenure) and pkg-config.
 include(CMakePackageConfigHelpers)
 set(package lib/cmake/Tenure)
 target_compile_features(tenure_client PUBLIC cxx_std_20)
 set_target_properties(tenure_client PROPERTIES EXPORT_NAME client)
-# So that it can go into a user's shared library.
-set_target_properties(${installed} PROPERTIES POSITION_INDEPENDENT_CODE ON)
-# That alone would keep the compiler from inlining their functions, in the daemons too.
-foreach(library ${installed})
+# So that it can go into a user's shared library. Without the option, that would keep the compiler
+# from inlining these functions, in the daemons too.
+foreach(library ${installed} tenure_ownership tenure_consensus)
+  set_target_properties(${library} PROPERTIES POSITION_INDEPENDENT_CODE ON)
   target_compile_options(${library} PRIVATE -fno-semantic-interposition)
 endforeach()
 write_basic_package_version_file(TenureConfigVersion.cmake COMPATIBILITY SameMajorVersion)

@@ -320,7 +320,9 @@ class Link:
         turns = itertools.count()
         while not self._failure and self._await_next_ping(self._stay):
             asked_at, usual_s = time.monotonic(), self._silence_s / 2
-            if address not in self._ask([address], usual_s * self._lenience, self._stay.over):
+            # One move is what any fault causes. Only a second shows that the client is too hasty.
+            patience_s = usual_s * (self._lenience if self._lenience > 2 else 1)
+            if address not in self._ask([address], patience_s, self._stay.over):
                 return address in self._pings and not self._stay.over.is_set()
             if time.monotonic() - asked_at > usual_s or self._stay.has_repeats():
                 self._strained_at = time.monotonic()
