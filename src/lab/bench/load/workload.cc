@@ -134,7 +134,9 @@ void Moves::offer(uint32_t shard, std::span<const uint16_t> primaries,
     if (++last_tag_ == 0) ++last_tag_;  // That one marks a failover.
     call.shards.push_back(shard);
     call.primaries.push_back(primaries[choice]);
-    call.tags.push_back(last_tag_);
+    // Tags in order would pack into fewer bits than opaque ones do. This maps them one to one.
+    const uint32_t scattered = last_tag_ * 0x9e3779b1U;
+    call.tags.push_back(scattered ^ scattered >> 16);
     choice = choice + 1 == primaries.size() ? 0 : choice + 1;
   }
 }
