@@ -14,11 +14,6 @@
 #include "server/daemon/log.h"
 #include "server/daemon/ram_folder.h"
 
-// jemalloc keeps what one epoch has freed for the next, and gives back by degrees what stays unused
-// for 10 s. These settings keep a thousand small programs small: see journal/flat-memory.md.
-// NOLINTNEXTLINE(readability-identifier-naming): jemalloc looks for this name.
-extern "C" const char* const malloc_conf = "narenas:2,tcache_max:1024,oversize_threshold:0";
-
 namespace tenure::server {
 namespace {
 

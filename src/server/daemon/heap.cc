@@ -1,15 +1,51 @@
 #include "server/daemon/heap.h"
 
-#include <cstddef>
+#include <fmt/format.h>
+#include <jemalloc/jemalloc.h>
+#include <sys/mman.h>
 
-// This is jemalloc's. It is weak because the sanitizers bring allocators of their own.
-extern "C" [[gnu::weak]] int mallctl(const char* name, void*, size_t*, void*, size_t) noexcept;
+// The sanitizers bring allocators of their own.
+#pragma weak mallctl
+
+// jemalloc keeps what one epoch has freed for the next, and gives back by degrees what stays unused
+// for 10 s. These settings keep a thousand small programs small: see journal/flat-memory.md.
+// NOLINTNEXTLINE(readability-identifier-naming): jemalloc looks for this name.
+const char* malloc_conf = "narenas:2,tcache_max:1024,oversize_threshold:0";
 
 namespace tenure::server {
+namespace {
 
-// The number is MALLCTL_ARENAS_ALL.
+// jemalloc maps ever larger pieces, from 2 MiB on. It has used 11 MiB when they reach this size.
+constexpr size_t kLeastHugePiece = 4 << 20;
+
+extent_hooks_t* plain_hooks = nullptr;
+
+void* map_piece(extent_hooks_t*, void* wanted, size_t size, size_t alignment, bool* zero,
+                bool* commit, unsigned arena) {
+  void* piece = plain_hooks->alloc(plain_hooks, wanted, size, alignment, zero, commit, arena);
+  if (piece != nullptr && size >= kLeastHugePiece) ::madvise(piece, size, MADV_HUGEPAGE);
+  return piece;
+}
+
+}  // namespace
+
 void trim_heap() {
+  static_assert(MALLCTL_ARENAS_ALL == 4096);
   if (&mallctl != nullptr) mallctl("arena.4096.purge", nullptr, nullptr, nullptr, 0);
+}
+
+void grow_heap_by_huge_pages() {
+  if (&mallctl == nullptr) return;
+  unsigned arena = 0;
+  size_t size = sizeof arena;
+  if (mallctl("thread.arena", &arena, &size, nullptr, 0) != 0) return;
+  const std::string name = fmt::format("arena.{}.extent_hooks", arena);
+  size = sizeof(void*);
+  if (mallctl(name.c_str(), &plain_hooks, &size, nullptr, 0) != 0) return;
+  static extent_hooks_t hooks = *plain_hooks;
+  hooks.alloc = map_piece;
+  extent_hooks_t* given = &hooks;
+  mallctl(name.c_str(), nullptr, nullptr, &given, sizeof(void*));
 }
 
 }  // namespace tenure::server
