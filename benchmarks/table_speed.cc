@@ -34,7 +34,7 @@ double cpu_ms(auto work) {
 }
 
 // The tables are returned, so that the next report does not find their memory touched.
-std::vector<Table> report(std::string_view age, Table table, Random& random, double share) {
+std::vector<Ledger> report(std::string_view age, Table table, Random& random, double share) {
   Bytes state;
   const double write_ms = cpu_ms([&] {
     for (uint32_t group = 0; group < kGroups; ++group) state = table.snapshot();
@@ -44,16 +44,17 @@ std::vector<Table> report(std::string_view age, Table table, Random& random, dou
   for (; bytes < state.size(); bytes += seals.back().size() + consensus::kEntryHeaderBytes)
     table.apply(seals.emplace_back(random_seal(random, table, share, true)));
 
-  std::vector<Table> loaded(kGroups, Table(0));
+  std::vector<Ledger> loaded(kGroups, Ledger(0, {}));
   double load_ms = 0;
   double replay_ms = 0;
-  for (Table& copy : loaded) {
+  for (Ledger& copy : loaded) {
+    copy.expect(table.settled().value);
     load_ms += cpu_ms([&] { copy.restore(state); });
     replay_ms += cpu_ms([&] {
       for (const Bytes& seal : seals) copy.apply(seal);
     });
   }
-  TENURE_CHECK(std::ranges::equal(loaded.back().values(), table.values()));
+  TENURE_CHECK(std::ranges::equal(loaded.back().table().values(), table.values()));
   fmt::print(
       "{}: seals {} B an epoch; checkpoints {} kB, written in {:.1f} ms and loaded in {:.1f}; "
       "as many bytes of seals ({} epochs) replayed in {:.1f}\n",
@@ -66,7 +67,7 @@ void run(uint32_t shards, double share) {
   Random random(1);
   Table table(shards / kGroups);
   table.apply(random_seal(random, table, 1, false));
-  const std::vector<Table> kept = report("new", table, random, share);
+  const std::vector<Ledger> kept = report("new", table, random, share);
   while (static_cast<double>(table.settled().value) * share < 4) {
     table.apply(random_seal(random, table, share, true));
   }

@@ -46,6 +46,8 @@ struct Settings {
   uint32_t rollbacks = 1;
   Duration heirs_wait{};
   uint32_t checkpoint_bytes = 0;
+  // A takeover can afford to replay changes of several times this size.
+  uint64_t small_state_bytes = 0;
   // Otherwise nothing before the last checkpoint is ever read, so none of it is checked or filled.
   bool needs_history = true;
   // The machine's mark once that record is decided.
@@ -148,6 +150,8 @@ class Machine {
  public:
   virtual ~Machine() = default;
 
+  // A hint, before a takeover replays the log: the changes to come go at least this far.
+  virtual void expect(uint64_t /*mark*/) {}
   // Both return false for bytes that make no sense.
   virtual bool restore(ByteView state) = 0;
   virtual bool apply(ByteView change) = 0;

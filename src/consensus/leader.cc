@@ -25,7 +25,7 @@ uint64_t changes_per_checkpoint(const Settings& settings, const Log& log) {
   const uint64_t size = claimed_entry_size(log.tail);
   const uint64_t least = settings.checkpoint_bytes;
   if (size < kTinyBytes) return std::max(least, 2 * size);
-  const uint64_t usual = std::max(size, 8 * std::min(size, 2 * least));
+  const uint64_t usual = std::max(size, 8 * std::min(size, settings.small_state_bytes));
   const uint64_t chance = mix(log.tail_start.value + settings.group.value);
   return std::max(least, usual - usual / 4 + chance % (usual / 2));
 }

@@ -110,6 +110,7 @@ void Leader::load(Fetched fetched) {
     return salvage(environment_, machine_, tracker_.findings(), lifetime_.watch(),
                    [this](Remains remains) { take_remains(std::move(remains)); });
   }
+  machine_.expect(log_.newest.mark);
   replay_then(log_.tail_start, log_.tail, [this, complete] {
     if (complete) return rewrite();
     end("the log since the last checkpoint could not be read");

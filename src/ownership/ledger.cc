@@ -12,6 +12,8 @@ namespace {
 constexpr size_t kEarlierTables = 3;
 // Late requests are about recent epochs. Older tables are worth their RAM only until a checkpoint.
 constexpr uint64_t kRecentEpochs = 32;
+// Fresh memory for old moves would be a good part of a takeover. So many stay in the cache.
+constexpr uint32_t kMovesWorthForgetting = 1024;
 
 // Work is counted in the bytes of a seal that would take as long to apply.
 constexpr uint64_t kBytesPerDerivedMove = 24;
@@ -19,7 +21,8 @@ constexpr uint64_t kBytesPerRowSwept = 1;
 constexpr uint64_t kBytesPerRowCopied = 2;
 
 uint64_t effort_to_copy(const Table& table) {
-  return table.size() * kBytesPerRowCopied / kBytesPerValue + table.chosen().size();
+  return table.size() * kBytesPerRowCopied / kBytesPerValue + table.chosen().size() +
+         table.early_count() + table.refusal_count();
 }
 
 // Returns the work, or nothing if the bytes make no sense.
@@ -119,6 +122,8 @@ bool Ledger::apply(ByteView change) {
   const size_t before = table_.early_count();
   const std::optional<uint64_t> work = apply_to(table_, change);
   if (!work) return false;
+  if (table_.move_count() >= kMovesWorthForgetting && table_.settled() + kRecentEpochs < expected_)
+    table_.forget_moves();
   work_in_bytes_ += *work;
   effort_ += std::max(*work / kBytesPerValue, before - std::min(before, table_.early_count()));
   return true;

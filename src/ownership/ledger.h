@@ -40,6 +40,8 @@ class Ledger : public consensus::Machine {
   // Its work since this was last asked, roughly in values.
   uint64_t take_effort() { return std::exchange(effort_, 0); }
 
+  // The table may then forget the moves of all but the last few epochs before that one.
+  void expect(uint64_t mark) override { expected_ = Epoch(mark); }
   bool restore(ByteView state) override;
   bool apply(ByteView change) override;
   void apply_after_hole(ByteView change) override { table_.apply_after_hole(change); }
@@ -64,6 +66,7 @@ class Ledger : public consensus::Machine {
   std::optional<Recall> recall_;
   mutable uint64_t effort_ = 0;
   uint64_t work_in_bytes_ = 0;
+  Epoch expected_;
   std::function<Epoch()> horizon_;
   WriteOff write_off_;
 };

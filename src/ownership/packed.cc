@@ -16,6 +16,7 @@ constexpr size_t kOctet = 8;
 using Bits = std::array<char, sizeof(Block) + sizeof(uint64_t)>;
 
 constexpr size_t bytes_for(size_t count, size_t width) { return (count * width + 7) / 8; }
+constexpr size_t octets_in(size_t count) { return (count + kOctet - 1) / kOctet; }
 
 struct Frame {
   uint32_t base;
@@ -31,25 +32,23 @@ Frame frame_of(Block& block, size_t count) {
     least = std::min(least, number);
     most = std::max(most, number);
   }
-  return {least, static_cast<uint32_t>(std::bit_width(most - least))};
+  const auto width = static_cast<uint32_t>(std::bit_width(most - least));
+  // A base of 0 is the shortest to write.
+  return {std::cmp_equal(std::bit_width(most), width) ? 0 : least, width};
 }
 
-void put_frame(Bytes& out, const Block& block, size_t count, Frame frame) {
-  put_varint(out, frame.base);
-  put_varint(out, frame.width);
-  Bits bits;
-  char* next = bits.data();
-  uint64_t word = 0;
-  size_t used = 0;
-  for (size_t i = 0; i < count; ++i) {
-    word |= uint64_t{block[i] - frame.base} << used;
-    used += frame.width;
-    std::memcpy(next, &word, sizeof word);
-    next += used / 8;
-    word >>= used / 8 * 8;
-    used %= 8;
+// With a constant width, every shift in an octet is a constant too.
+template <size_t kWidth>
+void pack_octets(const uint32_t* numbers, size_t octets, uint32_t base, char* bits) {
+  for (; octets > 0; --octets, bits += kWidth, numbers += kOctet) {
+    uint64_t word = 0;
+#pragma GCC unroll 8
+    for (size_t i = 0; i < kOctet; ++i) {
+      word |= uint64_t{numbers[i] - base} << (i * kWidth % 8);
+      std::memcpy(bits + i * kWidth / 8, &word, sizeof word);
+      word >>= (i * kWidth % 8 + kWidth) / 8 * 8;
+    }
   }
-  out.append(bits.data(), bytes_for(count, frame.width));
 }
 
 template <size_t kWidth>
@@ -64,10 +63,18 @@ void unpack_octets(const char* bits, size_t octets, uint32_t base, uint32_t* num
   }
 }
 
-constexpr auto kUnpackers = []<size_t... kWidths>(std::index_sequence<kWidths...>) {
-  return std::array{&unpack_octets<kWidths>...};
+constexpr auto kByWidth = []<size_t... kWidths>(std::index_sequence<kWidths...>) {
+  return std::array{std::pair(&pack_octets<kWidths>, &unpack_octets<kWidths>)...};
 }
 (std::make_index_sequence<kWidest + 1>());
+
+void put_frame(Bytes& out, const Block& block, size_t count, Frame frame) {
+  put_varint(out, frame.base);
+  put_varint(out, frame.width);
+  Bits bits;
+  kByWidth[frame.width].first(block.data(), octets_in(count), frame.base, bits.data());
+  out.append(bits.data(), bytes_for(count, frame.width));
+}
 
 void get_frame(Reader& in, Block& block, size_t count) {
   Frame frame{};
@@ -76,11 +83,11 @@ void get_frame(Reader& in, Block& block, size_t count) {
   if (frame.width > kWidest) return in.fail();
   const ByteView bytes = in.take(bytes_for(count, frame.width));
   if (!in.ok()) return;
-  const size_t octets = (count + kOctet - 1) / kOctet;
+  const size_t octets = octets_in(count);
   Bits bits;
-  std::fill(std::ranges::copy(bytes, bits.data()).out,
-            bits.data() + octets * frame.width + sizeof(uint64_t), 0);
-  kUnpackers[frame.width](bits.data(), octets, frame.base, block.data());
+  bytes.copy(bits.data(), bytes.size());
+  std::fill(&bits[bytes.size()], bits.data() + octets * frame.width + sizeof(uint64_t), '\0');
+  kByWidth[frame.width].second(bits.data(), octets, frame.base, block.data());
 }
 
 // Boyer and Moore's majority vote, over a sample. A wrong guess costs only bytes.

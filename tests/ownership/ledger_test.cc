@@ -144,6 +144,26 @@ TEST(Ledger, TakesALongSegmentASliceAtATime) {
   EXPECT_TRUE(ledger.find(Epoch(1000)));
 }
 
+TEST(Ledger, ATakeoverKeepsOnlyRecentMovesAndRecallsTheRest) {
+  constexpr uint32_t kShards = 100;
+  Ledger ledger(kShards, {});
+  ledger.expect(100);
+  ASSERT_TRUE(ledger.restore({}));
+  std::vector<Change> seals;
+  for (uint32_t epoch = 1; epoch <= 100; ++epoch) {
+    Seal seal{Epoch(epoch)};
+    for (uint32_t index = 0; index < kShards; ++index) seal.changes.push_back({index, {1, epoch}});
+    ASSERT_TRUE(ledger.apply(encode(seals.emplace_back(seal))));
+  }
+  EXPECT_TRUE(ledger.find(Epoch(70)));
+  EXPECT_FALSE(ledger.find(Epoch(5)));
+  ledger.recall(log_of(Table(kShards), seals));
+  for (Epoch epoch(1); epoch <= Epoch(100); ++epoch) {
+    ASSERT_TRUE(ledger.find(epoch));
+    EXPECT_EQ(ledger.find(epoch)->value_in(epoch, 7).tag, epoch.value);
+  }
+}
+
 TEST(Table, ACheckpointKeepsValuesDecidedAhead) {
   Table table(2);
   table.apply(std::vector<Early>{{Epoch(4), {{1, {2, 3}}}}});

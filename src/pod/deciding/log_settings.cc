@@ -5,6 +5,9 @@
 namespace tenure::pod {
 namespace {
 
+// A process takes over a cell's groups together, so they share this.
+constexpr uint64_t kSmallStateBytesOfCell = 256 << 10;
+
 uint64_t epoch_after(const consensus::Record& record) {
   return epoch_sealed_by(record).value_or(Epoch(record.mark)).value;
 }
@@ -13,19 +16,21 @@ uint64_t epoch_after(const consensus::Record& record) {
 
 consensus::Settings settings_for(const Context& context, GroupId group) {
   const Layout& layout = context.layout;
-  consensus::Settings settings{.pod = layout.shape().pod,
-                               .group = group,
-                               .self = context.self,
-                               .replicas = layout.shape().replicas,
-                               .retry_after = context.pace.beat,
-                               .takeover_limit = context.tuning.patience * 4,
-                               .replace_after = context.tuning.replace_after,
-                               .scrub_pause = context.tuning.scrub_pause,
-                               .scrub_round = context.tuning.scrub_round,
-                               .rollbacks = context.tuning.rollbacks,
-                               .heirs_wait = context.tuning.replace_after,
-                               .checkpoint_bytes = context.tuning.checkpoint_bytes,
-                               .mark_after = epoch_after};
+  consensus::Settings settings{
+      .pod = layout.shape().pod,
+      .group = group,
+      .self = context.self,
+      .replicas = layout.shape().replicas,
+      .retry_after = context.pace.beat,
+      .takeover_limit = context.tuning.patience * 4,
+      .replace_after = context.tuning.replace_after,
+      .scrub_pause = context.tuning.scrub_pause,
+      .scrub_round = context.tuning.scrub_round,
+      .rollbacks = context.tuning.rollbacks,
+      .heirs_wait = context.tuning.replace_after,
+      .checkpoint_bytes = context.tuning.checkpoint_bytes,
+      .small_state_bytes = kSmallStateBytesOfCell * layout.cells() / layout.groups(),
+      .mark_after = epoch_after};
   for (ServerId id; id.value < layout.servers(); ++id) {
     if (layout.is_removed(id)) settings.removed.push_back(id);
   }
