@@ -67,7 +67,6 @@ struct WatchRequest {
   // Not 0, and for a number: it comes from the own process of the channel's only primary, which has
   // this incarnation. With kUntold, a new run of that server's storage begins with the answer.
   uint32_t incarnation = 0;
-  bool whole = false;  // Set by the leader, for its HistoryReader.
   TENURE_FIELDS(channel, topic, incarnation)
 
   std::optional<ServerId> own_server() const {

@@ -16,14 +16,15 @@ constexpr size_t kLargeGroup = 1 << 14;
 }  // namespace
 
 HistoryReader::HistoryReader(const Context& context, const Admission& admission, GroupId group,
-                             consensus::Leader& leader, ownership::Ledger& ledger, uint64_t& effort,
-                             Respond respond)
+                             consensus::Leader& leader, ownership::Ledger& ledger,
+                             Publisher& publisher, uint64_t& effort, Respond respond)
     : context_(context),
       admission_(admission),
       group_(group),
       leader_(leader),
       ledger_(ledger),
       table_(ledger.table()),
+      publisher_(publisher),
       effort_(effort),
       respond_(std::move(respond)) {}
 
@@ -54,12 +55,12 @@ bool HistoryReader::answer_at_hand(const Incoming& incoming) {
   const Epoch epoch = epoch_of(request);
   const auto* watch = std::get_if<WatchRequest>(&request);
   // Just after a checkpoint the table has the last epoch's values, though not its moves.
-  const bool is_last =
-      epoch == table_.settled() && table_.is_decision() && (!watch || watch->whole);
+  const bool is_last = epoch == table_.settled() && table_.is_decision() &&
+                       (!watch || watch->topic.stage == Topic::Stage::kWhole);
   const ownership::Table* table = is_last ? &table_ : ledger_.find(epoch);
   if (!table) return false;
   const uint64_t undone = table->moves_undone();
-  respond_(incoming, watch ? watched_epochs(context_.layout, group_, *table, *watch, effort_)
+  respond_(incoming, watch ? publisher_.answer(*table, *watch)
                            : Reply(settled_values(*table, epoch, request)));
   effort_ += (table->moves_undone() - undone) / kMovesUndonePerEffort;
   return true;

@@ -7,6 +7,7 @@
 #include "pod/core/admission.h"
 #include "pod/core/context.h"
 #include "pod/core/messages.h"
+#include "pod/deciding/publisher.h"
 
 namespace tenure::pod {
 
@@ -17,8 +18,8 @@ class HistoryReader {
   using Respond = std::function<void(const Incoming&, Reply)>;
 
   HistoryReader(const Context& context, const Admission& admission, GroupId group,
-                consensus::Leader& leader, ownership::Ledger& ledger, uint64_t& effort,
-                Respond respond);
+                consensus::Leader& leader, ownership::Ledger& ledger, Publisher& publisher,
+                uint64_t& effort, Respond respond);
 
   void answer(Incoming incoming);
   // Returns whether it could do more at once.
@@ -37,6 +38,7 @@ class HistoryReader {
   consensus::Leader& leader_;
   ownership::Ledger& ledger_;
   const ownership::Table& table_;
+  Publisher& publisher_;
   uint64_t& effort_;
   const Respond respond_;
   std::deque<Incoming> waiting_;

@@ -84,11 +84,4 @@ Topic list_values(const ownership::Table& table, Topic topic, PageWriter& page, 
   return Topic::changes(news >= end + kLeastEpochsToSkip ? news : epoch);
 }
 
-Reply watched_epochs(const Layout&, GroupId group, const ownership::Table& table,
-                     const WatchRequest& watch, uint64_t& effort) {
-  PageWriter writer(watch.channel.kind == Channel::Kind::kShares);
-  const Topic next = list_values(table, watch.topic, writer, effort);
-  return WatchReply{next, Page(group, writer.finish()).part_for(watch.channel.primaries)};
-}
-
 }  // namespace tenure::pod

@@ -64,7 +64,7 @@ RequestQueue::RequestQueue(const Context& context, const LeaderServices& service
       assigner_(assigner),
       effort_(effort),
       ticks_(context.layout, context.clock, leader, table_, services.waits[group]),
-      history_(context, services.admission, group, leader, ledger, effort,
+      history_(context, services.admission, group, leader, ledger, publisher_, effort,
                std::bind_front(&RequestQueue::respond, this)) {}
 
 void RequestQueue::take(Incoming incoming) {
@@ -202,9 +202,8 @@ FairQueue& RequestQueue::queue_for(const Incoming& incoming) {
 void RequestQueue::answer_some(FairQueue& queue) {
   for (const uint64_t end = end_of_slice(effort_); !queue.empty() && effort_ < end;) {
     Incoming incoming = queue.pop();
-    auto* watch = std::get_if<WatchRequest>(&incoming.query.request);
-    if (watch) watch->whole = watch->topic.stage == Topic::Stage::kWhole;
-    if (watch && (!publisher_.needs_history(*watch) || table_.knows(watch->topic.epoch))) {
+    const auto* watch = std::get_if<WatchRequest>(&incoming.query.request);
+    if (watch && !publisher_.needs_history(*watch)) {
       respond(incoming, publisher_.answer(table_, *watch));
     } else {
       history_.answer(std::move(incoming));
