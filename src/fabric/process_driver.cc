@@ -1,5 +1,7 @@
 #include "fabric/process_driver.h"
 
+#include <charconv>
+
 #include "base/clock.h"
 #include "base/queue_delay.h"
 #include "fabric/exit_word.h"
@@ -84,7 +86,6 @@ class ProcessDriver::Parts final : private pod::Observer {
     queue_delay_.note(now.instant, ran_all && transport.next_due() > now.instant);
     node_.note_queue_delay(queue_delay_.length());
     step_due_ = node_.end_step();
-    if (std::exchange(new_ballot_, false)) publish_ballots();
     return step_due_;
   }
 
@@ -113,8 +114,11 @@ class ProcessDriver::Parts final : private pod::Observer {
     } else if (event == pod::Event::kRecordDecided) {
       const Instant posted = std::exchange(posted_at_.at(group.value), kNever);
       if (posted != kNever) gauges.commit.record(clock_now() - posted);
-    } else if (event == pod::Event::kBallot || event == pod::Event::kLeading) {
-      new_ballot_ = true;
+    } else if (event == pod::Event::kBallot && group.value < context->gauges->ballots.size()) {
+      // The event's detail is the ballot.
+      uint64_t ballot = 0;
+      std::from_chars(detail.data(), detail.data() + detail.size(), ballot);
+      context->gauges->ballots[group.value].raise_to(ballot);
     }
     observer_.on_event(event, group, detail);
   }
@@ -127,16 +131,8 @@ class ProcessDriver::Parts final : private pod::Observer {
   void on_map_forgotten() override { observer_.on_map_forgotten(); }
   void on_left_out_of_map() override { observer_.on_left_out_of_map(); }
 
-  void publish_ballots() {
-    auto& ballots = context->gauges->ballots;
-    for (const pod::GroupStatus& group : node_.led_groups()) {
-      if (group.id.value < ballots.size()) ballots[group.id.value].raise_to(group.ballot);
-    }
-  }
-
   pod::Observer& observer_;
   std::vector<Instant> posted_at_;  // By group, of the record in flight.
-  bool new_ballot_ = false;
   Instant step_due_ = kLongAgo;
   QueueDelay queue_delay_;
   pod::Node node_;

@@ -1,5 +1,6 @@
 #include "pod/liveness/ring.h"
 
+#include "pod/leading/ring_ranks.h"
 #include "pod/passing_time.h"
 
 namespace tenure::pod {
@@ -10,7 +11,12 @@ class RingTest : public PassingTime {
   // One beat in which the predecessors are watched, and all answer but those of the silent cells.
   std::vector<CellId> beat(const std::set<uint32_t>& silent, bool in_trouble = false) {
     prober.beat();
-    std::vector<CellId> predecessors = ring.watch_predecessors(in_trouble);
+    std::vector<CellId> predecessors;
+    const RingWalk walk{.self = self, .leads_cell = true, .in_trouble = in_trouble};
+    for (const auto [cell, rank] :
+         ranks_round_ring(layout, membership, ring, walk, [](CellId) { return false; })) {
+      if (rank == 0) predecessors.push_back(cell);
+    }
     probes = prober.take_due();
     for (const ServerId process : probes) {
       if (!silent.contains(layout.cell_of(process).value)) prober.on_reply(process);
@@ -33,7 +39,7 @@ TEST_F(RingTest, ACalmBeatCostsOneProbe) {
 
 TEST_F(RingTest, SoDoesOneInTroubleOnceTheCellBeforeHasAnswered) {
   beat({}, true);
-  EXPECT_EQ(probes.size(), Ring::kFanOut * kCellSize);
+  EXPECT_EQ(probes.size(), kCellsProbedAhead * kCellSize);
   beat({}, true);
   EXPECT_EQ(probes, std::vector{layout.servers_in(CellId(5)).front()});
 }
@@ -56,6 +62,16 @@ TEST_F(RingTest, ThePredecessorsToRescueAreTheSilentCellsUpToTheFirstThatAnswers
   EXPECT_EQ(beat({2, 4, 5}), std::vector{CellId(5)});
   EXPECT_EQ(beat({2, 4, 5}), (std::vector{CellId(5), CellId(4)}));
   EXPECT_EQ(ring.successor_of(CellId(2)), CellId(3));
+}
+
+TEST_F(RingTest, OnlyCellsThatLiveCountAsRanks) {
+  for (const ServerId id : layout.servers_in(CellId(4))) membership.declare(id, Health::kSilent);
+  std::vector<int> ranks;
+  const RingWalk walk{.self = self, .leads_cell = true, .is_whole = true};
+  for (const CellRank any :
+       ranks_round_ring(layout, membership, ring, walk, [](CellId) { return false; }))
+    ranks.push_back(any.rank);
+  EXPECT_EQ(ranks, (std::vector{1, 1, 2, 3, 4}));
 }
 
 TEST_F(RingTest, ALongSilenceCostsFewProbesAndItsEndIsNoticed) {

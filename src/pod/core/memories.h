@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/node_hash_map.h>
+
 #include <array>
 #include <map>
 
@@ -123,7 +125,7 @@ class Memories {
   Instant born_;
   memory::OpId first_id_;
   memory::OpId last_id_;
-  std::map<ServerId, Link> links_;
+  absl::node_hash_map<ServerId, Link> links_;
   uint64_t exits_heard_ = 0;
   std::vector<Outgoing> outgoing_;
   std::vector<Pending> orphans_;  // Of places that were given up.

@@ -12,9 +12,6 @@ namespace {
 // at a time, and does not add to the load all at once. Each cell whose groups it has had to take
 // earns one more.
 constexpr ptrdiff_t kMostUnproven = 8;
-// In trouble it probes so many cells at once, and each silent one makes it look so many further. So
-// a lone survivor finds all the dead in a few round trips.
-constexpr uint32_t kCellsProbedAhead = 5;
 
 }  // namespace
 
@@ -31,7 +28,7 @@ void Rescue::review(bool leads_cell, bool in_trouble, std::vector<CellId> proxie
     const bool whole = now >= whole_walk_at_;
     if (whole) whole_walk_at_ = now + context_.pace.rank_step;
     for (GroupId group; whole && group.value < layout.groups(); ++group) watch(group);
-    turns = walk_ring(leads_cell, in_trouble, whole);
+    turns = walk_ring({context_.self, leads_cell, in_trouble, whole});
     std::ranges::copy(proxied, std::back_inserter(turns.first));
     std::erase_if(turns.first, [&](CellId cell) { return has_other_rescuer(cell); });
   }
@@ -46,53 +43,21 @@ void Rescue::review(bool leads_cell, bool in_trouble, std::vector<CellId> proxie
   set_out(turns);
 }
 
-Rescue::Turns Rescue::walk_ring(bool leads_cell, bool in_trouble, bool whole) {
-  const Layout& layout = context_.layout;
-  if (!leads_cell && !whole) return {};
-  // One that cannot read its own board ranks below all who can, and nobody may tell it of their
-  // deaths. It may still be the only one that reaches another cell's memories.
-  const bool is_blind = ring_.needs_rescue(context_.home);
-  if (is_blind && leads_cell) ring_.watch(ring_.successor_of(context_.home));
-
+Rescue::Turns Rescue::walk_ring(const RingWalk& walk) {
+  const auto leads = [&](CellId cell) {
+    return rescued_cells_.contains(cell) && rescued_cells_.at(cell).cell_state->leads_any_group();
+  };
   Turns turns;
-  int ahead = leads_cell && !is_blind ? 0 : ranks_in_rows_above(leads_cell);
-  uint32_t horizon = !leads_cell ? 0 : in_trouble ? kCellsProbedAhead : 1;
-  for (uint32_t back = 1; back < layout.cells() && (whole || back <= horizon); ++back) {
-    const CellId cell((context_.home.value + layout.cells() - back) % layout.cells());
-    if (layout.servers_in(cell).empty()) {
-      horizon += back <= horizon;
-      continue;
-    }
-    const bool has_own = !ring_.needs_rescue(cell);
-    if (back <= horizon) {
-      // Where it leads, the board shows who comes back.
-      const auto there = rescued_cells_.find(cell);
-      if (has_own || there == rescued_cells_.end() || !there->second.cell_state->leads_any_group())
-        ring_.watch(cell);
-      if (has_own && ring_.contact_in(cell)) horizon = back;
-    }
-    const int rank = ahead + has_own;
-    if (rank == 0) horizon = std::max(horizon, (back + 1) * kCellsProbedAhead);
-    ahead += is_blind ? !has_own && !ring_.is_silent(cell) : has_own;
-    if (planted(Bug::kSkipEmptyCells) && layout.groups_in(cell).empty()) continue;
+  for (const auto [cell, rank] :
+       ranks_round_ring(context_.layout, membership_, ring_, walk, leads)) {
+    if (planted(Bug::kSkipEmptyCells) && context_.layout.groups_in(cell).empty()) continue;
     if (rank == 0) {
       turns.first.push_back(cell);
-    } else if (whole && !rescued_cells_.contains(cell) && has_waited(cell, rank)) {
+    } else if (walk.is_whole && !rescued_cells_.contains(cell) && has_waited(cell, rank)) {
       turns.later.push_back(cell);
     }
   }
   return turns;
-}
-
-int Rescue::ranks_in_rows_above(bool leads_cell) const {
-  int live_cells = 0;
-  for (CellId cell; cell.value < context_.layout.cells(); ++cell)
-    live_cells += !ring_.needs_rescue(cell);
-  if (leads_cell) return live_cells;
-  const auto mates = context_.layout.servers_in(context_.home);
-  const auto rows = 1 + std::count_if(mates.begin(), std::ranges::find(mates, context_.self),
-                                      [&](ServerId id) { return !membership_.is_dead(id); });
-  return static_cast<int>(rows) * std::max(live_cells, 1);
 }
 
 bool Rescue::has_waited(CellId cell, int rank) {

@@ -3,18 +3,16 @@
 #include "pod/core/membership.h"
 #include "pod/core/routes.h"
 #include "pod/leading/cell_state.h"
-#include "pod/liveness/ring.h"
+#include "pod/leading/ring_ranks.h"
 
 namespace tenure::pod {
 
 // Decides in which other cells this process takes the spare place on the memories.
 //
-// The ranks of rank.h go on round the ring: after the cell's own processes come the leaders of the
-// following cells, then one more process of each, and so on. Those known to be gone have no rank. A
-// process sets out once the cell has been overdue for the time of its rank. That is on mere
-// hearsay, since it reads the board before it takes a group or judges anyone. It stays while it
-// leads a group there or ranks first. Otherwise it leaves the place to the next, and waits for a
-// whole round.
+// It sets out once a cell has been overdue for the time of its rank there. That is on mere hearsay,
+// since it reads the board before it takes a group or judges anyone. It stays while it leads a
+// group there or ranks first. Otherwise it leaves the place to the next, and waits for a whole
+// round.
 class Rescue {
  public:
   struct RescuedCell {
@@ -60,8 +58,7 @@ class Rescue {
     Instant led_at = kLongAgo;
   };
 
-  Turns walk_ring(bool leads_cell, bool in_trouble, bool whole);
-  int ranks_in_rows_above(bool leads_cell) const;
+  Turns walk_ring(const RingWalk& walk);
   bool has_waited(CellId cell, int rank);
   bool stays(CellId cell, RescuedCell& rescued_cell, bool is_first);
   void set_out(const Turns& turns);

@@ -9,6 +9,8 @@ namespace {
 constexpr uint32_t kMostProbesInBeat = 256;
 // One that has long been silent is probed in one beat of so many, and so a cell gets one in each.
 constexpr uint64_t kBackOffBeats = 8;
+// So is any that is silent once a beat has had so many, or those not yet probed would get none.
+constexpr uint32_t kProbesBeforeBackOff = kMostProbesInBeat / 4;
 // After so many beats without a probe, what was found is forgotten.
 constexpr uint64_t kMemoryBeats = kBackOffBeats * 4;
 // A probe is given so many round trips. One that is slow is forgotten by an eighth in each beat.
@@ -32,7 +34,8 @@ void Prober::probe(ServerId process) {
   if (process == self_ || peer.probed_in == beat_ || sent_in_beat_ == kMostProbesInBeat) return;
   const Instant now = clock_.now();
   if (!ignores(process) && peer.ignores) forgive(process);
-  const bool backs_off = peer.ignores && now - peer.deadline > pace_.timeout;
+  const bool backs_off = peer.ignores && (now - peer.deadline > pace_.timeout ||
+                                          sent_in_beat_ >= kProbesBeforeBackOff);
   if (backs_off && (beat_ + mix(process.value)) % kBackOffBeats != 0) return;
 
   peer.probed_in = beat_;

@@ -12,29 +12,6 @@ void Ring::watch(CellId cell) {
   for (const ServerId member : layout_.servers_in(cell)) prober_.probe(member);
 }
 
-// Each silent cell makes it look two further, so a run of them is found in a few round trips.
-std::vector<CellId> Ring::watch_predecessors(bool in_trouble) {
-  std::vector<CellId> predecessors;
-  const uint32_t cells = layout_.cells();
-  uint32_t horizon = in_trouble ? kFanOut : 1;
-  for (uint32_t back = 1; back <= horizon && back < cells; ++back) {
-    const CellId cell = after(home_, cells - back);
-    if (layout_.servers_in(cell).empty()) {
-      ++horizon;
-      continue;
-    }
-    watch(cell);
-    // If nobody here is fit, the task falls to a later cell, which may be dead without a sign.
-    if (needs_rescue(home_) && needs_rescue(cell)) watch(successor_of(cell));
-    // Those behind it are its concern.
-    if (const auto contact = contact_in(cell); contact && may_lead(*contact)) break;
-    if (!needs_rescue(cell) || successor_of(cell) != home_) continue;
-    predecessors.push_back(cell);
-    horizon = std::max(horizon, back * 2 + kFanOut);
-  }
-  return predecessors;
-}
-
 template <typename Condition>
 std::optional<ServerId> Ring::likeliest_in(CellId cell, Condition condition) const {
   const auto rank = [&](ServerId member) {

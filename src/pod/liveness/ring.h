@@ -17,8 +17,6 @@ class Ring {
 
   // Once a beat, for as long as it matters whether the cell answers.
   void watch(CellId cell);
-  // Likewise for a leader. Returns the cells that need rescue by its own, nearest first.
-  std::vector<CellId> watch_predecessors(bool in_trouble);
 
   // The likeliest of those who are not dead.
   std::optional<ServerId> leader_of(CellId cell) const;
