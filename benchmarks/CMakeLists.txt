@@ -12,6 +12,7 @@ tenure_benchmark(client_speed tenure_client tenure_launch)
 tenure_benchmark(drop_candidates tenure_bench_pod)
 tenure_benchmark(last_process tenure_client tenure_launch)
 tenure_benchmark(table_speed tenure_ownership tenure_allocator)
+tenure_benchmark(view_speed tenure_ownership tenure_allocator)
 
 # `make build` does not install this library.
 find_package(benchmark QUIET)

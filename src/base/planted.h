@@ -33,6 +33,10 @@ enum class Bug {
   kViewIgnoresSets,    // A view goes by the drawn candidates, though the shard has a set or a list.
   kViewIgnoresAtOnce,  // It takes an instance that was decided at once.
   kViewNamesDoubtful,  // It gives a shard to a server that has not been heard from.
+  kThirdHop,           // A shard fails over however many of its failovers have yet to settle.
+  kHopKeepsToken,      // A failover to the server that had the shard begins no new tenure.
+  kViewGoesTooFar,     // A view may decide epochs that a recovery would not write off.
+  kDrainInFailover,    // A view takes the shards of a drained server.
   kWaitingTenureGoesOn,         // A restart ends no tenure of a shard that has to wait.
   kForgetEndedTenures,          // Or a checkpoint forgets that it did.
   kSetWithoutTenure,            // Anyone may change a shard's candidates.

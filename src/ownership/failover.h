@@ -1,35 +1,45 @@
-// Failing over without waiting for the tick. The rules are those of docs/protocol.md.
+// The views that a leader writes. What they then do is in view.h.
 #pragma once
 
-#include "ownership/placer.h"
+#include <functional>
+
 #include "ownership/table.h"
 
 namespace tenure::ownership {
 
-// Each costs its shard an epoch in which no client can move it, and a watcher more to read.
-inline constexpr uint8_t kMostUnsettledFailovers = 2;
-
-struct FailoverInput {
-  std::span<const Life> lives;             // By server.
-  std::span<const uint32_t> incarnations;  // Likewise. 0: unknown.
-  CandidatesOf candidates;
-  // Clients' proposals that wait for an epoch's seal, in the order in which they came.
-  std::function<std::vector<std::span<const Assignment>>(Epoch)> proposals;
-  Epoch furthest;               // Nothing is decided beyond it.
-  uint32_t turn = 0;            // As for a Placer.
-  bool fills_vacancies = true;  // Otherwise a shard that has no live primary waits.
+// What a leader knows of the servers.
+struct Servers {
+  std::vector<Life> lives;  // By server.
+  // If given, these say in place of `lives` who may gain a shard in a seal.
+  std::vector<Life> lives_to_gain;
+  std::span<const uint32_t> incarnations;  // By server. 0, or left out: unknown.
+  bool fills_vacancies = true;             // As in a View.
 };
 
-// A new epoch for each shard whose primary in force is dead, has restarted or is none, and that has
-// an eligible candidate: one that is surely alive, and not drained unless no other may be alive.
-//
-// It is the lowest epoch above the shard's current one. If a value was decided there at once, that
-// is put in force if its primary is eligible, and passed over if not. Otherwise the value is the
-// first waiting proposal that is fit to win; otherwise the first eligible candidate of a list
-// that somebody chose; otherwise the server that has restarted; otherwise the eligible candidate
-// that holds the fewest of the group's shards.
-//
-// The result has no moves if there is nothing to do.
-Failovers make_failovers(const Table& table, const FailoverInput& input);
+// Clients' proposals that wait for one epoch's seal, in the order in which they came.
+using Proposals = std::vector<std::span<const Assignment>>;
+
+// How many of a group's shards each server holds. It is all that a leader needs of the table to
+// make a view.
+class Loads {
+ public:
+  // By what is in force.
+  Loads(const Table& table, size_t servers);
+
+  uint32_t of(size_t server) const { return held_[server]; }
+  void move(int32_t from, int32_t to);
+  // Whether any shard has a dead primary, or none.
+  bool has_orphans(std::span<const Life> lives) const;
+  // With no runs or pins. A server's weight is how many fewer shards it holds than the fullest.
+  View view(const Table& table, const Servers& servers, std::span<const Life> lives_to_gain) const;
+
+ private:
+  std::vector<uint32_t> held_;  // The last is for shards that have no known primary.
+};
+
+// The view to write now, ahead of the tick. There is none unless it would move a shard. It pins
+// each orphan's first proposal that is fit to win, in every epoch that the orphan may be given.
+std::optional<View> make_failover(const Table& table, const Servers& servers,
+                                  const std::function<Proposals(Epoch)>& proposals, Epoch furthest);
 
 }  // namespace tenure::ownership

@@ -13,7 +13,7 @@ bool may_move(const Table& table, uint32_t index) {
          table.in_force(index).epoch == table.settled() && table.values_ahead(index).empty();
 }
 
-// Ties are broken as a Placer breaks them, so the two never undo each other's work, and groups that
+// Ties are broken as a Dealer breaks them, so the two never undo each other's work, and groups that
 // have fewer shards than there are servers do not all fill the same ones.
 void even_out(std::vector<std::vector<uint32_t>> movable, std::span<const uint32_t> loads,
               const HomingInput& input, std::vector<Assignment>& moves) {
@@ -52,7 +52,7 @@ std::vector<Assignment> moves_home(const Table& table, const HomingInput& input)
     // That is a failover's business.
     if (life_of(input.lives, primary) == Life::kDead) continue;
     if (may_move(table, index)) {
-      const Candidates::List candidates = input.candidates(index);
+      const Candidates::List candidates = table.candidates_of(index);
       if (candidates.empty()) {
         movable[primary].push_back(index);
       } else if (const auto home = static_cast<int32_t>(candidates.front().value);

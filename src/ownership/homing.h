@@ -1,15 +1,14 @@
 // Going home: undoing what failovers and drains have done to the spread of primaries.
 #pragma once
 
-#include "ownership/placer.h"
+#include "ownership/life.h"
 #include "ownership/table.h"
 
 namespace tenure::ownership {
 
 struct HomingInput {
   std::span<const Life> lives;  // By server. Only one that is kAlive gains shards.
-  CandidatesOf candidates;
-  uint32_t turn = 0;  // As for a Placer.
+  uint32_t turn = 0;            // As in a View.
   size_t most = SIZE_MAX;
 };
 

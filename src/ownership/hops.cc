@@ -38,19 +38,21 @@ void Hops::add(const Rows& settled, uint32_t row, Value value) {
   count_move(count == 0 ? settled.primaries()[row] : columns_[count - 1][row].primary, primary);
   std::vector<Cell>& column = columns_[count == 0 ? 0 : 1];
   column.resize(settled.size());
+  ++count_;
   column[row] = {primary, failover, value.tag != 0};
   if (value.tag != 0) tags_[{row, failover}] = value.tag;
 }
 
 void Hops::add_first(const Rows& settled, std::span<const uint32_t> rows,
-                     std::span<const uint16_t> heirs) {
+                     std::span<const uint16_t> takers) {
+  count_ += rows.size();
   columns_[0].resize(settled.size());
   const std::span column(columns_[0]);
   const std::span primaries = settled.primaries();
   const auto failover = static_cast<uint16_t>(epochs_.size());
   for (size_t place = 0; place < rows.size(); ++place) {
-    column[rows[place]] = {heirs[place], failover, false};
-    count_move(primaries[rows[place]], heirs[place]);
+    column[rows[place]] = {takers[place], failover, false};
+    count_move(primaries[rows[place]], takers[place]);
   }
 }
 

@@ -27,6 +27,7 @@ class Hops {
   // Those of the failovers, by number.
   std::span<const Epoch> epochs() const { return epochs_; }
   bool empty() const { return epochs_.empty(); }
+  size_t count() const { return count_; }
   uint8_t count_of(uint32_t row) const { return has(0, row) ? 1 + int{has(1, row)} : 0; }
   // The row must have one.
   Hop last_of(uint32_t row) const { return hop_at(count_of(row) - 1, row); }
@@ -48,7 +49,7 @@ class Hops {
   void add(const Rows& settled, uint32_t row, Value value);
   // For rows that have no hop yet. Their tags are 0.
   void add_first(const Rows& settled, std::span<const uint32_t> rows,
-                 std::span<const uint16_t> heirs);
+                 std::span<const uint16_t> takers);
   // `settled` has taken in the hops through that epoch.
   void forget_through(Epoch epoch, const Rows& settled);
 
@@ -73,13 +74,14 @@ class Hops {
   uint32_t tag_of(Cell cell, uint32_t row) const;
   void count_move(uint16_t from, uint16_t to) {
     const auto loser = static_cast<uint16_t>(from + 1);
-    const auto heir = static_cast<uint16_t>(to + 1);
-    if (std::max(loser, heir) >= gains_.size()) gains_.resize(std::max(loser, heir) + 1);
+    const auto taker = static_cast<uint16_t>(to + 1);
+    if (std::max(loser, taker) >= gains_.size()) gains_.resize(std::max(loser, taker) + 1);
     --gains_[loser];
-    ++gains_[heir];
+    ++gains_[taker];
   }
 
   std::vector<Epoch> epochs_;
+  size_t count_ = 0;
   std::array<std::vector<Cell>, kMostHops> columns_;
   // Only a client's value has a tag. They are by row and Cell::failover.
   absl::flat_hash_map<std::pair<uint32_t, uint16_t>, uint32_t> tags_;

@@ -4,8 +4,8 @@
 
 namespace tenure::ownership {
 
-LastCopies find_last_copies(const Table& table, const CandidatesOf& candidates,
-                            std::span<const Life> lives, std::span<const ServerId> going) {
+LastCopies find_last_copies(const Table& table, std::span<const Life> lives,
+                            std::span<const ServerId> going) {
   LastCopies found;
   if (going.empty()) return found;
   std::vector<uint8_t> is_going(kMaxServers);
@@ -26,7 +26,7 @@ LastCopies find_last_copies(const Table& table, const CandidatesOf& candidates,
       found.stranded = index;
       continue;
     }
-    const Candidates::List servers = candidates(index);
+    const Candidates::List servers = table.candidates_of(index);
     if (std::ranges::none_of(servers, goes)) continue;
     if (!has_set) {
       if (!found.without_candidates && std::ranges::none_of(servers, stays))

@@ -15,8 +15,8 @@ struct LastCopies {
   std::optional<uint32_t> without_candidates;
 };
 
-LastCopies find_last_copies(const Table& table, const CandidatesOf& candidates,
-                            std::span<const Life> lives, std::span<const ServerId> going);
+LastCopies find_last_copies(const Table& table, std::span<const Life> lives,
+                            std::span<const ServerId> going);
 
 // Of the shards whose sets an Eviction of the server would change.
 struct Evictions {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "ownership/placer.h"
+#include "ownership/life.h"
 
 namespace tenure::ownership {
 

@@ -1,146 +1,197 @@
 #include "ownership/seal.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "base/check.h"
-#include "base/planted.h"
 
 namespace tenure::ownership {
 namespace {
 
-// One that is no longer a candidate is as good as dead.
-Life life_as_primary(const SealInput& input, uint32_t index, int32_t primary) {
-  const Life life = life_of(input.lives, primary);
-  const bool is_checked = life != Life::kDead && input.check_candidates;
-  return is_checked && !is_among(input.candidates(index), primary) ? Life::kDead : life;
+// At most one value for each shard, which come out with their indexes rising without being sorted.
+class Choices {
+ public:
+  explicit Choices(uint32_t shards) : is_chosen_((shards + kBits - 1) / kBits) {}
+
+  bool has(uint32_t index) const { return (is_chosen_[index / kBits] & bit_of(index)) != 0; }
+  void add(Assignment choice) {
+    is_chosen_[choice.index / kBits] |= bit_of(choice.index);
+    choices_.push_back(choice);
+  }
+  std::vector<Assignment> rising() const {
+    if (choices_.empty()) return {};
+    std::vector<uint32_t> before_word(is_chosen_.size());
+    for (size_t word = 1; word < is_chosen_.size(); ++word) {
+      before_word[word] = before_word[word - 1] + std::popcount(is_chosen_[word - 1]);
+    }
+    std::vector<Assignment> in_order(choices_.size());
+    for (const Assignment choice : choices_) {
+      const size_t word = choice.index / kBits;
+      const int before = std::popcount(is_chosen_[word] & (bit_of(choice.index) - 1));
+      in_order[before_word[word] + before] = choice;
+    }
+    return in_order;
+  }
+
+ private:
+  static constexpr uint32_t kBits = 64;
+  static uint64_t bit_of(uint32_t index) { return uint64_t{1} << (index % kBits); }
+
+  std::vector<uint64_t> is_chosen_;
+  std::vector<Assignment> choices_;
+};
+
+std::span<const Life> lives_to_gain(const Servers& servers) {
+  return servers.lives_to_gain.empty() ? servers.lives : servers.lives_to_gain;
 }
 
-std::span<const Life> lives_to_gain(const SealInput& input) {
-  return input.lives_to_gain.empty() ? input.lives : input.lives_to_gain;
-}
-
-void for_each_winner(const Table& table, const SealInput& input, std::span<uint8_t> decided,
-                     auto take) {
+Choices winners_of(const Table& table, const SealInput& input) {
+  const std::span<const Life> lives = lives_to_gain(input.servers);
+  Choices winners(table.size());
   for (const auto proposals : input.proposals) {
-    for (const auto& [index, value] : proposals) {
-      TENURE_CHECK(index < decided.size());
-      if (decided[index] || life_of(lives_to_gain(input), value.primary) >= Life::kDrained ||
-          !is_among(input.candidates(index), value.primary) ||
-          table.is_refused(input.epoch, {index, value})) {
-        continue;
+    for (const Assignment proposal : proposals) {
+      TENURE_CHECK(proposal.index < table.size());
+      if (!winners.has(proposal.index) && life_of(lives, proposal.value.primary) < Life::kDrained &&
+          table.allows(proposal) && !table.is_refused(input.epoch, proposal)) {
+        winners.add(proposal);
       }
-      take(Assignment{index, value});
-      decided[index] = true;
     }
   }
+  return winners;
 }
 
-// A failover may have taken one of them already.
-std::vector<uint32_t> untagged_winners(const SealInput& input, std::span<const Value> next,
-                                       std::span<const uint8_t> decided) {
-  std::vector<uint32_t> indexes;
+// A failover may have pinned a proposal already, and then only this says that a client chose it.
+void note_pinned(const Table& table, const SealInput& input, std::vector<uint32_t>& untagged) {
+  if (table.failovers().empty()) return;
   for (const auto proposals : input.proposals) {
     for (const auto& [index, value] : proposals) {
-      if (value.tag == 0 && decided[index] && next[index] == value) indexes.push_back(index);
+      if (value.tag == 0 && table.early_value(input.epoch, index) == value)
+        untagged.push_back(index);
     }
   }
-  std::ranges::sort(indexes);
-  indexes.erase(std::unique(indexes.begin(), indexes.end()), indexes.end());
-  return indexes;
+  std::ranges::sort(untagged);
+  untagged.erase(std::unique(untagged.begin(), untagged.end()), untagged.end());
 }
 
-// A server that already holds shards keeps its incarnation on record until a failover renews them.
-std::vector<ServerIncarnation> newcomers_to(const Table& table, std::span<const Value> next,
-                                            std::span<const uint32_t> incarnations) {
-  std::vector<uint8_t> is_new(incarnations.size());
-  for (ServerId id; id.value < is_new.size(); ++id) {
-    is_new[id.value] = table.is_new_incarnation(id, incarnations);
+// A seal in the making, and the loads that it would leave.
+class Draft {
+ public:
+  Draft(const Table& table, const SealInput& input)
+      : table_(table),
+        servers_(input.servers),
+        epoch_(input.epoch),
+        chosen_(table.size()),
+        loads_(table, servers_.lives.size()) {
+    // The tenures of a server that holds shards already are ended only by a failover's view.
+    for (ServerId id; id.value < servers_.lives.size(); ++id) {
+      if ((loads_.of(id.value) == 0 || !table.is_decision()) &&
+          table.is_new_incarnation(id, servers_.incarnations)) {
+        seal_.incarnations.push_back({id, servers_.incarnations[id.value]});
+      }
+    }
+    table.for_each_at_once(epoch_, [&](Epoch epoch, uint32_t index, Value value) {
+      if (epoch <= table.in_force(index).epoch) return;
+      loads_.move(table.carried_into(epoch - 1, index).value.primary, value.primary);
+    });
   }
-  if (std::ranges::none_of(is_new, std::identity())) return {};
-  const auto strike_out = [&](Value value) {
-    const auto primary = static_cast<uint32_t>(value.primary);
-    return primary < is_new.size() && std::exchange(is_new[primary], false);
-  };
-  // After a loss, no token from before is in force.
-  if (table.is_decision()) std::ranges::for_each(table.values_in_force(), strike_out);
-  std::vector<ServerIncarnation> newcomers;
-  for (const Value value : next) {
-    if (strike_out(value))
-      newcomers.push_back({ServerId(value.primary), incarnations[value.primary]});
-  }
-  return newcomers;
-}
 
-// The first seal after a loss notes every incarnation, so it does what a failover would have done.
-void renew_restarted(const Table& table, const SealInput& input, std::span<const uint8_t> decided,
-                     std::span<Value> next) {
-  for (uint32_t index = 0; index < next.size(); ++index) {
-    const ServerId primary(next[index].primary);
-    if (!decided[index] && table.is_new_incarnation(primary, input.incarnations))
-      next[index].tag = 0;
+  void take_winners(Choices winners) {
+    chosen_ = std::move(winners);
+    for (const Assignment winner : chosen_.rising()) {
+      if (change(winner) && winner.value.tag == 0) seal_.untagged.push_back(winner.index);
+    }
   }
-}
+
+  // Does nothing unless the shard's instance is still open.
+  void plan(Assignment move) {
+    if (!chosen_.has(move.index) && change(move)) chosen_.add(move);
+  }
+
+  // A recovery may have kept a primary, and lost the set that made it a candidate.
+  void move_drained_and_dropped() {
+    const bool checks_candidates = table_.may_name_outsiders() || !table_.is_decision();
+    if (!checks_candidates && !has_drained_primaries()) return;
+    const View view = this->view();
+    Rule rule(view);
+    for (uint32_t index = 0; index < table_.size(); ++index) {
+      const auto [decided_in, value] = table_.carried_into(epoch_, index);
+      const Life life = life_of(servers_.lives, value.primary);
+      if (decided_in == epoch_ || life == Life::kDead || chosen_.has(index)) continue;
+      if (checks_candidates && !table_.allows({index, value})) {
+        plan(
+            {index, {view.fills_vacancies ? rule.taker(table_.candidates_of(index)) : kNoPrimary}});
+      } else if (life >= Life::kDrained) {
+        const Candidates::List candidates = table_.candidates_of(index);
+        if (rule.best_life(candidates) == Life::kAlive) plan({index, {rule.taker(candidates)}});
+      }
+    }
+  }
+
+  // The first seal after a loss notes every run, so it does what a failover would have done.
+  void renew_restarted() {
+    for (uint32_t index = 0; index < table_.size(); ++index) {
+      const int32_t primary = table_.carried_into(epoch_, index).value.primary;
+      if (life_of(servers_.lives, primary) != Life::kDead &&
+          table_.is_new_incarnation(ServerId(primary), servers_.incarnations)) {
+        plan({index, {primary}});
+      }
+    }
+  }
+
+  Seal finish() && {
+    if (!std::ranges::is_sorted(seal_.changes, {}, &Assignment::index)) {
+      std::ranges::sort(seal_.changes, {}, &Assignment::index);
+    }
+    if (loads_.has_orphans(servers_.lives)) seal_.view = view();
+    return std::move(seal_);
+  }
+
+ private:
+  View view() const { return loads_.view(table_, servers_, lives_to_gain(servers_)); }
+
+  // Returns false if the instance was decided ahead of the seal.
+  bool change(Assignment choice) {
+    const auto [decided_in, value] = table_.carried_into(epoch_, choice.index);
+    if (decided_in == epoch_) return false;
+    if (value == choice.value) return true;
+    seal_.changes.push_back(choice);
+    loads_.move(value.primary, choice.value.primary);
+    return true;
+  }
+
+  bool has_drained_primaries() const {
+    for (size_t server = 0; server < servers_.lives.size(); ++server) {
+      const Life life = servers_.lives[server];
+      if (life >= Life::kDrained && life != Life::kDead && loads_.of(server) > 0) return true;
+    }
+    return false;
+  }
+
+  const Table& table_;
+  const Servers& servers_;
+  const Epoch epoch_;
+  Choices chosen_;
+  Loads loads_;
+  Seal seal_{epoch_};
+};
 
 }  // namespace
 
 Seal make_seal(const Table& table, const SealInput& input) {
   TENURE_CHECK(input.epoch > table.settled());
-  // What the epoch would hold if the seal changed nothing.
-  std::vector<Value> next(table.values().begin(), table.values().end());
-  std::vector<uint8_t> decided(next.size());
-  table.for_each_early(input.epoch, [&](Epoch epoch, uint32_t index, Value value) {
-    next[index] = value;
-    decided[index] = epoch == input.epoch;
-  });
-
-  const std::vector<Value> unchanged = next;
-  const std::vector<uint8_t> was_decided = decided;
-  for_each_winner(table, input, decided,
-                  [&](Assignment winner) { next[winner.index] = winner.value; });
-
-  Seal seal{.epoch = input.epoch, .untagged = untagged_winners(input, next, decided)};
-  for (const auto& [index, value] : input.moves_home) {
-    if (!std::exchange(decided[index], true)) next[index] = value;
-  }
-  if (!table.is_decision()) renew_restarted(table, input, decided, next);
-  seal.changes.reserve(next.size());
-  std::optional<Placer> placer;
-  const std::span<const Life> lives = input.lives;
-  const bool may_skip = !input.check_candidates && table.is_decision();
-  for (uint32_t index = 0; index < next.size(); ++index) {
-    // Most shards of most epochs end here.
-    const auto primary = static_cast<uint32_t>(next[index].primary);
-    if (may_skip && !decided[index] && primary < lives.size() && lives[primary] < Life::kDrained)
-      continue;
-    const Life life =
-        decided[index] ? Life::kAlive : life_as_primary(input, index, next[index].primary);
-    const bool dawdles =
-        planted(Bug::kLateFailover) && index % 25 == 0 && input.epoch.value % 5 != 1;
-    const bool is_withheld = next[index].primary == kNoPrimary && table.is_withheld(index);
-    if (life == Life::kDead && !input.fills_vacancies) {
-      if (next[index].primary != kNoPrimary) next[index] = {kNoPrimary, 0};
-    } else if (life >= Life::kDrained && !dawdles && !is_withheld) {
-      if (!placer)
-        placer.emplace(lives_to_gain(input), next, input.turn, table.settled() == Epoch(0));
-      const int32_t heir = placer->place(input.candidates(index));
-      if (life == Life::kDead || life_of(lives, heir) == Life::kAlive) next[index] = {heir, 0};
-    }
-    if (next[index] == unchanged[index]) continue;
-    // An instance has one value.
-    TENURE_CHECK(!was_decided[index]);
-    seal.changes.push_back({index, next[index]});
-  }
-  seal.incarnations = newcomers_to(table, next, input.incarnations);
+  Draft draft(table, input);
+  draft.take_winners(winners_of(table, input));
+  for (const Assignment move : input.moves_home) draft.plan(move);
+  draft.move_drained_and_dropped();
+  if (!table.is_decision()) draft.renew_restarted();
+  Seal seal = std::move(draft).finish();
+  note_pinned(table, input, seal.untagged);
   return seal;
 }
 
 Early choose_proposals(const Table& table, const SealInput& input) {
   TENURE_CHECK(input.epoch > table.settled());
-  Early early{input.epoch};
-  std::vector<uint8_t> decided(table.values().size());
-  for_each_winner(table, input, decided,
-                  [&](Assignment winner) { early.values.push_back(winner); });
-  return early;
+  return {input.epoch, winners_of(table, input).rising()};
 }
 
 }  // namespace tenure::ownership

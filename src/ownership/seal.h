@@ -1,31 +1,21 @@
 #pragma once
 
-#include "ownership/placer.h"
-#include "ownership/table.h"
+#include "ownership/failover.h"
 
 namespace tenure::ownership {
 
 struct SealInput {
   Epoch epoch;
-  // Clients' proposals for that epoch, in the order in which they came.
-  std::vector<std::span<const Assignment>> proposals;
-  std::span<const Life> lives;  // By server.
-  CandidatesOf candidates;
-  uint32_t turn = 0;  // As for a Placer.
-  // Whether candidates may have changed since a primary was decided.
-  bool check_candidates = false;
-  std::span<const uint32_t> incarnations;  // By server. 0, or left out: unknown.
+  Proposals proposals;
+  Servers servers;
   std::span<const Assignment> moves_home;
-  // Otherwise only a proposal gives a primary to a shard that has no live one.
-  bool fills_vacancies = true;
-  // If given, these say in place of `lives` who may gain a shard. The others keep what they hold.
-  std::span<const Life> lives_to_gain;
 };
 
-// For each shard that is still open: the first proposal that names a live primary; otherwise its
-// move home; otherwise the value of the epoch before, if its primary is live; otherwise the live
-// candidate that holds the fewest of the group's shards; otherwise no primary. The first epoch goes
-// by preference instead. It records the incarnation of each server that it gives its first shard.
+// For each shard that is still open, it names the first proposal for a live primary; otherwise its
+// move home; otherwise a taker, if its primary is drained or no longer a candidate. If any shard is
+// then an orphan, it has a view. It records the runs of the servers that hold nothing yet.
+//
+// It costs by what it names, unless a drained server or one that is no candidate holds a shard.
 Seal make_seal(const Table& table, const SealInput& input);
 
 // For an epoch that gets no seal of its own: each shard's first proposal that names a live primary.

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/planted.h"
-#include "ownership/placer.h"
+#include "ownership/life.h"
 
 namespace tenure::ownership {
 namespace {
@@ -85,13 +85,6 @@ std::optional<SetVerdict> verdict_on(const Table& table, std::optional<ServerId>
     }
   }
   return verdict_by_roster(table.roster(), primary.has_value(), set.servers, request.servers);
-}
-
-Candidates::List candidates_of(const Table& table, uint32_t index, const Candidates& drawn,
-                               uint32_t shard) {
-  const CandidateStore& chosen = table.chosen();
-  if (chosen.source_of(index) == CandidateStore::Source::kDrawn) return drawn.of(shard);
-  return Candidates::List::chosen(chosen.servers_of(index));
 }
 
 }  // namespace tenure::ownership

@@ -28,8 +28,4 @@ inline size_t longest_list(uint32_t index) {
 std::optional<SetVerdict> verdict_on(const Table& table, std::optional<ServerId> primary,
                                      const SetRequest& request, Epoch known_loss = {});
 
-// The shard's set, or else its operator's list, or else those that are drawn for it.
-Candidates::List candidates_of(const Table& table, uint32_t index, const Candidates& drawn,
-                               uint32_t shard);
-
 }  // namespace tenure::ownership

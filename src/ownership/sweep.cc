@@ -53,26 +53,24 @@ std::span<uint32_t> Sweep::concerned(const Rows& rows, const Hops& hops, uint32_
   return std::span(rows_).first(found);
 }
 
-std::span<uint16_t> Sweep::heirs(std::span<const uint32_t> rows, bool only_sure) {
+void Sweep::find_takers(std::span<const uint32_t> rows, bool only_sure,
+                        std::span<uint16_t> takers) {
   std::array<uint16_t, static_cast<size_t>(Life::kDead) + 1> none_if;  // By life.
   for (size_t number = 0; number < none_if.size(); ++number) {
     const auto life = static_cast<Life>(number);
     none_if[number] = (only_sure ? is_sure(life) : life != Life::kDead) ? 0 : Rows::kNone;
   }
-  uint16_t* heir = heirs_.data();
-  if (chosen_.empty() && draw_.candidates.count() == 0) {
-    const uint16_t none = none_if[static_cast<size_t>(rule_.best_life({}))];
-    for (const uint32_t row : rows) *heir++ = rule_.heir_of_all(row) | none;
-  } else {
-    for (const uint32_t row : rows) {
-      const Rank best = best_of(row);
-      *heir++ = static_cast<uint16_t>(best) | none_if[best >> kLifeShift];
-    }
+  if (chosen_.empty() && draw_.candidates.count() == 0 &&
+      none_if[static_cast<size_t>(rule_.dealer().life())] == 0) {
+    return rule_.dealer().deal(takers.first(rows.size()));
   }
-  return std::span(heirs_).first(rows.size());
+  for (size_t place = 0; place < rows.size(); ++place) {
+    const Rank best = best_of(rows[place]);
+    takers[place] = static_cast<uint16_t>(best) | none_if[best >> kLifeShift];
+  }
 }
 
-inline Sweep::Rank Sweep::best_of(uint32_t row) const {
+inline Sweep::Rank Sweep::best_of(uint32_t row) {
   if (chosen_.source_of(row) != CandidateStore::Source::kDrawn && !planted(Bug::kViewIgnoresSets)) {
     const std::span<const ServerId> chosen = chosen_.servers_of(row);
     if (!chosen.empty()) return best_rank(ranks_, chosen);
@@ -80,7 +78,7 @@ inline Sweep::Rank Sweep::best_of(uint32_t row) const {
     const std::span<const uint16_t> drawn = draw_.drawn_ahead(row);
     return drawn.empty() ? best_rank(ranks_, draw_.of(row)) : best_rank(ranks_, drawn);
   }
-  return rank_of(rule_.best_life({}), rule_.heir_of_all(row));
+  return rank_of(rule_.dealer().life(), rule_.dealer().next());
 }
 
 }  // namespace tenure::ownership

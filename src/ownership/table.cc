@@ -54,6 +54,18 @@ std::optional<Value> Table::early_value(Epoch epoch, uint32_t index) const {
   return hops_.value_in(epoch, index);
 }
 
+Table::InForce Table::last_decided(Epoch epoch, uint32_t index) const {
+  InForce last = in_force(index);
+  // Every instance before the one in force is decided.
+  if (last.epoch > epoch) return {epoch, early_value(epoch, index).value_or(rows_[index])};
+  for (auto next = early_.upper_bound(last.epoch); next != early_.end() && next->first <= epoch;
+       ++next) {
+    const auto value = next->second.find(index);
+    if (value != next->second.end()) last = {next->first, value->second};
+  }
+  return last;
+}
+
 std::vector<Epoch> Table::early_epochs() const {
   std::vector<Epoch> epochs(failovers().begin(), failovers().end());
   for (const auto& [epoch, values] : early_) epochs.push_back(epoch);
@@ -216,6 +228,7 @@ void Table::settle(const Seal& seal) {
   absl::erase_if(ended_, [&](const auto& mark) { return tenure_began(mark.first) != mark.second; });
   settled_ = seal.epoch;
   is_decision_ = true;
+  review_outsiders();
   forget_settled_refusals();
   TENURE_CHECK(early_.empty() || early_.begin()->first > settled_);
 }
@@ -226,7 +239,7 @@ void Table::settle_early(Epoch epoch) {
     hops_.for_each(number, [&](uint32_t index, Value value) {
       // A tenure that begins with the same primary need not show in any value.
       if (rows_[index].primary == value.primary) renewals_[epoch].push_back(index);
-      rows_.set_began(index, epoch);
+      if (!planted(Bug::kHopKeepsToken)) rows_.set_began(index, epoch);
       rows_.set_untagged(index, false);
       set(epoch, index, value);
     });
@@ -292,6 +305,7 @@ void Table::change_sets(const std::vector<NewSet>& sets) {
   if (last_loss_) doubt_ended_.resize(size());
   for (const auto& [index, servers] : sets) {
     chosen_.put_set(index, chosen_.version_of(index) + 1, servers);
+    may_name_outsiders_ |= names_outsider(index);
     if (last_loss_) doubt_ended_[index] = true;
   }
 }
@@ -306,6 +320,7 @@ void Table::end_doubts(const EndedDoubts& ended) {
 void Table::change_lists(const NewLists& lists) {
   for (size_t place = 0; place < lists.lists.size(); ++place) {
     chosen_.put_list(lists.lists.keys[place], lists.ticket, lists.lists.at(place));
+    may_name_outsiders_ |= names_outsider(lists.lists.keys[place]);
   }
 }
 
@@ -315,6 +330,7 @@ void Table::evict(ServerId server) {
     auto [version, servers] = set_of(index);
     servers.erase(std::remove(servers.begin(), servers.end(), server), servers.end());
     chosen_.put_set(index, version + 1, servers);
+    may_name_outsiders_ |= names_outsider(index);
   }
 }
 

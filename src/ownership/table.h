@@ -65,6 +65,17 @@ class Table {
   // that was decided at once and then put in force comes twice.
   template <typename Visit>
   void for_each_early(Epoch through, Visit visit) const;
+  // Likewise, for only those that were decided at once.
+  void for_each_at_once(Epoch through, auto visit) const {
+    for (auto next = early_.begin(); next != early_.end() && next->first <= through; ++next) {
+      for (const auto& [index, value] : next->second) visit(next->first, index, value);
+    }
+  }
+  // The shard's last decided instance up to this epoch, which is the settled one or later.
+  InForce carried_into(Epoch epoch, uint32_t index) const {
+    if (early_.empty() && hops_.count_of(index) == 0) return {settled_, rows_[index]};
+    return last_decided(epoch, index);
+  }
   // The epochs that have any, rising.
   std::vector<Epoch> early_epochs() const;
   // Not counting failovers.
@@ -76,6 +87,8 @@ class Table {
   // Calls visit(index, value) for each move of the failover with that number, with indexes rising.
   void for_each_in_failover(uint32_t number, auto visit) const { hops_.for_each(number, visit); }
   Early failover(uint32_t number) const;
+  // How many moves they all have.
+  size_t hop_count() const { return hops_.count(); }
   // A shard's last failover, or else its value in the last settled epoch.
   InForce in_force(uint32_t index) const {
     return hops_.count_of(index) > 0 ? hops_.last_of(index) : InForce{settled_, rows_[index]};
@@ -110,6 +123,9 @@ class Table {
 
   // Its set, or else its operator's list, or else those that were drawn. Empty: any server.
   Candidates::List candidates_of(uint32_t index) const;
+  bool allows(Assignment assignment) const;
+  // False if every value that is in force, or decided ahead, is known to name a candidate.
+  bool may_name_outsiders() const { return may_name_outsiders_; }
   const CandidateStore& chosen() const { return chosen_; }
   const Roster& roster() const { return roster_; }
   // It is empty, and has version 0, unless the shard has a set.
@@ -171,6 +187,9 @@ class Table {
     return {epoch, proposal.index, proposal.value.primary, proposal.value.tag};
   }
 
+  InForce last_decided(Epoch epoch, uint32_t index) const;
+  bool names_outsider(uint32_t index) const;
+  void review_outsiders();
   void grow(size_t shards);
   void settle(const Seal& seal);
   void set(Epoch epoch, uint32_t index, Value value);
@@ -200,6 +219,7 @@ class Table {
   Rows rows_;
   std::optional<Loss> last_loss_;
   CandidateStore chosen_;
+  bool may_name_outsiders_ = false;
   Roster roster_;
   std::vector<uint8_t> doubt_ended_;
   bool withholds_all_ = false;

@@ -82,6 +82,7 @@ bool Table::restore(Snapshot snapshot) {
     const auto& [version, servers] = snapshot.old_sets[index];
     if (version > 0) chosen_.put_set(index, version, servers);
   }
+  may_name_outsiders_ = !chosen_.empty();
   doubt_ended_ = std::move(snapshot.doubt_ended);
   withholds_all_ = snapshot.withholds_all;
   decide_early(snapshot.earlies);

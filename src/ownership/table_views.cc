@@ -7,24 +7,38 @@
 #include "ownership/table.h"
 
 namespace tenure::ownership {
+namespace {
+
+bool is_left_alone(const Table& table, uint32_t index) {
+  const bool dawdles =
+      planted(Bug::kLateFailover) && index % 25 == 0 && table.settled().value % 5 != 0;
+  return dawdles || table.is_withheld(index);
+}
+
+bool may_leave_any_alone(const Table& table) {
+  return table.last_loss() || planted(Bug::kLateFailover);
+}
+
+}  // namespace
 
 // One view's way through a table, which it does not change.
 class Table::Pass {
  public:
   struct Block {
-    // These take their first hop, to that heir, in the epoch after the settled one.
+    // These take their first hop, to that taker, in the epoch after the settled one.
     std::span<const uint32_t> rows;
-    std::span<const uint16_t> heirs;
+    std::span<const uint16_t> takers;
     std::vector<std::pair<uint32_t, Row>> others;  // All other rows that change.
   };
 
   Pass(const Table& table, const View& view)
       : table_(table), view_(view), sweep_(view, table.chosen_, table.draw_) {
     const auto mark = [&](uint32_t index) {
-      has_own_value_.resize(table.size());
-      has_own_value_[index] = true;
+      is_marked_.resize(table.size());
+      is_marked_[index] = true;
     };
     for (const View::Pin& pin : view.pins) mark(pin.index);
+    for (const auto& [row, began] : table.ended_) mark(row);
     for (const auto& [epoch, values] : table.early_) {
       if (planted(Bug::kViewIgnoresAtOnce)) break;
       for (const auto& [row, value] : values) mark(row);
@@ -35,43 +49,53 @@ class Table::Pass {
 
   Block block_at(uint32_t first) {
     Block block;
-    std::span<uint32_t> rows = sweep_.concerned(table_.rows_, table_.hops_, first);
-    const auto& ended = table_.ended_;
-    if (has_restarts_ || had_hops_ || !has_own_value_.empty() || !ended.empty() ||
-        table_.last_loss_) {
-      const auto is_taken_out = [&](uint32_t row) {
-        if (ended.contains(row)) return true;
-        if (is_usual(row)) return false;
-        put_to_rule(row, block);
-        return true;
-      };
-      rows = {rows.begin(), std::remove_if(rows.begin(), rows.end(), is_taken_out)};
+    const std::span<uint32_t> rows =
+        with_ended(sweep_.concerned(table_.rows_, table_.hops_, first), first);
+    const std::span<uint16_t> takers = std::span(takers_).first(rows.size());
+    const bool are_all_usual =
+        !has_restarts_ && !had_hops_ && is_marked_.empty() && !may_leave_any_alone(table_);
+    const bool may_move = view_.fills_vacancies && view_.furthest > table_.settled_;
+    std::ranges::fill(takers, Rows::kNone);
+    for (size_t begin = 0, end = 0; begin < rows.size(); begin = ++end) {
+      if (are_all_usual) end = rows.size();
+      while (end < rows.size() && is_usual(rows[end])) ++end;
+      if (may_move) {
+        sweep_.find_takers(rows.subspan(begin, end - begin), !planted(Bug::kViewNamesDoubtful),
+                           takers.subspan(begin));
+      }
+      if (end < rows.size()) put_to_rule(rows[end], block);
     }
-    std::for_each(ended.lower_bound(first), ended.lower_bound(first + Sweep::kRowsInBlock),
-                  [&](const auto& mark) { put_to_rule(mark.first, block); });
-    if (!view_.fills_vacancies || view_.furthest <= table_.settled_) return block;
-
-    const std::span<uint16_t> heirs = sweep_.heirs(rows, !planted(Bug::kViewNamesDoubtful));
     size_t kept = 0;
     for (size_t place = 0; place < rows.size(); ++place) {
-      const uint16_t heir = heirs[place];
+      const uint16_t taker = takers[place];
       rows[kept] = rows[place];
-      heirs[kept] = heir;
-      kept += heir != Rows::kNone;
+      takers[kept] = taker;
+      kept += taker != Rows::kNone ? 1 : 0;
     }
     block.rows = rows.first(kept);
-    block.heirs = heirs.first(kept);
+    block.takers = takers.first(kept);
     return block;
   }
 
  private:
+  // A tenure that an earlier view has ended does not show in the column of primaries.
+  std::span<uint32_t> with_ended(std::span<uint32_t> rows, uint32_t first) {
+    const auto& ended = table_.ended_;
+    if (ended.empty()) return rows;
+    merged_.assign(rows.begin(), rows.end());
+    std::for_each(ended.lower_bound(first), ended.lower_bound(first + Sweep::kRowsInBlock),
+                  [&](const auto& mark) { merged_.push_back(mark.first); });
+    std::ranges::sort(merged_);
+    return {merged_.begin(), std::unique(merged_.begin(), merged_.end())};
+  }
+
   bool is_usual(uint32_t row) const {
-    return !(row < has_own_value_.size() && has_own_value_[row]) &&
-           table_.hops_.count_of(row) == 0 && !table_.is_withheld(row) &&
+    return (is_marked_.empty() || !is_marked_[row]) && table_.hops_.count_of(row) == 0 &&
+           !is_left_alone(table_, row) &&
            !(has_restarts_ && view_.has_restarted(table_.rows_[row].primary));
   }
 
-  void put_to_rule(uint32_t row, Block& block) const {
+  void put_to_rule(uint32_t row, Block& block) {
     const Row before = table_.row_at(row);
     const Row after = sweep_.rule().next_row(before, table_.shard_at(row));
     if (after != before) block.others.emplace_back(row, after);
@@ -82,7 +106,10 @@ class Table::Pass {
   Sweep sweep_;
   const bool had_hops_ = !table_.hops_.empty();
   bool has_restarts_ = false;
-  std::vector<bool> has_own_value_;  // By row: a pin, or a value that was decided at once.
+  std::vector<uint32_t> merged_;
+  std::array<uint16_t, Sweep::kRowsInBlock> takers_{};
+  std::vector<bool>
+      is_marked_;  // By row: it has a pin, a value decided at once or an ended tenure.
 };
 
 Row Table::row_at(uint32_t index) const {
@@ -91,7 +118,7 @@ Row Table::row_at(uint32_t index) const {
 }
 
 Shard Table::shard_at(uint32_t index) const {
-  Shard shard{index, candidates_of(index), is_withheld(index)};
+  Shard shard{index, candidates_of(index), is_left_alone(*this, index)};
   for (const auto& [epoch, values] : early_) {
     const auto value = values.find(index);
     if (value != values.end()) shard.at_once.push_back({epoch, value->second});
@@ -102,6 +129,32 @@ Shard Table::shard_at(uint32_t index) const {
 Candidates::List Table::candidates_of(uint32_t index) const {
   if (chosen_.source_of(index) == CandidateStore::Source::kDrawn) return draw_.of(index);
   return Candidates::List::chosen(chosen_.servers_of(index));
+}
+
+bool Table::allows(Assignment assignment) const {
+  const auto [index, value] = assignment;
+  if (chosen_.source_of(index) != CandidateStore::Source::kDrawn) {
+    return is_among(chosen_.servers_of(index), value.primary);
+  }
+  const std::span<const uint16_t> drawn = draw_.drawn_ahead(index);
+  if (!drawn.empty()) return std::ranges::count(drawn, value.primary) > 0;
+  return draw_.candidates.allows(draw_.shard_of(index), ServerId(value.primary));
+}
+
+bool Table::names_outsider(uint32_t index) const {
+  const auto is_outsider = [&](Value value) {
+    return value.primary != kNoPrimary && !allows({index, value});
+  };
+  if (index >= size() || chosen_.source_of(index) == CandidateStore::Source::kDrawn) return false;
+  return is_outsider(in_force(index).value) ||
+         (!early_.empty() && std::ranges::any_of(values_ahead(index), is_outsider));
+}
+
+void Table::review_outsiders() {
+  if (!std::exchange(may_name_outsiders_, false)) return;
+  for (uint32_t index = 0; index < chosen_.size() && !may_name_outsiders_; ++index) {
+    may_name_outsiders_ = names_outsider(index);
+  }
 }
 
 bool Table::has_ended_tenure(int32_t primary) const {
@@ -130,7 +183,8 @@ void Table::take_view(const View& view) {
   std::vector<std::pair<uint32_t, Row>> others;
   for (uint32_t first = 0; first < size(); first += Sweep::kRowsInBlock) {
     const Pass::Block block = pass.block_at(first);
-    if (!block.rows.empty() && begin(settled_ + 1)) hops_.add_first(rows_, block.rows, block.heirs);
+    if (!block.rows.empty() && begin(settled_ + 1))
+      hops_.add_first(rows_, block.rows, block.takers);
     others.insert(others.end(), block.others.begin(), block.others.end());
   }
   std::ranges::stable_sort(others, {}, [](const auto& other) { return other.second.epoch; });
@@ -154,21 +208,22 @@ void Table::place_orphans(const Seal& seal) {
     for (const auto& [index, value] : at_once->second) is_decided[index] = true;
   }
   const auto stays = [&](uint32_t index) {
-    return is_decided[index] || in_force(index).epoch >= seal.epoch || is_withheld(index);
+    return is_decided[index] || in_force(index).epoch >= seal.epoch || is_left_alone(*this, index);
   };
-  const bool may_any_stay =
-      !seal.changes.empty() || at_once != early_.end() || !hops_.empty() || last_loss_;
+  const bool may_any_stay = !seal.changes.empty() || at_once != early_.end() || !hops_.empty() ||
+                            may_leave_any_alone(*this);
 
   Sweep sweep(*seal.view, chosen_, draw_);
+  std::array<uint16_t, Sweep::kRowsInBlock> takers{};
   const uint16_t none = seal.view->fills_vacancies ? 0 : Rows::kNone;
   for (uint32_t first = 0; first < size(); first += Sweep::kRowsInBlock) {
     std::span<uint32_t> rows = sweep.concerned(rows_, {}, first);
     if (may_any_stay) rows = {rows.begin(), std::remove_if(rows.begin(), rows.end(), stays)};
-    const std::span<const uint16_t> heirs = sweep.heirs(rows, /*only_sure=*/false);
+    sweep.find_takers(rows, /*only_sure=*/false, takers);
     for (size_t place = 0; place < rows.size(); ++place) {
-      const auto heir = static_cast<uint16_t>(heirs[place] | none);
-      if (heir == rows_.primaries()[rows[place]]) continue;
-      set(seal.epoch, rows[place], {static_cast<int16_t>(heir), 0});
+      const auto taker = static_cast<uint16_t>(takers[place] | none);
+      if (taker == rows_.primaries()[rows[place]]) continue;
+      set(seal.epoch, rows[place], {static_cast<int16_t>(taker), 0});
     }
   }
 }

@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
+#include "base/planted.h"
+
 namespace tenure::ownership {
 namespace {
-
-std::pair<uint32_t, Epoch> instance_of(const View::Pin& pin) { return {pin.index, pin.epoch}; }
 
 bool rises(const auto& items, auto key) {
   return std::ranges::adjacent_find(items, std::ranges::greater_equal(), key) == items.end();
@@ -14,7 +14,11 @@ bool rises(const auto& items, auto key) {
 }  // namespace
 
 bool View::is_sound() const {
-  return rule == kRule && servers.size() <= kMaxServers && rises(pins, instance_of) &&
+  const auto is_possible = [](Server server) {
+    return !server.is_gone || server.life == Life::kDead;
+  };
+  return rule == kRule && std::ranges::all_of(servers, is_possible) &&
+         servers.size() <= kMaxServers && rises(pins, &View::Pin::instance) &&
          rises(runs, &Run::server) && (runs.empty() || runs.back().server.value < servers.size());
 }
 
@@ -22,25 +26,53 @@ bool View::has_restarted(int32_t primary) const {
   return std::ranges::binary_search(runs, ServerId(primary), {}, &Run::server);
 }
 
-Rule::Rule(const View& view) : view_(view) {
-  for (const View::Server server : view.servers) best_of_all_ = std::min(best_of_all_, server.life);
-  if (best_of_all_ == Life::kDead) {
-    slots_ = {kNoPrimary};
-    return;
+Dealer::Dealer(const View& view) {
+  for (const View::Server server : view.servers) life_ = std::min(life_, server.life);
+  for (uint16_t id = 0; id < view.servers.size() && life_ != Life::kDead; ++id) {
+    if (view.servers[id].life == life_) eligible_.push_back({id, view.servers[id].weight});
   }
-  const bool has_weights = std::ranges::any_of(view.servers, [&](View::Server server) {
-    return server.life == best_of_all_ && server.weight > 0;
-  });
-  for (size_t id = 0; id < view.servers.size(); ++id) {
-    const View::Server server = view.servers[id];
-    if (server.life != best_of_all_) continue;
-    slots_.insert(slots_.end(), has_weights ? server.weight : 1, static_cast<int16_t>(id));
+  if (eligible_.empty()) {
+    eligible_.push_back({static_cast<uint16_t>(kNoPrimary), 0});
+  } else {
+    const size_t first = view.turn % view.servers.size();
+    std::ranges::rotate(eligible_,
+                        std::ranges::lower_bound(eligible_, first, {}, &Eligible::server));
+  }
+  next_weight_ = std::ranges::max(eligible_, {}, &Eligible::weight).weight;
+  level_ = next_weight_ + 1;
+}
+
+void Dealer::deal(std::span<uint16_t> takers) {
+  // Once every server is in the round, all rounds are the same. Several are then taken as one.
+  while (next_weight_ < 0 && round_.size() < takers.size()) {
+    const std::vector<uint16_t> round = round_;
+    round_.insert(round_.end(), round.begin(), round.end());
+  }
+  while (!takers.empty()) {
+    if (dealt_ == round_.size()) begin_round();
+    const size_t count = std::min(takers.size(), round_.size() - dealt_);
+    std::copy_n(&round_[std::exchange(dealt_, dealt_ + count)], count, takers.begin());
+    takers = takers.subspan(count);
   }
 }
 
-Row Rule::next_row(Row row, const Shard& shard) const {
+void Dealer::begin_round() {
+  dealt_ = 0;
+  if (next_weight_ < 0 || --level_ > next_weight_) return;
+  round_.clear();
+  next_weight_ = -1;
+  for (const auto [server, weight] : eligible_) {
+    if (weight >= level_) {
+      round_.push_back(server);
+    } else {
+      next_weight_ = std::max<int64_t>(next_weight_, weight);
+    }
+  }
+}
+
+Row Rule::next_row(Row row, const Shard& shard) {
   row.is_ended |= view_.has_restarted(row.value.primary);
-  if (!is_orphan(row, shard) || row.hops >= kMostHops) return row;
+  if (!is_orphan(row, shard) || (row.hops >= kMostHops && !planted(Bug::kThirdHop))) return row;
   const Life best = best_life(shard.candidates);
   if (!is_sure(best)) return row;
   const auto is_eligible = [&](Value value) {
@@ -62,31 +94,25 @@ Row Rule::next_row(Row row, const Shard& shard) const {
     }
     const bool is_ranked = shard.candidates.is_chosen && !shard.candidates.empty();
     const bool stays = !is_ranked && is_eligible(row.value);
-    return hop(epoch, {stays ? row.value.primary : heir(shard.index, shard.candidates), 0});
+    return hop(epoch, {stays ? row.value.primary : taker(shard.candidates), 0});
   }
   return row;
 }
 
-Value Rule::sealed_value(Value before, const Shard& shard) const {
-  if (!view_.of(before.primary).is_gone || shard.is_withheld) return before;
-  const int32_t primary = view_.fills_vacancies ? heir(shard.index, shard.candidates) : kNoPrimary;
-  return primary == before.primary ? before : Value{primary, 0};
-}
-
 Life Rule::best_life(std::span<const ServerId> candidates) const {
-  if (candidates.empty()) return best_of_all_;
+  if (candidates.empty()) return dealer_.life();
   Life best = Life::kDead;
   for (const ServerId server : candidates) best = std::min(best, view_.of(server.value).life);
   return best;
 }
 
-int32_t Rule::heir(uint32_t index, std::span<const ServerId> candidates) const {
+int32_t Rule::taker(std::span<const ServerId> candidates) {
   const Life best = best_life(candidates);
   if (best == Life::kDead) return kNoPrimary;
   for (const ServerId server : candidates) {
     if (view_.of(server.value).life == best) return server.value;
   }
-  return heir_of_all(index);
+  return dealer_.next();
 }
 
 bool Rule::is_orphan(Row row, const Shard& shard) const {
@@ -96,8 +122,8 @@ bool Rule::is_orphan(Row row, const Shard& shard) const {
 
 std::optional<Value> Rule::pin(uint32_t index, Epoch epoch) const {
   const std::pair instance(index, epoch);
-  const auto found = std::ranges::lower_bound(view_.pins, instance, {}, instance_of);
-  if (found == view_.pins.end() || instance_of(*found) != instance) return std::nullopt;
+  const auto found = std::ranges::lower_bound(view_.pins, instance, {}, &View::Pin::instance);
+  if (found == view_.pins.end() || found->instance() != instance) return std::nullopt;
   return found->value;
 }
 
@@ -137,11 +163,11 @@ void Codec<View::Servers>::get(Reader& in, View::Servers& servers) {
     const uint64_t further = (word & kRepeatsBit) != 0 ? in.varint() : 0;
     const auto life = static_cast<Life>(word % kWeightUnit / kLifeUnit);
     const uint64_t weight = word / kWeightUnit;
-    if (further >= count - servers.size() || life > Life::kDead || weight > UINT8_MAX) {
+    if (further >= count - servers.size() || life > Life::kDead || weight > UINT32_MAX) {
       return in.fail();
     }
     servers.insert(servers.end(), further + 1,
-                   {life, (word & kGoneBit) != 0, static_cast<uint8_t>(weight)});
+                   {life, (word & kGoneBit) != 0, static_cast<uint32_t>(weight)});
   }
 }
 

@@ -3,8 +3,7 @@
 // released it never changes, and a better one gets the next number.
 #pragma once
 
-#include "base/random.h"
-#include "ownership/placer.h"
+#include "ownership/life.h"
 
 namespace tenure::ownership {
 
@@ -16,8 +15,8 @@ struct View {
 
   struct Server {
     Life life = Life::kDead;  // As one that may gain shards.
-    bool is_gone = true;      // Whether it loses those that it holds.
-    uint8_t weight = 0;       // Its share of the orphans that any server may hold.
+    bool is_gone = true;      // Whether it loses those that it holds. Only a dead one can.
+    uint32_t weight = 0;      // Its room for the orphans that any server may hold.
     friend bool operator==(Server, Server) = default;
   };
   // By id. Any beyond the end is gone.
@@ -38,20 +37,19 @@ struct View {
     Value value;
     friend bool operator==(Pin, Pin) = default;
     TENURE_FIELDS(index, epoch, value)
+
+    std::pair<uint32_t, Epoch> instance() const { return {index, epoch}; }
   };
 
   uint32_t rule = kRule;
   Epoch furthest;  // Nothing is decided beyond it.
   Servers servers;
   bool fills_vacancies = true;  // Otherwise a shard whose primary is gone, or none, waits.
-  // Each server has as many slots as its weight. A hash of a shard's index and the salt picks its
-  // slot. If the shards are dealt, they take the slots in turn instead, starting at the salt.
-  uint32_t salt = 0;
-  bool is_dealt = false;
+  uint32_t turn = 0;  // Of servers with equal room, this one comes first, and the others in a ring.
   std::vector<Run> runs;  // Rising.
   std::vector<Pin> pins;  // Rising, by index and then by epoch.
   friend bool operator==(const View&, const View&) = default;
-  TENURE_FIELDS(rule, furthest, servers, fills_vacancies, salt, is_dealt, runs, pins)
+  TENURE_FIELDS(rule, furthest, servers, fills_vacancies, turn, runs, pins)
 
   // A view from a peer or a disk must pass this before a Rule is made of it.
   bool is_sound() const;
@@ -83,35 +81,60 @@ struct Shard {
   absl::InlinedVector<AtOnce, 2> at_once;  // Values that were decided at once, and are unsettled.
 };
 
-// One view, made ready to be applied to shards. The view must outlive it.
+// Deals out the orphans that any server may hold. Each goes to the eligible server that has the
+// most room left, which is its weight less what it has been dealt.
+class Dealer {
+ public:
+  explicit Dealer(const View& view);
+
+  // The best that any server has. Those that have it are eligible.
+  Life life() const { return life_; }
+  // None if all are dead.
+  int32_t next() {
+    if (dealt_ == round_.size()) begin_round();
+    return static_cast<int16_t>(round_[dealt_++]);
+  }
+  // The same for many.
+  void deal(std::span<uint16_t> takers);
+
+ private:
+  struct Eligible {
+    uint16_t server;
+    uint32_t weight;
+  };
+
+  void begin_round();
+
+  Life life_ = Life::kDead;
+  std::vector<Eligible> eligible_;  // From the view's turn on.
+  std::vector<uint16_t> round_;     // Those whose weights reach the level. Each is dealt one shard.
+  size_t dealt_ = 0;                // In this round.
+  int64_t level_ = 0;               // It falls by one in each round.
+  int64_t next_weight_ = -1;        // The highest among the others, or -1 if there are none.
+};
+
+// One view, on its way through a group's shards. It is shown them with their indexes rising. A
+// shard that has candidates depends on no other. One that any server may hold depends only on how
+// many of those have been dealt out before it. The view must outlive this.
 class Rule {
  public:
-  explicit Rule(const View& view);
+  explicit Rule(const View& view) : view_(view), dealer_(view) {}
 
-  // The whole of a failover. No shard depends on another, so one can be replayed without the rest.
-  Row next_row(Row row, const Shard& shard) const;
-  // Likewise for the view in a seal: the shard's value in that epoch, where nothing else decides
-  // it.
-  Value sealed_value(Value before, const Shard& shard) const;
+  // The whole of a failover.
+  Row next_row(Row row, const Shard& shard);
 
   // The best life among the candidates. Those that have it are eligible.
   Life best_life(std::span<const ServerId> candidates) const;
-  // The first eligible candidate, or else heir_of_all(). None if all are dead.
-  int32_t heir(uint32_t index, std::span<const ServerId> candidates) const;
-  // For a shard that any server may hold: the eligible server that has its slot.
-  int32_t heir_of_all(uint32_t index) const {
-    const auto count = static_cast<uint32_t>(slots_.size());
-    const uint64_t hash = mix(uint64_t{view_.salt} << 32 | index) >> 32;
-    return slots_[view_.is_dealt ? (index + view_.salt) % count : (hash * count) >> 32];
-  }
+  // The first eligible candidate, or else the dealer's next. None if all are dead.
+  int32_t taker(std::span<const ServerId> candidates);
+  Dealer& dealer() { return dealer_; }
 
  private:
   bool is_orphan(Row row, const Shard& shard) const;
   std::optional<Value> pin(uint32_t index, Epoch epoch) const;
 
   const View& view_;
-  Life best_of_all_ = Life::kDead;
-  std::vector<int16_t> slots_;  // Rising, and never empty.
+  Dealer dealer_;
 };
 
 }  // namespace tenure::ownership

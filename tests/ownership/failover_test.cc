@@ -4,6 +4,7 @@
 
 #include <gmock/gmock.h>
 
+#include "ownership/draws.h"
 #include "ownership/seal.h"
 
 namespace tenure::ownership {
@@ -26,24 +27,17 @@ class FailoverTest : public testing::Test {
   // In epoch 7, P holds both shards.
   void SetUp() override { seal(7); }
 
-  CandidatesOf candidates_of() {
-    return [this](uint32_t) { return candidates; };
-  }
+  Servers servers() const { return {.lives = lives, .incarnations = incarnations}; }
   void seal(uint64_t epoch) {
-    ASSERT_TRUE(table.apply(encode(Change(make_seal(table, {.epoch = Epoch(epoch),
-                                                            .lives = lives,
-                                                            .candidates = candidates_of(),
-                                                            .incarnations = incarnations})))));
+    ASSERT_TRUE(table.apply(encode(Change(make_seal(table, {Epoch(epoch), {}, servers()})))));
   }
   // Returns whether any shard moved.
   bool fail_over() {
-    const auto proposals_for = [&](Epoch epoch) {
-      return std::vector<std::span<const Assignment>>{proposals[epoch.value]};
-    };
-    const Failovers failovers =
-        make_failovers(table, {lives, incarnations, candidates_of(), proposals_for, furthest});
-    EXPECT_TRUE(table.apply(encode(Change(failovers))));
-    return !failovers.moves.empty();
+    const auto proposals_for = [&](Epoch epoch) { return Proposals{proposals[epoch.value]}; };
+    const auto view = make_failover(table, servers(), proposals_for, furthest);
+    if (!view) return false;
+    EXPECT_TRUE(table.apply(encode(Change(*view))));
+    return true;
   }
   void decide_at_once(uint64_t epoch, Value value) {
     table.apply(std::vector{Early{Epoch(epoch), {{0, value}}}});
@@ -52,15 +46,16 @@ class FailoverTest : public testing::Test {
     for (const int32_t id : {kP, kQ, kR}) lives[id] = id == server ? Life::kAlive : Life::kDead;
   }
 
-  Table table{2};
+  Table table{2, draw_with({{kP, kQ, kR}, {kP, kQ, kR}})};
   std::vector<Life> lives{4, Life::kAlive};
   std::vector<uint32_t> incarnations{10, 11, 12, 13};
-  Candidates::List candidates{ServerId(kP), ServerId(kQ), ServerId(kR)};
   std::map<uint64_t, std::vector<Assignment>> proposals;
   Epoch furthest{71};
 };
 
 TEST_F(FailoverTest, SpreadsADeadPrimarysShardsInTheNextEpochWhichItsSealThenShows) {
+  table = Table(2, draw_with({{kP, kQ, kR}, {kP, kR, kQ}}));
+  seal(7);
   EXPECT_FALSE(fail_over());
   lives[kP] = Life::kDead;
   EXPECT_TRUE(fail_over());
@@ -202,7 +197,7 @@ TEST_F(FailoverTest, Rule7KeepsWhatIsInForceApartFromWhatIsDecidedInACheckpointT
   leave_alive(kQ);
   fail_over();
   const Bytes checkpoint = table.snapshot();
-  table = Table(2);
+  table = table.blank();
   ASSERT_TRUE(table.restore(checkpoint));
   EXPECT_EQ(table.in_force(0), in(8, kQ));
   EXPECT_EQ(table.early_value(Epoch(9), 0), (Value{kR, 5}));
@@ -229,7 +224,7 @@ TEST_F(FailoverTest, Rule9LeavesPlannedMovesToSeals) {
   EXPECT_FALSE(fail_over());
   lives[kP] = Life::kDrained;
   EXPECT_FALSE(fail_over());
-  candidates = {ServerId(kQ)};
+  table.apply(NewLists{1, {{0, {ServerId(kQ)}}, {1, {ServerId(kQ)}}}});
   EXPECT_FALSE(fail_over());
 }
 

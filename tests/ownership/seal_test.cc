@@ -4,6 +4,8 @@
 
 #include <set>
 
+#include "ownership/draws.h"
+
 namespace tenure::ownership {
 namespace {
 
@@ -16,10 +18,8 @@ class SealTest : public testing::Test {
   void SetUp() override { seal(); }
 
   void seal(const std::vector<Assignment>& proposals = {}, uint64_t epochs = 1) {
-    const auto of = [&](uint32_t) { return candidates; };
-    SealInput input{table.settled() + epochs, {proposals}, lives, of};
-    input.incarnations = incarnations;
-    table.apply(make_seal(table, input));
+    const Servers servers{.lives = lives, .incarnations = incarnations};
+    table.apply(make_seal(table, {table.settled() + epochs, {proposals}, servers}));
   }
   std::vector<int32_t> primaries() const {
     std::vector<int32_t> primaries;
@@ -27,10 +27,9 @@ class SealTest : public testing::Test {
     return primaries;
   }
 
-  Table table{4};
+  Table table{4, draw_with({{0, 1, 2}, {0, 2, 1}, {0, 1, 2}, {0, 2, 1}})};
   std::vector<Life> lives{4, Life::kAlive};
   std::vector<uint32_t> incarnations{1, 1, 1, 1};
-  Candidates::List candidates{ServerId(0), ServerId(1), ServerId(2)};
 };
 
 TEST_F(SealTest, TheFirstEpochGoesByPreference) { EXPECT_THAT(primaries(), Each(0)); }
@@ -56,7 +55,7 @@ TEST_F(SealTest, ADeadPrimarysShardsAreSpreadAndLoseTheirTags) {
 }
 
 TEST_F(SealTest, WithoutCandidatesAnyLiveServerTakesItsShare) {
-  candidates = {};
+  table.apply(NewLists{1, {{0, {}}, {1, {}}, {2, {}}, {3, {}}}});
   lives[0] = lives[2] = Life::kDead;
   seal();
   EXPECT_THAT(primaries(), ElementsAre(1, 3, 1, 3));
@@ -86,7 +85,7 @@ TEST_F(SealTest, AValueDecidedAtOnceStandsThoughItsPrimaryDies) {
   seal({{0, {2, 30}}});
   EXPECT_EQ(table.values()[0], (Value{1, 10}));
   seal();
-  EXPECT_EQ(table.values()[0], (Value{2, 0}));
+  EXPECT_EQ(table.values()[0], (Value{0, 0}));
 }
 
 TEST_F(SealTest, AValueDecidedForASkippedEpochCarriesOn) {

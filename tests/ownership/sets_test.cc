@@ -32,17 +32,13 @@ class Group : public testing::Test {
     ASSERT_TRUE(table.restore(table.snapshot()));
   }
   void seal(std::vector<Assignment> proposals = {}, std::vector<Assignment> homeward = {}) {
-    apply(make_seal(table, {.epoch = table.settled() + 1,
-                            .proposals = {proposals},
-                            .lives = lives,
-                            .candidates = candidates,
-                            .check_candidates = true,
-                            .moves_home = homeward}));
+    apply(make_seal(table, {table.settled() + 1, {proposals}, {lives}, homeward}));
   }
-  void fail_over() {
-    apply(make_failovers(table, {lives, incarnations, candidates,
-                                 [](Epoch) { return std::vector<std::span<const Assignment>>(); },
-                                 table.settled() + 64}));
+  void fail_over(const std::vector<Assignment>& proposals = {}) {
+    const auto view = make_failover(
+        table, {.lives = lives, .incarnations = incarnations},
+        [&](Epoch) { return Proposals{proposals}; }, table.settled() + 64);
+    if (view) apply(*view);
   }
   std::optional<SetVerdict> ask(uint32_t primary, uint64_t epoch, uint64_t version,
                                 const ServerList& servers, Epoch known_loss = {}) {
@@ -50,7 +46,7 @@ class Group : public testing::Test {
   }
   void set(const ServerList& servers) { apply(std::vector<NewSet>{{0, servers}}); }
   std::vector<Assignment> homeward(size_t most = SIZE_MAX) {
-    return moves_home(table, {lives, candidates, 0, most});
+    return moves_home(table, {lives, 0, most});
   }
   std::vector<int> loads() const {
     std::vector<int> held(lives.size());
@@ -67,10 +63,6 @@ class Group : public testing::Test {
   Table table{12};
   std::vector<Life> lives{4, Life::kAlive};
   std::vector<uint32_t> incarnations;
-  const Candidates any{{}, 0, 0};
-  const CandidatesOf candidates = [this](uint32_t index) {
-    return candidates_of(table, index, any, index);
-  };
 };
 
 using Sets = Group;
@@ -246,11 +238,10 @@ TEST_F(Group, ARefusedProposalWinsNeitherInASealNorInAFailover) {
   const std::vector<Assignment> proposals{{0, {2, 7}}, {0, {3, 8}}};
   apply(Refusals{{{Epoch(2), {proposals[0]}}}});
   lives[0] = Life::kDead;
-  const Failovers failovers = make_failovers(
-      table,
-      {lives, incarnations, candidates,
-       [&](Epoch) { return std::vector<std::span<const Assignment>>{proposals}; }, Epoch(9)});
-  EXPECT_EQ(failovers.moves.at(0).values.at(0), proposals[1]);
+  const Table before = table;
+  fail_over(proposals);
+  EXPECT_EQ(table.failover(0).values.at(0), proposals[1]);
+  table = before;
   seal(proposals);
   EXPECT_EQ(table.values()[0], proposals[1].value);
   EXPECT_EQ(table.refusal_count(), 0);
@@ -270,7 +261,7 @@ TEST(OldFormats, ReadAsTheyDid) {
   }
 }
 
-TEST_F(GoingHome, NothingMovesInAPodThatThePlacerHasSpread) {
+TEST_F(GoingHome, NothingMovesInAPodThatAViewHasSpread) {
   EXPECT_THAT(homeward(), IsEmpty());
   lives[2] = Life::kDead;
   seal();

@@ -8,8 +8,10 @@ using ownership::Value;
 
 Auditor::Auditor(Pod& pod) : sets(pod.harness), pod_(pod), harness_(pod.harness) {
   for (GroupId group; group.value < harness_.layout.groups(); ++group) {
-    audits_.push_back({LogOracle(pod, group), RosterOracle(harness_, sets, group),
-                       std::vector<Value>(harness_.layout.shards_in(group))});
+    audits_.push_back(
+        {LogOracle(pod, group), RosterOracle(harness_, sets, group),
+         std::vector<Value>(harness_.layout.shards_in(group)),
+         ownership::Table(harness_.layout.first_shards_in(group), harness_.layout.draw_of(group))});
   }
 }
 
@@ -54,7 +56,6 @@ void Auditor::refused(GroupId group) {
 }
 
 void Auditor::interpret(GroupId group, const Proposal& decided) {
-  Audit& audit = audits_[group.value];
   ByteView bytes = decided.record.entry;
   const consensus::Entry entry = consensus::pop_entry(bytes);
   if (entry.kind == consensus::EntryKind::kCheckpoint) check_checkpoint(group, entry, decided);
@@ -63,16 +64,22 @@ void Auditor::interpret(GroupId group, const Proposal& decided) {
   const auto change = decode<ownership::Change>(entry.payload);
   if (!change)
     return harness_.fail("format", "group {} decided a record that makes no sense", group);
+  interpret(group, *change, decided);
+  check_fold(group, *change);
+}
+
+void Auditor::interpret(GroupId group, const ownership::Change& change, const Proposal& decided) {
+  Audit& audit = audits_[group.value];
   audit.given_at.resize(audit.values.size());
-  audit.servers.decided(*change, audit.values.size(), decided);
-  if (const auto* failovers = std::get_if<ownership::Failovers>(&*change)) {
-    for (const ownership::Early& failover : failovers->moves) fail_over(group, failover, decided);
-    return;
+  audit.given_to_run.resize(audit.values.size());
+  audit.servers.decided(change, audit.values.size(), decided);
+  if (const auto* view = std::get_if<ownership::View>(&change)) {
+    return take_view(group, *view, decided);
   }
-  if (const auto* seal = std::get_if<ownership::Seal>(&*change)) {
+  if (const auto* seal = std::get_if<ownership::Seal>(&change)) {
     return settle(group, *seal, decided);
   }
-  if (const auto* changed = std::get_if<std::vector<ownership::NewSet>>(&*change)) {
+  if (const auto* changed = std::get_if<std::vector<ownership::NewSet>>(&change)) {
     for (const auto& [index, servers] : *changed) {
       const uint32_t shard = harness_.layout.shard_at(group, index);
       audit.withheld.erase(index);
@@ -82,21 +89,21 @@ void Auditor::interpret(GroupId group, const Proposal& decided) {
     }
     return;
   }
-  if (const auto* ended = std::get_if<ownership::EndedDoubts>(&*change)) {
+  if (const auto* ended = std::get_if<ownership::EndedDoubts>(&change)) {
     for (const uint32_t index : ended->indexes) audit.withheld.erase(index);
     return harness_.count("doubts ended by an operator", ended->indexes.size());
   }
-  if (const auto* growth = std::get_if<ownership::Growth>(&*change)) {
+  if (const auto* growth = std::get_if<ownership::Growth>(&change)) {
     audit.given_at.resize(growth->shards);
     return audit.values.resize(growth->shards);
   }
-  if (const auto* lists = std::get_if<ownership::NewLists>(&*change)) {
+  if (const auto* lists = std::get_if<ownership::NewLists>(&change)) {
     return sets.lists.decided(group, *lists);
   }
-  if (std::holds_alternative<ownership::Refusals>(*change)) {
+  if (std::holds_alternative<ownership::Refusals>(change)) {
     return harness_.count("records of refusals");
   }
-  const auto* earlies = std::get_if<std::vector<ownership::Early>>(&*change);
+  const auto* earlies = std::get_if<std::vector<ownership::Early>>(&change);
   if (!earlies) return;
   for (const auto& [epoch, values] : *earlies) {
     if (epoch <= audit.settled) harness_.fail("agreement", "epoch {} was decided again", epoch);
@@ -142,6 +149,7 @@ void Auditor::fail_over(GroupId group, const ownership::Early& failover, const P
     stays ? check_named(instance, value) : check_given(instance, value);
     if (decision.at_once) harness_.count("values decided at once and put in force");
     audit.given_at.at(index) = harness_.now();
+    audit.given_to_run.at(index) = audit.runs[value.primary];
   }
 }
 
@@ -186,16 +194,24 @@ void Auditor::settle(GroupId group, const ownership::Seal& seal, const Proposal&
   }
 
   for (const ServerId server : seal.new_runs) audit.new_runs.emplace(seal.epoch, server);
-  if (audit.settled == audit.lost_through) std::ranges::fill(audit.given_at, harness_.now());
+  const bool follows_loss = audit.settled == audit.lost_through;
+  if (follows_loss) std::ranges::fill(audit.given_at, harness_.now());
+  for (const auto& [server, run] : seal.incarnations) ++audit.runs[server.value];
   const auto set = [&](uint32_t index, Value value, bool was_in_force) {
     const bool moves = std::exchange(audit.values.at(index), value).primary != value.primary;
-    if (moves && !was_in_force) audit.given_at[index] = harness_.now();
+    if (moves && !was_in_force) {
+      audit.given_at[index] = harness_.now();
+      // A value that a failover has passed over is never in force.
+      if (!audit.last_failover(index)) audit.given_to_run[index] = audit.runs[value.primary];
+    }
     return moves;
   };
   while (audit.settled < seal.epoch) {
     const Epoch epoch = ++audit.settled;
     if (epoch == seal.epoch) {
-      for (const auto& [index, value] : seal.changes) {
+      std::vector<ownership::Assignment> changes = placements(group, seal);
+      changes.insert(changes.end(), seal.changes.begin(), seal.changes.end());
+      for (const auto& [index, value] : changes) {
         if (!set(index, value, false)) continue;
         check_given({epoch, harness_.layout.shard_at(group, index)}, value);
         check_released(group, {index, value},
@@ -221,15 +237,25 @@ void Auditor::settle(GroupId group, const ownership::Seal& seal, const Proposal&
     }
     audit.epochs.insert({audit.settled, {epoch, audit.values, &by}});
   }
+  for (uint32_t index = 0; index < audit.values.size(); ++index) {
+    const int32_t primary = audit.values[index].primary;
+    const bool is_renewed =
+        follows_loss || std::ranges::count(seal.new_runs, ServerId(primary)) > 0;
+    if (is_renewed && !is_failover({seal.epoch, harness_.layout.shard_at(group, index)}) &&
+        !audit.last_failover(index)) {
+      audit.given_to_run[index] = audit.runs[primary];
+    }
+  }
 }
 
 void Auditor::check_checkpoint(GroupId group, const consensus::Entry& entry, const Proposal& by) {
   Audit& audit = audits_[group.value];
   const auto checkpoint = consensus::parse_checkpoint(entry);
-  ownership::Table table(harness_.layout.first_shards_in(group));
+  ownership::Table table = audit.folded.blank();
   if (!checkpoint || !table.restore(checkpoint->state)) {
     return harness_.fail("format", "group {} decided a checkpoint that makes no sense", group);
   }
+  audit.folded = table;
   check_sets(group, table, by.record);
   audit.servers.check(table, by.record.starts_branch());
   for (const uint32_t shard : sets.lists.shards()) {
@@ -237,7 +263,13 @@ void Auditor::check_checkpoint(GroupId group, const consensus::Entry& entry, con
       sets.lists.check(shard, table, by.record.starts_branch());
   }
   if (by.record.starts_branch()) return write_off(audit, table);
+  if (!agrees_with(group, table)) {
+    harness_.fail("agreement", "a checkpoint of group {} differs from the log before it", group);
+  }
+}
 
+bool Auditor::agrees_with(GroupId group, const ownership::Table& table) const {
+  const Audit& audit = audits_[group.value];
   const size_t early =
       std::count_if(audit.early.lower_bound({audit.settled + 1, 0}), audit.early.end(),
                     [](const auto& entry) { return entry.second.at_once; });
@@ -247,8 +279,20 @@ void Auditor::check_checkpoint(GroupId group, const consensus::Entry& entry, con
   if (table.settled() != audit.settled || !std::ranges::equal(table.values(), audit.values) ||
       table.early_count() != early ||
       !std::ranges::equal(table.failovers(), failovers_after(group, audit.settled), is_same)) {
-    harness_.fail("agreement", "a checkpoint of group {} differs from the log before it", group);
+    return false;
   }
+  // A tenure that was given to an earlier run must be known to have ended, or two runs share it.
+  for (uint32_t index = 0;
+       index < std::min<size_t>(table.size(), audit.given_to_run.size()) && table.is_decision();
+       ++index) {
+    const ownership::Row row = table.row_at(index);
+    const auto runs = audit.runs.find(row.value.primary);
+    if (row.is_ended != (runs != audit.runs.end() && runs->second != audit.given_to_run[index]))
+      return false;
+    const bool has_hopped = is_failover({row.epoch, harness_.layout.shard_at(group, index)});
+    if (has_hopped && table.tenure_began(index) != row.epoch) return false;
+  }
+  return true;
 }
 
 void Auditor::check_sets(GroupId group, const ownership::Table& checkpoint,

@@ -4,6 +4,7 @@
 
 #include "lab/sim/answer_checker.h"
 #include "lab/sim/log_oracle.h"
+#include "lab/sim/plain_rule.h"
 #include "lab/sim/roster_oracle.h"
 #include "ownership/table.h"
 
@@ -83,6 +84,8 @@ class Auditor {
     LogOracle log_oracle;
     RosterOracle servers;
     std::vector<ownership::Value> values;
+    // The product's own fold of the log. It is asked only which shards are withheld.
+    ownership::Table folded;
     Epoch settled;
     std::map<Epoch, SettledEpochs> epochs;                 // By the last.
     std::map<std::pair<Epoch, uint32_t>, Decision> early;  // By epoch and index.
@@ -90,7 +93,9 @@ class Auditor {
     Epoch lost_through;
     std::set<uint32_t> withheld;  // By index: those that only a client may give a primary.
     std::deque<ownership::Early> failovers;
-    std::vector<Instant> given_at;  // By index: when its primary's tenure was put in force.
+    std::vector<Instant> given_at;       // By index: when its primary's tenure was put in force.
+    std::map<int32_t, uint32_t> runs;    // By server: how many of its runs the log has noted.
+    std::vector<uint32_t> given_to_run;  // By index: that count when its tenure was put in force.
 
     // Null, unless it has settled.
     const SettledEpochs* find(Epoch epoch) const;
@@ -100,12 +105,18 @@ class Auditor {
   };
 
   void interpret(GroupId group, const Proposal& decided);
+  void interpret(GroupId group, const ownership::Change& change, const Proposal& decided);
   void check_named(Instance instance, ownership::Value value);
   void check_given(Instance instance, ownership::Value value);
   void check_released(GroupId group, ownership::Assignment given, bool is_clients);
   void check_sets(GroupId group, const ownership::Table& checkpoint,
                   const consensus::Record& record);
   void settle(GroupId group, const ownership::Seal& seal, const Proposal& by);
+  PlainShard plain_shard(GroupId group, uint32_t index) const;
+  void take_view(GroupId group, const ownership::View& view, const Proposal& by);
+  std::vector<ownership::Assignment> placements(GroupId group, const ownership::Seal& seal) const;
+  bool agrees_with(GroupId group, const ownership::Table& table) const;
+  void check_fold(GroupId group, const ownership::Change& change);
   void fail_over(GroupId group, const ownership::Early& failover, const Proposal& by);
   void check_checkpoint(GroupId group, const consensus::Entry& entry, const Proposal& by);
   void write_off(Audit& audit, const ownership::Table& restart);

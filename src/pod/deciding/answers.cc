@@ -122,13 +122,13 @@ Values values_in_force(const ownership::Table& table, const ReadRequest& read) {
   return answer;
 }
 
-CandidateSets sets_of(const Layout& layout, GroupId group, const ownership::Table& table,
+CandidateSets sets_of(const Layout& layout, const ownership::Table& table,
                       const GetSetsRequest& get) {
   CandidateSets sets;
   sets.reserve(get.indexes.size());
   const Epoch lost_through = table.last_loss() ? table.last_loss()->lost_through : Epoch(0);
   for (const uint32_t index : get.indexes) {
-    const auto list = candidates_of(layout, group, table, index);
+    const auto list = table.candidates_of(index);
     sets.emplace_back(CandidatesAnswer{
         {table.chosen().version_of(index), {list.begin(), list.end()}},
         lost_through,

@@ -11,11 +11,6 @@ inline bool is_watch(const Incoming& incoming) {
   return std::holds_alternative<WatchRequest>(incoming.query.request);
 }
 
-inline ownership::Candidates::List candidates_of(const Layout& layout, GroupId group,
-                                                 const ownership::Table& table, uint32_t index) {
-  return candidates_of(table, index, layout.candidates(), layout.shard_at(group, index));
-}
-
 // So that beats stay on time, each queue is served only so far before other groups have a turn.
 inline uint64_t end_of_slice(uint64_t effort) {
   constexpr uint64_t kEffortInSlice = 1 << 13;
@@ -42,7 +37,7 @@ Values early_values(const ownership::Table& table, const Request& request);
 Values settled_values(const ownership::Table& table, Epoch epoch, const Request& request);
 // For an early read of epoch 0.
 Values values_in_force(const ownership::Table& table, const ReadRequest& read);
-CandidateSets sets_of(const Layout& layout, GroupId group, const ownership::Table& table,
+CandidateSets sets_of(const Layout& layout, const ownership::Table& table,
                       const GetSetsRequest& get);
 // On one of its requests.
 std::optional<ownership::SetVerdict> verdict_on(const ownership::Table& table,

@@ -1,7 +1,6 @@
 #include "pod/deciding/assigner.h"
 
 #include "base/planted.h"
-#include "pod/deciding/answers.h"
 
 namespace tenure::pod {
 namespace {
@@ -43,30 +42,25 @@ bool Assigner::awaits_news() const {
 }
 
 ownership::Seal Assigner::seal(Epoch epoch, Proposals proposals) {
-  const Eligibility::View& servers = eligibility_.view();
   const std::vector<ownership::Assignment> moves_home = failback_.next_moves(lives(), eligibility_);
-  ownership::SealInput input = input_for(epoch, std::move(proposals));
-  input.incarnations = servers.incarnations;
-  input.moves_home = moves_home;
-  input.fills_vacancies = servers.fills_vacancies;
   sealed_by_map_ = context_.layout.map().version;
-  effort_ += table_.values().size();
-  return make_seal(table_, input);
+  ownership::Seal seal = make_seal(table_, {epoch, std::move(proposals), servers(), moves_home});
+  effort_ += context_.layout.servers() + seal.changes.size();
+  if (seal.view || table_.may_name_outsiders()) effort_ += table_.size();
+  return seal;
 }
 
 // The epochs that a late seal passes over keep their primaries, and one that was dropped must not.
 // A value decided at once stands though a list has dropped its server since, but for one epoch.
 Epoch Assigner::next_seal(Epoch due) const {
-  if (due == table_.settled() + 1 || table_.chosen().empty()) return due;
+  if (due == table_.settled() + 1 || !table_.may_name_outsiders()) return due;
   const auto is_dropped = [&](uint32_t index, ownership::Value value) {
-    return value.primary != ownership::kNoPrimary &&
-           !ownership::is_among(candidates_of(context_.layout, group_, table_, index),
-                                value.primary);
+    return value.primary != ownership::kNoPrimary && !table_.allows({index, value});
   };
   for (uint32_t index = 0; index < table_.values().size(); ++index) {
     if (is_dropped(index, table_.in_force(index).value)) return table_.settled() + 1;
   }
-  table_.for_each_early(due, [&](Epoch epoch, uint32_t index, ownership::Value value) {
+  table_.for_each_at_once(due, [&](Epoch epoch, uint32_t index, ownership::Value value) {
     if (epoch > table_.in_force(index).epoch && is_dropped(index, value)) {
       due = std::min(due, epoch + 1);
     }
@@ -75,22 +69,17 @@ Epoch Assigner::next_seal(Epoch due) const {
 }
 
 ownership::Early Assigner::winners(Epoch epoch, Proposals proposals) {
-  return choose_proposals(table_, input_for(epoch, std::move(proposals)));
+  return choose_proposals(table_, {epoch, std::move(proposals), servers()});
 }
 
-ownership::Failovers Assigner::failovers(std::function<Proposals(Epoch)> proposals,
-                                         Epoch furthest) {
-  if (!is_time_to_look()) return {};
-  const Eligibility::View& servers = eligibility_.view();
-  effort_ += table_.values().size() / kShardsScannedPerEffort;
-  const std::vector<Life> lives = this->lives();
-  return make_failovers(table_, {.lives = lives,
-                                 .incarnations = servers.incarnations,
-                                 .candidates = candidates(),
-                                 .proposals = std::move(proposals),
-                                 .furthest = furthest,
-                                 .turn = group_.value,
-                                 .fills_vacancies = servers.fills_vacancies});
+std::optional<ownership::View> Assigner::failover(const std::function<Proposals(Epoch)>& proposals,
+                                                  Epoch furthest) {
+  if (!is_time_to_look()) return std::nullopt;
+  effort_ += table_.size() / kShardsScannedPerEffort;
+  ownership::Servers servers = this->servers();
+  if (planted(Bug::kDrainInFailover))
+    std::ranges::replace(servers.lives, Life::kDrained, Life::kDead);
+  return make_failover(table_, servers, proposals, furthest);
 }
 
 std::optional<Epoch> Assigner::first_epoch_for(const WatchRequest& watch) {
@@ -102,24 +91,24 @@ std::optional<Epoch> Assigner::first_epoch_for(const WatchRequest& watch) {
   }
   const bool has_restarted = membership_.incarnation_of(server) != watch.incarnation ||
                              table_.is_new_incarnation(server, eligibility_.view().incarnations);
-  if (!has_restarted && table_.failovers().empty()) return std::nullopt;
-  effort_ += table_.values().size() / kShardsScannedPerEffort;
-  const auto holds = [&](ownership::Value value) { return value.primary == primary; };
-  if (has_restarted && std::ranges::any_of(table_.values_in_force(), holds))
+  if ((has_restarted && table_.held_in_force(primary) > 0) || table_.has_ended_tenure(primary)) {
     return table_.furthest_in_force() + 1;
-  // A failover has ended one of its tenures, and the watch would be told of that tenure first.
-  for (uint32_t number = 0; number < table_.failovers().size(); ++number) {
-    const auto [epoch, moves] = table_.failover(number);
-    for (const auto& [index, value] : moves) {
-      if (holds(table_.values()[index]) || (holds(value) && table_.in_force(index).epoch > epoch))
-        return table_.furthest_in_force();
-    }
   }
-  return std::nullopt;
+  // A failover has ended one of its tenures, and the watch would be told of that tenure first.
+  bool has_lost_any = false;
+  for (uint32_t number = 0; number < table_.failovers().size() && !has_lost_any; ++number) {
+    effort_ += table_.size() / kShardsScannedPerEffort;
+    const Epoch epoch = table_.failovers()[number];
+    table_.for_each_in_failover(number, [&](uint32_t index, ownership::Value value) {
+      has_lost_any |= table_.values()[index].primary == primary ||
+                      (value.primary == primary && table_.in_force(index).epoch > epoch);
+    });
+  }
+  return has_lost_any ? std::optional(table_.furthest_in_force()) : std::nullopt;
 }
 
 // A failover is a condition and not an event: a seal or a new roster can bring one about, as a
-// verdict can. A record of failovers leaves none undone, and one of values decided at once makes
+// verdict can. A view leaves none undone, and one of values decided at once makes
 // none due.
 bool Assigner::is_time_to_look() {
   if (!context_.tuning.fails_over_early || membership_.is_gathering()) return false;
@@ -137,22 +126,10 @@ bool Assigner::is_time_to_look() {
   return true;
 }
 
-ownership::SealInput Assigner::input_for(Epoch epoch, Proposals proposals) {
-  lives_ = lives();
-  lives_to_gain_ = table_.roster().apply_to(eligibility_.view().lives_to_gain);
-  // A recovery may have kept a primary, and lost the set that made it a candidate.
-  const bool may_have_changed = !table_.chosen().empty() || !table_.is_decision();
-  return {.epoch = epoch,
-          .proposals = std::move(proposals),
-          .lives = lives_,
-          .candidates = candidates(),
-          .turn = group_.value,
-          .check_candidates = may_have_changed,
-          .lives_to_gain = lives_to_gain_};
-}
-
-ownership::CandidatesOf Assigner::candidates() const {
-  return [this](uint32_t index) { return candidates_of(context_.layout, group_, table_, index); };
+ownership::Servers Assigner::servers() const {
+  const Eligibility::View& known = eligibility_.view();
+  return {lives(), table_.roster().apply_to(known.lives_to_gain), known.incarnations,
+          known.fills_vacancies};
 }
 
 }  // namespace tenure::pod

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "ownership/failover.h"
+#include "ownership/seal.h"
 #include "pod/core/eligibility.h"
 #include "pod/core/messages.h"
 #include "pod/deciding/failback.h"
@@ -11,7 +11,7 @@ namespace tenure::pod {
 // knows of who lives, to the rules of src/ownership. It makes records, and its caller decides when.
 class Assigner {
  public:
-  using Proposals = std::vector<std::span<const ownership::Assignment>>;
+  using Proposals = ownership::Proposals;
 
   Assigner(const Context& context, const Membership& membership, Eligibility& eligibility,
            GroupId group, const ownership::Table& table, uint64_t& effort);
@@ -26,8 +26,9 @@ class Assigner {
   Epoch next_seal(Epoch due) const;
   // The proposals that would win in a seal of that epoch.
   ownership::Early winners(Epoch epoch, Proposals proposals);
-  // Has no moves if none is due. None goes beyond `furthest`.
-  ownership::Failovers failovers(std::function<Proposals(Epoch)> proposals, Epoch furthest);
+  // Empty if none is due. It decides nothing beyond `furthest`.
+  std::optional<ownership::View> failover(const std::function<Proposals(Epoch)>& proposals,
+                                          Epoch furthest);
   // For a watch that begins. Empty unless it is at its server's own process, and the newest epoch
   // would give it tokens from before a restart.
   std::optional<Epoch> first_epoch_for(const WatchRequest& watch);
@@ -46,10 +47,8 @@ class Assigner {
   };
 
   bool is_time_to_look();
-  // It is valid until the next call.
-  ownership::SealInput input_for(Epoch epoch, Proposals proposals);
+  ownership::Servers servers() const;
   std::vector<Life> lives() const { return table_.roster().apply_to(eligibility_.view().lives); }
-  ownership::CandidatesOf candidates() const;
 
   const Context& context_;
   const Membership& membership_;
@@ -58,9 +57,7 @@ class Assigner {
   const ownership::Table& table_;
   uint64_t& effort_;
   const Instant awaits_news_until_;
-  Failback failback_{context_, group_, table_, candidates(), effort_};
-  std::vector<Life> lives_;  // These two are those of the last input_for().
-  std::vector<Life> lives_to_gain_;
+  Failback failback_{context_, group_, table_, effort_};
   uint64_t sealed_by_map_ = 0;
   std::optional<Circumstances> checked_under_;
   uint64_t returns_checked_ = 0;

@@ -14,12 +14,8 @@ constexpr uint64_t kSealsPerIdleLook = 8;
 using ownership::Life;
 
 Failback::Failback(const Context& context, GroupId group, const ownership::Table& table,
-                   ownership::CandidatesOf candidates, uint64_t& effort)
-    : context_(context),
-      group_(group),
-      table_(table),
-      candidates_(std::move(candidates)),
-      effort_(effort) {}
+                   uint64_t& effort)
+    : context_(context), group_(group), table_(table), effort_(effort) {}
 
 std::vector<ownership::Assignment> Failback::next_moves(std::vector<Life> lives,
                                                         const Eligibility& eligibility) {
@@ -63,7 +59,7 @@ Imbalance Failback::rebalance(Lives lives, bool confirmed) {
 
 std::vector<ownership::Assignment> Failback::moves(Lives lives, size_t most) {
   effort_ += table_.values().size();
-  return moves_home(table_, {lives, candidates_, group_.value, most});
+  return moves_home(table_, {lives, group_.value, most});
 }
 
 }  // namespace tenure::pod

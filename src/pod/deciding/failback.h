@@ -15,8 +15,7 @@ class Failback {
   // At most this share of a group's shards goes home in one epoch.
   static constexpr size_t kEpochsForAll = 64;
 
-  Failback(const Context& context, GroupId group, const ownership::Table& table,
-           ownership::CandidatesOf candidates, uint64_t& effort);
+  Failback(const Context& context, GroupId group, const ownership::Table& table, uint64_t& effort);
 
   // For the next seal.
   std::vector<ownership::Assignment> next_moves(std::vector<Life> lives,
@@ -30,7 +29,6 @@ class Failback {
   const Context& context_;
   GroupId group_;
   const ownership::Table& table_;
-  ownership::CandidatesOf candidates_;
   uint64_t& effort_;
   // Clients' moves can unbalance a group for ever, so a rebalance has only the seals that it needs.
   size_t seals_to_rebalance_ = 0;

@@ -1,8 +1,6 @@
 #include "pod/deciding/referee.h"
 
 #include "base/planted.h"
-#include "ownership/placer.h"
-#include "pod/deciding/answers.h"
 
 namespace tenure::pod {
 namespace {
@@ -86,9 +84,7 @@ bool Referee::overlooks_loss(const ProposeRequest& request, uint32_t entry) cons
 }
 
 bool Referee::is_outsider(Assignment proposal) const {
-  const int32_t primary = proposal.value.primary;
-  return primary != ownership::kNoPrimary &&
-         !ownership::is_among(candidates_of(layout_, group_, table_, proposal.index), primary);
+  return proposal.value.primary != ownership::kNoPrimary && !table_.allows(proposal);
 }
 
 // Epochs beyond the pod's century have no ticks of their own, and so never come near.

@@ -10,8 +10,8 @@ namespace tenure::pod {
 // only once the log holds another value for the instance, or the refusal itself.
 class Referee {
  public:
-  Referee(const Layout& layout, GroupId group, const ownership::Table& table, const Ticks& ticks)
-      : layout_(layout), group_(group), table_(table), ticks_(ticks) {}
+  Referee(const Layout& layout, const ownership::Table& table, const Ticks& ticks)
+      : layout_(layout), table_(table), ticks_(ticks) {}
 
   bool is_too_far(Epoch epoch) const;
   // Whether the process that took the call knows of a map that the log has yet to follow.
@@ -39,7 +39,6 @@ class Referee {
   bool can_never_win(Epoch epoch, ownership::Assignment proposal) const;
 
   const Layout& layout_;
-  const GroupId group_;
   const ownership::Table& table_;
   const Ticks& ticks_;
 };

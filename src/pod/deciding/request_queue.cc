@@ -114,7 +114,9 @@ Instant RequestQueue::advance() {
   note_failovers();
   note_roster();
   if (leader_.idle()) {
-    shards_failed_over_ += std::exchange(shards_failing_over_, 0);
+    if (const auto before = std::exchange(hops_before_view_, std::nullopt)) {
+      shards_failed_over_ += table_.hop_count() - *before;
+    }
     for (Incoming& incoming : std::exchange(in_record_, {})) unjudged_.push(std::move(incoming));
   }
   for (Incoming& incoming : std::exchange(unsorted_, {})) {
@@ -325,7 +327,7 @@ void RequestQueue::answer_confirmed(Incoming incoming) {
   } else if (const auto* rebalance = std::get_if<RebalanceRequest>(&request)) {
     respond(incoming, assigner_.rebalance(rebalance->confirmed));
   } else if (const auto* get = std::get_if<GetSetsRequest>(&request)) {
-    respond(incoming, sets_of(context_.layout, group_, table_, *get));
+    respond(incoming, sets_of(context_.layout, table_, *get));
   } else if (const auto* change = std::get_if<ChangeSetsRequest>(&request)) {
     effort_ += effort_to_judge(table_, *change);
     auto verdicts = verdicts_on(table_, *change);

@@ -94,15 +94,15 @@ class RequestQueue {
   Assigner& assigner_;
   uint64_t& effort_;
   Ticks ticks_;
-  const Referee referee_{context_.layout, group_, table_, ticks_};
+  const Referee referee_{context_.layout, table_, ticks_};
   const Rulings rulings_{context_.layout, group_, table_};
   Publisher publisher_{context_, group_, leader_, table_, effort_};
   uint64_t roster_noted_ = 0;
   Epoch settled_;
   Duration settle_time_{};
   uint64_t settled_by_map_ = 0;
-  std::optional<Epoch> seal_waiting_;  // For the record of early values that went before it.
-  size_t shards_failing_over_ = 0;     // In the record that is in flight.
+  std::optional<Epoch> seal_waiting_;       // For the record of early values that went before it.
+  std::optional<size_t> hops_before_view_;  // Of the table, while a view is in flight.
   uint64_t shards_failed_over_ = 0;
   Instant failed_over_at_ = kLongAgo;
   uint64_t seals_in_a_row_ = 0;

@@ -16,8 +16,7 @@ constexpr size_t kMostEarlyValues = 1 << 20;
 constexpr size_t kEnoughSetsInRecord = 1 << 14;
 constexpr size_t kEnoughProposalsInRecord = 1 << 16;
 constexpr size_t kEnoughRefusalsInRecord = 1 << 14;
-// To choose a shard's new primary among its candidates, or to judge one that is proposed, takes as
-// long as to list this many entries.
+// To judge a primary that is proposed takes as long as to list this many entries.
 constexpr uint64_t kEffortOfMove = 8;
 constexpr uint64_t kSealsPerHousekeeping = 4;
 // Housekeeping stays out of this share of an epoch after a seal or a failover.
@@ -181,13 +180,12 @@ std::vector<ServerId> RequestQueue::begin_runs(Epoch epoch) {
 }
 
 bool RequestQueue::fail_over() {
-  ownership::Failovers failovers =
-      assigner_.failovers(std::bind_front(&RequestQueue::proposals_for, this), ticks_.furthest());
-  if (failovers.moves.empty()) return false;
-  for (const ownership::Early& moves : failovers.moves) shards_failing_over_ += moves.values.size();
-  effort_ += shards_failing_over_ * kEffortOfMove;
+  auto view =
+      assigner_.failover(std::bind_front(&RequestQueue::proposals_for, this), ticks_.furthest());
+  if (!view) return false;
+  hops_before_view_ = table_.hop_count();
   failed_over_at_ = context_.now();
-  append(std::move(failovers));
+  append(*std::move(view));
   return true;
 }
 

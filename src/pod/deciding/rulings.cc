@@ -96,10 +96,7 @@ void Rulings::report(const StatusRequest& request, std::span<const Life> lives,
 
 ownership::LastCopies Rulings::last_copies(std::span<const ServerId> going,
                                            std::span<const Life> lives) const {
-  const auto candidates = [&](uint32_t index) {
-    return candidates_of(layout_, group_, table_, index);
-  };
-  return find_last_copies(table_, candidates, lives, going);
+  return find_last_copies(table_, lives, going);
 }
 
 std::optional<Listing> Rulings::highest_listed() const {

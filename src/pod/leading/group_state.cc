@@ -38,9 +38,7 @@ GroupState::Term::Term(GroupState& group_state, consensus::TakeoverPlan plan)
             return last_epoch_at_risk(context, ledger.table(), ticked);
           },
           [&layout = group_state.context_.layout, group = group_state.group()](
-              ownership::Table& table, Epoch through) {
-            write_off(layout, group, table, through);
-          },
+              ownership::Table& table, Epoch through) { write_off(layout, group, table, through); },
           group_state.draw_),
       leader(group_state, ledger, std::move(plan)),
       assigner(group_state.context_, group_state.services_.membership,

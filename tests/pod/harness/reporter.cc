@@ -3,9 +3,30 @@
 #include <fmt/ranges.h>
 
 #include "base/overloaded.h"
+#include "consensus/checkpoint.h"
 #include "consensus/record.h"
 
 namespace tenure::pod::script {
+namespace {
+
+// A record that names the moves which this one leaves to its view.
+ownership::Change spelt_out(ownership::Change change, const ownership::Table& before,
+                            const ownership::Table& after) {
+  if (auto* seal = std::get_if<ownership::Seal>(&change)) {
+    seal->changes.clear();
+    for (const auto& [index, from, to] : after.moves_in(seal->epoch)) {
+      if (!before.early_value(seal->epoch, index)) seal->changes.push_back({index, to});
+    }
+  }
+  if (!std::holds_alternative<ownership::View>(change)) return change;
+  ownership::Failovers failovers;
+  for (size_t number = before.failovers().size(); number < after.failovers().size(); ++number) {
+    failovers.moves.push_back(after.failover(number));
+  }
+  return failovers;
+}
+
+}  // namespace
 
 void Reporter::on_event(ServerId process, Event event, GroupId group, std::string_view detail) {
   const auto list = [&](const std::string& line) { transcript_.list(line, group.value); };
@@ -111,8 +132,15 @@ void Reporter::on_decided(ServerId process, GroupId group) {
   // A takeover decides the last record again.
   if (std::exchange(last_decided_[group], Bytes(bytes)) == bytes) return;
   const consensus::Entry entry = consensus::pop_entry(bytes);
+  ownership::Table& table =
+      tables_.try_emplace(group, layout_.first_shards_in(group), layout_.draw_of(group))
+          .first->second;
+  if (const auto checkpoint = consensus::parse_checkpoint(entry)) table.restore(checkpoint->state);
   if (entry.kind != consensus::EntryKind::kChange) return;
-  report(group, decode<ownership::Change>(entry.payload).value());
+  const ownership::Change change = table.parse(entry.payload).value();
+  const ownership::Table before = table;
+  table.apply(change);
+  report(group, spelt_out(change, before, table));
 }
 
 void Reporter::report(GroupId group, const ownership::Change& change) {

@@ -56,6 +56,7 @@ class Reporter {
   std::map<ServerId, uint32_t> found_dead_;                    // The incarnation of each.
   std::map<std::pair<ServerId, GroupId>, Bytes> last_posted_;  // Entries, by their proposers.
   std::map<GroupId, Bytes> last_decided_;
+  std::map<GroupId, ownership::Table> tables_;
   std::set<std::pair<ServerId, GroupId>> leading_;
   std::set<std::pair<ServerId, ServerId>> outsiders_;  // With the memories where they have places.
 };

@@ -1,0 +1,77 @@
+// How the Auditor works out what a view does.
+
+#include "lab/sim/auditor.h"
+
+namespace tenure::sim {
+
+PlainShard Auditor::plain_shard(GroupId group, uint32_t index) const {
+  const Audit& audit = audits_[group.value];
+  const uint32_t number = harness_.layout.shard_at(group, index);
+  const ownership::Candidates::List candidates = sets.candidates_of(number);
+  return {.index = index,
+          .epoch = audit.settled,
+          .value = audit.values[index],
+          .is_withheld = audit.folded.shard_at(index).is_withheld,
+          .candidates = {candidates.begin(), candidates.end()},
+          .is_chosen = candidates.is_chosen || sets.set_of(number).version > 0};
+}
+
+void Auditor::take_view(GroupId group, const ownership::View& view, const Proposal& by) {
+  Audit& audit = audits_[group.value];
+  if (audit.settled == audit.lost_through) {
+    harness_.fail("failover", "group {} has a view before its first seal since a loss", group);
+  }
+  std::vector<PlainShard> shards;
+  for (uint32_t index = 0; index < audit.values.size(); ++index) {
+    shards.push_back(plain_shard(group, index));
+  }
+  for (auto next = audit.early.lower_bound({audit.settled + 1, 0}); next != audit.early.end();
+       ++next) {
+    const auto& [instance, decision] = *next;
+    PlainShard& shard = shards.at(instance.second);
+    if (decision.at_once) shard.at_once.emplace(instance.first, decision.value);
+    if (!decision.in_force_by) continue;
+    shard.epoch = instance.first;
+    shard.value = decision.value;
+    ++shard.unsettled_failovers;
+  }
+  for (const auto& [server, run] : view.runs) ++audit.runs[server.value];
+  for (PlainShard& shard : shards) {
+    shard.is_of_old_run = audit.given_to_run[shard.index] != audit.runs[shard.value.primary];
+  }
+  const std::vector<ownership::Early> failovers = plain_failovers(view, shards);
+  if (failovers.empty()) harness_.fail("failover", "a view of group {} moves nothing", group);
+  for (const ownership::Early& failover : failovers) fail_over(group, failover, by);
+}
+
+// The audit's values are those of the epoch before the seal's.
+std::vector<ownership::Assignment> Auditor::placements(GroupId group,
+                                                       const ownership::Seal& seal) const {
+  if (!seal.view) return {};
+  const Audit& audit = audits_[group.value];
+  std::vector<bool> is_named(audit.values.size());
+  for (const ownership::Assignment& change : seal.changes) is_named.at(change.index) = true;
+  std::vector<PlainShard> open;
+  for (uint32_t index = 0; index < audit.values.size(); ++index) {
+    if (is_named[index] || audit.early.contains({seal.epoch, index})) continue;
+    open.push_back(plain_shard(group, index));
+  }
+  return plain_placements(*seal.view, open);
+}
+
+void Auditor::check_fold(GroupId group, const ownership::Change& change) {
+  ownership::Table& folded = audits_[group.value].folded;
+  if (!folded.can_follow(change)) {
+    return harness_.fail("format", "group {} decided a record that cannot follow its log", group);
+  }
+  folded.apply(change);
+  if (folded.has_ended_tenures()) harness_.count("records while a restarted server's shard waited");
+  const auto* seal = std::get_if<ownership::Seal>(&change);
+  const bool has_view =
+      seal ? seal->view.has_value() : std::holds_alternative<ownership::View>(change);
+  if (has_view && !agrees_with(group, folded)) {
+    harness_.fail("failover", "a view of group {} does not do what its rule says", group);
+  }
+}
+
+}  // namespace tenure::sim

@@ -1,0 +1,99 @@
+#include "lab/sim/plain_rule.h"
+
+#include <algorithm>
+
+namespace tenure::sim {
+namespace {
+
+class PlainRule {
+ public:
+  using Life = ownership::Life;
+  using Value = ownership::Value;
+
+  explicit PlainRule(const ownership::View& view) : view_(view) {
+    for (const ownership::View::Server server : view.servers) room_.push_back(server.weight);
+  }
+
+  bool is_gone(const PlainShard& shard) const { return view_.of(shard.value.primary).is_gone; }
+
+  // The candidates that are not dead, and than which none has a better life, in order.
+  std::vector<int32_t> eligible_for(const PlainShard& shard) const {
+    std::vector<int32_t> servers;
+    for (const ServerId id : shard.candidates) servers.push_back(static_cast<int32_t>(id.value));
+    for (size_t step = 0; shard.candidates.empty() && step < view_.servers.size(); ++step) {
+      servers.push_back(static_cast<int32_t>((view_.turn + step) % view_.servers.size()));
+    }
+    Life best = Life::kDoubtfulDrained;
+    for (const int32_t server : servers) best = std::min(best, view_.of(server).life);
+    std::erase_if(servers, [&](int32_t server) { return view_.of(server).life != best; });
+    return servers;
+  }
+
+  int32_t taker_of(const PlainShard& shard) {
+    const std::vector<int32_t> eligible = eligible_for(shard);
+    if (eligible.empty()) return ownership::kNoPrimary;
+    if (!shard.candidates.empty()) return eligible.front();
+    const int32_t taker =
+        *std::ranges::max_element(eligible, {}, [&](int32_t server) { return room_[server]; });
+    --room_[taker];
+    return taker;
+  }
+
+  std::optional<std::pair<Epoch, Value>> failover_of(const PlainShard& shard) {
+    const bool is_orphan =
+        is_gone(shard) ? view_.fills_vacancies && !shard.is_withheld : shard.is_of_old_run;
+    if (!is_orphan || shard.unsettled_failovers >= 2) return std::nullopt;
+    const std::vector<int32_t> eligible = eligible_for(shard);
+    const auto is_eligible = [&](Value value) {
+      return std::ranges::count(eligible, value.primary) > 0;
+    };
+    const Life life = eligible.empty() ? Life::kDead : view_.of(eligible.front()).life;
+    if (life != Life::kAlive && life != Life::kDrained) return std::nullopt;
+
+    Epoch epoch = shard.epoch + 1;
+    while (shard.at_once.contains(epoch) && !is_eligible(shard.at_once.at(epoch))) ++epoch;
+    if (epoch > view_.furthest) return std::nullopt;
+    if (shard.at_once.contains(epoch)) return {{epoch, shard.at_once.at(epoch)}};
+    for (const ownership::View::Pin& pin : view_.pins) {
+      if (pin.index == shard.index && pin.epoch == epoch && is_eligible(pin.value)) {
+        return {{epoch, pin.value}};
+      }
+    }
+    const bool has_order = shard.is_chosen && !shard.candidates.empty();
+    if (is_eligible(shard.value) && !has_order) return {{epoch, {shard.value.primary, 0}}};
+    return {{epoch, {taker_of(shard), 0}}};
+  }
+
+ private:
+  const ownership::View& view_;
+  std::vector<int64_t> room_;  // By server: its weight, less the shards that it has been dealt.
+};
+
+}  // namespace
+
+std::vector<ownership::Early> plain_failovers(const ownership::View& view,
+                                              const std::vector<PlainShard>& shards) {
+  PlainRule rule(view);
+  std::map<Epoch, std::vector<ownership::Assignment>> moves;
+  for (const PlainShard& shard : shards) {
+    if (const auto move = rule.failover_of(shard))
+      moves[move->first].push_back({shard.index, move->second});
+  }
+  std::vector<ownership::Early> failovers;
+  for (auto& [epoch, values] : moves) failovers.push_back({epoch, std::move(values)});
+  return failovers;
+}
+
+std::vector<ownership::Assignment> plain_placements(const ownership::View& view,
+                                                    const std::vector<PlainShard>& shards) {
+  PlainRule rule(view);
+  std::vector<ownership::Assignment> changes;
+  for (const PlainShard& shard : shards) {
+    if (!rule.is_gone(shard) || shard.is_withheld) continue;
+    const int32_t taker = view.fills_vacancies ? rule.taker_of(shard) : ownership::kNoPrimary;
+    if (taker != shard.value.primary) changes.push_back({shard.index, {taker, 0}});
+  }
+  return changes;
+}
+
+}  // namespace tenure::sim
