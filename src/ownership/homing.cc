@@ -1,6 +1,6 @@
 #include "ownership/homing.h"
 
-#include <set>
+#include <queue>
 
 #include "base/check.h"
 #include "base/planted.h"
@@ -13,29 +13,73 @@ bool may_move(const Table& table, uint32_t index) {
          table.in_force(index).epoch == table.settled() && table.values_ahead(index).empty();
 }
 
+bool is_for_any_server(const Table& table, uint32_t index) {
+  const bool is_drawn = table.chosen().source_of(index) == CandidateStore::Source::kDrawn;
+  return is_drawn ? table.draw().candidates.count() == 0 : table.chosen().servers_of(index).empty();
+}
+
+// Hands out each server's shards that may go to any other, from the last index down. It passes over
+// the table at most once, and only as far as it has to.
+class MovableShards {
+ public:
+  MovableShards(const Table& table, size_t servers) : table_(table), found_(servers) {}
+
+  std::optional<uint32_t> take_from(uint32_t server) {
+    Found& own = found_[server];
+    while (own.taken == own.indexes.size()) {
+      if (unseen_ == 0) return std::nullopt;
+      const uint32_t index = --unseen_;
+      const uint16_t primary = table_.values().primaries()[index];
+      if (primary < found_.size() && is_for_any_server(table_, index) && may_move(table_, index))
+        found_[primary].indexes.push_back(index);
+    }
+    return own.indexes[own.taken++];
+  }
+
+ private:
+  struct Found {
+    std::vector<uint32_t> indexes;
+    size_t taken = 0;
+  };
+
+  const Table& table_;
+  std::vector<Found> found_;  // By primary.
+  uint32_t unseen_ = table_.size();
+};
+
 // Ties are broken as a Dealer breaks them, so the two never undo each other's work, and groups that
 // have fewer shards than there are servers do not all fill the same ones.
-void even_out(std::vector<std::vector<uint32_t>> movable, std::span<const uint32_t> loads,
-              const HomingInput& input, std::vector<Assignment>& moves) {
-  const uint32_t servers = loads.size();
+void even_out(const Table& table, const HomingInput& input, std::vector<Assignment>& moves) {
+  const uint32_t servers = input.lives.size();
+  std::vector<uint32_t> loads(servers);
+  for (uint32_t server = 0; server < servers; ++server) loads[server] = table.held_in_force(server);
+  for (const auto& [index, value] : moves) {
+    --loads[table.values()[index].primary];
+    ++loads[value.primary];
+  }
+
   const auto server_at = [&](uint32_t distance) { return (input.turn + distance) % servers; };
   using Rank = std::pair<uint32_t, uint32_t>;  // Load, and distance from the turn.
-  std::set<Rank> givers;                       // By the load that each would be left with.
-  std::set<Rank> takers;
+  std::priority_queue<Rank> givers;            // By the load that each would be left with.
+  std::priority_queue<Rank, std::vector<Rank>, std::greater<>> takers;
   for (uint32_t distance = 0; distance < servers; ++distance) {
     const uint32_t server = server_at(distance);
-    if (!movable[server].empty()) givers.emplace(loads[server] - 1, distance);
-    if (input.lives[server] == Life::kAlive) takers.emplace(loads[server], distance);
+    const Life life = input.lives[server];
+    if (life != Life::kDead && loads[server] > 0) givers.emplace(loads[server] - 1, distance);
+    if (life == Life::kAlive) takers.emplace(loads[server], distance);
   }
+  MovableShards movable(table, servers);
   while (moves.size() < input.most && !givers.empty() && !takers.empty() &&
-         *takers.begin() < *givers.rbegin()) {
-    const auto [left, from] = givers.extract(std::prev(givers.end())).value();
-    const auto [load, to] = takers.extract(takers.begin()).value();
-    std::vector<uint32_t>& shards = movable[server_at(from)];
-    TENURE_CHECK(from != to && !shards.empty());
-    moves.push_back({shards.back(), {static_cast<int32_t>(server_at(to)), 0}});
-    shards.pop_back();
-    if (!shards.empty()) givers.emplace(left - 1, from);
+         takers.top() < givers.top()) {
+    const auto [left, from] = givers.top();
+    givers.pop();
+    const std::optional<uint32_t> index = movable.take_from(server_at(from));
+    if (!index) continue;
+    const auto [load, to] = takers.top();
+    takers.pop();
+    TENURE_CHECK(from != to);
+    moves.push_back({*index, {static_cast<int32_t>(server_at(to)), 0}});
+    if (left > 0) givers.emplace(left - 1, from);
     takers.emplace(load + 1, to);
   }
 }
@@ -45,24 +89,20 @@ void even_out(std::vector<std::vector<uint32_t>> movable, std::span<const uint32
 std::vector<Assignment> moves_home(const Table& table, const HomingInput& input) {
   std::vector<Assignment> moves;
   if (!table.is_decision()) return moves;
-  std::vector<uint32_t> loads(input.lives.size());
-  std::vector<std::vector<uint32_t>> movable(loads.size());  // By primary.
-  for (uint32_t index = 0; index < table.values().size() && moves.size() < input.most; ++index) {
-    int32_t primary = table.in_force(index).value.primary;
-    // That is a failover's business.
-    if (life_of(input.lives, primary) == Life::kDead) continue;
-    if (may_move(table, index)) {
-      const Candidates::List candidates = table.candidates_of(index);
-      if (candidates.empty()) {
-        movable[primary].push_back(index);
-      } else if (const auto home = static_cast<int32_t>(candidates.front().value);
-                 home != primary && life_of(input.lives, home) == Life::kAlive) {
-        moves.push_back({index, {primary = home, 0}});
-      }
+  bool needs_evening = false;
+  const uint32_t end = std::min(input.end, table.size());
+  for (uint32_t index = input.first; index < end && moves.size() < input.most; ++index) {
+    const int32_t primary = table.in_force(index).value.primary;
+    // A dead primary is a failover's business.
+    if (life_of(input.lives, primary) == Life::kDead || !may_move(table, index)) continue;
+    if (is_for_any_server(table, index)) {
+      needs_evening = true;
+    } else if (const auto home = static_cast<int32_t>(table.candidates_of(index).front().value);
+               home != primary && life_of(input.lives, home) == Life::kAlive) {
+      moves.push_back({index, {home, 0}});
     }
-    ++loads[primary];
   }
-  even_out(std::move(movable), loads, input, moves);
+  if (needs_evening) even_out(table, input, moves);
   return moves;
 }
 

@@ -10,6 +10,10 @@ struct HomingInput {
   std::span<const Life> lives;  // By server. Only one that is kAlive gains shards.
   uint32_t turn = 0;            // As in a View.
   size_t most = SIZE_MAX;
+  // Only these shards are looked at. But if any server may hold one of them, then all such shards
+  // of the group are evened out.
+  uint32_t first = 0;
+  uint32_t end = UINT32_MAX;
 };
 
 // Moves for shards whose values the pod chose, and for which nothing is decided ahead. One that has

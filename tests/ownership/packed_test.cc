@@ -100,6 +100,19 @@ TEST(Packed, ACheckpointKeepsEveryColumn) {
   EXPECT_EQ(copy.values().held_by(kNoPrimary), 297);
 }
 
+TEST(Packed, ASealOfFewBytesStillCountsItsMovesTowardsACheckpoint) {
+  constexpr uint32_t kShards = 10'000;
+  Seal seal{Epoch(1)};
+  for (uint32_t index = 0; index < kShards; ++index) seal.changes.push_back({index, {3, 0}});
+  const Bytes bytes = encode(Change(seal));
+  Ledger ledger(kShards, {});
+  ASSERT_TRUE(ledger.restore({}) && ledger.apply(bytes));
+  EXPECT_LT(bytes.size(), kShards / 10);
+  EXPECT_GE(ledger.work_in_bytes(), kShards * kBytesPerValue);
+  ASSERT_TRUE(ledger.restore(ledger.snapshot()));
+  EXPECT_EQ(ledger.work_in_bytes(), 0);
+}
+
 // A checksum keeps such bytes out. If it did not, they must still leave a table that works.
 TEST(Packed, DamageIsRefusedOrLeavesASoundTable) {
   constexpr uint32_t kShards = 300;

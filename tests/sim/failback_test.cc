@@ -64,5 +64,22 @@ TEST_F(Failback, AServerThatKeepsStallingGetsNothingBack) {
   expect_progress(simulation_);
 }
 
+TEST(FailbackOfLargeGroups, ReachesEverySlice) {
+  Plan plan = calm_plan(1, 5, 5, 5 * 17'000);
+  plan.shape.candidates = 2;
+  plan.shape.epoch = 50ms;
+  plan.tuning.failback_after = 500ms;
+  Simulation simulation(plan);
+  simulation.harness.scheduler.run_for(1s);
+  const auto at_first = simulation.auditor.values_in_force(GroupId(0));
+  Process& victim = simulation.pod.process(ServerId(3));
+  victim.crash();
+  simulation.harness.scheduler.run_for(300ms);
+  ASSERT_TRUE(simulation.auditor.values_in_force(GroupId(0)) != at_first);
+  victim.start();
+  simulation.harness.scheduler.run_for(2s);
+  EXPECT_TRUE(simulation.auditor.values_in_force(GroupId(0)) == at_first);
+}
+
 }  // namespace
 }  // namespace tenure::sim

@@ -156,20 +156,16 @@ std::optional<SetAnswers> verdicts_on(const ownership::Table& table,
 
 void count_primaries(const Layout& layout, const ownership::Table& table, GroupStatus& status) {
   if (!table.is_decision()) return;
-  std::vector<uint32_t> counts;
-  for (uint32_t index = 0; index < table.values().size(); ++index) {
-    const int32_t primary = table.in_force(index).value.primary;
-    if (primary < 0 || std::cmp_greater_equal(primary, kMaxServers)) {
-      ++status.shards_without_primary;
-      if (!status.withheld && table.is_withheld(index))
-        status.withheld = layout.shard_at(status.id, index);
-      continue;
-    }
-    if (primary >= std::ssize(counts)) counts.resize(primary + 1);
-    ++counts[primary];
+  status.shards_without_primary = table.held_in_force(ownership::kNoPrimary);
+  uint64_t counted = status.shards_without_primary;
+  for (ServerId server; server.value < kMaxServers && counted < table.size(); ++server) {
+    const uint32_t held = table.held_in_force(server.value);
+    if (held > 0) status.holdings.push_back({server, held});
+    counted += held;
   }
-  for (ServerId server; server.value < counts.size(); ++server) {
-    if (counts[server.value] > 0) status.holdings.push_back({server, counts[server.value]});
+  if (status.shards_without_primary == 0 || !table.last_loss()) return;
+  for (uint32_t index = 0; index < table.size() && !status.withheld; ++index) {
+    if (table.is_withheld(index)) status.withheld = layout.shard_at(status.id, index);
   }
 }
 

@@ -8,6 +8,9 @@ namespace {
 // A look costs more than a seal does. While the servers stay as they are, only new candidates or
 // clients' moves can put a shard out of place, and that can wait.
 constexpr uint64_t kSealsPerIdleLook = 8;
+// So many shards take a few tenths of a millisecond.
+constexpr uint32_t kLeastShardsInSlice = 1 << 13;
+constexpr uint32_t kMostSlices = 16;
 
 }  // namespace
 
@@ -28,38 +31,44 @@ std::vector<ownership::Assignment> Failback::next_moves(std::vector<Life> lives,
     if (lives[server] == Life::kAlive && is_new) lives[server] = Life::kDoubtful;
   }
   const bool is_turn = (++seals_ + group_.value) % kSealsPerIdleLook == 0;
-  if (lives == at_rest_under_ && !is_turn && !is_rebalancing) return {};
+  const uint32_t shards = table_.size();
+  const uint32_t slices = std::clamp(shards / kLeastShardsInSlice, 1U, kMostSlices);
+  if (std::exchange(looked_under_, lives) != lives) empty_looks_ = 0;
+  if (empty_looks_ >= slices && !is_turn) return {};
 
-  auto found = moves(lives, (table_.values().size() + kEpochsForAll - 1) / kEpochsForAll);
-  seals_to_rebalance_ = is_rebalancing && !found.empty() ? seals_to_rebalance_ - 1 : 0;
-  at_rest_under_ = found.empty() ? std::move(lives) : std::vector<Life>();
+  const ownership::HomingInput input{.lives = lives,
+                                     .turn = group_.value,
+                                     .most = (shards + kEpochsForAll - 1) / kEpochsForAll,
+                                     .first = shards * slice_ / slices,
+                                     .end = shards * (slice_ + 1) / slices};
+  auto found = moves_home(table_, input);
+  effort_ += found.empty() ? input.end - input.first : shards;
+  if (found.size() < input.most) slice_ = (slice_ + 1) % slices;
+  empty_looks_ = found.empty() ? std::min(empty_looks_ + 1, slices) : 0;
+  seals_to_rebalance_ = is_rebalancing && empty_looks_ < slices ? seals_to_rebalance_ - 1 : 0;
   return found;
 }
 
 Imbalance Failback::rebalance(Lives lives, bool confirmed) {
-  std::map<ServerId, Imbalance::Share> shares;
-  for (const ownership::Value value : table_.values_in_force()) {
-    if (value.primary == ownership::kNoPrimary) continue;
-    Imbalance::Share& share = shares[ServerId(value.primary)];
-    share.after = ++share.now;
-  }
-  const auto all = moves(lives, SIZE_MAX);
+  effort_ += table_.size();
+  const auto all = moves_home(table_, {lives, group_.value});
+  std::vector<int32_t> gains(kMaxServers);
   for (const auto& [index, value] : all) {
-    --shares[ServerId(table_.values()[index].primary)].after;
-    ++shares[ServerId(value.primary)].after;
+    --gains[table_.values()[index].primary];
+    ++gains[value.primary];
   }
-  if (confirmed && !all.empty()) seals_to_rebalance_ = kEpochsForAll;
+  if (confirmed && !all.empty()) {
+    seals_to_rebalance_ = kEpochsForAll;
+    empty_looks_ = 0;
+  }
 
   Imbalance imbalance{.shards_to_move = all.size()};
-  for (const auto& [server, share] : shares) {
-    imbalance.shares.push_back({server, share.now, share.after});
+  for (ServerId server; server.value < kMaxServers; ++server) {
+    const uint32_t now = table_.held_in_force(server.value);
+    const uint32_t after = now + gains[server.value];
+    if (now > 0 || after > 0) imbalance.shares.push_back({server, now, after});
   }
   return imbalance;
-}
-
-std::vector<ownership::Assignment> Failback::moves(Lives lives, size_t most) {
-  effort_ += table_.values().size();
-  return moves_home(table_, {lives, group_.value, most});
 }
 
 }  // namespace tenure::pod

@@ -24,16 +24,17 @@ class Failback {
   Imbalance rebalance(Lives lives, bool confirmed);
 
  private:
-  std::vector<ownership::Assignment> moves(Lives lives, size_t most);
-
   const Context& context_;
   GroupId group_;
   const ownership::Table& table_;
   uint64_t& effort_;
   // Clients' moves can unbalance a group for ever, so a rebalance has only the seals that it needs.
   size_t seals_to_rebalance_ = 0;
-  // The last look found nothing to move, with the servers in this state.
-  std::vector<ownership::Life> at_rest_under_;
+  // A look covers one slice of the table. So many in a row have found nothing to move, with the
+  // servers in this state.
+  uint32_t slice_ = 0;
+  uint32_t empty_looks_ = 0;
+  std::vector<ownership::Life> looked_under_;
   uint64_t seals_ = 0;
 };
 

@@ -146,7 +146,6 @@ void RequestQueue::note_progress() {
   TENURE_CHECK(settled_ < table_.settled());
   settled_ = table_.settled();
   ticks_.note_settled();
-  effort_ += table_.values().size();
   settled_by_map_ = assigner_.sealed_by_map();
   settle_time_ = std::max(context_.clock.time() - context_.layout.tick_of(settled_), 0ns);
   observer_.on_event(Event::kSealed, group_, {});
