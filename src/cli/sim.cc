@@ -8,6 +8,7 @@
 #include "cli/command.h"
 #include "lab/sim/sweep.h"
 #include "lab/sim/trace_text.h"
+#include "lab/sim/traffic.h"
 
 namespace tenure::cli::sim_command {
 namespace {
@@ -19,6 +20,7 @@ struct Flags {
   bool trace = false;
   bool verbose = false;
   bool coverage = false;
+  bool traffic = false;
 };
 
 std::map<std::string, sim::Kind> kinds() {
@@ -74,11 +76,29 @@ sim::Summary sweep_with_progress(const sim::SweepOptions& options) {
   return summary;
 }
 
+Exit count_traffic(const sim::SweepOptions& options) {
+  const uint32_t servers = *options.servers;
+  const sim::MassFault counts = sim::count_mass_fault(servers, options.first_seed);
+  fmt::print("{} servers, of which {} go silent; heartbeat {:g} ms, timeout {:g} ms\n", servers,
+             servers / 2 + 1, in_ms(counts.heartbeat), in_ms(counts.timeout));
+  fmt::print("{:<16}{:>10}{:>12}{:>8}{:>10}\n", "PHASE", "DATAGRAMS", "OF ROUNDS", "MB",
+             "MESSAGES");
+  for (const auto& [name, sent] : {std::pair("calm, 1 s", counts.calm),
+                                   {"fault, 1 s", counts.fault},
+                                   {"restart, 3 s", counts.restart}}) {
+    fmt::print("{:<16}{:>10}{:>12}{:>8.1f}{:>10}\n", name, sent.datagrams, sent.rounds,
+               static_cast<double>(sent.bytes) / 1e6, sent.messages);
+  }
+  fmt::print("The failover took {:g} ms.\n", in_ms(counts.failover));
+  return Exit::kOk;
+}
+
 Exit simulate(Flags flags) {
   if (!parse_seeds(flags.seeds, flags.sweep)) {
     return complain(Exit::kBadInput,
                     "--seeds takes a seed or a rising range, such as 7 or 1..1000");
   }
+  if (flags.traffic) return count_traffic(flags.sweep);
   flags.sweep.kind.reset();
   if (!flags.kind.empty()) flags.sweep.kind = kinds().at(flags.kind);
   const bool tracing = flags.trace || flags.verbose;
@@ -111,8 +131,9 @@ Command::Run define(CLI::App& command) {
   auto flags = std::make_shared<Flags>();
   command.add_option("--seeds", flags->seeds, "A seed, or a range A..B with both ends included")
       ->required();
-  command.add_option("--servers", flags->sweep.servers, "Default: each seed chooses")
-      ->check(CLI::Range(3U, kMaxServers));
+  CLI::Option* servers =
+      command.add_option("--servers", flags->sweep.servers, "Default: each seed chooses")
+          ->check(CLI::Range(3U, kMaxServers));
   CLI::Option* kind = command.add_option("--kind", flags->kind, "Default: each seed has its own")
                           ->check(CLI::IsMember(kinds()));
   command.add_option("--threads", flags->sweep.threads, "Default: one for each core")
@@ -127,6 +148,9 @@ Command::Run define(CLI::App& command) {
   command.add_flag("--trace", flags->trace, "Tell the story of one seed: faults and events");
   command.add_flag("--verbose", flags->verbose, "Trace every memory operation and call too");
   command.add_flag("--coverage", flags->coverage, "Count the faults dealt and the events reached");
+  command.add_flag("--traffic", flags->traffic, "Count the datagrams of one mass fault instead")
+      ->needs(servers)
+      ->excludes(kind);
   return [flags] { return simulate(*flags); };
 }
 

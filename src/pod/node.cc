@@ -151,7 +151,9 @@ Readiness Node::readiness() const {
                       .behind = parts_->feeds.lags().behind()};
   for (const GroupId group : layout().groups_in(parts_->context.home)) {
     const std::optional<ServerId> leader = parts_->routes.leader_of(group);
-    if (leader && !parts_->prober.ignores(*leader)) readiness.near_groups.push_back(group);
+    const bool can_mail = ready() && parts_->batcher.can_mail_to(parts_->context.home);
+    if (leader && (can_mail || !parts_->prober.ignores(*leader)))
+      readiness.near_groups.push_back(group);
   }
   for (const auto& [cell, rescued_cell] : parts_->rescue.rescued_cells()) {
     if (rescued_cell.cell_state->is_blind()) continue;

@@ -27,7 +27,8 @@ void Node::Parts::begin_step(Now now) {
 
 Instant Node::Parts::end_step() {
   for_each_cell_state([&](CellState& cell_state) {
-    for (const auto& [report, heard] : cell_state.board().take_sightings()) take(report, heard);
+    for (const auto& [report, heard] : cell_state.board().take_sightings())
+      membership.take(report, heard);
   });
   const Pace& pace = context.pace;
   // A clock that has been set back beats at once too, unless it was only nudged.
@@ -50,8 +51,12 @@ CellState* Node::Parts::cell_state_in(CellId cell) {
 }
 
 void Node::Parts::deliver(const Path& from, Item item) {
-  std::visit(Overloaded{[&](Signal& signal) {
-                          if (!from.via) take(from.to, signal);
+  std::visit(Overloaded{[&](Round& round) {
+                          map_cache.hear_of(round.map_version, from.to);
+                          rounds.take(from.to, std::move(round));
+                        },
+                        [&](Probe& probe) {
+                          if (!from.via) take(from.to, probe);
                         },
                         [&](Query& query) {
                           take({from, std::move(query)});
@@ -77,24 +82,10 @@ void Node::Parts::deliver(const Path& from, Item item) {
              item);
 }
 
-void Node::Parts::take(ServerId from, const Signal& signal) {
-  map_cache.hear_of(signal.map_version, from);
-  for (const Report& report : signal.reports) {
-    // Its stamp may be from a wrong clock, but what its sender says of itself is fresh.
-    take(report, report.server == from ? clock.now() - context.pace.beat : kLongAgo);
-  }
-  for (const Route& route : signal.routes) routes.take(route);
-  gossip.take(from, signal);
-}
-
-// What one run of a process ignored says nothing of the next. Held against it, the news for its
-// cell would go to others until it happened to be probed again.
-void Node::Parts::take(const Report& report, Instant not_before) {
-  if (report.server.value >= layout.servers()) return;
-  const uint32_t before = membership.incarnation_of(report.server);
-  membership.take(report, not_before);
-  const bool has_restarted = before != 0 && membership.incarnation_of(report.server) != before;
-  if (has_restarted) prober.forgive(report.server);
+void Node::Parts::take(ServerId from, const Probe& probe) {
+  membership.take({from, probe.sign});
+  if (probe.is_reply) return prober.on_reply(from);
+  network.signal(from, encode(Item(Probe{true, membership.own()})));
 }
 
 void Node::Parts::take(const CellState::Review& review) {
@@ -102,7 +93,7 @@ void Node::Parts::take(const CellState::Review& review) {
     membership.declare(process, health);
     if (!is_death(health)) continue;
     observer.on_verdict(membership.report_of(process));
-    gossip.hurry();
+    rounds.note_finding();
   }
   for (const auto& [group, ballot] : review.claims) routes.note_claim(group, ballot);
 }
@@ -118,9 +109,9 @@ void Node::Parts::take(Incoming incoming) {
   } else if (group.value < layout.groups()) {
     CellState* cell_state = cell_state_in(layout.cell_of(group));
     GroupState* group_state = cell_state ? cell_state->group_state(group) : nullptr;
-    // Whoever asks a former leader would otherwise wait for a round of gossip.
+    // Whoever asks a former leader would otherwise wait for a round.
     if ((!group_state || !group_state->claim()) && !incoming.from.via)
-      gossip.tell_route(incoming.from.to, group);
+      rounds.tell_of(layout.cell_of(group), incoming.from.to);
     if (group_state) group_state->take(std::move(incoming));
   }
 }
@@ -129,7 +120,6 @@ void Node::Parts::beat() {
   const Duration late = clock.time() - next_beat_;
   admission.note_beat(late);
   if (membership.take_wrong_verdict()) clock.note_wrong_verdict();
-  clock.note_restarts(membership.take_restarts());
   clock.note_lateness(std::max(late, home.board().round_trip()));
   clock.correct();
   last_beat_ = context.pace.last_beat(clock.time());
@@ -142,7 +132,7 @@ void Node::Parts::beat() {
   }
   eligibility.beat(clock.now());
   prober.beat();
-  gossip.beat();
+  rounds.beat();
   watermarks.beat();
   for_each_cell_state([](CellState& cell_state) { cell_state.beat(); });
   clear_stale_routes();
@@ -165,7 +155,7 @@ void Node::Parts::keep_waits() {
 
 void Node::Parts::clear_stale_routes() {
   for (GroupId group; group.value < layout.groups(); ++group) {
-    const Ballot ballot = routes.of(group).ballot;
+    const Ballot ballot = routes.of(group);
     if (ballot == Ballot() || consensus::proposer_of(ballot) != context.self) continue;
     CellState* cell_state = cell_state_in(layout.cell_of(group));
     const GroupState* group_state = cell_state ? cell_state->group_state(group) : nullptr;
@@ -198,6 +188,7 @@ void Node::Parts::follow_map() {
   observer.on_map(layout);
   membership.rearrange();
   prober.rearrange();
+  rounds.rearrange();
   map_log.rearrange();
   for_each_cell_state([](CellState& cell_state) { cell_state.rearrange(); });
   tend_notices();
@@ -206,18 +197,22 @@ void Node::Parts::follow_map() {
 Instant Node::Parts::advance() {
   follow_map();
   recovery_gate.advance();
+  // What one run of a process ignored says nothing of the next.
+  for (const ServerId process : membership.take_restarted()) {
+    prober.forgive(process);
+    clock.note_restarts(std::exchange(last_restarted_, process) != process);
+  }
   prober.advance();
   review();
   // Verdicts leave first, since this process's own failovers will take a while.
-  const bool spreads_news = leads_own_cell() || !rescue.rescued_cells().empty();
-  spread_news(spreads_news);
+  spread_news();
 
   Instant due = membership.gathering_ends();
   for_each_cell_state([&](CellState& cell_state) { due = std::min(due, advance(cell_state)); });
   due = std::min({due, watches.deliver(), fanout_cache.advance(),
                   feeds.advance(!watches.are_sinks_behind()), subscriptions.advance()});
   due = std::min({due, splitter.advance(), router.advance()});
-  return std::min({due, spread_news(spreads_news), prober.advance(), daemons.due()});
+  return std::min({due, spread_news(), prober.advance(), daemons.due()});
 }
 
 Instant Node::Parts::advance(CellState& cell_state) {
@@ -233,15 +228,24 @@ Instant Node::Parts::advance(CellState& cell_state) {
   return std::min(due, cell_state.monitor().advance());
 }
 
-Instant Node::Parts::spread_news(bool leads) {
-  // A failover may be waiting to hear that this process has outlived the victim.
-  if (membership.owes_sign()) {
-    const WallTime doubt = membership.doubt_before();
-    const bool is_new_doubt = std::exchange(doubt_answered_, doubt) != doubt;
-    if (is_new_doubt || gossip.has_answers_to_send()) membership.issue();
-    if (is_new_doubt) gossip.tell_own_cell();
+Instant Node::Parts::spread_news() {
+  std::vector<Rounds::Post> posts;
+  const auto add = [&](CellState& cell_state, bool is_in_charge) {
+    const std::optional<Instant> as_of = cell_state.monitor().as_of();
+    if (!as_of) return;
+    posts.push_back({.cell = cell_state.cell(),
+                     .has_sight = *as_of > clock.now() - context.pace.suspicion,
+                     .is_in_charge = is_in_charge || cell_state.leads_any_group()});
+  };
+  const bool leads = leads_own_cell();
+  add(home, leads);
+  for (const auto& [cell, rescued] : rescue.rescued_cells())
+    add(*rescued.cell_state, !rescued.is_visit || !rescued.cell_state->is_blind());
+  const Instant due = rounds.advance(std::move(posts), leads);
+  for (const ServerId process : prober.take_due()) {
+    network.signal(process, encode(Item(Probe{false, membership.own()})));
   }
-  return gossip.advance(leads);
+  return due;
 }
 
 void Node::Parts::review() {
@@ -249,11 +253,11 @@ void Node::Parts::review() {
   if (of_daemons.has_wait_ended) membership.touch();
   if (of_daemons.sign) {
     membership.issue(*of_daemons.sign);
-    gossip.tell_own_cell();
+    rounds.note_finding();
   }
   const bool has_news = std::exchange(news_seen_, news()) != news();
   if (has_news)
-    rescue.review(leads_own_cell(), gossip.has_recent_changes(), router.cells_to_visit());
+    rescue.review(leads_own_cell(), membership.has_recent_suspects(), router.cells_to_visit());
   bool is_well = false;
   for_each_cell_state(
       [&](CellState& cell_state) { is_well |= cell_state.board().fitness() == Fitness::kPrompt; });
@@ -264,12 +268,8 @@ void Node::Parts::review() {
     });
     take(review);
   });
-  if (const auto exited = membership.take_exit()) {
-    // Processes often exit together, and their connections close long after their kernels know.
-    home.monitor().look_for_exits();
-    const bool is_first = layout.cell_of(*exited) == context.home && !gossip.has_recent_changes();
-    if (is_first && leads_own_cell()) gossip.tell_next_cells();
-  }
+  // Processes often exit together, and their connections close long after their kernels know.
+  if (membership.take_exit()) home.monitor().look_for_exits();
   const Sign& own = membership.own();
   const Fitness fitness = home.is_blind()     ? Fitness::kUnfit
                           : home.is_stalled() ? Fitness::kSlow

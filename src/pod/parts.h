@@ -5,7 +5,7 @@
 #include "pod/asking/splitter.h"
 #include "pod/asking/watches.h"
 #include "pod/leading/rescue.h"
-#include "pod/liveness/gossip.h"
+#include "pod/liveness/rounds.h"
 #include "pod/map/map_check.h"
 #include "pod/map/reconciler.h"
 #include "pod/map/recovery_gate.h"
@@ -58,7 +58,7 @@ struct Node::Parts {
   Clock clock;
   const Context context;
   Membership membership{layout, context.pace, clock, context.self, context.incarnation};
-  Routes routes{layout, membership};
+  Routes routes{layout, clock, membership};
   DaemonRuns runs{std::bind_front(&Observer::on_runs, &observer)};
   DaemonMonitor daemons{layout, tuning, clock, membership, context.self, runs};
   Eligibility eligibility{layout, tuning, membership, daemons};
@@ -70,7 +70,10 @@ struct Node::Parts {
   Batcher batcher{context, network, memories, watermarks, std::bind_front(&Parts::deliver, this)};
   Prober prober{layout, context.pace, clock, context.self};
   Ring ring{layout, membership, prober, context.home};
-  Gossip gossip{context, membership, routes, network, prober, ring};
+  Rounds rounds{
+      context, membership, routes, network, prober, ring, [this](ServerId mate, ByteView round) {
+        batcher.send({mate, mate}, round);
+      }};
   Relays relays{context, routes, memories, batcher, ring};
 
   std::map<GroupId, consensus::Waits> waits;
@@ -99,8 +102,7 @@ struct Node::Parts {
 
  private:
   void deliver(const Path& from, Item item);
-  void take(ServerId from, const Signal& signal);
-  void take(const Report& report, Instant not_before);
+  void take(ServerId from, const Probe& probe);
   void take(Incoming incoming);
   void take(const CellState::Review& review);
   void beat();
@@ -110,7 +112,7 @@ struct Node::Parts {
   void follow_map();
   Instant advance();
   Instant advance(CellState& cell_state);
-  Instant spread_news(bool leads);
+  Instant spread_news();
   void review();
   // Rises with anything that may change who is judged dead, or who should lead.
   uint64_t news() const;
@@ -118,7 +120,7 @@ struct Node::Parts {
 
   WallTime last_beat_ = context.pace.last_beat(clock.time());
   WallTime next_beat_ = last_beat_ + context.pace.beat;
-  WallTime doubt_answered_;
+  ServerId last_restarted_;
   uint64_t beats_ = 0;
   uint64_t news_seen_ = 0;
 };

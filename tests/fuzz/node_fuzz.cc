@@ -253,9 +253,16 @@ std::vector<Bytes> message_seeds() {
     return Message{0, stranger, query(std::move(request))};
   };
   const pod::Sign sign{WallTime(kAge), 9};
-  const pod::Signal signal{pod::Signal::Kind::kProbe,
-                           {{stranger, sign}, {mate, sign, pod::Health::kSilent, stranger}},
-                           {{GroupId(1), 5, consensus::make_ballot(3, stranger)}}};
+  const pod::CellRow row{
+      .cell = CellId(1),
+      .judge = stranger,
+      .time = static_cast<uint64_t>(std::chrono::floor<pod::Jiffies>(kAge).count()),
+      .has_sight = true,
+      .members = {{0, 0}, {2, 600}},
+      .claims = {{GroupId(1), 8, consensus::make_ballot(3, stranger)}},
+      .details = {{stranger, 9}, {mate, 9}}};
+  const pod::Round round{
+      .kind = pod::Round::Kind::kCheck, .is_from_partner = true, .sign = sign, .rows = {row}};
   const pod::Item relayed =
       pod::Forwarded{stranger, mate, SmallPod::server_of(0), encode(query(pod::StatusRequest{}))};
   const size_t groups = SmallPod::layout().groups_in(CellId(0)).size();
@@ -274,7 +281,7 @@ std::vector<Bytes> message_seeds() {
                     ask(pod::GetSetsRequest{{0, 1}}), ask(pod::RebalanceRequest{true})}),
       script<Step>({ask(pod::RecoverRequest{{.confirmed = true}}),
                     ask(pod::CellStatusRequest{CellId(1)}), Message{0, mate, relayed}}),
-      script<Step>({Message{0, stranger, pod::Item(signal)}}),
+      script<Step>({Message{0, stranger, pod::Item(round)}}),
       script<Step>({FalseBeat{uint8_t(mate.value), 0, beat, relayed}}),
   };
 }

@@ -19,7 +19,7 @@ class MembershipTest : public PassingTime {
   const ServerId p{1};
   const ServerId q{2};
   Membership membership{layout, pace, clock, self, 1};
-  Routes routes{layout, membership};
+  Routes routes{layout, clock, membership};
 };
 
 TEST_F(MembershipTest, OneThatIsUnknownIsDoubtfulAndTimeAloneKillsNobody) {
@@ -107,10 +107,10 @@ TEST_F(MembershipTest, EachDeathIsRememberedOnceWithWhatCameOfIt) {
 
 TEST_F(MembershipTest, StampsThatAWrongClockLeftAheadDateNothingInTheFuture) {
   const WallTime ahead = clock.time() + 1h;
-  membership.take({p, {ahead, 7}});
+  membership.take({p, {ahead, 7}}, clock.now());
   membership.declare(p, Health::kExited);
   pass(1s);
-  membership.take({p, {ahead + 1ns, 8}});
+  membership.take({p, {ahead + 1ns, 8}}, clock.now());
   const Death death = membership.verdicts().newest().at(0);
   EXPECT_EQ(death.last_sign, death.time);
   EXPECT_EQ(death.ended, death.time + 1s);
@@ -186,32 +186,6 @@ TEST_F(MembershipTest, AFailoverWaitsForTheVerdictsThatFallDueWithTheFirstAndFor
   EXPECT_FALSE(membership.is_gathering());
 }
 
-TEST_F(MembershipTest, AVictimWithAFastClockCastsDoubtForOneTimeout) {
-  membership.take(alive(q));
-  pass(pace.beat);
-  membership.take({p, {clock.time() + 1h, 7}, Health::kSilent});
-  EXPECT_EQ(life_of(q), Life::kDoubtful);
-  pass(pace.timeout);
-  membership.advance();
-  EXPECT_EQ(life_of(q), Life::kAlive);
-}
-
-TEST_F(MembershipTest, ANewSignEndsTheDoubtThatAVictimWithAFastClockHasCast) {
-  membership.take({p, {clock.time() + 1h, 7}, Health::kSilent});
-  membership.take(alive(q));
-  EXPECT_EQ(life_of(q), Life::kAlive);
-}
-
-TEST_F(MembershipTest, AProcessAnswersAnAccusationWithAHigherStamp) {
-  const Report earlier_run{self, {clock.time() + 1h, 99}, Health::kSilent, p};
-  membership.take(earlier_run);
-  EXPECT_EQ(life_of(self), Life::kAlive);
-  ASSERT_TRUE(membership.owes_sign());
-  membership.issue();
-  EXPECT_FALSE(membership.owes_sign());
-  EXPECT_TRUE(membership.contradicts(earlier_run));
-}
-
 TEST_F(MembershipTest, TheVersionIgnoresStampsAndNonsense) {
   membership.take(alive(p));
   const uint64_t version = membership.version();
@@ -232,13 +206,10 @@ TEST_F(MembershipTest, ALowerClaimIsRoutedToOnceTheHigherIsDeadOrCleared) {
   routes.note_claim(group, low);
   EXPECT_EQ(routes.leader_of(group), p);
 
-  const Route stale = routes.of(group);
   membership.declare(p, Health::kSilent);
   EXPECT_EQ(routes.leader_of(group), std::nullopt);
   routes.note_claim(group, low);
-  routes.take(stale);
   EXPECT_EQ(routes.leader_of(group), q);
-  EXPECT_TRUE(routes.contradicts(stale));
   routes.clear(group);
   EXPECT_EQ(routes.leader_of(group), std::nullopt);
 }

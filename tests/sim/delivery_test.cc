@@ -256,9 +256,9 @@ TEST_F(Routing, AFormerLeaderSaysWhoLeadsNow) {
   bool is_told = false;
   pod.hooks.sending = [&](Traffic, ServerId from, ServerId to, ByteView message) {
     const auto item = decode<pod::Item>(message);
-    const auto* signal = item ? std::get_if<pod::Signal>(&*item) : nullptr;
-    is_told |= from == former && to == asker && signal && signal->routes.size() == 1 &&
-               consensus::proposer_of(signal->routes[0].ballot) == cell(0).front();
+    const auto* round = item ? std::get_if<pod::Round>(&*item) : nullptr;
+    is_told |= from == former && to == asker && round && round->rows.size() == 1 &&
+               consensus::proposer_of(round->rows[0].claims.at(0).ballot) == cell(0).front();
   };
   pod.process(former).receive(asker, encode(pod::Item(pod::Query{.request = pod::ReadRequest{}})));
   run_for(1ms);

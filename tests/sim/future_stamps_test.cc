@@ -101,7 +101,7 @@ int renewals_after_restarts(uint64_t seed, Duration down_for) {
   return static_cast<int>(most);
 }
 
-TEST(DISABLED_RestartUnderFutureStamps, CountsOnce) {
+TEST(RestartUnderFutureStamps, CountsOnce) {
   for (uint64_t seed = 1; seed <= 4; ++seed) {
     for (const Duration down_for : {5ms, 20ms, 38ms})
       EXPECT_EQ(renewals_after_restarts(seed, down_for), 1) << seed << ", " << in_ms(down_for);

@@ -469,8 +469,15 @@ TEST_P(AnyMoment, AListStopsTheRemovalOrIsRefusedAfterIt) {
   Process& first = leader();
   begin_removal_of_x();
   run_for(GetParam() * 70ms);
-  const auto verdict = ask_to_keep_only_x();
+  auto verdict = ask_to_keep_only_x();
   ASSERT_TRUE(run_until([&] { return verdict->has_value(); }));
+  // Between the group's consent and the map's last step, the request is put off.
+  if (*verdict == SetVerdict::kUnavailable) {
+    run_for(10ms);
+    ASSERT_TRUE(is_removed(x_));
+    verdict = ask_to_keep_only_x();
+    ASSERT_TRUE(run_until([&] { return verdict->has_value(); }));
+  }
   restart(first);
   if (*verdict == SetVerdict::kDecided) return expect_removal_to_wait();
   EXPECT_EQ(*verdict, SetVerdict::kRefused);

@@ -146,8 +146,10 @@ TEST(Newcomer, IsToldOfALargePodOverAConnectionToo) {
     checks(traffic, from, to, message);
     if (traffic != Traffic::kMessage || to != newcomer) return;
     const auto item = decode<pod::Item>(message);
-    if (const auto* signal = item ? std::get_if<pod::Signal>(&*item) : nullptr) {
-      for (const pod::Report& report : signal->reports) told_of.insert(report.server);
+    if (const auto* round = item ? std::get_if<pod::Round>(&*item) : nullptr) {
+      for (const pod::CellRow& row : round->rows) {
+        for (const auto& detail : row.details) told_of.insert(detail.server);
+      }
     }
   };
   pod.process(newcomer).start();

@@ -47,6 +47,8 @@ TEST_F(OldMapLeft, IsNotBorneOutByAServerThatMissedTheChange) {
   const GroupId moved = harness().layout.groups_in(CellId(1)).front();
   stop(ids(0, 6));
   stop(ids(8, 12));
+  // A message with the newest map must not outlive the reinstallation.
+  run_for(std::max(pod().wire.clear_at() - harness().now(), 0ns) + 1us);
   switch_on(ids(7, 7));
   reinstall(ids(0, 6));
   expect_no_fork_and_no_restart(moved);

@@ -308,8 +308,11 @@ std::optional<Router::Route> Router::referral_for(CellId cell) {
 Path Router::path_to(ServerId process) {
   if (!prober_.ignores(process)) return connection_to(process).value_or(Path{process});
   prober_.probe(process);
-  // One that has died is not heard of after it stopped answering.
-  if (membership_.heard(process) <= prober_.ignores_since(process)) return {process};
+  // One that has died is not heard of after it stopped answering, and its cell soon suspects it.
+  const Instant since = prober_.ignores_since(process);
+  const bool is_unsuspected = membership_.health_of(process) == Health::kAlive &&
+                              context_.now() >= since + context_.pace.suspicion;
+  if (membership_.heard(process) <= since && !is_unsuspected) return {process};
   const CellId cell = context_.layout.cell_of(process);
   if (batcher_.can_mail_to(cell)) return {process, context_.self};
   ring_.watch(cell);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "pod/core/round_messages.h"
 
 namespace tenure::pod {
 namespace {
@@ -19,9 +20,8 @@ auto gist(const Report& report) {
 
 bool has_left(const Report& report) { return report.sign.daemon.state == DaemonSign::State::kLeft; }
 
-bool is_restart(const Report& report, const Report& before) {
-  return report.sign.incarnation != before.sign.incarnation &&
-         (before.sign.incarnation != 0 || is_death(before.health));
+auto order(const Report& report) {
+  return std::pair(in_whole_jiffies(report.sign.stamp), report.health);
 }
 
 // No sign can follow an exit, whatever the stamps say.
@@ -31,7 +31,7 @@ bool supersedes(const Report& report, const Report& known) {
       (has_exited || report.health == Health::kExited)) {
     return !has_exited;
   }
-  return std::pair(report.sign.stamp, report.health) > std::pair(known.sign.stamp, known.health);
+  return order(report) >= order(known);
 }
 
 }  // namespace
@@ -54,76 +54,108 @@ void Membership::rearrange() {
   ++version_;
 }
 
-// Stamps from a wrong clock must not keep everyone in doubt for ever.
 void Membership::advance() {
+  if (clock_.is_future(std::exchange(last_step_, clock_.time()))) {
+    for (ServerId id; id.value < entries_.size(); ++id) turn_back(id, clock_.time());
+    suspected_at_ = surprised_at_ = WallTime();
+  }
   if (clock_.now() >= gathering_ends_) {
     version_ += is_gathering();
     gathering_ends_ = kNever;
   }
+  // Stamps from a wrong clock must not keep everyone in doubt for ever.
   if (clock_.now() < doubt_ends_) return;
   doubt_ends_ = kNever;
-  doubt_those_before(WallTime::min());
+  doubt_those_before(WallTime());
 }
 
 void Membership::issue(Fitness fitness, bool leads, DaemonSign daemon) {
   const WallTime stamp = std::max(own().stamp + 1ns, clock_.time());
   record({self_, {stamp, own().incarnation, fitness, leads, daemon}});
   entries_[self_.value].heard = clock_.now();
-  is_accused_ = false;
+}
+
+bool Membership::is_valid(const Report& report) const {
+  return std::max(report.server, report.judge).value < entries_.size() && report.server != self_ &&
+         report.health <= Health::kExited && report.sign.fitness <= Fitness::kUnfit &&
+         report.sign.daemon.state <= DaemonSign::State::kLeft;
+}
+
+// Puts a stamp that a wrong clock has given into this process's time. Returns when it was heard.
+Instant Membership::date(Sign& sign, const Sign& known, Instant not_before) const {
+  const Instant now = clock_.now();
+  const bool shows_age = sign.stamp >= WallTime() && !clock_.is_future(sign.stamp);
+  if (shows_age && clock_.instant_of_past(sign.stamp) >= not_before)
+    return clock_.instant_of_past(sign.stamp);
+  if (not_before == kLongAgo) {
+    if (!shows_age) sign.stamp = WallTime();
+    return kLongAgo;
+  }
+  // The last beat of an earlier run must not pass for later than the first of its successor.
+  const bool is_new =
+      !shows_age && sign.incarnation == known.incarnation && not_before >= now - pace_.overdue;
+  const Instant heard = is_new ? now : not_before;
+  sign.stamp = clock_.time() - (now - heard);
+  return heard;
 }
 
 void Membership::take(Report report, Instant not_before) {
-  if (std::max(report.server, report.judge).value >= entries_.size() ||
-      report.health > Health::kExited || report.sign.fitness > Fitness::kUnfit ||
-      report.sign.daemon.state > DaemonSign::State::kLeft) {
-    return;
-  }
+  if (!is_valid(report)) return;
   Entry& entry = entries_[report.server.value];
-  Report& known = entry.report;
-  if (report.server == self_) {
-    // An earlier run may have had a clock that was ahead.
-    is_accused_ |= supersedes(report, known);
-    known.sign.stamp = std::max(known.sign.stamp, report.sign.stamp);
-    return;
+  const Report& known = entry.report;
+  if (not_before != kLongAgo && clock_.is_future(report.sign.stamp)) {
+    if (report.sign.incarnation == known.sign.incarnation && report.sign.stamp <= entry.undated)
+      return;
+    entry.undated = report.sign.stamp;
   }
+  const Instant heard = date(report.sign, known.sign, not_before);
+  WallTime& stamp = report.sign.stamp;
+  // The judge has never seen the server.
+  if (report.sign.incarnation == 0) report.sign.incarnation = known.sign.incarnation;
   if (!supersedes(report, known)) return;
-  const Instant heard = std::max(not_before, clock_.instant_of_past(report.sign.stamp));
-  if (is_echo(entry, report, heard)) {
-    entry.echo = std::max(entry.echo, report.sign.stamp);
+  if (is_echo(entry, report)) {
+    entry.echo = std::max(entry.echo, in_whole_jiffies(stamp));
     return;
   }
   if (known.sign.incarnation == 0) entry.known_since = clock_.now();
   entry.heard = std::max(entry.heard, heard);
-  report.sign.stamp = std::max(report.sign.stamp, known.sign.stamp);
+  stamp = std::max(stamp, known.sign.stamp);
   record(report);
 }
 
 // One who was cut off with the victim may still hold its last sign. A live process shows a second.
-bool Membership::is_echo(const Entry& entry, const Report& report, Instant heard) const {
+bool Membership::is_echo(const Entry& entry, const Report& report) const {
   const Report& known = entry.report;
+  const WallTime stamp = in_whole_jiffies(report.sign.stamp);
   const bool would_revive = is_death(known.health) && !is_death(report.health) &&
                             report.sign.incarnation == known.sign.incarnation;
-  const bool is_second = known.sign.stamp < entry.echo && entry.echo < report.sign.stamp;
-  return would_revive && !is_second && heard < clock_.now() - pace_.timeout;
+  const bool is_second = known.sign.stamp < entry.echo && entry.echo < stamp;
+  return would_revive && !is_second && stamp < clock_.time() - pace_.timeout;
 }
 
-bool Membership::contradicts(const Report& report) const {
-  if (report.server.value >= entries_.size()) return false;
-  const Report& known = report_of(report.server);
-  return supersedes(known, report) && gist(known) != gist(report);
+void Membership::take_finding(const Report& report) {
+  take(report);
+  if (!is_valid(report)) return;
+  Report found = report_of(report.server);
+  // It has lived after the verdict, so this process must not repeat that in a row of its own.
+  if (report.health == Health::kAlive && is_death(found.health) && supersedes(report, found) &&
+      report.sign.stamp > found.sign.stamp + pace_.timeout) {
+    return record({report.server, report.sign, Health::kSuspect, report.judge});
+  }
+  if (heard(report.server) >= clock_.now() - pace_.suspicion) return;
+  // The exit of an earlier run shows only that the judge has not seen this one.
+  const Health health = report.health == Health::kExited ? Health::kSilent : report.health;
+  if (health <= found.health) return;
+  found.health = health;
+  found.judge = report.judge;
+  record(found);
 }
 
-bool Membership::may_bury_newer_run(const Report& report) const {
-  const Report& known = report_of(report.server);
-  return is_death(known.health) && !is_death(report.health) &&
-         known.sign.incarnation != report.sign.incarnation && clock_.is_future(known.sign.stamp);
-}
-
-bool Membership::has_news_beyond(ServerId server, const Report& older) const {
-  const Report& known = report_of(server);
-  if (gist(known) != gist(older)) return true;
-  if (known.health != Health::kAlive) return known.sign.stamp != older.sign.stamp;
-  return older.sign.stamp < doubt_before_ && doubt_before_ <= known.sign.stamp;
+void Membership::turn_back(ServerId server, WallTime time) {
+  if (server.value >= entries_.size() || server == self_) return;
+  Entry& entry = entries_[server.value];
+  entry.report.sign.stamp = std::min(entry.report.sign.stamp, time - pace_.timeout);
+  entry.echo = WallTime();
 }
 
 void Membership::declare(ServerId server, Health health) {
@@ -140,23 +172,39 @@ void Membership::record(const Report& report) {
   // Whatever others say, a process never takes itself for dead.
   TENURE_CHECK(report.server != self_ || report.health == Health::kAlive);
   const Report before = std::exchange(entries_[report.server.value].report, report);
-  version_ += has_news_beyond(report.server, before);
+  review(report.server);
+  // Nearly every report is only a later sign of one that lives.
+  if (report.health == Health::kAlive && gist(report) == gist(before)) return;
+
+  version_ += gist(report) != gist(before);
   has_wrong_verdict_ |= proves_wrong(report, before);
-  if (is_restart(report, before)) {
-    const Instant last = std::exchange(entries_[report.server.value].restarted, clock_.now());
-    restarts_ += last < clock_.now() - pace_.timeout * kTimeoutsInCrashLoop;
-  }
+  const uint32_t run = before.sign.incarnation;
+  if (run != 0 && run != report.sign.incarnation) restarted_.push_back(report.server);
   if (report.health == Health::kExited) newest_exit_ = report.server;
   verdicts_.note(before, report, clock_.time(), entries_.size());
-  review(report.server);
+  cast_doubt(report, before);
+}
+
+void Membership::note_surprise(WallTime time) {
+  if (clock_.is_future(time)) return;
+  surprised_at_ = std::max(surprised_at_, time);
+  suspected_at_ = std::max(suspected_at_, time);
+}
+
+void Membership::cast_doubt(const Report& report, const Report& before) {
+  if (before.sign.daemon.is_calling() && !report.sign.daemon.is_calling())
+    death_heard_at_ = clock_.now();
   // A daemon that is late needs no such care: those that hung with it are suspect by now.
   const bool has_just_left = has_left(report) && !has_left(before);
-  if (!has_just_left && (!is_death(report.health) || is_death(before.health))) return;
+  if (!has_just_left && (report.health <= before.health || is_death(before.health))) return;
   const bool is_sudden = has_just_left || report.health == Health::kExited;
-  const Duration unsuspected = is_sudden ? 0ns : pace_.suspicion;
-  // Nobody could outdo a stamp from the future. All who hear of this death agree on the last beat.
-  const WallTime suspected = clock_.is_future(report.sign.stamp) ? pace_.last_beat(clock_.time())
-                                                                 : report.sign.stamp + unsuspected;
+  const WallTime suspected =
+      in_whole_jiffies(report.sign.stamp + (is_sudden ? 0ns : pace_.suspicion));
+  suspected_at_ = std::max(suspected_at_, suspected);
+  if (is_sudden) note_surprise(suspected);
+  if (!is_sudden && !is_death(report.health)) return;
+
+  death_heard_at_ = clock_.now();
   if (suspected <= doubt_before_) return;
   doubt_ends_ = clock_.now() + pace_.timeout;
   gathering_ends_ = clock_.now() + pace_.gathering;

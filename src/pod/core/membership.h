@@ -13,12 +13,14 @@ namespace tenure::pod {
 
 using ownership::Life;
 
-// The membership view: for each server, the newest report that this process has.
+// The membership view: for each server, its last sign of life and what has been found of it since.
 //
-// As in SWIM, a newer sign of life beats anything said about an older one, and of two reports on
-// the same sign the graver wins. So reports may come from anyone, in any order and any number of
-// times, and a wrong verdict is undone by its victim's next beat. Time alone changes no report,
-// but a single sign that is older than the timeout undoes no verdict.
+// As in SWIM, a later sign beats anything said about an earlier one, and of two reports on the same
+// sign the graver wins. So reports may come in any order and any number of times, and a wrong
+// verdict is undone by its victim's next sign. Time alone changes no report.
+//
+// A judge may have missed the victim's very last sign, so its present finding also stands against
+// a later sign that is no longer recent. No stamp is kept that lies in the future.
 class Membership {
  public:
   Membership(const Layout& layout, const Pace& pace, const Clock& clock, ServerId self,
@@ -34,18 +36,13 @@ class Membership {
   void issue(DaemonSign daemon) { issue(own().fitness, own().leads, daemon); }
   void issue() { issue(own().fitness, own().leads); }
   const Sign& own() const { return report_of(self_).sign; }
-  WallTime doubt_before() const { return doubt_before_; }
-  // Whether others may be waiting for a newer one.
-  bool owes_sign() const { return own().stamp < doubt_before_ || is_accused_; }
 
   // Any bytes may have been decoded into it. The sign is known to be no older than `not_before`.
   void take(Report report, Instant not_before = kLongAgo);
-  // Whether what is on record beats that, and differs in more than its stamp.
-  bool contradicts(const Report& report) const;
-  // For one that is contradicted: whether that is by another run's death, under a wrong clock.
-  bool may_bury_newer_run(const Report& report) const;
-  // Whether one who had only that report would draw other conclusions about the server.
-  bool has_news_beyond(ServerId server, const Report& older) const;
+  // Likewise, from the newest row of a judge that is watching the server.
+  void take_finding(const Report& report);
+  // The clock that dates the server's signs has been set back to that time.
+  void turn_back(ServerId server, WallTime time);
   // This process's own finding on the newest sign. It must be graver than what is on record.
   void declare(ServerId server, Health health);
 
@@ -63,19 +60,27 @@ class Membership {
   // By server. One that is unknown or suspected is doubtful. So, for a while after a death, is one
   // that has shown no life since the victim was suspected: it may have died with it.
   const std::vector<Life>& lives() const { return lives_; }
+  // When the newest victim or suspect was suspected. Rows vouch for their survivors as of then, so
+  // that no doubt is left when the verdict comes.
+  WallTime suspected_at() const { return suspected_at_; }
+  bool has_recent_suspects() const { return clock_.time() < suspected_at_ + pace_.refresh; }
+  // When the newest death was found that nobody had suspected, such as an exit.
+  WallTime surprised_at() const { return surprised_at_; }
+  void note_surprise(WallTime time);
+  // When this process last heard of the death of a process or a daemon.
+  Instant death_heard_at() const { return death_heard_at_; }
   // Just after a death, while news of others is on its way: a sign of life, or the verdict on a
   // suspect whose time is up too. A failover that did not wait would give everything to the few who
   // were heard first, and would be done over for each cell's verdicts.
   bool is_gathering() const;
   Instant gathering_ends() const { return gathering_ends_; }
-  // Rises whenever anything changes but a stamp that is no news.
+  // Rises whenever anything changes but a stamp.
   uint64_t version() const { return version_; }
   // Whether a process has outlived a verdict, or a cell-mate a suspicion, since this was last
   // asked.
   bool take_wrong_verdict() { return std::exchange(has_wrong_verdict_, false); }
-  // How many new runs have followed a known run or a verdict, since this was last asked. A process
-  // that keeps restarting counts once.
-  uint32_t take_restarts() { return std::exchange(restarts_, 0); }
+  // The servers of which a new run has followed a known one, since this was last asked.
+  std::vector<ServerId> take_restarted() { return std::exchange(restarted_, {}); }
   // The last process that has been found to have exited since this was last asked.
   std::optional<ServerId> take_exit() { return std::exchange(newest_exit_, std::nullopt); }
   const VerdictLog& verdicts() const { return verdicts_; }
@@ -89,13 +94,16 @@ class Membership {
     Report report;
     Instant heard = kLongAgo;
     Instant known_since = kLongAgo;  // When its first sign came.
-    Instant restarted = kLongAgo;
-    WallTime echo = WallTime::min();  // The newest sign that was too old to undo a verdict.
+    WallTime undated;                // The highest stamp from the future that this run has shown.
+    WallTime echo;                   // The newest sign that was too old to undo a verdict.
   };
 
-  bool is_echo(const Entry& entry, const Report& report, Instant heard) const;
+  bool is_valid(const Report& report) const;
+  Instant date(Sign& sign, const Sign& known, Instant not_before) const;
+  bool is_echo(const Entry& entry, const Report& report) const;
   bool proves_wrong(const Report& report, const Report& before) const;
   void record(const Report& report);
+  void cast_doubt(const Report& report, const Report& before);
   void doubt_those_before(WallTime stamp);
   void review(ServerId server);
 
@@ -107,12 +115,15 @@ class Membership {
   std::vector<Life> lives_;
   VerdictLog verdicts_{self_, pace_.timeout, clock_.time()};
   uint64_t version_ = 0;
-  WallTime doubt_before_ = WallTime::min();
+  WallTime last_step_ = clock_.time();
+  WallTime suspected_at_;
+  WallTime surprised_at_;
+  WallTime doubt_before_;
+  Instant death_heard_at_ = kLongAgo;
   Instant doubt_ends_ = kNever;
   Instant gathering_ends_ = kNever;
   std::optional<ServerId> newest_exit_;
-  uint32_t restarts_ = 0;
-  bool is_accused_ = false;
+  std::vector<ServerId> restarted_;
   bool has_wrong_verdict_ = false;
 };
 

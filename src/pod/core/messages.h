@@ -4,6 +4,7 @@
 #include "memory/verbs.h"
 #include "ownership/value.h"
 #include "pod/calls.h"
+#include "pod/core/round_messages.h"
 #include "pod/core/routes.h"
 #include "pod/core/watch_messages.h"
 #include "pod/core/watermark_messages.h"
@@ -13,14 +14,10 @@ namespace tenure::pod {
 // Anything older is as good as never.
 inline constexpr Duration kOldestNews = 1h;
 
-// Some of what its sender knows of who lives and who leads.
-struct Signal {
-  enum class Kind : uint8_t { kNews, kProbe, kReply };
-  Kind kind{};
-  std::vector<Report> reports;
-  std::vector<Route> routes;
-  uint64_t map_version = 0;
-  TENURE_FIELDS(kind, reports, routes, map_version)
+struct Probe {
+  bool is_reply = false;
+  Sign sign;  // Of its sender.
+  TENURE_FIELDS(is_reply, sign)
 };
 
 struct ProposeRequest {
@@ -241,8 +238,8 @@ struct MapNews {
 };
 
 using Item =
-    std::variant<Signal, Query, Response, Forwarded, Referral, RelayedOp, RelayedOpDone, MapNews,
-                 Subscription, Delivery, MapStatus, WatermarkRequest, WatermarkNews>;
+    std::variant<Round, Query, Response, Forwarded, Referral, RelayedOp, RelayedOpDone, MapNews,
+                 Subscription, Delivery, MapStatus, WatermarkRequest, WatermarkNews, Probe>;
 
 // How to reach a process.
 struct Path {

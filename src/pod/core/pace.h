@@ -18,6 +18,11 @@ struct Pace {
         reply_wait((timeout - beat) / 8),
         retry(std::min(reply_wait, beat / 2) / 2),
         gathering(retry * 2),
+        round(suspicion / 5),
+        quick_round(round / 5),
+        round_in_cell(round * 3),
+        refresh(std::max<Duration>(timeout * 3, 100ms)),
+        refresh_in_cell(refresh * 4),
         tolerance(suspicion / 4),
         between_deliveries(timeout / 10),
         between_infos(std::min(beat * 64, timeout * 16)),
@@ -42,6 +47,8 @@ struct Pace {
   // 56 ms. Between two checks of a connection. A loop that is merely busy must not fail three, or
   // everyone who waits for it would dial its cell-mates too.
   Duration between_checks() const { return std::max(timeout, patience / 20); }
+  // 1.2 s. In a calm pod, no process has an older row of any cell.
+  Duration oldest_row() const { return refresh * 3 + refresh_in_cell; }
   // 168 ms. A proxy has had time to attach to a cell's memories, and to find its members' beats.
   Duration boarding() const { return between_checks() * 3; }
   // 3.6 s. For so long after its last use, a way round a failed connection is kept.
@@ -71,6 +78,16 @@ struct Pace {
   const Duration retry;
   // 5 ms. After a death, the longest that a failover waits for news of all the others.
   const Duration gathering;
+  // 5 ms. Between two rounds of news to other cells.
+  const Duration round;
+  // 1 ms. The same just after a death, when failovers are waiting for them.
+  const Duration quick_round;
+  // 15 ms. Between two rounds from a leader to its followers.
+  const Duration round_in_cell;
+  // 168 ms. Between two exchanges of the liveness vector with another cell, when nothing changes.
+  const Duration refresh;
+  // 672 ms. The same between a leader and a follower.
+  const Duration refresh_in_cell;
   // 6 ms. A process that is always later than this itself stretches all of these waits.
   const Duration tolerance;
   // 6 ms. Between two deliveries of a fan-out cache to one subscriber, unless the second ends an

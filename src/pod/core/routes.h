@@ -10,42 +10,53 @@ namespace tenure::pod {
 
 using consensus::Ballot;
 
-struct Route {
-  GroupId group;
-  uint64_t version = 0;
-  Ballot ballot;  // It names the process that leads, or is taking over. Zero: none.
-  TENURE_FIELDS(group, version, ballot)
-};
-
-// Where to send each group's requests. It is only a hint: the memories decide who leads.
-//
-// A route is a last-writer-wins register, since the highest ballot may be one that has failed. It
-// is written by whoever sees a higher claim on the board, and cleared by the process that it names.
+// Where to send each group's requests, and how far each cell's groups have come. Both are only
+// hints: the memories decide who leads. Whoever reads a cell's board learns them there, and all
+// others from the cell's row.
 class Routes {
  public:
-  Routes(const Layout& layout, const Membership& membership);
+  Routes(const Layout& layout, const Clock& clock, const Membership& membership)
+      : clock_(clock), membership_(membership), routes_(layout.groups()) {}
 
-  // Any bytes may have been decoded into it.
-  void take(const Route& route);
-  // Whether what is on record is newer.
-  bool contradicts(const Route& route) const;
-  // The claim is being made now.
+  // The claim is being made now. It becomes the route unless a live process has a higher one.
   void note_claim(GroupId group, Ballot ballot);
-  void clear(GroupId group) { write(group, Ballot()); }
+  // The ballot names the process that leads, or is taking over. Zero: none.
+  void set(GroupId group, Ballot ballot);
+  void clear(GroupId group) { set(group, Ballot()); }
 
+  Ballot of(GroupId group) const { return routes_[group.value].ballot; }
+  // When the route was last set, or its claim seen.
+  Instant confirmed_at(GroupId group) const { return routes_[group.value].confirmed_at; }
   // Empty if there is none, or its process is dead.
   std::optional<Ballot> claim_on(GroupId group) const;
   std::optional<ServerId> leader_of(GroupId group) const;
-  const Route& of(GroupId group) const { return routes_[group.value]; }
   // Rises whenever a route changes.
   uint64_t version() const { return version_; }
 
- private:
-  void write(GroupId group, Ballot ballot) { take({group, of(group).version + 1, ballot}); }
+  // All of the cell's groups have settled that epoch.
+  void note_settled(CellId cell, Epoch epoch);
+  Epoch settled_in(CellId cell) const { return progress_of(cell).settled; }
+  // When this process last learnt that this epoch had risen.
+  Instant advanced_at(CellId cell) const { return progress_of(cell).advanced_at; }
 
-  const Layout& layout_;
+ private:
+  struct Route {
+    Ballot ballot;
+    Instant confirmed_at = kLongAgo;
+  };
+  struct Progress {
+    Epoch settled;
+    Instant advanced_at = kLongAgo;
+  };
+
+  Progress progress_of(CellId cell) const {
+    return cell.value < progress_.size() ? progress_[cell.value] : Progress();
+  }
+
+  const Clock& clock_;
   const Membership& membership_;
   std::vector<Route> routes_;
+  std::vector<Progress> progress_;
   uint64_t version_ = 0;
 };
 

@@ -43,7 +43,7 @@ void VerdictLog::note_process(const Report& before, const Report& after, WallTim
   if (has_returned) close(server, false, sign.incarnation, time_of(sign, now));
   if (!is_death(health) || (was_dead && !has_returned)) return;
 
-  // Gossip does not say when a verdict was given. One that is older than this process is dated by
+  // A row does not say when a verdict was given. One that is older than this process is dated by
   // its victim's last sign.
   const WallTime due = sign.stamp + (health == Health::kExited ? 0ns : timeout_);
   const bool is_old = judge != self_ && sign.incarnation != 0 && due < began_;

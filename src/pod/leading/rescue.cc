@@ -157,8 +157,11 @@ void Rescue::watch(GroupId group) {
         context_.now() + (is_new ? context_.pace.timeout * 2 : context_.pace.longest_visit);
   }
   const bool is_stalled = membership_.report_of(leader).sign.fitness == Fitness::kSlow;
-  if (context_.now() >= watch.counts_from && !is_stalled)
-    watch.led_at = std::max(watch.led_at, membership_.heard(leader));
+  // Bad news reaches all processes at once, and their turns must count from the same moment.
+  if (context_.now() >= watch.counts_from && !is_stalled &&
+      membership_.health_of(leader) == Health::kAlive && !prober_.ignores(leader)) {
+    watch.led_at = std::min(context_.now(), membership_.heard(leader) + context_.pace.oldest_row());
+  }
 }
 
 Instant Rescue::in_order_at(CellId cell) const {
