@@ -12,6 +12,24 @@ void Moves::begin(Epoch epoch) {
   starts_.push_back({epoch, count_});
 }
 
+void Moves::add(Epoch epoch, std::span<const uint32_t> indexes, const Rows& rows) {
+  const std::span primaries = rows.primaries();
+  const std::span tags = rows.tags();
+  while (!indexes.empty()) {
+    if (starts_.empty() || starts_.back().epoch != epoch) begin(epoch);
+    size_t place = count_ % kMovesInPage;
+    Page& page = place == 0 ? pages_.emplace_back() : pages_.back();
+    const std::span some = indexes.first(std::min(indexes.size(), kMovesInPage - place));
+    for (const uint32_t index : some) {
+      page.indexes[place] = index;
+      page.tags[place] = tags[index];
+      page.primaries[place++] = static_cast<int16_t>(primaries[index]);
+    }
+    count_ += some.size();
+    indexes = indexes.subspan(some.size());
+  }
+}
+
 std::optional<Epoch> Moves::first_from(Epoch epoch) const {
   const auto start = std::ranges::lower_bound(starts_, epoch, {}, &Start::epoch);
   return start == starts_.end() ? std::nullopt : std::optional(start->epoch);

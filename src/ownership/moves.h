@@ -31,6 +31,8 @@ class Moves {
     page.tags[place] = from.tag;
     page.primaries[place] = static_cast<int16_t>(from.primary);
   }
+  // The same for many shards, which are about to lose the values that they have in these rows.
+  void add(Epoch epoch, std::span<const uint32_t> indexes, const Rows& rows);
   uint32_t count() const { return count_; }
 
   // The first epoch from this one on that has a move.

@@ -17,6 +17,34 @@ void Rows::grow(uint32_t size) {
   untagged_.resize(words_for(size));
 }
 
+void Rows::give(Epoch epoch, std::span<const uint32_t> indexes,
+                std::span<const uint16_t> primaries) {
+  std::span held(held_);
+  const std::span old_primaries(primaries_);
+  const std::span tags(tags_);
+  const std::span began(began_);
+  const std::span untagged(untagged_);
+  uint32_t any_untagged = 0;
+  for (size_t place = 0; place < indexes.size(); ++place) {
+    const uint32_t index = indexes[place];
+    const auto slot = static_cast<uint16_t>(primaries[place] + 1);
+    if (slot >= held.size()) [[unlikely]] {
+      held_.resize(slot + 1);
+      held = held_;
+    }
+    ++held[slot];
+    --held[static_cast<uint16_t>(std::exchange(old_primaries[index], primaries[place]) + 1)];
+    tags[index] = 0;
+    began[index] = static_cast<uint32_t>(epoch.value);
+    any_untagged |= untagged[index / kFlagsInWord];
+  }
+  if (any_untagged == 0 && epoch.value >> 32 == 0 && began_high_.empty()) return;
+  for (const uint32_t index : indexes) {
+    set_untagged(index, false);
+    set_began(index, epoch);
+  }
+}
+
 // Neighbours are counted in separate lanes, or a run of one primary would wait for each increment.
 bool Rows::count_held() {
   constexpr size_t kLanes = 4;

@@ -51,6 +51,13 @@ class Rows {
     tags_[index] = value.tag;
     set_untagged(index, false);
   }
+  // Each of these rows begins a tenure in that epoch, with its new primary and tag 0.
+  void give(Epoch epoch, std::span<const uint32_t> indexes, std::span<const uint16_t> primaries);
+  void prefetch(uint32_t index) const {
+    __builtin_prefetch(&primaries_[index]);
+    __builtin_prefetch(&tags_[index]);
+    __builtin_prefetch(&began_[index]);
+  }
 
   Epoch began(uint32_t index) const {
     return Epoch(began_[index] | (began_high_.empty() ? 0 : uint64_t{began_high_[index]} << 32));

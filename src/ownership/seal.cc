@@ -45,6 +45,8 @@ std::span<const Life> lives_to_gain(const Servers& servers) {
   return servers.lives_to_gain.empty() ? servers.lives : servers.lives_to_gain;
 }
 
+bool follows_loss(const Table& table) { return table.last_loss() && !table.is_decision(); }
+
 Choices winners_of(const Table& table, const SealInput& input) {
   const std::span<const Life> lives = lives_to_gain(input.servers);
   Choices winners(table.size());
@@ -109,7 +111,7 @@ class Draft {
 
   // A recovery may have kept a primary, and lost the set that made it a candidate.
   void move_drained_and_dropped() {
-    const bool checks_candidates = table_.may_name_outsiders() || !table_.is_decision();
+    const bool checks_candidates = table_.may_name_outsiders() || follows_loss(table_);
     if (!checks_candidates && !has_drained_primaries()) return;
     const View view = this->view();
     Rule rule(view);
@@ -183,7 +185,7 @@ Seal make_seal(const Table& table, const SealInput& input) {
   draft.take_winners(winners_of(table, input));
   for (const Assignment move : input.moves_home) draft.plan(move);
   draft.move_drained_and_dropped();
-  if (!table.is_decision()) draft.renew_restarted();
+  if (follows_loss(table)) draft.renew_restarted();
   Seal seal = std::move(draft).finish();
   note_pinned(table, input, seal.untagged);
   return seal;

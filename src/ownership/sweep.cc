@@ -35,17 +35,18 @@ Sweep::Sweep(const View& view, const CandidateStore& chosen, const GroupDraw& dr
   for (const View::Run run : view.runs) is_concerned_[run.server.value] = true;
 }
 
-std::span<uint32_t> Sweep::concerned(const Rows& rows, const Hops& hops, uint32_t first) {
+std::span<uint32_t> Sweep::concerned(const Rows& rows, const Hops* hops, uint32_t first) {
   auto primaries = rows.primaries().subspan(first, std::min(kRowsInBlock, rows.size() - first));
   std::array<uint16_t, kRowsInBlock> in_force;
-  if (!hops.empty()) {
+  if (hops) {
     std::ranges::copy(primaries, in_force.begin());
-    hops.overlay(first, std::span(in_force).first(primaries.size()));
+    hops->overlay(first, std::span(in_force).first(primaries.size()));
     primaries = std::span(in_force).first(primaries.size());
   }
   const std::span is_concerned(is_concerned_);
   size_t found = 0;
   uint32_t row = first;
+#pragma GCC unroll 4
   for (const uint16_t primary : primaries) {
     rows_[found] = row++;
     found += is_concerned[std::min<size_t>(primary, is_concerned.size() - 1)];
@@ -64,10 +65,19 @@ void Sweep::find_takers(std::span<const uint32_t> rows, bool only_sure,
       none_if[static_cast<size_t>(rule_.dealer().life())] == 0) {
     return rule_.dealer().deal(takers.first(rows.size()));
   }
-  for (size_t place = 0; place < rows.size(); ++place) {
-    const Rank best = best_of(rows[place]);
-    takers[place] = static_cast<uint16_t>(best) | none_if[best >> kLifeShift];
+  const auto take_each = [&](auto best_of) {
+    for (size_t place = 0; place < rows.size(); ++place) {
+      const Rank best = best_of(rows[place]);
+      takers[place] = static_cast<uint16_t>(best) | none_if[best >> kLifeShift];
+    }
+  };
+  if (!chosen_.empty() || rows.empty() || draw_.drawn_ahead(rows.back()).empty()) {
+    return take_each([this](uint32_t row) { return best_of(row); });
   }
+  take_each([ranks = std::span(ranks_), drawn = std::span(*draw_.ahead),
+             count = size_t{draw_.candidates.count()}](uint32_t row) {
+    return best_rank(ranks, drawn.subspan(row * count, count));
+  });
 }
 
 inline Sweep::Rank Sweep::best_of(uint32_t row) {

@@ -17,8 +17,9 @@ class Sweep {
   Sweep(const View& view, const CandidateStore& chosen, const GroupDraw& draw);
 
   Rule& rule() { return rule_; }
-  // Those of the block from `first` on whose primaries in force are gone, or have restarted.
-  std::span<uint32_t> concerned(const Rows& rows, const Hops& hops, uint32_t first);
+  // Those of the block from `first` on whose primaries in force are gone, or have restarted. With
+  // no hops, it goes by the settled ones.
+  std::span<uint32_t> concerned(const Rows& rows, const Hops* hops, uint32_t first);
   // Rule::taker() for each row. If `only_sure`, there is none unless its life is sure.
   void find_takers(std::span<const uint32_t> rows, bool only_sure, std::span<uint16_t> takers);
 

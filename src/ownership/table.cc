@@ -9,6 +9,9 @@
 namespace tenure::ownership {
 namespace {
 
+// A seal's changes lie far apart, so the rows of later ones are fetched meanwhile.
+constexpr size_t kChangesAhead = 8;
+
 bool are_of_servers(std::span<const ServerIncarnation> incarnations) {
   return std::ranges::all_of(incarnations,
                              [](ServerIncarnation one) { return one.server.value < kMaxServers; });
@@ -219,7 +222,11 @@ void Table::settle(const Seal& seal) {
     if (epoch <= seal.epoch) settle_early(epoch);
   }
   record(seal.incarnations);
-  for (const Assignment& change : seal.changes) set(seal.epoch, change.index, change.value);
+  const std::span changes(seal.changes);
+  for (size_t place = 0; place < changes.size(); ++place) {
+    rows_.prefetch(changes[std::min(place + kChangesAhead, changes.size() - 1)].index);
+    set(seal.epoch, changes[place].index, changes[place].value);
+  }
   for (const uint32_t index : seal.untagged) rows_.set_untagged(index, true);
   if (seal.view) place_orphans(seal);
   early_.erase(early_.begin(), early_.upper_bound(seal.epoch));
@@ -235,14 +242,7 @@ void Table::settle(const Seal& seal) {
 
 void Table::settle_early(Epoch epoch) {
   for (uint32_t number = 0; number < failovers().size(); ++number) {
-    if (failovers()[number] != epoch) continue;
-    hops_.for_each(number, [&](uint32_t index, Value value) {
-      // A tenure that begins with the same primary need not show in any value.
-      if (rows_[index].primary == value.primary) renewals_[epoch].push_back(index);
-      if (!planted(Bug::kHopKeepsToken)) rows_.set_began(index, epoch);
-      rows_.set_untagged(index, false);
-      set(epoch, index, value);
-    });
+    if (failovers()[number] == epoch) settle_failover(number);
   }
   const auto at_once = early_.find(epoch);
   if (at_once == early_.end()) return;

@@ -193,6 +193,9 @@ class Table {
   void grow(size_t shards);
   void settle(const Seal& seal);
   void set(Epoch epoch, uint32_t index, Value value);
+  // None of these shards has that primary yet. Their tags become 0.
+  void give(Epoch epoch, std::span<const uint32_t> indexes, std::span<const uint16_t> primaries);
+  void settle_failover(uint32_t number);
   void settle_early(Epoch epoch);
   void place_orphans(const Seal& seal);
   void renew(const Seal& seal);

@@ -19,6 +19,20 @@ bool may_leave_any_alone(const Table& table) {
   return table.last_loss() || planted(Bug::kLateFailover);
 }
 
+// Moves the rows that are kept, and their takers, to the front. It has no branch on which they are.
+std::span<uint32_t> keep_if(std::span<uint32_t> rows, std::span<uint16_t> takers, auto is_kept) {
+  size_t kept = 0;
+  while (kept < rows.size() && is_kept(rows[kept], takers[kept])) ++kept;
+  for (size_t place = kept; place < rows.size(); ++place) {
+    const uint32_t row = rows[place];
+    const uint16_t taker = takers[place];
+    rows[kept] = row;
+    takers[kept] = taker;
+    kept += size_t{is_kept(row, taker)};
+  }
+  return rows.first(kept);
+}
+
 }  // namespace
 
 // One view's way through a table, which it does not change.
@@ -49,8 +63,8 @@ class Table::Pass {
 
   Block block_at(uint32_t first) {
     Block block;
-    const std::span<uint32_t> rows =
-        with_ended(sweep_.concerned(table_.rows_, table_.hops_, first), first);
+    const std::span<uint32_t> rows = with_ended(
+        sweep_.concerned(table_.rows_, had_hops_ ? &table_.hops_ : nullptr, first), first);
     const std::span<uint16_t> takers = std::span(takers_).first(rows.size());
     const bool are_all_usual =
         !has_restarts_ && !had_hops_ && is_marked_.empty() && !may_leave_any_alone(table_);
@@ -65,15 +79,9 @@ class Table::Pass {
       }
       if (end < rows.size()) put_to_rule(rows[end], block);
     }
-    size_t kept = 0;
-    for (size_t place = 0; place < rows.size(); ++place) {
-      const uint16_t taker = takers[place];
-      rows[kept] = rows[place];
-      takers[kept] = taker;
-      kept += taker != Rows::kNone ? 1 : 0;
-    }
-    block.rows = rows.first(kept);
-    block.takers = takers.first(kept);
+    block.rows =
+        keep_if(rows, takers, [](uint32_t, uint16_t taker) { return taker != Rows::kNone; });
+    block.takers = takers.first(block.rows.size());
     return block;
   }
 
@@ -215,17 +223,48 @@ void Table::place_orphans(const Seal& seal) {
 
   Sweep sweep(*seal.view, chosen_, draw_);
   std::array<uint16_t, Sweep::kRowsInBlock> takers{};
-  const uint16_t none = seal.view->fills_vacancies ? 0 : Rows::kNone;
   for (uint32_t first = 0; first < size(); first += Sweep::kRowsInBlock) {
-    std::span<uint32_t> rows = sweep.concerned(rows_, {}, first);
+    std::span<uint32_t> rows = sweep.concerned(rows_, nullptr, first);
     if (may_any_stay) rows = {rows.begin(), std::remove_if(rows.begin(), rows.end(), stays)};
-    sweep.find_takers(rows, /*only_sure=*/false, takers);
-    for (size_t place = 0; place < rows.size(); ++place) {
-      const auto taker = static_cast<uint16_t>(takers[place] | none);
-      if (taker == rows_.primaries()[rows[place]]) continue;
-      set(seal.epoch, rows[place], {static_cast<int16_t>(taker), 0});
+    if (seal.view->fills_vacancies) {
+      sweep.find_takers(rows, /*only_sure=*/false, takers);
+    } else {
+      takers.fill(Rows::kNone);
     }
+    const std::span primaries = rows_.primaries();
+    rows = keep_if(rows, takers,
+                   [&](uint32_t row, uint16_t taker) { return taker != primaries[row]; });
+    give(seal.epoch, rows, takers);
   }
+}
+
+void Table::settle_failover(uint32_t number) {
+  const Epoch epoch = failovers()[number];
+  const std::span primaries = rows_.primaries();
+  std::array<uint32_t, Sweep::kRowsInBlock> rows{};
+  std::array<uint16_t, Sweep::kRowsInBlock> takers{};
+  size_t count = 0;
+  hops_.for_each(number, [&](uint32_t index, Value value) {
+    const auto taker = static_cast<uint16_t>(value.primary);
+    if (value.tag == 0 && taker != primaries[index]) {
+      rows[count] = index;
+      takers[count++] = taker;
+      if (count == rows.size()) give(epoch, std::span(rows).first(std::exchange(count, 0)), takers);
+      return;
+    }
+    // A tenure that begins with the same primary need not show in any value.
+    if (taker == primaries[index]) renewals_[epoch].push_back(index);
+    if (!planted(Bug::kHopKeepsToken)) rows_.set_began(index, epoch);
+    rows_.set_untagged(index, false);
+    set(epoch, index, value);
+  });
+  give(epoch, std::span(rows).first(count), takers);
+}
+
+void Table::give(Epoch epoch, std::span<const uint32_t> indexes,
+                 std::span<const uint16_t> primaries) {
+  moves_.add(epoch, indexes, rows_);
+  rows_.give(epoch, indexes, primaries);
 }
 
 }  // namespace tenure::ownership
