@@ -74,7 +74,7 @@ class RandomLeader {
     return values;
   }
   ownership::View some_view() {
-    ownership::View view{.furthest = table_.settled() + 3, .salt = below(100)};
+    ownership::View view{.furthest = table_.settled() + 3, .turn = below(100)};
     for (uint32_t server = 0; server < kServers; ++server) {
       view.servers.emplace_back();
       if (below(3) > 0) view.servers.back() = {ownership::Life::kAlive, false, 1};
