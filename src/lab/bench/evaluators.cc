@@ -12,7 +12,7 @@ namespace tenure::bench {
 Evaluators::Evaluators(const Geometry& geometry, uint32_t threads, bool faults_come_later)
     : geometry_(geometry),
       tallies_(geometry.groups),
-      recorder_(make_lanes(threads, faults_come_later)) {}
+      recorder_(make_lanes(threads, faults_come_later), geometry.shards) {}
 
 std::vector<Recorder::Listener> Evaluators::make_lanes(uint32_t count, bool keep) {
   std::vector<Recorder::Listener> listeners;

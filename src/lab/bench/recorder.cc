@@ -9,6 +9,8 @@ namespace {
 
 // About a gigabyte of events.
 constexpr size_t kMaxWaitingEntries = 64 << 20;
+// Each kind of client hears of a shard's failover twice.
+constexpr size_t kWaitingEntriesPerShard = 48;
 // Lanes poll, since waking them for each event would cost the clients more than the event does.
 constexpr Duration kDrainEvery = 10ms;
 
@@ -29,7 +31,8 @@ size_t entries_of(const Event::What& what) {
 
 }  // namespace
 
-Recorder::Recorder(std::vector<Listener> listeners) {
+Recorder::Recorder(std::vector<Listener> listeners, size_t shards)
+    : most_waiting_(std::max(kMaxWaitingEntries, kWaitingEntriesPerShard * shards)) {
   for (Listener& listener : listeners) {
     Lane& lane = *lanes_.emplace_back(std::make_unique<Lane>(std::move(listener)));
     lane.thread = std::jthread([this, &lane](std::stop_token stop) {
@@ -44,7 +47,7 @@ Recorder::Recorder(std::vector<Listener> listeners) {
 }
 
 Instant Recorder::record(Event::What what) {
-  while (waiting_entries_ > kMaxWaitingEntries) std::this_thread::sleep_for(1ms);
+  for (; waiting_entries_ > most_waiting_; std::this_thread::sleep_for(1ms)) has_held_up_ = true;
   const size_t entries = entries_of(what);
   waiting_entries_ += entries;
   const std::shared_ptr<Event> event(new Event{.what = std::move(what)}, [=, this](Event* done) {

@@ -15,7 +15,8 @@ class Recorder {
  public:
   using Listener = std::function<void(const Event&)>;
 
-  explicit Recorder(std::vector<Listener> listeners);
+  // It has room for several failovers of so many shards.
+  explicit Recorder(std::vector<Listener> listeners, size_t shards = 0);
 
   // Returns the event's time. Waits only while the listeners are hopelessly behind.
   Instant record(Event::What what);
@@ -25,6 +26,8 @@ class Recorder {
   void inspect(const std::function<void()>& look);
   // The longest that an event has waited for a listener.
   Duration worst_lag();
+  // Whether record() has ever waited, which adds to the times that follow.
+  bool has_held_up() const { return has_held_up_; }
 
  private:
   using Queue = std::vector<std::shared_ptr<const Event>>;
@@ -38,6 +41,8 @@ class Recorder {
 
   void drain(Lane& lane);
 
+  const size_t most_waiting_;  // In entries.
+  std::atomic<bool> has_held_up_ = false;
   std::mutex mutex_;
   std::atomic<size_t> waiting_entries_{0};
   std::vector<std::unique_ptr<Lane>> lanes_;

@@ -280,6 +280,7 @@ class Run {
     report_.entries_checked =
         evaluators_.entries_checked() + report_.server_watches.entries_checked;
     report_.checker_lag = evaluators_.recorder().worst_lag();
+    report_.checkers_held_up = evaluators_.recorder().has_held_up();
     add_measures(report_, geometry_, window_, evaluators_.tallies(), faults, end);
     // A record of faults may begin before the run.
     std::erase_if(report_.faults, [](const FaultReport& fault) { return fault.at < 0ms; });

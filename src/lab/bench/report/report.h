@@ -65,12 +65,15 @@ struct Report {
   uint64_t entries_checked = 0;
   std::optional<uint64_t> copies_read_back;
   Duration checker_lag{};
+  bool checkers_held_up = false;  // Some client had to wait for them.
   Duration fault_lag{};
   Usage own_usage;
 
   bool passed() const { return violations.count() == 0 && errors.empty(); }
   // Otherwise the pod had an easier load, or other faults, than the scenario asked for.
-  bool bench_kept_up() const { return calls.worst_lag < epoch && fault_lag < epoch; }
+  bool bench_kept_up() const {
+    return calls.worst_lag < epoch && fault_lag < epoch && !checkers_held_up;
+  }
   uint64_t missed_epochs() const;
   uint32_t shards_left_out() const;
   uint32_t shards_without_primary() const;
