@@ -136,3 +136,34 @@ rival clients running during the faults. One mistake there cost minutes of each 
 one: a test waited until their proposal had won *every* shard, including those that the rivals were
 deciding at once, which rightly beat a proposal for the tick. It passed only by chance, often after 3 to 12 s.
 Contested shards must now decide, and are checked by the ledger, but may go to a rival: 0.2 s.
+
+## When the survivor decides at the timeout
+
+With 16 standbys, two clients in three had to connect before they found the last of 48, and took 48 to 70 ms. A daemon's pings took 40 ms of CPU a second, and 19 at its servers.
+These are µs of the client's thread for each of 48 connections, without TLS, on a busy machine:
+
+| To connect and ping | To ping | To notice an exit | To ping one that has exited |
+|---|---|---|---|
+| 350 to 710 | 65 to 100 | 60 to 110 | 120 to 230 |
+
+| Option | | |
+|---|---|---|
+| Connect to everybody at the first silence | 32 handshakes take 20 ms, and a crowd would make them just when a machine is swamped | No |
+| **64 standbys, greeted one at a time, and the connected ones asked first** | An exit seemed to cost a third of a millisecond, but two thirds of that was pinging the dead. With 25 exits and no other change, a client had moved after a median of 9.5 ms, against 8.2 with 16 | Chosen |
+| Addresses as `ipv4:`, to spare the resolver | Within the noise | No |
+| **Pings by what is at stake** | A daemon has two links: one is idle, and the other has nowhere to go. Both now ping four times a second. A watch pings half as often as before, and its ping has as long as before to be answered | Chosen |
+| Answer pings on the gRPC thread | A client would stay with a server whose loop is slow | No |
+
+A watch also woke every 10 ms to look for overdue groups, and now sleeps until one can be. All changes together, at load averages of 30 to 50, so only the CPU figures are to be trusted:
+
+| | Before | After |
+|---|---|---|
+| `client_speed --silent 47 --crowd 48`: median ms until it has moved; worst | 86; 131 | 31; 131 |
+| The same: an onlooker in calm, in ms of CPU a second, its own and the pod's | 35 and 23 | 15 and 10 |
+| A C++ daemon's own | 40, by a separate review | 6 |
+| A Python daemon's own; an onlooker's | 192; 104 | 23; 76 |
+| Python, until it has found the last of 48, in five faults | 53 to 96 | 22 to 143 |
+
+So Python's search showed no gain. gRPC starts a thread for each of its pings, and waits for that to run. Its wait also doubled after a single move, which has been mended since, and not timed again.
+
+**Left.** A hundred clients in one program, each with 50 watches, swamp their one poller with first listings. Every server then seems silent, and each move begins the listings again. A program should share one client.

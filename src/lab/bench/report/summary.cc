@@ -143,7 +143,7 @@ std::string verdict(const Report& report) {
                                  : fmt::format("No violation, but {} of {} epochs missed.", missed,
                                                report.epochs.size());
   if (report.bench_kept_up()) return text;
-  return text + " The bench itself fell an epoch behind, so do not trust the figures.";
+  return text + " The bench itself fell behind, so do not trust the figures.";
 }
 
 std::vector<SummaryPart> summarize(const Report& report) {
