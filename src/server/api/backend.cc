@@ -158,7 +158,8 @@ Backend::Handle Backend::watch(Caller caller, pod::FollowCall call, pod::WatchSi
                                Done<void> accepted, std::function<void()> give_way) {
   const size_t names =
       call.groups.size() + call.cursors.size() * sizeof(ownership::Cursor) / sizeof(Epoch);
-  return begin_watch(caller, 1, names, std::move(accepted), std::move(give_way),
+  const size_t topics = call.groups.empty() ? layout()->groups() : call.groups.size();
+  return begin_watch(caller, topics, names, std::move(accepted), std::move(give_way),
                      [call = std::move(call), sink = std::move(sink)](pod::Node& node) mutable {
                        return node.follow(std::move(call), std::move(sink));
                      });
