@@ -29,8 +29,8 @@ struct ServerFile {
   // from the start. Name another to take its certificates. Not measured (journal/keys.md).
   Path tls_client_ca;
   Path memory_dir;
-  // Where closed history goes, about 1.7 times smaller, so that `memory_dir` stays small. Empty, so
-  // it stays there, since only an operator knows of such storage. Set it if history, at 1.4 to 123
+  // Where closed history goes, so that `memory_dir` stays small. Empty, so
+  // it stays there, since only an operator knows of such storage. Set it if history, at 0.9 to 62
   // GB a day, will outgrow the disk (journal/archive.md).
   Path archive_dir;
   uint64_t archive_keep_mib = 64;  // Of the end of each log, which stays all the same.
