@@ -26,8 +26,9 @@ static double cpu_ms() {
   return now.tv_sec * 1e3 + now.tv_nsec / 1e6;
 }
 
-static void compare(uint32_t servers, uint32_t shards, uint64_t seed) {
+static void compare(uint32_t servers, uint32_t shards, uint32_t groups_per_cell, uint64_t seed) {
   pod::Shape shape{.pod = PodId(seed), .shards = shards, .candidates = 3};
+  shape.groups_per_cell = groups_per_cell;
   for (uint32_t id = 0; id < servers; ++id) shape.racks.emplace_back(id % 8);
   const pod::Layout layout = pod::Layout::make(shape).value();
   const GroupId group(0);
@@ -59,7 +60,7 @@ static void compare(uint32_t servers, uint32_t shards, uint64_t seed) {
     if (view.servers[id].is_gone) continue;
     bytes += record.size();
     const View own = std::get<View>(*decode<Change>(record));
-    const Rule rule(own);
+    Rule rule(own);
     for (auto& [row, shard] : slices[id]) {
       row = rule.next_row(row, shard);
       gains += row.hops > 0 && row.value.primary == static_cast<int32_t>(id);
@@ -90,6 +91,9 @@ static void compare(uint32_t servers, uint32_t shards, uint64_t seed) {
 int main() {
   for (const auto [servers, shards] :
        {std::pair(48, 250'000), {48, 5'000'000}, {1000, 5'208'000}}) {
-    for (uint64_t seed = 1; seed <= 3; ++seed) compare(servers, shards, seed);
+    for (uint64_t seed = 1; seed <= 3; ++seed) compare(servers, shards, 8, seed);
+  }
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    compare(1000, 5'208'000, 2, seed);
   }
 }

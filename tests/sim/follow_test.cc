@@ -119,6 +119,25 @@ TEST_P(Following, ACalmEpochCostsByTheGroupAndNotByTheShard) {
   EXPECT_TRUE(is_current(follower));
 }
 
+TEST_P(Following, AFailoverCostsByTheServerAndNotByTheShard) {
+  const auto bytes_with = [&](uint32_t shards) {
+    followers_.clear();
+    start(shards);
+    const RecordFollower& follower = follow(3);
+    run_epochs(1);
+    const uint64_t bytes = bytes_for([&] {
+      for (uint32_t id = 0; id < kServers; id += 2) process(id).crash();
+      run_epochs(1);
+    });
+    EXPECT_TRUE(is_current(follower));
+    EXPECT_EQ(follower.of(GroupId(0)).table().held_in_force(0), 0);
+    EXPECT_EQ(follower.tables_taken(), kServers);
+    return bytes;
+  };
+  const uint64_t few = bytes_with(640);
+  EXPECT_LT(bytes_with(64'000), few * 11 / 10);
+}
+
 TEST_P(Following, ACrowdThatChangesServersCostsThePodWhatOneFollowerDoes) {
   start(1600);
   follow(3);

@@ -46,10 +46,6 @@ std::optional<ownership::SetVerdict> verdict_on(const ownership::Table& table,
 std::optional<SetAnswers> verdicts_on(const ownership::Table& table,
                                       const ChangeSetsRequest& change);
 
-// For a watch of an epoch that the table knows. It is in listings.cc.
-Reply watched_epochs(const Layout& layout, GroupId group, const ownership::Table& table,
-                     const WatchRequest& watch, uint64_t& effort);
-
 // Fills in its holdings, and its shards without a primary.
 void count_primaries(const Layout& layout, const ownership::Table& table, GroupStatus& status);
 std::vector<ServerId> drained_named_ahead(const Layout& layout, const ownership::Table& table);
