@@ -12,6 +12,7 @@ from time import monotonic as now, sleep, time
 import grpc
 import tenure
 from tenure import tenure_pb2 as pb
+from cpp_tables import CppTables
 from record import DECIDED, HOT, NARROWED, NOBODY, SET_DECIDED, Call, Look, Record, Stream
 
 OPTIONS = [
@@ -122,7 +123,7 @@ class Clients:
         ]
         self.runs = defaultdict(list)  # By server, the newest last.
         self.beginning = defaultdict(threading.Lock)
-        self.library = self.new_library()
+        self.library, self.cpp_tables = self.new_library(), None
         for server in pod.servers if args.keepalive and daemons else ():
             self.new_daemon(server)
 
@@ -147,6 +148,7 @@ class Clients:
                 self.library, primary=self.owners[0], exclusive=False
             ),
         }
+        self.cpp_tables = CppTables(self.pod)
         jobs = [(0.04, self.duel)] * 2 + [
             (0.008, self.browse),
             (0.03, self.narrow),
@@ -190,6 +192,8 @@ class Clients:
         for table in self.tables.values():
             table.close()
         self.library.close()
+        if self.cpp_tables:
+            self.cpp_tables.finish(self.record)
 
     # Single calls.
 

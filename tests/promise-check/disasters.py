@@ -152,6 +152,8 @@ def old_copies(s):
     s.linger(1, 2)
     hit = {g.id for g in s.status.groups}
     before, begin = {g: s.clients.doubts.get(g, 0) for g in hit}, now()
+    # A leader that ran would refill the first copy that returned from its own log, and rightly go on.
+    s.strike("pause", "process", s.pod.servers)
     s.strike("kill", "memory", s.pod.servers)
     restarting = [
         server
@@ -162,7 +164,14 @@ def old_copies(s):
     for server in s.pod.servers:
         s.pod.damage(("memory", server), "old", s.rng)
         s.pod.witness(server).unlink()
-    s.revive("server", s.pod.servers)
+    s.revive("memory", s.pod.servers)
+    if not s.wait(
+        "heals",
+        lambda: [server for server in s.pod.servers if not s.pod.witness(server).exists()],
+        "these memories do not start: ",
+    ):
+        raise Stuck
+    s.revive("process", s.pod.servers)
     recover_groups(s, hit, floor, before, begin, s.pod.servers, ["nothing"])
 
 

@@ -291,6 +291,9 @@ class Stage:
         }
         if unseen and not self.is_split:
             return f"the Python table has no new epoch of groups {sorted(unseen)[:8]}"
+        folded = self.clients.cpp_tables.newest
+        if behind := [group for group, epoch in floor.items() if folded.get(group, 0) <= epoch]:
+            return f"the C++ table answers with no new epoch of groups {behind[:8]}"
         for stream in (stream for stream in self.clients.commands.values() if not stream.ending):
             if behind := [
                 group for group, epoch in floor.items() if stream.last.get(group, 0) <= epoch
@@ -617,6 +620,21 @@ def stale_leaders(s):
             s.pester(group.leader, s.groups_of(group))
             sleep(0.03)
             s.revive("process", s.rng.choice([[], [group.leader]]))
+
+
+@act()
+def stuck_loops(s):
+    """Only the main loops of processes stand still, while their other threads run: a leader's, and then all but one."""
+    for victims in [s.group().leader], s.some(len(s.pod.servers) - 1, 0):
+        harms = [s.harm("pause", "process", [server]) for server in victims]
+        with s.pod.stuck_loops(victims):
+            s.demand()
+            s.pester(victims[0], s.all_groups)
+            s.linger()
+            s.unsteady()
+            for harm in harms:
+                harm.undone = now()
+        s.recover()
 
 
 @act()

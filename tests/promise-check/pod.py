@@ -5,7 +5,7 @@ import resource
 import shutil
 import signal
 import subprocess
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from time import monotonic as now, sleep
 
@@ -115,6 +115,24 @@ class Pod:
                     sleep(0.0005)
             self.down.pop(program, None)
         self.children = [child for child in self.children if child.poll() is None]
+
+    @contextmanager
+    def stuck_loops(self, servers):
+        """Begins once the main loop of each of these processes stands still. See stuck_loop.c."""
+        receipts = [self.dir / f"servers/{server}/loop-is-stuck" for server in servers]
+        programs = [("process", server) for server in servers]
+        self.down.update(dict.fromkeys(programs, "pause"))
+        try:
+            for receipt in receipts:
+                receipt.with_name("stick-loop").touch()
+            if running := until(lambda: [r for r in receipts if not r.exists()], 10, 0.002):
+                raise CannotTell(f"a loop did not stick: there is no {running[0]}")
+            yield
+        finally:
+            for receipt in receipts:
+                receipt.with_name("stick-loop").unlink(missing_ok=True)
+                receipt.unlink(missing_ok=True)
+            self.revive(programs)
 
     def switch(self, *words):
         """Begins a `tenure fault` that lasts until `unswitch`. (`tenure fault undo` would undo all.)"""

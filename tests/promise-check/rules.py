@@ -1217,6 +1217,15 @@ def table_is_true(ev):
             yield f"table '{look.table}' at {ev.at(look.time)} gives {look.value} for shard {look.shard} epoch {look.epoch}, which is {ev.value[look.shard, look.epoch]}"
 
 
+@rule("D51")
+def table_never_goes_back(ev):
+    newest = {}
+    for look in ev.each("table_never_goes_back", ev.r.looks):
+        if look.epoch < (before := newest.get((look.table, look.shard), 0)):
+            yield f"table '{look.table}' at {ev.at(look.time)} gives epoch {look.epoch} for shard {look.shard}, after {before}"
+        newest[look.table, look.shard] = look.epoch
+
+
 def tenures(ev, looks):
     """The last look at each tenure."""
     return {(look.table, look.shard, look.token): look for look in looks}.values()
