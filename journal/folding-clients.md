@@ -3,7 +3,7 @@
 **Problem.** A failover is a small record, but a client was still sent its expansion. For 250,000 shards that took it 8 ms to parse and apply, and its server as long to make. For 5 million it took 220 ms.
 The bench saw none of the client's part, since its clock stopped when a message arrived.
 
-All figures are CPU time on a 32-core AMD EPYC VM that was busy with other work, at load averages of 20 to 60. They are single runs.
+All figures are CPU time on a 32-core AMD EPYC VM that was busy with other work, at load averages of 20 to 60. They are single runs, unless it says otherwise.
 
 ## How the records travel
 
@@ -31,7 +31,8 @@ This is `FoldedTable::take` for every group on one thread, with no network, in m
 | 5 million, 1,000, 501, 3 | 281 | 0.3 | 71 | 59 |
 
 I had expected 5 to 20 ms for the view, from the prototype. Six leaders share that work and a client does all of it, so the library folds groups on up to eight threads once one group has taken 250 µs.
-A small pod never starts one. Records come a group at a time, so after a long fold the watch pauses for half a millisecond to gather the next batch. What the threads gain was not timed by itself.
+A small pod never starts one. Records come a group at a time, so after a long fold the watch pauses for half a millisecond to gather the next batch.
+With the tuned `Table`, the second row in one batch, and three alternating runs at a load average of 230, the view took 55 to 60 ms of wall time on one thread and 19 to 30 with the threads. Its seal took 74 to 85, and 24 to 38.
 To fold a group only at its first look-up would have moved the cost out of the bench's sight, and into the user's data path.
 
 Each group has its own lock, and `owner()` reads the clock once. At 250,000 shards it takes 137 ns, and `last_known()` 46. A separate review had measured 260 to 340, and 40 to 90.
