@@ -31,7 +31,8 @@ This is `FoldedTable::take` for every group on one thread, with no network, in m
 | 5 million, 1,000, 501, 3 | 281 | 0.3 | 71 | 59 |
 
 I had expected 5 to 20 ms for the view, from the prototype. Six leaders share that work and a client does all of it, so the library folds groups on up to eight threads once one group has taken 250 µs.
-A small pod never starts one. Records come a group at a time, so after a long fold the watch pauses for half a millisecond to gather the next batch.
+A small pod never starts one. Records come a group at a time, so after folding large groups the watch pauses for half a millisecond to gather the next batch.
+At first any long batch caused that pause, and in quiet runs of `production` the table was 8 ms later than plain watches. Folding is at least 2.4 of those. The change has not been timed.
 With the tuned `Table`, the second row in one batch, and three alternating runs at a load average of 230, the view took 55 to 60 ms of wall time on one thread and 19 to 30 with the threads. Its seal took 74 to 85, and 24 to 38.
 To fold a group only at its first look-up would have moved the cost out of the bench's sight, and into the user's data path.
 

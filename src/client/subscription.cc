@@ -14,8 +14,8 @@ constexpr int kReviewsPerMargin = 8;
 constexpr Duration kMostSparePatience = 3s;
 // In a mass fault most groups are overdue for a moment, and handshakes would only add to it.
 constexpr Duration kSparePatienceToScout = 1s;
-// After folding for longer than this it pauses as long, and takes in what has come meanwhile. Those
-// groups can then be folded side by side.
+// If each group takes longer than this to fold, it pauses as long and takes in what has come
+// meanwhile. Those groups can then be folded side by side. Small groups would only lose the time.
 constexpr Duration kFoldingPause = 500us;
 constexpr Duration kReopenPause = 20ms;
 // A restart fetches every shard again.
@@ -207,7 +207,8 @@ void Subscription::fold() {
   const std::vector<Folding::Folded> results = folding_ && draw_
                                                    ? folding_->take(*draw_, batch)
                                                    : std::vector<Folding::Folded>(batch.size());
-  if (clock_now() - began > kFoldingPause) fold_at_ = clock_now() + kFoldingPause;
+  if (clock_now() - began > kFoldingPause * std::ssize(batch))
+    fold_at_ = clock_now() + kFoldingPause;
   for (size_t place = 0; place < batch.size() && !stopped_; ++place)
     note_folded(arrivals[place], results[place]);
 }
