@@ -65,7 +65,11 @@ void Auditor::check_fold(GroupId group, const ownership::Change& change) {
     return harness_.fail("format", "group {} decided a record that cannot follow its log", group);
   }
   folded.apply(change);
-  if (folded.has_ended_tenures()) harness_.count("records while a restarted server's shard waited");
+  if (folded.has_ended_tenures()) {
+    harness_.count("records while a restarted server's shard waited");
+    // That is over so soon that a real checkpoint seldom falls in it.
+    folded.restore(folded.snapshot());
+  }
   const auto* seal = std::get_if<ownership::Seal>(&change);
   const bool has_view =
       seal ? seal->view.has_value() : std::holds_alternative<ownership::View>(change);
