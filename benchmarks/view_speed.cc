@@ -29,6 +29,7 @@ std::vector<Table> placed_tables(uint32_t shards, uint32_t count, bool draws_ahe
   std::vector<RackId> racks;
   for (uint32_t server = 0; server < kServers; ++server) racks.emplace_back(server % kRacks);
   std::vector<Table> tables;
+  tables.reserve(kGroups);
   for (GroupId group; group.value < kGroups; ++group) {
     Table& table =
         tables.emplace_back(shards / kGroups, GroupDraw{{racks, count, 1}, group, kGroups});

@@ -36,7 +36,7 @@ fabric's pulse thread, and the half that decides who leads. Splitting `pod/leadi
 
 | Record | Fields | Takes the place of |
 |---|---|---|
-| `View` | `rule`; `furthest` epoch; `gone`, a bitmap of servers; `weights`, a byte for each server; `last_resort`, a bitmap; `runs`, a list of (server, run); `fills_vacancies`; `pins`, a list of (epoch, index, value) | `Failovers` |
+| `View` (*built*) | `rule`; `furthest` epoch; for each server its life, whether it is gone, and its weight; `fills_vacancies`; `turn`; `runs`, a list of (server, run); `pins`, a list of (index, epoch, value) | `Failovers` |
 | `DenseSeal` | `epoch`; the indexes that change, as a bitmap or as gaps, whichever is shorter; their primaries, packed to the bits that the pod's size needs; their tags, absent if all are 0 and otherwise 4 bytes each; which are clients'; `new_runs`; an optional `View` | `Seal` |
 | `Births` | A list of (index, request id, candidates), which may grow the table | `Growth` with `NewLists`, for shards that are created one by one |
 | `Deaths` | A list of (index, epoch of birth) | |
@@ -45,39 +45,18 @@ fabric's pulse thread, and the half that decides who leads. Splitting `pod/leadi
 
 Today a change of lists is put in order by the map's log, and costs two maps. `Births` and `Deaths` go straight to the group, since a thousand a second cannot pass through the map.
 
-Bitmaps and weights are run-length coded, so a view of one death is some 20 bytes at any size of pod. A shard's epoch of birth is in its row, and every request for a shard carries an epoch or
+A view's servers are run-length coded, so a view of one death is some 20 bytes at any size of pod. A shard's epoch of birth is in its row, and every request for a shard carries an epoch or
 a token, so nothing that was sent for a deleted shard touches its successor.
 
 ### What a view does
 
-`next_row(row, view, shard)` is the whole of a failover. It reads one row, so no shard depends on another, and a reader can replay one shard without the rest. `rule` names the function. Rule 1 is:
-
-1. A server in `runs` has restarted. Every tenure that it holds is marked **ended** in its row, and the mark stays until the shard moves.
-2. A shard is an **orphan** if its tenure is ended, or its primary is in `gone`, or it has none. The last two count only with `fills_vacancies`. A shard that is withheld is no orphan.
-3. A server is **eligible** for a shard if it is a candidate and has a weight. If no candidate has, those in `last_resort` are. The leader puts a drained server there, and a doubtful one nowhere.
-   A shard uses a last resort only if all its other candidates are gone or last resorts too.
-4. An orphan with no eligible candidate, with two unsettled failovers, or in force at `furthest`, waits.
-5. Otherwise it takes the lowest epoch above the one in force. A value that was decided there at once is put in force if its primary is eligible, and passed over if not.
-6. Otherwise its value is its pin for that epoch. Otherwise it is, with tag 0: for a shard with an operator's list or a set, the first eligible candidate; for another, its own restarted server if that is eligible;
-   then the first eligible of the drawn candidates; and where any server will do, one that a hash of the shard and the epoch picks by weight.
-
-The mark of step 1 replaces the loop that holds a restarted server back while one of its shards must wait, which was the one place where shards depended on each other. Pins are the waiting proposals
-that win an orphan's instance. They are the only part of a view that grows with the load. A weight is the room that a server has below its share, so one that returns empty is refilled: without weights a second fault
-left the fullest server at 1.66 times the mean, and with them at 1.02.
-
-A seal places nothing itself. It has the clients' values and the planned moves, and then its view, if any shard may be an orphan. That view's moves all fall in the seal's epoch, and an orphan that it cannot place has no primary.
-A pod with `failover = "tick"` writes views only in seals, and with no runs.
+That is *built*. [docs/protocol.md](../docs/protocol.md#views) has the rule. It differs from the first plan in two ways, and [A failover is a view](views.md) says why: a view is applied at once and not lazily,
+and shards that any server may hold are dealt out and not hashed.
 
 ### The table
 
 It is columns by index: primary (2 bytes), tag (4), the epoch at which the tenure began (4, above a base), flags (1), and the candidate store. Values that are decided at once, refusals and births are few, and stay in maps.
 A checkpoint is a small head and those columns as they lie in RAM, each aligned, so a takeover copies and does not decode. The head has each server's count of shards, from which the weights follow.
-
-**A view is applied lazily.** The leader decides it without looking at a row. A look-up folds the pending views over its row, and a sweep folds them into the columns, a slice in each step.
-
-That is forced by a figure. Drawing three candidates takes 27 ns a shard, or **135 ms for 5 million** (133 to 156 in six runs of `Candidates::allows`, with 48 and 1,000 servers in 6 racks, on a busy machine). The prototype's 12 ms assumed
-columns of candidates. The draw cannot change, since stored pods have placed their data by it. So the last process cannot expand 5 million shards before it answers. Whoever expands at once, which is a
-client's table or a server's slice, draws its columns beforehand, in calm epochs. To store drawn candidates in checkpoints would cost 6 bytes a shard in every one, and history must halve.
 
 ## Messages about what is decided
 
@@ -121,7 +100,6 @@ process expands its **share**. No process but the leader keeps a table.
 |---|---|
 | A shard's primary as a function of the present view alone | Shards would go back the moment that a server returns, to a copy that is behind |
 | One view for the whole pod, in a log of its own | Every failover would wait for that log's takeover, and stop with one cell's memories. It saves under 3 ms at 48 servers |
-| Placing by load, as today | Each move depends on all the others, so no reader could replay one shard. Weights give 1.02 of the mean where that gives 1.00 |
 | An agreed membership | It needs a majority of processes, or one log that all depend on |
 | Threads for the work on shards | After views they gain nothing, and the simulator needs one thread |
 | Writing the structs now, unused | The compiler would check nothing of them that this page does not |
