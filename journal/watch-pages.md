@@ -66,6 +66,8 @@ silent. The likely cause is that they share one gRPC poller, which the first lis
 
 - The unit of work is a group. The page of a mass failover holds its leader for 1 to 2 ms for each 100,000 shards in the group, so about ten times that in the largest group that is allowed.
   A first listing has about as many entries, and was not timed.
+- **The next bottleneck.** Each group writes its pages right after its own record, before the process's other groups have decided. In a separate profile of the last process of 48, with 5 million shards,
+  pages for plain watches took about 150 of 383 ms before a follower's table was done. A large page should wait while any group of the process has a takeover, a view or a seal due.
 - A leader lists the shares of dead servers too, which is half of a failover's page, and lists every move again in its seal.
 - A new run of a storage daemon asks each leader itself for its first epoch, even in a large pod.
 - A few watches of history that cannot be read now, through the fan-out caches, use up their process's ration for that group's history. Running watches are not affected.
