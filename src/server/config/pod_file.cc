@@ -181,7 +181,8 @@ std::string PodFile::to_toml() const {
                         servers[i].address.of(Port::kGrpc), servers[i].rack, i);
   }
   text += "]\n\n[pod]\n";
-  PodOptions stated = with_groups_chosen(options);
+  PodOptions stated = options;
+  stated.groups_per_server = shape().groups_per_server;
   stated.rollbacks = rollbacks_of(options);
   std::string_view table = "pod";
   for_each_option(
@@ -213,15 +214,17 @@ std::map<std::string, std::string> PodFile::settings() const {
 }
 
 pod::Shape PodFile::shape() const {
-  const PodOptions chosen = with_groups_chosen(options);
+  // The groups are chosen once, for a new pod. A file that names none has one for each server.
+  const uint32_t per_server =
+      options.groups_per_cell == 0 ? std::max(options.groups_per_server, 1U) : 0;
   pod::Shape shape{.pod = id,
                    .shards = options.shards,
                    .replicas = options.replicas,
                    .candidates = options.candidates,
                    .candidate_seed = options.candidate_seed,
                    .keeps_sets = options.sets,
-                   .groups_per_server = chosen.groups_per_server,
-                   .groups_per_cell = chosen.groups_per_cell,
+                   .groups_per_server = per_server,
+                   .groups_per_cell = options.groups_per_cell,
                    .genesis = genesis,
                    .epoch = std::chrono::milliseconds(options.epoch_ms),
                    .format = format};

@@ -128,7 +128,7 @@ Result<Program> describe(const Path& dir, const ServerFile& server, Half half) {
 }  // namespace
 
 Result<> LocalPod::check(const PodOptions& options) {
-  return plan_for(options)
+  return plan_for(with_groups_chosen(options))
       .and_then([](const PodFile& pod) { return pod::Layout::make(pod.shape()); })
       .map([](const pod::Layout&) {});
 }
