@@ -134,7 +134,12 @@ void Node::Parts::beat() {
   prober.beat();
   rounds.beat();
   watermarks.beat();
-  for_each_cell_state([](CellState& cell_state) { cell_state.beat(); });
+  for_each_cell_state([&](CellState& cell_state) {
+    cell_state.beat();
+    const CellId cell = cell_state.cell();
+    if (cell_state.is_in_order() && clock.now() >= routes.advanced_at(cell) + context.pace.timeout)
+      routes.note_progress(cell, routes.progress_in(cell) + 1);
+  });
   clear_stale_routes();
   router.beat();
   shared_status.beat();
@@ -271,9 +276,7 @@ void Node::Parts::review() {
   // Processes often exit together, and their connections close long after their kernels know.
   if (membership.take_exit()) home.monitor().look_for_exits();
   const Sign& own = membership.own();
-  const Fitness fitness = home.is_blind()     ? Fitness::kUnfit
-                          : home.is_stalled() ? Fitness::kSlow
-                                              : Fitness::kPrompt;
+  const Fitness fitness = home.is_blind() ? Fitness::kUnfit : Fitness::kPrompt;
   if (own.fitness != fitness || own.leads != home.leads_cell())
     membership.issue(fitness, home.leads_cell());
 }

@@ -62,13 +62,13 @@ TEST_F(VectorTest, ARowCarriesVerdictsRoutesAndProgressAndVouchesForItsSurvivors
   const GroupId group = layout.groups_in(kCell).back();
   lose_victim();
   judge.routes.note_claim(group, consensus::make_ballot(3, kSurvivor));
-  judge.routes.note_settled(kCell, Epoch(12));
+  judge.routes.note_progress(kCell, 12);
   reader.take(judge.write());
   EXPECT_EQ(reader.life_of(kVictim), Life::kDead);
   EXPECT_EQ(reader.life_of(kSurvivor), Life::kAlive);
   EXPECT_EQ(reader.membership.verdicts().newest().at(0).judge, judge.context.self);
   EXPECT_EQ(reader.routes.leader_of(group), kSurvivor);
-  EXPECT_EQ(reader.routes.settled_in(kCell), Epoch(12));
+  EXPECT_EQ(reader.routes.progress_in(kCell), 12);
 }
 
 TEST_F(VectorTest, ARowThatIsOnlyWrittenAgainIsNewsOnceAndOnlyAfterASuspicion) {

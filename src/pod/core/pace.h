@@ -111,14 +111,15 @@ struct Pace {
   const Duration calm = timeout * 16;
   // 56 ms. From one rank to the next, on the board.
   const Duration rank_step = timeout;
-  // 448 ms. The same, against a leader that works. A newcomer waits one more, since it may be about
-  // to die again, and has yet to learn who lives.
+  // 448 ms. The same, against a leader that works. A newcomer leaves a rescuer alone for as long.
   const Duration handover = timeout * 8;
   // 168 ms. The same, off the board. It is enough to attach, to give verdicts and to hold a
   // pre-vote.
   const Duration visit = timeout * 3;
   // 2.2 s. A visit lasts no longer, even if a pre-vote still reads a log from slow memories.
   const Duration longest_visit = timeout * 40;
+  // 504 ms, or 1.2 s for a follower. Another cell is overdue if no news of progress comes so long.
+  Duration hearsay(bool leads) const { return refresh * 3 + (leads ? 0ns : refresh_in_cell); }
 };
 
 }  // namespace tenure::pod

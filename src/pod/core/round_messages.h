@@ -43,12 +43,12 @@ struct CellRow {
   uint64_t time = 0;       // In jiffies.
   int64_t lead = 0;        // By how much the number exceeds the time.
   bool has_sight = false;  // The judge had just read the cell's board.
-  Epoch settled;           // All of the cell's groups have settled it.
+  uint64_t progress = 0;   // As in Routes.
   std::vector<Member> members;
   std::vector<Claim> claims;
   uint32_t digest = 0;          // Of the details.
   std::vector<Detail> details;  // Beside the members. Left out if the receiver should have them.
-  TENURE_FIELDS(cell, judge, time, lead, has_sight, settled, members, claims, digest, details)
+  TENURE_FIELDS(cell, judge, time, lead, has_sight, progress, members, claims, digest, details)
 
   // Of two rows for a cell, the one with the higher number is the newer.
   uint64_t number() const { return time + static_cast<uint64_t>(lead); }

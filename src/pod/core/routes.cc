@@ -21,10 +21,10 @@ std::optional<ServerId> Routes::leader_of(GroupId group) const {
   return claim ? std::optional(consensus::proposer_of(*claim)) : std::nullopt;
 }
 
-void Routes::note_settled(CellId cell, Epoch epoch) {
-  if (epoch <= settled_in(cell)) return;
+void Routes::note_progress(CellId cell, uint64_t count) {
+  if (count <= progress_in(cell)) return;
   if (cell.value >= progress_.size()) progress_.resize(cell.value + 1);
-  progress_[cell.value] = {epoch, clock_.now()};
+  progress_[cell.value] = {count, clock_.now()};
 }
 
 }  // namespace tenure::pod

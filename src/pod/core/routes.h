@@ -33,10 +33,10 @@ class Routes {
   // Rises whenever a route changes.
   uint64_t version() const { return version_; }
 
-  // All of the cell's groups have settled that epoch.
-  void note_settled(CellId cell, Epoch epoch);
-  Epoch settled_in(CellId cell) const { return progress_of(cell).settled; }
-  // When this process last learnt that this epoch had risen.
+  // A count that the cell's leaders raise for as long as none of its groups is overdue.
+  void note_progress(CellId cell, uint64_t count);
+  uint64_t progress_in(CellId cell) const { return progress_of(cell).count; }
+  // When this process last learnt that it had risen.
   Instant advanced_at(CellId cell) const { return progress_of(cell).advanced_at; }
 
  private:
@@ -45,7 +45,7 @@ class Routes {
     Instant confirmed_at = kLongAgo;
   };
   struct Progress {
-    Epoch settled;
+    uint64_t count = 0;
     Instant advanced_at = kLongAgo;
   };
 

@@ -118,6 +118,7 @@ Instant CellState::advance_group_states() {
 
 std::vector<CellState::Claim> CellState::consider() {
   next_turn_ = kNever;
+  has_overdue_group_ = false;
   if (context_.layout.is_removed(context_.self)) {
     leads_cell_ = false;
     return {};
@@ -146,6 +147,7 @@ std::optional<Ballot> CellState::consider(size_t slot, std::span<const Contender
   Turn& turn = turns_[slot];
   const Instant now = context_.now();
   const Contender* holder = holder_of(ranked);
+  has_overdue_group_ |= !holder || holder->is_stalled;
   // A newcomer cannot tell yet who is absent. Nor can one that has just got sight of the board
   // again, so a campaign that it began while blind ends.
   if (!monitor_.as_of() || (is_blind_ && has_holder_by_route(group_state.group())) ||
@@ -237,6 +239,11 @@ std::span<const uint64_t> CellState::rounds_of(ServerId process) const {
 
 uint64_t CellState::stalled_of(ServerId process) const {
   return process == context_.self ? stalled_ : board_.presences().at(process).beat.stalled;
+}
+
+bool CellState::is_in_order() const {
+  if (group_states_.empty()) return !is_blind_ && (leads_cell_ || cell_ != context_.home);
+  return !has_overdue_group_ && std::ranges::any_of(group_states_, &GroupState::is_leading);
 }
 
 bool CellState::is_trying() const {

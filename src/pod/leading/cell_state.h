@@ -49,7 +49,8 @@ class CellState {
   CellId cell() const { return cell_; }
   // Whether it reaches no majority of the cell's memories.
   bool is_blind() const { return is_blind_; }
-  bool is_stalled() const { return stalled_ != 0; }
+  // Whether no group is overdue, and this process can vouch for that: a mere claim is no proof.
+  bool is_in_order() const;
   // Whether it ranks first among the cell's own processes.
   bool leads_cell() const { return leads_cell_; }
   bool leads_any_group() const { return std::ranges::any_of(rounds_, std::identity()); }
@@ -88,6 +89,7 @@ class CellState {
   Instant next_turn_ = kNever;
   bool is_blind_ = true;
   bool leads_cell_ = false;
+  bool has_overdue_group_ = true;
   bool has_waited_ = false;
 };
 

@@ -183,6 +183,8 @@ void GroupState::do_deferred_work() {
   deferred_.pop_front();
   wake();
   if (caller.expired()) return;
+  // A takeover that is replaying its log makes progress, and another would have to begin again.
+  if (term() && term()->leader.is_replaying()) term()->stalls_at = kNever;
   effort_ += kEffortOfDeferredWork;
   work();
 }

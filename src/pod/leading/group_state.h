@@ -21,6 +21,7 @@ class GroupState : public consensus::Environment {
 
   GroupId group() const { return settings_.group; }
   std::optional<Ballot> claim() const;
+  bool is_leading() const { return term() && term()->leader.leading(); }
   bool is_refusing() const { return !term() && campaign_.refusal(); }
   bool is_trying() const {
     return std::holds_alternative<Candidate>(role_) && !is_refusing() && !campaign_.is_no_better();

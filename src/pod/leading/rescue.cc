@@ -27,7 +27,6 @@ void Rescue::review(bool leads_cell, bool in_trouble, std::vector<CellId> proxie
     // Only the first rank is in a hurry, and its walk ends at the first cell that answers.
     const bool whole = now >= whole_walk_at_;
     if (whole) whole_walk_at_ = now + context_.pace.rank_step;
-    for (GroupId group; whole && group.value < layout.groups(); ++group) watch(group);
     turns = walk_ring({context_.self, leads_cell, in_trouble, whole});
     std::ranges::copy(proxied, std::back_inserter(turns.first));
     std::erase_if(turns.first, [&](CellId cell) { return has_other_rescuer(cell); });
@@ -53,28 +52,20 @@ Rescue::Turns Rescue::walk_ring(const RingWalk& walk) {
     if (planted(Bug::kSkipEmptyCells) && context_.layout.groups_in(cell).empty()) continue;
     if (rank == 0) {
       turns.first.push_back(cell);
-    } else if (walk.is_whole && !rescued_cells_.contains(cell) && has_waited(cell, rank)) {
+    } else if (walk.is_whole && !rescued_cells_.contains(cell) &&
+               has_waited(cell, rank, walk.leads_cell)) {
       turns.later.push_back(cell);
     }
   }
   return turns;
 }
 
-bool Rescue::has_waited(CellId cell, int rank) {
-  CellWatch& watch = cells_[cell.value];
+bool Rescue::has_waited(CellId cell, int rank, bool leads_cell) const {
+  const Pace& pace = context_.pace;
   const Instant since = in_order_at(cell);
-  Instant due = since + context_.pace.timeout * 2 + context_.pace.visit * rank;
-  if (since <= watch.came_at) due = std::max(due, watch.back_at);
-  const bool is_due = context_.now() >= due;
-  if (std::exchange(watch.has_asked, is_due) || !is_due) return is_due;
-  // A reply tells of its sender's whole cell, and of who leads there.
-  for (const ServerId server : context_.layout.servers_in(cell)) {
-    if (!membership_.is_dead(server)) prober_.probe(server);
-  }
-  for (const GroupId group : context_.layout.groups_in(cell)) {
-    if (const auto leader = routes_.leader_of(group)) prober_.probe(*leader);
-  }
-  return false;
+  const auto [came_at, back_at] = cells_[cell.value];
+  if (since <= came_at && context_.now() < back_at) return false;
+  return context_.now() >= since + pace.hearsay(leads_cell) + pace.visit * rank;
 }
 
 bool Rescue::stays(CellId cell, RescuedCell& rescued_cell, bool is_first) {
@@ -129,7 +120,7 @@ void Rescue::set_out(const Turns& turns) {
 bool Rescue::may_judge(ServerId process) const {
   const auto entry = rescued_cells_.find(context_.layout.cell_of(process));
   return entry == rescued_cells_.end() || !entry->second.is_visit ||
-         membership_.heard(process) <= context_.now() - context_.pace.timeout * 5;
+         membership_.heard(process) <= context_.now() - context_.pace.hearsay(true);
 }
 
 bool Rescue::has_other_rescuer(CellId cell) {
@@ -141,37 +132,6 @@ bool Rescue::has_other_rescuer(CellId cell) {
     prober_.probe(*leader);
     return membership_.health_of(*leader) == Health::kAlive && !prober_.ignores(*leader);
   });
-}
-
-// A process that dies at every takeover makes claims too, so a new one does not count at once. One
-// that has restarted holds no ballot of before, and may not live to clear the route.
-void Rescue::watch(GroupId group) {
-  GroupWatch& watch = groups_[group.value];
-  const std::optional<Ballot> claim = routes_.claim_on(group);
-  const bool is_new = std::exchange(watch.claim, claim) != claim;
-  if (!claim) return;
-  const ServerId leader = consensus::proposer_of(*claim);
-  const uint32_t before = std::exchange(watch.run, membership_.incarnation_of(leader));
-  if (is_new || (before != 0 && before != watch.run)) {
-    watch.counts_from =
-        context_.now() + (is_new ? context_.pace.timeout * 2 : context_.pace.longest_visit);
-  }
-  const bool is_stalled = membership_.report_of(leader).sign.fitness == Fitness::kSlow;
-  // Bad news reaches all processes at once, and their turns must count from the same moment.
-  if (context_.now() >= watch.counts_from && !is_stalled &&
-      membership_.health_of(leader) == Health::kAlive && !prober_.ignores(leader)) {
-    watch.led_at = std::min(context_.now(), membership_.heard(leader) + context_.pace.oldest_row());
-  }
-}
-
-Instant Rescue::in_order_at(CellId cell) const {
-  Instant oldest = context_.now();
-  for (const GroupId group : context_.layout.groups_in(cell))
-    oldest = std::min(oldest, groups_[group.value].led_at);
-  for (const ServerId server : context_.layout.servers_in(cell)) {
-    if (!membership_.is_dead(server)) oldest = std::min(oldest, membership_.heard(server));
-  }
-  return std::max(oldest, began_);
 }
 
 }  // namespace tenure::pod

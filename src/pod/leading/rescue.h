@@ -49,22 +49,14 @@ class Rescue {
   struct CellWatch {
     Instant came_at = kLongAgo;
     Instant back_at = kLongAgo;  // No sooner, for what was overdue when it last came.
-    bool has_asked = false;
-  };
-  struct GroupWatch {
-    std::optional<Ballot> claim;
-    uint32_t run = 0;  // Of the process that it names.
-    Instant counts_from = kNever;
-    Instant led_at = kLongAgo;
   };
 
   Turns walk_ring(const RingWalk& walk);
-  bool has_waited(CellId cell, int rank);
+  bool has_waited(CellId cell, int rank, bool leads_cell) const;
   bool stays(CellId cell, RescuedCell& rescued_cell, bool is_first);
   void set_out(const Turns& turns);
   bool has_other_rescuer(CellId cell);
-  void watch(GroupId group);
-  Instant in_order_at(CellId cell) const;
+  Instant in_order_at(CellId cell) const { return std::max(began_, routes_.advanced_at(cell)); }
 
   const Context& context_;
   const Membership& membership_;
@@ -75,7 +67,6 @@ class Rescue {
   Random random_{context_.seed};
   std::map<CellId, RescuedCell> rescued_cells_;
   std::vector<CellWatch> cells_;
-  std::vector<GroupWatch> groups_{context_.layout.groups()};
   std::map<CellId, Instant> backs_off_until_;
   Instant began_ = context_.now();
   Instant whole_walk_at_ = began_;

@@ -118,7 +118,7 @@ LivenessVector::Outcome LivenessVector::take(CellRow row, ServerId from, bool ha
   }
   take_members(row, true);
   take_claims(row, has_sight);
-  routes_.note_settled(row.cell, row.settled);
+  routes_.note_progress(row.cell, row.progress);
   store(std::move(row), from);
   return Outcome::kTaken;
 }
@@ -157,7 +157,7 @@ CellRow LivenessVector::view_of(CellId cell) const {
   CellRow row{.cell = cell,
               .judge = context_.self,
               .time = jiffies_of(context_.clock.time()),
-              .settled = routes_.settled_in(cell)};
+              .progress = routes_.progress_in(cell)};
   for (const ServerId member : context_.layout.servers_in(cell)) {
     const Report& report = membership_.report_of(member);
     const uint64_t sign = member == context_.self ? row.time : jiffies_of(report.sign.stamp);
