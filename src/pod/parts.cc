@@ -238,9 +238,10 @@ Instant Node::Parts::spread_news() {
   const auto add = [&](CellState& cell_state, bool is_in_charge) {
     const std::optional<Instant> as_of = cell_state.monitor().as_of();
     if (!as_of) return;
-    posts.push_back({.cell = cell_state.cell(),
-                     .has_sight = *as_of > clock.now() - context.pace.suspicion,
-                     .is_in_charge = is_in_charge || cell_state.leads_any_group()});
+    posts.push_back(
+        {.cell = cell_state.cell(),
+         .has_sight = !cell_state.is_blind() && *as_of > clock.now() - context.pace.suspicion,
+         .is_in_charge = is_in_charge || cell_state.leads_any_group()});
   };
   const bool leads = leads_own_cell();
   add(home, leads);
