@@ -79,17 +79,13 @@ process expands its **share**. No process but the leader keeps a table.
 |---|---|---|---|
 | `Pulse` | A slot of 64 bytes on a board | Checksum; server; machine; run; count; how long ago the main loop stepped; the daemon's state; the version of its `Beat` | A `Beat` every 10 ms |
 | `Beat` | The rest of the slot. Written on a change, and at each epoch | Claims and `Progress` for the cell's groups; mail written; the map's version; the program's version | Itself, less fitness, holdups and proposers |
-| `Row` | 16 bytes for a cell | Its judge (2); a number that only rises (4); the pod's time, in ms, by which all whom it calls alive had pulsed (4); two bits for each member: alive, suspect, silent or exited (2); a digest of its `Detail` (4) | A `Report` for each server |
-| `Detail` | With a row that has changed, if there is room, and on request | Each member's run, machine and daemon's state; each group's ballot | `Sign` and `Route` |
-| `Round` | A datagram between cells' leaders | The sender's cell; the map's version; the rows, in pieces that each stand alone; details; the epoch through which each cell's groups have settled; whether it is a reply | `Signal` with news, and `CallForHelp` |
+| `CellRow` (*built*) | About 50 bytes for a cell | Its judge, time and number; each member's state and the age of its last sign; the groups' ballots; the settled epoch; the members' runs and daemons, or their digest | `Report` and `Route` |
+| `Round` (*built*) | A datagram between partners | Its kind; the map's version; a digest of the vector, or a hash of each row; the rows that have changed | `Signal` with news |
 | `Probe` | A datagram | A nonce, and in a reply the sender's `Pulse` | `Signal` with a probe or a reply |
 
 - **A pulse stands alone,** on whichever memory it is read, and the highest count of a run wins. So where pulses go is a matter of speed and not of format. The first thing to try: each goes to the next two of the cell's memories
   that answer, in turn. Then every memory has a recent one, any majority shows a rescuer who lives, and nobody chooses boards.
-- **The row with the higher number wins.** A judge writes one above the highest that it has seen. A member that reads a row which buries it pulses on, and its judge's next row undoes that.
-  If nobody can read a cell's board, whoever is first in rank for it writes the row from probes alone.
-- **A row vouches for its survivors** by its time. A server is *alive* for a failover if that time is after the newest victim was suspected, so nobody has to issue a new sign of life.
-- **An exit goes out at once,** in a round of its own. Otherwise rounds are 5 ms apart while any row changes, and an epoch apart in calm. Followers read the rows from the board, where their leader puts them.
+- **Rows and rounds** are not quite as first planned: they go through hubs, and not by the ring's fingers or the board. [Rounds](rounds.md) has the reasons.
 - **[Watermarks](watermarks.md)** are *built*, and bear on safety, so they stay apart from liveness. A leader now sends one to each cell-mate after a decision. `Progress` may carry them in the `Beat` and the `Round` instead, if the question at a start and the inquiry stay.
 - **Leading needs no message.** A group is overdue when its leader's pulse is old, its loop is stuck, or its settled epoch lags. Each process campaigns when that has lasted for its rank's time.
 - **Delivery** keeps `Query`, `Response`, `Forwarded` for mail, `Referral` with only its query, and `RelayedOp` for the map's log and for moves. `Proposer` goes: a new leader holds its seal while any server is in doubt, since [a fixed wait lost](delivery.md).

@@ -117,13 +117,6 @@ TEST_F(RingTest, OneThatIsUnfitAtHomeFindsThatNoLaterCellCanRescue) {
   EXPECT_EQ(beat(others).size(), others.size());
 }
 
-TEST_F(RingTest, GossipPassesOverADeadCell) {
-  for (const ServerId id : layout.servers_in(CellId(2))) membership.declare(id, Health::kSilent);
-  std::vector<ServerId> leaders;
-  for (const int cell : {1, 3, 4, 5}) leaders.push_back(layout.servers_in(CellId(cell)).front());
-  EXPECT_EQ(ring.neighbours(), leaders);
-}
-
 TEST(Prober, SendsNoMoreThanItsBudgetInABeat) {
   const Layout layout = Layout::make(shape_of(1000)).value();
   const Pace pace{Tuning()};

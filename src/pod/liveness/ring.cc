@@ -70,24 +70,4 @@ CellId Ring::successor_of(CellId cell) const {
   return unfit.value_or(home_);
 }
 
-std::vector<ServerId> Ring::neighbours() const {
-  std::vector<ServerId> leaders;
-  uint32_t distance = 0;
-  for (uint32_t scale = 1; scale < layout_.cells(); scale *= kFanOut + 1) {
-    for (uint32_t step = 1; step <= kFanOut; ++step) {
-      // A dead cell is passed over.
-      for (distance = std::max(distance + 1, step * scale); distance < layout_.cells();
-           ++distance) {
-        const CellId cell = after(home_, distance);
-        const auto contact = contact_in(cell);
-        const auto leader = leader_of(cell);
-        if (!leader) continue;
-        leaders.push_back(prober_.ignores(*leader) ? contact.value_or(*leader) : *leader);
-        break;
-      }
-    }
-  }
-  return leaders;
-}
-
 }  // namespace tenure::pod

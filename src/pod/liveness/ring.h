@@ -9,9 +9,6 @@ namespace tenure::pod {
 // is rescued by the first after it that needs no rescue itself: its successor.
 class Ring {
  public:
-  // A leader gossips to so many cells at each scale of distance, and in trouble looks so far back.
-  static constexpr uint32_t kFanOut = 5;
-
   Ring(const Layout& layout, const Membership& membership, Prober& prober, CellId home)
       : layout_(layout), membership_(membership), prober_(prober), home_(home) {}
 
@@ -31,8 +28,6 @@ class Ring {
   CellId successor_of(CellId cell) const;
   // The leader of that.
   std::optional<ServerId> proxy_for(CellId cell) const;
-  // Leaders at distances of 1 to 5, 6 to 30 by sixes, and so on: news reaches all in a few hops.
-  std::vector<ServerId> neighbours() const;
 
  private:
   template <typename Condition>
