@@ -53,9 +53,10 @@ class Table::Pass {
     };
     for (const View::Pin& pin : view.pins) mark(pin.index);
     for (const auto& [row, began] : table.ended_) mark(row);
-    for (const auto& [epoch, values] : table.early_) {
-      if (planted(Bug::kViewIgnoresAtOnce)) break;
-      for (const auto& [row, value] : values) mark(row);
+    // A usual orphan takes the next epoch, so its values for later ones do not matter.
+    const auto at_once = table.early_.find(table.settled_ + 1);
+    if (at_once != table.early_.end() && !planted(Bug::kViewIgnoresAtOnce)) {
+      for (const auto& [row, value] : at_once->second) mark(row);
     }
     const auto holds_any = [&](View::Run run) { return table.held_in_force(run.server.value) > 0; };
     has_restarts_ = std::ranges::any_of(view.runs, holds_any);
@@ -127,9 +128,11 @@ Row Table::row_at(uint32_t index) const {
 
 Shard Table::shard_at(uint32_t index) const {
   Shard shard{index, candidates_of(index), is_left_alone(*this, index)};
-  for (const auto& [epoch, values] : early_) {
-    const auto value = values.find(index);
-    if (value != values.end()) shard.at_once.push_back({epoch, value->second});
+  // No view looks beyond the shard's first open instance.
+  for (Epoch epoch = in_force(index).epoch + 1; !early_.empty(); ++epoch) {
+    const std::optional<Value> value = early_value(epoch, index);
+    if (!value) break;
+    shard.at_once.push_back({epoch, *value});
   }
   return shard;
 }
