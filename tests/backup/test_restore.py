@@ -57,7 +57,7 @@ def restore(tmp_path, file):
 
 def churn(pod, moves):
     """Enough for several checkpoints. Returns each epoch's values."""
-    epochs = [pod.move(pod.shards, primary=i % 2)[0] for i in range(moves)]
+    epochs = [pod.churn(primary=i % 2) for i in range(moves)]
     return {epoch: pod.decided(epoch) for epoch in epochs}
 
 

@@ -217,6 +217,18 @@ class LocalPod:
 
         return self.in_time(attempt, ticks=20 if at_once else 2)
 
+    def churn(self, primary):
+        """Moves all shards, with unlike tags so that the log grows. Returns the epoch."""
+
+        def attempt(epoch):
+            first = (self.fresh_tag() % 2**11 + 1) << 20
+            values = {shard: (primary, first + shard * 648_055 % 2**20) for shard in self.shards}
+            answers = self.propose(epoch, values)
+            has_won = list(values_of(answers)) == list(values.values())
+            return outcomes_of(answers) == {pb.OUTCOME_DECIDED} and has_won and epoch
+
+        return self.in_time(attempt)
+
     def becomes_whole(self, via=0):
         """Waits until every memory of every group votes and has all of the history."""
         # A status may lag, so only that of a leader who has sealed since now counts.
@@ -259,6 +271,7 @@ class LocalPod:
         self.up()
         self.down()
         for log in self.dir.glob(f"servers/*/memory/log-{group}"):
+            assert log.stat().st_size > LOG_START + position, "the log is too short to spoil"
             with open(log, "r+b") as file:
                 file.seek(LOG_START + position)
                 file.write(b"rot")

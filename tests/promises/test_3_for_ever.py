@@ -22,8 +22,8 @@ def test_old_epochs_read_the_same_across_many_checkpoints(make_pod):
     pod = make_pod(shards=20_000)
     sample = pod.shards[::97]
     first = pod.decided(1, sample)
-    for turn in range(8):
-        pod.move(pod.shards, primary=turn % 5)
+    for turn in range(16):
+        pod.churn(primary=turn % 5)
     for epoch in range(1, pod.epoch_now() + 1):
         pod.decided(epoch, sample)
     pod.restart_processes()

@@ -118,7 +118,7 @@ def test_a_majority_that_forgets_stops_the_pod_until_an_operator_gives_epochs_up
 def test_a_recovery_calls_no_epoch_known_that_it_has_not_read(make_pod):
     pod = make_pod(servers=3, replicas=3, shards=60_000, epoch_ms=50)
     log, epochs = pod.memories[0].dir / "log-0", []
-    while log.stat().st_size < LOG_START + 9 * 2**20:
+    while not log.exists() or log.stat().st_size < LOG_START + 9 * 2**20:
         values = {shard: (len(epochs) % 2, random.getrandbits(32)) for shard in pod.shards[::3]}
         epochs.append(pod.epoch_now() + 4)
         pod.propose(epochs[-1], values)

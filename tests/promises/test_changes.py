@@ -234,7 +234,7 @@ def test_a_replacement_is_not_finished_until_its_memory_is_refilled(make_pod):
 
 def test_a_pod_that_has_lost_some_history_can_still_be_changed(make_pod):
     pod = make_pod(servers=6, shards=12000, **SLOW_TO_SUSPECT)
-    epochs = [pod.move(pod.shards, primary=i % 2)[0] for i in range(12)]
+    epochs = [pod.churn(primary=i % 2) for i in range(12)]
     pod.rot_everywhere(group=0, position=40_000)
     eventually(lambda: "history is lost" in pod.status().groups[0].trouble, "the scrub finds it")
     assert "New epochs are safe" in pod.cli("doctor", check=False).stdout

@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import json
 import os
+import random
 import shutil
 import signal
 import subprocess
@@ -19,6 +20,9 @@ MIB = 1 << 20
 SHARDS = 150_000
 KEEP_MIB = 6
 SAMPLE = range(0, SHARDS, 9_973)  # Of every group.
+# The other shards' tags. They are far apart, so that history grows quickly, and few, so that it
+# can be compressed.
+FILLERS = random.Random(1).choices(range(1, 2**32, 2**28), k=SHARDS)
 
 # For LD_PRELOAD: no read of an archive returns within 3 s of the making of the file $STALLED.
 STALLING_ARCHIVE = """
@@ -80,13 +84,15 @@ class Site:
             propose = TenureStub(channel).Propose.future
             calls = {}
             for epoch in range(now + 3, now + 3 + times):
-                tag = (1 << 30) + epoch  # A long one, so that history grows quickly.
+                tag = (1 << 30) + epoch
+                tags = [filler + epoch for filler in FILLERS]
+                tags[:: SAMPLE.step] = [tag] * len(SAMPLE)
                 request = pb.ProposeRequest(
-                    epoch=epoch, shards=range(SHARDS), primaries=[2] * SHARDS, tags=[tag] * SHARDS
+                    epoch=epoch, shards=range(SHARDS), primaries=[2] * SHARDS, tags=tags
                 )
-                calls[epoch, tag] = propose(request, PATIENCE_S, bearer(pod["token"]))
-            for (epoch, tag), call in calls.items():
-                if not call.exception() and set(call.result().tags) == {tag}:
+                calls[epoch, tag] = tags, propose(request, PATIENCE_S, bearer(pod["token"]))
+            for (epoch, tag), (tags, call) in calls.items():
+                if not call.exception() and list(call.result().tags) == tags:
                     self.history[epoch] = tag
 
     def move_until(self, condition, what):
