@@ -37,7 +37,7 @@ fabric's pulse thread, and the half that decides who leads. Splitting `pod/leadi
 | Record | Fields | Takes the place of |
 |---|---|---|
 | `View` (*built*) | `rule`; `furthest` epoch; for each server its life, whether it is gone, and its weight; `fills_vacancies`; `turn`; `runs`, a list of (server, run); `pins`, a list of (index, epoch, value) | `Failovers` |
-| `DenseSeal` | `epoch`; the indexes that change, as a bitmap or as gaps, whichever is shorter; their primaries, packed to the bits that the pod's size needs; their tags, absent if all are 0 and otherwise 4 bytes each; which are clients'; `new_runs`; an optional `View` | `Seal` |
+| `Seal` (*built*) | It stays case 0, with its moves as [packed columns](packed-columns.md), and an optional `View` | Its own older form |
 | `Births` | A list of (index, request id, candidates), which may grow the table | `Growth` with `NewLists`, for shards that are created one by one |
 | `Deaths` | A list of (index, epoch of birth) | |
 | `OutOfSync` | `primary`, its run, and `server`, which leaves every set of that primary's that the guards of `SetCandidates` allow | Thousands of `NewSet`s |
@@ -56,7 +56,7 @@ and shards that any server may hold are dealt out and not hashed.
 ### The table
 
 It is columns by index: primary (2 bytes), tag (4), the epoch at which the tenure began (4, above a base), flags (1), and the candidate store. Values that are decided at once, refusals and births are few, and stay in maps.
-A checkpoint is a small head and those columns as they lie in RAM, each aligned, so a takeover copies and does not decode. The head has each server's count of shards, from which the weights follow.
+A checkpoint is a small head and those columns, [packed](packed-columns.md), which is *built*. As they lie in RAM, as first planned, they would be 50 MB to fetch at 5 million shards.
 
 ## Messages about what is decided
 
