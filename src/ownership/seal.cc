@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <utility>
 
 #include "base/check.h"
 
@@ -91,10 +92,7 @@ class Draft {
         seal_.incarnations.push_back({id, servers_.incarnations[id.value]});
       }
     }
-    table.for_each_at_once(epoch_, [&](Epoch epoch, uint32_t index, Value value) {
-      if (epoch <= table.in_force(index).epoch) return;
-      loads_.move(table.carried_into(epoch - 1, index).value.primary, value.primary);
-    });
+    count_values_at_once();
   }
 
   void take_winners(Choices winners) {
@@ -150,6 +148,22 @@ class Draft {
 
  private:
   View view() const { return loads_.view(table_, servers_, lives_to_gain(servers_)); }
+
+  // A shard may have one in each of many epochs, and only its last bears on the loads.
+  void count_values_at_once() {
+    std::vector<std::pair<Epoch, int32_t>> last;
+    std::vector<uint32_t> indexes;
+    table_.for_each_at_once(epoch_, [&](Epoch epoch, uint32_t index, Value value) {
+      if (indexes.empty()) last.resize(table_.size());
+      if (std::exchange(last[index], {epoch, value.primary}).first == Epoch())
+        indexes.push_back(index);
+    });
+    for (const uint32_t index : indexes) {
+      const auto [epoch, primary] = last[index];
+      const Table::InForce in_force = table_.in_force(index);
+      if (epoch > in_force.epoch) loads_.move(in_force.value.primary, primary);
+    }
+  }
 
   // Returns false if the instance was decided ahead of the seal.
   bool change(Assignment choice) {
