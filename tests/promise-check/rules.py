@@ -1205,12 +1205,12 @@ def deposed_has_cause(ev):
 # The shipped library.
 
 
-@rule("D48 D49 D50")
+@rule("D48 D49 D50 D121")
 def library_is_served(ev):
     return ev.failed_waits("library_is_served")
 
 
-@rule("D51")
+@rule("D51 D121")
 def table_is_true(ev):
     for look in ev.each("table_is_true", ev.r.looks):
         if ev.value.get((look.shard, look.epoch), look.value) != look.value:
