@@ -20,7 +20,20 @@ A fault of half the pod took 54,300 datagrams and 105 MB at 1,000 servers, and 5
 
 ## Figures
 
-`tenure sim --seeds 1 --servers N --traffic` counts the datagrams of the first second of such a fault.
+`tenure sim --seeds 1 --servers N --traffic` counts the datagrams of the first second of such a fault, at a heartbeat of 52 ms. The counts for gossip are those of a separate review of 6c51a194, by the same method.
+
+| | 1,000 servers: gossip | rounds | 4,000 servers: gossip | rounds |
+|---|---|---|---|---|
+| The fault: datagrams | 54,300 | 31,500 | 542,000 | 138,600 |
+| Those that are no probes | | 9,800 | | 51,600 |
+| The fault: MB | 105 | 13.5 | 1,903 | 182 |
+| The restart: MB | 76 | 62 | Not finished | 931 |
+| Calm: datagrams a second | 6,670 | 10,100 | 28,800 | 41,200 |
+| Those that are no probes | | 350 | | 2,200 |
+
+**The target of 50,000 is missed.** Nearly two thirds of the fault's datagrams are probes and their replies, as are nearly all in calm. Each leader probes the cell before its own at every beat,
+and each survivor probes each overdue cell-mate. Why calm takes two probes for each cell and beat, and not one, was not traced. A shorter heartbeat multiplies them. Two designs are left to try:
+only the leader probes its cell-mates, and the watched cell sends one datagram unasked in place of a probe and its reply.
 
 ## Wrong guesses
 
@@ -30,6 +43,8 @@ A fault of half the pod took 54,300 datagrams and 105 MB at 1,000 servers, and 5
 - **That a row can be applied once.** It may tell of a group before the reader's map has that group in the cell, and the route was then missing until the next refresh. Three storms with changes of the map found it.
 - **That a recent read of the board means sight.** A process that is cut off still reads its own memory. When the cut healed, its rows won and moved healthy servers' shards
   (`ShippedPods.KeepTimeThroughTheirIncidents`). Sight now takes a majority of the memories.
+- **That two old signs prove life.** A server that is cut off mails its rounds into its own memory. Seconds after its death they were read together, and revived it.
+  An old sign now counts only if it comes from a board, a probe or the newest row of a judge with sight.
 - **That all would agree on when a daemon left.** A later row dates it later, so some waited for a vouch that others thought they had given. Each round now names the latest such time.
 
 ## Limits
@@ -37,4 +52,4 @@ A fault of half the pod took 54,300 datagrams and 105 MB at 1,000 servers, and 5
 - A hub's cell that dies whole, or is cut off, is found by probes. That takes about 20 ms at a timeout of 56. It is hidden behind a timeout, but not behind an exit.
 - What a process knows of a calm cell far away may be 9 timeouts old, and 21 for a follower. A verdict of "unreachable" is kept from a healthy cell by that cell's answer to the suspicion before it.
 - A cell whose clock is wrong by more than a beat cannot vouch in time, so its servers gain no shard for a timeout after a death.
-- Rows carry each cell's settled epoch, but nothing feeds or reads it yet.
+- The code is about 650 lines longer than the gossip's.

@@ -138,6 +138,22 @@ TEST_F(VectorTest, ARescuerThatHasSleptThroughAReturnDoesNotRepeatItsVerdict) {
   EXPECT_NE(reader.life_of(kVictim), Life::kDead);
 }
 
+TEST_F(VectorTest, WhatAServerWroteWhileItWasCutOffDoesNotReviveItLater) {
+  Process victim(*this, kVictim.value);
+  lose_victim();
+  reader.take(judge.write());
+  std::vector<CellRow> held_up;
+  for (int rows = 0; rows < 4; ++rows) {
+    pass(pace.refresh);
+    held_up.push_back(victim.write(rows < 2));
+  }
+  pass(4s);
+  beat(kVictim);
+  reader.take(judge.write());
+  for (const CellRow& row : held_up) reader.take(row);
+  EXPECT_EQ(reader.life_of(kVictim), Life::kDead);
+}
+
 TEST_F(VectorTest, AVictimWithAFastClockCastsDoubtUntilANewSignOrForOneTimeout) {
   const ServerId quiet(1);
   const ServerId beating(2);

@@ -96,7 +96,9 @@ void Rounds::expect_check(ServerId process, Link& link) const {
 void Rounds::take(ServerId from, Round round) {
   if (from == context_.self) return;
   const Instant now = context_.now();
-  membership_.take({from, round.sign});
+  // Mail may have lain in a memory since long before its sender died.
+  if (round.sign.stamp >= context_.clock.time() - context_.pace.timeout)
+    membership_.take({from, round.sign});
   membership_.note_surprise(round.surprised_at);
   std::vector<CellId> outdated;
   bool lacks_rows = false;

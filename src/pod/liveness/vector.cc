@@ -132,6 +132,11 @@ void LivenessVector::take_members(const CellRow& row, bool is_newest) {
   const bool is_watching = row.has_sight || context_.layout.cell_of(row.judge) != row.cell;
   for (size_t slot = 0; slot < row.members.size(); ++slot) {
     const Report report = report_in(row, slot, time);
+    // What was written behind a cut comes all at once when it heals, and would pass for beating.
+    if (!(is_newest && row.has_sight) && membership_.is_dead(report.server) &&
+        report.sign.stamp < clock.time() - context_.pace.timeout) {
+      continue;
+    }
     if (is_newest && is_watching) {
       membership_.take_finding(report);
     } else {
