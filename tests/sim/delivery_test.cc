@@ -3,6 +3,8 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "sim/cells_of_eight.h"
 
 namespace tenure::sim {
@@ -46,12 +48,22 @@ class CellWithoutConnections : public CellsOfEight {
 
   void close(uint32_t id) {
     pod.wire.cut(around(cell(id), {.memory = false, .spares_signals = true}));
+    closed_.insert(id);
   }
   void cut_memories_between(uint32_t one, uint32_t other) {
     pod.wire.cut(around(cell(one), {.messages = false, .only_from = cell(other)}));
+    without_memories_.insert({{one, other}, {other, one}});
+  }
+  // Whether a call can go by a connection, or through the proxy, which is in the next cell.
+  bool has_way(uint32_t from, uint32_t to) const {
+    const auto connects_to = [&](uint32_t id) {
+      return id == from || !(closed_.contains(from) || closed_.contains(id));
+    };
+    const uint32_t next = (to + 1) % harness.layout.cells();
+    return connects_to(to) || (connects_to(next) && !without_memories_.contains({next, to}));
   }
   // Reads of these shards, through the first and the last server of each cell at once. Returns how
-  // many are not decided in 250 ms. If `may_refuse`, another cell's may be UNAVAILABLE by then.
+  // many are not decided in 250 ms. If `may_refuse`, one with no way may be UNAVAILABLE.
   size_t unanswered_in_a_round(const std::vector<uint32_t>& shards, bool may_refuse = false) {
     const pod::Layout& layout = harness.layout;
     const auto open = std::make_shared<size_t>();
@@ -59,11 +71,12 @@ class CellWithoutConnections : public CellsOfEight {
       for (const ServerId via : {cell(id).front(), cell(id).back()}) {
         if (!pod.process(via).running()) continue;
         for (const uint32_t shard : shards) {
-          const bool is_far = layout.cell_of(layout.group_of_shard(shard)) != CellId(id);
+          const CellId home = layout.cell_of(layout.group_of_shard(shard));
+          const bool is_excused = may_refuse && !has_way(id, home.value);
           ++*open;
           simulation.clients.read(pod.process(via), Epoch(0), {shard}, [=](const auto& answers) {
             *open -= answers.outcomes[0] == pod::Outcome::kDecided ||
-                     (answers.outcomes[0] == pod::Outcome::kUnavailable && may_refuse && is_far);
+                     (answers.outcomes[0] == pod::Outcome::kUnavailable && is_excused);
           });
         }
       }
@@ -84,6 +97,10 @@ class CellWithoutConnections : public CellsOfEight {
     return shards;
   }
   void expect_prompt_answers() { expect_all_to_read(a_shard_of_each_cell(), /*may_refuse=*/true); }
+
+ private:
+  std::set<uint32_t> closed_;
+  std::set<std::pair<uint32_t, uint32_t>> without_memories_;
 };
 
 TEST_F(CellWithoutConnections, IsReachedByMail) {
@@ -119,6 +136,13 @@ TEST_F(CellWithoutConnections, HoldsNoCallThoughItCannotReachTheMemoriesOfTheCel
   cut_memories_between(2, 0);
   expect_prompt_answers();
   EXPECT_TRUE(reads_first_shard(cell(2).back(), 250ms));
+}
+
+TEST_F(CellWithoutConnections, HoldsNoCallThoughItsProxyHasNeitherItsMemoriesNorConnections) {
+  close(0);
+  close(1);
+  cut_memories_between(1, 0);
+  expect_prompt_answers();
 }
 
 TEST_F(CellWithoutConnections, IsReachedAfterTheNextHasChangedItsLeader) {

@@ -469,11 +469,13 @@ TEST_P(AnyMoment, AListStopsTheRemovalOrIsRefusedAfterIt) {
   Process& first = leader();
   begin_removal_of_x();
   run_for(GetParam() * 70ms);
+  const Instant asked_at = harness().now();
   auto verdict = ask_to_keep_only_x();
   ASSERT_TRUE(run_until([&] { return verdict->has_value(); }));
-  // Between the group's consent and the map's last step, the request is put off.
+  // Between the group's consent and the map's last step, the request is put off at once.
   if (*verdict == SetVerdict::kUnavailable) {
-    run_for(10ms);
+    ASSERT_LE(harness().now() - asked_at, 2ms);
+    run_for(1ms);
     ASSERT_TRUE(is_removed(x_));
     verdict = ask_to_keep_only_x();
     ASSERT_TRUE(run_until([&] { return verdict->has_value(); }));

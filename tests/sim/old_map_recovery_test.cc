@@ -9,6 +9,16 @@ using testing::HasSubstr;
 
 class OldMapLeft : public Reinstalled {
  protected:
+  // Server 7 is off while the pod grows, and the others stop as soon as a group has moved.
+  void grow_without_one_and_stop() {
+    start(calm_plan(1, 8, 5, 8));
+    stop(ids(7, 7));
+    ASSERT_EQ(decide(0, newcomers(5)).verdict, kDecided);
+    ASSERT_TRUE(run_until([&] { return !harness().layout.groups_in(CellId(1)).empty(); }));
+    moved_ = harness().layout.groups_in(CellId(1)).front();
+    stop(ids(0, 6));
+    stop(ids(8, 12));
+  }
   // Neither without an operator's word, nor with that of one who knows that the pod has grown.
   void expect_no_fork_and_no_restart(GroupId group) {
     for (const uint32_t servers : {0, 13}) {
@@ -40,18 +50,24 @@ TEST_F(OldMapLeft, ForksNoGroupUntilTheServersThatAreOffHaveBeenStarted) {
 }
 
 TEST_F(OldMapLeft, IsNotBorneOutByAServerThatMissedTheChange) {
-  start(calm_plan(1, 8, 5, 8));
-  stop(ids(7, 7));
-  ASSERT_EQ(decide(0, newcomers(5)).verdict, kDecided);
-  ASSERT_TRUE(run_until([&] { return !harness().layout.groups_in(CellId(1)).empty(); }));
-  const GroupId moved = harness().layout.groups_in(CellId(1)).front();
-  stop(ids(0, 6));
-  stop(ids(8, 12));
+  grow_without_one_and_stop();
   // A message with the newest map must not outlive the reinstallation.
   run_for(std::max(pod().wire.clear_at() - harness().now(), 0ns) + 1us);
   switch_on(ids(7, 7));
   reinstall(ids(0, 6));
-  expect_no_fork_and_no_restart(moved);
+  expect_no_fork_and_no_restart(moved_);
+}
+
+// The servers are back at once, so a message on its way may still bring them the newest map.
+TEST_F(OldMapLeft, ForksNoGroupThoughMessagesOutliveTheReinstallation) {
+  grow_without_one_and_stop();
+  switch_on(ids(7, 7));
+  reinstall(ids(0, 6));
+  if (pod().processes[0].node().layout().servers() < 13)
+    return expect_no_fork_and_no_restart(moved_);
+  for (const uint32_t servers : {0, 13}) EXPECT_FALSE(recover(moved_, servers).possible) << servers;
+  EXPECT_EQ(restart_map(0).verdict, kUnavailable);
+  EXPECT_EQ(simulation_->auditor.lost_through(moved_), Epoch());
 }
 
 TEST_F(OldMapLeft, IsNotBorneOutByProcessesThatWereDown) {

@@ -73,6 +73,9 @@ void Auditor::interpret(GroupId group, const ownership::Change& change, const Pr
   audit.given_at.resize(audit.values.size());
   audit.given_to_run.resize(audit.values.size());
   audit.servers.decided(change, audit.values.size(), decided);
+  if (std::holds_alternative<ownership::Failovers>(change)) {
+    return harness_.fail("format", "group {} decided a failover of an older format", group);
+  }
   if (const auto* view = std::get_if<ownership::View>(&change)) {
     return take_view(group, *view, decided);
   }
