@@ -21,6 +21,12 @@ std::optional<TakeoverPlan> Campaign::advance(std::optional<Duration> worth) {
   if (holdup_) std::ranges::copy(holdup_->absent, std::back_inserter(missing.absent));
   pre_vote_->go_by(trust(missing));
   std::optional<TakeoverPlan> plan = pre_vote_->plan(highest_);
+  if (!plan && pre_vote_->finished() && !past_failures_.excluded.empty()) {
+    past_failures_.excluded.clear();
+    has_excluded_ = true;
+    pre_vote_ = std::make_unique<PreVote>(environment_, past_failures_);
+    return std::nullopt;
+  }
   if (worth && !pre_vote_->promises_takeover_within(*worth)) {
     if (pre_vote_->finished()) concede(*worth);
     return std::nullopt;
@@ -36,10 +42,6 @@ std::optional<TakeoverPlan> Campaign::advance(std::optional<Duration> worth) {
     plan->last_resort = has_excluded_;
     last_pre_vote_ = std::move(pre_vote_);
     refusing_ = false;
-  } else if (pre_vote_->finished() && !past_failures_.excluded.empty()) {
-    past_failures_.excluded.clear();
-    has_excluded_ = true;
-    pre_vote_ = std::make_unique<PreVote>(environment_, past_failures_);
   } else if (pre_vote_->finished()) {
     refuse();
   }
@@ -99,6 +101,7 @@ void Campaign::follow(Leader& leader) {
   holdup_ = leader.holdup();
   awaiting_vouch_ = holdup_ ? leader.awaiting_vouch() : std::vector<ServerId>();
   if (leader.leading()) note_success();
+  if (const auto starvation = leader.starvation()) past_failures_.starvation = starvation;
   if (!holdup_) return;
   environment_.waits().absences.note(*holdup_, environment_.unslowed());
   if (!leader.ending() && leader.has_working_quorum(trust(*holdup_))) {
@@ -121,6 +124,7 @@ void Campaign::note_ending(const Leader::Ending& ending) {
   trouble_ = ending.reason;
   has_excluded_ |= !past_failures_.excluded.empty();
   past_failures_.excluded = ending.exclude;
+  if (!ending.exclude.empty()) past_failures_.starvation.reset();
   if (ending.log == Leader::Ending::Log::kNotLoaded) past_failures_.failed_to_load = ending.ballot;
   // Whoever won needs time to be seen. But if nobody won, and only this process knows what to try
   // next, a rest would let each of the others learn that in turn.

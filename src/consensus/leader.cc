@@ -88,14 +88,22 @@ void Leader::flush() {
   }
   if (confirmed_round_ < round_) ask_to_confirm();
   // It cannot be finished if the only log that leads up to it is damaged.
-  const auto is_stuck = [](const ReplicaProgress& progress) {
-    return progress.replica && progress.replica->starved();
-  };
-  if (!leading() && environment_.now() - started_ > environment_.settings().takeover_limit &&
-      std::any_of(tracker_.begin(), tracker_.end(), is_stuck)) {
+  const std::optional<Starvation> wait = starvation();
+  if (wait && environment_.now() - wait->since > environment_.settings().takeover_limit) {
     end("no memory that answers has the log before the newest record");
     ending_->exclude = adopted_from_;
   }
+}
+
+std::optional<Starvation> Leader::starvation() const {
+  const auto is_starved = [](const ReplicaProgress& progress) {
+    return progress.replica && progress.replica->starved();
+  };
+  if (phase_ != Phase::kRewriting || std::none_of(tracker_.begin(), tracker_.end(), is_starved)) {
+    return std::nullopt;
+  }
+  if (plan_.starvation && plan_.starvation->record == log_.newest.position) return plan_.starvation;
+  return Starvation{log_.newest.position, started_};
 }
 
 // Waking a memory is most of what a read costs, so at first just enough are asked. They are the

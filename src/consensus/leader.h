@@ -34,6 +34,8 @@ class Leader {
   // Whether the machine has been given only part of the log.
   bool is_replaying() const { return is_replaying_; }
   const std::optional<Ending>& ending() const { return ending_; }
+  // Set while the takeover looks in vain for entries that a lagging memory needs.
+  std::optional<Starvation> starvation() const;
 
   // Whether full or failing disks keep it from deciding or confirming anything. Leading or not, its
   // machine, log and archive then hold decided history, though perhaps not the last of it.

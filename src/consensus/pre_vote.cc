@@ -101,6 +101,7 @@ std::optional<TakeoverPlan> PreVote::plan(Ballot floor) const {
   TakeoverPlan plan{next_ballot(floor), memories_of(verdict.newest->record),
                     past_failures_.excluded};
   plan.trust = trust_;
+  plan.starvation = past_failures_.starvation;
   plan.newest = verdict.newest->record;
   for (const Finding& any : findings_) plan.heard.push_back({any.memory, any.info.incarnation});
   for (const Finding& any : findings_) {

@@ -4,6 +4,12 @@
 
 namespace tenure::consensus {
 
+// A takeover's wait for entries that a lagging memory needs before it can take the adopted record.
+struct Starvation {
+  Position record;
+  Instant since;
+};
+
 // What a takeover starts from.
 struct TakeoverPlan {
   Ballot ballot;
@@ -20,6 +26,7 @@ struct TakeoverPlan {
   Consent consent;  // To a recovery.
   // It has the record that the newest one names. No log may have that, and it may be no member.
   std::optional<Finding> lagging;
+  std::optional<Starvation> starvation;  // Of an earlier ballot.
 };
 
 // A restart of the log gives decisions up, so it is refused where a vouch could keep them, unless
@@ -31,6 +38,8 @@ struct PastFailures {
   std::vector<ServerId> excluded;
   // This ballot could not load the log. Only a record under a higher one shows that anyone can.
   Ballot failed_to_load;
+  // Rivals depose a takeover sooner than this wait ends, so the next ballot goes on with it.
+  std::optional<Starvation> starvation;
 };
 
 // Looks at a group's memories without taking any permission, so that a process which could not lead

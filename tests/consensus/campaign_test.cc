@@ -18,10 +18,11 @@ class CampaignTest : public testing::Test {
   // Returns whether b has come to lead.
   bool campaign_for(Duration length, Machine& machine, Duration step = 1ms) {
     for (; length > 0s && !(b.leader && b.leader->leading()); length -= step) {
-      if (auto plan = b.leader ? std::nullopt : campaign.advance()) {
+      if (auto plan = b.leader ? std::nullopt : campaign.advance(worth)) {
         b.leader = std::make_unique<Leader>(b, machine, *std::move(plan));
       }
       cell.run();
+      if (b.leader) campaign.follow(*b.leader);
       if (b.leader && b.leader->ending()) {
         campaign.note_ending(*b.leader->ending());
         b.leader.reset();
@@ -40,6 +41,7 @@ class CampaignTest : public testing::Test {
   Process& b = cell.process(1);
   Random random{1};
   Campaign campaign{b, random};
+  std::optional<Duration> worth;  // Set while another process holds the group.
 };
 
 TEST_F(CampaignTest, ALogThatIsDamagedEverywhereCostsOneBallot) {
@@ -126,6 +128,60 @@ TEST_F(CampaignTest, ACheckpointThatIsForgedFarAheadHoldsUpOnlyOldReads) {
     cell.pass(1ms);
   }
   EXPECT_EQ(state, Archive::State::kLost);
+}
+
+// Memory 1 has lost its vote, so a takeover needs that of memory 2. That one lags, and an entry
+// that it lacks, from before the last checkpoint, is lost everywhere.
+class LaggingVoter : public CampaignTest {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(a.take_over());
+    a.delayed = {2};
+    ASSERT_TRUE(a.append("rotten"));
+    ASSERT_TRUE(a.append(Bytes(500, 'x')));
+    ASSERT_TRUE(a.leader->keep_house());
+    cell.run();
+    ASSERT_TRUE(a.append("last"));
+    a.leader.reset();
+    damage(0, "rotten");
+    cell.wipe(1);
+  }
+
+  // Each ballot is deposed, as by a rival who finds it stalled.
+  bool campaign_in_short_turns(int turns) {
+    for (; turns > 0; --turns) {
+      if (campaign_for(limit / 4, b.machine)) return true;
+      if (b.leader) campaign.note_ending({"deposed", b.leader->ballot()});
+      b.leader.reset();
+    }
+    return false;
+  }
+
+  const Duration limit = b.settings().takeover_limit;
+};
+
+TEST_F(LaggingVoter, SkipsTheLostEntryThoughNoBallotLastsAsLongAsTheWait) {
+  EXPECT_FALSE(campaign_in_short_turns(3));
+  ASSERT_TRUE(campaign_in_short_turns(2));
+  EXPECT_THAT(b.machine.words, ElementsAre("rotten", Bytes(500, 'x'), "last"));
+}
+
+TEST_F(LaggingVoter, SkipsNothingIfTheEntryComesBackDuringTheWait) {
+  EXPECT_FALSE(campaign_in_short_turns(3));
+  memory::RamStore& store = cell.store(0);
+  const uint64_t offset = store.view(kSpace, Region::kLog).find("otten") - 1;
+  store.flip({kSpace, Region::kLog, offset});
+  ASSERT_TRUE(campaign_in_short_turns(1));
+  EXPECT_EQ(cell.store(2).view(kSpace, Region::kLog).find("rotten"), offset);
+}
+
+TEST_F(LaggingVoter, AProcessThatHasWaitedMayChallengeOneThatHasOnlyBegun) {
+  while (b.events.count(Event::kBallot) == 0 || b.leader) {
+    ASSERT_FALSE(campaign_for(1ms, b.machine));
+    ASSERT_LT(b.now(), Instant() + limit * 2);
+  }
+  worth = limit;
+  EXPECT_TRUE(campaign_for(limit / 4, b.machine));
 }
 
 }  // namespace
