@@ -40,11 +40,16 @@ TEST_F(PlantedLastStep, RetireLastCopyIsCaught) {
   EXPECT_EQ(failed_check(), "last copy");
 }
 
+// The set does harm only if it comes after the leader's consent and before the map's last step.
 TEST_F(PlantedLastStep, SetDespiteRetirementIsCaught) {
   planted_bug = Bug::kSetDespiteRetirement;
-  reach_last_step();
-  ask_to_keep_only_x();
-  run_for(1s);
+  for (Duration delay{}; delay < 200us && failed_check().empty(); delay += 20us) {
+    start(plan_);
+    reach_last_step();
+    run_for(delay);
+    ask_to_keep_only_x();
+    run_for(1s);
+  }
   EXPECT_EQ(failed_check(), "last copy");
 }
 
