@@ -41,6 +41,7 @@ All had disk durability, on 32 cores with a load average of 50 to 240. Each act 
 A power cut then spanned the tick, and epochs 1742 and 1743 were sealed as unchanged, with the removed servers. The same seal moved both shards in 1744.
 docs/protocol.md says that a late seal never keeps a primary that is no longer a candidate. `Assigner::next_seal` asks `may_name_outsiders` and `allows`, and neither looks at the roster.
 It needs a shard for which any server will do, and it touches only epochs that were over when they were sealed. The rule is unchanged.
+It is mended: `next_seal` asks the roster too, and `DroppedPrimary.ThatWasRemoved…` failed before that.
 
 **A fast clock prolonged a recovery.** Two memory hosts' clocks were 30 s ahead, so two recovered groups waited for about 43 s, and the check allows 30.
 That is [a known issue](../bugs/one-fast-clock-prolongs-a-recovery.md). Neither breach came from the machine's load.

@@ -6,32 +6,62 @@
 namespace tenure::pod::script {
 namespace {
 
-TEST(DroppedPrimary, LosesItsShardInTheNextEpochThoughThatIsSealedLate) {
-  Shape shape = shape_of(5);
-  shape.shards = 5;
-  ScriptedPod pod(shape, {}, {});
-  const auto primary_in = [&](Epoch epoch) {
+class DroppedPrimary : public testing::Test {
+ protected:
+  void start(uint32_t servers) {
+    shape_ = shape_of(servers);
+    shape_.shards = servers;
+    pod_ = std::make_unique<ScriptedPod>(shape_, Tuning{}, Reporter::Shown{});
+  }
+  int32_t primary_in(Epoch epoch) {
     Answers answers;
-    pod.deliver(ServerId(0), [&](Node& node) {
+    pod_->deliver(ServerId(0), [&](Node& node) {
       std::ignore = node.read({epoch, {0}}, [&](Answers given) { answers = std::move(given); });
     });
-    pod.wait(shape.epoch / 10);
+    pod_->wait(shape_.epoch / 10);
     EXPECT_EQ(answers.outcomes, std::vector{Outcome::kDecided});
     return answers.primaries.at(0);
-  };
-  pod.wait(shape.epoch * 3 / 2);
+  }
+  void stop_first_five_for(int epochs) {
+    for (ServerId id; id.value < 5; ++id) pod_->stop_process(id, /*exits=*/false);
+    pod_->wait(shape_.epoch * epochs);
+    for (ServerId id; id.value < 5; ++id) pod_->start_process(id);
+    pod_->wait(shape_.epoch * 2);
+  }
+
+  Shape shape_;
+  std::unique_ptr<ScriptedPod> pod_;
+};
+
+TEST_F(DroppedPrimary, LosesItsShardInTheNextEpochThoughThatIsSealedLate) {
+  start(5);
+  pod_->wait(shape_.epoch * 3 / 2);
   const int32_t dropped = primary_in(Epoch(1));
   const ServerId other((dropped + 1) % 5);
-  pod.deliver(ServerId(0), [&](Node& node) {
+  pod_->deliver(ServerId(0), [&](Node& node) {
     std::ignore = node.set_candidates({.entries = {{.shard = 0, .servers = {other}}}}, [](auto) {});
   });
-  pod.wait(shape.epoch / 10);
+  pod_->wait(shape_.epoch / 10);
 
-  for (ServerId id; id.value < 5; ++id) pod.stop_process(id, /*exits=*/false);
-  pod.wait(shape.epoch * 3);
-  for (ServerId id; id.value < 5; ++id) pod.start_process(id);
-  pod.wait(shape.epoch * 2);
+  stop_first_five_for(3);
   EXPECT_EQ(primary_in(Epoch(2)), static_cast<int32_t>(other.value));
+}
+
+TEST_F(DroppedPrimary, ThatWasRemovedKeepsAValueDecidedAtOnceForOneEpochOnly) {
+  start(6);
+  pod_->wait(shape_.epoch * 3 / 2);
+  pod_->deliver(ServerId(0), [&](Node& node) {
+    std::ignore = node.propose({Epoch(43), {0}, {5}, {1}, true}, [](auto) {});
+  });
+  pod_->wait(shape_.epoch / 10);
+  pod_->deliver(ServerId(0), [&](Node& node) {
+    std::ignore = node.change({.change = Remove{{ServerId(5)}}}, [](auto) {});
+  });
+  pod_->wait(shape_.epoch * 40);
+
+  stop_first_five_for(6);
+  EXPECT_EQ(primary_in(Epoch(43)), 5);
+  EXPECT_NE(primary_in(Epoch(44)), 5);
 }
 
 }  // namespace

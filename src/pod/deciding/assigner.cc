@@ -51,13 +51,24 @@ ownership::Seal Assigner::seal(Epoch epoch, Proposals proposals) {
 }
 
 // The epochs that a late seal passes over keep their primaries, and one that was dropped must not.
-// A value decided at once stands though a list has dropped its server since, but for one epoch.
+// A value decided at once stands though its server has been dropped from a list since, or removed
+// from the pod, but for one epoch.
 Epoch Assigner::next_seal(Epoch due) const {
-  if (due == table_.settled() + 1 || !table_.may_name_outsiders()) return due;
+  if (due == table_.settled() + 1) return due;
+  const ownership::Roster& roster = table_.roster();
+  bool has_removed = false;
+  for (const ownership::Roster::Entry& entry : roster.exceptions) {
+    if (entry.standing != ownership::Standing::kRemoved) continue;
+    has_removed = true;
+    if (table_.held_in_force(static_cast<int32_t>(entry.server.value)) > 0)
+      return table_.settled() + 1;
+  }
+  if (!has_removed && !table_.may_name_outsiders()) return due;
   const auto is_dropped = [&](uint32_t index, ownership::Value value) {
-    return value.primary != ownership::kNoPrimary && !table_.allows({index, value});
+    return value.primary != ownership::kNoPrimary &&
+           (roster.is_removed(ServerId(value.primary)) || !table_.allows({index, value}));
   };
-  for (uint32_t index = 0; index < table_.values().size(); ++index) {
+  for (uint32_t index = 0; table_.may_name_outsiders() && index < table_.size(); ++index) {
     if (is_dropped(index, table_.in_force(index).value)) return table_.settled() + 1;
   }
   table_.for_each_at_once(due, [&](Epoch epoch, uint32_t index, ownership::Value value) {
