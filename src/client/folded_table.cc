@@ -33,6 +33,7 @@ Follower::Verdict FoldedTable::fold(const ownership::Records& records) {
   Follower next(table().blank());
   const Follower::Verdict verdict = next.take(records);
   if (verdict == Follower::Verdict::kReplaced) follower_ = std::move(next);
+  touched_.clear();  // The new rows may be fewer.
   may_be_any_ = true;
   return verdict;
 }

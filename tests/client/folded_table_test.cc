@@ -150,6 +150,22 @@ TEST(FoldedTable, GivesTheOwnersAndTenuresThatAPlainWatchDoes) {
   }
 }
 
+// A recovery that also restarts the pod map may lose shards that were added.
+TEST(FoldedTable, TellsOfNoShardThatNewRowsLack) {
+  const auto rows_of = [](uint32_t shards, Epoch epoch) {
+    ownership::Table table(shards);
+    table.apply(ownership::Seal{epoch, {{shards - 1, {0}}}});
+    return ownership::Records{.to = {epoch + 1}, .rows = table.snapshot()};
+  };
+  FoldedTable folded({}, {.tells_tenures = true});
+  folded.take(rows_of(2, Epoch(5)));
+  ASSERT_THAT(folded.take_new_tenures(), testing::ElementsAre(0, 1));
+  const Bytes move = encode(ownership::Change(ownership::Seal{Epoch(6), {{1, {3}}}}));
+  folded.take({.from = folded.cursor(), .to = {Epoch(7), 1}, .records = {{0, move}}});
+  folded.take(rows_of(1, Epoch(80)));
+  EXPECT_THAT(folded.take_new_tenures(), testing::ElementsAre(0));
+}
+
 TEST(FoldedTable, RefusesADrawThatWouldNeverEnd) {
   v1::Draw draw;
   for (const uint32_t rack : {0, 0, 1}) draw.add_racks(rack);
