@@ -129,6 +129,13 @@ bool Ledger::apply(ByteView change) {
   return true;
 }
 
+// If the hole has taken every checkpoint, nothing has restored the table. Without rows it would
+// refuse every change that names a shard.
+void Ledger::apply_after_hole(ByteView change) {
+  if (table_.size() == 0) table_ = table_.blank();
+  table_.apply_after_hole(change);
+}
+
 Bytes Ledger::snapshot() const {
   effort_ += effort_to_copy(table_);
   return table_.snapshot();

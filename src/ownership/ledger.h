@@ -24,7 +24,7 @@ class Ledger : public consensus::Machine {
         horizon_(std::move(horizon)),
         write_off_(std::move(write_off)) {}
 
-  // It has no rows until restore(), with which every log begins.
+  // It has no rows until it is given the first entry of its log.
   const Table& table() const { return table_; }
   // A table that knows this epoch, if one is at hand. Valid until the ledger changes.
   const Table* find(Epoch epoch);
@@ -44,7 +44,7 @@ class Ledger : public consensus::Machine {
   void expect(uint64_t mark) override { expected_ = Epoch(mark); }
   bool restore(ByteView state) override;
   bool apply(ByteView change) override;
-  void apply_after_hole(ByteView change) override { table_.apply_after_hole(change); }
+  void apply_after_hole(ByteView change) override;
   uint64_t mark() const override { return table_.settled().value; }
   bool mark_is_written_off() const override { return table_.last_loss() && !table_.is_decision(); }
   Bytes snapshot() const override;

@@ -75,6 +75,16 @@ TEST(Ledger, GivesNothingForEpochsThatWereWrittenOff) {
   EXPECT_TRUE(ledger.find(Epoch(11)));
 }
 
+TEST(Ledger, KeepsWhatLiesBeyondAHoleThatTookItsOnlyCheckpoint) {
+  Ledger ledger(2, [] { return Epoch(5); });
+  ledger.apply_after_hole(encode(Change(Seal{Epoch(9), {{0, {3, 7}}}})));
+  ledger.apply_after_hole(encode(Change(std::vector{NewSet{1, {ServerId(4)}}})));
+  ledger.write_off();
+  ASSERT_EQ(ledger.table().set_of(1), (CandidateSet{1, {ServerId(4)}}));
+  EXPECT_EQ(ledger.table().values()[0], (Value{3, 7}));
+  EXPECT_EQ(ledger.mark(), 9U);
+}
+
 TEST(Ledger, KeepsTheEpochsBeforeACheckpointAtHand) {
   Ledger ledger(1, {});
   ASSERT_TRUE(ledger.restore({}));
