@@ -106,5 +106,32 @@ TEST_P(Withheld, AnOperatorsWordEndsTheWaitOnlyForTheLossThatItNames) {
 
 INSTANTIATE_TEST_SUITE_P(AtOnce, Withheld, testing::Bool());
 
+using LateSealOfWithheld = Withheld;
+
+TEST_F(LateSealOfWithheld, ReplacesADeadPrimaryThatEndedTheWaitInOneOfItsEpochs) {
+  const Epoch lost = lose_and_recover();
+  const pod::ProposeCall call{.epoch = harness().epoch() + 30,
+                              .shards = {shard(0)},
+                              .primaries = {kCopy},
+                              .tags = {7},
+                              .at_once = true,
+                              .lost_through = {lost}};
+  simulation_->clients.answer_checker().proposed({call.epoch, shard(0)}, {kCopy, 7}, true);
+  pod::Answers answers;
+  pod().processes[2].call([&](pod::Node& node) {
+    ASSERT_TRUE(node.propose(call, [&](pod::Answers given) { answers = std::move(given); }));
+  });
+  ASSERT_TRUE(run_until([&] { return !answers.outcomes.empty(); }));
+  ASSERT_THAT(answers.primaries, ElementsAre(kCopy));
+
+  pod().processes[kCopy].crash();
+  run_for(harness().layout.tick_of(call.epoch - 3) - harness().wall());
+  for (const ServerId id : ids(0, 2)) pod().memory(id).pause();
+  run_for(harness().plan.shape.epoch * 8);
+  for (const ServerId id : ids(0, 2)) pod().memory(id).resume();
+  run_for(1s);
+  EXPECT_EQ(simulation_->auditor.values_in_force(GroupId(0))[0].primary, kNobody);
+}
+
 }  // namespace
 }  // namespace tenure::sim

@@ -51,10 +51,18 @@ std::vector<ownership::Assignment> Auditor::placements(GroupId group,
   const Audit& audit = audits_[group.value];
   std::vector<bool> is_named(audit.values.size());
   for (const ownership::Assignment& change : seal.changes) is_named.at(change.index) = true;
+  // The fold has yet to settle the earlier epochs of a late seal, where a wait may have ended.
+  std::vector<bool> has_had_primary(audit.values.size());
+  for (auto next = audit.early.lower_bound({audit.folded.settled() + 1, 0});
+       next != audit.early.end() && next->first.first < seal.epoch; ++next) {
+    const auto& [instance, decision] = *next;
+    if (decision.value.primary != ownership::kNoPrimary) has_had_primary.at(instance.second) = true;
+  }
   std::vector<PlainShard> open;
   for (uint32_t index = 0; index < audit.values.size(); ++index) {
     if (is_named[index] || audit.early.contains({seal.epoch, index})) continue;
     open.push_back(plain_shard(group, index));
+    if (has_had_primary[index]) open.back().is_withheld = false;
   }
   return plain_placements(*seal.view, open);
 }
