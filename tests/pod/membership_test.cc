@@ -58,6 +58,15 @@ TEST_F(MembershipTest, ReportsComeToTheSameInAnyOrder) {
   } while (std::ranges::next_permutation(order).found);
 }
 
+TEST_F(MembershipTest, ADaemonsFormerStateNeverReturnsThoughBothSignsAreOfOneMoment) {
+  Membership of_p(layout, pace, clock, p, 7);
+  of_p.issue(DaemonSign{DaemonSign::State::kLate, 1});
+  const Report late{p, of_p.own()};
+  of_p.issue(DaemonSign{DaemonSign::State::kOnTime, 1});
+  for (const Report& report : {late, Report{p, of_p.own()}, late}) membership.take(report);
+  EXPECT_TRUE(membership.report_of(p).sign.daemon.is_calling());
+}
+
 TEST_F(MembershipTest, AVerdictIsUndoneByTheNextBeatButAnExitOnlyByANewRun) {
   membership.take(found(alive(p), Health::kSilent));
   membership.take(found(alive(q), Health::kExited));

@@ -70,7 +70,9 @@ void Membership::advance() {
 }
 
 void Membership::issue(Fitness fitness, bool leads, DaemonSign daemon) {
-  const WallTime stamp = std::max(own().stamp + 1ns, clock_.time());
+  WallTime stamp = std::max(own().stamp + 1ns, clock_.time());
+  // Others compare signs in jiffies, and must never take the daemon's former state for the newer.
+  if (daemon != own().daemon) stamp = in_whole_jiffies(stamp) + Jiffies(1);
   record({self_, {stamp, own().incarnation, fitness, leads, daemon}});
   entries_[self_.value].heard = clock_.now();
 }
