@@ -32,6 +32,10 @@ Those were rejected by reasoning from the old tests, and not built.
 
 - **A visitor can take its rank on the board.** It came after six members, and its visit of three timeouts ended first. Two `Patrol.*` tests showed it. It has waited already, so it now ranks first.
 - **Every newcomer should wait before it relieves anybody.** In a rolling restart the newcomer ranks first, and the drained leader then kept its groups for 480 ms. Only a rescuer needs that protection.
+- **From outside, a count of progress in the cell's row is evidence enough.** Calm rows are seldom renewed, so a cell in a crash loop was rescued after 17 timeouts, and an old proof on real processes failed once in two runs.
+  A route that names no live leader, or one that has restarted, now counts at once. That takes 5 timeouts (`CrashLoop.*`).
+- **The first in rank may always judge.** One that is cut from a whole cell, memories and all, condemned it anew each time that hearsay had revived it (`pileups` seed 1035, `CutFromACell.*`).
+  It now doubts its probes once the accused has outlived them. Its first verdict is still wrong, and moves shards once.
 
 ## What it gains and costs
 

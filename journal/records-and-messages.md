@@ -87,7 +87,7 @@ process expands its **share**. No process but the leader keeps a table.
   that answer, in turn. Then every memory has a recent one, any majority shows a rescuer who lives, and nobody chooses boards.
 - **Rows and rounds** are not quite as first planned: they go through hubs, and not by the ring's fingers or the board. [Rounds](rounds.md) has the reasons.
 - **[Watermarks](watermarks.md)** are *built*, and bear on safety, so they stay apart from liveness. A leader now sends one to each cell-mate after a decision. `Progress` may carry them in the `Beat` and the `Round` instead, if the question at a start and the inquiry stay.
-- **Leading needs no message.** A group is overdue when its leader's pulse is old, its loop is stuck, or its settled epoch lags. Each process campaigns when that has lasted for its rank's time.
+- **Leading needs no message.** A group is overdue when its leader's pulse is old, its loop is stuck, or it has long decided nothing though it tried. Other cells go by a count of progress in the row ([built](one-rule-for-leading.md)). Each process campaigns when that has lasted for its rank's time.
 - **Delivery** keeps `Query`, `Response`, `Forwarded` for mail, `Referral` with only its query, and `RelayedOp` for the map's log and for moves. `Proposer` goes: a new leader holds its seal while any server is in doubt, since [a fixed wait lost](delivery.md).
 
 ## What was considered, and left

@@ -60,12 +60,35 @@ Rescue::Turns Rescue::walk_ring(const RingWalk& walk) {
   return turns;
 }
 
-bool Rescue::has_waited(CellId cell, int rank, bool leads_cell) const {
+// A process that has restarted holds no ballot of before, and may not live to clear the route.
+void Rescue::note_vacancy(CellId cell) {
+  CellWatch& watch = cells_[cell.value];
+  const uint64_t ballots = std::exchange(watch.ballots, 0);
+  const uint64_t runs = std::exchange(watch.runs, 0);
+  bool is_vacant = false;
+  for (const GroupId group : context_.layout.groups_in(cell)) {
+    const std::optional<ServerId> leader = routes_.leader_of(group);
+    is_vacant |= !leader;
+    watch.ballots += routes_.of(group).value;
+    watch.runs += leader ? membership_.incarnation_of(*leader) : 0;
+  }
+  if (is_vacant || (watch.ballots == ballots && watch.runs != runs)) {
+    watch.vacant_since = std::min(watch.vacant_since, context_.now());
+  } else if (watch.ballots != ballots || in_order_at(cell) > watch.vacant_since) {
+    watch.vacant_since = kNever;
+  }
+}
+
+bool Rescue::has_waited(CellId cell, int rank, bool leads_cell) {
   const Pace& pace = context_.pace;
+  const Instant now = context_.now();
+  note_vacancy(cell);
+  const CellWatch& watch = cells_[cell.value];
   const Instant since = in_order_at(cell);
-  const auto [came_at, back_at] = cells_[cell.value];
-  if (since <= came_at && context_.now() < back_at) return false;
-  return context_.now() >= since + pace.hearsay(leads_cell) + pace.visit * rank;
+  if (since <= watch.came_at && now < watch.back_at) return false;
+  // A lack of progress takes longer to show than a lack of a leader.
+  return now >= std::clamp(watch.vacant_since, since, since + pace.hearsay(leads_cell)) +
+                    pace.visit * rank;
 }
 
 bool Rescue::stays(CellId cell, RescuedCell& rescued_cell, bool is_first) {
@@ -89,7 +112,8 @@ bool Rescue::stays(CellId cell, RescuedCell& rescued_cell, bool is_first) {
   } else if (turn_ends != kLongAgo) {
     const auto ranks =
         std::ranges::count_if(membership_.lives(), [](Life life) { return life != Life::kDead; });
-    cells_[cell.value] = {came_at, now + pace.visit * static_cast<int>(ranks)};
+    cells_[cell.value] = {.came_at = came_at,
+                          .back_at = now + pace.visit * static_cast<int>(ranks)};
   }
   return false;
 }
@@ -119,8 +143,14 @@ void Rescue::set_out(const Turns& turns) {
 
 bool Rescue::may_judge(ServerId process) const {
   const auto entry = rescued_cells_.find(context_.layout.cell_of(process));
-  return entry == rescued_cells_.end() || !entry->second.is_visit ||
-         membership_.heard(process) <= context_.now() - context_.pace.hearsay(true);
+  if (entry == rescued_cells_.end()) return true;
+  // Without the board it has only its probes, which prove nothing against one that has outlived
+  // them. News from across such a cut may come as seldom as a follower's.
+  const Instant heard = membership_.heard(process);
+  const bool is_cut_from_it =
+      entry->second.cell_state->is_blind() && heard > prober_.ignores_since(process);
+  return !(entry->second.is_visit || is_cut_from_it) ||
+         heard <= context_.now() - context_.pace.hearsay(!is_cut_from_it);
 }
 
 bool Rescue::has_other_rescuer(CellId cell) {

@@ -37,7 +37,7 @@ class Rescue {
   // `proxied`: the cells whose mail it has to carry.
   void review(bool leads_cell, bool in_trouble, std::vector<CellId> proxied);
   const std::map<CellId, RescuedCell>& rescued_cells() const { return rescued_cells_; }
-  // On a mere visit it judges only those whom nobody else seems to judge.
+  // On a mere visit, or across a cut, it judges only those whom nobody else seems to judge.
   bool may_judge(ServerId process) const;
 
  private:
@@ -47,12 +47,16 @@ class Rescue {
     std::vector<CellId> later;  // It has waited for those who rank above it.
   };
   struct CellWatch {
+    Instant vacant_since = kNever;  // The routes have named no live leader for one of its groups.
+    uint64_t ballots = 0;           // A sum over its routes, as of the last walk.
+    uint64_t runs = 0;              // Likewise, of the processes that they name.
     Instant came_at = kLongAgo;
     Instant back_at = kLongAgo;  // No sooner, for what was overdue when it last came.
   };
 
   Turns walk_ring(const RingWalk& walk);
-  bool has_waited(CellId cell, int rank, bool leads_cell) const;
+  void note_vacancy(CellId cell);
+  bool has_waited(CellId cell, int rank, bool leads_cell);
   bool stays(CellId cell, RescuedCell& rescued_cell, bool is_first);
   void set_out(const Turns& turns);
   bool has_other_rescuer(CellId cell);
