@@ -1,6 +1,7 @@
 """Every memory is put back from an old copy, which no host can tell from a sound disk."""
 
 import json
+import re
 import shutil
 import subprocess
 
@@ -26,13 +27,42 @@ def copy_memories(pod):
     pod.restart_dead()
 
 
-def swap_disks_and_copies(pod, restarting=(), with_witnesses=False):
-    # A leader would refill the first copy that returned from its own log, and rightly go on.
-    running_on = [process for process in pod.processes if process not in restarting]
-    for process in running_on:
-        process.pause()
+def leads_a_group(pod, server):
+    log = (pod.dir / f"servers/{server}/process.log").read_text()
+    events = re.findall(r"event=(leading|deposed) group=(\d+)", log)
+    last = {group: event for event, group in events}
+    return pod.processes[server].running() and "leading" in last.values()
+
+
+def pause(programs):
+    for program in programs:
+        program.pause()
+
+
+def resume(programs):
+    for program in programs:
+        program.resume()
+
+
+def kill_memories(pod, restarting=()):
+    """Leaves the processes that run on paused."""
+    pause(process for process in pod.processes if process not in restarting)
     for program in *pod.memories, *restarting:
         program.kill()
+
+
+def let_leaders_step_down(pod):
+    # A leader would refill the first copy that answered from its own log, and rightly go on.
+    def nobody_leads():
+        return not any(leads_a_group(pod, server) for server in pod.servers)
+
+    if not nobody_leads():
+        resume(pod.processes)
+        eventually(nobody_leads, "every leader has missed its memories")
+        pause(pod.processes)
+
+
+def swap_disks_and_copies(pod, with_witnesses=False):
     for server, memory in enumerate(pod.memories):
         witness_of(pod, server).unlink()
         if with_witnesses:
@@ -45,13 +75,10 @@ def swap_disks_and_copies(pod, restarting=(), with_witnesses=False):
     eventually(
         lambda: all(witness_of(pod, id).exists() for id in pod.servers), "every memory is back"
     )
-    for process in running_on:
-        process.resume()
-    pod.restart_dead()
 
 
-def roll_back(make_pod, running_on, with_witnesses=False):
-    """Returns a pod that refuses, and an epoch that was reported and that the copies lack."""
+def outgrow_copies(make_pod):
+    """Returns a pod, and an epoch that was reported and that the copies lack."""
     pod = make_pod(servers=5, racks=5, durability="disk", timeout_ms=1000)
     pod.move(pod.shards, primary=2)
     copy_memories(pod)
@@ -59,13 +86,22 @@ def roll_back(make_pod, running_on, with_witnesses=False):
     pod.move(pod.shards, primary=3)
     lost = pod.epoch_now() + 1
     pod.decided(lost)
-    swap_disks_and_copies(pod, pod.processes[: 5 - running_on], with_witnesses)
+    return pod, lost
 
-    def all_refuse():
-        groups = pod.status().groups
-        return all(group.needs_recovery and "old copies" in group.trouble for group in groups)
 
-    eventually(all_refuse, "every group asks for a recovery")
+def refuses(group):
+    return group.needs_recovery and "old copies" in group.trouble
+
+
+def roll_back(make_pod, running_on, with_witnesses=False):
+    """Returns a pod that refuses, and an epoch that was reported and that the copies lack."""
+    pod, lost = outgrow_copies(make_pod)
+    kill_memories(pod, restarting=pod.processes[: 5 - running_on])
+    let_leaders_step_down(pod)
+    swap_disks_and_copies(pod, with_witnesses)
+    resume(pod.processes)
+    pod.restart_dead()
+    eventually(lambda: all(map(refuses, pod.status().groups)), "every group asks for a recovery")
     assert outcomes_of(pod.read(lost)) == {pb.OUTCOME_UNAVAILABLE}
     return pod, lost
 
@@ -92,6 +128,34 @@ def test_one_process_exposes_copies_that_have_their_witnesses(make_pod):
 
 def test_nothing_is_lost_if_the_newer_disks_are_put_back(make_pod):
     pod, _ = roll_back(make_pod, running_on=5)
+    kill_memories(pod)
     swap_disks_and_copies(pod)
+    resume(pod.processes)
     pod.settles()
     pod.read_back()
+
+
+@pytest.mark.parametrize("late", [0, 4])
+def test_a_leader_that_wakes_among_old_copies_refuses_or_loses_nothing(make_pod, late):
+    """Which of the two depends on whether it has refilled one copy before most have answered."""
+    pod, lost = outgrow_copies(make_pod)
+    kill_memories(pod)
+    swap_disks_and_copies(pod)
+    pause(pod.memories[:late])
+    resume(pod.processes)
+    later = pod.epoch_now() + 5
+    pod.await_tick(later)
+    resume(pod.memories)
+
+    def groups_at_rest():
+        groups = pod.status().groups
+        return all(refuses(group) or group.settled_epoch > later for group in groups) and groups
+
+    groups = eventually(groups_at_rest, "every group goes on or asks for a recovery")
+    for group in filter(refuses, groups):
+        own = pod.shards[group.id :: len(groups)]
+        assert outcomes_of(pod.read(lost, own)) == {pb.OUTCOME_UNAVAILABLE}
+    if served := [shard for shard in pod.shards if not refuses(groups[shard % len(groups)])]:
+        pod.restart_processes()
+        for epoch in pod.ledger.decided():
+            pod.decided(epoch, served)

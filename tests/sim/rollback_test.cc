@@ -36,8 +36,8 @@ TEST_F(StartInALargePod, AsksItsCellMatesAndFewOthersHowFarTheLogsAreDecided) {
 
 class OldCopies : public PodMap {
  protected:
-  void start_and_copy(uint32_t servers) {
-    Plan plan = calm_plan(1, servers, 5, servers);
+  void start_and_copy(uint32_t servers) { start_and_copy(calm_plan(1, servers, 5, servers)); }
+  void start_and_copy(Plan plan) {
     plan.sync_writes = true;
     plan.tuning.rollbacks = 1;
     plan.tuning.replace_after = 2s;
@@ -76,6 +76,33 @@ TEST_F(OldCopies, AreRefusedByTheProcessesThatRanOn) {
   start_and_copy(5);
   run_for(1s);
   roll_back();
+  expect_recovery();
+}
+
+// The leader has yet to miss the others, so it gives that copy what it lacks, from its own log.
+TEST_F(OldCopies, LoseNothingIfTheLeaderHasRefilledTheFirstThatAnswered) {
+  Plan plan = calm_plan(1, 5, 5, 5);
+  plan.tuning.timeout = 1s;
+  start_and_copy(std::move(plan));
+  run_for(1s);
+  roll_back();
+  for (const ServerId id : ids(1, 4)) pod().memory(id).pause();
+  run_for(300ms);
+  for (const ServerId id : ids(1, 4)) pod().memory(id).resume();
+  run_for(1s);
+  EXPECT_TRUE(status().led);
+  expect_progress(*simulation_);
+  EXPECT_EQ(simulation_->auditor.lost_through(kGroup), Epoch());
+}
+
+TEST_F(OldCopies, AreRefusedOneByOneOnceTheLeaderHasSteppedDown) {
+  start_and_copy(5);
+  run_for(1s);
+  stop_memories();
+  for (const ServerId id : pod().servers()) {
+    run_for(500ms);
+    pod().memory(id).start(Back::kOld);
+  }
   expect_recovery();
 }
 
