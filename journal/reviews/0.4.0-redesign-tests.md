@@ -1,9 +1,9 @@
 # A second reading of the tests that the redesign changed
 
-A separate review, which wrote none of the code, read every test, checker, transcript and workload that was changed or deleted since e640ff7f.
+A separate review, which wrote none of the code, read every test, checker, transcript and workload that was changed or deleted from e640ff7f to 76645907.
 It asked of each whether the old one was wrong or held a mechanism that is gone, and whether the new one is as strict. New files were read only where they replace something.
 
-**No change was found to hide a wrong answer.** Several were looser than they had to be. They are strict again, and the system passes them.
+**No change was found to hide a wrong answer.** Several were looser than they had to be. Those marked **Restored** are strict again, and the system passes them.
 
 ## Fault tests in the simulator
 
@@ -21,6 +21,8 @@ It asked of each whether the old one was wrong or held a mechanism that is gone,
 | `late-process-holds-a-status-for-half-a-minute` | Simulated, with 10 s for 15 | Stricter, though no longer on real processes |
 | `last-beat-outlives-its-verdict` | A seed became a `VectorTest` | Right: the seed had taken another course. No whole pod stages it |
 | `AFormerLeaderSaysWhoLeadsNow`, `Newcomer.IsToldOfALargePod…` | Decode a `Round` | As strict |
+| `PlantedLastStep.SetDespiteRetirementIsCaught` | Tries ten delays, the old one first | Right: the harm needs one narrow moment, and the same check must catch it |
+| `DroppedPrimary.LosesItsShard…` | Shares a fixture | The same times and assertions |
 | `Hubs.WhoseLeadersLoseTheirMessagesArePassedOver` (new) | Turns the stopwatch's limit off | The system misses that limit. It is declared, as `watch-behind-cut-leaders-is-late` |
 
 ## The simulator's checkers
@@ -28,10 +30,10 @@ It asked of each whether the old one was wrong or held a mechanism that is gone,
 | What | Verdict |
 |---|---|
 | The auditor expands views by `plain_rule` | Stricter: every old check runs on the expansion, and the product's table must agree. But an explicit `Failovers` record was now **passed over in silence**. **Restored:** it fails the run |
-| It asks the product which shards are withheld | Sound: `check_released` keeps its own account |
+| It asks the product which shards are withheld | `check_released` keeps its own account, so that hides nothing. This review missed that the answer is stale within a late seal, which failed seed 124 of `forks` wrongly. The mended auditor still demands one exact value |
 | The liveness checker | Stricter: a follower of records must be on time too. No excuse was added |
 | Half of the large `shipped` seeds have fewer groups | An easier load, but the new default. The other half and the scripted tests keep the old one |
-| Storms have a follower, so seeds take other courses | A seed that once showed a bug shows nothing now. Seed 1179 of `races` failed at 6f54c662, and passed at 6c5ca629 with no fix |
+| Storms have a follower, so seeds take other courses | A seed that once showed a bug shows nothing now. Seed 1179 of `races` failed at 6f54c662, and passed at 6c5ca629 with no fix. It was mended in de995c5c, and `LaggingVoter.*` stages it |
 
 ## Transcripts
 
@@ -61,7 +63,8 @@ It asked of each whether the old one was wrong or held a mechanism that is gone,
 | `rot_everywhere` | Asserts that the byte exists | Stricter |
 | `test_archive.py` | Wide tags that compress | As strict: the same sizes are awaited, and every tag of a winning call is compared |
 | `test_5_no_guess.py`, `test_foreign_daemon.py` | Waits for the log's file; shares a helper | As strict |
-| The act `old_copies` | Pauses the processes while the copies start | The old act [was wrong](0.4.0-last-check.md), and the demand is the same. **No act now races a running leader against old copies of every memory** |
+| The act `old_copies` | Pauses the processes while the copies start | The old act [was wrong](0.4.0-last-check.md), and the demand is the same. No act races a running leader against old copies now, so that race is never run under load |
+| `test_old_copies.py` | Lets the leaders step down before the copies return | The old test was wrong in the same way. The demand is the same, and the race has tests of its own, one real and one simulated. At this review's request, the real one reads back through new processes |
 | The promise check's C++ tables, `stuck_loops`, `table_never_goes_back` | Added | Stricter |
 
 ## The bench and the tools
@@ -74,3 +77,21 @@ It asked of each whether the old one was wrong or held a mechanism that is gone,
 | Tags are scattered; a run counts as not kept up if the checkers held it up; more kinds of unfinished failover | Stricter |
 | `tools/targets` | Three more limits. A figure that is absent counts as missed |
 | `tools/lint` | The client may use `ownership`, to fold records. No exemption was added |
+
+## The pulse thread, which is not merged
+
+Its branch was read at 10ef04fe. None of its tests was run by this review.
+
+| What | Verdict |
+|---|---|
+| `mail.txt` came to expect mail under "no more mail is written" | **Refused.** The system was mended, and the transcript is as it was |
+| Simulated pulses were always on time, and no storm stuck a loop | **Too kind, and mended:** half of the storms delay pulses as they do steps, and a quarter of the pauses stop only the loop |
+| Simulated pulses cost no CPU and wait for no core | **Still kinder** in timed plans. None shows a crowded machine without real-time priority |
+| `dark_cell.txt` | **Open.** A returning cell's groups are taken over twice, by the rescuer and then by a member. The records are the same, but the cause has not been traced |
+| `undated_claim.txt` | **Open.** The verdict on three old runs is gone, for a reason that has not been traced. Their shards still get new tokens |
+| `daemons.txt`, `drain.txt`, `exits_together.txt` | The same lines in another order |
+| `Starved.ProcessesThatAreLate…` | **Weaker in one point.** Late processes had to ask a tenth less of their memories, by skipping beats, which loops no longer write. That promise is withdrawn. New demands: no ballot, no verdict, and at most 5% more with late pulses |
+| `StaleMeasures.ASlowReadDoesNotSlowAProcessForGood` | The same faults. It counts retries, since the stretched clock is gone |
+| Four of `ClockTest`; the two tests of a rescuer's warm-up | They went with their mechanisms. `PulserTest` and `FailureDetectorTest` hold the outcomes, and no verdict may come before the timeout |
+| The liveness checker's `awaits_slow_verdict`; `DeadCellWithoutItsFirstMemories` | Stricter: an excuse is deleted, and the test is enabled unchanged |
+| `test_a_process_needs_few_threads…` allows six for five; `Beat`, the fuzzers, and exits that a host announces | They follow the design |
