@@ -12,6 +12,8 @@ from pathlib import Path
 LEAST_CORES = 16
 LEAST_GIB = 12
 SKIPPED = 77
+# By the number of groups: a pod from before release 0.4, and a new one.
+SHAPES = {1000: ["--set", "pod.groups_per_server=1"], 250: []}
 
 
 def lack():
@@ -22,12 +24,12 @@ def lack():
     return f"{LEAST_GIB} GiB of free RAM, and this machine has {gib}" if gib < LEAST_GIB else None
 
 
-def check(report):
+def check(report, groups):
     (fault,) = report["faults"]
     assert report["servers"] == 1000 and len(fault["servers"]) == 501 and fault["undone_ms"]
     assert report["violations"] == 0 and not report["errors"]
     assert 0 < report["max_remote_accessors"] <= 8
-    assert report["bench"]["copies_read_back"] >= 3 * report["servers"] * report["epochs"]
+    assert report["bench"]["copies_read_back"] >= 3 * groups * report["epochs"]
 
     assert report["unfinished"] == 0, "an epoch, the failover or a server's watch never finished"
     assert report["shards_left_out"] == 0
@@ -42,8 +44,9 @@ def main(tenure):
     with tempfile.TemporaryDirectory() as folder:
         out = Path(folder) / "report.json"
         scenario = Path(__file__).with_name("mass-fault.toml")
-        subprocess.run([tenure, "bench", scenario, "--json", out], check=True)
-        check(json.loads(out.read_text()))
+        for groups, flags in SHAPES.items():
+            subprocess.run([tenure, "bench", scenario, "--json", out, *flags], check=True)
+            check(json.loads(out.read_text()), groups)
     return 0
 
 
