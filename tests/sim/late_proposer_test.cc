@@ -10,14 +10,14 @@ namespace {
 // Three cells of eight. Shard 0 is in the first, and has a primary in the last.
 class LateProposer : public testing::Test {
  protected:
-  static Plan plan() {
-    Plan plan = calm_plan(1, 24, 5, 24);
+  static Plan plan(uint64_t seed) {
+    Plan plan = calm_plan(seed, 24, 5, 24);
     plan.tuning = pod::tuning_for(24, plan.shape.epoch);
     plan.load = {};
     return plan;
   }
 
-  LateProposer() {
+  explicit LateProposer(uint64_t seed = 1) : simulation(plan(seed)) {
     harness.scheduler.run_for(1s);
     propose(21, harness.epoch() + 1);
     harness.scheduler.run_for(1s);
@@ -38,8 +38,18 @@ class LateProposer : public testing::Test {
     asker.resume();
     harness.scheduler.run_for(1s);
   }
+  void propose_before_outage(int32_t primary) {
+    const Epoch epoch = harness.epoch() + 5;
+    propose(primary, epoch);
+    harness.run_until(epoch - 1, 190ms);
+    for (uint32_t id = 0; id < 8; ++id) pod.memories[id].pause();
+    fail_at_tick(epoch, 1);
+    harness.scheduler.run_for(1s);
+    for (uint32_t id = 0; id < 8; ++id) pod.memories[id].resume();
+    harness.scheduler.run_for(2s);
+  }
 
-  Simulation simulation{plan()};
+  Simulation simulation;
   Harness& harness = simulation.harness;
   Pod& pod = simulation.pod;
   Process& asker = pod.processes.back();
@@ -114,16 +124,22 @@ TEST_F(LateProposer, HasItsTurnThoughTheNextCellNeverHearsTheLeader) {
 }
 
 TEST_F(LateProposer, HasItsTurnAfterAnOutage) {
-  const Epoch epoch = harness.epoch() + 5;
-  propose(22, epoch);
-  harness.run_until(epoch - 1, 190ms);
-  for (uint32_t id = 0; id < 8; ++id) pod.memories[id].pause();
-  fail_at_tick(epoch, 1);
-  harness.scheduler.run_for(1s);
-  for (uint32_t id = 0; id < 8; ++id) pod.memories[id].resume();
-  harness.scheduler.run_for(2s);
+  propose_before_outage(22);
   EXPECT_EQ(primary(), 22);
 }
+
+// The seed decides who wins the race for the group, and which rows cross the winner's claim.
+class LateProposerBySeed : public LateProposer, public testing::WithParamInterface<uint64_t> {
+ protected:
+  LateProposerBySeed() : LateProposer(GetParam()) {}
+};
+
+TEST_P(LateProposerBySeed, HasItsTurnAfterAnOutage) {
+  propose_before_outage(22);
+  EXPECT_EQ(primary(), 22);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LateProposerBySeed, testing::Range<uint64_t>(2, 21));
 
 TEST_F(LateProposer, IsAwaitedByALeaderOfAThirdCellAfterAnOutage) {
   const Epoch epoch = harness.epoch() + 5;

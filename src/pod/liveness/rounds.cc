@@ -245,15 +245,16 @@ Instant Rounds::call_roll() {
 Instant Rounds::tend_links() {
   const Instant now = context_.now();
   const Pace& pace = context_.pace;
-  // A new leader holds its seal for only a round trip, in which proposals must come to it again.
-  if (std::exchange(routes_seen_, routes_.version()) != routes_.version()) rerouted_at_ = now;
-  const auto next_after = [&](Instant last, bool is_urgent, Duration usual) {
-    return last + (is_urgent || rerouted_at_ > last ? pace.quick_round : usual);
+  const Instant last_round = last_round_;
+  const Instant last_to_followers = last_round_to_followers_;
+  const bool follows_death = now < membership_.death_heard_at() + pace.suspicion;
+  const auto next_turn = [&](bool follows, bool has_new_claim) {
+    // A new leader holds its seal for only a round trip, in which proposals must come to it again.
+    if (!follows)
+      return last_round + (has_new_claim || follows_death ? pace.quick_round : pace.round);
+    return last_to_followers +
+           (has_new_claim || is_surprised() ? pace.quick_round : pace.round_in_cell);
   };
-  const Instant round_at =
-      next_after(last_round_, now < membership_.death_heard_at() + pace.suspicion, pace.round);
-  const Instant followers_at =
-      next_after(last_round_to_followers_, is_surprised(), pace.round_in_cell);
 
   Instant due = kNever;
   for (auto& [process, link] : links_) {
@@ -261,7 +262,7 @@ Instant Rounds::tend_links() {
     const auto& editions = vector_.editions();
     const bool has_news =
         is_open(link) && link.news_sent < (follows ? editions.outline : editions.news);
-    const Instant turn = !has_news ? kNever : follows ? followers_at : round_at;
+    const Instant turn = has_news ? next_turn(follows, link.news_sent < editions.claims) : kNever;
     tend(process, link, now >= turn);
     if (!is_open(link)) continue;
     due = std::min({due, now < turn ? turn : kNever, link.check_at, link.probe_at,

@@ -93,8 +93,6 @@ class Rounds {
   std::vector<CellId> to_greet_;
   uint64_t chosen_under_ = 0;   // A sum of versions.
   uint64_t written_under_ = 0;  // Likewise.
-  uint64_t routes_seen_ = 0;
-  Instant rerouted_at_ = kLongAgo;
   Instant last_round_ = kLongAgo;
   Instant last_round_to_followers_ = kLongAgo;
   Instant last_roll_call_ = kLongAgo;

@@ -208,6 +208,9 @@ void LivenessVector::store(CellRow row, ServerId source) {
   Entry& entry = entries_[row.cell.value];
   const Edition edition = entry.editions.row = editions_.row = ++last_edition_;
   if (row.digest != entry.row.digest) entry.editions.details = edition;
+  const auto fields = [](const CellRow::Claim& claim) { return claim.fields(); };
+  if (!std::ranges::equal(row.claims, entry.row.claims, {}, fields, fields))
+    entry.editions.claims = editions_.claims = edition;
   if (const uint32_t outline = hash_of(row, false); outline != entry.outline) {
     entry.outline = outline;
     entry.editions.outline = editions_.outline = edition;

@@ -26,6 +26,7 @@ class LivenessVector {
     Edition row = 0;
     Edition news = 0;     // What a leader acts on: any finding or claim, or who is vouched for.
     Edition outline = 0;  // What a follower acts on: deaths, runs, leaders and routes.
+    Edition claims = 0;
     Edition details = 0;
   };
 
