@@ -18,6 +18,15 @@ For the same reason checks are at least 50 ms apart, however short the timeout.
 **A wrong guess** was that both libraries already found a nearer server. Behind a real firewall (`tests/clients/test_closed_ports.py`), a new Python client failed in one run of three:
 the refusal now came before it had heard from the other servers, so it tried any. It now waits up to half a second for servers that it has never heard from.
 
+## A watch behind a leader that is cut off
+
+A watch's answer is late only 50 ms after the next tick, so until then the router does not notice that its leader has lost its messages. A failover in between reaches the watch late (`watch-behind-cut-leaders-is-late`).
+[A patch](alternatives/watch-probes-on-suspicion.patch), tried on 6c5ca629, probes every watched leader while the pod has a recent suspect. In that test's fault it takes the wait from 307 ms to 77, with each of 8 seeds.
+It is left out for two reasons, both from reading the code:
+
+- It mends only watches that ask the leaders themselves, as the test's does. In a pod of over 12 cells, watches of records and of a server's own shards go through their cell's leader, and `Subscriptions` goes round a silent one only after a whole patience.
+- In every mass fault, a leader that is busy for 6 ms would be sent all of its watches again by mail, just when it decides the failovers. We have not measured that on real processes.
+
 ## How long a new leader holds its seal
 
 The plan was one fixed wait. We compared four rules in the simulator: 24 servers, a beat of 10 ms and a timeout of 56. One, 8 or 13 processes exit or go silent 2 to 50 ms before a tick, the leader among them.
