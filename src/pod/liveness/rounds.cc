@@ -314,7 +314,9 @@ Round Rounds::head(Kind kind) const {
               .surprised_at = membership_.surprised_at(),
               .map_version = context_.layout.map().version,
               .digest = vector_.digest()};
-  round.sign.stamp = context_.clock.time();
+  // A daemon's new state is stamped a jiffy ahead, and must not tie with the beat before it.
+  const WallTime now = context_.clock.time();
+  if (round.sign.stamp < now || context_.clock.is_future(round.sign.stamp)) round.sign.stamp = now;
   return round;
 }
 
