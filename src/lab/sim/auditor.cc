@@ -29,8 +29,11 @@ std::optional<Auditor::Decision> Auditor::Audit::decision(Epoch epoch, uint32_t 
 
 std::optional<Epoch> Auditor::Audit::last_failover(uint32_t index) const {
   std::optional<Epoch> last;
-  for (auto next = early.lower_bound({settled + 1, 0}); next != early.end(); ++next) {
-    if (next->first.second == index && next->second.in_force_by) last = next->first.first;
+  for (auto next = early.lower_bound({settled + 1, 0}); next != early.end();) {
+    const Epoch epoch = next->first.first;
+    const auto own = early.find({epoch, index});
+    if (own != early.end() && own->second.in_force_by) last = epoch;
+    next = early.lower_bound({epoch + 1, 0});
   }
   return last;
 }
