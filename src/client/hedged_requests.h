@@ -52,11 +52,20 @@ void HedgedRequests::seek(Method<Request, Response> method, const Request& reque
     return done(std::move(first));
   const Instant now = clock_now();
   const auto part = std::make_shared<const Request>(std::move(hedge->request));
-  Done<Response> finish = [this, now, part, entries = hedge->entries, first = std::move(first),
-                           places = std::move(hedge->places),
+  Done<Response> finish = [this, method, deadline, now, part, entries = hedge->entries,
+                           first = std::move(first), places = std::move(hedge->places),
                            done = std::move(done)](Reply<Response> second) mutable {
-    end(now, second && fits(*part, *second) ? merge(first, *second, places) : 0, entries);
-    done(std::move(first));
+    const size_t helped = second && fits(*part, *second) ? merge(first, *second, places) : 0;
+    end(now, helped, entries);
+    if (helped == 0 || helped >= places.size()) return done(std::move(first));
+    // The rest may be in the reach of a third server.
+    if (calls_.empty()) link_.rest();
+    Done<Response> add_rest = [first = std::move(first), places = std::move(places),
+                               done = std::move(done)](Reply<Response> improved) mutable {
+      if (improved) merge(first, *improved, places);
+      done(std::move(first));
+    };
+    seek(method, *part, deadline, *std::move(second), std::move(add_rest));
   };
   calls_.start(method, part, deadline, std::move(finish));
 }

@@ -6,7 +6,7 @@ So each of three cells reaches its own leader and, as the proxy, that of the cel
 import json
 
 import tenure
-from local_pod import outcomes_of
+from local_pod import eventually, outcomes_of
 from local_pod import tenure as command
 from own_network import ip, ran_in_own_network
 from tenure import Value
@@ -30,7 +30,11 @@ def test_both_libraries_get_round_a_server_that_has_no_way_to_a_leader(make_pod,
         ip(f"rule add pref 10 ipproto tcp sport {port} blackhole")
     for via, unreached in UNREACHED.items():
         pod.decided(0, [shard for shard in SHARDS if shard != unreached], via=via)
-        assert outcomes_of(pod.read(0, [unreached], via=via)) == {OUTCOME_UNAVAILABLE}
+        # A cell that was slow to start may still have its groups with a rescuer.
+        eventually(
+            lambda: outcomes_of(pod.read(0, [unreached], via=via)) == {OUTCOME_UNAVAILABLE},
+            "the server has no way to that leader",
+        )
     addresses = [pod.json["servers"][via]["grpc"] for via in UNREACHED]
 
     # Wherever a new client begins, its first call needs a second server.

@@ -53,6 +53,8 @@ class HedgedRequests:
             helped = hedge.merge(second)
             if helped > 0:
                 self._spend(-2)
+            if 0 < helped < len(hedge.shards):  # The rest may be in the reach of a third server.
+                self.improve(name, request, first, deadline)
             if helped * 2 > hedge.entries:
                 self._link.prefer(address)
             return
