@@ -20,7 +20,7 @@ Older entries use [older words](names.md#old-words-and-new). No entry is removed
 | Where we started | [Why this needs several machines](why-several-machines.md) · [The baseline](baseline.md) |
 | Safe by default | [One release at a time](one-release-at-a-time.md) · [Safe defaults](safe-defaults.md) · [Watermarks](watermarks.md) · [The operator's word](operators-word.md) · [Telling machines apart](machines.md) |
 | Format 3 | **[The records and messages](records-and-messages.md)** · [Candidates in the log](candidates-in-the-log.md) |
-| Failover by the server | [Views](views.md) · [Packed columns](packed-columns.md) · [Watch pages](watch-pages.md) · [Folding clients](folding-clients.md) · [Fewer groups](fewer-groups.md) |
+| Failover by the server | [Views](views.md) · [Packed columns](packed-columns.md) · [Watch pages](watch-pages.md) · [Folding clients](folding-clients.md) · [Fewer groups](fewer-groups.md) · [The figures](redesign-figures.md) |
 | Liveness | [Rounds](rounds.md) · [One rule for leading](one-rule-for-leading.md) · [One rule for delivery](delivery.md) · [Pulses](pulses.md) |
 | The protocol | [Two buffers and a log](log-layout.md) · [Permissions, or plain Disk Paxos](permissions-or-disk-paxos.md) · [The pod map](pod-map.md) · [Repairing it](map-repair.md) · [Whose clock makes a tick](clocks.md) · [A power cut, and a machine that stays dead](power-cuts.md) |
 | Failover | **[Early failover, and one failure detector](failure-detector.md)** · [The worst faults](rescue.md) · [Late seals](late-seals.md) · [Clients](client-failover.md) · [Refusals](refusals.md) · [Stale tables](stale-tables.md) · [Which memory graph](memory-graph.md) · [Copies in sync](in-sync-sets.md) · [Going home](going-home.md) · [Storage daemons](keepalive.md) · [Two runs, one token](runs.md) |
