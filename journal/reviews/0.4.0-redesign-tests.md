@@ -78,6 +78,19 @@ It asked of each whether the old one was wrong or held a mechanism that is gone,
 | `tools/targets` | Three more limits. A figure that is absent counts as missed |
 | `tools/lint` | The client may use `ownership`, to fold records. No exemption was added |
 
+## The last changes
+
+Another separate review, which wrote none of them, read these. It did not run them. All are accepted.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| 713b0e9b | `tests/thousand` counts copies by groups, and runs two shapes | As strict. The old test took a group for each server, which is no longer the default. That shape still runs, with the same scenario and bound. The new one asks for three copies of each of its 250 groups |
+| cc4c1705 | `LateProposer.HasItsTurnAfterAnOutage` shares its steps | Stricter: the same seed, times and assertion, and 19 more seeds |
+| f13c8922 | `watch-behind-cut-leaders-is-late` | Only its opening words changed |
+| ec197559 | A fix, with no change to a test | It has no test of its own. `Daemons.EvenIfNoTickFellInIt` showed the bug with about one seed in four, so it may miss its return |
+| fd4e8882 | The auditor's `last_failover` looks a shard up in each epoch | The same result: the highest unsettled epoch in which that shard has a value in force |
+| 0bd7ff0a | `test_closed_ports.py` waits until a server has no way to a leader | As strict. That is the test's premise, and a server that answers meanwhile breaks no promise. Each library must still decide everything in one call. But no test is sure to need the third server that this commit adds to a hedge |
+
 ## The pulse thread, which is not merged
 
 Its branch was read at 10ef04fe. None of its tests was run by this review.
