@@ -2,7 +2,7 @@
 
 A separate review ran [the promise check](../../tests/promise-check/README.md) while failover and liveness were being replaced. It wrote none of their code.
 **No run lost a decision or gave two values for an instance.** One run broke two rules: one by a known issue, and one by a small bug that is new to the list.
-No commit below has the pulse thread, and none is the release's last.
+No commit below has the pulse thread. [The check was repeated](#the-check-again-after-the-last-fixes) after the last fixes.
 
 ## What the check gained
 
@@ -56,3 +56,29 @@ Two pods of 6c51a194, with 0 and 3 candidates, were stopped with about 1,000 sha
 - The pulse thread. Without it a stuck loop is much like a pause. `stuck_loops` also does not ask that a short stall moves no shard.
 - Groups here are small, so large tables, their slices and the library's folding threads are not reached. Nor are pods above 48 servers, with fewer groups and more cells than hubs.
 - The timeout was 300 ms, and no speed was judged. No rule says which eligible server a view must choose.
+
+## The check again, after the last fixes
+
+Another separate review, which wrote none of the code, repeated the check with new seeds. It changed no rule, act or limit, and repeated no run.
+**No run lost a decision or gave two values for an instance. One run broke D53, by a bug that is still open.**
+The list of promises was compared with the brief, the README, docs/promises.md, and this release's changes to the API's and the protocol's documents. It needed no change.
+
+All had disk durability, and most ran beside the full CI. fd4e8882 differs from ec197559 only in the simulator's auditor. 0bd7ff0a changes the libraries' hedges.
+
+| Commit | Seed | Servers | Flags | Acts | Calls | Faults | Tables' answers | Result |
+|---|---|---|---|---|---|---|---|---|
+| a71d78ea | 92001 | 16 | 3 candidates, keepalive, TLS, rollbacks 2 | 49 | 174,612 | 700 | 1,380,384 | Held |
+| ec197559 | 92002 | 48 | The same | 48 | 147,458 | 1,339 | 3,638,889 | **D53 broken** |
+| | 92003 | 16 | 3 candidates, archives | 49 | 172,016 | 966 | 9,878,475 | Held |
+| | 92004 | 5 | 3 candidates, archives | 39 | 177,740 | 420 | 1,980,140 | Held |
+| | 92006 | 16 | Any server, going home after 2 s | 34 | 127,041 | 643 | 846,299 | Held |
+| 0bd7ff0a | 92007 | 24 | 3 candidates; chosen acts | 8 | 15,726 | 138 | 144,298 | Held |
+| | 92008 | 7 | Any server, epochs of 2 s, so that `failover_reaches` has cases; chosen acts | 5 | 34,330 | 32 | 81,685 | Held |
+
+`volumes.py --seed 92005 --seconds 100 --least-copies 2` at ec197559 had 651 faults. It wrote 139,986 blocks and read 312,924, and none was wrong.
+
+**D53.** After a blackout, 39 answers of C++ tables had an epoch that was 4.1 s old. [The bug](../bugs/table-passes-for-current-after-an-outage-beside-a-slow-clock.md) is older than the redesign, and is now a known issue.
+Every other number that has a rule held, and had a case in some run. That includes D47, and D85 and D114, which 81003 broke.
+
+**Gaps.** The promises that the list leaves to the bench, the audit or a check by hand were not checked. Groups were small, no pod had over 48 servers, and no speed was judged.
+Each long run ended by its time, so none is sure to have played every act. 0bd7ff0a had only two short runs, and nothing shows that a hedge went to a third server in them.
