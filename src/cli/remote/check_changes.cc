@@ -1,0 +1,104 @@
+#include <algorithm>
+#include <map>
+#include <utility>
+
+#include "cli/remote/checks.h"
+#include "cli/remote/text.h"
+
+namespace tenure::cli {
+namespace {
+
+using Group = v1::StatusResponse::Group;
+using Server = v1::StatusResponse::Server;
+using Severity = Finding::Severity;
+
+// A move waits for as long as the cell that it is bound for has too few memories that work. That is
+// its old one, if too few servers stay in its goal.
+void look_at_moves(std::vector<Finding>& findings, const v1::StatusResponse& status) {
+  std::map<std::pair<std::vector<uint32_t>, bool>, std::vector<uint32_t>> held_up_by;
+  for (const Group& group : status.groups()) {
+    if (group.cell() == group.goal_cell()) continue;
+    const auto stays_in_goal = [&](const Server& server) {
+      return server.cell() == group.goal_cell() && server.standing() != v1::STANDING_LEAVING;
+    };
+    const bool turns_back =
+        std::ssize(servers_where(status, stays_in_goal)) < group.memories_size();
+    int working = 0;
+    const std::vector<uint32_t> broken = servers_where(status, [&](const Server& server) {
+      if (turns_back ? server.cell() != group.cell() : !stays_in_goal(server)) return false;
+      const bool works = server.memory_up() && !server.disk_failing() && !server.memory_hangs();
+      working += works;
+      return !works;
+    });
+    if (working >= group.memories_size() || broken.empty()) continue;
+    held_up_by[{broken, turns_back}].push_back(group.id());
+  }
+  for (const auto& [cause, groups] : held_up_by) {
+    const auto& [servers, turns_back] = cause;
+    findings.push_back(
+        {Severity::kWarning,
+         fmt::format("{}: the move waits for {}", name_all("group", groups),
+                     name_all("server", servers)),
+         turns_back
+             ? "Bring that back. Or `tenure server undrain` it, and `tenure server replace` it."
+             : fmt::format(
+                   "Bring that back, or `tenure server replace` it. Or `tenure server remove {}` "
+                   "sends the groups elsewhere.",
+                   ranges(servers))});
+  }
+}
+
+void look_at_removals(std::vector<Finding>& findings, const v1::StatusResponse& status) {
+  const auto group = std::ranges::find_if(status.groups(), &Group::has_stranded_shard);
+  if (group == status.groups().end()) return;
+  warn_of_servers(
+      findings, status,
+      [](const Server& server) { return server.standing() == v1::STANDING_LEAVING; },
+      fmt::format("the removal waits, since it would take the last live copy in sync of shard {}",
+                  group->stranded_shard()),
+      fmt::format("Let its primary add another copy, or call the removal off with `tenure server "
+                  "undrain`. `tenure shards {}=SERVERS --force` gives that copy up.",
+                  group->stranded_shard()));
+}
+
+}  // namespace
+
+std::optional<Finding> find_removal_held_by_history(const v1::StatusResponse& status) {
+  for (const Group& group : status.groups()) {
+    const std::vector<uint32_t> down = servers_where(status, [&](const Server& server) {
+      return !server.memory_up() && std::ranges::count(group.holds_removal_of(), server.id()) > 0;
+    });
+    if (down.empty()) continue;
+    return Finding{
+        Severity::kWarning,
+        fmt::format("{}: the removal waits, since group {} lacks history that may lie only there",
+                    name_all("server", down), group.id()),
+        fmt::format("Start those memory hosts. Or give that history up: `tenure server undrain "
+                    "{0}`, and then `tenure server remove {0} --force` while they are down.",
+                    ranges(down))};
+  }
+  for (const Group& group : status.groups()) {
+    const bool is_copying = 2 * group.filled_size() <= group.memories_size();
+    if (is_copying || group.holds_removal_of().empty()) continue;
+    const std::vector<uint32_t> unread(group.holds_removal_of().begin(),
+                                       group.holds_removal_of().end());
+    return Finding{
+        Severity::kWarning,
+        fmt::format("{}: the removal waits, since group {} lacks history that could not be read "
+                    "there",
+                    name_all("server", unread), group.id()),
+        fmt::format("Mend those disks, and restart their memory hosts. Or give that history up: "
+                    "`tenure server undrain {0}`, stop them, and `tenure server remove {0} "
+                    "--force`.",
+                    ranges(unread))};
+  }
+  return std::nullopt;
+}
+
+void look_at_changes(std::vector<Finding>& findings, const v1::StatusResponse& status) {
+  if (const auto held = find_removal_held_by_history(status)) findings.push_back(*held);
+  look_at_moves(findings, status);
+  look_at_removals(findings, status);
+}
+
+}  // namespace tenure::cli
