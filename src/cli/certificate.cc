@@ -28,9 +28,9 @@ Result<Authority> authority_of(const Flags& flags) {
 Result<std::string> for_server(const Flags& flags) {
   std::vector<std::string> hosts;
   for (const std::string& text : flags.hosts) {
-    const auto address =
-        server::Address{text}.is_numeric() ? server::Address{text} : server::Address::parse(text);
-    if (!address) return fail("'{}' is neither a host's name nor an address", text);
+    const bool is_bare_v6 = server::Address{text}.is_numeric() && text.find(':') != text.npos;
+    const auto address = server::Address::parse_new(is_bare_v6 ? "[" + text + "]" : text);
+    if (!address) return fail("the address {}", address.error());
     hosts.push_back(address->host);
   }
   const Path out = flags.out;

@@ -54,9 +54,10 @@ Result<std::map<ServerId, server::Address>> new_addresses(const Flags& flags,
   }
   std::map<ServerId, server::Address> addresses;
   for (const std::string& text : flags.addresses) {
-    const auto address = server::Address::parse(text);
-    if (!address) return fail("'{}' is no address: write host, or 10.0.0.1:7100", text);
+    const auto address = server::Address::parse_new(text);
+    if (!address) return fail("the address {}", address.error());
     for (const auto& [other, taken] : addresses) {
+      if (auto fits = address->check_beside(taken); !fits) return tl::unexpected(fits.error());
       if (taken.overlaps(*address)) return fail("{} overlaps the ports of server {}", text, other);
     }
     addresses[ids[addresses.size()]] = *address;

@@ -50,19 +50,36 @@ void read_servers(Section& root, PodFile& pod) {
       return section.reject("address",
                             "must look like \"host\", \"10.0.0.1:7100\" or \"[::1]:7100\"");
     }
-    const auto next = server_at.upper_bound({address->host, address->first_port - kPortsPerServer});
-    if (next != server_at.end() && next->first.first == address->host &&
+    // Earlier releases compared only spellings, and what they formatted must still open.
+    const std::string host = root.has("formatted") ? address->host : address->host_key();
+    const auto next = server_at.upper_bound({host, address->first_port - kPortsPerServer});
+    if (next != server_at.end() && next->first.first == host &&
         next->first.second < address->first_port + kPortsPerServer) {
       section.reject("address",
                      fmt::format("overlaps server {}; each server needs {} ports in a row",
                                  next->second, kPortsPerServer));
     }
-    server_at.try_emplace(next, {address->host, address->first_port}, pod.servers.size());
+    server_at.try_emplace(next, {host, address->first_port}, pod.servers.size());
     racks.insert(rack);
     pod.servers.push_back({rack, *address});
   }
   pod.options.servers = pod.servers.size();
   pod.options.racks = racks.size();
+}
+
+// After `read_servers`, and only for a plan, so that a formatted pod opens as it always did.
+void check_new_addresses(Section& root) {
+  std::optional<Address> first_known;
+  for (Section& section : root.tables("servers")) {
+    std::string text;
+    section.get("address", text);
+    const Result<Address> address = Address::parse_new(text);
+    if (!address) return section.reject("address", address.error());
+    if (const auto fits = first_known ? address->check_beside(*first_known) : Result<>(); !fits) {
+      return section.reject("address", fits.error());
+    }
+    if (!first_known && (address->is_numeric() || address->is_loopback())) first_known = *address;
+  }
 }
 
 void read_settings(Section& root, Section& section, PodFile& pod, bool is_editable = true) {
@@ -158,6 +175,7 @@ Result<PodFile> PodFile::read_plan(const Path& file) {
     Section section = root.table("pod");
     section.get("allow_plaintext", pod.allow_plaintext);
     read_settings(root, section, pod);
+    check_new_addresses(root);
   };
   return read_toml(file, Readers::kAnyone, read).map([&] { return std::move(pod); });
 }

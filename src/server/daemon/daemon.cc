@@ -12,6 +12,7 @@
 #include "server/config/version.h"
 #include "server/daemon/dismissal.h"
 #include "server/daemon/log.h"
+#include "server/daemon/own_address.h"
 #include "server/daemon/ram_folder.h"
 
 namespace tenure::server {
@@ -52,6 +53,7 @@ int run_daemon(int argc, char** argv, const char* name, const char* summary, Ste
 
   const Result<> served = Config::load(config_file).and_then([&](Config config) -> Result<> {
     if (auto in_ram = check_in_ram(config.server); !in_ram) return in_ram;
+    if (auto callable = check_own_address(config); !callable) return callable;
     if (only_check) return check != nullptr ? check(config) : Result<>();
     const Result<Path> ram_dir = claim_ram_folder(config.server);
     if (!ram_dir) return tl::unexpected(ram_dir.error());
