@@ -21,7 +21,7 @@ class Clone : public CarrierTest {
 
   Config config_of_clone() const {
     Config config = rig.config_of(kA, Half::kProcess);
-    config.listen_host = "127.0.0.9";
+    config.listen_host = own_host(true);
     config.servers[kA.value].memory.host = config.listen_host;
     config.gauges_file.clear();
     config.rings = false;
@@ -59,7 +59,7 @@ TEST_P(Clone, IsDismissedAndItsOriginalKeepsItsLinks) {
     clone.turn(clock_now());
     return !reported.empty();
   }));
-  EXPECT_THAT(reported.front(), AllOf(HasSubstr("on 127.0.0.9 "),
+  EXPECT_THAT(reported.front(), AllOf(HasSubstr("on " + own_host(true) + " "),
                                       HasSubstr("on " + rig.config.servers[0].process.host)));
   EXPECT_FALSE(original.context->dismissal);
   EXPECT_THAT(original.context->closed, IsEmpty());

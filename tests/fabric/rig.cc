@@ -14,7 +14,8 @@ namespace {
 // Only a test that fails waits this long.
 constexpr Duration kPatience = 60s;
 constexpr Duration kRetryPause = 20ms;
-constexpr uint16_t kFirstPort = 20'000;
+// Below the ports of local pods, which other tests may open on every address.
+constexpr uint16_t kFirstPort = 10'002;
 
 [[noreturn]] void be_a_host(const Config& config, int listening) {
   leave_parent(listening);
@@ -28,6 +29,12 @@ constexpr uint16_t kFirstPort = 20'000;
 }
 
 }  // namespace
+
+std::string own_host(bool second) {
+  const pid_t pid = getpid();
+  return fmt::format("127.{}.{}.{}", (second ? 192 : 128) + (pid >> 16), (pid >> 8) & 255,
+                     pid & 255);
+}
 
 memory::Request request_of(uint64_t id, memory::Verb verb) {
   memory::Request request;
@@ -68,9 +75,7 @@ Rig::Rig(uint32_t servers, Carrier carrier)
             .rings = carrier == Carrier::kRings,
             .rings_folder = dir_,
             .faults_file = dir_ / "faults"};
-  // An address of its own keeps this run apart from any other.
-  const pid_t pid = getpid();
-  const auto host = fmt::format("127.{}.{}.{}", 128 + (pid >> 16), (pid >> 8) & 255, pid & 255);
+  const std::string host = own_host();
   for (uint16_t port = kFirstPort; config.servers.size() < servers; port += 2) {
     config.servers.push_back({{host, port}, {host, static_cast<uint16_t>(port + 1)}});
   }

@@ -13,6 +13,9 @@ namespace tenure::fabric {
 inline constexpr Incarnation kIncarnation{7};
 inline constexpr ServerId kA{0}, kB{1}, kC{2};
 
+// Each run of the tests has two addresses that no other run has.
+std::string own_host(bool second = false);
+
 memory::Request request_of(uint64_t id, memory::Verb verb);
 memory::Request read_info(uint64_t id);
 
