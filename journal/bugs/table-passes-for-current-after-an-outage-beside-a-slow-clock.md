@@ -1,6 +1,6 @@
 # A table passes for current after an outage, beside a slow clock
 
-**Open.** It is also in e640ff7f, before the redesign.
+It was also in e640ff7f, before the redesign.
 
 **Showed.** After a blackout of 4 s, three C++ tables answered for one group with an epoch that was 4.1 s old, for up to 92 ms. They should have said that they were not current.
 The values were those of the epoch that they named.
@@ -11,7 +11,7 @@ The values were those of the epoch that they named.
 `Lags::note_ahead` takes the whole age of that epoch for the clocks' lag, though most of it may be an outage that is not yet sealed.
 Pings pass it on as `behind_ms`, and the tables of both libraries excuse that much.
 
-**Test.** `tests/defects/table-passes-for-current-after-an-outage-beside-a-slow-clock` stages it with Python's table, an outage of 6 s and a slow disk.
+**Test.** `BareMajority.ExcusesTablesForASlowClockAndNotForAnOutage` was told a lag of 6.2 s before the fix. A script staged it on real processes, with Python's table, an outage of 6 s and a slow disk.
 
 | Daemons | The clock | Oldest answer | Lag that pings told |
 |---|---|---|---|
@@ -22,4 +22,4 @@ Pings pass it on as `behind_ms`, and the tables of both libraries excuse that mu
 **Wrong guesses.** The first was that tables go only by when an epoch arrives. They go by its age too.
 A staging with quick disks showed nothing, and nor did one whose table was made during the outage.
 
-**A likely fix,** not tried: the leader sends `log_behind()` itself, and a watcher takes no more than that.
+**Fix.** The leader sends the lag that it measures itself, and a watcher adds only its own clock's lead over the leader's. No age of an epoch counts as a lag.

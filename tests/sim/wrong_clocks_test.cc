@@ -69,6 +69,27 @@ TEST_F(BareMajority, SaysWhatItHasLostInAnOutageAndStillTakesMoves) {
   EXPECT_LE(epochs_behind(), 1);
 }
 
+TEST_F(BareMajority, ExcusesTablesForASlowClockAndNotForAnOutage) {
+  pod.memories[0].skew(-700ms);
+  pod.memories[2].die(Death::kKilled);
+  for (Process& process : pod.processes) process.crash();
+  for (Process& process : pod.processes) process.start();
+  run_for(6s);
+  Process& watching = pod.processes.back();
+  watching.call([&](pod::Node& node) {
+    ASSERT_TRUE(node.watch({.from_epoch = simulation.auditor.settled(GroupId(0))},
+                           {[](const pod::SharedEpochs&) { return true; }}));
+  });
+  pod.memories[2].start(Back{});
+
+  Duration most{};
+  for (int look = 0; look < 30'000; ++look, run_for(100us)) {
+    for (const auto& [group, lag] : watching.node().readiness().behind) most = std::max(most, lag);
+  }
+  EXPECT_GE(in_ms(most), 690);
+  EXPECT_LE(in_ms(most), 700 + 200 + 10);
+}
+
 // The asker's cell has a tick 5 ms before the group does. The parameter is `at_once`.
 using FurthestEpoch = testing::TestWithParam<bool>;
 

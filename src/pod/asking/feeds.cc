@@ -151,7 +151,8 @@ bool Feeds::take(Feed& feed, GroupId group, Reply& reply, Instant asked) {
   Delivery::Answer answer{.groups = one};
   if (auto* news = std::get_if<WatchReply>(&reply)) {
     const LeadersClock clock{group, news->settled,
-                             news->time.time_since_epoch() - asked.time_since_epoch()};
+                             news->time.time_since_epoch() - asked.time_since_epoch(),
+                             news->held_back};
     lags_.take(one, {&clock, 1});
     answer.next = news->next;
     if (!news->page.empty()) answer.pages.push_back({group, std::move(news->page)});

@@ -9,12 +9,19 @@ void Lags::take(const GroupSet& groups, std::span<const LeadersClock> clocks) {
   for (const LeadersClock& clock : clocks) {
     if (!groups.has(clock.group)) continue;
     clocks_[clock.group] = clock;
-    if (clock.settled != Epoch(0)) note_ahead(clock.group, clock.settled);
     const Duration lag = context_.clock.offset() - clock.offset;
+    if (clock.settled >= context_.current_epoch()) {
+      note_ahead(clock.group, clock.settled);
+    } else if (clock.held_back > 0ns) {
+      // The age of the settled epoch is no measure of this, since it may include an outage.
+      note_behind(clock.group, clock.held_back);
+    }
     if (lag <= context_.layout.shape().epoch) continue;
     skewed.add(clock.group);
     const Instant since = skewed_since_.try_emplace(clock.group, context_.now()).first->second;
-    if (context_.now() - since >= context_.tuning.timeout) note_behind(clock.group, lag);
+    if (context_.now() - since >= context_.tuning.timeout) {
+      note_behind(clock.group, lag + clock.held_back);
+    }
   }
   std::erase_if(skewed_since_,
                 [&](const auto& one) { return groups.has(one.first) && !skewed.has(one.first); });
@@ -27,11 +34,7 @@ void Lags::note_settled(const GroupSet& groups, Epoch epoch) {
 }
 
 void Lags::note_ahead(GroupId group, Epoch epoch) {
-  if (epoch >= context_.current_epoch()) {
-    ahead_[group] = std::max(ahead_[group], epoch);
-  } else {
-    note_behind(group, context_.clock.time() - context_.layout.tick_of(epoch));
-  }
+  ahead_[group] = std::max(ahead_[group], epoch);
 }
 
 void Lags::note_behind(GroupId group, Duration lag) {

@@ -81,7 +81,8 @@ struct WatchReply {
   Bytes page;     // Empty if there is nothing to list.
   Epoch settled;  // Not 0: the group's newest settled epoch, which the pod's time does not tell.
   WallTime time;  // The leader's, when it answered.
-  TENURE_FIELDS(next, page, settled, time)
+  Duration held_back{};  // By how much a clock that is behind makes the group's epochs late.
+  TENURE_FIELDS(next, page, settled, time, held_back)
 };
 
 // A process has one subscription on each line.
@@ -113,9 +114,10 @@ struct Subscription {
 // What a leader's last answer showed of the time by which its group goes.
 struct LeadersClock {
   GroupId group;
-  Epoch settled;      // As in a WatchReply.
-  Duration offset{};  // The most by which its time is ahead of the receiver's monotonic clock.
-  TENURE_FIELDS(group, settled, offset)
+  Epoch settled;         // As in a WatchReply.
+  Duration offset{};     // The most by which its time is ahead of the receiver's monotonic clock.
+  Duration held_back{};  // As in a WatchReply.
+  TENURE_FIELDS(group, settled, offset, held_back)
 };
 
 struct Delivery {

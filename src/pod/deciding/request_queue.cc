@@ -350,7 +350,8 @@ void RequestQueue::respond(const Incoming& incoming, Reply reply) {
     if (propose) values->refused = referee_.refused(*propose, *values);
   }
   if (auto* news = std::get_if<WatchReply>(&reply)) {
-    const bool is_off_time = table_.settled() > context_.current_epoch() || log_behind() > 0ns;
+    news->held_back = log_behind();
+    const bool is_off_time = table_.settled() > context_.current_epoch() || news->held_back > 0ns;
     if (is_off_time && table_.is_decision()) news->settled = table_.settled();
     news->time = context_.clock.time();
   }
