@@ -15,16 +15,16 @@ std::vector<ServerId> ids_of(const google::protobuf::RepeatedField<uint32_t>& id
 // but one that was added at this very address, since the call may be a repeat.
 Result<std::string> check_address(const std::string& text, std::optional<ServerId> owner,
                                   const Backend& backend) {
-  const auto address = Address::parse(text);
-  if (!address) {
-    return fail("{:?} is no address: write \"host\", \"10.0.0.1:7100\" or \"[::1]:7100\"", text);
-  }
+  const auto address = Address::parse_new(text);
+  if (!address) return fail("the address {}", address.error());
   std::string spelt = address->of(Port::kGrpc);
   const auto layout = backend.layout();
   for (ServerId id; id.value < layout->servers(); ++id) {
     const bool is_own = owner ? id == owner : layout->map().servers[id.value].address == spelt;
     const Address other = address_of(id, layout->map(), backend.config.pod);
-    if (!is_own && !layout->is_removed(id) && other.overlaps(*address)) {
+    if (is_own || layout->is_removed(id)) continue;
+    if (auto fits = address->check_beside(other); !fits) return tl::unexpected(fits.error());
+    if (other.overlaps(*address)) {
       return fail("{} overlaps server {}; each needs {} ports in a row", spelt, id,
                   kPortsPerServer);
     }
