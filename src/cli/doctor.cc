@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <atomic>
 #include <map>
 #include <ranges>
 #include <thread>
@@ -156,10 +157,29 @@ Exit run(Target target) {
   return survey.findings.empty() ? Exit::kOk : Exit::kFailed;
 }
 
+// A pod with dead servers takes seconds, so several are examined at once. Not all are, since each
+// takes a thread for each of its servers.
+std::map<std::string, Survey> examine_all(const std::vector<NamedStatus>& pods) {
+  constexpr size_t kMostAtOnce = 8;
+  std::map<std::string, Survey> surveys;
+  for (const NamedStatus& pod : pods) surveys.try_emplace(pod.name);
+  std::atomic<size_t> next = 0;
+  const auto work = [&] {
+    for (size_t i = next++; i < pods.size(); i = next++) {
+      if (pods[i].status) surveys.at(pods[i].name) = examine(*pods[i].status, pods[i].options);
+    }
+  };
+  std::vector<std::thread> workers(kMostAtOnce);
+  for (std::thread& worker : workers) worker = std::thread(work);
+  for (std::thread& worker : workers) worker.join();
+  return surveys;
+}
+
 Exit run_on_all(const std::vector<NamedStatus>& pods, bool json) {
   Json reports = Json::object();
   std::vector<Row> rows = {{"POD", "STATE", "THE WORST"}};
   bool all_are_well = true;
+  const std::map<std::string, Survey> surveys = examine_all(pods);
   for (const auto& [name, status, options] : pods) {
     if (!status) {
       all_are_well = false;
@@ -167,7 +187,7 @@ Exit run_on_all(const std::vector<NamedStatus>& pods, bool json) {
       rows.push_back({name, "no answer", status.error()});
       continue;
     }
-    const Survey survey = examine(*status, options);
+    const Survey& survey = surveys.at(name);
     const std::vector<Finding>& findings = survey.findings;
     all_are_well &= findings.empty();
     reports[name] = report_on(*status, survey);

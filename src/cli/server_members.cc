@@ -8,6 +8,7 @@
 #include "cli/server.h"
 #include "server/launch/join.h"
 #include "server/launch/local_pod.h"
+#include "server/tls/pem.h"
 
 namespace tenure::cli {
 namespace {
@@ -58,10 +59,10 @@ Result<> check_settings_of_all(Changing& changing, const server::Config& like,
 // Old keys would let in again whoever has been shut out since.
 Result<> check_keys(const v1::DescribeResponse& pod, const server::Config& like) {
   const bool trusts_clients = like.pod.options.tls && !like.server.tls_client_ca.empty();
-  const auto authorities =
-      trusts_clients ? server::read_file(like.server.tls_client_ca) : Result<std::string>();
+  const auto authorities = trusts_clients ? server::read_certificates(like.server.tls_client_ca)
+                                          : server::Certificates();
   if (!authorities) return tl::unexpected(authorities.error());
-  if (pod.keys_digest() == like.secrets.digest(*authorities)) return {};
+  if (pod.keys_digest() == like.secrets.digest(server::to_pem(*authorities))) return {};
   return fail(
       "the pod lets callers in by other tokens, names or authorities than those beside {}. Copy "
       "secrets.toml and ca.pem there from a server that has been reloaded since they last changed. "

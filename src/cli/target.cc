@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <atomic>
 #include <future>
 #include <iostream>
 
@@ -10,10 +11,12 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/clock.h"
 #include "cli/remote/beginning.h"
 #include "cli/remote/text.h"
 #include "server/config/beginning.h"
 #include "server/launch/pod_json.h"
+#include "server/tls/trust.h"
 
 namespace tenure::cli {
 namespace {
@@ -24,6 +27,8 @@ constexpr const char* kGroup = "Which pod";
 constexpr Duration kPatienceForName = 2s;
 // The daemons of a new pod may have been started a moment ago.
 constexpr Duration kPatienceForNewPod = 3s;
+// With --all, a pod is given up once it has been silent for this long after the others answered.
+constexpr Duration kPatienceForLastPod = 2s;
 
 struct Manner {
   bool learns_servers = false;
@@ -36,6 +41,7 @@ struct Flags {
   Context given;
   std::string name;
   double timeout_s = 15;
+  bool is_timeout_given = false;
   bool json = false;
   bool all = false;
 };
@@ -49,11 +55,11 @@ std::string environment(const char* name) {
 Result<Context> complete_from_dir(Context context) {
   std::filesystem::path file = context.dir;
   if (std::error_code ignored; !std::filesystem::is_regular_file(file, ignored)) file /= "pod.json";
-  const Result<std::string> text = server::read_file(file);
+  const Result<std::string> text = server::read_text(file);
   if (!text) return fail("{}; `tenure up --dir {}` makes a pod there", text.error(), context.dir);
   const std::filesystem::path admin = file.parent_path() / server::kAdminTokenFile;
   if (std::error_code ignored; context.token.empty() && std::filesystem::exists(admin, ignored)) {
-    const Result<std::string> token = server::read_file(admin, server::Readers::kOwner);
+    const Result<std::string> token = server::read_text(admin, server::Readers::kOwner);
     if (!token) return tl::unexpected(token.error());
     context.token = std::string(absl::StripAsciiWhitespace(*token));
   }
@@ -100,6 +106,25 @@ Result<Context> choose(Flags& flags) {
     if (!given.cert_file.empty()) context.cert_file = given.cert_file;
     if (!given.key_file.empty()) context.key_file = given.key_file;
     return context;
+  });
+}
+
+// Given files that cannot work, gRPC would say only that no server answers.
+Result<client::Tls> tls_for(const Context& context) {
+  using server::Judge;
+  const auto authorities = server::read_certificates(context.ca_file);
+  if (!authorities) return tl::unexpected(authorities.error());
+  const auto sound = server::check_authorities(*authorities, context.ca_file, Judge::Use::kClient);
+  if (!sound) return tl::unexpected(sound.error());
+  client::Tls tls{.authority_pem = server::to_pem(*authorities)};
+  if (context.cert_file.empty()) return tls;
+
+  const auto own = server::Credentials::read(context.cert_file, context.key_file);
+  if (!own) return tl::unexpected(own.error());
+  tls.certificate_pem = server::to_pem(own->chain);
+  tls.key_pem = server::to_pem(own->key);
+  return Judge{Judge::Use::kClient}.verify(own->chain, context.cert_file).map([&](const auto&) {
+    return tls;
   });
 }
 
@@ -161,22 +186,10 @@ Result<client::Options> options_for(const Context& given) {
     return fail("--cert-file needs a pod with TLS, and its --ca-file");
   }
   if (context->ca_file.empty()) return options;
-  const Result<std::string> pem = server::read_file(context->ca_file);
-  if (!pem) return tl::unexpected(pem.error());
-  if (!absl::StrContains(*pem, "-----BEGIN CERTIFICATE-----")) {
-    return fail("{} holds no certificate; give the pod's ca.pem", context->ca_file);
-  }
-  options.tls = client::Tls{.authority_pem = *pem};
-  if (context->cert_file.empty()) return options;
-  return server::read_file(context->cert_file)
-      .and_then([&](const std::string& certificate) {
-        options.tls->certificate_pem = certificate;
-        return server::read_file(context->key_file, server::Readers::kOwner);
-      })
-      .map([&](const std::string& key) {
-        options.tls->key_pem = key;
-        return options;
-      });
+  return tls_for(*context).map([&](client::Tls tls) {
+    options.tls = std::move(tls);
+    return options;
+  });
 }
 
 namespace {
@@ -214,16 +227,36 @@ void let_servers_begin(const std::filesystem::path& dir, Duration timeout) {
   fmt::print(stderr, "Begun now: {}\n", name_all("server", beginning->begun_now));
 }
 
-// All at once, so that the dead cost one timeout between them.
+// Each pod that answers puts `give_up` off, so a slow machine or network here costs no answer.
+Result<> await_sign_of_life(client::Client& client, std::atomic<Instant>& give_up) {
+  const Instant timeout = clock_now() + client.options().call_timeout;
+  for (Duration patience = kPatienceForLastPod;;) {
+    const auto reply = client.ping(patience);
+    if (reply) break;
+    patience = std::min(std::min(give_up.load(), timeout) - clock_now(), kPatienceForLastPod);
+    const grpc::StatusCode code = reply.error().error_code();
+    const bool is_silent = code == grpc::UNAVAILABLE || code == grpc::DEADLINE_EXCEEDED;
+    const std::string why = reply.error().error_message();
+    if (!is_silent || clock_now() >= timeout) return tl::unexpected(why);
+    if (patience <= 0s) return fail("{}; --timeout waits longer", why);
+  }
+  give_up = clock_now() + kPatienceForLastPod;
+  return {};
+}
+
 Exit ask_all(const Flags& flags, const Manner& manner) {
   const Result<Contexts> contexts = Contexts::load();
   if (!contexts) return complain(Exit::kBadInput, contexts.error());
   if (contexts->named.empty()) {
     return complain(Exit::kBadInput, "there are no contexts: `tenure context set` adds one");
   }
+  std::atomic<Instant> give_up = kNever;
   const auto ask = [&](const std::pair<const std::string, Context>& named) {
     const auto client = open(named.second, flags, manner);
     if (!client) return NamedStatus{named.first, tl::unexpected(client.error())};
+    const Result<> lives =
+        flags.is_timeout_given ? Result<>() : await_sign_of_life(**client, give_up);
+    if (!lives) return NamedStatus{named.first, tl::unexpected(lives.error())};
     return NamedStatus{named.first, (*client)->status().map_error(&grpc::Status::error_message),
                        (*client)->options()};
   };
@@ -245,6 +278,7 @@ Command::Run aim(CLI::App& command, std::function<Exit(Target)> run, const Manne
       ->group(kGroup);
   command.add_option("--timeout", flags->timeout_s, "How long to wait for an answer")
       ->check(unlisted(CLI::Range(0.001, 86'400.0)))
+      ->each([flags](const std::string&) { flags->is_timeout_given = true; })
       ->type_name("SECONDS")
       ->capture_default_str()
       ->group(kGroup);

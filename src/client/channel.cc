@@ -44,16 +44,21 @@ grpc::ChannelArguments channel_arguments(const Options& options) {
 template <typename T>
 using Owned = std::unique_ptr<T, void (*)(T*)>;
 
-// Given any other two, gRPC says only that it has no address.
+Owned<BIO> reader_of(const std::string& pem) {
+  return {BIO_new_mem_buf(pem.data(), static_cast<int>(pem.size())), BIO_free_all};
+}
+
+int no_password(char*, int, int, void*) { return 0; }
+
+Owned<X509> first_certificate_in(const std::string& pem) {
+  X509* first = PEM_read_bio_X509_AUX(reader_of(pem).get(), nullptr, no_password, nullptr);
+  ERR_clear_error();
+  return {first, X509_free};
+}
+
 bool has_pair_or_neither(const Tls& tls) {
   if (tls.certificate_pem.empty() && tls.key_pem.empty()) return true;
-  const auto reader_of = [](const std::string& pem) {
-    return Owned<BIO>(BIO_new_mem_buf(pem.data(), static_cast<int>(pem.size())), BIO_free_all);
-  };
-  pem_password_cb* const no_password = [](char*, int, int, void*) { return 0; };
-  const Owned<X509> certificate(
-      PEM_read_bio_X509(reader_of(tls.certificate_pem).get(), nullptr, no_password, nullptr),
-      X509_free);
+  const Owned<X509> certificate = first_certificate_in(tls.certificate_pem);
   const Owned<EVP_PKEY> key(
       PEM_read_bio_PrivateKey(reader_of(tls.key_pem).get(), nullptr, no_password, nullptr),
       EVP_PKEY_free);
@@ -75,6 +80,11 @@ Result<> check(const Options& options) {
   if (options.preferred && *options.preferred >= options.servers.size()) {
     return fail("the preferred server is number {}, but only {} are listed", *options.preferred,
                 options.servers.size());
+  }
+  // In these two cases gRPC would say only that it has no address.
+  if (options.tls && !options.tls->authority_pem.empty() &&
+      !first_certificate_in(options.tls->authority_pem)) {
+    return fail("the authority's certificate is damaged, or is not in PEM: copy ca.pem again");
   }
   if (options.tls && !has_pair_or_neither(*options.tls)) {
     return fail("give a certificate together with its own key, both in PEM and not encrypted");

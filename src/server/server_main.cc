@@ -153,7 +153,7 @@ struct Reloader {
   [[noreturn]] void run() const {
     for (;;) {
       await_hangup();
-      Result<Keys> fresh = Keys::read_current(config);
+      Result<Keys> fresh = Keys::read_current(config, keys.get().get());
       keys.stale = !fresh;
       if (fresh) {
         take(*std::move(fresh));

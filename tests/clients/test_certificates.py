@@ -29,5 +29,12 @@ def test_a_certificate_gets_in_with_the_role_of_its_name(tmp_path):
             assert refusal.value.code == grpc.StatusCode.PERMISSION_DENIED
         with pytest.raises(ValueError):
             tenure.Client(servers, **(keys | {"key_pem": None}))
+        with pytest.raises(ValueError, match="ca_pem is damaged"):
+            tenure.Client(servers, ca_pem=keys["ca_pem"][:300])
+
+        for file in tmp_path / "pod.json", tmp_path / "ca.pem":
+            file.write_text(file.read_text(), encoding="utf-8-sig", newline="\r\n")
+        with tenure.Client.for_dir(tmp_path, timeout=PATIENCE_S) as client:
+            eventually(lambda: client.read([7])[0].outcome == tenure.Outcome.DECIDED, "it reads")
     finally:
         local_pod.tenure("down", "--dir", tmp_path, "--destroy")

@@ -95,6 +95,18 @@ def test_forty_contexts_get_a_line_each_and_the_dead_hide_none(make_pod, tmp_pat
             assert re.match(f"{name} +{(well, ailing, 'no answer')[number % 3]}", line)
 
 
+def test_a_dead_pod_is_given_up_once_the_others_have_answered(make_pod, tmp_path):
+    env = os.environ | {"XDG_CONFIG_HOME": str(tmp_path)}
+    for name in "live", "dead":
+        pod = make_pod(servers=3, racks=3, replicas=3, **SLOW_TO_SUSPECT)
+        tenure("context", "set", name, "--dir", pod.dir, env=env)
+    pod.down()
+    for command in "status", "doctor":
+        report = json.loads(tenure(command, "--all", "--json", env=env, check=False).stdout)
+        assert "error" not in report["live"]
+        assert "--timeout waits longer" in report["dead"]["error"]
+
+
 def test_a_command_that_changes_a_pod_names_it_first(pod, tmp_path):
     env = os.environ | {"XDG_CONFIG_HOME": str(tmp_path)}
     tenure("context", "set", "east", "--dir", pod.dir, env=env)

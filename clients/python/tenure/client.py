@@ -2,6 +2,7 @@
 
 import json
 import os
+import ssl
 import threading
 import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
@@ -26,6 +27,15 @@ _TOO_SOON = (
 _REPEAT_PAUSE_S = 0.1
 # While some servers turn the client away and the rest are silent, a call waits so long for those.
 _PATIENCE_WHEN_REJECTED_S = 3.0
+
+
+def _check_authorities(ca_pem: bytes) -> None:
+    """Given damaged ones, gRPC would say only that no server answers."""
+    try:
+        text = ca_pem.decode("ascii", errors="ignore")
+        ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT).load_verify_locations(cadata=text)
+    except ssl.SSLError as error:
+        raise ValueError("ca_pem is damaged, or is not in PEM: copy ca.pem again") from error
 
 
 # Options that are off by default, such as `at_once`, `early` and `force`, set the fields of those
@@ -60,6 +70,8 @@ class Client:
             raise ValueError('servers must be a list such as ["host:7100"]')
         if (certificate_pem or key_pem) and not (certificate_pem and key_pem and ca_pem):
             raise ValueError("certificate_pem and key_pem go together, and need ca_pem")
+        if ca_pem:
+            _check_authorities(ca_pem)
         self._timeout = timeout
         self._servers = list(servers)
         self.keeps_to_one_server = len(servers) == 1 and not learn_servers
@@ -88,11 +100,11 @@ class Client:
     @classmethod
     def for_dir(cls, directory: str | os.PathLike[str], *, timeout: float = 30.0) -> "Client":
         """A client of the pod whose pod.json is there. An admin if admin.token is there too."""
-        pod = json.loads(Path(directory, "pod.json").read_text())
+        pod = json.loads(Path(directory, "pod.json").read_bytes())
         ca_pem = Path(directory, pod["ca_file"]).read_bytes() if pod.get("ca_file") else None
         servers = [server["grpc"] for server in pod["servers"]]
         admin = Path(directory, "admin.token")
-        token = admin.read_text().strip() if admin.exists() else pod["token"]
+        token = admin.read_text("utf-8-sig").strip() if admin.exists() else pod["token"]
         return cls(servers, token=token, ca_pem=ca_pem, timeout=timeout, pod_id=pod.get("pod_id"))
 
     def close(self) -> None:

@@ -59,7 +59,7 @@ Starts call_all(const Addresses& addresses, const client::Options& options,
 }
 
 Result<Addresses> read_addresses(const std::filesystem::path& file) {
-  return server::read_file(file).and_then([&](const std::string& text) -> Result<Addresses> {
+  return server::read_text(file).and_then([&](const std::string& text) -> Result<Addresses> {
     try {
       const auto pod = nlohmann::json::parse(text);
       Addresses addresses;

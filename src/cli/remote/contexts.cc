@@ -23,7 +23,7 @@ std::filesystem::path Contexts::file() {
 Result<Contexts> Contexts::load() {
   std::error_code ignored;
   if (!std::filesystem::exists(file(), ignored)) return Contexts();
-  const Result<std::string> text = server::read_file(file(), server::Readers::kOwner);
+  const Result<std::string> text = server::read_text(file(), server::Readers::kOwner);
   if (!text) return tl::unexpected(text.error());
   try {
     const auto json = nlohmann::json::parse(*text);

@@ -4,7 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <fstream>
+#include <sstream>
 
 #include "base/clock.h"
 #include "base/cores.h"
@@ -17,6 +17,7 @@
 #include "lab/bench/load/watchers.h"
 #include "lab/bench/measure/repairs.h"
 #include "memory/verbs.h"
+#include "server/config/files.h"
 
 namespace tenure::bench {
 namespace {
@@ -203,8 +204,9 @@ class Run {
   }
 
   Result<FaultLog> take_in_fault_record(Instant end) {
-    std::ifstream lines(options_.fault_record);
-    if (!lines) return fail("cannot read {}", options_.fault_record);
+    const Result<std::string> text = server::read_text(options_.fault_record);
+    if (!text) return tl::unexpected(text.error());
+    std::istringstream lines(*text);
     return read_fault_record(lines, options_.fault_record, geometry_.servers())
         .map([&](std::vector<Strike> strikes) {
           // A record may cover many runs.

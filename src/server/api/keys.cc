@@ -1,9 +1,10 @@
 #include "server/api/keys.h"
 
-#include <openssl/pem.h>
-#include <openssl/x509v3.h>
+#include <openssl/err.h>
 
 #include <algorithm>
+
+#include "server/tls/trust.h"
 
 namespace tenure::server {
 namespace {
@@ -36,36 +37,18 @@ Result<TlsContext> bare_context() {
   return context;
 }
 
-STACK_OF(X509) * chain_of(SSL_CTX* tls) {
-  STACK_OF(X509)* chain = nullptr;
-  SSL_CTX_get0_chain_certs(tls, &chain);
-  return chain;
-}
-
-// Both ports get what one reading has found, even if the files are being replaced.
-Result<> load_certificate(const ServerFile& server, SSL_CTX* grpc, SSL_CTX* http) {
-  if (const auto key = read_file(server.tls_key, Readers::kOwner); !key) {
-    return tl::unexpected(key.error());
-  }
-  // Or an encrypted key would wait for someone at a terminal.
-  SSL_CTX_set_default_passwd_cb(grpc, [](char*, int, int, void*) { return 0; });
-  if (SSL_CTX_use_certificate_chain_file(grpc, server.tls_certificate.c_str()) != 1 ||
-      SSL_CTX_use_PrivateKey_file(grpc, server.tls_key.c_str(), SSL_FILETYPE_PEM) != 1 ||
-      SSL_CTX_check_private_key(grpc) != 1 ||
-      SSL_CTX_use_cert_and_key(http, SSL_CTX_get0_certificate(grpc), SSL_CTX_get0_privatekey(grpc),
-                               chain_of(grpc), 1) != 1) {
-    return fail("{} and {} must be a certificate and its key, in PEM",
-                server.tls_certificate.string(), server.tls_key.string());
-  }
-  return {};
-}
-
-// The certificate, and then its chain.
-std::vector<X509*> shown_by(SSL_CTX* tls) {
-  std::vector<X509*> shown = {SSL_CTX_get0_certificate(tls)};
-  const STACK_OF(X509)* chain = chain_of(tls);
-  for (int i = 0; i < sk_X509_num(chain); ++i) shown.push_back(sk_X509_value(chain, i));
-  return shown;
+Result<TlsContext> context_showing(const Credentials& own, const Path& file) {
+  return bare_context().and_then([&](const TlsContext& tls) -> Result<TlsContext> {
+    bool is_taken =
+        SSL_CTX_use_cert_and_key(tls.get(), own.chain[0].get(), own.key.get(), nullptr, 1) == 1;
+    for (size_t i = 1; i < own.chain.size() && is_taken; ++i) {
+      is_taken = SSL_CTX_add1_chain_cert(tls.get(), own.chain[i].get()) == 1;
+    }
+    if (is_taken) return tls;
+    const char* why = ERR_reason_error_string(ERR_peek_last_error());
+    return fail("{} cannot be used: {}", file.string(),
+                why != nullptr ? why : "OpenSSL refuses it");
+  });
 }
 
 std::vector<X509*> authorities_of(const SSL_CTX* tls) {
@@ -78,81 +61,65 @@ std::vector<X509*> authorities_of(const SSL_CTX* tls) {
   return authorities;
 }
 
-bool add_authorities(SSL_CTX* tls, const std::string& pem) {
-  const std::unique_ptr<BIO, decltype(&BIO_free)> reader(
-      BIO_new_mem_buf(pem.data(), static_cast<int>(pem.size())), BIO_free);
-  char no_password[] = "";
-  STACK_OF(X509_INFO)* found = PEM_X509_INFO_read_bio(reader.get(), nullptr, nullptr, no_password);
-  for (int i = 0; i < sk_X509_INFO_num(found); ++i) {
-    X509* authority = sk_X509_INFO_value(found, i)->x509;
-    if (authority != nullptr) X509_STORE_add_cert(SSL_CTX_get_cert_store(tls), authority);
-  }
-  sk_X509_INFO_pop_free(found, X509_INFO_free);
-  return !authorities_of(tls).empty();
+// A client may show no certificate, but one that it shows must be good.
+void trust_clients(SSL_CTX* tls, const Certificates& authorities) {
+  for (const Certificate& one : authorities)
+    X509_STORE_add_cert(SSL_CTX_get_cert_store(tls), one.get());
+  // An intermediate authority may be trusted without its root, and all else that the root signs.
+  X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(tls), X509_V_FLAG_PARTIAL_CHAIN);
+  SSL_CTX_set_verify(tls, SSL_VERIFY_PEER, nullptr);
+  SSL_CTX_set_max_cert_list(tls, kMaxChainBytes);
 }
 
-// A client may show no certificate, but one that it shows must be good.
-Result<std::string> trust_clients(SSL_CTX* tls, const Path& authorities) {
-  return read_file(authorities).and_then([&](std::string pem) -> Result<std::string> {
-    if (!add_authorities(tls, pem)) {
-      return fail("{} must hold the certificates of authorities, in PEM", authorities.string());
-    }
-    SSL_CTX_set_verify(tls, SSL_VERIFY_PEER, nullptr);
-    SSL_CTX_set_max_cert_list(tls, kMaxChainBytes);
-    return pem;
+std::chrono::sys_seconds first_expiry(const Certificates& chain, const Certificates& of_clients) {
+  const auto end_of = [](const Certificate& one) { return expiry_of(one.get()); };
+  const auto expiry = end_of(std::ranges::min(chain, {}, end_of));
+  if (of_clients.empty()) return expiry;
+  // An old authority stays beside the new one for a while.
+  return std::min(expiry, end_of(std::ranges::max(of_clients, {}, end_of)));
+}
+
+// The ca.pem beside the certificate is this server's copy of whom its clients trust. A certificate
+// that is shown already shuts no client out, so it does not keep its authority from being retired.
+Result<Certificates> judge_as_a_client(const Certificates& shown, const Path& file,
+                                       const std::string& host, bool is_shown_already) {
+  Judge judge{
+      .use = Judge::Use::kServer, .host = host, .authorities_file = file.parent_path() / "ca.pem"};
+  if (std::error_code ignored; !is_shown_already && exists(judge.authorities_file, ignored)) {
+    Result<Certificates> authorities = read_certificates(judge.authorities_file);
+    if (!authorities) return authorities;
+    judge.authorities = *std::move(authorities);
+  }
+  return judge.verify(shown, file).map_error([&](const std::string& why) {
+    return fmt::format("{}; `tenure certificate server {}` issues another", why, host);
   });
 }
 
-std::chrono::sys_seconds first_expiry_in(SSL_CTX* tls) {
-  const auto expiry = expiry_of(std::ranges::min(shown_by(tls), {}, expiry_of));
-  // An old authority stays beside the new one for a while.
-  const std::vector<X509*> authorities = authorities_of(tls);
-  if (authorities.empty()) return expiry;
-  return std::min(expiry, expiry_of(std::ranges::max(authorities, {}, expiry_of)));
-}
-
-bool is_current(const X509* certificate) {
-  return X509_cmp_current_time(X509_get0_notBefore(certificate)) < 0 &&
-         X509_cmp_current_time(X509_get0_notAfter(certificate)) > 0;
-}
-
-Result<> check_usable(SSL_CTX* tls, const ServerFile& server) {
-  constexpr char kOutOfDate[] = "has ended, or has yet to begin, by this machine's clock";
-  const std::vector<X509*> shown = shown_by(tls);
-  if (!std::ranges::all_of(shown, is_current)) {
-    return fail("a certificate in {} {}; issue another with `tenure certificate server`",
-                server.tls_certificate.string(), kOutOfDate);
-  }
-  if (X509_check_purpose(shown.front(), X509_PURPOSE_SSL_SERVER, 0) != 1) {
-    return fail("{} is not for a server; issue another with `tenure certificate server`",
-                server.tls_certificate.string());
-  }
-  if (!server.tls_client_ca.empty() && std::ranges::none_of(authorities_of(tls), is_current)) {
-    return fail("every authority in {} {}; make another with `tenure certificate authority`",
-                server.tls_client_ca.string(), kOutOfDate);
-  }
-  return {};
-}
-
-Result<Keys> with_tls(Keys keys, const ServerFile& server) {
+// Both ports get what one reading has found, even if the files are being replaced.
+Result<Keys> with_tls(Keys keys, const ServerFile& server, const std::string& host,
+                      const Keys* in_use) {
+  const auto own = Credentials::read(server.tls_certificate, server.tls_key);
+  if (!own) return tl::unexpected(own.error());
+  const auto of_clients =
+      server.tls_client_ca.empty() ? Certificates() : read_certificates(server.tls_client_ca);
+  if (!of_clients) return tl::unexpected(of_clients.error());
   for (TlsContext* context : {&keys.grpc, &keys.http}) {
-    auto made = bare_context();
+    auto made = context_showing(*own, server.tls_certificate);
     if (!made) return tl::unexpected(made.error());
     *context = *std::move(made);
   }
-  SSL_CTX* grpc = keys.grpc.get();
-  SSL_CTX_set_alpn_select_cb(grpc, choose_http2, nullptr);
-  return load_certificate(server, grpc, keys.http.get())
-      .and_then([&] {
-        return server.tls_client_ca.empty() ? Result<std::string>()
-                                            : trust_clients(grpc, server.tls_client_ca);
-      })
-      .map([&](const std::string& pem) {
-        keys.digest = keys.secrets.digest(pem);
-        keys.expiry = first_expiry_in(grpc);
-        keys.usable = check_usable(grpc, server);
-        return std::move(keys);
-      });
+  SSL_CTX_set_alpn_select_cb(keys.grpc.get(), choose_http2, nullptr);
+  keys.shown = to_pem(own->chain);
+  keys.digest = keys.secrets.digest(to_pem(*of_clients));
+  if (!of_clients->empty()) {
+    trust_clients(keys.grpc.get(), *of_clients);
+    keys.usable = check_authorities(*of_clients, server.tls_client_ca, Judge::Use::kServer);
+  }
+  const auto chain = judge_as_a_client(own->chain, server.tls_certificate, host,
+                                       in_use != nullptr && in_use->shown == keys.shown);
+  if (keys.usable && !chain) keys.usable = tl::unexpected(chain.error());
+  keys.expiry = first_expiry(chain.value_or(own->chain), *of_clients);
+  return keys;
 }
 
 }  // namespace
@@ -171,13 +138,13 @@ bool has_authority(const SSL_CTX* tls, const X509* certificate) {
   });
 }
 
-Result<Keys> Keys::read_current(const Config& config) {
-  Result<Keys> keys = read(config);
+Result<Keys> Keys::read_current(const Config& config, const Keys* in_use) {
+  Result<Keys> keys = read(config, in_use);
   if (keys && !keys->usable) return tl::unexpected(keys->usable.error());
   return keys;
 }
 
-Result<Keys> Keys::read(const Config& config) {
+Result<Keys> Keys::read(const Config& config, const Keys* in_use) {
   const auto server = ServerFile::read(config.file);
   if (!server) return tl::unexpected(server.error());
   return Secrets::read(server->secrets_file).and_then([&](Secrets secrets) -> Result<Keys> {
@@ -185,7 +152,8 @@ Result<Keys> Keys::read(const Config& config) {
     keys.pod_key_waits = keys.secrets.pod_key != config.secrets.pod_key;
     keys.secrets.pod_key = config.secrets.pod_key;
     keys.digest = keys.secrets.digest("");
-    return config.pod.options.tls ? with_tls(std::move(keys), *server) : keys;
+    if (!config.pod.options.tls) return keys;
+    return with_tls(std::move(keys), *server, config.own_address().host, in_use);
   });
 }
 

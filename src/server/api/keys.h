@@ -23,6 +23,7 @@ struct Keys {
   // Both are null if the pod has no TLS.
   TlsContext grpc;
   TlsContext http;
+  std::string shown;   // Its certificate and the chain, in PEM.
   std::string digest;  // Of all that decides who gets in.
   // Of its certificate, the chain or the newest authority of clients, whichever ends first.
   std::optional<std::chrono::sys_seconds> expiry;
@@ -32,10 +33,10 @@ struct Keys {
   bool pod_key_waits = false;
 
   // From the files that server.toml names now. They are all sound, or this says which is not.
-  // Dates are not judged, since a clock may be wrong and epochs need no certificate.
-  static Result<Keys> read(const Config& config);
+  // They need not be usable, since a clock may be wrong and epochs need no certificate.
+  static Result<Keys> read(const Config& config, const Keys* in_use = nullptr);
   // The same for a reload, which must not shut clients out.
-  static Result<Keys> read_current(const Config& config);
+  static Result<Keys> read_current(const Config& config, const Keys* in_use = nullptr);
 };
 
 // For any thread.

@@ -42,6 +42,20 @@ Result<std::string> read_file(const Path& file, Readers readers) {
               kMaxFileBytes >> 20);
 }
 
+Result<std::string> read_text(const Path& file, Readers readers) {
+  return read_file(file, readers).and_then([&](const std::string& bytes) {
+    return as_text(bytes, file);
+  });
+}
+
+Result<std::string> as_text(std::string_view bytes, const Path& file) {
+  constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+  if (bytes.find('\0') != bytes.npos) {
+    return fail("{} is binary or UTF-16; save it as UTF-8 text", file.string());
+  }
+  return std::string(bytes.substr(bytes.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0));
+}
+
 Result<> write_file(const Path& file, std::string_view text, Readers readers) {
   if (auto made = make_folder(file.parent_path()); !made) return made;
   std::string draft = file.string() + ".XXXXXX";

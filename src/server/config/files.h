@@ -15,6 +15,10 @@ enum class Readers { kAnyone, kOwner };
 
 // Reads a small file whole. With kOwner, refuses one that others could have read.
 Result<std::string> read_file(const Path& file, Readers readers = Readers::kAnyone);
+// The same for one that a person may have saved. It drops a byte-order mark, and refuses UTF-16.
+Result<std::string> read_text(const Path& file, Readers readers = Readers::kAnyone);
+// For bytes that have been read already.
+Result<std::string> as_text(std::string_view bytes, const Path& file);
 
 // Replaces the file in one step, so that neither a reader nor a power cut finds half of it, and
 // waits until it is on disk. Makes its folder if need be.

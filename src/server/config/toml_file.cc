@@ -20,7 +20,9 @@ Result<toml::table> parse_table(std::string_view text, const Path& file) {
     return fail("{} has over {} dots; check that it is the right file", file.string(), kMostDots);
   }
   try {
-    return toml::parse(text, file.string());
+    return as_text(text, file).map([&](const std::string& clean) -> toml::table {
+      return toml::parse(clean, file.string());
+    });
   } catch (const toml::parse_error& error) {
     return fail("{}:{}: {}", file.string(), error.source().begin.line, error.description());
   }

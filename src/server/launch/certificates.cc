@@ -1,7 +1,6 @@
 #include "server/launch/certificates.h"
 
 #include <fmt/format.h>
-#include <openssl/pem.h>
 #include <openssl/x509v3.h>
 
 #include <algorithm>
@@ -9,6 +8,7 @@
 #include "base/check.h"
 #include "server/config/address.h"
 #include "server/config/secrets.h"
+#include "server/tls/trust.h"
 
 namespace tenure::server {
 namespace {
@@ -22,8 +22,9 @@ using Owned = std::unique_ptr<T, void (*)(T*)>;
 }  // namespace
 
 struct Authority::Party {
-  Owned<EVP_PKEY> key{EVP_EC_gen("P-256"), EVP_PKEY_free};
-  Owned<X509> certificate{X509_new(), X509_free};
+  PrivateKey key{EVP_EC_gen("P-256"), EVP_PKEY_free};
+  Certificate certificate{X509_new(), X509_free};
+  Certificates intermediates;  // These go with all that it issues, for those who trust only a root.
 };
 
 namespace {
@@ -51,23 +52,12 @@ void certify(Party& subject, const std::string& name, const Party& issuer, int d
         X509V3_EXT_nconf_nid(nullptr, &context, kind, value.c_str()), X509_EXTENSION_free);
     TENURE_CHECK(extension && X509_add_ext(certificate, extension.get(), -1) == 1);
   }
-  TENURE_CHECK(X509_sign(certificate, issuer.key.get(), EVP_sha256()) > 0);
-}
-
-template <typename Write, typename... Args>
-std::string to_pem(Write write, Args... args) {
-  const Owned<BIO> out(BIO_new(BIO_s_mem()), BIO_free_all);
-  TENURE_CHECK(write(out.get(), args...) == 1);
-  char* data = nullptr;
-  const long size = BIO_get_mem_data(out.get(), &data);
-  return std::string(data, size);
+  // The kind of key chooses the digest.
+  TENURE_CHECK(X509_sign(certificate, issuer.key.get(), nullptr) > 0);
 }
 
 Result<> write_key(const Party& party, const Path& file) {
-  return write_file(
-      file,
-      to_pem(PEM_write_bio_PrivateKey, party.key.get(), nullptr, nullptr, 0, nullptr, nullptr),
-      Readers::kOwner);
+  return write_file(file, to_pem(party.key), Readers::kOwner);
 }
 
 Result<> issue(const Party& issuer, const std::string& name, int days, Extensions extensions,
@@ -77,12 +67,9 @@ Result<> issue(const Party& issuer, const std::string& name, int days, Extension
                                        {NID_authority_key_identifier, "keyid"}});
   Party leaf;
   certify(leaf, name, issuer, days, extensions);
-  return write_key(leaf, key).and_then(
-      [&] { return write_file(certificate, to_pem(PEM_write_bio_X509, leaf.certificate.get())); });
-}
-
-Owned<BIO> reader_of(const std::string& text) {
-  return {BIO_new_mem_buf(text.data(), static_cast<int>(text.size())), BIO_free_all};
+  Certificates chain = issuer.intermediates;
+  chain.insert(chain.begin(), leaf.certificate);
+  return write_key(leaf, key).and_then([&] { return write_file(certificate, to_pem(chain)); });
 }
 
 }  // namespace
@@ -102,20 +89,19 @@ bool Authority::is_in(const Path& folder) {
 }
 
 Result<Authority> Authority::read(const Path& folder) {
-  const auto key = read_file(folder / "ca.key", Readers::kOwner);
+  const auto key = read_key(folder / "ca.key");
   if (!key) return tl::unexpected(key.error());
-  const auto certificates = read_file(folder / "ca.pem");
+  const auto certificates = read_certificates(folder / "ca.pem");
   if (!certificates) return tl::unexpected(certificates.error());
-  const auto self = std::make_shared<Party>();
-  self->key.reset(PEM_read_bio_PrivateKey(reader_of(*key).get(), nullptr, nullptr, nullptr));
-  const Owned<BIO> rest = reader_of(*certificates);
-  while (self->key) {
-    self->certificate.reset(PEM_read_bio_X509(rest.get(), nullptr, nullptr, nullptr));
-    if (!self->certificate) break;
-    if (X509_check_private_key(self->certificate.get(), self->key.get()) != 1) continue;
-    if (X509_cmp_current_time(X509_get0_notAfter(self->certificate.get())) > 0) {
-      return Authority(self);
+  Certificates intermediates = *certificates;
+  std::erase_if(intermediates, is_root);
+  for (const Certificate& own : *certificates) {
+    if (X509_check_private_key(own.get(), key->get()) != 1 ||
+        X509_cmp_current_time(X509_get0_notAfter(own.get())) <= 0) {
+      continue;
     }
+    if (is_root(own)) intermediates.clear();
+    return Authority(std::make_shared<Party>(Party{*key, own, intermediates}));
   }
   return fail("{} is the key of no current authority in {}; move it away if it is not in use",
               (folder / "ca.key").string(), (folder / "ca.pem").string());
@@ -128,9 +114,9 @@ Result<> Authority::write(const Path& folder) const {
   }
   std::error_code ignored;
   const Path file = folder / "ca.pem";
-  return (std::filesystem::exists(file, ignored) ? read_file(file) : "")
+  return (std::filesystem::exists(file, ignored) ? read_text(file) : "")
       .and_then([&](const std::string& others) {
-        return write_file(file, to_pem(PEM_write_bio_X509, self_->certificate.get()) + others);
+        return write_file(file, to_pem(Certificates{self_->certificate}) + others);
       })
       .and_then([&] { return write_key(*self_, folder / "ca.key"); });
 }

@@ -1,0 +1,1 @@
+tenure_library(tls tenure_config OpenSSL::Crypto absl::strings)
