@@ -20,12 +20,7 @@ the refusal now came before it had heard from the other servers, so it tried any
 
 ## A watch behind a leader that is cut off
 
-A watch's answer is late only 50 ms after the next tick, so until then the router does not notice that its leader has lost its messages. A failover in between reaches the watch late (`watch-behind-cut-leaders-is-late`).
-[A patch](alternatives/watch-probes-on-suspicion.patch), tried on 6c5ca629, probes every watched leader while the pod has a recent suspect. In that test's fault it takes the wait from 307 ms to 77, with each of 8 seeds.
-It is left out for two reasons, both from reading the code:
-
-- It mends only watches that ask the leaders themselves, as the test's does. In a pod of over 12 cells, watches of records and of a server's own shards go through their cell's leader, and `Subscriptions` goes round a silent one only after a whole patience.
-- In every mass fault, a leader that is busy for 6 ms would be sent all of its watches again by mail, just when it decides the failovers. We have not measured that on real processes.
+A watch's answer is late only 50 ms after the next tick, so a cut hid the failovers until then. [That is mended](bugs/watch-behind-cut-leaders-is-late.md).
 
 ## How long a new leader holds its seal
 

@@ -87,7 +87,7 @@ struct Node::Parts {
   Router router{context, membership, routes, batcher, prober, ring};
   Splitter splitter{context, membership, admission, router};
   SharedStatus shared_status{call_ids, splitter};
-  Subscriptions subscriptions{context, membership, batcher, ring};
+  Subscriptions subscriptions{context, membership, batcher, prober, ring};
   Feeds feeds{context, router, subscriptions};
   FanoutCache fanout_cache{context, batcher, feeds};
   Watches watches{context, router, feeds, runs};

@@ -297,5 +297,38 @@ TEST(FanoutCaches, TellEveryServerOfItsFailoversInTime) {
   }
 }
 
+// Server 103 is the fan-out cache of a slice. Server 8 is that of a cell, and leads its groups.
+TEST(FanoutCaches, ThatLoseTheirMessagesAsAServerDiesDelayNoFailover) {
+  for (const uint32_t cut_off : {103, 8}) {
+    Plan plan = shipped_plan(cut_off, 104);
+    plan.shape.shards = 10'000;
+    plan.shape.candidates = 0;
+    OwnWatchers watchers(plan);
+    Harness& harness = watchers.harness;
+    harness.run_until(harness.epoch() + 1, 31ms);
+    const Instant struck = harness.now();
+    std::vector<bool> picked(104);
+    picked[cut_off] = true;
+    watchers.simulation.pod.wire.cut({.picked = picked, .memory = false});
+    watchers.simulation.pod.process(ServerId(61)).crash();
+    harness.scheduler.run_for(usual_bounds(plan).failover);
+
+    std::vector<size_t> gained(104);
+    for (const auto& [shard, value] : watchers.owns[61].held) {
+      const auto values =
+          watchers.simulation.auditor.values_in_force(harness.layout.group_of_shard(shard));
+      ++gained.at(values[harness.layout.index_of_shard(shard)].primary);
+    }
+    Instant last;
+    for (uint32_t id = 0; id < 104; ++id) {
+      if (id == cut_off) continue;
+      EXPECT_EQ(watchers.owns[id].gained_early, gained[id]) << "server " << id;
+      last = std::max(last, watchers.owns[id].failover_heard_at);
+    }
+    fmt::print("{} cut off: the last server heard after {:.1f} ms\n", cut_off,
+               in_ms(last - struck));
+  }
+}
+
 }  // namespace
 }  // namespace tenure::sim

@@ -67,9 +67,9 @@ TEST_F(Hubs, WhoseLeadersLoseTheirMessagesArePassedOver) {
 }
 
 // The same, and timed as a watcher sees it.
-using DISABLED_WatchBehindCutLeaders = Hubs;
+using WatchBehindCutLeaders = Hubs;
 
-TEST_F(DISABLED_WatchBehindCutLeaders, HearsOfAFailoverInTime) {
+TEST_F(WatchBehindCutLeaders, HearsOfAFailoverInTime) {
   cut_the_leaders_of_hubs();
   crash_in_every_cell(7);
 }

@@ -147,10 +147,16 @@ bool Router::is_undeliverable(const Open& open) const {
 // A verdict alone opens no new way to a leader. In a mass fault they come by the dozen, just when
 // a pass over thousands of open queries would hold up the failovers.
 Instant Router::advance() {
+  if (cuts_.expects_failovers()) {
+    for (const ServerId leader : watched_leaders_) cuts_.check(leader);
+  }
   const uint64_t news = routes_.version() + prober_.version();
   is_review_due_ |= std::exchange(news_seen_, news) != news;
   if (!review_from_ && !std::exchange(is_review_due_, false)) return next_beat_needed();
-  if (!review_from_) quiet_until_ = quiet_until_unslowed_ = kNever;
+  if (!review_from_) {
+    quiet_until_ = quiet_until_unslowed_ = kNever;
+    watched_leaders_.clear();
+  }
   auto next = open_.lower_bound(std::exchange(review_from_, std::nullopt).value_or(QueryId()));
   std::vector<QueryId> undeliverable;
   while (next != open_.end() && effort_in_step_ < kMostReviewInStep) {
@@ -186,6 +192,7 @@ bool Router::send_if_due(Open& open) {
   const bool is_straight =
       route && route->ballot != Ballot() && *route == Route{{route->path.to}, route->ballot};
   quiet_until_ = is_straight ? std::min({quiet_until_, open.late_at, open.ends_at}) : kLongAgo;
+  if (is_straight && open.is_watch) watched_leaders_.insert(route->path.to);
   quiet_until_unslowed_ = std::min(quiet_until_unslowed_, open.again_by_unslowed);
   return is_due;
 }
@@ -232,7 +239,10 @@ std::optional<Router::Route> Router::route_for(const Open& open) {
   if (!open.referrer && ring_.is_silent(cell) && !batcher_.can_mail_to(cell)) {
     if (const auto referral = referral_for(cell)) return referral;
   }
-  if (claim) return Route{path_to(consensus::proposer_of(*claim)), *claim};
+  if (claim) {
+    const ServerId leader = consensus::proposer_of(*claim);
+    return Route{path_to(leader, open.is_watch && cuts_.may_be_cut_off(leader)), *claim};
+  }
   const auto proxy = ring_.proxy_for(cell);
   if (open.needs_leader || !proxy) return std::nullopt;
   if (is_late) prober_.probe(*proxy);
@@ -305,14 +315,14 @@ std::optional<Router::Route> Router::referral_for(CellId cell) {
   return Route{.path = path_to(*helper), .refers = true};
 }
 
-Path Router::path_to(ServerId process) {
+Path Router::path_to(ServerId process, bool is_cut_off) {
   if (!prober_.ignores(process)) return connection_to(process).value_or(Path{process});
   prober_.probe(process);
   // One that has died is not heard of after it stopped answering, and its cell soon suspects it.
   const Instant since = prober_.ignores_since(process);
   const bool is_unsuspected = membership_.health_of(process) == Health::kAlive &&
                               context_.now() >= since + context_.pace.suspicion;
-  if (membership_.heard(process) <= since && !is_unsuspected) return {process};
+  if (membership_.heard(process) <= since && !is_unsuspected && !is_cut_off) return {process};
   const CellId cell = context_.layout.cell_of(process);
   if (batcher_.can_mail_to(cell)) return {process, context_.self};
   ring_.watch(cell);

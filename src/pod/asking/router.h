@@ -1,6 +1,9 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include "pod/asking/connection_checks.h"
+#include "pod/asking/cut_checks.h"
 #include "pod/core/membership.h"
 #include "pod/core/routes.h"
 #include "pod/delivery/batcher.h"
@@ -16,7 +19,7 @@ namespace tenure::pod {
 // from one there that answers. If none does, it is referred to the cell's proxy: the leader of the
 // next cell, which takes the board's one spare place. A request is referred once at most. Where
 // mail and the proxy both fail, a call's request is answered Unavailable, and its client goes to a
-// nearer server.
+// nearer server. The leader of a watch is also probed after each death (see CutChecks).
 class Router {
  public:
   // Returns false to have the request asked again later.
@@ -88,7 +91,7 @@ class Router {
   Instant late_after(Instant not_before) const;
   std::optional<Route> route_for(const Open& open);
   std::optional<Route> referral_for(CellId cell);
-  Path path_to(ServerId process);
+  Path path_to(ServerId process, bool is_cut_off = false);
   std::optional<Path> connection_to(ServerId process);
   Route route_by_connection(const Open& open, ServerId process, Ballot ballot);
   // Also of a cell that answers probes.
@@ -109,6 +112,8 @@ class Router {
   Prober& prober_;
   Ring& ring_;
   ConnectionChecks connections_{context_, batcher_};
+  CutChecks cuts_{context_, membership_, prober_};
+  absl::btree_set<ServerId> watched_leaders_;  // Since the last review began.
   QueryId last_id_;
   std::map<QueryId, Open> open_;
   std::vector<Absence> absences_;

@@ -47,6 +47,7 @@ void Subscriptions::remove(const Channel& channel, bool by_slice, Topic topic,
 
 void Subscriptions::note_delivery(ServerId from, const Line& line) {
   avoided_.erase(from);
+  delivered_at_[from] = context_.now();
   const auto found = lines_.find(line);
   if (found == lines_.end() || found->second.sent_to != from) return;
   found->second.again_at = kLongAgo;
@@ -60,6 +61,8 @@ Instant Subscriptions::advance() {
   for (auto& [line, open] : lines_) {
     send_if_due(line, open);
     due = std::min(due, open.again_at);
+    if (const Instant cut_off_at = cuts_.cut_off_at(*open.sent_to); cut_off_at > context_.now())
+      due = std::min(due, cut_off_at);
   }
   return due;
 }
@@ -68,6 +71,7 @@ void Subscriptions::send_if_due(const Line& line, Open& open) {
   const Instant now = context_.now();
   const Tuning& tuning = context_.tuning;
   if (open.again_at != kLongAgo && now >= open.again_at) avoid_if_silent(open);
+  if (open.sent_to && cuts_.expects_failovers()) avoid_if_cut_off(*open.sent_to);
   const ServerId fanout_cache =
       line.slice ? fanout_cache_of_slice(*line.slice) : fanout_cache_of_cell();
   if (std::exchange(open.sent_to, fanout_cache) != fanout_cache) {
@@ -98,6 +102,15 @@ void Subscriptions::avoid_if_silent(Open& open) {
       avoided_.empty() && context_.now() - open.overdue_since < context_.tuning.patience;
   if (may_be_busy || open.sent_to == context_.self) return;
   avoided_.try_emplace(*open.sent_to, context_.now());
+}
+
+// One whose deliveries still come has lost only its datagrams.
+void Subscriptions::avoid_if_cut_off(ServerId fanout_cache) {
+  const auto last = delivered_at_.find(fanout_cache);
+  if (last != delivered_at_.end() && last->second >= membership_.death_heard_at()) return;
+  cuts_.check(fanout_cache);
+  if (context_.now() >= cuts_.cut_off_at(fanout_cache))
+    avoided_.try_emplace(fanout_cache, context_.now());
 }
 
 // A subscription for nothing is answered at once.

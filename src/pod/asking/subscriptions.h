@@ -1,5 +1,6 @@
 #pragma once
 
+#include "pod/asking/cut_checks.h"
 #include "pod/core/membership.h"
 #include "pod/delivery/batcher.h"
 #include "pod/liveness/ring.h"
@@ -25,8 +26,12 @@ inline Duration linger(const Context& context) {
 class Subscriptions {
  public:
   Subscriptions(const Context& context, const Membership& membership, Batcher& batcher,
-                const Ring& ring)
-      : context_(context), membership_(membership), batcher_(batcher), ring_(ring) {}
+                Prober& prober, const Ring& ring)
+      : context_(context),
+        membership_(membership),
+        batcher_(batcher),
+        ring_(ring),
+        cuts_(context, membership, prober) {}
 
   // With the caches of the groups' slices, or else with that of this process's cell.
   void add(const Channel& channel, bool by_slice, Topic topic, const GroupSet& groups);
@@ -46,6 +51,7 @@ class Subscriptions {
 
   void send_if_due(const Line& line, Open& open);
   void avoid_if_silent(Open& open);
+  void avoid_if_cut_off(ServerId fanout_cache);
   void probe_avoided();
   ServerId fanout_cache_of_cell() const;
   ServerId fanout_cache_of_slice(uint32_t slice) const;
@@ -54,8 +60,10 @@ class Subscriptions {
   const Membership& membership_;
   Batcher& batcher_;
   const Ring& ring_;
+  CutChecks cuts_;
   std::map<Line, Open> lines_;           // Each has needs.
   std::map<ServerId, Instant> avoided_;  // With when to probe each.
+  std::map<ServerId, Instant> delivered_at_;
 };
 
 }  // namespace tenure::pod

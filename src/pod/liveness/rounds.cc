@@ -54,13 +54,17 @@ void Rounds::rearrange() {
   }
 }
 
-// A new partner has missed what went to the one before it. A check finds anything older.
+// A new partner has missed what went to the one before it, and a cell-mate that turns out to be cut
+// off has missed the last datagrams. A check finds anything older.
 Rounds::Link& Rounds::link_to(ServerId process) {
   const auto [found, is_new] = links_.try_emplace(process);
   Link& link = found->second;
   const uint32_t incarnation = membership_.incarnation_of(process);
   const bool has_restarted = std::exchange(link.incarnation, incarnation) != incarnation;
-  if (!is_new && !has_restarted) return link;
+  const bool was_by_mail =
+      std::exchange(link.is_by_mail, is_mate(process) && prober_.ignores(process));
+  const bool has_missed_death = link.is_by_mail && !was_by_mail && follows_death();
+  if (!is_new && !has_restarted && !has_missed_death) return link;
   link.rows_sent = vector_.editions().row;
   link.news_sent = 0;
   for (const LivenessVector::Entry& entry : vector_.entries()) {
@@ -77,6 +81,10 @@ bool Rounds::is_follower(ServerId process) const { return leads_ && is_mate(proc
 
 bool Rounds::is_surprised() const {
   return context_.clock.time() < membership_.surprised_at() + context_.pace.suspicion;
+}
+
+bool Rounds::follows_death() const {
+  return context_.now() < membership_.death_heard_at() + context_.pace.suspicion;
 }
 
 bool Rounds::has_sight_of(CellId cell) const {
@@ -247,11 +255,10 @@ Instant Rounds::tend_links() {
   const Pace& pace = context_.pace;
   const Instant last_round = last_round_;
   const Instant last_to_followers = last_round_to_followers_;
-  const bool follows_death = now < membership_.death_heard_at() + pace.suspicion;
   const auto next_turn = [&](bool follows, bool has_new_claim) {
     // A new leader holds its seal for only a round trip, in which proposals must come to it again.
     if (!follows)
-      return last_round + (has_new_claim || follows_death ? pace.quick_round : pace.round);
+      return last_round + (has_new_claim || follows_death() ? pace.quick_round : pace.round);
     return last_to_followers +
            (has_new_claim || is_surprised() ? pace.quick_round : pace.round_in_cell);
   };
@@ -346,6 +353,9 @@ void Rounds::send(ServerId process, Link& link, Kind kind, bool with_all_rows) {
   if (kind == Kind::kNews && rows.empty()) return;
 
   if (has_news) expect_check(process, link);
+  // A follower's watches look for cuts only once it has heard of the death.
+  if (has_news && follows && follows_death() && !prober_.answers(process))
+    link.probe_at = std::min(link.probe_at, context_.now() + context_.pace.retry);
   if (has_news && kind == Kind::kNews)
     (follows ? last_round_to_followers_ : last_round_) = context_.now();
   Round round = head(kind);

@@ -47,6 +47,7 @@ class Rounds {
     bool is_chosen = false;           // By this process.
     Instant wanted_until = kLongAgo;  // By the other.
     uint32_t incarnation = 0;         // Of the other.
+    bool is_by_mail = false;
     Edition news_sent = 0;
     Edition rows_sent = 0;      // Including those that were only written again.
     Instant check_at = kNever;  // Unless the two vectors turn out to agree before.
@@ -64,6 +65,7 @@ class Rounds {
     return link.is_chosen || context_.now() < link.wanted_until;
   }
   bool is_surprised() const;
+  bool follows_death() const;
   bool has_sight_of(CellId cell) const;
   Duration refresh_period(ServerId process) const;
   void expect_check(ServerId process, Link& link) const;
