@@ -4,12 +4,12 @@
 #include <ranges>
 #include <thread>
 
-#include "base/clock.h"
 #include "cli/remote/beginning.h"
 #include "cli/remote/diagnosis.h"
 #include "cli/remote/key_survey.h"
 #include "cli/remote/output.h"
 #include "cli/remote/protocol_survey.h"
+#include "cli/remote/steady_status.h"
 #include "cli/remote/text.h"
 #include "cli/target.h"
 
@@ -125,19 +125,6 @@ void print_for_person(const v1::StatusResponse& status, const Survey& survey) {
   print_stall(status);
 }
 
-// All is not well until the map's log has been looked at, which takes a new reconciler a moment.
-client::Reply<v1::StatusResponse> whole_status(client::Client& client) {
-  constexpr Duration kLookEvery = 100ms;
-  const Instant give_up = clock_now() + client.options().call_timeout;
-  for (;; std::this_thread::sleep_for(kLookEvery)) {
-    auto status = client.status();
-    if (!status || status->has_map_log() || !diagnose(*status).empty()) return status;
-    if (clock_now() < give_up) continue;
-    status->mutable_map_log()->set_trouble("nobody has looked at it yet; ask again");
-    return status;
-  }
-}
-
 Survey examine(const v1::StatusResponse& status, const client::Options& options,
                const std::string& dir = "") {
   // These come first, since they are the cause of what the status shows.
@@ -150,7 +137,7 @@ Survey examine(const v1::StatusResponse& status, const client::Options& options,
 }
 
 Exit run(Target target) {
-  const auto status = whole_status(target.client);
+  const auto status = steady_status(target.client);
   if (!status) return complain(status.error());
   const Survey survey = examine(*status, target.client.options(), target.dir);
   target.json ? print_json(report_on(*status, survey)) : print_for_person(*status, survey);

@@ -179,6 +179,31 @@ TEST(Diagnosis, DoesNotAskToStartTheMapsMemoriesWhenTheirDisksAreFull) {
   EXPECT_THAT(diagnose(status).at(0).remedy, HasSubstr("Free some space"));
 }
 
+TEST(Diagnosis, SaysToWaitForTheMapsMemoriesWhileTheirHostsRun) {
+  for (const bool has_quorum : {false, true}) {
+    v1::StatusResponse status = pod(0);
+    auto& log = *status.mutable_map_log();
+    log.add_memories(2);
+    log.set_has_quorum(has_quorum);
+    log.set_trouble("memory 2 lost its witness");
+    EXPECT_THAT(diagnose(status).at(0).remedy, testing::StartsWith("Wait"));
+    status.mutable_servers(2)->set_memory_up(false);
+    EXPECT_THAT(diagnose(status).at(0).remedy, HasSubstr("Start"));
+  }
+}
+
+TEST(Diagnosis, SaysToWaitForATakeoverThatNothingIsInTheWayOf) {
+  for (const uint32_t down : {0, 2, 3}) {
+    v1::StatusResponse status = pod(down);
+    auto& group = *status.mutable_groups(0);
+    group.set_leader(-1);
+    group.clear_voting();
+    group.set_trouble("a process is about to take it over");
+    EXPECT_THAT(diagnose(status).at(0).remedy, testing::StartsWith(down < 3 ? "Wait" : "Start"));
+    EXPECT_FALSE(is_deciding(status, group));
+  }
+}
+
 TEST(Diagnosis, SendsTheOperatorToRecoverWithThePodsReason) {
   v1::StatusResponse status = pod(0);
   status.mutable_groups(0)->set_needs_recovery(true);

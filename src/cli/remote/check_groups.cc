@@ -3,6 +3,7 @@
 #include <map>
 #include <utility>
 
+#include "base/status_words.h"
 #include "cli/remote/checks.h"
 #include "cli/remote/text.h"
 
@@ -19,6 +20,7 @@ enum class Ailment {
   kNeedsRecovery,
   kAwaitsVouch,
   kDisksFull,
+  kBetweenLeaders,
   kNoMajority,
   kWrittenOff,
   kStalled,
@@ -47,12 +49,23 @@ int64_t ms_behind(const v1::StatusResponse& status, const Group& group) {
                            (status.memories_time_unix_ns() - group.time_unix_ns()) / 1'000'000);
 }
 
+// Nobody has counted its votes yet, and the hosts that are up would do.
+bool is_between_leaders(const v1::StatusResponse& status, const Group& group) {
+  const auto works = [&](const Server& server) {
+    return server.memory_up() && !server.memory_hangs() &&
+           std::ranges::count(group.memories(), server.id()) > 0;
+  };
+  return group.trouble() == kAboutToBeTakenOver &&
+         std::ranges::count_if(status.servers(), works) > group.memories_size() / 2;
+}
+
 Ailment ailment_of(const v1::StatusResponse& status, const Group& group) {
   if (!group.awaiting_vouch().empty()) return Ailment::kAwaitsVouch;
   if (group.needs_recovery()) return Ailment::kNeedsRecovery;
   if (full_disks_among(status, group.memories()) > group.memories_size() / 2) {
     return Ailment::kDisksFull;
   }
+  if (is_between_leaders(status, group)) return Ailment::kBetweenLeaders;
   if (memories_to_spare(group) < 0) return Ailment::kNoMajority;
   if (awaits_lost_epochs(status, group)) return Ailment::kWrittenOff;
   if (is_stalled(status, group)) return Ailment::kStalled;
@@ -120,7 +133,8 @@ Finding describe(const v1::StatusResponse& status, Ailment ailment,
   const auto say = [&](std::string_view ailing) { return with_trouble(groups, ids, ailing); };
 
   // Their memories answer, so it is neither the network nor a clock.
-  const bool is_behind = ailment == Ailment::kNoMajority || ailment == Ailment::kStalled;
+  const bool is_behind = ailment == Ailment::kBetweenLeaders || ailment == Ailment::kNoMajority ||
+                         ailment == Ailment::kStalled;
   if (is_behind && down.empty() && !slow.empty()) {
     return {Severity::kCritical, fmt::format("{}: waiting for slow disks", name_all("group", ids)),
             slow_disk_remedy(slow)};
@@ -144,6 +158,9 @@ Finding describe(const v1::StatusResponse& status, Ailment ailment,
                       name_all("group", ids)),
           "Old epochs can be read, and `tenure backup` works. Free some space, or move to larger "
           "disks one server at a time, as docs/runbook.md says under TenureDiskFilling."};
+    case Ailment::kBetweenLeaders:
+      return {Severity::kWarning, say("between leaders"),
+              "Wait a moment, and ask again. If it lasts, the processes' logs say why."};
     case Ailment::kNoMajority:
       return {Severity::kCritical, say("no majority of memories"),
               down.empty() && hung.empty() ? "Check the network between processes and memory hosts."

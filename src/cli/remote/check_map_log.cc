@@ -37,6 +37,15 @@ Finding describe_map_log(const v1::StatusResponse& status) {
                "Epochs go on. Start every server that is off, and then make the next change with "
                "--restart-map.");
   }
+  const auto is_broken_member = [&](const v1::StatusResponse::Server& server) {
+    return std::ranges::count(log.memories(), server.id()) > 0 &&
+           (!server.memory_up() || server.memory_hangs() || server.disk_failing());
+  };
+  if (log.voting_size() < log.memories_size() &&
+      std::ranges::none_of(status.servers(), is_broken_member)) {
+    return say("has yet to take its memories back",
+               "Wait: their hosts are up, and it takes some seconds. Epochs go on.");
+  }
   if (!log.has_quorum()) {
     return say("has no quorum, so the pod cannot be changed",
                "Epochs go on. Start those memory hosts, with empty disks if theirs are gone.");

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/check.h"
+#include "base/status_words.h"
 #include "pod/deciding/answers.h"
 #include "pod/deciding/log_settings.h"
 #include "pod/deciding/recovery.h"
@@ -315,7 +316,7 @@ GroupStatus GroupState::status_as_leader() const {
 
 GroupStatus GroupState::status_by_pre_vote() const {
   GroupStatus status{.id = group(), .trouble = campaign_.trouble()};
-  if (status.trouble.empty()) status.trouble = "a process is about to take it over";
+  if (status.trouble.empty()) status.trouble = kAboutToBeTakenOver;
   if (const consensus::PreVote* refusal = campaign_.refusal()) {
     status.needs_recovery = refusal->needs_recovery();
     status.awaiting_vouch = refusal->awaiting_vouch();

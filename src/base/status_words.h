@@ -1,0 +1,11 @@
+// A group's `trouble` in a status, where `tenure doctor` goes by the words.
+#pragma once
+
+#include <string_view>
+
+namespace tenure {
+
+// The group has no leader, and nothing is known to be in the way of one.
+inline constexpr std::string_view kAboutToBeTakenOver = "a process is about to take it over";
+
+}  // namespace tenure

@@ -1,0 +1,50 @@
+#include "cli/remote/steady_status.h"
+
+#include <algorithm>
+#include <thread>
+
+#include "base/clock.h"
+#include "cli/remote/diagnosis.h"
+
+namespace tenure::cli {
+namespace {
+
+// Long enough for a takeover. A real emergency is reported that much later, so it has a limit.
+Duration time_to_settle(const v1::StatusResponse& status) {
+  constexpr Duration kLongest = 2s;
+  return std::min<Duration>(2us * status.timeout_us() + 1ms * status.epoch_ms(), kLongest);
+}
+
+bool may_pass(const v1::StatusResponse& status, client::Client& client, Duration waited) {
+  if (waited >= time_to_settle(status)) return false;
+  const auto awaits_leader = [](const v1::StatusResponse::Group& group) {
+    return group.leader() < 0 && !group.needs_recovery();
+  };
+  if (std::ranges::any_of(status.groups(), awaits_leader)) return true;
+  const auto answerer = client.ping(time_to_settle(status));
+  return answerer && Duration(answerer->uptime_ns()) < time_to_settle(status);
+}
+
+}  // namespace
+
+client::Reply<v1::StatusResponse> steady_status(client::Client& client) {
+  constexpr Duration kLookEvery = 100ms;
+  for (const Instant began = clock_now();; std::this_thread::sleep_for(kLookEvery)) {
+    auto status = client.status();
+    if (!status) return status;
+    const Duration waited = clock_now() - began;
+    const bool has_time = waited < client.options().call_timeout;
+    if (!diagnose(*status).empty()) {
+      if (has_time && may_pass(*status, client, waited)) continue;
+      return status;
+    }
+    // All is not well until the map's log has been looked at, which takes a new reconciler a
+    // moment.
+    if (status->has_map_log()) return status;
+    if (has_time) continue;
+    status->mutable_map_log()->set_trouble("nobody has looked at it yet; ask again");
+    return status;
+  }
+}
+
+}  // namespace tenure::cli
