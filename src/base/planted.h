@@ -53,6 +53,12 @@ enum class Bug {
   kRetireLastCopy,        // A group lets a server be removed though it has a last copy.
   kSetDespiteRetirement,  // A set may come to rely on a server that its group has let go.
   kSetGainsReplaced,      // A set may gain a server whose blank machine is awaited.
+  kOutOfSyncInOldTenure,  // A primary drops a server from sets that it has lost and gained since,
+  kOutOfSyncAnyVersion,   // or that have taken the server back in,
+  kOutOfSyncUnjudged,     // or that must keep it.
+  kReleaseOfOldTenure,    // A late release ends the tenure that its server has now.
+  kReleasedShardStays,    // A released shard whose move is called off gets no new tenure.
+  kHandOverWaitsForEver,  // A planned move has no deadline.
   kForgetSets,            // A checkpoint leaves the shards' candidates out.
   kClientsValuesGoHome,   // Going home moves shards that clients placed.
   kGoHomeAtOnce,          // Shards go home to a server that has only just come back.

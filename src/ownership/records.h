@@ -1,6 +1,7 @@
 // What the records of a group's log say.
 #pragma once
 
+#include <algorithm>
 #include <variant>
 #include <vector>
 
@@ -90,10 +91,31 @@ struct EndedDoubts {
   TENURE_FIELDS(indexes)
 };
 
+// These servers leave the set of every shard whose tenure is this primary's, and began no later
+// than `through`. A shard that has no other candidate keeps them.
+struct OutOfSync {
+  ServerId primary;
+  Epoch through;
+  std::vector<ServerId> servers;  // Rising.
+  TENURE_FIELDS(primary, through, servers)
+
+  bool is_sound() const {
+    return primary.value < kMaxServers && !servers.empty() && std::ranges::is_sorted(servers) &&
+           servers.back().value < kMaxServers;
+  }
+};
+
+// The primaries of these shards have released them. The values are in force from now on, as a
+// failover's are. Their indexes rise.
+struct HandOver {
+  Early moves;
+  TENURE_FIELDS(moves)
+};
+
 // What one record of a group's log says.
-using Change =
-    std::variant<Seal, std::vector<Early>, Growth, Failovers, std::vector<NewSet>, OldMapRecord,
-                 Refusals, EndedDoubts, Roster, NewLists, Retirement, Eviction, View>;
+using Change = std::variant<Seal, std::vector<Early>, Growth, Failovers, std::vector<NewSet>,
+                            OldMapRecord, Refusals, EndedDoubts, Roster, NewLists, Retirement,
+                            Eviction, View, std::vector<OutOfSync>, HandOver>;
 
 }  // namespace tenure::ownership
 

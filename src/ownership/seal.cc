@@ -83,6 +83,7 @@ class Draft {
       : table_(table),
         servers_(input.servers),
         epoch_(input.epoch),
+        defers_(input.defers),
         chosen_(table.size()),
         loads_(table, servers_.lives.size()) {
     // The tenures of a server that holds shards already are ended only by a failover's view.
@@ -107,6 +108,12 @@ class Draft {
     if (!chosen_.has(move.index) && change(move)) chosen_.add(move);
   }
 
+  // The same for a move that can wait for its primary.
+  void plan_hand_over(Assignment move) {
+    if (chosen_.has(move.index) || table_.carried_into(epoch_, move.index).epoch == epoch_) return;
+    if (!defers_ || !defers_(move)) plan(move);
+  }
+
   // A recovery may have kept a primary, and lost the set that made it a candidate.
   void move_drained_and_dropped() {
     const bool checks_candidates = table_.may_name_outsiders() || follows_loss(table_);
@@ -122,7 +129,8 @@ class Draft {
             {index, {view.fills_vacancies ? rule.taker(table_.candidates_of(index)) : kNoPrimary}});
       } else if (life >= Life::kDrained) {
         const Candidates::List candidates = table_.candidates_of(index);
-        if (rule.best_life(candidates) == Life::kAlive) plan({index, {rule.taker(candidates)}});
+        if (rule.best_life(candidates) == Life::kAlive)
+          plan_hand_over({index, {rule.taker(candidates)}});
       }
     }
   }
@@ -186,6 +194,7 @@ class Draft {
   const Table& table_;
   const Servers& servers_;
   const Epoch epoch_;
+  const std::function<bool(Assignment)>& defers_;
   Choices chosen_;
   Loads loads_;
   Seal seal_{epoch_};
@@ -197,7 +206,7 @@ Seal make_seal(const Table& table, const SealInput& input) {
   TENURE_CHECK(input.epoch > table.settled());
   Draft draft(table, input);
   draft.take_winners(winners_of(table, input));
-  for (const Assignment move : input.moves_home) draft.plan(move);
+  for (const Assignment move : input.moves_home) draft.plan_hand_over(move);
   draft.move_drained_and_dropped();
   if (follows_loss(table)) draft.renew_restarted();
   Seal seal = std::move(draft).finish();

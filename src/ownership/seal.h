@@ -9,6 +9,9 @@ struct SealInput {
   Proposals proposals;
   Servers servers;
   std::span<const Assignment> moves_home;
+  // If given, it is asked about each move home and each move from a drained server. Those for which
+  // it holds are left out, since their primaries have yet to release them.
+  std::function<bool(Assignment)> defers;
 };
 
 // For each shard that is still open, it names the first proposal for a live primary; otherwise its

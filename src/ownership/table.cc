@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/overloaded.h"
 #include "base/planted.h"
+#include "ownership/out_of_sync.h"
 
 namespace tenure::ownership {
 namespace {
@@ -160,6 +161,12 @@ bool Table::can_follow(const Change& change) const {
         });
       },
       [](Eviction) { return true; },
+      [](const std::vector<OutOfSync>& entries) {
+        return std::ranges::all_of(entries, &OutOfSync::is_sound) &&
+               std::ranges::adjacent_find(entries, std::ranges::greater_equal(),
+                                          &OutOfSync::primary) == entries.end();
+      },
+      [&](const HandOver& hand_over) { return fits(Failovers{{hand_over.moves}}); },
       [&](const Refusals& refusals) { return fits(refusals.proposals); },
       [&](const EndedDoubts& ended) { return are_shards(ended.indexes); },
       [&](Growth growth) {
@@ -175,23 +182,26 @@ std::optional<Change> Table::parse(ByteView bytes) const {
 }
 
 void Table::apply(const Change& change) {
-  std::visit(Overloaded{[&](const Seal& seal) { settle(seal); },
-                        [&](const View& view) { take_view(view); },
-                        [&](const std::vector<Early>& earlies) { decide_early(earlies); },
-                        [&](const Failovers& failovers) { fail_over(failovers); },
-                        [&](const std::vector<NewSet>& sets) { change_sets(sets); },
-                        [&](const OldMapRecord& map) { old_map_version_ = map.version; },
-                        [&](const Roster& roster) {
-                          roster_ = roster;
-                          old_map_version_ = 0;
-                        },
-                        [&](const NewLists& lists) { change_lists(lists); },
-                        [&](const Retirement& retirement) { roster_.retire(retirement.servers); },
-                        [&](Eviction eviction) { evict(eviction.server); },
-                        [&](const Refusals& refusals) { refuse(refusals); },
-                        [&](const EndedDoubts& ended) { end_doubts(ended); },
-                        [&](Growth growth) { grow(growth.shards); }},
-             change);
+  std::visit(
+      Overloaded{
+          [&](const Seal& seal) { settle(seal); }, [&](const View& view) { take_view(view); },
+          [&](const std::vector<Early>& earlies) { decide_early(earlies); },
+          [&](const Failovers& failovers) { fail_over(failovers); },
+          [&](const std::vector<NewSet>& sets) { change_sets(sets); },
+          [&](const OldMapRecord& map) { old_map_version_ = map.version; },
+          [&](const Roster& roster) {
+            roster_ = roster;
+            old_map_version_ = 0;
+          },
+          [&](const NewLists& lists) { change_lists(lists); },
+          [&](const Retirement& retirement) { roster_.retire(retirement.servers); },
+          [&](Eviction eviction) { evict(eviction.server); },
+          [&](const std::vector<OutOfSync>& entries) { change_sets(sets_without(*this, entries)); },
+          [&](const HandOver& hand_over) { fail_over({{hand_over.moves}}); },
+          [&](const Refusals& refusals) { refuse(refusals); },
+          [&](const EndedDoubts& ended) { end_doubts(ended); },
+          [&](Growth growth) { grow(growth.shards); }},
+      change);
 }
 
 bool Table::apply(ByteView bytes) {
@@ -207,7 +217,8 @@ void Table::apply_after_hole(ByteView bytes) {
     if (auto* earlies = std::get_if<std::vector<Early>>(&*change)) {
       for (Early& early : *earlies) early.values.clear();
     }
-    apply(*change);
+    // What an OutOfSync does depends on primaries and sets that the hole may have changed.
+    if (!std::holds_alternative<std::vector<OutOfSync>>(*change)) apply(*change);
   }
   is_decision_ = false;
   restored_at_ = settled_;

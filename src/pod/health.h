@@ -29,10 +29,11 @@ struct DaemonSign {
   State state{};
   uint32_t runs = 0;                // How many runs of the daemon this run of the process has seen.
   bool is_past_cold_start = false;  // Of the pod. See DaemonMonitor.
+  bool hands_over = false;          // It wants to be asked before a planned move.
 
   bool is_calling() const { return state == State::kOnTime || state == State::kSuspect; }
   friend bool operator==(const DaemonSign&, const DaemonSign&) = default;
-  TENURE_FIELDS(state, runs, is_past_cold_start)
+  TENURE_FIELDS(state, runs, is_past_cold_start, hands_over)
 };
 
 constexpr std::string_view name(DaemonSign::State state) {

@@ -123,6 +123,12 @@ tl::expected<void, Rejection> Node::keep_alive(const KeepAliveCall& call) {
 
 void Node::note_daemon_silence() { parts_->daemons.note_silence(); }
 
+void Node::listen_for_releases(std::function<void(const ReleaseAsk&)> listener) {
+  parts_->releases.listen(std::move(listener));
+}
+
+void Node::release(uint32_t shard, Epoch token) { parts_->releases.release({{{shard, token}}}); }
+
 void Node::recall_runs(std::vector<DaemonRun> runs) {
   if (!planted(Bug::kForgetRuns)) parts_->runs.recall(std::move(runs));
 }

@@ -4,6 +4,7 @@
 #include <tl/expected.hpp>
 
 #include "pod/calls.h"
+#include "pod/core/tenure_messages.h"
 #include "pod/core/verdict_log.h"
 #include "pod/layout.h"
 #include "pod/world.h"
@@ -65,6 +66,9 @@ class Node {
   // has been handed over, whoever reads the daemon's calls says so.
   tl::expected<void, Rejection> keep_alive(const KeepAliveCall& call);
   void note_daemon_silence();
+  // Hand-overs, as in pod/asking/releases.h.
+  void listen_for_releases(std::function<void(const ReleaseAsk&)> listener);
+  void release(uint32_t shard, Epoch token);
   // What the observer of this server's last process was last told. Before any call of a daemon.
   void recall_runs(std::vector<DaemonRun> runs);
   void recall_waits(ByteView waits);  // Likewise.

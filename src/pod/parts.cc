@@ -67,6 +67,7 @@ void Node::Parts::deliver(const Path& from, Item item) {
                         },
                         [&](WatermarkRequest& request) { watermarks.take(from.to, request); },
                         [&](WatermarkNews& news) { watermarks.take(from.to, news); },
+                        [&](ReleaseAsk& ask) { releases.take(ask); },
                         [&](Referral& referral) { router.on_referral(from, referral); },
                         [&](Subscription& subscription) {
                           fanout_cache.take(from, std::move(subscription));

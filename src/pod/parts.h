@@ -1,6 +1,7 @@
 #pragma once
 
 #include "pod/asking/fanout_cache.h"
+#include "pod/asking/releases.h"
 #include "pod/asking/shared_status.h"
 #include "pod/asking/splitter.h"
 #include "pod/asking/watches.h"
@@ -87,6 +88,7 @@ struct Node::Parts {
   Router router{context, membership, routes, batcher, prober, ring};
   Splitter splitter{context, membership, admission, router};
   SharedStatus shared_status{call_ids, splitter};
+  Releases releases{context, router, daemons};
   Subscriptions subscriptions{context, membership, batcher, prober, ring};
   Feeds feeds{context, router, subscriptions};
   FanoutCache fanout_cache{context, batcher, feeds};

@@ -79,6 +79,12 @@ void Auditor::interpret(GroupId group, const ownership::Change& change, const Pr
   if (std::holds_alternative<ownership::Failovers>(change)) {
     return harness_.fail("format", "group {} decided a failover of an older format", group);
   }
+  if (const auto* dropped = std::get_if<std::vector<ownership::OutOfSync>>(&change)) {
+    return drop_copies(group, *dropped, decided);
+  }
+  if (const auto* handed = std::get_if<ownership::HandOver>(&change)) {
+    return hand_over(group, handed->moves, decided);
+  }
   if (const auto* view = std::get_if<ownership::View>(&change)) {
     return take_view(group, *view, decided);
   }
@@ -308,10 +314,20 @@ void Auditor::check_sets(GroupId group, const ownership::Table& checkpoint,
       return StoredLog(pod_, group).has_in_log(pod_.memory(member.memory), decided.record);
     });
   };
+  // Beyond a hole, nobody can tell which sets an OutOfSync changed.
+  const Audit& audit = audits_[group.value];
+  const auto is_lost = [&](const Proposal& decided) {
+    const auto is_earlier_hole = [&](const auto& other) {
+      return other.first < decided.record.position && is_in_hole(*other.second);
+    };
+    return is_in_hole(decided) ||
+           (audit.out_of_sync.contains(&decided) &&
+            std::ranges::any_of(audit.log_oracle.decided(), is_earlier_hole));
+  };
   // A recovery may also go back on shards that were added.
   for (uint32_t index = 0; index < audits_[group.value].values.size(); ++index) {
     const uint32_t shard = harness_.layout.shard_at(group, index);
-    if (record.starts_branch()) sets.go_back(shard, checkpoint.set_of(index), is_in_hole);
+    if (record.starts_branch()) sets.go_back(shard, checkpoint.set_of(index), is_lost);
     if (checkpoint.set_of(index) == sets.set_of(shard)) continue;
     return harness_.fail("agreement", "a checkpoint has other candidates for shard {} than the log",
                          shard);

@@ -35,6 +35,14 @@ class Auditor {
   std::vector<ownership::Value> values_in_force(GroupId group) const;
   // Whether the server is the shard's primary in force, and has been since that epoch.
   bool is_in_tenure(uint32_t shard, ServerId primary, Epoch epoch) const;
+  // The first epoch for which that holds. Empty unless the server is the primary in force.
+  std::optional<Epoch> tenure_began(uint32_t shard, ServerId primary) const;
+  // Only that entitles the pod to hand the shard over, and it then owes the shard a new tenure.
+  void note_release(uint32_t shard, ServerId primary, Epoch token) {
+    released_.insert({shard, {primary, token}});
+  }
+  // Whether the tenure in force has been released.
+  bool is_released(uint32_t shard) const;
   // Whether an instance of the shard beyond the last settled one is decided.
   bool is_decided_ahead(uint32_t shard) const;
   // Whether such an instance was decided at once, and names this server.
@@ -93,6 +101,7 @@ class Auditor {
     Epoch lost_through;
     std::set<uint32_t> withheld;  // By index: those that only a client may give a primary.
     std::deque<ownership::Early> failovers;
+    std::set<const Proposal*> out_of_sync;
     std::vector<Instant> given_at;       // By index: when its primary's tenure was put in force.
     std::map<int32_t, uint32_t> runs;    // By server: how many of its runs the log has noted.
     std::vector<uint32_t> given_to_run;  // By index: that count when its tenure was put in force.
@@ -118,6 +127,10 @@ class Auditor {
   bool agrees_with(GroupId group, const ownership::Table& table) const;
   void check_fold(GroupId group, const ownership::Change& change);
   void fail_over(GroupId group, const ownership::Early& failover, const Proposal& by);
+  std::vector<ownership::NewSet> spell_out(GroupId group,
+                                           std::span<const ownership::OutOfSync> record) const;
+  void drop_copies(GroupId group, std::span<const ownership::OutOfSync> record, const Proposal& by);
+  void hand_over(GroupId group, const ownership::Early& moves, const Proposal& by);
   void check_checkpoint(GroupId group, const consensus::Entry& entry, const Proposal& by);
   void write_off(Audit& audit, const ownership::Table& restart);
   void check_stored(GroupId group, const Proposal& decided);
@@ -125,6 +138,7 @@ class Auditor {
   Pod& pod_;
   Harness& harness_;
   std::deque<Audit> audits_;
+  std::multimap<uint32_t, std::pair<ServerId, Epoch>> released_;  // By shard.
   Duration earliest_seal_{};
   // No store changes within one action, so a record need be looked for only once in each.
   std::pair<const Proposal*, uint64_t> last_found_;

@@ -78,6 +78,12 @@ void Auditor::check_fold(GroupId group, const ownership::Change& change) {
     // That is over so soon that a real checkpoint seldom falls in it.
     folded.restore(folded.snapshot());
   }
+  const bool drops_copies = std::holds_alternative<std::vector<ownership::OutOfSync>>(change);
+  for (uint32_t index = 0; drops_copies && index < folded.size(); ++index) {
+    const uint32_t shard = harness_.layout.shard_at(group, index);
+    if (folded.set_of(index) != sets.set_of(shard))
+      harness_.fail("candidates", "an OutOfSync does not do to shard {} what its rule says", shard);
+  }
   const auto* seal = std::get_if<ownership::Seal>(&change);
   const bool has_view =
       seal ? seal->view.has_value() : std::holds_alternative<ownership::View>(change);

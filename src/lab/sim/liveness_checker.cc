@@ -218,6 +218,9 @@ LivenessChecker::Complaint LivenessChecker::complain_of_primaries(GroupId group)
       if (std::ranges::none_of(pod_.processes, could_take)) continue;
       return fmt::format("has no live primary in force for shard {}", shard);
     }
+    if (auditor_.is_released(shard)) {
+      return fmt::format("leaves shard {} in a tenure that its primary has released", shard);
+    }
     if (auditor_.given_at(group, index) < pod_.started_at(primary)) {
       return fmt::format("leaves shard {} under the token of its primary's last life", shard);
     }

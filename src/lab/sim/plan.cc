@@ -161,6 +161,9 @@ Plan draw_plan(uint64_t seed, std::optional<uint32_t> servers) {
   }
   plan.storm.failed_reads = Rng(mix(seed) + 100).among({0.0, 0.0, 0.0, 0.0, 0.2, 0.8});
   plan.load.runs = storage_rng.chance(0.25);
+  Rng tenures_rng(mix(seed) + 42);
+  plan.load.out_of_sync = tenures_rng.chance(0.5);
+  plan.load.hand_overs = tenures_rng.chance(0.5);
   return plan;
 }
 

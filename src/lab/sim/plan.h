@@ -194,6 +194,8 @@ struct Load {
   bool runs = false;  // One server's storage keeps restarting, and each run follows its shards.
   uint32_t sets_per_timeout = 0;  // Changes of a shard's candidates by its primary.
   uint32_t moves_per_epoch = 0;   // Besides those calls, in batches.
+  bool out_of_sync = false;       // Primaries also drop servers from all their sets at once.
+  bool hand_overs = false;        // Most daemons want to be asked before a planned move.
 };
 
 struct Plan {

@@ -9,6 +9,53 @@ using ownership::SetVerdict;
 void SetChanger::start() {
   running_ = harness_.plan.load.sets_per_timeout > 0;
   act();
+  if (harness_.plan.load.out_of_sync) drop_copies();
+}
+
+// The servers are soon taken back in, and the same call may come again after that.
+void SetChanger::drop_copies() {
+  if (!running_) return;
+  Rng& rng = drops_rng_;
+  const Duration timeout = harness_.plan.tuning.timeout;
+  harness_.scheduler.after(rng.between(0ns, timeout), [this] { drop_copies(); });
+  const ServerId primary = rng.among(pod_.servers());
+  const pod::SetCandidatesCall drop =
+      out_of_sync(primary, rng.sample(pod_.servers(), rng.between(1, 3)));
+  if (drop.entries.empty()) return;
+  pod::SetCandidatesCall take_back{primary, drop.entries};
+  for (Entry& entry : take_back.entries) {
+    const auto before = auditor_.sets.candidates_of(entry.shard);
+    entry.servers.assign(before.begin(), before.end());
+    ++entry.version;
+  }
+  const auto send_after = [&](Duration delay, const pod::SetCandidatesCall& call) {
+    harness_.scheduler.after(delay, [=, this] {
+      if (running_) send(pod_.any_process(), call);
+    });
+  };
+  send_after(0ns, drop);
+  send_after(rng.between(0ns, timeout), take_back);
+  send_after(rng.between(0ns, 2 * timeout), drop);
+}
+
+pod::SetCandidatesCall SetChanger::out_of_sync(ServerId primary,
+                                               std::vector<ServerId> servers) const {
+  pod::SetCandidatesCall call{.primary = primary, .out_of_sync = std::move(servers)};
+  for (uint32_t shard = 0; shard < harness_.layout.map().shards; ++shard) {
+    const std::optional<Epoch> token = auditor_.tenure_began(shard, primary);
+    if (!token) continue;
+    const auto before = auditor_.sets.candidates_of(shard);
+    Entry entry{shard,
+                *token,
+                auditor_.sets.set_of(shard).version,
+                {},
+                auditor_.lost_through(harness_.layout.group_of_shard(shard))};
+    std::ranges::copy_if(before, std::back_inserter(entry.servers),
+                         [&](ServerId id) { return !std::ranges::count(call.out_of_sync, id); });
+    if (!entry.servers.empty() && entry.servers.size() < before.size())
+      call.entries.push_back(std::move(entry));
+  }
+  return call;
 }
 
 void SetChanger::act() {
@@ -65,18 +112,33 @@ void SetChanger::get(Process& via, uint32_t shard,
 
 void SetChanger::set(Process& via, std::optional<ServerId> primary, Entry entry, Done done,
                      std::optional<Run> run) {
-  auditor_.sets.asked(primary, entry);
-  for (const ServerId server : entry.servers) clients_.answer_checker().listed(entry.shard, server);
-  harness_.note("{} asks that shard {} have {} after version {}, in epoch {}",
-                primary ? fmt::format("server {}", *primary) : "an operator", entry.shard,
-                fmt::join(entry.servers, ","), entry.version, entry.epoch);
+  const auto take = [done = std::move(done)](const pod::SetAnswers& answers) {
+    if (done) done(answers.at(0));
+  };
+  send(via, {primary, {std::move(entry)}}, take, std::move(run));
+}
+
+void SetChanger::send(Process& via, pod::SetCandidatesCall asked,
+                      std::function<void(const pod::SetAnswers&)> done, std::optional<Run> run) {
+  const std::optional<ServerId> primary = asked.primary;
+  for (const Entry& entry : asked.entries) {
+    auditor_.sets.asked(primary, entry);
+    for (const ServerId id : entry.servers) clients_.answer_checker().listed(entry.shard, id);
+    harness_.note("{} asks that shard {} have {} after version {}, in epoch {}",
+                  primary ? fmt::format("server {}", *primary) : "an operator", entry.shard,
+                  fmt::join(entry.servers, ","), entry.version, entry.epoch);
+  }
   via.call([=, this](pod::Node& node) {
     const bool is_replaced = run && run->is_replaced();
-    const auto take = [=, this, before = told_of(entry.shard)](pod::SetAnswers answers) {
-      const pod::SetAnswer answer = answers.at(0);
-      harness_.count(fmt::format("candidates: {}", name(answer.verdict)));
-      if (answer.verdict != SetVerdict::kUnavailable) {
-        check_version(entry.shard, answer.version, before);
+    std::vector<Told> before;
+    for (const Entry& entry : asked.entries) before.push_back(told_of(entry.shard));
+    const auto take = [=, this](pod::SetAnswers answers) {
+      for (size_t place = 0; place < asked.entries.size(); ++place) {
+        const Entry& entry = asked.entries[place];
+        const pod::SetAnswer answer = answers.at(place);
+        harness_.count(fmt::format("candidates: {}", name(answer.verdict)));
+        if (answer.verdict == SetVerdict::kUnavailable) continue;
+        check_version(entry.shard, answer.version, before[place]);
         if (!is_replaced) {
           check_verdict(primary, entry, answer);
         } else if (answer.verdict != SetVerdict::kDeposed) {
@@ -84,9 +146,9 @@ void SetChanger::set(Process& via, std::optional<ServerId> primary, Entry entry,
                         *primary, name(answer.verdict), entry.shard);
         }
       }
-      if (done) done(answer);
+      if (done) done(answers);
     };
-    pod::SetCandidatesCall call{primary, {entry}};
+    pod::SetCandidatesCall call = asked;
     if (run) call.life = run->life;
     const pod::Node::Accepted accepted = node.set_candidates(std::move(call), take);
     if (run && !accepted && accepted.error().kind == pod::Rejection::Kind::kForgotten) return;

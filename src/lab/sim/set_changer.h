@@ -31,6 +31,10 @@ class SetChanger {
   void get(Process& via, uint32_t shard, std::function<void(const pod::CandidatesAnswer&)> done);
   void set(Process& via, std::optional<ServerId> primary, Entry entry, Done done = {},
            std::optional<Run> run = {});
+  void send(Process& via, pod::SetCandidatesCall asked,
+            std::function<void(const pod::SetAnswers&)> done = {}, std::optional<Run> run = {});
+  // The call of a primary that knows all that the logs have decided so far.
+  pod::SetCandidatesCall out_of_sync(ServerId primary, std::vector<ServerId> servers) const;
   void expect_replacement(ServerId server) { auditor_.sets.asked_to_replace(server); }
   void replacement_ended(ServerId server) { auditor_.sets.replacement_ended(server); }
   // Returns the check that is to be made if the change is DECIDED.
@@ -51,6 +55,7 @@ class SetChanger {
   };
 
   void act();
+  void drop_copies();
   void act_as(Tenure tenure, uint32_t shard, const pod::CandidatesAnswer& set);
   Told told_of(uint32_t shard);
   void check_version(uint32_t shard, uint64_t version, Told before);
@@ -63,6 +68,7 @@ class SetChanger {
   Clients& clients_;
   PickRun pick_run_ = [](ServerId) { return std::nullopt; };
   bool running_ = false;
+  Rng drops_rng_{mix(harness_.plan.seed) + 43};
   std::map<uint32_t, std::vector<Tenure>> tenures_;  // By shard: those that reads have shown.
   std::map<uint32_t, Told> told_;
 };

@@ -145,6 +145,9 @@ void Simulation::expect_change() {
 void Simulation::run_storm() {
   clients.start_load();
   primaries.start();
+  const bool plans_moves =
+      harness.plan.tuning.failback_after > 0ns || harness.plan.storm.changes > 0;
+  if (harness.plan.load.hand_overs && plans_moves) releasers.start();
   if (harness.plan.load.server_watchers) start_server_watchers();
   if (harness.plan.load.runs) {
     run_watchers_.emplace(pod, auditor, harness.rng.among(pod.servers())).start_runs_at_random();

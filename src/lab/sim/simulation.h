@@ -5,6 +5,7 @@
 #include "lab/sim/liveness_checker.h"
 #include "lab/sim/nemesis.h"
 #include "lab/sim/operator.h"
+#include "lab/sim/releasers.h"
 #include "lab/sim/run_watchers.h"
 #include "lab/sim/set_changer.h"
 #include "lab/sim/watcher.h"
@@ -23,6 +24,7 @@ class Simulation {
   MapAuditor map_auditor{pod};
   Clients clients;
   SetChanger primaries{pod, auditor, clients};
+  Releasers releasers{pod, auditor};
   Operator human{pod, map_auditor, primaries};
 
   // Every server follows its own shards from now on, and must be on time in the examination.

@@ -109,6 +109,8 @@ Router::Open Router::open_for(Query query, Instant not_before, OnReply on_reply)
                       std::holds_alternative<WatchRequest>(request) ||
                       std::holds_alternative<GetSetsRequest>(request) ||
                       std::holds_alternative<RebalanceRequest>(request) ||
+                      std::holds_alternative<OutOfSyncRequest>(request) ||
+                      std::holds_alternative<HandOverRequest>(request) ||
                       std::holds_alternative<ChangeSetsRequest>(request) ||
                       std::holds_alternative<LogRequest>(request);
   open.is_watch = std::holds_alternative<WatchRequest>(request);

@@ -94,6 +94,16 @@ class Splitter {
   Accepted ask_by_group(CallId id, std::span<const uint32_t> shards, Instant deadline,
                         Modesty modesty, std::function<Request(const Part&)> request,
                         std::function<void(std::vector<Answer>)> done);
+  // The same, where the caller asks about each part and fills in its answers.
+  template <typename Answer>
+  Accepted ask_in_parts(CallId id, std::span<const uint32_t> shards, Instant deadline,
+                        Modesty modesty, size_t most_entries,
+                        std::function<void(Part, std::vector<Answer>&)> ask_part,
+                        std::function<void(std::vector<Answer>)> done);
+  template <typename Answer>
+  void ask_for_each(CallId id, Part part, Request request, std::vector<Answer>& answers);
+  void drop_copies(CallId id, std::shared_ptr<const SetCandidatesCall> call, Part part,
+                   SetAnswers& answers);
   // `ask_more` asks some of the requests, and returns whether any are left.
   Accepted ask_for_rulings(CallId id, std::function<bool(const AskGroup&)> ask_more,
                            std::function<void(Ruling)> done);

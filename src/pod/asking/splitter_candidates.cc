@@ -29,11 +29,61 @@ Accepted check_list(const Layout& layout, const SetCandidatesCall::Entry& entry,
   return {};
 }
 
+ownership::SetRequest request_of(const Layout& layout, const SetCandidatesCall::Entry& entry) {
+  return {layout.index_of_shard(entry.shard), entry.epoch, entry.version, entry.servers,
+          entry.unchanged};
+}
+
+ChangeSetsRequest long_form(const Layout& layout, const SetCandidatesCall& call,
+                            std::span<const uint32_t> entries) {
+  ChangeSetsRequest change{call.primary};
+  change.requests.reserve(entries.size());
+  for (const uint32_t entry : entries) {
+    change.requests.push_back(request_of(layout, call.entries[entry]));
+    change.known_losses.push_back(call.entries[entry].lost_through);
+  }
+  return change;
+}
+
+OutOfSyncRequest short_form(const Layout& layout, const SetCandidatesCall& call,
+                            std::span<const uint32_t> entries) {
+  OutOfSyncRequest drop{{.primary = call.primary.value(), .servers = call.out_of_sync}};
+  for (const uint32_t entry : entries) {
+    drop.entry.through = std::max(drop.entry.through, call.entries[entry].epoch);
+    drop.digest.add(request_of(layout, call.entries[entry]));
+  }
+  return drop;
+}
+
 }  // namespace
 
 template <typename Answer>
 Accepted Splitter::ask_by_group(CallId id, std::span<const uint32_t> shards, Instant deadline,
                                 Modesty modesty, std::function<Request(const Part&)> request,
+                                std::function<void(std::vector<Answer>)> done) {
+  const auto ask_part = [this, id, request = std::move(request)](Part part,
+                                                                 std::vector<Answer>& answers) {
+    Request asked = request(part);
+    ask_for_each(id, std::move(part), std::move(asked), answers);
+  };
+  return ask_in_parts<Answer>(id, shards, deadline, modesty, kMostListsInQuery, ask_part,
+                              std::move(done));
+}
+
+template <typename Answer>
+void Splitter::ask_for_each(CallId id, Part part, Request request, std::vector<Answer>& answers) {
+  ask(id, part.group, std::move(request), kLongAgo,
+      [&answers, entries = std::move(part.entries)](Reply& reply) {
+        auto* given = std::get_if<std::vector<Answer>>(&reply);
+        if (!given || given->size() != entries.size()) return;
+        for (size_t i = 0; i < entries.size(); ++i) answers[entries[i]] = std::move((*given)[i]);
+      });
+}
+
+template <typename Answer>
+Accepted Splitter::ask_in_parts(CallId id, std::span<const uint32_t> shards, Instant deadline,
+                                Modesty modesty, size_t most_entries,
+                                std::function<void(Part, std::vector<Answer>&)> ask_part,
                                 std::function<void(std::vector<Answer>)> done) {
   if (Accepted known = check_shards(shards); !known) return known;
   if (const Duration wait = admission_.admit_call(); wait > 0ns && modesty == Modesty::kNone)
@@ -44,24 +94,13 @@ Accepted Splitter::ask_by_group(CallId id, std::span<const uint32_t> shards, Ins
                                  [answers, done = std::move(done)] { done(std::move(*answers)); });
   if (!accepted) return accepted;
 
-  const auto ask_part = [this, id, answers = answers.get(),
-                         request = std::move(request)](Part part) {
-    Request asked = request(part);
-    ask(id, part.group, std::move(asked), kLongAgo,
-        [answers, entries = std::move(part.entries)](Reply& reply) {
-          auto* given = std::get_if<std::vector<Answer>>(&reply);
-          if (!given || given->size() != entries.size()) return;
-          for (size_t i = 0; i < entries.size(); ++i)
-            (*answers)[entries[i]] = std::move((*given)[i]);
-        });
-  };
   Call& call = calls_.at(id);
   ++call.unanswered;  // Until all has been asked.
-  call.ask_more = [this, ask_part, parts = split(shards, kMostListsInQuery),
-                   next = size_t{0}]() mutable {
+  call.ask_more = [this, ask_part = std::move(ask_part), answers = answers.get(),
+                   parts = split(shards, most_entries), next = size_t{0}]() mutable {
     for (size_t lists = 0; next < parts.size() && lists < kListsAskedAtOnce; ++next) {
       lists += parts[next].entries.size();
-      if (!router_.is_abandoned(parts[next].group)) ask_part(std::move(parts[next]));
+      if (!router_.is_abandoned(parts[next].group)) ask_part(std::move(parts[next]), *answers);
     }
     return next < parts.size();
   };
@@ -118,18 +157,40 @@ Accepted Splitter::set_candidates(CallId id, SetCandidatesCall call,
     }
     shards.push_back(entry.shard);
   }
+  std::ranges::sort(call.out_of_sync);
   const auto kept = std::make_shared<const SetCandidatesCall>(std::move(call));
+  if (kept->primary && !kept->out_of_sync.empty() && kept->out_of_sync.back().value < kMaxServers) {
+    return ask_in_parts<SetAnswer>(id, shards, kept->deadline, kept->modesty, shards.size(),
+                                   std::bind_front(&Splitter::drop_copies, this, id, kept),
+                                   std::move(done));
+  }
   const auto request = [&layout, kept](const Part& part) {
-    ChangeSetsRequest change{kept->primary};
-    change.requests.reserve(part.entries.size());
-    for (const uint32_t entry : part.entries) {
-      const auto& [shard, epoch, version, servers, lost_through, unchanged] = kept->entries[entry];
-      change.requests.push_back({layout.index_of_shard(shard), epoch, version, servers, unchanged});
-      change.known_losses.push_back(lost_through);
-    }
-    return change;
+    return long_form(layout, *kept, part.entries);
   };
   return ask_by_group(id, shards, kept->deadline, kept->modesty, request, std::move(done));
+}
+
+// The part has all of the call's entries for its group.
+void Splitter::drop_copies(CallId id, std::shared_ptr<const SetCandidatesCall> call, Part part,
+                           SetAnswers& answers) {
+  const GroupId group = part.group;
+  OutOfSyncRequest request = short_form(context_.layout, *call, part.entries);
+  auto take = [this, id, call = std::move(call), part = std::move(part), &answers](Reply& reply) {
+    const auto* ruling = std::get_if<Ruling>(&reply);
+    if (!ruling) return;
+    if (ruling->verdict == Ruling::Verdict::kDecided) {
+      for (const uint32_t entry : part.entries)
+        answers[entry] = {ownership::SetVerdict::kDecided, call->entries[entry].version + 1};
+      return;
+    }
+    for (std::span rest(part.entries); !rest.empty();) {
+      const std::span some = rest.first(std::min(rest.size(), kMostListsInQuery));
+      ask_for_each(id, {part.group, {some.begin(), some.end()}},
+                   long_form(context_.layout, *call, some), answers);
+      rest = rest.subspan(some.size());
+    }
+  };
+  ask(id, group, std::move(request), kLongAgo, std::move(take));
 }
 
 }  // namespace tenure::pod

@@ -52,7 +52,7 @@ Instant DaemonMonitor::late_at() const {
 }
 
 DaemonMonitor::News DaemonMonitor::review() {
-  if (!tuning_.keepalive) return {};
+  if (!tuning_.keepalive) return own_ == membership_.own().daemon ? News() : News{own_};
   const Instant now = clock_.now();
   if (own_.is_calling() && now >= suspect_at_) own_.state = State::kSuspect;
   if (own_.is_calling() && now >= late_at()) own_.state = State::kLate;

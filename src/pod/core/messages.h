@@ -6,6 +6,7 @@
 #include "pod/calls.h"
 #include "pod/core/round_messages.h"
 #include "pod/core/routes.h"
+#include "pod/core/tenure_messages.h"
 #include "pod/core/watch_messages.h"
 #include "pod/core/watermark_messages.h"
 
@@ -127,10 +128,10 @@ struct CellStatusRequest {
   TENURE_FIELDS(cell)
 };
 
-using Request =
-    std::variant<ProposeRequest, ReadRequest, WatchRequest, StatusRequest, RecoverRequest,
-                 CellStatusRequest, LogRequest, VouchRequest, MapRequest, GetSetsRequest,
-                 ChangeSetsRequest, RebalanceRequest, ListsRequest, DepartureRequest>;
+using Request = std::variant<ProposeRequest, ReadRequest, WatchRequest, StatusRequest,
+                             RecoverRequest, CellStatusRequest, LogRequest, VouchRequest,
+                             MapRequest, GetSetsRequest, ChangeSetsRequest, RebalanceRequest,
+                             ListsRequest, DepartureRequest, OutOfSyncRequest, HandOverRequest>;
 
 // The leader has no time for such requests, and has done nothing about this one.
 struct Busy {
@@ -237,9 +238,9 @@ struct MapNews {
   TENURE_FIELDS(version, map)
 };
 
-using Item =
-    std::variant<Round, Query, Response, Forwarded, Referral, RelayedOp, RelayedOpDone, MapNews,
-                 Subscription, Delivery, MapStatus, WatermarkRequest, WatermarkNews, Probe>;
+using Item = std::variant<Round, Query, Response, Forwarded, Referral, RelayedOp, RelayedOpDone,
+                          MapNews, Subscription, Delivery, MapStatus, WatermarkRequest,
+                          WatermarkNews, Probe, ReleaseAsk>;
 
 // How to reach a process.
 struct Path {

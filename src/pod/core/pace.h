@@ -99,6 +99,11 @@ struct Pace {
   // the only process that can expose old copies may stall while the others start.
   const Duration inquiry;
 
+  // 1 s. A planned move waits no longer for its primary to release the shard.
+  const Duration release = patience;
+  // 1 ms. Between a group's records of hand-overs, for each failover that it has unsettled.
+  const Duration between_hand_overs = beat / 10;
+
   // The waits of leading. See leading/rank.h.
   //
   // 100 ms. A leader that has decided nothing for this long, though it tried, is stalled.

@@ -20,6 +20,8 @@ void for_each_index(const Request& request, Visit visit) {
     for (const uint32_t index : get->indexes) visit(index);
   } else if (const auto* change = std::get_if<ChangeSetsRequest>(&request)) {
     for (const ownership::SetRequest& request : change->requests) visit(request.index);
+  } else if (const auto* released = std::get_if<HandOverRequest>(&request)) {
+    for (const HandOverRequest::Tenure& tenure : released->tenures) visit(tenure.index);
   }
 }
 
@@ -47,6 +49,7 @@ size_t entries_of(const Request& request) {
                  [](const ReadRequest& read) { return read.indexes.size(); },
                  [](const GetSetsRequest& get) { return get.indexes.size(); },
                  [](const ChangeSetsRequest& change) { return change.requests.size(); },
+                 [](const HandOverRequest& released) { return released.tenures.size(); },
                  [](const ListsRequest& lists) { return lists.lists.lists.size(); },
                  [](const auto&) { return size_t{0}; }},
       request);
@@ -66,6 +69,7 @@ uint64_t effort_to_judge(const ownership::Table& table, const ChangeSetsRequest&
 bool is_valid(const Request& request, uint32_t shards) {
   // The shards of an operator's lists may be added afterwards.
   if (const auto* lists = std::get_if<ListsRequest>(&request)) return lists->lists.is_sound();
+  if (const auto* drop = std::get_if<OutOfSyncRequest>(&request)) return drop->entry.is_sound();
   // Epoch 0 stands for the newest, which only a read or a watch can ask for.
   if (const auto* watch = std::get_if<WatchRequest>(&request)) {
     return watch->topic.stage < Topic::Stage::kLost &&

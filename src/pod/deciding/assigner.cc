@@ -42,9 +42,14 @@ bool Assigner::awaits_news() const {
 }
 
 ownership::Seal Assigner::seal(Epoch epoch, Proposals proposals) {
-  const std::vector<ownership::Assignment> moves_home = failback_.next_moves(lives(), eligibility_);
-  sealed_by_map_ = context_.layout.map().version;
-  ownership::Seal seal = make_seal(table_, {epoch, std::move(proposals), servers(), moves_home});
+  const std::vector<Life> lives = this->lives();
+  std::vector<ownership::Assignment> moves_home = hand_overs_.begin_seal(lives);
+  if (moves_home.empty()) moves_home = failback_.next_moves(lives, eligibility_);
+  const auto defers = [&](ownership::Assignment move) { return hand_overs_.defers(move, lives); };
+  ownership::Seal seal =
+      make_seal(table_, {epoch, std::move(proposals), servers(), moves_home, defers});
+  // Whoever waits for a drain takes a seal by its map for the end of it.
+  if (!hand_overs_.holds_up_drain()) sealed_by_map_ = context_.layout.map().version;
   effort_ += context_.layout.servers() + seal.changes.size();
   if (seal.view || table_.may_name_outsiders()) effort_ += table_.size();
   return seal;
@@ -91,6 +96,16 @@ std::optional<ownership::View> Assigner::failover(const std::function<Proposals(
   if (planted(Bug::kDrainInFailover))
     std::ranges::replace(servers.lives, Life::kDrained, Life::kDead);
   return make_failover(table_, servers, proposals, furthest);
+}
+
+std::optional<ownership::HandOver> Assigner::hand_over(
+    std::span<const HandOverRequest* const> released, Proposals proposals, Epoch furthest) {
+  const Epoch epoch = table_.settled() + 1;
+  if (epoch > furthest || membership_.is_gathering()) return std::nullopt;
+  auto moves =
+      hand_overs_.moves_for(released, servers(), winners(epoch, std::move(proposals)).values);
+  if (moves.empty()) return std::nullopt;
+  return ownership::HandOver{{epoch, std::move(moves)}};
 }
 
 std::optional<Epoch> Assigner::first_epoch_for(const WatchRequest& watch) {

@@ -4,6 +4,7 @@
 #include "pod/core/eligibility.h"
 #include "pod/core/messages.h"
 #include "pod/deciding/failback.h"
+#include "pod/deciding/hand_overs.h"
 
 namespace tenure::pod {
 
@@ -29,12 +30,16 @@ class Assigner {
   // Empty if none is due. It decides nothing beyond `furthest`.
   std::optional<ownership::View> failover(const std::function<Proposals(Epoch)>& proposals,
                                           Epoch furthest);
+  // Empty if none of the shards that have been released can move now.
+  std::optional<ownership::HandOver> hand_over(std::span<const HandOverRequest* const> released,
+                                               Proposals proposals, Epoch furthest);
+  const HandOvers& hand_overs() const { return hand_overs_; }
   // For a watch that begins. Empty unless it is at its server's own process, and the newest epoch
   // would give it tokens from before a restart.
   std::optional<Epoch> first_epoch_for(const WatchRequest& watch);
   Imbalance rebalance(bool confirmed) { return failback_.rebalance(lives(), confirmed); }
 
-  // The version of the pod map by which it made its last seal.
+  // The version of the pod map by which it made its last seal that held up no drain.
   uint64_t sealed_by_map() const { return sealed_by_map_; }
 
  private:
@@ -58,6 +63,7 @@ class Assigner {
   uint64_t& effort_;
   const Instant awaits_news_until_;
   Failback failback_{context_, group_, table_, effort_};
+  HandOvers hand_overs_{context_, membership_, group_, table_};
   uint64_t sealed_by_map_ = 0;
   std::optional<Circumstances> checked_under_;
   uint64_t returns_checked_ = 0;

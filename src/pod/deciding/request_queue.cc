@@ -31,6 +31,8 @@ bool is_judged_on_arrival(const Incoming& incoming) {
 
 bool is_about_sets(const Request& request) {
   return std::holds_alternative<GetSetsRequest>(request) ||
+         std::holds_alternative<OutOfSyncRequest>(request) ||
+         std::holds_alternative<HandOverRequest>(request) ||
          std::holds_alternative<ChangeSetsRequest>(request);
 }
 
@@ -118,6 +120,7 @@ Instant RequestQueue::advance() {
       shards_failed_over_ += table_.hop_count() - *before;
     }
     for (Incoming& incoming : std::exchange(in_record_, {})) unjudged_.push(std::move(incoming));
+    answer_primaries();
   }
   for (Incoming& incoming : std::exchange(unsorted_, {})) {
     is_judged_on_arrival(incoming) ? unjudged_.push(std::move(incoming))
@@ -130,7 +133,9 @@ Instant RequestQueue::advance() {
     answer_some(readers_);
     answer_some(whole_tables_);
   }
-  const Instant due = leader_.idle() ? write_next_record() : kNever;
+  Instant due = leader_.idle() ? write_next_record() : kNever;
+  if (!released_.empty() && next_hand_over_at_ > context_.now())
+    due = std::min(due, next_hand_over_at_);
   publisher_.note_proposal();
 
   // Old segments take work, so one is read at a time, and a seal never waits behind many.
@@ -254,6 +259,10 @@ void RequestQueue::sort(Incoming incoming) {
     awaiting_roster_.push_back(std::move(incoming));
   } else if (std::holds_alternative<ChangeSetsRequest>(request)) {
     unjudged_.push(std::move(incoming));
+  } else if (std::holds_alternative<OutOfSyncRequest>(request)) {
+    dropping_.push_back(std::move(incoming));
+  } else if (std::holds_alternative<HandOverRequest>(request)) {
+    released_.push_back(std::move(incoming));
   } else if (map_of_ruling(request)) {
     awaiting_ruling_.push(std::move(incoming));
   } else if (propose) {

@@ -40,6 +40,7 @@ class RequestQueue {
   // Of the pod map by which it sealed the last settled epoch. 0 if it was not this leader that did.
   uint64_t map_version() const { return settled_by_map_; }
   uint64_t shards_failed_over() const { return shards_failed_over_; }
+  uint64_t out_of_sync_decided() const { return out_of_sync_decided_; }
 
  private:
   Duration admit(const Incoming& incoming);
@@ -82,6 +83,12 @@ class RequestQueue {
   bool refuse();
   Assigner::Proposals proposals_for(Epoch epoch);
 
+  // In request_queue_tenures.cc. The first three need the leader to be idle.
+  void answer_primaries();
+  bool drop_copies();
+  bool hand_over();
+  void ask_for_releases(Epoch sealed);
+
   const Context& context_;
   Admission& admission_;
   Batcher& batcher_;
@@ -105,6 +112,8 @@ class RequestQueue {
   std::optional<size_t> hops_before_view_;  // Of the table, while a view is in flight.
   uint64_t shards_failed_over_ = 0;
   Instant failed_over_at_ = kLongAgo;
+  Instant next_hand_over_at_ = kLongAgo;
+  uint64_t out_of_sync_decided_ = 0;
   uint64_t seals_in_a_row_ = 0;
   bool sealed_last_ = false;
   bool ruled_last_ = false;
@@ -131,6 +140,9 @@ class RequestQueue {
   FairQueue awaiting_ruling_;
   FairQueue refusing_;
   std::vector<Incoming> in_record_;
+  std::vector<Incoming> dropping_;
+  std::vector<Incoming> dropping_in_record_;
+  std::vector<Incoming> released_;
   std::deque<std::pair<uint64_t, Incoming>> awaiting_confirmation_;
   FairQueue confirmed_;
   HistoryReader history_;

@@ -160,6 +160,7 @@ void RequestQueue::seal(Epoch epoch) {
   ownership::Seal seal = assigner_.seal(epoch, proposals_for(epoch));
   seal.new_runs = begin_runs(epoch);
   append(std::move(seal));
+  ask_for_releases(epoch);
   sealed_last_ = true;
 }
 
@@ -182,7 +183,7 @@ std::vector<ServerId> RequestQueue::begin_runs(Epoch epoch) {
 bool RequestQueue::fail_over() {
   auto view =
       assigner_.failover(std::bind_front(&RequestQueue::proposals_for, this), ticks_.furthest());
-  if (!view) return false;
+  if (!view) return hand_over();
   hops_before_view_ = table_.hop_count();
   failed_over_at_ = context_.now();
   append(*std::move(view));
@@ -212,6 +213,7 @@ bool RequestQueue::rule() {
 
 // Requests are judged while no record is in flight, so by all that the log holds before this one.
 bool RequestQueue::change_sets() {
+  if (drop_copies()) return true;
   std::vector<ownership::NewSet> sets;
   ownership::EndedDoubts ended;
   absl::flat_hash_set<uint32_t> taken;

@@ -163,6 +163,10 @@ void Reporter::report(GroupId group, const ownership::Change& change) {
             transcript_.list("record: retirement in group(s) {}", group.value);
           },
           [&](Eviction) { transcript_.list("record: eviction in group(s) {}", group.value); },
+          [&](const std::vector<OutOfSync>&) {
+            transcript_.list("record: copies out of sync in group(s) {}", group.value);
+          },
+          [&](const HandOver& hand_over) { report_all("hand-over into", {hand_over.moves}); },
           [&](const Refusals& refusals) { report_all("refused for", refusals.proposals); },
           [&](const ownership::EndedDoubts& ended) {
             transcript_.say(

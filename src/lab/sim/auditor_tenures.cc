@@ -1,0 +1,71 @@
+// How the Auditor follows the records that primaries ask for about many tenures at once.
+
+#include "lab/sim/auditor.h"
+
+namespace tenure::sim {
+
+// Each of these sets is then held to what a NewSet is: its primary must have asked for just that.
+std::vector<ownership::NewSet> Auditor::spell_out(
+    GroupId group, std::span<const ownership::OutOfSync> record) const {
+  std::vector<ownership::NewSet> changed;
+  for (uint32_t index = 0; index < audits_[group.value].values.size(); ++index) {
+    const uint32_t shard = harness_.layout.shard_at(group, index);
+    for (const ownership::OutOfSync& entry : record) {
+      const std::optional<Epoch> began = tenure_began(shard, entry.primary);
+      if (!began || *began > entry.through) continue;
+      const auto before = sets.candidates_of(shard);
+      ownership::ServerList rest;
+      std::ranges::copy_if(before, std::back_inserter(rest),
+                           [&](ServerId id) { return !std::ranges::count(entry.servers, id); });
+      if (!rest.empty() && rest.size() < before.size()) changed.push_back({index, rest});
+    }
+  }
+  return changed;
+}
+
+void Auditor::drop_copies(GroupId group, std::span<const ownership::OutOfSync> record,
+                          const Proposal& by) {
+  const std::vector<ownership::NewSet> changed = spell_out(group, record);
+  harness_.count("records of copies out of sync");
+  harness_.count("sets changed by those", changed.size());
+  audits_[group.value].out_of_sync.insert(&by);
+  interpret(group, changed, by);
+}
+
+void Auditor::hand_over(GroupId group, const ownership::Early& moves, const Proposal& by) {
+  const Audit& audit = audits_[group.value];
+  for (const auto& [index, value] : moves.values) {
+    const Instance instance{moves.epoch, harness_.layout.shard_at(group, index)};
+    if (!is_released(instance.shard)) {
+      harness_.fail("hand-over", "{} was taken from a primary that had not released it", instance);
+    } else if (audit.last_failover(index)) {
+      harness_.fail("hand-over", "{} leaves no hop for a failover", instance);
+    }
+    harness_.count(value.primary == audit.values.at(index).primary ? "released shards given anew"
+                                                                   : "shards handed over");
+  }
+  fail_over(group, moves, by);
+}
+
+bool Auditor::is_released(uint32_t shard) const {
+  const auto [first, end] = released_.equal_range(shard);
+  return std::any_of(first, end, [&](const auto& entry) {
+    return is_in_tenure(shard, entry.second.first, entry.second.second);
+  });
+}
+
+std::optional<Epoch> Auditor::tenure_began(uint32_t shard, ServerId primary) const {
+  const Audit& audit = audits_[harness_.layout.group_of_shard(shard).value];
+  const uint32_t index = harness_.layout.index_of_shard(shard);
+  std::optional<Epoch> began;
+  for (Epoch epoch = audit.last_failover(index).value_or(audit.settled); epoch > audit.lost_through;
+       epoch = epoch - 1) {
+    const auto decision = audit.decision(epoch, index);
+    if (!decision || ServerId(decision->value.primary) != primary) break;
+    began = epoch;
+    if (decision->in_force_by || audit.new_runs.contains({epoch, primary})) break;
+  }
+  return began;
+}
+
+}  // namespace tenure::sim

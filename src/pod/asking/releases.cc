@@ -1,0 +1,33 @@
+#include "pod/asking/releases.h"
+
+#include <map>
+
+namespace tenure::pod {
+
+void Releases::listen(Listener listener) {
+  listener_ = std::move(listener);
+  daemons_.set_hands_over(listener_ != nullptr);
+}
+
+void Releases::take(const ReleaseAsk& ask) const {
+  if (listener_) listener_(ask);
+}
+
+void Releases::release(std::span<const Tenure> tenures) {
+  constexpr size_t kMostTenuresInQuery = 1 << 13;
+  std::map<GroupId, std::vector<HandOverRequest>> by_group;
+  for (const auto& [shard, token] : tenures) {
+    std::vector<HandOverRequest>& requests = by_group[context_.layout.group_of_shard(shard)];
+    if (requests.empty() || requests.back().tenures.size() == kMostTenuresInQuery)
+      requests.push_back({context_.self});
+    requests.back().tenures.push_back({context_.layout.index_of_shard(shard), token});
+  }
+  // Nobody serves these shards meanwhile, so each request is repeated until a leader has answered.
+  const auto is_answer = [](Reply& reply) { return std::holds_alternative<Ruling>(reply); };
+  for (auto& [group, requests] : by_group) {
+    for (HandOverRequest& request : requests)
+      router_.ask(group, std::move(request), kLongAgo, is_answer);
+  }
+}
+
+}  // namespace tenure::pod

@@ -1,0 +1,45 @@
+// What a primary's process and a leader say to each other about many tenures at once.
+#pragma once
+
+#include "base/time.h"
+#include "ownership/out_of_sync.h"
+
+namespace tenure::pod {
+
+// The short form of a ChangeSetsRequest that only drops servers. It is answered with a Ruling:
+// kDecided for all of its changes, or kRefused, which says only that the long form must be asked.
+struct OutOfSyncRequest {
+  ownership::OutOfSync entry;
+  ownership::SetsDigest digest;
+  TENURE_FIELDS(entry, digest)
+};
+
+// From a leader to the process of a primary whose shards it plans to move. It comes again with each
+// seal, until they have moved.
+struct ReleaseAsk {
+  struct Move {
+    uint32_t shard = 0;
+    ServerId next;
+    TENURE_FIELDS(shard, next)
+  };
+
+  Epoch epoch;        // It is about tenures that began no later.
+  Duration within{};  // After that the first of them may move, released or not.
+  std::vector<Move> moves;
+  TENURE_FIELDS(epoch, within, moves)
+};
+
+// The primary no longer acts in these tenures. It is answered with a Ruling once all are over.
+struct HandOverRequest {
+  struct Tenure {
+    uint32_t index = 0;
+    Epoch token;
+    TENURE_FIELDS(index, token)
+  };
+
+  ServerId primary;
+  std::vector<Tenure> tenures;
+  TENURE_FIELDS(primary, tenures)
+};
+
+}  // namespace tenure::pod

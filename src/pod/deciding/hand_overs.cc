@@ -1,0 +1,154 @@
+#include "pod/deciding/hand_overs.h"
+
+#include <algorithm>
+
+#include "base/planted.h"
+
+namespace tenure::pod {
+
+using ownership::Assignment;
+using ownership::life_of;
+using ownership::Value;
+
+std::vector<Assignment> HandOvers::begin_seal(std::span<const Life> lives) {
+  waited_ = std::exchange(waiting_, {});
+  holds_up_drain_ = false;
+  std::vector<Assignment> moves_home;
+  for (const auto& [index, move] : waited_) {
+    if (move.goes_home && is_still_due(index, move, lives))
+      moves_home.push_back({index, {move.next}});
+  }
+  return moves_home;
+}
+
+bool HandOvers::defers(Assignment move, std::span<const Life> lives) {
+  const int32_t primary = table_.in_force(move.index).value.primary;
+  const Life life = life_of(lives, primary);
+  if (!context_.tuning.fails_over_early || !table_.is_decision() || life == Life::kDead ||
+      !membership_.report_of(ServerId(primary)).sign.daemon.hands_over) {
+    return false;
+  }
+  Waiting waiting{table_.tenure_began(move.index), move.value.primary,
+                  context_.now() + context_.pace.release, life < Life::kDrained};
+  if (const auto last = waited_.find(move.index);
+      last != waited_.end() && last->second.began == waiting.began) {
+    if (!planted(Bug::kHandOverWaitsForEver)) waiting.deadline = last->second.deadline;
+    // The primary may be preparing the server that it was told of.
+    if (is_still_due(move.index, last->second, lives)) waiting.next = last->second.next;
+  }
+  if (context_.now() >= waiting.deadline) {
+    ++releases_overdue_;
+    return false;
+  }
+  holds_up_drain_ |= !waiting.goes_home;
+  waiting_.try_emplace(move.index, waiting);
+  return true;
+}
+
+bool HandOvers::is_still_due(uint32_t index, const Waiting& move,
+                             std::span<const Life> lives) const {
+  if (table_.tenure_began(index) != move.began || life_of(lives, move.next) != Life::kAlive ||
+      !table_.allows({index, {move.next}})) {
+    return false;
+  }
+  const Life life = life_of(lives, table_.in_force(index).value.primary);
+  if (life == Life::kDead) return false;
+  if (!move.goes_home) return life >= Life::kDrained;
+  const ownership::Candidates::List candidates = table_.candidates_of(index);
+  return (candidates.empty() || candidates.front() == ServerId(move.next)) &&
+         !table_.is_clients(index) && table_.values_ahead(index).empty();
+}
+
+std::multimap<ServerId, ReleaseAsk> HandOvers::asks(Epoch sealed) const {
+  constexpr size_t kMostMovesInAsk = 1 << 13;
+  std::multimap<ServerId, ReleaseAsk> asks;
+  std::map<ServerId, ReleaseAsk*> newest;
+  for (const auto& [index, move] : waiting_) {
+    const ServerId primary(table_.in_force(index).value.primary);
+    ReleaseAsk*& ask = newest[primary];
+    if (!ask || ask->moves.size() == kMostMovesInAsk)
+      ask = &asks.emplace(primary, ReleaseAsk{sealed - 1, context_.pace.release})->second;
+    ask->within = std::min(ask->within, move.deadline - context_.now());
+    ask->moves.push_back({context_.layout.shard_at(group_, index), ServerId(move.next)});
+  }
+  return asks;
+}
+
+// A leader that has been deposed may not have heard of the tenure yet.
+bool HandOvers::is_known(HandOverRequest::Tenure tenure) const {
+  return table_.is_decision() && tenure.index < table_.size() &&
+         tenure.token <= table_.in_force(tenure.index).epoch;
+}
+
+bool HandOvers::is_over(ServerId primary, HandOverRequest::Tenure tenure) const {
+  return ServerId(table_.in_force(tenure.index).value.primary) != primary ||
+         (tenure.token < table_.tenure_began(tenure.index) && !planted(Bug::kReleaseOfOldTenure));
+}
+
+bool HandOvers::are_over(const HandOverRequest& released) const {
+  // Only a leader that fails shards over early asks, so this one's settings differ from its.
+  if (!context_.tuning.fails_over_early) return true;
+  return std::ranges::all_of(released.tenures, [&](HandOverRequest::Tenure tenure) {
+    return is_known(tenure) && is_over(released.primary, tenure);
+  });
+}
+
+// A hand-over is only ever a shard's first hop, so that a failover never has to wait because of it.
+bool HandOvers::has_open_instance(uint32_t index) const {
+  const ownership::Row row = table_.row_at(index);
+  return row.hops == 0 && !row.is_ended && !table_.early_value(table_.settled() + 1, index);
+}
+
+std::vector<Assignment> HandOvers::moves_for(std::span<const HandOverRequest* const> released,
+                                             const ownership::Servers& servers,
+                                             std::span<const Assignment> winners) {
+  std::vector<uint32_t> indexes;
+  for (const HandOverRequest* request : released) {
+    // A failover deals with a primary that has died or restarted.
+    if (life_of(servers.lives, static_cast<int32_t>(request->primary.value)) == Life::kDead ||
+        table_.is_new_incarnation(request->primary, servers.incarnations)) {
+      continue;
+    }
+    for (const HandOverRequest::Tenure tenure : request->tenures) {
+      if (is_known(tenure) && !is_over(request->primary, tenure) && has_open_instance(tenure.index))
+        indexes.push_back(tenure.index);
+    }
+  }
+  std::ranges::sort(indexes);
+  indexes.erase(std::unique(indexes.begin(), indexes.end()), indexes.end());
+
+  const ownership::View view =
+      ownership::Loads(table_, servers.lives.size()).view(table_, servers, servers.lives);
+  ownership::Rule rule(view);
+  std::vector<Assignment> moves;
+  for (const uint32_t index : indexes) {
+    const auto winner = std::ranges::lower_bound(winners, index, {}, &Assignment::index);
+    if (winner != winners.end() && winner->index == index) {
+      moves.push_back(*winner);
+    } else if (const std::optional<Value> next = successor(index, servers.lives, rule)) {
+      moves.push_back({index, *next});
+    }
+  }
+  shards_handed_over_ += moves.size();
+  return moves;
+}
+
+// Empty if the primary has left its own set, which the next seal deals with.
+std::optional<Value> HandOvers::successor(uint32_t index, std::span<const Life> lives,
+                                          ownership::Rule& rule) const {
+  const auto planned = waiting_.find(index);
+  if (planned != waiting_.end() && is_still_due(index, planned->second, lives))
+    return Value{planned->second.next};
+  const Value present = table_.in_force(index).value;
+  const ownership::Candidates::List candidates = table_.candidates_of(index);
+  if (life_of(lives, present.primary) >= Life::kDrained &&
+      rule.best_life(candidates) == Life::kAlive) {
+    return Value{rule.taker(candidates)};
+  }
+  // The move has been called off, or another leader planned it. Only a new tenure lets the primary
+  // act again.
+  if (planted(Bug::kReleasedShardStays) || !table_.allows({index, present})) return std::nullopt;
+  return present;
+}
+
+}  // namespace tenure::pod

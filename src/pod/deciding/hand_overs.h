@@ -1,0 +1,72 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <map>
+
+#include "ownership/failover.h"
+#include "pod/core/context.h"
+#include "pod/core/membership.h"
+#include "pod/core/tenure_messages.h"
+
+namespace tenure::pod {
+
+// One group's planned moves that wait for their primaries to release the shards. The rules are in
+// docs/protocol.md.
+//
+// Nothing here is in the log. Each seal plans its moves afresh, and a move waits only for as long
+// as every seal plans it again. So the next leader simply asks anew.
+class HandOvers {
+ public:
+  HandOvers(const Context& context, const Membership& membership, GroupId group,
+            const ownership::Table& table)
+      : context_(context), membership_(membership), group_(group), table_(table) {}
+
+  // Returns the moves home that were waiting, and should be planned again.
+  std::vector<ownership::Assignment> begin_seal(std::span<const Life> lives);
+  // Whether the seal should leave this move out.
+  bool defers(ownership::Assignment move, std::span<const Life> lives);
+  // Whether the last seal left out a move from a drained server.
+  bool holds_up_drain() const { return holds_up_drain_; }
+  // By primary, for all the moves that the seal of this epoch left out.
+  std::multimap<ServerId, ReleaseAsk> asks(Epoch sealed) const;
+
+  // Whether the log shows that all of these tenures are over.
+  bool are_over(const HandOverRequest& released) const;
+  // The next values of those released shards that can move now. `winners` are the proposals that
+  // would win in the next seal, with indexes rising.
+  std::vector<ownership::Assignment> moves_for(std::span<const HandOverRequest* const> released,
+                                               const ownership::Servers& servers,
+                                               std::span<const ownership::Assignment> winners);
+
+  uint64_t shards_handed_over() const { return shards_handed_over_; }
+  uint64_t releases_overdue() const { return releases_overdue_; }
+
+ private:
+  struct Waiting {
+    Epoch began;  // The tenure that is to end.
+    int32_t next = 0;
+    Instant deadline;
+    bool goes_home = false;  // Otherwise its primary is drained.
+  };
+  using Moves = absl::btree_map<uint32_t, Waiting>;  // By index.
+
+  bool is_still_due(uint32_t index, const Waiting& move, std::span<const Life> lives) const;
+  bool is_known(HandOverRequest::Tenure tenure) const;
+  bool is_over(ServerId primary, HandOverRequest::Tenure tenure) const;
+  bool has_open_instance(uint32_t index) const;
+  std::optional<ownership::Value> successor(uint32_t index, std::span<const Life> lives,
+                                            ownership::Rule& rule) const;
+
+  const Context& context_;
+  const Membership& membership_;
+  const GroupId group_;
+  const ownership::Table& table_;
+  Moves waiting_;
+  Moves waited_;  // At the seal before the last.
+  bool holds_up_drain_ = false;
+  uint64_t shards_handed_over_ = 0;
+  uint64_t releases_overdue_ = 0;
+};
+
+}  // namespace tenure::pod

@@ -1,0 +1,91 @@
+// The records that primaries ask for about many tenures at once: OutOfSync and HandOver.
+
+#include <algorithm>
+
+#include "pod/deciding/answers.h"
+#include "pod/deciding/request_queue.h"
+
+namespace tenure::pod {
+namespace {
+
+constexpr uint64_t kSetsScannedPerEffort = 8;
+
+}  // namespace
+
+// These need no confirmation. What they say is in the log for good, or only asks for the long form.
+void RequestQueue::answer_primaries() {
+  for (const Incoming& incoming : std::exchange(dropping_in_record_, {}))
+    respond(incoming, Ruling{Ruling::Verdict::kDecided});
+  std::erase_if(released_, [&](const Incoming& incoming) {
+    if (!assigner_.hand_overs().are_over(std::get<HandOverRequest>(incoming.query.request)))
+      return false;
+    respond(incoming, Ruling{Ruling::Verdict::kDecided});
+    return true;
+  });
+}
+
+bool RequestQueue::drop_copies() {
+  if (dropping_.empty()) return false;
+  const auto request_of = [](const Incoming& incoming) -> const OutOfSyncRequest& {
+    return std::get<OutOfSyncRequest>(incoming.query.request);
+  };
+  const auto primary_of = [&](const Incoming& any) { return request_of(any).entry.primary; };
+  std::ranges::stable_sort(dropping_, {}, primary_of);
+  std::vector<Incoming> judged;
+  std::vector<ownership::OutOfSync> entries;
+  for (Incoming& incoming : std::exchange(dropping_, {})) {
+    if (!entries.empty() && entries.back().primary == primary_of(incoming)) {
+      respond(incoming, Ruling{Ruling::Verdict::kRefused});
+    } else {
+      entries.push_back(request_of(incoming).entry);
+      judged.push_back(std::move(incoming));
+    }
+  }
+
+  effort_ += table_.size() / kSetsScannedPerEffort;
+  const auto digests = digests_of(table_, entries);
+  std::vector<ownership::OutOfSync> record;
+  for (size_t place = 0; place < judged.size(); ++place) {
+    if (digests[place] == request_of(judged[place]).digest) {
+      record.push_back(std::move(entries[place]));
+      dropping_in_record_.push_back(std::move(judged[place]));
+    } else {
+      respond(judged[place], Ruling{Ruling::Verdict::kRefused});
+    }
+  }
+  if (record.empty()) return false;
+  out_of_sync_decided_ += record.size();
+  append(std::move(record));
+  return true;
+}
+
+bool RequestQueue::hand_over() {
+  if (released_.empty() || context_.now() < next_hand_over_at_) return false;
+  // Each record is one more failover for watchers to be sent, and for the seal to settle. So the
+  // gap grows in each epoch, and a daemon that releases shards one by one cannot cause thousands.
+  next_hand_over_at_ = context_.now() + context_.pace.between_hand_overs *
+                                            static_cast<int>(table_.failovers().size() + 1);
+  std::vector<const HandOverRequest*> released;
+  for (const Incoming& incoming : released_) {
+    released.push_back(&std::get<HandOverRequest>(incoming.query.request));
+    effort_ += weight_of(incoming.query.request);
+  }
+  auto record =
+      assigner_.hand_over(released, proposals_for(table_.settled() + 1), ticks_.furthest());
+  if (record) {
+    append(*std::move(record));
+  } else {
+    // What is left waits for a seal or a failover, and is not worth a look in every millisecond.
+    next_hand_over_at_ = context_.now() + context_.pace.beat;
+  }
+  return record.has_value();
+}
+
+void RequestQueue::ask_for_releases(Epoch sealed) {
+  for (auto& [primary, ask] : assigner_.hand_overs().asks(sealed)) {
+    effort_ += ask.moves.size();
+    batcher_.send({primary}, encode(Item(std::move(ask))));
+  }
+}
+
+}  // namespace tenure::pod
