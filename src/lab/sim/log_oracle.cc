@@ -78,7 +78,11 @@ const Proposal* LogOracle::kept_on_full_disks() {
       const Memory& memory = pod_.memory(member.memory);
       const auto is_its = [&](const auto& given) { return given.by == member; };
       if (std::ranges::any_of(acknowledgements, is_its)) return Part::kSurely;
-      const auto held = stored_log_.newest_in(memory);
+      auto held = stored_log_.newest_in(memory);
+      // An heir may have been sent the record again, beside the copy that its forebear had.
+      const auto other = stored_log_.in_buffer(memory, Region::kBuffer1);
+      if (other && other->written_for == member.incarnation && !outranks(*held, *other))
+        held = other;
       // Where writes are not synced, one that has landed is as safe as one that was acknowledged.
       const bool is_safe = !harness_.plan.sync_writes ||
                            memory.incarnation() != member.incarnation ||

@@ -26,10 +26,9 @@ class StoredLog {
   // In its log or in a buffer.
   bool has(const Memory& memory, const consensus::Record& record) const;
   std::optional<consensus::Accepted> newest_in(const Memory& memory) const;
-
- private:
   std::optional<consensus::Accepted> in_buffer(const Memory& memory, memory::Region buffer) const;
 
+ private:
   Pod& pod_;
   GroupId group_;
 };
