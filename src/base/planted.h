@@ -51,6 +51,7 @@ enum class Bug {
   kLateListWins,          // An operator's list takes the place of one with a later ticket.
   kResumeWithOldLists,    // A recovery that may have lost lists withholds no shard for that.
   kRetireLastCopy,        // A group lets a server be removed though it has a last copy.
+  kDrainByStaleStatus,    // A drain is judged by what the groups said before its rival was decided.
   kSetDespiteRetirement,  // A set may come to rely on a server that its group has let go.
   kSetGainsReplaced,      // A set may gain a server whose blank machine is awaited.
   kOutOfSyncInOldTenure,  // A primary drops a server from sets that it has lost and gained since,

@@ -4,6 +4,7 @@ add_subdirectory(remote)
 # Commands register themselves, so their files are linked directly and not through a library.
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 tenure_program(tenure "${sources}"
+  absl::time
   tenure_backup
   tenure_allocator
   tenure_base

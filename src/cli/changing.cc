@@ -1,5 +1,7 @@
 #include "cli/changing.h"
 
+#include <absl/time/time.h>
+
 #include <thread>
 
 #include "base/clock.h"
@@ -49,6 +51,20 @@ CLI::Option* add_word_about_map(CLI::App& command, uint32_t& servers) {
                   "Your word that the pod map is the newest, and that the pod has so many servers")
       ->check(unlisted(CLI::PositiveNumber))
       ->type_name("SERVERS");
+}
+
+CLI::Option* add_length_of_time(CLI::App& command, std::optional<uint64_t>& ms, Duration longest,
+                                const std::string& help) {
+  const auto parse = [&ms, longest = absl::FromChrono(longest)](const std::string& text) {
+    absl::Duration length;
+    if (!absl::ParseDuration(text, &length) || length < absl::ZeroDuration() || length > longest) {
+      throw CLI::ValidationError(
+          "--for", fmt::format("give a time of at most {} with its unit, as in 90s or 5m",
+                               absl::FormatDuration(longest)));
+    }
+    ms = absl::ToInt64Milliseconds(length);
+  };
+  return command.add_option_function<std::string>("--for", parse, help)->type_name("TIME");
 }
 
 Command::Run Changing::define(CLI::App& command,

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/ids.h"
+#include "base/time.h"
 #include "cli/target.h"
 
 namespace tenure::cli {
@@ -11,6 +12,10 @@ std::string what_holds_removals(const v1::StatusResponse& status);
 
 // Declares --map-is-newest, which takes the number of servers.
 CLI::Option* add_word_about_map(CLI::App& command, uint32_t& servers);
+
+// Declares --for, which takes a time such as 30m.
+CLI::Option* add_length_of_time(CLI::App& command, std::optional<uint64_t>& ms, Duration longest,
+                                const std::string& help);
 
 // One run of such a command. Each step yields an error that is fit to print.
 class Changing {

@@ -4,6 +4,7 @@
 
 #include "cli/remote/output.h"
 #include "cli/remote/text.h"
+#include "pod/calls.h"
 
 namespace tenure::cli::server_command {
 namespace {
@@ -40,14 +41,50 @@ Exit list(Target target) {
   return Exit::kOk;
 }
 
+// Returns what parses them, once the command line has been read.
+std::function<Result<Ids>()> add_ids(CLI::App& command) {
+  const auto words = std::make_shared<std::vector<std::string>>();
+  command.add_option("SERVERS", *words, "Such as 3 or 0-7,12")->required();
+  return [words] { return parse_ranges(fmt::format("{}", fmt::join(*words, ",")), kMaxServers); };
+}
+
 Command::Run define_for_ids(CLI::App& command,
                             const std::function<Result<std::string>(Changing&, const Ids&)>& run) {
-  const auto text = std::make_shared<std::string>();
-  command.add_option("SERVERS", *text, "Such as 3 or 0-7,12")->required();
-  return Changing::define(command, [text, run](Changing& changing) {
-    const Result<Ids> ids = parse_ranges(*text, kMaxServers);
+  return Changing::define(command, [parse = add_ids(command), run](Changing& changing) {
+    const Result<Ids> ids = parse();
     changing.bad_input = !ids;
     return ids.and_then([&](const Ids& parsed) { return run(changing, parsed); });
+  });
+}
+
+Command::Run define_ok_to_stop(CLI::App& command) {
+  return on_pod(command, [parse = add_ids(command)](Target target) {
+    const Result<Ids> ids = parse();
+    return ids ? ok_to_stop(target, *ids) : complain(Exit::kBadInput, ids.error());
+  });
+}
+
+Command::Run define_drain(CLI::App& command) {
+  const auto flags = std::make_shared<DrainFlags>();
+  // ChangeRequest.force_drain in tenure.proto says why this is off, and when to give it.
+  command.add_flag("--force", flags->force, "Even if stopping them would stop a group or a shard");
+  add_length_of_time(
+      command, flags->keep_memory_ms, pod::Drain::kLongestKeep,
+      fmt::format("How long their memories may be away without being replaced. Default: {}m",
+                  pod::Drain::kUsualKeep / 1min));
+  return define_for_ids(command, [flags](Changing& changing, const Ids& ids) {
+    return drain(changing, ids, *flags);
+  });
+}
+
+Command::Run define_undrain(CLI::App& command) {
+  const auto awaits_sync = std::make_shared<bool>();
+  // Off, since only the storage daemons can end that wait. Give it in a rolling reboot, so that the
+  // next drain finds every copy there (journal/maintenance.md).
+  command.add_flag("--wait-in-sync", *awaits_sync,
+                   "Also wait until they are back in every set that has dropped them");
+  return define_for_ids(command, [awaits_sync](Changing& changing, const Ids& ids) {
+    return undrain(changing, ids, *awaits_sync);
   });
 }
 
@@ -99,8 +136,10 @@ Command::Run define(CLI::App& command) {
     runs[flags] = define_one(*flags, more...);
   };
   sub("list", "Show each server's standing, and the groups that are moving", on_pod, list);
-  sub("drain", "Move primaries and leadership off servers, for maintenance", define_for_ids, drain);
-  sub("undrain", "Let drained or leaving servers gain primaries again", define_for_ids, undrain);
+  sub("ok-to-stop", "Exit with 0 only if every group and shard can spare servers",
+      define_ok_to_stop);
+  sub("drain", "Move primaries and leadership off servers, for maintenance", define_drain);
+  sub("undrain", "Let drained or leaving servers gain primaries again", define_undrain);
   sub("add", "Add servers, and give them their share of the groups", define_add);
   sub("remove", "Move all history off servers, and take them out for good", define_remove);
   sub("replace", "Put a blank machine in a server's place", define_replace);

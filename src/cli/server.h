@@ -20,14 +20,20 @@ struct Newcomers {
   std::vector<std::string> places;  // For any other: each ADDRESS@RACK.
 };
 
+struct DrainFlags {
+  bool force = false;
+  std::optional<uint64_t> keep_memory_ms;
+};
+
 struct Replacement {
   uint32_t id = 0;
   std::string address;
   bool force = false;
 };
 
-Result<std::string> drain(Changing& changing, const Ids& ids);
-Result<std::string> undrain(Changing& changing, const Ids& ids);
+Exit ok_to_stop(Target target, const Ids& ids);
+Result<std::string> drain(Changing& changing, const Ids& ids, DrainFlags flags);
+Result<std::string> undrain(Changing& changing, const Ids& ids, bool awaits_sync);
 // Returns once `awaited` are back: their processes are up, and their memories vote.
 Result<std::string> undrain_and_await(Changing& changing, const Ids& ids, const Ids& awaited);
 Result<std::string> add(Changing& changing, const Newcomers& newcomers, const Folders& folders);

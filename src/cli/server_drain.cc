@@ -1,4 +1,5 @@
 #include "cli/remote/diagnosis.h"
+#include "cli/remote/output.h"
 #include "cli/remote/text.h"
 #include "cli/server.h"
 
@@ -94,6 +95,54 @@ std::string still_away(const Status& status, const Ids& ids) {
   return {};
 }
 
+// Empty if they may be stopped.
+std::string why_not_to_stop(client::Client& client, const Ids& ids) {
+  const auto answer = client.ok_to_stop(ids);
+  return answer ? answer->reason() : answer.error().error_message();
+}
+
+std::string still_out_of_sync(const Status& status, const Ids& ids) {
+  for (const Status::Group& group : status.groups()) {
+    if (!group.led()) return fmt::format("group {} has no leader to tell of its sets", group.id());
+  }
+  for (const uint32_t id : ids) {
+    const Status::Server& server = status.servers(id);
+    if (!can_be_primary(server))
+      return fmt::format("server {} or its storage daemon does not serve", id);
+    if (server.missing_from_sets() == 0) continue;
+    return fmt::format("{} sets of copies in sync lack server {}. Only their primaries can add it",
+                       server.missing_from_sets(), id);
+  }
+  return {};
+}
+
+// The memories keep their places until they are back, since an operator may undrain a server while
+// it is still booting.
+Result<> await_kept_memories(Changing& changing, const Ids& ids, const Ids& awaited,
+                             const Status& before) {
+  uint64_t kept_ms = 0;
+  for (const Status::Server& server : before.servers()) {
+    if (std::ranges::count(awaited, server.id()) && !server.memory_up())
+      kept_ms = std::max(kept_ms, server.memory_kept_ms());
+  }
+  if (kept_ms == 0) return {};
+  v1::ChangeRequest request;
+  request.mutable_undrain()->mutable_servers()->Add(ids.begin(), ids.end());
+  request.set_keep_memory_ms(kept_ms);
+  const auto lacking = [&](const Status& status) { return still_away(status, awaited); };
+  return changing.decide(request)
+      .and_then([&](const auto& decided) { return changing.await(decided.map_version(), lacking); })
+      .and_then([&](const Status& status) -> Result<> {
+        for (const uint32_t id : ids) {
+          if (status.servers(id).standing() == v1::STANDING_SERVING &&
+              !status.servers(id).awaits_swap())
+            continue;
+          return fail("server {} was undrained, but somebody has changed it again meanwhile", id);
+        }
+        return {};
+      });
+}
+
 std::string way_back_for(const Status::Server& replaced) {
   return fmt::format(
       "\nIf its replacement was decided, server {0} still awaits its new machine at {1}. To go "
@@ -106,16 +155,37 @@ std::string way_back_for(const Status::Server& replaced) {
 
 }  // namespace
 
-Result<std::string> drain(Changing& changing, const Ids& ids) {
+Exit ok_to_stop(Target target, const Ids& ids) {
+  const auto answer = target.client.ok_to_stop(ids);
+  if (!answer) return complain(answer.error());
+  const bool is_ok = answer->verdict() == v1::ChangeResponse::DECIDED;
+  if (target.json) {
+    print_json({{"ok", is_ok}, {"servers", ids}, {"reason", answer->reason()}});
+  } else if (is_ok) {
+    fmt::print("OK to stop {}.\n", name_all("server", ids));
+  }
+  if (is_ok) return Exit::kOk;
+  return complain(Exit::kFailed,
+                  fmt::format("do not stop {}: {}", name_all("server", ids), answer->reason()));
+}
+
+Result<std::string> drain(Changing& changing, const Ids& ids, DrainFlags flags) {
   v1::ChangeRequest request;
   request.mutable_drain()->mutable_servers()->Add(ids.begin(), ids.end());
+  request.set_force_drain(flags.force);
+  if (flags.keep_memory_ms) request.set_keep_memory_ms(*flags.keep_memory_ms);
   Result<Held> held;
   const auto lacking = [&](const Status& status) {
     if (std::string led = still_led(status, ids); !led.empty()) return led;
     if (std::string named = still_named(status, ids); !named.empty()) return named;
     held = count_held(changing.target.client, status, ids);
     if (!held) return held.error();
-    return held->movable == 0 ? "" : fmt::format("{} shards have yet to move", held->movable);
+    if (held->movable > 0) return fmt::format("{} shards have yet to move", held->movable);
+    // Another server may have died since the drain was decided, or an earlier drain was forced.
+    const std::string why_not = flags.force ? "" : why_not_to_stop(changing.target.client, ids);
+    return why_not.empty()
+               ? ""
+               : fmt::format("do not stop {} yet: {}", name_all("server", ids), why_not);
   };
   return changing.decide(request)
       .and_then([&](const auto& decided) { return changing.await(decided.map_version(), lacking); })
@@ -144,7 +214,7 @@ Result<std::string> undrain_and_await(Changing& changing, const Ids& ids, const 
 
 // Whoever goes on to the next server must know that this one is back. But a removal or a
 // replacement may be called off for one that is dead.
-Result<std::string> undrain(Changing& changing, const Ids& ids) {
+Result<std::string> undrain(Changing& changing, const Ids& ids, bool awaits_sync) {
   const Status before = changing.status().value_or(Status());
   Ids awaited = ids;
   Ids down;
@@ -156,10 +226,18 @@ Result<std::string> undrain(Changing& changing, const Ids& ids) {
     down.push_back(server.id());
     if (server.awaits_swap()) ways_back += way_back_for(server);
   }
-  return undrain_and_await(changing, ids, awaited).map([&](const std::string& done) {
-    if (down.empty()) return done;
-    return fmt::format("{} Still down: {}.{}", done, name_all("server", down), ways_back);
-  });
+  const auto await_sync = [&](const std::string& done) -> Result<std::string> {
+    if (!awaits_sync) return done;
+    return changing.await(0, [&](const Status& status) { return still_out_of_sync(status, ids); })
+        .map([&](const Status&) { return done + " Every copy there is in sync."; });
+  };
+  return await_kept_memories(changing, ids, awaited, before)
+      .and_then([&] { return undrain_and_await(changing, ids, awaited); })
+      .and_then(await_sync)
+      .map([&](const std::string& done) {
+        if (down.empty()) return done;
+        return fmt::format("{} Still down: {}.{}", done, name_all("server", down), ways_back);
+      });
 }
 
 }  // namespace tenure::cli

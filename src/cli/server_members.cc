@@ -219,7 +219,7 @@ Result<std::string> replace_locally(Changing& changing, const Replacement& wante
   };
   // During the drain a group may have lost a memory, or a set have gained the server. So the pod is
   // asked again.
-  return (serving ? drain(changing, {id}) : "")
+  return (serving ? drain(changing, {id}, {.force = true, .keep_memory_ms = 0}) : "")
       .and_then([&](const auto&) { return changing.decide(request); })
       .map_error([&](const std::string& error) {
         return serving ? fmt::format(

@@ -63,6 +63,12 @@ class Client {
   Reply<v1::RecoverResponse> recover(const v1::RecoverRequest& request, Timeout timeout = {});
   Reply<v1::VouchResponse> vouch(const v1::VouchRequest& request, Timeout timeout = {});
   Reply<v1::ChangeResponse> change(const v1::ChangeRequest& request, Timeout timeout = {});
+  // DECIDED if every group and shard can spare these servers. Nothing changes.
+  Reply<v1::ChangeResponse> ok_to_stop(const std::vector<uint32_t>& servers, Timeout timeout = {}) {
+    v1::ChangeRequest request;
+    request.mutable_ok_to_stop()->mutable_servers()->Add(servers.begin(), servers.end());
+    return change(request, timeout);
+  }
   Reply<v1::RebalanceResponse> rebalance(const v1::RebalanceRequest& request, Timeout timeout = {});
   Reply<v1::DescribeResponse> describe(Timeout timeout = {});
   Reply<v1::ReadLogResponse> read_log(const v1::ReadLogRequest& request, Timeout timeout = {});

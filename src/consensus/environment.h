@@ -108,6 +108,8 @@ class Environment {
   virtual const memory::HostInfo& last_info(ServerId memory) const = 0;
   // Since when it has been absent, for this leader or before.
   virtual Instant ailing_since(ServerId /*memory*/) const { return now(); }
+  // Whether an operator expects it back, so that it keeps its place however long it has been away.
+  virtual bool is_kept(ServerId /*memory*/) const { return false; }
   virtual Waits& waits() = 0;
   // How far this process knows the log to be decided.
   virtual Watermark watermark() const = 0;

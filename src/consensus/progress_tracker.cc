@@ -43,7 +43,8 @@ std::vector<ServerId> ProgressTracker::gone() const {
   std::vector<ServerId> memories;
   for (const ReplicaProgress& progress : progress_) {
     const Instant since = std::min(progress.useful_at, progress.stuck_since);
-    if (environment_.now() - since > environment_.settings().replace_after) {
+    if (environment_.now() - since > environment_.settings().replace_after &&
+        !environment_.is_kept(progress.memory)) {
       memories.push_back(progress.memory);
     }
   }

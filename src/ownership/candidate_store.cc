@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/planted.h"
+#include "ownership/candidate_set.h"
 #include "ownership/packed.h"
 
 namespace tenure::ownership {
@@ -18,20 +19,34 @@ void CandidateStore::put_list(uint32_t index, uint64_t ticket, std::span<const S
   if (takes_list(index, ticket)) put(index, Source::kList, ticket, servers);
 }
 
-void CandidateStore::put_set(uint32_t index, uint64_t version, std::span<const ServerId> servers) {
-  put(index, Source::kSet, version, servers);
+void CandidateStore::put_set(uint32_t index, uint64_t version, std::span<const ServerId> servers,
+                             std::span<const ServerId> drawn) {
+  const std::span<const ServerId> before =
+      source_of(index) == Source::kDrawn ? drawn : extent_of(index);
+  const size_t full_size =
+      full_size_of(index) > 0 ? full_size_of(index) : std::max(before.size(), servers.size());
+  ServerList extent(servers.begin(), servers.end());
+  for (const ServerId server : before) {
+    if (extent.size() < full_size && !std::ranges::count(extent, server)) extent.push_back(server);
+  }
+  put(index, Source::kSet, version, extent);
+  lengths_[index] = servers.size();
+  // An old list may name a server twice.
+  full_sizes_[index] = std::min(full_size, extent.size());
 }
 
 void CandidateStore::put(uint32_t index, Source source, uint64_t number,
                          std::span<const ServerId> servers) {
   TENURE_CHECK(servers.size() <= kMaxCandidates);
   if (index >= size()) resize(index + 1);
-  if (servers.size() > lengths_[index]) {
+  const size_t room = extent_of(index).size();
+  if (servers.size() > room) {
     starts_[index] = servers_.size();
     servers_.resize(servers_.size() + servers.size());
   }
   std::ranges::copy(servers, servers_.begin() + starts_[index]);
-  in_use_ = in_use_ - lengths_[index] + servers.size();
+  in_use_ = in_use_ - room + servers.size();
+  full_sizes_[index] = 0;
   lengths_[index] = servers.size();
   sources_[index] = source;
   numbers_[index] = number;
@@ -44,13 +59,14 @@ void CandidateStore::resize(size_t shards) {
   numbers_.resize(shards);
   starts_.resize(shards);
   lengths_.resize(shards);
+  full_sizes_.resize(shards);
 }
 
 void CandidateStore::compact() {
   std::vector<ServerId> packed;
   packed.reserve(in_use_);
   for (uint32_t index = 0; index < size(); ++index) {
-    const std::span<const ServerId> servers = servers_of(index);
+    const std::span<const ServerId> servers = extent_of(index);
     starts_[index] = packed.size();
     packed.insert(packed.end(), servers.begin(), servers.end());
   }
@@ -70,12 +86,13 @@ void Codec<CandidateStore>::put(Bytes& out, const CandidateStore& store) {
   put_varint(out, size);
   ownership::put_column(out, store.sources_);
   ownership::put_column(out, store.lengths_);
+  ownership::put_column(out, store.full_sizes_);
   put_packed(out, size, [&](size_t index) { return store.numbers_[index]; });
   put_packed(out, size, [&](size_t index) { return store.numbers_[index] >> 32; });
   uint32_t next = 0;
   std::span<const ServerId> rest;
   put_packed(out, store.in_use_, [&](size_t) {
-    while (rest.empty()) rest = store.servers_of(next++);
+    while (rest.empty()) rest = store.extent_of(next++);
     return std::exchange(rest, rest.subspan(1)).front().value;
   });
 }
@@ -87,6 +104,7 @@ void Codec<CandidateStore>::get(Reader& in, CandidateStore& store) {
   store = {};
   store.sources_ = ownership::get_column<CandidateStore::Source>(in, size);
   store.lengths_ = ownership::get_column<uint8_t>(in, size);
+  store.full_sizes_ = ownership::get_column<uint8_t>(in, size);
   store.resize(size);
   const std::span numbers(store.numbers_);
   get_packed(in, size, [=](size_t index, uint64_t low) { numbers[index] = low; });
@@ -95,11 +113,11 @@ void Codec<CandidateStore>::get(Reader& in, CandidateStore& store) {
   for (size_t index = 0; index < size; ++index) {
     const CandidateStore::Source source = store.sources_[index];
     const size_t longest = source == kDrawn ? 0 : ownership::kMaxCandidates;
-    if (source > kSet || store.lengths_[index] > longest ||
-        (source == kDrawn) != (numbers[index] == 0)) {
+    const size_t extent = std::max(store.lengths_[index], store.full_sizes_[index]);
+    if (source > kSet || extent > longest || (source == kDrawn) != (numbers[index] == 0)) {
       return in.fail();
     }
-    store.starts_[index] = std::exchange(in_use, in_use + store.lengths_[index]);
+    store.starts_[index] = std::exchange(in_use, in_use + extent);
   }
   store.servers_.resize(store.in_use_ = in_use);
   const std::span servers(store.servers_);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "ownership/lists.h"
 
 namespace tenure::ownership {
@@ -31,17 +33,32 @@ class CandidateStore {
   uint64_t version_of(uint32_t index) const {
     return source_of(index) == Source::kSet ? numbers_[index] : 0;
   }
+  // How many servers its set should have: as many as it had candidates before its first set, or as
+  // that had if they were more. 0: it has no set.
+  size_t full_size_of(uint32_t index) const { return index < size() ? full_sizes_[index] : 0; }
+  // The servers that its set has lost, the last first, as far as it is below its full size.
+  std::span<const ServerId> dropped_from(uint32_t index) const {
+    if (index >= size()) return {};
+    return extent_of(index).subspan(lengths_[index]);
+  }
   // A set outranks every list, and a list outranks those with earlier tickets.
   bool takes_list(uint32_t index, uint64_t ticket) const;
 
   // Does nothing unless takes_list().
   void put_list(uint32_t index, uint64_t ticket, std::span<const ServerId> servers);
-  void put_set(uint32_t index, uint64_t version, std::span<const ServerId> servers);
+  // `drawn` are the shard's candidates if its source is still kDrawn.
+  void put_set(uint32_t index, uint64_t version, std::span<const ServerId> servers,
+               std::span<const ServerId> drawn = {});
 
  private:
   friend struct Codec<CandidateStore>;
 
   void put(uint32_t index, Source source, uint64_t number, std::span<const ServerId> servers);
+  // Its servers, and then those that its set has dropped.
+  std::span<const ServerId> extent_of(uint32_t index) const {
+    return std::span(servers_).subspan(starts_[index],
+                                       std::max(lengths_[index], full_sizes_[index]));
+  }
   void resize(size_t shards);
   void compact();
 
@@ -49,6 +66,7 @@ class CandidateStore {
   std::vector<uint64_t> numbers_;
   std::vector<uint32_t> starts_;
   std::vector<uint8_t> lengths_;
+  std::vector<uint8_t> full_sizes_;
   std::vector<ServerId> servers_;
   size_t in_use_ = 0;  // The rest of servers_ is left over from lists that have been replaced.
 };

@@ -315,7 +315,7 @@ void Table::record(std::span<const ServerIncarnation> incarnations) {
 void Table::change_sets(const std::vector<NewSet>& sets) {
   if (last_loss_) doubt_ended_.resize(size());
   for (const auto& [index, servers] : sets) {
-    chosen_.put_set(index, chosen_.version_of(index) + 1, servers);
+    chosen_.put_set(index, chosen_.version_of(index) + 1, servers, candidates_of(index));
     may_name_outsiders_ |= names_outsider(index);
     if (last_loss_) doubt_ended_[index] = true;
   }

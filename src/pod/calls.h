@@ -14,6 +14,7 @@
 #include "memory/verbs.h"
 #include "ownership/follower.h"
 #include "ownership/set_request.h"
+#include "ownership/short_sets.h"
 #include "pod/health.h"
 
 namespace tenure::pod {
@@ -317,12 +318,15 @@ struct GroupStatus {
   // `stranded` has another copy, whose server is doubtful. It will soon be heard or found dead.
   bool awaits_news_of_copy = false;
   bool has_lost_history = false;  // Some member goes without what it has looked for in vain.
+  ownership::Tally unserved;      // Shards that could have no primary if the servers were stopped.
+  ownership::ShortSets short_sets;  // Counted with the holdings.
   TENURE_FIELDS(id, leader, ballot, memories, voting, whole, filled, settled_epoch, settle_time,
                 trouble, needs_recovery, map_version, needs_old_members, sealed, log_ahead,
                 awaiting_vouch, resumed_on_trust, shards_failed_over, stranded, holdings,
                 shards_without_primary, shown_settled, without_candidates, has_retired, led,
                 highest_listed, log_behind, withheld, drained_named_ahead, has_unread_history,
-                leaders_time, ticks_time, copies_from, awaits_news_of_copy, has_lost_history)
+                leaders_time, ticks_time, copies_from, awaits_news_of_copy, has_lost_history,
+                unserved, short_sets)
 };
 
 struct ServerStatus {
@@ -450,8 +454,20 @@ struct LogPiece {
 };
 
 struct Drain {
+  // It is long enough for a reboot with a firmware update, and a forgotten server is still
+  // replaced.
+  static constexpr Duration kUsualKeep = 15min;
+  static constexpr Duration kLongestKeep = 24h * 7;
+  // Whether the drain is refused unless its servers may be stopped. With kOnly nothing changes.
+  enum class Check : uint8_t { kNone, kFirst, kOnly };
+
   std::vector<ServerId> servers;
   bool drained = true;
+  Check check = Check::kNone;
+  // How long their memories keep their places if they are away. An undrain can only shorten that.
+  // If it is empty, a new drain takes kUsualKeep, a repeat changes nothing, and an undrain ends it.
+  std::optional<Duration> keep;
+  WallTime at;  // Set by the process that takes the call.
 };
 
 struct Add {

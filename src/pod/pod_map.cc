@@ -12,6 +12,16 @@ bool PodMap::awaits_new_machine(ServerId server) const {
   return std::ranges::count(swaps, Swap{server, true}) > 0;
 }
 
+const PodMap::Drain* PodMap::last_drain_of(ServerId server) const {
+  const auto drain = std::ranges::find(drains, server, &Drain::server);
+  return drain == drains.end() ? nullptr : &*drain;
+}
+
+bool PodMap::keeps_memory_of(ServerId server, WallTime now) const {
+  const Drain* drain = last_drain_of(server);
+  return drain && now < drain->kept_until && stays(server) && !awaits_swap(server);
+}
+
 uint64_t PodMap::machine_of(ServerId server) const {
   const auto machine = std::ranges::find(machines, server, &Machine::server);
   return machine == machines.end() ? 0 : machine->number;

@@ -65,6 +65,15 @@ struct PodMap {
     friend bool operator==(const Machine&, const Machine&) = default;
     TENURE_FIELDS(server, number)
   };
+  // A server's last drain, by the pod's time.
+  struct Drain {
+    ServerId server;
+    WallTime began;
+    WallTime ended;       // Zero until it is undrained.
+    WallTime kept_until;  // No log gives its memory's place to another before this.
+    friend bool operator==(const Drain&, const Drain&) = default;
+    TENURE_FIELDS(server, began, ended, kept_until)
+  };
 
   uint64_t version = 0;
   uint32_t shards = 0;  // As announced to callers. Each group's log grows to its share.
@@ -82,16 +91,19 @@ struct PodMap {
   std::vector<ServerId> leaving_alive;
   // By group: the version in which its cells last changed, or 0 if it has never left its first.
   std::vector<uint64_t> moved_in;
-  bool has_lists = false;  // Some group's log may have an operator's list.
+  bool has_lists = false;     // Some group's log may have an operator's list.
+  std::vector<Drain> drains;  // The oldest first. Old ones that are over are forgotten.
   friend bool operator==(const PodMap&, const PodMap&) = default;
   TENURE_FIELDS(version, shards, servers, groups, map_replicas, old_lists, format, stamps, swaps,
-                machines, unused, leaving_alive, moved_in, has_lists)
+                machines, unused, leaving_alive, moved_in, has_lists, drains)
 
   bool may_belong_to(PodId pod) const { return stamps.empty() || stamps.pod == pod; }
   Standing standing_of(ServerId server) const { return servers[server.value].standing; }
   bool stays(ServerId server) const { return standing_of(server) < Standing::kLeaving; }
   bool awaits_swap(ServerId server) const;
   bool awaits_new_machine(ServerId server) const;
+  const Drain* last_drain_of(ServerId server) const;  // Null if none is known.
+  bool keeps_memory_of(ServerId server, WallTime now) const;
   uint64_t machine_of(ServerId server) const;
   void set_machine(ServerId server, uint64_t number);
   bool has(Standing standing) const;

@@ -986,7 +986,7 @@ def rolling_restart(s):
             [other for other in s.pod.servers if other != server], s.rng.randint(0, 1)
         ),
     )
-    s.command("server drain", server)
+    s.command("server drain", server, "--force", "--for=0")
     s.record.drained.append(window := Window(s.label, now(), s.all_groups, frozenset([server])))
     s.strike("kill", "server", [server])
     s.linger(0, 0.5)

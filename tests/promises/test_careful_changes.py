@@ -31,7 +31,7 @@ def test_a_drain_waits_for_no_candidate_whose_storage_daemon_is_gone(make_pod):
         next(pod.call("KeepAlive", iter([request]), via=id))
     keep(pod, 7, [3, 4])
     pod.move([7], primary=3)
-    assert "1 shards stay" in server(pod, "drain", 3, "--wait", 30).stdout
+    assert "1 shards stay" in server(pod, "drain", 3, "--force", "--wait", 30).stdout
 
 
 def test_a_replacement_takes_a_last_copy_only_by_force_and_leaves_the_other_sets(make_pod):

@@ -269,6 +269,13 @@ class Client:
                 return answer
             dated.made_on_map = answer.map_version
 
+    def ok_to_stop(self, servers: Iterable[int]) -> pb.ChangeResponse:
+        """The verdict is DECIDED if every group and shard can spare these servers.
+
+        Nothing changes, so another operator may be told the same. Only a drain excludes that.
+        """
+        return self.change(pb.ChangeRequest(ok_to_stop=pb.ChangeRequest.Servers(servers=servers)))
+
     def rebalance(self, *, confirmed: bool = False) -> pb.RebalanceResponse:
         """Says which shards the pod would send home. If `confirmed`, they also begin to move."""
         request = pb.RebalanceRequest(confirmed=confirmed)

@@ -9,6 +9,11 @@ void Operator::change(Process& via, pod::Change change, Done done) {
   harness_.note("the operator asks p{} to {}", via.id(), name(change));
   if (const auto* asked = std::get_if<pod::Replace>(&change))
     sets_.expect_replacement(asked->server);
+  // The checks of a run expect every lost memory to be replaced long before a usual drain would
+  // end.
+  if (auto* drain = std::get_if<pod::Drain>(&change);
+      drain && drain->drained && drain->check == pod::Drain::Check::kNone)
+    drain->keep = drain->keep.value_or(0ns);
   const auto* reshard = std::get_if<pod::Reshard>(&change);
   const auto check_lists = sets_.expect_lists(reshard ? reshard->candidates : ownership::Lists());
   const auto answered = [this, change, done, check_lists,

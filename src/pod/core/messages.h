@@ -97,8 +97,11 @@ struct StatusRequest {
   std::vector<ServerId> going;  // To be removed or replaced. Empty: those that are leaving.
   bool counts_primaries = false;
   bool finds_highest_listed = false;
+  // For the check of a drain: its servers, and those that the asker's map has out of service.
+  std::vector<ServerId> stopping;
+  std::vector<ServerId> out_of_service;
   friend bool operator==(const StatusRequest&, const StatusRequest&) = default;
-  TENURE_FIELDS(going, counts_primaries, finds_highest_listed)
+  TENURE_FIELDS(going, counts_primaries, finds_highest_listed, stopping, out_of_service)
 };
 
 struct RecoverRequest {

@@ -92,6 +92,7 @@ void Rulings::report(const StatusRequest& request, std::span<const Life> lives,
   if (status.awaits_news_of_copy) status.stranded = shard_at(last.unsure);
   status.has_retired = table_.roster().has_retired();
   if (request.finds_highest_listed) status.highest_listed = highest_listed();
+  status.unserved = find_unserved(table_, lives, request.stopping, request.out_of_service);
 }
 
 ownership::LastCopies Rulings::last_copies(std::span<const ServerId> going,

@@ -118,6 +118,9 @@ class GroupState : public consensus::Environment {
   Instant ailing_since(ServerId memory) const override {
     return is_far(memory) ? former_.ailing_since(memory) : services_.memories.ailing_since(memory);
   }
+  bool is_kept(ServerId memory) const override {
+    return context_.layout.map().keeps_memory_of(memory, context_.clock.time());
+  }
   consensus::Waits& waits() override { return services_.waits[group()]; }
   consensus::Watermark watermark() const override {
     return services_.watermarks.of(group()).watermark;

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "consensus/quorum.h"
+#include "pod/map/drains.h"
 #include "pod/map/goals.h"
 #include "pod/map/resharding.h"
 
@@ -28,11 +29,14 @@ Result<> check_members(const PodMap& map, std::span<const ServerId> servers, Sta
 
 // Undraining also calls a removal off, or a replacement that has only been prepared.
 Result<> make(PodMap& map, const Layout&, const Drain& drain, const PodStatus&) {
+  if (drain.check == Drain::Check::kOnly)
+    return check_members(map, drain.servers, Standing::kRemoved);
   std::vector<ServerId> members = drain.servers;
   const std::vector<ServerId> leaving = drain.drained ? std::vector<ServerId>() : map.leaving();
   std::erase_if(members, [&](ServerId id) { return std::ranges::binary_search(leaving, id); });
   return check_members(map, members, Standing::kDrained).map([&] {
     for (const ServerId id : drain.servers) {
+      note_drain(map, drain, id);
       map.servers[id.value].standing = drain.drained ? Standing::kDrained : Standing::kServing;
       if (!drain.drained && !map.awaits_new_machine(id)) forget_swap(map, id);
       std::erase(map.leaving_alive, id);
@@ -367,7 +371,7 @@ bool works(ServerId id, const PodStatus& status) {
 
 bool needs_status(const Change& change) {
   return std::holds_alternative<Remove>(change) || std::holds_alternative<Replace>(change) ||
-         std::holds_alternative<Add>(change);
+         std::holds_alternative<Add>(change) || checked_drain_in(change);
 }
 
 std::vector<ServerId> servers_given_up(const Change& change) {

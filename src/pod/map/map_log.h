@@ -76,6 +76,9 @@ class MapLog : consensus::Environment, consensus::Machine {
   const memory::HostInfo& last_info(ServerId memory) const override {
     return relays_.last_info(memory);
   }
+  bool is_kept(ServerId memory) const override {
+    return newest().map().keeps_memory_of(memory, context_.clock.time());
+  }
   consensus::Waits& waits() override { return waits_; }
   consensus::Watermark watermark() const override;
   void raise_watermark(const consensus::Watermark& to) override;

@@ -122,7 +122,8 @@ bool MapReplicaWatch::is_lost(ServerId map_replica) const {
   if (planted(Bug::kMapKeepsItsDead)) return false;
   const auto since = useless_since_.find(map_replica);
   return since != useless_since_.end() &&
-         context_.now() - since->second >= context_.tuning.replace_after;
+         context_.now() - since->second >= context_.tuning.replace_after &&
+         !context_.layout.map().keeps_memory_of(map_replica, context_.clock.time());
 }
 
 MapStatus MapReplicaWatch::assess(const PreVote& pre_vote) const {

@@ -1,7 +1,9 @@
 #include "pod/map/reconciler.h"
 
 #include "base/check.h"
+#include "base/planted.h"
 #include "pod/map/changes.h"
+#include "pod/map/drains.h"
 #include "pod/map/resharding.h"
 #include "pod/map/stamps.h"
 
@@ -28,6 +30,16 @@ bool is_done_by_another_try(const ChangeCall& call, const PodMap& newest) {
           replace.address == newest.servers[replace.server.value].address);
 }
 
+// Each try counts its time from its own arrival, so the tries of one call differ a little.
+bool is_drained_by_another_try(const Change& change, const PodMap& newest) {
+  const auto* drain = std::get_if<Drain>(&change);
+  return drain && drain->drained && std::ranges::all_of(drain->servers, [&](ServerId id) {
+           const PodMap::Drain* last = newest.last_drain_of(id);
+           return newest.standing_of(id) == Standing::kDrained && last &&
+                  drain->keep == last->kept_until - last->began;
+         });
+}
+
 }  // namespace
 
 Accepted Reconciler::change(CallId id, ChangeCall call, std::function<void(Changed)> done) {
@@ -39,8 +51,11 @@ Accepted Reconciler::change(CallId id, ChangeCall call, std::function<void(Chang
   }
   if (!call.arrival) call.arrival = {clock.monotonic(), context_.layout.map().version};
   const WallTime arrived_at = clock.time() - (clock.monotonic() - call.arrival->at);
+  if (auto* drain = std::get_if<Drain>(&call.change)) drain->at = arrived_at;
   const auto pending = std::make_shared<PendingChange>(PendingChange{
       id, std::move(call), std::move(done), context_.now() + context_.tuning.patience, arrived_at});
+  if (checked_drain_in(pending->call.change))
+    pending->out_of_service = out_of_service(context_.layout.map());
   pending_[id] = pending;
   needs_status(pending->call.change) ? to_look_at_.push_back(pending) : begin(pending);
   return {};
@@ -58,7 +73,13 @@ void Reconciler::cancel(CallId id) {
 void Reconciler::look_at(const Pending& pending) {
   const Change& change = pending->call.change;
   const bool has_force = is_forced(change) && std::holds_alternative<Replace>(change);
-  const auto seen = [this, pending, has_force](PodStatus status) {
+  const Drain* drain = checked_drain_in(change);
+  const auto seen = [this, pending, has_force, drain](PodStatus status) {
+    if (drain) {
+      pending->status = std::move(status);
+      return awaits_better_status(*pending, *drain) ? to_look_at_.push_back(pending)
+                                                    : begin(pending);
+    }
     const bool all_can_tell = std::ranges::all_of(status.groups, [&](const GroupStatus& group) {
       return group.led && (has_force || !(group.has_unread_history || group.awaits_news_of_copy));
     });
@@ -67,8 +88,37 @@ void Reconciler::look_at(const Pending& pending) {
     begin(pending);
   };
   const StatusRequest request{.going = servers_given_up(change),
-                              .finds_highest_listed = std::holds_alternative<Add>(change)};
+                              .finds_highest_listed = std::holds_alternative<Add>(change),
+                              .stopping = drain ? drain->servers : std::vector<ServerId>(),
+                              .out_of_service = pending->out_of_service};
   if (!splitter_.status(call_ids_.next(), seen, request)) to_look_at_.push_back(pending);
+}
+
+// A member that is catching up, a suspected copy and a change of leader all pass by themselves, so
+// a drain is refused only if the harm lasts. Each look costs every leader a pass over its shards.
+bool Reconciler::awaits_better_status(PendingChange& pending, const Drain& drain) const {
+  const bool are_all_led = std::ranges::all_of(pending.status.groups, &GroupStatus::led);
+  const Instant until = pending.judge_by + (are_all_led ? 0ns : context_.tuning.patience);
+  pending.look_after = context_.now() + context_.pace.between_reviews();
+  return context_.now() < until && !is_abandoned(pending) &&
+         !check_stop(context_.layout, drain, pending.status);
+}
+
+// The map's log puts drains in order, and each is judged without all that come before it. So if a
+// rival has been decided since the groups were asked, they are asked again.
+Result<> Reconciler::judge_stop(PendingChange& pending, const Layout& newest,
+                                const consensus::Health& map_log) {
+  const Drain* drain = checked_drain_in(pending.call.change);
+  if (!drain) return {};
+  const std::vector<ServerId> out = out_of_service(newest.map());
+  if (std::exchange(pending.out_of_service, out) != out && !planted(Bug::kDrainByStaleStatus)) {
+    pending.hitch = PendingChange::Hitch::kStaleStatus;
+    return fail("other servers were drained or undrained while this was checked. Try again");
+  }
+  if (auto spared = check_stop(newest, *drain, pending.status); !spared) return spared;
+  auto spared = check_stop_in_map_log(newest.map(), *drain, pending.status, map_log);
+  if (!spared) pending.hitch = PendingChange::Hitch::kTooSoon;
+  return spared;
 }
 
 void Reconciler::begin(const Pending& pending) {
@@ -116,11 +166,14 @@ Result<PodMap> Reconciler::judge(PendingChange& pending, const Layout& newest,
     pending.hitch = kTooSoon;
     return tl::unexpected(spared.error());
   }
-  if (*map == newest.map()) return map;
-  if (is_late(pending, newest.map())) {
+  if (*map != newest.map() && is_late(pending, newest.map())) {
+    if (is_drained_by_another_try(change, newest.map())) return newest.map();
     pending.hitch = kOvertaken;
     return fail("{}", kOvertakenReason);
   }
+  if (auto spared = judge_stop(pending, newest, map_log); !spared)
+    return tl::unexpected(spared.error());
+  if (*map == newest.map()) return map;
   // The other change may be just about to end.
   if (auto alone = check_alone(newest.map(), change, status); !alone) {
     pending.hitch = kTooSoon;
@@ -171,6 +224,8 @@ bool Reconciler::is_late(const PendingChange& pending, const PodMap& newest) con
 void Reconciler::conclude(const Pending& pending, Changed changed) {
   using enum PendingChange::Hitch;
   const auto hitch = changed.verdict == Changed::Verdict::kRefused ? pending->hitch : kNone;
+  // Each such turn means that another change has been decided, so the rivals all come to an end.
+  if (hitch == kStaleStatus) return to_look_at_.push_back(pending);
   if (hitch == kTooSoon && context_.now() < pending->judge_by) {
     return to_look_at_.push_back(pending);
   }
@@ -252,6 +307,10 @@ void Reconciler::note_stall() {
 void Reconciler::beat(bool leads_cell, const memory::HostInfo& own_memory) {
   note_stall();
   for (const Pending& pending : std::exchange(to_look_at_, {})) {
+    if (context_.now() < pending->look_after) {
+      to_look_at_.push_back(pending);
+      continue;
+    }
     needs_status(pending->call.change) ? look_at(pending) : begin(pending);
   }
   is_first_ = leads_cell && ring_.proxy_for(CellId(0)) == context_.self;

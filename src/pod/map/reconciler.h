@@ -39,9 +39,11 @@ class Reconciler {
     Instant judge_by;
     WallTime arrived_at;
     bool is_cancelled = false;
-    PodStatus status;  // By which it is judged, if it needs one.
+    PodStatus status;                      // By which it is judged, if it needs one.
+    std::vector<ServerId> out_of_service;  // As that status was asked, or as the next will be.
+    Instant look_after = kLongAgo;
     // Why it was last refused, if not for its own sake.
-    enum class Hitch { kNone, kOvertaken, kTooSoon } hitch{};
+    enum class Hitch { kNone, kOvertaken, kTooSoon, kStaleStatus } hitch{};
     uint64_t judged_on = 0;
     bool is_out_of_sets = false;  // The server that is replaced is, and can join none.
     bool owes_machine = false;    // The map that was proposed has left it its old one.
@@ -51,10 +53,13 @@ class Reconciler {
   using Pending = std::shared_ptr<PendingChange>;
 
   void look_at(const Pending& pending);
+  bool awaits_better_status(PendingChange& pending, const Drain& drain) const;
   void begin(const Pending& pending);
   bool is_abandoned(const PendingChange& pending) const;
   Result<PodMap> judge(PendingChange& pending, const Layout& newest,
                        const consensus::Health& map_log) const;
+  static Result<> judge_stop(PendingChange& pending, const Layout& newest,
+                             const consensus::Health& map_log);
   bool is_late(const PendingChange& pending, const PodMap& newest) const;
   void conclude(const Pending& pending, Changed changed);
   Result<PodMap> judge_lists(PendingChange& pending, const Layout& newest) const;

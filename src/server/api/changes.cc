@@ -79,12 +79,26 @@ Result<pod::Change> to_change(const Request::Shards& request) {
   return reshard;
 }
 
+Result<pod::Change> with_keep(pod::Drain drain, const Request& request) {
+  constexpr uint64_t kLongestMs = pod::Drain::kLongestKeep / 1ms;
+  if (request.keep_memory_ms() > kLongestMs) {
+    return fail("keep_memory_ms must be at most {}, which is a week", kLongestMs);
+  }
+  if (request.has_keep_memory_ms()) drain.keep = request.keep_memory_ms() * 1ms;
+  return drain;
+}
+
 Result<pod::Change> to_change(const Request& request, const Backend& backend) {
+  using enum pod::Drain::Check;
   switch (request.change_case()) {
     case Request::kDrain:
-      return pod::Drain{ids_of(request.drain().servers())};
+      return with_keep(
+          {ids_of(request.drain().servers()), true, request.force_drain() ? kNone : kFirst},
+          request);
     case Request::kUndrain:
-      return pod::Drain{ids_of(request.undrain().servers()), false};
+      return with_keep({ids_of(request.undrain().servers()), false}, request);
+    case Request::kOkToStop:
+      return pod::Drain{ids_of(request.ok_to_stop().servers()), true, kOnly};
     case Request::kAdd:
       return to_change(request.add(), backend);
     case Request::kRemove:
@@ -101,7 +115,8 @@ Result<pod::Change> to_change(const Request& request, const Backend& backend) {
 
 int longest_list_in(const Request& request) {
   int longest = std::max({request.drain().servers_size(), request.undrain().servers_size(),
-                          request.remove().servers_size(), request.add().newcomers_size()});
+                          request.ok_to_stop().servers_size(), request.remove().servers_size(),
+                          request.add().newcomers_size()});
   for (const Request::Choice& choice : request.shards().candidates()) {
     longest = std::max(longest, choice.servers_size());
   }

@@ -118,6 +118,29 @@ void describe(v1::StatusResponse::Group& out, const pod::GroupStatus& group,
   if (group.withheld) out.set_withheld_shard(*group.withheld);
   fill(out.mutable_drained_named_ahead(), group.drained_named_ahead);
   out.set_shards_failed_over(group.shards_failed_over);
+  out.set_short_sets(group.short_sets.all.count);
+  out.set_sets_with_one_copy(group.short_sets.with_one_copy);
+  if (group.short_sets.all.count > 0) out.set_short_shard(group.short_sets.all.first);
+}
+
+// The response must have its servers already.
+void describe_maintenance(v1::StatusResponse& out, const pod::PodStatus& status,
+                          const pod::PodMap& map) {
+  for (v1::StatusResponse::Server& server : *out.mutable_servers()) {
+    const pod::PodMap::Drain* drain = map.last_drain_of(ServerId(server.id()));
+    if (!drain) continue;
+    server.set_drained_unix_ns(drain->began.time_since_epoch() / 1ns);
+    server.set_undrained_unix_ns(drain->ended.time_since_epoch() / 1ns);
+    if (map.keeps_memory_of(drain->server, status.time))
+      server.set_memory_kept_ms((drain->kept_until - status.time) / 1ms);
+  }
+  for (const pod::GroupStatus& group : status.groups) {
+    for (const auto [id, sets] : group.short_sets.absentees) {
+      if (id.value >= map.servers.size()) continue;
+      v1::StatusResponse::Server& server = *out.mutable_servers(id.value);
+      server.set_missing_from_sets(server.missing_from_sets() + sets);
+    }
+  }
 }
 
 void fill_columns(auto& out, const auto& listing) {
@@ -332,6 +355,7 @@ v1::StatusResponse to_message(const pod::PodStatus& status, const Backend& backe
   for (int id = 0; id < std::min<int>(primaries.size(), out.servers_size()); ++id) {
     out.mutable_servers(id)->set_primaries(primaries[id]);
   }
+  describe_maintenance(out, status, layout->map());
   if (status.map) describe(*out.mutable_map_log(), *status.map);
   for (const pod::Death& verdict : status.verdicts) describe(*out.add_verdicts(), verdict);
   const WallTime memories_time = time_of_most_leaders(status);

@@ -32,6 +32,9 @@ void add_pod(MetricsPage& page, const Backend& backend, bool ready) {
   const auto removed = std::ranges::count(layout.map().servers, pod::Standing::kRemoved,
                                           &pod::PodMap::Server::standing);
   page.gauge("tenure_pod_servers", "Servers in the pod.", layout.servers() - removed);
+  page.gauge("tenure_pod_drained_servers", "Servers that are drained.",
+             std::ranges::count(layout.map().servers, pod::Standing::kDrained,
+                                &pod::PodMap::Server::standing));
   page.gauge("tenure_pod_map_version", "Of the newest pod map that this process knows.",
              layout.map().version);
   page.gauge("tenure_pod_groups", "Groups in the pod.", layout.groups());
@@ -61,6 +64,11 @@ void add_group(MetricsPage& page, const pod::Layout& layout, const pod::GroupSta
                group.shards_failed_over, labels);
   page.gauge("tenure_group_shards_without_primary", "Its shards that have no live candidate.",
              group.shards_without_primary, labels);
+  page.gauge("tenure_group_short_sets",
+             "Its sets that have fewer live copies in sync than they should.",
+             group.short_sets.all.count, labels);
+  page.gauge("tenure_group_sets_with_one_copy", "Those of them that have one live copy, or none.",
+             group.short_sets.with_one_copy, labels);
   page.gauge("tenure_group_voting_memories", "Its memories that answer and have their vote.",
              group.voting.size(), labels);
   page.gauge("tenure_group_whole_memories", "Those of them that hold all of its history.",

@@ -1,0 +1,122 @@
+"""No server is drained that the pod cannot spare, and one that reboots keeps its places."""
+
+import json
+import urllib.request
+from concurrent.futures import ThreadPoolExecutor
+
+import tenure_pb2 as pb
+from local_pod import SLOW_TO_SUSPECT, eventually
+from test_changes import server
+
+
+def keep(pod, shard, servers):
+    [listed] = pod.call("GetCandidates", pb.GetCandidatesRequest(shards=[shard])).candidates
+    entry = dict(shard=shard, servers=servers, version=listed.version)
+    answer = pod.call("SetCandidates", pb.SetCandidatesRequest(force=True, entries=[entry]))
+    assert answer.verdicts == [pb.SetCandidatesResponse.DECIDED]
+
+
+def drained(pod):
+    return {s.id for s in pod.status().servers if s.standing == pb.STANDING_DRAINED}
+
+
+def total_of(pod, metric):
+    total = 0
+    for listed in pod.json["servers"]:
+        headers = {"Authorization": f"Bearer {pod.json['token']}"}
+        request = urllib.request.Request(f"http://{listed['http']}/metrics", headers=headers)
+        lines = urllib.request.urlopen(request).read().decode().splitlines()
+        total += sum(float(line.split()[-1]) for line in lines if line.startswith(metric))
+    return total
+
+
+def test_all_servers_that_rivals_have_drained_can_be_stopped(make_pod):
+    pod = make_pod(**SLOW_TO_SUSPECT)
+    pod.becomes_whole()
+
+    def drains(id):
+        def answer():
+            done = server(pod, "drain", id, check=False)
+            return (done.returncode == 0 or "is drained" in done.stderr) and done
+
+        return eventually(answer, "the drain ends, or is refused for a rival").returncode == 0
+
+    with ThreadPoolExecutor(4) as pool:
+        winners = {id for id, won in zip(range(1, 5), pool.map(drains, range(1, 5))) if won}
+    assert 0 < len(winners) <= 2 and drained(pod) == winners
+    for id in winners:
+        pod.processes[id].kill()
+        pod.memories[id].kill()
+    pod.settles()
+
+
+def test_ok_to_stop_counts_those_that_are_down_or_drained_and_changes_nothing(make_pod):
+    pod = make_pod(**SLOW_TO_SUSPECT)
+    pod.becomes_whole()
+    eventually(lambda: not server(pod, "ok-to-stop", 3, 4, check=False).returncode, "two may stop")
+    assert server(pod, "ok-to-stop", "2-4", check=False).returncode == 1
+    assert not drained(pod)
+    server(pod, "drain", 2)
+    pod.memories[3].kill()
+
+    def is_refused():
+        done = server(pod, "ok-to-stop", 4, "--json", check=False)
+        answer = json.loads(done.stdout)
+        assert done.returncode == (0 if answer["ok"] else 1)
+        return "majority. Server 2 is drained, 3 is down" in answer["reason"]
+
+    eventually(is_refused, "a third may not")
+    assert "refused" in server(pod, "drain", 4, check=False).stderr and drained(pod) == {2}
+    server(pod, "drain", 4, "--force")
+    assert server(pod, "drain", 4, "--wait", 0, check=False).returncode == 1
+    pod.memories[3].start()
+    server(pod, "drain", 4)
+
+
+def test_a_memory_is_kept_for_the_time_given_and_until_it_is_back(make_pod):
+    pod = make_pod(**SLOW_TO_SUSPECT)
+    pod.becomes_whole()
+    for bad in "30", "-1m", "200h", "soon":
+        assert server(pod, "drain", 2, f"--for={bad}", check=False).returncode == 2
+
+    def is_kept_for(minutes):
+        def agrees():
+            return minutes - 10 < pod.status().servers[2].memory_kept_ms / 60_000 <= minutes
+
+        eventually(agrees, f"it is kept for {minutes} minutes")
+
+    server(pod, "drain", 2)
+    is_kept_for(15)
+    server(pod, "drain", 2, "--for", "1h30m")
+    server(pod, "drain", 2)
+    is_kept_for(90)
+    pod.memories[2].kill()
+    for id in pod.servers:
+        eventually(lambda: not pod.status(id).servers[2].memory_up, "it is missed")
+    assert server(pod, "undrain", 2, "--wait", 1, check=False).returncode == 1
+    eventually(lambda: not drained(pod), "it is undrained")
+    is_kept_for(90)
+    pod.memories[2].start()
+    server(pod, "undrain", 2)
+    is_kept_for(0)
+
+
+def test_short_sets_are_counted_and_an_undrain_waits_for_its_own(make_pod):
+    pod = make_pod(**SLOW_TO_SUSPECT)
+    pod.becomes_whole()
+    keep(pod, 7, [1, 2, 3])
+    keep(pod, 8, [1, 4])
+    server(pod, "drain", 3)
+    keep(pod, 7, [1, 2])
+    keep(pod, 8, [1])
+    eventually(lambda: total_of(pod, "tenure_group_short_sets") == 2, "both are counted")
+    eventually(lambda: total_of(pod, "tenure_group_sets_with_one_copy") == 1, "one is at risk")
+
+    def complaint():
+        done = server(pod, "undrain", 3, "--wait-in-sync", "--wait", 8, check=False)
+        assert done.returncode == 1
+        return done.stderr
+
+    eventually(lambda: "1 sets of copies in sync lack server 3" in complaint(), "it says why")
+    keep(pod, 7, [1, 2, 3])
+    server(pod, "undrain", 3, "--wait-in-sync")
