@@ -161,16 +161,30 @@ std::optional<Bytes> Leader::rest_shown_by(Findings findings) const {
   const Record& newest = verdict.newest->record;
   const Position end = decided_end();
   if (newest.position < end) return Bytes();
-  if (newest.position > end) return std::nullopt;
-  if (newest.starts_branch() && !is_held_by_all(*verdict.newest, findings)) return std::nullopt;
-  if (is_shown_decided(newest, findings)) return newest.entry;
-
   const auto never_acknowledged = [&](const Member& member) {
     return std::ranges::any_of(findings, [&](const Finding* finding) {
       return finding->memory == member.memory && finding->info.incarnation == member.incarnation &&
-             !finding->torn && (!finding->newest || finding->newest->record.position < end);
+             !finding->torn &&
+             (!finding->newest || finding->newest->record.position < newest.position);
     });
   };
+  // A memory that the takeover did not hear may hold one record more. If that was never decided,
+  // the log ends with the one before it.
+  if (newest.position > end) {
+    if (newest.starts_branch() || !majority(newest.before, never_acknowledged)) return std::nullopt;
+    for (const Finding* finding : findings) {
+      if (!finding->newest) continue;
+      const Record& last = finding->newest->record;
+      if (last.forks == newest.forks && !last.starts_branch() && last.position == end &&
+          last.end() == newest.position && is_shown_decided(last, findings)) {
+        return last.entry;
+      }
+    }
+    return std::nullopt;
+  }
+  if (newest.starts_branch() && !is_held_by_all(*verdict.newest, findings)) return std::nullopt;
+  if (is_shown_decided(newest, findings)) return newest.entry;
+
   ByteView entry = newest.entry;
   const bool tells_nothing = pop_entry(entry).kind != EntryKind::kChange;
   if (tells_nothing || majority(newest.before, never_acknowledged)) return Bytes();

@@ -39,6 +39,23 @@ TEST(LastRecordOnFullDisks, IsReadIfItsMajorityAnswers) {
   EXPECT_THAT(readable_by(cell.process(1)), Contains("reported"));
 }
 
+TEST(LastRecordOnFullDisks, IsReadThoughALateMemoryShowsANewerOneThatLost) {
+  Cell cell{5, 5};
+  Process& a = cell.process(0);
+  ASSERT_TRUE(a.take_over());
+  ASSERT_TRUE(a.append("older"));
+  a.delayed = {3, 4};
+  ASSERT_TRUE(a.append("reported"));
+  a.delayed = {1, 2, 3, 4};
+  ASSERT_FALSE(a.append("undecided"));
+  a.leader.reset();
+  for (uint32_t id = 0; id < 5; ++id) fill_disk(cell, id);
+
+  Process& reader = cell.process(1);
+  reader.losing = {0};
+  EXPECT_THAT(readable_by(reader), testing::ElementsAre("older", "reported"));
+}
+
 TEST(DISABLED_LastRecordOnFullDisks, IsReadThoughOneOfItsMajorityIsDown) {
   Cell cell{5, 5};
   fill_disks_after_bare_majority(cell);
