@@ -63,12 +63,31 @@ void print_stall(const v1::StatusResponse& status) {
   fmt::print("Such a stall moves shards needlessly. `tenure history` lists the verdicts.\n");
 }
 
+std::vector<uint32_t> without_real_time(const v1::StatusResponse& status) {
+  std::vector<uint32_t> servers;
+  for (const auto& server : status.servers()) {
+    if (server.lacks_real_time()) servers.push_back(server.id());
+  }
+  return servers;
+}
+
+void print_priority(const v1::StatusResponse& status) {
+  const std::vector<uint32_t> servers = without_real_time(status);
+  if (servers.empty()) return;
+  fmt::print(
+      "\nPulses lack real-time priority on {}. There a wait for a core is a stall, and one as long "
+      "as the timeout moves shards. Start tenure-server with LimitRTPRIO=1, as the shipped unit "
+      "does, or after `ulimit -r 1`.\n",
+      name_all("server", servers));
+}
+
 Json report_on(const v1::StatusResponse& status, const Survey& survey) {
   const std::vector<Finding>& findings = survey.findings;
   Json report = {{"healthy", findings.empty()},
                  {"findings", Json::array()},
                  {"dismissed", survey.dismissed},
                  {"processes_to_spare", processes_to_spare(status)},
+                 {"without_real_time", without_real_time(status)},
                  {"longest_stall",
                   {{"server", most_stalled(status).id()},
                    {"ms", most_stalled(status).longest_stall_us() / 1000},
@@ -123,6 +142,7 @@ void print_for_person(const v1::StatusResponse& status, const Survey& survey) {
   print_dismissed(survey.dismissed);
   print_spares(status);
   print_stall(status);
+  print_priority(status);
 }
 
 Survey examine(const v1::StatusResponse& status, const client::Options& options,

@@ -58,6 +58,9 @@ struct Config {
   Duration memory_cost = 2us;
   Duration message_cost = 20us;
 
+  // How often each process pulses.
+  Duration heartbeat = 10ms;
+
   // False forces TCP between programs on one machine too.
   bool rings = true;
   // Where those programs meet. Nobody else must be able to enter it: see docs/fabric.md.

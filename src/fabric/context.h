@@ -42,13 +42,15 @@ struct Context {
   // As it was at the start. The map that retires this process gives its id another.
   const std::string introduced_as = endpoint().text();
   Start start{random_number(), wall_now()};
+  bool is_for_pulses = false;          // It is the second context of a process: see PulseThread.
   std::optional<Dismissal> dismissal;  // From a peer. The program must stop.
   StartsSeen starts_seen;
   std::set<uint64_t> dialled_links;  // By name, until they close.
   uint32_t links = 0;                // Open now.
   uint32_t ring_links = 0;
-  std::set<ServerId>
-      closed;  // Of a process: the peers of links that have closed since its last step.
+  // Of a process: the servers whose link has closed, or whose host has told of an exit, since its
+  // last step.
+  std::set<ServerId> closed;
   Instant next_complaint = kLongAgo;
   Instant next_refusal = kLongAgo;  // That is logged.
 };

@@ -62,8 +62,9 @@ struct Introduction {
   // From a dialer: the random name of this link. From a listener: `asks_about`, if it has dialled a
   // link of that name.
   uint64_t link = 0;
-  uint64_t asks_about = 0;  // Only in a call back: see CallBack.
-  TENURE_FIELDS(address, machine, start, directory, wanted_machine, link, asks_about)
+  uint64_t asks_about = 0;     // Only in a call back: see CallBack.
+  bool is_for_pulses = false;  // From a dialer: see PulseThread.
+  TENURE_FIELDS(address, machine, start, directory, wanted_machine, link, asks_about, is_for_pulses)
 };
 
 // Tells a program that it is not the server which it takes itself for, and must stop.

@@ -5,6 +5,8 @@
 #include <pthread.h>
 #include <unistd.h>
 
+#include <atomic>
+
 #include "fabric/shared_file.h"
 
 namespace tenure::fabric {
@@ -46,7 +48,7 @@ Result<std::unique_ptr<ExitWord>> ExitWord::hold(const std::filesystem::path& fi
 
 ExitWord::~ExitWord() {
   auto& record = mapping_.as<ExitRecord>();
-  record.has_stopped = 1;
+  std::atomic_ref(record.has_stopped).store(1);
   ::pthread_mutex_unlock(&record.mutex);
 }
 
@@ -57,6 +59,19 @@ uint32_t ExitWord::read(const std::filesystem::path& file) {
   const bool has_ended =
       record.has_stopped != 0 || (record.mutex.__data.__lock & FUTEX_OWNER_DIED) != 0;
   return has_ended ? record.incarnation : 0;
+}
+
+// To take the mutex clears the kernel's mark, so this leaves the other mark in its place.
+bool ExitWord::await(const std::filesystem::path& file) {
+  const Result<Mapping> mapping = map_whole(file, sizeof(ExitRecord), IfMissing::kFail);
+  if (!mapping) return false;
+  auto& record = mapping->as<ExitRecord>();
+  if (std::atomic_ref(record.has_stopped) != 0) return false;
+  const int outcome = ::pthread_mutex_lock(&record.mutex);
+  if (outcome != 0 && outcome != EOWNERDEAD) return false;
+  std::atomic_ref(record.has_stopped).store(1);
+  ::pthread_mutex_unlock(&record.mutex);
+  return true;
 }
 
 }  // namespace tenure::fabric

@@ -21,6 +21,8 @@ class ExitWord {
 
   // The incarnation that last held the file, if it has ended. Otherwise 0.
   static uint32_t read(const std::filesystem::path& file);
+  // Waits until whoever holds the file has ended. False at once if nobody holds it.
+  static bool await(const std::filesystem::path& file);
 
  private:
   explicit ExitWord(Mapping mapping) : mapping_(std::move(mapping)) {}

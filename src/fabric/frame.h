@@ -24,10 +24,11 @@ struct Frame {
   enum class Kind : uint32_t {
     kPlain,
     kHeld,       // A request that the `hold` fault has caught.
-    kUnhurried,  // A message that does not wake its receiver, if it goes by rings.
-    // The last two are the link's own.
+    kUnhurried,  // It does not wake its receiver, if it goes by rings or on a quiet link.
+    // The last three are the link's own.
     kIntroduction,
     kDismissal,  // The answer to that, if the dialer has been replaced or removed.
+    kExit,       // From a memory host: its server's process has exited.
   };
 
   // When it was sent, on the sender's clock. A reply carries the stamp of its request.

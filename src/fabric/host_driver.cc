@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "base/clock.h"
+#include "fabric/exit_watch.h"
 #include "fabric/exit_word.h"
 #include "fabric/link/listener.h"
 
@@ -15,6 +16,9 @@ constexpr uint64_t kTurnsPerStep = 64;
 constexpr size_t kMaxHeldRequests = 1024;
 constexpr Duration kHoldCheck = 1ms;
 constexpr Duration kAccessorCountPeriod = 100ms;
+// A host whose board nobody watches lets pulses pile up for so long. They fit in a page.
+constexpr int kMostPulsesLeft = 16;
+constexpr Duration kLongestLeft = kStaleAfter / 3;
 
 }  // namespace
 
@@ -46,14 +50,64 @@ class HostDriver::Parts {
 
  private:
   void on_request(Arrival request, Instant now) {
-    const Instant due = now + faults_.lateness(request.from, Half::kProcess);
-    if (!requests_.push(due, std::move(request))) gauges_.frames_dropped.add();
+    if (request.from == self_) exit_watch_.arm(now);
+    const bool is_pulse = request.frame.kind == Frame::Kind::kUnhurried;
+    const Instant due =
+        (is_pulse ? left_at(request, now) : now) + faults_.lateness(request.from, Half::kProcess);
+    if (!(is_pulse ? pulses_ : requests_).push(due, std::move(request)))
+      gauges_.frames_dropped.add();
+  }
+
+  static Instant left_at(const Arrival& pulse, Instant now) {
+    return pulse.same_clock ? std::clamp(pulse.frame.stamp, now - kLongestLeft, now) : now;
+  }
+
+  // Pulses wake no host. It applies them before any other request for its board, so that no reader
+  // can tell.
+  void apply_pulses(memory::Host& host) {
+    listener.glance();
+    now_ = clock_now();
+    has_applied_pulses_ = true;
+    uint64_t writes = 0;
+    while (const std::optional<Arrival> pulse = pulses_.pop(now_)) {
+      std::optional<memory::Request> request = request_in(*pulse);
+      if (request && request->wants_reply) {
+        watching_[pulse->from] = {pulse->route, *std::move(request)};
+        watched_until_ = now_ + heartbeat_ * kMostPulsesLeft;
+        tick_due_ = std::min(tick_due_, next_tick());
+      } else if (request) {
+        host.receive({pulse->from, pulse->route}, *std::move(request), left_at(*pulse, now_));
+        ++writes;
+      }
+    }
+    // The groups' connections may get every other turn.
+    if (writes > 0) host.advance(now_, writes * memory::kLanes);
+  }
+
+  // Those who watch the board are answered together, half-way between two heartbeats.
+  void tick(memory::Host& host) {
+    apply_pulses(host);
+    for (auto& [process, read] : watching_) {
+      host.receive({process, read.first}, std::move(read.second), now_);
+    }
+    watching_.clear();
+    tick_due_ = next_tick();
+  }
+
+  Instant next_tick() const {
+    const WallTime time = wall_now() + faults_.skew(self_, Half::kMemory);
+    const Duration to_half_way =
+        heartbeat_ - (time.time_since_epoch() + heartbeat_ / 2) % heartbeat_;
+    return now_ + std::min(now_ < watched_until_ ? to_half_way : heartbeat_ * kMostPulsesLeft,
+                           kLongestLeft);
   }
 
   Instant step(memory::Host& host) {
     now_ = clock_now();
     if (faults_.tear_armed(self_)) host.tear_next_write();
     host.set_hung(faults_.hangs(self_) > 0);
+    has_applied_pulses_ = false;
+    if (now_ >= tick_due_) tick(host);
     if (!held_.empty()) land_released(host);
     while (std::optional<Arrival> request = requests_.pop(now_)) {
       if (request->frame.kind == Frame::Kind::kHeld && held_.size() < kMaxHeldRequests) {
@@ -70,15 +124,22 @@ class HostDriver::Parts {
       faults_.catch_tear(self_);
       raise(SIGKILL);
     }
-    return std::min({due, requests_.next_due(), held_.empty() ? kNever : now_ + kHoldCheck});
+    return std::min(
+        {due, tick_due_, requests_.next_due(), held_.empty() ? kNever : now_ + kHoldCheck});
+  }
+
+  std::optional<memory::Request> request_in(const Arrival& arrival) {
+    auto request = decode<memory::Request>(arrival.frame.payload);
+    if (!request)
+      context->complain(fmt::format("process {} sent a malformed request", arrival.from));
+    return request;
   }
 
   void hand_over(const Arrival& arrival, memory::Host& host) {
-    if (auto request = decode<memory::Request>(arrival.frame.payload)) {
-      host.receive({arrival.from, arrival.route}, std::move(*request), now_);
-    } else {
-      context->complain(fmt::format("process {} sent a malformed request", arrival.from));
-    }
+    std::optional<memory::Request> request = request_in(arrival);
+    if (!request) return;
+    if (request->lane == memory::Lane::kBoard && !has_applied_pulses_) apply_pulses(host);
+    host.receive({arrival.from, arrival.route}, std::move(*request), now_);
   }
 
   void land_released(memory::Host& host) {
@@ -124,6 +185,14 @@ class HostDriver::Parts {
   const ServerId self_;
   Instant now_;
   Inbox requests_;
+  const Duration heartbeat_ = context->config.heartbeat;
+  Inbox pulses_;
+  // By process, the route and the request of its newest read that waits for a tick.
+  absl::flat_hash_map<ServerId, std::pair<uint64_t, memory::Request>> watching_;
+  Instant tick_due_ = kLongAgo;
+  Instant watched_until_ = kLongAgo;
+  bool has_applied_pulses_ = false;  // In this step.
+  ExitWatch exit_watch_{*context, [this] { listener.tell_of_exit(); }};
   std::vector<Arrival> held_;
   memory::Counters published_;
   Instant next_accessor_count_ = kLongAgo;

@@ -13,7 +13,8 @@ struct Arrival {
   ServerId from;
   Frame frame;
   bool same_clock = false;  // Whether the frame's stamp can be compared with this machine's time.
-  uint64_t route = 0;       // From a Listener: how to reply.
+  bool is_on_quiet_link = false;
+  uint64_t route = 0;  // From a Listener: how to reply.
 };
 
 // Frames that have arrived, each kept until it is due. This is where delays are injected: a sleep

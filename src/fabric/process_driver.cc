@@ -3,9 +3,11 @@
 #include <charconv>
 
 #include "base/clock.h"
+#include "base/priority.h"
 #include "base/queue_delay.h"
 #include "fabric/exit_word.h"
 #include "fabric/loop/task_queue.h"
+#include "fabric/pulse_thread.h"
 #include "fabric/transport.h"
 
 namespace tenure::fabric {
@@ -27,10 +29,21 @@ class ProcessDriver::Parts final : private pod::Observer {
         posted_at_(layout.groups(), kNever),
         node_(layout, tuning, self(), random_number(), read_clocks(), transport, *this) {}
 
+  Result<> listen() {
+    return transport.listen()
+        .and_then([&] {
+          return PulseThread::open(*context, transport.take_probe_socket(), node_.pulser());
+        })
+        .map([&](std::unique_ptr<PulseThread> opened) { pulses = std::move(opened); });
+  }
+
   void run() {
     const std::unique_ptr<ExitWord> exit_word = hold_exit_word();
+    pulses->start();
+    Precedence precedence;
     while (!stopping && !context->dismissal) {
       const Instant due = step();
+      precedence.set(node_.leads());
       // The `hold` fault has caught this step's writes, and the lab is about to pause the program.
       while (context->faults.hold_caught(self()) && !stopping) {
         context->loop.wait(clock_now() + kThawCheck);
@@ -41,10 +54,12 @@ class ProcessDriver::Parts final : private pod::Observer {
     tasks.close();
     tasks_ahead.close();
     while (has_tasks()) step();
+    pulses->stop();
   }
 
   const std::unique_ptr<Context> context;
   Transport transport;
+  std::unique_ptr<PulseThread> pulses;
   TaskQueue<Task> tasks{kMaxWaitingTasks};
   TaskQueue<Task> tasks_ahead{kMaxWaitingTasks};
   std::atomic<bool> stopping = false;
@@ -70,7 +85,7 @@ class ProcessDriver::Parts final : private pod::Observer {
   Instant step() {
     // What was heard of may not be due yet, and a step would only be in its way.
     const bool had_tasks = has_tasks();
-    if (!had_tasks && context->closed.empty() &&
+    if (!pulses->take_news() && !had_tasks && context->closed.empty() &&
         clock_now() < std::min(step_due_, transport.next_due()))
       return step_due_;
 
@@ -149,7 +164,7 @@ Result<std::unique_ptr<ProcessDriver>> ProcessDriver::open(const Config& config,
   auto context = Context::open(config, Half::kProcess);
   if (!context) return tl::unexpected(context.error());
   auto parts = std::make_unique<Parts>(std::move(*context), layout, tuning, observer);
-  if (auto listening = parts->transport.listen(); !listening) {
+  if (auto listening = parts->listen(); !listening) {
     return tl::unexpected(listening.error());
   }
   return std::unique_ptr<ProcessDriver>(new ProcessDriver(std::move(parts)));
@@ -161,6 +176,10 @@ ProcessDriver::~ProcessDriver() = default;
 void ProcessDriver::run() { parts_->run(); }
 
 void ProcessDriver::set_endpoints(ServerId server, const ServerEndpoints& endpoints) {
+  const std::vector<ServerEndpoints>& known = parts_->context->config.servers;
+  if (server.value >= known.size() || known[server.value] != endpoints) {
+    parts_->pulses->set_endpoints(server, endpoints);
+  }
   parts_->transport.set_endpoints(server, endpoints);
 }
 

@@ -1,6 +1,7 @@
 #include "fabric/socket.h"
 
 #include <fcntl.h>
+#include <linux/filter.h>
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
@@ -142,13 +143,27 @@ Result<Descriptor> listen_on(const SocketAddress& address) {
   return socket;
 }
 
-Result<Descriptor> bind_datagrams(const SocketAddress& address) {
+Result<Descriptor> bind_datagrams(const SocketAddress& address, bool is_shared) {
   Descriptor socket = open_socket(address, SOCK_DGRAM);
+  if (socket && is_shared) set_option(socket, SOL_SOCKET, SO_REUSEPORT, 1);
   if (!socket || bind(socket.get(), address.get(), address.size) != 0) return cannot_bind(address);
   set_option(socket, SOL_SOCKET, SO_RCVBUF, kDatagramBufferBytes);
   // Datagrams for machines that do not answer ARP wait here, and must not crowd out the rest.
   set_option(socket, SOL_SOCKET, SO_SNDBUF, kDatagramBufferBytes);
   return socket;
+}
+
+// The filter sees a datagram's payload, and yields a socket's number in the order of binding.
+Result<> steer_to_second(const Descriptor& socket, uint8_t first_byte) {
+  std::array<sock_filter, 4> filter = {
+      {BPF_STMT(BPF_LD | BPF_B | BPF_ABS, 0), BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, first_byte, 0, 1),
+       BPF_STMT(BPF_RET | BPF_K, 1), BPF_STMT(BPF_RET | BPF_K, 0)}};
+  const sock_fprog program{filter.size(), filter.data()};
+  if (setsockopt(socket.get(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program, sizeof program) ==
+      0) {
+    return {};
+  }
+  return fail("cannot steer datagrams: {}; Tenure needs Linux 5.11 or later", last_error());
 }
 
 Descriptor start_connecting(const SocketAddress& address, const SocketAddress& from) {

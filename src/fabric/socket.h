@@ -36,7 +36,10 @@ struct SocketAddress {
 };
 
 Result<Descriptor> listen_on(const SocketAddress& address);
-Result<Descriptor> bind_datagrams(const SocketAddress& address);
+// Sockets of one user may share an address, if each says so.
+Result<Descriptor> bind_datagrams(const SocketAddress& address, bool is_shared = false);
+// Of two sockets that do, the second gets the datagrams that begin so, and the first all others.
+Result<> steer_to_second(const Descriptor& socket, uint8_t first_byte);
 
 // These yield no descriptor if they fail, and leave the reason in errno.
 // A connection comes from the host of `from`, if that can reach the address.

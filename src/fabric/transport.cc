@@ -94,7 +94,7 @@ void Transport::post(ServerId memory, memory::Request request) {
   const Instant now = clock_now();
   for (Instant* stamp : to_stamp_) *stamp = now;
   to_stamp_.clear();
-  burst_.note_post(now);
+  if (request.wants_reply) burst_.note_post(now);
   gauges_.requests_posted.add();
   Faults& faults = context_.faults;
   if (faults.hold_armed(self_) && writes_a_record(request)) faults.catch_hold(self_);
@@ -102,6 +102,7 @@ void Transport::post(ServerId memory, memory::Request request) {
 
   Frame frame{.stamp = now,
               .kind = faults.holding(self_) ? Frame::Kind::kHeld : Frame::Kind::kPlain};
+  if (!request.wants_reply) frame.kind = Frame::Kind::kUnhurried;
   frame.payload.reserve(room_for(request));
   put(frame.payload, request);
   dialer_for(memory, Half::kMemory).send(std::move(frame), now);
@@ -119,6 +120,11 @@ void Transport::signal(ServerId process, Bytes message) {
   gauges_.signals_sent.add();
   if (!reaches(process, Links::kMessages)) return;
   signals_.send(process, {.stamp = clock_now(), .payload = std::move(message)});
+}
+
+void Transport::probe(ServerId process) {
+  gauges_.signals_sent.add();
+  if (reaches(process, Links::kMessages)) signals_.probe(process, clock_now());
 }
 
 void Transport::on_reply(Arrival reply, Instant now) {

@@ -33,6 +33,9 @@ class Transport final : public pod::Network {
   // Looks for messages that were left.
   void glance() { listener_.glance(); }
   void signal(ServerId process, Bytes message) override;
+  void probe(ServerId process) override;
+  // Once it listens, for the PulseThread.
+  Descriptor take_probe_socket() { return signals_.take_probe_socket(); }
 
   // Sets `stamp`, which must last until then, to the moment at which the next post begins.
   void stamp_next_post(Instant& stamp) { to_stamp_.push_back(&stamp); }

@@ -365,6 +365,7 @@ void Host::release_held(Instant now) {
 }
 
 void Host::reply_to(Job& job) {
+  if (!job.request.wants_reply) return;
   job.reply.time = wall_clock_();
   on_reply_(job.from, std::move(job.reply));
 }

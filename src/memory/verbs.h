@@ -47,7 +47,7 @@ enum class Region : uint8_t {
   // offset on, as two fixed numbers. kUnreachable while the host cannot tell.
   kLosses,
 };
-inline constexpr uint32_t kBoardSlotBytes = 256;
+inline constexpr uint32_t kBoardSlotBytes = 288;
 inline constexpr uint32_t kMailSlotBytes = 8 << 20;
 inline constexpr uint32_t kInfoBytes = 512;
 inline constexpr uint32_t kLossBytes = 16;
@@ -168,7 +168,8 @@ inline constexpr uint32_t kLanes = 2;
 struct Request {
   std::vector<Op> ops;
   Lane lane = Lane::kGroups;
-  TENURE_FIELDS(ops, lane)
+  bool wants_reply = true;  // Like an unsignalled write on a card, one that does not gets none.
+  TENURE_FIELDS(ops, lane, wants_reply)
 };
 
 struct Reply {

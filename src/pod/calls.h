@@ -340,7 +340,8 @@ struct ServerStatus {
   Duration memory_skew{};
   Incarnation incarnation;  // Of its memory.
   memory::DiskState disk;
-  Duration longest_stall{};  // Between two beats of its process, in the last day or two.
+  Duration longest_stall{};      // Between two pulses of its process, in the last day or two.
+  bool lacks_real_time = false;  // Its pulse thread has ordinary priority.
   // Only in a pod with `keepalive`, and while the process is up.
   std::optional<DaemonSign> daemon;
   std::string process_version;
@@ -349,8 +350,8 @@ struct ServerStatus {
 
   bool memory_works() const { return memory_up && !disk_failing && !memory_hangs; }
   TENURE_FIELDS(id, process_up, memory_up, incarnation, disk_failing, remote_accessors,
-                process_skew, memory_skew, disk, longest_stall, daemon, process_version,
-                memory_version, memory_hangs)
+                process_skew, memory_skew, disk, longest_stall, lacks_real_time, daemon,
+                process_version, memory_version, memory_hangs)
 };
 
 // Of the pod map's own log.

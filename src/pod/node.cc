@@ -15,6 +15,8 @@ void Node::begin_step(Now now) { parts_->begin_step(now); }
 
 Instant Node::end_step() { return parts_->end_step(); }
 
+Pulser& Node::pulser() { return parts_->pulser; }
+
 void Node::note_queue_delay(Duration length) { parts_->admission.note_queue_delay(length); }
 
 void Node::on_message(ServerId from, ByteView message) {
@@ -23,9 +25,7 @@ void Node::on_message(ServerId from, ByteView message) {
 
 void Node::on_closed(ServerId process) {
   if (process.value >= layout().servers() || parts_->membership.is_dead(process)) return;
-  if (CellState* cell_state = parts_->cell_state_in(layout().cell_of(process))) {
-    cell_state->monitor().look_for_exits();
-  }
+  parts_->memories.refresh_info(process, 0ns);
 }
 
 void Node::on_reply(ServerId memory, memory::Reply reply) {
@@ -69,11 +69,13 @@ Node::Accepted Node::shared_status(Done<std::shared_ptr<const PodStatus>> done) 
 }
 
 Node::Accepted Node::recover(RecoverCall call, Done<Recovery> done) {
+  parts_->stay_awake();
   return parts_->accept(
       [&](CallId id) { return parts_->recovery_gate.recover(id, call, std::move(done)); });
 }
 
 Node::Accepted Node::vouch(VouchCall call, Done<std::vector<GroupId>> done) {
+  parts_->stay_awake();
   return parts_->accept([&](CallId id) {
     auto accepted = parts_->splitter.vouch(id, call, std::move(done));
     if (accepted) parts_->map_log.vouch_for(call.memories);
@@ -87,6 +89,7 @@ Node::Accepted Node::read_log(LogCall call, Done<std::optional<LogPiece>> done) 
 }
 
 Node::Accepted Node::change(ChangeCall call, Done<Changed> done) {
+  parts_->stay_awake();
   return parts_->accept(
       [&](CallId id) { return parts_->reconciler.change(id, std::move(call), std::move(done)); });
 }
@@ -103,6 +106,7 @@ Node::Accepted Node::follow(FollowCall call, WatchSink sink) {
 
 void Node::confirm(Rejection rejection, Done<Rejection> done) {
   if (rejection.kind != Rejection::Kind::kBeyondMap) return done(std::move(rejection));
+  parts_->stay_awake();
   parts_->map_check.confirm([message = rejection.message,
                              done = std::move(done)](MapCheck::Outcome outcome) {
     if (outcome == MapCheck::Outcome::kNewest) return done({Rejection::Kind::kInvalid, message});
@@ -176,7 +180,7 @@ ServerStatus Node::own_status() const {
   return own == cell.end() ? ServerStatus{parts_->context.self} : *own;
 }
 
-bool Node::is_slowed() const { return parts_->clock.is_slowed(); }
+bool Node::leads() const { return parts_->leads(); }
 
 const VerdictLog& Node::verdicts() const { return parts_->membership.verdicts(); }
 

@@ -11,6 +11,8 @@
 
 namespace tenure::pod {
 
+class Pulser;
+
 // One server's process, as a state machine: events in, effects out. It needs no disk.
 //
 // One thread owns it, and drives it in steps: begin_step, any number of events and calls, end_step.
@@ -31,12 +33,15 @@ class Node {
   void begin_step(Now now);
   // Returns when the next step is due, if no event comes first.
   Instant end_step();
+  // For a second thread to drive. Without one the loop pulses by itself, at a higher cost.
+  Pulser& pulser();
 
   // For how long every step has left calls or messages waiting. After a timeout's worth, proposals
   // and reads are refused.
   void note_queue_delay(Duration length);
   void on_message(ServerId from, ByteView message);
-  // A connection with that process has closed. It is only a hint: see Monitor.
+  // A connection with that server has closed, or its host has told of an exit. It is only a hint,
+  // on which that host is asked.
   void on_closed(ServerId process);
   void on_reply(ServerId memory, memory::Reply reply);
 
@@ -78,8 +83,8 @@ class Node {
   // Whether this process reaches enough of its cell's memories to lead.
   bool ready() const;
   Readiness readiness() const;
-  // Whether it stretches its waits, because it has been late or has seen wrong verdicts.
-  bool is_slowed() const;
+  // Whether it leads a group or a cell, or sets out to, so that others wait for it.
+  bool leads() const;
   // Its own server's, as it sees it.
   ServerStatus own_status() const;
   const VerdictLog& verdicts() const;

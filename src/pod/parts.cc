@@ -16,7 +16,9 @@ Node::Parts::Parts(const Layout& first_layout, const Tuning& given_tuning, Serve
       context{layout, tuning, clock, self, seed} {}
 
 void Node::Parts::begin_step(Now now) {
-  clock.begin_step(now);
+  const Pulser::Outlook outlook = pulser.begin_step(now.instant);
+  clock.begin_step(now, outlook.pauses);
+  home.board().take(outlook);
   membership.advance();
   const size_t cells = 1 + rescue.rescued_cells().size();
   for_each_cell_state([&](CellState& cell_state) { cell_state.begin_step(cells); });
@@ -37,10 +39,32 @@ Instant Node::Parts::end_step() {
   Instant due;
   do {
     due = advance();
+    for (const ServerId process : prober.take_due()) {
+      network.probe(process);
+      restless_until_ = std::max(restless_until_, clock.now() + pace.timeout);
+    }
     memories.flush();
     batcher.flush();
-  } while (batcher.receive_local() || news() != news_seen_ || batcher.has_unannounced_mail());
-  return clock.sleep_until(std::min({due, more_to_send, clock.instant_of(next_beat_)}));
+  } while (batcher.receive_local() || news() != news_seen_);
+  due = clock.to_monotonic(std::min({due, more_to_send, plan_next_beat()}));
+  pulser.end_step(due, clock.offset());
+  return due;
+}
+
+// A process that rests still beats in any step that it takes for another reason.
+Instant Node::Parts::plan_next_beat() {
+  const Pace& pace = context.pace;
+  const uint64_t changes = news() - beats_ + layout.map().version;
+  if (std::exchange(changes_seen_, changes) != changes)
+    restless_until_ = std::max(restless_until_, clock.now() + pace.timeout);
+  const bool rests = clock.now() >= restless_until_ && !leads() && home.board().is_calm();
+  wakes_for_beat_ = std::max(next_beat_, pace.last_beat(last_beat_ + (rests ? pace.rest : 0ns)));
+  return clock.instant_of(wakes_for_beat_);
+}
+
+bool Node::Parts::leads() const {
+  return home.leads_cell() || home.leads_any_group() || home.is_trying() ||
+         !rescue.rescued_cells().empty();
 }
 
 CellState* Node::Parts::cell_state_in(CellId cell) {
@@ -54,9 +78,6 @@ void Node::Parts::deliver(const Path& from, Item item) {
   std::visit(Overloaded{[&](Round& round) {
                           map_cache.hear_of(round.map_version, from.to);
                           rounds.take(from.to, std::move(round));
-                        },
-                        [&](Probe& probe) {
-                          if (!from.via) take(from.to, probe);
                         },
                         [&](Query& query) {
                           take({from, std::move(query)});
@@ -78,15 +99,17 @@ void Node::Parts::deliver(const Path& from, Item item) {
                         },
                         [&](RelayedOp& relayed_op) { relays.take(from, std::move(relayed_op)); },
                         [&](RelayedOpDone& done) { relays.take(std::move(done)); },
+                        [&](ProbeReply& reply) {
+                          if (!from.via) take(from.to, reply);
+                        },
                         [&](MapStatus& seen) { reconciler.stand_in().take(std::move(seen)); },
                         [&](MapNews& news) { map_cache.take(from, news); }, [](Forwarded&) {}},
              item);
 }
 
-void Node::Parts::take(ServerId from, const Probe& probe) {
-  membership.take({from, probe.sign});
-  if (probe.is_reply) return prober.on_reply(from);
-  network.signal(from, encode(Item(Probe{true, membership.own()})));
+void Node::Parts::take(ServerId from, const ProbeReply& reply) {
+  membership.take({from, reply.sign});
+  prober.on_reply(from);
 }
 
 void Node::Parts::take(const CellState::Review& review) {
@@ -118,10 +141,10 @@ void Node::Parts::take(Incoming incoming) {
 }
 
 void Node::Parts::beat() {
-  const Duration late = clock.time() - next_beat_;
-  admission.note_beat(late);
-  if (membership.take_wrong_verdict()) clock.note_wrong_verdict();
-  clock.note_lateness(std::max(late, home.board().round_trip()));
+  admission.note_beat(clock.time() - wakes_for_beat_);
+  if (membership.take_wrong_verdict()) {
+    for_each_cell_state([](CellState& cell_state) { cell_state.monitor().note_false_alarm(); });
+  }
   clock.correct();
   last_beat_ = context.pace.last_beat(clock.time());
   next_beat_ = context.pace.beat_after(clock.time());
@@ -206,7 +229,7 @@ Instant Node::Parts::advance() {
   // What one run of a process ignored says nothing of the next.
   for (const ServerId process : membership.take_restarted()) {
     prober.forgive(process);
-    clock.note_restarts(std::exchange(last_restarted_, process) != process);
+    if (std::exchange(last_restarted_, process) != process) home.monitor().note_restart();
   }
   prober.advance();
   review();
@@ -227,32 +250,24 @@ Instant Node::Parts::advance(CellState& cell_state) {
     if (const auto claim = group_state->claim()) routes.note_claim(group_state->group(), *claim);
     map_cache.seek(group_state->logged_map(), cell_state.cell());
   }
-  if (cell_state.note_claims()) {
-    membership.issue();
-    cell_state.board().beat_out_of_turn();
-  }
+  cell_state.note_claims();
   return std::min(due, cell_state.monitor().advance());
 }
 
 Instant Node::Parts::spread_news() {
   std::vector<Rounds::Post> posts;
   const auto add = [&](CellState& cell_state, bool is_in_charge) {
-    const std::optional<Instant> as_of = cell_state.monitor().as_of();
-    if (!as_of) return;
+    if (!cell_state.monitor().as_of()) return;
     posts.push_back(
         {.cell = cell_state.cell(),
-         .has_sight = !cell_state.is_blind() && *as_of > clock.now() - context.pace.suspicion,
+         .has_sight = !cell_state.is_blind() && cell_state.board().fitness() == Fitness::kPrompt,
          .is_in_charge = is_in_charge || cell_state.leads_any_group()});
   };
   const bool leads = leads_own_cell();
   add(home, leads);
   for (const auto& [cell, rescued] : rescue.rescued_cells())
     add(*rescued.cell_state, !rescued.is_visit || !rescued.cell_state->is_blind());
-  const Instant due = rounds.advance(std::move(posts), leads);
-  for (const ServerId process : prober.take_due()) {
-    network.signal(process, encode(Item(Probe{false, membership.own()})));
-  }
-  return due;
+  return rounds.advance(std::move(posts), leads);
 }
 
 void Node::Parts::review() {
@@ -275,8 +290,6 @@ void Node::Parts::review() {
     });
     take(review);
   });
-  // Processes often exit together, and their connections close long after their kernels know.
-  if (membership.take_exit()) home.monitor().look_for_exits();
   const Sign& own = membership.own();
   const Fitness fitness = home.is_blind() ? Fitness::kUnfit : Fitness::kPrompt;
   if (own.fitness != fitness || own.leads != home.leads_cell())

@@ -24,6 +24,9 @@ struct Node::Parts {
   void begin_step(Now now);
   Instant end_step();
   CellState* cell_state_in(CellId cell);
+  bool leads() const;
+  // Work on the pod map goes on from beat to beat, so a process that is asked for it does not rest.
+  void stay_awake() { restless_until_ = clock.now() + context.pace.long_patience(); }
 
   template <typename Visit>
   void for_each_cell_state(Visit visit) {
@@ -58,6 +61,7 @@ struct Node::Parts {
   HostClocks host_clocks{Memories::longest_quiet(tuning)};
   Clock clock;
   const Context context;
+  Pulser pulser{context.pace, {clock.monotonic(), clock.time()}};
   Membership membership{layout, context.pace, clock, context.self, context.incarnation};
   Routes routes{layout, clock, membership};
   DaemonRuns runs{std::bind_front(&Observer::on_runs, &observer)};
@@ -80,9 +84,9 @@ struct Node::Parts {
   std::map<GroupId, consensus::Waits> waits;
   const LeaderServices services{membership, daemons, routes,   eligibility, admission, memories,
                                 batcher,    relays,  observer, waits,       watermarks};
-  CellState home{context, services, prober, context.home};
+  CellState home{context, services, prober, pulser, context.home};
   Rescue rescue{context, membership, routes, prober, ring, [this](CellId cell) {
-                  return std::make_unique<CellState>(context, services, prober, cell);
+                  return std::make_unique<CellState>(context, services, prober, pulser, cell);
                 }};
 
   Router router{context, membership, routes, batcher, prober, ring};
@@ -104,10 +108,11 @@ struct Node::Parts {
 
  private:
   void deliver(const Path& from, Item item);
-  void take(ServerId from, const Probe& probe);
   void take(Incoming incoming);
   void take(const CellState::Review& review);
+  void take(ServerId from, const ProbeReply& reply);
   void beat();
+  Instant plan_next_beat();
   void clear_stale_routes();
   void tend_notices();
   void keep_waits();
@@ -122,8 +127,11 @@ struct Node::Parts {
 
   WallTime last_beat_ = context.pace.last_beat(clock.time());
   WallTime next_beat_ = last_beat_ + context.pace.beat;
+  WallTime wakes_for_beat_ = next_beat_;  // Later, if it rests.
+  Instant restless_until_ = kLongAgo;
   ServerId last_restarted_;
   uint64_t beats_ = 0;
+  uint64_t changes_seen_ = 0;
   uint64_t news_seen_ = 0;
 };
 

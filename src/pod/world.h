@@ -29,6 +29,8 @@ class Network {
   virtual void leave(ServerId process, Bytes message) { send(process, std::move(message)); }
   // A message of at most kMaxSignalBytes, which needs no connection and waits behind no other.
   virtual void signal(ServerId process, Bytes message) = 0;
+  // Travels as a signal does, to that process's Pulser, whose answer comes back as a message.
+  virtual void probe(ServerId /*process*/) {}
 };
 
 using tenure::Event;

@@ -37,6 +37,22 @@ TEST_F(ExitWordTest, NamesAProcessThatIsKilledButNotOneThatIsStopped) {
   EXPECT_EQ(ExitWord::read(file), 0);
 }
 
+TEST_F(ExitWordTest, StillNamesAProcessWhoseExitHasBeenAwaited) {
+  EXPECT_FALSE(ExitWord::await(file));
+  const pid_t child = ::fork();
+  if (child == 0) {
+    const auto held = ExitWord::hold(file, 7);
+    if (held) ::raise(SIGSTOP);
+    ::_exit(1);
+  }
+  ::waitpid(child, nullptr, WUNTRACED);
+  ::kill(child, SIGKILL);
+  EXPECT_TRUE(ExitWord::await(file));
+  EXPECT_EQ(ExitWord::read(file), 7);
+  EXPECT_FALSE(ExitWord::await(file));
+  ::waitpid(child, nullptr, 0);
+}
+
 TEST_F(ExitWordTest, NamesAProcessThatStopsCleanly) {
   ASSERT_TRUE(ExitWord::hold(file, 7));
   EXPECT_EQ(ExitWord::read(file), 7);

@@ -8,6 +8,8 @@
 #include "pod/core/messages.h"
 #include "pod/core/page.h"
 #include "pod/liveness/beat.h"
+#include "pod/liveness/mail.h"
+#include "pod/liveness/slot.h"
 
 namespace tenure::fuzz {
 namespace {
@@ -180,18 +182,18 @@ class Liar {
   }
 
   void operator()(FalseBeat step) {
-    const auto write = [&](Region region, Bytes bytes) {
-      pod_.post(server_at(step.from), server_at(step.memory),
-                memory::Write{{{}, region}, std::move(bytes)});
+    const auto write = [&](memory::Write what) {
+      pod_.post(server_at(step.from), server_at(step.memory), std::move(what));
     };
-    write(Region::kBoard, make_slot(step.beat, SmallPod::kPod));
+    write(pod::write_of_pulse({step.beat.sign.stamp, step.beat.skew},
+                              encode_beat(step.beat, SmallPod::kPod)));
     if (!step.letter) return;
     pod_.wait(50ms);
     Bytes letter = encode(encode(*step.letter));
     put_fixed(letter, checksum(encode(*step.letter), step.beat.sign.incarnation));
-    step.beat.mail_written += letter.size();
-    write(Region::kMail, letter);
-    write(Region::kBoard, make_slot(step.beat, SmallPod::kPod));
+    write({{{}, Region::kMail}, letter});
+    write(pod::write_of_mail_word(
+        pod::Mail::word_of(step.beat.sign.incarnation, step.beat.stalled + letter.size())));
   }
 
   void operator()(FalseRecord step) {

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "pod/format.h"
+#include "pod/liveness/pulser.h"
 
 namespace tenure::fuzz {
 namespace {
@@ -50,6 +51,13 @@ class SmallPod::Process final : pod::Network, pod::Observer {
   void signal(ServerId process, Bytes message) override {
     TENURE_CHECK(message.size() <= pod::kMaxSignalBytes);
     send(process, std::move(message));
+  }
+  void probe(ServerId process) override {
+    pod_.deliver(process, [pod = &pod_, process, prober = self_](pod::Node& probed) {
+      Bytes answer = probed.pulser().answer_probe(pod->now_.instant).value_or("");
+      pod->on_message(answer);
+      pod->deliver(prober, [=](pod::Node& node) { node.on_message(process, answer); });
+    });
   }
   void on_map(const pod::Layout&) override {}
   void on_map_forgotten() override {}

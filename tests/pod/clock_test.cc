@@ -5,58 +5,30 @@ namespace {
 
 class ClockTest : public PassingTime {
  protected:
-  Duration a_second() const { return clock.from_monotonic(now.instant + 1s) - clock.now(); }
+  // As a Pulser tells of it.
+  void pause(Duration length) {
+    now = {now.instant + length, now.wall + length};
+    clock.begin_step(now, {length, now.instant - length, now.instant});
+  }
 };
 
 TEST_F(ClockTest, TimeoutsDoNotRunWhileTheProcessIsPaused) {
   const Instant before = clock.now();
-  clock.sleep_until(before + 5ms);
-  pass(10s);
-  EXPECT_EQ(clock.now() - before, 5ms + pace.beat);
+  pass(5ms);
+  pause(10s);
+  EXPECT_EQ(clock.now() - before, 5ms);
   EXPECT_EQ(clock.time(), now.wall);
+  EXPECT_EQ(clock.to_monotonic(before + 6ms), now.instant + 1ms);
 }
 
 TEST_F(ClockTest, WhatHappenedJustBeforeAPauseIsStillRecent) {
   const Instant before = clock.now();
   const WallTime then = clock.time();
-  clock.sleep_until(before + 5ms);
-  pass(10s);
+  pass(5ms);
+  pause(10s);
+  pass(5ms);
   EXPECT_EQ(clock.instant_of_past(then), before);
   EXPECT_EQ(clock.instant_of_past(now.wall + 1h), clock.now());
-}
-
-TEST_F(ClockTest, TimeoutsStretchOnlyWhileBeatAfterBeatIsLate) {
-  clock.note_lateness(10s);
-  EXPECT_EQ(a_second(), 1s);
-  for (int beat = 0; beat < 10; ++beat) clock.note_lateness(pace.beat * 4);
-  EXPECT_LT(a_second(), 250ms);
-  for (int beat = 0; beat < 20; ++beat) clock.note_lateness(0ns);
-  EXPECT_EQ(a_second(), 1s);
-}
-
-TEST_F(ClockTest, TwoPausesDoNotPassForLateness) {
-  clock.note_lateness(5s);
-  clock.note_lateness(5s);
-  EXPECT_FALSE(clock.is_slowed());
-  for (int beat = 0; beat < 20; ++beat) clock.note_lateness(12ms);
-  EXPECT_TRUE(clock.is_slowed());
-}
-
-TEST_F(ClockTest, TimeoutsStretchWhileOneWrongVerdictFollowsAnother) {
-  for (int victim = 0; victim < 25; ++victim) clock.note_wrong_verdict();
-  clock.note_lateness(0ns);
-  EXPECT_FALSE(clock.is_slowed());
-  pass(pace.timeout);
-  clock.note_wrong_verdict();
-  clock.note_lateness(0ns);
-  EXPECT_LT(a_second(), 600ms);
-  for (int beat = 0; beat < 32; ++beat) clock.note_lateness(0ns);
-  EXPECT_FALSE(clock.is_slowed());
-}
-
-TEST_F(ClockTest, TheStretchHasALimit) {
-  for (int beat = 0; beat < 1000; ++beat) clock.note_lateness(1h);
-  EXPECT_EQ(a_second(), Duration(1s) / 16);
 }
 
 }  // namespace

@@ -75,23 +75,29 @@ TEST_F(FailureDetectorTest, HoweverManyPausesExcuseOneTimeoutOfSilence) {
   }
 }
 
-TEST_F(FailureDetectorTest, ARescuerNeedWatchOnlyUntilABeatIsOverdue) {
-  FailureDetector rescuer(pace, at(1040), at(1040));
-  rescuer.see(kClear, at(1042), at(1042));
-  rescuer.see(kClear, at(1056), at(1056));
-  EXPECT_EQ(rescuer.judge(evidence), kSuspect);
-  rescuer.see(kClear, at(1057), at(1057));
-  EXPECT_EQ(rescuer.judge(evidence), kSilent);
+TEST_F(FailureDetectorTest, ARescuerJudgesByItsFirstReadButNeverBeforeTheTimeout) {
+  for (const int attached_ms : {1042, 1049, 1050, 1070}) {
+    FailureDetector rescuer(pace, at(1040), at(1040));
+    rescuer.see(kClear, kLongAgo, at(attached_ms));
+    EXPECT_EQ(rescuer.as_of(), std::nullopt);
+    EXPECT_EQ(rescuer.judge(evidence), kAlive);
+    rescuer.see(kClear, at(attached_ms), at(attached_ms));
+    EXPECT_EQ(rescuer.as_of(), at(attached_ms));
+    EXPECT_EQ(rescuer.judge(evidence), attached_ms < 1050 ? kSuspect : kSilent);
+  }
 }
 
-TEST_F(FailureDetectorTest, ARescuerMayTakeOverAlmostAtOnceUnlessTheMemoriesKeptItWaiting) {
-  for (const int attached_ms : {1045, 1070}) {
-    FailureDetector rescuer(pace, at(1040), at(1040));
-    rescuer.see(kClear, at(attached_ms), at(attached_ms));
-    EXPECT_EQ(rescuer.as_of(), std::nullopt);
-    rescuer.see(kClear, at(attached_ms + 3), at(attached_ms + 3));
-    EXPECT_EQ(rescuer.as_of().has_value(), attached_ms == 1045);
-  }
+TEST_F(FailureDetectorTest, VerdictsTakeLongerWhileOneFalseAlarmFollowsAnotherUpToALimit) {
+  see(kClear, 0);
+  for (int victim = 0; victim < 25; ++victim) detector.note_false_alarm(at(1000));
+  EXPECT_EQ(see(kClear, 1050), kSilent);
+  detector.note_false_alarm(at(1050));
+  EXPECT_EQ(see(kClear, 1080), kSuspect);
+  for (int ms = 1100; ms <= 5000; ++ms) detector.note_false_alarm(at(ms));
+  evidence.heard = at(4800);
+  EXPECT_EQ(see(kClear, 5000), kSilent);
+  evidence.heard = at(6600);
+  EXPECT_EQ(see(kClear, 6650), kSilent);
 }
 
 TEST_F(FailureDetectorTest, ADarkCellGetsAWholeTimeoutFromWhenItIsWatched) {

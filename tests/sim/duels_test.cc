@@ -127,7 +127,7 @@ TEST(DeadCell, LosesItsShardsPromptlyWithOneOrAllOfItsMemoriesDead) {
   EXPECT_LE(time_to_leave_dead_cell({8, 9, 10, 11, 12, 13, 14, 15}), bound);
 }
 
-TEST(DISABLED_DeadCellWithoutItsFirstMemories, LosesItsShardsPromptly) {
+TEST(DeadCellWithoutItsFirstMemories, LosesItsShardsPromptly) {
   EXPECT_LE(time_to_leave_dead_cell({8, 9}), plan_for(16).tuning.timeout + 50ms);
 }
 

@@ -71,11 +71,17 @@ TEST_F(StaleMeasures, ASlowReadDoesNotSlowAProcessForGood) {
   pod.memory(kVictim).die(Death::kKilled);
   pod.wire.slow(kVictim, 50ms);
   run_for(1s);
-  ASSERT_TRUE(pod.process(kVictim).node().is_slowed());
   pod.wire.cut(around_victim(/*messages=*/false));
   pod.wire.slow(kVictim, 0ns);
   run_for(2s);
-  EXPECT_FALSE(pod.process(kVictim).node().is_slowed());
+  // On a clock that is not slowed, it asks for a place in every other beat.
+  int attaches = 0;
+  pod.hooks.posting = [&](ServerId process, ServerId memory, const memory::Request& request) {
+    attaches += process == kVictim && memory == kVictim &&
+                std::holds_alternative<memory::Attach>(request.ops.front().verb);
+  };
+  run_for(simulation.harness.plan.tuning.heartbeat * 100);
+  EXPECT_GE(attaches, 49);
 }
 
 TEST_F(StaleMeasures, AnOldBeatRevivesNobody) {

@@ -14,32 +14,40 @@ Plan small_crowd(Duration lateness) {
   return plan;
 }
 
-size_t memory_requests_in_5_s(Duration lateness) {
+// Those of the loops. Pulses keep their pace however late a loop is, and wake nobody.
+struct Requests {
+  size_t all = 0;
+  size_t for_liveness = 0;  // All but the reads and writes of the groups' logs.
+};
+
+Requests memory_requests_in_5_s(Duration lateness) {
   Simulation simulation(small_crowd(lateness));
   simulation.harness.scheduler.run_for(5s);
-  size_t requests = 0;
+  Requests requests;
   auto& posting = simulation.pod.hooks.posting;
-  posting = [&, checks = posting](ServerId process, ServerId memory, const auto& request) {
-    ++requests;
+  posting = [&, checks = posting](ServerId process, ServerId memory,
+                                  const memory::Request& request) {
+    ++requests.all;
+    requests.for_liveness += request.lane == memory::Lane::kBoard ||
+                             std::holds_alternative<memory::Reconnect>(request.ops.front().verb);
     checks(process, memory, request);
   };
+  const uint64_t ballots = simulation.pod.ballots;
   simulation.harness.scheduler.run_for(5s);
+  EXPECT_EQ(simulation.pod.ballots, ballots) << lateness / 1ms << " ms late";
   return requests;
 }
 
-// A beat that has been missed is looked for once more, and that is all.
-TEST(Starved, ProcessesThatAreLateAskLittleMoreOfTheirMemoriesAndStarvedOnesLess) {
-  const size_t usual = memory_requests_in_5_s(50us);
-  for (const Duration lateness : {20ms, 30ms, 45ms}) {
-    EXPECT_LT(memory_requests_in_5_s(lateness), usual * 21 / 20) << lateness / 1ms << " ms late";
+TEST(Starved, LoopsThatAreLateDeposeNobodyAndAskNoMoreAboutWhoLives) {
+  constexpr size_t kBeatsOfAll = 24 * (5s / 40ms);
+  const Requests usual = memory_requests_in_5_s(50us);
+  for (const Duration lateness : {20ms, 30ms, 45ms, 100ms, 150ms, 500ms}) {
+    SCOPED_TRACE(fmt::format("{} ms late", lateness / 1ms));
+    const Requests late = memory_requests_in_5_s(lateness);
+    EXPECT_LE(late.for_liveness, usual.for_liveness);
+    EXPECT_LT(late.all, usual.all + (lateness < 100ms ? kBeatsOfAll / 10 : 0));
+    EXPECT_LT(late.all, kBeatsOfAll);
   }
-  for (const Duration lateness : {100ms, 150ms, 500ms}) {
-    EXPECT_LT(memory_requests_in_5_s(lateness), usual * 9 / 10) << lateness / 1ms << " ms late";
-  }
-}
-
-TEST(Starved, ProcessesThatAreLateAskLessOfTheirMemories) {
-  EXPECT_LT(memory_requests_in_5_s(30ms), memory_requests_in_5_s(50us) * 9 / 10);
 }
 
 TEST(Starved, ACellThatIsLeftWithTwoLeadersGoesBackToOne) {

@@ -5,7 +5,7 @@
 namespace tenure::fabric {
 namespace {
 
-constexpr uint64_t kVersion = 2;
+constexpr uint64_t kVersion = 3;
 
 Result<Mapping> map_gauges(const std::filesystem::path& path, IfMissing if_missing, size_t groups) {
   constexpr size_t kBallots = std::tuple_size_v<decltype(Gauges::ballots)>;

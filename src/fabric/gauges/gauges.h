@@ -48,6 +48,7 @@ struct Gauges {
   Histogram memory_op;  // From posting a request until the Node has the reply.
   Histogram message;    // From sending until the Node has it, if both are on one machine.
   Histogram commit;     // From posting a record until a majority has it.
+  Histogram pulse_gap;  // From one pulse to the next. The pulse thread writes it.
   // By group: the highest ballot that this process has taken, or 0.
   std::array<Counter, 1 << 16> ballots;
 };

@@ -34,7 +34,11 @@ Dialer::Dialer(Context& context, ServerId peer, Half half,
       half_(half),
       handlers_{.opened = [this](Link& link) { adopt(link); },
                 .arrived = std::move(arrived),
-                .introduced = [](Link& link, const Directory&) { link.admit(); }},
+                .introduced =
+                    [this](Link& link, const Directory&) {
+                      if (context_.is_for_pulses) link.make_quiet();
+                      link.admit();
+                    }},
       idleness_timer_(context.loop, [this] { close_if_idle(); }),
       redial_timer_(context.loop, [this] { pursue(clock_now()); }),
       waiting_(kLongestWaitForLink, context.gauges->frames_dropped) {}
@@ -57,7 +61,8 @@ void Dialer::send(Frame frame, Instant now) {
 
 void Dialer::introduce() {
   if (!link_) return;
-  link_->introduce({.directory = half_ == Half::kMemory ? context_.config.directory : Directory()});
+  link_->introduce({.directory = half_ == Half::kMemory ? context_.config.directory : Directory(),
+                    .is_for_pulses = context_.is_for_pulses});
 }
 
 void Dialer::close_if_silent(Instant now) {

@@ -13,6 +13,10 @@ class Dialer {
   void send(Frame frame, Instant now);
   // Tells the peer of the context's directory, if there is a link. Every new link begins so.
   void introduce();
+  // Takes the replies that were left without waking this program.
+  void glance() {
+    if (link_) link_->glance();
+  }
 
  private:
   struct Attempt {

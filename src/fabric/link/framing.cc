@@ -32,7 +32,7 @@ Result<> FrameReader::feed(ByteView bytes, absl::FunctionRef<void(Frame)> delive
 
     const auto header = std::bit_cast<FrameHeader>(header_);
     const size_t size = header.payload_bytes;
-    if (size > kMaxFrameBytes || header.kind > Frame::Kind::kDismissal) {
+    if (size > kMaxFrameBytes || header.kind > Frame::Kind::kExit) {
       return fail("it sent a malformed frame");
     }
     const size_t body_bytes = size + (key_ ? kTagBytes : 0);

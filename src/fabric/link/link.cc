@@ -129,11 +129,18 @@ bool Link::close_if_silent(Instant now, Duration longest) {
 
 void Link::watch_socket(Poller::Interest interest) {
   if (std::exchange(interest_, interest) == interest) return;
+  if (is_quiet_ && tcp_ && interest == Poller::Interest::kInput) return watch_.stop();
   if (!watch_.start(socket_.get(), interest)) close();
+}
+
+void Link::make_quiet() {
+  is_quiet_ = true;
+  if (tcp_ && interest_ == Poller::Interest::kInput) watch_.stop();
 }
 
 void Link::glance() {
   if (state_ == State::kOpen && rings_) rings_->glance();
+  if (state_ == State::kOpen && tcp_ && is_quiet_) tcp_->on_socket_ready();
 }
 
 Result<> Link::take(ByteView bytes) {
@@ -142,6 +149,10 @@ Result<> Link::take(ByteView bytes) {
 
 void Link::take(Frame frame) {
   if (frame.kind == Frame::Kind::kDismissal) return take_dismissal(frame.payload);
+  if (frame.kind == Frame::Kind::kExit) {
+    if (context_.half == Half::kProcess) context_.closed.insert(peer_);
+    return;
+  }
   if (frame.kind == Frame::Kind::kIntroduction) {
     if (auto said = decode<Introduction>(frame.payload)) take_introduction(*std::move(said));
     return;
@@ -152,7 +163,7 @@ void Link::take(Frame frame) {
     return context_.gauges->frames_dropped.add();
   }
   if (!is_admitted_) return unadmitted_.push(std::move(frame), now);
-  handlers_.arrived({peer_, std::move(frame), dialed_ || same_machine_}, now);
+  handlers_.arrived({peer_, std::move(frame), dialed_ || same_machine_, is_quiet_}, now);
 }
 
 void Link::take_introduction(Introduction introduction) {
@@ -203,7 +214,7 @@ void Link::admit() {
   is_admitted_ = true;
   const Instant now = clock_now();
   while (auto frame = unadmitted_.pop(now)) {
-    handlers_.arrived({peer_, *std::move(frame), dialed_ || same_machine_}, now);
+    handlers_.arrived({peer_, *std::move(frame), dialed_ || same_machine_, is_quiet_}, now);
   }
 }
 

@@ -47,6 +47,8 @@ class Link final : private CarrierOwner {
 
   // Never blocks. Drops the frame unless the link is open and its backlog has room.
   void send(Frame frame, Instant now);
+  // From now on unhurried frames wake nobody at this end, even over TCP.
+  void make_quiet();
   // Takes the frames that were left without waking this program.
   void glance();
   // Closes a TCP link whose peer's machine has stopped acknowledging, and says whether it did.
@@ -86,6 +88,7 @@ class Link final : private CarrierOwner {
   const uint64_t name_ = random_number() | 1;
   std::optional<Claimant> claimant_;
   bool is_admitted_ = false;
+  bool is_quiet_ = false;
   Backlog unadmitted_;
   std::optional<Dismissal> dismissal_;  // Of the peer.
   std::optional<Dismissal> received_dismissal_;

@@ -18,6 +18,7 @@ bool comes_from(const Link& link, const SocketAddress& home) {
 }
 
 // A route is the number of a link, and the low bits of a request's stamp, which last three days.
+// Quiet links have the odd numbers.
 constexpr int kStampBits = 48;
 constexpr uint64_t kStampMask = (uint64_t{1} << kStampBits) - 1;
 
@@ -60,20 +61,30 @@ Result<> Listener::listen_at(const SocketAddress& address, Port& port) {
 
 void Listener::glance() {
   for (const auto& [process, accepted] : accepted_) accepted.link->glance();
+  for (const auto& [process, quiet] : quiet_) quiet.link->glance();
+}
+
+void Listener::tell_of_exit() {
+  const Instant now = clock_now();
+  for (const auto& [process, accepted] : accepted_) {
+    accepted.link->send({.stamp = now, .kind = Frame::Kind::kExit}, now);
+  }
 }
 
 void Listener::on_arrival(Arrival arrival, Instant now) {
-  Accepted& from = accepted_.at(arrival.from);
+  Accepted& from = (arrival.is_on_quiet_link ? quiet_ : accepted_).at(arrival.from);
   from.last_stamp = std::max(from.last_stamp, arrival.frame.stamp);
   arrival.route = uint64_t{from.number} << kStampBits | (ns_of(arrival.frame.stamp) & kStampMask);
   arrived_(std::move(arrival), now);
 }
 
 void Listener::reply(ServerId process, uint64_t route, Bytes payload, Instant now) {
-  const Accepted& to = accepted_.at(process);
+  const bool is_quiet = (route >> kStampBits) % 2 == 1;
+  const Accepted& to = (is_quiet ? quiet_ : accepted_).at(process);
   if (route >> kStampBits != to.number) return context_.gauges->frames_dropped.add();
   const Instant stamp = to.last_stamp - Duration((ns_of(to.last_stamp) - route) & kStampMask);
-  to.link->send({.stamp = stamp, .payload = std::move(payload)}, now);
+  const Frame::Kind kind = is_quiet ? Frame::Kind::kUnhurried : Frame::Kind::kPlain;
+  to.link->send({stamp, kind, std::move(payload)}, now);
 }
 
 void Listener::accept_at(Port& port) {
@@ -112,6 +123,7 @@ void Listener::resume(Port& port) {
 }
 
 void Listener::on_introduction(Link& link, Directory directory) {
+  if (link.claimant()->says.is_for_pulses) return adopt_quiet_link_of(link.peer());
   Directory& known = context_.config.directory;
   if (context_.half == Half::kMemory && directory.version > known.version) {
     known = std::move(directory);
@@ -203,15 +215,42 @@ void Listener::review() {
   };
   for (const auto& link : greeting_) review_one(*link);
   for (const auto& [process, accepted] : accepted_) review_one(*accepted.link);
+  for (const auto& [process, quiet] : quiet_) review_one(*quiet.link);
 }
 
 void Listener::adopt(Link& opened) {
   const auto found = std::ranges::find(greeting_, &opened, &std::unique_ptr<Link>::get);
   if (found == greeting_.end()) return;
   Accepted& accepted = accepted_[opened.peer()];
-  accepted = {std::move(*found), static_cast<uint16_t>(accepted.number + 1)};
+  accepted = {std::move(*found), static_cast<uint16_t>(accepted.number + 2)};
   greeting_.erase(found);
   opened.admit();
+  const auto quiet = quiet_.find(opened.peer());
+  if (quiet != quiet_.end() && !is_beside_admitted_link(*quiet->second.link)) {
+    quiet->second.link->close();
+  }
+  adopt_quiet_link_of(opened.peer());
+}
+
+void Listener::adopt_quiet_link_of(ServerId process) {
+  const auto found = std::ranges::find_if(greeting_, [&](const std::unique_ptr<Link>& link) {
+    return !link->ended() && link->claimant() && link->claimant()->says.is_for_pulses &&
+           link->peer() == process && is_beside_admitted_link(*link);
+  });
+  if (found == greeting_.end()) return;
+  Accepted& quiet = quiet_[process];
+  quiet = {std::move(*found), static_cast<uint16_t>((quiet.number + 2) | 1)};
+  greeting_.erase(found);
+  quiet.link->make_quiet();
+  quiet.link->admit();
+}
+
+bool Listener::is_beside_admitted_link(const Link& quiet) const {
+  const auto accepted = accepted_.find(quiet.peer());
+  if (accepted == accepted_.end() || !accepted->second.link->is_admitted()) return false;
+  const Claimant& admitted = *accepted->second.link->claimant();
+  return admitted.host == quiet.claimant()->host &&
+         admitted.says.start.id == quiet.claimant()->says.start.id;
 }
 
 }  // namespace tenure::fabric

@@ -14,6 +14,9 @@ namespace tenure::fabric {
 // A process that has been replaced or removed is dismissed, and so is a clone. A link is admitted
 // at once if it comes from the server's address and no other start of that process is known.
 // Otherwise the listener calls that address back, and asks whose link it is.
+//
+// A memory host also takes one quiet link from each process, for its pulses. That is admitted only
+// beside an admitted link of the same start of the process.
 class Listener {
  public:
   // Beyond one for each server.
@@ -22,7 +25,10 @@ class Listener {
   Listener(Context& context, std::function<void(Arrival, Instant now)> arrived);
 
   Result<> listen();
+  // Takes the frames that were left without waking this program.
   void glance();
+  // Tells every process that has a link here that this server's process has exited.
+  void tell_of_exit();
   // Dismisses those to whom the context's directory no longer gives a place.
   void review();
   // Goes only over the link on which the request came. A later link may be from a later life of
@@ -61,6 +67,8 @@ class Listener {
   bool settle(Doubt& doubt, Instant now);
   void settle_doubts();
   void adopt(Link& opened);
+  void adopt_quiet_link_of(ServerId process);
+  bool is_beside_admitted_link(const Link& quiet) const;
 
   Context& context_;
   const std::function<void(Arrival, Instant now)> arrived_;
@@ -69,6 +77,7 @@ class Listener {
   Port unix_{*this, Carrier::kRings};
   std::vector<std::unique_ptr<Link>> greeting_;  // Oldest first.
   absl::flat_hash_map<ServerId, Accepted> accepted_;
+  absl::flat_hash_map<ServerId, Accepted> quiet_;
   std::list<Doubt> doubts_;
   Loop::Timer doubts_timer_{context_.loop, [this] { settle_doubts(); }};
 };

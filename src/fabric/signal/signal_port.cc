@@ -18,10 +18,14 @@ SignalPort::SignalPort(Context& context, std::function<void(Arrival, Instant now
              context.config.machine) {}
 
 Result<> SignalPort::listen() {
-  Result<Descriptor> socket = bind_datagrams(context_.listen_address);
-  if (!socket) return tl::unexpected(socket.error());
-  socket_ = std::move(*socket);
-  return watch_for_input(socket_, watch_);
+  for (Descriptor* socket : {&socket_, &probe_socket_}) {
+    Result<Descriptor> bound = bind_datagrams(context_.listen_address, true);
+    if (!bound) return tl::unexpected(bound.error());
+    *socket = std::move(*bound);
+  }
+  return steer_to_second(socket_, Echo::kProbe).and_then([&] {
+    return watch_for_input(socket_, watch_);
+  });
 }
 
 void SignalPort::send(ServerId to, Frame signal) {
@@ -58,12 +62,9 @@ void SignalPort::on_ready() {
 
 void SignalPort::receive(ByteView datagram, const SocketAddress& source) {
   const Instant now = clock_now();
+  if (Echo::is_echo(datagram)) return receive_echo(datagram, source, now);
   std::visit(Overloaded{
-                 [&](SignalGuard::Forged) {
-                   context_.refuse(source,
-                                   "its signal is not signed for this server; check its "
-                                   "addresses, its secret and its release");
-                 },
+                 [&](SignalGuard::Forged) { refuse(source); },
                  [&](SignalGuard::Useless) { context_.gauges->frames_dropped.add(); },
                  // To where the server is, and never to the source, which anyone can fake.
                  // So a clone gets no cookie.
@@ -76,6 +77,22 @@ void SignalPort::receive(ByteView datagram, const SocketAddress& source) {
                  },
              },
              guard_.unwrap(datagram, now, context_.config.directory));
+}
+
+void SignalPort::receive_echo(ByteView datagram, const SocketAddress& source, Instant now) {
+  const std::optional<Echo::Header> header = echo_.verify(datagram);
+  if (!header) return refuse(source);
+  std::optional<Arrival> answer = echo_.accept(*header, datagram, now, context_.config.directory);
+  if (!answer) return context_.gauges->frames_dropped.add();
+  // The thread that has answered injects no delay, so that of the probe is added here.
+  arrived_(*std::move(answer), now + context_.config.message_cost +
+                                   context_.faults.lateness(context_.config.self, Half::kProcess));
+}
+
+void SignalPort::refuse(const SocketAddress& source) {
+  context_.refuse(source,
+                  "its signal is not signed for this server; check its addresses, its secret and "
+                  "its release");
 }
 
 }  // namespace tenure::fabric

@@ -166,6 +166,7 @@ struct Counters {
   std::optional<Distribution> commit_us;
   std::optional<Distribution> memory_op_us;
   std::optional<Distribution> message_us;
+  std::optional<Distribution> pulse_gap_us;
   std::optional<uint64_t> max_remote_accessors;
   std::optional<uint64_t> ballots;
   std::optional<uint64_t> permission_changes;

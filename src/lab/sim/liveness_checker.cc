@@ -148,7 +148,6 @@ LivenessChecker::Complaint LivenessChecker::complain_of_resumable(GroupId group,
     return "has not taken the newest pod map into its log";
   end_doubts(group);
   if (Complaint complaint = complain_of_primaries(group); !complaint.empty()) return complaint;
-  if (awaits_slow_verdict(group)) return "has a dead primary, and timeouts are stretched";
   if (Complaint complaint = complain_of_strays(group); !complaint.empty()) return complaint;
   // These get their news by way of two fan-out caches.
   const Duration detour =
@@ -226,18 +225,6 @@ LivenessChecker::Complaint LivenessChecker::complain_of_primaries(GroupId group)
     }
   }
   return {};
-}
-
-// The time of rest suffices to notice a death only while no process stretches its waits.
-bool LivenessChecker::awaits_slow_verdict(GroupId group) const {
-  const auto is_slowed = [](const Process& any) { return any.running() && any.node().is_slowed(); };
-  const auto is_dead = [&](ownership::Value value) {
-    const ServerId primary(value.primary);
-    return value.primary != ownership::kNoPrimary && !harness_.is_forgotten(primary) &&
-           !pod_.process(primary).running();
-  };
-  return auditor_.settled(group) != Epoch(0) && std::ranges::any_of(pod_.processes, is_slowed) &&
-         std::ranges::any_of(auditor_.values_in_force(group), is_dead);
 }
 
 // The simulator's clients tag their values, so any other is the pod's.

@@ -38,7 +38,6 @@ class LivenessChecker {
   Complaint complain_of_resumable(GroupId group, const pod::GroupStatus* status);
   void end_doubts(GroupId group);
   Complaint complain_of_primaries(GroupId group) const;
-  bool awaits_slow_verdict(GroupId group) const;
   Complaint complain_of_strays(GroupId group) const;
   Complaint complain_of_memories(GroupId group, const pod::GroupStatus& status) const;
   Complaint complain_of_refusing(GroupId group);

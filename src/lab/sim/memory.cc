@@ -255,7 +255,9 @@ void Memory::set_disk(memory::Access health) {
 
 void Memory::arrive(ServerId from, uint64_t life, memory::Request request) {
   Machines& machines = pod_.machines;
-  if (!machines.charge() || !running()) return receive(from, life, std::move(request));
+  // A pulse wakes no host, and costs it next to nothing.
+  if (!machines.charge() || !running() || !request.wants_reply)
+    return receive(from, life, std::move(request));
   machines.run(id_, [=, this, &machines, request = std::move(request)]() mutable {
     const bool was_asleep = busy_until_ < harness_.now();
     const Duration cost =

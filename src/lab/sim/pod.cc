@@ -137,6 +137,12 @@ void Pod::carry_message(Traffic traffic, ServerId from, ServerId to, Bytes messa
   });
 }
 
+void Pod::carry_probe(ServerId from, ServerId to) {
+  ++volume_.messages;
+  hooks.sending(Traffic::kSignal, from, to, {});
+  wire.carry(Traffic::kSignal, from, to, [=, this] { process(to).receive_probe(from); });
+}
+
 void Pod::carry_request(ServerId from, uint64_t life, ServerId to, memory::Request request) {
   ++volume_.requests;
   harness.absorb(request.ops.size());

@@ -72,6 +72,7 @@ class Pod {
   void follow(const pod::Layout& layout);
 
   void carry_message(Traffic traffic, ServerId from, ServerId to, Bytes message);
+  void carry_probe(ServerId from, ServerId to);
   void carry_request(ServerId from, uint64_t life, ServerId memory, memory::Request request);
   void carry_reply(ServerId memory, ServerId to, uint64_t life, memory::Reply reply);
 

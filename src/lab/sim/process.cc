@@ -6,6 +6,7 @@
 #include "base/overloaded.h"
 #include "lab/sim/pod.h"
 #include "lab/sim/trace_text.h"
+#include "pod/liveness/pulser.h"
 #include "pod/map/first_layout.h"
 
 namespace tenure::sim {
@@ -13,6 +14,7 @@ namespace {
 
 // A Node that asks this often in a row to be run again at once would burn a core.
 constexpr uint32_t kMostRestlessSteps = 200;
+constexpr Duration kMostPulseDelay = 100us;
 
 bool writes_under_grant(const memory::Op& op) {
   const auto* write = std::get_if<memory::Write>(&op.verb);
@@ -58,6 +60,8 @@ void Process::start() {
   node_->recall_runs(kept_runs_);
   node_->recall_waits(kept_waits_);
   wake_after(harness_.now());
+  node_->pulser().note_real_time(true);
+  pulse_at(harness_.now());
 }
 
 void Process::crash() {
@@ -67,7 +71,9 @@ void Process::crash() {
   running_ = false;
   ++life_;
   inbox_.clear();
-  next_step_ = kNever;
+  pulse_inbox_.clear();
+  probers_.clear();
+  next_step_ = next_pulse_ = kNever;
   if (!stepping_) node_.reset();
 }
 
@@ -79,9 +85,11 @@ void Process::exit() {
   };
   const bool led = leads(*this);
   crash();
-  // A cell's leader has a connection with each of its cell-mates.
+  // Its memory host tells its cell-mates. And a cell's leader has a connection with each of them.
   for (const ServerId mate : harness_.layout.servers_in(harness_.layout.cell_of(id_))) {
-    if (mate == id_ || !(led || leads(pod_.process(mate)))) continue;
+    if (mate == id_ ||
+        !(led || !pod_.memory(id_).seemed_dead_since(harness_.now()) || leads(pod_.process(mate))))
+      continue;
     pod_.wire.carry(Traffic::kMessage, id_, mate, [this, mate] {
       pod_.process(mate).call([closed = id_](pod::Node& node) { node.on_closed(closed); });
     });
@@ -95,7 +103,71 @@ void Process::pause() {
 
 void Process::resume() {
   harness_.on_fault();
-  if (--pauses_ == 0 && running_) wake_after(harness_.now());
+  if (--pauses_ > 0 || !running_) return;
+  wake_after(harness_.now());
+  if (next_pulse_ == kNever) pulse_at(harness_.now());
+  for (const ServerId prober : std::exchange(probers_, {})) receive_probe(prober);
+}
+
+void Process::hang() {
+  harness_.on_fault();
+  ++hangs_;
+}
+
+void Process::unhang() {
+  harness_.on_fault();
+  if (--hangs_ == 0 && running_) wake_after(harness_.now());
+}
+
+void Process::pulse_at(Instant due) {
+  next_pulse_ = due + harness_.rng.between(0ns, kMostPulseDelay);
+  harness_.scheduler.at(next_pulse_, [this] {
+    if (next_pulse_ != harness_.now()) return;
+    next_pulse_ = kNever;
+    if (pulses()) pulse();
+  });
+}
+
+void Process::pulse() {
+  pod::Pulser& pulser = node_->pulser();
+  for (Answer& answer : pulse_inbox_) pulser.on_reply(answer.from, std::move(answer.reply));
+  pulse_inbox_.clear();
+  pod::Pulser::Turn turn = pulser.step(clocks().instant);
+  for (auto& [memory, request] : turn.requests) {
+    if (!request.wants_reply) {
+      pod_.carry_request(id_, life_, memory, std::move(request));
+      continue;
+    }
+    // A real host keeps the read for that long.
+    harness_.scheduler.after(
+        harness_.plan.tuning.heartbeat / 2,
+        [this, life = life_, to = memory, read = std::move(request)]() mutable {
+          pod_.carry_request(id_, life, to, std::move(read));
+        });
+  }
+  if (turn.wakes_loop) wake_after(harness_.now());
+  pulse_at(turn.due - uptime_at_genesis_);
+}
+
+void Process::receive(ServerId from, memory::Reply reply) {
+  if (!pod::Pulser::awaits(reply)) {
+    enqueue(Answer{from, std::move(reply)});
+  } else if (running_) {
+    pulse_inbox_.push_back({from, std::move(reply)});
+  }
+}
+
+void Process::probe(ServerId process) {
+  send_after_handling(0, [=, this] { pod_.carry_probe(id_, process); });
+}
+
+void Process::receive_probe(ServerId from) {
+  if (!running_) return;
+  if (!pulses()) {
+    if (!std::ranges::count(probers_, from)) probers_.push_back(from);
+  } else if (std::optional<Bytes> answer = node_->pulser().answer_probe(clocks().instant)) {
+    pod_.carry_message(Traffic::kSignal, id_, from, *std::move(answer));
+  }
 }
 
 void Process::enqueue(Input input) {

@@ -20,7 +20,9 @@ class Process : pod::Network, pod::Observer {
 
   ServerId id() const { return id_; }
   bool running() const { return running_; }
-  bool live() const { return running_ && pauses_ == 0; }
+  bool live() const { return pulses() && hangs_ == 0; }
+  // Whether its pulse thread runs, whatever its loop does.
+  bool pulses() const { return running_ && pauses_ == 0; }
   // Changes whenever the process starts or dies.
   uint64_t life() const { return life_; }
   Instant started_at() const { return started_at_; }
@@ -55,6 +57,9 @@ class Process : pod::Network, pod::Observer {
   // Pauses nest, and outlast a crash.
   void pause();
   void resume();
+  // Likewise, but only its main loop stands still.
+  void hang();
+  void unhang();
   // Only its own wall clock, and not that of its memory host.
   void skew(Duration by) { skew_ = by; }
   // From now on, most requests that write stay in the fabric, and so does all that follows them.
@@ -68,7 +73,9 @@ class Process : pod::Network, pod::Observer {
   void watch(pod::WatchCall request, pod::WatchSink sink, std::function<bool()> is_current,
              std::optional<pod::CallId>& stream);
   void receive(ServerId from, Bytes message) { enqueue(Message{from, std::move(message)}); }
-  void receive(ServerId from, memory::Reply reply) { enqueue(Answer{from, std::move(reply)}); }
+  void receive(ServerId from, memory::Reply reply);
+  // Its pulse thread answers.
+  void receive_probe(ServerId from);
 
  private:
   struct Message {
@@ -89,6 +96,7 @@ class Process : pod::Network, pod::Observer {
   void post(ServerId memory, memory::Request request) override;
   void send(ServerId process, Bytes message) override;
   void signal(ServerId process, Bytes message) override;
+  void probe(ServerId process) override;
   void on_event(Event event, GroupId group, std::string_view detail) override;
   void on_verdict(const pod::Report& verdict) override;
   void on_runs(const std::vector<pod::DaemonRun>& runs) override;
@@ -101,6 +109,9 @@ class Process : pod::Network, pod::Observer {
   void enqueue(Input input);
   void wake_after(Instant due);
   void ask_for_core();
+  // The pulse thread has real-time priority, so it waits for no core.
+  void pulse_at(Instant due);
+  void pulse();
   // Returns how long it took.
   Duration step();
   // Pays for handling so many bytes, and then sends them.
@@ -122,6 +133,7 @@ class Process : pod::Network, pod::Observer {
   Instant started_at_;
   uint32_t exited_ = 0;
   uint32_t pauses_ = 0;
+  uint32_t hangs_ = 0;
   Duration skew_{};
   Duration uptime_at_genesis_{};  // Keeps the monotonic clocks of two processes unrelated.
 
@@ -130,6 +142,10 @@ class Process : pod::Network, pod::Observer {
   bool awaits_core_ = false;
   Instant busy_until_{};  // Within a step: with the work so far.
   uint32_t restless_steps_ = 0;
+
+  Instant next_pulse_ = kNever;
+  std::vector<Answer> pulse_inbox_;
+  std::vector<ServerId> probers_;  // Those whose probes wait for the end of a pause.
 
   bool holding_ = false;
   std::vector<Held> held_;

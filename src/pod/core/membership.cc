@@ -182,7 +182,6 @@ void Membership::record(const Report& report) {
   has_wrong_verdict_ |= proves_wrong(report, before);
   const uint32_t run = before.sign.incarnation;
   if (run != 0 && run != report.sign.incarnation) restarted_.push_back(report.server);
-  if (report.health == Health::kExited) newest_exit_ = report.server;
   verdicts_.note(before, report, clock_.time(), entries_.size());
   cast_doubt(report, before);
 }

@@ -81,8 +81,6 @@ class Membership {
   bool take_wrong_verdict() { return std::exchange(has_wrong_verdict_, false); }
   // The servers of which a new run has followed a known one, since this was last asked.
   std::vector<ServerId> take_restarted() { return std::exchange(restarted_, {}); }
-  // The last process that has been found to have exited since this was last asked.
-  std::optional<ServerId> take_exit() { return std::exchange(newest_exit_, std::nullopt); }
   const VerdictLog& verdicts() const { return verdicts_; }
   // The deaths that have come into the log since this was last asked.
   std::vector<Death> take_death_news() { return verdicts_.take_news(); }
@@ -122,7 +120,6 @@ class Membership {
   Instant death_heard_at_ = kLongAgo;
   Instant doubt_ends_ = kNever;
   Instant gathering_ends_ = kNever;
-  std::optional<ServerId> newest_exit_;
   std::vector<ServerId> restarted_;
   bool has_wrong_verdict_ = false;
 };

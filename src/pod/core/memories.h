@@ -39,6 +39,10 @@ class Memories {
   void leave(ServerId memory);
 
   void post(ServerId memory, Lane lane, memory::Verb verb, Lifetime::Watch caller, OnAnswer done);
+  // On the board's lane, at once. It need not wake the host, and gets no answer.
+  void post_quietly(ServerId memory, const memory::Write& write) {
+    network_.post(memory, {{{{}, write}}, kBoardLane, false});
+  }
   void on_reply(ServerId memory, memory::Reply reply);
   // A host has told its time, here or through a relay. `asked` is on the monotonic clock.
   void note_time(ServerId memory, WallTime time, Instant asked) {

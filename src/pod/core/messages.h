@@ -15,12 +15,6 @@ namespace tenure::pod {
 // Anything older is as good as never.
 inline constexpr Duration kOldestNews = 1h;
 
-struct Probe {
-  bool is_reply = false;
-  Sign sign;  // Of its sender.
-  TENURE_FIELDS(is_reply, sign)
-};
-
 struct ProposeRequest {
   Epoch epoch;
   bool at_once = false;
@@ -241,9 +235,15 @@ struct MapNews {
   TENURE_FIELDS(version, map)
 };
 
+// How a Pulser answers a probe.
+struct ProbeReply {
+  Sign sign;
+  TENURE_FIELDS(sign)
+};
+
 using Item = std::variant<Round, Query, Response, Forwarded, Referral, RelayedOp, RelayedOpDone,
                           MapNews, Subscription, Delivery, MapStatus, WatermarkRequest,
-                          WatermarkNews, Probe, ReleaseAsk>;
+                          WatermarkNews, ProbeReply, ReleaseAsk>;
 
 // How to reach a process.
 struct Path {

@@ -98,6 +98,19 @@ struct Pace {
   // 250 ms. The longest that an Inquiry waits for a process. It is longer than the timeout, since
   // the only process that can expose old copies may stall while the others start.
   const Duration inquiry;
+  // 20 ms. A process whose threads have both stood still for longer than this has been paused.
+  const Duration pause = beat * 2;
+  // 19 ms. Between two pulses of a process on the board of another cell.
+  const Duration outsiders_pulse = timeout / 3;
+  // 56 ms. A loop whose step is so late is stuck: another leads in its place, but no shard moves.
+  const Duration stuck = std::max<Duration>(timeout, 50ms);
+  // 1 s. Such a process stops pulsing and answering probes, so its shards move a timeout later.
+  const Duration hung = std::max<Duration>(timeout * 4, 1s);
+  // 448 ms. In this time a judge forgets most of its false alarms, and of its own lateness.
+  const Duration forgiving = timeout * 8;
+  // 42 ms. A process that leads nothing and waits for nothing sleeps so long between two beats. A
+  // whole timeout would pass for a stall.
+  const Duration rest = std::max(timeout * 3 / 4, beat);
 
   // 1 s. A planned move waits no longer for its primary to release the shard.
   const Duration release = patience;

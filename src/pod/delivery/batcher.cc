@@ -34,11 +34,6 @@ void Batcher::dispatch_if_full(const Path& path, Bytes& message) {
   if (message.size() >= kFullMessageBytes) dispatch(path, std::exchange(message, {}));
 }
 
-bool Batcher::has_unannounced_mail() const {
-  return std::ranges::any_of(mails_,
-                             [](const auto& entry) { return entry.second.has_unannounced(); });
-}
-
 void Batcher::flush() {
   for (auto& [process, message] : unhurried_) {
     if (!message.empty()) network_.leave(process, std::move(message));

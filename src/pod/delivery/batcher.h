@@ -26,7 +26,6 @@ class Batcher {
 
   // On the board of that cell.
   Mail& mail(CellId cell) { return mails_.try_emplace(cell, context_, memories_).first->second; }
-  bool has_unannounced_mail() const;
   bool can_mail_to(CellId cell) const { return mails_.contains(cell) && mails_.at(cell).is_open(); }
 
   // Takes an encoded Item.

@@ -8,8 +8,7 @@
 namespace tenure::pod {
 namespace {
 
-// A millisecond or two. Beats leave only between steps, and a leader whose beats are late is
-// deposed.
+// A millisecond or two. A leader whose step lasts too long counts as stuck, and is deposed.
 constexpr uint64_t kMostEffortInStep = 1 << 16;
 // A handover within these shares of an epoch comes after one seal's answers, and has time to finish
 // before the next seal.
@@ -19,12 +18,13 @@ constexpr double kHandoverUntil = 0.625;
 }  // namespace
 
 CellState::CellState(const Context& context, const LeaderServices& services, Prober& prober,
-                     CellId cell)
+                     Pulser& pulser, CellId cell)
     : context_(context),
       services_(services),
       prober_(prober),
       cell_(cell),
-      board_(context, services.membership, services.memories, cell, services.batcher.mail(cell)),
+      board_(context, services.membership, services.memories, pulser, cell,
+             services.batcher.mail(cell)),
       monitor_(context, services.membership, services.memories, prober, cell, board_) {
   open_group_states();
 }
@@ -95,14 +95,14 @@ Instant CellState::advance() {
   return due;
 }
 
-bool CellState::note_claims() {
+void CellState::note_claims() {
   TENURE_CHECK(rounds_.size() == group_states_.size() && turns_.size() == group_states_.size());
   stalled_ = 0;
   for (size_t slot = 0; slot < group_states_.size(); ++slot) {
     rounds_[slot] = consensus::round_of(group_states_[slot]->claim().value_or(Ballot()));
     if (group_states_[slot]->stalls_at() <= context_.now()) stalled_ |= Beat::bit_of(slot);
   }
-  return board_.note_claims(rounds_, stalled_, is_blind_);
+  board_.note_claims(rounds_, stalled_, is_blind_);
 }
 
 Instant CellState::advance_group_states() {
@@ -269,8 +269,10 @@ std::vector<ServerStatus> CellState::server_statuses() const {
     ServerStatus& server = servers.emplace_back(ServerStatus{id});
     const Instant heard = std::max(board_.heard(id), services_.membership.heard(id));
     // The last read of the board may be a beat old.
-    const bool is_heard = context_.now() - heard <= context_.pace.timeout + context_.pace.beat;
+    const bool is_heard = board_.is_watched(id) ||
+                          context_.now() - heard <= context_.pace.timeout + context_.pace.beat;
     server.process_up = id == context_.self || (is_heard && !services_.membership.is_dead(id));
+    server.lacks_real_time = server.process_up && board_.lacks_real_time(id);
     server.longest_stall = board_.longest_stall(id);
     if (server.process_up && context_.tuning.keepalive) {
       server.daemon = services_.membership.report_of(id).sign.daemon;

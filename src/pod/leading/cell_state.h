@@ -23,7 +23,8 @@ class CellState {
     std::vector<Claim> claims;
   };
 
-  CellState(const Context& context, const LeaderServices& services, Prober& prober, CellId cell);
+  CellState(const Context& context, const LeaderServices& services, Prober& prober, Pulser& pulser,
+            CellId cell);
 
   // A step's work is shared among all the `cells` in which this process is present.
   void begin_step(size_t cells);
@@ -35,8 +36,8 @@ class CellState {
   Review review(bool news, bool is_well);
   // Returns when to call again.
   Instant advance();
-  // Tells the board what it leads now. Returns whether that calls for a beat out of turn.
-  bool note_claims();
+  // Tells the board what it leads now.
+  void note_claims();
   // It has waited for its rank off the board, so a group without a holder is tried at once.
   void set_has_waited(bool has_waited) { has_waited_ = has_waited; }
   // Whether a pre-vote has yet to show if it can lead some group.

@@ -1,30 +1,33 @@
 #include "pod/liveness/beat.h"
 
-#include "memory/verbs.h"
+#include "pod/liveness/slot.h"
 
 namespace tenure::pod {
+namespace {
 
-Bytes make_slot(const Beat& beat, PodId pod) {
+Bytes with_checksum(const Beat& beat, PodId pod) {
   const Bytes body = encode(beat);
-  Bytes slot;
-  put_fixed(slot, checksum(body, pod.value));
-  put(slot, body);
-  return slot;
+  Bytes bytes;
+  put_fixed(bytes, checksum(body, pod.value));
+  put(bytes, body);
+  return bytes;
 }
 
-Bytes make_slot_that_fits(const Beat& beat, PodId pod) {
-  Bytes slot = make_slot(beat, pod);
-  if (slot.size() <= memory::kBoardSlotBytes) return slot;
+}  // namespace
+
+Bytes encode_beat(const Beat& beat, PodId pod) {
+  Bytes bytes = with_checksum(beat, pod);
+  if (bytes.size() <= kMaxBeatBytes) return bytes;
   Beat shorter = beat;
   shorter.program_version.clear();
-  slot = make_slot(shorter, pod);
-  if (slot.size() <= memory::kBoardSlotBytes) return slot;
+  bytes = with_checksum(shorter, pod);
+  if (bytes.size() <= kMaxBeatBytes) return bytes;
   shorter.skew = 0ns;
-  return make_slot(shorter, pod);
+  return with_checksum(shorter, pod);
 }
 
-std::optional<Beat> parse_slot(ByteView slot, PodId pod) {
-  Reader in(slot);
+std::optional<Beat> parse_beat(ByteView bytes, PodId pod) {
+  Reader in(bytes);
   const auto sum = in.fixed<uint64_t>();
   const ByteView body = in.take(in.varint());
   return sum == checksum(body, pod.value) ? decode<Beat>(body) : std::nullopt;

@@ -1,17 +1,18 @@
 #include "pod/liveness/board.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
-#include <ranges>
 
 #include "consensus/quorum.h"
 
 namespace tenure::pod {
 namespace {
 
-constexpr memory::Address kBoard{{}, memory::Region::kBoard, 0};
-// With two, the loss of one delays no beat.
-constexpr size_t kMemoriesInUse = 2;
-constexpr uint64_t kBeatsBetweenVisits = 2;
+// A beat that changes wakes every loop in the cell, so the skew in it ignores less than this.
+constexpr Duration kSkewResolution = 1ms;
+// An outsider goes by so many memories in finding that another holds the spare places.
+constexpr int kMemoriesThatCrowdOut = 2;
 
 std::vector<uint64_t> reordered(std::span<const uint64_t> rounds, std::span<const GroupId> before,
                                 std::span<const GroupId> after) {
@@ -23,16 +24,22 @@ std::vector<uint64_t> reordered(std::span<const uint64_t> rounds, std::span<cons
   return moved;
 }
 
+size_t majority_among(size_t memories, const Layout& layout) {
+  return consensus::majority_of(std::min<size_t>(layout.shape().replicas, memories));
+}
+
 }  // namespace
 
-Board::Board(const Context& context, const Membership& membership, Memories& memories, CellId cell,
-             Mail& mail)
+Board::Board(const Context& context, const Membership& membership, Memories& memories,
+             Pulser& pulser, CellId cell, Mail& mail)
     : context_(context),
       membership_(membership),
       memories_(memories),
+      pulser_(pulser),
       cell_(cell),
       mail_(mail),
-      own_{.process = context.self} {
+      own_{.process = context.self,
+           .program_version = std::string(context.tuning.program_version)} {
   rearrange({});
   beat();
 }
@@ -61,221 +68,293 @@ void Board::rearrange(std::span<const GroupId> groups_before) {
   }
   own_.rounds = reordered(own_.rounds, groups_before, layout.groups_in(cell_));
   own_.map_version = layout.map().version;
-  news_ = true;
+  has_changed_ = news_ = true;
+  compose_beat();
+  follow_places();
+}
+
+void Board::take(const Pulser::Outlook& outlook) {
+  const bool has_changed = std::exchange(pulsing_, outlook.pulsing) != outlook.pulsing;
+  news_ |= has_changed;
+  stuck_after_ = outlook.stuck_after;
+  if (const std::optional<Pulser::Reading>& reading = outlook.reading) {
+    const auto view = std::ranges::find(views_, reading->memory, &View::memory);
+    if (view != views_.end()) take(*view, reading->posted, reading->board, reading->not_before);
+  } else if (!has_changed) {
+    return;
+  }
+  watched_processes_.clear();
+  for (const View& view : views_) {
+    for (uint32_t place = 0; view.memory == watched_ && place < memory::kPlaces; ++place) {
+      const std::optional<ServerId> process = view.slots[place].process;
+      if (pulsing_[place] && process) watched_processes_.push_back(*process);
+    }
+  }
 }
 
 void Board::beat() {
   tend_places();
-  choose_views();
-  const Instant now = context_.clock.monotonic();
-  stalls_[context_.self].note(now - std::exchange(last_beat_, now), now);
-  beaten_at_ = asked_at_ = context_.now();
-  // All visit the same memory at the same time.
-  const uint64_t beat = context_.clock.time().time_since_epoch() / context_.pace.beat;
+  compose_beat();
+  follow_places();
+  const Pace& pace = context_.pace;
+  const bool is_due = context_.now() + pace.beat / 2 >= pulsed_at_ + pace.outsiders_pulse;
+  if (!is_home() && is_due) pulse_everywhere();
+  // Those without a place get no turn.
+  for (size_t tries = 0; tries < views_.size(); ++tries) {
+    turn_ = (turn_ + 1) % views_.size();
+    if (has_place(views_[turn_])) break;
+  }
   for (View& view : views_) {
-    const bool visits = beat % kBeatsBetweenVisits == 0 &&
-                        &view == &views_[beat / kBeatsBetweenVisits % views_.size()];
-    const bool is_read = view.in_use || (visits && is_worth_visit(view));
-    if (is_read || is_place_due(view)) write(view);
-    if (is_read) read(view);
+    if (is_wanted(view, &view == &views_[turn_])) read(view);
   }
   news_ = true;
 }
 
-// A visit looks for a member who is missing, or for an outsider that has a place there and is not
-// seen elsewhere. Or it learns that a late memory is prompt again.
-bool Board::is_worth_visit(const View& view) const {
-  const auto is_missing = [&](ServerId member) {
-    return member != context_.self && heard(member) + context_.pace.suspicion <= read_at_;
+// It follows everyone who is present and not watched. It looks elsewhere, a memory in each beat,
+// for members who are missing and outsiders that hold a place, or to learn that a late memory is
+// prompt.
+bool Board::is_wanted(const View& view, bool has_turn) const {
+  const auto is_followed_here = [&](const auto& entry) {
+    const auto& [process, presence] = entry;
+    return presence.seen_on == view.memory && read_at_ < absent_at(presence) &&
+           !is_watched(process);
   };
+  if (std::ranges::any_of(presences_, is_followed_here)) return true;
+  if (view.memory == watched_ && !is_watched(context_.self)) return true;
   const auto is_stray = [&](ServerId accessor) {
-    return accessor.value < context_.layout.servers() && is_missing(accessor) &&
+    return accessor.value < context_.layout.servers() && !is_watched(accessor) &&
            !membership_.is_dead(accessor);
   };
-  return memories_.contact(view.memory) != Contact::kPrompt ||
-         std::ranges::any_of(context_.layout.servers_in(cell_), is_missing) ||
-         std::ranges::any_of(memories_.last_info(view.memory).remote_accessors, is_stray);
+  // To a loop that is late itself, every memory seems late, and a read would change nothing.
+  const bool is_late =
+      memories_.contact(view.memory) != Contact::kPrompt && stuck_after_ == context_.pace.stuck;
+  return has_turn &&
+         (lacks_member(true) || is_late ||
+          std::ranges::any_of(memories_.last_info(view.memory).remote_accessors, is_stray));
+}
+
+bool Board::lacks_member(bool counts_dead) const {
+  return std::ranges::any_of(context_.layout.servers_in(cell_), [&](ServerId member) {
+    return !is_watched(member) && (counts_dead || !membership_.is_dead(member));
+  });
+}
+
+bool Board::is_watched(ServerId process) const {
+  return std::ranges::count(watched_processes_, process) > 0;
+}
+
+bool Board::is_calm() const {
+  return !lacks_member(false) && std::ranges::all_of(presences_, [&](const auto& entry) {
+    return is_watched(entry.first) || read_at_ >= absent_at(entry.second);
+  });
 }
 
 bool Board::has_place(const View& view) const {
   return memories_.contact(view.memory) != Contact::kSilent;
 }
 
-bool Board::is_astray() const {
-  return std::ranges::none_of(own_.rounds, std::identity()) &&
-         std::ranges::none_of(views_ | std::views::take(kMemoriesInUse),
-                              [&](const View& view) { return has_place(view); });
-}
-
-// Those who fill a memory's places are alive, so that is where the beats are.
 bool Board::is_crowded_out() const {
-  return cell_ != context_.home && is_astray() &&
-         std::ranges::any_of(views_, [&](const View& view) {
-           return !has_place(view) && memories_.is_in_reach(view.memory);
-         });
+  if (is_home() || std::ranges::any_of(own_.rounds, std::identity())) return false;
+  int refusals = 0;
+  for (const View& view : views_) {
+    if (has_place(view)) return false;
+    if (memories_.is_in_reach(view.memory) && ++refusals == kMemoriesThatCrowdOut) break;
+  }
+  return refusals > 0;
 }
 
-// A member comes by within a round of visits. Of an outsider it must first learn from a host's
-// info.
-bool Board::may_miss_members() const {
-  const int beats = 2 * kBeatsBetweenVisits * views_.size();
-  const Duration wait =
-      context_.pace.beat * beats + (cell_ == context_.home ? 0ns : context_.pace.between_infos);
-  return is_crowded_out() ||
-         (is_astray() && is_in_reach() && context_.now() < astray_since_ + wait);
-}
-
-// One that is crowded out waits for a place among the beats. Any other is a member's.
+// One that is crowded out gives up the places that it has, or two outsiders would have half each.
 void Board::tend_places() {
   const bool waits = is_crowded_out();
   for (const View& view : views_) {
     if (waits && has_place(view)) memories_.leave(view.memory);
     if (!waits || memories_.is_in_reach(view.memory)) memories_.tend(view.memory);
   }
-  // When those two memories die, a member does not wait: the others move along with it.
-  const bool waits_anew = cell_ == context_.home ? fitness() == Fitness::kUnfit && !is_in_reach()
-                                                 : fitness() == Fitness::kUnfit || !is_astray();
-  if (waits_anew) astray_since_ = context_.now();
 }
 
-void Board::choose_views() {
-  std::vector<ServerId> main;
-  std::vector<ServerId> with_members;
+// All watch the first memory that is prompt, so that one host in the cell wakes for them all.
+void Board::follow_places() {
+  std::vector<ServerId> places;
+  std::optional<ServerId> watched;
   for (View& view : views_) {
-    view.in_use = main.size() < kMemoriesInUse;
-    if (!view.in_use || view.answered_at < beaten_at_ ||
-        !memories_.answers_within(view.memory, context_.pace.timeout)) {
-      continue;
-    }
-    if (shows_everyone(view)) {
-      main.push_back(view.memory);
-    } else if (cell_ == context_.home && shows_members(view)) {
-      with_members.push_back(view.memory);
-    }
+    const Contact contact = memories_.contact(view.memory);
+    if (contact == Contact::kSilent) view.asked_at = kLongAgo;
+    if (contact != Contact::kSilent) places.push_back(view.memory);
+    const bool serves = view.memory == watched_ && is_watched(context_.self) && has_place(view);
+    if ((contact == Contact::kPrompt || serves) && !watched) watched = view.memory;
   }
-  // Two outsiders may hold the spare places of different memories, so that none shows both.
-  mail_.set_carriers(std::move(main.empty() ? with_members : main));
+  if (is_home()) {
+    if (std::exchange(watched_, watched) != watched) {
+      watched_processes_.clear();
+      news_ = true;
+    }
+    pulser_.set_memories(places, watched);
+  }
+  mail_.set_carriers(std::move(places));
 }
 
-// A rescuer must keep its places, which another may take after a timeout's silence. It does no
-// more than that, since a lone survivor has the boards of the whole pod to tend.
-bool Board::is_place_due(const View& view) const {
-  return cell_ != context_.home && context_.now() >= view.written_at + context_.pace.suspicion;
-}
-
-bool Board::note_claims(const std::vector<uint64_t>& rounds, uint64_t stalled, bool is_blind) {
+void Board::note_claims(const std::vector<uint64_t>& rounds, uint64_t stalled, bool is_blind) {
   auto said = std::tie(own_.rounds, own_.stalled, own_.is_blind);
-  if (!mail_.take_unannounced() && said == std::tie(rounds, stalled, is_blind)) return false;
+  if (said == std::tie(rounds, stalled, is_blind)) return;
   said = std::tie(rounds, stalled, is_blind);
-  return true;
+  has_changed_ = true;
 }
 
-void Board::beat_out_of_turn() {
-  for (View& view : views_) {
-    // A rescuer's claims must be seen by whichever member comes back.
-    if (view.in_use || cell_ != context_.home) write(view);
+void Board::compose_beat() {
+  const Duration skew = context_.clock.own_time() - context_.clock.time();
+  if (std::chrono::abs(skew - own_.skew) >= kSkewResolution) own_.skew = skew;
+  own_.sign = membership_.own();
+  own_.sign.stamp = {};
+  own_.is_real_time = pulser_.is_real_time();
+  encoded_beat_ = encode_beat(own_, context_.layout.shape().pod);
+  if (is_home()) pulser_.set_beat(encoded_beat_, membership_.own());
+}
+
+memory::Write Board::next_pulse() {
+  const WallTime least = std::max(context_.clock.time(), membership_.own().stamp);
+  return write_of_pulse(pulser_.issue(least), encoded_beat_);
+}
+
+void Board::pulse_everywhere() {
+  pulsed_at_ = context_.now();
+  const memory::Write write = next_pulse();
+  for (const View& view : views_) {
+    if (has_place(view)) memories_.post_quietly(view.memory, write);
   }
 }
 
-Instant Board::read_at_or_after(Instant due) {
-  const bool is_due = asked_at_ < due && due <= context_.now();
-  if (is_due) asked_at_ = context_.now();
+Instant Board::advance(Instant read_due) {
+  Sign sign = membership_.own();
+  sign.stamp = {};
+  if (std::exchange(has_changed_, false) || (is_home() && sign != own_.sign)) {
+    compose_beat();
+    pulse_everywhere();
+  }
+  const Instant now = context_.now();
+  const Instant counted_at = count_answers();
+  // Reads may be lost, so they are posted again after a beat.
+  const auto ask_at = [&] {
+    if (read_due <= read_at_) return kNever;
+    return all_asked_at_ < read_due ? read_due : all_asked_at_ + context_.pace.beat;
+  };
+  const bool asks_all = ask_at() <= now;
+  if (asks_all) all_asked_at_ = now;
+  bool has_new_place = false;
   for (View& view : views_) {
     // A newcomer does not wait for a beat once it has a place.
-    const bool is_new = view.asked_at == kLongAgo;
-    if (view.in_use && is_new) write(view);
-    if (view.in_use && (is_due || is_new)) read(view);
+    const bool is_new = view.asked_at == kLongAgo && has_place(view);
+    has_new_place |= is_new;
+    if (asks_all || is_new) read(view);
   }
-  return asked_at_ < due ? due : kNever;
+  if (has_new_place) follow_places();
+  return news_ ? now : std::min(ask_at(), counted_at);
 }
 
-void Board::write(View& view) {
-  if (!has_place(view)) return;
-  view.written_at = context_.now();
-  own_.sign = membership_.own();
-  own_.skew = context_.clock.own_time() - context_.clock.time();
-  own_.program_version = context_.tuning.program_version;
-  own_.mail_written = mail_.written_on(view.memory);
-  memories_.post(view.memory, Memories::kBoardLane,
-                 memory::Write{kBoard, make_slot_that_fits(own_, context_.layout.shape().pod)}, {},
-                 {});
-}
-
+// It pulses there too, unless it sees that the Pulser does.
 void Board::read(View& view) {
-  if (!has_place(view)) return;
-  view.asked_at = context_.now();
-  memories_.post(view.memory, Memories::kBoardLane,
-                 memory::Read{kBoard, memory::kPlaces * memory::kBoardSlotBytes}, lifetime_.watch(),
+  if (!has_place(view) || std::exchange(view.asked_at, context_.now()) == context_.now()) return;
+  if (!is_watched(context_.self)) {
+    memories_.post(view.memory, Memories::kBoardLane, next_pulse(), {}, {});
+  }
+  memories_.post(view.memory, Memories::kBoardLane, read_of_board(), lifetime_.watch(),
                  [this, memory = view.memory, posted = context_.now()](Answer& answer) {
                    const auto view = std::ranges::find(views_, memory, &View::memory);
-                   if (view != views_.end() && answer.ok()) take(*view, posted, answer.data);
+                   if (view == views_.end() || !answer.ok()) return;
+                   take(*view, posted, answer.data, {});
+                   count_answers();
                  });
 }
 
-void Board::take(View& view, Instant posted, ByteView slots) {
-  if (posted < view.read_at) return;
-  const Layout& layout = context_.layout;
-  for (uint32_t place = 0; place < memory::kPlaces; ++place) {
-    const ByteView slot = slots.substr(
-        std::min<size_t>(place * memory::kBoardSlotBytes, slots.size()), memory::kBoardSlotBytes);
-    const auto sum = Reader(slot).fixed<uint64_t>();
-    if (sum == view.slots[place].checksum) continue;
-    auto beat = parse_slot(slot, layout.shape().pod);
-    // Every machine has at least the map of its folder, and none beats by one that replaces it.
-    if (!beat || beat->map_version + 1 < layout.map().machine_of(beat->process)) continue;
-    // Its stamp says how old it is. Should the clocks disagree, it is no older than our last read.
-    const Instant heard = std::max(context_.clock.instant_of_past(beat->sign.stamp), view.read_at);
-    view.slots[place] = {sum, beat->process, heard};
-    newest_map_ = std::max(newest_map_, {beat->map_version, beat->process});
-    const bool is_known = beat->process.value < layout.servers();
-    const bool undated = is_undated(*beat, view);
-    const bool may_be_old = undated || heard < context_.now() - context_.pace.timeout;
-    // It undoes no verdict. If its writer lives, this memory comes into use and shows the next.
-    if (!(may_be_old && is_known && membership_.is_dead(beat->process))) {
-      sightings_.push_back({{beat->process, beat->sign}, heard});
+// A process may reach only some of the memories. So once a majority has answered, the others that
+// are prompt get a moment more. Returns when that is over.
+Instant Board::count_answers() {
+  const Instant now = context_.now();
+  if (majority_answered_at_ == kNever) {
+    absl::InlinedVector<Instant, memory::kPlaces> reads;
+    for (const View& view : views_) {
+      if (view.read_at > read_at_) reads.push_back(view.read_at);
     }
-    if (beat->process == context_.self || !is_known || layout.is_removed(beat->process)) continue;
-    mail_.collect(view.memory, place, beat->process, beat->sign.incarnation, beat->mail_written);
-    take(*std::move(beat), heard, undated);
+    const size_t majority = majority_among(views_.size(), context_.layout);
+    if (reads.size() < majority || all_asked_at_ <= read_at_) return kNever;
+    std::ranges::sort(reads, std::greater());
+    majority_read_at_ = std::min(reads[majority - 1], all_asked_at_);
+    majority_answered_at_ = now;
   }
-  view.read_at = posted;
-  view.answered_at = context_.now();
-  if (!view.in_use || posted <= read_at_ || is_beside_the_beats(view)) return;
-  read_at_ = posted;
-  round_trip_ = context_.now() - posted;
-  round_trip_lapses_ = context_.clock.monotonic() + context_.pace.timeout;
+  const auto is_awaited = [&](const View& view) {
+    return view.read_at < majority_read_at_ && memories_.contact(view.memory) == Contact::kPrompt;
+  };
+  const Instant patience_ends = majority_answered_at_ + context_.pace.retry;
+  if (now < patience_ends && std::ranges::any_of(views_, is_awaited)) return patience_ends;
+  read_at_ = majority_read_at_;
+  majority_answered_at_ = kNever;
   news_ = true;
+  return kNever;
 }
 
-// On a slow link a process's own memory answers long before those on which the others beat. Its
-// silence says nothing while theirs are still being read.
-bool Board::is_beside_the_beats(const View& view) const {
-  return !shows_everyone(view) && std::ranges::any_of(views_, [&](const View& other) {
-    return other.in_use && other.answered_at > context_.now() - context_.pace.suspicion &&
-           other.read_at < view.read_at && shows_everyone(other);
-  });
+void Board::take(View& view, Instant posted, ByteView board, std::span<const Instant> not_before) {
+  for (uint32_t place = 0; place < memory::kPlaces; ++place) {
+    const std::optional<Slot> slot = parse_slot(board, place);
+    const Seen& seen = view.slots[place];
+    if (!slot || (slot->pulse.stamp == seen.stamp && slot->mail == seen.mail)) continue;
+    // The Pulser's reads and the loop's may overtake each other.
+    if (posted < view.read_at && slot->pulse.stamp < seen.stamp) continue;
+    Instant landed_after = posted < view.read_at ? kLongAgo : view.read_at;
+    if (!not_before.empty()) {
+      landed_after = std::max(landed_after, not_before[place]);
+      // One that pulses as often as this process is as recent, whatever its clock says.
+      const bool is_misdated =
+          context_.clock.is_future(slot->pulse.stamp) ||
+          context_.clock.instant_of_past(slot->pulse.stamp) < not_before[place];
+      if (is_misdated && pulsing_[place])
+        landed_after = std::max(landed_after, context_.now() - context_.pace.beat);
+    }
+    take(view, place, *slot, landed_after);
+  }
+  view.read_at = std::max(view.read_at, posted);
 }
 
-// A stamp from a clock that is ahead gives no age, so such a beat may be as old as the last read.
-bool Board::is_undated(const Beat& beat, const View& view) const {
-  return context_.clock.is_future(beat.sign.stamp) &&
-         view.read_at < context_.now() - context_.pace.timeout;
+void Board::take(View& view, uint32_t place, const Slot& slot, Instant not_before) {
+  const Layout& layout = context_.layout;
+  const Clock& clock = context_.clock;
+  std::optional<Beat> beat = parse_beat(slot.beat, layout.shape().pod);
+  // Every machine has at least the map of its folder, and none beats by one that replaces it.
+  if (!beat || beat->map_version + 1 < layout.map().machine_of(beat->process)) return;
+  const ServerId process = beat->process;
+  const WallTime stamp = beat->sign.stamp = slot.pulse.stamp;
+  const bool is_new_pulse = view.slots[place].stamp != stamp;
+  news_ |= view.slots[place].beat_checksum != slot.beat_checksum;
+  view.slots[place] = {stamp, slot.beat_checksum, slot.mail, process};
+  newest_map_ = std::max(newest_map_, {beat->map_version, process});
+
+  // Its stamp says how old it is. Should the clocks disagree, it is no older than our last read.
+  const Instant heard = std::max(clock.instant_of_past(stamp), not_before);
+  const Instant long_ago = context_.now() - context_.pace.timeout;
+  // A stamp from a clock that is ahead gives no age.
+  const bool is_undated = clock.is_future(stamp) && not_before < long_ago;
+  const bool is_known = process.value < layout.servers();
+  // One that may be old undoes no verdict. If its writer lives, the next will.
+  const bool may_be_old = is_undated || heard < long_ago;
+  const bool is_buried = may_be_old && is_known && membership_.is_dead(process);
+  if (is_new_pulse && !is_buried && process != context_.self) {
+    sightings_.push_back({{process, beat->sign}, not_before});
+  }
+  if (process == context_.self || !is_known || layout.is_removed(process)) return;
+  // Its letters are as old, and bear signs of life too.
+  if (!is_buried) mail_.collect(view.memory, place, process, beat->sign.incarnation, slot.mail);
+  if (!is_new_pulse) return;
+  take({*std::move(beat), heard, is_undated, slot.pulse.loop_late >= stuck_after_,
+        slot.pulse.longest_stall, view.memory});
 }
 
-void Board::take(Beat beat, Instant heard, bool undated) {
+void Board::take(Presence seen) {
+  Beat& beat = seen.beat;
   const auto [entry, is_first] = presences_.try_emplace(beat.process);
   Presence& presence = entry->second;
   const Sign& known = presence.beat.sign;
   const bool is_same_run = beat.sign.incarnation == known.incarnation;
-  const bool is_newer = is_same_run ? beat.sign.stamp > known.stamp : heard > presence.heard;
+  const bool is_newer = is_same_run ? beat.sign.stamp > known.stamp : seen.heard > presence.heard;
   // However old the first is, a presence always has a beat.
   if (!is_newer && !is_first) return;
-  if (is_same_run && presence.heard > began_) {
-    // Beats that came while this process was not reading are no stall of their writer's.
-    const Duration missed_for = read_at_ - presence.heard + context_.pace.beat;
-    stalls_[beat.process].note(std::min(beat.sign.stamp - known.stamp, missed_for),
-                               context_.clock.monotonic());
-  }
   // The claims of a process with another map may be on other groups. Until one of us has caught
   // up, its last ones stand.
   if (beat.map_version != own_.map_version) {
@@ -285,31 +364,9 @@ void Board::take(Beat beat, Instant heard, bool undated) {
   beat.rounds.resize(own_.rounds.size());
   if (is_same_run && beat.program_version.empty())
     beat.program_version = presence.beat.program_version;
-  news_ |= beat.rounds != presence.beat.rounds || presence.heard < read_at_ - context_.pace.overdue;
-  presence = {std::move(beat), std::max(heard, presence.heard), undated};
-}
-
-bool Board::misses(const View& view, ServerId process, Instant heard) const {
-  const auto is_recent = [&](const Slot& slot) {
-    return slot.process == process && slot.heard >= heard - context_.pace.overdue;
-  };
-  return read_at_ - heard <= context_.pace.timeout && std::ranges::none_of(view.slots, is_recent);
-}
-
-bool Board::shows_everyone(const View& view) const {
-  return std::ranges::none_of(
-      presences_, [&](const auto& entry) { return misses(view, entry.first, entry.second.heard); });
-}
-
-bool Board::shows_members(const View& view) const {
-  return std::ranges::none_of(presences_, [&](const auto& entry) {
-    return context_.layout.cell_of(entry.first) == cell_ &&
-           misses(view, entry.first, entry.second.heard);
-  });
-}
-
-Duration Board::round_trip() const {
-  return context_.clock.monotonic() < round_trip_lapses_ ? round_trip_ : 0ns;
+  news_ |= seen.is_stuck != presence.is_stuck || presence.heard < read_at_ - context_.pace.overdue;
+  seen.heard = std::max(seen.heard, presence.heard);
+  presence = std::move(seen);
 }
 
 Instant Board::heard(ServerId process) const {
@@ -317,28 +374,40 @@ Instant Board::heard(ServerId process) const {
   return presence == presences_.end() ? kLongAgo : presence->second.heard;
 }
 
+Instant Board::absent_at(const Presence& presence) const {
+  const bool is_member = context_.layout.cell_of(presence.beat.process) == cell_;
+  return presence.heard + (is_member ? context_.pace.suspicion : context_.pace.timeout);
+}
+
 Duration Board::longest_stall(ServerId process) const {
-  const auto stall = stalls_.find(process);
-  return stall == stalls_.end() ? 0ns : stall->second.get();
+  if (process == context_.self) return pulser_.longest_stall();
+  const auto presence = presences_.find(process);
+  return presence == presences_.end() ? 0ns : presence->second.longest_stall;
+}
+
+bool Board::lacks_real_time(ServerId process) const {
+  if (process == context_.self) return !pulser_.is_real_time();
+  return presences_.contains(process) && !presences_.at(process).beat.is_real_time;
 }
 
 Fitness Board::fitness() const {
   if (is_crowded_out()) return Fitness::kUnfit;
   const auto answers_within = [&](Duration limit) {
-    return is_majority([&](ServerId id) { return memories_.answers_within(id, limit); });
+    return is_majority(
+        [&](const View& view) { return memories_.answers_within(view.memory, limit); });
   };
   if (answers_within(context_.pace.suspicion)) return Fitness::kPrompt;
   return answers_within(context_.pace.timeout) ? Fitness::kSlow : Fitness::kUnfit;
 }
 
 bool Board::is_in_reach() const {
-  return is_majority([&](ServerId memory) { return memories_.is_in_reach(memory); });
+  return is_majority([&](const View& view) { return memories_.is_in_reach(view.memory); });
 }
 
-bool Board::is_majority(const std::function<bool(ServerId memory)>& holds) const {
-  const size_t count = std::ranges::count_if(views_, holds, &View::memory);
-  return count >=
-         consensus::majority_of(std::min<size_t>(context_.layout.shape().replicas, views_.size()));
+bool Board::is_majority(const std::function<bool(const View&)>& holds) const {
+  size_t missing = majority_among(views_.size(), context_.layout);
+  return std::ranges::any_of(views_,
+                             [&](const View& view) { return holds(view) && --missing == 0; });
 }
 
 }  // namespace tenure::pod

@@ -3,28 +3,27 @@
 #include "pod/core/membership.h"
 #include "pod/core/memories.h"
 #include "pod/liveness/beat.h"
-#include "pod/liveness/longest_stall.h"
 #include "pod/liveness/mail.h"
+#include "pod/liveness/pulser.h"
 
 namespace tenure::pod {
 
-// Heartbeats through memory. The processes attached to a cell beat into its memories and read each
-// other's beats there, whatever has happened to messages.
+// Heartbeats through memory. The processes attached to a cell pulse into all of its memories, and
+// read each other's pulses there, whatever has happened to messages. So any one memory shows all
+// who live and can reach it, and any two processes that could both lead a group see each other.
 //
-// A process uses the cell's memories in order, until it has two that answer and on which it finds
-// everyone that it sees at all. That is nearly always the first two. While a member is missing it
-// visits the others in turn, so any two processes that could both lead a group come to see each
-// other.
-//
-// A process that leads nothing here, and has no place on the first two, is astray: where it reads,
-// the members may never beat. If it is an outsider, or has been away, it must not take that for
-// silence until they have had time to come to it.
+// In its own cell a process leaves that to its Pulser, for as long as the watched memory shows
+// everyone pulsing. Otherwise, and in any other cell, its loop reads for itself. Silence counts
+// only up to read_at(), so before anyone is suspected, every memory has been asked.
 class Board {
  public:
   struct Presence {
     Beat beat;
     Instant heard = kLongAgo;
     bool is_undated = false;  // The beat may be much older than `heard`.
+    bool is_stuck = false;    // It pulses, but its loop does not step.
+    Duration longest_stall{};
+    ServerId seen_on;  // The memory that has shown its newest pulse.
   };
 
   // A sign of life that was read here, and how old it is at most.
@@ -33,94 +32,99 @@ class Board {
     Instant heard;
   };
 
-  Board(const Context& context, const Membership& membership, Memories& memories, CellId cell,
-        Mail& mail);
+  Board(const Context& context, const Membership& membership, Memories& memories, Pulser& pulser,
+        CellId cell, Mail& mail);
   ~Board();
 
   // Follows the context's layout, in which the cell had these groups before.
   void rearrange(std::span<const GroupId> groups_before);
-  // Writes this process's newest sign of life, and reads the others'.
+  // At the start of each step, in its own cell.
+  void take(const Pulser::Outlook& outlook);
   void beat();
-  // What the next beat is to say. Returns whether that cannot wait, since any of it has changed or
-  // mail has been sent.
-  bool note_claims(const std::vector<uint64_t>& rounds, uint64_t stalled, bool is_blind);
-  // The others take notice only of a new sign of life.
-  void beat_out_of_turn();
-  // Makes sure of one read at that moment or later. Returns when to call again.
-  Instant read_at_or_after(Instant due);
+  // What its beat is to say.
+  void note_claims(const std::vector<uint64_t>& rounds, uint64_t stalled, bool is_blind);
+  // Writes a beat that has changed, and makes sure that read_at() reaches `read_due`. Returns when
+  // to call again.
+  Instant advance(Instant read_due);
 
   std::vector<Sighting> take_sightings() { return std::exchange(sightings_, {}); }
   bool take_news() { return std::exchange(news_, false); }
-  // When the last read that was answered had been posted.
+  // When all memories were last asked, if a majority has answered and the rest have had time to.
   Instant read_at() const { return read_at_; }
-  // Of the quickest memory, in the last read. 0 if none has been answered for a timeout.
-  Duration round_trip() const;
+  // Whether the Pulser sees that process pulsing, and will wake the loop when it stops.
+  bool is_watched(ServerId process) const;
+  // Whether the loop may leave this board to the Pulser.
+  bool is_calm() const;
   // By how quickly a majority answers.
   Fitness fitness() const;
   // Whether a majority answers at all, if only to say that it has no place for this process.
   bool is_in_reach() const;
-  // Whether it reads a board on which members that live may not beat.
-  bool may_miss_members() const;
+  // Whether another outsider holds the spare places.
+  bool is_crowded_out() const;
   // The others that have been seen here.
   const std::map<ServerId, Presence>& presences() const { return presences_; }
   Instant heard(ServerId process) const;
-  // Of this process, or of another as far as this one was watching.
+  // When it counts as gone from here, unless it is heard again.
+  Instant absent_at(const Presence& presence) const;
+  // Of this process, or of another by its own account.
   Duration longest_stall(ServerId process) const;
+  bool lacks_real_time(ServerId process) const;
   // The highest version of the pod map that a beat has named since this was last asked, and whose.
   std::pair<uint64_t, ServerId> take_newest_map() { return std::exchange(newest_map_, {}); }
 
  private:
-  struct Slot {
-    uint64_t checksum = 0;
-    ServerId process;
-    Instant heard = kLongAgo;
+  struct Seen {
+    WallTime stamp;
+    uint64_t beat_checksum = 0;
+    uint64_t mail = 0;
+    std::optional<ServerId> process;
   };
   struct View {
     ServerId memory;
-    Instant written_at = kLongAgo;
-    Instant asked_at = kLongAgo;
-    Instant read_at = kLongAgo;
-    Instant answered_at = kLongAgo;
-    bool in_use = false;
-    std::array<Slot, memory::kPlaces> slots{};
+    Instant asked_at = kLongAgo;  // Since this process last got a place there.
+    Instant read_at = kLongAgo;   // When the last read that was answered had been posted.
+    std::array<Seen, memory::kPlaces> slots{};
   };
 
-  bool is_worth_visit(const View& view) const;
+  bool is_home() const { return cell_ == context_.home; }
   bool has_place(const View& view) const;
-  bool is_astray() const;
-  bool is_crowded_out() const;
+  bool lacks_member(bool counts_dead) const;
+  bool is_wanted(const View& view, bool has_turn) const;
   void tend_places();
-  void choose_views();
-  bool is_place_due(const View& view) const;
-  void write(View& view);
+  void follow_places();
+  void compose_beat();
+  memory::Write next_pulse();
+  void pulse_everywhere();
   void read(View& view);
-  void take(View& view, Instant posted, ByteView slots);
-  void take(Beat beat, Instant heard, bool undated);
-  bool is_undated(const Beat& beat, const View& view) const;
-  bool is_beside_the_beats(const View& view) const;
-  bool shows_everyone(const View& view) const;
-  bool shows_members(const View& view) const;
-  bool misses(const View& view, ServerId process, Instant heard) const;
-  bool is_majority(const std::function<bool(ServerId memory)>& holds) const;
+  void take(View& view, Instant posted, ByteView board, std::span<const Instant> not_before);
+  void take(View& view, uint32_t place, const Slot& slot, Instant not_before);
+  void take(Presence seen);
+  Instant count_answers();
+  bool is_majority(const std::function<bool(const View&)>& holds) const;
 
   const Context& context_;
   const Membership& membership_;
   Memories& memories_;
+  Pulser& pulser_;
   CellId cell_;
   Mail& mail_;
   std::vector<View> views_;
   Beat own_;
+  Bytes encoded_beat_;
+  bool has_changed_ = true;  // Its beat, since that was written.
+  Instant pulsed_at_ = kLongAgo;
+  std::optional<ServerId> watched_;
+  Pulser::Places pulsing_;
+  Duration stuck_after_ = context_.pace.stuck;
+  std::vector<ServerId> watched_processes_;
   std::map<ServerId, Presence> presences_;
   std::vector<Sighting> sightings_;
-  std::map<ServerId, LongestStall> stalls_;
-  const Instant began_ = context_.now();
-  Instant last_beat_ = context_.clock.monotonic();  // On a clock that goes on in a pause.
-  Instant astray_since_ = began_;                   // With places on a majority.
-  Instant beaten_at_ = kLongAgo;
-  Instant asked_at_ = kLongAgo;
+  size_t turn_ = 0;
+  Instant all_asked_at_ = kLongAgo;
+  // When a majority had answered for that moment, which read_at() is to reach next.
+  Instant majority_answered_at_ = kNever;
+  Instant majority_read_at_ = kLongAgo;
   Instant read_at_ = kLongAgo;
-  Duration round_trip_{};
-  Instant round_trip_lapses_ = kLongAgo;  // On the monotonic clock, which it does not slow.
   bool news_ = false;
   std::pair<uint64_t, ServerId> newest_map_;
   Lifetime lifetime_;

@@ -1,8 +1,16 @@
 #include "pod/liveness/failure_detector.h"
 
+#include <cmath>
+
 #include "base/check.h"
 
 namespace tenure::pod {
+namespace {
+
+constexpr double kMostFalseAlarms = 4;
+constexpr double kRestartsPerFalseAlarm = 16;
+
+}  // namespace
 
 FailureDetector::FailureDetector(const Pace& pace, Instant now, Instant blind_since)
     : pace_(pace), began_(now), since_(blind_since), now_(now) {
@@ -14,12 +22,13 @@ void FailureDetector::see(Sight sight, Instant read_at, Instant now) {
   TENURE_CHECK(now_ <= now && read_at_ <= read_at && read_at <= now);
   now_ = now;
   read_at_ = read_at;
+  timeout_ = std::chrono::round<Duration>(pace_.timeout * std::max(false_alarms(now), 1.0));
   if (std::exchange(sight_, sight) == sight) return;
   const Duration blind_for = now - since_;
   const bool is_rescuers_first_sight = since_ == began_;
   warm_up(blind_for, now);
-  // It has only been attaching. The memories that carry the beats must have time to answer too.
-  if (is_rescuers_first_sight && blind_for < pace_.suspicion) may_suspect_at_ = now + pace_.retry;
+  // It has only been attaching, and each pulse that it now reads tells its own age.
+  if (is_rescuers_first_sight) may_suspect_at_ = may_condemn_at_ = began_;
 }
 
 void FailureDetector::warm_up(Duration blind_for, Instant now) {
@@ -35,6 +44,25 @@ void FailureDetector::note_pause(Duration length, Instant now) {
   woke_at_ = now;
 }
 
+// Those of one stall count as one.
+void FailureDetector::note_false_alarm(Instant now) {
+  if (now < false_alarm_at_ + timeout_) return;
+  false_alarm_at_ = now;
+  count_false_alarms(1, now);
+}
+
+void FailureDetector::note_restart(Instant now) { count_false_alarms(1 / kRestartsPerFalseAlarm, now); }
+
+void FailureDetector::count_false_alarms(double more, Instant now) {
+  false_alarms_ = std::min(false_alarms(now) + more, kMostFalseAlarms);
+  counted_at_ = now;
+}
+
+double FailureDetector::false_alarms(Instant now) const {
+  if (false_alarms_ == 0) return 0;
+  return false_alarms_ * std::exp(-in_us(now - counted_at_) / in_us(pace_.forgiving));
+}
+
 Instant FailureDetector::counted_until(Instant seen_until, Duration time_to_wake) const {
   if (seen_until >= woke_at_ + time_to_wake) return seen_until;
   return std::max(read_before_pauses_, seen_until - pace_.timeout);
@@ -43,7 +71,7 @@ Instant FailureDetector::counted_until(Instant seen_until, Duration time_to_wake
 Health FailureDetector::judge(const Evidence& evidence) const {
   if (evidence.has_exited) return Health::kExited;
   const auto by_silence = [&](Instant from, Instant until, bool may_condemn, Health death) {
-    const bool is_timed_out = counted_until(until, pace_.timeout) - from >= pace_.timeout;
+    const bool is_timed_out = counted_until(until, pace_.timeout) - from >= timeout_;
     if (is_timed_out && evidence.ignores_probes && may_condemn) return death;
     const bool is_late = counted_until(until, pace_.timeout / 2) - from >= pace_.suspicion;
     return is_late ? Health::kSuspect : Health::kAlive;
@@ -74,7 +102,7 @@ Instant FailureDetector::next_read(Instant heard) const {
                     is_clear ? warm_at : from);
   };
   for (const Instant moment : {when(pace_.suspicion, pace_.timeout / 2, may_suspect_at_),
-                               when(pace_.timeout, pace_.timeout, may_condemn_at_)}) {
+                               when(timeout_, pace_.timeout, may_condemn_at_)}) {
     if (moment > (is_clear ? read_at_ : now_)) return moment;
   }
   return kNever;

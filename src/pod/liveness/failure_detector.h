@@ -38,6 +38,11 @@ class FailureDetector {
 
   // This process has been kept from running. If that was its whole machine, so have the others.
   void note_pause(Duration length, Instant now);
+  // Some process that was suspected, or found dead, had only stalled. While that keeps happening,
+  // verdicts take longer, as with Lifeguard's local health. One alone changes nothing.
+  void note_false_alarm(Instant now);
+  // A restart is work for everyone, and so a warning of stalls. Sixteen count as a false alarm.
+  void note_restart(Instant now);
 
   Health judge(const Evidence& evidence) const;
   // Every beat before this moment has been seen, as far as any can be. Empty if it is too soon.
@@ -51,6 +56,8 @@ class FailureDetector {
   // After a pause the others get time to wake too. But however many pauses follow each other, they
   // excuse no more than one timeout of silence, or a process that keeps stalling would never act.
   Instant counted_until(Instant seen_until, Duration time_to_wake) const;
+  void count_false_alarms(double more, Instant now);
+  double false_alarms(Instant now) const;
 
   const Pace pace_;
   const Instant began_;
@@ -62,6 +69,10 @@ class FailureDetector {
   Instant woke_at_ = kLongAgo;
   Instant read_before_pauses_ = kLongAgo;
   Instant now_;
+  Instant false_alarm_at_ = kLongAgo;
+  Instant counted_at_ = kLongAgo;
+  double false_alarms_ = 0;           // As of then. The count fades.
+  Duration timeout_ = pace_.timeout;  // Stretched by them, as of now_.
 };
 
 }  // namespace tenure::pod

@@ -3,13 +3,19 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "pod/liveness/slot.h"
 
 namespace tenure::pod {
 namespace {
 
 constexpr uint64_t kLap = memory::kMailSlotBytes;
+constexpr int kLifeBits = 20;
 
 }  // namespace
+
+uint64_t Mail::word_of(uint64_t life, uint64_t written) {
+  return written << kLifeBits | life % (1 << kLifeBits);
+}
 
 void Mail::set_carriers(std::vector<ServerId> memories) {
   // A reader may find the next announcement on a new carrier, with letters still to be read.
@@ -31,7 +37,6 @@ void Mail::close() {
   recent_.clear();
   waiting_.clear();
   waiting_bytes_ = 0;
-  unannounced_ = false;
 }
 
 void Mail::send(ByteView message) {
@@ -50,22 +55,20 @@ void Mail::send(ByteView message) {
 
   TENURE_CHECK(written_ % kLap + size < kLap);
   const memory::Address to{{}, memory::Region::kMail, written_ % kLap};
-  recent_.push_back({context_.now(), {to, std::move(letter)}});
-  for (const ServerId memory : carriers_) post(memory, recent_.back());
   written_ += size;
-  unannounced_ = true;
+  recent_.push_back(
+      {context_.now(), {to, std::move(letter)}, word_of(context_.incarnation, written_)});
+  for (const ServerId memory : carriers_) post(memory, recent_.back());
 }
 
 void Mail::post(ServerId memory, const Letter& letter) {
   memories_.post(memory, Memories::kBoardLane, letter.write, {}, {});
+  memories_.post(memory, Memories::kBoardLane, write_of_mail_word(letter.word), {}, {});
 }
 
-uint64_t Mail::written_on(ServerId memory) const {
-  return std::ranges::count(carriers_, memory) ? written_ : 0;
-}
-
-void Mail::collect(ServerId memory, uint32_t place, ServerId sender, uint64_t life,
-                   uint64_t written) {
+void Mail::collect(ServerId memory, uint32_t place, ServerId sender, uint64_t life, uint64_t word) {
+  const uint64_t announced = word >> kLifeBits;
+  const uint64_t written = word == word_of(life, announced) ? announced : 0;
   Cursor& cursor = cursors_[sender];
   const bool is_proxy = context_.layout.cell_of(sender) != context_.layout.cell_of(memory);
   // A proxy writes as soon as it arrives, perhaps before its first beat has been read.

@@ -8,26 +8,23 @@
 namespace tenure::pod {
 
 // Messages between the processes on a cell's board that travel through its memories, for when the
-// network between them is cut. Each process appends to a ring in its own slot, and its beats say
-// how far it has written. Like any message, one may be lost.
+// network between them is cut. Each process appends to a ring in its own slot, and a word on
+// the board says how far it has written. Like any message, one may be lost.
 class Mail {
  public:
   Mail(const Context& context, Memories& memories) : context_(context), memories_(memories) {}
 
-  // Once a beat: memories that those on the board are reading. Without any, messages wait.
+  // The memories on which this process has a place. Without any, messages wait.
   void set_carriers(std::vector<ServerId> memories);
   // This process has left the board.
   void close();
   bool is_open() const { return !carriers_.empty(); }
   void send(ByteView message);
-  // Whether something has been sent that no beat has announced yet.
-  bool has_unannounced() const { return unannounced_; }
-  bool take_unannounced() { return std::exchange(unannounced_, false); }
-  // What a beat on this memory should announce. 0: nothing is to be read there.
-  uint64_t written_on(ServerId memory) const;
 
-  // A beat of that life of a process, in that place, announces this much.
-  void collect(ServerId memory, uint32_t place, ServerId sender, uint64_t life, uint64_t written);
+  // A word lands whole. It outlasts its writer's life, so it bears a part of that life's number.
+  static uint64_t word_of(uint64_t life, uint64_t written);
+  // The slot of that life of a process, in that place, has this word of mail.
+  void collect(ServerId memory, uint32_t place, ServerId sender, uint64_t life, uint64_t word);
   // What every other process has sent, to whomever.
   std::vector<Bytes> take_arrived() { return std::exchange(arrived_, {}); }
 
@@ -40,6 +37,7 @@ class Mail {
   struct Letter {
     Instant sent;
     memory::Write write;
+    uint64_t word;  // That announces it.
   };
 
   void post(ServerId memory, const Letter& letter);
@@ -52,7 +50,6 @@ class Mail {
   std::vector<Letter> recent_;
   std::vector<Bytes> waiting_;
   size_t waiting_bytes_ = 0;
-  bool unannounced_ = false;
   std::map<ServerId, Cursor> cursors_;
   std::vector<Bytes> arrived_;
   Lifetime lifetime_;

@@ -19,22 +19,12 @@ class Monitor {
     Health health;
   };
 
-  // One of the cell's own servers, by this board and this process's probes alone.
-  struct Member {
-    ServerId server;
-    uint32_t run = 0;  // Its process's incarnation. 0: it has never been seen.
-    Health health{};
-    bool is_stuck = false;  // It pulses, but its loop does not step.
-    DaemonSign daemon;
-    Instant heard = kLongAgo;
-  };
-
   Monitor(const Context& context, const Membership& membership, Memories& memories, Prober& prober,
           CellId cell, Board& board);
 
   void begin_step() { detector_.note_pause(context_.clock.pause(), context_.now()); }
-  // A connection to one of them has closed. That proves nothing, but their hosts may know more.
-  void look_for_exits();
+  void note_false_alarm() { detector_.note_false_alarm(context_.now()); }
+  void note_restart() { detector_.note_restart(context_.now()); }
   // After any news, and when advance() says. `is_well`: this process is prompt in some cell.
   std::vector<Finding> review(bool is_well);
   // Returns when to call again.
@@ -42,19 +32,12 @@ class Monitor {
   bool is_due() const { return context_.now() >= review_at_; }
 
   std::optional<Instant> as_of() const {
-    return may_miss_members_ ? std::nullopt : detector_.as_of();
+    return is_crowded_out_ ? std::nullopt : detector_.as_of();
   }
-  // In the cell's order, as of the last review. They include this process, in its own cell.
-  const std::vector<Member>& members() const { return members_; }
-  // Rises whenever anything of a member changes but when it was heard.
-  uint64_t version() const { return version_; }
-  // The pod's time by which every member that is called alive had been heard.
-  WallTime alive_as_of() const;
-  // Whether it is on the board, and neither suspected there nor known to have exited.
+  // Whether it is on the board, and is not suspected there, stuck, or known to have exited.
   bool is_present(const Board::Presence& presence) const;
 
  private:
-  Member assess(const Member& before);
   Health judge(ServerId process);
   bool has_exited(ServerId process, uint32_t incarnation) const;
 
@@ -65,13 +48,9 @@ class Monitor {
   const CellId cell_;
   Board& board_;
   FailureDetector detector_;
-  std::vector<Member> members_;
-  uint64_t version_ = 0;
-  bool may_miss_members_ = false;
+  bool is_crowded_out_ = false;
   Instant read_due_ = kNever;
   Instant review_at_ = kNever;
-  Instant exits_likely_until_ = kLongAgo;
-  Instant next_look_at_ = kLongAgo;
 };
 
 }  // namespace tenure::pod

@@ -57,6 +57,7 @@ void describe(v1::StatusResponse::Server& out, const pod::ServerStatus& server,
   out.set_disk_free_bytes(server.disk.free_bytes);
   out.set_history_bytes(server.disk.history_bytes);
   out.set_history_bytes_per_day(server.disk.growth_bytes_per_day);
+  out.set_lacks_real_time(server.lacks_real_time);
   out.set_longest_stall_us(server.longest_stall / 1us);
   out.set_process_version(server.process_version);
   out.set_memory_version(server.memory_version);

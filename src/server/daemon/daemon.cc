@@ -94,6 +94,7 @@ fabric::Config fabric_config(const Config& config, Half half) {
       .listen_host = config.server.listen,
       .memory_cost = options.memory_us * 1us,
       .message_cost = options.message_us * 1us,
+      .heartbeat = config.pod.tuning().heartbeat,
       .rings = options.transport == Transport::kAuto,
       .rings_folder = config.server.ram_dir,
       .gauges_file = is_process ? config.server.process_gauges() : config.server.memory_gauges(),

@@ -118,8 +118,10 @@ void add_verdicts(MetricsPage& page, const NodeView& node) {
                in_seconds(verdict->time.time_since_epoch()),
                {{"server", fmt::to_string(server)}, {"reason", std::string(verdict->reason())}});
   }
+  page.gauge("tenure_pulse_real_time", "1 if its pulse thread has real-time priority.",
+             !node.server.lacks_real_time);
   page.gauge("tenure_longest_stall_seconds",
-             "Between two of its own beats, in the last day or two.",
+             "Between two of its own pulses, in the last day or two.",
              in_seconds(node.server.longest_stall));
 }
 
@@ -153,6 +155,8 @@ void add_process(MetricsPage& page, const fabric::Gauges& gauges) {
   }
   page.histogram("tenure_commit_seconds", "From posting a record until a majority has it.",
                  gauges.commit);
+  page.histogram("tenure_pulse_gap_seconds", "From one of its pulses to the next.",
+                 gauges.pulse_gap);
   page.histogram("tenure_memory_operation_seconds", "From posting a request until its reply.",
                  gauges.memory_op);
 }

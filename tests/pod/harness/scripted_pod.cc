@@ -3,6 +3,7 @@
 #include <stdexcept>
 
 #include "pod/format.h"
+#include "pod/liveness/pulser.h"
 
 namespace tenure::pod::script {
 namespace {
@@ -21,11 +22,24 @@ class ScriptedPod::Wiring final : public Network, public Observer {
   const uint64_t run;
   std::vector<std::function<void(Node&)>> inbox;
   Instant due = kLongAgo;
+  Instant pulse_due = kLongAgo;
+
+  void pulse(Pulser& pulser) {
+    const Pulser::Turn turn = pulser.step(pod_.now_.instant);
+    for (const auto& [memory, request] : turn.requests) {
+      post_after(request.wants_reply ? pod_.tuning_.heartbeat / 2 : kDelay, memory, request);
+    }
+    if (turn.wakes_loop) due = kLongAgo;
+    pulse_due = turn.due;
+  }
 
  private:
   void post(ServerId memory, memory::Request request) override {
+    post_after(kDelay, memory, request);
+  }
+  void post_after(Duration delay, ServerId memory, const memory::Request& request) {
     if (pod_.cuts_.contains({self_, memory, Half::kMemory})) return;
-    pod_.after(kDelay, [&pod = pod_, from = memory::Sender{self_, run}, memory, request] {
+    pod_.after(delay, [&pod = pod_, from = memory::Sender{self_, run}, memory, request] {
       const auto& host = pod.server(memory).host;
       if (!host) return;
       pod.reporter_.on_request(from.server, memory, request);
@@ -40,6 +54,16 @@ class ScriptedPod::Wiring final : public Network, public Observer {
     });
   }
   void signal(ServerId process, Bytes message) override { send(process, std::move(message)); }
+  void probe(ServerId process) override {
+    if (pod_.cuts_.contains({self_, process, Half::kProcess})) return;
+    pod_.after(kDelay, [&pod = pod_, from = self_, process] {
+      const Server& probed = pod.server(process);
+      if (!probed.node || probed.is_paused) return;
+      if (const auto answer = probed.node->pulser().answer_probe(pod.now_.instant)) {
+        pod.wirings_.at(process)->send(from, *answer);
+      }
+    });
+  }
 
   void on_event(Event event, GroupId group, std::string_view detail) override {
     pod_.reporter_.on_event(self_, event, group, detail);
@@ -80,7 +104,8 @@ void ScriptedPod::wait(Duration duration) {
   for (run_due(); now_.instant < end; run_due()) {
     Instant next = events_.empty() ? end : std::min(end, events_.begin()->first);
     for (const auto& [id, server] : servers_) {
-      if (server.node && !server.is_paused) next = std::min(next, wirings_.at(id)->due);
+      if (server.node && !server.is_paused)
+        next = std::min({next, wirings_.at(id)->due, wirings_.at(id)->pulse_due});
       if (server.host) next = std::min(next, hosts_due_[id]);
     }
     const Duration passed = std::max<Duration>(next - now_.instant, 1us);
@@ -96,6 +121,7 @@ void ScriptedPod::run_due() {
     if (server.host && hosts_due_[id] <= now_.instant) advance_host(id);
     if (!server.node || server.is_paused) continue;
     Wiring& wiring = *wirings_.at(id);
+    if (wiring.pulse_due <= now_.instant) wiring.pulse(server.node->pulser());
     if (wiring.inbox.empty() && wiring.due > now_.instant) continue;
     server.node->begin_step({now_.instant, now_.wall + server.process_skew});
     for (const auto& event : std::exchange(wiring.inbox, {})) event(*server.node);
@@ -132,7 +158,8 @@ void ScriptedPod::stop_process(ServerId id, bool exits) {
   if (!exits) return;
   server(id).exited_process = node->incarnation();
   for (const auto& [other, any] : servers_) {
-    if (cuts_.contains({id, other, Half::kProcess})) continue;
+    const bool host_tells = server(id).host && layout().cell_of(other) == layout().cell_of(id) && !cuts_.contains({other, id, Half::kMemory});
+    if (!host_tells && cuts_.contains({id, other, Half::kProcess})) continue;
     deliver(other, [id](Node& peer) { peer.on_closed(id); });
   }
 }
@@ -155,7 +182,9 @@ void ScriptedPod::start_memory(ServerId id, memory::Origin origin) {
     if (cuts_.contains({to.server, id, Half::kMemory})) return;
     after(kDelay, [=, this] {
       if (wirings_.at(to.server)->run != to.route) return;
-      deliver(to.server, [=](Node& node) { node.on_reply(id, reply); });
+      if (!Pulser::awaits(reply))
+        return deliver(to.server, [=](Node& node) { node.on_reply(id, reply); });
+      if (const auto& node = server(to.server).node) node->pulser().on_reply(id, reply);
     });
   };
   started.host =

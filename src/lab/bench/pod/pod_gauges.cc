@@ -22,6 +22,7 @@ std::unique_ptr<PodGauges::Sums> PodGauges::add_up() const {
     sums->commit.add(process->commit);
     sums->memory_op.add(process->memory_op);
     sums->message.add(process->message);
+    sums->pulse_gap.add(process->pulse_gap);
     sums->ballots += process->count_of(pod::Event::kBallot).get();
     sums->torn_records_seen += process->count_of(pod::Event::kTornRecord).get();
     sums->max_remote_accessors =
@@ -46,6 +47,7 @@ Counters PodGauges::counters() const {
   sums->commit.subtract(before_->commit);
   sums->memory_op.subtract(before_->memory_op);
   sums->message.subtract(before_->message);
+  sums->pulse_gap.subtract(before_->pulse_gap);
   sums->traffic.messages -= before_->traffic.messages;
   sums->traffic.memory_requests -= before_->traffic.memory_requests;
   sums->traffic.bytes -= before_->traffic.bytes;
@@ -56,6 +58,7 @@ Counters PodGauges::counters() const {
   return {.commit_us = distribution_us(sums->commit),
           .memory_op_us = distribution_us(sums->memory_op),
           .message_us = distribution_us(sums->message),
+          .pulse_gap_us = distribution_us(sums->pulse_gap),
           .max_remote_accessors = sums->max_remote_accessors,
           .ballots = since(&Sums::ballots),
           .permission_changes = since(&Sums::permission_changes),

@@ -21,6 +21,7 @@ class PodGauges {
   struct Sums {
     fabric::Histogram commit;
     fabric::Histogram memory_op;
+    fabric::Histogram pulse_gap;
     fabric::Histogram message;
     uint64_t max_remote_accessors = 0;
     uint64_t ballots = 0;

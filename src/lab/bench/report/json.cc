@@ -82,6 +82,7 @@ Json promised_keys(const Report& report) {
       {"commit_us", json_of(counters.commit_us)},
       {"memory_op_us", json_of(counters.memory_op_us)},
       {"message_us", json_of(counters.message_us)},
+      {"pulse_gap_us", json_of(counters.pulse_gap_us)},
       {"max_remote_accessors", json_of(counters.max_remote_accessors)},
       {"ballots", json_of(counters.ballots)},
       {"permission_changes", json_of(counters.permission_changes)},

@@ -92,6 +92,7 @@ SummaryPart in_servers(const Report& report) {
   rows.add_times("commit", counters.commit_us, 1us);
   rows.add_times("memory operation", counters.memory_op_us, 1us);
   rows.add_times("message", counters.message_us, 1us);
+  rows.add_times("between two pulses", counters.pulse_gap_us, 1us);
   rows.add_count("most remote accessors", counters.max_remote_accessors);
   rows.add_count("ballots", counters.ballots);
   rows.add_count("permission changes", counters.permission_changes);
