@@ -6,8 +6,9 @@
 
 namespace tenure::server {
 
-// As pod::tuning_for(), for servers that have this many cores between them.
+// As pod::tuning_for(), for servers that have this many cores between them. `is_real_time`: their
+// pulses will have that priority.
 pod::Tuning choose_tuning(uint32_t servers, uint32_t cores, Duration epoch, Duration heartbeat = {},
-                          Duration timeout = {});
+                          Duration timeout = {}, bool is_real_time = false);
 
 }  // namespace tenure::server
