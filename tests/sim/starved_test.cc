@@ -50,6 +50,26 @@ TEST(Starved, LoopsThatAreLateDeposeNobodyAndAskNoMoreAboutWhoLives) {
   }
 }
 
+TEST(Starved, WithoutRealTimePriorityLatePulsesMoveNoShardAndAddFewRequests) {
+  const auto requests_with_pulses = [](Duration lateness) {
+    Plan plan = small_crowd(lateness);
+    plan.conditions.pulses_wait = true;
+    plan.load = {};
+    Simulation simulation(plan);
+    simulation.harness.scheduler.run_for(5s);
+    const uint64_t before = simulation.pod.volume().requests;
+    simulation.harness.scheduler.run_for(5s);
+    for (const Process& process : simulation.pod.processes) {
+      EXPECT_TRUE(process.node().verdicts().newest().empty()) << lateness / 1ms << " ms late";
+    }
+    return simulation.pod.volume().requests - before;
+  };
+  const uint64_t usual = requests_with_pulses(50us);
+  for (const Duration lateness : {20ms, 30ms, 45ms}) {
+    EXPECT_LT(requests_with_pulses(lateness), usual * 21 / 20) << lateness / 1ms << " ms late";
+  }
+}
+
 TEST(Starved, ACellThatIsLeftWithTwoLeadersGoesBackToOne) {
   Simulation simulation(small_crowd(50us));
   Scheduler& scheduler = simulation.harness.scheduler;

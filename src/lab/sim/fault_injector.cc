@@ -145,10 +145,12 @@ void FaultInjector::kill_cell(CellId cell) {
 
 void FaultInjector::pause_process(ServerId id) {
   Process& process = pod_.process(id);
-  process.pause();
-  undo_later([this, &process] {
+  const bool is_only_loop = rng_.chance(0.25);
+  if (is_only_loop) harness_.note("only the loop of p{} stands still", id);
+  is_only_loop ? process.hang() : process.pause();
+  undo_later([this, &process, is_only_loop] {
     harness_.note("p{} resumes", process.id());
-    process.resume();
+    is_only_loop ? process.unhang() : process.resume();
   });
 }
 

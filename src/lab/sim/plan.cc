@@ -135,6 +135,7 @@ Plan draw_plan(uint64_t seed, std::optional<uint32_t> servers) {
   draw_tuning(rng, plan.tuning);
   plan.sync_writes = rng.chance(0.5);
   plan.conditions = draw_conditions(rng);
+  plan.conditions.pulses_wait = mix(plan.seed + 1) % 2 == 0;
   plan.storm = draw_storm(rng, plan);
   // Only an epoch of several timeouts has room for one failover after another.
   Rng failover_rng(mix(seed) + 1);

@@ -137,7 +137,8 @@ struct Conditions {
   Duration permission_delay = 10us;
   std::optional<Duration> attach_delay;  // Left out: as a permission change.
   Duration step_delay = 50us;            // From an event until its process runs.
-  Duration piece_delay{};                // Between the pieces of one write.
+  bool pulses_wait = false;  // Whether they lack real-time priority, and are as late as steps.
+  Duration piece_delay{};    // Between the pieces of one write.
   uint32_t piece_bytes = 4096;
   uint32_t keys_per_window = 256;  // Far fewer, so that they run out in a short run.
   double loss = 0;

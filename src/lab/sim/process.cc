@@ -60,7 +60,7 @@ void Process::start() {
   node_->recall_runs(kept_runs_);
   node_->recall_waits(kept_waits_);
   wake_after(harness_.now());
-  node_->pulser().note_real_time(true);
+  node_->pulser().note_real_time(!harness_.plan.conditions.pulses_wait);
   pulse_at(harness_.now());
 }
 
@@ -120,7 +120,9 @@ void Process::unhang() {
 }
 
 void Process::pulse_at(Instant due) {
-  next_pulse_ = due + harness_.rng.between(0ns, kMostPulseDelay);
+  const Conditions& conditions = harness_.plan.conditions;
+  const Duration most = conditions.pulses_wait ? conditions.step_delay : kMostPulseDelay;
+  next_pulse_ = due + harness_.rng.between(conditions.pulses_wait ? most / 2 : 0ns, most);
   harness_.scheduler.at(next_pulse_, [this] {
     if (next_pulse_ != harness_.now()) return;
     next_pulse_ = kNever;

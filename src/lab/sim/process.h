@@ -109,7 +109,7 @@ class Process : pod::Network, pod::Observer {
   void enqueue(Input input);
   void wake_after(Instant due);
   void ask_for_core();
-  // The pulse thread has real-time priority, so it waits for no core.
+  // The pulse thread is charged no CPU.
   void pulse_at(Instant due);
   void pulse();
   // Returns how long it took.

@@ -27,8 +27,10 @@ void FailureDetector::see(Sight sight, Instant read_at, Instant now) {
   const Duration blind_for = now - since_;
   const bool is_rescuers_first_sight = since_ == began_;
   warm_up(blind_for, now);
-  // It has only been attaching, and each pulse that it now reads tells its own age.
-  if (is_rescuers_first_sight) may_suspect_at_ = may_condemn_at_ = began_;
+  // It has only been attaching, and each pulse that it now reads tells its own age. Memories that
+  // have kept it waiting for longer may just have started, with empty boards.
+  if (is_rescuers_first_sight && blind_for < pace_.timeout)
+    may_suspect_at_ = may_condemn_at_ = began_;
 }
 
 void FailureDetector::warm_up(Duration blind_for, Instant now) {
@@ -51,7 +53,9 @@ void FailureDetector::note_false_alarm(Instant now) {
   count_false_alarms(1, now);
 }
 
-void FailureDetector::note_restart(Instant now) { count_false_alarms(1 / kRestartsPerFalseAlarm, now); }
+void FailureDetector::note_restart(Instant now) {
+  count_false_alarms(1 / kRestartsPerFalseAlarm, now);
+}
 
 void FailureDetector::count_false_alarms(double more, Instant now) {
   false_alarms_ = std::min(false_alarms(now) + more, kMostFalseAlarms);

@@ -12,7 +12,7 @@ constexpr uint64_t kBackOffBeats = 8;
 // So is any that is silent once a beat has had so many, or those not yet probed would get none.
 constexpr uint32_t kProbesBeforeBackOff = kMostProbesInBeat / 4;
 // After so many beats without a probe, what was found is forgotten.
-constexpr uint64_t kMemoryBeats = kBackOffBeats * 4;
+constexpr int kMemoryBeats = kBackOffBeats * 4;
 // A probe is given so many round trips. One that is slow is forgotten by an eighth in each beat.
 constexpr int kRoundTripsToWait = 2;
 constexpr int kBeatsToForgetRoundTrip = 8;
@@ -39,6 +39,7 @@ void Prober::probe(ServerId process) {
   if (backs_off && (beat_ + mix(process.value)) % kBackOffBeats != 0) return;
 
   peer.probed_in = beat_;
+  peer.probed_at = now;
   ++sent_in_beat_;
   due_.push_back(process);
   if (peer.deadline != kNever) return;
@@ -82,7 +83,7 @@ bool Prober::answers(ServerId process) const {
 
 bool Prober::ignores(ServerId process) const {
   const Peer& peer = peers_[process.value];
-  return peer.ignores && beat_ - peer.probed_in <= kMemoryBeats;
+  return peer.ignores && clock_.now() - peer.probed_at <= pace_.beat * kMemoryBeats;
 }
 
 }  // namespace tenure::pod

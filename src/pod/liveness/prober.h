@@ -44,6 +44,7 @@ class Prober {
   struct Peer {
     uint64_t probed_in = 0;       // Which beat.
     Instant asked_at = kLongAgo;  // The first time since its last answer.
+    Instant probed_at = kLongAgo;
     Instant answered_at = kLongAgo;
     Instant deadline = kNever;  // For an answer, if one is owed.
     bool ignores = false;
