@@ -1,21 +1,48 @@
 # Pulses
 
-A thread of real-time priority that pulses apart from the main loop is built, and **is not in the product.** [The patch](alternatives/pulse-thread.patch) applies to fd4e8882, and has the full entry.
+## The problem
 
-| Scenario | Without | With |
+A process proved that it lived from its main loop, by writing a beat into two memories of its cell and reading them back. Three things followed.
+
+- **A busy loop looked dead.** So the timeout had to cover the worst wait for a core, which was 260 ms for 1,000 servers on one machine.
+- **A beat cost 240 to 370 µs,** since it woke two hosts, and ran the whole step up to three times. `steady` took 2.4 cores.
+- **A rescuer's majority need not include those two memories.** It then waited about a second for members that might beat where it could not read.
+
+Those figures are from a separate review. [docs/failover.md](../docs/failover.md#who-lives-within-a-cell) has the rules that replaced all this, and [docs/fabric.md](../docs/fabric.md#pulses) the means.
+
+## The choices
+
+None of the options that were left was built. They were weighed on paper.
+
+| Question | Chosen | Left, and why |
 |---|---|---|
-| `survivor-short-of-memories`, worst failover in ms | 1,152 to 1,175 (e640ff7f) | 91 to 99 |
-| `quick` | 42 to 43 | 46 to 50 |
-| `steady`, cores | 2.15 | 2.05 |
-| `thousand`, worst failover; cores | 340 to 379; 9.5 | 928 to 1,059; 16.8, with a timeout of 80 ms in place of 260 |
+| Where does a pulse go? | To every memory of the cell, with no reply and no doorbell. A host applies pulses only before it serves its board, or every 16 heartbeats | Two memories in turn. Three given memories can then be three pulses stale, which is longer than suspicion takes. And if each process skips the memories that it finds dead, their turns drift apart |
+| Who judges? | The loop. The thread only compares one board with how it was a pulse ago, and wakes the loop if they differ | The thread. A rescuer's loop must judge other cells anyway, so there would be two judges |
+| When is the beat written? | The loop composes it, and each pulse repeats its bytes | Only on a change. That needs versions, and a way to repair a write that had no reply, to save copying some 60 bytes |
+| How does the thread reach a host? | By a second link | By the loop's, under a lock. A large record would hold the pulse up, and a TCP socket cannot wake its reader for some frames only |
+| How does it get probes? | The kernel steers them to a second socket on the same port. A reply repeats the prober's signed nonce, so it needs no cookie | A new port would need new firewall rules. Giving it the only socket would put all rounds, and any flood, on a real-time thread |
+| How is an exit seen? | A thread of the host waits on the process's robust mutex, and the host tells its accessors. Each then asks that one host | As before, every member asked every host, again and again, after any connection closed |
 
-Those are two seeds each, of an earlier state of the patch. Half of a calm pod's CPU is still the main loops, which wake over 200 times a second.
+Mail now goes to every memory too, so that nobody chooses boards. That is four times the bytes while messages are cut.
 
-## What keeps it out
+## Wrong guesses
 
-- `Rounds.TakeFewDatagramsForEachServerInAMassFault` counts 3,620 rounds and allows 3,100. A `Starved` test counts 2,375 requests and allows 2,290. Neither is traced.
-- During a long step, a pulse can carry [a daemon's former state](bugs/daemons-former-state-returns.md) under a later stamp.
-- Two transcripts changed for reasons that are not traced, and simulated pulses cost no CPU. [The reading of its tests](reviews/0.4.0-redesign-tests.md) has more.
-- It has had no sweep of seeds, no TSan, no promise check, and no run without the privilege.
+- **That all three slowdowns of the clock could go.** Two tests of outcomes failed without them: stalls that grow past the timeout, and a leader that stalls during a mass restart. Without the privilege, both are real.
+  The clock no longer runs slow, but false alarms and restarts still stretch the wait for a verdict, and only that, by up to four times.
+- **That one threshold would do for a stuck loop.** When every loop was 100 to 500 ms late, each deposed the next. A judge now bears with three times its own lateness.
+- **That timeouts could run on while only the loop is late.** Every memory then seemed late to it, so it stopped trusting the thread and read for itself: four to seven times the requests.
+- **That a pause of the whole process says nothing about its loop.** The first pulse after a stall of the machine called the loop stuck, and its cell changed leader.
+- **That a count of beats measures time.** A follower that has nothing to do now sleeps through most beats, and so remembered an ignored probe four times as long.
+- **That mail is harmless.** A process that was cut off wrote letters into its own memory and died. Once the cut healed, their signs of life revived it.
 
-The patch also mends something older: on full disks, an undecided record can hide the last one that was reported, so that a backup says it is not whole. That fix awaits a second reading.
+## What it gains, and what is left
+
+In the simulator, the loops of 24 loaded servers post 2,300 memory requests in 125 heartbeats. Their beats alone were 6,000 before. The pulses are 27,000, of which one in nine gets a reply.
+
+Real pods were run only on a machine with a load average of 50 to 200. There `steady` took 1.54 cores in one run of 5 s. `quick` moved no shard needlessly while a memory operation took 43 ms at the median, and missed
+53 of 55 epochs. Neither is a figure to publish, and no part's gain was measured by itself.
+
+`tenure init` still chooses 150 ms. Whole virtual machines [have stalled for up to 140 ms](default-timeout.md), and no priority helps there.
+
+The simulator charges a pulse no CPU, and its timed plans all have the privilege. A stuck loop still counts as alive, so for up to a second its server may be given shards.
+Each process still wakes each host of its cell about two and a half times a second, to renew its place and to see whether the host hangs. That is over half of a calm loop's requests, and the next thing to remove.
