@@ -94,13 +94,13 @@ fabric::Config fabric_config(const Config& config, Half half) {
       .listen_host = config.server.listen,
       .memory_cost = options.memory_us * 1us,
       .message_cost = options.message_us * 1us,
-      .heartbeat = config.pod.tuning().heartbeat,
       .rings = options.transport == Transport::kAuto,
       .rings_folder = config.server.ram_dir,
       .gauges_file = is_process ? config.server.process_gauges() : config.server.memory_gauges(),
       .exit_file = config.server.process_lock(),
       .faults_file = config.server.fault_control,
   };
+  if (options.heartbeat_ms != 0) fabric.heartbeat = options.heartbeat_ms * 1ms;
   for (const auto& [rack, address] : config.pod.servers)
     fabric.servers.push_back(endpoints_at(address));
   fabric.servers.resize(std::max<size_t>(fabric.servers.size(), fabric.self.value + 1));
