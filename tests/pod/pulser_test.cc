@@ -73,9 +73,10 @@ TEST_F(PulserTest, LetsTheLoopSleepWhileNothingChanges) {
 
 TEST_F(PulserTest, WakesTheLoopOnceForEachChange) {
   const auto wakes_once = [&] {
-const bool wakes = pulse();
-step_loop();
-return wakes && !pulse(); };
+    const bool wakes = pulse();
+    step_loop();
+    return wakes && !pulse();
+  };
   beat.map_version = 2;
   EXPECT_TRUE(wakes_once());
   mail = 5;

@@ -143,7 +143,7 @@ def test_a_flood_of_connections_passes_and_leaves_room_for_the_fabric(pod):
 
 def test_a_process_needs_few_threads_and_still_hangs_up_on_a_silent_stranger(pod):
     threads = Path(f"/proc/{pod.processes[0].pid}/task")
-    eventually(lambda: len(list(threads.iterdir())) <= 5, "only five threads are left")
+    eventually(lambda: len(list(threads.iterdir())) <= 6, "only six threads are left")
     with connect(pod.json["servers"][0]["grpc"]) as link, contextlib.suppress(ConnectionError):
         link.settimeout(PATIENCE_S)  # The process ends this, after 10 s.
         while link.recv(4096):

@@ -47,7 +47,7 @@ class Pulser {
     Clock::Pauses pauses;
     std::optional<Reading> reading;  // The newest, unless the loop has had it.
     Places pulsing;                  // On the watched memory, as of the last pulse.
-    Duration stuck_after{};  // How late another's loop must be, to count as stuck.
+    Duration stuck_after{};          // How late another's loop must be, to count as stuck.
   };
 
   // For a network that does not keep its replies apart from the loop's.
@@ -107,7 +107,7 @@ class Pulser {
   Clock::Pauses pauses_;
   Instant loop_due_;             // During a step: when that began.
   bool has_woken_loop_ = false;  // Since its last step began.
-  Duration lateness_{};  // The worst of its own loop's, fading.
+  Duration lateness_{};          // The worst of its own loop's, fading.
   Instant pulsed_at_ = kNever;
   LongestStall longest_stall_;
   bool is_real_time_ = false;

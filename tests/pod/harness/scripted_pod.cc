@@ -158,7 +158,8 @@ void ScriptedPod::stop_process(ServerId id, bool exits) {
   if (!exits) return;
   server(id).exited_process = node->incarnation();
   for (const auto& [other, any] : servers_) {
-    const bool host_tells = server(id).host && layout().cell_of(other) == layout().cell_of(id) && !cuts_.contains({other, id, Half::kMemory});
+    const bool host_tells = server(id).host && layout().cell_of(other) == layout().cell_of(id) &&
+                            !cuts_.contains({other, id, Half::kMemory});
     if (!host_tells && cuts_.contains({id, other, Half::kProcess})) continue;
     deliver(other, [id](Node& peer) { peer.on_closed(id); });
   }
