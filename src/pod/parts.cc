@@ -57,13 +57,14 @@ Instant Node::Parts::plan_next_beat() {
   const uint64_t changes = news() - beats_ + layout.map().version;
   if (std::exchange(changes_seen_, changes) != changes)
     restless_until_ = std::max(restless_until_, clock.now() + pace.timeout);
-  const bool rests = clock.now() >= restless_until_ && !leads() && home.board().is_calm();
+  const bool rests = clock.now() >= restless_until_ && !leads() && home.monitor().as_of() &&
+                     home.board().is_calm();
   wakes_for_beat_ = std::max(next_beat_, pace.last_beat(last_beat_ + (rests ? pace.rest : 0ns)));
   return clock.instant_of(wakes_for_beat_);
 }
 
 bool Node::Parts::leads() const {
-  return home.leads_cell() || home.leads_any_group() || home.is_trying() ||
+  return home.leads_cell() || home.leads_any_group() || home.campaigns() ||
          !rescue.rescued_cells().empty();
 }
 

@@ -23,9 +23,8 @@ class GroupState : public consensus::Environment {
   std::optional<Ballot> claim() const;
   bool is_leading() const { return term() && term()->leader.leading(); }
   bool is_refusing() const { return !term() && campaign_.refusal(); }
-  bool is_trying() const {
-    return std::holds_alternative<Candidate>(role_) && !is_refusing() && !campaign_.is_no_better();
-  }
+  bool is_candidate() const { return std::holds_alternative<Candidate>(role_); }
+  bool is_trying() const { return is_candidate() && !is_refusing() && !campaign_.is_no_better(); }
   GroupStatus status(bool counts_primaries = false) const;
   // When it will have tried for too long to decide something. Never, unless it is trying now.
   Instant stalls_at() const { return term() ? term()->stalls_at : kNever; }
