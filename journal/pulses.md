@@ -12,7 +12,7 @@ Those figures are from a separate review. [docs/failover.md](../docs/failover.md
 
 ## The choices
 
-None of the options that were left was built. They were weighed on paper.
+The options that were left here were only weighed on paper.
 
 | Question | Chosen | Left, and why |
 |---|---|---|
@@ -39,8 +39,22 @@ Mail now goes to every memory too, so that nobody chooses boards. That is four t
 
 In the simulator, the loops of 24 loaded servers post 2,300 memory requests in 125 heartbeats. Their beats alone were 6,000 before. The pulses are 27,000, of which one in nine gets a reply.
 
-Real pods were run only on a machine with a load average of 50 to 200. There `steady` took 1.54 cores in one run of 5 s. `quick` moved no shard needlessly while a memory operation took 43 ms at the median, and missed
-53 of 55 epochs. Neither is a figure to publish, and no part's gain was measured by itself.
+Real pods, with two seeds each, on 32 cores. A third seed had 8 to 114 s stolen by the machine's host in each scenario, and missed up to 7 epochs. No run had a violation or a needless failover.
+
+| Scenario | Without pulses | With them | Target |
+|---|---|---|---|
+| `survivor-short-of-memories`, ms | 1,175 and 1,152, before the other redesigns too | 91 and 99 | 75 |
+| `quick`, ms | 43 and 42 | 46 and 50 | 25 |
+| `crash`, ms | About the same | 38 and 63 | 20 |
+| `pile-up`, ms | 64 and 64 | 74 and 71 | |
+| `steady`, cores | 2.15 | 2.05 | 0.9 |
+| `thousand`, ms; cores | 340 and 379; 9.5 | 928 and 1,059; 16.8, at the pace below | 150; 7 |
+
+**So pulses mend the rescue, and save next to no CPU.** On a crowded machine, where waking is cheaper, `steady` took 1.34 cores: 0.67 in the loops, 0.31 in the hosts, 0.25 in the pulse threads and 0.11 in gRPC.
+A pulse took 52 µs. Each loop still ran over 200 times a second. At a load average of over 170, the longest gap between pulses of 10 ms was 13.5 ms, in two runs of 8 and 10 s. One of them missed most of its epochs.
+
+**A pace of 16 and 80 ms for 1,000 servers on one machine was built, and dropped:** [the patch](alternatives/timeout-of-80-ms-for-a-thousand.patch) applies to the commit that adds it. It gave the last row.
+It triples the pulses and every leader's beats, which is the likely cause. But that run was not profiled, and `thousand` has not been run with pulses at the old pace.
 
 `tenure init` still chooses 150 ms. Whole virtual machines [have stalled for up to 140 ms](default-timeout.md), and no priority helps there.
 

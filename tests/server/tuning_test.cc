@@ -15,13 +15,5 @@ TEST(ChosenTuning, HasFiveBeatsOrMoreInATimeoutHoweverCrowdedTheMachine) {
   EXPECT_EQ(choose_tuning(48, 32, 200ms).timeout, 56ms);
 }
 
-TEST(ChosenTuning, BearsAStallOf40MsAtAnySizeAndNeedsOnly80ForAThousandInRealTime) {
-  for (const uint32_t servers : {5, 48, 256, 1000}) {
-    const pod::Tuning tuning = choose_tuning(servers, 32, 200ms, {}, {}, true);
-    EXPECT_GE(tuning.timeout - tuning.heartbeat, 40ms) << servers;
-    EXPECT_LE(tuning.timeout, 80ms) << servers;
-  }
-}
-
 }  // namespace
 }  // namespace tenure::server

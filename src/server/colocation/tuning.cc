@@ -5,12 +5,9 @@
 namespace tenure::server {
 
 pod::Tuning choose_tuning(uint32_t servers, uint32_t cores, Duration epoch, Duration heartbeat,
-                          Duration timeout, bool is_real_time) {
+                          Duration timeout) {
   // So many can beat at the usual pace on one core, and leave most of it for work.
   constexpr int kServersOnCore = 6;
-  // A pulse of real-time priority is never late, so it wakes no loop, and it waits for no core.
-  constexpr int kRealTimeServersOnCore = 20;
-  constexpr Duration kEnoughInRealTime = 80ms;
   // A process that is merely waiting for a core must not be taken for dead.
   constexpr Duration kLeastTimeout = 50ms;
   constexpr Duration kWaitForEachOnCore = 4ms;
@@ -19,17 +16,14 @@ pod::Tuning choose_tuning(uint32_t servers, uint32_t cores, Duration epoch, Dura
   const auto times = [](Duration span, double factor) {
     return std::chrono::round<std::chrono::milliseconds>(span * factor);
   };
-  const Duration beat =
-      times(pod::Tuning().heartbeat,
-            std::max(crowd / (is_real_time ? kRealTimeServersOnCore : kServersOnCore), 1.0));
+  const Duration beat = times(pod::Tuning().heartbeat, std::max(crowd / kServersOnCore, 1.0));
   // A timeout of fewer beats would bring the verdicts while the takeovers still need the cores.
   const Duration least_timeout =
       heartbeat == 0ns ? beat * pod::kBeatsPerTimeout : heartbeat * pod::kLeastBeatsPerTimeout;
   if (heartbeat == 0ns)
     heartbeat = timeout == 0ns ? beat : std::min(beat, timeout / pod::kBeatsPerTimeout);
-  Duration for_stalls = kLeastTimeout + times(kWaitForEachOnCore, crowd);
-  if (is_real_time) for_stalls = std::min(for_stalls, kEnoughInRealTime);
-  if (timeout == 0ns) timeout = std::max(for_stalls, least_timeout);
+  if (timeout == 0ns)
+    timeout = std::max<Duration>(kLeastTimeout + times(kWaitForEachOnCore, crowd), least_timeout);
   return pod::tuning_for(servers, epoch, heartbeat, timeout);
 }
 

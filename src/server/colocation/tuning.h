@@ -6,9 +6,8 @@
 
 namespace tenure::server {
 
-// As pod::tuning_for(), for servers that have this many cores between them. `is_real_time`: their
-// pulses will have that priority.
+// As pod::tuning_for(), for servers that have this many cores between them.
 pod::Tuning choose_tuning(uint32_t servers, uint32_t cores, Duration epoch, Duration heartbeat = {},
-                          Duration timeout = {}, bool is_real_time = false);
+                          Duration timeout = {});
 
 }  // namespace tenure::server

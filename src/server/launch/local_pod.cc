@@ -1,11 +1,9 @@
 // A local pod's files: making them, and reading them back.
 
 #include <absl/strings/str_replace.h>
-#include <future>
 
 #include "base/clock.h"
 #include "base/cores.h"
-#include "base/priority.h"
 #include "fabric/faults.h"
 #include "pod/core/pace.h"
 #include "server/colocation/tuning.h"
@@ -31,11 +29,9 @@ Duration time_to_start(const PodFile& pod) {
 }
 
 void suit_pace_to_machine(PodOptions& options) {
-  // The daemons inherit this program's privileges.
-  const bool is_real_time = std::async(std::launch::async, make_thread_real_time).get();
   const pod::Tuning tuning =
       choose_tuning(options.servers, available_cores(), options.epoch_ms * 1ms,
-                    options.heartbeat_ms * 1ms, options.timeout_ms * 1ms, is_real_time);
+                    options.heartbeat_ms * 1ms, options.timeout_ms * 1ms);
   options.heartbeat_ms = tuning.heartbeat / 1ms;
   options.timeout_ms = tuning.timeout / 1ms;
 }
