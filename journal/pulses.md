@@ -60,3 +60,6 @@ It triples the pulses and every leader's beats, which is the likely cause. But t
 
 The simulator charges a pulse no CPU, and its timed plans all have the privilege. A stuck loop still counts as alive, so for up to a second its server may be given shards.
 Each process still wakes each host of its cell about two and a half times a second, to renew its place and to see whether the host hangs. That is over half of a calm loop's requests, and the next thing to remove.
+
+**Two tests fail, and neither cause has been traced.** `Rounds.TakeFewDatagramsForEachServerInAMassFault` counts 3,620 rounds, where it allows 3,100 and there were 2,962. The restart after it takes 13,305, where it took 7,436.
+`Starved.LoopsThatAreLateDeposeNobodyAndAskNoMoreAboutWhoLives` counts 2,375 requests from loops that are 100 ms late, and allows 2,290. It passed before candidates stopped resting.
