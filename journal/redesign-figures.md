@@ -85,8 +85,8 @@ Fewer groups do not help. The cause has not been found.
 
 ## Series 2: e640ff7f and the pulse thread, seeds 20201 to 20203
 
-The pulse thread is not merged. It was timed at 0f8dd4d5, on top of 402443e1, with real-time priority allowed. A later state of it is in
-`journal/alternatives`. The host was very busy during the third seed, and the pass reached its time limit before `thousand` reported.
+The pulse thread was timed at 0f8dd4d5, on top of 402443e1, with real-time priority allowed. Its later figures are in
+[Pulses](pulses.md). The host was very busy during the third seed, and the pass reached its time limit before `thousand` reported.
 
 | Scenario | | By watch | By table | Missed | Median settle | Cores | Stolen |
 |---|---|---|---|---|---|---|---|
