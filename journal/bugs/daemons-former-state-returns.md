@@ -9,3 +9,6 @@ A late copy of the first then brings the daemon's former state back, and a witne
 **Fix.** A sign with a new state of the daemon is stamped in the next jiffy, and a row is never older than its judge's sign.
 
 **Test.** `MembershipTest.ADaemonsFormerStateNeverReturnsThoughBothSignsAreOfOneMoment`.
+
+**Again, with pulses.** The pulse thread repeats the old beat, under new stamps, until the step that has changed it hands it the new one. A witness then saw the new run of a daemon, the old one, and the new one again.
+Tokens kept that safe, but it is a needless failover. No stamp can order the two, so `DaemonSign` now counts its changes, and the extra jiffy is gone. `MembershipTest.ADaemonsFormerRunNeverReturnsUnderALaterStamp` has it.

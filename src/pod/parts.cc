@@ -118,7 +118,8 @@ void Node::Parts::take(const CellState::Review& review) {
     membership.declare(process, health);
     if (!is_death(health)) continue;
     observer.on_verdict(membership.report_of(process));
-    rounds.note_finding();
+    // A leader finds silence as soon as its followers do.
+    if (health == Health::kExited || leads()) rounds.note_finding();
   }
   for (const auto& [group, ballot] : review.claims) routes.note_claim(group, ballot);
 }

@@ -54,7 +54,7 @@ TEST(Beat, FitsItsSlotAtItsLongest) {
                               UINT32_MAX,
                               Fitness::kUnfit,
                               true,
-                              {.runs = 10'000}},
+                              {.runs = 10'000, .edition = UINT32_MAX}},
                      .skew = -std::chrono::milliseconds(kCentury),
                      .rounds = std::vector(kMaxGroupsPerCell, kCentury),
                      .is_real_time = true,

@@ -67,6 +67,20 @@ TEST_F(MembershipTest, ADaemonsFormerStateNeverReturnsThoughBothSignsAreOfOneMom
   EXPECT_TRUE(membership.report_of(p).sign.daemon.is_calling());
 }
 
+// The pulse thread repeats the old beat while the step that has changed it goes on.
+TEST_F(MembershipTest, ADaemonsFormerRunNeverReturnsUnderALaterStamp) {
+  Membership of_p(layout, pace, clock, p, 7);
+  of_p.issue(DaemonSign{DaemonSign::State::kOnTime, 1});
+  Report pulse{p, of_p.own()};
+  of_p.issue(DaemonSign{DaemonSign::State::kOnTime, 2});
+  membership.take({p, of_p.own()});
+  pass(3ms);
+  pulse.sign.stamp = clock.time();
+  membership.take(pulse);
+  EXPECT_EQ(membership.report_of(p).sign.daemon.runs, 2);
+  EXPECT_EQ(membership.heard(p), clock.now());
+}
+
 TEST_F(MembershipTest, AVerdictIsUndoneByTheNextBeatButAnExitOnlyByANewRun) {
   membership.take(found(alive(p), Health::kSilent));
   membership.take(found(alive(q), Health::kExited));

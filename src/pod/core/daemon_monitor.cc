@@ -62,6 +62,7 @@ DaemonMonitor::News DaemonMonitor::review() {
   if (ends_cold_start) warm_since_ = now;
   const bool ends_outage = !is_cold() && has_outage_ended();
   News news{.has_wait_ended = ends_cold_start || ends_outage};
+  own_.edition = membership_.own().daemon.edition;
   if (own_ != membership_.own().daemon) news.sign = own_;
   return news;
 }

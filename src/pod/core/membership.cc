@@ -70,9 +70,9 @@ void Membership::advance() {
 }
 
 void Membership::issue(Fitness fitness, bool leads, DaemonSign daemon) {
-  WallTime stamp = std::max(own().stamp + 1ns, clock_.time());
-  // Others compare signs in jiffies, and must never take the daemon's former state for the newer.
-  if (daemon != own().daemon) stamp = in_whole_jiffies(stamp) + Jiffies(1);
+  const WallTime stamp = std::max(own().stamp + 1ns, clock_.time());
+  daemon.edition = own().daemon.edition;
+  daemon.edition += daemon != own().daemon;
   record({self_, {stamp, own().incarnation, fitness, leads, daemon}});
   entries_[self_.value].heard = clock_.now();
 }
@@ -122,6 +122,10 @@ void Membership::take(Report report, Instant not_before) {
   if (known.sign.incarnation == 0) entry.known_since = clock_.now();
   entry.heard = std::max(entry.heard, heard);
   stamp = std::max(stamp, known.sign.stamp);
+  if (report.sign.incarnation == known.sign.incarnation &&
+      report.sign.daemon.edition < known.sign.daemon.edition) {
+    report.sign.daemon = known.sign.daemon;
+  }
   record(report);
 }
 

@@ -193,7 +193,9 @@ void Rounds::choose_partners() {
   }
   for (auto& [process, link] : links_) {
     link.is_chosen = false;
-    if (membership_.is_dead(process)) link.wanted_until = kLongAgo;
+    // A suspect that lives opens the link again with its next round.
+    if (membership_.is_dead(process) || membership_.health_of(process) != Health::kAlive)
+      link.wanted_until = kLongAgo;
   }
   for (const ServerId partner : chosen) link_to(partner).is_chosen = true;
 }
@@ -321,9 +323,7 @@ Round Rounds::head(Kind kind) const {
               .surprised_at = membership_.surprised_at(),
               .map_version = context_.layout.map().version,
               .digest = vector_.digest()};
-  // A daemon's new state is stamped a jiffy ahead, and must not tie with the beat before it.
-  const WallTime now = context_.clock.time();
-  if (round.sign.stamp < now || context_.clock.is_future(round.sign.stamp)) round.sign.stamp = now;
+  round.sign.stamp = context_.clock.time();
   return round;
 }
 

@@ -159,12 +159,9 @@ void LivenessVector::take_claims(const CellRow& row, bool has_sight) {
 }
 
 CellRow LivenessVector::view_of(CellId cell) const {
-  // The row stands for its judge's sign, which may be a few jiffies ahead.
-  const WallTime now = context_.clock.time();
-  const WallTime own = membership_.own().stamp;
   CellRow row{.cell = cell,
               .judge = context_.self,
-              .time = jiffies_of(context_.clock.is_future(own) ? now : std::max(now, own)),
+              .time = jiffies_of(context_.clock.time()),
               .progress = routes_.progress_in(cell)};
   for (const ServerId member : context_.layout.servers_in(cell)) {
     const Report& report = membership_.report_of(member);
