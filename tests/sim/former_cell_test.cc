@@ -1,5 +1,6 @@
 // A group loses its disks, in a pod where the cell that it has left still holds its early history.
 
+#include "pod/core/pace.h"
 #include "sim/pod_map_scripts.h"
 
 namespace tenure::sim {

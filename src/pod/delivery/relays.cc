@@ -79,7 +79,16 @@ void Relays::tend(ServerId memory, Way& way) {
   if (is_at_hand(memory)) return drop_relay(memory, way);
   if (way.relay && now - way.answered < context_.pace.overdue) return probe(memory, *way.relay);
 
-  for (const ServerId neighbour : layout.servers_in(cell)) probe(memory, neighbour);
+  // Neighbours that are merely late must not be given more to do at each beat.
+  for (const ServerId neighbour : layout.servers_in(cell)) {
+    const auto is_awaited = [&](const auto& entry) {
+      const Pending& pending = entry.second;
+      return pending.relay == neighbour && pending.memory == memory &&
+             now - pending.sent < context_.pace.timeout;
+    };
+    if (neighbour == way.relay || std::ranges::none_of(pending_, is_awaited))
+      probe(memory, neighbour);
+  }
   ring_.watch(cell);
   // If the cell is only cut off, that one takes no group there, but has a place all the same.
   if (const auto proxy = ring_.proxy_for(cell); proxy && ring_.is_silent(cell)) {

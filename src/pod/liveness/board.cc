@@ -77,6 +77,7 @@ void Board::take(const Pulser::Outlook& outlook) {
   const bool has_changed = std::exchange(pulsing_, outlook.pulsing) != outlook.pulsing;
   news_ |= has_changed;
   stuck_after_ = outlook.stuck_after;
+  own_lateness_ = outlook.lateness;
   if (const std::optional<Pulser::Reading>& reading = outlook.reading) {
     const auto view = std::ranges::find(views_, reading->memory, &View::memory);
     if (view != views_.end()) take(*view, reading->posted, reading->board, reading->not_before);
@@ -127,7 +128,7 @@ bool Board::is_wanted(const View& view, bool has_turn) const {
   };
   // To a loop that is late itself, every memory seems late, and a read would change nothing.
   const bool is_late =
-      memories_.contact(view.memory) != Contact::kPrompt && stuck_after_ == context_.pace.stuck;
+      !memories_.answers_within(view.memory, context_.pace.overdue + own_lateness_);
   return has_turn &&
          (lacks_member(true) || is_late ||
           std::ranges::any_of(memories_.last_info(view.memory).remote_accessors, is_stray));

@@ -116,6 +116,7 @@ class Board {
   std::optional<ServerId> watched_;
   Pulser::Places pulsing_;
   Duration stuck_after_ = context_.pace.stuck;
+  Duration own_lateness_{};
   std::vector<ServerId> watched_processes_;
   std::map<ServerId, Presence> presences_;
   std::vector<Sighting> sightings_;

@@ -109,7 +109,7 @@ Pulser::Outlook Pulser::begin_step(Instant now) {
   note_lateness();
   loop_due_ = now_;
   has_woken_loop_ = false;
-  return {pauses_, std::exchange(reading_, std::nullopt), pulsing_, stuck_after()};
+  return {pauses_, std::exchange(reading_, std::nullopt), pulsing_, stuck_after(), lateness_};
 }
 
 void Pulser::end_step(Instant due, Duration offset) {

@@ -48,6 +48,7 @@ class Pulser {
     std::optional<Reading> reading;  // The newest, unless the loop has had it.
     Places pulsing;                  // On the watched memory, as of the last pulse.
     Duration stuck_after{};          // How late another's loop must be, to count as stuck.
+    Duration lateness{};             // The worst of this process's own loop, fading.
   };
 
   // For a network that does not keep its replies apart from the loop's.
