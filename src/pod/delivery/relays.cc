@@ -77,7 +77,7 @@ void Relays::tend(ServerId memory, Way& way) {
   const Instant now = context_.now();
   const CellId cell = layout.cell_of(memory);
   if (is_at_hand(memory)) return drop_relay(memory, way);
-  if (way.relay && now - way.answered < context_.pace.overdue) return probe(memory, *way.relay);
+  if (way.relay && now - way.answered < context_.pace.suspicion) return probe(memory, *way.relay);
 
   // Neighbours that are merely late must not be given more to do at each beat.
   for (const ServerId neighbour : layout.servers_in(cell)) {
@@ -86,7 +86,7 @@ void Relays::tend(ServerId memory, Way& way) {
       return pending.relay == neighbour && pending.memory == memory &&
              now - pending.sent < context_.pace.timeout;
     };
-    if (neighbour == way.relay || std::ranges::none_of(pending_, is_awaited))
+    if (neighbour == way.relay.value_or(memory) || std::ranges::none_of(pending_, is_awaited))
       probe(memory, neighbour);
   }
   ring_.watch(cell);
