@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <atomic>
+#include <future>
 #include <map>
 #include <ranges>
 #include <thread>
@@ -8,6 +9,7 @@
 #include "cli/remote/diagnosis.h"
 #include "cli/remote/key_survey.h"
 #include "cli/remote/output.h"
+#include "cli/remote/path_survey.h"
 #include "cli/remote/protocol_survey.h"
 #include "cli/remote/steady_status.h"
 #include "cli/remote/text.h"
@@ -147,9 +149,14 @@ void print_for_person(const v1::StatusResponse& status, const Survey& survey) {
 
 Survey examine(const v1::StatusResponse& status, const client::Options& options,
                const std::string& dir = "") {
+  auto paths = std::async(std::launch::async, survey_paths, std::cref(status), std::cref(options));
   // These come first, since they are the cause of what the status shows.
   std::vector<Finding> findings = survey_first_folders(status, options, folder_of(dir));
-  if (auto differing = survey_protocols(status, options)) findings.push_back(*std::move(differing));
+  if (auto differing = survey_protocols(status, options)) {
+    findings.push_back(*std::move(differing));
+  } else {
+    std::ranges::move(paths.get(), std::back_inserter(findings));
+  }
   std::ranges::move(diagnose(status), std::back_inserter(findings));
   Survey of_servers = survey_keys(status, options);
   std::ranges::move(of_servers.findings, std::back_inserter(findings));

@@ -48,6 +48,8 @@ struct Config {
   uint64_t machine = 0;
   // Hears of each program that has taken its dismissal from this one. On the fabric's thread.
   std::function<void(const Dismissal&)> on_dismissing = [](const Dismissal&) {};
+  // Hears, every few seconds, of a program that is neither admitted nor dismissed.
+  std::function<void(const std::string& why)> on_turning_away = [](const std::string&) {};
   // The same on every server: 32 random bytes or more, in any encoding. Whoever lacks it is a
   // stranger.
   Bytes secret;

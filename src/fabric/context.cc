@@ -71,11 +71,12 @@ Result<> watch_for_input(const Descriptor& socket, Poller::Watch& watch) {
   return fail("cannot watch a socket: {}; raise fs.epoll.max_user_watches", last_error());
 }
 
-void Context::complain(std::string_view complaint) {
+bool Context::complain(std::string_view complaint) {
   const Instant now = clock_now();
-  if (now < next_complaint) return;
+  if (now < next_complaint) return false;
   next_complaint = now + kComplaintPause;
   spdlog::warn("{}", complaint);
+  return true;
 }
 
 void Context::refuse(const SocketAddress& peer, std::string_view why) {

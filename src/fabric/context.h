@@ -25,8 +25,8 @@ struct Context {
   const Endpoint& endpoint() const { return config.servers[config.self.value].of(half); }
   bool on_this_machine(const SocketAddress& peer) const;
 
-  // Logs a warning, but not often.
-  void complain(std::string_view complaint);
+  // Logs a warning, but not often. Says whether it did.
+  bool complain(std::string_view complaint);
   // Likewise, and counts a stranger. It may cause as many as it likes, and hides no complaint.
   void refuse(const SocketAddress& peer, std::string_view why);
 

@@ -7,6 +7,7 @@
 #include "base/queue_delay.h"
 #include "fabric/exit_word.h"
 #include "fabric/loop/task_queue.h"
+#include "fabric/path_trials.h"
 #include "fabric/pulse_thread.h"
 #include "fabric/transport.h"
 
@@ -59,6 +60,7 @@ class ProcessDriver::Parts final : private pod::Observer {
 
   const std::unique_ptr<Context> context;
   Transport transport;
+  PathTrials trials{*context, transport.signals()};
   std::unique_ptr<PulseThread> pulses;
   TaskQueue<Task> tasks{kMaxWaitingTasks};
   TaskQueue<Task> tasks_ahead{kMaxWaitingTasks};
@@ -201,6 +203,12 @@ bool ProcessDriver::submit_ahead(Task task) {
   if (!parts_->tasks_ahead.push(std::move(task))) return false;
   parts_->context->loop.wake();
   return true;
+}
+
+bool ProcessDriver::try_paths(std::set<ServerId> servers, OnPathsTried done) {
+  return submit([this, servers = std::move(servers), done = std::move(done)](pod::Node&) mutable {
+    parts_->trials.try_paths(std::move(servers), std::move(done));
+  });
 }
 
 void ProcessDriver::stop() {

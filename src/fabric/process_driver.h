@@ -3,7 +3,9 @@
 #include <absl/functional/any_invocable.h>
 
 #include <memory>
+#include <set>
 
+#include "fabric/broken_path.h"
 #include "fabric/config.h"
 #include "fabric/gauges/gauges.h"
 #include "pod/node.h"
@@ -42,6 +44,8 @@ class ProcessDriver {
   bool submit(Task task);
   // Likewise, but ahead of all those. For tasks that take only a moment.
   bool submit_ahead(Task task);
+  // Submits a task that begins PathTrials.
+  bool try_paths(std::set<ServerId> servers, OnPathsTried done);
   // Safe in a signal handler too.
   void stop();
   const Gauges& gauges() const;

@@ -22,6 +22,7 @@ class Transport final : public pod::Network {
   // For a server that is known, or the next after them.
   void set_endpoints(ServerId server, const ServerEndpoints& endpoints);
   void set_directory(Directory directory);
+  SignalPort& signals() { return signals_; }
 
   void post(ServerId memory, memory::Request request) override;
   void send(ServerId process, Bytes message) override {

@@ -1,4 +1,4 @@
-"""Runs a test again in a network namespace of its own, where it may change routes and rules."""
+"""Runs a test again in namespaces of its own, where it may change routes, rules and mounts."""
 
 import os
 import subprocess
@@ -6,7 +6,7 @@ import sys
 
 import pytest
 
-UNSHARE = ["unshare", "--map-root-user", "--net"]
+UNSHARE = ["unshare", "--map-root-user", "--net", "--mount"]
 
 
 def ran_in_own_network(request):

@@ -6,7 +6,7 @@ import time
 import pytest
 from local_pod import PATIENCE_S, eventually
 from ram import give_own_ram
-from test_clones import clone_of, doctor
+from test_clones import doctor
 from test_old_machines import await_health, operate, power_off, with_folder
 
 # Many times what a restarted server needs to be seen.
@@ -52,17 +52,6 @@ def test_an_earlier_folder_over_a_successor(site, tmp_path):
     await_health(site)
     if was_dismissed:
         pytest.xfail(f"the successor was dismissed: {was_dismissed[0]}")
-
-
-def test_a_clone_whose_original_is_down(site):
-    clone = clone_of(site, site[0])
-    power_off(site[0])
-    clone.start_both()
-    log = site[1].dir / "memory.log"
-    eventually(lambda: "is not admitted as server 0" in log.read_text(), "it is turned away")
-    if not comes_true(lambda: "127.0.0.9" in doctor(site).stdout):
-        assert clone.process.poll() is None
-        pytest.xfail("the clone runs and calls, and doctor does not name it")
 
 
 def test_an_edited_address(site):

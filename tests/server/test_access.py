@@ -14,6 +14,7 @@ from local_pod import tenure
 # The weakest token that may make each call.
 NEEDS = {
     **dict.fromkeys(["Read", "Watch", "GetCandidates", "Status", "Ping", "Begin"], "read_token"),
+    "TryPaths": "read_token",
     "Propose": "write_token",
     "KeepAlive": "write_token",
     "SetCandidates": "write_token",

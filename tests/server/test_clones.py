@@ -2,11 +2,13 @@
 
 import contextlib
 import json
+import re
 import shutil
 import subprocess
 
 import pytest
 from local_pod import PATIENCE_S, eventually, tenure
+from test_old_machines import power_off
 
 
 def doctor(site, *flags):
@@ -96,3 +98,14 @@ def test_a_clone_that_its_own_memory_host_dismisses_is_not_given_its_originals_a
 
     eventually(is_dismissed, "its host has dismissed it")
     assert "the process on this machine (" in clone.events("retired")[-1]
+
+
+def test_a_clone_whose_original_is_down_is_named_while_it_calls(site):
+    clone = clone_of(site, site[0])
+    power_off(site[0])
+    clone.start_both()
+    named = r"on 127\.0\.0\.9 .* is not admitted as server 0"
+    eventually(lambda: re.search(named, doctor(site).stdout), "doctor names the clone")
+    power_off(clone)
+    site[0].start_both()
+    eventually(lambda: doctor(site).returncode == 0, "all is well")

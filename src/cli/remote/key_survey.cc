@@ -50,6 +50,7 @@ struct KeySurvey {
     by_digest[reply->keys_digest()].push_back(server);
     if (!reply->settings().empty()) by_settings[settings_in(*reply)].push_back(server);
     if (!reply->dismissed().empty()) dismissed.insert(reply->dismissed());
+    if (!reply->turned_away().empty()) turned_away[reply->turned_away()].push_back(server);
     if (reply->reload_failed()) stale.push_back(server);
     if (reply->pod_key_waits()) rekeyed.push_back(server);
     const std::chrono::sys_seconds end{std::chrono::seconds(reply->certificate_expiry_unix_s())};
@@ -72,6 +73,13 @@ struct KeySurvey {
     warn(shut, fmt::format("the process is up, but takes no call from here ({})", why_shut),
          "Run `tenure-server --check` there, which judges its certificate. That must name its "
          "address, and its port must be open to clients.");
+    for (const auto& [why, servers] : turned_away) {
+      found.push_back({Finding::Severity::kWarning,
+                       fmt::format("{}, as {} found", why, name_all("server", servers)),
+                       "If that is a clone, stop all daemons of its machine. If the server has "
+                       "moved there, give every server the "
+                       "new address: see docs/deploy.md. Otherwise let that port be reached."});
+    }
     warn(refusing, "its keys differ: it refuses this token or certificate", kMakeAlike);
     const auto usual = most_usual(by_digest);
     for (const auto& [digest, servers] : by_digest) {
@@ -103,7 +111,7 @@ struct KeySurvey {
   std::vector<uint32_t> shut, refusing, stale, rekeyed, expiring;
   std::set<std::string> dismissed;
   std::string why_shut;  // The first of them.
-  std::map<std::string, std::vector<uint32_t>> by_digest;
+  std::map<std::string, std::vector<uint32_t>> by_digest, turned_away;
   std::map<Settings, std::vector<uint32_t>> by_settings;
 };
 

@@ -193,10 +193,13 @@ bool Listener::settle(Doubt& doubt, Instant now) {
   if (now - doubt.since > kBenefitOfDoubtAfter && (!home || comes_from(*link, *home))) adopt(*link);
   if (now - doubt.since < kLongestDoubt) return false;
   if (link->is_admitted()) return true;
-  context_.complain(fmt::format(
-      "{} is not admitted as server {}, which does not answer at {}; stop it if it is a clone, and "
-      "otherwise let that port be reached from here",
-      link->claimant()->describe(), doubt.server, home->text()));
+  const std::string why =
+      fmt::format("{} is not admitted as server {}, which does not answer at {}",
+                  link->claimant()->describe(), doubt.server, home->text());
+  if (context_.complain(
+          why + "; stop it if it is a clone, and otherwise let that port be reached from here")) {
+    context_.config.on_turning_away(why);
+  }
   return false;
 }
 

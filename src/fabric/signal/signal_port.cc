@@ -35,11 +35,14 @@ void SignalPort::send(ServerId to, Frame signal) {
 
 void SignalPort::transmit(ServerId to, ByteView datagram, Instant now) {
   const auto address = context_.addresses.find(context_.config.servers.at(to.value).process, now);
-  if (!address || sendto(socket_.get(), datagram.data(), datagram.size(), 0, address->get(),
-                         address->size) < 0) {
-    return context_.gauges->frames_dropped.add();
-  }
+  if (!address || !send_datagram(*address, datagram)) context_.gauges->frames_dropped.add();
+}
+
+bool SignalPort::send_datagram(const SocketAddress& to, ByteView datagram) {
+  if (sendto(socket_.get(), datagram.data(), datagram.size(), 0, to.get(), to.size) < 0)
+    return false;
   context_.gauges->bytes_sent.add(datagram.size());
+  return true;
 }
 
 void SignalPort::on_ready() {
@@ -82,6 +85,7 @@ void SignalPort::receive(ByteView datagram, const SocketAddress& source) {
 void SignalPort::receive_echo(ByteView datagram, const SocketAddress& source, Instant now) {
   const std::optional<Echo::Header> header = echo_.verify(datagram);
   if (!header) return refuse(source);
+  if (header->start != context_.start.id) return on_other_reply(*header);
   std::optional<Arrival> answer = echo_.accept(*header, datagram, now, context_.config.directory);
   if (!answer) return context_.gauges->frames_dropped.add();
   // The thread that has answered injects no delay, so that of the probe is added here.

@@ -20,6 +20,11 @@ class SignalPort {
   // The context may have more servers than before.
   void admit_servers() { guard_.admit(context_.servers()); }
 
+  // For probes that are made elsewhere. A failure leaves its reason in errno.
+  bool send_datagram(const SocketAddress& to, ByteView datagram);
+  // Gets the replies that do not bear this process's start.
+  std::function<void(const Echo::Header&)> on_other_reply = [](const Echo::Header&) {};
+
  private:
   void on_ready();
   void receive(ByteView datagram, const SocketAddress& source);

@@ -57,6 +57,10 @@ class Backend {
   // Runs `look` on the Node's thread. It needs no place, so that an overloaded process is not taken
   // for a dead one. Those who want the same look must share one. False if that thread has ended.
   bool peek(absl::AnyInvocable<void(const pod::Node&)> look);
+  // Likewise it needs no place, so the caller must limit these. `done` runs on the Node's thread.
+  bool try_paths(std::set<ServerId> servers, fabric::OnPathsTried done) {
+    return driver_.try_paths(std::move(servers), std::move(done));
+  }
 
   std::shared_ptr<const pod::Layout> layout() const { return layout_.get(); }
   const fabric::Gauges& gauges() const { return driver_.gauges(); }

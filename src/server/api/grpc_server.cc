@@ -19,6 +19,7 @@ GrpcServer::GrpcServer(Backend& backend, fabric::Poller poller, Descriptor doorb
           {"/tenure.v1.Tenure/GetCandidates", Role::kRead, serve_candidates},
           {"/tenure.v1.Tenure/SetCandidates", Role::kWrite, serve_set_candidates},
           {"/tenure.v1.Tenure/Status", Role::kRead, serve_status},
+          {"/tenure.v1.Tenure/TryPaths", Role::kRead, serve_try_paths},
           {"/tenure.v1.Tenure/Begin", Role::kRead, serve_begin},
           {"/tenure.v1.Tenure/Recover", Role::kAdmin, serve_recover},
           {"/tenure.v1.Tenure/Vouch", Role::kAdmin, serve_vouch},

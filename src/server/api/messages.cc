@@ -437,6 +437,7 @@ v1::PingResponse ping_response(const v1::PingRequest& request, const pod::Readin
     out.set_keys_digest(keys->digest);
     out.set_reload_failed(backend.keys.stale);
     out.set_dismissed(last_dismissal(backend.config.server));
+    out.set_turned_away(just_turned_away(backend.config.server));
     out.set_pod_key_waits(keys->pod_key_waits);
     if (keys->expiry) out.set_certificate_expiry_unix_s(keys->expiry->time_since_epoch().count());
     const auto settings = backend.config.pod.settings();

@@ -17,6 +17,7 @@ struct Api {
   HealthChecks health{backend, loop};
   // What the Node's thread has posted for all watches, and the loop has yet to take. In entries.
   std::atomic<size_t> posted_for_watches = 0;
+  size_t calls_for_paths = 0;  // Those whose trials have yet to end.
 };
 
 // tenure.v1.Tenure
@@ -28,6 +29,7 @@ void serve_candidates(Api& api, Rpc& rpc);
 void serve_set_candidates(Api& api, Rpc& rpc);
 void serve_status(Api& api, Rpc& rpc);
 void serve_ping(Api& api, Rpc& rpc);
+void serve_try_paths(Api& api, Rpc& rpc);
 void serve_begin(Api& api, Rpc& rpc);
 void serve_recover(Api& api, Rpc& rpc);
 void serve_vouch(Api& api, Rpc& rpc);

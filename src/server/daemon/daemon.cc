@@ -90,6 +90,7 @@ fabric::Config fabric_config(const Config& config, Half half) {
           [server = config.server](const fabric::Dismissal& dismissal) {
             report_dismissing(server, dismissal.why);
           },
+      .on_turning_away = std::bind_front(report_turning_away, config.server),
       .secret = Bytes(config.secrets.pod_key.begin(), config.secrets.pod_key.end()),
       .listen_host = config.server.listen,
       .memory_cost = options.memory_us * 1us,

@@ -14,7 +14,8 @@ namespace {
 
 using Stream = std::unique_ptr<BIO, decltype(&BIO_free_all)>;
 
-constexpr char kCopyAgain[] = "copy it again whole, with its lines neither indented nor joined";
+constexpr char kCopyAgain[] =
+    "copy it again whole, with no indent, and with LF or CRLF after each line";
 
 Stream stream_of(const std::string& text) {
   return {BIO_new_mem_buf(text.data(), static_cast<int>(text.size())), BIO_free_all};
