@@ -69,7 +69,6 @@ Three are known issues, with scripts in `tests/defects`. None was seen to lose d
 |---|---|
 | `earlier-folder-dismisses-a-successor` | Both folders have a `map`. The newest would have to win under another name, and be told from what another pod left there |
 | `edited-address-is-down-until-peers-restart` | Addresses would have to be reloaded. To admit the new one unasked would admit clones |
-| `doctor-misses-a-clone-whose-original-is-down` | Nobody can disown its links, so it looks like a server behind a gateway whose port is cut. `doctor` needs a report of its own for links that wait |
 
 Two are no bugs.
 
