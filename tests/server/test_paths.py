@@ -4,7 +4,9 @@ import json
 import subprocess
 from pathlib import Path
 
+import grpc
 import pytest
+import tenure_pb2 as pb
 from local_pod import PATIENCE_S, eventually, tenure
 from machines import Machine, plan_for
 from own_network import ip, ran_in_own_network
@@ -129,3 +131,10 @@ def test_a_daemon_whose_own_name_is_on_loopback_says_what_to_do(
     machines[0].edit("server.toml", "^cell", 'listen = "0.0.0.0"\ncell')
     start(machines)
     await_findings()
+
+
+def test_a_server_is_not_added_at_an_address_that_cannot_work(pod):
+    for address, words in {"127.0.0.010": "leading zeros", "0.0.0.0": "no one machine"}.items():
+        with pytest.raises(grpc.RpcError) as refusal:
+            pod.call("Change", pb.ChangeRequest(add={"newcomers": [{"address": address}]}))
+        assert words in refusal.value.details()
