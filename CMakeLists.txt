@@ -13,6 +13,7 @@ foreach(folder base memory consensus ownership pod fabric server client lab cli)
   add_subdirectory(src/${folder})
 endforeach()
 
+add_subdirectory(clients/c)
 add_subdirectory(benchmarks)
 add_subdirectory(examples)
 

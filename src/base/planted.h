@@ -74,6 +74,10 @@ enum class Bug {
   kOldRunChangesSets,     // Or it can do so with an epoch that it has read.
   kForgetRuns,            // A process that restarts takes any run for the newest.
   kAnyRunResumes,         // A run resumes its watch at a process that has not seen it begin.
+  kServeResumesPastGap,   // A Serve stream goes on, though its daemon has missed events.
+  kServeLastNewsWins,     // It gives a shard back on news of an epoch before the one that took it.
+  kServeHidesRenewal,     // It gives no new token for a shard that its daemon holds already.
+  kServeDropsUnseen,      // A copy leaves the sets of shards that the daemon had yet to hear of.
   kUnsharedWatches,       // Each watch asks the leaders for itself.
   kUnrationedWatches,     // A process asks at once for every old table that its watches want.
   kAskForFarEpochs,       // A watch asks for its first epoch however far off that is.

@@ -211,6 +211,8 @@ bool ProcessDriver::try_paths(std::set<ServerId> servers, OnPathsTried done) {
   });
 }
 
+bool ProcessDriver::leave_ahead(Task task) { return parts_->tasks_ahead.push(std::move(task)); }
+
 void ProcessDriver::stop() {
   parts_->stopping = true;
   parts_->context->loop.wake();

@@ -44,6 +44,8 @@ class ProcessDriver {
   bool submit(Task task);
   // Likewise, but ahead of all those. For tasks that take only a moment.
   bool submit_ahead(Task task);
+  // Likewise, but it wakes nobody. It runs in the next step that is due.
+  bool leave_ahead(Task task);
   // Submits a task that begins PathTrials.
   bool try_paths(std::set<ServerId> servers, OnPathsTried done);
   // Safe in a signal handler too.

@@ -78,6 +78,7 @@ struct KeepAliveCall {
   uint64_t life = 0;
   bool leaving = false;
   uint64_t first_stamp = 0;  // When the run was first answered, by this machine's clock. 0: never.
+  Duration age{};            // For how long it has waited since it arrived.
 };
 
 // A caller that has asked for little of late is no part of any flood, and is let past one. But many
@@ -252,6 +253,9 @@ struct WatchSink {
   // come after each seal and each failover. Rows take their place after a loss, or if the cursor is
   // too far behind.
   std::function<bool(SharedRecords)> records;
+  // Only for the process's own watch for a Serve stream, which then gets no values: a share of a
+  // page of tenures. It is empty if some group's first listing has nothing for this server.
+  std::function<void(GroupId group, ByteView share, Epoch unsettled)> tenures;
 };
 
 // How many shards a server is the primary of, failovers included.

@@ -133,18 +133,31 @@ void Node::listen_for_releases(std::function<void(const ReleaseAsk&)> listener) 
 
 void Node::release(uint32_t shard, Epoch token) { parts_->releases.release({{{shard, token}}}); }
 
+Node::Accepted Node::serve(const ServeCall& call, ServeSink sink) {
+  return parts_->accept(
+      [&](CallId id) { return parts_->daemon_stream.open(id, call, std::move(sink)); });
+}
+
+void Node::take(CallId stream, ServeRequest request) {
+  parts_->daemon_stream.take(stream, std::move(request));
+}
+
 void Node::recall_runs(std::vector<DaemonRun> runs) {
   if (!planted(Bug::kForgetRuns)) parts_->runs.recall(std::move(runs));
 }
 
 void Node::recall_waits(ByteView waits) { parts_->wait_keeper.recall(waits); }
 
-void Node::resume(CallId watch) { parts_->watches.resume(watch); }
+void Node::resume(CallId watch) {
+  parts_->watches.resume(watch);
+  parts_->daemon_stream.resume(watch);
+}
 
 void Node::cancel(CallId call) {
   parts_->splitter.cancel(call);
   parts_->shared_status.cancel(call);
   parts_->watches.cancel(call);
+  parts_->daemon_stream.cancel(call);
   parts_->recovery_gate.cancel(call);
   parts_->reconciler.cancel(call);
 }

@@ -7,6 +7,7 @@
 #include "pod/core/tenure_messages.h"
 #include "pod/core/verdict_log.h"
 #include "pod/layout.h"
+#include "pod/serve_calls.h"
 #include "pod/world.h"
 
 namespace tenure::pod {
@@ -71,6 +72,9 @@ class Node {
   // has been handed over, whoever reads the daemon's calls says so.
   tl::expected<void, Rejection> keep_alive(const KeepAliveCall& call);
   void note_daemon_silence();
+  // The same holds for the requests of a Serve stream.
+  Accepted serve(const ServeCall& call, ServeSink sink);
+  void take(CallId stream, ServeRequest request);
   // Hand-overs, as in pod/asking/releases.h.
   void listen_for_releases(std::function<void(const ReleaseAsk&)> listener);
   void release(uint32_t shard, Epoch token);

@@ -24,6 +24,7 @@ void Node::Parts::begin_step(Now now) {
   for_each_cell_state([&](CellState& cell_state) { cell_state.begin_step(cells); });
   router.begin_step();
   watches.begin_step();
+  daemon_stream.begin_step();
   fanout_cache.begin_step();
 }
 
@@ -242,7 +243,7 @@ Instant Node::Parts::advance() {
   for_each_cell_state([&](CellState& cell_state) { due = std::min(due, advance(cell_state)); });
   due = std::min({due, watches.deliver(), fanout_cache.advance(),
                   feeds.advance(!watches.are_sinks_behind()), subscriptions.advance()});
-  due = std::min({due, splitter.advance(), router.advance()});
+  due = std::min({due, splitter.advance(), daemon_stream.advance(), router.advance()});
   return std::min({due, spread_news(), prober.advance(), daemons.due()});
 }
 

@@ -11,6 +11,7 @@
 #include "pod/map/reconciler.h"
 #include "pod/map/recovery_gate.h"
 #include "pod/node.h"
+#include "pod/serving/daemon_stream.h"
 #include "pod/wait_keeper.h"
 
 namespace tenure::pod {
@@ -97,6 +98,8 @@ struct Node::Parts {
   Feeds feeds{context, router, subscriptions};
   FanoutCache fanout_cache{context, batcher, feeds};
   Watches watches{context, router, feeds, runs};
+  DaemonStream daemon_stream{
+      {{context, call_ids, splitter}, watches, releases}, membership, daemons};
 
   MapCache map_cache{context, memories, observer, batcher};
   MapLog map_log{context, relays, map_cache, watermarks};

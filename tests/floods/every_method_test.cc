@@ -221,6 +221,17 @@ class EveryMethod : public testing::Test, public FloodedPod {
       static_cast<void>(node.keep_alive({.ttl = 1min, .server = kVia, .life = number}));
       return std::nullopt;
     };
+    // A new run takes the place of the last, and each names every server and many shards.
+    const auto serve = [](pod::Node& node, uint32_t) {
+      const pod::Node::Accepted stream = node.serve({kVia, 1min}, {kIgnore, kIgnore});
+      pod::ServeRequest request{.id = 1};
+      for (uint32_t entry = 0; entry < pod::kMostServeEntries / 2; ++entry) {
+        request.changes.push_back({entry, Epoch(1), 0, {kVia}});
+        request.out_of_sync.push_back({ServerId(entry), 1});
+      }
+      if (stream) node.take(*stream, std::move(request));
+      return stream;
+    };
     // This and Begin are answered on the API's own thread.
     const auto describe = [](pod::Node&, uint32_t) { return std::nullopt; };
     const auto recover = [](pod::Node& node, uint32_t number) {
@@ -242,11 +253,17 @@ class EveryMethod : public testing::Test, public FloodedPod {
       }
       return node.change({std::move(reshard)}, kIgnore);
     };
-    return {{"Status", "", kCalls, 1000, status},      {"Ping", "", kCalls, 1000, ping},
-            {"KeepAlive", "", kCalls, 20, keep_alive}, {"Describe", "", kCalls, 1000, describe},
-            {"Recover", "", kCalls, 100, recover},     {"Vouch", "", kCalls, 100, vouch},
-            {"Rebalance", "", 256, 100, rebalance},    {"ReadLog", "", kCalls, 100, read_log},
-            {"Change", "", kLargeCalls, 1, change},    {"Begin", "", kCalls, 1000, describe}};
+    return {{"Status", "", kCalls, 1000, status},
+            {"Ping", "", kCalls, 1000, ping},
+            {"KeepAlive", "", kCalls, 20, keep_alive},
+            {"Describe", "", kCalls, 1000, describe},
+            {"Recover", "", kCalls, 100, recover},
+            {"Vouch", "", kCalls, 100, vouch},
+            {"Rebalance", "", 256, 100, rebalance},
+            {"ReadLog", "", kCalls, 100, read_log},
+            {"Change", "", kLargeCalls, 1, change},
+            {"Begin", "", kCalls, 1000, describe},
+            {"Serve", "", 256, 1, serve}};
   }
 
   const Epoch past_ = harness.epoch() + 2;

@@ -2,11 +2,13 @@
 
 import os
 import re
+import signal
 import subprocess
+import sys
 
 import pytest
 from harness import ROOT, TINY, pod_json
-from local_pod import PATIENCE_S, TENURE, tenure
+from local_pod import PATIENCE_S, TENURE, eventually, tenure
 
 UNITS = [ROOT / f"deploy/systemd/tenure-{half}.service" for half in ("memory", "server")]
 
@@ -78,6 +80,60 @@ def test_the_manual_has_every_command_and_flag(package):
     for words, section in sections.items():
         listed = re.findall(r"^  (--\S+)", tenure(*words.split(), "--help").stdout, re.M)
         assert flags_in(" ".join(listed)) <= flags_in(section), words
+
+
+def test_its_examples_in_c_and_go_take_turns_as_a_servers_daemon_and_share_no_token(
+    package, machines, spawn, tmp_path
+):
+    examples = package / "usr/share/doc/tenure/examples"
+    search = os.environ | {"PKG_CONFIG_PATH": str(package / "usr/lib/pkgconfig")}
+    flags = output("pkg-config", "--cflags", "--libs", "tenure-serve", env=search).split()
+    strict = "-std=c99", "-pedantic", "-Wall", "-Wextra", "-Werror"
+    output("cc", *strict, examples / "serve-c/serve.c", "-o", tmp_path / "c", *flags)
+    cache = {"GOCACHE": str(TENURE.parents[1] / "go-cache")}
+    output(examples / "serve-go/build", tmp_path / "go", env=search | cache)
+    assert not [name for name, _ in libraries_of(tmp_path / "c") if re.search("grpc|proto", name)]
+
+    def start(language):
+        keys = {
+            "TENURE_TOKEN": machines.json["token"],
+            "TENURE_CA_FILE": machines.dir / "ca.pem",
+        }
+        logs.append(tmp_path / f"run-{len(logs)}")
+        with logs[-1].open("w") as log:
+            command = [tmp_path / language, 1, machines.json["servers"][1]["grpc"], 1000]
+            return spawn(command, env=keys, stdout=log, stderr=log)
+
+    def tokens(log):
+        return [int(token) for token in re.findall(r"^GAINED 7 (\d+) 0 1$", log.read_text(), re.M)]
+
+    def await_new_token(above):
+        return eventually(lambda: [t for t in tokens(logs[-1]) if t > above], "it has shard 7")[-1]
+
+    tenure("shards", "--dir", machines.dir, "7=1")
+    logs, runs, token = [], [], 0
+    for language in "c", "go", "c":
+        for run in runs:
+            run.send_signal(signal.SIGSTOP)
+        runs.append(start(language))
+        token = await_new_token(token)
+        machines[1].process.kill()
+        machines[1].process.wait()
+        machines[1].process = machines[1].start("server")
+        eventually(lambda: "LOST_ALL" in logs[-1].read_text(), "it has begun again")
+        token = await_new_token(token)
+    assert len(os.listdir(f"/proc/{runs[-1].pid}/task")) == 1
+    for run, log in zip(runs[:-1], logs):
+        run.send_signal(signal.SIGCONT)
+        assert run.wait(PATIENCE_S) == 1 and "a newer run" in log.read_text()
+    given = [token for log in logs for token in tokens(log)]
+    assert given == sorted(set(given))
+
+
+def test_its_python_client_needs_no_build(package):
+    found = {"PYTHONPATH": package / "usr/lib/python3/dist-packages"}
+    script = "import tenure; print(tenure.ServeEvent.GAINED, tenure.__file__)"
+    assert output(sys.executable, "-Bc", script, env=found).startswith(f"1 {package}")
 
 
 def test_its_daemons_serve_its_client_library_and_stop_when_it_is_removed(

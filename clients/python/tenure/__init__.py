@@ -3,7 +3,8 @@
 from .client import Client
 from .keep_alive import KeepAlive
 from .primaries import Primaries
-from .tenure_pb2 import ChangeRequest, ChangeResponse
+from .serving import Serving
+from .tenure_pb2 import ChangeRequest, ChangeResponse, ServeEvent
 from .values import (
     NO_PRIMARY,
     Answer,
@@ -35,6 +36,8 @@ __all__ = [
     "Outcome",
     "Owner",
     "Primaries",
+    "ServeEvent",
+    "Serving",
     "SetAnswer",
     "Settled",
     "Stalled",

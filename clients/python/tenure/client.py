@@ -17,6 +17,7 @@ from .link import TRANSPORT_ERRORS, Link, Stay
 from .coming_epoch import coming_epoch_in, is_too_soon_to_propose, patience_for_leader_s
 from .hedged_requests import HedgedRequests
 from .runs import Run, runs_of_program
+from .serving import Serving
 from .values import Answer, Candidates, Error, NewCandidates, Outcome, SetAnswer, Value, Verdict
 from .watch import Watch
 
@@ -204,9 +205,16 @@ class Client:
 
         `address` is that of the server's process: by default, its place among this client's servers.
         """
-        if address is None and not 0 <= server < len(self._servers):
+        return KeepAlive(self._link, address or self._listed(server), server, ttl, is_healthy)
+
+    def serve(self, server: int, *, ttl: float = 1.0, address: str | None = None) -> Serving:
+        """Likewise, on the one stream that also brings the daemon its tenures."""
+        return Serving(self._link, address or self._listed(server), server, ttl)
+
+    def _listed(self, server: int) -> str:
+        if not 0 <= server < len(self._servers):
             raise ValueError(f"server {server} is not among those listed; give its address")
-        return KeepAlive(self._link, address or self._servers[server], server, ttl, is_healthy)
+        return self._servers[server]
 
     def status(self) -> pb.StatusResponse:
         return self._call("Status", pb.StatusRequest(), pb.StatusResponse)

@@ -165,6 +165,7 @@ Plan draw_plan(uint64_t seed, std::optional<uint32_t> servers) {
   Rng tenures_rng(mix(seed) + 42);
   plan.load.out_of_sync = tenures_rng.chance(0.5);
   plan.load.hand_overs = tenures_rng.chance(0.5);
+  plan.load.serves = tenures_rng.chance(0.4) && !plan.load.runs;
   return plan;
 }
 

@@ -197,6 +197,7 @@ struct Load {
   uint32_t moves_per_epoch = 0;   // Besides those calls, in batches.
   bool out_of_sync = false;       // Primaries also drop servers from all their sets at once.
   bool hand_overs = false;        // Most daemons want to be asked before a planned move.
+  bool serves = false;            // In a pod without `keepalive`, two servers' daemons call Serve.
 };
 
 struct Plan {

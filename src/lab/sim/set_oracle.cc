@@ -23,7 +23,16 @@ void SetOracle::decided(uint32_t shard, const ownership::ServerList& servers, co
     rest.erase(std::remove(rest.begin(), rest.end(), server), rest.end());
     return !rest.empty() && rest != known.set.servers && rest == servers;
   };
-  if (std::ranges::none_of(known.requests, is_entitled) &&
+  ownership::ServerList kept;
+  const auto before = candidates_of(shard);
+  std::ranges::copy_if(before, std::back_inserter(kept), [&](ServerId server) {
+    const auto drops_it = [&](const Drop& drop) {
+      return drop.server == server && is_in_tenure(drop.primary, drop.token);
+    };
+    return std::ranges::count(servers, server) > 0 || std::ranges::none_of(known.drops, drops_it);
+  });
+  const bool is_drop = !kept.empty() && kept.size() < before.size() && kept == servers;
+  if (!is_drop && std::ranges::none_of(known.requests, is_entitled) &&
       std::ranges::none_of(replaced_, is_all_that_went)) {
     harness_.fail("candidates",
                   "shard {} was given {} after version {}, which its primary did not ask", shard,

@@ -14,12 +14,19 @@ class SetOracle {
  public:
   using Entry = pod::SetCandidatesCall::Entry;
   using IsInTenure = std::function<bool(ServerId primary, Epoch)>;
+  struct Drop {
+    ServerId primary;
+    Epoch token;
+    ServerId server;
+  };
 
   explicit SetOracle(Harness& harness) : lists(harness), harness_(harness) {}
 
   ListOracle lists;
 
   void asked(std::optional<ServerId> primary, const Entry& entry);
+  // That entitles the primary's process to take the server out of any set of that tenure.
+  void asked_to_drop(uint32_t shard, Drop drop) { shards_[shard].drops.push_back(drop); }
   // That entitles the pod to take this server, and no other, out of any set that has more, until
   // the call is decided or refused.
   void asked_to_replace(ServerId server) { replaced_.insert(server); }
@@ -48,6 +55,7 @@ class SetOracle {
   struct Shard {
     ownership::CandidateSet set;
     std::vector<std::pair<std::optional<ServerId>, Entry>> requests;
+    std::vector<Drop> drops;
     std::vector<std::pair<ownership::CandidateSet, const Proposal*>> history;
   };
 

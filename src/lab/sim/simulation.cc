@@ -153,6 +153,10 @@ void Simulation::run_storm() {
     run_watchers_.emplace(pod, auditor, harness.rng.among(pod.servers())).start_runs_at_random();
     primaries.name_runs(std::bind_front(&RunWatchers::pick, &*run_watchers_));
   }
+  if (harness.plan.load.serves && !harness.plan.tuning.keepalive) {
+    for (const ServerId id : Rng(mix(harness.plan.seed) + 43).sample(pod.servers(), 2))
+      served_.emplace_back(pod, auditor, clients, id).act_at_random();
+  }
   for (uint32_t i = 0; i < harness.plan.load.watchers; ++i) {
     watchers_.emplace_back(pod, clients, Watcher::Behaviour::kRandom);
   }
@@ -177,7 +181,11 @@ void Simulation::examine() {
   primaries.stop();
   LivenessChecker liveness_checker(pod, auditor, clients, server_watchers_);
   if (follower_) liveness_checker.expect_on_time(*follower_);
+  std::ranges::for_each(served_, &ServedDaemons::calm_down);
   liveness_checker.expect([this] {
+    for (const ServedDaemons& daemons : served_) {
+      if (std::string complaint = daemons.complaint(); !complaint.empty()) return complaint;
+    }
     if (harness.plan.storm.changes > 0) return human.complaint();
     if (pod.is_map_in_doubt) human.nudge();
     return std::string();

@@ -7,6 +7,7 @@
 #include "lab/sim/operator.h"
 #include "lab/sim/releasers.h"
 #include "lab/sim/run_watchers.h"
+#include "lab/sim/served_daemons.h"
 #include "lab/sim/set_changer.h"
 #include "lab/sim/watcher.h"
 
@@ -55,6 +56,7 @@ class Simulation {
   std::deque<Watcher> server_watchers_;
   std::optional<RecordFollower> follower_;
   std::optional<RunWatchers> run_watchers_;
+  std::deque<ServedDaemons> served_;
   // By group: the last under which a record was posted.
   std::vector<consensus::Ballot> last_ballots_;
 };

@@ -8,6 +8,11 @@ Topic WatchBatch::add(Topic topic, Topic next, const GroupSet& groups, const Sha
     if (page) records_.emplace_back(page, &page->bytes());
     return next;
   }
+  if (form_.has_tenures) {
+    if (page || topic.stage == Topic::Stage::kWhole) tenures_.emplace_back(page, next.epoch);
+    effort_ += page ? page->bytes().size() : 0;
+    return next;
+  }
   if (next.epoch == topic.epoch) {
     if (!page || !form_.early) return next;
     const SharedFailovers& listed = page->expand(layout_, form_.primary, effort_).failovers;
@@ -51,6 +56,10 @@ bool WatchBatch::hand_to(const WatchSink& sink) {
   if (!failovers_.empty()) has_room &= sink.failovers(std::move(failovers_));
   if (!epochs_.empty()) has_room &= sink.settled(std::move(epochs_));
   if (!records_.empty()) has_room &= sink.records(std::move(records_));
+  for (const auto& [page, unsettled] : tenures_) {
+    page ? sink.tenures(page->group(), page->share_of(*form_.primary), unsettled)
+         : sink.tenures({}, {}, unsettled);
+  }
   return has_room;
 }
 

@@ -15,6 +15,7 @@ class WatchBatch {
     bool early = false;
     bool skips = false;
     bool has_records = false;
+    bool has_tenures = false;
   };
 
   // `effort` grows by about one for each entry that is handled.
@@ -35,6 +36,7 @@ class WatchBatch {
   SharedEpochs epochs_;
   SharedFailovers failovers_;
   SharedRecords records_;
+  std::vector<std::pair<SharedPage, Epoch>> tenures_;  // Each with the epoch that it leads to.
 };
 
 }  // namespace tenure::pod

@@ -45,6 +45,7 @@ Accepted Watches::begin(CallId id, const WatchCall& call, WatchSink sink) {
   };
   Watch watch{
       std::move(sink), {call.primary, call.fold, call.early, call.skips}, call.life.has_value()};
+  watch.form.has_tenures = watch.sink.tenures != nullptr;
   if (Accepted admitted = admit(watch, call.groups, first_topic); !admitted) return admitted;
   if (call.life) {
     if (Accepted admitted = admit_run(call, watch.idle); !admitted) return admitted;
@@ -296,7 +297,8 @@ Feeds::Key Watches::key_for(const Watch& watch, Topic topic) {
     return {topic, {Channel::Kind::kShares}, kLeaders};
   // Leaders must hear of a new run from its own process.
   const bool begins_run = topic.is_number() && watch.has_life;
-  return {topic, {Channel::Kind::kShares, {*primary}}, begins_run ? kLeaders : nearest};
+  const auto kind = watch.form.has_tenures ? Channel::Kind::kTenures : Channel::Kind::kShares;
+  return {topic, {kind, {*primary}}, begins_run ? kLeaders : nearest};
 }
 
 bool Watches::has_own_channel(int32_t primary) {

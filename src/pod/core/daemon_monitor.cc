@@ -36,8 +36,9 @@ tl::expected<void, Rejection> DaemonMonitor::take(const KeepAliveCall& call) {
 
   // Daemons that hang together must all be suspect before the first is late. One that calls seldom
   // is given longer, or it would be suspected between any two calls.
-  const Duration gap = own_.is_calling() ? clock_.now() - heard_ : 0ns;
-  heard_ = clock_.now();
+  const Instant arrival = std::max(heard_, clock_.from_monotonic(clock_.monotonic() - call.age));
+  const Duration gap = own_.is_calling() ? arrival - heard_ : 0ns;
+  heard_ = arrival;
   ttl_ = call.ttl;
   suspect_at_ = heard_ + std::max(ttl_ / 2, gap * 5 / 4);
   is_silent_ = false;

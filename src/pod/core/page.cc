@@ -37,12 +37,12 @@ std::vector<uint32_t> read_entries(Reader& source, const Layout& layout, Listing
   return renewed;
 }
 
+}  // namespace
+
 void put_share(Bytes& page, int32_t primary, ByteView listings) {
   put(page, primary);
   Codec<Bytes>::put(page, listings);
 }
-
-}  // namespace
 
 void PageWriter::begin_listing(Epoch epoch, std::optional<uint32_t> failover) {
   ++listing_;

@@ -69,6 +69,9 @@ inline void PageWriter::add(int32_t server, uint32_t index, ownership::Value val
   std::memcpy(out + kBytesOfPageEntry, &value.tag, sizeof value.tag);
 }
 
+// Adds to a page of shares. Primaries must rise.
+void put_share(Bytes& page, int32_t primary, ByteView listings);
+
 // A page as it has arrived, for all in this process who read it. Any bytes may have been given.
 class Page {
  public:
@@ -90,9 +93,9 @@ class Page {
   // about its number of entries to `effort`.
   const Expansion& expand(const Layout& layout, std::optional<int32_t> primary, size_t& effort);
 
- private:
   ByteView share_of(int32_t primary);
 
+ private:
   const GroupId group_;
   const Bytes bytes_;
   std::vector<std::pair<int32_t, ByteView>> shares_;  // Empty until one is looked for.

@@ -18,6 +18,7 @@ struct Channel {
     kValues,   // Those of every shard.
     kShares,   // The same, sorted by the servers that hold, gain or lose them.
     kRecords,  // An encoded ownership::Records.
+    kTenures,  // Shares for storage daemons, with sets. See pod/core/tenure_news.h.
   };
 
   Kind kind{};

@@ -2,6 +2,7 @@
 
 #include "base/planted.h"
 #include "pod/deciding/listings.h"
+#include "pod/deciding/tenure_pages.h"
 
 namespace tenure::pod {
 namespace {
@@ -57,12 +58,18 @@ Reply Publisher::answer(const ownership::Table& table, const WatchRequest& watch
                           topic.offset > news_end_.value;
     if (is_stale || leader_.is_read_only() || !table_.is_decision()) return Unavailable{};
   }
-  auto found = std::ranges::find_if(written_, [&](const Written& one) {
-    return one.kind == watch.channel.kind && one.topic == watch.topic;
-  });
+  const bool has_tenures = channel.kind == Channel::Kind::kTenures;
+  const Channel::Kind kind = has_tenures ? Channel::Kind::kShares : channel.kind;
+  auto found = std::ranges::find_if(
+      written_, [&](const Written& one) { return one.kind == kind && one.topic == watch.topic; });
   if (found == written_.end()) {
     if (written_.size() == kMostPagesWritten) written_.pop_back();
-    found = written_.insert(written_.begin(), write(table, channel.kind, topic));
+    found = written_.insert(written_.begin(), write(table, kind, topic));
+  }
+  if (has_tenures) {
+    const Epoch whole = topic.stage == Topic::Stage::kWhole ? topic.epoch : Epoch();
+    return WatchReply{found->next, tenures_in(*found->page, channel.primaries, whole,
+                                              context_.layout, table, effort_)};
   }
   WatchReply reply{found->next, found->page->part_for(channel.primaries)};
   effort_ += reply.page.size() / kBytesCopiedPerEffort;

@@ -51,6 +51,12 @@ class Backend {
   // daemon its shards. At most kMaxKeepAlives may be unanswered.
   void keep_alive(pod::KeepAliveCall call, Done<void> done);
   void note_daemon_silence();
+  // So do the tasks of a Serve stream, which has a few waiting at most.
+  enum class Urgency { kNow, kInNextStep };
+  void for_daemon(Urgency urgency, fabric::ProcessDriver::Task task) {
+    urgency == Urgency::kNow ? driver_.submit_ahead(std::move(task))
+                             : driver_.leave_ahead(std::move(task));
+  }
   void resume(const Handle& watch);
   void cancel(const Handle& call);
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/random.h"
 #include "server/api/backend.h"
 #include "server/api/rpc.h"
 
@@ -15,6 +16,9 @@ class DaemonCalls {
   DaemonCalls(Backend& backend, RpcLoop& loop) : backend_(backend), loop_(loop) {}
 
   void serve(Rpc& rpc);
+  // For Serve, whose requests go to the Node by themselves.
+  void note_served_run(Peer& peer) { peer.daemon_life = life_ = mix(life_ + 1); }
+  void expect_request_within(Duration ttl);
   // Whether that connection is of a run whose KeepAlive a newer run's has followed. This thread
   // hears of that before it hears of the newer run's tokens.
   bool is_replaced(const Peer& peer) const { return peer.daemon_life && peer.daemon_life != life_; }
@@ -30,6 +34,7 @@ class DaemonCalls {
   uint64_t stamp_ = 0;         // The last.
   Instant due_ = kNever;       // Of the next request.
   Instant alarm_at_ = kNever;  // The earliest that is set.
+  RpcLoop::Timer alarm_;
 };
 
 }  // namespace tenure::server

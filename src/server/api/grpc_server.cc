@@ -16,6 +16,7 @@ GrpcServer::GrpcServer(Backend& backend, fabric::Poller poller, Descriptor doorb
           {"/tenure.v1.Tenure/Ping", Role::kRead, serve_ping},
           {"/tenure.v1.Tenure/Watch", Role::kRead, serve_watch},
           {"/tenure.v1.Tenure/KeepAlive", Role::kWrite, serve_keep_alive},
+          {"/tenure.v1.Tenure/Serve", Role::kWrite, serve_daemon},
           {"/tenure.v1.Tenure/GetCandidates", Role::kRead, serve_candidates},
           {"/tenure.v1.Tenure/SetCandidates", Role::kWrite, serve_set_candidates},
           {"/tenure.v1.Tenure/Status", Role::kRead, serve_status},
@@ -79,7 +80,8 @@ void GrpcServer::admit(Rpc& rpc) {
     if (rpc.peer().takes_anonymous(rpc.weak_from_this())) return method->serve(api_, rpc);
     return rpc.finish(grpc::RESOURCE_EXHAUSTED, "too many calls are open; send a token");
   }
-  Places& places = method->serve == serve_keep_alive ? daemon_calls_ : client_calls_;
+  const bool is_daemons = method->serve == serve_keep_alive || method->serve == serve_daemon;
+  Places& places = is_daemons ? daemon_calls_ : client_calls_;
   Places::Share place = places.take(rpc.account(), 1, shedding(api_, rpc));
   if (!place) return rpc.finish(grpc::RESOURCE_EXHAUSTED, "too many calls are open; retry later");
   rpc.hold(std::move(place));

@@ -25,6 +25,7 @@ void serve_propose(Api& api, Rpc& rpc);
 void serve_read(Api& api, Rpc& rpc);
 void serve_watch(Api& api, Rpc& rpc);
 void serve_keep_alive(Api& api, Rpc& rpc);
+void serve_daemon(Api& api, Rpc& rpc);
 void serve_candidates(Api& api, Rpc& rpc);
 void serve_set_candidates(Api& api, Rpc& rpc);
 void serve_status(Api& api, Rpc& rpc);

@@ -48,7 +48,7 @@ class Peer {
 
   Appetite appetite;
   bool is_on_daemon_host = false;       // As an earlier call on this connection has shown.
-  bool is_daemon = false;               // It has called KeepAlive.
+  bool is_daemon = false;               // It has called KeepAlive or Serve.
   std::optional<uint64_t> daemon_life;  // Of its last KeepAlive that was taken.
 
  private:

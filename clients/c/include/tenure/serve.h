@@ -50,7 +50,7 @@ enum tenure_kind {
   TENURE_LOST_ALL = 3,  // Every tenure is over. Shards that stay are gained again, with new tokens.
   TENURE_CHANGED = 4,   // `shard` has `set` now. Wait for no copy outside it.
   TENURE_DECIDED = 5,   // Likewise, and it is the one that the change with `id` asked for.
-  TENURE_REFUSED = 6,   // The change with `id` was not made, for `reason`. `shard` has `set` now.
+  TENURE_REFUSED = 6,   // The change with `id` does not stand, for `reason`. `shard` has `set` now.
   // `shard` is to move to `server`. Finish its writes, stop serving it, and call tenure_release.
   // Otherwise it moves after `within_ms`. It is then lost, or gained anew if the move is called
   // off.
@@ -91,12 +91,14 @@ const char* tenure_error(const struct tenure_link* link);
 
 // Replaces the set that has `set->version`. Repeat `lost_through` only once you have compared every
 // copy. Returns the `id` of the answer, which comes unless the tenure ends or you change the
-// shard's set again first. Wait for every copy of both sets until then.
+// shard's set again first. Whatever it is, wait for every copy of both sets until an event gives
+// the shard a higher version.
 uint64_t tenure_change_set(struct tenure_link* link, uint32_t shard, uint64_t token,
                            const struct tenure_set* set);
 
-// Takes the server out of each of your shards' sets that has some other. If it is dead, that also
-// holds for shards that you gain before it is alive again. Each new set comes as TENURE_CHANGED.
+// Takes the server out of the set of each shard that you have been told of so far, unless that
+// would leave none, or the set is in doubt. Each new set comes as TENURE_CHANGED. It is cheap to
+// repeat.
 void tenure_out_of_sync(struct tenure_link* link, uint32_t server);
 
 // Answers TENURE_RELEASE.

@@ -1,0 +1,176 @@
+#include "connection.h"
+
+#include <netinet/tcp.h>
+#include <openssl/err.h>
+#include <sys/epoll.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <array>
+#include <vector>
+
+namespace tenure::serve {
+namespace {
+
+constexpr size_t kReadBytes = 32 << 10;
+// A machine that loses power closes nothing.
+constexpr int kLongestUnacknowledgedMs = 3000;
+
+std::string or_empty(const char* text) { return text != nullptr ? text : ""; }
+
+std::string tls_error() {
+  const auto code = ERR_peek_error();
+  const char* const reason = ERR_reason_error_string(code);
+  ERR_clear_error();
+  if (ERR_SYSTEM_ERROR(code)) return std::generic_category().message(ERR_GET_REASON(code));
+  return reason != nullptr ? reason : "the connection was closed";
+}
+
+Tried<> set_up_tls(const tenure_options& options, SSL_CTX* tls) {
+  if (tls == nullptr || SSL_CTX_load_verify_file(tls, options.ca_file) != 1) {
+    return trouble("cannot read ca_file: " + tls_error());
+  }
+  constexpr std::array<uint8_t, 3> kHttp2{2, 'h', '2'};
+  SSL_CTX_set_alpn_protos(tls, kHttp2.data(), kHttp2.size());
+  SSL_CTX_set_verify(tls, SSL_VERIFY_PEER, nullptr);
+  SSL_CTX_set_default_passwd_cb(tls, [](char*, int, int, void*) { return 0; });
+  if (options.cert_file != nullptr &&
+      (SSL_CTX_use_certificate_chain_file(tls, options.cert_file) != 1 ||
+       SSL_CTX_use_PrivateKey_file(tls, options.key_file, SSL_FILETYPE_PEM) != 1)) {
+    return trouble("cannot read cert_file and key_file: " + tls_error());
+  }
+  return {};
+}
+
+void set_option(int socket, int level, int name, int value) {
+  ::setsockopt(socket, level, name, &value, sizeof value);
+}
+
+}  // namespace
+
+Tried<Endpoint> Endpoint::from(const tenure_options& options) {
+  Endpoint endpoint{or_empty(options.address), or_empty(options.token), or_empty(options.pod_id),
+                    or_empty(options.server_name)};
+  if (!std::ranges::all_of(endpoint.token + endpoint.pod_id,
+                           [](char c) { return c > ' ' && c <= '~'; })) {
+    return trouble("the token or pod_id has a space or a character that is not ASCII");
+  }
+  const size_t colon = endpoint.address.rfind(':');
+  if (colon == std::string::npos || colon + 1 == endpoint.address.size()) {
+    return trouble("write the address as host:port");
+  }
+  std::string host = endpoint.address.substr(0, colon);
+  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
+  if (endpoint.server_name.empty()) endpoint.server_name = host;
+
+  const addrinfo hints{.ai_flags = AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
+  addrinfo* found = nullptr;
+  if (const int error = ::getaddrinfo(host.c_str(), &endpoint.address[colon + 1], &hints, &found)) {
+    return trouble("cannot look up " + endpoint.address + ": " + ::gai_strerror(error));
+  }
+  endpoint.resolved.reset(found);
+
+  if ((options.cert_file == nullptr) != (options.key_file == nullptr) ||
+      (options.cert_file != nullptr && options.ca_file == nullptr)) {
+    return trouble("cert_file and key_file go together, and need ca_file");
+  }
+  if (options.ca_file == nullptr) return endpoint;
+  endpoint.tls.reset(SSL_CTX_new(TLS_client_method()));
+  return set_up_tls(options, endpoint.tls.get()).map([&] { return std::move(endpoint); });
+}
+
+// A child of the daemon may still have the socket, and closing it would then not end its events.
+Connection::~Connection() {
+  if (socket_) ::epoll_ctl(poller_, EPOLL_CTL_DEL, socket_.get(), nullptr);
+}
+
+Tried<> Connection::open(const Endpoint& endpoint, size_t attempt) {
+  std::vector<const addrinfo*> all;
+  for (const addrinfo* one = endpoint.resolved.get(); one != nullptr; one = one->ai_next)
+    all.push_back(one);
+  const addrinfo& peer = *all[attempt % all.size()];
+  socket_ = Descriptor(::socket(peer.ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!socket_) return trouble(last_error());
+  set_option(socket_.get(), IPPROTO_TCP, TCP_NODELAY, 1);
+  set_option(socket_.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, kLongestUnacknowledgedMs);
+  // A socket may be given the very port that it dials, and must not keep the process from it.
+  set_option(socket_.get(), SOL_SOCKET, SO_REUSEADDR, 1);
+  epoll_event interest{.events = EPOLLIN};
+  if ((::connect(socket_.get(), peer.ai_addr, peer.ai_addrlen) < 0 && errno != EINPROGRESS) ||
+      ::epoll_ctl(poller_, EPOLL_CTL_ADD, socket_.get(), &interest) < 0) {
+    return trouble(last_error());
+  }
+  if (!endpoint.tls) return {};
+  tls_.reset(SSL_new(endpoint.tls.get()));
+  if (!tls_ || SSL_set1_host(tls_.get(), endpoint.server_name.c_str()) != 1) {
+    return trouble(tls_error());
+  }
+  SSL_set_bio(tls_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
+  SSL_set_connect_state(tls_.get());
+  return {};
+}
+
+Tried<> Connection::send(std::string_view bytes) {
+  (tls_ ? plain_ : unsent_) += bytes;
+  if (Tried<> encrypted = encrypt(); !encrypted) return encrypted;
+  if (!unsent_.empty()) {
+    const ssize_t sent = ::send(socket_.get(), unsent_.data(), unsent_.size(), MSG_NOSIGNAL);
+    if (sent < 0 && errno != EAGAIN) return trouble(last_error());
+    unsent_.erase(0, std::max<ssize_t>(sent, 0));
+  }
+  if (std::exchange(awaits_room_, !unsent_.empty()) != !unsent_.empty()) {
+    epoll_event interest{.events = awaits_room_ ? EPOLLIN | EPOLLOUT : EPOLLIN};
+    ::epoll_ctl(poller_, EPOLL_CTL_MOD, socket_.get(), &interest);
+  }
+  return {};
+}
+
+Tried<std::string> Connection::receive() {
+  std::array<char, kReadBytes> buffer;
+  const ssize_t size = ::recv(socket_.get(), buffer.data(), buffer.size(), 0);
+  if (size < 0 && errno == EAGAIN) return {};
+  if (size <= 0) return trouble(size == 0 ? "the connection was closed" : last_error());
+  const std::string_view bytes(buffer.data(), size);
+  return tls_ ? decrypt(bytes) : std::string(bytes);
+}
+
+Tried<> Connection::encrypt() {
+  if (!tls_) return {};
+  if (!plain_.empty()) {
+    ERR_clear_error();
+    size_t taken = 0;
+    const int result = SSL_write_ex(tls_.get(), plain_.data(), plain_.size(), &taken);
+    if (Tried<> sound = check_tls(result); !sound) return sound;
+    plain_.erase(0, taken);
+  }
+  BIO* const out = SSL_get_wbio(tls_.get());
+  char* bytes = nullptr;
+  if (const auto size = BIO_get_mem_data(out, &bytes); size > 0) {
+    unsent_.append(bytes, size);
+    (void)BIO_reset(out);
+  }
+  return {};
+}
+
+Tried<std::string> Connection::decrypt(std::string_view bytes) {
+  BIO_write(SSL_get_rbio(tls_.get()), bytes.data(), static_cast<int>(bytes.size()));
+  ERR_clear_error();
+  std::string plain;
+  std::array<char, SSL3_RT_MAX_PLAIN_LENGTH> record;
+  for (size_t size = 0;;) {
+    const int result = SSL_read_ex(tls_.get(), record.data(), record.size(), &size);
+    if (result != 1) return check_tls(result).map([&] { return std::move(plain); });
+    plain.append(record.data(), size);
+  }
+}
+
+Tried<> Connection::check_tls(int result) {
+  const int error = SSL_get_error(tls_.get(), result);
+  if (error == SSL_ERROR_NONE || error == SSL_ERROR_WANT_READ) return {};
+  const std::string why = "TLS has failed: " + tls_error();
+  const auto verdict = SSL_get_verify_result(tls_.get());
+  if (verdict == X509_V_OK) return trouble(why);
+  return trouble(why + ": " + X509_verify_cert_error_string(verdict), Trouble::Kind::kRefusal);
+}
+
+}  // namespace tenure::serve

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <netdb.h>
+#include <openssl/ssl.h>
+
+#include <memory>
+#include <string>
+#include <tl/expected.hpp>
+
+#include "base/descriptor.h"
+#include "tenure/serve.h"
+
+namespace tenure::serve {
+
+struct Trouble {
+  enum class Kind {
+    kPassing,
+    kRefusal,  // Of a token or a certificate. It may pass if the pod's keys are being changed.
+    kFinal,
+  };
+
+  std::string why;
+  Kind kind = Kind::kPassing;
+};
+
+template <typename T = void>
+using Tried = tl::expected<T, Trouble>;
+
+inline tl::unexpected<Trouble> trouble(std::string why, Trouble::Kind kind = {}) {
+  return tl::unexpected(Trouble{std::move(why), kind});
+}
+
+template <typename T>
+using Owned = std::unique_ptr<T, void (*)(T*)>;
+
+// Where the process is, and how each end proves itself. All that may wait is done to make this.
+struct Endpoint {
+  static Tried<Endpoint> from(const tenure_options& options);
+
+  std::string address;
+  std::string token;
+  std::string pod_id;
+  std::string server_name;
+  Owned<addrinfo> resolved{nullptr, freeaddrinfo};
+  Owned<SSL_CTX> tls{nullptr, SSL_CTX_free};
+};
+
+// A TCP connection, with or without TLS, that never waits. Its socket is in the `poller`, an epoll
+// set, for as long as it lives. Each attempt takes the next of the endpoint's addresses.
+class Connection {
+ public:
+  explicit Connection(int poller) : poller_(poller) {}
+  Connection(const Connection&) = delete;
+  Connection& operator=(const Connection&) = delete;
+  ~Connection();
+
+  Tried<> open(const Endpoint& endpoint, size_t attempt);
+  // It keeps what cannot leave yet, for the next call.
+  Tried<> send(std::string_view bytes);
+  bool has_unsent() const { return !plain_.empty() || !unsent_.empty(); }
+  // Empty if nothing has come.
+  Tried<std::string> receive();
+
+ private:
+  Tried<> encrypt();
+  Tried<std::string> decrypt(std::string_view bytes);
+  Tried<> check_tls(int result);
+
+  const int poller_;
+  Descriptor socket_;
+  // It works on buffers and not on the socket, where it could raise SIGPIPE in the daemon.
+  Owned<SSL> tls_{nullptr, SSL_free};
+  std::string plain_;  // Until the handshake is over.
+  std::string unsent_;
+  bool awaits_room_ = false;
+};
+
+}  // namespace tenure::serve

@@ -1,0 +1,180 @@
+#include "link.h"
+
+#include <poll.h>
+#include <sys/epoll.h>
+#include <sys/timerfd.h>
+
+#include <algorithm>
+
+namespace tenure::serve {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr int kRequestsPerTtl = 3;  // The process suspects a daemon after half of its time.
+constexpr auto kLeastPause = 1ms;
+constexpr auto kMostBetweenAttempts = 20ms;
+constexpr auto kTimeToLeave = 1s;
+
+}  // namespace
+
+Link::Link(const tenure_options& options)
+    : server_(options.server),
+      ttl_(options.ttl_ms),
+      period_(std::max<Clock::duration>(Clock::duration(ttl_) / kRequestsPerTtl, kLeastPause)),
+      poller_(::epoll_create1(EPOLL_CLOEXEC)),
+      timer_(::timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC)) {
+  epoll_event interest{.events = EPOLLIN};
+  const bool can_poll =
+      poller_ && timer_ && ::epoll_ctl(poller_.get(), EPOLL_CTL_ADD, timer_.get(), &interest) == 0;
+  Tried<Endpoint> endpoint = can_poll ? Endpoint::from(options) : trouble(last_error());
+  has_ended_ = !endpoint;
+  if (endpoint) {
+    endpoint_ = *std::move(endpoint);
+  } else {
+    error_ = endpoint.error().why;
+  }
+  set_timer({});
+}
+
+int Link::next(tenure_event& event) try {
+  // The daemon may take long over one response. Any trouble shows again when the call is read.
+  if (call_ && unread_ && Clock::now() >= due_) (void)send();
+  while (!has_ended_) {
+    if (std::optional<Event> read = next_event(unread_)) {
+      last_ = *std::move(read);
+      event = last_.fields;
+      event.reason = last_.reason.c_str();
+      return 1;
+    }
+    if (!exchange()) break;
+  }
+  set_timer(has_ended_ ? Clock::time_point() : due_);
+  return has_ended_ ? -1 : 0;
+} catch (const protozero::exception&) {
+  hang_up({"its response is malformed", Trouble::Kind::kFinal});
+  return -1;
+}
+
+// It reads first, since a process that has closed the connection may have said why.
+bool Link::exchange() {
+  if (!call_) {
+    if (Clock::now() < due_) return false;
+    if (const Tried<> opened = call_.emplace(poller_.get()).open(endpoint_, attempts_); !opened) {
+      hang_up(opened.error());
+      return false;
+    }
+    call_->add(hello(server_, ttl_.count(), resume_, requests_.last_taken_id()));
+  }
+  const Tried<bool> received = receive();
+  const Tried<> sent = received ? send() : tl::unexpected(received.error());
+  if (received.value_or(false)) return true;
+  if (!sent) hang_up(sent.error());
+  return false;
+}
+
+// What the daemon asks for waits for the first response, so an attempt that fails loses none of it.
+Tried<> Link::send() {
+  if (Tried<> flushed = call_->flush(); !flushed) return flushed;
+  const Clock::time_point now = Clock::now();
+  const bool asks = is_answered_ && !requests_.empty();
+  const bool is_due = now >= due_;
+  if (is_due) due_ = now + period_;
+  if (call_->has_unsent() || !(asks || is_due)) return {};
+  for (const std::string& request : asks ? requests_.take() : std::vector<std::string>(1)) {
+    call_->add(request);
+  }
+  return call_->flush();
+}
+
+Tried<bool> Link::receive() {
+  return call_->read().map([this](std::optional<std::string_view> response) {
+    if (!response) return false;
+    response_ = *response;
+    unread_ = protozero::pbf_reader(response_);
+    resume_ = resume_in(response_);
+    is_answered_ = true;
+    error_.clear();
+    return true;
+  });
+}
+
+void Link::hang_up(const Trouble& trouble) {
+  has_ended_ = trouble.kind == Trouble::Kind::kFinal ||
+               (trouble.kind == Trouble::Kind::kRefusal && resume_.empty());
+  error_ = endpoint_.address + ": " + trouble.why;
+  call_.reset();
+  attempts_ += std::exchange(is_answered_, false) ? 0 : 1;
+  due_ = Clock::now() + std::min<Clock::duration>(period_, kMostBetweenAttempts);
+}
+
+// Setting it also takes back an expiry, so it is never read.
+void Link::set_timer(Clock::time_point due) {
+  if (std::exchange(timer_due_, due) == due) return;
+  const std::chrono::nanoseconds time = std::max<Clock::duration>(due.time_since_epoch(), 1ns);
+  const itimerspec setting{.it_value = {time / 1s, (time % 1s).count()}};
+  ::timerfd_settime(timer_.get(), TFD_TIMER_ABSTIME, &setting, nullptr);
+}
+
+// If too much waits it is given up. The process then finds that it has missed some, and begins
+// anew.
+Requests& Link::requests_due_now() {
+  if (requests_.is_overfull()) {
+    requests_.take();
+    if (!has_ended_) hang_up({"it takes no requests"});
+  }
+  set_timer({});
+  return requests_;
+}
+
+uint64_t Link::change_set(uint32_t shard, uint64_t token, const tenure_set& set) {
+  return requests_due_now().change_set(shard, token, set);
+}
+
+void Link::out_of_sync(uint32_t server) {
+  if (last_.number != 0) requests_due_now().out_of_sync(server, last_.number);
+}
+
+void Link::release(uint32_t shard, uint64_t token) { requests_due_now().release(shard, token); }
+
+// The process ends the call once it has heard.
+void Link::leave() {
+  if (!call_) return;
+  call_->add(farewell());
+  const Clock::time_point deadline = Clock::now() + std::min<Clock::duration>(ttl_, kTimeToLeave);
+  set_timer(deadline);
+  for (pollfd ready{descriptor(), POLLIN}; Clock::now() < deadline;) {
+    const auto response = call_->read();
+    if (!response || !call_->flush()) return;
+    if (!*response) ::poll(&ready, 1, -1);
+  }
+}
+
+}  // namespace tenure::serve
+
+struct tenure_link : tenure::serve::Link {
+  using Link::Link;
+};
+
+tenure_link* tenure_open(const tenure_options* options) { return new tenure_link(*options); }
+
+int tenure_fd(const tenure_link* link) { return link->descriptor(); }
+
+int tenure_next(tenure_link* link, tenure_event* event) { return link->next(*event); }
+
+const char* tenure_error(const tenure_link* link) { return link->error(); }
+
+uint64_t tenure_change_set(tenure_link* link, uint32_t shard, uint64_t token,
+                           const tenure_set* set) {
+  return link->change_set(shard, token, *set);
+}
+
+void tenure_out_of_sync(tenure_link* link, uint32_t server) { link->out_of_sync(server); }
+
+void tenure_release(tenure_link* link, uint32_t shard, uint64_t token) {
+  link->release(shard, token);
+}
+
+void tenure_close(tenure_link* link) {
+  if (link != nullptr) std::unique_ptr<tenure_link>(link)->leave();
+}

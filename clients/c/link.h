@@ -1,0 +1,58 @@
+#pragma once
+
+#include <chrono>
+
+#include "grpc_call.h"
+#include "messages.h"
+
+namespace tenure::serve {
+
+// One run of a daemon, over however many calls. tenure/serve.h states the contract. It keeps no
+// table and applies no rule about tenures: it only gives the process back what a Hello needs.
+class Link {
+ public:
+  explicit Link(const tenure_options& options);
+
+  int descriptor() const { return poller_.get(); }
+  int next(tenure_event& event);
+  const char* error() const { return error_.empty() ? nullptr : error_.c_str(); }
+
+  uint64_t change_set(uint32_t shard, uint64_t token, const tenure_set& set);
+  void out_of_sync(uint32_t server);
+  void release(uint32_t shard, uint64_t token);
+  void leave();
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  Requests& requests_due_now();
+  // Returns whether a response has come.
+  bool exchange();
+  Tried<> send();
+  Tried<bool> receive();
+  void hang_up(const Trouble& trouble);
+  void set_timer(Clock::time_point due);
+
+  const uint32_t server_;
+  const std::chrono::milliseconds ttl_;
+  const Clock::duration period_;  // Between two requests.
+  const Descriptor poller_;
+  const Descriptor timer_;
+  Endpoint endpoint_;
+
+  std::optional<GrpcCall> call_;
+  size_t attempts_ = 0;
+  bool is_answered_ = false;  // On this call.
+  Clock::time_point due_;     // Of the next request, or of the next attempt.
+  std::optional<Clock::time_point> timer_due_;
+  bool has_ended_ = false;
+  std::string error_ = "the process has not answered yet";
+
+  Requests requests_;
+  std::string resume_;
+  std::string response_;
+  protozero::pbf_reader unread_;  // Of that.
+  Event last_;
+};
+
+}  // namespace tenure::serve

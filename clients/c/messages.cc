@@ -1,0 +1,151 @@
+#include "messages.h"
+
+#include <algorithm>
+#include <protozero/pbf_writer.hpp>
+#include <utility>
+
+namespace tenure::serve {
+namespace {
+
+using protozero::pbf_writer;
+
+// The process parses a request of this size without delaying the next.
+constexpr size_t kEnoughRequestBytes = 48 << 10;
+constexpr size_t kMostRequests = 1 << 10;
+
+// The numbers of the fields, as in tenure.proto.
+namespace of_request {
+enum : protozero::pbf_tag_type { kHello = 1, kId, kChanges, kOutOfSync, kReleases, kLeaving };
+}
+namespace of_hello {
+enum : protozero::pbf_tag_type { kServer = 1, kTtlMs, kResume, kLastId };
+}
+namespace of_change {
+enum : protozero::pbf_tag_type { kShard = 1, kToken, kVersion, kServers, kLostThrough };
+}
+namespace of_out_of_sync {
+enum : protozero::pbf_tag_type { kServer = 1, kSeen };
+}
+namespace of_release {
+enum : protozero::pbf_tag_type { kShard = 1, kToken };
+}
+namespace of_response {
+enum : protozero::pbf_tag_type { kEvents = 1, kResume };
+}
+namespace of_event {
+enum : protozero::pbf_tag_type { kKind = 1, kShard, kToken, kVersion, kServers, kLostThrough };
+enum : protozero::pbf_tag_type { kInDoubt = 7, kServer, kId, kReason, kWithinMs, kNumber };
+}  // namespace of_event
+
+void read_field(protozero::pbf_reader& in, Event& event) {
+  tenure_event& fields = event.fields;
+  const protozero::pbf_tag_type tag = in.tag();
+  if (in.has_wire_type(protozero::pbf_wire_type::varint)) {
+    const uint64_t value = in.get_uint64();
+    if (tag == of_event::kKind && value <= TENURE_ALIVE) fields.kind = tenure_kind(value);
+    if (tag == of_event::kShard) fields.shard = value;
+    if (tag == of_event::kToken) fields.token = value;
+    if (tag == of_event::kVersion) fields.set.version = value;
+    if (tag == of_event::kLostThrough) fields.set.lost_through = value;
+    if (tag == of_event::kInDoubt) fields.set.in_doubt = value != 0;
+    if (tag == of_event::kServer) fields.server = value;
+    if (tag == of_event::kId) fields.id = value;
+    if (tag == of_event::kWithinMs) fields.within_ms = value;
+    if (tag == of_event::kNumber) event.number = value;
+    return;
+  }
+  if (!in.has_wire_type(protozero::pbf_wire_type::length_delimited)) return in.skip();
+  if (tag == of_event::kReason) {
+    event.reason = in.get_string();
+  } else if (tag == of_event::kServers) {
+    for (const uint32_t server : in.get_packed_uint32()) {
+      if (fields.set.count == TENURE_MAX_SERVERS) throw protozero::invalid_length_exception();
+      fields.set.servers[fields.set.count++] = server;
+    }
+  } else {
+    in.skip();
+  }
+}
+
+}  // namespace
+
+std::string hello(uint32_t server, uint32_t ttl_ms, const std::string& resume, uint64_t last_id) {
+  std::string bytes;
+  pbf_writer request(bytes);
+  pbf_writer out(request, of_request::kHello);
+  out.add_uint32(of_hello::kServer, server);
+  out.add_uint32(of_hello::kTtlMs, ttl_ms);
+  out.add_bytes(of_hello::kResume, resume);
+  out.add_uint64(of_hello::kLastId, last_id);
+  out.commit();
+  return bytes;
+}
+
+std::string farewell() {
+  std::string bytes;
+  pbf_writer(bytes).add_bool(of_request::kLeaving, true);
+  return bytes;
+}
+
+std::string& Requests::with_room() {
+  if (requests_.empty() || requests_.back().size() >= kEnoughRequestBytes) {
+    std::string& request = requests_.emplace_back();
+    pbf_writer(request).add_uint64(of_request::kId, last_taken_id_ + requests_.size());
+  }
+  return requests_.back();
+}
+
+// A count that is too high is sent as none, which the process calls malformed.
+uint64_t Requests::change_set(uint32_t shard, uint64_t token, const tenure_set& set) {
+  pbf_writer request(with_room());
+  pbf_writer out(request, of_request::kChanges);
+  out.add_uint32(of_change::kShard, shard);
+  out.add_uint64(of_change::kToken, token);
+  out.add_uint64(of_change::kVersion, set.version);
+  if (set.count <= TENURE_MAX_SERVERS)
+    out.add_packed_uint32(of_change::kServers, &set.servers[0], &set.servers[0] + set.count);
+  out.add_uint64(of_change::kLostThrough, set.lost_through);
+  return last_taken_id_ + requests_.size();
+}
+
+void Requests::out_of_sync(uint32_t server, uint64_t seen) {
+  with_room();
+  out_of_sync_[server] = seen;
+}
+
+void Requests::release(uint32_t shard, uint64_t token) {
+  pbf_writer request(with_room());
+  pbf_writer out(request, of_request::kReleases);
+  out.add_uint32(of_release::kShard, shard);
+  out.add_uint64(of_release::kToken, token);
+}
+
+bool Requests::is_overfull() const { return requests_.size() > kMostRequests; }
+
+std::vector<std::string> Requests::take() {
+  for (const auto& [server, seen] : std::exchange(out_of_sync_, {})) {
+    pbf_writer request(requests_.back());
+    pbf_writer out(request, of_request::kOutOfSync);
+    out.add_uint32(of_out_of_sync::kServer, server);
+    out.add_uint64(of_out_of_sync::kSeen, seen);
+  }
+  last_taken_id_ += requests_.size();
+  return std::exchange(requests_, {});
+}
+
+std::string resume_in(std::string_view response) {
+  protozero::pbf_reader in(response.data(), response.size());
+  const bool has_one = in.next(of_response::kResume, protozero::pbf_wire_type::length_delimited);
+  return has_one ? in.get_string() : "";
+}
+
+std::optional<Event> next_event(protozero::pbf_reader& response) {
+  if (!response.next(of_response::kEvents, protozero::pbf_wire_type::length_delimited)) {
+    return std::nullopt;
+  }
+  Event event;
+  for (protozero::pbf_reader in = response.get_message(); in.next();) read_field(in, event);
+  return event;
+}
+
+}  // namespace tenure::serve

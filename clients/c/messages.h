@@ -1,0 +1,52 @@
+// The messages of Serve. They are read and written with protozero, which is all headers, so a
+// daemon needs no runtime of Protocol Buffers.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <protozero/pbf_reader.hpp>
+#include <string>
+#include <vector>
+
+#include "tenure/serve.h"
+
+namespace tenure::serve {
+
+std::string hello(uint32_t server, uint32_t ttl_ms, const std::string& resume, uint64_t last_id);
+std::string farewell();
+
+// What the daemon has asked for and has yet to leave, as encoded requests with rising ids.
+class Requests {
+ public:
+  // Returns the id of its request.
+  uint64_t change_set(uint32_t shard, uint64_t token, const tenure_set& set);
+  void out_of_sync(uint32_t server, uint64_t seen);
+  void release(uint32_t shard, uint64_t token);
+
+  bool empty() const { return requests_.empty(); }
+  bool is_overfull() const;
+  // Each has then been sent, as far as the next Hello is concerned.
+  std::vector<std::string> take();
+  uint64_t last_taken_id() const { return last_taken_id_; }
+
+ private:
+  std::string& with_room();
+
+  std::vector<std::string> requests_;
+  std::map<uint32_t, uint64_t>
+      out_of_sync_;  // A daemon may repeat it for each shard that it gains.
+  uint64_t last_taken_id_ = 0;
+};
+
+// These two throw a protozero::exception if the response is malformed.
+std::string resume_in(std::string_view response);
+
+struct Event {
+  tenure_event fields{};  // But for the reason.
+  uint64_t number = 0;
+  std::string reason;
+};
+
+std::optional<Event> next_event(protozero::pbf_reader& response);
+
+}  // namespace tenure::serve

@@ -1,0 +1,209 @@
+#include "lab/sim/served_daemons.h"
+
+#include <algorithm>
+
+#include "pod/core/daemon_runs.h"
+
+namespace tenure::sim {
+namespace {
+
+using EventKind = pod::ServeEvent::Kind;
+
+constexpr size_t kMostServedRuns = 6;
+
+}  // namespace
+
+ServedDaemons::Run& ServedDaemons::start_run() {
+  harness_.note("d{} starts run {}", process_.id(), runs_.size());
+  look_around(runs_.emplace_back());
+  return runs_.back();
+}
+
+void ServedDaemons::act_at_random() {
+  is_wild_ = true;
+  start_run();
+  act();
+}
+
+void ServedDaemons::act() {
+  if (!is_wild_) return;
+  if (runs_.size() < kMostServedRuns && rng_.chance(0.04)) start_run();
+  for (Run& run : runs_) {
+    if (rng_.chance(0.5)) ask_at_random(run);
+    if (rng_.chance(0.1)) break_stream(run);
+  }
+  harness_.scheduler.after(rng_.between(0ns, ttl_ / 2), [this] { act(); });
+}
+
+void ServedDaemons::ask_at_random(Run& run) {
+  if (run.held.empty() || harness_.plan.load.sets_per_timeout == 0) return;
+  const auto& [shard, tenure] = *std::next(run.held.begin(), rng_.below(run.held.size()));
+  if (rng_.chance(0.4) && !tenure.set.servers.empty()) {
+    const ServerId server = tenure.set.servers[rng_.below(tenure.set.servers.size())];
+    send(run, {.out_of_sync = {{server, run.events.back().number}}});
+    return;
+  }
+  ownership::ServerList servers{process_.id()};
+  for (const ServerId other : rng_.sample(pod_.servers(), 2)) {
+    if (other != process_.id()) servers.push_back(other);
+  }
+  send(run,
+       {.changes = {{shard, tenure.token, tenure.set.version, servers, tenure.set.lost_through}}});
+}
+
+uint64_t ServedDaemons::send(Run& run, pod::ServeRequest request) {
+  if (!request.changes.empty() || !request.out_of_sync.empty() || !request.releases.empty()) {
+    request.id = ++run.last_id;
+  }
+  note_entitlements(run, request);
+  if (!run.call || !run.is_heard || run.process_life != process_.life()) return run.last_id;
+  process_.call([call = *run.call, request](pod::Node& node) { node.take(call, request); });
+  harness_.scheduler.after(ttl_, [this, number = ++requests_] {
+    if (number == requests_) process_.call([](pod::Node& node) { node.note_daemon_silence(); });
+  });
+  return run.last_id;
+}
+
+void ServedDaemons::note_entitlements(const Run& run, const pod::ServeRequest& request) {
+  for (const pod::SetCandidatesCall::Entry& change : request.changes) {
+    auditor_.sets.asked(process_.id(), change);
+    for (const ServerId server : change.servers)
+      clients_.answer_checker().listed(change.shard, server);
+  }
+  for (const auto& [server, seen] : request.out_of_sync) {
+    for (const auto& [shard, tenure] : run.held)
+      auditor_.sets.asked_to_drop(shard, {process_.id(), tenure.token, server});
+  }
+  for (const auto& [shard, token] : request.releases)
+    auditor_.note_release(shard, process_.id(), token);
+}
+
+void ServedDaemons::look_around(Run& run) {
+  if (run.has_stopped) return;
+  const bool is_open = run.process_life == process_.life();
+  if (!is_open && process_.running()) open(run);
+  if (is_open && harness_.plan.tuning.keepalive) send(run, {});
+  const Duration pause = &run == &runs_.back() ? ttl_ / 4 : rng_.between(0ns, 4 * ttl_);
+  harness_.scheduler.after(pause, [this, &run] { look_around(run); });
+}
+
+void ServedDaemons::open(Run& run) {
+  run.process_life = process_.life();
+  run.call.reset();
+  const uint64_t stream = ++run.stream;
+  pod::ServeSink sink;
+  sink.news = [this, &run, stream](const pod::ServeNews& news) {
+    for (const pod::ServeEvent& event : news.events) check(event);
+    const Duration delay = is_wild_ && rng_.chance(0.5) ? rng_.between(0ns, ttl_) : 10us;
+    harness_.scheduler.after(delay, [this, &run, stream, news] { read(run, stream, news); });
+  };
+  sink.ended = [this, &run, stream](const std::optional<pod::Rejection>& why) {
+    if (run.stream != stream) return;
+    if (why && why->message != pod::kOldRunMessage) {
+      harness_.fail("call", "a Serve stream was ended: {}", why->message);
+    }
+    run.has_stopped = true;
+    run.call.reset();
+  };
+  const pod::ServeCall hello{process_.id(), ttl_, run.resume, run.last_id};
+  process_.call([this, &run, stream, hello, sink](pod::Node& node) {
+    if (run.stream != stream) return;
+    const pod::Node::Accepted accepted = node.serve(hello, sink);
+    if (!accepted) return sink.ended(accepted.error());
+    run.call = *accepted;
+    check_order(run);
+  });
+}
+
+void ServedDaemons::check_order(Run& run) {
+  if (run.resume.empty()) run.place = ++runs_begun_;
+  if (run.place == runs_begun_ || !process_.keeps_runs()) return;
+  harness_.fail("fencing", "an old run of d{} was served after a newer had begun", process_.id());
+}
+
+// The process may not notice.
+void ServedDaemons::break_stream(Run& run) {
+  if (run.call && run.process_life == process_.life() && rng_.chance(0.8)) {
+    process_.call([call = *run.call](pod::Node& node) { node.cancel(call); });
+  }
+  ++run.stream;
+  run.process_life = 0;
+  run.call.reset();
+}
+
+void ServedDaemons::read(Run& run, uint64_t stream, pod::ServeNews news) {
+  if (run.stream != stream) return;
+  if (!run.reads) {
+    return harness_.scheduler.after(
+        ttl_ / 4, [this, &run, stream, news = std::move(news)] { read(run, stream, news); });
+  }
+  run.resume = std::move(news.resume);
+  for (const pod::ServeEvent& event : news.events) take(run, event);
+  if (!run.call || run.process_life != process_.life()) return;
+  process_.call([call = *run.call](pod::Node& node) { node.resume(call); });
+}
+
+void ServedDaemons::check(const pod::ServeEvent& event) {
+  if (event.set.version > 0) auditor_.check_reported(event.shard, event.set);
+  if (event.kind != EventKind::kGained) return;
+  harness_.count("tokens served");
+  if (!auditor_.names(process_.id().value, event.shard, event.token, event.token)) {
+    harness_.fail("promise 2", "d{} was given shard {} in epoch {}, which is not so decided",
+                  process_.id(), event.shard, event.token);
+  }
+  if (const Epoch last = std::exchange(highest_tokens_[event.shard], event.token);
+      event.token <= last) {
+    harness_.fail("fencing", "d{} was given token {} of shard {} after token {}", process_.id(),
+                  event.token, event.shard, last);
+  }
+}
+
+void ServedDaemons::take(Run& run, const pod::ServeEvent& event) {
+  run.events.push_back(event);
+  if (event.kind == EventKind::kGained) run.held[event.shard] = {event.token, event.set};
+  if (event.kind == EventKind::kLostAll) run.held.clear();
+  if (event.kind == EventKind::kDead) run.dead.insert(event.server);
+  if (event.kind == EventKind::kAlive) run.dead.erase(event.server);
+  if (event.token == Epoch(0)) return;
+  const auto held = run.held.find(event.shard);
+  if (held == run.held.end() || held->second.token != event.token) {
+    return harness_.fail("call", "d{} was told of token {} of shard {}, which it does not hold",
+                         process_.id(), event.token, event.shard);
+  }
+  held->second.set = event.set;
+  if (event.kind == EventKind::kLost) run.held.erase(held);
+  if (event.kind == EventKind::kRelease) send(run, {.releases = {{event.shard, event.token}}});
+}
+
+std::string ServedDaemons::complaint() const {
+  if (!process_.running() || harness_.is_forgotten(process_.id())) return {};
+  const auto served = std::ranges::find_if(runs_.rbegin(), runs_.rend(), [&](const Run& run) {
+    return run.call && run.process_life == process_.life();
+  });
+  if (served == runs_.rend()) return fmt::format("no run of d{} is served", process_.id());
+  std::string found;
+  for (GroupId group; group.value < harness_.layout.groups() && found.empty(); ++group) {
+    // Whether a group that is late is rightly so is for others to say.
+    if (auditor_.settled(group) + 1 >= harness_.epoch()) found = complaint(*served, group);
+  }
+  return found;
+}
+
+std::string ServedDaemons::complaint(const Run& run, GroupId group) const {
+  const std::vector<ownership::Value> values = auditor_.values_in_force(group);
+  for (uint32_t index = 0; index < values.size(); ++index) {
+    const uint32_t shard = harness_.layout.shard_at(group, index);
+    const auto held = run.held.find(shard);
+    if (held == run.held.end() && ServerId(values[index].primary) == process_.id()) {
+      return fmt::format("d{} does not know that it has shard {}", process_.id(), shard);
+    }
+    if (held != run.held.end() &&
+        !auditor_.is_in_tenure(shard, process_.id(), held->second.token)) {
+      return fmt::format("d{} keeps token {} of shard {}", process_.id(), held->second.token,
+                         shard);
+    }
+  }
+  return {};
+}
+
+}  // namespace tenure::sim

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <deque>
+
+#include "lab/sim/clients.h"
+
+namespace tenure::sim {
+
+// One run after another of a server's storage daemon, each on a Serve stream. A run does only what
+// tenure.proto says. An old one has merely hung, and calls again until it is told to stop. Until
+// they are calmed, runs are slow to read, change their sets, and lose messages as their streams
+// break.
+//
+// The simulation fails if a token is given twice or was never decided, if an event has a set that
+// was not decided, or if an old run is served again.
+class ServedDaemons {
+ public:
+  struct Tenure {
+    Epoch token;
+    pod::CandidatesAnswer set;
+  };
+  struct Run {
+    std::map<uint32_t, Tenure> held;
+    std::set<ServerId> dead;
+    std::vector<pod::ServeEvent> events;
+    bool has_stopped = false;
+    // While either is off, the run's news waits or its requests are lost.
+    bool reads = true;
+    bool is_heard = true;
+
+    Bytes resume;
+    uint64_t last_id = 0;
+    uint64_t stream = 0;        // It rises when one ends, and what was on its way is then lost.
+    uint64_t process_life = 0;  // At which its stream is open.
+    std::optional<pod::CallId> call;
+    size_t place = 0;  // In the order in which they began, from 1.
+  };
+
+  ServedDaemons(Pod& pod, Auditor& auditor, Clients& clients, ServerId server)
+      : pod_(pod), auditor_(auditor), clients_(clients), process_(pod.process(server)) {}
+
+  Run& start_run();
+  void act_at_random();
+  void calm_down() { is_wild_ = false; }
+  // Returns its id.
+  uint64_t send(Run& run, pod::ServeRequest request);
+  void break_stream(Run& run);
+  // How the tenures of the run that is being served differ from those in force, if they do.
+  std::string complaint() const;
+
+ private:
+  void act();
+  void ask_at_random(Run& run);
+  void note_entitlements(const Run& run, const pod::ServeRequest& request);
+  void look_around(Run& run);
+  void open(Run& run);
+  void check_order(Run& run);
+  void read(Run& run, uint64_t stream, pod::ServeNews news);
+  void check(const pod::ServeEvent& event);
+  void take(Run& run, const pod::ServeEvent& event);
+  std::string complaint(const Run& run, GroupId group) const;
+
+  Pod& pod_;
+  Harness& harness_ = pod_.harness;
+  Auditor& auditor_;
+  Clients& clients_;
+  Process& process_;
+  const Duration ttl_ = std::max(harness_.plan.tuning.timeout, pod::kLeastTtl);
+  Rng rng_{mix(harness_.plan.seed + 43) + process_.id().value};
+  bool is_wild_ = false;
+  std::deque<Run> runs_;
+  size_t runs_begun_ = 0;
+  uint64_t requests_ = 0;
+  std::map<uint32_t, Epoch> highest_tokens_;  // By shard, among all runs.
+};
+
+}  // namespace tenure::sim

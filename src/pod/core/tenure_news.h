@@ -1,0 +1,25 @@
+// What a page of tenures says to one server. Its shares lie as in a page of shares, and each is an
+// encoded vector of these, in the order of the log.
+#pragma once
+
+#include "pod/calls.h"
+
+namespace tenure::pod {
+
+struct TenureNews {
+  // The set is the one that the leader had when it answered. That was after the tenure had begun,
+  // so no earlier primary can change it any more.
+  struct Gain {
+    uint32_t shard = 0;
+    bool is_renewed = false;  // It begins a tenure even if the server held the shard before.
+    CandidatesAnswer set;
+    TENURE_FIELDS(shard, is_renewed, set)
+  };
+
+  Epoch epoch;
+  std::vector<Gain> gained;    // The server holds each of these in this epoch.
+  std::vector<uint32_t> lost;  // Each has another primary in it, or none.
+  TENURE_FIELDS(epoch, gained, lost)
+};
+
+}  // namespace tenure::pod

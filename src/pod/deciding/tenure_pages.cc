@@ -1,0 +1,68 @@
+#include "pod/deciding/tenure_pages.h"
+
+#include <algorithm>
+
+#include "base/planted.h"
+#include "pod/core/tenure_news.h"
+#include "pod/deciding/answers.h"
+
+namespace tenure::pod {
+namespace {
+
+bool renews(const Settled& settled, uint32_t shard) {
+  return std::ranges::binary_search(settled.renewed, shard) && !planted(Bug::kServeHidesRenewal);
+}
+
+bool renews(const Failover&, uint32_t) { return !planted(Bug::kServeHidesRenewal); }
+
+TenureNews tenures_listed(int32_t server, const auto& listing, Epoch whole, const Layout& layout,
+                          const ownership::Table& table) {
+  TenureNews news{listing.epoch};
+  GetSetsRequest gained;
+  for (size_t entry = 0; entry < listing.shards.size(); ++entry) {
+    const uint32_t index = layout.index_of_shard(listing.shards[entry]);
+    if (listing.primaries[entry] != server) {
+      news.lost.push_back(listing.shards[entry]);
+    } else if (listing.epoch == whole || table.tenure_began(index) >= listing.epoch) {
+      gained.indexes.push_back(index);
+    }
+  }
+  news.gained.reserve(gained.indexes.size());
+  for (std::optional<CandidatesAnswer>& set : sets_of(layout, table, gained)) {
+    const uint32_t shard = layout.shard_at(listing.group, gained.indexes[news.gained.size()]);
+    news.gained.push_back({shard, renews(listing, shard), *std::move(set)});
+  }
+  return news;
+}
+
+std::vector<TenureNews> tenures_of(int32_t server, const Page::Expansion& share, Epoch whole,
+                                   const Layout& layout, const ownership::Table& table) {
+  std::vector<TenureNews> all;
+  const auto add = [&](const auto& listing) {
+    all.push_back(tenures_listed(server, *listing, whole, layout, table));
+  };
+  std::ranges::for_each(share.epochs, add);
+  std::ranges::for_each(share.failovers, add);
+  std::erase_if(all,
+                [](const TenureNews& news) { return news.gained.empty() && news.lost.empty(); });
+  return all;
+}
+
+}  // namespace
+
+Bytes tenures_in(Page& shares, std::span<const int32_t> primaries, Epoch whole,
+                 const Layout& layout, const ownership::Table& table, uint64_t& effort) {
+  Bytes page;
+  const auto add = [&](int32_t server) {
+    const auto all =
+        tenures_of(server, shares.expand(layout, server, effort), whole, layout, table);
+    for (const TenureNews& news : all) effort += news.gained.size() * kWeightOfList;
+    if (!all.empty()) put_share(page, server, encode(all));
+  };
+  if (shares.bytes().empty()) return page;
+  std::ranges::for_each(primaries, add);
+  for (uint32_t server = 0; primaries.empty() && server < layout.servers(); ++server) add(server);
+  return page;
+}
+
+}  // namespace tenure::pod

@@ -1,0 +1,76 @@
+// The Serve stream of proto/tenure.proto in plain structs. That file says what each field means.
+#pragma once
+
+#include <string_view>
+
+#include "pod/calls.h"
+
+namespace tenure::pod {
+
+// A response has at most so many events, and a larger request is handed over in parts of this size.
+inline constexpr size_t kMostServeEntries = 1 << 12;
+
+struct ServeCall {
+  ServerId server;
+  Duration ttl{};
+  Bytes resume;
+  uint64_t last_id = 0;
+};
+
+struct ServeRequest {
+  struct OutOfSync {
+    ServerId server;
+    uint64_t seen = 0;
+  };
+  struct Release {
+    uint32_t shard = 0;
+    Epoch token;
+  };
+
+  Duration age{};  // For how long it has waited since it arrived.
+  uint64_t id = 0;
+  std::vector<SetCandidatesCall::Entry> changes;
+  std::vector<OutOfSync> out_of_sync;
+  std::vector<Release> releases;
+  bool leaving = false;
+  bool has_more = false;  // A further part of the same request follows.
+};
+
+struct ServeEvent {
+  // Numbered as in the client API.
+  enum class Kind : uint8_t {
+    kGained = 1,
+    kLost,
+    kLostAll,
+    kChanged,
+    kDecided,
+    kRefused,
+    kRelease,
+    kDead,
+    kAlive
+  };
+
+  Kind kind{};
+  uint32_t shard = 0;
+  Epoch token;
+  CandidatesAnswer set;
+  ServerId server;
+  uint64_t id = 0;
+  std::string_view reason;  // A constant.
+  Duration within{};
+  uint64_t number = 0;
+};
+
+struct ServeNews {
+  std::vector<ServeEvent> events;
+  Bytes resume;
+};
+
+struct ServeSink {
+  // Nothing more comes until Node::resume.
+  std::function<void(ServeNews)> news;
+  // The stream is over. It has no rejection if the daemon has left.
+  std::function<void(std::optional<Rejection>)> ended;
+};
+
+}  // namespace tenure::pod

@@ -1,0 +1,138 @@
+#include "pod/serving/daemon_stream.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/planted.h"
+
+namespace tenure::pod {
+
+Accepted DaemonStream::open(CallId id, const ServeCall& call, ServeSink sink) {
+  const bool is_new = call.resume.empty();
+  const std::optional<Place> place =
+      is_new ? Place{mix(mix(context_.seed) + id.value)} : decode<Place>(call.resume);
+  if (!place) return invalid("`resume` must be empty, or the last that a response has brought");
+  const KeepAliveCall well{call.ttl, call.server, place->life, false, place->first_stamp};
+  if (Accepted taken = daemons_.take(well); !taken) return taken;
+
+  const bool has_missed_nothing =
+      planted(Bug::kServeResumesPastGap) ? place->life == place_.life : *place == place_;
+  if (stream_) {
+    // This Hello may have been held up, and the daemon may still be using the other stream.
+    stream_->sink.ended(place->life == place_.life
+                            ? Rejection{Rejection::Kind::kCrowdedOut, "the run has called again"}
+                            : Rejection{Rejection::Kind::kInvalid, kOldRunMessage});
+  }
+  stream_.reset();
+  if (!run_ || !has_missed_nothing || call.last_id != last_id_) {
+    const uint64_t stamp = context_.clock.time().time_since_epoch() / 1us;
+    // Numbers go on rising, so that no earlier place can pass for a later one.
+    const uint64_t events = std::max(place->events, place_.events) + 1;
+    place_ = {place->life, is_new ? stamp : place->first_stamp, mix(~context_.seed), events};
+    last_id_ = call.last_id;
+    has_old_tenures_ = !is_new;
+    told_dead_.assign(is_new ? 0 : context_.layout.servers(), std::nullopt);
+    told_under_.reset();
+    if (Accepted begun = begin_run(); !begun) return begun;
+  }
+  stream_ = Stream{id, std::move(sink)};
+  ttl_ = call.ttl;
+  abandon_at_ = kNever;
+  return {};
+}
+
+Accepted DaemonStream::begin_run() {
+  Accepted begun = run_.emplace(services_).begin(place_.life);
+  if (!begun) run_.reset();
+  return begun;
+}
+
+void DaemonStream::take(CallId id, ServeRequest request) {
+  if (!is_open(id)) return;
+  KeepAliveCall well{ttl_, context_.self, place_.life, request.leaving};
+  well.age = request.age;
+  if (const Accepted taken = daemons_.take(well); !taken) return end(taken.error());
+  if (request.leaving) return end(std::nullopt);
+  const bool is_bare =
+      request.changes.empty() && request.out_of_sync.empty() && request.releases.empty();
+  if (request.id <= last_id_ && !is_bare) {
+    return end(
+        invalid("a request that asks for something needs an `id` above the last, {}", last_id_)
+            .error());
+  }
+  if (std::ranges::count(request.out_of_sync, 0, &ServeRequest::OutOfSync::seen) > 0) {
+    return end(invalid("`seen` must be the `number` of the last event that was taken").error());
+  }
+  if (!request.has_more) last_id_ = std::max(last_id_, request.id);
+  run_->take(std::move(request));
+}
+
+void DaemonStream::resume(CallId id) {
+  if (is_open(id)) stream_->has_room = true;
+}
+
+// By then its shards have failed over, so it has nothing to go on with.
+void DaemonStream::cancel(CallId id) {
+  if (!is_open(id)) return;
+  stream_.reset();
+  abandon_at_ = context_.now() + ttl_ + context_.pace.patience;
+}
+
+void DaemonStream::end(std::optional<Rejection> why) {
+  if (stream_) stream_->sink.ended(std::move(why));
+  stream_.reset();
+  run_.reset();
+}
+
+void DaemonStream::begin_step() {
+  if (run_) run_->begin_step();
+}
+
+Instant DaemonStream::advance() {
+  if (run_ && run_->has_met_loss() && !run_->failure()) {
+    has_old_tenures_ = true;
+    if (const Accepted begun = begin_run(); !begun) end(begun.error());
+    return context_.now();
+  }
+  if (!run_) return kNever;
+  const Instant due = run_->advance();
+  if (run_->failure() || context_.now() >= abandon_at_) {
+    end(run_->failure());
+    return kNever;
+  }
+  if (stream_ && stream_->has_room) tell();
+  return std::min(due, abandon_at_);
+}
+
+void DaemonStream::tell() {
+  std::vector<ServeEvent> events;
+  // No sooner, since the daemon can serve under its old tokens until then.
+  if (run_->has_begun() && std::exchange(has_old_tenures_, false)) {
+    events.push_back({.kind = ServeEvent::Kind::kLostAll, .number = ++place_.events});
+  }
+  tell_of_servers(events);
+  run_->tell(events, place_.events);
+  if (std::exchange(stream_->is_answered, true) && events.empty()) return;
+  stream_->has_room = false;
+  stream_->sink.news({std::move(events), encode(place_)});
+}
+
+void DaemonStream::tell_of_servers(std::vector<ServeEvent>& events) {
+  using enum ServeEvent::Kind;
+  if (std::exchange(told_under_, membership_.version()) == membership_.version()) return;
+  told_dead_.resize(context_.layout.servers(), false);
+  for (ServerId server; server.value < told_dead_.size(); ++server) {
+    const bool dead = is_dead(server);
+    if (std::exchange(told_dead_[server.value], dead) == dead) continue;
+    events.push_back({.kind = dead ? kDead : kAlive, .server = server, .number = ++place_.events});
+  }
+}
+
+// A daemon that is only slow to start with its pod has missed no write.
+bool DaemonStream::is_dead(ServerId server) const {
+  if (server == context_.self) return false;
+  return membership_.is_dead(server) ||
+         (!daemons_.is_cold() && daemons_.life_of(server) == Life::kDead);
+}
+
+}  // namespace tenure::pod

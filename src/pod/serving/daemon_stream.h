@@ -1,0 +1,69 @@
+#pragma once
+
+#include "pod/core/daemon_monitor.h"
+#include "pod/serving/served_run.h"
+
+namespace tenure::pod {
+
+// The Serve stream of this server's storage daemon. At most one is open, and it is of the newest
+// run.
+//
+// The process names each run, so no daemon can choose another's life. A run outlasts its stream. It
+// goes on with the next only if the two ends agree on all that each has sent. Otherwise it begins
+// again with new tokens. So no event, and no token, is ever sent twice.
+class DaemonStream {
+ public:
+  DaemonStream(ServedRun::Services services, const Membership& membership, DaemonMonitor& daemons)
+      : services_(services), membership_(membership), daemons_(daemons) {}
+
+  Accepted open(CallId id, const ServeCall& call, ServeSink sink);
+  void take(CallId id, ServeRequest request);
+  void resume(CallId id);
+  void cancel(CallId id);
+
+  void begin_step();
+  // Returns when to call again.
+  Instant advance();
+
+ private:
+  // What the daemon gives back after a break.
+  struct Place {
+    uint64_t life = 0;
+    uint64_t first_stamp = 0;
+    uint64_t process = 0;  // It differs with each start of the process.
+    uint64_t events = 0;   // That have been sent to the run.
+    friend bool operator==(const Place&, const Place&) = default;
+    TENURE_FIELDS(life, first_stamp, process, events)
+  };
+  struct Stream {
+    CallId id;
+    ServeSink sink;
+    bool has_room = true;
+    bool is_answered = false;
+  };
+
+  bool is_open(CallId id) const { return stream_ && stream_->id == id; }
+  Accepted begin_run();
+  void end(std::optional<Rejection> why);
+  void tell();
+  void tell_of_servers(std::vector<ServeEvent>& events);
+  bool is_dead(ServerId server) const;
+
+  const ServedRun::Services services_;
+  const Context& context_ = services_.of_sets.context;
+  const Membership& membership_;
+  DaemonMonitor& daemons_;
+
+  std::optional<Stream> stream_;
+  std::optional<ServedRun> run_;
+  Place place_;
+  Duration ttl_{};
+  uint64_t last_id_ = 0;
+  Instant abandon_at_ = kNever;   // Of a run that has no stream.
+  bool has_old_tenures_ = false;  // The daemon has some from before this beginning.
+  std::vector<std::optional<bool>>
+      told_dead_;                       // By server. Empty: it is not known what it was told.
+  std::optional<uint64_t> told_under_;  // A version of the membership view.
+};
+
+}  // namespace tenure::pod

@@ -1,0 +1,99 @@
+#include "pod/serving/served_run.h"
+
+#include <algorithm>
+
+namespace tenure::pod {
+namespace {
+
+// In entries, like a leader's.
+constexpr size_t kMostChangeEffortInStep = 1 << 16;
+
+}  // namespace
+
+ServedRun::ServedRun(const Services& services) : services_(services) {
+  for (GroupId group; group.value < context_.layout.groups(); ++group) {
+    groups_.emplace_back(services.of_sets, [this, group] { stir(group); });
+  }
+  services.releases.listen([this](const ReleaseAsk& ask) { take(ask); });
+}
+
+ServedRun::~ServedRun() {
+  services_.watches.cancel(watch_);
+  services_.releases.listen({});
+}
+
+Accepted ServedRun::begin(uint64_t life) {
+  const WatchCall call{.primary = static_cast<int32_t>(context_.self.value), .life = life};
+  WatchSink sink;
+  sink.lost = [this](GroupId, Epoch) { has_met_loss_ = true; };
+  sink.superseded = [this](Rejection why) { failure_ = std::move(why); };
+  sink.tenures = [this](GroupId group, ByteView share, Epoch unsettled) {
+    take(group, share, unsettled);
+  };
+  return services_.watches.begin(watch_, call, std::move(sink));
+}
+
+ServedRun::Group& ServedRun::stir(GroupId group) {
+  changing_.insert(group);
+  telling_.insert(group);
+  return groups_[group.value];
+}
+
+void ServedRun::take(GroupId group, ByteView share, Epoch unsettled) {
+  has_begun_ = true;
+  if (auto page = decode<std::vector<TenureNews>>(share)) {
+    stir(group).tenures.take(*std::move(page), unsettled);
+  }
+}
+
+void ServedRun::take(const ReleaseAsk& ask) {
+  for (const auto& [shard, next] : ask.moves) {
+    stir_group_of(shard).tenures.ask_to_release(shard, ask.epoch, next,
+                                                context_.now() + ask.within);
+  }
+}
+
+void ServedRun::take(ServeRequest request) {
+  for (SetCandidatesCall::Entry& change : request.changes) {
+    SetChanges& changes = stir_group_of(change.shard).changes;
+    changes.add(request.id, std::move(change));
+  }
+  SetChanges::Copies copies;
+  for (const auto& [server, seen] : request.out_of_sync) {
+    if (server.value < context_.layout.servers()) copies[server] = std::max(copies[server], seen);
+  }
+  for (GroupId group; !copies.empty() && group.value < groups_.size(); ++group) {
+    if (!groups_[group.value].tenures.all().empty()) stir(group).changes.add(copies);
+  }
+  std::vector<Releases::Tenure> released;
+  for (const auto& [shard, token] : request.releases) {
+    if (stir_group_of(shard).tenures.take_release(shard, token)) released.push_back({shard, token});
+  }
+  if (!released.empty()) services_.releases.release(released);
+}
+
+Instant ServedRun::advance() {
+  Instant due = kNever;
+  for (auto next = changing_.begin(); next != changing_.end() && !failure_;) {
+    if (effort_in_step_ >= kMostChangeEffortInStep) return context_.now();
+    SetChanges& changes = groups_[next->value].changes;
+    if (const Accepted sound = changes.advance(effort_in_step_); !sound) failure_ = sound.error();
+    due = std::min(due, changes.due());
+    next = changes.due() == kNever ? changing_.erase(next) : std::next(next);
+  }
+  return due;
+}
+
+void ServedRun::tell(std::vector<ServeEvent>& events, uint64_t& numbers) {
+  while (!telling_.empty()) {
+    auto next = telling_.lower_bound(next_to_tell_);
+    if (next == telling_.end()) next = telling_.begin();
+    next_to_tell_ = *next + 1;
+    Tenures& tenures = groups_[next->value].tenures;
+    tenures.tell(events, numbers, context_.now());
+    if (tenures.has_news()) return;
+    telling_.erase(next);
+  }
+}
+
+}  // namespace tenure::pod

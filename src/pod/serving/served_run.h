@@ -1,0 +1,71 @@
+#pragma once
+
+#include <deque>
+#include <set>
+
+#include "pod/asking/releases.h"
+#include "pod/asking/watches.h"
+#include "pod/serving/set_changes.h"
+
+namespace tenure::pod {
+
+// The tenures of a run of the storage daemon in all groups, from one beginning on. Its watch has
+// the run's life, so each group begins with tokens that nobody has been told of.
+class ServedRun {
+ public:
+  struct Services {
+    SetChanges::Services of_sets;
+    Watches& watches;
+    Releases& releases;
+  };
+
+  explicit ServedRun(const Services& services);
+  ServedRun(const ServedRun&) = delete;
+  ServedRun& operator=(const ServedRun&) = delete;
+  ~ServedRun();
+
+  Accepted begin(uint64_t life);
+  void take(ServeRequest request);
+
+  void begin_step() { effort_in_step_ = 0; }
+  // Returns when to call again.
+  Instant advance();
+  // Adds events while a response has room. `numbers` counts those of the run.
+  void tell(std::vector<ServeEvent>& events, uint64_t& numbers);
+
+  // Whether some group has ended the tenures of before this beginning.
+  bool has_begun() const { return has_begun_; }
+  // Its watch has reached epochs that were given up, so it must begin again.
+  bool has_met_loss() const { return has_met_loss_; }
+  // Why the run must stop, if it must.
+  const std::optional<Rejection>& failure() const { return failure_; }
+
+ private:
+  struct Group {
+    Group(const SetChanges::Services& services, std::function<void()> wake)
+        : changes(services, tenures, std::move(wake)) {}
+
+    Tenures tenures;
+    SetChanges changes;
+  };
+
+  void take(GroupId group, ByteView share, Epoch unsettled);
+  void take(const ReleaseAsk& ask);
+  // The shard's group, which is given a turn.
+  Group& stir_group_of(uint32_t shard) { return stir(context_.layout.group_of_shard(shard)); }
+  Group& stir(GroupId group);
+
+  const Services& services_;
+  const Context& context_ = services_.of_sets.context;
+  const CallId watch_ = services_.of_sets.call_ids.next();
+  std::deque<Group> groups_;
+  std::set<GroupId> changing_;  // These may have changes to send,
+  std::set<GroupId> telling_;   // and these news to tell.
+  GroupId next_to_tell_;        // So that no group's news waits for ever behind another's.
+  size_t effort_in_step_ = 0;
+  bool has_begun_ = false;
+  bool has_met_loss_ = false;
+  std::optional<Rejection> failure_;
+};
+
+}  // namespace tenure::pod

@@ -1,0 +1,194 @@
+#include "pod/serving/set_changes.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/planted.h"
+
+namespace tenure::pod {
+namespace {
+
+using ownership::SetVerdict;
+
+constexpr char kOtherVersion[] = "the set has another version; ask again from this one";
+constexpr char kNoSuchServer[] = "the set names a server that this process does not know of";
+constexpr char kRefusedByPod[] =
+    "the set is in doubt and the change lacks its lost_through; or it leaves out a server that a "
+    "value decided at once names; or it relies on a server that is removed or being replaced";
+
+void merge_copies(std::map<ServerId, uint64_t>& into, const std::map<ServerId, uint64_t>& more) {
+  for (const auto& [server, seen] : more) into[server] = std::max(into[server], seen);
+}
+
+}  // namespace
+
+SetChanges::~SetChanges() {
+  if (call_) services_.splitter.cancel(*call_);
+}
+
+void SetChanges::add(uint64_t id, Entry entry) {
+  const uint32_t shard = entry.shard;
+  if (!tenures_.find(shard, entry.epoch)) return;
+  const bool names_stranger = std::ranges::any_of(entry.servers, [&](ServerId server) {
+    return server.value >= services_.context.layout.servers();
+  });
+  changes_[shard] = {id, std::move(entry)};
+  if (names_stranger) conclude(shard, ServeEvent::Kind::kRefused, kNoSuchServer);
+}
+
+// A change that is under way may add a server that no set has yet.
+void SetChanges::add(const Copies& out_of_sync) {
+  for (const auto& [server, seen] : out_of_sync) {
+    if (tenures_.has_copy_on(server) || !changes_.empty())
+      merge_copies(out_of_sync_, {{server, seen}});
+  }
+}
+
+Instant SetChanges::due() const {
+  const bool is_idle = to_read_.empty() && out_of_sync_.empty() && changes_.empty();
+  if (call_) return kNever;
+  return std::max(rest_ends_, is_idle ? refusal_ends_ : services_.context.now());
+}
+
+Accepted SetChanges::advance(size_t& effort) {
+  if (due() > services_.context.now()) return {};
+  if (!to_read_.empty()) return read_sets(effort);
+  if (refusal_ends_ <= services_.context.now()) {
+    refusal_ends_ = kNever;
+    merge_copies(out_of_sync_, std::exchange(refused_, {}));
+  }
+  std::erase_if(out_of_sync_, [&](const auto& copy) { return !tenures_.has_copy_on(copy.first); });
+  if (!out_of_sync_.empty()) return drop_copies(effort);
+  return changes_.empty() ? Accepted() : send_changes(effort);
+}
+
+Accepted SetChanges::read_sets(size_t& effort) {
+  GetCandidatesCall call{.modesty = Modesty::kOfWriter};
+  for (const auto& [shard, token] : to_read_) call.shards.push_back(shard);
+  effort += call.shards.size() * kWeightOfList;
+  const auto done = [this, shards = call.shards](CandidateSets sets) {
+    for (size_t place = 0; place < sets.size(); ++place) {
+      if (!sets[place]) continue;
+      const auto tenure = to_read_.extract(shards[place]);
+      tenures_.take_set(tenure.key(), tenure.mapped(), *std::move(sets[place]));
+      const auto change = changes_.find(shards[place]);
+      if (change != changes_.end() && change->second.is_in_conflict)
+        conclude(shards[place], ServeEvent::Kind::kRefused, kOtherVersion);
+    }
+    if (!to_read_.empty()) rest();
+    end_call();
+  };
+  return begin_call([&](CallId id) { return services_.splitter.get_candidates(id, call, done); });
+}
+
+Accepted SetChanges::drop_copies(size_t& effort) {
+  const Copies copies = std::exchange(out_of_sync_, {});
+  std::vector<Entry> entries = sets_without(copies);
+  effort += tenures_.all().size() + entries.size() * kWeightOfList;
+  if (entries.empty()) return {};
+  std::vector<ServerId> servers;
+  for (const auto& [server, seen] : copies) servers.push_back(server);
+  const auto judged = [this, copies](const Entry&, SetVerdict verdict) {
+    if (verdict == SetVerdict::kDecided || verdict == SetVerdict::kDeposed) return;
+    if (verdict != SetVerdict::kRefused) return merge_copies(out_of_sync_, copies);
+    merge_copies(refused_, copies);
+    refusal_ends_ = services_.context.now() + services_.context.layout.shape().epoch;
+  };
+  Accepted accepted = send(std::move(entries), std::move(servers), judged);
+  if (!call_) merge_copies(out_of_sync_, copies);
+  return accepted;
+}
+
+// The daemon cannot have meant a shard that it had yet to hear of. Its own copy of that may be
+// lost.
+std::vector<SetChanges::Entry> SetChanges::sets_without(const Copies& copies) const {
+  std::vector<uint64_t> seen(services_.context.layout.servers());
+  for (const auto& [server, number] : copies) {
+    seen[server.value] = planted(Bug::kServeDropsUnseen) ? UINT64_MAX : number;
+  }
+  std::vector<Entry> entries;
+  for (const auto& [shard, tenure] : tenures_.all()) {
+    const auto leaves = [&, gained_as = tenure.gained_as](ServerId server) {
+      return server.value < seen.size() && seen[server.value] >= gained_as;
+    };
+    if (!tenure.is_known_to_daemon() || tenure.set.in_doubt) continue;
+    const size_t leavers = std::ranges::count_if(tenure.set.servers, leaves);
+    if (leavers == 0 || leavers == tenure.set.servers.size()) continue;
+    Entry& entry = entries.emplace_back(Entry{shard, tenure.since, tenure.set.version});
+    std::ranges::remove_copy_if(tenure.set.servers, std::back_inserter(entry.servers), leaves);
+  }
+  return entries;
+}
+
+Accepted SetChanges::send_changes(size_t& effort) {
+  std::vector<Entry> entries;
+  for (auto& [shard, change] : changes_) {
+    if (entries.size() == kMostServeEntries) break;
+    entries.push_back(change.entry);
+    change.is_sent = true;
+  }
+  effort += entries.size() * kWeightOfList;
+  return send(std::move(entries), {}, [this](const Entry& entry, SetVerdict verdict) {
+    const auto change = changes_.find(entry.shard);
+    if (change == changes_.end() || !change->second.is_sent) return;
+    if (verdict == SetVerdict::kDecided) conclude(entry.shard, ServeEvent::Kind::kDecided);
+    if (verdict == SetVerdict::kRefused)
+      conclude(entry.shard, ServeEvent::Kind::kRefused, kRefusedByPod);
+    if (verdict == SetVerdict::kDeposed) changes_.erase(change);
+    if (verdict == SetVerdict::kConflict) change->second.is_in_conflict = true;
+  });
+}
+
+Accepted SetChanges::send(std::vector<Entry> entries, std::vector<ServerId> out_of_sync,
+                          std::function<void(const Entry&, SetVerdict)> judged) {
+  SetCandidatesCall call{
+      .primary = services_.context.self, .entries = entries, .modesty = Modesty::kOfWriter};
+  call.out_of_sync = std::move(out_of_sync);
+  auto done = [this, entries = std::move(entries), judged = std::move(judged)](SetAnswers answers) {
+    for (size_t place = 0; place < answers.size(); ++place) {
+      take(entries[place], answers[place]);
+      judged(entries[place], answers[place].verdict);
+    }
+    end_call();
+  };
+  return begin_call([&](CallId id) {
+    return services_.splitter.set_candidates(id, std::move(call), std::move(done));
+  });
+}
+
+void SetChanges::take(const Entry& entry, SetAnswer answer) {
+  if (answer.verdict == SetVerdict::kUnavailable) rest();
+  if (answer.verdict == SetVerdict::kConflict) to_read_[entry.shard] = entry.epoch;
+  const Tenures::Tenure* tenure = tenures_.find(entry.shard, entry.epoch);
+  if (!tenure || answer.verdict != SetVerdict::kDecided) return;
+  CandidatesAnswer set = tenure->set;
+  set.version = answer.version;
+  set.servers = entry.servers;
+  set.in_doubt = false;
+  tenures_.take_set(entry.shard, entry.epoch, std::move(set));
+}
+
+void SetChanges::conclude(uint32_t shard, ServeEvent::Kind verdict, std::string_view reason) {
+  const auto change = changes_.extract(shard);
+  tenures_.answer({.kind = verdict,
+                   .shard = shard,
+                   .token = change.mapped().entry.epoch,
+                   .id = change.mapped().id,
+                   .reason = reason});
+}
+
+Accepted SetChanges::begin_call(const std::function<Accepted(CallId)>& begin) {
+  call_ = services_.call_ids.next();
+  Accepted accepted = begin(*call_);
+  if (accepted) return {};
+  call_.reset();
+  rest();
+  return accepted.error().kind == Rejection::Kind::kInvalid ? accepted : Accepted();
+}
+
+void SetChanges::end_call() {
+  call_.reset();
+  wake_();
+}
+
+}  // namespace tenure::pod

@@ -1,0 +1,70 @@
+#pragma once
+
+#include "pod/asking/splitter.h"
+#include "pod/serving/tenures.h"
+
+namespace tenure::pod {
+
+// The changes that the daemon wants of its sets in one group. They go to the leader in one call at
+// a time, and again until it has judged them. So each is built on the versions that the last one
+// left.
+class SetChanges {
+ public:
+  struct Services {
+    const Context& context;
+    CallIds& call_ids;
+    Splitter& splitter;
+  };
+  // For each server that is out of sync, the last event that the daemon had seen when it said so.
+  using Copies = std::map<ServerId, uint64_t>;
+
+  // `wake` runs when a call has ended.
+  SetChanges(const Services& services, Tenures& tenures, std::function<void()> wake)
+      : services_(services), tenures_(tenures), wake_(std::move(wake)) {}
+  SetChanges(const SetChanges&) = delete;
+  SetChanges& operator=(const SetChanges&) = delete;
+  ~SetChanges();
+
+  void add(uint64_t id, SetCandidatesCall::Entry entry);
+  void add(const Copies& out_of_sync);
+
+  // Begins the next call, if it is time. It fails if the daemon has asked for something malformed.
+  Accepted advance(size_t& effort);
+  Instant due() const;
+
+ private:
+  using Entry = SetCandidatesCall::Entry;
+  struct Change {
+    uint64_t id = 0;
+    Entry entry;
+    bool is_sent = false;         // Otherwise a verdict is for the change that it has replaced.
+    bool is_in_conflict = false;  // It is refused once the set has been read.
+  };
+
+  Accepted read_sets(size_t& effort);
+  Accepted drop_copies(size_t& effort);
+  Accepted send_changes(size_t& effort);
+  std::vector<Entry> sets_without(const Copies& copies) const;
+  Accepted send(std::vector<Entry> entries, std::vector<ServerId> out_of_sync,
+                std::function<void(const Entry&, ownership::SetVerdict)> judged);
+  void take(const Entry& entry, SetAnswer answer);
+  void conclude(uint32_t shard, ServeEvent::Kind verdict, std::string_view reason = {});
+  Accepted begin_call(const std::function<Accepted(CallId)>& begin);
+  void end_call();
+  void rest() { rest_ends_ = services_.context.now() + services_.context.pace.beat; }
+
+  const Services& services_;
+  Tenures& tenures_;
+  std::function<void()> wake_;
+  absl::btree_map<uint32_t, Change> changes_;  // By shard, until they are judged.
+  Copies out_of_sync_;
+  absl::btree_map<uint32_t, Epoch> to_read_;  // Tenures whose sets have versions unknown here.
+  std::optional<CallId> call_;
+  Instant rest_ends_ = kLongAgo;
+  // What the pod refuses it refuses until a seal at least, and other changes must not wait for
+  // that.
+  Copies refused_;
+  Instant refusal_ends_ = kNever;
+};
+
+}  // namespace tenure::pod

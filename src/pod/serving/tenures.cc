@@ -1,0 +1,140 @@
+#include "pod/serving/tenures.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/planted.h"
+
+namespace tenure::pod {
+namespace {
+
+constexpr size_t kMostEventsOfShard = 2;
+
+}  // namespace
+
+void Tenures::take(std::vector<TenureNews> page, Epoch unsettled) {
+  for (TenureNews& news : page) {
+    for (TenureNews::Gain& one : news.gained) gain(news.epoch, std::move(one));
+    for (const uint32_t shard : news.lost) lose(news.epoch, shard);
+  }
+  if (std::exchange(unsettled_, unsettled) == unsettled) return;
+  absl::erase_if(lost_, [this](uint32_t shard) { return forget_if_over(shard); });
+}
+
+void Tenures::gain(Epoch epoch, TenureNews::Gain gain) {
+  Tenure& tenure = tenures_[gain.shard];
+  if (epoch <= tenure.since && !planted(Bug::kServeLastNewsWins)) return;
+  if (tenure.is_held && !gain.is_renewed) return;
+  tenure.since = epoch;
+  tenure.is_held = true;
+  replace_set(tenure, std::move(gain.set));
+  verdicts_.erase(gain.shard);
+  asks_.erase(gain.shard);
+  untold_.insert(gain.shard);
+}
+
+void Tenures::lose(Epoch epoch, uint32_t shard) {
+  Tenure& tenure = tenures_[shard];
+  if (epoch <= tenure.since) return;
+  tenure.since = epoch;
+  tenure.is_held = false;
+  replace_set(tenure, {});
+  verdicts_.erase(shard);
+  asks_.erase(shard);
+  lost_.insert(shard);
+  if (tenure.told == Epoch(0)) {
+    untold_.erase(shard);
+  } else {
+    untold_.insert(shard);
+  }
+}
+
+void Tenures::replace_set(Tenure& tenure, CandidatesAnswer set) {
+  for (const ServerId server : set.servers) ++copies_[server];
+  for (const ServerId server : tenure.set.servers) {
+    if (--copies_[server] == 0) copies_.erase(server);
+  }
+  tenure.set = std::move(set);
+}
+
+bool Tenures::forget_if_over(uint32_t shard) {
+  const auto found = tenures_.find(shard);
+  const Tenure& tenure = found->second;
+  if (tenure.is_held) return true;
+  if (tenure.since >= unsettled_ || tenure.told != Epoch(0)) return false;
+  tenures_.erase(found);
+  return true;
+}
+
+const Tenures::Tenure* Tenures::find(uint32_t shard, Epoch token) const {
+  const auto found = tenures_.find(shard);
+  if (found == tenures_.end()) return nullptr;
+  const Tenure& tenure = found->second;
+  return tenure.is_known_to_daemon() && tenure.since == token ? &tenure : nullptr;
+}
+
+void Tenures::take_set(uint32_t shard, Epoch token, CandidatesAnswer set) {
+  if (!find(shard, token)) return;
+  Tenure& tenure = tenures_.at(shard);
+  if (set.version < tenure.set.version) return;
+  replace_set(tenure, std::move(set));
+  tenure.has_new_set = true;
+  untold_.insert(shard);
+}
+
+void Tenures::answer(ServeEvent verdict) {
+  const uint32_t shard = verdict.shard;
+  if (!find(shard, verdict.token)) return;
+  verdicts_[shard] = std::move(verdict);
+  untold_.insert(shard);
+}
+
+void Tenures::ask_to_release(uint32_t shard, Epoch epoch, ServerId next, Instant deadline) {
+  const auto found = tenures_.find(shard);
+  if (found == tenures_.end() || !found->second.is_held || found->second.since > epoch) return;
+  if (asks_.try_emplace(shard, Ask{next, deadline}).second) untold_.insert(shard);
+}
+
+bool Tenures::take_release(uint32_t shard, Epoch token) {
+  const auto ask = asks_.find(shard);
+  return ask != asks_.end() && find(shard, token) && !std::exchange(ask->second.is_answered, true);
+}
+
+void Tenures::tell(std::vector<ServeEvent>& events, uint64_t& numbers, Instant now) {
+  auto next = untold_.begin();
+  for (; next != untold_.end() && events.size() + kMostEventsOfShard <= kMostServeEntries; ++next) {
+    tell_of(*next, events, numbers, now);
+  }
+  untold_.erase(untold_.begin(), next);
+}
+
+void Tenures::tell_of(uint32_t shard, std::vector<ServeEvent>& events, uint64_t& numbers,
+                      Instant now) {
+  using enum ServeEvent::Kind;
+  Tenure& tenure = tenures_.at(shard);
+  const auto add = [&](ServeEvent event) {
+    event.shard = shard;
+    event.token = tenure.told;
+    event.set = tenure.set;
+    event.number = ++numbers;
+    events.push_back(std::move(event));
+  };
+  if (!tenure.is_held) {
+    add({kLost});
+    tenure.told = {};
+  } else if (std::exchange(tenure.told, tenure.since) != tenure.since) {
+    add({kGained});
+    tenure.gained_as = numbers;
+  } else if (auto verdict = verdicts_.extract(shard)) {
+    add(std::move(verdict.mapped()));
+  } else if (tenure.has_new_set) {
+    add({kChanged});
+  }
+  tenure.has_new_set = false;
+  const auto ask = asks_.find(shard);
+  if (ask == asks_.end() || std::exchange(ask->second.is_told, true)) return;
+  const Duration left = std::max<Duration>(ask->second.deadline - now, 0ns);
+  add({.kind = kRelease, .server = ask->second.next, .within = left});
+}
+
+}  // namespace tenure::pod

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+
+#include "pod/core/tenure_news.h"
+#include "pod/serve_calls.h"
+
+namespace tenure::pod {
+
+// The tenures of one run of the storage daemon in one group, and what it has yet to be told of
+// them. It keeps the latest state of each shard and no queue of events, so its size does not depend
+// on how slow the daemon is.
+class Tenures {
+ public:
+  struct Tenure {
+    Epoch since;  // The token, or if the shard is not held, the epoch that took it.
+    CandidatesAnswer set;
+    Epoch told;              // The token that the daemon has, or 0.
+    uint64_t gained_as = 0;  // The number of the event that gave it that.
+    bool is_held = false;
+    bool has_new_set = false;
+
+    bool is_known_to_daemon() const { return is_held && told == since; }
+  };
+
+  // The shard's news of the highest epoch wins, since a failover comes ahead of the epochs before
+  // it, and more than once. No later page has news of an epoch before `unsettled`.
+  void take(std::vector<TenureNews> page, Epoch unsettled);
+
+  // Null unless the daemon has been given this token, and the tenure is not known to be over.
+  const Tenure* find(uint32_t shard, Epoch token) const;
+  bool has_copy_on(ServerId server) const { return copies_.contains(server); }
+  const absl::btree_map<uint32_t, Tenure>& all() const { return tenures_; }
+
+  // These two do nothing for a tenure that is over. Nor does a set replace one of a higher version.
+  void take_set(uint32_t shard, Epoch token, CandidatesAnswer set);
+  // Has the event told with the shard's set, in place of any such event that is still untold.
+  void answer(ServeEvent verdict);
+  // Does nothing unless the shard has been held since this epoch. It asks once in each tenure.
+  void ask_to_release(uint32_t shard, Epoch epoch, ServerId next, Instant deadline);
+  // Whether it is the first answer to that.
+  bool take_release(uint32_t shard, Epoch token);
+
+  bool has_news() const { return !untold_.empty(); }
+  // Adds events while a response has room. `numbers` counts those of the run.
+  void tell(std::vector<ServeEvent>& events, uint64_t& numbers, Instant now);
+
+ private:
+  struct Ask {
+    ServerId next;
+    Instant deadline;
+    bool is_told = false;
+    bool is_answered = false;
+  };
+
+  void gain(Epoch epoch, TenureNews::Gain gain);
+  void lose(Epoch epoch, uint32_t shard);
+  void replace_set(Tenure& tenure, CandidatesAnswer set);
+  void tell_of(uint32_t shard, std::vector<ServeEvent>& events, uint64_t& numbers, Instant now);
+  // Returns whether the shard is no longer kept as one that is lost.
+  bool forget_if_over(uint32_t shard);
+
+  absl::btree_map<uint32_t, Tenure> tenures_;
+  absl::flat_hash_map<ServerId, uint32_t> copies_;  // How many sets have each server, if any does.
+  absl::btree_map<uint32_t, ServeEvent> verdicts_;
+  absl::btree_map<uint32_t, Ask> asks_;
+  absl::btree_set<uint32_t> untold_;
+  absl::btree_set<uint32_t> lost_;  // Each is kept while older news of it may still come.
+  Epoch unsettled_;
+};
+
+}  // namespace tenure::pod

@@ -1,0 +1,20 @@
+// Between the messages of Serve and the Node's structs.
+#pragma once
+
+#include "pod/serve_calls.h"
+#include "tenure.pb.h"
+
+namespace tenure::server {
+
+struct ServeParts {
+  std::optional<pod::ServeCall> hello;
+  // None if the request only says that the daemon is well. Each is little work for the Node.
+  std::vector<pod::ServeRequest> requests;
+};
+
+ServeParts to_parts(const v1::ServeRequest& request);
+
+// It reuses what the response has allocated.
+void write_into(v1::ServeResponse& response, const pod::ServeNews& news);
+
+}  // namespace tenure::server

@@ -1,0 +1,138 @@
+// A Serve stream. It only carries messages: every rule is in pod/serving. The Node hands over one
+// response at a time, and the next request is read only once the Node has taken the last.
+
+#include <atomic>
+
+#include "base/clock.h"
+#include "server/api/methods.h"
+#include "server/api/serve_messages.h"
+
+namespace tenure::server {
+namespace {
+
+// The Rpc owns it, and it lives on the loop's thread.
+class ServeStream : public std::enable_shared_from_this<ServeStream> {
+ public:
+  ServeStream(Api& api, Rpc& rpc) : api_(api), rpc_(rpc) {}
+
+  void start() {
+    rpc_.on_end([self = shared_from_this()](bool) {
+      self->tell_node([](pod::Node& node, pod::CallId id) { node.cancel(id); });
+    });
+    read();
+  }
+
+ private:
+  struct Shared {
+    std::optional<pod::CallId> id;  // Only the Node's thread touches it.
+    // When the last empty request came, unless the Node has been told.
+    std::atomic<Instant> heard = kNever;
+  };
+
+  // A function for any thread, which calls `method` on the loop's unless the call has ended.
+  template <typename... Args>
+  std::function<void(Args...)> on_loop(void (ServeStream::*method)(Args...)) {
+    return [&loop = api_.loop, weak = weak_from_this(), method](Args... args) {
+      loop.post([weak, method, ... args = std::move(args)]() mutable {
+        const auto self = weak.lock();
+        if (self && !self->rpc_.finished()) (*self.*method)(std::move(args)...);
+      });
+    };
+  }
+
+  template <typename Tell>
+  void tell_node(Tell tell, Backend::Urgency urgency = Backend::Urgency::kNow) {
+    if (!ttl_) return;
+    api_.backend.for_daemon(urgency,
+                            [shared = shared_, tell = std::move(tell)](pod::Node& node) mutable {
+                              if (shared->id) tell(node, *shared->id);
+                            });
+  }
+
+  void read() {
+    rpc_.read_as<v1::ServeRequest>(
+        to_parts, [this](ServeParts& parts) { on_request(parts); }, grpc::OK);
+  }
+
+  void on_request(ServeParts& parts) {
+    if (parts.hello.has_value() == ttl_.has_value()) {
+      return rpc_.finish(grpc::INVALID_ARGUMENT, "the first request needs a hello, and only that");
+    }
+    parts_.assign(std::move_iterator(parts.requests.begin()),
+                  std::move_iterator(parts.requests.end()));
+    if (parts.hello) return open(*std::move(parts.hello));
+    if (parts_.empty()) say_well();
+    pass_on();
+  }
+
+  void open(pod::ServeCall call) {
+    ttl_ = call.ttl;
+    const pod::ServeSink sink{on_loop(&ServeStream::on_news), on_loop(&ServeStream::on_ended)};
+    api_.backend.for_daemon(Backend::Urgency::kNow,
+                            [shared = shared_, call = std::move(call), sink,
+                             opened = on_loop(&ServeStream::on_opened)](pod::Node& node) {
+                              const pod::Node::Accepted id = node.serve(call, sink);
+                              if (!id) return sink.ended(id.error());
+                              shared->id = *id;
+                              opened();
+                            });
+  }
+
+  void on_opened() {
+    api_.daemon.note_served_run(rpc_.peer());
+    pass_on();
+  }
+
+  // The Node looks by itself before it suspects the daemon, which is after half of its time. So a
+  // request that is sooner need not wake it.
+  void say_well() {
+    const Instant now = clock_now();
+    const bool is_prompt = now - heard_ < *ttl_ * 2 / 5;
+    if (shared_->heard.exchange(now) != kNever && is_prompt) return;
+    const auto tell = [shared = shared_](pod::Node& node, pod::CallId id) {
+      const Instant heard = shared->heard.exchange(kNever);
+      if (heard != kNever) node.take(id, {.age = clock_now() - heard});
+    };
+    tell_node(tell, is_prompt ? Backend::Urgency::kInNextStep : Backend::Urgency::kNow);
+  }
+
+  void pass_on() {
+    heard_ = clock_now();
+    api_.daemon.expect_request_within(*ttl_);
+    if (parts_.empty()) return read();
+    tell_node([part = std::move(parts_.front()), then = on_loop(&ServeStream::pass_on)](
+                  pod::Node& node, pod::CallId id) mutable {
+      node.take(id, std::move(part));
+      then();
+    });
+    parts_.pop_front();
+  }
+
+  void on_news(pod::ServeNews news) {
+    write_into(response_, news);
+    rpc_.write(response_,
+               [this] { tell_node([](pod::Node& node, pod::CallId id) { node.resume(id); }); });
+  }
+
+  void on_ended(std::optional<pod::Rejection> why) {
+    why ? refuse(rpc_, *why) : rpc_.finish(grpc::OK);
+  }
+
+  Api& api_;
+  Rpc& rpc_;
+  const std::shared_ptr<Shared> shared_ = std::make_shared<Shared>();
+  std::optional<Duration> ttl_;  // From the hello on.
+  Instant heard_;
+  std::deque<pod::ServeRequest> parts_;  // Of the last request, that the Node has yet to be given.
+  v1::ServeResponse response_;
+};
+
+}  // namespace
+
+void serve_daemon(Api& api, Rpc& rpc) {
+  if (refuse_foreign_daemon(api.backend, rpc)) return;
+  rpc.peer().is_daemon = true;
+  std::make_shared<ServeStream>(api, rpc)->start();
+}
+
+}  // namespace tenure::server

@@ -1,0 +1,219 @@
+"""Storage daemons on the Serve stream, with the libraries for Python and for C, on real pods."""
+
+import c_link
+import grpc
+import pytest
+import tenure
+import tenure_pb2 as pb
+from local_pod import SLOW_TO_SUSPECT, eventually
+from relay import Relay
+from tenure import ServeEvent
+
+LONG_TTL_S = 60  # So that only the tests that mean to make a daemon late do.
+
+
+class Daemon:
+    def __init__(self, link):
+        self.link, self.held, self.dead, self.events = link, {}, set(), []
+
+    def read(self):
+        while event := self.link.next_event(0):
+            self.events.append(event)
+            if event.kind == ServeEvent.LOST_ALL:
+                self.held.clear()
+            elif event.kind == ServeEvent.LOST:
+                assert self.held.pop(event.shard).token == event.token
+            elif event.kind in (ServeEvent.DEAD, ServeEvent.ALIVE):
+                (self.dead.add if event.kind == ServeEvent.DEAD else self.dead.discard)(
+                    event.server
+                )
+            else:
+                self.held[event.shard] = event
+        return self
+
+    def told(self, kind):
+        return [event for event in self.read().events if event.kind == kind]
+
+    def answer(self, id):
+        return eventually(lambda: [e for e in self.read().events if e.id == id], "it has one")[0]
+
+    def await_end(self, why):
+        with pytest.raises(tenure.Error, match=why):
+            eventually(lambda: not self.read(), "its run has ended")
+
+
+@pytest.fixture(scope="module")
+def c_library(tmp_path_factory):
+    return c_link.load(tmp_path_factory.mktemp("c"))
+
+
+@pytest.fixture(params=["python", "c"])
+def start(request):
+    links = []
+
+    def start(pod, server, ttl=LONG_TTL_S, address=None, token="write_token"):
+        address, token = address or pod.json["servers"][server]["grpc"], pod.json[token]
+        if request.param == "c":
+            library = request.getfixturevalue("c_library")
+            links.append(c_link.CLink(library, server, ttl, address=address, token=token))
+        else:
+            with tenure.Client([pod.json["servers"][0]["grpc"]], token=token) as client:
+                links.append(client.serve(server, ttl=ttl, address=address))
+        return Daemon(links[-1])
+
+    yield start
+    for link in links:
+        link.leave()
+
+
+@pytest.fixture
+def pod(make_pod):
+    return make_pod(candidates=3, **SLOW_TO_SUSPECT)
+
+
+def await_tenures(pod, daemon, server):
+    """Until it holds just what the pod says, and that is something."""
+
+    def holds_them():
+        held, primaries = set(daemon.read().held), pod.read(via=server).primaries
+        return held and held == {shard for shard in pod.shards if primaries[shard] == server}
+
+    eventually(holds_them, f"the daemon of server {server} holds its shards")
+    return daemon
+
+
+def test_a_daemon_gains_shards_with_their_sets_and_changes_those(pod, client, start):
+    daemon = await_tenures(pod, start(pod, 1), 1)
+
+    def sets():
+        return {shard: (list(e.servers), e.version, 0) for shard, e in daemon.read().held.items()}
+
+    def sets_in_pod():
+        return {shard: tuple(one)[:3] for shard, one in client.candidate_sets(sets()).items()}
+
+    assert sets() == sets_in_pod()
+    first = min(daemon.held.values(), key=lambda event: event.shard)
+    backup = first.servers[-1]
+    change = daemon.link.change_set
+    assert (
+        daemon.answer(change(first.shard, first.token, 0, [1, backup])).kind == ServeEvent.DECIDED
+    )
+    for version, servers, why in (0, [1], "another version"), (1, [1, 99], "does not know"):
+        refusal = daemon.answer(change(first.shard, first.token, version, servers))
+        assert refusal.kind == ServeEvent.REFUSED and why in refusal.reason
+        assert (refusal.version, refusal.servers) == (1, [1, backup])
+
+    daemon.link.out_of_sync(backup)
+    eventually(lambda: all(backup not in one[0] for one in sets().values()), "it has left the sets")
+    assert sets() == sets_in_pod()
+
+    change(first.shard, first.token, 2, [1, 1])
+    daemon.await_end("name server 1 twice")
+
+
+def test_a_second_daemon_ends_the_first_even_across_a_restart_of_the_process(pod, start):
+    with Relay(pod.json["servers"][1]["grpc"]) as relay:
+        first = await_tenures(pod, start(pod, 1), 1)
+        second = await_tenures(pod, start(pod, 1, address=relay.address), 1)
+        first.await_end("a newer run")
+        with relay.cut():
+            third = await_tenures(pod, start(pod, 1), 1)
+            pod.processes[1].kill()
+            pod.processes[1].start()
+            pod.status(1)
+        second.await_end("a newer run")
+    eventually(lambda: third.told(ServeEvent.LOST_ALL), "it has begun again")
+    pod.move([min(first.held)], 1)
+    await_tenures(pod, third, 1)
+    tokens = [
+        (e.shard, e.token)
+        for d in (first, second, third)
+        for e in d.events
+        if e.kind == ServeEvent.GAINED
+    ]
+    assert len(set(tokens)) == len(tokens)
+
+
+def test_a_stream_that_breaks_goes_on_with_its_tokens_and_its_requests(pod, start):
+    with Relay(pod.json["servers"][1]["grpc"]) as relay:
+        daemon = await_tenures(pod, start(pod, 1, address=relay.address), 1)
+        kept, moved, *_ = daemon.held.values()
+        with relay.cut():
+            eventually(lambda: daemon.read().link.error, "it has noticed")
+            id = daemon.link.change_set(kept.shard, kept.token, 0, [1])
+            pod.move([moved.shard], moved.servers[-1], via=1)
+        assert daemon.answer(id).kind == ServeEvent.DECIDED
+        assert moved.shard not in await_tenures(pod, daemon, 1).held
+        assert not daemon.told(ServeEvent.LOST_ALL)
+
+
+def test_a_daemon_that_stops_asking_or_leaves_is_dead_to_the_others(make_pod, start):
+    pod = make_pod(servers=3, racks=3, replicas=3, keepalive="true", **SLOW_TO_SUSPECT)
+    stays, hangs, leaves = daemons = [start(pod, 0), start(pod, 1, ttl=1.5), start(pod, 2)]
+
+    def states():
+        return [server.daemon for server in pod.status().servers]
+
+    eventually(
+        lambda: all(map(Daemon.read, daemons)) and states() == [pb.DAEMON_ON_TIME] * 3, "all call"
+    )
+    leaves.link.leave()
+    eventually(
+        lambda: stays.read().dead == {1, 2} and len(stays.held) == len(pod.shards), "one has all"
+    )
+    eventually(lambda: states()[1:] == [pb.DAEMON_LATE, pb.DAEMON_LEFT], "the status says why")
+    eventually(lambda: hangs.read() and stays.read().dead == {2}, "the one that hung is back")
+    eventually(lambda: not hangs.read().held, "it has heard what it lost")
+
+
+def test_a_drain_asks_the_daemon_to_release_its_shards(pod, client, start):
+    daemon = await_tenures(pod, start(pod, 1), 1)
+    released = set()
+
+    def has_released_all():
+        for event in daemon.told(ServeEvent.RELEASE):
+            assert event.server in set(event.servers) - {1}
+            if event.shard not in released:
+                daemon.link.release(event.shard, event.token)
+                released.add(event.shard)
+        return not daemon.held
+
+    client.change(tenure.ChangeRequest(drain={"servers": [1]}))
+    eventually(has_released_all, "its shards have moved")
+    assert released
+
+
+def test_a_daemon_that_can_never_serve_is_told_why(pod, start):
+    start(pod, 1, token="read_token").await_end("needs the pod's write token")
+    start(pod, 1, address=pod.json["servers"][2]["grpc"]).await_end("process of server 2")
+
+
+@pytest.mark.parametrize(
+    "options, why",
+    [
+        ({"address": "127.0.0.1"}, "host:port"),
+        ({"address": "127.0.0.1:1", "token": "a\nb"}, "not ASCII"),
+        ({"address": "127.0.0.1:1", "ca_file": "/nowhere"}, "ca_file: No such file"),
+        ({"address": "127.0.0.1:1", "key_file": "key"}, "go together"),
+    ],
+)
+def test_the_c_library_names_a_bad_option(c_library, options, why):
+    link = c_link.CLink(c_library, 0, 1, **options)
+    Daemon(link).await_end(why)
+    link.leave()
+
+
+def test_a_malformed_stream_is_ended_with_the_reason(pod):
+    hello = pb.ServeRequest(hello={"ttl_ms": 1000})
+    for why, requests in {
+        "needs a hello": [pb.ServeRequest()],
+        "only that": [hello, hello],
+        "ttl_ms": [pb.ServeRequest(hello={"ttl_ms": 1})],
+        "`resume`": [pb.ServeRequest(hello={"ttl_ms": 1000, "resume": b"\xff"})],
+        "`id`": [hello, pb.ServeRequest(releases=[{}] * 10_000)],
+        "`seen`": [hello, pb.ServeRequest(id=1, out_of_sync=[{"server": 1}])],
+    }.items():
+        with pytest.raises(grpc.RpcError) as ended:
+            list(pod.call("Serve", iter(requests)))
+        assert ended.value.code() == grpc.StatusCode.INVALID_ARGUMENT
+        assert why in ended.value.details()
