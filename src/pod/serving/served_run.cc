@@ -63,7 +63,7 @@ void ServedRun::take(ServeRequest request) {
     if (server.value < context_.layout.servers()) copies[server] = std::max(copies[server], seen);
   }
   for (GroupId group; !copies.empty() && group.value < groups_.size(); ++group) {
-    if (!groups_[group.value].tenures.all().empty()) stir(group).changes.add(copies);
+    if (!groups_[group.value].tenures.empty()) stir(group).changes.add(copies);
   }
   std::vector<Releases::Tenure> released;
   for (const auto& [shard, token] : request.releases) {

@@ -84,7 +84,7 @@ Accepted SetChanges::read_sets(size_t& effort) {
 Accepted SetChanges::drop_copies(size_t& effort) {
   const Copies copies = std::exchange(out_of_sync_, {});
   std::vector<Entry> entries = sets_without(copies);
-  effort += tenures_.all().size() + entries.size() * kWeightOfList;
+  effort += kWeightOfQuery + entries.size() * kWeightOfList;
   if (entries.empty()) return {};
   std::vector<ServerId> servers;
   for (const auto& [server, seen] : copies) servers.push_back(server);
@@ -103,11 +103,17 @@ Accepted SetChanges::drop_copies(size_t& effort) {
 // lost.
 std::vector<SetChanges::Entry> SetChanges::sets_without(const Copies& copies) const {
   std::vector<uint64_t> seen(services_.context.layout.servers());
+  std::vector<uint32_t> shards;
   for (const auto& [server, number] : copies) {
     seen[server.value] = planted(Bug::kServeDropsUnseen) ? UINT64_MAX : number;
+    tenures_.list_copies_on(server, shards);
   }
+  std::ranges::sort(shards);
+  shards.erase(std::unique(shards.begin(), shards.end()), shards.end());
   std::vector<Entry> entries;
-  for (const auto& [shard, tenure] : tenures_.all()) {
+  entries.reserve(shards.size());
+  for (const uint32_t shard : shards) {
+    const Tenures::Tenure& tenure = tenures_.at(shard);
     const auto leaves = [&, gained_as = tenure.gained_as](ServerId server) {
       return server.value < seen.size() && seen[server.value] >= gained_as;
     };

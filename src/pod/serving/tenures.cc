@@ -14,6 +14,7 @@ constexpr size_t kMostEventsOfShard = 2;
 
 void Tenures::take(std::vector<TenureNews> page, Epoch unsettled) {
   for (TenureNews& news : page) {
+    if (tenures_.empty()) tenures_.reserve(news.gained.size());
     for (TenureNews::Gain& one : news.gained) gain(news.epoch, std::move(one));
     for (const uint32_t shard : news.lost) lose(news.epoch, shard);
   }
@@ -27,7 +28,7 @@ void Tenures::gain(Epoch epoch, TenureNews::Gain gain) {
   if (tenure.is_held && !gain.is_renewed) return;
   tenure.since = epoch;
   tenure.is_held = true;
-  replace_set(tenure, std::move(gain.set));
+  replace_set(gain.shard, tenure, std::move(gain.set));
   verdicts_.erase(gain.shard);
   asks_.erase(gain.shard);
   untold_.insert(gain.shard);
@@ -38,7 +39,7 @@ void Tenures::lose(Epoch epoch, uint32_t shard) {
   if (epoch <= tenure.since) return;
   tenure.since = epoch;
   tenure.is_held = false;
-  replace_set(tenure, {});
+  replace_set(shard, tenure, {});
   verdicts_.erase(shard);
   asks_.erase(shard);
   lost_.insert(shard);
@@ -49,12 +50,27 @@ void Tenures::lose(Epoch epoch, uint32_t shard) {
   }
 }
 
-void Tenures::replace_set(Tenure& tenure, CandidatesAnswer set) {
-  for (const ServerId server : set.servers) ++copies_[server];
+void Tenures::replace_set(uint32_t shard, Tenure& tenure, CandidatesAnswer set) {
   for (const ServerId server : tenure.set.servers) {
-    if (--copies_[server] == 0) copies_.erase(server);
+    if (std::ranges::count(set.servers, server) == 0) copies_.erase({server, shard});
+  }
+  for (const ServerId server : set.servers) {
+    if (std::ranges::count(tenure.set.servers, server) == 0) copies_.insert({server, shard});
   }
   tenure.set = std::move(set);
+}
+
+bool Tenures::has_copy_on(ServerId server) const {
+  const auto first = copies_.lower_bound({server, 0});
+  return first != copies_.end() && first->first == server;
+}
+
+void Tenures::list_copies_on(ServerId server, std::vector<uint32_t>& shards) const {
+  for (auto copy = copies_.lower_bound({server, 0}); copy != copies_.end() && copy->first == server;
+       ++copy) {
+    tenures_.prefetch(copy->second);
+    shards.push_back(copy->second);
+  }
 }
 
 bool Tenures::forget_if_over(uint32_t shard) {
@@ -77,7 +93,7 @@ void Tenures::take_set(uint32_t shard, Epoch token, CandidatesAnswer set) {
   if (!find(shard, token)) return;
   Tenure& tenure = tenures_.at(shard);
   if (set.version < tenure.set.version) return;
-  replace_set(tenure, std::move(set));
+  replace_set(shard, tenure, std::move(set));
   tenure.has_new_set = true;
   untold_.insert(shard);
 }

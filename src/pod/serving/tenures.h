@@ -31,8 +31,11 @@ class Tenures {
 
   // Null unless the daemon has been given this token, and the tenure is not known to be over.
   const Tenure* find(uint32_t shard, Epoch token) const;
-  bool has_copy_on(ServerId server) const { return copies_.contains(server); }
-  const absl::btree_map<uint32_t, Tenure>& all() const { return tenures_; }
+  const Tenure& at(uint32_t shard) const { return tenures_.at(shard); }
+  bool empty() const { return tenures_.empty(); }
+  bool has_copy_on(ServerId server) const;
+  // Appends the shards whose sets have that server, rising.
+  void list_copies_on(ServerId server, std::vector<uint32_t>& shards) const;
 
   // These two do nothing for a tenure that is over. Nor does a set replace one of a higher version.
   void take_set(uint32_t shard, Epoch token, CandidatesAnswer set);
@@ -57,13 +60,13 @@ class Tenures {
 
   void gain(Epoch epoch, TenureNews::Gain gain);
   void lose(Epoch epoch, uint32_t shard);
-  void replace_set(Tenure& tenure, CandidatesAnswer set);
+  void replace_set(uint32_t shard, Tenure& tenure, CandidatesAnswer set);
   void tell_of(uint32_t shard, std::vector<ServeEvent>& events, uint64_t& numbers, Instant now);
   // Returns whether the shard is no longer kept as one that is lost.
   bool forget_if_over(uint32_t shard);
 
-  absl::btree_map<uint32_t, Tenure> tenures_;
-  absl::flat_hash_map<ServerId, uint32_t> copies_;  // How many sets have each server, if any does.
+  absl::flat_hash_map<uint32_t, Tenure> tenures_;  // Its order is random, so nothing may go by that.
+  absl::btree_set<std::pair<ServerId, uint32_t>> copies_;  // Each server of each shard's set.
   absl::btree_map<uint32_t, ServeEvent> verdicts_;
   absl::btree_map<uint32_t, Ask> asks_;
   absl::btree_set<uint32_t> untold_;
