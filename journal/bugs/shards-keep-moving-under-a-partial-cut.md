@@ -1,8 +1,27 @@
-# Shards keep moving under a partial cut
+# Shards kept moving under a partial cut
 
-**Open, and a regression:** both `PartialCut` tests pass at e640ff7f, before [rounds](../rounds.md). Two of 200 new `pileups` showed it.
+**Showed.** While a cut of one way or of many pairs lasted, live servers were found dead and alive in turn, and some shards failed over again and again.
 
-A judge that is cut from a cell-mate on both paths condemns it a timeout after each row that revives it. The one-way cut between two cells passes again since ec197559.
+**Found by** `pileups` seeds 921000177 and 921000127, once [rounds](../rounds.md) had replaced gossip.
 
-[A patch](../alternatives/suspect-after-two-verdicts.patch) for fd4e8882 lets such a judge only suspect, after two verdicts. It passes the simulator's tests and 160 `pileups`.
-It has not run on real processes, and a death behind such a cut is then found up to 21 timeouts later by the judges that are cut.
+**Cause.** A verdict needs a timeout without a sign from anywhere. Gossip answered each suspicion with a new sign within that time. Rounds tell a follower of one only every 12 timeouts.
+So a judge that was cut from a cell-mate, board and messages alike, condemned it a timeout after each row that revived it.
+The cut of one way was the same for a rescuer, and [went with `CutFromACell.*`](../one-rule-for-leading.md#wrong-guesses).
+
+**Fix.** A judge that has condemned a cell-mate twice, and has not heard it itself since before the first, only suspects it, until there has been no news for `oldest_row`.
+A suspicion that has lasted three refreshes changes its row's hashes, so it travels as a verdict does, and the accused answers in time.
+
+**Wrong guesses.** The cut of many pairs was run with 12 seeds, each at another moment. Ten failed, and each had about 220 verdicts in 30 s.
+
+| Rule | Failed | Why |
+|---|---|---|
+| The judge calls it alive meanwhile | 9 | In a calm, no row carries a sign of a process that its own cell cannot hear |
+| It suspects it, and no more | 1 | A suspicion is no news for followers, and only a follower reached the accused |
+| A lasting suspicion is news too | 0, also of 24 | No verdict came after the first four seconds |
+
+Those three held the verdict back once others had heard the process a timeout later than the judge had. That delayed real failovers in `WildClocks.*` and `DaemonSeeds.*`, so verdicts are counted instead.
+
+**Cost.** If such a process then dies, that judge finds it after up to 21 timeouts. Each judge's first two verdicts after the cut may still be wrong, and move shards.
+
+**Tests.** `PartialCut.*`, `LaterPartialCut.*`.
+They run only in the simulator: a cut of the lab's real pods parts the servers into two sides, and cannot leave a way round.

@@ -34,6 +34,8 @@ std::vector<Monitor::Finding> Monitor::review(bool is_well) {
     if (member == context_.self || membership_.is_dead(member)) continue;
     const Health health = judge(member);
     if (health > membership_.health_of(member)) findings.push_back({member, health});
+    if (health == Health::kSilent && cell_ == context_.home)
+      verdicts_[member] = {context_.now(), verdicts_[member].last};
   }
   // With no board to read, only time passes.
   review_at_ = sight == Sight::kClear ? kNever : read_due_;
@@ -52,7 +54,18 @@ Health Monitor::judge(ServerId process) {
 
   const Instant heard = std::max(on_board, membership_.heard(process));
   read_due_ = std::min(read_due_, detector_.next_read(heard));
-  return detector_.judge({.heard = heard, .ignores_probes = prober_.ignores(process)});
+  const Health health =
+      detector_.judge({.heard = heard, .ignores_probes = prober_.ignores(process)});
+  return health == Health::kSilent && lives_behind_cut(process) ? Health::kSuspect : health;
+}
+
+// Its silence here proves nothing, since others keep hearing it. The suspicion draws its next sign,
+// which may be as slow as any row.
+bool Monitor::lives_behind_cut(ServerId process) const {
+  const auto given = verdicts_.find(process);
+  const Instant heard_here = std::max(board_.heard(process), prober_.answered_at(process));
+  return given != verdicts_.end() && given->second.before_last > heard_here &&
+         membership_.heard(process) > context_.now() - context_.pace.oldest_row();
 }
 
 bool Monitor::has_exited(ServerId process, uint32_t incarnation) const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "pod/core/membership.h"
 #include "pod/core/memories.h"
 #include "pod/liveness/board.h"
@@ -38,7 +40,14 @@ class Monitor {
   bool is_present(const Board::Presence& presence) const;
 
  private:
+  // When this process found a cell-mate silent. A late or misdated last sign can undo one verdict.
+  struct Verdicts {
+    Instant last = kLongAgo;
+    Instant before_last = kLongAgo;
+  };
+
   Health judge(ServerId process);
+  bool lives_behind_cut(ServerId process) const;
   bool has_exited(ServerId process, uint32_t incarnation) const;
 
   const Context& context_;
@@ -48,6 +57,7 @@ class Monitor {
   const CellId cell_;
   Board& board_;
   FailureDetector detector_;
+  std::map<ServerId, Verdicts> verdicts_;
   bool is_crowded_out_ = false;
   Instant read_due_ = kNever;
   Instant review_at_ = kNever;

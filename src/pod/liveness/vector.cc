@@ -30,10 +30,15 @@ Report report_in(const CellRow& row, size_t slot, uint64_t time) {
   return {server, sign, health_in(state), row.judge};
 }
 
-uint32_t hash_of(const CellRow& row, bool with_suspicion) {
+// A suspicion that lasts stands for a verdict that is being held back. It is news for everybody,
+// since only a follower may reach the accused.
+uint32_t hash_of(const CellRow& row, const Pace& pace, bool with_suspicion) {
+  const uint64_t lasting_age = pace.hearsay(true) / Jiffies(1);
   uint64_t hash = mix(uint64_t{row.digest} << 32 | row.cell.value);
   for (const auto [state, age] : row.members) {
-    const bool is_hidden = !with_suspicion && health_in(state) == Health::kSuspect;
+    const bool is_suspect = health_in(state) == Health::kSuspect;
+    if (is_suspect && age >= lasting_age) hash = mix(hash);
+    const bool is_hidden = is_suspect && !with_suspicion;
     hash = mix(hash + state - (is_hidden ? static_cast<int>(Health::kSuspect) : 0));
   }
   for (const auto& [first, count, ballot] : row.claims) {
@@ -101,7 +106,7 @@ LivenessVector::Outcome LivenessVector::take(CellRow row, ServerId from, bool ha
   const Entry& entry = entries_[row.cell.value];
   const CellRow& known = entry.row;
   const auto order = std::pair(row.number(), row.judge) <=> std::pair(known.number(), known.judge);
-  const bool is_outdated = order < 0 && hash_of(row, true) != entry.gist;
+  const bool is_outdated = order < 0 && hash_of(row, context_.pace, true) != entry.gist;
   if (order == 0 || (order < 0 && !is_outdated)) return Outcome::kTaken;
 
   if (row.details.empty() && row.digest == known.digest) row.details = known.details;
@@ -190,7 +195,7 @@ bool LivenessVector::write(CellId cell, bool has_sight, WallTime renew_before) {
   const Entry& entry = entries_[cell.value];
   CellRow row = view_of(cell);
   const WallTime written = time_of(entry.row.time);
-  const bool is_due = hash_of(row, true) != entry.gist ||
+  const bool is_due = hash_of(row, context_.pace, true) != entry.gist ||
                       (is_awaited(cell) && vouches_for(row) >= membership_.suspected_at()) ||
                       (context_.clock.is_future(written) ? WallTime() : written) < renew_before;
   if (!is_due || row.members.empty()) return false;
@@ -208,13 +213,13 @@ void LivenessVector::store(CellRow row, ServerId source) {
   const auto fields = [](const CellRow::Claim& claim) { return claim.fields(); };
   if (!std::ranges::equal(row.claims, entry.row.claims, {}, fields, fields))
     entry.editions.claims = editions_.claims = edition;
-  if (const uint32_t outline = hash_of(row, false); outline != entry.outline) {
+  if (const uint32_t outline = hash_of(row, context_.pace, false); outline != entry.outline) {
     entry.outline = outline;
     entry.editions.outline = editions_.outline = edition;
   }
   entry.vouches_for = vouches_for(row);
   entry.vouched_for = std::min(entry.vouched_for, entry.vouches_for);
-  if (const uint32_t gist = hash_of(row, true); gist != entry.gist) {
+  if (const uint32_t gist = hash_of(row, context_.pace, true); gist != entry.gist) {
     digest_ ^= gist ^ std::exchange(entry.gist, gist);
     entry.changed_at = context_.now();
     entry.editions.news = editions_.news = edition;
