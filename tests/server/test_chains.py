@@ -4,7 +4,7 @@ import shutil
 import subprocess
 
 import pytest
-from local_pod import eventually, tenure
+from local_pod import TENURE, eventually, tenure
 
 AUTHORITY = "basicConstraints=critical,CA:TRUE\nkeyUsage=keyCertSign"
 SERVER = "subjectAltName=IP:127.0.0.2\nextendedKeyUsage=serverAuth"
@@ -118,6 +118,18 @@ def test_a_pods_authority_may_be_an_intermediate(formatted, issue):
     tenure("certificate", "server", "127.0.0.2", "--dir", formatted.dir, "--out", formatted[0].dir)
     join(formatted[0].dir / "ca.pem", root)
     assert formatted[0].check().stderr == ""
+
+
+def test_only_the_authoritys_key_may_have_a_passphrase(formatted):
+    machine = formatted[0]
+    for key in formatted.dir / "ca.key", machine.dir / "tls.key":
+        encrypt = "openssl", "pkey", "-aes256", "-passout", "pass:sesame", "-in", key
+        key.write_bytes(subprocess.check_output(encrypt))
+    assert "tls.key is encrypted" in machine.check().stderr
+    renew = "certificate", "server", "127.0.0.2", "--dir", formatted.dir, "--out", machine.dir
+    # In a session without a terminal, OpenSSL asks on standard input.
+    subprocess.run([TENURE, *renew], input=b"sesame\n", start_new_session=True, check=True)
+    assert machine.check().stderr == ""
 
 
 def test_a_clients_file_that_cannot_work_is_named_and_the_pod_is_not_blamed(

@@ -77,8 +77,8 @@ struct KeySurvey {
       found.push_back({Finding::Severity::kWarning,
                        fmt::format("{}, as {} found", why, name_all("server", servers)),
                        "If that is a clone, stop all daemons of its machine. If the server has "
-                       "moved there, give every server the "
-                       "new address: see docs/deploy.md. Otherwise let that port be reached."});
+                       "moved there, restart the others with its new address in pod.toml, one at a "
+                       "time. Otherwise let that port be reached."});
     }
     warn(refusing, "its keys differ: it refuses this token or certificate", kMakeAlike);
     const auto usual = most_usual(by_digest);

@@ -89,7 +89,7 @@ bool Authority::is_in(const Path& folder) {
 }
 
 Result<Authority> Authority::read(const Path& folder) {
-  const auto key = read_key(folder / "ca.key");
+  const auto key = read_key(folder / "ca.key", Passphrase::kAsk);
   if (!key) return tl::unexpected(key.error());
   const auto certificates = read_certificates(folder / "ca.pem");
   if (!certificates) return tl::unexpected(certificates.error());

@@ -63,12 +63,12 @@ Result<Certificates> read_certificates(const Path& file) {
   return found;
 }
 
-Result<PrivateKey> read_key(const Path& file) {
+Result<PrivateKey> read_key(const Path& file, Passphrase passphrase) {
   const Result<std::string> text = read_text(file, Readers::kOwner);
   if (!text) return tl::unexpected(text.error());
-  PrivateKey key(
-      PEM_read_bio_PrivateKey(stream_of(*text).get(), nullptr, give_no_password, nullptr),
-      EVP_PKEY_free);
+  pem_password_cb* const ask = passphrase == Passphrase::kAsk ? nullptr : give_no_password;
+  PrivateKey key(PEM_read_bio_PrivateKey(stream_of(*text).get(), nullptr, ask, nullptr),
+                 EVP_PKEY_free);
   ERR_clear_error();
   if (key) return key;
   if (absl::StrContains(*text, "ENCRYPTED")) {

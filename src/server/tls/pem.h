@@ -16,8 +16,10 @@ using PrivateKey = std::shared_ptr<EVP_PKEY>;
 
 // Returns at least one, in the file's order. Fails if any of them is damaged.
 Result<Certificates> read_certificates(const Path& file);
-// The file must be closed to other users, and the key not encrypted.
-Result<PrivateKey> read_key(const Path& file);
+// Whether OpenSSL may ask at the terminal for the passphrase of an encrypted key.
+enum class Passphrase { kNever, kAsk };
+// The file must be closed to other users.
+Result<PrivateKey> read_key(const Path& file, Passphrase passphrase = Passphrase::kNever);
 
 // What one end of a connection shows, and proves.
 struct Credentials {
