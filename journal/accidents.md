@@ -16,6 +16,7 @@ a message that blamed something else. They are of four kinds.
 
 A trial is the fabric's handshake with both daemons, and two probes from the real UDP socket, one of them padded to the largest signal. That one finds lost fragments and a wrong MTU.
 A path is named only if it fails twice while the daemon at its far end runs, so a death or a restart is not taken for a firewall.
+On 48 local servers, trying every pair took `doctor` from 0.07-0.08 s to 0.24-0.26 s (three runs of each, in turns, on a busy machine).
 All pairs of 1,000 servers would take two million handshakes, so beyond 128 servers `doctor` samples, and may miss one bad pair between cells.
 
 ## Certificates

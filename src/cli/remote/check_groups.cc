@@ -110,6 +110,18 @@ Finding describe_clocks(const v1::StatusResponse& status, Ailment ailment, const
           "Find which cell's clocks are wrong, and set them right."};
 }
 
+Finding describe_written_off(const v1::StatusResponse& status,
+                             const std::vector<const Group*>& groups,
+                             const std::vector<uint32_t>& ids) {
+  const uint64_t last = std::ranges::max(groups, {}, &Group::settled_epoch)->settled_epoch();
+  return {Severity::kWarning,
+          fmt::format("{}: deciding nothing until the epochs that were written off have "
+                      "passed, in at most {:.1f} s",
+                      name_all("group", ids),
+                      (last + 1 - current_epoch(status)) * status.epoch_ms() / 1e3),
+          "Wait. A recovery counts them from the latest clock that it hears."};
+}
+
 Finding describe(const v1::StatusResponse& status, Ailment ailment,
                  const std::vector<const Group*>& groups) {
   std::vector<uint32_t> ids;
@@ -165,15 +177,8 @@ Finding describe(const v1::StatusResponse& status, Ailment ailment,
       return {Severity::kCritical, say("no majority of memories"),
               down.empty() && hung.empty() ? "Check the network between processes and memory hosts."
                                            : mend};
-    case Ailment::kWrittenOff: {
-      const uint64_t last = std::ranges::max(groups, {}, &Group::settled_epoch)->settled_epoch();
-      return {Severity::kWarning,
-              fmt::format("{}: deciding nothing until the epochs that were written off have "
-                          "passed, in at most {:.1f} s",
-                          name_all("group", ids),
-                          (last + 1 - current_epoch(status)) * status.epoch_ms() / 1e3),
-              "Wait. A recovery counts them from the latest clock that it hears."};
-    }
+    case Ailment::kWrittenOff:
+      return describe_written_off(status, groups, ids);
     case Ailment::kStalled:
       return {Severity::kCritical, say("not settling epochs"),
               "Check the leader's log, and that the servers' clocks agree."};
