@@ -85,10 +85,10 @@ class Crowd {
       }
       options_.servers.push_back(pod.servers()[survivor.value].grpc);
     }
-    servers_.emplace(loop_, options_, program);
-    loop_.start([this] { return poll(); });
+    servers_.emplace(*loop_, options_, client::Access::from(options_).value(), program);
+    loop_->start([this] { return poll(); });
     for (Watcher& watcher : watchers_) {
-      loop_.post([&, connects = flags.connected] { prepare(watcher, connects); });
+      loop_->post([&, connects = flags.connected] { prepare(watcher, connects); });
     }
   }
 
@@ -110,9 +110,8 @@ class Crowd {
     client::Done<v1::PingResponse> done = [&](const auto& reply) {
       reply ? void(++stage_.ready) : prepare(watcher, true);
     };
-    watcher.call =
-        servers_->call(watcher.connection, &v1::Tenure::Stub::AsyncPing, v1::PingRequest(), kNever,
-                       std::move(done), client::Servers::Unconnected::kWait);
+    watcher.call = servers_->call(watcher.connection, client::method::kPing, v1::PingRequest(),
+                                  kNever, std::move(done), client::Unconnected::kWait);
   }
 
   Instant poll() {
@@ -138,7 +137,7 @@ class Crowd {
           ++stage_.endings;
           watcher.is_open = false;
         },
-        client::Servers::Unconnected::kWait);
+        client::Unconnected::kWait);
   }
 
   void take(Watcher& watcher, const v1::WatchResponse& response) {
@@ -173,7 +172,7 @@ class Crowd {
   const int32_t survivor_;
   Stage& stage_;
   client::Options options_;
-  client::Loop loop_;
+  std::unique_ptr<client::Loop> loop_ = client::Loop::open().value();
   std::optional<client::Servers> servers_;
   std::deque<Watcher> watchers_;
   Instant next_look_at_ = kLongAgo;

@@ -4,7 +4,6 @@
 #include "cli/local/interrupt.h"
 #include "cli/target.h"
 #include "lab/bench/pod/local_system.h"
-#include "lab/bench/pod/own_watches.h"
 #include "lab/bench/pod/remote_system.h"
 #include "lab/bench/run.h"
 #include "lab/etcd/system.h"
@@ -14,7 +13,6 @@ namespace {
 
 using server::LocalPod;
 
-constexpr uint32_t kMostServersForOnePoller = 128;
 constexpr Duration kFirstEpochPatience = 60s;
 
 struct Flags {
@@ -38,8 +36,6 @@ Result<bench::Report> run_on_fresh_pod(const scenario::Scenario& scenario, const
       flags.dir, options,
       flags.dir.empty() ? LocalPod::Lifetime::kTemporary : LocalPod::Lifetime::kAttached);
   if (!pod) return tl::unexpected(pod.error());
-  if (scenario.server_watchers || options.servers > kMostServersForOnePoller)
-    bench::give_each_client_a_poller();
   return (options.keepalive ? pod->use_stand_ins(scenario.daemon_ttl) : Result<>())
       .and_then([&] { return pod->start_all(); })
       .and_then([&] { return pod->await_epoch(kFirstEpochPatience, flags.run.interrupted); })

@@ -128,18 +128,17 @@ Result<client::Tls> tls_for(const Context& context) {
   });
 }
 
-// gRPC tells a failure of TLS from any other failure to connect only by its words.
+// The library tells a failure of TLS from any other failure to connect only by its words.
 std::string_view advice_on_tls(const std::string& trouble) {
-  if (absl::StrContains(trouble, "Socket closed") || absl::StrContains(trouble, "reset by peer") ||
-      absl::StrContains(trouble, "read failed")) {
-    return ". If the pod has TLS, give its ca.pem as --ca-file; a --cert-file must be current, and "
-           "from an authority that it trusts";
-  }
-  if (absl::StrContains(trouble, "handshake failed") ||
-      absl::StrContains(trouble, "peer certificate")) {
+  if (absl::StrContains(trouble, "handshake failed")) {
     return ". --ca-file must be this pod's ca.pem, with the addresses in its pod.json; a pod "
            "without "
            "TLS takes none";
+  }
+  if (absl::StrContains(trouble, "closed the connection") ||
+      absl::StrContains(trouble, "reset by peer") || absl::StrContains(trouble, "read failed")) {
+    return ". If the pod has TLS, give its ca.pem as --ca-file; a --cert-file must be current, and "
+           "from an authority that it trusts";
   }
   return "";
 }

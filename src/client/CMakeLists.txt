@@ -1,5 +1,8 @@
 find_package(OpenSSL REQUIRED GLOBAL)
-tenure_library(client OpenSSL::Crypto tenure_base tenure_proto)
+pkg_check_modules(NGHTTP2 REQUIRED IMPORTED_TARGET GLOBAL libnghttp2)
+tenure_library(client OpenSSL::SSL PkgConfig::NGHTTP2 tenure_base tenure_proto)
+file(GLOB wire CONFIGURE_DEPENDS wire/*.cc)
+target_sources(tenure_client PRIVATE ${wire})
 # The archive has its own copy of the code that folds records, so users need name no more archives.
 target_sources(tenure_client PRIVATE $<TARGET_OBJECTS:tenure_ownership>
                                      $<TARGET_OBJECTS:tenure_consensus>)

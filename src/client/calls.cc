@@ -53,7 +53,7 @@ void Calls::close() {
   fail_all(closed());
 }
 
-// gRPC keeps the deadlines of calls that are at a server. These are the ones that wait for one.
+// A call that is at a server keeps its own deadline. These are the ones that wait for one.
 Instant Calls::poll(Instant now) {
   link_.set_repeats(has_repeats());
   if (link_.server() || calls_.empty()) return kNever;
@@ -75,7 +75,7 @@ bool Calls::is_rejected(const Call& call, Instant now) const {
 }
 
 void Calls::on_error(uint64_t id, size_t server, const grpc::Status& status) {
-  // A server may cancel a call at its deadline just before gRPC does so here.
+  // A server may cancel a call at its deadline just before that passes here.
   const bool expired = clock_now() >= calls_.at(id).deadline - 1ms;
   if (status.error_code() == grpc::DEADLINE_EXCEEDED || (expired && is_transport_error(status))) {
     return fail(id, timed_out(id));

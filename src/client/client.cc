@@ -4,14 +4,11 @@
 
 #include "base/check.h"
 #include "base/clock.h"
-#include "client/channel.h"
 #include "client/coming_epoch.h"
 #include "client/sessions.h"
 
 namespace tenure::client {
 namespace {
-
-using Stub = v1::Tenure::Stub;
 
 template <typename Response, typename Start>
 Reply<Response> wait_for(const Session& session, Start start) {
@@ -33,25 +30,29 @@ Reply<Response> call_and_wait(Session& session, Method<Request, Response> method
 }  // namespace
 
 Result<std::unique_ptr<Client>> Client::open(Options options) {
-  if (const Result<> checked = check(options); !checked) return tl::unexpected(checked.error());
-  return std::unique_ptr<Client>(new Client(std::move(options)));
+  Result<Access> access = options.check_servers().and_then([&] { return Access::from(options); });
+  if (!access) return tl::unexpected(access.error());
+  return Loop::open().map([&](std::unique_ptr<Loop> loop) {
+    return std::unique_ptr<Client>(new Client(
+        std::make_unique<Sessions>(std::move(loop), std::move(options), *std::move(access))));
+  });
 }
 
-Client::Client(Options options) : sessions_(std::make_unique<Sessions>(std::move(options))) {}
+Client::Client(std::unique_ptr<Sessions> sessions) : sessions_(std::move(sessions)) {}
 
 Client::~Client() = default;
 
 void Client::propose(v1::ProposeRequest request, Done<v1::Answers> done, Timeout timeout) {
-  sessions_->main().call(&Stub::AsyncPropose, std::move(request), timeout, std::move(done));
+  sessions_->main().call(method::kPropose, std::move(request), timeout, std::move(done));
 }
 
 void Client::read(v1::ReadRequest request, Done<v1::Answers> done, Timeout timeout) {
-  sessions_->main().call(&Stub::AsyncRead, std::move(request), timeout, std::move(done));
+  sessions_->main().call(method::kRead, std::move(request), timeout, std::move(done));
 }
 
 void Client::candidates(const v1::GetCandidatesRequest& request,
                         Done<v1::GetCandidatesResponse> done, Timeout timeout) {
-  sessions_->main().call(&Stub::AsyncGetCandidates, request, timeout, std::move(done));
+  sessions_->main().call(method::kGetCandidates, request, timeout, std::move(done));
 }
 
 void Client::set_candidates(v1::SetCandidatesRequest request, Done<v1::SetCandidatesResponse> done,
@@ -60,20 +61,20 @@ void Client::set_candidates(v1::SetCandidatesRequest request, Done<v1::SetCandid
 }
 
 void Client::status(Done<v1::StatusResponse> done, Timeout timeout) {
-  sessions_->main().call(&Stub::AsyncStatus, v1::StatusRequest(), timeout, std::move(done));
+  sessions_->main().call(method::kStatus, v1::StatusRequest(), timeout, std::move(done));
 }
 
 Reply<v1::Answers> Client::propose(v1::ProposeRequest request, Timeout timeout) {
-  return call_and_wait(sessions_->main(), &Stub::AsyncPropose, std::move(request), timeout);
+  return call_and_wait(sessions_->main(), method::kPropose, std::move(request), timeout);
 }
 
 Reply<v1::Answers> Client::read(v1::ReadRequest request, Timeout timeout) {
-  return call_and_wait(sessions_->main(), &Stub::AsyncRead, std::move(request), timeout);
+  return call_and_wait(sessions_->main(), method::kRead, std::move(request), timeout);
 }
 
 Reply<v1::GetCandidatesResponse> Client::candidates(const v1::GetCandidatesRequest& request,
                                                     Timeout timeout) {
-  return call_and_wait(sessions_->main(), &Stub::AsyncGetCandidates, request, timeout);
+  return call_and_wait(sessions_->main(), method::kGetCandidates, request, timeout);
 }
 
 Reply<v1::SetCandidatesResponse> Client::set_candidates(v1::SetCandidatesRequest request,
@@ -84,33 +85,32 @@ Reply<v1::SetCandidatesResponse> Client::set_candidates(v1::SetCandidatesRequest
 }
 
 Reply<v1::StatusResponse> Client::status(Timeout timeout) {
-  return call_and_wait(sessions_->main(), &Stub::AsyncStatus, v1::StatusRequest(), timeout);
+  return call_and_wait(sessions_->main(), method::kStatus, v1::StatusRequest(), timeout);
 }
 
 Reply<v1::PingResponse> Client::ping(Timeout timeout) {
-  return call_and_wait(sessions_->main(), &Stub::AsyncPing, v1::PingRequest(), timeout);
+  return call_and_wait(sessions_->main(), method::kPing, v1::PingRequest(), timeout);
 }
 
 Reply<v1::RecoverResponse> Client::recover(const v1::RecoverRequest& request, Timeout timeout) {
-  return call_and_wait(sessions_->main(), &Stub::AsyncRecover, request, timeout);
+  return call_and_wait(sessions_->main(), method::kRecover, request, timeout);
 }
 
 Reply<v1::VouchResponse> Client::vouch(const v1::VouchRequest& request, Timeout timeout) {
-  return call_and_wait(sessions_->main(), &Stub::AsyncVouch, request, timeout);
+  return call_and_wait(sessions_->main(), method::kVouch, request, timeout);
 }
 
 Reply<v1::ChangeResponse> Client::change(const v1::ChangeRequest& request, Timeout timeout) {
   if (request.has_made_on_map())
-    return call_and_wait(sessions_->main(), &Stub::AsyncChange, request, timeout);
+    return call_and_wait(sessions_->main(), method::kChange, request, timeout);
   const Instant deadline = clock_now() + timeout.value_or(options().call_timeout);
   v1::PingRequest which_map;
   which_map.set_servers_from_map(0);
-  const auto pod = call_and_wait(sessions_->main(), &Stub::AsyncPing, which_map, timeout);
+  const auto pod = call_and_wait(sessions_->main(), method::kPing, which_map, timeout);
   if (!pod) return tl::unexpected(pod.error());
   v1::ChangeRequest dated = request;
   for (dated.set_made_on_map(pod->map_version());;) {
-    auto reply =
-        call_and_wait(sessions_->main(), &Stub::AsyncChange, dated, deadline - clock_now());
+    auto reply = call_and_wait(sessions_->main(), method::kChange, dated, deadline - clock_now());
     if (!reply || !reply->overtaken()) return reply;
     dated.set_made_on_map(reply->map_version());
   }
@@ -118,15 +118,15 @@ Reply<v1::ChangeResponse> Client::change(const v1::ChangeRequest& request, Timeo
 
 Reply<v1::RebalanceResponse> Client::rebalance(const v1::RebalanceRequest& request,
                                                Timeout timeout) {
-  return call_and_wait(sessions_->main(), &Stub::AsyncRebalance, request, timeout);
+  return call_and_wait(sessions_->main(), method::kRebalance, request, timeout);
 }
 
 Reply<v1::DescribeResponse> Client::describe(Timeout timeout) {
-  return call_and_wait(sessions_->main(), &Stub::AsyncDescribe, v1::DescribeRequest(), timeout);
+  return call_and_wait(sessions_->main(), method::kDescribe, v1::DescribeRequest(), timeout);
 }
 
 Reply<v1::ReadLogResponse> Client::read_log(const v1::ReadLogRequest& request, Timeout timeout) {
-  return call_and_wait(sessions_->main(), &Stub::AsyncReadLog, request, timeout);
+  return call_and_wait(sessions_->main(), method::kReadLog, request, timeout);
 }
 
 bool Client::takes_proposals() const {

@@ -99,7 +99,7 @@ class Client {
 
  private:
   friend class Primaries;
-  explicit Client(Options options);
+  explicit Client(std::unique_ptr<Sessions> sessions);
   std::unique_ptr<Sessions> sessions_;
 };
 

@@ -6,9 +6,8 @@
 #include <utility>
 
 #include "base/clock.h"
-#include "client/channel.h"
 #include "client/life.h"
-#include "tenure.grpc.pb.h"
+#include "client/methods.h"
 
 namespace tenure::client {
 namespace {
@@ -22,8 +21,11 @@ constexpr Duration kTimeToLeave = 1s;
 
 class KeepAlive::Caller : public std::enable_shared_from_this<Caller> {
  public:
-  Caller(Options pod, KeepAliveOptions options)
-      : pod_(std::move(pod)), options_(std::move(options)) {
+  Caller(std::unique_ptr<Loop> loop, Access access, std::string pod_id, KeepAliveOptions options)
+      : loop_(std::move(loop)),
+        access_(std::move(access)),
+        pod_id_(std::move(pod_id)),
+        options_(std::move(options)) {
     request_.set_life(life_->number);
     request_.set_server(options_.server);
     request_.set_ttl_ms(options_.ttl / 1ms);
@@ -50,7 +52,7 @@ class KeepAlive::Caller : public std::enable_shared_from_this<Caller> {
     changed_.notify_all();
     if (!changed_.wait_for(lock, kTimeToLeave, [&] { return is_over_; })) {
       is_over_ = true;
-      if (context_) context_->TryCancel();
+      loop_->post([this] { is_cancelled_ = true; });
     }
     lock.unlock();
     thread.join();
@@ -62,24 +64,12 @@ class KeepAlive::Caller : public std::enable_shared_from_this<Caller> {
   }
 
  private:
-  using Stream = grpc::ClientReaderWriter<v1::KeepAliveRequest, v1::KeepAliveResponse>;
-
   void run() {
-    const auto credentials = credentials_for(pod_);
     std::unique_lock lock(mutex_);
     while (!is_over_) {
       const bool is_last_try = is_leaving_;
-      context_ = std::make_unique<grpc::ClientContext>();
-      authorize(*context_, pod_, pod_.pod_id);
       lock.unlock();
-      // A channel that has failed would wait before it connects again.
-      const auto stub = v1::Tenure::NewStub(open_channel(options_.address, credentials, pod_));
-      grpc::Status ended = check_pod(*stub);
-      if (ended.ok()) {
-        const auto stream = stub->KeepAlive(context_.get());
-        converse(*stream);
-        ended = stream->Finish();
-      }
+      const grpc::Status ended = call();
       lock.lock();
       status_ = ended.ok() ? grpc::Status(grpc::CANCELLED, "this daemon has left") : ended;
       is_over_ |= ended.ok() || is_last_try || ended.error_code() == grpc::INVALID_ARGUMENT;
@@ -89,22 +79,34 @@ class KeepAlive::Caller : public std::enable_shared_from_this<Caller> {
     changed_.notify_all();
   }
 
+  grpc::Status call() {
+    // A channel that has failed would wait before it connects again.
+    const auto channel = std::make_shared<Channel>(*loop_, access_, options_.address);
+    const grpc::Status checked = check_pod(*channel);
+    return checked.ok() ? converse(*channel) : checked;
+  }
+
   // Another pod's server answers UNAVAILABLE, and the daemon would go on calling it for ever.
-  grpc::Status check_pod(v1::Tenure::Stub& stub) const {
-    if (pod_.pod_id.empty()) return grpc::Status::OK;
-    grpc::ClientContext context;
-    authorize(context, pod_, {});
-    context.set_deadline(wall_now() + kTimeToLeave);
-    v1::PingResponse pod;
-    grpc::Status status = stub.Ping(&context, {}, &pod);
-    if (status.ok() && pod.pod_id() == pod_.pod_id) return status;
-    if (status.ok()) return {grpc::INVALID_ARGUMENT, "that address belongs to another pod"};
-    const bool is_silent = status.error_code() == grpc::DEADLINE_EXCEEDED;
-    return is_silent ? grpc::Status(grpc::UNAVAILABLE, "the process is silent") : status;
+  grpc::Status check_pod(Channel& channel) const {
+    if (pod_id_.empty()) return grpc::Status::OK;
+    const Reply<v1::PingResponse> pod = call_and_wait(
+        *loop_, channel, method::kPing, v1::PingRequest(), {clock_now() + kTimeToLeave});
+    if (pod && pod->pod_id() == pod_id_) return grpc::Status::OK;
+    if (pod) return {grpc::INVALID_ARGUMENT, "that address belongs to another pod"};
+    const bool is_silent = pod.error().error_code() == grpc::DEADLINE_EXCEEDED;
+    return is_silent ? grpc::Status(grpc::UNAVAILABLE, "the process is silent") : pod.error();
   }
 
   // Until the stream breaks, or the daemon has left.
-  void converse(Stream& stream) {
+  grpc::Status converse(Channel& channel) {
+    std::optional<v1::KeepAliveResponse> response;
+    std::optional<grpc::Status> ended;
+    const auto on_message = [&](ByteView message) {
+      return response.emplace().ParseFromArray(message.data(), static_cast<int>(message.size()));
+    };
+    const auto on_end = [&](const Rpc::Ending& ending) { ended = ending.status; };
+    const std::shared_ptr<Rpc> stream =
+        channel.start(method::kKeepAlive.path, {.pod_id = pod_id_}, {on_message, on_end});
     for (Instant due = clock_now();;) {
       std::unique_lock lock(mutex_);
       request_.set_leaving(changed_.wait_for(lock, due - clock_now(), [&] { return is_leaving_; }));
@@ -115,14 +117,18 @@ class KeepAlive::Caller : public std::enable_shared_from_this<Caller> {
         continue;
       }
       if (!was_answered_) follow_table();
-      v1::KeepAliveResponse response;
-      if (!stream.Write(request_) || !stream.Read(&response)) return;
+      response.reset();
+      stream->write(request_);
+      loop_->run_until([&] { return response || ended || is_cancelled_; });
+      if (!response) break;
       was_answered_ = true;
-      if (request_.first_stamp() == 0) request_.set_first_stamp(response.stamp());
+      if (request_.first_stamp() == 0) request_.set_first_stamp(response->stamp());
       set_status(grpc::Status::OK);
       if (request_.leaving()) break;
     }
-    stream.WritesDone();
+    stream->end_writes();
+    loop_->run_until([&] { return ended || is_cancelled_; });
+    return ended.value_or(grpc::Status::CANCELLED);
   }
 
   void follow_table() {
@@ -139,16 +145,19 @@ class KeepAlive::Caller : public std::enable_shared_from_this<Caller> {
 
   Duration period() const { return options_.ttl / kRequestsPerTtl; }
 
-  const Options pod_;
+  const std::unique_ptr<Loop>
+      loop_;  // It runs on this caller's thread, while an answer is awaited.
+  const Access access_;
+  const std::string pod_id_;
   const KeepAliveOptions options_;
   // Until it leaves.
   std::shared_ptr<const Life> life_ = Life::take(options_.server, Life::User::kKeepAlive);
   v1::KeepAliveRequest request_;
   bool was_answered_ = false;
+  bool is_cancelled_ = false;
 
   mutable std::mutex mutex_;
   std::condition_variable changed_;
-  std::unique_ptr<grpc::ClientContext> context_;
   grpc::Status status_{grpc::UNAVAILABLE, "the process has not answered yet"};
   bool is_leaving_ = false;
   bool is_over_ = false;
@@ -165,11 +174,12 @@ Result<std::unique_ptr<KeepAlive>> KeepAlive::start(const Options& pod, KeepAliv
     }
     options.address = pod.servers[options.server];
   }
-  Options own{
-      .servers = {options.address}, .token = pod.token, .tls = pod.tls, .pod_id = pod.pod_id};
-  return check(own).map([&] {
-    return std::unique_ptr<KeepAlive>(
-        new KeepAlive(std::make_shared<Caller>(std::move(own), std::move(options))));
+  const Options own{.servers = {options.address}};
+  Result<Access> access = own.check_servers().and_then([&] { return Access::from(pod); });
+  if (!access) return tl::unexpected(access.error());
+  return Loop::open().map([&](std::unique_ptr<Loop> loop) {
+    return std::unique_ptr<KeepAlive>(new KeepAlive(std::make_shared<Caller>(
+        std::move(loop), *std::move(access), pod.pod_id, std::move(options))));
   });
 }
 

@@ -109,7 +109,7 @@ Instant Link::judge(Instant now) {
     pinged_at_ = now;
     ping_ = servers_.ping(
         *server_, [this, server = *server_](auto reply) { on_ping(server, reply); },
-        Servers::Unconnected::kFail, kPingTimeout * std::max(lenience_ / 2, 1));
+        Unconnected::kFail, kPingTimeout * std::max(lenience_ / 2, 1));
   }
   if (search_) return kNever;
   // Counted from the ping, so that a client that was held up does not blame the server.

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/result.h"
 #include "base/time.h"
 
 namespace tenure::client {
@@ -55,6 +56,7 @@ struct Options {
   // that it has learnt of come after the end.
   std::function<void(size_t server)> on_move;
 
+  Result<> check_servers() const;
   bool keeps_to_one_server() const { return servers.size() == 1 && !learn_servers; }
 };
 

@@ -1,7 +1,6 @@
 #pragma once
 
-#include <grpcpp/client_context.h>
-
+#include <algorithm>
 #include <atomic>
 
 #include "base/time.h"
@@ -12,8 +11,9 @@ namespace tenure::client {
 // them itself, which costs nobody a message.
 class Pushback {
  public:
-  // Takes the trailers of a call that has ended.
-  void note(const grpc::ClientContext& context, Instant now);
+  void note(Duration asked, Instant now) {
+    if (asked > 0ns) until_ = std::max(until_.load(), now + std::min<Duration>(asked, 1s));
+  }
   // From any thread.
   bool holds(Instant now) const { return now < until_.load(); }
   // Then UNAVAILABLE is likely to mean overload, and another server would ask the same leader.

@@ -71,14 +71,13 @@ size_t Search::bring_connected_forward() {
 void Search::send_wave(Instant now) {
   const auto ping = [this](size_t server) {
     if (server == plan_.never) return;
-    // Nothing reconnects to a server that is no standby, so a failure of long ago would stand. Only
-    // a ping that waits learns better: some of gRPC's pollers carry on no handshake without one.
+    // Nothing reconnects to a server that is no standby, so a failure of long ago would stand.
     const bool waits = !first_round_ || (next_ >= standbys_ && servers_.has_failed(server));
     if (waits) servers_.hurry(server);
     if (pings_.contains(server)) return;
     pings_[server] = servers_.ping(
         server, [this, server](auto reply) { on_reply(server, reply); },
-        waits ? Servers::Unconnected::kWait : Servers::Unconnected::kFail);
+        waits ? Unconnected::kWait : Unconnected::kFail);
   };
   if (plan_.first) {
     ping(*std::exchange(plan_.first, std::nullopt));

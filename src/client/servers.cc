@@ -5,7 +5,6 @@
 #include <set>
 
 #include "base/clock.h"
-#include "client/channel.h"
 
 namespace tenure::client {
 namespace {
@@ -23,27 +22,21 @@ Duration time_in(const v1::PingResponse& pod) {
 }  // namespace
 
 bool is_transport_error(const grpc::Status& status) {
-  // gRPC reports a stream that was reset or removed as one of the last three.
+  // A stream that was reset ends with one of the last three.
   const grpc::StatusCode code = status.error_code();
   return code == grpc::UNAVAILABLE || code == grpc::CANCELLED || code == grpc::INTERNAL ||
          code == grpc::UNKNOWN;
 }
 
-struct Servers::Stream : Rpc {
-  std::unique_ptr<grpc::ClientAsyncReader<v1::WatchResponse>> reader;
-  std::function<void(const v1::WatchResponse&)> received;
-  std::function<void(grpc::Status)> ended;
-};
-
-Servers::Servers(Loop& loop, const Options& options, uint64_t seed)
+Servers::Servers(Loop& loop, const Options& options, Access access, uint64_t seed)
     : loop_(loop),
       options_(options),
-      credentials_(credentials_for(options)),
+      access_(std::move(access)),
       random_(seed),
       shuffled_(options.servers.size()),
       given_standbys_(std::min(options.standbys, options.servers.size())),
       standbys_(given_standbys_) {
-  for (const std::string& address : options.servers) connections_.push_back({address});
+  for (const std::string& address : options.servers) peers_.push_back({address});
   std::iota(shuffled_.begin(), shuffled_.end(), 0);
   std::shuffle(shuffled_.begin(), shuffled_.end(), random_);
 }
@@ -128,7 +121,7 @@ Instant Servers::poll(Instant now) {
   if (now < reconnect_at_) return reconnect_at_;
   while (next_to_greet_ < standbys_) {
     const size_t server = shuffled_[next_to_greet_++];
-    if (connections_[server].greeting || is_connected(server)) continue;
+    if (peers_[server].greeting || is_connected(server)) continue;
     greet(server);
     return reconnect_at_ = now + kBetweenGreetings;
   }
@@ -136,30 +129,25 @@ Instant Servers::poll(Instant now) {
   return reconnect_at_ = now + kReconnectEvery;
 }
 
-// Merely asking a channel to connect is not enough: some of gRPC's pollers carry a handshake on
-// only for a call that waits for it.
+// A server counts a connection as a stranger's until a call on it has proved a role.
 void Servers::greet(size_t server) {
-  Connection& standby = connection(server);
+  Peer& standby = peers_[server];
   Done<v1::PingResponse> done = [&standby](auto) { standby.greeting.reset(); };
-  standby.greeting = call(server, &v1::Tenure::Stub::AsyncPing, v1::PingRequest(),
-                          clock_now() + kPingTimeout, std::move(done), Unconnected::kWait);
+  standby.greeting = call(server, method::kPing, v1::PingRequest(), clock_now() + kPingTimeout,
+                          std::move(done), Unconnected::kWait);
 }
 
 void Servers::rest() {
-  for (Connection& connection : connections_) connection.greeting.reset();
+  for (Peer& peer : peers_) peer.greeting.reset();
 }
 
-void Servers::hurry(size_t server) {
-  grpc::experimental::ChannelResetConnectionBackoff(connection(server).channel.get());
-}
+void Servers::hurry(size_t server) { channel(server).hurry(); }
 
-bool Servers::has_failed(size_t server) {
-  return connection(server).channel->GetState(false) == GRPC_CHANNEL_TRANSIENT_FAILURE;
-}
+bool Servers::has_failed(size_t server) { return channel(server).has_failed(); }
 
 bool Servers::is_connected(size_t server) const {
-  const auto& channel = connections_[server].channel;
-  return channel && channel->GetState(false) == GRPC_CHANNEL_READY;
+  const auto& channel = peers_[server].channel;
+  return channel && channel->is_connected();
 }
 
 void Servers::make_standby(size_t server) {
@@ -171,12 +159,12 @@ void Servers::make_standby(size_t server) {
 }
 
 void Servers::drop_others() {
-  for (const size_t server : others()) connections_[server] = {connections_[server].address};
+  for (const size_t server : others()) peers_[server] = {peers_[server].address};
 }
 
 bool Servers::all_reject() const {
   return !rejection_.ok() &&
-         std::ranges::all_of(shuffled_, [&](size_t id) { return connections_[id].rejects; });
+         std::ranges::all_of(shuffled_, [&](size_t id) { return peers_[id].rejects; });
 }
 
 Attempt Servers::ping(size_t server, Done<v1::PingResponse> done, Unconnected unconnected,
@@ -187,8 +175,7 @@ Attempt Servers::ping(size_t server, Done<v1::PingResponse> done, Unconnected un
   };
   v1::PingRequest request;
   if (options_.learn_servers && pod_) request.set_servers_from_map(next_map_version_);
-  return call(server, &v1::Tenure::Stub::AsyncPing, request, now + timeout, std::move(on_reply),
-              unconnected);
+  return call(server, method::kPing, request, now + timeout, std::move(on_reply), unconnected);
 }
 
 Reply<v1::PingResponse> Servers::judge(size_t server, Reply<v1::PingResponse> reply,
@@ -198,12 +185,12 @@ Reply<v1::PingResponse> Servers::judge(size_t server, Reply<v1::PingResponse> re
       return tl::unexpected(grpc::Status(grpc::DEADLINE_EXCEEDED, "it is silent"));
     if (is_transport_error(reply.error())) return reply;
     rejection_ = reply.error();
-    connections_[server].rejects = true;
+    peers_[server].rejects = true;
     return reply;
   }
   if (!pod_id().empty() && reply->pod_id() != pod_id())
     return tl::unexpected(grpc::Status(grpc::UNAVAILABLE, "it belongs to another pod"));
-  connections_[server].rejects = false;
+  peers_[server].rejects = false;
   rejection_ = grpc::Status::OK;
   if (!pod_) pod_ = *reply;
   note_ahead(server, *reply, note_time(server, *reply, asked_at));
@@ -218,14 +205,14 @@ void Servers::learn_servers(const v1::PingResponse& pod) {
   // The caller's own addresses stay, whatever the pod says: they may lead through a proxy.
   std::set<std::string> unknown(pod.servers().begin(), pod.servers().end());
   std::erase_if(shuffled_, [&](size_t server) {
-    Connection& known = connections_[server];
+    Peer& known = peers_[server];
     const bool gone = unknown.erase(known.address) == 0 && server >= options_.servers.size();
     if (gone) known = {known.address};
     return gone;
   });
   for (const std::string& address : unknown) {
-    shuffled_.push_back(connections_.size());
-    connections_.push_back({address});
+    shuffled_.push_back(peers_.size());
+    peers_.push_back({address});
   }
   given_standbys_ = std::min(given_standbys_, shuffled_.size());
   std::shuffle(shuffled_.begin() + static_cast<ptrdiff_t>(given_standbys()), shuffled_.end(),
@@ -236,47 +223,24 @@ void Servers::learn_servers(const v1::PingResponse& pod) {
 Attempt Servers::watch(size_t server, const v1::WatchRequest& request,
                        std::function<void(const v1::WatchResponse&)> received,
                        std::function<void(grpc::Status)> ended, Unconnected unconnected) {
-  const auto stream = std::make_shared<Stream>();
-  stream->received = std::move(received);
-  stream->ended = std::move(ended);
-  Attempt attempt = begin(stream, kNever);
-  stream->context.set_wait_for_ready(unconnected == Unconnected::kWait);
-  stream->reader = connection(server).stub->AsyncWatch(
-      &stream->context, request, loop_.queue(),
-      loop_.on_completion([this, stream](bool ok) { read_next(stream, ok); }));
-  return attempt;
+  auto on_message = [this, received = std::move(received)](ByteView message) {
+    if (!watched_.ParseFromArray(message.data(), static_cast<int>(message.size()))) return false;
+    received(watched_);
+    return true;
+  };
+  auto on_end = [ended = std::move(ended)](const Rpc::Ending& ending) { ended(ending.status); };
+  const std::shared_ptr<Rpc> stream =
+      channel(server).start(method::kWatch.path, {kNever, unconnected, pod_id()},
+                            {std::move(on_message), std::move(on_end)});
+  stream->write(request);
+  stream->end_writes();
+  return stream;
 }
 
-void Servers::read_next(const std::shared_ptr<Stream>& stream, bool open) {
-  if (!open || !stream->wanted) {
-    stream->reader->Finish(&stream->status, loop_.on_completion([stream](bool) {
-      if (std::exchange(stream->wanted, false)) stream->ended(stream->status);
-    }));
-    return;
-  }
-  stream->reader->Read(&watched_, loop_.on_completion([this, stream](bool ok) {
-    if (ok && stream->wanted) stream->received(watched_);
-    read_next(stream, ok);
-  }));
-}
-
-Servers::Connection& Servers::connection(size_t server) {
-  Connection& connection = connections_[server];
-  if (!connection.channel) {
-    connection.channel = open_channel(connection.address, credentials_, options_);
-    connection.stub = v1::Tenure::NewStub(connection.channel);
-  }
-  return connection;
-}
-
-Attempt Servers::begin(const std::shared_ptr<Rpc>& rpc, Instant deadline) const {
-  authorize(rpc->context, options_, pod_id());
-  if (deadline != kNever) {
-    rpc->context.set_deadline(wall_now() + (deadline - clock_now()));
-  }
-  return {rpc.get(), [rpc](void*) {
-            if (std::exchange(rpc->wanted, false)) rpc->context.TryCancel();
-          }};
+Channel& Servers::channel(size_t server) {
+  Peer& peer = peers_[server];
+  if (!peer.channel) peer.channel = std::make_shared<Channel>(loop_, access_, peer.address);
+  return *peer.channel;
 }
 
 }  // namespace tenure::client

@@ -1,8 +1,5 @@
 #pragma once
 
-#include <grpcpp/channel.h>
-#include <grpcpp/security/credentials.h>
-
 #include <atomic>
 #include <deque>
 #include <map>
@@ -14,12 +11,11 @@
 #include <vector>
 
 #include "base/clock.h"
-#include "client/loop.h"
+#include "client/methods.h"
 #include "client/options.h"
 #include "client/pushback.h"
 #include "client/recent_load.h"
 #include "client/reply.h"
-#include "tenure.grpc.pb.h"
 
 namespace tenure::client {
 
@@ -31,19 +27,12 @@ inline constexpr Duration kPingTimeout = 2s;
 // One gRPC call to one server. Destroying it cancels the call, and silences its callbacks.
 using Attempt = std::shared_ptr<void>;
 
-template <typename Request, typename Response>
-using Method = std::unique_ptr<grpc::ClientAsyncResponseReader<Response>> (v1::Tenure::Stub::*)(
-    grpc::ClientContext*, const Request&, grpc::CompletionQueue*);
-
 // The connections to a pod's servers, each known by its place in Options::servers, or by a later
 // one if a ping has told of it. Nothing here retries. Callbacks never run inside the call that they
 // were given to.
 class Servers {
  public:
-  // What a call does if its server cannot be reached.
-  enum class Unconnected { kFail, kWait };
-
-  Servers(Loop& loop, const Options& options, uint64_t seed);
+  Servers(Loop& loop, const Options& options, Access access, uint64_t seed);
 
   size_t size() const { return shuffled_.size(); }
   // So many of the standbys, at the front, were given by the caller, who may know a better way, or
@@ -108,20 +97,12 @@ class Servers {
                 Unconnected unconnected = Unconnected::kFail);
 
  private:
-  struct Connection {
+  struct Peer {
     std::string address;
-    std::shared_ptr<grpc::Channel> channel;
-    std::unique_ptr<v1::Tenure::Stub> stub;
+    std::shared_ptr<Channel> channel;
     Attempt greeting;
     bool rejects = false;
   };
-  // What gRPC needs until a call's last completion, which may come long after its Attempt is gone.
-  struct Rpc {
-    grpc::ClientContext context;
-    grpc::Status status;
-    bool wanted = true;
-  };
-  struct Stream;
   // How far a group's log was ahead of time, when that was last heard to rise.
   struct Ahead {
     uint64_t epoch = 0;
@@ -141,19 +122,17 @@ class Servers {
   Instant note_time(size_t server, const v1::PingResponse& pod, Instant asked_at);
   void note_ahead(size_t server, const v1::PingResponse& pod, Instant told_at);
   void learn_servers(const v1::PingResponse& pod);
-  Connection& connection(size_t server);
+  Channel& channel(size_t server);
   void greet(size_t server);
-  Attempt begin(const std::shared_ptr<Rpc>& rpc, Instant deadline) const;
-  void read_next(const std::shared_ptr<Stream>& stream, bool open);
 
   Loop& loop_;
   const Options& options_;
-  std::shared_ptr<grpc::ChannelCredentials> credentials_;
+  const Access access_;
   RecentLoad recent_load_;
   Pushback on_proposals_;
   Pushback on_reads_;
   std::mt19937_64 random_;
-  std::deque<Connection> connections_;
+  std::deque<Peer> peers_;
   std::vector<size_t> shuffled_;  // Those that are in use.
   size_t given_standbys_;
   size_t standbys_;
@@ -171,29 +150,19 @@ class Servers {
   mutable std::mutex ahead_mutex_;
   std::map<uint32_t, Ahead> ahead_;  // By group.
   std::map<uint32_t, Lag> behind_;   // Likewise, and under the same mutex.
-  // gRPC decodes a response as the loop takes its completion, so all streams can share one, which
-  // then stays in the cache.
+  // All streams share it, so that it stays in the cache.
   v1::WatchResponse watched_;
 };
 
 template <typename Request, typename Response>
 Attempt Servers::call(size_t server, Method<Request, Response> method, const Request& request,
                       Instant deadline, Done<Response> done, Unconnected unconnected) {
-  struct Unary : Rpc {
-    Response response;
+  auto finish = [this, done = std::move(done)](Reply<Response> reply, Duration pause) {
+    if (Pushback* pushback = pushback_on<Request>()) pushback->note(pause, clock_now());
+    done(std::move(reply));
   };
-  const auto unary = std::make_shared<Unary>();
-  Attempt attempt = begin(unary, deadline);
-  unary->context.set_wait_for_ready(unconnected == Unconnected::kWait);
-  void* tag = loop_.on_completion([this, unary, done = std::move(done)](bool) {
-    if (!std::exchange(unary->wanted, false)) return;
-    if (Pushback* pushback = pushback_on<Request>()) pushback->note(unary->context, clock_now());
-    if (!unary->status.ok()) return done(tl::unexpected(unary->status));
-    done(std::move(unary->response));
-  });
-  std::invoke(method, *connection(server).stub, &unary->context, request, loop_.queue())
-      ->Finish(&unary->response, &unary->status, tag);
-  return attempt;
+  return channel(server).call(method, request, {deadline, unconnected, pod_id()},
+                              std::move(finish));
 }
 
 }  // namespace tenure::client

@@ -13,10 +13,10 @@ constexpr Duration kLeastBetweenPromotions = 5s;
 
 }  // namespace
 
-Session::Session(Loop& loop, Options options, uint64_t seed)
+Session::Session(Loop& loop, Options options, Access access, uint64_t seed)
     : options_(std::move(options)),
       loop_(loop),
-      servers_(loop_, options_, seed),
+      servers_(loop_, options_, std::move(access), seed),
       scout_(servers_, seed + 3),
       main_(servers_, scout_, options_, nullptr, seed + 1, [this] { on_main_moved(); }),
       spare_(servers_, scout_, options_, &main_, seed + 2, [this] { on_spare_moved(); }),

@@ -7,8 +7,8 @@
 #include "base/clock.h"
 #include "client/calls.h"
 #include "client/hedged_requests.h"
-#include "client/loop.h"
 #include "client/subscription.h"
+#include "client/wire/loop.h"
 
 namespace tenure::client {
 
@@ -16,7 +16,7 @@ namespace tenure::client {
 // work to the loop.
 class Session {
  public:
-  Session(Loop& loop, Options options, uint64_t seed);
+  Session(Loop& loop, Options options, Access access, uint64_t seed);
 
   // These two are for the loop's own thread. The first returns when it is next due.
   Instant poll();

@@ -4,12 +4,15 @@
 
 namespace tenure::client {
 
-Sessions::Sessions(Options options) : main_(loop_, std::move(options), std::random_device()()) {
-  loop_.start([this] { return poll(); });
+Sessions::Sessions(std::unique_ptr<Loop> loop, Options options, Access access)
+    : loop_(std::move(loop)),
+      access_(std::move(access)),
+      main_(*loop_, std::move(options), access_, std::random_device()()) {
+  loop_->start([this] { return poll(); });
 }
 
 Sessions::~Sessions() {
-  loop_.stop([this] {
+  loop_->stop([this] {
     is_closed_ = true;
     for (Session* session : open_) session->close();
   });
@@ -33,9 +36,9 @@ Session& Sessions::at(const std::string& address, const std::string& pod_id) {
   options.learn_servers = false;
   options.on_move = nullptr;
   Session& session =
-      by_address_.try_emplace(address, loop_, std::move(options), std::random_device()())
+      by_address_.try_emplace(address, *loop_, std::move(options), access_, std::random_device()())
           .first->second;
-  loop_.post([this, &session] { is_closed_ ? session.close() : open_.push_back(&session); });
+  loop_->post([this, &session] { is_closed_ ? session.close() : open_.push_back(&session); });
   return session;
 }
 
@@ -65,14 +68,14 @@ void Sessions::set_candidates(v1::SetCandidatesRequest request, std::optional<Du
     const std::optional<Run> run = Run::of_program(pod->pod_id(), request.primary());
     send_as(run, std::move(request), limit - (clock_now() - called_at), std::move(done));
   };
-  main_.call(&v1::Tenure::Stub::AsyncPing, v1::PingRequest(), limit, std::move(send));
+  main_.call(method::kPing, v1::PingRequest(), limit, std::move(send));
 }
 
 void Sessions::send_as(const std::optional<Run>& run, v1::SetCandidatesRequest request,
                        std::optional<Duration> timeout, Done<v1::SetCandidatesResponse> done) {
   if (run && !request.has_life()) request.set_life(run->life);
   Session& session = run ? at(run->address, run->pod_id) : main_;
-  session.call(&v1::Tenure::Stub::AsyncSetCandidates, std::move(request), timeout, std::move(done));
+  session.call(method::kSetCandidates, std::move(request), timeout, std::move(done));
 }
 
 }  // namespace tenure::client

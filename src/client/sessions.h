@@ -13,7 +13,7 @@ namespace tenure::client {
 // to that process. Any thread may call this.
 class Sessions {
  public:
-  explicit Sessions(Options options);
+  Sessions(std::unique_ptr<Loop> loop, Options options, Access access);
   ~Sessions();
 
   Session& main() { return main_; }
@@ -33,7 +33,8 @@ class Sessions {
                std::optional<Duration> timeout, Done<v1::SetCandidatesResponse> done);
   Instant poll();
 
-  Loop loop_;
+  const std::unique_ptr<Loop> loop_;
+  const Access access_;
   Session main_;
 
   std::mutex mutex_;

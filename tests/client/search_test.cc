@@ -17,13 +17,13 @@ TEST(Search, PrefersAServerThatIsNearTheGroup) {
     state.servers[7].near_groups = {1};
   });
   const Options options = pod.options();
-  Loop loop;
-  Servers servers(loop, options, 1);
+  const std::unique_ptr<Loop> loop = Loop::open().value();
+  Servers servers(*loop, options, Access(), 1);
   std::optional<Search> search(std::in_place, servers,
                                Search::Plan{.near_group = 1, .start = clock_now(), .wave_gap = 15s},
                                1);
   std::promise<size_t> found;
-  loop.start([&] {
+  loop->start([&] {
     if (!search) return kNever;
     const auto server = search->found(clock_now());
     if (!server) return search->poll(clock_now());
@@ -32,7 +32,7 @@ TEST(Search, PrefersAServerThatIsNearTheGroup) {
     return kNever;
   });
   EXPECT_EQ(found.get_future().get(), 7);
-  loop.stop([&] { servers.rest(); });
+  loop->stop([&] { servers.rest(); });
 }
 
 }  // namespace

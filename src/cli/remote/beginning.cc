@@ -9,10 +9,9 @@
 
 #include "base/clock.h"
 #include "cli/remote/text.h"
-#include "client/channel.h"
+#include "client/methods.h"
 #include "client/reply.h"
 #include "server/config/beginning.h"
-#include "tenure.grpc.pb.h"
 
 namespace tenure::cli {
 namespace {
@@ -30,18 +29,14 @@ constexpr Duration kLeastPatience = 5s;
 
 client::Reply<v1::BeginResponse> call_begin(ServerId id, const std::string& address,
                                             const client::Options& options, Ticket ticket) {
-  const auto channel = client::open_channel(address, client::credentials_for(options), options);
-  grpc::ClientContext context;
-  client::authorize(context, options, options.pod_id);
-  context.set_deadline(std::chrono::system_clock::now() + kPatienceForBegin);
   v1::BeginRequest request;
   request.set_ticket(ticket);
-  v1::BeginResponse response;
-  const grpc::Status status = v1::Tenure::NewStub(channel)->Begin(&context, request, &response);
-  if (!status.ok()) return tl::unexpected(status);
-  if (response.server() == id.value) return response;
-  return tl::unexpected(grpc::Status(
-      grpc::UNAVAILABLE, fmt::format("server {}'s folder runs at {}", response.server(), address)));
+  auto response =
+      client::call_once(options, address, client::method::kBegin, request,
+                        {.deadline = clock_now() + kPatienceForBegin, .pod_id = options.pod_id});
+  if (!response || response->server() == id.value) return response;
+  return tl::unexpected(grpc::Status(grpc::UNAVAILABLE, fmt::format("server {}'s folder runs at {}",
+                                                                    response->server(), address)));
 }
 
 // All at once, each with the ticket that it may begin with.

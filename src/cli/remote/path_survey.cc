@@ -5,10 +5,10 @@
 #include <future>
 #include <thread>
 
+#include "base/clock.h"
 #include "cli/remote/ping.h"
 #include "cli/remote/text.h"
-#include "client/channel.h"
-#include "tenure.grpc.pb.h"
+#include "client/methods.h"
 
 namespace tenure::cli {
 namespace {
@@ -48,17 +48,12 @@ std::vector<uint32_t> running_servers(const v1::StatusResponse& status,
 std::optional<v1::TryPathsResponse> call_try_paths(const v1::StatusResponse& status,
                                                    const client::Options& options, uint32_t from,
                                                    const std::set<uint32_t>& to) {
-  const auto channel =
-      client::open_channel(status.servers(from).grpc(), client::credentials_for(options), options);
-  grpc::ClientContext context;
-  client::authorize(context, options, status.pod_id());
-  context.set_deadline(std::chrono::system_clock::now() + kPatienceForTrials);
   v1::TryPathsRequest request;
   request.mutable_servers()->Add(to.begin(), to.end());
-  v1::TryPathsResponse response;
-  if (!v1::Tenure::NewStub(channel)->TryPaths(&context, request, &response).ok())
-    return std::nullopt;
-  return response;
+  auto response =
+      client::call_once(options, status.servers(from).grpc(), client::method::kTryPaths, request,
+                        {.deadline = clock_now() + kPatienceForTrials, .pod_id = status.pod_id()});
+  return response ? std::optional(*std::move(response)) : std::nullopt;
 }
 
 // A path is not to blame if the process at its far end gives no answer here, or gets none from its

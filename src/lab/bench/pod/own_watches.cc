@@ -1,8 +1,5 @@
 #include "lab/bench/pod/own_watches.h"
 
-#include <grpc/grpc.h>
-
-#include <cstdlib>
 #include <deque>
 
 #include "base/clock.h"
@@ -19,15 +16,19 @@ constexpr Duration kRewatchPause = 200ms;
 // The watches of a run of servers.
 class OwnWatches {
  public:
-  OwnWatches(client::Options options, OwnWatchSink& sink, size_t first, size_t end)
-      : options_(std::move(options)), sink_(sink), servers_(loop_, options_, 0) {
+  OwnWatches(std::unique_ptr<client::Loop> loop, client::Options options,
+             const client::Access& access, OwnWatchSink& sink, size_t first, size_t end)
+      : options_(std::move(options)),
+        sink_(sink),
+        loop_(std::move(loop)),
+        servers_(*loop_, options_, access, 0) {
     for (size_t server = first; server < end; ++server) watches_.push_back({ServerId(server)});
-    loop_.start([this] { return reopen_ended(); });
+    loop_->start([this] { return reopen_ended(); });
   }
   OwnWatches(const OwnWatches&) = delete;
   OwnWatches& operator=(const OwnWatches&) = delete;
   ~OwnWatches() {
-    loop_.stop([this] { watches_.clear(); });
+    loop_->stop([this] { watches_.clear(); });
   }
 
  private:
@@ -46,12 +47,10 @@ class OwnWatches {
       request.set_primary(static_cast<int32_t>(watch.server.value));
       request.set_early(true);
       watch.heard = false;
-      // Some of gRPC's pollers carry a handshake on only for a call that waits for it.
       watch.stream = servers_.watch(
           watch.server.value, request,
           [this, &watch](const v1::WatchResponse& response) { pass_on(watch, response); },
-          [&watch](const grpc::Status&) { watch.ended = true; },
-          client::Servers::Unconnected::kWait);
+          [&watch](const grpc::Status&) { watch.ended = true; }, client::Unconnected::kWait);
     }
     return reopen_at_ = clock_now() + kRewatchPause;
   }
@@ -71,7 +70,7 @@ class OwnWatches {
 
   client::Options options_;
   OwnWatchSink& sink_;
-  client::Loop loop_;
+  std::unique_ptr<client::Loop> loop_;
   client::Servers servers_;
   std::vector<Watch> watches_;
   std::vector<pod::Settled> epochs_;  // Kept for the sake of its memory.
@@ -80,21 +79,18 @@ class OwnWatches {
 
 }  // namespace
 
-void give_each_client_a_poller() {
-  constexpr const char* kStrategy = "GRPC_POLL_STRATEGY";
-  if (std::getenv(kStrategy)) return;
-  // Only for this program: those that it starts should run as they always do.
-  ::setenv(kStrategy, "poll", 0);
-  grpc_init();
-  ::unsetenv(kStrategy);
-}
-
-std::shared_ptr<void> start_own_watches(const client::Options& options, OwnWatchSink& sink) {
+Result<std::shared_ptr<void>> start_own_watches(const client::Options& options,
+                                                OwnWatchSink& sink) {
+  const Result<client::Access> access = client::Access::from(options);
+  if (!access) return tl::unexpected(access.error());
   auto threads = std::make_shared<std::deque<OwnWatches>>();
   const size_t servers = options.servers.size();
   const size_t each = (servers - 1) / kOwnWatchThreads + 1;
   for (size_t first = 0; first < servers; first += each) {
-    threads->emplace_back(options, sink, first, std::min(first + each, servers));
+    auto loop = client::Loop::open();
+    if (!loop) return tl::unexpected(loop.error());
+    threads->emplace_back(*std::move(loop), options, *access, sink, first,
+                          std::min(first + each, servers));
   }
   return threads;
 }

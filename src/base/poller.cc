@@ -1,4 +1,4 @@
-#include "fabric/loop/poller.h"
+#include "base/poller.h"
 
 #include <sys/epoll.h>
 
@@ -7,7 +7,7 @@
 
 #include "base/descriptor.h"
 
-namespace tenure::fabric {
+namespace tenure {
 
 struct Poller::State {
   Descriptor epoll;
@@ -65,4 +65,4 @@ bool Poller::poll(Duration longest) {
   return ready > 0;
 }
 
-}  // namespace tenure::fabric
+}  // namespace tenure
