@@ -164,7 +164,9 @@ class Clients:
             (0.02, self.watch, {}, style) for style in ("all", "all", "own", "own", "odd", "odd")
         ]
         jobs += [
-            (0.02, self.be_storage, server, self.runs[server]) for server in self.owners[1:]
+            (0.02, self.be_storage, server, self.runs[server])
+            for server in self.owners[1:]
+            if not self.args.examples
         ] * 2 + [(0.01, self.churn)]
         for job in jobs:
             self.threads.append(threading.Thread(target=self.repeat, args=job, daemon=True))
@@ -361,6 +363,8 @@ class Clients:
 
     def set(self, shard, entry):
         """In a run of the entry's primary, and so at its process. Now and then that run has been replaced."""
+        if self.args.examples:  # A run of its own would end theirs.
+            return []
         server = entry[0]
         runs = self.runs[server]
         with self.beginning[server]:
@@ -653,6 +657,9 @@ class Clients:
                         )
 
     def new_daemon(self, server):
+        if self.args.examples:
+            self.daemons[server] = self.args.examples.Example(self, server, DAEMON_TTL_S)
+            return
         box = []
         box.append(
             self.library.keep_alive(

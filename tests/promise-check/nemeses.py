@@ -380,6 +380,9 @@ class Stage:
         )
         self.demand()
         self.wait("watch_keeps_up", lambda: self.watches_lack(self.since))
+        if self.args.examples:
+            unseen = set(range(self.record.shards))
+            self.wait("daemons_hold_tenures", lambda: self.args.examples.tenures_lack(self, unseen))
         self.record.waits.append(Wait("no_crash", self.label, now(), now(), None))
         for harm in self.record.harms:
             harm.over = harm.over if harm.how == "remove" else min(harm.over, now())

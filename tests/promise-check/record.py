@@ -63,6 +63,15 @@ class Look:
 
 
 @dataclass(slots=True)
+class Served:
+    """One run of a daemon on Serve, and each (shard, token) that it gained."""
+
+    server: int
+    language: str
+    tokens: list = field(default_factory=list)
+
+
+@dataclass(slots=True)
 class Harm:
     how: str  # kill, pause, cut, slow-disk, drain, stall (of the whole machine), ...
     what: str  # process, memory, daemon or server
@@ -188,6 +197,7 @@ class Record:
     removed: list = field(default_factory=list)  # Windows by whose end `servers` were removed.
     lists: list = field(default_factory=list)  # Each Listed, in order.
     tokens: list = field(default_factory=list)  # For each run's table, its (shard, token) pairs.
+    served: list = field(default_factory=list)
     renewed: set = field(
         default_factory=set
     )  # (shard, epoch) for each new tenure that a Settled named.

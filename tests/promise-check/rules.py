@@ -34,7 +34,7 @@ RULES = {}
 TIMED = set(
     """deadline_brings_answers answered calls_return has_its_turn progress heals changes_finish failover_reaches watch_keeps_up
     names_the_living healthy_keep_shards home_by_64ths library_is_served bad_disks_hide_nothing backups_succeed
-    named_after_a_loss clones_are_dismissed""".split()
+    daemons_hold_tenures named_after_a_loss clones_are_dismissed""".split()
 )
 
 
@@ -755,6 +755,25 @@ def tables_share_no_token(ev):
                 yield f"run {run} has token {token} for shard {shard}, and an earlier one had {highest[shard]}"
         for shard, token in tokens:
             highest[shard] = max(token, highest.get(shard, 0))
+
+
+@rule("D23")
+def served_tokens(ev):
+    """Serve gives each token once, to one run, and only to the server that the instance names."""
+    first = {}
+    for number, run in enumerate(ev.r.served):
+        for shard, token in ev.each("served_tokens", run.tokens):
+            gain = f"run {number} ({run.language}) of server {run.server} gained token {token} of shard {shard}"
+            if (shard, token) in first:
+                yield f"{gain}, as run {first[shard, token]} had"
+            if ev.value.get((shard, token), (run.server,))[0] != run.server:
+                yield f"{gain}, whose value is {ev.value[shard, token]}"
+            first[shard, token] = number
+
+
+@rule("D37")
+def daemons_hold_tenures(ev):
+    return ev.failed_waits("daemons_hold_tenures")
 
 
 @rule("D42")
