@@ -52,6 +52,7 @@ enum class Bug {
   kResumeWithOldLists,    // A recovery that may have lost lists withholds no shard for that.
   kRetireLastCopy,        // A group lets a server be removed though it has a last copy.
   kDrainByStaleStatus,    // A drain is judged by what the groups said before its rival was decided.
+  kRestartMovesShards,    // In an announced restart, a tenure that has ended goes to any candidate.
   kSetDespiteRetirement,  // A set may come to rely on a server that its group has let go.
   kSetGainsReplaced,      // A set may gain a server whose blank machine is awaited.
   kOutOfSyncInOldTenure,  // A primary drops a server from sets that it has lost and gained since,

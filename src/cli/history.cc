@@ -2,6 +2,7 @@
 #include <deque>
 #include <future>
 
+#include "base/time.h"
 #include "cli/remote/output.h"
 #include "cli/remote/text.h"
 #include "cli/remote/verdicts.h"
@@ -11,6 +12,8 @@ namespace tenure::cli::history_command {
 namespace {
 
 constexpr size_t kReadsInFlight = 128;
+// A later move to a server is not put down to its undrain.
+constexpr Duration kTimeToGoHome = 5min;
 
 struct Flags {
   std::optional<uint32_t> shard;
@@ -63,8 +66,26 @@ client::Reply<std::vector<Stretch>> read_history(client::Client& client, uint32_
   return history;
 }
 
+// The log does not say why a shard moved, so this tells only of the two servers' last drains.
+std::string explain_by_drains(const v1::StatusResponse& status, int32_t from, int32_t to,
+                              uint64_t epoch) {
+  if (from == to || std::min(from, to) < 0 || std::max(from, to) >= status.servers_size())
+    return {};
+  const int64_t epoch_ns = status.epoch_ms() * int64_t{1'000'000};
+  const int64_t tick = status.genesis_unix_ns() + static_cast<int64_t>(epoch) * epoch_ns;
+  const auto& giver = status.servers(from);
+  if (giver.drained_unix_ns() != 0 && giver.drained_unix_ns() < tick + epoch_ns &&
+      (giver.undrained_unix_ns() == 0 || giver.undrained_unix_ns() > tick - epoch_ns)) {
+    return fmt::format("server {} was drained at {}", from, time_text(giver.drained_unix_ns()));
+  }
+  const int64_t back_at = status.servers(to).undrained_unix_ns();
+  const int64_t home_by = back_at + (status.failback_after_ms() * 1ms + kTimeToGoHome) / 1ns;
+  if (back_at == 0 || tick + epoch_ns < back_at || tick > home_by) return {};
+  return fmt::format("server {} was undrained at {}", to, time_text(back_at));
+}
+
 void print(const std::vector<Stretch>& history, const v1::PingResponse& pod,
-           const Verdicts& verdicts, bool json) {
+           const v1::StatusResponse& status, const Verdicts& verdicts, bool json) {
   Json objects = Json::array();
   std::vector<Row> rows = {{"EPOCHS", "FROM (UTC)", "FOR", "PRIMARY", "TAG"}};
   int32_t former = -1;
@@ -73,6 +94,8 @@ void print(const std::vector<Stretch>& history, const v1::PingResponse& pod,
     // A failover's value has tag 0.
     const Verdict* cause =
         decided && answer.tag == 0 ? cause_of_move(verdicts, pod, former, first) : nullptr;
+    std::string why =
+        decided && answer.tag == 0 ? explain_by_drains(status, former, answer.primary, first) : "";
     former = decided ? answer.primary : -1;
     objects.push_back({{"first_epoch", first},
                        {"last_epoch", last},
@@ -84,12 +107,15 @@ void print(const std::vector<Stretch>& history, const v1::PingResponse& pod,
                     fmt::format("{:.1f} s", (last - first + 1) * pod.epoch_ms() / 1e3),
                     decided ? primary_text(answer.primary) : outcome_text(answer.outcome),
                     decided ? std::to_string(answer.tag) : "-"});
-    if (!cause) continue;
-    objects.back()["verdict"] = to_json(*cause);
+    if (cause) {
+      objects.back()["verdict"] = to_json(*cause);
+      why = fmt::format("server {} declared {} dead at {}: {}", cause->judge(), cause->server(),
+                        time_text(cause->unix_ns()), reason_text(*cause));
+    }
+    if (why.empty()) continue;
+    objects.back()["why"] = why;
     if (rows.front().size() == rows.back().size()) rows.front().emplace_back("WHY");
-    rows.back().push_back(fmt::format("server {} declared {} dead at {}: {}", cause->judge(),
-                                      cause->server(), time_text(cause->unix_ns()),
-                                      reason_text(*cause)));
+    rows.back().push_back(std::move(why));
   }
   if (json) return print_json(objects);
   fmt::print("{}", table(rows));
@@ -134,7 +160,8 @@ Exit run(const Flags& flags, Target target) {
   const auto history = read_history(target.client, *flags.shard, first, last);
   if (!history) return complain(history.error());
   const auto status = history->size() > 1 ? target.client.status() : v1::StatusResponse();
-  print(*history, *pod, status ? gather_verdicts(target.client, *status) : Verdicts(), target.json);
+  print(*history, *pod, status.value_or(v1::StatusResponse()),
+        status ? gather_verdicts(target.client, *status) : Verdicts(), target.json);
   if (!target.json && flags.from == 0 && first > 1) {
     fmt::print("\nFor earlier epochs, add --to {}.\n", first - 1);
   }

@@ -26,6 +26,11 @@ Exit list(Target target) {
   if (const std::string held = what_holds_removals(*status); !held.empty())
     fmt::print("{}\n", held);
   for (const auto& server : status->servers()) {
+    if (server.memory_kept_ms() == 0) continue;
+    fmt::print("memory {} keeps its places for another {:.1f} minutes\n", server.id(),
+               server.memory_kept_ms() / 6e4);
+  }
+  for (const auto& server : status->servers()) {
     if (!server.awaits_swap()) continue;
     fmt::print(
         "server {0} awaits its blank machine, and joins no set of copies in sync until then. If "

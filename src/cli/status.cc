@@ -115,6 +115,10 @@ void print_summary(const Status& status) {
       {"processes", servers_where(status, &Status::Server::process_up) + " up"},
       {"memories", servers_where(status, &Status::Server::memory_up) + " up"}};
   if (has_daemons(status)) rows.push_back({"daemons", daemons_in(status) + " on time"});
+  if (const std::string sets = short_sets_text(status); !sets.empty())
+    rows.push_back({"sets", sets});
+  if (const std::string restart = restart_text(status); !restart.empty())
+    rows.push_back({"restart", restart});
   fmt::print("{}\n", table(rows));
 }
 

@@ -110,6 +110,7 @@ std::optional<View> make_failover(const Table& table, const Servers& servers,
   View view = loads.view(table, servers, servers.lives);
   view.furthest = planted(Bug::kViewGoesTooFar) ? Epoch(UINT64_MAX) : furthest;
   view.runs = std::move(runs);
+  view.keeps_primaries = servers.keeps_primaries && !planted(Bug::kRestartMovesShards);
   if (!table.would_fail_over(view)) return std::nullopt;
   view.pins = pins_for(table, view, proposals);
   return view;

@@ -14,6 +14,7 @@ struct Servers {
   std::vector<Life> lives_to_gain;
   std::span<const uint32_t> incarnations;  // By server. 0, or left out: unknown.
   bool fills_vacancies = true;             // As in a View.
+  bool keeps_primaries = false;            // Likewise.
 };
 
 // Clients' proposals that wait for one epoch's seal, in the order in which they came.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/time.h"
 #include "ownership/life.h"
 
 namespace tenure::ownership {
@@ -11,6 +12,20 @@ enum class Standing : uint8_t {
   kJoining,  // Added, and not yet seen running.
   kLeaving,  // Its memory is being replaced in every log.
   kRemoved,  // Its id is never used again.
+};
+
+// A time in which an operator restarts the pod's daemons, and every shard waits for its server.
+struct RestartWindow {
+  WallTime began;
+  Duration length{};
+  friend bool operator==(RestartWindow, RestartWindow) = default;
+  TENURE_FIELDS(began, length)
+
+  // One that lies far ahead was dated by a wrong clock, and must not suspend failover until then.
+  Duration left_at(WallTime now) const {
+    const Duration left = began + length - now;
+    return left > 0ns && left <= length * 2 ? left : 0ns;
+  }
 };
 
 // Which servers exist and how they stand, by one group's log. As a record, it takes the place of
@@ -28,8 +43,9 @@ struct Roster {
   uint64_t map_version = 0;  // Of the pod map that it was taken from.
   uint32_t servers = kMaxServers;
   std::vector<Entry> exceptions;  // Those that do not simply serve, rising.
+  std::optional<RestartWindow> restart;
   friend bool operator==(const Roster&, const Roster&) = default;
-  TENURE_FIELDS(map_version, servers, exceptions)
+  TENURE_FIELDS(map_version, servers, exceptions, restart)
 
   bool is_sound() const;
   // A server beyond the roster is as good as removed.

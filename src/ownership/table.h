@@ -104,6 +104,7 @@ class Table {
   bool is_new_incarnation(ServerId server, std::span<const uint32_t> incarnations) const;
   // Whether the server has a shard in force that was given to a run before the one on record.
   bool has_ended_tenure(int32_t primary) const;
+  std::vector<bool> servers_with_ended_tenures() const;  // The same for all, by server.
   bool has_ended_tenures() const { return !ended_.empty(); }
   // Whether the view, as the next record, would move any shard. It looks no further than the first.
   bool would_fail_over(const View& view) const;

@@ -173,6 +173,15 @@ bool Table::has_ended_tenure(int32_t primary) const {
       ended_, [&](const auto& mark) { return in_force(mark.first).value.primary == primary; });
 }
 
+std::vector<bool> Table::servers_with_ended_tenures() const {
+  std::vector<bool> servers(kMaxServers);
+  for (const auto& [index, began] : ended_) {
+    const auto primary = static_cast<uint32_t>(in_force(index).value.primary);
+    if (primary < servers.size()) servers[primary] = true;
+  }
+  return servers;
+}
+
 bool Table::would_fail_over(const View& view) const {
   Pass pass(*this, view);
   const auto moves = [&](const auto& other) { return !other.second.is_ended; };

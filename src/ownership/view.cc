@@ -74,7 +74,10 @@ Row Rule::next_row(Row row, const Shard& shard) {
   row.is_ended |= view_.has_restarted(row.value.primary);
   if (!is_orphan(row, shard) || (row.hops >= kMostHops && !planted(Bug::kThirdHop))) return row;
   const Life best = best_life(shard.candidates);
-  if (!is_sure(best)) return row;
+  const View::Server primary = view_.of(row.value.primary);
+  const bool is_kept =
+      view_.keeps_primaries && !primary.is_gone && is_among(shard.candidates, row.value.primary);
+  if (!is_sure(best) || (is_kept && !is_sure(primary.life))) return row;
   const auto is_eligible = [&](Value value) {
     return view_.of(value.primary).life == best && is_among(shard.candidates, value.primary);
   };
@@ -93,7 +96,7 @@ Row Rule::next_row(Row row, const Shard& shard) {
       return hop(epoch, *value);
     }
     const bool is_ranked = shard.candidates.is_chosen && !shard.candidates.empty();
-    const bool stays = !is_ranked && is_eligible(row.value);
+    const bool stays = is_kept || (!is_ranked && is_eligible(row.value));
     return hop(epoch, {stays ? row.value.primary : taker(shard.candidates), 0});
   }
   return row;

@@ -48,8 +48,11 @@ struct View {
   uint32_t turn = 0;  // Of servers with equal room, this one comes first, and the others in a ring.
   std::vector<Run> runs;  // Rising.
   std::vector<Pin> pins;  // Rising, by index and then by epoch.
+  // A tenure that a restart has ended waits for the same server, unless that is gone or no
+  // candidate.
+  bool keeps_primaries = false;
   friend bool operator==(const View&, const View&) = default;
-  TENURE_FIELDS(rule, furthest, servers, fills_vacancies, turn, runs, pins)
+  TENURE_FIELDS(rule, furthest, servers, fills_vacancies, turn, runs, pins, keeps_primaries)
 
   // A view from a peer or a disk must pass this before a Rule is made of it.
   bool is_sound() const;

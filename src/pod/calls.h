@@ -323,14 +323,15 @@ struct GroupStatus {
   bool awaits_news_of_copy = false;
   bool has_lost_history = false;  // Some member goes without what it has looked for in vain.
   ownership::Tally unserved;      // Shards that could have no primary if the servers were stopped.
-  ownership::ShortSets short_sets;  // Counted with the holdings.
+  ownership::ShortSets short_sets;           // Counted with the holdings.
+  std::vector<ServerId> awaited_in_restart;  // On request: those whose shards wait for them.
   TENURE_FIELDS(id, leader, ballot, memories, voting, whole, filled, settled_epoch, settle_time,
                 trouble, needs_recovery, map_version, needs_old_members, sealed, log_ahead,
                 awaiting_vouch, resumed_on_trust, shards_failed_over, stranded, holdings,
                 shards_without_primary, shown_settled, without_candidates, has_retired, led,
                 highest_listed, log_behind, withheld, drained_named_ahead, has_unread_history,
                 leaders_time, ticks_time, copies_from, awaits_news_of_copy, has_lost_history,
-                unserved, short_sets)
+                unserved, short_sets, awaited_in_restart)
 };
 
 struct ServerStatus {
@@ -504,7 +505,15 @@ struct Reshard {
   std::optional<uint32_t> only_check_from;
 };
 
-using Change = std::variant<Drain, Add, Remove, Replace, Reshard>;
+// Announces that the pod's daemons are about to be restarted.
+struct Restart {
+  static constexpr Duration kLongest = 10min;
+
+  Duration length{};  // 0: the restart is over.
+  WallTime at;        // Set by the process that takes the call.
+};
+
+using Change = std::variant<Drain, Add, Remove, Replace, Reshard, Restart>;
 
 struct ChangeCall {
   struct Arrival {

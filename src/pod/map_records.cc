@@ -30,6 +30,7 @@ ownership::NewLists missing_old_lists(const Layout& layout, GroupId group,
 
 ownership::Roster roster_of(const PodMap& map) {
   ownership::Roster roster{map.version, static_cast<uint32_t>(map.servers.size())};
+  roster.restart = map.restart;
   for (ServerId id; id.value < roster.servers; ++id) {
     const ownership::Roster::Entry entry{id, map.standing_of(id), map.awaits_swap(id)};
     if (entry != ownership::Roster::Entry{id}) roster.exceptions.push_back(entry);

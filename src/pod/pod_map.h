@@ -93,9 +93,10 @@ struct PodMap {
   std::vector<uint64_t> moved_in;
   bool has_lists = false;     // Some group's log may have an operator's list.
   std::vector<Drain> drains;  // The oldest first. Old ones that are over are forgotten.
+  std::optional<ownership::RestartWindow> restart;  // It may be over.
   friend bool operator==(const PodMap&, const PodMap&) = default;
   TENURE_FIELDS(version, shards, servers, groups, map_replicas, old_lists, format, stamps, swaps,
-                machines, unused, leaving_alive, moved_in, has_lists, drains)
+                machines, unused, leaving_alive, moved_in, has_lists, drains, restart)
 
   bool may_belong_to(PodId pod) const { return stamps.empty() || stamps.pod == pod; }
   Standing standing_of(ServerId server) const { return servers[server.value].standing; }
@@ -104,6 +105,7 @@ struct PodMap {
   bool awaits_new_machine(ServerId server) const;
   const Drain* last_drain_of(ServerId server) const;  // Null if none is known.
   bool keeps_memory_of(ServerId server, WallTime now) const;
+  Duration restart_left_at(WallTime now) const { return restart ? restart->left_at(now) : 0ns; }
   uint64_t machine_of(ServerId server) const;
   void set_machine(ServerId server, uint64_t number);
   bool has(Standing standing) const;

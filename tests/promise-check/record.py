@@ -190,6 +190,7 @@ class Record:
     )  # Windows in which `servers` owe answers for `groups`.
     starved: list = field(default_factory=list)  # Windows in which `groups` had no memory majority.
     drained: list = field(default_factory=list)  # Windows in which `servers` were drained.
+    restarts: list = field(default_factory=list)  # Windows in which a restart was announced.
     replaced: list = field(
         default_factory=list
     )  # Windows in which `tenure server replace` ran for `servers`.

@@ -34,7 +34,7 @@ RULES = {}
 TIMED = set(
     """deadline_brings_answers answered calls_return has_its_turn progress heals changes_finish failover_reaches watch_keeps_up
     names_the_living healthy_keep_shards home_by_64ths library_is_served bad_disks_hide_nothing backups_succeed
-    daemons_hold_tenures named_after_a_loss clones_are_dismissed""".split()
+    daemons_hold_tenures named_after_a_loss drained_can_stop clones_are_dismissed""".split()
 )
 
 
@@ -1007,6 +1007,31 @@ def drained_gain_nothing(ev):
                     )
                 ):
                     yield f"shard {shard} went to {value} in epoch {epoch}, while that server was drained"
+
+
+@rule("D150")
+def drained_can_stop(ev):
+    return ev.failed_waits("drained_can_stop")
+
+
+@rule("D151")
+def drained_keep_places(ev):
+    return ev.failed_waits("drained_keep_places")
+
+
+@rule("D152")
+def restart_moves_nothing(ev):
+    """Of the shards that no client proposes for, and whose candidates nobody changes."""
+    for window in ev.r.restarts:
+        for (group, epoch), shards in list(ev.changes.items()):
+            if (
+                window.begin < ev.r.tick(epoch - 2)
+                and ev.settled.reached(group, epoch) < window.end
+            ):
+                for shard in ev.each("restart_moves_nothing", shards):
+                    old, new = ev.primary(shard, epoch - 1), ev.primary(shard, epoch)
+                    if ev.r.kind(shard) == UNTOUCHED and old not in (new, NOBODY):
+                        yield f"shard {shard} went from {old} to {new} in epoch {epoch}, in an announced restart"
 
 
 @rule("D81")

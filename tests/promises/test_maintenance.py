@@ -5,7 +5,7 @@ import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
 import tenure_pb2 as pb
-from local_pod import SLOW_TO_SUSPECT, eventually
+from local_pod import SLOW_TO_SUSPECT, eventually, tenure
 from test_changes import server
 
 
@@ -14,6 +14,10 @@ def keep(pod, shard, servers):
     entry = dict(shard=shard, servers=servers, version=listed.version)
     answer = pod.call("SetCandidates", pb.SetCandidatesRequest(force=True, entries=[entry]))
     assert answer.verdicts == [pb.SetCandidatesResponse.DECIDED]
+
+
+def restart(pod, verb, *arguments, **options):
+    return tenure("restart", verb, "--dir", pod.dir, *arguments, **options)
 
 
 def drained(pod):
@@ -120,3 +124,50 @@ def test_short_sets_are_counted_and_an_undrain_waits_for_its_own(make_pod):
     eventually(lambda: "1 sets of copies in sync lack server 3" in complaint(), "it says why")
     keep(pod, 7, [1, 2, 3])
     server(pod, "undrain", 3, "--wait-in-sync")
+
+
+def test_an_announced_restart_of_every_daemon_moves_no_shard(make_pod):
+    pod = make_pod(**SLOW_TO_SUSPECT)
+    pod.becomes_whole()
+    keep(pod, 7, [1, 2, 3])
+    pod.move([7], primary=3)
+    assert restart(pod, "begin", "--for", "1h", check=False).returncode == 2
+    restart(pod, "begin", "--for", "10m")
+    first = pod.epoch_now() + 3
+    before = [primary for primary, _ in pod.decided(first)]
+    assert "no shard fails over" in pod.cli("status").stdout
+    pod.kill_everything()
+    for program in pod.memories + pod.processes[:3]:
+        program.start()
+    late = {3, 4} & set(before)
+
+    def awaited():
+        return {s.id for s in pod.status().servers if s.awaited_in_restart}
+
+    eventually(lambda: awaited() == late, "shards wait for the servers that are late")
+    assert restart(pod, "end", "--wait", 1, check=False).returncode == 1
+    pod.restart_dead()
+    restart(pod, "end")
+    last = pod.epoch_now() - 1
+    eventually(lambda: pod.status().restart_left_ms == 0, "shards fail over again")
+    for epoch in range(first, last):
+        assert [primary for primary, _ in pod.decided(epoch)] == before
+
+
+def test_history_tells_of_a_drain(make_pod):
+    pod = make_pod(**SLOW_TO_SUSPECT)
+    pod.becomes_whole()
+    keep(pod, 7, [1, 2])
+
+    def is_told():
+        eventually(
+            lambda: pod.cli("rebalance", "--confirm") and pod.settles([7]) == [(1, 0)], "home"
+        )
+        server(pod, "drain", 1, "--force")
+        server(pod, "undrain", 1)
+        pod.cli("rebalance", "--confirm")
+        pod.settles()
+        history = pod.cli("history", 7).stdout
+        return "server 1 was drained at" in history and "server 1 was undrained at" in history
+
+    eventually(is_told, "both moves are explained")

@@ -22,6 +22,7 @@ class History {
   }
 
   const Table& table() const { return table_; }
+  void allow_announced_restarts() { has_announced_restarts_ = true; }
 
   void step() {
     const uint64_t choice = random_.below(is_plain_ ? 6 : 10);
@@ -87,6 +88,7 @@ class History {
     View view{.furthest = table_.settled() + (random_.chance(0.2) ? random_.below(3) : 64),
               .fills_vacancies = random_.chance(0.9),
               .turn = static_cast<uint32_t>(random_.below(50))};
+    view.keeps_primaries = has_announced_restarts_ && random_.chance(0.5);
     const double alive = random_.fraction();
     const uint64_t most_weight = 1 + random_.below(table_.size());
     for (uint32_t server = 0; server < servers_; ++server) {
@@ -207,11 +209,13 @@ class History {
   const bool is_plain_ = random_.chance(0.25);
   Table table_;
   std::vector<Modelled> shards_;
+  bool has_announced_restarts_ = false;
 };
 
 TEST(Views, ATableDoesWhatThePlainRuleDoes) {
-  for (uint64_t seed = 0; seed < 320; ++seed) {
+  for (uint64_t seed = 0; seed < 400; ++seed) {
     History history(seed);
+    if (seed >= 320) history.allow_announced_restarts();
     for (int step = 0; step < 25; ++step) {
       history.step();
       history.check();

@@ -13,6 +13,8 @@ void look_at_groups(std::vector<Finding>& findings, const v1::StatusResponse& st
 void look_at_map_log(std::vector<Finding>& findings, const v1::StatusResponse& status);
 // Moves and removals that cannot finish.
 void look_at_changes(std::vector<Finding>& findings, const v1::StatusResponse& status);
+// Sets that are short, and a restart that is under way.
+void look_at_maintenance(std::vector<Finding>& findings, const v1::StatusResponse& status);
 // Each server's daemons, disk, clock and standing.
 void look_at_servers(std::vector<Finding>& findings, const v1::StatusResponse& status);
 

@@ -35,6 +35,9 @@ bool awaits_lost_epochs(const v1::StatusResponse& status, const v1::StatusRespon
 bool is_deciding(const v1::StatusResponse& status, const v1::StatusResponse::Group& group);
 // In the groups that have a leader.
 uint32_t shards_without_primary(const v1::StatusResponse& status);
+// Each is empty if there is nothing to tell.
+std::string short_sets_text(const v1::StatusResponse& status);
+std::string restart_text(const v1::StatusResponse& status);
 
 // The worst first. Empty if all is well.
 std::vector<Finding> diagnose(const v1::StatusResponse& status);

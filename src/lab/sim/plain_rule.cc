@@ -49,6 +49,11 @@ class PlainRule {
     };
     const Life life = eligible.empty() ? Life::kDead : view_.of(eligible.front()).life;
     if (life != Life::kAlive && life != Life::kDrained) return std::nullopt;
+    const bool may_stay = shard.candidates.empty() ||
+                          std::ranges::count(shard.candidates, ServerId(shard.value.primary)) > 0;
+    const bool must_stay = view_.keeps_primaries && may_stay && !is_gone(shard);
+    const Life own = view_.of(shard.value.primary).life;
+    if (must_stay && own != Life::kAlive && own != Life::kDrained) return std::nullopt;
 
     Epoch epoch = shard.epoch + 1;
     while (shard.at_once.contains(epoch) && !is_eligible(shard.at_once.at(epoch))) ++epoch;
@@ -60,7 +65,8 @@ class PlainRule {
       }
     }
     const bool has_order = shard.is_chosen && !shard.candidates.empty();
-    if (is_eligible(shard.value) && !has_order) return {{epoch, {shard.value.primary, 0}}};
+    if (must_stay || (is_eligible(shard.value) && !has_order))
+      return {{epoch, {shard.value.primary, 0}}};
     return {{epoch, {taker_of(shard), 0}}};
   }
 

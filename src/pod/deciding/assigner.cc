@@ -44,7 +44,8 @@ bool Assigner::awaits_news() const {
 ownership::Seal Assigner::seal(Epoch epoch, Proposals proposals) {
   const std::vector<Life> lives = this->lives();
   std::vector<ownership::Assignment> moves_home = hand_overs_.begin_seal(lives);
-  if (moves_home.empty()) moves_home = failback_.next_moves(lives, eligibility_);
+  if (moves_home.empty() && !is_in_restart())
+    moves_home = failback_.next_moves(lives, eligibility_);
   const auto defers = [&](ownership::Assignment move) { return hand_overs_.defers(move, lives); };
   ownership::Seal seal =
       make_seal(table_, {epoch, std::move(proposals), servers(), moves_home, defers});
@@ -93,6 +94,7 @@ std::optional<ownership::View> Assigner::failover(const std::function<Proposals(
   if (!is_time_to_look()) return std::nullopt;
   effort_ += table_.size() / kShardsScannedPerEffort;
   ownership::Servers servers = this->servers();
+  servers.keeps_primaries = is_in_restart();
   if (planted(Bug::kDrainInFailover))
     std::ranges::replace(servers.lives, Life::kDrained, Life::kDead);
   return make_failover(table_, servers, proposals, furthest);
@@ -150,6 +152,32 @@ bool Assigner::is_time_to_look() {
   returns_checked_ = servers.returns;
   if (has_returns) next_look_at_returns_ = context_.now() + context_.pace.suspicion;
   return true;
+}
+
+bool Assigner::is_in_restart() const {
+  const auto& restart = table_.roster().restart;
+  return restart && restart->left_at(context_.clock.time()) > 0ns;
+}
+
+// In an announced restart a server that is away is only doubtful, and so keeps its shards.
+std::vector<Life> Assigner::lives() const {
+  if (!is_in_restart()) return table_.roster().apply_to(eligibility_.view().lives);
+  std::vector<Life> lives = eligibility_.view().lives;
+  std::ranges::replace(lives, Life::kDead, Life::kDoubtful);
+  return table_.roster().apply_to(lives);
+}
+
+std::vector<ServerId> Assigner::awaited_in_restart() const {
+  std::vector<ServerId> awaited;
+  if (!is_in_restart()) return awaited;
+  const Eligibility::View& known = eligibility_.view();
+  const std::vector<bool> has_ended = table_.servers_with_ended_tenures();
+  for (ServerId id; id.value < known.lives.size(); ++id) {
+    const bool is_back = is_sure(known.lives[id.value]) && !has_ended[id.value] &&
+                         !table_.is_new_incarnation(id, known.incarnations);
+    if (!is_back && table_.held_in_force(static_cast<int32_t>(id.value)) > 0) awaited.push_back(id);
+  }
+  return awaited;
 }
 
 ownership::Servers Assigner::servers() const {

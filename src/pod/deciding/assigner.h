@@ -37,6 +37,9 @@ class Assigner {
   // For a watch that begins. Empty unless it is at its server's own process, and the newest epoch
   // would give it tokens from before a restart.
   std::optional<Epoch> first_epoch_for(const WatchRequest& watch);
+  // The servers that an announced restart keeps shards for, and that have yet to be given them
+  // anew.
+  std::vector<ServerId> awaited_in_restart() const;
   Imbalance rebalance(bool confirmed) { return failback_.rebalance(lives(), confirmed); }
 
   // The version of the pod map by which it made its last seal that held up no drain.
@@ -53,7 +56,8 @@ class Assigner {
 
   bool is_time_to_look();
   ownership::Servers servers() const;
-  std::vector<Life> lives() const { return table_.roster().apply_to(eligibility_.view().lives); }
+  std::vector<Life> lives() const;
+  bool is_in_restart() const;
 
   const Context& context_;
   const Membership& membership_;

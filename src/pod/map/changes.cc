@@ -306,6 +306,12 @@ Result<> make(PodMap& map, const Layout& layout, const Reshard& reshard, const P
   return check_reshard(layout, reshard).and_then([&] { return add_shards(map, layout, reshard); });
 }
 
+Result<> make(PodMap& map, const Layout&, const Restart& restart, const PodStatus&) {
+  map.restart.reset();
+  if (restart.length > 0ns) map.restart = {restart.at, restart.length};
+  return {};
+}
+
 // Only an operator's word that a disk is gone for good lets a server go meanwhile, since the
 // reading may need its successor. A removal that has begun can be repeated, and waits.
 Result<> check_all_is_read(const PodMap& map, const Change& change, const PodStatus& status) {

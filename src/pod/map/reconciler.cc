@@ -52,6 +52,7 @@ Accepted Reconciler::change(CallId id, ChangeCall call, std::function<void(Chang
   if (!call.arrival) call.arrival = {clock.monotonic(), context_.layout.map().version};
   const WallTime arrived_at = clock.time() - (clock.monotonic() - call.arrival->at);
   if (auto* drain = std::get_if<Drain>(&call.change)) drain->at = arrived_at;
+  if (auto* restart = std::get_if<Restart>(&call.change)) restart->at = arrived_at;
   const auto pending = std::make_shared<PendingChange>(PendingChange{
       id, std::move(call), std::move(done), context_.now() + context_.tuning.patience, arrived_at});
   if (checked_drain_in(pending->call.change))

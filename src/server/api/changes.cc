@@ -79,6 +79,13 @@ Result<pod::Change> to_change(const Request::Shards& request) {
   return reshard;
 }
 
+Result<pod::Change> to_change(const Request::Restart& request) {
+  constexpr uint64_t kLongestMs = pod::Restart::kLongest / 1ms;
+  if (request.for_ms() > kLongestMs)
+    return fail("a restart's for_ms must be at most {}", kLongestMs);
+  return pod::Restart{request.for_ms() * 1ms};
+}
+
 Result<pod::Change> with_keep(pod::Drain drain, const Request& request) {
   constexpr uint64_t kLongestMs = pod::Drain::kLongestKeep / 1ms;
   if (request.keep_memory_ms() > kLongestMs) {
@@ -107,10 +114,12 @@ Result<pod::Change> to_change(const Request& request, const Backend& backend) {
       return to_change(request.replace(), backend);
     case Request::kShards:
       return to_change(request.shards());
+    case Request::kRestart:
+      return to_change(request.restart());
     case Request::CHANGE_NOT_SET:
       break;
   }
-  return fail("say what to change: drain, undrain, add, remove, replace or shards");
+  return fail("say what to change: drain, undrain, add, remove, replace, shards or restart");
 }
 
 int longest_list_in(const Request& request) {

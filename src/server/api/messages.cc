@@ -127,6 +127,7 @@ void describe(v1::StatusResponse::Group& out, const pod::GroupStatus& group,
 // The response must have its servers already.
 void describe_maintenance(v1::StatusResponse& out, const pod::PodStatus& status,
                           const pod::PodMap& map) {
+  out.set_restart_left_ms(map.restart_left_at(status.time) / 1ms);
   for (v1::StatusResponse::Server& server : *out.mutable_servers()) {
     const pod::PodMap::Drain* drain = map.last_drain_of(ServerId(server.id()));
     if (!drain) continue;
@@ -136,6 +137,10 @@ void describe_maintenance(v1::StatusResponse& out, const pod::PodStatus& status,
       server.set_memory_kept_ms((drain->kept_until - status.time) / 1ms);
   }
   for (const pod::GroupStatus& group : status.groups) {
+    for (const ServerId id : group.awaited_in_restart) {
+      if (id.value < map.servers.size())
+        out.mutable_servers(id.value)->set_awaited_in_restart(true);
+    }
     for (const auto [id, sets] : group.short_sets.absentees) {
       if (id.value >= map.servers.size()) continue;
       v1::StatusResponse::Server& server = *out.mutable_servers(id.value);

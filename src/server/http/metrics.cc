@@ -35,6 +35,9 @@ void add_pod(MetricsPage& page, const Backend& backend, bool ready) {
   page.gauge("tenure_pod_drained_servers", "Servers that are drained.",
              std::ranges::count(layout.map().servers, pod::Standing::kDrained,
                                 &pod::PodMap::Server::standing));
+  page.gauge("tenure_pod_restart_left_seconds",
+             "For so long, an announced restart lets no shard fail over.",
+             in_seconds(layout.map().restart_left_at(wall_now())));
   page.gauge("tenure_pod_map_version", "Of the newest pod map that this process knows.",
              layout.map().version);
   page.gauge("tenure_pod_groups", "Groups in the pod.", layout.groups());
