@@ -39,18 +39,6 @@ Value Moves::value_in(Epoch epoch, uint32_t index, const Rows& now) const {
   return undo_from(first_after(epoch), index, now);
 }
 
-std::vector<Move> Moves::in(Epoch epoch, const Rows& now) const {
-  const uint32_t end = first_after(epoch);
-  uint32_t next = first_after(epoch - 1);
-  std::vector<Move> moves;
-  moves.reserve(end - next);
-  for (; next < end; ++next) {
-    const auto [index, from] = before(next);
-    moves.push_back({index, from, undo_from(end, index, now)});
-  }
-  return moves;
-}
-
 uint32_t Moves::first_after(Epoch epoch) const {
   const auto start = std::ranges::upper_bound(starts_, epoch, {}, &Start::epoch);
   return start == starts_.end() ? count_ : start->number;
@@ -62,7 +50,7 @@ inline Assignment Moves::before(uint32_t number) const {
   return {page.indexes[place], {page.primaries[place], page.tags[place]}};
 }
 
-inline Value Moves::undo_from(uint32_t first, uint32_t index, const Rows& now) const {
+Value Moves::undo_from(uint32_t first, uint32_t index, const Rows& now) const {
   if (first == count_) return now[index];
   if (previous_.size() < count_ || last_.size() < now.size()) link(now.size());
   uint32_t earliest = 0;

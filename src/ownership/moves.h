@@ -34,12 +34,14 @@ class Moves {
   // The same for many shards, which are about to lose the values that they have in these rows.
   void add(Epoch epoch, std::span<const uint32_t> indexes, const Rows& rows);
   uint32_t count() const { return count_; }
+  uint32_t count_in(Epoch epoch) const { return first_after(epoch) - first_after(epoch - 1); }
 
   // The first epoch from this one on that has a move.
   std::optional<Epoch> first_from(Epoch epoch) const;
   // For both look-ups, `now` is the rows after the last move.
   Value value_in(Epoch epoch, uint32_t index, const Rows& now) const;
-  std::vector<Move> in(Epoch epoch, const Rows& now) const;
+  // Calls visit(index, from, to) for each move of that epoch.
+  void for_each_in(Epoch epoch, const Rows& now, auto visit) const;
   // What all look-ups have cost so far. Each undoes every later move of its shard.
   uint64_t undone() const { return undone_; }
 
@@ -71,5 +73,22 @@ class Moves {
   mutable std::vector<uint32_t> previous_;
   mutable uint64_t undone_ = 0;
 };
+
+void Moves::for_each_in(Epoch epoch, const Rows& now, auto visit) const {
+  const uint32_t end = first_after(epoch);
+  const bool is_last = end == count_;
+  const std::span primaries = now.primaries();
+  const std::span tags = now.tags();
+  for (uint32_t next = first_after(epoch - 1); next < end;) {
+    const Page& page = pages_[next / kMovesInPage];
+    for (uint32_t place = next % kMovesInPage; place < kMovesInPage && next < end;
+         ++place, ++next) {
+      const uint32_t index = page.indexes[place];
+      visit(index, Value{page.primaries[place], page.tags[place]},
+            is_last ? Value{static_cast<int16_t>(primaries[index]), tags[index]}
+                    : undo_from(end, index, now));
+    }
+  }
+}
 
 }  // namespace tenure::ownership

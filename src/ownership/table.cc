@@ -28,7 +28,11 @@ Value Table::value_in(Epoch epoch, uint32_t index) const {
 
 std::vector<Move> Table::moves_in(Epoch epoch) const {
   TENURE_CHECK(knows(epoch));
-  return moves_.in(epoch, rows_);
+  std::vector<Move> moves;
+  for_each_move_in(epoch, [&](uint32_t index, Value from, Value to) {
+    moves.push_back({index, from, to});
+  });
+  return moves;
 }
 
 std::span<const uint32_t> Table::renewals_in(Epoch epoch) const {

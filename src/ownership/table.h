@@ -42,14 +42,17 @@ class Table {
   // Each shard's value in that epoch, by index.
   const Rows& values() const { return rows_; }
 
-  // Whether it has settled this epoch since it was restored. The next five need that.
+  // Whether it has settled this epoch since it was restored. The look-ups by epoch need that.
   bool knows(Epoch epoch) const { return epoch > restored_at_ && epoch <= settled_; }
   Value value_in(Epoch epoch, uint32_t index) const;
   std::vector<Move> moves_in(Epoch epoch) const;
+  // Calls visit(index, from, to) for each of those.
+  void for_each_move_in(Epoch epoch, auto visit) const { moves_.for_each_in(epoch, rows_, visit); }
   bool has_moved_in(Epoch epoch, uint32_t index) const {
     return moves_.value_in(epoch - 1, index, rows_) != value_in(epoch, index);
   }
   uint32_t move_count() const { return moves_.count(); }
+  uint32_t move_count_in(Epoch epoch) const { return knows(epoch) ? moves_.count_in(epoch) : 0; }
   // What all such look-ups have cost so far. Each undoes every later move of its shard.
   uint64_t moves_undone() const { return moves_.undone(); }
   // The shards that were given anew to the primary that they had in the epoch before, rising.

@@ -10,24 +10,42 @@ constexpr size_t kEffortOfListing = 16;
 
 // Fills the columns of a Settled or of a Failover, and returns the shards that are renewed.
 template <typename Listing>
-std::vector<uint32_t> read_entries(Reader& source, const Layout& layout, Listing& listing) {
+std::vector<uint32_t> read_entries(Reader& in, const Layout& layout, Listing& listing) {
   std::vector<uint32_t> renewed;
-  Reader in = source;
   const size_t most = in.rest().size() / kBytesOfPageEntry;
-  listing.shards.reserve(most);
-  listing.primaries.reserve(most);
-  listing.tags.reserve(most);
-  while (!in.rest().empty() && in.rest().front() != 0) {
-    const auto low = in.fixed<uint8_t>();
-    const uint64_t entry = uint64_t{in.fixed<uint32_t>()} << 8 | low;
-    const uint32_t shard = layout.shard_at(listing.group, entry >> 16);
-    listing.shards.push_back(shard);
-    listing.primaries.push_back((static_cast<uint16_t>(entry) >> 3) - 1);
-    listing.tags.push_back((entry & 4) != 0 ? in.fixed<uint32_t>() : 0);
-    if ((entry & 2) != 0) renewed.push_back(shard);
+  const auto resize = [&](size_t count) {
+    listing.shards.resize(count);
+    listing.primaries.resize(count);
+    listing.tags.resize(count);
+  };
+  resize(most);
+  // The loop keeps all that it needs in registers.
+  const std::span shards(listing.shards);
+  const std::span primaries(listing.primaries);
+  const std::span tags(listing.tags);
+  const uint32_t first = layout.shard_at(listing.group, 0);
+  const uint32_t stride = layout.shard_at(listing.group, 1) - first;
+  ByteView rest = in.rest();
+  size_t count = 0;
+  for (; rest.size() >= kBytesOfPageEntry && rest.front() != 0; ++count) {
+    const auto low = static_cast<uint8_t>(rest.front());
+    uint32_t high = 0;
+    std::memcpy(&high, &rest[1], sizeof high);
+    rest.remove_prefix(kBytesOfPageEntry);
+    shards[count] = first + (high >> 8) * stride;
+    primaries[count] = static_cast<int32_t>((high & 0xff) << 5 | low >> 3) - 1;
+    if ((low & 2) != 0) renewed.push_back(shards[count]);
+    if ((low & 4) == 0) continue;
+    if (rest.size() < sizeof tags[count]) {
+      rest = {};
+      break;
+    }
+    std::memcpy(&tags[count], rest.data(), sizeof tags[count]);
+    rest.remove_prefix(sizeof tags[count]);
   }
-  in.take(1);
-  source = in;
+  resize(count);
+  in.take(in.rest().size() - rest.size());
+  if (in.fixed<uint8_t>() != 0) in.fail();
   if (!in.rest().empty()) {
     listing.shards.shrink_to_fit();
     listing.primaries.shrink_to_fit();

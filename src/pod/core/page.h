@@ -25,6 +25,7 @@ class PageWriter {
  public:
   explicit PageWriter(bool has_shares) : has_shares_(has_shares) {}
 
+  bool has_shares() const { return has_shares_; }
   // What follows belongs to a settled epoch, or to a failover. An empty listing is left out.
   void begin_listing(Epoch epoch, std::optional<uint32_t> failover = {});
   // Lists the shard for this server, unless it has just done so.

@@ -25,21 +25,21 @@ size_t list_whole(const ownership::Table& table, Epoch epoch, PageWriter& page) 
 
 size_t list_changes(const ownership::Table& table, Epoch epoch, PageWriter& page) {
   const std::span<const uint32_t> renewals = table.renewals_in(epoch);
-  const std::vector<ownership::Move> moves = table.moves_in(epoch);
-  for (const auto& [index, from, to] : moves) {
+  const bool has_shares = page.has_shares();
+  table.for_each_move_in(epoch, [&](uint32_t index, ownership::Value from, ownership::Value to) {
     if (from.primary == to.primary) {
       page.add(to.primary, index, to, std::ranges::binary_search(renewals, index));
     } else {
       page.add(to.primary, index, to);
-      page.add(from.primary, index, to);
+      if (has_shares) page.add(from.primary, index, to);
     }
-  }
+  });
   for (const uint32_t index : renewals) {
     if (table.has_moved_in(epoch, index)) continue;
     const ownership::Value value = table.value_in(epoch, index);
     page.add(value.primary, index, value, true);
   }
-  return moves.size() + renewals.size();
+  return table.move_count_in(epoch) + renewals.size();
 }
 
 // It concerns the primary of each of the shard's instances from the last settled one on.
@@ -51,6 +51,7 @@ size_t list_failover(const ownership::Table& table, uint32_t number, PageWriter&
   table.for_each_in_failover(number, [&](uint32_t index, ownership::Value value) {
     ++moves;
     page.add(value.primary, index, value);
+    if (!page.has_shares()) return;
     page.add(table.values()[index].primary, index, value);
     for (Epoch between = first; between < epoch; ++between) {
       const auto passed = table.early_value(between, index);

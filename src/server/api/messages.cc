@@ -20,13 +20,13 @@ std::vector<T> to_vector(const RepeatedField<Field>& column) {
 template <typename Field, typename T>
 void fill(RepeatedField<Field>* column, const std::vector<T>& items) {
   column->Reserve(items.size());
-  for (const T& item : items) {
+  std::ranges::transform(items, column->AddNAlreadyReserved(items.size()), [](const T& item) {
     if constexpr (requires { item.value; }) {
-      column->AddAlreadyReserved(item.value);
+      return static_cast<Field>(item.value);
     } else {
-      column->AddAlreadyReserved(static_cast<Field>(item));
+      return static_cast<Field>(item);
     }
-  }
+  });
 }
 
 v1::DaemonState state_of(const pod::DaemonSign& daemon) {
