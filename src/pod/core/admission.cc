@@ -78,6 +78,11 @@ bool Admission::has_slack() const {
   return since_tick() > busy && since_tick() < layout_.shape().epoch * kSlackEnds;
 }
 
+bool Admission::is_any_deciding() const {
+  return std::ranges::any_of(
+      deciding_, [&](const auto& one) { return one.second > clock_.now() - tuning_.timeout; });
+}
+
 Duration Admission::admit(Quota& quota, Epoch epoch, size_t weight) {
   if (const Duration wait = admit_call(); wait > 0ns) return wait;
   size_t& used = quota.used[epoch];

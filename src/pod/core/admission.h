@@ -33,6 +33,16 @@ class Admission {
   // Whether this is the part of the epoch in which heavy work is unlikely to be in a seal's way.
   bool has_slack() const;
 
+  // A group is deciding while it replays its log, or has a seal or a failover in flight. The groups
+  // share one thread, so long listings and checkpoints wait until none is.
+  void note_deciding(GroupId group) { deciding_[group] = rushed_at_ = clock_.now(); }
+  void note_decided(GroupId group) { deciding_.erase(group); }
+  void note_long_listing() { rushed_at_ = clock_.now(); }
+  // One that has been at it for a timeout is waiting for its memories, and not for the thread.
+  bool is_any_deciding() const;
+  // When any of that work was last begun.
+  Instant rushed_at() const { return rushed_at_; }
+
  private:
   struct Quota {
     size_t least;
@@ -61,6 +71,8 @@ class Admission {
   Duration seals_late_{};
   Duration beats_late_{};
   Duration seals_were_late_{};  // In the epoch before.
+  std::map<GroupId, Instant> deciding_;
+  Instant rushed_at_ = kLongAgo;
 };
 
 }  // namespace tenure::pod

@@ -12,6 +12,7 @@ namespace {
 constexpr size_t kMostWeightHeld = 4 * kMaxCallEntries;
 // Beyond that, for modest callers and for operators.
 constexpr size_t kWeightInReserve = kMaxCallEntries;
+constexpr size_t kMovesInLongListing = 1 << 12;
 
 std::pair<uint64_t, uint64_t> key_of(const Incoming& incoming) {
   const auto& [to, via] = incoming.from;
@@ -116,6 +117,7 @@ Instant RequestQueue::advance() {
   note_failovers();
   note_roster();
   if (leader_.idle()) {
+    admission_.note_decided(group_);
     if (const auto before = std::exchange(hops_before_view_, std::nullopt)) {
       shards_failed_over_ += table_.hop_count() - *before;
     }
@@ -137,13 +139,15 @@ Instant RequestQueue::advance() {
   if (!released_.empty() && next_hand_over_at_ > context_.now())
     due = std::min(due, next_hand_over_at_);
   publisher_.note_proposal();
+  const Instant listings_due = answer_long_listings();
 
   // Old segments take work, so one is read at a time, and a seal never waits behind many.
   const bool recalling = history_.advance();
   const bool all_answered = watchers_.empty() && sealed_.empty() && readers_.empty() &&
                             whole_tables_.empty() && unjudged_.empty() && confirmed_.empty();
   const bool awaits_sorting = leader_.idle() && !in_record_.empty();
-  return recalling || !all_answered || awaits_sorting ? context_.now() : due;
+  return recalling || !all_answered || awaits_sorting ? context_.now()
+                                                      : std::min(due, listings_due);
 }
 
 void RequestQueue::note_progress() {
@@ -191,7 +195,9 @@ void RequestQueue::note_roster() {
 
 void RequestQueue::await_seal(Incoming incoming) {
   const auto* watch = std::get_if<WatchRequest>(&incoming.query.request);
-  if (watch && publisher_.has_news_for(*watch)) return watchers_.push(std::move(incoming));
+  if (watch && publisher_.has_news_for(*watch)) {
+    return queue_for_news(*watch).push(std::move(incoming));
+  }
   const Epoch epoch = epoch_of(incoming.query.request);
   awaiting_seal_[epoch].push_back(std::move(incoming));
 }
@@ -202,7 +208,29 @@ FairQueue& RequestQueue::queue_for(const Incoming& incoming) {
   if (!watch) return readers_;
   const Topic& topic = watch->topic;
   const bool is_news = topic.stage != Topic::Stage::kWhole && topic.epoch == table_.settled();
-  return is_news ? watchers_ : whole_tables_;
+  return is_news ? queue_for_news(*watch) : whole_tables_;
+}
+
+FairQueue& RequestQueue::queue_for_news(const WatchRequest& watch) {
+  const Epoch epoch = watch.topic.epoch;
+  const size_t moves = epoch > table_.settled() ? table_.hop_count() : table_.move_count_in(epoch);
+  return watch.channel.has_records() || moves < kMovesInLongListing ? watchers_ : long_listings_;
+}
+
+// A table that follows the records has its answer as soon as the group has decided. A listing of
+// the moves takes longer than the decision, so all of this process's groups decide first.
+Instant RequestQueue::answer_long_listings() {
+  const Instant now = context_.now();
+  if (!long_listings_.empty()) {
+    long_listings_since_ = std::min(long_listings_since_, now);
+    if (admission_.is_any_deciding() &&
+        now < long_listings_since_ + context_.layout.shape().epoch) {
+      return now + context_.pace.retry;
+    }
+    admission_.note_long_listing();
+    answer_some(long_listings_);
+  }
+  return long_listings_.empty() ? long_listings_since_ = kNever : now;
 }
 
 void RequestQueue::answer_some(FairQueue& queue) {

@@ -51,6 +51,9 @@ class RequestQueue {
   bool awaits_roster(const Request& request) const;
   void await_seal(Incoming incoming);
   FairQueue& queue_for(const Incoming& incoming);
+  FairQueue& queue_for_news(const WatchRequest& watch);
+  // Returns when to call again.
+  Instant answer_long_listings();
   void answer_some(FairQueue& queue);
   void answer_some_confirmed();
   void judge_some();
@@ -111,9 +114,9 @@ class RequestQueue {
   std::optional<Epoch> seal_waiting_;       // For the record of early values that went before it.
   std::optional<size_t> hops_before_view_;  // Of the table, while a view is in flight.
   uint64_t shards_failed_over_ = 0;
-  Instant failed_over_at_ = kLongAgo;
   Instant next_hand_over_at_ = kLongAgo;
   uint64_t out_of_sync_decided_ = 0;
+  Instant long_listings_since_ = kNever;
   uint64_t seals_in_a_row_ = 0;
   bool sealed_last_ = false;
   bool ruled_last_ = false;
@@ -129,8 +132,9 @@ class RequestQueue {
   std::vector<Incoming> too_early_;  // Proposals that are sorted again after the next seal.
   std::vector<Incoming> awaiting_roster_;
   std::map<Epoch, std::vector<Incoming>> awaiting_seal_;
-  // There is an answer for those in these four. They are answered a slice at a time, in this order.
+  // There is an answer for those in these five. They are answered a slice at a time, in this order.
   FairQueue watchers_;              // Of the newest epoch's changes, or of failovers.
+  FairQueue long_listings_;         // The same, if they want thousands of moves spelt out.
   FairQueue sealed_;                // Proposals that waited for the seal.
   FairQueue readers_;               // And proposals that came after it.
   FairQueue whole_tables_;          // And watchers that are behind.

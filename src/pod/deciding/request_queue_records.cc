@@ -114,7 +114,7 @@ Epoch RequestQueue::first_proposed(Epoch from, Epoch at_most) const {
 
 bool RequestQueue::is_bad_moment() const {
   // Just after a seal or a failover, other groups are likely to be at theirs, and clients waiting.
-  return context_.now() - std::max(ticks_.settled_at(), failed_over_at_) <
+  return context_.now() - std::max(ticks_.settled_at(), admission_.rushed_at()) <
          context_.layout.shape().epoch * kBusyShareOfEpoch;
 }
 
@@ -159,6 +159,7 @@ void RequestQueue::seal(Epoch epoch) {
   TENURE_CHECK(epoch <= ticks_.current());
   ownership::Seal seal = assigner_.seal(epoch, proposals_for(epoch));
   seal.new_runs = begin_runs(epoch);
+  admission_.note_deciding(group_);
   append(std::move(seal));
   ask_for_releases(epoch);
   sealed_last_ = true;
@@ -185,7 +186,7 @@ bool RequestQueue::fail_over() {
       assigner_.failover(std::bind_front(&RequestQueue::proposals_for, this), ticks_.furthest());
   if (!view) return hand_over();
   hops_before_view_ = table_.hop_count();
-  failed_over_at_ = context_.now();
+  admission_.note_deciding(group_);
   append(*std::move(view));
   return true;
 }

@@ -185,7 +185,10 @@ void GroupState::do_deferred_work() {
   wake();
   if (caller.expired()) return;
   // A takeover that is replaying its log makes progress, and another would have to begin again.
-  if (term() && term()->leader.is_replaying()) term()->stalls_at = kNever;
+  if (term() && term()->leader.is_replaying()) {
+    term()->stalls_at = kNever;
+    services_.admission.note_deciding(group());
+  }
   effort_ += kEffortOfDeferredWork;
   work();
 }
