@@ -52,21 +52,29 @@ inline Assignment Moves::before(uint32_t number) const {
 
 Value Moves::undo_from(uint32_t first, uint32_t index, const Rows& now) const {
   if (first == count_) return now[index];
-  if (previous_.size() < count_ || last_.size() < now.size()) link(now.size());
+  link_from(first, now.size());
   uint32_t earliest = 0;
-  for (uint32_t at = last_[index]; at > first; at = previous_[at - 1]) {
+  for (uint32_t at = last_[index]; at > first; at = previous_[at - 1 - first_linked_]) {
     earliest = at;
     ++undone_;
   }
   return earliest == 0 ? now[index] : before(earliest - 1).value;
 }
 
-void Moves::link(uint32_t rows) const {
+void Moves::link_from(uint32_t first, uint32_t rows) const {
+  if (first < first_linked_) {
+    // It begins again, with at least twice as many, so that all beginnings cost no more than two.
+    const auto twice = static_cast<uint32_t>(std::min<size_t>(2 * previous_.size(), count_));
+    for (uint32_t place = 0; place < previous_.size(); ++place)
+      last_[before(first_linked_ + place).index] = 0;
+    first_linked_ = std::min(first, count_ - twice);
+    previous_.clear();
+  }
   last_.resize(rows);
-  auto number = static_cast<uint32_t>(previous_.size());
-  previous_.resize(count_);
+  auto number = first_linked_ + static_cast<uint32_t>(previous_.size());
+  previous_.resize(count_ - first_linked_);
   for (; number < count_; ++number)
-    previous_[number] = std::exchange(last_[before(number).index], number + 1);
+    previous_[number - first_linked_] = std::exchange(last_[before(number).index], number + 1);
 }
 
 }  // namespace tenure::ownership

@@ -19,7 +19,8 @@ struct Move {
 // The history of a table's rows: for each move, the value that it replaced.
 //
 // A mass failover or a takeover adds millions of moves that nobody looks up. So to add one only
-// appends it, and the first look-up that needs them links each shard's moves together.
+// appends it, and a look-up links each shard's moves together only as far back as it must undo
+// them.
 class Moves {
  public:
   // Epochs never fall, and a shard moves at most once in each.
@@ -63,20 +64,22 @@ class Moves {
   // The shard of the move that has this number, with its value before that.
   Assignment before(uint32_t number) const;
   Value undo_from(uint32_t first, uint32_t index, const Rows& now) const;
-  void link(uint32_t rows) const;
+  void link_from(uint32_t first, uint32_t rows) const;
 
   uint32_t count_ = 0;
   std::deque<Page> pages_;
   std::vector<Start> starts_;  // Of each epoch that has moves.
   // These hold a move's number + 1, or 0 for none: each shard's last, and each move's previous.
   mutable std::vector<uint32_t> last_;
-  mutable std::vector<uint32_t> previous_;
+  mutable std::vector<uint32_t> previous_;  // From the first that is linked on.
+  mutable uint32_t first_linked_ = UINT32_MAX;
   mutable uint64_t undone_ = 0;
 };
 
 void Moves::for_each_in(Epoch epoch, const Rows& now, auto visit) const {
   const uint32_t end = first_after(epoch);
-  const bool is_last = end == count_;
+  if (end < count_) link_from(end, now.size());
+  const std::span last = std::span(last_).first(end < count_ ? last_.size() : 0);
   const std::span primaries = now.primaries();
   const std::span tags = now.tags();
   for (uint32_t next = first_after(epoch - 1); next < end;) {
@@ -84,6 +87,7 @@ void Moves::for_each_in(Epoch epoch, const Rows& now, auto visit) const {
     for (uint32_t place = next % kMovesInPage; place < kMovesInPage && next < end;
          ++place, ++next) {
       const uint32_t index = page.indexes[place];
+      const bool is_last = last.empty() || last[index] <= end;
       visit(index, Value{page.primaries[place], page.tags[place]},
             is_last ? Value{static_cast<int16_t>(primaries[index]), tags[index]}
                     : undo_from(end, index, now));

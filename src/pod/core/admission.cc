@@ -75,7 +75,8 @@ bool Admission::admit_modest(Modesty modesty, size_t weight) {
 
 bool Admission::has_slack() const {
   const Duration busy = std::min(std::max(seals_late_, seals_were_late_), goal());
-  return since_tick() > busy && since_tick() < layout_.shape().epoch * kSlackEnds;
+  return clock_.now() > rushed_at_ + tuning_.heartbeat && since_tick() > busy &&
+         since_tick() < layout_.shape().epoch * kSlackEnds;
 }
 
 bool Admission::is_any_deciding() const {

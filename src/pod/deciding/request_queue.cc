@@ -207,7 +207,8 @@ FairQueue& RequestQueue::queue_for(const Incoming& incoming) {
   const auto* watch = std::get_if<WatchRequest>(&incoming.query.request);
   if (!watch) return readers_;
   const Topic& topic = watch->topic;
-  const bool is_news = topic.stage != Topic::Stage::kWhole && topic.epoch == table_.settled();
+  // After a mass failover, the next seal may come before a watcher has found its new leader.
+  const bool is_news = topic.stage != Topic::Stage::kWhole && topic.epoch + 1 >= table_.settled();
   return is_news ? queue_for_news(*watch) : whole_tables_;
 }
 
