@@ -13,6 +13,7 @@
 #include "cli/remote/protocol_survey.h"
 #include "cli/remote/steady_status.h"
 #include "cli/remote/text.h"
+#include "cli/remote/zones.h"
 #include "cli/target.h"
 
 namespace tenure::cli::doctor_command {
@@ -94,6 +95,7 @@ Json report_on(const v1::StatusResponse& status, const Survey& survey) {
                   {{"server", most_stalled(status).id()},
                    {"ms", most_stalled(status).longest_stall_us() / 1000},
                    {"timeout_to_bear_ms", timeout_to_bear_ms(status)}}},
+                 {"zones", zones_json(status)},
                  {"groups", Json::array()}};
   for (const auto& [severity, what, remedy] : findings) {
     report["findings"].push_back(
@@ -143,6 +145,7 @@ void print_for_person(const v1::StatusResponse& status, const Survey& survey) {
   }
   print_dismissed(survey.dismissed);
   print_spares(status);
+  fmt::print("{}", zones_text(status));
   print_stall(status);
   print_priority(status);
 }

@@ -46,6 +46,8 @@ Result<scenario::Scenario> plan(const Flags& flags, const server::PodOptions& po
   // Picks are checked against the real pod, whatever pod the file describes.
   std::vector<std::string> overrides = {fmt::format("pod.servers={}", pod.servers),
                                         fmt::format("pod.racks={}", pod.racks),
+                                        fmt::format("pod.zones={}", pod.zones),
+                                        fmt::format("pod.tie_breakers={}", pod.tie_breakers),
                                         fmt::format("pod.shards={}", pod.shards),
                                         fmt::format("pod.replicas={}", pod.replicas),
                                         fmt::format("pod.keepalive={}", pod.keepalive),

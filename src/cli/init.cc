@@ -1,4 +1,5 @@
 #include "cli/command.h"
+#include "pod/cells.h"
 #include "server/launch/format.h"
 
 namespace tenure::cli::init_command {
@@ -28,6 +29,21 @@ std::string advice_on_rollbacks(const server::PodOptions& options) {
       rollbacks, options.replicas);
 }
 
+// Three or more zones would have been refused, had one of them a majority.
+std::string advice_on_zones(const server::PodFile& pod) {
+  if (pod.options.zones == 1) return "";
+  if (pod.options.zones > 2) {
+    return fmt::format("It goes on through the loss of any one of its {} zones.\n\n",
+                       pod.options.zones);
+  }
+  std::vector<ZoneId> zones;
+  for (const auto& server : pod.servers) zones.push_back(server.label.zone);
+  return fmt::format(
+      "With two zones, every group has a majority in one, and stops if that is lost.\n"
+      "To go on without either, add {} in the plan, and format it again.\n\n",
+      pod::servers_to_add(zones, pod.options.replicas));
+}
+
 Exit init(const Flags& flags) {
   const auto pod = server::PodFile::read_plan(flags.plan).and_then([&](server::PodFile plan) {
     return server::init_pod(std::move(plan), flags.out);
@@ -45,7 +61,8 @@ Exit init(const Flags& flags) {
       "  tenure begin --dir {4}\n",
       server::to_text(pod->id), pod->options.servers, pod->options.racks, pod->options.shards,
       flags.out, pod->options.servers - 1, pod->options.tls ? " and ca.pem" : "",
-      pod->options.tls ? " and ca.key" : "", advice_on_rollbacks(pod->options));
+      pod->options.tls ? " and ca.key" : "",
+      advice_on_zones(*pod) + advice_on_rollbacks(pod->options));
   return Exit::kOk;
 }
 
@@ -61,7 +78,8 @@ Command::Run define(CLI::App& command) {
       "    { address = \"10.0.2.1\", rack = 2 },\n"
       "  ]\n"
       "  [pod]\n"
-      "  replicas = 3\n");
+      "  replicas = 3\n\n"
+      "A server may also have a `zone`, such as the number of its power feed, and a `weight`.\n");
   return [flags] { return init(*flags); };
 }
 

@@ -16,12 +16,13 @@ Exit list(Target target) {
     print_json(to_json(*status)["servers"]);
     return Exit::kOk;
   }
-  std::vector<Row> rows = {{"SERVER", "RACK", "CELL", "ADDRESS", "STANDING"}};
+  std::vector<Row> rows = {{"SERVER", "ZONE", "RACK", "CELL", "ADDRESS", "WEIGHT", "STANDING"}};
   for (const auto& server : status->servers()) {
-    rows.push_back({std::to_string(server.id()), std::to_string(server.rack()),
-                    std::to_string(server.cell()), server.grpc(),
-                    standing_text(server.standing())});
+    rows.push_back({std::to_string(server.id()), std::to_string(server.zone()),
+                    std::to_string(server.rack()), std::to_string(server.cell()), server.grpc(),
+                    std::to_string(server.weight()), standing_text(server.standing())});
   }
+  drop_default_labels(rows);
   fmt::print("pod map {}\n\n{}", status->map_version(), table(rows));
   if (const std::string held = what_holds_removals(*status); !held.empty())
     fmt::print("{}\n", held);
@@ -104,7 +105,8 @@ std::shared_ptr<Folders> add_folder_flags(CLI::App& command) {
 
 Command::Run define_add(CLI::App& command) {
   const auto newcomers = std::make_shared<Newcomers>();
-  auto* places = command.add_option("PLACES", newcomers->places, "Each as ADDRESS@RACK");
+  auto* places =
+      command.add_option("PLACES", newcomers->places, "Each as ADDRESS@RACK[,zone=N][,weight=N]");
   command.add_option("--count", newcomers->count, "For a local pod: how many to make and start")
       ->check(CLI::Range(1U, kMaxServers))
       ->excludes(places);

@@ -1,6 +1,7 @@
 // Adding, removing and replacing servers. In a local pod these also start and stop the programs.
 
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 
 #include "cli/remote/diagnosis.h"
 #include "cli/remote/key_survey.h"
@@ -151,28 +152,51 @@ std::string moves_between(const Status& before, const Status& after) {
                        : fmt::format("Moved {}.", name_all("group", moved));
 }
 
-// Those that an interrupted run has left joining come first. Others go to the emptiest racks.
+// Those that an interrupted run has left joining come first. Others go to the emptiest racks, and
+// take turns in the zones.
 Result<v1::ChangeRequest> local_newcomers(const LocalPod& pod, const Status& status,
                                           uint32_t count) {
   v1::ChangeRequest request;
   auto& newcomers = *request.mutable_add()->mutable_newcomers();
-  std::map<uint32_t, uint32_t> in_rack;
+  std::map<uint32_t, uint32_t> in_rack, new_in_zone;
   for (const Status::Server& server : status.servers()) {
     in_rack[server.rack()] += server.standing() != v1::STANDING_REMOVED;
+    new_in_zone.try_emplace(server.zone());
     if (server.standing() == v1::STANDING_JOINING && count > 0) --count;
   }
   if (count == 0) return request;
+  const auto add_to_least = [](std::map<uint32_t, uint32_t>& counts) {
+    const auto least = std::ranges::min_element(counts, {}, [](auto in) { return in.second; });
+    ++least->second;
+    return least->first;
+  };
   return pod.free_addresses(count).map([&](const std::vector<std::string>& addresses) {
     for (const std::string& address : addresses) {
-      auto& [rack, servers] =
-          *std::ranges::min_element(in_rack, {}, [](auto in) { return in.second; });
-      ++servers;
       auto& newcomer = *newcomers.Add();
       newcomer.set_address(address);
-      newcomer.set_rack(rack);
+      newcomer.set_rack(add_to_least(in_rack));
+      newcomer.set_zone(add_to_least(new_in_zone));
     }
     return request;
   });
+}
+
+std::optional<v1::ChangeRequest::Newcomer> newcomer_at(const std::string& place) {
+  const size_t at = place.rfind('@');
+  if (at == place.npos) return std::nullopt;
+  std::map<std::string, uint32_t> numbers;
+  for (const auto part : absl::StrSplit("rack=" + place.substr(at + 1), ',')) {
+    const std::pair<std::string, std::string> named = absl::StrSplit(part, absl::MaxSplits('=', 1));
+    if (numbers.contains(named.first) || !absl::SimpleAtoi(named.second, &numbers[named.first])) {
+      return std::nullopt;
+    }
+  }
+  v1::ChangeRequest::Newcomer newcomer;
+  newcomer.set_address(place.substr(0, at));
+  newcomer.set_rack(numbers.extract("rack").mapped());
+  if (const auto zone = numbers.extract("zone")) newcomer.set_zone(zone.mapped());
+  if (const auto weight = numbers.extract("weight")) newcomer.set_weight(weight.mapped());
+  return numbers.empty() ? std::optional(newcomer) : std::nullopt;
 }
 
 Result<std::string> add_locally(Changing& changing, uint32_t count) {
@@ -313,14 +337,12 @@ Result<std::string> add(Changing& changing, const Newcomers& newcomers, const Fo
   if (newcomers.places.empty()) return fail("name each new server as ADDRESS@RACK");
   v1::ChangeRequest request;
   for (const std::string& place : newcomers.places) {
-    const size_t at = place.rfind('@');
-    uint32_t rack = 0;
-    if (at == place.npos || !absl::SimpleAtoi(place.substr(at + 1), &rack)) {
-      return fail("write {:?} as ADDRESS@RACK, such as 10.0.3.7@3", place);
+    const auto newcomer = newcomer_at(place);
+    if (!newcomer) {
+      return fail("write {:?} as ADDRESS@RACK, such as 10.0.3.7@3 or 10.0.3.7@3,zone=1,weight=2",
+                  place);
     }
-    auto& newcomer = *request.mutable_add()->add_newcomers();
-    newcomer.set_address(place.substr(0, at));
-    newcomer.set_rack(rack);
+    *request.mutable_add()->add_newcomers() = *newcomer;
   }
   const auto authority = prepare(changing, folders);
   if (!authority) return tl::unexpected(authority.error());

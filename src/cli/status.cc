@@ -127,9 +127,9 @@ void print_racks(const Status& status) {
     std::vector<uint32_t> servers, processes_down, memories_down, disks_failing, daemons_down;
     uint32_t primaries = 0;
   };
-  std::map<uint32_t, Rack> racks;
+  std::map<std::pair<uint32_t, uint32_t>, Rack> racks;  // By zone first.
   for (const Status::Server& server : status.servers()) {
-    Rack& rack = racks[server.rack()];
+    Rack& rack = racks[{server.zone(), server.rack()}];
     rack.servers.push_back(server.id());
     rack.primaries += server.primaries();
     if (!server.process_up()) rack.processes_down.push_back(server.id());
@@ -137,31 +137,34 @@ void print_racks(const Status& status) {
     if (server.process_up() && !daemon_calls(server)) rack.daemons_down.push_back(server.id());
     if (server.disk_failing()) rack.disks_failing.push_back(server.id());
   }
-  std::vector<Row> rows = {{"RACK", "SERVERS", "PRIMARIES", "PROCESSES DOWN", "MEMORIES DOWN",
-                            "DISKS FAILING", "DAEMONS DOWN"}};
+  std::vector<Row> rows = {{"ZONE", "RACK", "SERVERS", "PRIMARIES", "PROCESSES DOWN",
+                            "MEMORIES DOWN", "DISKS FAILING", "DAEMONS DOWN"}};
   for (const auto& [id, rack] : racks) {
-    rows.push_back({std::to_string(id), std::to_string(rack.servers.size()),
-                    std::to_string(rack.primaries), ranges(rack.processes_down),
-                    ranges(rack.memories_down), ranges(rack.disks_failing),
-                    ranges(rack.daemons_down)});
+    rows.push_back({std::to_string(id.first), std::to_string(id.second),
+                    std::to_string(rack.servers.size()), std::to_string(rack.primaries),
+                    ranges(rack.processes_down), ranges(rack.memories_down),
+                    ranges(rack.disks_failing), ranges(rack.daemons_down)});
   }
+  drop_default_labels(rows);
   print_table(status, rows);
 }
 
 void print_servers(const Status& status) {
   std::map<int32_t, std::vector<uint32_t>> leads;
   for (const Status::Group& group : status.groups()) leads[group.leader()].push_back(group.id());
-  std::vector<Row> rows = {{"SERVER", "RACK", "CELL", "ADDRESS", "PRIMARIES", "PROCESS", "MEMORY",
-                            "ACCESSORS", "LEADS", "DAEMON"}};
+  std::vector<Row> rows = {{"SERVER", "ZONE", "RACK", "CELL", "ADDRESS", "WEIGHT", "PRIMARIES",
+                            "PROCESS", "MEMORY", "ACCESSORS", "LEADS", "DAEMON"}};
   for (const Status::Server& server : status.servers()) {
     const char* memory = server.memory_hangs() ? "hangs" : "up";
     if (server.disk_failing()) memory = "disk failing";
     rows.push_back(
-        {std::to_string(server.id()), std::to_string(server.rack()), std::to_string(server.cell()),
-         server.grpc(), std::to_string(server.primaries()), server.process_up() ? "up" : "down",
+        {std::to_string(server.id()), std::to_string(server.zone()), std::to_string(server.rack()),
+         std::to_string(server.cell()), server.grpc(), std::to_string(server.weight()),
+         std::to_string(server.primaries()), server.process_up() ? "up" : "down",
          server.memory_up() ? memory : "down", list(server.remote_accessors()),
          ranges(leads[static_cast<int32_t>(server.id())]), daemon_text(server.daemon())});
   }
+  drop_default_labels(rows);
   print_table(status, rows);
 }
 

@@ -10,11 +10,16 @@ using ownership::Follower;
 std::optional<ownership::Candidates> candidates_by(const v1::Draw& draw) {
   const std::vector<RackId> racks(draw.racks().begin(), draw.racks().end());
   const size_t distinct = std::set(racks.begin(), racks.end()).size();
-  if (racks.size() > kMaxServers ||
+  if (racks.size() > kMaxServers || draw.zones_size() != draw.weights_size() ||
       draw.candidates() > std::min<size_t>(distinct, ownership::kMaxCandidates)) {
     return std::nullopt;
   }
-  return ownership::Candidates(racks, draw.candidates(), draw.seed());
+  Labels labels;
+  for (int id = 0; id < draw.zones_size(); ++id) {
+    labels.listed.push_back({ZoneId(draw.zones(id)), draw.weights(id)});
+    if (!labels.listed.back().is_sound()) return std::nullopt;
+  }
+  return ownership::Candidates(racks, draw.candidates(), draw.seed(), std::move(labels));
 }
 
 Folding::Verdict FoldedTable::take(const ownership::Records& records) {

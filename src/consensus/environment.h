@@ -12,19 +12,13 @@
 
 #include "base/event.h"
 #include "base/lifetime.h"
+#include "consensus/placement.h"
 #include "consensus/watermark.h"
 #include "memory/verbs.h"
 
 namespace tenure::consensus {
 
 struct Waits;
-
-struct Site {
-  ServerId memory;
-  RackId rack;
-  bool leaving = false;        // It is to be replaced as soon as can be.
-  std::optional<CellId> cell;  // Of a log that is to be spread over cells, before racks.
-};
 
 struct Settings {
   PodId pod;

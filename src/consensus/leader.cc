@@ -138,7 +138,7 @@ bool Leader::keep_house(bool bad_moment) {
     tracker_.note_waits();
     log_.gone = tracker_.gone();
     log_.departing = departing();
-    move_ = plan_move(environment_, tracker_, members_);
+    move_ = mover_.plan(environment_, tracker_, members_);
     track_members();
     if (Members next = admit(tracker_, members_, move_); next != members_) {
       const Bytes payload = make_members(next, log_.id.forks);

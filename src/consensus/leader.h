@@ -162,6 +162,7 @@ class Leader {
   Members members_;  // After the last decided record.
   bool has_just_changed_members_ = false;
   Position members_alone_from_;  // Records from here on name no others.
+  Mover mover_;
   std::optional<Move> move_;
   std::optional<uint64_t> too_large_at_;  // The mark at which the last checkpoint was tried.
   Instant plan_after_ = kLongAgo;

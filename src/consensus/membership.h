@@ -1,19 +1,9 @@
 // Which memories a group should have.
 #pragma once
 
-#include "consensus/progress_tracker.h"
+#include "consensus/mover.h"
 
 namespace tenure::consensus {
-
-struct Move {
-  ServerId from;
-  ServerId to;
-};
-
-// Replaces a member that is leaving, has been of no use for too long, or shares its cell or
-// its rack needlessly.
-std::optional<Move> plan_move(const Environment& environment, const ProgressTracker& tracker,
-                              const Members& members);
 
 // The members once every memory that is ready has been admitted: new incarnations of the present
 // ones, and the target of the move.
@@ -22,7 +12,8 @@ Members admit(const ProgressTracker& tracker, const Members& members, std::optio
 // Who must accept a fork. Any memory may be a member of the old branch, by a record that was lost
 // or that only the silent ones hold, so none that answers is left out.
 Members all_that_answered(Findings findings);
-// The members after a fork: those before it that answer, and then spares, spread over racks.
+// The members after a fork: those before it that answer, and then spares, by the rule of
+// placement.h.
 Members choose_afresh(const Settings& settings, Findings findings);
 
 // The state of a group's memories, for operators.

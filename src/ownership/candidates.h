@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "base/label.h"
 #include "ownership/lists.h"
 
 namespace tenure::ownership {
@@ -25,12 +26,15 @@ class Candidates {
   };
 
   // With `count` 0, any server may hold any shard.
-  Candidates(std::span<const RackId> racks, uint32_t count, uint64_t seed);
+  Candidates(std::span<const RackId> racks, uint32_t count, uint64_t seed, Labels labels = {});
 
-  // In order of preference, and each in another rack. Empty: any server.
+  // In order of preference. Empty: any server. Where the pod allows it, no zone has a majority of
+  // them, and each is in another rack. Heavier servers are drawn more often. Stored pods depend on
+  // every bit of the result, so it must never change.
   List of(uint32_t shard) const;
   bool allows(uint32_t shard, ServerId server) const;
   std::span<const RackId> racks() const { return racks_; }
+  const Labels& labels() const { return labels_; }
   uint32_t count() const { return count_; }
   uint64_t seed() const { return seed_; }
 
@@ -38,10 +42,15 @@ class Candidates {
   // Draws them in order, until one is wanted.
   template <typename Wanted>
   bool any_of(uint32_t shard, Wanted wanted) const;
+  List draw_by_labels(uint32_t shard) const;
 
   std::vector<RackId> racks_;
   uint32_t count_;
   uint64_t seed_;
+  Labels labels_;
+  // These two are only for a pod with labels.
+  std::vector<uint32_t> weight_through_;  // By server: its own, and those of all before it.
+  uint32_t most_in_zone_ = 0;
 };
 
 }  // namespace tenure::ownership

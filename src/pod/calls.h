@@ -480,6 +480,7 @@ struct Add {
   struct Newcomer {
     RackId rack;
     std::string address;  // One that is in the map already is not added again.
+    Label label;
   };
   std::vector<Newcomer> newcomers;
 };

@@ -8,6 +8,7 @@
 #include "base/check.h"
 #include "base/random.h"
 #include "ownership/table.h"
+#include "pod/cells.h"
 
 namespace tenure::pod {
 namespace {
@@ -41,6 +42,11 @@ Result<> validate(const Shape& shape) {
     return fail("groups_per_server must be 1 to {}", kMaxGroupsPerServer);
   }
   if (shape.epoch < 1ms || shape.epoch > 1h) return fail("an epoch lasts from 1 ms to 1 hour");
+  std::vector<CellId> cells = shape.cells;
+  std::ranges::sort(cells);
+  if (!cells.empty() && cells != cells_in_order(servers, shape.replicas)) {
+    return fail("the list of cells does not fit the servers");
+  }
   return {};
 }
 
@@ -53,6 +59,12 @@ std::vector<uint32_t> dealing_order(std::span<const RackId> racks, uint32_t firs
   std::iota(order.begin(), order.end(), 0);
   std::stable_sort(order.begin(), order.end(), [&](auto a, auto b) { return depth[a] < depth[b]; });
   return order;
+}
+
+std::vector<ServerId> memories_at(consensus::Sites sites) {
+  std::vector<ServerId> memories;
+  for (const consensus::Site& site : sites) memories.push_back(site.memory);
+  return memories;
 }
 
 uint64_t candidate_seed_of(const Shape& shape) {
@@ -71,6 +83,8 @@ bool is_sound(const PodMap& map) {
     return id.value < servers && map.standing_of(id) != Standing::kRemoved;
   };
   return servers > 0 && servers <= kMaxServers && map.old_lists.is_sound(map.shards, servers) &&
+         map.labels.listed.size() <= servers &&
+         std::ranges::all_of(map.labels.listed, &Label::is_sound) &&
          std::ranges::all_of(map.map_replicas, is_member) &&
          std::ranges::all_of(map.swaps, is_member, &PodMap::Swap::server) &&
          std::ranges::all_of(map.servers,
@@ -92,6 +106,28 @@ Result<Layout> Layout::make(Shape shape) {
     return fail("this pod holds at most {} shards; add servers or groups", most);
   }
   return layout;
+}
+
+Result<Layout> Layout::make_new(Shape shape) {
+  shape.cells.clear();
+  Result<Layout> striped = make(shape);
+  if (!striped) return striped;
+  std::vector<consensus::Site> sites;
+  std::vector<ZoneId> zones;
+  for (ServerId id; id.value < striped->servers(); ++id) {
+    zones.push_back(sites.emplace_back(striped->map().site_for_map(id)).zone);
+  }
+  const std::string lacking = servers_to_add(zones, shape.replicas);
+  if (!lacking.empty() && std::set(zones.begin(), zones.end()).size() >= 3) {
+    return fail(
+        "one zone would hold {} of some group's {} memories, and its loss would stop that group. "
+        "Add {}",
+        shape.replicas / 2 + 1, shape.replicas, lacking);
+  }
+  spread_over_cells(sites, 0, shape.replicas);
+  for (const consensus::Site& site : sites) shape.cells.push_back(site.cell);
+  if (shape.cells == striped->cell_of_server_) return striped;
+  return make(std::move(shape));
 }
 
 Result<Layout> Layout::with(PodMap map) const {
@@ -120,6 +156,7 @@ void Layout::follow(PodMap map) {
   map_ = std::make_shared<const PodMap>(std::move(map));
   in_flux_ = map_->is_in_flux();
   shape_.shards = map_->shards;
+  shape_.labels = map_->labels;
 
   // Those that were in a cell at first keep their succession order.
   cells_.assign(map_->cells(), {});
@@ -137,32 +174,32 @@ void Layout::follow(PodMap map) {
     cell_of_group_[id.value] = map_->groups[id.value].home;
     cells_[cell_of(id).value].groups.push_back(id);
   }
+  plan_memories();
 }
 
 Layout::Layout(Shape shape)
     : shape_(std::move(shape)),
       first_servers_(servers()),
       first_shards_(shape_.shards),
-      candidates_(shape_.racks, shape_.candidates, candidate_seed_of(shape_)) {
+      candidates_(shape_.racks, shape_.candidates, candidate_seed_of(shape_), shape_.labels) {
   form_cells();
   place_groups();
 
-  PodMap map{.shards = shape_.shards, .format = shape_.format};
+  PodMap map{.shards = shape_.shards, .format = shape_.format, .labels = shape_.labels};
   for (ServerId id; id.value < servers(); ++id) map.servers.push_back({rack_of(id), cell_of(id)});
   for (const CellId cell : cell_of_group_) map.groups.push_back({cell, cell});
   map.choose_map_replicas();
   map_ = std::make_shared<const PodMap>(std::move(map));
+  plan_first_memories();
 }
 
 void Layout::form_cells() {
   const std::vector<uint32_t> order = dealing_order(shape_.racks, servers());
-
-  // Cells are of even size, unless that would leave all of them too small to hold a group.
+  const std::vector<CellId> in_order = cells_in_order(servers(), shape_.replicas);
   cells_.resize(cells_for(servers()));
-  const bool even = servers() / cells() >= shape_.replicas;
   cell_of_server_.resize(servers());
   for (uint32_t i = 0; i < servers(); ++i) {
-    const CellId cell(even ? i * cells() / servers() : i / kCellSize);
+    const CellId cell = shape_.cells.empty() ? in_order[i] : shape_.cells[order[i]];
     cell_of_server_[order[i]] = cell;
     cells_[cell.value].servers.emplace_back(order[i]);
   }
@@ -192,29 +229,67 @@ bool Layout::is_turning_back(GroupId group) const {
 std::vector<ServerId> Layout::first_memories(GroupId group) const {
   if (group == kMapGroup)
     return {map_->map_replicas.begin(), map_->map_replicas.begin() + shape_.replicas};
-  const CellId cell = cell_of(group);
-  const auto siblings = groups_in(cell);
-  const auto turn = std::find(siblings.begin(), siblings.end(), group) - siblings.begin();
-  std::vector<ServerId> rest(servers_in(cell).begin(), servers_in(cell).end());
-  TENURE_CHECK(rest.size() >= shape_.replicas);
-  // A few groups begin far apart, so that they share the cell's memories evenly.
-  const auto first =
-      shape_.groups_per_cell == 0 ? turn : turn * std::ssize(rest) / std::ssize(siblings);
-  std::rotate(rest.begin(), rest.begin() + first % std::ssize(rest), rest.end());
-
-  std::vector<ServerId> chosen;
-  const auto in_same_rack = [&](ServerId server) {
-    return std::count_if(chosen.begin(), chosen.end(),
-                         [&](ServerId other) { return rack_of(other) == rack_of(server); });
-  };
-  while (chosen.size() < shape_.replicas) {
-    const auto best = std::min_element(rest.begin(), rest.end(), [&](ServerId a, ServerId b) {
-      return in_same_rack(a) < in_same_rack(b);
-    });
-    chosen.push_back(*best);
-    rest.erase(best);
+  const auto [home, goal] = map_->groups[group.value];
+  if (home == goal && planned_memories(group).size() == shape_.replicas) {
+    return (*plan_)[group.value];
   }
-  return chosen;
+  // A backup may have been taken in the middle of a change.
+  std::vector<consensus::Site> members;
+  fill_up(members, sites_in(home, Standing::kLeaving), shape_.replicas);
+  TENURE_CHECK(members.size() == shape_.replicas);
+  return memories_at(members);
+}
+
+std::vector<consensus::Site> Layout::sites_in(CellId cell, Standing at_most) const {
+  std::vector<consensus::Site> sites;
+  for (const ServerId id : servers_in(cell)) {
+    if (map_->standing_of(id) <= at_most) sites.push_back(map_->site_of(id));
+  }
+  return sites;
+}
+
+void Layout::plan_first_memories() {
+  Plan plan(groups());
+  for (CellId cell; cell.value < cells(); ++cell) {
+    const auto siblings = groups_in(cell);
+    for (ptrdiff_t turn = 0; turn < std::ssize(siblings); ++turn) {
+      std::vector<consensus::Site> pool = sites_in(cell, Standing::kServing);
+      // A few groups begin far apart.
+      const ptrdiff_t first =
+          shape_.groups_per_cell == 0 ? turn : turn * std::ssize(pool) / std::ssize(siblings);
+      std::ranges::rotate(pool, pool.begin() + first % std::ssize(pool));
+      std::vector<consensus::Site> members;
+      fill_up(members, pool, shape_.replicas);
+      plan[siblings[turn].value] = memories_at(members);
+    }
+  }
+  first_plan_ = std::make_shared<const Plan>(std::move(plan));
+  plan_memories();
+  first_plan_ = plan_;
+}
+
+void Layout::plan_memories() {
+  std::vector<std::vector<GroupId>> meant_for(cells());
+  for (GroupId id; id.value < groups(); ++id) {
+    meant_for[map_->groups[id.value].goal.value].push_back(id);
+  }
+  Plan plan(groups());
+  for (CellId cell; cell.value < cells(); ++cell) {
+    const std::vector<GroupId>& ids = meant_for[cell.value];
+    const std::vector<consensus::Site> pool = sites_in(cell, Standing::kDrained);
+    std::vector<std::vector<consensus::Site>> members(ids.size());
+    for (size_t turn = 0; turn < ids.size(); ++turn) {
+      for (const ServerId first : (*first_plan_)[ids[turn].value]) {
+        const auto site = std::ranges::find(pool, first, &consensus::Site::memory);
+        if (site != pool.end()) members[turn].push_back(*site);
+      }
+    }
+    even_out_history(members, pool, shape_.replicas);
+    for (size_t turn = 0; turn < ids.size(); ++turn) {
+      plan[ids[turn].value] = memories_at(members[turn]);
+    }
+  }
+  plan_ = std::make_shared<const Plan>(std::move(plan));
 }
 
 Epoch Layout::epoch_at(WallTime time) const {

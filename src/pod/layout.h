@@ -16,6 +16,9 @@ class Layout {
  public:
   // Fails with a message that says which shapes would work.
   static Result<Layout> make(Shape shape);
+  // For a pod that is about to be formatted. It chooses the shape's `cells`, and refuses three or
+  // more zones if one of them would have to hold a majority of some group.
+  static Result<Layout> make_new(Shape shape);
 
   // The same pod under another version of its map.
   Result<Layout> with(PodMap map) const;
@@ -29,6 +32,7 @@ class Layout {
   bool is_serving(ServerId server) const { return map_->standing_of(server) == Standing::kServing; }
   bool is_removed(ServerId server) const { return map_->standing_of(server) == Standing::kRemoved; }
   RackId rack_of(ServerId server) const { return shape_.racks[server.value]; }
+  ZoneId zone_of(ServerId server) const { return shape_.labels.of(server).zone; }
 
   CellId cell_of(ServerId server) const { return cell_of_server_[server.value]; }
   CellId cell_of(GroupId group) const { return cell_of_group_[group.value]; }
@@ -40,6 +44,9 @@ class Layout {
   // most, so it gathers at home before it is sent anywhere else.
   bool is_turning_back(GroupId group) const;
 
+  // Of the cell that it is meant for: those that spread it best, and the cell's history evenly.
+  // They are a function of the map, and differ from the first as little as they can.
+  std::span<const ServerId> planned_memories(GroupId group) const { return (*plan_)[group.value]; }
   // The memories that hold a group, or the map, when the pod is formatted.
   std::vector<ServerId> first_memories(GroupId group) const;
 
@@ -69,9 +76,14 @@ class Layout {
     std::vector<GroupId> groups;
   };
 
+  using Plan = std::vector<std::vector<ServerId>>;  // By group.
+
   explicit Layout(Shape shape);
   void form_cells();
   void place_groups();
+  void plan_first_memories();
+  void plan_memories();
+  std::vector<consensus::Site> sites_in(CellId cell, Standing at_most) const;
   void follow(PodMap map);
   uint32_t share_of(uint32_t shards, GroupId group) const {
     return (shards - group.value + groups() - 1) / groups();
@@ -81,6 +93,8 @@ class Layout {
   uint32_t first_servers_;
   uint32_t first_shards_;
   std::shared_ptr<const PodMap> map_;
+  std::shared_ptr<const Plan> first_plan_;
+  std::shared_ptr<const Plan> plan_;
   bool in_flux_ = false;
   ownership::Candidates candidates_;
   std::vector<Cell> cells_;

@@ -60,33 +60,49 @@ uint32_t PodMap::cells() const {
   return std::ranges::max(servers, {}, &Server::cell).cell.value + 1;
 }
 
+consensus::Site PodMap::site_of(ServerId server) const {
+  return {.memory = server,
+          .rack = servers[server.value].rack,
+          .zone = labels.of(server).zone,
+          .leaving = !stays(server),
+          .drained = standing_of(server) == Standing::kDrained};
+}
+
+consensus::Site PodMap::site_for_map(ServerId server) const {
+  consensus::Site site = site_of(server);
+  site.cell = servers[server.value].cell;
+  return site;
+}
+
+std::vector<consensus::Site> PodMap::sites_for_map(std::span<const ServerId> ids) const {
+  std::vector<consensus::Site> sites;
+  for (const ServerId id : ids) {
+    if (id.value < servers.size()) sites.push_back(site_for_map(id));
+  }
+  return sites;
+}
+
+// A rack alone is not worth a new map.
 bool PodMap::spreads_better(std::span<const ServerId> ids, ServerId from, ServerId to) const {
-  const auto cell_of = [&](ServerId id) { return servers[id.value].cell; };
-  return std::ranges::count(ids, cell_of(to), cell_of) + 1 <
-         std::ranges::count(ids, cell_of(from), cell_of);
+  const auto change = change_by_swap(sites_for_map(ids), site_for_map(from), site_for_map(to));
+  return std::pair(change.zone, change.cell) < std::pair(0, 0);
 }
 
 void PodMap::choose_map_replicas(std::span<const ServerId> passed_over) {
-  const auto crowding = [&](ServerId id) {
-    std::tuple<bool, int, int> crowd{standing_of(id) == Standing::kJoining, 0, 0};
-    for (const ServerId map_replica : map_replicas) {
-      if (!stays(map_replica)) continue;
-      std::get<1>(crowd) += servers[map_replica.value].cell == servers[id.value].cell;
-      std::get<2>(crowd) += servers[map_replica.value].rack == servers[id.value].rack;
-    }
-    return crowd;
-  };
-  while (std::ranges::count_if(map_replicas, [&](ServerId id) { return stays(id); }) < kCellSize) {
-    std::optional<ServerId> best;
+  std::vector<consensus::Site> chosen = sites_for_map(map_replicas);
+  std::erase_if(chosen, [](const consensus::Site& site) { return site.leaving; });
+  const size_t kept = chosen.size();
+  for (const Standing at_most : {Standing::kDrained, Standing::kJoining}) {
+    std::vector<consensus::Site> pool;
     for (ServerId id; id.value < servers.size(); ++id) {
-      if (!stays(id) || awaits_swap(id) || std::ranges::count(map_replicas, id) ||
-          std::ranges::count(passed_over, id)) {
-        continue;
+      if (standing_of(id) <= at_most && !awaits_swap(id) && !std::ranges::count(passed_over, id)) {
+        pool.push_back(site_for_map(id));
       }
-      if (!best || crowding(id) < crowding(*best)) best = id;
     }
-    if (!best) return;
-    map_replicas.push_back(*best);
+    fill_up(chosen, pool, kCellSize);
+  }
+  for (const consensus::Site& site : std::span(chosen).subspan(kept)) {
+    map_replicas.push_back(site.memory);
   }
 }
 

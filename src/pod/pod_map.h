@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/codec.h"
+#include "consensus/placement.h"
 #include "memory/verbs.h"
 #include "ownership/roster.h"
 
@@ -94,9 +95,10 @@ struct PodMap {
   bool has_lists = false;     // Some group's log may have an operator's list.
   std::vector<Drain> drains;  // The oldest first. Old ones that are over are forgotten.
   std::optional<ownership::RestartWindow> restart;  // It may be over.
+  Labels labels;
   friend bool operator==(const PodMap&, const PodMap&) = default;
   TENURE_FIELDS(version, shards, servers, groups, map_replicas, old_lists, format, stamps, swaps,
-                machines, unused, leaving_alive, moved_in, has_lists, drains, restart)
+                machines, unused, leaving_alive, moved_in, has_lists, drains, restart, labels)
 
   bool may_belong_to(PodId pod) const { return stamps.empty() || stamps.pod == pod; }
   Standing standing_of(ServerId server) const { return servers[server.value].standing; }
@@ -123,9 +125,14 @@ struct PodMap {
   }
   uint32_t cells() const;
 
-  // Whether these servers would be spread more evenly over cells with `to` in the place of `from`.
+  // As a place for a group, and for the map's log, which is spread over cells too.
+  consensus::Site site_of(ServerId server) const;
+  consensus::Site site_for_map(ServerId server) const;
+  std::vector<consensus::Site> sites_for_map(std::span<const ServerId> ids) const;
+  // Whether these servers would be spread better over zones and cells with `to` in the place of
+  // `from`.
   bool spreads_better(std::span<const ServerId> ids, ServerId from, ServerId to) const;
-  // Adds map replicas until there are enough that stay, in as many cells and racks as can be.
+  // Adds map replicas until there are enough that stay, by the rule of consensus/placement.h.
   void choose_map_replicas(std::span<const ServerId> passed_over = {});
 };
 

@@ -25,6 +25,17 @@ size_t cells_for(size_t servers) {
   return 1 + (std::max<size_t>(servers, 1) - 1) / memory::kMaxRemoteAccessors;
 }
 
+// Cells are of even size, unless that would leave all of them too small to hold a group.
+std::vector<CellId> cells_in_order(size_t servers, size_t replicas) {
+  const size_t count = cells_for(servers);
+  const bool even = servers / count >= replicas;
+  std::vector<CellId> cells;
+  for (size_t i = 0; i < servers; ++i) {
+    cells.emplace_back(even ? i * count / servers : i / memory::kMaxRemoteAccessors);
+  }
+  return cells;
+}
+
 // A takeover, a seal and a watch each cost by the group, so a large pod has as few as it can bear.
 // See journal/fewer-groups.md.
 uint32_t groups_per_cell_for(uint32_t servers, uint32_t shards) {

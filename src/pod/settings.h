@@ -5,7 +5,7 @@
 #include <string_view>
 #include <vector>
 
-#include "base/ids.h"
+#include "base/label.h"
 #include "base/time.h"
 #include "pod/record_format.h"
 
@@ -17,6 +17,8 @@ inline constexpr uint32_t kMaxGroupsPerServer = 4;
 struct Shape {
   PodId pod;
   std::vector<RackId> racks;  // Of each server, by id.
+  Labels labels;
+  std::vector<CellId> cells;  // Of each server. Empty: they are dealt out rack by rack.
   uint32_t shards = 250'000;
   uint32_t replicas = 5;
   uint32_t candidates = 0;      // For each shard. 0: any server.
@@ -72,6 +74,8 @@ struct Tuning {
 
 // How many cells a pod of this many servers is formatted with.
 size_t cells_for(size_t servers);
+// Each of those cells, as often as it has servers.
+std::vector<CellId> cells_in_order(size_t servers, size_t replicas);
 
 // For a new pod. 0: a group for each server.
 uint32_t groups_per_cell_for(uint32_t servers, uint32_t shards);

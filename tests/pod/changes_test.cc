@@ -286,10 +286,7 @@ TEST_F(CellsOfFewRacks, AreTheLastChoiceOfARemoval) {
   EXPECT_EQ(sent_to_third(begin_change(layout, both, status).value()), 12);
 }
 
-// tests/defects/groups-stay-in-a-cell-of-one-rack
-using DISABLED_CellOfOneRack = CellsOfFewRacks;
-
-TEST_F(DISABLED_CellOfOneRack, LosesItsGroupsToOneThatHasMore) {
+TEST_F(CellsOfFewRacks, LoseTheirGroupsToOneThatNoRackCanStop) {
   layout = Layout::make(shape_of(12, /*racks=*/1)).value();
   grow(/*racks=*/8);
   const PodMap map = carry_on(layout, status, {}).map;

@@ -59,7 +59,7 @@ TEST(WireVersion, RisesWhenAMessageChangesItsForm) {
               ownership::Change, ownership::Snapshot, memory::Request, memory::Reply,
               memory::HostInfo, fabric::Introduction, fabric::Dismissal>("protocol");
   EXPECT_EQ(std::pair(int{fabric::kWireVersion}, checksum(form, 0)),
-            std::pair(6, 7551931490168476774UL))
+            std::pair(6, 12356690772389402787UL))
       << "Raise kWireVersion, unless no release has had this one yet. Then note both numbers here.";
 }
 

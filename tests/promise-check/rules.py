@@ -596,6 +596,11 @@ def changes_finish(ev):
     return ev.failed_waits("changes_finish")
 
 
+@rule("D130")
+def no_zone_has_a_majority(ev):
+    return ev.failed_waits("no_zone_has_a_majority")
+
+
 @rule("B8 D71 D99")
 def no_crash(ev):
     return ev.failed_waits("no_crash")

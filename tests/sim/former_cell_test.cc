@@ -246,9 +246,11 @@ class LeavingFormerCell : public FormerCell {
   void SetUp() override {
     FormerCell::SetUp();
     run_for(1s);
-    for (const ServerId id : ids(0, 4)) {
-      const memory::Address early{memory::Space(moved_.value), memory::Region::kLog, 2};
-      if (pod().memory(id).store().size(early.space, early.region) > 0) pod().memory(id).rot(early);
+    std::vector<ServerId> former = pod::Layout::make(plan_.shape)->first_memories(moved_);
+    leaving_ = {std::ranges::max(former)};
+    std::erase(former, leaving_.front());
+    for (const ServerId id : former) {
+      pod().memory(id).rot({memory::Space(moved_.value), memory::Region::kLog, 2});
     }
     ASSERT_EQ(decide(12, pod::Remove{leaving_}).verdict, kDecided);
     wipe(ids(8, 12));
@@ -265,7 +267,7 @@ class LeavingFormerCell : public FormerCell {
   }
   virtual void fail(ServerId id) { pod().memory(id).die(Death::kKilled); }
 
-  const std::vector<ServerId> leaving_{ServerId(7)};
+  std::vector<ServerId> leaving_;
 };
 
 TEST_F(LeavingFormerCell, StaysUntilItHasBeenCopied) {

@@ -17,6 +17,8 @@ void look_at_changes(std::vector<Finding>& findings, const v1::StatusResponse& s
 void look_at_maintenance(std::vector<Finding>& findings, const v1::StatusResponse& status);
 // Each server's daemons, disk, clock and standing.
 void look_at_servers(std::vector<Finding>& findings, const v1::StatusResponse& status);
+// Logs that have a majority in one of three or more zones.
+void look_at_zones(std::vector<Finding>& findings, const v1::StatusResponse& status);
 
 // Far more than time synchronisation leaves, or than a slow link can make it seem.
 constexpr int64_t kSkewWorthAWordMs = 250;

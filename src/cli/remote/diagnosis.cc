@@ -57,6 +57,7 @@ std::vector<Finding> diagnose(const v1::StatusResponse& status) {
   look_at_changes(findings, status);
   look_at_servers(findings, status);
   look_at_maintenance(findings, status);
+  look_at_zones(findings, status);
   std::ranges::stable_sort(findings, std::greater(), &Finding::severity);
   return findings;
 }

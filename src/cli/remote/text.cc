@@ -35,6 +35,16 @@ std::string table(const std::vector<Row>& rows) {
   return text;
 }
 
+void drop_default_labels(std::vector<Row>& rows) {
+  for (const auto& [heading, plain] : {std::pair("ZONE", "0"), std::pair("WEIGHT", "1")}) {
+    const auto column = std::ranges::find(rows.front(), heading) - rows.front().begin();
+    if (column == std::ssize(rows.front())) continue;
+    const auto entry_of = [&](const Row& row) { return row[column]; };
+    if (std::ranges::count(rows, plain, entry_of) + 1 < std::ssize(rows)) continue;
+    for (Row& row : rows) row.erase(row.begin() + column);
+  }
+}
+
 std::string ranges(std::vector<uint32_t> numbers) {
   std::ranges::sort(numbers);
   std::string text;

@@ -14,6 +14,8 @@ using Row = std::vector<std::string>;
 
 // Columns as wide as their widest entries. The first row is the heading.
 std::string table(const std::vector<Row>& rows);
+// Takes out the columns ZONE and WEIGHT, each if it has only the default.
+void drop_default_labels(std::vector<Row>& rows);
 
 // As "0-3,7", or "-" for none.
 std::string ranges(std::vector<uint32_t> numbers);

@@ -4,7 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "base/ids.h"
+#include "base/label.h"
 #include "base/time.h"
 
 namespace tenure::bench {
@@ -19,6 +19,7 @@ struct Reshard {
 // The system under test as a run finds it, as far as clients can tell.
 struct Geometry {
   std::vector<RackId> racks;  // Of each server, by id.
+  Labels labels;
   uint32_t shards = 0;
   uint32_t groups = 0;  // Shard s is in group s % groups, where its index is s / groups.
   Instant genesis;      // On the bench's own clock: see instant_of() in base/clock.h.

@@ -22,6 +22,7 @@ constexpr Form kForms[] = {
     {"random", Kind::kRandom, 1},     {"all", Kind::kAll, 0},
     {"all-but", Kind::kAllBut, 1},    {"leader", Kind::kLeader, 1},
     {"memories", Kind::kMemories, 2}, {"neighbors", Kind::kNeighbors, 1},
+    {"zones", Kind::kZones, {}},
 };
 
 std::optional<Pick> parse_form(std::string_view text) {
@@ -55,6 +56,8 @@ Result<> check_numbers(const Pick& pick, const server::PodOptions& pod) {
       return within("a server", highest, 0, pod.servers - 1);
     case Kind::kRacks:
       return within("a rack", highest, 0, std::min(pod.racks, pod.servers) - 1);
+    case Kind::kZones:
+      return within("a zone", highest, 0, std::min(pod.zones, pod.servers) - 1);
     case Kind::kRandom:
       return within("the count", first, 1, pod.servers);
     case Kind::kAllBut:
@@ -73,7 +76,7 @@ Result<Pick> parse_pick(std::string_view text, const server::PodOptions& pod) {
   const std::optional<Pick> pick = parse_form(text);
   if (!pick) {
     return fail(
-        "\"{}\" is not one of ids:3,17  racks:0,1  random:25  all  all-but:1  leader:7  "
+        "\"{}\" is not one of ids:3,17  racks:0,1  zones:0  random:25  all  all-but:1  leader:7  "
         "memories:7:2  neighbors:7",
         text);
   }

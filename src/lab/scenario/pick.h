@@ -10,7 +10,7 @@ namespace tenure::scenario {
 
 // Says which servers a fault hits.
 struct Pick {
-  enum class Kind { kIds, kRacks, kRandom, kAll, kAllBut, kLeader, kMemories, kNeighbors };
+  enum class Kind { kIds, kRacks, kZones, kRandom, kAll, kAllBut, kLeader, kMemories, kNeighbors };
 
   Kind kind = Kind::kAll;
   std::vector<uint32_t> numbers;  // Those that follow the kind's name, as in "memories:7:2".

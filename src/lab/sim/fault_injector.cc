@@ -97,14 +97,16 @@ void FaultInjector::undo_after(Duration length, Undo undo) {
   });
 }
 
-// The server alone, with its rack, with its cell, or with others at random.
+// The server alone, with its rack, with its cell, with its zone, or with others at random.
 std::vector<ServerId> FaultInjector::with_company(ServerId server) {
   const pod::Layout& layout = harness_.layout;
   const uint32_t kind = rng_.below(6);
+  const bool has_zones = !layout.shape().labels.listed.empty();
   std::vector<ServerId> company = pod_.servers();
   std::erase_if(company, [&](ServerId other) {
     return other != server && !(kind == 0 && layout.rack_of(other) == layout.rack_of(server)) &&
            !(kind == 1 && layout.cell_of(other) == layout.cell_of(server)) &&
+           !(kind == 4 && has_zones && layout.zone_of(other) == layout.zone_of(server)) &&
            !((kind == 2 || kind == 3) && rng_.chance(0.35));
   });
   return company;

@@ -10,6 +10,7 @@
 #include "lab/sim/plan.h"
 #include "lab/sim/rng.h"
 #include "lab/sim/scheduler.h"
+#include "lab/sim/zone_oracle.h"
 #include "pod/layout.h"
 
 namespace tenure::sim {
@@ -38,6 +39,7 @@ class Harness {
   const Plan plan;
   pod::Layout layout;  // By the newest map that any process has gone by.
   std::vector<pod::Layout> earlier_layouts;
+  ZoneOracle zones{layout.map(), plan.shape.replicas};
   // In any of them: a restart of the map may forget some.
   uint32_t most_shards = plan.shape.shards;
   bool map_was_restarted = false;

@@ -250,6 +250,11 @@ void LogOracle::decide(Proposal& proposal) {
                            group_, position, last.end());
     }
   }
+  // A recovery keeps the members that answer, wherever they are.
+  const auto zone = harness_.zones.needless_majority(group_, proposal.record.after);
+  if (zone && proposal.record.forks.empty()) {
+    harness_.fail("zones", "group {} has put most of its memories in zone {}", group_, *zone);
+  }
   const Position previous = proposals_.decided.empty() ? position : last_decided().record.position;
   proposals_.decided.emplace(position, &proposal);
   ever_decided_.push_back(&proposal);

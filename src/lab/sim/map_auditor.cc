@@ -32,6 +32,7 @@ void MapAuditor::interpret(const Proposal& decided) {
   }
   const auto [known, is_new] = decided_.try_emplace(map->version, *map);
   if (is_new) harness_.count("pod maps decided");
+  harness_.zones.decided(*map);
   if (known->second != *map) {
     harness_.fail("agreement", "two pod maps were decided as version {}", map->version);
   }

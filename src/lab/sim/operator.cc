@@ -66,12 +66,14 @@ std::vector<ServerId> Operator::some_servers(uint32_t most) {
 
 pod::Change Operator::draw_change() {
   const pod::Layout& layout = harness_.layout;
+  const bool has_zones = harness_.plan.kind == Kind::kZones;
   const uint32_t kind = rng_.below(10);
   if (kind < 2) return pod::Drain{some_servers(3), rng_.chance(0.7)};
   if (kind < 5 && layout.servers() < 24) {
     pod::Add add;
     for (uint32_t count = rng_.among({1, 2, 5, 8, 12}); count > 0; --count) {
       add.newcomers.push_back({RackId(rng_.below(6)), fmt::format("{}", ++addresses_given_)});
+      if (has_zones) add.newcomers.back().label = {ZoneId(rng_.below(4)), rng_.between(1, 3)};
     }
     return add;
   }

@@ -1,6 +1,7 @@
 #include "lab/sim/plan.h"
 
 #include <algorithm>
+#include <set>
 
 #include "lab/sim/rng.h"
 #include "pod/pod_map.h"
@@ -183,6 +184,28 @@ Plan with_daemons(Plan plan) {
   plan.tuning.keepalive = true;
   plan.tuning.cold_start = 3 * plan.tuning.timeout;
   return plan;
+}
+
+Plan with_zones(Plan plan) {
+  Rng rng(mix(plan.seed) + 35);
+  if (rng.chance(0.5)) plan = with_changes(std::move(plan));
+  plan.kind = Kind::kZones;
+  plan.tuning.replace_after = plan.tuning.timeout * rng.between(1, 3);
+  // The last checks want every dead memory replaced, which the zones may forbid.
+  plan.storm.memories_left_dead = 0;
+  const uint32_t zones = rng.between(3, 4);
+  for (;;) {
+    std::set<ZoneId> used;
+    for (ServerId id; id.value < plan.shape.racks.size(); ++id) {
+      const ZoneId zone(rng.below(rng.chance(0.5) ? 2 : zones));
+      plan.shape.labels.set(id, {zone, rng.among({1U, 1U, 2U, 5U})});
+      used.insert(zone);
+    }
+    const auto layout = pod::Layout::make_new(plan.shape);
+    if (!layout || used.size() < 3) continue;
+    plan.shape = layout->shape();
+    return plan;
+  }
 }
 
 Plan with_changes(Plan plan) {

@@ -120,10 +120,12 @@ enum class Kind : uint8_t {
   kForks,      // A storm with changes and with disasters. No seed is of this kind by itself.
   kPileups,    // A small pod at the real pace, with several faults that all stay. Likewise.
   kRollbacks,  // A tiny pod whose memories are all put back from old copies. Likewise.
+  kZones,      // A storm in a pod with zones and weights, half of them with changes. Likewise.
 };
 
-inline constexpr Kind kKinds[] = {Kind::kRaces,   Kind::kClocks, Kind::kShipped, Kind::kLasting,
-                                  Kind::kDaemons, Kind::kForks,  Kind::kPileups, Kind::kRollbacks};
+inline constexpr Kind kKinds[] = {Kind::kRaces,   Kind::kClocks,    Kind::kShipped,
+                                  Kind::kLasting, Kind::kDaemons,   Kind::kForks,
+                                  Kind::kPileups, Kind::kRollbacks, Kind::kZones};
 inline constexpr size_t kKindsOfBurden = static_cast<size_t>(Burden::kPairsCut) + 1;
 inline constexpr size_t kKindsOfTrouble = static_cast<size_t>(Trouble::kDaemonsLeave) + 1;
 inline constexpr size_t kKindsOfFault = static_cast<size_t>(Fault::kRecovery) + 1;
@@ -230,6 +232,7 @@ Plan with_wild_clocks(Plan plan);
 
 // The same, with storage daemons that fail too.
 Plan with_daemons(Plan plan);
+Plan with_zones(Plan plan);
 
 // 250,000 shards and 200 ms epochs, with the tuning that such a pod is given and 1% of the shards
 // moved in every epoch. It has no incidents. With `cpu` left out, each server has its own machine.

@@ -43,6 +43,8 @@ Plan SweepOptions::plan_for(uint64_t seed) const {
       return draw_pileup_plan(seed, servers);
     case Kind::kRollbacks:
       return with_rollback(draw_plan(seed, servers));
+    case Kind::kZones:
+      return with_zones(draw_plan(seed, servers.value_or(7 + mix(seed) % 10)));
     case Kind::kDaemons:
       if (seed / 10 % 20 == 0) return draw_timed_daemons_plan(seed, servers);
       return with_daemons(draw_plan(seed, servers));

@@ -92,8 +92,9 @@ std::string_view name(Burden burden) {
 }
 
 std::string_view name(Kind kind) {
-  return look_up<Kind, std::size(kKinds)>(
-      {"races", "clocks", "shipped", "lasting", "daemons", "forks", "pileups", "rollbacks"}, kind);
+  return look_up<Kind, std::size(kKinds)>({"races", "clocks", "shipped", "lasting", "daemons",
+                                           "forks", "pileups", "rollbacks", "zones"},
+                                          kind);
 }
 
 std::string_view name(const pod::Change& change) {

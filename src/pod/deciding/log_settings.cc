@@ -34,22 +34,22 @@ consensus::Settings settings_for(const Context& context, GroupId group) {
   for (ServerId id; id.value < layout.servers(); ++id) {
     if (layout.is_removed(id)) settings.removed.push_back(id);
   }
-  const auto add = [&](std::span<const ServerId> memories, auto is_leaving) {
-    for (const ServerId id : memories) {
-      settings.cell.push_back({id, layout.rack_of(id), is_leaving(id)});
-    }
-  };
-  const auto leaves_pod = [&](ServerId id) { return !layout.map().stays(id); };
   if (group == kMapGroup) {
-    add(layout.map().map_replicas, leaves_pod);
-    for (consensus::Site& site : settings.cell) site.cell = layout.cell_of(site.memory);
+    settings.cell = layout.map().sites_for_map(layout.map().map_replicas);
     return settings;
   }
+  const auto add = [&](CellId cell, auto is_leaving) {
+    for (const ServerId id : layout.servers_in(cell)) {
+      consensus::Site& site = settings.cell.emplace_back(layout.map().site_of(id));
+      site.leaving = is_leaving(site.leaving);
+      site.planned = std::ranges::count(layout.planned_memories(group), id) > 0;
+    }
+  };
   settings.servers = layout.servers();
   const auto [home, goal] = layout.map().groups[group.value];
   const bool turns_back = layout.is_turning_back(group);
-  if (home != goal) add(layout.servers_in(home), [&](ServerId) { return !turns_back; });
-  add(layout.servers_in(goal), [&](ServerId id) { return turns_back || leaves_pod(id); });
+  if (home != goal) add(home, [&](bool) { return !turns_back; });
+  add(goal, [&](bool leaves_pod) { return turns_back || leaves_pod; });
   return settings;
 }
 

@@ -71,6 +71,15 @@ void CellState::beat() {
     group_state->reach_out();
     group_state->wake();
   }
+  // An overdue group draws outsiders, which take the places of silent accessors. The leader of the
+  // other groups would lose its grants with its place, so it does not fall silent meanwhile.
+  if (!has_overdue_group_ || cell_ != context_.home || !leads_any_group() ||
+      std::ranges::none_of(contenders(), &Contender::is_outsider)) {
+    return;
+  }
+  for (const ServerId memory : context_.layout.servers_in(cell_)) {
+    services_.memories.refresh_info(memory, context_.pace.suspicion);
+  }
 }
 
 CellState::Review CellState::review(bool news, bool is_well) {

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "consensus/quorum.h"
+#include "pod/cells.h"
 #include "pod/map/drains.h"
 #include "pod/map/goals.h"
 #include "pod/map/resharding.h"
@@ -44,18 +45,17 @@ Result<> make(PodMap& map, const Layout&, const Drain& drain, const PodStatus&) 
   });
 }
 
-// Cells that have room are filled before another is begun, and each is spread over racks.
-CellId cell_for(const PodMap& map, RackId rack) {
-  std::vector<std::pair<uint32_t, uint32_t>> crowds(map.cells() + 1);  // In the rack, and in all.
-  for (const PodMap::Server& server : map.servers) {
-    if (server.standing == Standing::kRemoved) continue;
-    crowds[server.cell.value].first += server.rack == rack;
-    ++crowds[server.cell.value].second;
-  }
-  const auto best = std::ranges::min_element(crowds, {}, [](const auto& crowd) {
-    return std::tuple(crowd.second >= kCellSize, crowd.second == 0, crowd);
+// Cells that have room are filled before another is begun, and first those that lack its zone.
+CellId cell_for(const consensus::Site& newcomer, std::vector<std::vector<consensus::Site>>& cells,
+                size_t replicas) {
+  if (!cells.back().empty()) cells.emplace_back();
+  const auto best = std::ranges::min_element(cells, {}, [&](consensus::Sites cell) {
+    if (cell.size() >= kCellSize) return std::tuple(true, true, true, 0, cell.size());
+    return std::tuple(false, cell.empty(), !adds_to_zones(newcomer, cell, replicas),
+                      crowding(newcomer, cell).rack, cell.size());
   });
-  return CellId(best - crowds.begin());
+  best->push_back(newcomer);
+  return CellId(best - cells.begin());
 }
 
 // A restart of the map may have forgotten servers, whose ids the groups' logs still have.
@@ -71,8 +71,16 @@ Result<> check_unlisted(ServerId id, const PodStatus& status) {
   return {};
 }
 
-Result<> make(PodMap& map, const Layout&, const Add& add, const PodStatus& status) {
-  for (const auto& [rack, address] : add.newcomers) {
+Result<> make(PodMap& map, const Layout& layout, const Add& add, const PodStatus& status) {
+  std::vector<consensus::Site> sites;
+  std::vector<std::vector<consensus::Site>> cells(map.cells());
+  for (ServerId id; id.value < map.servers.size(); ++id) {
+    if (layout.is_removed(id)) continue;
+    cells[layout.cell_of(id).value].push_back(sites.emplace_back(map.site_for_map(id)));
+  }
+  const size_t present = sites.size();
+  for (const auto& [rack, address, label] : add.newcomers) {
+    if (!label.is_sound()) return fail("a weight is 1 to {}, not {}", kMaxWeight, label.weight);
     if (address.empty() || address.size() > kLongestAddress) return fail("give each an address");
     const auto is_there = [&address = address](const PodMap::Server& server) {
       return server.address == address && server.standing != Standing::kRemoved;
@@ -82,8 +90,14 @@ Result<> make(PodMap& map, const Layout&, const Add& add, const PodStatus& statu
       return fail("a pod has at most {} servers, and removed ones count", kMaxServers);
     }
     if (auto unused = check_unlisted(ServerId(map.servers.size()), status); !unused) return unused;
-    map.servers.push_back({rack, cell_for(map, rack), Standing::kJoining, address});
+    const ServerId id(map.servers.size());
+    map.servers.push_back({rack, {}, Standing::kJoining, address});
+    map.labels.set(id, label);
+    consensus::Site& site = sites.emplace_back(map.site_of(id));
+    site.cell = cell_for(site, cells, layout.shape().replicas);
   }
+  spread_over_cells(sites, present, layout.shape().replicas);
+  for (const consensus::Site& site : sites) map.servers[site.memory.value].cell = site.cell;
   return {};
 }
 
@@ -168,6 +182,29 @@ Result<> check_history(std::span<const ServerId> down, const Layout& layout,
   return {};
 }
 
+// Groups leave a cell that the removal would leave with too few zones.
+Result<> keep_zones(PodMap& map, const Layout& layout, const PodStatus& status,
+                    std::span<Load> loads) {
+  const std::vector<Load> before = loads_of(layout.map(), layout);
+  Result<> kept;
+  for (GroupId id; id.value < map.groups.size(); ++id) {
+    PodMap::Group& group = map.groups[id.value];
+    if (before[layout.map().groups[id.value].goal.value].exposure.to_zone ||
+        !loads[group.goal.value].exposure.to_zone) {
+      continue;
+    }
+    if (layout.map().groups[id.value].goal == group.home)
+      shelter(group, map, layout, status, loads);
+    if (!kept || !loads[group.goal.value].exposure.to_zone) continue;
+    kept = fail(
+        "group {} would have most of its memories in one zone, since no cell with enough zones has "
+        "room and working memories for it. Use `tenure server replace`, or add servers first. With "
+        "--force, the loss of that zone will stop the group",
+        id);
+  }
+  return kept;
+}
+
 Result<> make(PodMap& map, const Layout& layout, const Remove& remove, const PodStatus& status) {
   if (auto known = check_members(map, remove.servers, Standing::kRemoved); !known) return known;
   if (std::ranges::none_of(remove.servers, [&](ServerId id) { return map.stays(id); })) return {};
@@ -202,6 +239,7 @@ Result<> make(PodMap& map, const Layout& layout, const Remove& remove, const Pod
                               "machines");
     }
   }
+  const Result<> zones_kept = keep_zones(map, layout, status, loads);
   for (const GroupStatus& group : status.groups) {
     if (auto open = check_way_out(map, layout, group, status); !open) return open;
     if (!std::ranges::count(turning_back, group.id)) continue;
@@ -212,6 +250,7 @@ Result<> make(PodMap& map, const Layout& layout, const Remove& remove, const Pod
   return check_last_copies(status, "Only `tenure shards --force` gives up a last copy")
       .and_then([&] { return check_lists(status); })
       .and_then([&] { return remove.force ? Result<>() : check_history(down, layout, status); })
+      .and_then([&] { return remove.force ? Result<>() : zones_kept; })
       .map([&] { map.choose_map_replicas(); });
 }
 

@@ -57,7 +57,7 @@ void forget_swap(PodMap& map, ServerId id);
 void replace_map_replicas(PodMap& map, std::span<const ServerId> lost, const PodStatus& status,
                           std::span<const ServerId> map_memories);
 // Puts servers that are up in the places of spares, where that spreads the map replicas over more
-// cells. The log then moves its members by itself.
+// zones or cells. The log then moves its members by itself.
 void spread_map_replicas(PodMap& map, std::span<const ServerId> map_memories,
                          const std::function<bool(ServerId)>& is_up);
 

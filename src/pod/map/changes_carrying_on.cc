@@ -19,7 +19,7 @@ void welcome(PodMap& map, const Layout& layout, const PodStatus& status) {
   for (PodMap::Server& server : map.servers) {
     if (server.standing == Standing::kJoining) server.standing = Standing::kServing;
   }
-  share_groups(map, layout, std::move(grown));
+  share_groups(map, layout, status, std::move(grown));
   map.choose_map_replicas();
 }
 

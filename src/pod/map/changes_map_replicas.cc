@@ -39,19 +39,17 @@ void spread_map_replicas(PodMap& map, std::span<const ServerId> map_memories,
                          const std::function<bool(ServerId)>& is_up) {
   for (ServerId& spare : map.map_replicas) {
     if (std::ranges::count(map_memories, spare) || !map.stays(spare)) continue;
-    const auto crowd_in_rack = [&](ServerId id) {
-      const auto rack_of = [&](ServerId any) { return map.servers[any.value].rack; };
-      return std::ranges::count(map.map_replicas, rack_of(id), rack_of);
-    };
+    const std::vector<consensus::Site> sites = map.sites_for_map(map.map_replicas);
+    const auto crowd_of = [&](ServerId id) { return crowding(map.site_for_map(id), sites, spare); };
     std::optional<ServerId> best;
     for (ServerId id; id.value < map.servers.size(); ++id) {
       if (map.standing_of(id) > Standing::kDrained || std::ranges::count(map.map_replicas, id) ||
-          map.awaits_swap(id) || !map.spreads_better(map.map_replicas, spare, id) || !is_up(id)) {
+          map.awaits_swap(id) || !is_up(id)) {
         continue;
       }
-      if (!best || crowd_in_rack(id) < crowd_in_rack(*best)) best = id;
+      if (!best || crowd_of(id) < crowd_of(*best)) best = id;
     }
-    spare = best.value_or(spare);
+    if (best && map.spreads_better(map.map_replicas, spare, *best)) spare = *best;
   }
 }
 

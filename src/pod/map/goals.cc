@@ -1,8 +1,6 @@
 #include "pod/map/goals.h"
 
 #include <algorithm>
-#include <map>
-#include <numeric>
 
 #include "consensus/quorum.h"
 #include "pod/map/changes.h"
@@ -10,22 +8,44 @@
 namespace tenure::pod {
 namespace {
 
-uint32_t crowding_in(CellId cell, const PodMap& map, const Layout& layout) {
-  std::map<RackId, uint32_t> in_rack;
-  std::vector<uint32_t> mates;
+// A cell shelters groups until it has so many times as many as a cell had at first. Its disks and
+// its leader were sized for those.
+constexpr uint32_t kMostLoadOfShelter = 2;
+
+std::vector<consensus::Site> sites_that_stay(CellId cell, const PodMap& map, const Layout& layout) {
+  std::vector<consensus::Site> sites;
   for (const ServerId id : layout.servers_in(cell)) {
-    if (map.stays(id)) mates.push_back(in_rack[layout.rack_of(id)]++);
+    if (map.stays(id)) sites.push_back(map.site_of(id));
   }
-  std::ranges::sort(mates);
-  mates.resize(layout.shape().replicas);
-  return std::reduce(mates.begin(), mates.end());
+  return sites;
 }
 
-// Racks come before load.
+Exposure exposure_of(consensus::Sites pool, size_t replicas) {
+  return {zones_shortfall(pool, replicas) > 0, racks_shortfall(pool, replicas) > 0};
+}
+
+uint32_t crowding_in(consensus::Sites pool, size_t replicas) {
+  std::vector<consensus::Site> members;
+  fill_up(members, pool, replicas);
+  uint32_t mates = 0;
+  for (const consensus::Site& site : members) mates += crowding(site, members, site.memory).rack;
+  return mates / 2;
+}
+
+bool could_shelter(const Load& load, Exposure exposure, const Layout& layout) {
+  const size_t first_cells = cells_for(layout.candidates().racks().size());
+  const size_t at_first = (layout.groups() + first_cells - 1) / first_cells;
+  return load.exposure < exposure &&
+         load.groups < std::min<size_t>(at_first * kMostLoadOfShelter, kMaxGroupsPerCell);
+}
+
+auto flaws_of(const Load& load) { return std::pair(load.exposure, load.crowding); }
+
+// Zones and racks come before load.
 template <typename IsOpen>
 std::optional<CellId> best_cell(const Layout& layout, std::span<const Load> loads, IsOpen is_open) {
   const auto drawbacks = [&](CellId id) {
-    return std::pair(loads[id.value].crowding, loads[id.value].with(1));
+    return std::pair(flaws_of(loads[id.value]), loads[id.value].with(1));
   };
   std::optional<CellId> best;
   for (CellId id; id.value < loads.size(); ++id) {
@@ -48,6 +68,10 @@ bool is_safe_way(CellId from, CellId to, const PodMap& map, const Layout& layout
          awaited_in(from) + awaited_in(to) < consensus::majority_of(replicas);
 }
 
+bool is_calm(const PodMap& map) {
+  return !map.is_in_flux() && map.swaps.empty() && !map.has(Standing::kDrained);
+}
+
 void redirect(PodMap::Group& group, CellId goal, std::span<Load> loads) {
   --loads[group.goal.value].groups;
   ++loads[goal.value].groups;
@@ -62,7 +86,9 @@ std::vector<Load> loads_of(const PodMap& map, const Layout& layout) {
     loads[map.servers[id.value].cell.value].servers += map.stays(id);
   }
   for (CellId id; id.value < loads.size(); ++id) {
-    loads[id.value].crowding = crowding_in(id, map, layout);
+    const std::vector<consensus::Site> pool = sites_that_stay(id, map, layout);
+    loads[id.value].exposure = exposure_of(pool, layout.shape().replicas);
+    loads[id.value].crowding = crowding_in(pool, layout.shape().replicas);
   }
   for (const auto [home, goal] : map.groups) {
     ++loads[goal.value].groups;
@@ -93,12 +119,14 @@ bool choose_goal(PodMap::Group& group, const PodMap& map, const Layout& layout,
   return goal.has_value();
 }
 
-void share_groups(PodMap& map, const Layout& layout, std::vector<bool> grown) {
+void share_groups(PodMap& map, const Layout& layout, const PodStatus& status,
+                  std::vector<bool> grown) {
   std::vector<Load> loads = loads_of(map, layout);
+  for (PodMap::Group& group : map.groups) shelter(group, map, layout, status, loads);
   while (const auto goal = best_cell(layout, loads, [&](CellId id) { return grown[id.value]; })) {
     const auto burden = [&](const PodMap::Group& group) {
       const bool may_go = group.home == group.goal && is_safe_way(group.home, *goal, map, layout) &&
-                          loads[goal->value].crowding <= loads[group.home.value].crowding;
+                          flaws_of(loads[goal->value]) <= flaws_of(loads[group.home.value]);
       return may_go ? loads[group.home.value].with(-1) : 0;
     };
     // Of equals the last, which is likeliest to have come from elsewhere.
@@ -109,6 +137,49 @@ void share_groups(PodMap& map, const Layout& layout, std::vector<bool> grown) {
     } else {
       redirect(group, *goal, loads);
     }
+  }
+}
+
+bool shelter(PodMap::Group& group, const PodMap& map, const Layout& layout, const PodStatus& status,
+             std::span<Load> loads) {
+  if (group.home != group.goal) return false;
+  const Exposure exposure = loads[group.home.value].exposure;
+  const auto drawbacks = [&](CellId id) {
+    return std::pair(loads[id.value].exposure, loads[id.value].with(1));
+  };
+  std::optional<CellId> best;
+  for (CellId id; id.value < loads.size(); ++id) {
+    if (!could_shelter(loads[id.value], exposure, layout) ||
+        (best && drawbacks(id) >= drawbacks(*best)) || !is_safe_way(group.home, id, map, layout)) {
+      continue;
+    }
+    std::vector<consensus::Site> working = sites_that_stay(id, map, layout);
+    std::erase_if(working,
+                  [&](const consensus::Site& site) { return !works(site.memory, status); });
+    if (exposure_of(working, layout.shape().replicas) == loads[id.value].exposure) best = id;
+  }
+  if (best) redirect(group, *best, loads);
+  return best.has_value();
+}
+
+bool has_group_to_shelter(const Layout& layout) {
+  if (!is_calm(layout.map())) return false;
+  const std::vector<Load> loads = loads_of(layout.map(), layout);
+  Exposure worst;
+  for (const Load& load : loads) {
+    if (load.groups > 0) worst = std::max(worst, load.exposure);
+  }
+  return std::ranges::any_of(loads,
+                             [&](const Load& load) { return could_shelter(load, worst, layout); });
+}
+
+void shelter_one_group(PodMap& map, const Layout& layout, const PodStatus& status) {
+  if (!is_calm(map)) return;
+  std::vector<Load> loads = loads_of(map, layout);
+  for (const GroupStatus& report : status.groups) {
+    const bool is_whole =
+        report.led && report.filled.size() == layout.shape().replicas && !report.has_unread_history;
+    if (is_whole && shelter(map.groups[report.id.value], map, layout, status, loads)) return;
   }
 }
 

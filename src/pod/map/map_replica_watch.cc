@@ -183,16 +183,24 @@ bool MapReplicaWatch::needs_leader(const PreVote& pre_vote, const MapStatus& sta
   if (version_after(*record) > context_.layout.map().version) return true;
   if (status.has_quorum && (record->before != record->after || record->starts_branch()))
     return true;
+  const PodMap& map = context_.layout.map();
+  const std::vector<consensus::Site> pool = map.sites_for_map(map.map_replicas);
+  const bool may_choose =
+      status.trouble.empty() && std::ranges::none_of(pool, &consensus::Site::drained);
   return std::ranges::any_of(status.memories, [&](ServerId id) {
     const Finding* finding = finding_in(pre_vote, id);
     if (!finding || useless_since_.contains(id)) {
-      return status.has_quorum && is_lost(id) && !status.spares.empty();
+      const auto may_replace = [&](ServerId spare) {
+        return !breaks_zones(pool, map.sites_for_map(status.memories), status.memories.size(), id,
+                             map.site_for_map(spare));
+      };
+      return status.has_quorum && is_lost(id) && std::ranges::any_of(status.spares, may_replace);
     }
     if (!std::ranges::count(status.voting, id)) return true;
     const auto is_better = [&](ServerId spare) {
-      return context_.layout.map().spreads_better(status.memories, id, spare);
+      return map.spreads_better(status.memories, id, spare);
     };
-    if (status.trouble.empty() && std::ranges::any_of(status.spares, is_better)) return true;
+    if (may_choose && std::ranges::any_of(status.spares, is_better)) return true;
     const bool lags = !finding->newest || finding->newest->record.position != record->position;
     return status.has_quorum && lags;
   });

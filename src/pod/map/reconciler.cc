@@ -4,6 +4,7 @@
 #include "base/planted.h"
 #include "pod/map/changes.h"
 #include "pod/map/drains.h"
+#include "pod/map/goals.h"
 #include "pod/map/resharding.h"
 #include "pod/map/stamps.h"
 
@@ -363,7 +364,8 @@ bool Reconciler::is_time_to_spread() {
   if (!log || !log->trouble.empty() || context_.layout.is_in_flux()) return false;
   PodMap map = context_.layout.map();
   spread_map_replicas(map, log->memories, [&](ServerId id) { return !membership_.is_dead(id); });
-  return map.map_replicas != context_.layout.map().map_replicas;
+  return map.map_replicas != context_.layout.map().map_replicas ||
+         has_group_to_shelter(context_.layout);
 }
 
 // Two who both think so cost time and nothing else.
@@ -388,8 +390,10 @@ void Reconciler::carry_on_with(PodStatus status, std::vector<ServerId> lost_spar
         is_in_charge ? carry_on(newest, status, health.memories) : Progress{newest.map()};
     PodMap& map = progress.map;
     replace_map_replicas(map, lost_spares, status, health.memories);
-    if (spreads)
+    if (spreads) {
       spread_map_replicas(map, health.memories, [&](ServerId id) { return works(id, status); });
+      shelter_one_group(map, newest, status);
+    }
     *removable = std::move(progress.removable);
     return map;
   };

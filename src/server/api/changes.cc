@@ -35,6 +35,8 @@ Result<std::string> check_address(const std::string& text, std::optional<ServerI
 Result<pod::Change> to_change(const Request::Add& request, const Backend& backend) {
   pod::Add add;
   std::vector<Address> earlier;
+  const bool has_zones = std::ranges::any_of(backend.layout()->map().labels.listed,
+                                             [](Label label) { return label.zone != ZoneId(); });
   for (const Request::Newcomer& newcomer : request.newcomers()) {
     const auto address = check_address(newcomer.address(), std::nullopt, backend);
     if (!address) return tl::unexpected(address.error());
@@ -45,7 +47,11 @@ Result<pod::Change> to_change(const Request::Add& request, const Backend& backen
                   kPortsPerServer);
     }
     earlier.push_back(own);
-    add.newcomers.push_back({RackId(newcomer.rack()), *address});
+    if (has_zones && !newcomer.has_zone()) {
+      return fail("this pod has zones, so name that of {}, as in ADDRESS@RACK,zone=1", *address);
+    }
+    const Label label{ZoneId(newcomer.zone()), newcomer.has_weight() ? newcomer.weight() : 1};
+    add.newcomers.push_back({RackId(newcomer.rack()), *address, label});
   }
   return add;
 }

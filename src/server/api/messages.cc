@@ -44,6 +44,8 @@ void describe(v1::StatusResponse::Server& out, const pod::ServerStatus& server,
   out.set_awaits_swap(layout.map().awaits_swap(server.id));
   out.set_id(server.id.value);
   out.set_rack(layout.rack_of(server.id).value);
+  out.set_zone(layout.zone_of(server.id).value);
+  out.set_weight(layout.map().labels.of(server.id).weight);
   out.set_cell(layout.cell_of(server.id).value);
   out.set_process_up(server.process_up);
   out.set_incarnation(server.incarnation.value);
@@ -406,6 +408,10 @@ void append(std::string& response, const Bytes& records) {
 void append(std::string& response, const ownership::Candidates& drawn) {
   v1::Draw out;
   for (const RackId rack : drawn.racks()) out.add_racks(rack.value);
+  for (const auto [zone, weight] : drawn.labels().listed) {
+    out.add_zones(zone.value);
+    out.add_weights(weight);
+  }
   out.set_candidates(drawn.count());
   out.set_seed(drawn.seed());
   append_field(response, v1::WatchResponse::kDrawFieldNumber, out);

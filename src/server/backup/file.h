@@ -35,7 +35,7 @@ struct Closing {
   bool has_archives = false;
   // What the map has gained goes last, so that older backups are still read.
   TENURE_FIELDS(map.version, map.shards, map.servers, map.groups, map.map_replicas, map.old_lists,
-                taken_at, map.format, has_archives, map.has_lists)
+                taken_at, map.format, has_archives, map.has_lists, map.labels)
 };
 
 // How far a backup has a group's log.

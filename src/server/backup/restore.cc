@@ -107,6 +107,10 @@ class LogCopier {
 
 // Every server goes into pod.toml, so the map keeps no address.
 void move_addresses(pod::PodMap& map, server::PodFile& plan) {
+  // The first servers keep the labels that their candidates were drawn by.
+  for (ServerId id(plan.servers.size()); id.value < map.servers.size(); ++id) {
+    plan.servers.push_back({.label = map.labels.of(id)});
+  }
   plan.servers.resize(map.servers.size());
   for (ServerId id; id.value < map.servers.size(); ++id) {
     pod::PodMap::Server& server = map.servers[id.value];

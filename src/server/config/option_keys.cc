@@ -22,6 +22,9 @@ Result<> check_ranges(const PodOptions& options) {
   if (result && options.timeout_ms != 0 && options.heartbeat_ms >= options.timeout_ms) {
     return fail("timeout_ms must be longer than heartbeat_ms; by 50 ms or more works well");
   }
+  if (result && options.tie_breakers != 0 && options.zones == 1) {
+    return fail("tie_breakers stand in a zone of their own; set zones = 3");
+  }
   const uint32_t most = most_rollbacks(options);
   if (result && options.groups_per_cell != 0 && options.groups_per_server != 0) {
     return fail("groups_per_cell and groups_per_server exclude each other; give one of them");
@@ -43,6 +46,15 @@ PodOptions with_groups_chosen(PodOptions options) {
 Result<> check_same(const PodOptions& wanted, const PodOptions& actual) {
   PodOptions filled = wanted;
   filled.racks = std::min(wanted.racks, wanted.servers);
+  // Several pairs of these can mean the same.
+  bool has_same_zones = true;
+  for (uint32_t server = 0; server < actual.servers; ++server) {
+    has_same_zones &= wanted.zones > 0 && wanted.zone_of(server) == actual.zone_of(server);
+  }
+  if (has_same_zones) {
+    filled.zones = actual.zones;
+    filled.tie_breakers = actual.tie_breakers;
+  }
   if (filled.heartbeat_ms == 0) filled.heartbeat_ms = actual.heartbeat_ms;
   if (filled.timeout_ms == 0) filled.timeout_ms = actual.timeout_ms;
   if (filled.groups_per_cell == 0 && filled.groups_per_server == 0) {

@@ -27,6 +27,9 @@ void for_each_option(Visit visit, Options&... options) {
   constexpr uint32_t kSecondUs = 1'000'000;
   visit(K{"pod", "servers", "Each is one process and one memory host"}, options.servers...);
   visit(K{"pod", "racks", "Server i stands in rack i % racks", 1}, options.racks...);
+  visit(K{"pod", "zones", "Server i stands in zone i % zones", 1}, options.zones...);
+  visit(K{"pod", "tie_breakers", "If not 0, the last zone has just so many servers, the last"},
+        options.tie_breakers...);
   visit(K{"pod", "shards", "Each has one primary in every epoch", 1}, options.shards...);
   visit(K{"pod", "epoch_ms", "The length of an epoch", 1, kHourMs}, options.epoch_ms...);
   visit(K{"pod", "replicas", "Memories for each group: 3, 5 or 7"}, options.replicas...);

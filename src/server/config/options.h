@@ -17,6 +17,9 @@ enum class Failover { kEarly, kTick };
 struct PodOptions {
   uint32_t servers = 48;
   uint32_t racks = 6;  // Server i stands in rack i % racks.
+  // See zone_of(). In a pod's file these two are counted from its list of servers, as those above.
+  uint32_t zones = 1;
+  uint32_t tie_breakers = 0;
   uint32_t shards = 250'000;
   uint32_t epoch_ms = 200;
   uint32_t replicas = 5;
@@ -59,6 +62,13 @@ struct PodOptions {
   uint32_t permission_us = 2;
   uint32_t attach_us = 1000;
   Transport transport = Transport::kAuto;
+
+  // Servers take turns in the zones. But if there are tie-breakers, they are the last servers, and
+  // have the last zone to themselves.
+  uint32_t zone_of(uint32_t server) const {
+    if (tie_breakers == 0 || zones == 1) return server % zones;
+    return servers - server <= tie_breakers ? zones - 1 : server % (zones - 1);
+  }
 
   friend bool operator==(const PodOptions&, const PodOptions&) = default;
 };

@@ -12,7 +12,7 @@ namespace tenure::server {
 namespace {
 
 // These follow from the list of servers.
-constexpr const char* kCountedKeys[] = {"servers", "racks"};
+constexpr const char* kCountedKeys[] = {"servers", "racks", "zones", "tie_breakers"};
 
 // Servers that disagreed about any of this could give different answers.
 std::string fingerprint(const PodFile& pod) {
@@ -31,20 +31,39 @@ std::string fingerprint(const PodFile& pod) {
   // The files of older pods do not mention sets, and those pods keep them.
   if (!shape.keeps_sets) put(bytes, shape.keeps_sets);
   if (shape.groups_per_cell != 0) put(bytes, shape.groups_per_cell);
+  if (!shape.labels.listed.empty()) put(bytes, shape.labels);
+  if (!shape.cells.empty()) put(bytes, shape.cells);
   return fmt::format("{:016x}", checksum(bytes, shape.pod.value));
+}
+
+void count_zones(PodFile& pod) {
+  std::map<ZoneId, uint32_t> in_zone;
+  for (const PodFile::Server& server : pod.servers) ++in_zone[server.label.zone];
+  pod.options.zones = std::max<size_t>(in_zone.size(), 1);
+  for (uint32_t id = 0; id < pod.servers.size() && in_zone.size() > 1; ++id) {
+    if (pod.servers[id].label.zone.value == id % in_zone.size()) continue;
+    pod.options.tie_breakers = in_zone[pod.servers.back().label.zone];
+  }
 }
 
 void read_servers(Section& root, PodFile& pod) {
   root.require("servers");
   std::map<std::pair<std::string, int>, size_t> server_at;  // By host and first port.
   std::set<RackId> racks;
-  for (Section& section : root.tables("servers")) {
+  std::vector<Section> sections = root.tables("servers");
+  const bool has_zones =
+      std::ranges::any_of(sections, [](const Section& section) { return section.has("zone"); });
+  for (Section& section : sections) {
     std::string text;
     RackId rack;
+    Label label;
     section.get("address", text);
     section.get("rack", rack.value, 0, UINT32_MAX);
+    section.get("zone", label.zone.value, 0, UINT32_MAX);
+    section.get("weight", label.weight, 1, kMaxWeight);
     section.reject_the_rest();
     section.require("rack");
+    if (has_zones) section.require("zone");
     const auto address = Address::parse(text);
     if (!address) {
       return section.reject("address",
@@ -61,10 +80,11 @@ void read_servers(Section& root, PodFile& pod) {
     }
     server_at.try_emplace(next, {host, address->first_port}, pod.servers.size());
     racks.insert(rack);
-    pod.servers.push_back({rack, *address});
+    pod.servers.push_back({rack, *address, label});
   }
   pod.options.servers = pod.servers.size();
   pod.options.racks = racks.size();
+  count_zones(pod);
 }
 
 // After `read_servers`, and only for a plan, so that a formatted pod opens as it always did.
@@ -136,11 +156,15 @@ void read_formatted(Section& root, PodFile& pod) {
   read_birth(section, pod.id, pod.genesis);
   pod.format = 1;  // The files of older pods do not say.
   section.get("format", pod.format, 1, INT32_MAX);
+  std::vector<uint32_t> cells;
+  section.get("cells", cells);
+  pod.cells = std::vector<CellId>(cells.begin(), cells.end());
   section.get("fingerprint", written_fingerprint);
   section.reject_the_rest();
   if (written_fingerprint != fingerprint(pod)) {
     section.reject("fingerprint",
-                   "the pod's servers, racks, shards, replicas, candidates, sets, groups, epoch or "
+                   "the pod's servers, racks, zones, weights, shards, replicas, candidates, sets, "
+                   "groups, epoch or "
                    "durability were edited after formatting; copy this file from another server");
   }
 }
@@ -194,9 +218,14 @@ std::string PodFile::to_toml() const {
       "# The same on every server. docs/deploy.md says which keys may be edited.\n"
       "version = {}\n\nservers = [\n",
       kConfigVersion);
+  const bool has_zones =
+      std::ranges::any_of(servers, [](const Server& any) { return any.label.zone != ZoneId(); });
   for (size_t i = 0; i < servers.size(); ++i) {
-    text += fmt::format("  {{ address = \"{}\", rack = {} }},  # {}\n",
-                        servers[i].address.of(Port::kGrpc), servers[i].rack, i);
+    const auto& [rack, address, label] = servers[i];
+    text += fmt::format("  {{ address = \"{}\", rack = {}", address.of(Port::kGrpc), rack);
+    if (has_zones) text += fmt::format(", zone = {}", label.zone);
+    if (label.weight != 1) text += fmt::format(", weight = {}", label.weight);
+    text += fmt::format(" }},  # {}\n", i);
   }
   text += "]\n\n[pod]\n";
   PodOptions stated = options;
@@ -217,6 +246,7 @@ std::string PodFile::to_toml() const {
   }
   text += "\n[formatted]\n" + birth_to_toml(id, genesis);
   if (format > 1) text += fmt::format("format = {}\n", format);
+  if (!cells.empty()) text += fmt::format("cells = [{}]\n", fmt::join(cells, ", "));
   return text + fmt::format("fingerprint = \"{}\"\n", fingerprint(*this));
 }
 
@@ -236,6 +266,7 @@ pod::Shape PodFile::shape() const {
   const uint32_t per_server =
       options.groups_per_cell == 0 ? std::max(options.groups_per_server, 1U) : 0;
   pod::Shape shape{.pod = id,
+                   .cells = cells,
                    .shards = options.shards,
                    .replicas = options.replicas,
                    .candidates = options.candidates,
@@ -250,6 +281,9 @@ pod::Shape PodFile::shape() const {
   if (lineage) {
     shape.ancestor = lineage->pod;
     shape.racks.resize(lineage->servers);
+  }
+  for (ServerId server; server.value < std::min(shape.racks.size(), servers.size()); ++server) {
+    shape.labels.set(server, servers[server.value].label);
   }
   return shape;
 }

@@ -26,6 +26,7 @@ struct PodFile {
   struct Server {
     RackId rack;
     Address address;
+    Label label;
   };
 
   std::vector<Server> servers;  // By id.
@@ -37,6 +38,7 @@ struct PodFile {
   PodId id;
   WallTime genesis;
   uint32_t format = pod::kNewestFormat;  // Of records, when the pod was formatted.
+  std::vector<CellId> cells;             // As in pod::Shape.
   std::optional<Lineage> lineage;
 
   static Result<PodFile> read_plan(const Path& file);

@@ -102,7 +102,7 @@ fabric::Config fabric_config(const Config& config, Half half) {
       .faults_file = config.server.fault_control,
   };
   if (options.heartbeat_ms != 0) fabric.heartbeat = options.heartbeat_ms * 1ms;
-  for (const auto& [rack, address] : config.pod.servers)
+  for (const auto& [rack, address, label] : config.pod.servers)
     fabric.servers.push_back(endpoints_at(address));
   fabric.servers.resize(std::max<size_t>(fabric.servers.size(), fabric.self.value + 1));
   fabric.servers[fabric.self.value] = endpoints_at(config.own_address());

@@ -25,9 +25,12 @@ void add_pod(MetricsPage& page, const Backend& backend, bool ready) {
   page.gauge("tenure_server_info", "Which server this is.", 1,
              {{"pod_id", to_text(layout.shape().pod)},
               {"server", fmt::to_string(self)},
+              {"zone", fmt::to_string(layout.zone_of(self))},
               {"rack", fmt::to_string(layout.rack_of(self))},
               {"cell", fmt::to_string(layout.cell_of(self))},
               {"version", program_version()}});
+  page.gauge("tenure_server_weight", "Its share of the primaries is in proportion to this.",
+             layout.map().labels.of(self).weight);
   page.gauge("tenure_ready", "1 if this process reaches enough memories to lead.", ready);
   const auto removed = std::ranges::count(layout.map().servers, pod::Standing::kRemoved,
                                           &pod::PodMap::Server::standing);
@@ -48,6 +51,13 @@ void add_pod(MetricsPage& page, const Backend& backend, bool ready) {
              in_seconds(layout.shape().epoch));
   page.gauge("tenure_timeout_seconds", "Silence after which this process finds another dead.",
              in_seconds(backend.tuning.timeout));
+}
+
+int most_in_one_zone(const pod::Layout& layout, std::span<const ServerId> memories) {
+  std::map<ZoneId, int> in_zone;
+  int most = 0;
+  for (const ServerId memory : memories) most = std::max(most, ++in_zone[layout.zone_of(memory)]);
+  return most;
 }
 
 void add_group(MetricsPage& page, const pod::Layout& layout, const pod::GroupStatus& group) {
@@ -76,6 +86,8 @@ void add_group(MetricsPage& page, const pod::Layout& layout, const pod::GroupSta
              group.voting.size(), labels);
   page.gauge("tenure_group_whole_memories", "Those of them that hold all of its history.",
              group.whole.size(), labels);
+  page.gauge("tenure_group_most_votes_in_one_zone", "The votes that the loss of a zone could take.",
+             most_in_one_zone(layout, group.voting), labels);
   page.gauge("tenure_group_needs_recovery", "1 if it waits for `tenure recover`.",
              group.needs_recovery, labels);
   page.gauge("tenure_group_awaits_vouch", "1 if it refuses, and `tenure vouch` would resume it.",

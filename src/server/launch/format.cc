@@ -110,8 +110,9 @@ Result<pod::Layout> settle_plan(PodFile& pod, const Past* past) {
   pod.id = PodId(random_id());
   pod.options = with_groups_chosen(pod.options);
   pod.options.rollbacks = rollbacks_of(pod.options);
-  return pod::Layout::make(pod.shape())
+  return (past ? pod::Layout::make(pod.shape()) : pod::Layout::make_new(pod.shape()))
       .and_then([&](const pod::Layout& layout) -> Result<pod::Layout> {
+        pod.cells = layout.shape().cells;
         const pod::Tuning tuning = pod.tuning();
         pod.options.heartbeat_ms = std::max<int64_t>(tuning.heartbeat / 1ms, 1);
         pod.options.timeout_ms =

@@ -43,7 +43,8 @@ Result<PodFile> plan_for(const PodOptions& options) {
   }
   PodFile pod{.options = options};
   for (uint32_t i = 0; i < options.servers; ++i) {
-    pod.servers.push_back({RackId(i % options.racks), {kLoopback, 0}});
+    pod.servers.push_back(
+        {RackId(i % options.racks), {kLoopback, 0}, {ZoneId(options.zone_of(i))}});
   }
   return pod;
 }
@@ -213,7 +214,7 @@ Result<> LocalPod::read_servers() {
     const auto process = describe(dir(), *server, Half::kProcess);
     const auto memory = describe(dir(), *server, Half::kMemory);
     if (!process || !memory) return tl::unexpected(process ? memory.error() : process.error());
-    const auto& [rack, address] = listed[id.value];
+    const auto& [rack, address, label] = listed[id.value];
     state_->servers.push_back({id, rack, address.of(Port::kGrpc), address.of(Port::kHttp), *process,
                                *memory, server->witness(),
                                fs::exists(folder / kRemovedMark, ignored)});

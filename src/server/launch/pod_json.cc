@@ -10,9 +10,10 @@ nlohmann::ordered_json pod_json(const PodFile& pod, const Secrets& secrets) {
                                  {"ca_file", nullptr}};
   if (pod.options.tls) json["ca_file"] = "ca.pem";
   for (size_t id = 0; id < pod.servers.size(); ++id) {
-    const auto& [rack, address] = pod.servers[id];
+    const auto& [rack, address, label] = pod.servers[id];
     json["servers"].push_back({{"id", id},
                                {"rack", rack.value},
+                               {"zone", label.zone.value},
                                {"grpc", address.of(Port::kGrpc)},
                                {"http", address.of(Port::kHttp)}});
   }

@@ -43,6 +43,9 @@ std::vector<ServerId> pick_servers(const scenario::Pick& pick, const Geometry& g
     case kRacks:
       keep_if([&](ServerId server) { return has(numbers, geometry.racks[server.value].value); });
       break;
+    case kZones:
+      keep_if([&](ServerId server) { return has(numbers, geometry.labels.of(server).zone.value); });
+      break;
     case kRandom:
       keep_if([&](ServerId server) { return up[server.value]; });
       keep_first(numbers[0]);

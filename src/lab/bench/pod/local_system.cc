@@ -19,6 +19,7 @@ Geometry geometry_of(const server::LocalPod& pod) {
   const pod::Layout& layout = pod.layout();
   const pod::Shape& shape = layout.shape();
   Geometry geometry{.racks = shape.racks,
+                    .labels = shape.labels,
                     .shards = shape.shards,
                     .groups = layout.groups(),
                     .genesis = instant_of(shape.genesis),

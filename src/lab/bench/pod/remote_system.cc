@@ -93,7 +93,10 @@ Result<std::unique_ptr<System>> join_pod(client::Options options, Duration clock
                     .clock_error = clock_error,
                     .candidates_per_shard = status->candidates(),
                     .has_table = true};
-  for (const auto& server : status->servers()) geometry.racks.emplace_back(server.rack());
+  for (const auto& server : status->servers()) {
+    geometry.racks.emplace_back(server.rack());
+    geometry.labels.set(ServerId(server.id()), {ZoneId(server.zone()), server.weight()});
+  }
   if (const auto learnt = learn_candidates(**client, geometry); !learnt) {
     return tl::unexpected(learnt.error());
   }

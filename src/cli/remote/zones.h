@@ -1,0 +1,25 @@
+// What the loss of a whole zone would stop, by a pod's status. No I/O.
+#pragma once
+
+#include "cli/remote/diagnosis.h"
+#include "cli/remote/output.h"
+
+namespace tenure::cli {
+
+// Of its processes and its memories together, on top of what is down already. It names only what
+// works now.
+struct ZoneLoss {
+  uint32_t zone = 0;
+  std::vector<uint32_t> servers;
+  std::vector<uint32_t> stopped_groups;
+  uint32_t stopped_shards = 0;
+  bool stops_map = false;
+};
+
+// Empty for a pod of one zone.
+std::vector<ZoneLoss> zone_losses(const v1::StatusResponse& status);
+Json zones_json(const v1::StatusResponse& status);
+// Empty likewise.
+std::string zones_text(const v1::StatusResponse& status);
+
+}  // namespace tenure::cli
