@@ -79,6 +79,8 @@ struct KeepAliveCall {
   bool leaving = false;
   uint64_t first_stamp = 0;  // When the run was first answered, by this machine's clock. 0: never.
   Duration age{};            // For how long it has waited since it arrived.
+  // By half of its time the next call is handed over, or else this one again.
+  bool is_followed_up = false;
 };
 
 // A caller that has asked for little of late is no part of any flood, and is let past one. But many

@@ -27,7 +27,8 @@ struct ServeRequest {
     Epoch token;
   };
 
-  Duration age{};  // For how long it has waited since it arrived.
+  Duration age{};  // These two are as in a KeepAliveCall.
+  bool is_followed_up = false;
   uint64_t id = 0;
   std::vector<SetCandidatesCall::Entry> changes;
   std::vector<OutOfSync> out_of_sync;

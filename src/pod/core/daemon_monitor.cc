@@ -42,6 +42,7 @@ tl::expected<void, Rejection> DaemonMonitor::take(const KeepAliveCall& call) {
   ttl_ = call.ttl;
   suspect_at_ = heard_ + std::max(ttl_ / 2, gap * 5 / 4);
   is_silent_ = false;
+  is_followed_up_ = call.is_followed_up;
   own_.state = call.leaving ? State::kLeft : State::kOnTime;
   return {};
 }
@@ -108,7 +109,8 @@ bool DaemonMonitor::has_outage_ended() {
 
 Instant DaemonMonitor::due() const {
   if (!tuning_.keepalive || !own_.is_calling()) return kNever;
-  return std::min(late_at(), own_.state == State::kOnTime ? suspect_at_ : kNever);
+  return std::min(late_at(),
+                  own_.state == State::kOnTime && !is_followed_up_ ? suspect_at_ : kNever);
 }
 
 Life DaemonMonitor::life_of(ServerId server) const {

@@ -65,6 +65,7 @@ class DaemonMonitor {
   Instant suspect_at_ = kNever;
   Duration ttl_{};
   bool is_silent_ = false;
+  bool is_followed_up_ = false;  // So the process need not wake to suspect the daemon.
 
   std::set<ServerId> have_called_;
   Instant cold_until_ = kNever;

@@ -51,6 +51,7 @@ void DaemonStream::take(CallId id, ServeRequest request) {
   if (!is_open(id)) return;
   KeepAliveCall well{ttl_, context_.self, place_.life, request.leaving};
   well.age = request.age;
+  well.is_followed_up = request.is_followed_up;
   if (const Accepted taken = daemons_.take(well); !taken) return end(taken.error());
   if (request.leaving) return end(std::nullopt);
   const bool is_bare =

@@ -39,7 +39,7 @@ void SetChanges::add(uint64_t id, Entry entry) {
 // A change that is under way may add a server that no set has yet.
 void SetChanges::add(const Copies& out_of_sync) {
   for (const auto& [server, seen] : out_of_sync) {
-    if (tenures_.has_copy_on(server) || !changes_.empty())
+    if (tenures_.may_have_copy_on(server) || !changes_.empty())
       merge_copies(out_of_sync_, {{server, seen}});
   }
 }
@@ -57,7 +57,8 @@ Accepted SetChanges::advance(size_t& effort) {
     refusal_ends_ = kNever;
     merge_copies(out_of_sync_, std::exchange(refused_, {}));
   }
-  std::erase_if(out_of_sync_, [&](const auto& copy) { return !tenures_.has_copy_on(copy.first); });
+  std::erase_if(out_of_sync_,
+                [&](const auto& copy) { return !tenures_.may_have_copy_on(copy.first); });
   if (!out_of_sync_.empty()) return drop_copies(effort);
   return changes_.empty() ? Accepted() : send_changes(effort);
 }

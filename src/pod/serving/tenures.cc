@@ -15,6 +15,7 @@ constexpr size_t kMostEventsOfShard = 2;
 void Tenures::take(std::vector<TenureNews> page, Epoch unsettled) {
   for (TenureNews& news : page) {
     if (tenures_.empty()) tenures_.reserve(news.gained.size());
+    for (const TenureNews::Gain& one : news.gained) tenures_.prefetch(one.shard);
     for (TenureNews::Gain& one : news.gained) gain(news.epoch, std::move(one));
     for (const uint32_t shard : news.lost) lose(news.epoch, shard);
   }
@@ -51,26 +52,30 @@ void Tenures::lose(Epoch epoch, uint32_t shard) {
 }
 
 void Tenures::replace_set(uint32_t shard, Tenure& tenure, CandidatesAnswer set) {
-  for (const ServerId server : tenure.set.servers) {
-    if (std::ranges::count(set.servers, server) == 0) copies_.erase({server, shard});
-  }
   for (const ServerId server : set.servers) {
-    if (std::ranges::count(tenure.set.servers, server) == 0) copies_.insert({server, shard});
+    if (std::ranges::count(tenure.set.servers, server) > 0) continue;
+    std::vector<uint32_t>& shards = copies_[server];
+    if (shards.size() >= 2 * tenures_.size()) prune(server, shards);
+    shards.push_back(shard);
   }
   tenure.set = std::move(set);
 }
 
-bool Tenures::has_copy_on(ServerId server) const {
-  const auto first = copies_.lower_bound({server, 0});
-  return first != copies_.end() && first->first == server;
+void Tenures::prune(ServerId server, std::vector<uint32_t>& shards) const {
+  std::ranges::sort(shards);
+  shards.erase(std::unique(shards.begin(), shards.end()), shards.end());
+  for (const uint32_t shard : shards) tenures_.prefetch(shard);
+  std::erase_if(shards, [&](uint32_t shard) {
+    const auto found = tenures_.find(shard);
+    return found == tenures_.end() || std::ranges::count(found->second.set.servers, server) == 0;
+  });
 }
 
-void Tenures::list_copies_on(ServerId server, std::vector<uint32_t>& shards) const {
-  for (auto copy = copies_.lower_bound({server, 0}); copy != copies_.end() && copy->first == server;
-       ++copy) {
-    tenures_.prefetch(copy->second);
-    shards.push_back(copy->second);
-  }
+void Tenures::list_copies_on(ServerId server, std::vector<uint32_t>& shards) {
+  std::vector<uint32_t>& listed = copies_[server];
+  prune(server, listed);
+  shards.insert(shards.end(), listed.begin(), listed.end());
+  if (listed.empty()) copies_.erase(server);
 }
 
 bool Tenures::forget_if_over(uint32_t shard) {

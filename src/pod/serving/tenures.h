@@ -33,9 +33,9 @@ class Tenures {
   const Tenure* find(uint32_t shard, Epoch token) const;
   const Tenure& at(uint32_t shard) const { return tenures_.at(shard); }
   bool empty() const { return tenures_.empty(); }
-  bool has_copy_on(ServerId server) const;
-  // Appends the shards whose sets have that server, rising.
-  void list_copies_on(ServerId server, std::vector<uint32_t>& shards) const;
+  bool may_have_copy_on(ServerId server) const { return copies_.contains(server); }
+  // Appends the shards whose sets have that server.
+  void list_copies_on(ServerId server, std::vector<uint32_t>& shards);
 
   // These two do nothing for a tenure that is over. Nor does a set replace one of a higher version.
   void take_set(uint32_t shard, Epoch token, CandidatesAnswer set);
@@ -61,12 +61,15 @@ class Tenures {
   void gain(Epoch epoch, TenureNews::Gain gain);
   void lose(Epoch epoch, uint32_t shard);
   void replace_set(uint32_t shard, Tenure& tenure, CandidatesAnswer set);
+  void prune(ServerId server, std::vector<uint32_t>& shards) const;
   void tell_of(uint32_t shard, std::vector<ServeEvent>& events, uint64_t& numbers, Instant now);
   // Returns whether the shard is no longer kept as one that is lost.
   bool forget_if_over(uint32_t shard);
 
-  absl::flat_hash_map<uint32_t, Tenure> tenures_;  // Its order is random, so nothing may go by that.
-  absl::btree_set<std::pair<ServerId, uint32_t>> copies_;  // Each server of each shard's set.
+  absl::flat_hash_map<uint32_t, Tenure>
+      tenures_;  // Its order is random, so nothing may go by that.
+  // By server, the shards whose sets have it, and some whose sets have had it.
+  absl::flat_hash_map<ServerId, std::vector<uint32_t>> copies_;
   absl::btree_map<uint32_t, ServeEvent> verdicts_;
   absl::btree_map<uint32_t, Ask> asks_;
   absl::btree_set<uint32_t> untold_;

@@ -61,6 +61,7 @@ class ServeStream : public std::enable_shared_from_this<ServeStream> {
     parts_.assign(std::move_iterator(parts.requests.begin()),
                   std::move_iterator(parts.requests.end()));
     if (parts.hello) return open(*std::move(parts.hello));
+    api_.loop.cancel(reminder_);
     if (parts_.empty()) say_well();
     pass_on();
   }
@@ -83,15 +84,21 @@ class ServeStream : public std::enable_shared_from_this<ServeStream> {
     pass_on();
   }
 
-  // The Node looks by itself before it suspects the daemon, which is after half of its time. So a
-  // request that is sooner need not wake it.
+  // The Node suspects a daemon after half of its time. A request that comes well before that
+  // changes nothing, so the Node is woken only if the next is missed.
   void say_well() {
     const Instant now = clock_now();
     const bool is_prompt = now - heard_ < *ttl_ * 2 / 5;
+    if (is_prompt) {
+      reminder_ = api_.loop.set_timer(now + *ttl_ / 2, [self = shared_from_this(), now] {
+        self->tell_node(
+            [now](pod::Node& node, pod::CallId id) { node.take(id, {clock_now() - now}); });
+      });
+    }
     if (shared_->heard.exchange(now) != kNever && is_prompt) return;
-    const auto tell = [shared = shared_](pod::Node& node, pod::CallId id) {
-      const Instant heard = shared->heard.exchange(kNever);
-      if (heard != kNever) node.take(id, {.age = clock_now() - heard});
+    const auto tell = [shared = shared_, is_prompt](pod::Node& node, pod::CallId id) {
+      const Instant heard = std::min(shared->heard.exchange(kNever), clock_now());
+      node.take(id, {clock_now() - heard, is_prompt});
     };
     tell_node(tell, is_prompt ? Backend::Urgency::kInNextStep : Backend::Urgency::kNow);
   }
@@ -123,6 +130,7 @@ class ServeStream : public std::enable_shared_from_this<ServeStream> {
   const std::shared_ptr<Shared> shared_ = std::make_shared<Shared>();
   std::optional<Duration> ttl_;  // From the hello on.
   Instant heard_;
+  RpcLoop::Timer reminder_;
   std::deque<pod::ServeRequest> parts_;  // Of the last request, that the Node has yet to be given.
   v1::ServeResponse response_;
 };
