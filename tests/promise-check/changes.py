@@ -96,7 +96,7 @@ def set_as_primary(s, server, shard, servers):
         return verdicts != [(SET_DECIDED, version + 1)] and f"shard {shard} has {verdicts}"
 
 
-@act()
+@act(lambda s: not s.args.examples)
 def last_copies(s):
     """A newcomer holds the last copies of some shards, and is to be replaced or removed. Then it drops the other copies just as its
     removal runs. Neither change may end before it has added them again: see `last_copy_stays`."""
