@@ -42,6 +42,25 @@ groups:
           summary: "{{ $value }} shards of {{ $labels.job }} have no primary."
           runbook: docs/runbook.md#tenureshardswithoutprimary
 
+      - alert: TenureSetsShort
+        expr: |
+          sum by (job) (max by (job, group) (tenure_group_short_sets)) > 0
+            unless on (job) max by (job) (tenure_pod_kept_memories) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} shards of {{ $labels.job }} lack a copy in sync."
+          runbook: docs/runbook.md#tenuresetsshort
+
+      - alert: TenureLastCopy
+        expr: |
+          sum by (job) (max by (job, group) (tenure_group_sets_with_one_copy)) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} shards of {{ $labels.job }} are down to one copy in sync."
+          runbook: docs/runbook.md#tenurelastcopy
+
       - alert: TenureGroupNeedsRecovery
         expr: max by (job, group) (tenure_group_needs_recovery) == 1
         for: 1m

@@ -339,6 +339,29 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'tenure_group_short_sets{job="tenure", instance="a", group="0"}', values: 30x60}
+      - {series: 'tenure_group_sets_with_one_copy{job="tenure", instance="a", group="0"}', values: 0x20 2x40}
+      - {series: 'tenure_pod_kept_memories{job="tenure", instance="a"}', values: 1x30 0x30}
+    alert_rule_test:
+      - {eval_time: 30m, alertname: TenureSetsShort}
+      - eval_time: 50m
+        alertname: TenureSetsShort
+        exp_alerts:
+          - exp_labels: {severity: "warning", job: "tenure"}
+            exp_annotations:
+              summary: "30 shards of tenure lack a copy in sync."
+              runbook: docs/runbook.md#tenuresetsshort
+      - {eval_time: 20m, alertname: TenureLastCopy}
+      - eval_time: 30m
+        alertname: TenureLastCopy
+        exp_alerts:
+          - exp_labels: {severity: "critical", job: "tenure"}
+            exp_annotations:
+              summary: "2 shards of tenure are down to one copy in sync."
+              runbook: docs/runbook.md#tenurelastcopy
+
+  - interval: 1m
+    input_series:
       - {series: 'tenure_memory_up{job="tenure", instance="a"}', values: 1x20 0x40}
     alert_rule_test:
       - {eval_time: 20m, alertname: TenureMemoryDown}

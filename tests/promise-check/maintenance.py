@@ -1,8 +1,25 @@
 """Acts in which operators drain and stop servers as rivals, or restart every daemon."""
+from contextlib import contextmanager
 from time import monotonic as now, sleep
-from changes import leaders_restart
+from changes import leaders_restart, set_as_primary
 from nemeses import act
-from record import Wait, Window
+from record import DECIDED, NARROWED, NOBODY, Wait, Window
+
+
+@contextmanager
+def wide_sets(s):
+    """Sets that are narrowed at random give nearly every server a last copy, and no drain would pass."""
+    keeps_sets, s.clients.keeps_sets = s.clients.keeps_sets, False
+    shards = s.clients.of_kind[NARROWED][:12]
+    rows = s.clients.ask("Read", s.clients.server(), shards, 0, True) if keeps_sets else []
+    for shard, (outcome, _, (primary, _)) in zip(shards, rows):
+        if outcome == DECIDED and primary != NOBODY:
+            others = [server for server in s.clients.founders if server != primary]
+            set_as_primary(s, primary, shard, [primary, *s.rng.sample(others, s.rng.randint(1, 2))])
+    try:
+        yield
+    finally:
+        s.clients.keeps_sets = keeps_sets
 
 
 @act()
@@ -11,12 +28,12 @@ def rival_drains(s):
     rivals = list(s.group().memories)
     before = {group.id: set(group.memories) for group in s.status.groups}
     s.harm("drain", "server", rivals)
-    with leaders_restart(s):
-        children = [s.pod.spawn("server drain", server, "--wait=5") for server in rivals]
-    for child in children:
-        child.communicate()
+    with wide_sets(s):
+        with leaders_restart(s):
+            children = [s.pod.spawn("server drain", server, "--wait=5") for server in rivals]
+        for child in children:
+            print(f"{'':12}{child.communicate()[0].splitlines()[-1][:160]}", flush=True)
     stopped = {server for server, child in zip(rivals, children) if not child.returncode}
-    print(f"{'':12}of {rivals}, {sorted(stopped)} may stop", flush=True)
     if stopped:
         s.strike("kill", "server", sorted(stopped))
         begin, settles = now(), s.demand()

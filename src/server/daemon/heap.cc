@@ -34,6 +34,11 @@ void trim_heap() {
   if (&mallctl != nullptr) mallctl("arena.4096.purge", nullptr, nullptr, nullptr, 0);
 }
 
+void enter_heap() {
+  char* volatile byte = new char;
+  delete byte;
+}
+
 void grow_heap_by_huge_pages() {
   if (&mallctl == nullptr) return;
   unsigned arena = 0;

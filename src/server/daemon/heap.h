@@ -12,4 +12,8 @@ void trim_heap();
 // transparent huge pages, this does nothing.
 void grow_heap_by_huge_pages();
 
+// After that, a new thread whose first use of the heap may be to free a large block must call this.
+// Otherwise jemalloc sets the thread up while it holds a lock, and waits for that lock for ever.
+void enter_heap();
+
 }  // namespace tenure::server

@@ -38,6 +38,11 @@ void add_pod(MetricsPage& page, const Backend& backend, bool ready) {
   page.gauge("tenure_pod_drained_servers", "Servers that are drained.",
              std::ranges::count(layout.map().servers, pod::Standing::kDrained,
                                 &pod::PodMap::Server::standing));
+  const auto is_kept = [&](const pod::PodMap::Drain& drain) {
+    return layout.map().keeps_memory_of(drain.server, wall_now());
+  };
+  page.gauge("tenure_pod_kept_memories", "Memories that a drain keeps from being replaced.",
+             std::ranges::count_if(layout.map().drains, is_kept));
   page.gauge("tenure_pod_restart_left_seconds",
              "For so long, an announced restart lets no shard fail over.",
              in_seconds(layout.map().restart_left_at(wall_now())));
