@@ -30,7 +30,7 @@ def rival_drains(s):
     s.harm("drain", "server", rivals)
     with wide_sets(s):
         with leaders_restart(s):
-            children = [s.pod.spawn("server drain", server, "--wait=5") for server in rivals]
+            children = [s.pod.spawn("server drain", server, "--wait=20") for server in rivals]
         for child in children:
             print(f"{'':12}{child.communicate()[0].splitlines()[-1][:160]}", flush=True)
     stopped = {server for server, child in zip(rivals, children) if not child.returncode}

@@ -8,6 +8,7 @@
 #include <future>
 
 #include "base/time.h"
+#include "server/daemon/heap.h"
 
 namespace tenure::server {
 namespace {
@@ -45,7 +46,10 @@ void start_log(std::string_view program, ServerId server, bool verbose) {
 
 // The pool writes what waits as it is destroyed, however long that takes.
 bool stop_log() {
-  std::packaged_task<void()> drain([] { spdlog::details::registry::instance().set_tp(nullptr); });
+  std::packaged_task<void()> drain([] {
+    enter_heap();
+    spdlog::details::registry::instance().set_tp(nullptr);
+  });
   const std::future<void> drained = drain.get_future();
   std::thread(std::move(drain)).detach();
   return drained.wait_for(kStopPatience) == std::future_status::ready;
