@@ -9,6 +9,7 @@ function(tenure_benchmark name)
 endfunction()
 
 tenure_benchmark(client_speed tenure_client tenure_launch)
+tenure_benchmark(create_shards tenure_bench_pod)
 tenure_benchmark(drop_candidates tenure_bench_pod)
 tenure_benchmark(last_process tenure_client tenure_launch)
 tenure_benchmark(table_speed tenure_ownership tenure_allocator)

@@ -83,6 +83,12 @@ enum class Bug {
   kUnrationedWatches,     // A process asks at once for every old table that its watches want.
   kAskForFarEpochs,       // A watch asks for its first epoch however far off that is.
   kCachedNewest,          // A watch begins at an epoch that was the newest for an earlier one.
+  kBothRivalsCreate,      // A shard is created though another has its number.
+  kDeathForgetsRequest,  // A late try of a creation makes a second shard once the first is deleted.
+  kDeleteAnyBirth,       // A late try of a deletion takes the shard that has the number now.
+  kDeleteDespitePromise,   // A shard is deleted though a value decided at once will name a primary.
+  kViewFillsVacantRow,     // A view gives a primary to a number that is no shard.
+  kProposalOutlivesShard,  // A proposal for a deleted shard may win for its successor.
   kFollowAcrossFork,  // A follower of records goes on across a recovery with the rows that it has.
   kAnswerAllAtOnce,   // A leader answers all that it can in one step.
   kResumeOnMajority,  // Heirs count as if no disk could have been rolled back,

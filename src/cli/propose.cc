@@ -21,6 +21,7 @@ struct Flags {
   uint64_t epoch = 0;
   bool at_once = false;
   uint64_t lost_through = 0;
+  std::optional<uint64_t> born;
 };
 
 // Blank if the pod does not say.
@@ -33,7 +34,9 @@ v1::GetCandidatesResponse::Candidates candidates_of(client::Client& client, uint
 }
 
 std::string why_refused(client::Client& client, uint32_t shard, int32_t primary) {
-  const auto servers = candidates_of(client, shard).servers();
+  const auto set = candidates_of(client, shard);
+  if (set.vacant()) return fmt::format("there is no shard {}: see `tenure shard create`", shard);
+  const auto& servers = set.servers();
   if (!servers.empty() && std::ranges::count(servers, static_cast<uint32_t>(primary)) == 0) {
     return fmt::format("server {} is not a candidate for shard {}: choose from {}", primary, shard,
                        ranges({servers.begin(), servers.end()}));
@@ -43,9 +46,8 @@ std::string why_refused(client::Client& client, uint32_t shard, int32_t primary)
 }
 
 std::string why_lost(client::Client& client, uint32_t shard, const Flags& flags, int32_t winner) {
-  const auto set =
-      winner < 0 ? candidates_of(client, shard) : v1::GetCandidatesResponse::Candidates();
-  if (set.in_doubt() && set.lost_through() != flags.lost_through) {
+  const auto set = candidates_of(client, shard);
+  if (winner < 0 && set.in_doubt() && set.lost_through() != flags.lost_through) {
     return fmt::format(
         "shard {0} has no primary, and a recovery or a restore may have left it in doubt. If "
         "server {1} will compare all copies before it serves, add --lost-through {2}. Otherwise "
@@ -55,8 +57,13 @@ std::string why_lost(client::Client& client, uint32_t shard, const Flags& flags,
   }
   return fmt::format(
       "shard {} decided another value: the epoch had settled, a rival or a failover came first, or "
-      "server {} is down",
-      shard, flags.primary);
+      "server {} is down{}",
+      shard, flags.primary,
+      flags.born.value_or(0) == set.born()
+          ? ""
+          : fmt::format(
+                ". Or it may have been meant for an earlier shard of that number: add --born {}",
+                set.born()));
 }
 
 // The first epoch after a recovery may be a minute away, in a pod that is well.
@@ -116,6 +123,7 @@ Requests requests_for(const Flags& flags, std::span<const uint32_t> shards,
     request.add_primaries(flags.primary);
     request.add_tags(flags.tag);
     if (flags.lost_through != 0) request.add_lost_through(flags.lost_through);
+    if (flags.born) request.add_born(*flags.born);
   }
   return requests;
 }
@@ -169,6 +177,8 @@ Command::Run define(CLI::App& command) {
   command.add_flag("--at-once", flags->at_once, "Decide now, and not at the epoch's tick");
   command.add_option("--lost-through", flags->lost_through,
                      "After the loss that ended with this epoch, PRIMARY will compare all copies");
+  command.add_option("--born", flags->born,
+                     "Only for the shard that `tenure shard show` says was born then");
   command.footer("Prints what was decided. Exits 1 unless that is what you proposed.");
   return on_named_pod(command, [flags](Target target) { return run(*flags, target); });
 }

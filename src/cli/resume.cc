@@ -4,6 +4,7 @@
 
 #include "base/clock.h"
 #include "cli/remote/output.h"
+#include "cli/remote/shard_numbers.h"
 #include "cli/remote/text.h"
 #include "cli/target.h"
 
@@ -45,7 +46,7 @@ tl::expected<Survey, grpc::Status> look_at(const std::vector<uint32_t>& shards,
     for (int i = 0; i < answer->candidates_size(); ++i) {
       const auto& candidates = answer->candidates(i);
       survey.unavailable += candidates.unavailable();
-      if (candidates.version() > 0) survey.with_set = request.shards(i);
+      if (candidates.version() > 0 && !candidates.vacant()) survey.with_set = request.shards(i);
       if (!candidates.in_doubt()) continue;
       Entry& entry = survey.in_doubt.emplace_back();
       entry.set_shard(request.shards(i));
@@ -81,6 +82,35 @@ tl::expected<size_t, grpc::Status> end_doubts(std::vector<Entry> entries, Instan
   }
 }
 
+bool withholds_numbers(const v1::StatusResponse::Group& group) {
+  return group.numbers_lost_through() != 0;
+}
+
+// A group whose primaries have ended every doubt themselves has yet to hear the operator's word
+// that its free numbers are free. Its first number, which is its id, stands for those. Returns how
+// many groups have not taken the word.
+tl::expected<size_t, grpc::Status> free_numbers(const v1::StatusResponse& pod, Instant deadline,
+                                                client::Client& client) {
+  v1::GetCandidatesRequest request;
+  request.set_partial(true);
+  for (const auto& group : pod.groups()) {
+    if (withholds_numbers(group)) request.add_shards(group.id());
+  }
+  const auto answer = client.candidates(request);
+  if (!answer) return tl::unexpected(answer.error());
+  std::vector<Entry> entries(answer->candidates_size());
+  for (int i = 0; i < answer->candidates_size(); ++i) {
+    entries[i].set_shard(request.shards(i));
+    entries[i].set_version(answer->candidates(i).version());
+    entries[i].set_lost_through(
+        pod.groups(static_cast<int>(request.shards(i))).numbers_lost_through());
+    entries[i].set_unchanged(true);
+  }
+  return end_doubts(entries, deadline, client).map([&](size_t ended) {
+    return entries.size() - ended;
+  });
+}
+
 Exit report(const Target& target, size_t resumed, size_t left) {
   if (target.json) {
     print_json({{"resumed", resumed}, {"left", left}});
@@ -98,15 +128,17 @@ Exit report(const Target& target, size_t resumed, size_t left) {
 }
 
 Exit resume(const Flags& flags, const Target& target) {
-  const auto pod = target.client.ping();
+  const auto pod = target.client.status();
   if (!pod) return complain(pod.error());
-  const auto shards = parse_ranges(
-      flags.shards.empty() ? fmt::format("0-{}", pod->shards() - 1) : flags.shards, pod->shards());
+  Result<std::vector<uint32_t>> shards = all_numbers(*pod);
+  if (!flags.shards.empty()) shards = parse_ranges(flags.shards, shards->size());
   if (!shards) return complain(Exit::kBadInput, shards.error());
   const auto survey = look_at(*shards, target.client);
   if (!survey) return complain(survey.error());
-  if (survey->in_doubt.empty()) return report(target, 0, survey->unavailable);
-  if (survey->with_set && !flags.force) {
+  const bool frees_numbers =
+      flags.shards.empty() && std::ranges::any_of(pod->groups(), withholds_numbers);
+  if (survey->in_doubt.empty() && !frees_numbers) return report(target, 0, survey->unavailable);
+  if (survey->with_set && !survey->in_doubt.empty() && !flags.force) {
     return complain(
         Exit::kFailed,
         fmt::format("nothing has changed: shard {} has a set, so storage drops copies here, and a "
@@ -119,17 +151,19 @@ Exit resume(const Flags& flags, const Target& target) {
   if (!target.json) {
     fmt::print(
         "{} shards are in doubt. This is your word that storage changed the candidates of none of\n"
-        "them in the epochs that were lost. That is so if it never calls SetCandidates.\n",
+        "them in the epochs that were lost. That is so if it never calls SetCandidates.\n"
+        "It is also your word that any shards created in those epochs have been created again.\n",
         survey->in_doubt.size());
   }
   if (!flags.confirmed && !operator_types("resume")) {
     return complain(Exit::kFailed, "nothing has changed; add --confirm to give that word");
   }
-  const auto ended = end_doubts(
-      survey->in_doubt, clock_now() + std::chrono::duration_cast<Duration>(flags.wait_s * 1s),
-      target.client);
+  const Instant deadline = clock_now() + std::chrono::duration_cast<Duration>(flags.wait_s * 1s);
+  const auto ended = end_doubts(survey->in_doubt, deadline, target.client);
   if (!ended) return complain(ended.error());
-  return report(target, *ended, survey->in_doubt.size() - *ended + survey->unavailable);
+  tl::expected<size_t, grpc::Status> left = survey->in_doubt.size() - *ended + survey->unavailable;
+  if (*left == 0 && frees_numbers) left = free_numbers(*pod, deadline, target.client);
+  return left ? report(target, *ended, *left) : complain(left.error());
 }
 
 Command::Run define(CLI::App& command) {

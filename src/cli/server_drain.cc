@@ -1,5 +1,6 @@
 #include "cli/remote/diagnosis.h"
 #include "cli/remote/output.h"
+#include "cli/remote/shard_numbers.h"
 #include "cli/remote/text.h"
 #include "cli/server.h"
 
@@ -27,19 +28,19 @@ struct Held {
 
 Result<Held> count_held(client::Client& client, const Status& status, const Ids& ids) {
   Held held;
-  for (uint32_t first = 0; first < status.shards(); first += kShardsInCall) {
+  const std::vector<uint32_t> shards = all_numbers(status);
+  for (size_t first = 0; first < shards.size(); first += kShardsInCall) {
     v1::ReadRequest read;
-    for (uint32_t shard = first; shard < std::min(first + kShardsInCall, status.shards());
-         ++shard) {
-      read.add_shards(shard);
+    for (size_t place = first; place < std::min(first + kShardsInCall, shards.size()); ++place) {
+      read.add_shards(shards[place]);
     }
     const auto answers = client.read(read);
     if (!answers) return fail("{}", answers.error().error_message());
     v1::GetCandidatesRequest theirs;
     for (int i = 0; i < answers->outcomes_size(); ++i) {
       if (answers->outcomes(i) != v1::OUTCOME_DECIDED)
-        return fail("shard {} cannot be read", first + i);
-      if (std::ranges::count(ids, answers->primaries(i))) theirs.add_shards(first + i);
+        return fail("shard {} cannot be read", read.shards(i));
+      if (std::ranges::count(ids, answers->primaries(i))) theirs.add_shards(read.shards(i));
     }
     const auto lists = client.candidates(theirs);
     if (!lists) return fail("{}", lists.error().error_message());

@@ -1,4 +1,5 @@
 #include "cli/changing.h"
+#include "cli/remote/shard_numbers.h"
 #include "cli/shard_lists.h"
 #include "pod/pod_map.h"
 #include "server/api/request_size.h"
@@ -12,6 +13,9 @@ using Request = v1::ChangeRequest::Shards;
 // Shards that are added after a loss wait as the others of their group do.
 constexpr char kWithheldNote[] =
     "\nSome shards have had no primary since a recovery or a restore: see `tenure resume`.";
+
+constexpr char kCreatedNote[] =
+    "\nSome of those numbers may have been taken by `tenure shard create`. They stay as they were.";
 
 struct Flags {
   uint32_t total = 0;
@@ -61,11 +65,14 @@ Result<bool> keeps_sets(client::Client& client) {
 }
 
 // For those of the shards whose primaries keep their candidates, where a list has no say.
-Result<v1::SetCandidatesRequest> overruling(const Request& request, uint32_t present, bool force,
-                                            client::Client& client) {
+Result<v1::SetCandidatesRequest> overruling(const Request& request, const v1::StatusResponse& pod,
+                                            bool force, client::Client& client) {
   v1::GetCandidatesRequest get;
+  std::vector<const v1::ChangeRequest::Choice*> choices;
   for (const auto& choice : request.candidates()) {
-    if (choice.shard() < present) get.add_shards(choice.shard());
+    if (!has_number(pod, choice.shard())) continue;
+    get.add_shards(choice.shard());
+    choices.push_back(&choice);
   }
   const auto sets = client.candidates(get);
   if (!sets) return fail("cannot read their candidates: {}", sets.error().error_message());
@@ -76,13 +83,19 @@ Result<v1::SetCandidatesRequest> overruling(const Request& request, uint32_t pre
   overrule.set_force(true);
   for (int i = 0; i < sets->candidates_size(); ++i) {
     const auto& set = sets->candidates(i);
+    if (set.vacant() && set.version() > 0) {
+      return fail(
+          "nothing has changed: shard {} has been deleted. Leave it out, or use `tenure shard "
+          "create`",
+          get.shards(i));
+    }
     // A loss may have taken the set itself.
     if (set.version() == 0 && !(force && set.in_doubt())) continue;
     auto& entry = *overrule.add_entries();
     entry.set_shard(get.shards(i));
     entry.set_version(set.version());
     if (*makes_sets) {
-      *entry.mutable_servers() = request.candidates(i).servers();
+      *entry.mutable_servers() = choices[i]->servers();
     } else {
       entry.set_unchanged(true);
       entry.set_lost_through(set.lost_through());
@@ -91,13 +104,21 @@ Result<v1::SetCandidatesRequest> overruling(const Request& request, uint32_t pre
   return overrule;
 }
 
-Result<> find_sets(std::vector<Part>& parts, uint32_t present, bool force, client::Client& client) {
+Result<> find_sets(std::vector<Part>& parts, const v1::StatusResponse& pod, bool force,
+                   client::Client& client) {
   std::vector<uint32_t> with_sets;
   for (Part& part : parts) {
-    auto overrule = overruling(part.change.shards(), present, force, client);
+    auto overrule = overruling(part.change.shards(), pod, force, client);
     if (!overrule) return tl::unexpected(overrule.error());
     part.overrule = *std::move(overrule);
     for (const auto& entry : part.overrule.entries()) with_sets.push_back(entry.shard());
+    // The pod map knows nothing of created shards, so only their sets change.
+    auto& choices = *part.change.mutable_shards()->mutable_candidates();
+    const auto is_created = [&](const auto& choice) {
+      return choice.shard() >= pod.shards() &&
+             std::ranges::binary_search(with_sets, choice.shard());
+    };
+    choices.erase(std::remove_if(choices.begin(), choices.end(), is_created), choices.end());
   }
   if (with_sets.empty() || force) return {};
   return fail(
@@ -169,8 +190,15 @@ Result<std::string> run(const Flags& flags, Changing& changing) {
   const Result<uint32_t> present = count_shards(changing);
   if (!present) return tl::unexpected(present.error());
 
+  const bool goes_beyond =
+      flags.total > *present || (!lists->empty() && lists->keys.back() >= *present);
+  auto pod = goes_beyond ? changing.status() : v1::StatusResponse();
+  if (!pod) return tl::unexpected(pod.error());
+  pod->set_shards(*present);
+  const bool may_overlap = flags.total > *present && has_unannounced_numbers(*pod);
+
   std::vector<Part> parts = split(*lists, flags.total, *present);
-  return find_sets(parts, *present, flags.force, changing.target.client)
+  return find_sets(parts, *pod, flags.force, changing.target.client)
       .and_then([&] { return check_later_parts(parts, changing); })
       .and_then([&] { return make(std::move(parts), changing); })
       .and_then(
@@ -178,8 +206,9 @@ Result<std::string> run(const Flags& flags, Changing& changing) {
       .map([&](const v1::StatusResponse& status) {
         const bool are_any_withheld =
             std::ranges::any_of(status.groups(), &v1::StatusResponse::Group::has_withheld_shard);
-        return fmt::format("The pod has {} shards. Candidates were set for {}.{}", status.shards(),
-                           lists->size(), are_any_withheld ? kWithheldNote : "");
+        return fmt::format("The pod has {} shards. Candidates were set for {}.{}{}",
+                           shards_in(status), lists->size(), may_overlap ? kCreatedNote : "",
+                           are_any_withheld ? kWithheldNote : "");
       });
 }
 

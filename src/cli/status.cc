@@ -3,6 +3,7 @@
 
 #include "cli/remote/diagnosis.h"
 #include "cli/remote/output.h"
+#include "cli/remote/shard_numbers.h"
 #include "cli/remote/text.h"
 #include "cli/target.h"
 
@@ -94,8 +95,8 @@ std::string state_of_shards(const Status& status) {
   for (const Status::Server& server : status.servers()) held += server.primaries();
   const uint32_t without = shards_without_primary(status);
   std::string text = fmt::format("{} have a primary, {} have none", held, without);
-  if (held + without < status.shards()) {
-    text += fmt::format(", and no leader answers for {}", status.shards() - held - without);
+  if (held + without < shards_in(status)) {
+    text += fmt::format(", and no leader answers for {}", shards_in(status) - held - without);
   }
   if (held == 0) return text;
   const auto& busiest = *std::ranges::max_element(status.servers(), {}, &Status::Server::primaries);
@@ -105,7 +106,7 @@ std::string state_of_shards(const Status& status) {
 void print_summary(const Status& status) {
   const Settling settling = settling_in(status);
   std::vector<Row> rows = {
-      {"pod", fmt::format("{}, {} shards, as server {} sees it", status.pod_id(), status.shards(),
+      {"pod", fmt::format("{}, {} shards, as server {} sees it", status.pod_id(), shards_in(status),
                           status.answered_by())},
       {"epoch", fmt::format("{}, one every {} ms", current_epoch(status), status.epoch_ms())},
       {"groups", fmt::format("{} of {} settling, the slowest in {:.1f} ms", settling.groups,

@@ -5,6 +5,7 @@
 
 #include "base/clock.h"
 #include "cli/remote/output.h"
+#include "cli/remote/shard_numbers.h"
 #include "cli/remote/text.h"
 #include "cli/target.h"
 #include "pod/calls.h"
@@ -140,10 +141,17 @@ Result<std::set<uint32_t>> parse_set(const std::string& text, const char* noun, 
   return fail("there is no {} {}: the pod's are 0 to {}", noun, *set.rbegin(), count - 1);
 }
 
+// Only a status tells of created shards, and it asks every group.
+uint32_t end_of_numbers(const Flags& flags, const v1::PingResponse& pod, client::Client& client) {
+  if (parse_set(flags.shards, "shard", pod.shards())) return pod.shards();
+  const auto status = client.status();
+  return status ? all_numbers(*status).back() + 1 : pod.shards();
+}
+
 Exit run(const Flags& flags, Target target) {
   const auto pod = target.client.ping();
   if (!pod) return complain(pod.error());
-  const auto shards = parse_set(flags.shards, "shard", pod->shards());
+  const auto shards = parse_set(flags.shards, "shard", end_of_numbers(flags, *pod, target.client));
   if (!shards) return complain(Exit::kBadInput, shards.error());
   auto groups = parse_set(flags.groups, "group", pod->groups());
   if (!groups) return complain(Exit::kBadInput, groups.error());

@@ -1,6 +1,7 @@
 #include "client/client.h"
 
 #include <future>
+#include <random>
 
 #include "base/check.h"
 #include "base/clock.h"
@@ -28,6 +29,11 @@ Reply<Response> call_and_wait(Session& session, Method<Request, Response> method
 }
 
 }  // namespace
+
+uint64_t new_request_id() {
+  thread_local std::random_device device;
+  return std::uniform_int_distribution<uint64_t>(1)(device);
+}
 
 Result<std::unique_ptr<Client>> Client::open(Options options) {
   Result<Access> access = options.check_servers().and_then([&] { return Access::from(options); });
@@ -60,6 +66,16 @@ void Client::set_candidates(v1::SetCandidatesRequest request, Done<v1::SetCandid
   sessions_->set_candidates(std::move(request), timeout, std::move(done));
 }
 
+void Client::create_shard(const v1::CreateShardRequest& request, Done<v1::ShardResponse> done,
+                          Timeout timeout) {
+  sessions_->main().call(method::kCreateShard, request, timeout, std::move(done));
+}
+
+void Client::delete_shard(const v1::DeleteShardRequest& request, Done<v1::ShardResponse> done,
+                          Timeout timeout) {
+  sessions_->main().call(method::kDeleteShard, request, timeout, std::move(done));
+}
+
 void Client::status(Done<v1::StatusResponse> done, Timeout timeout) {
   sessions_->main().call(method::kStatus, v1::StatusRequest(), timeout, std::move(done));
 }
@@ -82,6 +98,22 @@ Reply<v1::SetCandidatesResponse> Client::set_candidates(v1::SetCandidatesRequest
   return wait_for<v1::SetCandidatesResponse>(sessions_->main(), [&](auto done) {
     set_candidates(std::move(request), std::move(done), timeout);
   });
+}
+
+Reply<v1::ShardResponse> Client::create_shard(const v1::CreateShardRequest& request,
+                                              Timeout timeout) {
+  return call_and_wait(sessions_->main(), method::kCreateShard, request, timeout);
+}
+
+Reply<v1::ShardResponse> Client::delete_shard(const v1::DeleteShardRequest& request,
+                                              Timeout timeout) {
+  return call_and_wait(sessions_->main(), method::kDeleteShard, request, timeout);
+}
+
+Reply<v1::ShardResponse> Client::shard(uint32_t number, Timeout timeout) {
+  v1::GetShardRequest request;
+  request.set_shard(number);
+  return call_and_wait(sessions_->main(), method::kGetShard, request, timeout);
 }
 
 Reply<v1::StatusResponse> Client::status(Timeout timeout) {

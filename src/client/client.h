@@ -16,6 +16,9 @@ class Sessions;
 // Empty: Options::call_timeout.
 using Timeout = std::optional<Duration>;
 
+// For a CreateShardRequest. Keep it until that has a verdict, and give it to every repeat.
+uint64_t new_request_id();
+
 // Keeps a watch going. Once it is destroyed, none of its Watcher's callbacks is running or will
 // run. It must not outlive its Client.
 class [[nodiscard]] Watch {
@@ -49,6 +52,11 @@ class Client {
   // program must have made a table for that primary (see Primaries), in whose run the call is made.
   void set_candidates(v1::SetCandidatesRequest request, Done<v1::SetCandidatesResponse> done,
                       Timeout timeout = {});
+  // These two need an admin token. See docs/shards.md.
+  void create_shard(const v1::CreateShardRequest& request, Done<v1::ShardResponse> done,
+                    Timeout timeout = {});
+  void delete_shard(const v1::DeleteShardRequest& request, Done<v1::ShardResponse> done,
+                    Timeout timeout = {});
   void status(Done<v1::StatusResponse> done, Timeout timeout = {});
 
   // These wait for the answer.
@@ -58,6 +66,11 @@ class Client {
                                               Timeout timeout = {});
   Reply<v1::SetCandidatesResponse> set_candidates(v1::SetCandidatesRequest request,
                                                   Timeout timeout = {});
+  Reply<v1::ShardResponse> create_shard(const v1::CreateShardRequest& request,
+                                        Timeout timeout = {});
+  Reply<v1::ShardResponse> delete_shard(const v1::DeleteShardRequest& request,
+                                        Timeout timeout = {});
+  Reply<v1::ShardResponse> shard(uint32_t number, Timeout timeout = {});
   Reply<v1::StatusResponse> status(Timeout timeout = {});
   Reply<v1::PingResponse> ping(Timeout timeout = {});
   Reply<v1::RecoverResponse> recover(const v1::RecoverRequest& request, Timeout timeout = {});

@@ -57,6 +57,7 @@ std::optional<Hedge<v1::ProposeRequest>> hedge_for(const v1::ProposeRequest& req
         part.add_primaries(request.primaries(place));
         part.add_tags(request.tags(place));
         if (place < request.lost_through_size()) part.add_lost_through(request.lost_through(place));
+        if (place < request.born_size()) part.add_born(request.born(place));
         return request.shards(place);
       });
 }
@@ -155,6 +156,10 @@ size_t merge(v1::SetCandidatesResponse& first, const v1::SetCandidatesResponse& 
 
 int lacks(const v1::ChangeResponse& response) {
   return response.verdict() == v1::ChangeResponse::UNAVAILABLE && !response.overtaken() ? 1 : 0;
+}
+
+int lacks(const v1::ShardResponse& response) {
+  return response.verdict() == v1::ShardResponse::UNAVAILABLE ? 1 : 0;
 }
 
 int lacks(const v1::VouchResponse& response) { return response.unheard_groups_size(); }

@@ -47,6 +47,7 @@ size_t merge(v1::SetCandidatesResponse& first, const v1::SetCandidatesResponse& 
 
 // An operator's call has no entries. It is repeated whole, and the answer that lacks less is taken.
 int lacks(const v1::ChangeResponse& response);
+int lacks(const v1::ShardResponse& response);
 int lacks(const v1::VouchResponse& response);
 int lacks(const v1::RebalanceResponse& response);
 int lacks(const v1::ReadLogResponse& response);

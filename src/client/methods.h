@@ -30,5 +30,11 @@ inline constexpr Method<v1::ReadLogRequest, v1::ReadLogResponse> kReadLog{
     "/tenure.v1.Tenure/ReadLog"};
 inline constexpr Method<v1::TryPathsRequest, v1::TryPathsResponse> kTryPaths{
     "/tenure.v1.Tenure/TryPaths"};
+inline constexpr Method<v1::CreateShardRequest, v1::ShardResponse> kCreateShard{
+    "/tenure.v1.Tenure/CreateShard"};
+inline constexpr Method<v1::DeleteShardRequest, v1::ShardResponse> kDeleteShard{
+    "/tenure.v1.Tenure/DeleteShard"};
+inline constexpr Method<v1::GetShardRequest, v1::ShardResponse> kGetShard{
+    "/tenure.v1.Tenure/GetShard"};
 
 }  // namespace tenure::client::method

@@ -35,6 +35,11 @@ void CandidateStore::put_set(uint32_t index, uint64_t version, std::span<const S
   full_sizes_[index] = std::min(full_size, extent.size());
 }
 
+void CandidateStore::begin_set(uint32_t index, std::span<const ServerId> servers) {
+  put(index, Source::kSet, version_of(index) + 1, servers);
+  full_sizes_[index] = servers.size();
+}
+
 void CandidateStore::put(uint32_t index, Source source, uint64_t number,
                          std::span<const ServerId> servers) {
   TENURE_CHECK(servers.size() <= kMaxCandidates);

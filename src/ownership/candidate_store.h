@@ -49,6 +49,8 @@ class CandidateStore {
   // `drawn` are the shard's candidates if its source is still kDrawn.
   void put_set(uint32_t index, uint64_t version, std::span<const ServerId> servers,
                std::span<const ServerId> drawn = {});
+  // The next version of the set, for another shard. Nothing else of the last one is remembered.
+  void begin_set(uint32_t index, std::span<const ServerId> servers);
 
  private:
   friend struct Codec<CandidateStore>;

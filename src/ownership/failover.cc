@@ -56,7 +56,7 @@ std::vector<View::Pin> pins_for(const Table& table, const View& view,
 }  // namespace
 
 Loads::Loads(const Table& table, size_t servers) : held_(servers + 1) {
-  uint32_t rest = table.size();
+  uint32_t rest = table.shard_count();
   for (size_t server = 0; server < servers; ++server) {
     rest -= held_[server] = table.held_in_force(static_cast<int32_t>(server));
   }

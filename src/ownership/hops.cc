@@ -27,6 +27,7 @@ void Hops::overlay(uint32_t first, std::span<uint16_t> primaries) const {
 bool Hops::begin(Epoch epoch) {
   if (epochs_.size() == kMostFailovers) return false;
   epochs_.push_back(epoch);
+  extents_.emplace_back();
   return true;
 }
 
@@ -39,13 +40,17 @@ void Hops::add(const Rows& settled, uint32_t row, Value value) {
   std::vector<Cell>& column = columns_[count == 0 ? 0 : 1];
   column.resize(settled.size());
   ++count_;
+  extents_.back().take_in(row);
   column[row] = {primary, failover, value.tag != 0};
   if (value.tag != 0) tags_[{row, failover}] = value.tag;
 }
 
 void Hops::add_first(const Rows& settled, std::span<const uint32_t> rows,
                      std::span<const uint16_t> takers) {
+  if (rows.empty()) return;
   count_ += rows.size();
+  extents_.back().take_in(rows.front());
+  extents_.back().take_in(rows.back());
   columns_[0].resize(settled.size());
   const std::span column(columns_[0]);
   const std::span primaries = settled.primaries();

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
 #include <array>
 
 #include "ownership/rows.h"
@@ -60,6 +61,13 @@ class Hops {
     uint16_t has_tag : 1;
   };
   static_assert(kMostHops == 2);
+  // The rows of one failover lie from the first up to the end. A birth's is one row, and there may
+  // be thousands of those in an epoch.
+  struct Extent {
+    uint32_t first = UINT32_MAX;
+    uint32_t end = 0;
+    void take_in(uint32_t row) { *this = {std::min(first, row), std::max(end, row + 1)}; }
+  };
 
   bool has(size_t nth, uint32_t row) const {
     return row < columns_[nth].size() && columns_[nth][row].failover != 0;
@@ -81,6 +89,7 @@ class Hops {
   }
 
   std::vector<Epoch> epochs_;
+  std::vector<Extent> extents_;
   size_t count_ = 0;
   std::array<std::vector<Cell>, kMostHops> columns_;
   // Only a client's value has a tag. They are by row and Cell::failover.
@@ -92,7 +101,7 @@ template <typename Visit>
 void Hops::for_each(uint32_t number, Visit visit) const {
   const std::span first(columns_[0]);
   const std::span second(columns_[1]);
-  for (uint32_t row = 0; row < first.size(); ++row) {
+  for (auto [row, end] = extents_[number]; row < end; ++row) {
     if (first[row].failover == number + 1) {
       visit(row, value_of(first[row], row));
     } else if (row < second.size() && second[row].failover == number + 1) {

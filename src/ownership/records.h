@@ -5,6 +5,7 @@
 #include <variant>
 #include <vector>
 
+#include "ownership/births.h"
 #include "ownership/candidate_set.h"
 #include "ownership/old_records.h"
 #include "ownership/roster.h"
@@ -43,7 +44,8 @@ struct Early {
 // A group's checkpoint must fit in one write.
 inline constexpr uint32_t kMaxShardsPerGroup = 1 << 20;
 
-// The group has this many shards from now on. The new ones had no primary in any earlier epoch.
+// The pod map has announced this many rows. Each of the new ones is a shard from now on, unless a
+// request has created or deleted it. It had no primary in any earlier epoch.
 struct Growth {
   uint32_t shards = 0;
   TENURE_FIELDS(shards)
@@ -115,7 +117,7 @@ struct HandOver {
 // What one record of a group's log says.
 using Change = std::variant<Seal, std::vector<Early>, Growth, Failovers, std::vector<NewSet>,
                             OldMapRecord, Refusals, EndedDoubts, Roster, NewLists, Retirement,
-                            Eviction, View, std::vector<OutOfSync>, HandOver>;
+                            Eviction, View, std::vector<OutOfSync>, HandOver, Births, Deaths>;
 
 }  // namespace tenure::ownership
 

@@ -58,11 +58,16 @@ std::optional<SetVerdict> verdict_on(const Table& table, std::optional<ServerId>
   const CandidateSet& set = table.set_of(request.index);
   if (request.unchanged) {
     if (set.version != request.version) return SetVerdict::kConflict;
-    if (!table.is_in_doubt(request.index)) return SetVerdict::kDecided;
+    // Once no shard is in doubt, the first row stands for the numbers that seem to be free.
+    const bool frees_numbers =
+        request.index == 0 && table.withholds_all() && !table.has_shard_in_doubt();
+    if (!table.is_in_doubt(request.index) && !frees_numbers) return SetVerdict::kDecided;
     // A word about an earlier loss says nothing of this one.
     return known_loss == table.last_loss()->lost_through ? std::nullopt
                                                          : std::optional(SetVerdict::kRefused);
   }
+  if (table.is_vacant(request.index))
+    return set.version == request.version ? SetVerdict::kRefused : SetVerdict::kConflict;
   if (set.version > request.version && set.version - 1 == request.version &&
       set.servers == request.servers) {
     return SetVerdict::kDecided;

@@ -35,10 +35,12 @@ struct Snapshot {
   CandidateStore chosen;
   Roster roster;
   std::vector<uint32_t> ended;  // The shards whose tenures a restart has ended.
+  uint32_t unannounced = 0;     // So many of the last rows were added by births.
+  Bytes registry;
   std::optional<Rows> rows;
   TENURE_FIELDS(settled, is_decision, old_values, earlies, last_loss, failovers, old_tenures_began,
                 old_untagged, old_sets, doubt_ended, old_map_version, refusals, old_extract,
-                withholds_all, chosen, roster, ended, rows)
+                withholds_all, chosen, roster, ended, unannounced, registry, rows)
 };
 
 }  // namespace tenure::ownership

@@ -148,6 +148,8 @@ bool Table::can_follow(const Change& change) const {
                (!seal.view || (fits(*seal.view) && seal.view->runs.empty()));
       },
       [&](const View& view) { return fits(view); },
+      [&](const Births& births) { return fits(births); },
+      [&](const Deaths& deaths) { return fits(deaths); },
       [&](const std::vector<NewSet>& sets) {
         return std::ranges::all_of(sets, [&](const NewSet& set) { return set.index < size(); });
       },
@@ -174,7 +176,7 @@ bool Table::can_follow(const Change& change) const {
       [&](const Refusals& refusals) { return fits(refusals.proposals); },
       [&](const EndedDoubts& ended) { return are_shards(ended.indexes); },
       [&](Growth growth) {
-        return growth.shards >= size() && growth.shards <= kMaxShardsPerGroup;
+        return growth.shards >= announced() && growth.shards <= kMaxShardsPerGroup;
       }};
   return std::visit(follows, change);
 }
@@ -204,6 +206,8 @@ void Table::apply(const Change& change) {
           [&](const HandOver& hand_over) { fail_over({{hand_over.moves}}); },
           [&](const Refusals& refusals) { refuse(refusals); },
           [&](const EndedDoubts& ended) { end_doubts(ended); },
+          [&](const Births& births) { take_births(births); },
+          [&](const Deaths& deaths) { take_deaths(deaths); },
           [&](Growth growth) { grow(growth.shards); }},
       change);
 }
@@ -228,7 +232,12 @@ void Table::apply_after_hole(ByteView bytes) {
   restored_at_ = settled_;
 }
 
-void Table::grow(size_t shards) { rows_.grow(shards); }
+bool Table::has_shard_in_doubt() const {
+  for (uint32_t index = 0; last_loss_ && index < size(); ++index) {
+    if (is_in_doubt(index)) return true;
+  }
+  return false;
+}
 
 void Table::settle(const Seal& seal) {
   // An epoch settles once.
@@ -251,6 +260,7 @@ void Table::settle(const Seal& seal) {
   settled_ = seal.epoch;
   is_decision_ = true;
   review_outsiders();
+  registry_.lift_bars_through(settled_);
   forget_settled_refusals();
   TENURE_CHECK(early_.empty() || early_.begin()->first > settled_);
 }
@@ -329,7 +339,7 @@ void Table::end_doubts(const EndedDoubts& ended) {
   doubt_ended_.resize(size());
   for (const uint32_t index : ended.indexes) doubt_ended_[index] = true;
   // The operator has answered for the whole group, so shards that are added later are new.
-  if (std::ranges::all_of(doubt_ended_, std::identity())) withholds_all_ = false;
+  if (!has_shard_in_doubt()) withholds_all_ = false;
 }
 
 void Table::change_lists(const NewLists& lists) {

@@ -12,6 +12,7 @@
 #include "ownership/hops.h"
 #include "ownership/moves.h"
 #include "ownership/records.h"
+#include "ownership/registry.h"
 #include "ownership/rows.h"
 #include "ownership/snapshot.h"
 
@@ -39,6 +40,15 @@ class Table {
   // Whether values() is that epoch's decision. It is not before the first seal, or after a loss.
   bool is_decision() const { return is_decision_; }
   uint32_t size() const { return rows_.size(); }
+  // How many of the rows the pod was formatted with, or its map has added.
+  uint32_t announced() const { return size() - unannounced_; }
+  const Registry& registry() const { return registry_; }
+  // Such a row is no shard. It has no primary in force, and only a birth gives it one.
+  bool is_vacant(uint32_t index) const { return registry_.is_vacant(index); }
+  bool has_shard(uint32_t index) const { return index < size() && !is_vacant(index); }
+  uint32_t shard_count() const { return size() - registry_.vacancies(); }
+  // 0 unless a request created the shard that the row has now.
+  Epoch born(uint32_t index) const { return registry_.origin_of(index).born; }
   // Each shard's value in that epoch, by index.
   const Rows& values() const { return rows_; }
 
@@ -125,7 +135,8 @@ class Table {
   // failover has passed over are among them, since their seals will still name their primaries.
   std::vector<Value> values_ahead(uint32_t index) const;
 
-  // Its set, or else its operator's list, or else those that were drawn. Empty: any server.
+  // Its set, or else its operator's list, or else those that were drawn. Empty: any server,
+  // unless the row is vacant.
   Candidates::List candidates_of(uint32_t index) const;
   bool allows(Assignment assignment) const;
   // False if every value that is in force, or decided ahead, is known to name a candidate.
@@ -141,8 +152,10 @@ class Table {
   // Whether a loss may have taken changes of the shard's set, and nobody has set or confirmed it
   // since.
   bool is_in_doubt(uint32_t index) const {
-    return last_loss_ && (index >= doubt_ended_.size() || !doubt_ended_[index]);
+    return last_loss_ && (index >= doubt_ended_.size() || !doubt_ended_[index]) &&
+           !is_vacant(index);
   }
+  bool has_shard_in_doubt() const;
 
   // A loss leaves shards without primaries, since any of their candidates may have been dropped.
   // The pod gives such a shard none until a client that knows of the loss has proposed one, or the
@@ -194,7 +207,12 @@ class Table {
   InForce last_decided(Epoch epoch, uint32_t index) const;
   bool names_outsider(uint32_t index) const;
   void review_outsiders();
-  void grow(size_t shards);
+  void grow(uint32_t shards);
+  void take_births(const Births& births);
+  void take_deaths(const Deaths& deaths);
+  void begin_set(uint32_t index, std::span<const ServerId> servers);
+  // Each value takes its row's next instance, as a hop. The indexes rise.
+  void put_in_force(std::vector<Assignment> values);
   void settle(const Seal& seal);
   void set(Epoch epoch, uint32_t index, Value value);
   // None of these shards has that primary yet. Their tags become 0.
@@ -216,6 +234,8 @@ class Table {
   bool are_shards(std::span<const uint32_t> indexes) const;
   bool fits(const Failovers& failovers) const;
   bool fits(const View& view) const;
+  bool fits(const Births& births) const;
+  bool fits(const Deaths& deaths) const;
   bool fits(Epoch epoch, std::span<const Assignment> assignments) const;
   bool fits(const std::vector<Early>& earlies) const;
 
@@ -224,6 +244,8 @@ class Table {
   Epoch settled_;
   bool is_decision_ = false;
   Rows rows_;
+  uint32_t unannounced_ = 0;
+  Registry registry_;
   std::optional<Loss> last_loss_;
   CandidateStore chosen_;
   bool may_name_outsiders_ = false;

@@ -50,6 +50,8 @@ Bytes Table::snapshot() const {
   }
   snapshot.rows = rows_;
   if (!planted(Bug::kForgetSets)) snapshot.chosen = chosen_;
+  snapshot.unannounced = unannounced_;
+  snapshot.registry = registry_.stored();
   snapshot.doubt_ended = doubt_ended_;
   snapshot.withholds_all = withholds_all_;
   snapshot.old_map_version = old_map_version_;
@@ -71,12 +73,15 @@ bool Table::restore(Snapshot snapshot) {
   if (!snapshot.rows) snapshot.rows = old_rows(snapshot);
   if (snapshot.rows) rows_ = std::move(*snapshot.rows);
   last_loss_ = snapshot.last_loss;
-  if (!snapshot.rows || size() < first_shards_ || !fits(snapshot.earlies) ||
-      !fits(snapshot.failovers) || !are_shards(snapshot.ended) ||
+  std::optional<Registry> registry = Registry::restored(snapshot.registry, size());
+  if (!snapshot.rows || !registry || size() < uint64_t{first_shards_} + snapshot.unannounced ||
+      !fits(snapshot.earlies) || !fits(snapshot.failovers) || !are_shards(snapshot.ended) ||
       !fits(snapshot.refusals.proposals) || !snapshot.roster.is_sound()) {
     *this = blank();
     return false;
   }
+  unannounced_ = snapshot.unannounced;
+  registry_ = *std::move(registry);
   chosen_ = std::move(snapshot.chosen);
   for (uint32_t index = 0; index < snapshot.old_sets.size(); ++index) {
     const auto& [version, servers] = snapshot.old_sets[index];

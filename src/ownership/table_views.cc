@@ -15,6 +15,12 @@ bool is_left_alone(const Table& table, uint32_t index) {
   return dawdles || table.is_withheld(index);
 }
 
+std::span<uint32_t> without_vacant(const Table& table, std::span<uint32_t> rows) {
+  if (table.registry().vacancies() == 0 || planted(Bug::kViewFillsVacantRow)) return rows;
+  return {rows.begin(), std::remove_if(rows.begin(), rows.end(),
+                                       [&](uint32_t row) { return table.is_vacant(row); })};
+}
+
 bool may_leave_any_alone(const Table& table) {
   return table.last_loss() || planted(Bug::kLateFailover);
 }
@@ -65,7 +71,9 @@ class Table::Pass {
   Block block_at(uint32_t first) {
     Block block;
     const std::span<uint32_t> rows = with_ended(
-        sweep_.concerned(table_.rows_, had_hops_ ? &table_.hops_ : nullptr, first), first);
+        without_vacant(table_,
+                       sweep_.concerned(table_.rows_, had_hops_ ? &table_.hops_ : nullptr, first)),
+        first);
     const std::span<uint16_t> takers = std::span(takers_).first(rows.size());
     const bool are_all_usual =
         !has_restarts_ && !had_hops_ && is_marked_.empty() && !may_leave_any_alone(table_);
@@ -127,7 +135,7 @@ Row Table::row_at(uint32_t index) const {
 }
 
 Shard Table::shard_at(uint32_t index) const {
-  Shard shard{index, candidates_of(index), is_left_alone(*this, index)};
+  Shard shard{index, candidates_of(index), is_left_alone(*this, index) || is_vacant(index)};
   // No view looks beyond the shard's first open instance.
   for (Epoch epoch = in_force(index).epoch + 1; !early_.empty(); ++epoch) {
     const std::optional<Value> value = early_value(epoch, index);
@@ -138,12 +146,14 @@ Shard Table::shard_at(uint32_t index) const {
 }
 
 Candidates::List Table::candidates_of(uint32_t index) const {
+  if (is_vacant(index)) return {};
   if (chosen_.source_of(index) == CandidateStore::Source::kDrawn) return draw_.of(index);
   return Candidates::List::chosen(chosen_.servers_of(index));
 }
 
 bool Table::allows(Assignment assignment) const {
   const auto [index, value] = assignment;
+  if (is_vacant(index)) return false;
   if (chosen_.source_of(index) != CandidateStore::Source::kDrawn) {
     return is_among(chosen_.servers_of(index), value.primary);
   }
@@ -236,7 +246,7 @@ void Table::place_orphans(const Seal& seal) {
   Sweep sweep(*seal.view, chosen_, draw_);
   std::array<uint16_t, Sweep::kRowsInBlock> takers{};
   for (uint32_t first = 0; first < size(); first += Sweep::kRowsInBlock) {
-    std::span<uint32_t> rows = sweep.concerned(rows_, nullptr, first);
+    std::span<uint32_t> rows = without_vacant(*this, sweep.concerned(rows_, nullptr, first));
     if (may_any_stay) rows = {rows.begin(), std::remove_if(rows.begin(), rows.end(), stays)};
     if (seal.view->fills_vacancies) {
       sweep.find_takers(rows, /*only_sure=*/false, takers);

@@ -14,6 +14,7 @@
 #include "memory/verbs.h"
 #include "ownership/follower.h"
 #include "ownership/set_request.h"
+#include "ownership/shard_request.h"
 #include "ownership/short_sets.h"
 #include "pod/health.h"
 
@@ -96,6 +97,7 @@ struct ProposeCall {
   std::vector<Epoch> lost_through;  // Empty, or by entry: as in the CandidatesAnswer of its shard.
   Instant deadline = kNever;  // Entries still open then are UNAVAILABLE. The pod has its own too.
   Modesty modesty = Modesty::kNone;
+  std::vector<Epoch> born;  // Empty, or by entry: which shard of that number is meant.
 
   Epoch known_loss(size_t entry) const {
     return lost_through.empty() ? Epoch() : lost_through[entry];
@@ -129,9 +131,12 @@ struct GetCandidatesCall {
 
 // With version 0 the servers are an operator's list, or are drawn.
 struct CandidatesAnswer : ownership::CandidateSet {
-  Epoch lost_through;     // Not 0: the group's last loss, which may have taken changes of the set.
-  bool in_doubt = false;  // Nobody has set or confirmed the candidates since that loss.
-  TENURE_FIELDS(version, servers, lost_through, in_doubt)
+  Epoch lost_through;      // Not 0: the group's last loss, which may have taken changes of the set.
+  bool in_doubt = false;   // Nobody has set or confirmed the candidates since that loss.
+  Epoch born;              // 0 unless a request created the shard.
+  bool is_new = false;     // A request created it, and the set is the one that it was born with.
+  bool is_vacant = false;  // No shard has this number.
+  TENURE_FIELDS(version, servers, lost_through, in_doubt, born, is_new, is_vacant)
 };
 
 // Empty for a shard whose group is unavailable.
@@ -165,6 +170,41 @@ struct SetAnswer {
 };
 
 using SetAnswers = std::vector<SetAnswer>;
+
+// Its fields are as in ownership::ShardRequest.
+struct ShardCall {
+  ownership::ShardRequest::Kind kind{};
+  std::optional<uint32_t> shard;
+  ownership::RequestId request;
+  ownership::ServerList servers;
+  Epoch lost_through;
+  std::optional<Epoch> born;
+  Instant deadline = kNever;
+  Modesty modesty = Modesty::kNone;
+};
+
+struct ShardAnswer {
+  ownership::ShardVerdict verdict;
+  uint32_t rows = 0;  // Of the group's table.
+  // The rest says how things stand afterwards, if the verdict is about a row.
+  uint32_t shard = 0;
+  bool exists = false;
+  ownership::Value value;  // In force.
+  Epoch token;
+  CandidatesAnswer set;
+  TENURE_FIELDS(verdict, rows, shard, exists, value, token, set)
+};
+
+// A group's shards, as its leader counts them.
+struct ShardCounts {
+  uint32_t rows = 0;
+  uint32_t shards = 0;   // The rows that are not vacant.
+  uint64_t created = 0;  // These two are since it took over.
+  uint64_t deleted = 0;
+  Epoch
+      numbers_lost_through;  // Not 0: that loss may have taken shards, so it gives no free number.
+  TENURE_FIELDS(rows, shards, created, deleted, numbers_lost_through)
+};
 
 struct RebalanceCall {
   bool confirmed = false;  // False: only report what would move.
@@ -327,13 +367,14 @@ struct GroupStatus {
   ownership::Tally unserved;      // Shards that could have no primary if the servers were stopped.
   ownership::ShortSets short_sets;           // Counted with the holdings.
   std::vector<ServerId> awaited_in_restart;  // On request: those whose shards wait for them.
+  ShardCounts counts;
   TENURE_FIELDS(id, leader, ballot, memories, voting, whole, filled, settled_epoch, settle_time,
                 trouble, needs_recovery, map_version, needs_old_members, sealed, log_ahead,
                 awaiting_vouch, resumed_on_trust, shards_failed_over, stranded, holdings,
                 shards_without_primary, shown_settled, without_candidates, has_retired, led,
                 highest_listed, log_behind, withheld, drained_named_ahead, has_unread_history,
                 leaders_time, ticks_time, copies_from, awaits_news_of_copy, has_lost_history,
-                unserved, short_sets, awaited_in_restart)
+                unserved, short_sets, awaited_in_restart, counts)
 };
 
 struct ServerStatus {

@@ -47,7 +47,7 @@ std::optional<ownership::Change> next_record_from(const Layout& layout, GroupId 
     if (!missing.lists.empty()) return missing;
     return roster_of(map);
   }
-  if (table.values().size() < layout.shards_in(group)) {
+  if (table.announced() < layout.shards_in(group)) {
     return ownership::Growth{layout.shards_in(group)};
   }
   return std::nullopt;

@@ -55,6 +55,18 @@ Node::Accepted Node::set_candidates(SetCandidatesCall call, Done<SetAnswers> don
   });
 }
 
+Node::Accepted Node::shard(const ShardCall& call, Done<ShardAnswer> done) {
+  return parts_->accept(
+      [&](CallId id) { return parts_->splitter.shard(id, call, std::move(done)); });
+}
+
+Node::Accepted Node::find_shards(std::span<const uint32_t> shards, Instant deadline,
+                                 std::function<void()> done) {
+  return parts_->accept([&](CallId id) {
+    return parts_->splitter.find_shards(id, shards, deadline, std::move(done));
+  });
+}
+
 Node::Accepted Node::rebalance(RebalanceCall call, Done<Imbalance> done) {
   return parts_->accept(
       [&](CallId id) { return parts_->splitter.rebalance(id, call, std::move(done)); });

@@ -51,6 +51,11 @@ class Node {
   Accepted read(ReadCall call, Done<Answers> done);
   Accepted get_candidates(GetCandidatesCall call, Done<CandidateSets> done);
   Accepted set_candidates(SetCandidatesCall call, Done<SetAnswers> done);
+  Accepted shard(const ShardCall& call, Done<ShardAnswer> done);
+  // The map does not announce shards that were created by request, and a call that names one of
+  // which this process has not heard is rejected. This asks their groups, and so comes first.
+  Accepted find_shards(std::span<const uint32_t> shards, Instant deadline,
+                       std::function<void()> done);
   Accepted rebalance(RebalanceCall call, Done<Imbalance> done);
   Accepted status(Done<PodStatus> done);
   // The same, without a copy for each of thousands of callers.

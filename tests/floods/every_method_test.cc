@@ -253,7 +253,23 @@ class EveryMethod : public testing::Test, public FloodedPod {
       }
       return node.change({std::move(reshard)}, kIgnore);
     };
-    return {{"Status", "", kCalls, 1000, status},
+    using enum ownership::ShardRequest::Kind;
+    const auto get_shard = [](pod::Node& node, uint32_t number) {
+      return node.shard({kShow, number}, kIgnore);
+    };
+    const auto create_shard = [this](pod::Node& node, uint32_t number) {
+      return node.shard(
+          {kCreate, kShards + number, ownership::RequestId(number + 1)},
+          [this](const pod::ShardAnswer& made) { born_[made.shard] = made.set.born; });
+    };
+    const auto delete_shard = [this](pod::Node& node, uint32_t number) {
+      const Epoch born = born_[kShards + number];
+      return node.shard({.kind = kDelete, .shard = kShards + number, .born = born}, kIgnore);
+    };
+    return {{"GetShard", "", kCalls, 100, get_shard},
+            {"CreateShard", "", kCalls, 100, create_shard},
+            {"DeleteShard", "", kCalls, 100, delete_shard},
+            {"Status", "", kCalls, 1000, status},
             {"Ping", "", kCalls, 1000, ping},
             {"KeepAlive", "", kCalls, 20, keep_alive},
             {"Describe", "", kCalls, 1000, describe},
@@ -268,6 +284,7 @@ class EveryMethod : public testing::Test, public FloodedPod {
 
   const Epoch past_ = harness.epoch() + 2;
   Epoch busy_past_;
+  std::map<uint32_t, Epoch> born_;
   std::vector<pod::CallId> open_;
 };
 

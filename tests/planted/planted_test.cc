@@ -11,7 +11,7 @@ namespace {
 
 SweepOptions search_among(Kind kind) {
   SweepOptions options{.first_seed = 1, .last_seed = 20'000, .most_failures = 1, .kind = kind};
-  if (kind == Kind::kRaces || kind == Kind::kClocks) return options;
+  if (kind == Kind::kRaces || kind == Kind::kClocks || kind == Kind::kShards) return options;
   // These are dear, so few are begun in vain.
   options.last_seed = 100;
   options.threads = 2;
@@ -92,6 +92,12 @@ constexpr Planting kPlantings[] = {
     {"IgnoreWatermark", Bug::kIgnoreWatermark, Kind::kRollbacks},
     {"IgnorePeersWatermarks", Bug::kIgnorePeersWatermarks, Kind::kRollbacks},
     {"NoInquiry", Bug::kNoInquiry, Kind::kRollbacks},
+    {"BothRivalsCreate", Bug::kBothRivalsCreate, Kind::kShards},
+    {"DeathForgetsRequest", Bug::kDeathForgetsRequest, Kind::kShards},
+    {"DeleteAnyBirth", Bug::kDeleteAnyBirth, Kind::kShards},
+    {"DeleteDespitePromise", Bug::kDeleteDespitePromise, Kind::kShards},
+    {"ViewFillsVacantRow", Bug::kViewFillsVacantRow, Kind::kShards},
+    {"ProposalOutlivesShard", Bug::kProposalOutlivesShard, Kind::kShards},
 };
 
 Summary search(const SweepOptions& options, uint64_t likely_seed) {

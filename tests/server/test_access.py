@@ -19,6 +19,8 @@ NEEDS = {
     "KeepAlive": "write_token",
     "Serve": "write_token",
     "SetCandidates": "write_token",
+    "GetShard": "read_token",
+    **dict.fromkeys(["CreateShard", "DeleteShard"], "token"),
     **dict.fromkeys(["Recover", "Vouch", "Change", "Rebalance", "Describe", "ReadLog"], "token"),
 }
 TOKENS = ["read_token", "write_token", "token"]
@@ -31,10 +33,15 @@ def test_every_call_needs_a_token_of_this_pod_that_is_strong_enough(make_pod):
     proposal = pb.ProposeRequest(epoch=1, shards=[0], primaries=[0], tags=[1]).SerializeToString()
     no_change = pb.ChangeRequest(drain=pb.ChangeRequest.Servers()).SerializeToString()
     on_time = pb.KeepAliveRequest(ttl_ms=100).SerializeToString()
+    about_shards = {
+        "CreateShard": pb.CreateShardRequest(request_id=1).SerializeToString(),
+        "DeleteShard": pb.DeleteShardRequest(shard=1, born=0).SerializeToString(),
+    }
     farewell = pb.ServeRequest(hello={"ttl_ms": 100}, leaving=True).SerializeToString()
     for method, weakest in NEEDS.items():
         request = {"Propose": proposal, "Change": no_change, "KeepAlive": on_time}.get(method, b"")
         request = farewell if method == "Serve" else request
+        request = about_shards.get(method, request)
         for token in None, "guess", pod.json["token"][:-1], other.json["token"]:
             assert code_of(channel, method, request, token) == StatusCode.UNAUTHENTICATED
         for name in TOKENS:

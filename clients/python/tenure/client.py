@@ -18,7 +18,19 @@ from .coming_epoch import coming_epoch_in, is_too_soon_to_propose, patience_for_
 from .hedged_requests import HedgedRequests
 from .runs import Run, runs_of_program
 from .serving import Serving
-from .values import Answer, Candidates, Error, NewCandidates, Outcome, SetAnswer, Value, Verdict
+from .shards import CHANGES_NOTHING, candidates_of, new_request_id, shard_of
+from .values import (
+    Answer,
+    Candidates,
+    Error,
+    NewCandidates,
+    Outcome,
+    OutcomeUnknown,
+    SetAnswer,
+    Shard,
+    Value,
+    Verdict,
+)
 from .watch import Watch
 
 _Response = TypeVar("_Response")
@@ -129,11 +141,13 @@ class Client:
         *,
         at_once: bool = False,
         lost_through: Mapping[int, int] | None = None,
+        born: Mapping[int, int] | None = None,
     ) -> list[Answer]:
         """Proposes a value for each shard. Returns what was decided, which may be a rival's.
 
         A shard that a loss has left without a primary takes a proposal only with the `lost_through`
         of its Candidates. That is the caller's word that this primary will compare every copy.
+        With `born`, which needs every shard's, no proposal wins for another shard of its number.
         """
         request = pb.ProposeRequest(
             epoch=epoch,
@@ -142,6 +156,7 @@ class Client:
             tags=[value.tag for value in values.values()],
             at_once=at_once,
             lost_through=[lost_through.get(shard, 0) for shard in values] if lost_through else [],
+            born=[born[shard] for shard in values] if born else [],
         )
         return self._ask("Propose", request)
 
@@ -166,7 +181,7 @@ class Client:
         request = pb.GetCandidatesRequest(shards=shards, partial=True)
         response = self._call("GetCandidates", request, pb.GetCandidatesResponse)
         return {
-            shard: Candidates(list(candidates.servers), candidates.version, candidates.lost_through)
+            shard: candidates_of(candidates)
             for shard, candidates in zip(request.shards, response.candidates, strict=True)
             if not candidates.unavailable
         }
@@ -192,6 +207,47 @@ class Client:
         response = client._call("SetCandidates", request, pb.SetCandidatesResponse)
         answers = map(SetAnswer, map(Verdict, response.verdicts), response.versions)
         return dict(zip(changes, answers, strict=True))
+
+    def create_shard(
+        self,
+        servers: Iterable[int] = (),
+        *,
+        number: int | None = None,
+        request_id: int | None = None,
+        lost_through: int = 0,
+    ) -> Shard:
+        """Creates a shard with that first set, by default with a free number. Needs an admin token.
+
+        A repeat with the same `request_id`, of 64 random bits, returns the same shard. It raises
+        ALREADY_EXISTS if another shard has the number, NOT_FOUND if the shard of an earlier try has
+        been deleted, and FAILED_PRECONDITION if it is refused. After OutcomeUnknown, repeat it.
+        """
+        request = pb.CreateShardRequest(
+            request_id=new_request_id() if request_id is None else request_id,
+            shard=number,
+            servers=servers,
+            lost_through=lost_through,
+        )
+        try:
+            answer = self._ask_about_shard("CreateShard", request)
+        except Error as error:
+            if error.code in CHANGES_NOTHING:
+                raise
+            raise OutcomeUnknown(error.code, error.message, request.request_id) from None
+        return shard_of(answer)
+
+    def delete_shard(self, number: int, born: int) -> None:
+        """Returns once that shard does not exist, and touches no other. Needs an admin token.
+
+        It raises ALREADY_EXISTS if the number is another shard's, and the pod knows of no such one.
+        """
+        request = pb.DeleteShardRequest(shard=number, born=born)
+        shard_of(self._ask_about_shard("DeleteShard", request))
+
+    def shard(self, number: int) -> Shard | None:
+        """The shard that has this number now, if any does."""
+        answer = self._ask_about_shard("GetShard", pb.GetShardRequest(shard=number))
+        return shard_of(answer) if answer.exists else None
 
     def keep_alive(
         self,
@@ -371,6 +427,16 @@ class Client:
             if address not in self._by_address:
                 self._by_address[address] = self._open_at(address)
             return self._by_address[address]
+
+    def _ask_about_shard(self, name: str, request: Any) -> pb.ShardResponse:
+        deadline = time.monotonic() + self._timeout
+        while True:
+            answer = self._call(name, request, pb.ShardResponse, deadline)
+            if answer.verdict != answer.UNAVAILABLE:
+                return answer
+            if time.monotonic() + _REPEAT_PAUSE_S >= deadline:
+                raise Error(grpc.StatusCode.DEADLINE_EXCEEDED, answer.reason)
+            time.sleep(_REPEAT_PAUSE_S)
 
     def _ask(self, name: str, request: pb.ProposeRequest | pb.ReadRequest) -> list[Answer]:
         return _answers(request.shards, self._call(name, request, pb.Answers))

@@ -55,6 +55,7 @@ def _for_answers(request: pb.ProposeRequest | pb.ReadRequest, first: pb.Answers)
         part.primaries.extend(request.primaries[i] for i in places)
         part.tags.extend(request.tags[i] for i in places)
         part.lost_through.extend(request.lost_through[i] for i in places if request.lost_through)
+        part.born.extend(request.born[i] for i in places if request.born)
         part.at_once = request.at_once
     return Hedge(part, merge, shards, len(first.outcomes))
 
@@ -125,6 +126,8 @@ def _for_whole(request: Any, first: Any) -> Hedge:
 def _lacks(response: Any) -> int:
     if isinstance(response, pb.ChangeResponse):
         return int(response.verdict == response.UNAVAILABLE and not response.overtaken)
+    if isinstance(response, pb.ShardResponse):
+        return int(response.verdict == response.UNAVAILABLE)
     if isinstance(response, (pb.VouchResponse, pb.RebalanceResponse)):
         return len(response.unheard_groups)
     return 0

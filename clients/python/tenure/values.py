@@ -70,6 +70,9 @@ class Candidates(NamedTuple):
     version: int  # How often set_candidates has changed them.
     # Not 0: changes up to this epoch may be lost. Unless a later primary has, compare every copy.
     lost_through: int = 0
+    born: int = 0  # As in Shard. Data that was kept under another is a deleted shard's.
+    is_new: bool = False  # create_shard made this set, and nobody has changed it.
+    vacant: bool = False  # No shard has this number, so no server may be its primary.
 
 
 class NewCandidates(NamedTuple):
@@ -95,6 +98,17 @@ class SetAnswer(NamedTuple):
     version: int  # Of the shard's candidates now, unless it is UNAVAILABLE.
 
 
+class Shard(NamedTuple):
+    number: int
+    # Its first epoch, which tells it from every other shard that has had the number. 0 unless
+    # create_shard made it.
+    born: int
+    primary: int  # In force now, or NO_PRIMARY.
+    tag: int
+    token: int  # Of that tenure. A primary acts only under the tokens of its own stream.
+    candidates: Candidates
+
+
 class Error(Exception):
     """A call has no answer. After DEADLINE_EXCEEDED or CANCELLED a proposal may yet win."""
 
@@ -102,6 +116,14 @@ class Error(Exception):
         super().__init__(f"{code.name}: {message}")
         self.code = code
         self.message = message
+
+
+class OutcomeUnknown(Error):
+    """A shard may yet be created. Call create_shard again with this `request_id`."""
+
+    def __init__(self, code: grpc.StatusCode, message: str, request_id: int) -> None:
+        super().__init__(code, f"{message} (request_id {request_id})")
+        self.request_id = request_id
 
 
 class Stalled(Error):

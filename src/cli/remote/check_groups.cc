@@ -5,6 +5,7 @@
 
 #include "base/status_words.h"
 #include "cli/remote/checks.h"
+#include "cli/remote/shard_numbers.h"
 #include "cli/remote/text.h"
 
 namespace tenure::cli {
@@ -201,7 +202,7 @@ Finding describe(const v1::StatusResponse& status, Ailment ailment,
 
 Finding describe_vacancies(const v1::StatusResponse& status) {
   const std::string what = fmt::format("{} of {} shards have no primary",
-                                       shards_without_primary(status), status.shards());
+                                       shards_without_primary(status), shards_in(status));
   const auto group = std::ranges::find_if(status.groups(), &Group::has_withheld_shard);
   if (group == status.groups().end()) {
     return {Severity::kCritical, what + ": none of their candidates can take them",

@@ -88,6 +88,12 @@ void Auditor::interpret(GroupId group, const ownership::Change& change, const Pr
   if (const auto* view = std::get_if<ownership::View>(&change)) {
     return take_view(group, *view, decided);
   }
+  if (const auto* births = std::get_if<ownership::Births>(&change)) {
+    return take_births(group, *births, decided);
+  }
+  if (const auto* deaths = std::get_if<ownership::Deaths>(&change)) {
+    return take_deaths(group, *deaths, decided);
+  }
   if (const auto* seal = std::get_if<ownership::Seal>(&change)) {
     return settle(group, *seal, decided);
   }
@@ -106,8 +112,9 @@ void Auditor::interpret(GroupId group, const ownership::Change& change, const Pr
     return harness_.count("doubts ended by an operator", ended->indexes.size());
   }
   if (const auto* growth = std::get_if<ownership::Growth>(&change)) {
-    audit.given_at.resize(growth->shards);
-    return audit.values.resize(growth->shards);
+    sets.shards.announced(group, growth->shards);
+    audit.values.resize(std::max<size_t>(audit.values.size(), growth->shards));
+    return audit.given_at.resize(audit.values.size());
   }
   if (const auto* lists = std::get_if<ownership::NewLists>(&change)) {
     return sets.lists.decided(group, *lists);
@@ -133,7 +140,7 @@ void Auditor::interpret(GroupId group, const ownership::Change& change, const Pr
 
 void Auditor::fail_over(GroupId group, const ownership::Early& failover, const Proposal& by) {
   Audit& audit = audits_[group.value];
-  if (!harness_.plan.tuning.fails_over_early || failover.epoch <= audit.settled) {
+  if (failover.epoch <= audit.settled) {
     return harness_.fail("failover", "group {} may have none in epoch {}", group, failover.epoch);
   }
   harness_.note("g{} fails {} shards over in epoch {}", group, failover.values.size(),
@@ -150,11 +157,13 @@ void Auditor::fail_over(GroupId group, const ownership::Early& failover, const P
       harness_.count(before->in_force_by ? "second failovers" : "values passed over by a failover");
     }
     const auto last = audit.decision(audit.last_failover(index).value_or(audit.settled), index);
+    const bool is_birth_or_death = sets.shards.is_vacant(instance.shard) ||
+                                   sets.shards.born_of(instance.shard) == instance.epoch;
     const bool stays = last && last->value.primary == value.primary;
     Decision& decision = audit.early.insert({{failover.epoch, index}, {value, &by}}).first->second;
     if (decision.value != value || std::exchange(decision.in_force_by, &by)) {
       harness_.fail("agreement", "{} was decided again by a failover", instance);
-    } else if (unsettled > 2 || value.primary == ownership::kNoPrimary) {
+    } else if (unsettled > 2 || (value.primary == ownership::kNoPrimary && !is_birth_or_death)) {
       harness_.fail("failover", "{} is unsettled failover {}, to {}", instance, unsettled, value);
     }
     check_released(group, {index, value}, false);
@@ -167,6 +176,7 @@ void Auditor::fail_over(GroupId group, const ownership::Early& failover, const P
 
 // No value names a server that the shard's set leaves out, by the log up to that record.
 void Auditor::check_named(Instance instance, Value value) {
+  sets.shards.check_value(instance.shard, instance.epoch, value);
   if (value.primary == ownership::kNoPrimary || sets.set_of(instance.shard).version == 0) return;
   harness_.count("tenures checked against a set");
   if (sets.allows(instance.shard, ServerId(value.primary))) return;
@@ -269,6 +279,7 @@ void Auditor::check_checkpoint(GroupId group, const consensus::Entry& entry, con
   }
   audit.folded = table;
   check_sets(group, table, by.record);
+  sets.shards.check(group, table, by.record.starts_branch());
   audit.servers.check(table, by.record.starts_branch());
   for (const uint32_t shard : sets.lists.shards()) {
     if (harness_.layout.group_of_shard(shard) == group)

@@ -122,6 +122,8 @@ class Auditor {
                   const consensus::Record& record);
   void settle(GroupId group, const ownership::Seal& seal, const Proposal& by);
   PlainShard plain_shard(GroupId group, uint32_t index) const;
+  void take_births(GroupId group, const ownership::Births& births, const Proposal& by);
+  void take_deaths(GroupId group, const ownership::Deaths& deaths, const Proposal& by);
   void take_view(GroupId group, const ownership::View& view, const Proposal& by);
   std::vector<ownership::Assignment> placements(GroupId group, const ownership::Seal& seal) const;
   bool agrees_with(GroupId group, const ownership::Table& table) const;

@@ -11,13 +11,16 @@ PlainShard Auditor::plain_shard(GroupId group, uint32_t index) const {
   return {.index = index,
           .epoch = audit.settled,
           .value = audit.values[index],
-          .is_withheld = audit.folded.shard_at(index).is_withheld,
+          .is_withheld = audit.folded.shard_at(index).is_withheld || sets.shards.is_vacant(number),
           .candidates = {candidates.begin(), candidates.end()},
           .is_chosen = candidates.is_chosen || sets.set_of(number).version > 0};
 }
 
 void Auditor::take_view(GroupId group, const ownership::View& view, const Proposal& by) {
   Audit& audit = audits_[group.value];
+  if (!harness_.plan.tuning.fails_over_early) {
+    return harness_.fail("failover", "group {} has a view, and may fail over only in seals", group);
+  }
   if (audit.settled == audit.lost_through) {
     harness_.fail("failover", "group {} has a view before its first seal since a loss", group);
   }
@@ -60,6 +63,7 @@ std::vector<ownership::Assignment> Auditor::placements(GroupId group,
   }
   std::vector<PlainShard> open;
   for (uint32_t index = 0; index < audit.values.size(); ++index) {
+    if (sets.shards.is_vacant(harness_.layout.shard_at(group, index))) continue;
     if (is_named[index] || audit.early.contains({seal.epoch, index})) continue;
     open.push_back(plain_shard(group, index));
     if (has_had_primary[index]) open.back().is_withheld = false;

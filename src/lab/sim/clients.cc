@@ -107,9 +107,20 @@ int32_t Clients::some_primary(uint32_t shard, double strays) {
   return (harness_.is_forgotten(candidate) ? pod_.any_process().id() : candidate).value;
 }
 
+void Clients::call_about(Process& via, const std::vector<uint32_t>& shards,
+                         std::function<void(pod::Node&)> call) {
+  if (harness_.plan.load.shard_calls_per_timeout == 0 ||
+      std::ranges::max(shards) < harness_.plan.shape.shards)
+    return via.call(std::move(call));
+  via.call([&via, shards, call = std::move(call)](pod::Node& node) {
+    std::ignore = node.find_shards(shards, kNever, [&via, call] { via.call(call); });
+  });
+}
+
 void Clients::propose(Process& via, Epoch epoch, std::vector<uint32_t> shards, bool at_once,
                       double strays, std::optional<ServerId> primary) {
   pod::ProposeCall call{.epoch = epoch, .shards = std::move(shards), .at_once = at_once};
+  const bool names_births = harness_.plan.load.shard_calls_per_timeout > 0 && last_tag_ % 3 != 0;
   for (const uint32_t shard : call.shards) {
     const Value value{primary ? static_cast<int32_t>(primary->value) : some_primary(shard, strays),
                       ++last_tag_};
@@ -118,13 +129,15 @@ void Clients::propose(Process& via, Epoch epoch, std::vector<uint32_t> shards, b
     const bool knows_of_loss = value.tag % 2 == 0;
     const GroupId group = harness_.layout.group_of_shard(shard);
     call.lost_through.push_back(knows_of_loss ? auditor_.lost_through(group) : Epoch());
+    if (names_births) call.born.push_back(auditor_.sets.shards.born_of(shard).value_or(Epoch()));
+    auditor_.sets.shards.proposed(value.tag, shard, names_births);
     answer_checker_.proposed({epoch, shard}, value, at_once);
     if (harness_.verbose()) {
       harness_.note("client proposes {} for {} via p{}{}", value, Instance{epoch, shard}, via.id(),
                     at_once ? ", at once" : "");
     }
   }
-  via.call([this, &via, call = std::move(call)](pod::Node& node) {
+  call_about(via, call.shards, [this, &via, call](pod::Node& node) {
     if (is_behind(node) || is_forgotten(node, call.shards, call.primaries)) return;
     const uint64_t pending_call = open_pending_call(via);
     const auto accepted = node.propose(call, [this, call, pending_call](pod::Answers answers) {
@@ -144,7 +157,7 @@ void Clients::read_in_force(Process& via, std::vector<uint32_t> shards, Done don
 }
 
 void Clients::read(Process& via, pod::ReadCall call, Done done) {
-  via.call([this, &via, call = std::move(call), done = std::move(done)](pod::Node& node) {
+  call_about(via, call.shards, [this, &via, call, done = std::move(done)](pod::Node& node) {
     if (is_behind(node) || is_forgotten(node, call.shards)) return;
     if (harness_.verbose()) {
       harness_.note("client reads {} via p{}", Instance{call.epoch, call.shards[0]}, via.id());
@@ -205,6 +218,9 @@ void Clients::check_read(const pod::ReadCall& call, AnswerChecker::Moment began,
 void Clients::told(Instance instance, Value value) {
   if (harness_.verbose()) harness_.note("client learns {} for {}", value, instance);
   harness_.absorb(mix(instance.epoch.value) + instance.shard + mix(value.tag) + value.primary);
+  if (const ServerId primary(value.primary);
+      auditor_.sets.shards.was_born_with(instance.shard, primary))
+    answer_checker_.listed(instance.shard, primary);
   answer_checker_.decided(instance, value);
   auditor_.check_reported(instance, value);
 }

@@ -49,6 +49,9 @@ class Clients {
     Instant since;
   };
 
+  // As the API does, it first has the process find any of these shards that were created.
+  void call_about(Process& via, const std::vector<uint32_t>& shards,
+                  std::function<void(pod::Node&)> call);
   void read(Process& via, pod::ReadCall call, Done done);
   void told_in_force(Instance instance, ownership::Value value, AnswerChecker::Moment began);
   void call_at_random();

@@ -192,6 +192,9 @@ void LivenessChecker::end_doubts(GroupId group) {
   if (call.entries.empty()) return;
   harness_.count("sets confirmed after a loss");
   pod_.any_process().call([=, this](pod::Node& node) {
+    // Created shards may be new to this process. It then rejects this call, and takes the next.
+    if (harness_.plan.kind == Kind::kShards)
+      std::ignore = node.find_shards({&call.entries.back().shard, 1}, kNever, [] {});
     std::ignore = node.set_candidates(call, [=, this](const pod::SetAnswers& answers) {
       for (size_t i = 0; i < answers.size(); ++i) {
         if (answers[i].verdict == ownership::SetVerdict::kDecided)
@@ -237,7 +240,9 @@ LivenessChecker::Complaint LivenessChecker::complain_of_strays(GroupId group) co
   };
   for (uint32_t index = 0; index < values.size(); ++index) {
     const uint32_t shard = layout.shard_at(group, index);
-    if (values[index].tag != 0 || auditor_.is_decided_ahead(shard)) continue;
+    if (values[index].tag != 0 || auditor_.is_decided_ahead(shard) ||
+        auditor_.sets.shards.is_vacant(shard))
+      continue;
     const ServerId primary(values[index].primary);
     const auto candidates = auditor_.sets.candidates_of(shard);
     for (const Process& other : pod_.processes) {

@@ -230,6 +230,21 @@ Plan with_rollback(Plan plan) {
   return plan;
 }
 
+Plan with_turnover(Plan plan) {
+  Rng rng(mix(plan.seed) + 35);
+  if (const double choice = rng.fraction(); choice < 0.15) {
+    plan = with_changes(std::move(plan));
+  } else if (choice < 0.2) {
+    plan = with_disasters(std::move(plan));
+  } else if (choice < 0.3) {
+    plan = with_daemons(std::move(plan));
+  }
+  plan.kind = Kind::kShards;
+  plan.shape.keeps_sets = true;
+  plan.load.shard_calls_per_timeout = rng.between(2, 16);
+  return plan;
+}
+
 Plan with_disasters(Plan plan) {
   plan = with_changes(std::move(plan));
   plan.kind = Kind::kForks;

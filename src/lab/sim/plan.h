@@ -121,11 +121,12 @@ enum class Kind : uint8_t {
   kPileups,    // A small pod at the real pace, with several faults that all stay. Likewise.
   kRollbacks,  // A tiny pod whose memories are all put back from old copies. Likewise.
   kZones,      // A storm in a pod with zones and weights, half of them with changes. Likewise.
+  kShards,     // A storm of any of those kinds, while shards are created and deleted. Likewise.
 };
 
-inline constexpr Kind kKinds[] = {Kind::kRaces,   Kind::kClocks,    Kind::kShipped,
-                                  Kind::kLasting, Kind::kDaemons,   Kind::kForks,
-                                  Kind::kPileups, Kind::kRollbacks, Kind::kZones};
+inline constexpr Kind kKinds[] = {Kind::kRaces,   Kind::kClocks, Kind::kShipped, Kind::kLasting,
+                                  Kind::kDaemons, Kind::kForks,  Kind::kPileups, Kind::kRollbacks,
+                                  Kind::kZones,   Kind::kShards};
 inline constexpr size_t kKindsOfBurden = static_cast<size_t>(Burden::kPairsCut) + 1;
 inline constexpr size_t kKindsOfTrouble = static_cast<size_t>(Trouble::kDaemonsLeave) + 1;
 inline constexpr size_t kKindsOfFault = static_cast<size_t>(Fault::kRecovery) + 1;
@@ -200,6 +201,7 @@ struct Load {
   bool out_of_sync = false;       // Primaries also drop servers from all their sets at once.
   bool hand_overs = false;        // Most daemons want to be asked before a planned move.
   bool serves = false;            // In a pod without `keepalive`, two servers' daemons call Serve.
+  uint32_t shard_calls_per_timeout = 0;  // To create or delete one.
 };
 
 struct Plan {
@@ -225,6 +227,8 @@ Plan draw_plan(uint64_t seed, std::optional<uint32_t> servers = {});
 Plan with_changes(Plan plan);
 // With changes, and with recoveries in the middle of them.
 Plan with_disasters(Plan plan);
+// With shards that are created and deleted. The seed adds changes, disasters or daemons to some.
+Plan with_turnover(Plan plan);
 // With a Rollback in place of the storm.
 Plan with_rollback(Plan plan);
 // The same, with wild clocks among the faults.

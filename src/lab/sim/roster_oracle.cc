@@ -26,6 +26,12 @@ void RosterOracle::decided(const ownership::Change& change, uint32_t shards, con
                             beyond_doubt_.insert(set.index);
                           }
                         },
+                        [&](const ownership::Births& births) {
+                          for (const ownership::Birth& birth : births) {
+                            check_gains({birth.index, birth.servers});
+                            beyond_doubt_.insert(birth.index);
+                          }
+                        },
                         [&](const ownership::EndedDoubts& ended) {
                           beyond_doubt_.insert(ended.indexes.begin(), ended.indexes.end());
                         },

@@ -13,7 +13,10 @@ class RosterOracle {
       : harness_(harness), sets_(sets), group_(group) {}
 
   const ownership::Roster& roster() const { return roster_; }
-  bool is_in_doubt(uint32_t index) const { return has_had_loss_ && !beyond_doubt_.contains(index); }
+  bool is_in_doubt(uint32_t index) const {
+    return has_had_loss_ && !beyond_doubt_.contains(index) &&
+           !sets_.shards.is_vacant(harness_.layout.shard_at(group_, index));
+  }
 
   // For every record, before the sets have taken it. The group has so many shards by then.
   void decided(const ownership::Change& change, uint32_t shards, const Proposal& by);

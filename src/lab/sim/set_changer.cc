@@ -148,6 +148,10 @@ void SetChanger::send(Process& via, pod::SetCandidatesCall asked,
       }
       if (done) done(answers);
     };
+    // A created shard may be new to this process. It then rejects this call, and takes the next.
+    if (asked.entries[0].shard >= harness_.layout.shape().shards &&
+        harness_.plan.kind == Kind::kShards)
+      std::ignore = node.find_shards({&asked.entries[0].shard, 1}, kNever, [] {});
     pod::SetCandidatesCall call = asked;
     if (run) call.life = run->life;
     const pod::Node::Accepted accepted = node.set_candidates(std::move(call), take);
@@ -184,7 +188,8 @@ ownership::Lists SetChanger::give_up_last_copies() {
       servers, [&](ServerId id) { return is_other_copy(id) && !map.awaits_swap(id); });
   ownership::Lists lists;
   if (heir == servers.end()) return lists;
-  for (uint32_t shard = 0; shard < map.shards; ++shard) {
+  for (uint32_t shard = 0; shard < harness_.most_shards; ++shard) {
+    if (shard >= map.shards && auditor_.sets.shards.born_of(shard) <= Epoch()) continue;
     // A list may have been decided just as the removal began.
     const auto candidates = auditor_.sets.candidates_of(shard);
     const ownership::CandidateSet held{auditor_.sets.set_of(shard).version,

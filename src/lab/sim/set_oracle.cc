@@ -38,6 +38,11 @@ void SetOracle::decided(uint32_t shard, const ownership::ServerList& servers, co
                   "shard {} was given {} after version {}, which its primary did not ask", shard,
                   fmt::join(servers, ","), known.set.version);
   }
+  put(shard, servers, by);
+}
+
+void SetOracle::put(uint32_t shard, const ownership::ServerList& servers, const Proposal& by) {
+  Shard& known = shards_[shard];
   known.set = {known.set.version + 1, servers};
   known.history.emplace_back(known.set, &by);
   harness_.note("  shard {} has {} from version {}", shard, fmt::join(servers, ","),
@@ -80,6 +85,7 @@ const Proposal* SetOracle::record_of(uint32_t shard, const CandidateSet& set) co
 }
 
 ownership::Candidates::List SetOracle::candidates_of(uint32_t shard) const {
+  if (shards.is_vacant(shard)) return {};
   const CandidateSet set = set_of(shard);
   if (set.version > 0) return {set.servers.begin(), set.servers.end()};
   const ListOracle::List* list = lists.list_of(shard);
@@ -87,6 +93,7 @@ ownership::Candidates::List SetOracle::candidates_of(uint32_t shard) const {
 }
 
 bool SetOracle::allows(uint32_t shard, ServerId server) const {
+  if (shards.is_vacant(shard)) return false;
   const auto candidates = candidates_of(shard);
   return candidates.empty() || std::ranges::count(candidates, server);
 }

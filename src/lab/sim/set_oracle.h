@@ -4,6 +4,7 @@
 
 #include "lab/sim/list_oracle.h"
 #include "lab/sim/proposals.h"
+#include "lab/sim/shard_oracle.h"
 #include "pod/calls.h"
 
 namespace tenure::sim {
@@ -20,9 +21,10 @@ class SetOracle {
     ServerId server;
   };
 
-  explicit SetOracle(Harness& harness) : lists(harness), harness_(harness) {}
+  explicit SetOracle(Harness& harness) : lists(harness), shards(harness), harness_(harness) {}
 
   ListOracle lists;
+  ShardOracle shards;
 
   void asked(std::optional<ServerId> primary, const Entry& entry);
   // That entitles the primary's process to take the server out of any set of that tenure.
@@ -34,6 +36,8 @@ class SetOracle {
   // Fails the run unless some request was entitled to it at this point of the log.
   void decided(uint32_t shard, const ownership::ServerList& servers, const Proposal& by,
                const IsInTenure& is_in_tenure);
+  // The next version, which needs no such request if it is a birth's or a death's.
+  void put(uint32_t shard, const ownership::ServerList& servers, const Proposal& by);
   // A recovery may go back to any that the shard has had. Its version falls short by no more than
   // the changes before it that lie in holes, which nobody can count.
   void go_back(uint32_t shard, const ownership::CandidateSet& set,

@@ -148,6 +148,7 @@ void Simulation::run_storm() {
   const bool plans_moves =
       harness.plan.tuning.failback_after > 0ns || harness.plan.storm.changes > 0;
   if (harness.plan.load.hand_overs && plans_moves) releasers.start();
+  provisioner.start();
   if (harness.plan.load.server_watchers) start_server_watchers();
   if (harness.plan.load.runs) {
     run_watchers_.emplace(pod, auditor, harness.rng.among(pod.servers())).start_runs_at_random();
@@ -179,6 +180,7 @@ void Simulation::run_storm() {
 void Simulation::examine() {
   clients.stop_load();
   primaries.stop();
+  provisioner.stop();
   LivenessChecker liveness_checker(pod, auditor, clients, server_watchers_);
   if (follower_) liveness_checker.expect_on_time(*follower_);
   std::ranges::for_each(served_, &ServedDaemons::calm_down);

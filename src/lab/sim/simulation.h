@@ -5,6 +5,7 @@
 #include "lab/sim/liveness_checker.h"
 #include "lab/sim/nemesis.h"
 #include "lab/sim/operator.h"
+#include "lab/sim/provisioner.h"
 #include "lab/sim/releasers.h"
 #include "lab/sim/run_watchers.h"
 #include "lab/sim/served_daemons.h"
@@ -26,6 +27,7 @@ class Simulation {
   Clients clients;
   SetChanger primaries{pod, auditor, clients};
   Releasers releasers{pod, auditor};
+  Provisioner provisioner{pod, auditor, clients};
   Operator human{pod, map_auditor, primaries};
 
   // Every server follows its own shards from now on, and must be on time in the examination.

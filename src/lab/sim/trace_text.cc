@@ -93,7 +93,7 @@ std::string_view name(Burden burden) {
 
 std::string_view name(Kind kind) {
   return look_up<Kind, std::size(kKinds)>({"races", "clocks", "shipped", "lasting", "daemons",
-                                           "forks", "pileups", "rollbacks", "zones"},
+                                           "forks", "pileups", "rollbacks", "zones", "shards"},
                                           kind);
 }
 

@@ -72,6 +72,10 @@ Accepted Splitter::propose(CallId id, const ProposeCall& call, std::function<voi
     return invalid("lost_through must be empty or as long as shards, not {} and {}",
                    call.lost_through.size(), call.shards.size());
   }
+  if (!call.born.empty() && call.born.size() != call.shards.size()) {
+    return invalid("born must be empty or as long as shards, not {} and {}", call.born.size(),
+                   call.shards.size());
+  }
   if (call.epoch == Epoch(0)) return invalid("there is no epoch 0: the first is 1");
   for (const int32_t primary : call.primaries) {
     if (static_cast<uint32_t>(primary) >= layout.servers()) {
@@ -86,6 +90,7 @@ Accepted Splitter::propose(CallId id, const ProposeCall& call, std::function<voi
       propose.add(
           {layout.index_of_shard(call.shards[entry]), {call.primaries[entry], call.tags[entry]}},
           call.known_loss(entry));
+      if (!call.born.empty()) propose.born.push_back(call.born[entry]);
     }
     return propose;
   };
@@ -152,9 +157,12 @@ Accepted Splitter::check_shards(std::span<const uint32_t> shards) const {
   if (shards.size() > kMaxCallEntries) {
     return invalid("a call has at most {} entries, not {}", kMaxCallEntries, shards.size());
   }
-  if (!shards.empty() && std::ranges::max(shards) >= context_.layout.shape().shards) {
-    return unknown_shard(context_.layout, std::ranges::max(shards));
+  if (shards.empty() || std::ranges::max(shards) < context_.layout.shape().shards) return {};
+  std::optional<uint32_t> highest_unknown;
+  for (const uint32_t shard : shards) {
+    if (shard > highest_unknown && !may_have_row(shard)) highest_unknown = shard;
   }
+  if (highest_unknown) return unknown_shard(context_.layout, *highest_unknown);
   return {};
 }
 
@@ -190,6 +198,7 @@ void Splitter::send(CallId id, Part part, ProposeRequest propose, Instant not_be
             continue;
           rest.entries.push_back(part.entries[i]);
           again.add(at_once.proposals[i], at_once.known_loss(i));
+          if (!at_once.born.empty()) again.born.push_back(at_once.born[i]);
         }
         if (rest.entries.empty()) return;
         const Instant tick = await_tick(calls_.at(id), again.epoch);

@@ -28,6 +28,11 @@ class Splitter {
                           std::function<void(CandidateSets)> done);
   Accepted set_candidates(CallId id, SetCandidatesCall call, std::function<void(SetAnswers)> done);
 
+  // In splitter_shards.cc. They are as in Node.
+  Accepted shard(CallId id, const ShardCall& call, std::function<void(ShardAnswer)> done);
+  Accepted find_shards(CallId id, std::span<const uint32_t> shards, Instant deadline,
+                       std::function<void()> done);
+
   // In splitter_rulings.cc. Each yields kDecided only if every group that it concerns has decided.
   Accepted set_lists(CallId id, uint64_t ticket, std::shared_ptr<const ownership::Lists> lists,
                      std::function<void(Ruling)> done);
@@ -85,6 +90,13 @@ class Splitter {
     std::function<Request(const Part&)> request;
   };
 
+  // What it knows of a group's rows beyond those that the map announces.
+  struct Extent {
+    uint32_t rows = 0;
+    // Set if the group did not say. Any number may then be its, and it is not asked again so soon.
+    std::optional<Instant> unheard_until;
+  };
+
   struct Rulings;
   using AskGroup = std::function<void(GroupId, Request)>;
 
@@ -109,6 +121,9 @@ class Splitter {
                            std::function<void(Ruling)> done);
   void go_on_with(CallId id);
   Accepted check_shards(std::span<const uint32_t> shards) const;
+  bool may_have_row(uint32_t shard) const;
+  // Returns whether the reply tells them.
+  bool note_rows(GroupId group, const Reply& reply);
   std::vector<Part> split(std::span<const uint32_t> shards, size_t most_entries);
   static void take_reply(const Reply& reply, const Part& part, Outcome if_undecided,
                          Backoffs& backoffs, Answers& answers);
@@ -140,6 +155,7 @@ class Splitter {
   std::deque<CallId> sending_;  // Those that have more to ask.
   Instant review_at_ = kNever;  // On the monotonic clock.
   size_t entries_open_ = 0;
+  std::vector<Extent> extents_{context_.layout.groups(), Extent()};
   std::vector<uint32_t> part_of_group_;  // Scratch for split().
 };
 

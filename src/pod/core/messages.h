@@ -23,7 +23,8 @@ struct ProposeRequest {
   uint64_t map_version = 0;
   bool is_far = false;
   std::vector<Epoch> known_losses;  // Beside the proposals, as far as the last that knows of one.
-  TENURE_FIELDS(epoch, at_once, proposals, map_version, is_far, known_losses)
+  std::vector<Epoch> born;          // Beside the proposals, or empty.
+  TENURE_FIELDS(epoch, at_once, proposals, map_version, is_far, known_losses, born)
 
   Epoch known_loss(size_t entry) const {
     return entry < known_losses.size() ? known_losses[entry] : Epoch();
@@ -56,6 +57,15 @@ struct ChangeSetsRequest {
     return place < known_losses.size() ? known_losses[place] : Epoch();
   }
   TENURE_FIELDS(primary, requests, known_losses)
+};
+
+// It is answered with a ShardAnswer.
+struct OneShardRequest {
+  ownership::ShardRequest shard;
+  // These two are by the map of the process that took the call. The log follows that first.
+  uint64_t map_version = 0;
+  uint32_t announced = 0;
+  TENURE_FIELDS(shard, map_version, announced)
 };
 
 // The lists of an operator's change that belong to one group. It is answered with a Ruling.
@@ -125,10 +135,11 @@ struct CellStatusRequest {
   TENURE_FIELDS(cell)
 };
 
-using Request = std::variant<ProposeRequest, ReadRequest, WatchRequest, StatusRequest,
-                             RecoverRequest, CellStatusRequest, LogRequest, VouchRequest,
-                             MapRequest, GetSetsRequest, ChangeSetsRequest, RebalanceRequest,
-                             ListsRequest, DepartureRequest, OutOfSyncRequest, HandOverRequest>;
+using Request =
+    std::variant<ProposeRequest, ReadRequest, WatchRequest, StatusRequest, RecoverRequest,
+                 CellStatusRequest, LogRequest, VouchRequest, MapRequest, GetSetsRequest,
+                 ChangeSetsRequest, RebalanceRequest, ListsRequest, DepartureRequest,
+                 OutOfSyncRequest, HandOverRequest, OneShardRequest>;
 
 // The leader has no time for such requests, and has done nothing about this one.
 struct Busy {
@@ -165,9 +176,10 @@ struct Unavailable {
   TENURE_FIELDS(for_ever, early)
 };
 
-using Reply = std::variant<Unavailable, Values, WatchReply, GroupStatus, Recovery,
-                           std::vector<ServerStatus>, LogPiece, Busy, Delayed,
-                           std::optional<MapStatus>, CandidateSets, SetAnswers, Imbalance, Ruling>;
+using Reply =
+    std::variant<Unavailable, Values, WatchReply, GroupStatus, Recovery, std::vector<ServerStatus>,
+                 LogPiece, Busy, Delayed, std::optional<MapStatus>, CandidateSets, SetAnswers,
+                 Imbalance, Ruling, ShardAnswer>;
 
 using QueryId = Strong<struct QueryTag, uint64_t>;
 

@@ -70,6 +70,7 @@ bool is_valid(const Request& request, uint32_t shards) {
   // The shards of an operator's lists may be added afterwards.
   if (const auto* lists = std::get_if<ListsRequest>(&request)) return lists->lists.is_sound();
   if (const auto* drop = std::get_if<OutOfSyncRequest>(&request)) return drop->entry.is_sound();
+  if (const auto* one = std::get_if<OneShardRequest>(&request)) return one->shard.is_sound();
   // Epoch 0 stands for the newest, which only a read or a watch can ask for.
   if (const auto* watch = std::get_if<WatchRequest>(&request)) {
     return watch->topic.stage < Topic::Stage::kLost &&
@@ -133,10 +134,14 @@ CandidateSets sets_of(const Layout& layout, const ownership::Table& table,
   const Epoch lost_through = table.last_loss() ? table.last_loss()->lost_through : Epoch(0);
   for (const uint32_t index : get.indexes) {
     const auto list = table.candidates_of(index);
+    const ownership::Registry::Origin origin = table.registry().origin_of(index);
     sets.emplace_back(CandidatesAnswer{
         {table.chosen().version_of(index), {list.begin(), list.end()}},
         lost_through,
-        (layout.shape().keeps_sets || table.withholds_all()) && table.is_in_doubt(index)});
+        (layout.shape().keeps_sets || table.withholds_all()) && table.is_in_doubt(index),
+        origin.born,
+        origin.born != Epoch() && origin.first_version == table.chosen().version_of(index),
+        table.is_vacant(index)});
   }
   return sets;
 }
@@ -160,9 +165,10 @@ std::optional<SetAnswers> verdicts_on(const ownership::Table& table,
 
 void count_primaries(const Layout& layout, const ownership::Table& table, GroupStatus& status) {
   if (!table.is_decision()) return;
-  status.shards_without_primary = table.held_in_force(ownership::kNoPrimary);
+  status.shards_without_primary =
+      table.held_in_force(ownership::kNoPrimary) - table.registry().vacancies();
   uint64_t counted = status.shards_without_primary;
-  for (ServerId server; server.value < kMaxServers && counted < table.size(); ++server) {
+  for (ServerId server; server.value < kMaxServers && counted < table.shard_count(); ++server) {
     const uint32_t held = table.held_in_force(server.value);
     if (held > 0) status.holdings.push_back({server, held});
     counted += held;

@@ -42,6 +42,7 @@ class Assigner {
   std::vector<ServerId> awaited_in_restart() const;
   Imbalance rebalance(bool confirmed) { return failback_.rebalance(lives(), confirmed); }
 
+  ownership::Servers servers() const;
   // The version of the pod map by which it made its last seal that held up no drain.
   uint64_t sealed_by_map() const { return sealed_by_map_; }
 
@@ -55,7 +56,6 @@ class Assigner {
   };
 
   bool is_time_to_look();
-  ownership::Servers servers() const;
   std::vector<Life> lives() const;
   bool is_in_restart() const;
 

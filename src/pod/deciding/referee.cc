@@ -24,7 +24,7 @@ bool Referee::awaits_roster(const ProposeRequest& request) const {
 bool Referee::may_decide_at_once(const ProposeRequest& request, uint32_t entry) const {
   const Assignment proposal = request.proposals[entry];
   if (awaits_roster(request) || table_.is_refused(request.epoch, proposal)) return false;
-  if (overlooks_loss(request, entry)) return false;
+  if (is_passed_over(request, entry)) return false;
   const ServerId server(proposal.value.primary);
   if (is_outsider(proposal)) {
     const bool has_set = table_.chosen().version_of(proposal.index) > 0;
@@ -35,10 +35,12 @@ bool Referee::may_decide_at_once(const ProposeRequest& request, uint32_t entry) 
 
 std::vector<std::span<const Assignment>> Referee::admitted(const ProposeRequest& request) const {
   const std::span proposals(request.proposals);
-  if (!table_.last_loss()) return {proposals};
+  if (!table_.last_loss() && !table_.registry().has_bars() && request.born.empty() &&
+      !request.is_far)
+    return {proposals};
   std::vector<std::span<const Assignment>> runs;
   for (uint32_t first = 0, end = 0; first < proposals.size(); first = ++end) {
-    while (end < proposals.size() && !overlooks_loss(request, end)) ++end;
+    while (end < proposals.size() && !is_passed_over(request, end)) ++end;
     if (end > first) runs.push_back(proposals.subspan(first, end - first));
   }
   return runs;
@@ -81,6 +83,15 @@ std::vector<uint32_t> Referee::refused(const ProposeRequest& request, const Valu
 bool Referee::overlooks_loss(const ProposeRequest& request, uint32_t entry) const {
   return table_.is_withheld(request.proposals[entry].index) &&
          request.known_loss(entry) != table_.last_loss()->lost_through;
+}
+
+// No bar reaches as far as a proposal that was made for a far epoch, and has been on its way since.
+bool Referee::may_mistake_shard(const ProposeRequest& request, uint32_t entry) const {
+  if (planted(Bug::kProposalOutlivesShard)) return false;
+  const uint32_t index = request.proposals[entry].index;
+  if (entry < request.born.size()) return request.born[entry] != table_.born(index);
+  return request.epoch <= table_.registry().barred_through(index) ||
+         (request.is_far && table_.born(index) != Epoch());
 }
 
 bool Referee::is_outsider(Assignment proposal) const {

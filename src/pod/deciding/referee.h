@@ -34,6 +34,11 @@ class Referee {
   // Whether it would end its shard's wait after a loss of which its maker does not know. It is only
   // passed over: the wait may have ended when another try comes.
   bool overlooks_loss(const ProposeRequest& request, uint32_t entry) const;
+  // Whether it may be meant for another shard than the one that has its number. It is passed over.
+  bool may_mistake_shard(const ProposeRequest& request, uint32_t entry) const;
+  bool is_passed_over(const ProposeRequest& request, uint32_t entry) const {
+    return overlooks_loss(request, entry) || may_mistake_shard(request, entry);
+  }
   // Whether its server is not a candidate.
   bool is_outsider(ownership::Assignment proposal) const;
   bool can_never_win(Epoch epoch, ownership::Assignment proposal) const;

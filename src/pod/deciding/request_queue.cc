@@ -34,6 +34,7 @@ bool is_about_sets(const Request& request) {
   return std::holds_alternative<GetSetsRequest>(request) ||
          std::holds_alternative<OutOfSyncRequest>(request) ||
          std::holds_alternative<HandOverRequest>(request) ||
+         std::holds_alternative<OneShardRequest>(request) ||
          std::holds_alternative<ChangeSetsRequest>(request);
 }
 
@@ -73,8 +74,13 @@ RequestQueue::RequestQueue(const Context& context, const LeaderServices& service
 void RequestQueue::take(Incoming incoming) {
   const uint32_t shards =
       std::max<size_t>(context_.layout.shards_in(group_), table_.values().size());
-  if (!is_valid(incoming.query.request, shards)) return;
-  shards_ = std::max(shards_, shards);
+  if (!is_valid(incoming.query.request, shards)) {
+    if (leader_.leading() || leader_.is_read_only()) return;
+    weight_before_table_ += weight_of(incoming.query.request);
+    if (weight_before_table_ <= kMostWeightHeld) before_table_.push_back(std::move(incoming));
+    return;
+  }
+  shards_ = std::max(shards_, context_.layout.shards_in(group_));
   if (!held_.insert(key_of(incoming)).second) {
     if (history_.is_held_up(incoming)) batcher_.respond(incoming, Delayed{});
     return;
@@ -108,6 +114,7 @@ Duration RequestQueue::admit_by_quota(const Request& request) {
 
 Instant RequestQueue::advance() {
   TENURE_CHECK(leader_.leading() || leader_.is_read_only());
+  for (Incoming& incoming : std::exchange(before_table_, {})) take(std::move(incoming));
   if (settled_ < context_.current_epoch() || !sealed_.empty()) {
     admission_.note_unfinished_epoch();
   }
@@ -176,6 +183,8 @@ void RequestQueue::note_failovers() {
 
 bool RequestQueue::awaits_roster(const Request& request) const {
   if (const auto version = map_of_ruling(request)) return *version > table_.roster().map_version;
+  const auto* one = std::get_if<OneShardRequest>(&request);
+  if (one && one->map_version > table_.roster().map_version) return true;
   const bool needs_lists =
       is_about_sets(request) || std::holds_alternative<RebalanceRequest>(request);
   return needs_lists && lacks_old_lists(context_.layout, table_);
@@ -292,6 +301,8 @@ void RequestQueue::sort(Incoming incoming) {
     dropping_.push_back(std::move(incoming));
   } else if (std::holds_alternative<HandOverRequest>(request)) {
     released_.push_back(std::move(incoming));
+  } else if (std::holds_alternative<OneShardRequest>(request)) {
+    sort_shard_request(std::move(incoming));
   } else if (map_of_ruling(request)) {
     awaiting_ruling_.push(std::move(incoming));
   } else if (propose) {
@@ -363,6 +374,8 @@ void RequestQueue::answer_confirmed(Incoming incoming) {
     sort(std::move(incoming));
   } else if (const auto* rebalance = std::get_if<RebalanceRequest>(&request)) {
     respond(incoming, assigner_.rebalance(rebalance->confirmed));
+  } else if (std::holds_alternative<OneShardRequest>(request)) {
+    answer_shard_request(std::move(incoming));
   } else if (const auto* get = std::get_if<GetSetsRequest>(&request)) {
     respond(incoming, sets_of(context_.layout, table_, *get));
   } else if (const auto* change = std::get_if<ChangeSetsRequest>(&request)) {

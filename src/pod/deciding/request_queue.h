@@ -21,8 +21,8 @@ namespace tenure::pod {
 
 // A leader's requests from clients. It holds each until it can be answered, and decides which
 // record the group writes next: a seal that is due, then failovers, housekeeping, operators'
-// changes, changes of sets, proposals at once and refusals. Whatever it still holds when the leader
-// falls is asked again of the next.
+// changes, births and deaths, changes of sets, proposals at once and refusals. Whatever it still
+// holds when the leader falls is asked again of the next.
 class RequestQueue {
  public:
   RequestQueue(const Context& context, const LeaderServices& services, GroupId group,
@@ -41,6 +41,10 @@ class RequestQueue {
   uint64_t map_version() const { return settled_by_map_; }
   uint64_t shards_failed_over() const { return shards_failed_over_; }
   uint64_t out_of_sync_decided() const { return out_of_sync_decided_; }
+  ShardCounts shard_counts() const {
+    return {table_.size(), table_.shard_count(), shards_created_, shards_deleted_,
+            table_.withholds_all() ? table_.last_loss()->lost_through : Epoch()};
+  }
 
  private:
   Duration admit(const Incoming& incoming);
@@ -63,6 +67,12 @@ class RequestQueue {
   void await_confirmation(Incoming incoming);
   void answer_confirmed(Incoming incoming);
   void respond(const Incoming& incoming, Reply reply);
+
+  // In request_queue_shards.cc.
+  void sort_shard_request(Incoming incoming);
+  void answer_shard_request(Incoming incoming);
+  // Writes births or deaths. Returns whether there was need of a record.
+  bool turn_over();
 
   // In request_queue_records.cc.
   Instant write_next_record();
@@ -114,22 +124,30 @@ class RequestQueue {
   std::optional<Epoch> seal_waiting_;       // For the record of early values that went before it.
   std::optional<size_t> hops_before_view_;  // Of the table, while a view is in flight.
   uint64_t shards_failed_over_ = 0;
+  uint64_t shards_created_ = 0;
+  uint64_t shards_deleted_ = 0;
   Instant next_hand_over_at_ = kLongAgo;
   uint64_t out_of_sync_decided_ = 0;
   Instant long_listings_since_ = kNever;
   uint64_t seals_in_a_row_ = 0;
   bool sealed_last_ = false;
   bool ruled_last_ = false;
+  bool turned_over_last_ = false;
+  bool created_last_ = false;
   bool changed_sets_last_ = false;
   bool refused_last_ = false;
   // The most that any map has given the group. A restart of the map may forget some, and requests
   // for those may be held here.
   uint32_t shards_ = 0;
 
+  // These name rows that the map does not announce, and came before the table had been loaded.
+  std::vector<Incoming> before_table_;
+  size_t weight_before_table_ = 0;
+
   // A request is in exactly one of these until it is answered.
   std::vector<Incoming> unsorted_;
   FairQueue unjudged_;               // These take a pass over their entries to sort.
-  std::vector<Incoming> too_early_;  // Proposals that are sorted again after the next seal.
+  std::vector<Incoming> too_early_;  // These are sorted again after the next seal.
   std::vector<Incoming> awaiting_roster_;
   std::map<Epoch, std::vector<Incoming>> awaiting_seal_;
   // There is an answer for those in these five. They are answered a slice at a time, in this order.
@@ -142,6 +160,7 @@ class RequestQueue {
   FairQueue at_once_;
   FairQueue changing_sets_;
   FairQueue awaiting_ruling_;
+  FairQueue turning_over_;
   FairQueue refusing_;
   std::vector<Incoming> in_record_;
   std::vector<Incoming> dropping_;

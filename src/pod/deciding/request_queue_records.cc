@@ -43,7 +43,8 @@ Instant RequestQueue::write_next_record() {
     // Where a record takes longer than an epoch a seal is always due, yet members must change too,
     // and only a failover deals with a restart.
     const bool gives_way = ++seals_in_a_row_ % kSealsPerHousekeeping == 0;
-    if (!gives_way || !(leader_.keep_house(true) || fail_over() || rule() || change_sets()))
+    if (!gives_way ||
+        !(leader_.keep_house(true) || fail_over() || rule() || change_sets() || turn_over()))
       move_towards(epoch);
   } else {
     seals_in_a_row_ = 0;
@@ -53,16 +54,19 @@ Instant RequestQueue::write_next_record() {
   return epoch < ticks_.current() ? kNever : ticks_.next();
 }
 
-// These four take turns, so that no stream of one starves another.
+// These take turns, so that no stream of one starves another.
 void RequestQueue::write_for_clients() {
   ruled_last_ = !ruled_last_ && rule();
   if (ruled_last_) return;
+  turned_over_last_ = !turned_over_last_ && turn_over();
+  if (turned_over_last_) return;
   const bool others_wait = !at_once_.empty() || !refusing_.empty();
   changed_sets_last_ = !(changed_sets_last_ && others_wait) && change_sets();
   if (changed_sets_last_) return;
   refused_last_ = (at_once_.empty() || !refused_last_) && refuse();
   if (!refused_last_ && !at_once_.empty()) decide_early(table_.settled());
   if (leader_.idle()) ruled_last_ = rule();
+  if (leader_.idle()) turned_over_last_ = turn_over();
 }
 
 // A log of format 2 may rest on lists that only a newer map has. Nothing is decided without them.
@@ -71,7 +75,7 @@ std::optional<Instant> RequestQueue::follow_map() {
     append(*change);
   } else if (lacks_old_lists(context_.layout, table_)) {
     return context_.now() + context_.pace.beat;
-  } else if (table_.values().size() < shards_) {
+  } else if (table_.announced() < shards_) {
     append(ownership::Growth{shards_});
   }
   return leader_.idle() ? std::nullopt : std::optional(kNever);

@@ -304,6 +304,7 @@ GroupStatus GroupState::status_as_leader() const {
   status.leaders_time = context_.clock.time();
   status.ticks_time = term()->request_queue.ticks_time();
   status.map_version = term()->request_queue.map_version();
+  status.counts = term()->request_queue.shard_counts();
   status.shards_failed_over = term()->request_queue.shards_failed_over();
   if (status.trouble.empty() && logged_map() > context_.layout.map().version) {
     status.trouble = fmt::format(

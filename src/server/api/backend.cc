@@ -18,15 +18,31 @@ size_t Backend::weight_of(size_t entries, size_t weight_of_entry) const {
          std::min<size_t>(entries, layout()->groups()) * pod::kWeightOfQuery;
 }
 
+template <typename Entries, typename ShardOf>
+Backend::Unannounced Backend::unannounced(const Entries& entries, Instant deadline,
+                                          ShardOf shard_of) const {
+  Unannounced found{{}, deadline};
+  const uint32_t announced = layout()->shape().shards;
+  for (const auto& entry : entries) {
+    const uint32_t shard = std::invoke(shard_of, entry);
+    if (shard >= announced) found.shards.push_back(shard);
+  }
+  return found;
+}
+
 template <typename T, typename Start>
-Backend::Handle Backend::submit(Handle call, Done<T> done, Start start) {
+Backend::Handle Backend::submit(Handle call, Done<T> done, Start start, Unannounced to_find) {
   if (!call->place) {
     done(tl::unexpected(pod::Rejection{pod::Rejection::Kind::kOverloaded,
                                        "this server is overloaded; retry later or on another"}));
     return nullptr;
   }
-  driver_.submit([call, done = std::move(done), start = std::move(start)](pod::Node& node) mutable {
-    call->fail = [done](pod::Rejection why) { done(tl::unexpected(std::move(why))); };
+  const auto fail = [done](pod::Rejection why) { done(tl::unexpected(std::move(why))); };
+  auto begin = [call, fail, done = std::move(done),
+                start = std::move(start)](pod::Node& node) mutable {
+    // It was cancelled after its shards had been found.
+    if (call->id && !call->fail) return;
+    call->fail = fail;
     const pod::Node::Accepted accepted = start(node, [call, done](auto... answer) {
       // A watch has no answer: it is only accepted, and lasts until it is cancelled.
       if (sizeof...(answer) > 0) call->fail = nullptr;
@@ -37,50 +53,84 @@ Backend::Handle Backend::submit(Handle call, Done<T> done, Start start) {
                                                 pod::Rejection why) { fail(std::move(why)); });
     }
     call->id = *accepted;
+  };
+  if (to_find.shards.empty()) {
+    driver_.submit(std::move(begin));
+    return call;
+  }
+  const auto go_on = [this, next = std::make_shared<decltype(begin)>(std::move(begin))] {
+    driver_.submit(std::move(*next));
+  };
+  driver_.submit([call, fail, go_on, to_find = std::move(to_find)](pod::Node& node) {
+    const pod::Node::Accepted accepted = node.find_shards(to_find.shards, to_find.deadline, go_on);
+    if (!accepted) return fail(accepted.error());
+    call->fail = fail;
+    call->id = *accepted;
   });
   return call;
 }
 
 template <typename T, typename Start>
-Backend::Handle Backend::start(Caller caller, size_t entries, Done<T> done, Start start) {
+Backend::Handle Backend::start(Caller caller, size_t entries, Done<T> done, Start start,
+                               Unannounced to_find) {
   auto call = std::make_shared<Call>();
   const auto when_crowded = [this, weak = std::weak_ptr(call)] { give_way(weak.lock()); };
   call->entries = entries_.take(caller, entries, when_crowded);
   if (call->entries) call->place = calls_.take(caller, 1, when_crowded);
-  return submit(std::move(call), std::move(done), std::move(start));
+  return submit(std::move(call), std::move(done), std::move(start), std::move(to_find));
 }
 
 Backend::Handle Backend::ask(Caller caller, pod::ProposeCall call, Done<pod::Answers> done) {
+  Unannounced to_find = unannounced(call.shards, call.deadline);
   const size_t entries = weight_of(call.shards.size());
-  return start(caller, entries, std::move(done),
-               [call = std::move(call)](pod::Node& node, auto answer) mutable {
-                 return node.propose(std::move(call), std::move(answer));
-               });
+  return start(
+      caller, entries, std::move(done),
+      [call = std::move(call)](pod::Node& node, auto answer) mutable {
+        return node.propose(std::move(call), std::move(answer));
+      },
+      std::move(to_find));
 }
 
 Backend::Handle Backend::ask(Caller caller, pod::ReadCall call, Done<pod::Answers> done) {
+  Unannounced to_find = unannounced(call.shards, call.deadline);
   const size_t entries = weight_of(call.shards.size());
-  return start(caller, entries, std::move(done),
-               [call = std::move(call)](pod::Node& node, auto answer) mutable {
-                 return node.read(std::move(call), std::move(answer));
-               });
+  return start(
+      caller, entries, std::move(done),
+      [call = std::move(call)](pod::Node& node, auto answer) mutable {
+        return node.read(std::move(call), std::move(answer));
+      },
+      std::move(to_find));
 }
 
 Backend::Handle Backend::ask(Caller caller, pod::GetCandidatesCall call,
                              Done<pod::CandidateSets> done) {
+  Unannounced to_find = unannounced(call.shards, call.deadline);
   const size_t entries = weight_of(call.shards.size(), pod::kWeightOfList);
-  return start(caller, entries, std::move(done),
-               [call = std::move(call)](pod::Node& node, auto answer) mutable {
-                 return node.get_candidates(std::move(call), std::move(answer));
-               });
+  return start(
+      caller, entries, std::move(done),
+      [call = std::move(call)](pod::Node& node, auto answer) mutable {
+        return node.get_candidates(std::move(call), std::move(answer));
+      },
+      std::move(to_find));
 }
 
 Backend::Handle Backend::ask(Caller caller, pod::SetCandidatesCall call,
                              Done<pod::SetAnswers> done) {
+  Unannounced to_find =
+      unannounced(call.entries, call.deadline, &pod::SetCandidatesCall::Entry::shard);
   const size_t entries = weight_of(call.entries.size(), pod::kWeightOfList);
-  return start(caller, entries, std::move(done),
-               [call = std::move(call)](pod::Node& node, auto answer) mutable {
-                 return node.set_candidates(std::move(call), std::move(answer));
+  return start(
+      caller, entries, std::move(done),
+      [call = std::move(call)](pod::Node& node, auto answer) mutable {
+        return node.set_candidates(std::move(call), std::move(answer));
+      },
+      std::move(to_find));
+}
+
+Backend::Handle Backend::ask(Caller caller, pod::ShardCall call, Done<pod::ShardAnswer> done) {
+  return start(caller, weight_of(1, pod::kWeightOfList), std::move(done),
+               [call = std::move(call)](pod::Node& node, auto answer) {
+                 return node.shard(call, std::move(answer));
                });
 }
 

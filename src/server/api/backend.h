@@ -35,6 +35,7 @@ class Backend {
   Handle ask(Caller caller, pod::ReadCall call, Done<pod::Answers> done);
   Handle ask(Caller caller, pod::GetCandidatesCall call, Done<pod::CandidateSets> done);
   Handle ask(Caller caller, pod::SetCandidatesCall call, Done<pod::SetAnswers> done);
+  Handle ask(Caller caller, pod::ShardCall call, Done<pod::ShardAnswer> done);
   Handle ask(Caller caller, pod::RebalanceCall call, Done<pod::Imbalance> done);
   Handle ask(Caller caller, pod::RecoverCall call, Done<pod::Recovery> done);
   Handle ask(Caller caller, pod::VouchCall call, Done<std::vector<GroupId>> done);
@@ -93,11 +94,19 @@ class Backend {
                     fabric::ProcessDriver::kMaxWaitingTasks &&
                 kMaxKeepAlives < fabric::ProcessDriver::kMaxWaitingTasks);
 
+  // The shards of a call that the map does not announce. See Node::find_shards.
+  struct Unannounced {
+    std::vector<uint32_t> shards;
+    Instant deadline;
+  };
+
+  template <typename Entries, typename ShardOf = std::identity>
+  Unannounced unannounced(const Entries& entries, Instant deadline, ShardOf shard_of = {}) const;
   // Refuses a call that has no place.
   template <typename T, typename Start>
-  Handle submit(Handle call, Done<T> done, Start start);
+  Handle submit(Handle call, Done<T> done, Start start, Unannounced to_find = {});
   template <typename T, typename Start>
-  Handle start(Caller caller, size_t entries, Done<T> done, Start start);
+  Handle start(Caller caller, size_t entries, Done<T> done, Start start, Unannounced to_find = {});
   template <typename Begin>
   Handle begin_watch(Caller caller, size_t topics, size_t names, Done<void> accepted,
                      std::function<void()> give_way, Begin begin);

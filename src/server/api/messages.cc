@@ -121,6 +121,9 @@ void describe(v1::StatusResponse::Group& out, const pod::GroupStatus& group,
   if (group.withheld) out.set_withheld_shard(*group.withheld);
   fill(out.mutable_drained_named_ahead(), group.drained_named_ahead);
   out.set_shards_failed_over(group.shards_failed_over);
+  out.set_shards(group.counts.shards);
+  out.set_numbers(group.counts.rows);
+  out.set_numbers_lost_through(group.counts.numbers_lost_through.value);
   out.set_short_sets(group.short_sets.all.count);
   out.set_sets_with_one_copy(group.short_sets.with_one_copy);
   if (group.short_sets.all.count > 0) out.set_short_shard(group.short_sets.all.first);
@@ -217,7 +220,8 @@ pod::ProposeCall to_call(const v1::ProposeRequest& request) {
           .primaries = to_vector<int32_t>(request.primaries()),
           .tags = to_vector<uint32_t>(request.tags()),
           .at_once = request.at_once(),
-          .lost_through = {request.lost_through().begin(), request.lost_through().end()}};
+          .lost_through = {request.lost_through().begin(), request.lost_through().end()},
+          .born = {request.born().begin(), request.born().end()}};
 }
 
 pod::ReadCall to_call(const v1::ReadRequest& request) {
@@ -468,16 +472,22 @@ pod::GetCandidatesCall to_call(const v1::GetCandidatesRequest& request) {
   return {to_vector<uint32_t>(request.shards())};
 }
 
+void fill_set(v1::GetCandidatesResponse::Candidates& out, const pod::CandidatesAnswer& set) {
+  out.set_version(set.version);
+  out.set_lost_through(set.lost_through.value);
+  out.set_in_doubt(set.in_doubt);
+  out.set_born(set.born.value);
+  out.set_is_new(set.is_new);
+  out.set_vacant(set.is_vacant);
+  for (const ServerId server : set.servers) out.add_servers(server.value);
+}
+
 v1::GetCandidatesResponse to_message(const pod::CandidateSets& sets) {
   v1::GetCandidatesResponse out;
   for (const auto& set : sets) {
     auto& candidates = *out.add_candidates();
     candidates.set_unavailable(!set);
-    if (!set) continue;
-    candidates.set_version(set->version);
-    candidates.set_lost_through(set->lost_through.value);
-    candidates.set_in_doubt(set->in_doubt);
-    for (const ServerId server : set->servers) candidates.add_servers(server.value);
+    if (set) fill_set(candidates, *set);
   }
   return out;
 }

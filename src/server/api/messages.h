@@ -18,6 +18,13 @@ pod::GetCandidatesCall to_call(const v1::GetCandidatesRequest& request);
 v1::GetCandidatesResponse to_message(const pod::CandidateSets& sets);
 pod::SetCandidatesCall to_call(const v1::SetCandidatesRequest& request);
 v1::SetCandidatesResponse to_message(const pod::SetAnswers& answers);
+void fill_set(v1::GetCandidatesResponse::Candidates& out, const pod::CandidatesAnswer& set);
+// In shard_messages.cc.
+pod::ShardCall to_call(const v1::CreateShardRequest& request);
+pod::ShardCall to_call(const v1::DeleteShardRequest& request);
+pod::ShardCall to_call(const v1::GetShardRequest& request);
+v1::ShardResponse to_message(const pod::ShardAnswer& answer);
+
 v1::RebalanceResponse to_message(const pod::Imbalance& imbalance);
 pod::VouchCall to_call(const v1::VouchRequest& request);
 v1::VouchResponse to_message(const std::vector<GroupId>& unheard);

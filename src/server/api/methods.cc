@@ -142,6 +142,16 @@ struct Converted {
   std::string for_log;
 };
 
+template <typename Request>
+void serve_shard(Api& api, Rpc& rpc) {
+  if (refuse_if_behind(api, rpc)) return;
+  rpc.read<Request>([&](const Request& request) {
+    if (!std::is_same_v<Request, v1::GetShardRequest>) log_call(rpc, for_log(request));
+    ask_about_shards<pod::ShardAnswer>(api, rpc, to_call(request),
+                                       api.backend.weight_of(1, pod::kWeightOfList));
+  });
+}
+
 }  // namespace
 
 void serve_propose(Api& api, Rpc& rpc) {
@@ -196,6 +206,12 @@ void serve_set_candidates(Api& api, Rpc& rpc) {
     ask_about_shards<pod::SetAnswers>(api, rpc, std::move(request.call), weight);
   });
 }
+
+void serve_create_shard(Api& api, Rpc& rpc) { serve_shard<v1::CreateShardRequest>(api, rpc); }
+
+void serve_delete_shard(Api& api, Rpc& rpc) { serve_shard<v1::DeleteShardRequest>(api, rpc); }
+
+void serve_get_shard(Api& api, Rpc& rpc) { serve_shard<v1::GetShardRequest>(api, rpc); }
 
 void serve_status(Api& api, Rpc& rpc) {
   rpc.read<v1::StatusRequest>([&](const v1::StatusRequest&) {

@@ -80,6 +80,11 @@ void add_group(MetricsPage& page, const pod::Layout& layout, const pod::GroupSta
              in_seconds(group.log_ahead), labels);
   page.counter("tenure_group_shards_failed_over_total", "Ahead of their ticks, under this ballot.",
                group.shards_failed_over, labels);
+  page.gauge("tenure_group_shards", "Its shards that exist.", group.counts.shards, labels);
+  page.counter("tenure_group_shards_created_total", "By request, under this ballot.",
+               group.counts.created, labels);
+  page.counter("tenure_group_shards_deleted_total", "Under this ballot.", group.counts.deleted,
+               labels);
   page.gauge("tenure_group_shards_without_primary", "Its shards that have no live candidate.",
              group.shards_without_primary, labels);
   page.gauge("tenure_group_short_sets",

@@ -167,6 +167,12 @@ void Reporter::report(GroupId group, const ownership::Change& change) {
             transcript_.list("record: copies out of sync in group(s) {}", group.value);
           },
           [&](const HandOver& hand_over) { report_all("hand-over into", {hand_over.moves}); },
+          [&](const ownership::Births&) {
+            transcript_.list("record: births in group(s) {}", group.value);
+          },
+          [&](const ownership::Deaths&) {
+            transcript_.list("record: deaths in group(s) {}", group.value);
+          },
           [&](const Refusals& refusals) { report_all("refused for", refusals.proposals); },
           [&](const ownership::EndedDoubts& ended) {
             transcript_.say(

@@ -1,0 +1,44 @@
+"""What the answers of CreateShard, DeleteShard and GetShard mean."""
+
+import secrets
+
+import grpc
+
+from . import tenure_pb2 as pb
+from .values import Candidates, Error, Shard
+
+# Every server turns such a call away before it has done anything.
+CHANGES_NOTHING = (
+    grpc.StatusCode.INVALID_ARGUMENT,
+    grpc.StatusCode.PERMISSION_DENIED,
+    grpc.StatusCode.UNAUTHENTICATED,
+    grpc.StatusCode.UNIMPLEMENTED,
+)
+_CODES = {
+    pb.ShardResponse.CONFLICT: grpc.StatusCode.ALREADY_EXISTS,
+    pb.ShardResponse.DELETED: grpc.StatusCode.NOT_FOUND,
+}
+
+
+def new_request_id() -> int:
+    return secrets.randbelow(2**64 - 1) + 1
+
+
+def candidates_of(told: pb.GetCandidatesResponse.Candidates) -> Candidates:
+    return Candidates(
+        list(told.servers), told.version, told.lost_through, told.born, told.is_new, told.vacant
+    )
+
+
+def shard_of(answer: pb.ShardResponse) -> Shard:
+    """Raises Error unless the verdict is DECIDED."""
+    if answer.verdict != answer.DECIDED:
+        raise Error(_CODES.get(answer.verdict, grpc.StatusCode.FAILED_PRECONDITION), answer.reason)
+    return Shard(
+        answer.shard,
+        answer.born,
+        answer.primary,
+        answer.tag,
+        answer.token,
+        candidates_of(answer.set),
+    )

@@ -1,0 +1,46 @@
+#include "cli/remote/shard_numbers.h"
+
+#include <algorithm>
+
+namespace tenure::cli {
+namespace {
+
+uint32_t announced_in(const v1::StatusResponse& status, uint32_t group) {
+  const uint32_t groups = status.groups_size();
+  return (status.shards() + groups - 1 - group) / groups;
+}
+
+}  // namespace
+
+bool has_number(const v1::StatusResponse& status, uint32_t shard) {
+  const uint32_t groups = status.groups_size();
+  return shard < status.shards() ||
+         (groups > 0 && shard / groups < status.groups(static_cast<int>(shard % groups)).numbers());
+}
+
+std::vector<uint32_t> all_numbers(const v1::StatusResponse& status) {
+  uint32_t end = status.shards();
+  for (const auto& group : status.groups())
+    end = std::max<uint32_t>(end, group.numbers() * status.groups_size());
+  std::vector<uint32_t> numbers;
+  for (uint32_t shard = 0; shard < end; ++shard) {
+    if (has_number(status, shard)) numbers.push_back(shard);
+  }
+  return numbers;
+}
+
+bool has_unannounced_numbers(const v1::StatusResponse& status) {
+  return std::ranges::any_of(status.groups(), [&](const auto& group) {
+    return group.numbers() > announced_in(status, group.id());
+  });
+}
+
+uint64_t shards_in(const v1::StatusResponse& status) {
+  uint64_t shards = status.shards();
+  for (const auto& group : status.groups()) {
+    if (group.numbers() > 0) shards = shards + group.shards() - announced_in(status, group.id());
+  }
+  return shards;
+}
+
+}  // namespace tenure::cli

@@ -1,0 +1,38 @@
+// How the Auditor works out what births and deaths do.
+
+#include "lab/sim/auditor.h"
+
+namespace tenure::sim {
+
+void Auditor::take_births(GroupId group, const ownership::Births& births, const Proposal& by) {
+  Audit& audit = audits_[group.value];
+  const size_t rows = std::max<size_t>(audit.values.size(), births.back().index + 1);
+  audit.values.resize(rows);
+  audit.given_at.resize(rows);
+  audit.given_to_run.resize(rows);
+  std::map<Epoch, std::vector<ownership::Assignment>> hops;
+  for (const ownership::Birth& birth : births) {
+    const uint32_t shard = harness_.layout.shard_at(group, birth.index);
+    const Epoch epoch = audit.last_failover(birth.index).value_or(audit.settled) + 1;
+    sets.shards.born(shard, epoch, birth);
+    sets.put(shard, birth.servers, by);
+    audit.withheld.erase(birth.index);
+    hops[epoch].push_back({birth.index, {birth.primary}});
+  }
+  for (const auto& [epoch, values] : hops) fail_over(group, {epoch, values}, by);
+}
+
+void Auditor::take_deaths(GroupId group, const ownership::Deaths& deaths, const Proposal& by) {
+  Audit& audit = audits_[group.value];
+  std::map<Epoch, std::vector<ownership::Assignment>> hops;
+  for (const uint32_t index : deaths.indexes) {
+    const uint32_t shard = harness_.layout.shard_at(group, index);
+    const Epoch epoch = audit.last_failover(index).value_or(audit.settled) + 1;
+    sets.shards.died(shard, epoch);
+    sets.put(shard, {}, by);
+    hops[epoch].push_back({index});
+  }
+  for (const auto& [epoch, values] : hops) fail_over(group, {epoch, values}, by);
+}
+
+}  // namespace tenure::sim

@@ -1,0 +1,58 @@
+// The records that create and delete shards. Each birth and each death is a hop: it decides the
+// shard's next instance, and puts that in force at once. So watches and tables learn of it as they
+// do of a failover, and no token of a deleted shard is as high as any of its successor's.
+#pragma once
+
+#include "ownership/candidate_set.h"
+#include "ownership/value.h"
+
+namespace tenure::ownership {
+
+// The caller draws one for each shard that it wants, and repeats it in every try. It is never 0.
+using RequestId = Strong<struct ShardRequestTag, uint64_t>;
+
+struct Birth {
+  uint32_t index = 0;  // It may lie beyond the table, which then grows.
+  RequestId request;
+  ServerList servers;  // Its first set.
+  int32_t primary = kNoPrimary;
+};
+
+// Their indexes rise.
+struct Births : std::vector<Birth> {
+  using vector::vector;
+};
+
+struct Deaths {
+  std::vector<uint32_t> indexes;  // Rising.
+  // The last epoch for which a proposal may have been made before this record.
+  Epoch barred_through;
+  // Requests that are refused. No later try of them creates a shard.
+  std::vector<RequestId> refused;
+  TENURE_FIELDS(indexes, barred_through, refused)
+};
+
+}  // namespace tenure::ownership
+
+// Most records have one birth, so there is no count. It must be the last thing in its bytes.
+template <>
+struct tenure::Codec<tenure::ownership::Births> {
+  static void put(Bytes& out, const ownership::Births& births) {
+    for (const ownership::Birth& birth : births) {
+      tenure::put(out, birth.index);
+      put_fixed(out, birth.request.value);
+      tenure::put(out, birth.servers);
+      tenure::put(out, birth.primary);
+    }
+  }
+  static void get(Reader& in, ownership::Births& births) {
+    births.clear();
+    while (!in.rest().empty()) {
+      ownership::Birth& birth = births.emplace_back();
+      tenure::get(in, birth.index);
+      birth.request = ownership::RequestId(in.fixed<uint64_t>());
+      tenure::get(in, birth.servers);
+      tenure::get(in, birth.primary);
+    }
+  }
+};

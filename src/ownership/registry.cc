@@ -1,0 +1,137 @@
+#include "ownership/registry.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "base/planted.h"
+#include "ownership/packed.h"
+
+namespace tenure::ownership {
+namespace {
+
+template <typename T>
+void put_by_index(Bytes& out, const absl::btree_map<uint32_t, T>& items) {
+  put_varint(out, items.size());
+  uint32_t last = 0;
+  for (const auto& [index, item] : items) {
+    put_varint(out, index - std::exchange(last, index));
+    tenure::put(out, item);
+  }
+}
+
+template <typename T>
+void get_by_index(Reader& in, uint32_t rows, absl::btree_map<uint32_t, T>& items) {
+  uint32_t index = 0;
+  for (uint64_t left = in.varint(); left > 0 && in.ok(); --left) {
+    const uint64_t gap = in.varint();
+    if (gap >= rows - index) return in.fail();
+    tenure::get(in, items.try_emplace(items.end(), index += gap)->second);
+  }
+}
+
+}  // namespace
+
+std::optional<uint32_t> Registry::first_vacant_from(uint32_t index) const {
+  for (; vacancies_ > 0 && index / kBits < vacant_.size(); index += kBits - index % kBits) {
+    const uint32_t rest = vacant_[index / kBits] >> index % kBits;
+    if (rest != 0) return index + std::countr_zero(rest);
+  }
+  return std::nullopt;
+}
+
+Registry::Origin Registry::origin_of(uint32_t index) const {
+  const auto found = origins_.find(index);
+  return found == origins_.end() ? Origin() : found->second;
+}
+
+std::optional<Registry::Outcome> Registry::outcome_of(RequestId request) const {
+  if (!by_request_) {
+    by_request_.emplace().reserve(origins_.size() + past_.size());
+    for (const Outcome& outcome : past_) add_to_index(outcome);
+    for (const auto& [index, origin] : origins_) add_to_index({origin.request, index, origin.born});
+  }
+  const auto found = by_request_->find(request.value);
+  return found == by_request_->end() ? std::nullopt : std::optional(found->second);
+}
+
+bool Registry::remembers_death(uint32_t index, Epoch born) const {
+  return std::ranges::any_of(past_, [&](const Outcome& past) {
+    const bool was_refused = past.request != RequestId() && past.born == Epoch();
+    return past.index == index && past.born == born && !was_refused;
+  });
+}
+
+Epoch Registry::barred_through(uint32_t index) const {
+  const auto found = bars_.find(index);
+  return found == bars_.end() ? Epoch() : found->second;
+}
+
+void Registry::set_vacant(uint32_t index, bool is) {
+  if (is == is_vacant(index)) return;
+  if (index / kBits >= vacant_.size()) vacant_.resize(index / kBits + 1);
+  vacant_[index / kBits] ^= 1U << index % kBits;
+  is ? ++vacancies_ : --vacancies_;
+}
+
+void Registry::note_birth(uint32_t index, Origin origin) {
+  set_vacant(index, false);
+  origins_[index] = origin;
+  add_to_index({origin.request, index, origin.born});
+}
+
+void Registry::note_death(uint32_t index, Epoch barred_through) {
+  const Origin origin = origin_of(index);
+  origins_.erase(index);
+  set_vacant(index, true);
+  bars_[index] = std::max(this->barred_through(index), barred_through);
+  if (planted(Bug::kDeathForgetsRequest)) return by_request_.reset();
+  remember({origin.request, index, origin.born});
+}
+
+void Registry::lift_bars_through(Epoch settled) {
+  absl::erase_if(bars_, [&](const auto& bar) { return bar.second <= settled; });
+}
+
+void Registry::remember(Outcome outcome) {
+  if (past_.size() == kMostRemembered) {
+    if (by_request_) by_request_->erase(past_.front().request.value);
+    past_.pop_front();
+  }
+  past_.push_back(outcome);
+  add_to_index(outcome);
+}
+
+void Registry::add_to_index(Outcome outcome) const {
+  if (by_request_) (*by_request_)[outcome.request.value] = outcome;
+}
+
+Bytes Registry::stored() const {
+  Bytes out;
+  if (vacant_.empty() && origins_.empty() && past_.empty()) return out;
+  put_varint(out, vacant_.size());
+  put_column(out, vacant_);
+  put_by_index(out, origins_);
+  put_by_index(out, bars_);
+  tenure::put(out, std::vector(past_.begin(), past_.end()));
+  return out;
+}
+
+std::optional<Registry> Registry::restored(ByteView bytes, uint32_t rows) {
+  Registry registry;
+  if (bytes.empty()) return registry;
+  Reader in(bytes);
+  registry.vacant_ = get_column<uint32_t>(in, get_packed_count(in));
+  for (const uint32_t word : registry.vacant_) registry.vacancies_ += std::popcount(word);
+  get_by_index(in, rows, registry.origins_);
+  get_by_index(in, rows, registry.bars_);
+  std::vector<Outcome> past;
+  tenure::get(in, past);
+  if (!in.ok() || !in.rest().empty() || past.size() > kMostRemembered ||
+      registry.first_vacant_from(rows)) {
+    return std::nullopt;
+  }
+  registry.past_.assign(past.begin(), past.end());
+  return registry;
+}
+
+}  // namespace tenure::ownership

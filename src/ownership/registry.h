@@ -1,0 +1,81 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+
+#include "ownership/births.h"
+
+namespace tenure::ownership {
+
+// Which rows of a group's table are shards, and what came of each request to create one.
+//
+// A row is vacant if its shard has been deleted, or if a birth beyond it made the table grow. A
+// shard is known by its index and the epoch of its birth, which is 0 if the pod was formatted with
+// it or the pod map added it. No vacant row has an Origin.
+class Registry {
+ public:
+  // Both bound a checkpoint's size.
+  static constexpr size_t kMostCreated = 1 << 18;
+  static constexpr size_t kMostRemembered = 1 << 14;
+
+  // Of a shard that was created by request, and still exists.
+  struct Origin {
+    RequestId request;
+    Epoch born;
+    uint64_t first_version = 0;  // Of its set.
+    TENURE_FIELDS(request, born, first_version)
+  };
+  // A request that was refused has `born` 0, and so does a deleted shard that no request made.
+  struct Outcome {
+    RequestId request;
+    uint32_t index = 0;
+    Epoch born;
+    TENURE_FIELDS(request, index, born)
+  };
+
+  // False beyond the table.
+  bool is_vacant(uint32_t index) const {
+    return index / kBits < vacant_.size() && (vacant_[index / kBits] >> index % kBits & 1) != 0;
+  }
+  uint32_t vacancies() const { return vacancies_; }
+  std::optional<uint32_t> first_vacant_from(uint32_t index) const;
+  size_t created() const { return origins_.size(); }
+  // All zeros unless a request made the present shard.
+  Origin origin_of(uint32_t index) const;
+  // It knows every request whose shard exists, and the last kMostRemembered others.
+  std::optional<Outcome> outcome_of(RequestId request) const;
+  bool remembers_death(uint32_t index, Epoch born) const;
+  // Up to this epoch, a proposal for the row may have been meant for a shard that is deleted. It is
+  // 0 once that epoch has settled.
+  Epoch barred_through(uint32_t index) const;
+  bool has_bars() const { return !bars_.empty(); }
+
+  void set_vacant(uint32_t index, bool is);
+  void note_birth(uint32_t index, Origin origin);
+  void note_death(uint32_t index, Epoch barred_through);
+  void note_refusal(RequestId request) { remember({request}); }
+  void lift_bars_through(Epoch settled);
+
+  // No bytes stand for one that has never been changed.
+  Bytes stored() const;
+  // Empty unless the bytes are those of a table with so many rows.
+  static std::optional<Registry> restored(ByteView bytes, uint32_t rows);
+
+ private:
+  static constexpr uint32_t kBits = 32;
+
+  void remember(Outcome outcome);
+  void add_to_index(Outcome outcome) const;
+
+  std::vector<uint32_t> vacant_;  // A bit for each row.
+  uint32_t vacancies_ = 0;
+  absl::btree_map<uint32_t, Origin> origins_;
+  std::deque<Outcome> past_;  // The oldest first.
+  absl::btree_map<uint32_t, Epoch> bars_;
+  // It is made at the first look-up, so neither a takeover nor a client's table pays for it.
+  mutable std::optional<absl::flat_hash_map<uint64_t, Outcome>> by_request_;
+};
+
+}  // namespace tenure::ownership

@@ -1,0 +1,178 @@
+#include "ownership/shard_request.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <tl/expected.hpp>
+
+#include "base/planted.h"
+#include "ownership/set_request.h"
+
+namespace tenure::ownership {
+namespace {
+
+using Said = ShardVerdict::Kind;
+
+// Every row up to a chosen one takes memory for good, so a slip of the finger must not make many.
+constexpr uint32_t kMostRowsSkipped = 1 << 17;
+// The rest of an epoch's failovers are kept for views.
+constexpr size_t kMostFailoversBeforeTurnover = Hops::kMostFailovers / 8;
+
+// A row that has a list awaits a change that adds shards. One that is barred is left alone too, so
+// that every proposal for the new shard counts.
+uint32_t first_free_from(const Table& table, uint32_t index) {
+  for (;; ++index) {
+    index = table.registry().first_vacant_from(index).value_or(std::max(index, table.size()));
+    if (table.chosen().source_of(index) != CandidateStore::Source::kList &&
+        table.registry().barred_through(index) == Epoch()) {
+      return index;
+    }
+  }
+}
+
+// Empty if there is none. The lost records may have given any free number to somebody.
+std::string doubt_about(const Table& table, const ShardRequest& request) {
+  if (!table.withholds_all() || !table.last_loss()) return {};
+  const Epoch loss = table.last_loss()->lost_through;
+  if (request.index && request.known_loss == loss) return {};
+  return fmt::format(
+      "a recovery or a restore may have lost shards of its group. Create those again by their "
+      "numbers, with lost_through {}. Then run `tenure resume`",
+      loss);
+}
+
+// The set that a shard would be born with in that row, or why it cannot be.
+tl::expected<ServerList, ShardVerdict> first_set(const Table& table, const ShardRequest& request,
+                                                 uint32_t index) {
+  const auto refuse = [&](std::string reason, Said kind = Said::kRefused) {
+    return tl::unexpected(ShardVerdict{kind, request.index, std::move(reason)});
+  };
+  if (table.has_shard(index) && !planted(Bug::kBothRivalsCreate))
+    return refuse("another shard has that number", Said::kConflict);
+  if (std::string doubt = doubt_about(table, request); !doubt.empty()) return refuse(doubt);
+  if (index >= kMaxShardsPerGroup || table.registry().created() >= Registry::kMostCreated)
+    return refuse("its group is full. Delete shards first");
+  if (request.index && index > table.size() + kMostRowsSkipped) {
+    return refuse(fmt::format("that number is too far beyond those in use. Choose one up to {}",
+                              table.draw().shard_of(table.size() + kMostRowsSkipped)));
+  }
+  const Candidates::List drawn = table.draw().of(index);
+  const bool is_drawn = request.servers.empty();
+  ServerList set;
+  for (const ServerId id : is_drawn ? std::span(drawn) : std::span(request.servers)) {
+    if (table.roster().stays(id) && !table.roster().of(id).awaits_swap) {
+      set.push_back(id);
+    } else if (!is_drawn || (set.empty() && id == drawn.back())) {
+      return refuse(fmt::format(
+          "server {} is leaving, removed or being replaced. Name other candidates", id));
+    }
+  }
+  if (set.size() <= longest_list(index)) return set;
+  return refuse(
+      fmt::format("name at most {} candidates, since its group is so large", longest_list(index)));
+}
+
+// Even a refusal is said only once the log holds it, since another try may be on its way.
+std::optional<ShardVerdict> verdict_on_creation(const Table& table, const ShardRequest& request) {
+  const auto outcome = table.registry().outcome_of(request.id);
+  if (!outcome) return std::nullopt;
+  if (outcome->born == Epoch()) {
+    const auto set =
+        first_set(table, request, request.index ? *request.index : first_free_from(table, 0));
+    if (!set) return set.error();
+    return ShardVerdict{Said::kRefused, request.index,
+                        "an earlier try with this request id was refused. Use another id"};
+  }
+  if (request.index && request.index != outcome->index) {
+    return ShardVerdict{Said::kRefused, request.index,
+                        fmt::format("this request id has made shard {}. Use another id",
+                                    table.draw().shard_of(outcome->index))};
+  }
+  if (table.born(outcome->index) == outcome->born)
+    return ShardVerdict{Said::kDecided, outcome->index};
+  return ShardVerdict{Said::kDeleted, outcome->index,
+                      "the shard that this request id made has been deleted since"};
+}
+
+std::optional<ShardVerdict> verdict_on_deletion(const Table& table, uint32_t index, Epoch born) {
+  if (!table.has_shard(index)) return ShardVerdict{Said::kDecided, index};
+  if (table.born(index) != born && !planted(Bug::kDeleteAnyBirth)) {
+    if (table.registry().remembers_death(index, born)) return ShardVerdict{Said::kDecided, index};
+    return ShardVerdict{
+        Said::kConflict, index,
+        fmt::format("the shard with that number has `born` {}, not {}", table.born(index), born)};
+  }
+  if (table.values_ahead(index).empty() || planted(Bug::kDeleteDespitePromise)) return std::nullopt;
+  return ShardVerdict{Said::kUnavailable, index,
+                      "a value that was decided at once gives it a primary in a coming epoch. "
+                      "Repeat this once that epoch has settled"};
+}
+
+View view_for_births(const Table& table, const Servers& servers) {
+  return Loads(table, servers.lives.size()).view(table, servers, servers.lives);
+}
+
+}  // namespace
+
+bool ShardRequest::is_sound() const {
+  const auto is_server = [](ServerId server) { return server.value < kMaxServers; };
+  return kind <= Kind::kDelete && index < kMaxShardsPerGroup &&
+         (kind == Kind::kCreate ? id != RequestId() : index.has_value()) &&
+         std::ranges::all_of(servers, is_server);
+}
+
+std::optional<ShardVerdict> verdict_on(const Table& table, const ShardRequest& request) {
+  using enum ShardRequest::Kind;
+  if (!table.is_decision())
+    return ShardVerdict{.reason = "its group has yet to settle an epoch. Repeat this"};
+  if (request.kind == kCreate) return verdict_on_creation(table, request);
+  if (request.kind == kDelete) return verdict_on_deletion(table, *request.index, request.born);
+  return ShardVerdict{Said::kDecided, request.index};
+}
+
+Turnover::Turnover(const Table& table, const Servers& servers, Epoch barred_through)
+    : table_(table), view_(view_for_births(table, servers)), barred_through_(barred_through) {}
+
+bool Turnover::take(const ShardRequest& request) {
+  if (request.kind == ShardRequest::Kind::kCreate) return take_creation(request);
+  if (!may_hop(*request.index)) return false;
+  dying_.insert(*request.index);
+  return true;
+}
+
+// A rival, or a second try, is left out, and is judged by the record that the first goes into.
+bool Turnover::take_creation(const ShardRequest& request) {
+  if (!request.index) {
+    while (births_.contains(free_from_ = first_free_from(table_, free_from_))) ++free_from_;
+  }
+  const uint32_t index = request.index.value_or(free_from_);
+  const auto set = first_set(table_, request, index);
+  if (!set) {
+    refused_.insert(request.id);
+    return true;
+  }
+  if (!may_hop(index)) return false;
+  if (births_.contains(index) || !granted_.insert(request.id).second) return true;
+  const bool has_taker = view_.fills_vacancies && is_sure(rule_.best_life(*set));
+  births_[index] = {index, request.id, *set, has_taker ? rule_.taker(*set) : kNoPrimary};
+  return true;
+}
+
+bool Turnover::may_hop(uint32_t index) const {
+  return table_.failovers().size() < kMostFailoversBeforeTurnover &&
+         (index >= table_.size() || table_.in_force(index).epoch < table_.settled() + kMostHops);
+}
+
+std::optional<Change> Turnover::births() const {
+  Births births;
+  for (const auto& [index, birth] : births_) births.push_back(birth);
+  return births.empty() ? std::nullopt : std::optional<Change>(std::move(births));
+}
+
+std::optional<Change> Turnover::deaths() const {
+  if (dying_.empty() && refused_.empty()) return std::nullopt;
+  return Deaths{
+      {dying_.begin(), dying_.end()}, barred_through_, {refused_.begin(), refused_.end()}};
+}
+
+}  // namespace tenure::ownership

@@ -1,0 +1,84 @@
+// How a table gains and loses shards.
+
+#include <algorithm>
+
+#include "base/planted.h"
+#include "ownership/table.h"
+
+namespace tenure::ownership {
+namespace {
+
+bool rises_strictly(const auto& items, auto key) {
+  return std::ranges::adjacent_find(items, std::ranges::greater_equal(), key) == items.end();
+}
+
+}  // namespace
+
+// A number that has been created or deleted by request has a set, and stays as it is.
+void Table::grow(uint32_t shards) {
+  for (uint32_t index = announced(); index < std::min(shards, size()); ++index) {
+    if (chosen_.version_of(index) == 0) registry_.set_vacant(index, false);
+  }
+  rows_.grow(std::max(shards, size()));
+  unannounced_ = size() - shards;
+}
+
+// After a hole in the log a row may be born or die twice, so neither asks whether it is vacant.
+bool Table::fits(const Births& births) const {
+  const auto is_sound = [](const Birth& birth) {
+    return birth.index < kMaxShardsPerGroup && birth.request != RequestId() &&
+           Rows::can_hold({birth.primary}) &&
+           std::ranges::all_of(birth.servers, [](ServerId id) { return id.value < kMaxServers; });
+  };
+  return rises_strictly(births, &Birth::index) && std::ranges::all_of(births, is_sound);
+}
+
+bool Table::fits(const Deaths& deaths) const {
+  return rises_strictly(deaths.indexes, std::identity()) && are_shards(deaths.indexes);
+}
+
+void Table::take_births(const Births& births) {
+  std::vector<Assignment> values;
+  for (const auto& [index, request, servers, primary] : births) {
+    for (uint32_t gap = size(); gap <= index; ++gap, ++unannounced_)
+      registry_.set_vacant(gap, gap < index);
+    rows_.grow(std::max(size(), index + 1));
+    begin_set(index, servers);
+    registry_.note_birth(index, {request, in_force(index).epoch + 1, chosen_.version_of(index)});
+    values.push_back({index, {primary}});
+  }
+  put_in_force(std::move(values));
+}
+
+void Table::take_deaths(const Deaths& deaths) {
+  std::vector<Assignment> values;
+  for (const uint32_t index : deaths.indexes) {
+    begin_set(index, {});
+    registry_.note_death(index, deaths.barred_through);
+    values.push_back({index});
+  }
+  put_in_force(std::move(values));
+  for (const RequestId request : deaths.refused) registry_.note_refusal(request);
+}
+
+// The version goes on rising, so no request for an earlier shard's candidates fits this one's.
+void Table::begin_set(uint32_t index, std::span<const ServerId> servers) {
+  chosen_.begin_set(index, servers);
+  if (!last_loss_) return;
+  doubt_ended_.resize(size());
+  doubt_ended_[index] = true;
+}
+
+void Table::put_in_force(std::vector<Assignment> values) {
+  const auto next_epoch = [this](Assignment value) { return in_force(value.index).epoch + 1; };
+  std::ranges::stable_sort(values, {}, next_epoch);
+  Epoch begun;
+  for (const Assignment value : values) {
+    const Epoch epoch = next_epoch(value);
+    if (std::exchange(begun, epoch) != epoch && !hops_.begin(epoch)) return;
+    hops_.add(rows_, value.index, value.value);
+    ended_.erase(value.index);
+  }
+}
+
+}  // namespace tenure::ownership

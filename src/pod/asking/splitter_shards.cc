@@ -1,0 +1,122 @@
+// Calls that create, delete or show one shard.
+
+#include <algorithm>
+#include <set>
+
+#include "base/random.h"
+#include "pod/asking/splitter.h"
+
+namespace tenure::pod {
+namespace {
+
+using ShardAction = ownership::ShardRequest::Kind;
+
+Accepted check_call(const Layout& layout, const ShardCall& call) {
+  if (call.kind != ShardAction::kShow && !layout.shape().keeps_sets) {
+    return invalid(
+        "this pod was made with `sets = false`, so it creates and deletes no shards. Add them with "
+        "`tenure shards --total`, or make a pod that keeps sets");
+  }
+  if (call.kind == ShardAction::kCreate && call.request == ownership::RequestId()) {
+    return invalid("give a random `request_id` other than 0, and repeat it in every try");
+  }
+  if (call.kind != ShardAction::kCreate && !call.shard) return invalid("give the `shard`");
+  if (call.kind == ShardAction::kDelete && !call.born) {
+    return invalid("give the shard's `born`, as CreateShard or GetShard told it");
+  }
+  const uint64_t most = uint64_t{ownership::kMaxShardsPerGroup} * layout.groups();
+  if (call.shard >= most) {
+    return invalid("there is no shard {}: this pod's numbers end at {}", *call.shard, most - 1);
+  }
+  if (call.servers.size() > ownership::kMaxCandidates) {
+    return invalid("a shard has at most {} candidates, not {}", ownership::kMaxCandidates,
+                   call.servers.size());
+  }
+  for (const ServerId server : call.servers) {
+    if (server.value >= layout.servers()) return unknown_server(layout, server.value);
+    if (std::ranges::count(call.servers, server) > 1)
+      return invalid("the candidates name server {} twice", server);
+  }
+  return {};
+}
+
+}  // namespace
+
+Accepted Splitter::shard(CallId id, const ShardCall& call, std::function<void(ShardAnswer)> done) {
+  const Layout& layout = context_.layout;
+  if (Accepted sound = check_call(layout, call); !sound) return sound;
+  if (const Duration wait = admission_.admit_call(); wait > 0ns && call.modesty == Modesty::kNone)
+    return busy_for(wait);
+  // Every try of a request must come to the one log that knows what became of the others.
+  const GroupId group = call.shard ? layout.group_of_shard(*call.shard)
+                                   : GroupId(mix(call.request.value) % layout.groups());
+  const auto answer = std::make_shared<std::optional<ShardAnswer>>();
+  Accepted accepted =
+      open_until(id, call.deadline, call.modesty, 1, [answer, group, done = std::move(done)] {
+        if (*answer) return done(std::move(**answer));
+        done({{.reason = fmt::format("group {} is busy or unavailable. Repeat this", group)}});
+      });
+  if (!accepted) return accepted;
+  OneShardRequest request{
+      {call.kind, {}, call.request, call.servers, call.lost_through, call.born.value_or(Epoch())},
+      layout.map().version,
+      layout.shards_in(group)};
+  if (call.shard) request.shard.index = layout.index_of_shard(*call.shard);
+  ask(id, group, std::move(request), kLongAgo, [this, answer, group](Reply& reply) {
+    note_rows(group, reply);
+    if (auto* given = std::get_if<ShardAnswer>(&reply)) *answer = std::move(*given);
+  });
+  return {};
+}
+
+Accepted Splitter::find_shards(CallId id, std::span<const uint32_t> shards, Instant deadline,
+                               std::function<void()> done) {
+  const Layout& layout = context_.layout;
+  const auto unheard = std::make_shared<std::set<GroupId>>();
+  Accepted accepted =
+      open_until(id, deadline, Modesty::kNone, 0, [this, unheard, done = std::move(done)] {
+        for (const GroupId group : *unheard) {
+          extents_[group.value].unheard_until =
+              context_.clock.unslowed() + context_.pace.long_patience();
+        }
+        done();
+      });
+  if (!accepted) return accepted;
+  for (const uint32_t shard : shards) {
+    const GroupId group = layout.group_of_shard(shard);
+    const uint32_t index = layout.index_of_shard(shard);
+    const Extent& extent = extents_[group.value];
+    if (index < std::max(extent.rows, layout.shards_in(group)) ||
+        index >= ownership::kMaxShardsPerGroup ||
+        context_.clock.unslowed() < extent.unheard_until || !unheard->insert(group).second ||
+        router_.is_abandoned(group)) {
+      continue;
+    }
+    ask(id, group, OneShardRequest{{ShardAction::kShow, index}}, kLongAgo,
+        [this, unheard, group](Reply& reply) {
+          if (note_rows(group, reply)) unheard->erase(group);
+        });
+  }
+  if (calls_.at(id).unanswered == 0) finish(id);
+  return {};
+}
+
+bool Splitter::note_rows(GroupId group, const Reply& reply) {
+  const auto* answer = std::get_if<ShardAnswer>(&reply);
+  if (!answer) return false;
+  Extent& extent = extents_[group.value];
+  extent.rows = std::max(extent.rows, answer->rows);
+  // Until then, calls may have been let through without asking, and this answer may be older.
+  if (context_.clock.unslowed() >= extent.unheard_until) extent.unheard_until.reset();
+  return true;
+}
+
+bool Splitter::may_have_row(uint32_t shard) const {
+  const Layout& layout = context_.layout;
+  if (shard < layout.shape().shards) return true;
+  const Extent& extent = extents_[layout.group_of_shard(shard).value];
+  return layout.index_of_shard(shard) <
+         (extent.unheard_until ? ownership::kMaxShardsPerGroup : extent.rows);
+}
+
+}  // namespace tenure::pod

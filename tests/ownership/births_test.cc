@@ -1,0 +1,192 @@
+// Shards that are created and deleted by request.
+
+#include <gmock/gmock.h>
+
+#include "ownership/homing.h"
+#include "ownership/last_copies.h"
+#include "ownership/seal.h"
+#include "ownership/set_request.h"
+#include "ownership/shard_request.h"
+
+namespace tenure::ownership {
+namespace {
+
+// Eight shards on four servers, any of which may hold them.
+class Turnovers : public testing::Test {
+ protected:
+  using Kind = ShardRequest::Kind;
+  using Said = ShardVerdict::Kind;
+
+  Turnovers() { seal(); }
+
+  // Whatever follows a checkpoint must go as it would have gone without one.
+  void apply(const Change& change) {
+    ASSERT_TRUE(table.apply(encode(change)));
+    ASSERT_TRUE(table.restore(table.snapshot()));
+  }
+  void seal(uint64_t epochs = 1, std::vector<Assignment> proposals = {}) {
+    const auto homeward = moves_home(table, {lives, 0, SIZE_MAX});
+    apply(make_seal(table, {table.settled() + epochs, {proposals}, {lives}, homeward}));
+  }
+  std::optional<View> failover() {
+    return make_failover(
+        table, {lives}, [](Epoch) { return Proposals(); }, table.settled() + 64);
+  }
+  // All come at the same time.
+  std::vector<ShardVerdict> ask_all(const std::vector<ShardRequest>& requests) {
+    for (;;) {
+      Turnover turnover(table, {lives}, table.settled() + 70);
+      std::vector<ShardVerdict> verdicts;
+      for (const ShardRequest& request : requests) {
+        const auto verdict = verdict_on(table, request);
+        verdict ? verdicts.push_back(*verdict) : void(turnover.take(request));
+      }
+      if (verdicts.size() == requests.size()) return verdicts;
+      const auto record = turnover.births() ? turnover.births() : turnover.deaths();
+      record ? apply(*record) : seal();
+    }
+  }
+  ShardVerdict create(uint64_t id, std::optional<uint32_t> index = {}, Epoch known_loss = {}) {
+    return ask_all(
+        {{Kind::kCreate, index, RequestId(id), {ServerId(2), ServerId(1)}, known_loss}})[0];
+  }
+  Said remove(uint32_t index, Epoch born) {
+    return ask_all({{.kind = Kind::kDelete, .index = index, .born = born}})[0].kind;
+  }
+  int32_t primary_of(uint32_t index) const { return table.in_force(index).value.primary; }
+
+  Table table{8};
+  std::vector<Life> lives{4, Life::kAlive};
+};
+
+TEST_F(Turnovers, GiveAShardItsFirstLiveCandidateAtOnceAndFailItOverAsAnyOther) {
+  EXPECT_EQ(create(1).index, 8);
+  EXPECT_EQ(table.in_force(8), (Table::InForce{Epoch(2), {2}}));
+  lives[2] = Life::kDead;
+  apply(failover().value());
+  EXPECT_EQ(table.in_force(8), (Table::InForce{Epoch(3), {1}}));
+  EXPECT_EQ(primary_of(create(2).index.value()), 1);
+  lives[1] = Life::kDead;
+  EXPECT_EQ(primary_of(create(3).index.value()), kNoPrimary);
+  lives[1] = Life::kAlive;
+  seal(2);
+  EXPECT_EQ(primary_of(10), 1);
+}
+
+TEST_F(Turnovers, GiveNoNumberTwiceWithinOneRecord) {
+  const auto verdicts = ask_all({{Kind::kCreate, 9, RequestId(1)},
+                                 {Kind::kCreate, {}, RequestId(2)},
+                                 {Kind::kCreate, {}, RequestId(2)},
+                                 {Kind::kCreate, {}, RequestId(3)},
+                                 {Kind::kCreate, 8, RequestId(4)}});
+  EXPECT_EQ(verdicts[1].index, 8);
+  EXPECT_EQ(verdicts[2].index, 8);
+  EXPECT_EQ(verdicts[3].index, 10);
+  EXPECT_EQ(verdicts[4].kind, Said::kConflict);
+  EXPECT_EQ(table.shard_count(), 11);
+  EXPECT_EQ(remove(8, table.born(8)), Said::kDecided);
+  EXPECT_EQ(create(4, 8).kind, Said::kRefused) << "a late try of the loser";
+}
+
+TEST_F(Turnovers, LeaveNothingOfADeletedShardToItsSuccessor) {
+  create(1, 8);
+  const Epoch born = table.born(8);
+  const SetRequest old_set{8, table.tenure_began(8), 1, {ServerId(2)}};
+  EXPECT_EQ(remove(8, born), Said::kDecided);
+  EXPECT_EQ(verdict_on(table, std::nullopt, {8, {}, 2, {ServerId(2)}}), SetVerdict::kRefused);
+  EXPECT_EQ(create(2, 8).kind, Said::kDecided);
+  EXPECT_GT(table.born(8), born + 1);
+
+  EXPECT_EQ(create(1, 8).kind, Said::kDeleted);
+  EXPECT_EQ(remove(8, born), Said::kDecided);
+  EXPECT_EQ(remove(8, Epoch()), Said::kConflict);
+  EXPECT_EQ(verdict_on(table, ServerId(2), old_set), SetVerdict::kDeposed);
+  EXPECT_EQ(verdict_on(table, std::nullopt, old_set), SetVerdict::kConflict);
+  apply(NewLists{99, {{8, {ServerId(3)}}}});
+  EXPECT_EQ(table.set_of(8), (CandidateSet{3, {ServerId(2), ServerId(1)}}));
+}
+
+TEST_F(Turnovers, NeverGiveAVacantRowAPrimaryNorWriteAViewForIt) {
+  create(1, 20);
+  remove(0, Epoch());
+  EXPECT_FALSE(failover());
+  seal(1, {{0, {1, 5}}, {12, {1, 5}}});
+  seal(1, {{0, {1, 5}}});
+  EXPECT_FALSE(make_seal(table, {table.settled() + 1, {}, {lives}}).view);
+  lives[3] = Life::kDead;
+  apply(failover().value());
+  lives[2] = Life::kDead;
+  seal(3);
+  EXPECT_EQ(table.shard_count(), 8);
+  for (uint32_t index = 0; index < table.size(); ++index)
+    EXPECT_EQ(primary_of(index) == kNoPrimary, table.is_vacant(index)) << index;
+}
+
+TEST_F(Turnovers, GiveADeletedNumberAgainOnlyOnceNoOldProposalCanReachIt) {
+  remove(3, Epoch());
+  seal(69);
+  EXPECT_EQ(create(1).index, 8);
+  seal();
+  EXPECT_EQ(create(2).index, 3);
+}
+
+TEST_F(Turnovers, DeleteNoShardThatAComingEpochGivesAPrimary) {
+  apply(std::vector<Early>{{Epoch(5), {{3, {1, 7}}}}});
+  EXPECT_EQ(remove(3, Epoch()), Said::kUnavailable);
+  seal(4);
+  EXPECT_EQ(remove(3, Epoch()), Said::kDecided);
+  EXPECT_EQ(table.in_force(3).value, Value());
+}
+
+TEST_F(Turnovers, GoOnBesideAGrowth) {
+  apply(NewLists{1, {{8, {ServerId(3)}}}});
+  EXPECT_EQ(create(1).index, 9) << "8 has a list that awaits it";
+  create(2, 11);
+  create(3, 14);
+  remove(11, table.born(11));
+  apply(Growth{13});
+  seal(3);
+  EXPECT_EQ(primary_of(8), 3);
+  EXPECT_EQ(create(1).kind, Said::kDecided);
+  for (uint32_t index = 0; index < 15; ++index)
+    EXPECT_EQ(primary_of(index) == kNoPrimary, index == 11 || index == 13) << index;
+}
+
+TEST_F(Turnovers, GiveNoFreeNumberAfterALossUntilAnOperatorHasSpoken) {
+  remove(0, Epoch());
+  seal();
+  table.write_off(Epoch(80), true);
+  seal();
+  EXPECT_EQ(create(1).kind, Said::kRefused);
+  EXPECT_EQ(create(2, 8).kind, Said::kRefused);
+  EXPECT_EQ(primary_of(create(3, 8, Epoch(80)).index.value()), 2);
+  for (uint32_t index = 1; index < 8; ++index) apply(std::vector<NewSet>{{index, {ServerId(1)}}});
+  EXPECT_FALSE(find_last_copies(table, lives, {{ServerId(3)}}).stranded);
+  EXPECT_EQ(create(4).kind, Said::kRefused);
+
+  EXPECT_EQ(verdict_on(table, std::nullopt, {0, {}, 1, {}, true}, Epoch(80)), std::nullopt);
+  apply(EndedDoubts{{0}});
+  EXPECT_EQ(create(5).kind, Said::kDecided);
+}
+
+TEST_F(Turnovers, RememberOnlySoManyDeletionsButEveryLivingShard) {
+  create(1);
+  std::vector<ShardRequest> requests;
+  for (uint64_t id = 2; id < Registry::kMostRemembered + 3; ++id)
+    requests.push_back({Kind::kCreate, {}, RequestId(id)});
+  for (const ShardVerdict& made : ask_all(std::exchange(requests, {})))
+    requests.push_back(
+        {.kind = Kind::kDelete, .index = made.index, .born = table.born(*made.index)});
+  ask_all(requests);
+  EXPECT_EQ(create(1).index, 8);
+  EXPECT_EQ(create(3).kind, Said::kDeleted);
+  EXPECT_EQ(create(2).kind, Said::kDecided);
+}
+
+TEST(ABirth, WithThreeCandidatesTakes17Bytes) {
+  const Birth birth{104'000, RequestId(UINT64_MAX), {ServerId(47), ServerId(1), ServerId(2)}, 47};
+  EXPECT_EQ(encode(Change(Births{birth})).size(), 17);
+}
+
+}  // namespace
+}  // namespace tenure::ownership

@@ -1,0 +1,152 @@
+"""Shards are created and deleted one by one, through the commands and the API."""
+
+import concurrent.futures
+import json
+
+import grpc
+import pytest
+import tenure_pb2 as pb
+from local_pod import SLOW_TO_SUSPECT, LocalPod, eventually, tenure
+
+NOBODY = -1
+Verdict = pb.ShardResponse
+
+
+def ask(pod, name, via=0, **fields):
+    """Repeats the call until it has a verdict."""
+
+    def answer():
+        told = pod.call(name, getattr(pb, name + "Request")(**fields), via=via)
+        return told.verdict != Verdict.UNAVAILABLE and told
+
+    return eventually(answer, f"{name} is answered")
+
+
+def shard_command(pod, *arguments, code=0):
+    done = tenure("shard", *arguments, "--dir", pod.dir, "--json", check=False)
+    assert done.returncode == code, done.stderr
+    return json.loads(done.stdout)
+
+
+def primary_of(pod, shard, via=0, epoch=0):
+    def read():
+        told = pod.call("Read", pb.ReadRequest(shards=[shard], epoch=epoch, early=True), via=via)
+        return told.outcomes[0] == pb.OUTCOME_DECIDED and told
+
+    return eventually(read, "the shard is read").primaries[0]
+
+
+def test_a_shard_is_created_shown_deleted_and_its_number_used_again(make_pod):
+    pod = make_pod(**SLOW_TO_SUSPECT)
+    pod.settles([0])
+    made = shard_command(pod, "create", "--candidates", "3,1", "--request-id", "volume-a")
+    number, born = made["shard"], made["born"]
+    assert number >= 200 and (made["set"], made["version"]) == ([3, 1], 1)
+    assert {primary_of(pod, number, via) for via in range(5)} <= {3, 1}
+    shown = shard_command(pod, "show", number)
+    assert shown["token"] >= born and shown["primary"] in (3, 1) and shown["set"] == [3, 1]
+    assert shard_command(pod, "create", "--request-id", "volume-a")["shard"] == number
+    assert shard_command(pod, "create", number, code=1)["verdict"] == "conflict"
+    eventually(lambda: "201 shards" in pod.cli("status").stdout, "the status counts it")
+
+    unasked = tenure("shard", "delete", number, "--dir", pod.dir, check=False)
+    assert unasked.returncode == 1 and f"--born {born}" in unasked.stderr
+    shard_command(pod, "delete", number, "--born", born)
+    assert shard_command(pod, "show", number, code=1)["exists"] is False
+    assert primary_of(pod, number) == NOBODY
+    assert primary_of(pod, number, epoch=born) == made["primary"]
+    assert sum(group.shards_without_primary for group in pod.status().groups) == 0
+
+    heir = shard_command(pod, "create", number, "--candidates", "2,4")
+    assert heir["born"] > shown["token"] and heir["version"] > made["version"]
+    shard_command(pod, "delete", number, "--born", born)
+    late = shard_command(pod, "create", "--request-id", "volume-a", code=1)
+    assert (late["verdict"], late["born"]) == ("deleted", None)
+    old = {"shard": number, "version": made["version"], "servers": [1]}
+    forced = pod.call("SetCandidates", pb.SetCandidatesRequest(force=True, entries=[old]))
+    assert forced.verdicts[0] != forced.DECIDED
+    now = shard_command(pod, "show", number)
+    assert (now["born"], now["set"]) == (heir["born"], [2, 4])
+
+
+def test_one_rival_wins_and_every_verdict_outlasts_the_leaders(pod):
+    pod.settles([0])
+
+    def create(request_id):
+        number = 777 if request_id <= 5 else None
+        told = ask(pod, "CreateShard", request_id % 5, request_id=request_id, shard=number)
+        return told.verdict, told.shard, told.born
+
+    with concurrent.futures.ThreadPoolExecutor(10) as pool:
+        first = list(pool.map(create, range(1, 41)))
+    assert sorted(verdict for verdict, *_ in first[:5]) == [1] + [Verdict.CONFLICT] * 4
+    assert len({shard for verdict, shard, _ in first if verdict == Verdict.DECIDED}) == 36
+    pod.restart_processes()
+    pod.settles([0])
+    assert list(map(create, range(1, 41))) == first
+    assert primary_of(pod, 772) == NOBODY and not ask(pod, "GetShard", shard=772).exists
+
+
+def test_bad_calls_change_nothing(pod):
+    pod.settles([0])
+    for name, fields in [
+        ("CreateShard", {}),
+        ("CreateShard", {"request_id": 1, "servers": [1, 1]}),
+        ("CreateShard", {"request_id": 1, "servers": [9999]}),
+        ("CreateShard", {"request_id": 1, "shard": 2**32 - 1}),
+        ("DeleteShard", {"born": 0}),
+        ("DeleteShard", {"shard": 0}),
+    ]:
+        with pytest.raises(grpc.RpcError) as refusal:
+            ask(pod, name, **fields)
+        assert refusal.value.code() == grpc.StatusCode.INVALID_ARGUMENT
+    assert ask(pod, "CreateShard", request_id=1, shard=5_000_000).verdict == Verdict.REFUSED
+    assert ask(pod, "DeleteShard", shard=0, born=5).verdict == Verdict.CONFLICT
+    eventually(lambda: sum(g.shards for g in pod.status().groups) == 200, "all are counted")
+
+
+def test_lists_and_growth_go_on_beside_created_and_deleted_shards(make_pod):
+    pod = make_pod(**SLOW_TO_SUSPECT)
+    pod.settles([0])
+    made = shard_command(pod, "create", 230, "--candidates", "1")
+    shard_command(pod, "create", 400, "--candidates", "1")
+    shard_command(pod, "delete", shard_command(pod, "create", 220)["shard"], "--confirm")
+    assert "has been deleted" in pod.cli("shards", "220=1", "--force", check=False).stderr
+    assert "230" in pod.cli("shards", "--total", 250, "221-249=2", check=False).stderr
+
+    assert "has 250 shards" in pod.cli("shards", "--total", 250, "225=3").stdout
+    eventually(lambda: primary_of(pod, 225) == 3, "a skipped number follows its list")
+    eventually(lambda: primary_of(pod, 215) != NOBODY, "another has a primary")
+    assert [primary_of(pod, shard) for shard in (220, 300)] == [NOBODY] * 2
+    assert shard_command(pod, "show", 230)["born"] == made["born"]
+    pod.cli("shards", "230=4", "400=4", "--force")
+    eventually(lambda: primary_of(pod, 230) == primary_of(pod, 400) == 4, "both move")
+
+
+def test_a_restored_pod_gives_no_number_that_a_lost_shard_may_have(make_pod, tmp_path):
+    pod = make_pod(shards=5, **SLOW_TO_SUSPECT)
+    pod.settles([0])
+    kept = shard_command(pod, "create", 50, "--candidates", "1")
+    for number in range(1, 5):  # So four groups have no shard to be in doubt.
+        shard_command(pod, "delete", number, "--born", 0)
+    pod.cli("backup", tmp_path / "backup")
+    lost = shard_command(pod, "create", "--candidates", "2")["shard"]
+    pod.down()
+    restored = LocalPod(tmp_path / "restored")
+    try:
+        tenure("restore", tmp_path / "backup", "--dir", restored.dir, "--after-epoch", 0)
+        restored.up()
+        restored.settles(range(5))
+        assert ask(restored, "GetShard", shard=50).born == kept["born"]
+        assert not ask(restored, "GetShard", shard=3).exists
+        assert "tenure resume" in shard_command(restored, "create", code=1)["reason"]
+        loss = shard_command(restored, "create", lost, code=1)["lost_through"]
+        shard_command(restored, "create", lost, "--candidates", "2", "--lost-through", loss)
+        restored.cli("resume", "--confirm", "--force")
+        eventually(lambda: primary_of(restored, 50) == 1, "the kept shard has its primary")
+        assert primary_of(restored, 3) == NOBODY
+        fresh = [ask(restored, "CreateShard", request_id=each) for each in range(1, 31)]
+        assert {told.verdict for told in fresh} == {Verdict.DECIDED}
+        assert len({told.shard for told in fresh} - {50, lost}) == 30
+    finally:
+        restored.destroy()
