@@ -35,6 +35,7 @@ enum : protozero::pbf_tag_type { kEvents = 1, kResume };
 namespace of_event {
 enum : protozero::pbf_tag_type { kKind = 1, kShard, kToken, kVersion, kServers, kLostThrough };
 enum : protozero::pbf_tag_type { kInDoubt = 7, kServer, kId, kReason, kWithinMs, kNumber };
+enum : protozero::pbf_tag_type { kBorn = 20, kIsNew };
 }  // namespace of_event
 
 void read_field(protozero::pbf_reader& in, Event& event) {
@@ -48,6 +49,8 @@ void read_field(protozero::pbf_reader& in, Event& event) {
     if (tag == of_event::kVersion) fields.set.version = value;
     if (tag == of_event::kLostThrough) fields.set.lost_through = value;
     if (tag == of_event::kInDoubt) fields.set.in_doubt = value != 0;
+    if (tag == of_event::kBorn) fields.set.born = value;
+    if (tag == of_event::kIsNew) fields.set.is_new = value != 0;
     if (tag == of_event::kServer) fields.server = value;
     if (tag == of_event::kId) fields.id = value;
     if (tag == of_event::kWithinMs) fields.within_ms = value;

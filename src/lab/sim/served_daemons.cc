@@ -144,6 +144,9 @@ void ServedDaemons::read(Run& run, uint64_t stream, pod::ServeNews news) {
 }
 
 void ServedDaemons::check(const pod::ServeEvent& event) {
+  if (event.set.is_vacant || event.set.born > event.token) {
+    harness_.fail("shards", "a primary of shard {} was told the set of a later one", event.shard);
+  }
   if (event.set.version > 0) auditor_.check_reported(event.shard, event.set);
   if (event.kind != EventKind::kGained) return;
   harness_.count("tokens served");

@@ -32,6 +32,8 @@ class Splitter {
   Accepted shard(CallId id, const ShardCall& call, std::function<void(ShardAnswer)> done);
   Accepted find_shards(CallId id, std::span<const uint32_t> shards, Instant deadline,
                        std::function<void()> done);
+  // A leader has named it, so there is no need to find it.
+  void note_shard(uint32_t shard);
 
   // In splitter_rulings.cc. Each yields kDecided only if every group that it concerns has decided.
   Accepted set_lists(CallId id, uint64_t ticket, std::shared_ptr<const ownership::Lists> lists,

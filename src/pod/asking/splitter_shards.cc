@@ -101,6 +101,13 @@ Accepted Splitter::find_shards(CallId id, std::span<const uint32_t> shards, Inst
   return {};
 }
 
+void Splitter::note_shard(uint32_t shard) {
+  const Layout& layout = context_.layout;
+  if (shard < layout.shape().shards) return;
+  uint32_t& rows = extents_[layout.group_of_shard(shard).value].rows;
+  rows = std::max(rows, layout.index_of_shard(shard) + 1);
+}
+
 bool Splitter::note_rows(GroupId group, const Reply& reply) {
   const auto* answer = std::get_if<ShardAnswer>(&reply);
   if (!answer) return false;

@@ -23,6 +23,8 @@ TenureNews tenures_listed(int32_t server, const auto& listing, Epoch whole, cons
     const uint32_t index = layout.index_of_shard(listing.shards[entry]);
     if (listing.primaries[entry] != server) {
       news.lost.push_back(listing.shards[entry]);
+    } else if (table.is_vacant(index) || table.born(index) > listing.epoch) {
+      continue;  // That shard has been deleted since, and the set is no longer its own.
     } else if (listing.epoch == whole || table.tenure_began(index) >= listing.epoch) {
       gained.indexes.push_back(index);
     }

@@ -42,6 +42,10 @@ ServedRun::Group& ServedRun::stir(GroupId group) {
 void ServedRun::take(GroupId group, ByteView share, Epoch unsettled) {
   has_begun_ = true;
   if (auto page = decode<std::vector<TenureNews>>(share)) {
+    for (const TenureNews& news : *page) {
+      for (const TenureNews::Gain& gain : news.gained)
+        services_.of_sets.splitter.note_shard(gain.shard);
+    }
     stir(group).tenures.take(*std::move(page), unsettled);
   }
 }

@@ -171,7 +171,7 @@ void SetChanges::take(const Entry& entry, SetAnswer answer) {
   CandidatesAnswer set = tenure->set;
   set.version = answer.version;
   set.servers = entry.servers;
-  set.in_doubt = false;
+  set.in_doubt = set.is_new = false;
   tenures_.take_set(entry.shard, entry.epoch, std::move(set));
 }
 

@@ -97,7 +97,8 @@ const Tenures::Tenure* Tenures::find(uint32_t shard, Epoch token) const {
 void Tenures::take_set(uint32_t shard, Epoch token, CandidatesAnswer set) {
   if (!find(shard, token)) return;
   Tenure& tenure = tenures_.at(shard);
-  if (set.version < tenure.set.version) return;
+  // If the shard has been deleted, its loss is on the way.
+  if (set.version < tenure.set.version || set.is_vacant || set.born != tenure.set.born) return;
   replace_set(shard, tenure, std::move(set));
   tenure.has_new_set = true;
   untold_.insert(shard);

@@ -58,6 +58,8 @@ void write_into(v1::ServeResponse& response, const pod::ServeNews& news) {
     for (const ServerId server : event.set.servers) out.add_servers(server.value);
     out.set_lost_through(event.set.lost_through.value);
     out.set_in_doubt(event.set.in_doubt);
+    out.set_born(event.set.born.value);
+    out.set_is_new(event.set.is_new);
     out.set_server(event.server.value);
     out.set_id(event.id);
     if (!event.reason.empty()) out.set_reason(std::string(event.reason));

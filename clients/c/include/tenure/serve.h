@@ -36,8 +36,11 @@ struct tenure_set {
   uint64_t version;  // How often it has been changed.
   // Not 0: a recovery or a restore gave up epochs through this one, and perhaps changes of the set.
   uint64_t lost_through;
-  bool in_doubt;                         // Nobody has compared the copies since then.
-  uint32_t count;                        // 0: any server.
+  // Tells the shard from others that have had its number. Data kept under another is not its own.
+  uint64_t born;
+  bool is_new;     // The shard was created with this set, and nobody has changed it.
+  bool in_doubt;   // Nobody has compared the copies since then.
+  uint32_t count;  // 0: any server.
   uint32_t servers[TENURE_MAX_SERVERS];  // In order of preference.
 };
 
