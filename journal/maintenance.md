@@ -19,12 +19,16 @@ The groups are asked with the list of servers that are out of service. If that l
 The repeat of a decided drain is not checked, or a library's second try could be told "nothing has changed" of a server that is drained. The command asks `ok_to_stop` at its end instead, which also catches a death during the drain.
 `ok_to_stop` is a case of its own in the request, and no flag: an older server would ignore a flag, and drain.
 
+**A wrong guess:** that `remove` and `replace` had checks enough. A separate review drained one of a shard's two copies, and then removed the other, since both commands count a drained server as up.
+They now refuse a server that is up and not drained while any checked drain lasts. That rests on the map's order, and leaves the counting to one check.
+
 ## Keeping a memory's places
 
 The map has a time for each drained server, and a leader passes that memory over when it looks for those that are gone. A plain drain keeps it for 15 minutes. With none, the usual recipe would still copy history.
 With no limit, a server that was drained because it keeps failing would leave its groups a vote short for good.
 
-A script may run `undrain` while the machine boots. If that ended the wait, the memory would be replaced at once, having been away for longer than `replace_after_ms`. So the command ends it only once the memory is back.
+A script may run `undrain` while the machine boots. If that ended the wait, the memory would be replaced at once, having been away for longer than `replace_after_ms`. So the command ends it only once the memory votes.
+At first it was enough that the memory was up, and the test under fio then saw a spare being filled in the 30 ms between. Now any undrain also leaves `replace_after_ms` of the wait.
 
 ## Short sets
 

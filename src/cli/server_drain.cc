@@ -83,6 +83,7 @@ std::string still_named(const Status& status, const Ids& ids) {
 
 std::string still_away(const Status& status, const Ids& ids) {
   for (const uint32_t id : ids) {
+    if (std::cmp_greater_equal(id, status.servers_size())) continue;
     // Its old machine has been dismissed, though an earlier status may have shown that as up.
     if (status.servers(id).awaits_swap()) continue;
     if (!status.servers(id).process_up()) return fmt::format("process {} is down", id);
@@ -123,10 +124,10 @@ Result<> await_kept_memories(Changing& changing, const Ids& ids, const Ids& awai
                              const Status& before) {
   uint64_t kept_ms = 0;
   for (const Status::Server& server : before.servers()) {
-    if (std::ranges::count(awaited, server.id()) && !server.memory_up())
+    if (std::ranges::count(awaited, server.id()))
       kept_ms = std::max(kept_ms, server.memory_kept_ms());
   }
-  if (kept_ms == 0) return {};
+  if (kept_ms == 0 || still_away(before, awaited).empty()) return {};
   v1::ChangeRequest request;
   request.mutable_undrain()->mutable_servers()->Add(ids.begin(), ids.end());
   request.set_keep_memory_ms(kept_ms);

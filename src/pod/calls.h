@@ -513,8 +513,9 @@ struct Drain {
   std::vector<ServerId> servers;
   bool drained = true;
   Check check = Check::kNone;
-  // How long their memories keep their places if they are away. An undrain can only shorten that.
-  // If it is empty, a new drain takes kUsualKeep, a repeat changes nothing, and an undrain ends it.
+  // How long their memories keep their places if they are away. If it is empty, a new drain takes
+  // kUsualKeep, and a repeat changes nothing. An undrain can only shorten that time, and leaves
+  // Tuning::replace_after of it.
   std::optional<Duration> keep;
   WallTime at;  // Set by the process that takes the call.
 };

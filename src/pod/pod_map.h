@@ -70,10 +70,11 @@ struct PodMap {
   struct Drain {
     ServerId server;
     WallTime began;
-    WallTime ended;       // Zero until it is undrained.
-    WallTime kept_until;  // No log gives its memory's place to another before this.
+    WallTime ended;           // Zero until it is undrained.
+    WallTime kept_until;      // No log gives its memory's place to another before this.
+    bool is_checked = false;  // Its operator counts on the servers that were up and serving.
     friend bool operator==(const Drain&, const Drain&) = default;
-    TENURE_FIELDS(server, began, ended, kept_until)
+    TENURE_FIELDS(server, began, ended, kept_until, is_checked)
   };
 
   uint64_t version = 0;

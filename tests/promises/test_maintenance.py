@@ -102,7 +102,7 @@ def test_a_memory_is_kept_for_the_time_given_and_until_it_is_back(make_pod):
     is_kept_for(90)
     pod.memories[2].start()
     server(pod, "undrain", 2)
-    is_kept_for(0)
+    is_kept_for(1)
 
 
 def test_short_sets_are_counted_and_an_undrain_waits_for_its_own(make_pod):

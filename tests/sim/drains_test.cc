@@ -90,6 +90,18 @@ TEST_F(DrainedPod, KeepsALastCopyUnlessItIsForced) {
   EXPECT_EQ(decide(0, ok_to_stop({x_})).verdict, kDecided);
 }
 
+TEST_F(DrainedPod, GivesUpNoServerThatADrainMayCountOnUntilThatIsDrainedToo) {
+  ASSERT_EQ(set({x_, y_}), SetVerdict::kDecided);
+  ASSERT_EQ(decide(0, checked_drain({y_})).verdict, kDecided);
+  const auto advice = HasSubstr(fmt::format("`tenure server drain {}`", x_));
+  EXPECT_THAT(refusal_of(pod::Replace{x_}), advice);
+  EXPECT_THAT(refusal_of(pod::Remove{{x_}}), advice);
+  ASSERT_EQ(set({x_, y_, z_}), SetVerdict::kDecided);
+  ASSERT_EQ(decide(0, checked_drain({x_})).verdict, kDecided);
+  ASSERT_EQ(decide(0, pod::Remove{{x_}}).verdict, kDecided);
+  EXPECT_TRUE(run_until([&] { return is_removed(x_); }));
+}
+
 TEST_F(DrainedPod, GivesTheLastTwoCopiesToOnlyOneOfTwoRivals) {
   EXPECT_EQ(drain_both_copies_as_rivals(), 1);
 }
@@ -137,6 +149,19 @@ TEST_F(DrainedPod, KeepsAMemorysPlacesThroughALongReboot) {
   stop(id);
   run_for(8s);
   EXPECT_THAT(members_of_all_logs(), Not(Contains(Contains(id)))) << "the undrain has ended that";
+}
+
+TEST_F(DrainedPod, GivesAMemoryTheUsualTimeToReturnAfterItsUndrain) {
+  const ServerId id = start_with_quick_replacement();
+  const auto before = members_of_all_logs();
+  ASSERT_EQ(decide(15, checked_drain({id})).verdict, kDecided);
+  stop(id);
+  run_for(3s);
+  ASSERT_EQ(decide(15, pod::Drain{{id}, false}).verdict, kDecided);
+  run_for(200ms);
+  boot(id);
+  run_for(3s);
+  EXPECT_EQ(members_of_all_logs(), before);
 }
 
 TEST_F(DrainedPod, ReplacesAMemoryThatOverstaysItsDrain) {

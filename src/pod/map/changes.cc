@@ -437,6 +437,7 @@ Result<> check_alone(const PodMap& map, const Change& change, const PodStatus& s
   };
   if (std::holds_alternative<Add>(change)) return check_others(std::nullopt);
   for (const ServerId id : servers_given_up(change)) {
+    if (auto spared = check_not_counted_on(map, id, status); !spared) return spared;
     const bool is_up = works(id, status) && status.servers[id.value].process_up;
     if (!is_up || map.standing_of(id) >= Standing::kJoining || map.awaits_swap(id)) continue;
     if (auto alone = check_others(id); !alone) return alone;

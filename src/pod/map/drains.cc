@@ -155,6 +155,20 @@ Result<> check_stop_in_map_log(const PodMap& map, const Drain& drain, const PodS
   return stoppage.refuse("the pod map's log would lose its majority");
 }
 
+Result<> check_not_counted_on(const PodMap& map, ServerId id, const PodStatus& status) {
+  const bool is_up = id.value < status.servers.size() &&
+                     (status.servers[id.value].process_up || works(id, status));
+  if (!is_up || map.standing_of(id) != Standing::kServing || map.awaits_swap(id)) return {};
+  for (const PodMap::Drain& drain : map.drains) {
+    if (!drain.is_checked || map.standing_of(drain.server) != Standing::kDrained) continue;
+    return fail(
+        "server {0} is drained, and whoever stops it may count on server {1}. First run `tenure "
+        "server drain {1}`, which checks that the pod can spare both, or undrain server {0}",
+        drain.server, id);
+  }
+  return {};
+}
+
 void note_drain(PodMap& map, const Drain& drain, ServerId server) {
   using Entry = PodMap::Drain;
   const bool begins = drain.drained && map.standing_of(server) != Standing::kDrained;
@@ -173,6 +187,7 @@ void note_drain(PodMap& map, const Drain& drain, ServerId server) {
   const WallTime until = drain.keep > 0ns ? drain.at + *drain.keep : WallTime();
   if (drain.drained) {
     if (drain.keep) entry->kept_until = until;
+    entry->is_checked |= drain.check == Drain::Check::kFirst;
     return;
   }
   if (map.standing_of(server) == Standing::kDrained) entry->ended = drain.at;

@@ -20,6 +20,10 @@ Result<> check_stop(const Layout& layout, const Drain& drain, const PodStatus& s
 Result<> check_stop_in_map_log(const PodMap& map, const Drain& drain, const PodStatus& status,
                                const consensus::Health& map_log);
 
+// For a server that is to be removed or replaced. While another's checked drain lasts, that is
+// allowed only if this one is down or drained too.
+Result<> check_not_counted_on(const PodMap& map, ServerId id, const PodStatus& status);
+
 // Notes when the drain of one of its servers begins or ends, and how long that one's memory is
 // kept. It must come before the server's standing is changed.
 void note_drain(PodMap& map, const Drain& drain, ServerId server);

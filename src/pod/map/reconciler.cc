@@ -52,7 +52,12 @@ Accepted Reconciler::change(CallId id, ChangeCall call, std::function<void(Chang
   }
   if (!call.arrival) call.arrival = {clock.monotonic(), context_.layout.map().version};
   const WallTime arrived_at = clock.time() - (clock.monotonic() - call.arrival->at);
-  if (auto* drain = std::get_if<Drain>(&call.change)) drain->at = arrived_at;
+  if (auto* drain = std::get_if<Drain>(&call.change)) {
+    drain->at = arrived_at;
+    // A memory that is only just back has been away for too long, and would be replaced at once.
+    if (!drain->drained)
+      drain->keep = std::max(drain->keep.value_or(0ns), context_.tuning.replace_after);
+  }
   if (auto* restart = std::get_if<Restart>(&call.change)) restart->at = arrived_at;
   const auto pending = std::make_shared<PendingChange>(PendingChange{
       id, std::move(call), std::move(done), context_.now() + context_.tuning.patience, arrived_at});
