@@ -57,3 +57,20 @@ In the window a leader counts the dead as doubtful, so they keep their shards. T
 because a neighbour has just exited. The planted bug `kRestartMovesShards` shows that. The window is in each group's log, so a process that starts with no map heeds it.
 
 In the simulator, 240 restarts of 16 servers and their memories, over 1 ms to 3 s and with or without storage daemons, moved no shard, and left no group a second without an epoch.
+
+`tools/time-restart build/bin` restarts all 96 daemons of a local pod of 48 servers and 250,000 shards at once, with disk durability. The two ways took turns, on 32 cores whose load was about 150.
+The pod was seconds old, so a start had little to read. An epoch is 0.2 s.
+
+| | Shards that moved | A watcher's longest wait for an epoch |
+|---|---|---|
+| Unannounced | 42,498, 57,114, 47,519 | 0.28, 0.32, 0.29 s |
+| Announced | 0, 0, 0 | 0.26, 0.28, 0.30 s |
+| Announced, and spread over 2 s | 0 | 0.25 s |
+
+A first form of the tool polled `tenure status`, with a deadline of 0.1 s, and showed waits of 3 s. It also found [processes that took five seconds to stop](bugs/stop-deadlocks-in-the-allocator.md).
+
+## Limits
+
+- A server that dies during an announced restart keeps its shards until that ends, even if it has been restarted already.
+- An addition of servers may move a group into a cell whose servers were drained before. It takes those last, but it may take them.
+- The log does not say why a shard moved. `tenure history` goes by the times of the two servers' last drains, and says nothing of a return after a death.
