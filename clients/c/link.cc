@@ -103,6 +103,7 @@ void Link::hang_up(const Trouble& trouble) {
   has_ended_ = trouble.kind == Trouble::Kind::kFinal ||
                (trouble.kind == Trouble::Kind::kRefusal && resume_.empty());
   error_ = endpoint_.address + ": " + trouble.why;
+  if (!has_ended_ && resume_.empty() && !endpoint_.tls) error_ += " (a pod with TLS needs ca_file)";
   call_.reset();
   attempts_ += std::exchange(is_answered_, false) ? 0 : 1;
   due_ = Clock::now() + std::min<Clock::duration>(period_, kMostBetweenAttempts);

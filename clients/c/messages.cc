@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <protozero/pbf_writer.hpp>
+#include <span>
 #include <utility>
 
 namespace tenure::serve {
@@ -11,7 +12,7 @@ using protozero::pbf_writer;
 
 // The process parses a request of this size without delaying the next.
 constexpr size_t kEnoughRequestBytes = 48 << 10;
-constexpr size_t kMostRequests = 1 << 10;
+constexpr size_t kMostWaitingBytes = 48 << 20;
 
 // The numbers of the fields, as in tenure.proto.
 namespace of_request {
@@ -90,23 +91,32 @@ std::string farewell() {
   return bytes;
 }
 
+void Requests::begin_request() {
+  if (!requests_.empty()) bytes_ += requests_.back().size();
+  std::string& request = requests_.emplace_back();
+  pbf_writer(request).add_uint64(of_request::kId, last_taken_id_ + requests_.size());
+}
+
 std::string& Requests::with_room() {
-  if (requests_.empty() || requests_.back().size() >= kEnoughRequestBytes) {
-    std::string& request = requests_.emplace_back();
-    pbf_writer(request).add_uint64(of_request::kId, last_taken_id_ + requests_.size());
-  }
+  if (requests_.empty() || requests_.back().size() >= kEnoughRequestBytes) begin_request();
   return requests_.back();
 }
 
 // A count that is too high is sent as none, which the process calls malformed.
 uint64_t Requests::change_set(uint32_t shard, uint64_t token, const tenure_set& set) {
+  // Within one request, changes come first.
+  const std::span servers(set.servers, set.count <= TENURE_MAX_SERVERS ? set.count : 0);
+  if (std::ranges::any_of(servers,
+                          [&](uint32_t server) { return out_of_sync_.contains(server); })) {
+    write_out_of_sync();
+    begin_request();
+  }
   pbf_writer request(with_room());
   pbf_writer out(request, of_request::kChanges);
   out.add_uint32(of_change::kShard, shard);
   out.add_uint64(of_change::kToken, token);
   out.add_uint64(of_change::kVersion, set.version);
-  if (set.count <= TENURE_MAX_SERVERS)
-    out.add_packed_uint32(of_change::kServers, &set.servers[0], &set.servers[0] + set.count);
+  out.add_packed_uint32(of_change::kServers, servers.begin(), servers.end());
   out.add_uint64(of_change::kLostThrough, set.lost_through);
   return last_taken_id_ + requests_.size();
 }
@@ -123,15 +133,20 @@ void Requests::release(uint32_t shard, uint64_t token) {
   out.add_uint64(of_release::kToken, token);
 }
 
-bool Requests::is_overfull() const { return requests_.size() > kMostRequests; }
+bool Requests::is_overfull() const { return bytes_ > kMostWaitingBytes; }
 
-std::vector<std::string> Requests::take() {
+void Requests::write_out_of_sync() {
   for (const auto& [server, seen] : std::exchange(out_of_sync_, {})) {
     pbf_writer request(requests_.back());
     pbf_writer out(request, of_request::kOutOfSync);
     out.add_uint32(of_out_of_sync::kServer, server);
     out.add_uint64(of_out_of_sync::kSeen, seen);
   }
+}
+
+std::vector<std::string> Requests::take() {
+  write_out_of_sync();
+  bytes_ = 0;
   last_taken_id_ += requests_.size();
   return std::exchange(requests_, {});
 }

@@ -30,8 +30,11 @@ class Requests {
   uint64_t last_taken_id() const { return last_taken_id_; }
 
  private:
+  void begin_request();
   std::string& with_room();
+  void write_out_of_sync();
 
+  size_t bytes_ = 0;  // Of all but the last.
   std::vector<std::string> requests_;
   std::map<uint32_t, uint64_t>
       out_of_sync_;  // A daemon may repeat it for each shard that it gains.

@@ -38,9 +38,10 @@ struct Snapshot {
   uint32_t unannounced = 0;     // So many of the last rows were added by births.
   Bytes registry;
   std::optional<Rows> rows;
+  bool has_set_news = false;  // Some candidates have been changed since the last seal.
   TENURE_FIELDS(settled, is_decision, old_values, earlies, last_loss, failovers, old_tenures_began,
                 old_untagged, old_sets, doubt_ended, old_map_version, refusals, old_extract,
-                withholds_all, chosen, roster, ended, unannounced, registry, rows)
+                withholds_all, chosen, roster, ended, unannounced, registry, rows, has_set_news)
 };
 
 }  // namespace tenure::ownership

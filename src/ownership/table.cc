@@ -44,13 +44,14 @@ std::span<const uint32_t> Table::renewals_in(Epoch epoch) const {
 Epoch Table::first_news_from(Epoch epoch) const {
   TENURE_CHECK(knows(epoch));
   const auto renewal = renewals_.lower_bound(epoch);
-  return std::min(moves_.first_from(epoch).value_or(settled_ + 1),
-                  renewal == renewals_.end() ? settled_ + 1 : renewal->first);
+  return std::min({moves_.first_from(epoch).value_or(settled_ + 1), set_news_.first_from(epoch),
+                   renewal == renewals_.end() ? settled_ + 1 : renewal->first});
 }
 
 void Table::forget_moves() {
   moves_ = {};
   renewals_.clear();
+  set_news_.forget_through(settled_);
   restored_at_ = settled_;
 }
 
@@ -193,7 +194,10 @@ void Table::apply(const Change& change) {
           [&](const Seal& seal) { settle(seal); }, [&](const View& view) { take_view(view); },
           [&](const std::vector<Early>& earlies) { decide_early(earlies); },
           [&](const Failovers& failovers) { fail_over(failovers); },
-          [&](const std::vector<NewSet>& sets) { change_sets(sets); },
+          [&](const std::vector<NewSet>& sets) {
+            change_sets(sets);
+            for (const NewSet& set : sets) note_set(set.index);
+          },
           [&](const OldMapRecord& map) { old_map_version_ = map.version; },
           [&](const Roster& roster) {
             roster_ = roster;
@@ -337,7 +341,10 @@ void Table::change_sets(const std::vector<NewSet>& sets) {
 
 void Table::end_doubts(const EndedDoubts& ended) {
   doubt_ended_.resize(size());
-  for (const uint32_t index : ended.indexes) doubt_ended_[index] = true;
+  for (const uint32_t index : ended.indexes) {
+    doubt_ended_[index] = true;
+    note_set(index);
+  }
   // The operator has answered for the whole group, so shards that are added later are new.
   if (!has_shard_in_doubt()) withholds_all_ = false;
 }
@@ -345,6 +352,7 @@ void Table::end_doubts(const EndedDoubts& ended) {
 void Table::change_lists(const NewLists& lists) {
   for (size_t place = 0; place < lists.lists.size(); ++place) {
     chosen_.put_list(lists.lists.keys[place], lists.ticket, lists.lists.at(place));
+    note_set(lists.lists.keys[place]);
     may_name_outsiders_ |= names_outsider(lists.lists.keys[place]);
   }
 }
@@ -355,6 +363,7 @@ void Table::evict(ServerId server) {
     auto [version, servers] = set_of(index);
     servers.erase(std::remove(servers.begin(), servers.end(), server), servers.end());
     chosen_.put_set(index, version + 1, servers);
+    note_set(index);
     may_name_outsiders_ |= names_outsider(index);
   }
 }

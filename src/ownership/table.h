@@ -14,6 +14,7 @@
 #include "ownership/records.h"
 #include "ownership/registry.h"
 #include "ownership/rows.h"
+#include "ownership/set_news.h"
 #include "ownership/snapshot.h"
 
 namespace tenure::ownership {
@@ -67,7 +68,7 @@ class Table {
   uint64_t moves_undone() const { return moves_.undone(); }
   // The shards that were given anew to the primary that they had in the epoch before, rising.
   std::span<const uint32_t> renewals_in(Epoch epoch) const;
-  // The first from this one on that has a move or a renewal, or has not settled.
+  // The first from this one on that has a move, a renewal or news of sets, or has not settled.
   Epoch first_news_from(Epoch epoch) const;
   // From now on it knows only the epochs that are still to settle.
   void forget_moves();
@@ -142,6 +143,8 @@ class Table {
   // False if every value that is in force, or decided ahead, is known to name a candidate.
   bool may_name_outsiders() const { return may_name_outsiders_; }
   const CandidateStore& chosen() const { return chosen_; }
+  // It leaves out what an OutOfSync does, since only a primary asks for that.
+  const SetNews& set_news() const { return set_news_; }
   const Roster& roster() const { return roster_; }
   // It is empty, and has version 0, unless the shard has a set.
   CandidateSet set_of(uint32_t index) const;
@@ -225,6 +228,7 @@ class Table {
   void fail_over(const Failovers& failovers);
   void take_view(const View& view);
   void record(std::span<const ServerIncarnation> incarnations);
+  void note_set(uint32_t index) { set_news_.add(settled_ + 1, index); }
   void change_sets(const std::vector<NewSet>& sets);
   void end_doubts(const EndedDoubts& ended);
   void change_lists(const NewLists& lists);
@@ -264,6 +268,7 @@ class Table {
   Epoch restored_at_;
   Moves moves_;
   std::map<Epoch, std::vector<uint32_t>> renewals_;
+  SetNews set_news_;
 };
 
 template <typename Visit>

@@ -57,6 +57,7 @@ Bytes Table::snapshot() const {
   snapshot.old_map_version = old_map_version_;
   snapshot.roster = roster_;
   snapshot.refusals = refusals();
+  snapshot.has_set_news = set_news_.first_from(settled_ + 1) == settled_ + 1;
   return encode(snapshot);
 }
 
@@ -96,6 +97,7 @@ bool Table::restore(Snapshot snapshot) {
   old_map_version_ = snapshot.old_map_version;
   roster_ = std::move(snapshot.roster);
   refuse(snapshot.refusals);
+  if (snapshot.has_set_news) set_news_.add_all(settled_ + 1, size());
   return true;
 }
 

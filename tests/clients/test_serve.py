@@ -111,6 +111,30 @@ def test_a_daemon_gains_shards_with_their_sets_and_changes_those(pod, client, st
     daemon.await_end("name server 1 twice")
 
 
+def test_a_copy_that_has_rejoined_stays_while_the_pod_refuses_to_drop_it_elsewhere(
+    pod, client, start
+):
+    shard, promised = 0, len(pod.groups)
+    pod.cli("shards", f"{shard}=1,2,3", f"{promised}=1,2,3")
+    pod.move([shard, promised], 1)
+    daemon = await_tenures(pod, start(pod, 1), 1)
+
+    def rejoin():
+        held = daemon.held[shard]
+        return daemon.link.change_set(shard, held.token, held.version, [1, 2])
+
+    pod.move([promised], 2, at_once=True)
+    daemon.link.out_of_sync(2)
+    eventually(lambda: daemon.read().held[shard].servers == [1, 3], "it is dropped")
+    rejoin()
+    daemon.link.out_of_sync(2)
+    eventually(lambda: daemon.read().held[shard].servers == [1], "it is dropped again")
+    daemon.link.out_of_sync(2)
+    assert daemon.answer(rejoin()).kind == ServeEvent.DECIDED
+    pod.decided(pod.epoch_now() + 4)
+    assert client.candidates([shard]) == [[1, 2]]
+
+
 def test_a_second_daemon_ends_the_first_even_across_a_restart_of_the_process(pod, start):
     with Relay(pod.json["servers"][1]["grpc"]) as relay:
         first = await_tenures(pod, start(pod, 1), 1)

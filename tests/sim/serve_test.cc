@@ -139,7 +139,7 @@ TEST_P(Served, AChangeOfAnOldVersionIsRefusedWithTheSetAsItIsNow) {
   const auto [shard, tenure] = *run().held.begin();
   const ownership::ServerList forced{kOwn, backup()};
   simulation_.primaries.set(pod_.process(kOwn), std::nullopt, {shard, {}, 0, forced});
-  let_epochs_pass(1);
+  harness_.scheduler.run_for(20ms);
   for (const uint64_t version : {0, 1}) {
     const uint64_t id = own().send(run(), {.changes = {{shard, tenure.token, version, {kOwn}}}});
     harness_.scheduler.run_for(20ms);
@@ -149,6 +149,53 @@ TEST_P(Served, AChangeOfAnOldVersionIsRefusedWithTheSetAsItIsNow) {
     EXPECT_EQ(answer.set.version, version + 1);
     EXPECT_EQ(answer.set.servers, version == 0 ? forced : ownership::ServerList{kOwn});
   }
+}
+
+TEST_P(Served, AnOperatorsListAndAForcedSetAreToldAtTheNextTick) {
+  const uint32_t shard = run().held.begin()->first;
+  const ownership::ServerList listed{kOwn, backup()};
+  pod::Reshard reshard;
+  reshard.candidates.add(shard, listed);
+  simulation_.human.change(pod_.process(kOwn), reshard);
+  let_epochs_pass(4);
+  EXPECT_EQ(run().held.at(shard).set.servers, listed);
+  simulation_.primaries.set(pod_.process(kOwn), std::nullopt, {shard, {}, 0, {kOwn}});
+  let_epochs_pass(1);
+  EXPECT_EQ(run().held.at(shard).set.servers, ownership::ServerList{kOwn});
+  EXPECT_EQ(told(kChanged), 2);
+}
+
+TEST_P(Served, OfAChangeAndAnOutOfSyncTheLaterOneCounts) {
+  const uint32_t shard = run().held.begin()->first;
+  const ServerId other = backup();
+  const auto keep = [&] {
+    const ServedDaemons::Tenure& tenure = run().held.at(shard);
+    own().send(run(), {.changes = {{shard, tenure.token, tenure.set.version, {kOwn, other}}}});
+  };
+  const auto drop = [&] {
+    own().send(run(), {.out_of_sync = {{other, run().events.back().number}}});
+  };
+  drop();
+  let_epochs_pass(1);
+  keep();
+  drop();
+  harness_.scheduler.run_for(40ms);
+  EXPECT_EQ(copies_on(other, run()), 0);
+  drop();
+  keep();
+  let_epochs_pass(3);
+  EXPECT_EQ(copies_on(other, run()), 1);
+  EXPECT_EQ(told(kDecided), 2);
+}
+
+TEST_P(Served, ADrainThatFollowsOneThatWasCalledOffAsksAgain) {
+  const size_t held = run().held.size();
+  run().releases = false;
+  for (const bool drained : {true, false, true}) {
+    simulation_.human.change(pod_.process(kOwn), pod::Drain{{kOwn}, drained});
+    let_epochs_pass(drained ? 3 : 6);
+  }
+  EXPECT_EQ(told(kRelease), 2 * held);
 }
 
 TEST_P(Served, AChangeOutlastsTheLeaderThatItWasSentTo) {

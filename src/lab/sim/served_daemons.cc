@@ -175,7 +175,8 @@ void ServedDaemons::take(Run& run, const pod::ServeEvent& event) {
   }
   held->second.set = event.set;
   if (event.kind == EventKind::kLost) run.held.erase(held);
-  if (event.kind == EventKind::kRelease) send(run, {.releases = {{event.shard, event.token}}});
+  if (event.kind == EventKind::kRelease && run.releases)
+    send(run, {.releases = {{event.shard, event.token}}});
 }
 
 std::string ServedDaemons::complaint() const {
@@ -184,12 +185,15 @@ std::string ServedDaemons::complaint() const {
     return run.call && run.process_life == process_.life();
   });
   if (served == runs_.rend()) return fmt::format("no run of d{} is served", process_.id());
-  std::string found;
-  for (GroupId group; group.value < harness_.layout.groups() && found.empty(); ++group) {
-    // Whether a group that is late is rightly so is for others to say.
-    if (auditor_.settled(group) + 1 >= harness_.epoch()) found = complaint(*served, group);
+  // Whether a group rightly has no leader, or is late, is for the LivenessChecker to say.
+  for (const Process& process : pod_.processes) {
+    if (!process.running()) continue;
+    for (const pod::GroupStatus& led : process.node().led_groups()) {
+      if (auditor_.settled(led.id) + 1 < harness_.epoch()) continue;
+      if (std::string found = complaint(*served, led.id); !found.empty()) return found;
+    }
   }
-  return found;
+  return {};
 }
 
 std::string ServedDaemons::complaint(const Run& run, GroupId group) const {
@@ -204,6 +208,11 @@ std::string ServedDaemons::complaint(const Run& run, GroupId group) const {
         !auditor_.is_in_tenure(shard, process_.id(), held->second.token)) {
       return fmt::format("d{} keeps token {} of shard {}", process_.id(), held->second.token,
                          shard);
+    }
+    // Where others send OutOfSync in this server's name, its process hears nothing of that.
+    if (held != run.held.end() && !harness_.plan.load.out_of_sync &&
+        !std::ranges::equal(held->second.set.servers, auditor_.sets.candidates_of(shard))) {
+      return fmt::format("d{} has an old set of shard {}", process_.id(), shard);
     }
   }
   return {};

@@ -27,6 +27,7 @@ class ServedDaemons {
     // While either is off, the run's news waits or its requests are lost.
     bool reads = true;
     bool is_heard = true;
+    bool releases = true;
 
     Bytes resume;
     uint64_t last_id = 0;

@@ -15,11 +15,18 @@ struct TenureNews {
     CandidatesAnswer set;
     TENURE_FIELDS(shard, is_renewed, set)
   };
+  struct Set {
+    uint32_t shard = 0;
+    Epoch began;  // Of the tenure in which the shard has it.
+    CandidatesAnswer set;
+    TENURE_FIELDS(shard, began, set)
+  };
 
   Epoch epoch;
   std::vector<Gain> gained;    // The server holds each of these in this epoch.
   std::vector<uint32_t> lost;  // Each has another primary in it, or none.
-  TENURE_FIELDS(epoch, gained, lost)
+  std::vector<Set> sets;       // Somebody has changed these, perhaps an operator.
+  TENURE_FIELDS(epoch, gained, lost, sets)
 };
 
 }  // namespace tenure::pod

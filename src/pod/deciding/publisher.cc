@@ -67,8 +67,7 @@ Reply Publisher::answer(const ownership::Table& table, const WatchRequest& watch
     found = written_.insert(written_.begin(), write(table, kind, topic));
   }
   if (has_tenures) {
-    const Epoch whole = topic.stage == Topic::Stage::kWhole ? topic.epoch : Epoch();
-    return WatchReply{found->next, tenures_in(*found->page, channel.primaries, whole,
+    return WatchReply{found->next, tenures_in(*found->page, channel.primaries, topic, found->next,
                                               context_.layout, table, effort_)};
   }
   WatchReply reply{found->next, found->page->part_for(channel.primaries)};

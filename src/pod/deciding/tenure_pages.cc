@@ -50,18 +50,41 @@ std::vector<TenureNews> tenures_of(int32_t server, const Page::Expansion& share,
   return all;
 }
 
+TenureNews sets_changed(const GetSetsRequest& changed, GroupId group, const Layout& layout,
+                        const ownership::Table& table) {
+  TenureNews news;
+  for (std::optional<CandidatesAnswer>& set : sets_of(layout, table, changed)) {
+    const uint32_t index = changed.indexes[news.sets.size()];
+    news.sets.push_back(
+        {layout.shard_at(group, index), table.tenure_began(index), *std::move(set)});
+  }
+  return news;
+}
+
 }  // namespace
 
-Bytes tenures_in(Page& shares, std::span<const int32_t> primaries, Epoch whole,
+Bytes tenures_in(Page& shares, std::span<const int32_t> primaries, Topic topic, Topic next,
                  const Layout& layout, const ownership::Table& table, uint64_t& effort) {
+  std::map<int32_t, GetSetsRequest> changed;  // By primary.
+  table.set_news().for_each(topic.epoch, next.epoch, [&](uint32_t index) {
+    ++effort;
+    if (index >= table.size() || planted(Bug::kServeHidesOperator)) return;
+    const int32_t primary = table.in_force(index).value.primary;
+    if (primaries.empty() || std::ranges::count(primaries, primary) > 0)
+      changed[primary].indexes.push_back(index);
+  });
+
+  const Epoch whole = topic.stage == Topic::Stage::kWhole ? topic.epoch : Epoch();
   Bytes page;
   const auto add = [&](int32_t server) {
-    const auto all =
-        tenures_of(server, shares.expand(layout, server, effort), whole, layout, table);
-    for (const TenureNews& news : all) effort += news.gained.size() * kWeightOfList;
+    auto all = tenures_of(server, shares.expand(layout, server, effort), whole, layout, table);
+    if (changed.contains(server))
+      all.push_back(sets_changed(changed[server], shares.group(), layout, table));
+    for (const TenureNews& news : all)
+      effort += (news.gained.size() + news.sets.size()) * kWeightOfList;
     if (!all.empty()) put_share(page, server, encode(all));
   };
-  if (shares.bytes().empty()) return page;
+  if (shares.bytes().empty() && changed.empty()) return page;
   std::ranges::for_each(primaries, add);
   for (uint32_t server = 0; primaries.empty() && server < layout.servers(); ++server) add(server);
   return page;

@@ -52,8 +52,7 @@ void ServedRun::take(GroupId group, ByteView share, Epoch unsettled) {
 
 void ServedRun::take(const ReleaseAsk& ask) {
   for (const auto& [shard, next] : ask.moves) {
-    stir_group_of(shard).tenures.ask_to_release(shard, ask.epoch, next,
-                                                context_.now() + ask.within);
+    stir_group_of(shard).tenures.ask_to_release(shard, ask.epoch, next, context_.now(), ask.within);
   }
 }
 
@@ -64,7 +63,7 @@ void ServedRun::take(ServeRequest request) {
   }
   SetChanges::Copies copies;
   for (const auto& [server, seen] : request.out_of_sync) {
-    if (server.value < context_.layout.servers()) copies[server] = std::max(copies[server], seen);
+    if (server.value < context_.layout.servers()) copies[server] = {seen, request.id};
   }
   for (GroupId group; !copies.empty() && group.value < groups_.size(); ++group) {
     if (!groups_[group.value].tenures.empty()) stir(group).changes.add(copies);

@@ -16,8 +16,10 @@ constexpr char kRefusedByPod[] =
     "the set is in doubt and the change lacks its lost_through; or it leaves out a server that a "
     "value decided at once names; or it relies on a server that is removed or being replaced";
 
-void merge_copies(std::map<ServerId, uint64_t>& into, const std::map<ServerId, uint64_t>& more) {
-  for (const auto& [server, seen] : more) into[server] = std::max(into[server], seen);
+void merge_copies(SetChanges::Copies& into, const SetChanges::Copies& more) {
+  for (const auto& [server, said] : more) {
+    if (said.id >= into[server].id) into[server] = said;
+  }
 }
 
 }  // namespace
@@ -28,7 +30,7 @@ SetChanges::~SetChanges() {
 
 void SetChanges::add(uint64_t id, Entry entry) {
   const uint32_t shard = entry.shard;
-  if (!tenures_.find(shard, entry.epoch)) return;
+  if (!tenures_.note_change(shard, entry.epoch, id)) return;
   const bool names_stranger = std::ranges::any_of(entry.servers, [&](ServerId server) {
     return server.value >= services_.context.layout.servers();
   });
@@ -38,27 +40,25 @@ void SetChanges::add(uint64_t id, Entry entry) {
 
 // A change that is under way may add a server that no set has yet.
 void SetChanges::add(const Copies& out_of_sync) {
-  for (const auto& [server, seen] : out_of_sync) {
+  for (const auto& [server, said] : out_of_sync) {
     if (tenures_.may_have_copy_on(server) || !changes_.empty())
-      merge_copies(out_of_sync_, {{server, seen}});
+      merge_copies(out_of_sync_, {{server, said}});
   }
 }
 
 Instant SetChanges::due() const {
   const bool is_idle = to_read_.empty() && out_of_sync_.empty() && changes_.empty();
   if (call_) return kNever;
-  return std::max(rest_ends_, is_idle ? refusal_ends_ : services_.context.now());
+  return std::max(rest_ends_, is_idle ? put_off_until_ : services_.context.now());
 }
 
 Accepted SetChanges::advance(size_t& effort) {
   if (due() > services_.context.now()) return {};
   if (!to_read_.empty()) return read_sets(effort);
-  if (refusal_ends_ <= services_.context.now()) {
-    refusal_ends_ = kNever;
-    merge_copies(out_of_sync_, std::exchange(refused_, {}));
+  if (put_off_until_ <= services_.context.now()) {
+    put_off_until_ = kNever;
+    merge_copies(out_of_sync_, std::exchange(put_off_, {}));
   }
-  std::erase_if(out_of_sync_,
-                [&](const auto& copy) { return !tenures_.may_have_copy_on(copy.first); });
   if (!out_of_sync_.empty()) return drop_copies(effort);
   return changes_.empty() ? Accepted() : send_changes(effort);
 }
@@ -84,6 +84,7 @@ Accepted SetChanges::read_sets(size_t& effort) {
 
 Accepted SetChanges::drop_copies(size_t& effort) {
   const Copies copies = std::exchange(out_of_sync_, {});
+  if (!changes_.empty()) put_off(copies);
   std::vector<Entry> entries = sets_without(copies);
   effort += kWeightOfQuery + entries.size() * kWeightOfList;
   if (entries.empty()) return {};
@@ -91,22 +92,26 @@ Accepted SetChanges::drop_copies(size_t& effort) {
   for (const auto& [server, seen] : copies) servers.push_back(server);
   const auto judged = [this, copies](const Entry&, SetVerdict verdict) {
     if (verdict == SetVerdict::kDecided || verdict == SetVerdict::kDeposed) return;
-    if (verdict != SetVerdict::kRefused) return merge_copies(out_of_sync_, copies);
-    merge_copies(refused_, copies);
-    refusal_ends_ = services_.context.now() + services_.context.layout.shape().epoch;
+    verdict == SetVerdict::kRefused ? put_off(copies) : merge_copies(out_of_sync_, copies);
   };
   Accepted accepted = send(std::move(entries), std::move(servers), judged);
   if (!call_) merge_copies(out_of_sync_, copies);
   return accepted;
 }
 
-// The daemon cannot have meant a shard that it had yet to hear of. Its own copy of that may be
-// lost.
+void SetChanges::put_off(const Copies& copies) {
+  merge_copies(put_off_, copies);
+  put_off_until_ =
+      std::min(put_off_until_, services_.context.now() + services_.context.layout.shape().epoch);
+}
+
+// The daemon cannot have meant a shard that it had yet to hear of, whose only good copy may be on
+// that server. Nor can it have meant a set that it asked for afterwards.
 std::vector<SetChanges::Entry> SetChanges::sets_without(const Copies& copies) const {
-  std::vector<uint64_t> seen(services_.context.layout.servers());
+  std::vector<Said> said(services_.context.layout.servers());
   std::vector<uint32_t> shards;
-  for (const auto& [server, number] : copies) {
-    seen[server.value] = planted(Bug::kServeDropsUnseen) ? UINT64_MAX : number;
+  for (const auto& [server, when] : copies) {
+    said[server.value] = {planted(Bug::kServeDropsUnseen) ? UINT64_MAX : when.seen, when.id};
     tenures_.list_copies_on(server, shards);
   }
   std::ranges::sort(shards);
@@ -115,10 +120,11 @@ std::vector<SetChanges::Entry> SetChanges::sets_without(const Copies& copies) co
   entries.reserve(shards.size());
   for (const uint32_t shard : shards) {
     const Tenures::Tenure& tenure = tenures_.at(shard);
-    const auto leaves = [&, gained_as = tenure.gained_as](ServerId server) {
-      return server.value < seen.size() && seen[server.value] >= gained_as;
+    const auto leaves = [&](ServerId server) {
+      return server.value < said.size() && said[server.value].seen >= tenure.gained_as &&
+             said[server.value].id >= tenure.changed_in;
     };
-    if (!tenure.is_known_to_daemon() || tenure.set.in_doubt) continue;
+    if (!tenure.is_known_to_daemon() || tenure.set.in_doubt || changes_.contains(shard)) continue;
     const size_t leavers = std::ranges::count_if(tenure.set.servers, leaves);
     if (leavers == 0 || leavers == tenure.set.servers.size()) continue;
     Entry& entry = entries.emplace_back(Entry{shard, tenure.since, tenure.set.version});
@@ -177,6 +183,7 @@ void SetChanges::take(const Entry& entry, SetAnswer answer) {
 
 void SetChanges::conclude(uint32_t shard, ServeEvent::Kind verdict, std::string_view reason) {
   const auto change = changes_.extract(shard);
+  if (!put_off_.empty()) put_off_until_ = services_.context.now();
   tenures_.answer({.kind = verdict,
                    .shard = shard,
                    .token = change.mapped().entry.epoch,

@@ -15,8 +15,12 @@ class SetChanges {
     CallIds& call_ids;
     Splitter& splitter;
   };
-  // For each server that is out of sync, the last event that the daemon had seen when it said so.
-  using Copies = std::map<ServerId, uint64_t>;
+  // When the daemon said that a server is out of sync: after which event, and in which request.
+  struct Said {
+    uint64_t seen = 0;
+    uint64_t id = 0;
+  };
+  using Copies = std::map<ServerId, Said>;
 
   // `wake` runs when a call has ended.
   SetChanges(const Services& services, Tenures& tenures, std::function<void()> wake)
@@ -43,6 +47,7 @@ class SetChanges {
 
   Accepted read_sets(size_t& effort);
   Accepted drop_copies(size_t& effort);
+  void put_off(const Copies& copies);
   Accepted send_changes(size_t& effort);
   std::vector<Entry> sets_without(const Copies& copies) const;
   Accepted send(std::vector<Entry> entries, std::vector<ServerId> out_of_sync,
@@ -61,10 +66,9 @@ class SetChanges {
   absl::btree_map<uint32_t, Epoch> to_read_;  // Tenures whose sets have versions unknown here.
   std::optional<CallId> call_;
   Instant rest_ends_ = kLongAgo;
-  // What the pod refuses it refuses until a seal at least, and other changes must not wait for
-  // that.
-  Copies refused_;
-  Instant refusal_ends_ = kNever;
+  // These are tried again later, since the pod has refused some set, or an earlier change is open.
+  Copies put_off_;
+  Instant put_off_until_ = kNever;
 };
 
 }  // namespace tenure::pod

@@ -18,6 +18,11 @@ void Tenures::take(std::vector<TenureNews> page, Epoch unsettled) {
     for (const TenureNews::Gain& one : news.gained) tenures_.prefetch(one.shard);
     for (TenureNews::Gain& one : news.gained) gain(news.epoch, std::move(one));
     for (const uint32_t shard : news.lost) lose(news.epoch, shard);
+    for (auto& [shard, began, set] : news.sets) {
+      const auto found = tenures_.find(shard);
+      if (found != tenures_.end() && found->second.is_held && began <= found->second.since)
+        update_set(shard, found->second, std::move(set));
+    }
   }
   if (std::exchange(unsettled_, unsettled) == unsettled) return;
   absl::erase_if(lost_, [this](uint32_t shard) { return forget_if_over(shard); });
@@ -94,11 +99,21 @@ const Tenures::Tenure* Tenures::find(uint32_t shard, Epoch token) const {
   return tenure.is_known_to_daemon() && tenure.since == token ? &tenure : nullptr;
 }
 
+bool Tenures::note_change(uint32_t shard, Epoch token, uint64_t id) {
+  if (!find(shard, token)) return false;
+  tenures_.at(shard).changed_in = id;
+  return true;
+}
+
 void Tenures::take_set(uint32_t shard, Epoch token, CandidatesAnswer set) {
-  if (!find(shard, token)) return;
-  Tenure& tenure = tenures_.at(shard);
-  // If the shard has been deleted, its loss is on the way.
-  if (set.version < tenure.set.version || set.is_vacant || set.born != tenure.set.born) return;
+  if (find(shard, token)) update_set(shard, tenures_.at(shard), std::move(set));
+}
+
+void Tenures::update_set(uint32_t shard, Tenure& tenure, CandidatesAnswer set) {
+  const CandidatesAnswer& old = tenure.set;
+  const bool is_same =
+      set.version == old.version && set.servers == old.servers && set.in_doubt == old.in_doubt;
+  if (is_same || set.version < old.version) return;
   replace_set(shard, tenure, std::move(set));
   tenure.has_new_set = true;
   untold_.insert(shard);
@@ -111,10 +126,14 @@ void Tenures::answer(ServeEvent verdict) {
   untold_.insert(shard);
 }
 
-void Tenures::ask_to_release(uint32_t shard, Epoch epoch, ServerId next, Instant deadline) {
+void Tenures::ask_to_release(uint32_t shard, Epoch epoch, ServerId next, Instant now,
+                             Duration within) {
   const auto found = tenures_.find(shard);
   if (found == tenures_.end() || !found->second.is_held || found->second.since > epoch) return;
-  if (asks_.try_emplace(shard, Ask{next, deadline}).second) untold_.insert(shard);
+  Ask& ask = asks_[shard];
+  if (ask.is_answered || now < ask.deadline) return;
+  ask = {next, now + within};
+  untold_.insert(shard);
 }
 
 bool Tenures::take_release(uint32_t shard, Epoch token) {

@@ -17,8 +17,9 @@ class Tenures {
   struct Tenure {
     Epoch since;  // The token, or if the shard is not held, the epoch that took it.
     CandidatesAnswer set;
-    Epoch told;              // The token that the daemon has, or 0.
-    uint64_t gained_as = 0;  // The number of the event that gave it that.
+    Epoch told;               // The token that the daemon has, or 0.
+    uint64_t gained_as = 0;   // The number of the event that gave it that.
+    uint64_t changed_in = 0;  // The id of the daemon's last request that named a set for it.
     bool is_held = false;
     bool has_new_set = false;
 
@@ -37,12 +38,15 @@ class Tenures {
   // Appends the shards whose sets have that server.
   void list_copies_on(ServerId server, std::vector<uint32_t>& shards);
 
+  // Returns whether find() finds the tenure.
+  bool note_change(uint32_t shard, Epoch token, uint64_t id);
   // These two do nothing for a tenure that is over. Nor does a set replace one of a higher version.
   void take_set(uint32_t shard, Epoch token, CandidatesAnswer set);
   // Has the event told with the shard's set, in place of any such event that is still untold.
   void answer(ServeEvent verdict);
-  // Does nothing unless the shard has been held since this epoch. It asks once in each tenure.
-  void ask_to_release(uint32_t shard, Epoch epoch, ServerId next, Instant deadline);
+  // Does nothing unless the shard has been held since this epoch. It asks again only after the
+  // deadline, since that move has then been called off.
+  void ask_to_release(uint32_t shard, Epoch epoch, ServerId next, Instant now, Duration within);
   // Whether it is the first answer to that.
   bool take_release(uint32_t shard, Epoch token);
 
@@ -53,13 +57,14 @@ class Tenures {
  private:
   struct Ask {
     ServerId next;
-    Instant deadline;
+    Instant deadline = kLongAgo;
     bool is_told = false;
     bool is_answered = false;
   };
 
   void gain(Epoch epoch, TenureNews::Gain gain);
   void lose(Epoch epoch, uint32_t shard);
+  void update_set(uint32_t shard, Tenure& tenure, CandidatesAnswer set);
   void replace_set(uint32_t shard, Tenure& tenure, CandidatesAnswer set);
   void prune(ServerId server, std::vector<uint32_t>& shards) const;
   void tell_of(uint32_t shard, std::vector<ServeEvent>& events, uint64_t& numbers, Instant now);

@@ -51,11 +51,12 @@ enum tenure_kind {
   TENURE_GAINED = 1,
   TENURE_LOST = 2,      // The tenure of `shard` with `token` is over.
   TENURE_LOST_ALL = 3,  // Every tenure is over. Shards that stay are gained again, with new tokens.
-  TENURE_CHANGED = 4,   // `shard` has `set` now. Wait for no copy outside it.
-  TENURE_DECIDED = 5,   // Likewise, and it is the one that the change with `id` asked for.
+  TENURE_CHANGED = 4,   // `shard` has `set` now. An operator's change comes at the next tick.
+  TENURE_DECIDED = 5,   // Likewise, and the change with `id` has been made.
   TENURE_REFUSED = 6,   // The change with `id` does not stand, for `reason`. `shard` has `set` now.
   // `shard` is to move to `server`. Finish its writes, stop serving it, and call tenure_release.
-  // Otherwise it moves after `within_ms`. It is then lost, or gained anew if the move is called
+  // Otherwise it moves after `within_ms`. Once released it is lost, or gained anew if the move is
+  // called
   // off.
   TENURE_RELEASE = 7,
   TENURE_DEAD = 8,  // The process or the daemon of `server` is dead. This may be wrong.
@@ -101,7 +102,7 @@ uint64_t tenure_change_set(struct tenure_link* link, uint32_t shard, uint64_t to
 
 // Takes the server out of the set of each shard that you have been told of so far, unless that
 // would leave none, or the set is in doubt. Each new set comes as TENURE_CHANGED. It is cheap to
-// repeat.
+// repeat. Of this and a change of one set, the later counts.
 void tenure_out_of_sync(struct tenure_link* link, uint32_t server);
 
 // Answers TENURE_RELEASE.
