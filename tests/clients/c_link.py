@@ -23,6 +23,8 @@ class Set(c.Structure):
     _fields_ = [
         ("version", c.c_uint64),
         ("lost_through", c.c_uint64),
+        ("born", c.c_uint64),
+        ("is_new", c.c_bool),
         ("in_doubt", c.c_bool),
         ("count", c.c_uint32),
         ("servers", c.c_uint32 * 16),
@@ -79,7 +81,7 @@ class CLink:
         if got < 0:
             raise tenure.Error(grpc.StatusCode.UNKNOWN, self.error)
         fields = {name: getattr(event, name) for name, _ in Event._fields_ if name != "set"}
-        fields |= {name: getattr(event.set, name) for name, _ in Set._fields_[:3]}
+        fields |= {name: getattr(event.set, name) for name, _ in Set._fields_[:-2]}
         return tenure.ServeEvent(servers=event.set.servers[: event.set.count], **fields)
 
     def change_set(self, shard, token, version, servers):
