@@ -658,7 +658,8 @@ class Clients:
 
     def new_daemon(self, server):
         if self.args.examples:
-            self.daemons[server] = self.args.examples.Example(self, server, DAEMON_TTL_S)
+            kind = self.args.serve.Daemon if self.args.serve else self.args.examples.Example
+            self.daemons[server] = kind(self, server, DAEMON_TTL_S)
             return
         box = []
         box.append(

@@ -63,12 +63,25 @@ class Look:
 
 
 @dataclass(slots=True)
+class Said:
+    """On a Serve stream: an event, whose kind is in capitals, or a request."""
+
+    time: float
+    kind: str
+    shard: int = 0
+    token: int = 0
+    version: int = 0
+    servers: tuple = ()
+
+
+@dataclass(slots=True)
 class Served:
     """One run of a daemon on Serve, and each (shard, token) that it gained."""
 
     server: int
     language: str
     tokens: list = field(default_factory=list)
+    talk: list = field(default_factory=list)  # Each Said, in order. The examples have none.
 
 
 @dataclass(slots=True)

@@ -6,6 +6,7 @@ from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
 from itertools import accumulate
 from math import inf
+import serve_rules
 from record import (
     DECIDED,
     HOT,
@@ -435,7 +436,7 @@ def refusal_has_cause(ev):
     ), defaultdict(list)
     for call, shard, (_, _, version, servers), _ in ev.sets:
         asked[shard].append((version + 1, call.start, servers))
-    for shard, *change in asked_by_replace(ev):
+    for shard, *change in asked_by_the_pod(ev):
         asked[shard].append(change)
     for call in (call for call in ev.answered if call.method == "Propose"):
         for shard, (server, tag), row in zip(call.shards, call.asked, call.rows):
@@ -776,6 +777,11 @@ def served_tokens(ev):
             first[shard, token] = number
 
 
+rule("D170")(serve_rules.events_in_order)
+rule("D171")(serve_rules.served_sets_are_true)
+rule("D172")(serve_rules.copies_that_rejoined_stay)
+
+
 @rule("D37")
 def daemons_hold_tenures(ev):
     return ev.failed_waits("daemons_hold_tenures")
@@ -1077,6 +1083,10 @@ def asked_by_replace(ev):
                 )
 
 
+def asked_by_the_pod(ev):
+    return [*asked_by_replace(ev), *serve_rules.asked_by_out_of_sync(ev.r)]
+
+
 @rule("D41")
 def sets_in_order(ev):
     told, lists = decided_sets(ev), {}
@@ -1085,7 +1095,7 @@ def sets_in_order(ev):
     )
     for call, shard, entry, _ in ev.sets:
         asked[shard, entry[2] + 1, entry[3]] = min(call.start, asked[shard, entry[2] + 1, entry[3]])
-    for shard, version, time, servers in asked_by_replace(ev):
+    for shard, version, time, servers in asked_by_the_pod(ev):
         asked[shard, version, servers] = min(time, asked[shard, version, servers])
     for call, shard, version, servers in ev.each("sets_in_order", told):
         if lists.setdefault((shard, version), servers) != servers:

@@ -1,0 +1,144 @@
+"""With --serve, every server's storage daemon calls Serve on bare gRPC, by the four rules of docs/api.md, and keeps its sets."""
+import queue
+import threading
+from time import monotonic as now
+import grpc
+from changes import leaders_restart
+from clients import pb
+from nemeses import act
+from record import NARROWED, SET_DECIDED, Call, Said, Served
+
+
+class Daemon:
+    """One run. While it is among the clients' `hung` it neither sends nor takes anything."""
+
+    def __init__(self, clients, server, ttl_s):
+        self.clients, self.server, self.ttl_s, self.rng = clients, server, ttl_s, clients.rng
+        self.held, self.asked = {}, {}  # By shard: its last event, and its open (id, Call).
+        self.released = []  # Tenures that are over, for which it now and then speaks again.
+        self.resume, self.last_id, self.seen, self.error = b"", 0, 0, None
+        self.lock, self.outbox, self.rpc = threading.Lock(), queue.SimpleQueue(), None
+        self.served = Served(server, "Python")
+        clients.record.served.append(self.served)
+        for pause, step in (0.02, self.call), (0.1, self.speak):
+            threading.Thread(target=clients.repeat, args=(pause, step), daemon=True).start()
+
+    def is_awake(self):
+        return not self.error and self not in self.clients.hung
+
+    def call(self):
+        if not self.is_awake():
+            return
+        with self.lock:
+            self.outbox = queue.SimpleQueue()
+            hello = dict(server=self.server, ttl_ms=round(self.ttl_s * 1000))
+            self.send(hello=hello | dict(resume=self.resume, last_id=self.last_id))
+        self.rpc = self.clients.channel(self.server).stream_stream(
+            "/tenure.v1.Tenure/Serve", None, pb.ServeResponse.FromString
+        )(iter(self.outbox.get, None), None, self.clients.metadata)
+        try:
+            for response in self.rpc:
+                while self in self.clients.hung and not self.clients.stopping.wait(0.02):
+                    pass
+                with self.lock:
+                    for event in response.events:
+                        self.take(event)
+                    self.resume = response.resume
+        except grpc.RpcError:
+            if self.rpc.code() == grpc.StatusCode.INVALID_ARGUMENT:
+                details = self.rpc.details()
+                self.error = "INVALID_ARGUMENT" if "a newer run" in details else details
+        self.outbox.put(None)
+
+    def send(self, **fields):
+        self.outbox.put(pb.ServeRequest(**fields).SerializeToString())
+
+    def ask(self, **fields):
+        self.last_id += 1
+        self.send(id=self.last_id, **fields)
+
+    def take(self, event):
+        kind, shard, self.seen = pb.ServeEvent.Kind.Name(event.kind), event.shard, event.number
+        if kind in ("DEAD", "ALIVE"):
+            return kind == "DEAD" and self.drop(event.server)
+        said = Said(now(), kind, shard, event.token, event.version, tuple(event.servers))
+        self.served.talk.append(said)
+        if kind == "LOST_ALL":
+            self.held.clear()
+        elif kind == "LOST":
+            self.released = self.released[-20:] + [self.held.pop(shard, said)]
+        elif kind == "RELEASE":
+            if self.rng.random() < 0.8 and self.held.pop(shard, None):
+                self.ask(releases=[dict(shard=shard, token=event.token)])
+        elif kind == "GAINED":
+            self.served.tokens.append((shard, event.token))
+            self.held[shard] = said
+            self.asked.pop(shard, None)
+        elif shard in self.held:
+            self.held[shard] = said
+        if kind in ("DECIDED", "REFUSED") and self.asked.get(shard, (0,))[0] == event.id:
+            call = self.asked.pop(shard)[1]
+            call.end, call.rows = (
+                now(),
+                [(SET_DECIDED, event.version)] * (kind == "DECIDED") or None,
+            )
+
+    def speak(self):
+        if not self.is_awake():
+            return
+        with self.lock:
+            self.send()
+            kept = [s for s in self.held.values() if self.clients.record.kind(s.shard) == NARROWED]
+            if (choice := self.rng.random()) < 0.4 and kept:
+                self.change(self.rng.choice(kept))
+            elif choice < 0.5 and kept:
+                self.drop(self.rng.choice(self.rng.choice(kept).servers or [self.server]))
+            elif choice > 0.9 and self.released:
+                old = self.rng.choice(self.released)
+                self.ask(releases=[dict(shard=old.shard, token=old.token)])
+
+    def change(self, tenure):
+        clients, shard = self.clients, tenure.shard
+        if not clients.keeps_sets:
+            return
+        servers = clients.some(clients.founders, 4)
+        if self.rng.random() < 0.9 and self.server in set(clients.founders) - set(servers):
+            servers.append(self.server)
+        entry = self.server, tenure.token, tenure.version, tuple(servers)
+        lost = clients.doubts.get(shard % clients.record.groups, 0)
+        # The rules for sets judge it as they do a call of the library.
+        call = Call("SetCandidates", None, now(), (shard,), asked=(entry,), deadline=10)
+        call.losses = (lost,) * bool(lost)
+        clients.record.calls.append(call)
+        self.served.talk.append(Said(now(), "change", shard, *entry[1:]))
+        fields = dict(shard=shard, token=tenure.token, version=tenure.version, servers=servers)
+        self.ask(changes=[fields | dict(lost_through=lost)])
+        self.asked[shard] = self.last_id, call
+
+    def drop(self, server):
+        """Other rules rely on the lists of the shards that are not NARROWED, so those must stay as they are."""
+        kind = self.clients.record.kind
+        is_listed = any(server in s.servers and kind(s.shard) != NARROWED for s in self.served.talk)
+        if self.clients.keeps_sets and self.seen and not is_listed:
+            self.served.talk.append(Said(now(), "out_of_sync", servers=(server,)))
+            self.ask(out_of_sync=[dict(server=server, seen=self.seen)])
+
+    def leave(self):
+        self.error = "it has left"
+        self.send(leaving=True)
+
+
+@act(lambda s: s.args.serve)
+def broken_streams(s):
+    """Streams break again and again while a drain hands shards over, and leaders die."""
+    drained = s.rng.choice(s.clients.founders)
+    s.harm("break", "daemon", s.pod.servers)
+    s.harm("drain", "server", [drained])
+    drain = s.pod.spawn("server drain", drained, "--force")
+    with leaders_restart(s):
+        for _ in range(40):
+            if rpc := s.clients.daemons[s.rng.choice([drained, *s.some(2, 2)])].rpc:
+                rpc.cancel()
+            s.linger(0, 0.15)
+    drain.communicate()
+    s.command("server undrain", drained)
