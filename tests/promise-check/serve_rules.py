@@ -78,19 +78,19 @@ def served_sets_are_true(ev):
 def copies_that_rejoined_stay(ev):
     """A server that was out of sync, and that a later change has added, is not dropped again unasked."""
     for server, talk in tenures(ev.r):
-        present, adding, rejoined = (), set(), set()
+        present, adding, rejoined = (), {}, set()  # adding: by the set that is asked for.
         for said in talk:
             if said.kind == "out_of_sync":
-                adding -= set(said.servers)
+                adding = {key: new - set(said.servers) for key, new in adding.items()}
                 rejoined -= set(said.servers)
             elif said.kind == "change":
-                adding = set(said.servers) - set(present)
+                adding[said.version + 1, said.servers] = set(said.servers) - set(present)
                 rejoined &= set(said.servers)
             elif said.kind in WITH_A_SET:
                 present = said.servers
                 if said.kind == "DECIDED":
-                    rejoined |= adding
-                    ev.checked["copies_that_rejoined_stay"] += len(adding)
+                    rejoined |= (added := adding.get((said.version, present), set()))
+                    ev.checked["copies_that_rejoined_stay"] += len(added)
                 # A daemon that has yet to hear of its loss may be shown its successor's set.
                 last = ev.in_force(said.shard, said.time + 1)
                 is_own = all(
