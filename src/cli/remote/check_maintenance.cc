@@ -29,7 +29,7 @@ std::string restart_text(const v1::StatusResponse& status) {
 
 void look_at_maintenance(std::vector<Finding>& findings, const v1::StatusResponse& status) {
   if (const std::string restart = restart_text(status); !restart.empty()) {
-    findings.push_back({Severity::kWarning, "a restart is " + restart,
+    findings.push_back({Finding::Severity::kWarning, "a restart is " + restart,
                         "Run `tenure restart end` when the daemons have been restarted."});
   }
   const std::string short_sets = short_sets_text(status);
@@ -37,7 +37,7 @@ void look_at_maintenance(std::vector<Finding>& findings, const v1::StatusRespons
   const auto missing =
       servers_where(status, [](const auto& server) { return server.missing_from_sets() > 0; });
   findings.push_back(
-      {Severity::kWarning,
+      {Finding::Severity::kWarning,
        fmt::format("sets: {}{}", short_sets,
                    missing.empty() ? "" : ". They lack " + name_all("server", missing)),
        "Bring back the servers that are away. Each shard's primary must then update their copies, "
