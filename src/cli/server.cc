@@ -136,6 +136,13 @@ Command::Run define_replace(CLI::App& command) {
   });
 }
 
+Command::Run define_relabel(CLI::App& command, LabelPart part) {
+  const auto words = std::make_shared<std::vector<std::string>>();
+  command.add_option("SETTINGS", *words, "Each as SERVERS=NUMBER, such as 0-7,12=2")->required();
+  return Changing::define(command,
+                          [=](Changing& changing) { return relabel(changing, *words, part); });
+}
+
 Command::Run define(CLI::App& command) {
   std::map<const CLI::App*, Command::Run> runs;
   const auto sub = [&](const char* name, const char* summary, auto define_one, auto... more) {
@@ -150,6 +157,9 @@ Command::Run define(CLI::App& command) {
   sub("add", "Add servers, and give them their share of the groups", define_add);
   sub("remove", "Move all history off servers, and take them out for good", define_remove);
   sub("replace", "Put a blank machine in a server's place", define_replace);
+  sub("zone", "Say which servers can fail together", define_relabel, LabelPart::kZone);
+  sub("weight", "Give servers larger or smaller shares of the primaries", define_relabel,
+      LabelPart::kWeight);
   command.require_subcommand(1);
   command.footer(
       "A change goes on by itself once it is decided, and is safe to repeat. One that would\n"

@@ -40,4 +40,9 @@ Result<std::string> add(Changing& changing, const Newcomers& newcomers, const Fo
 Result<std::string> remove(Changing& changing, const Ids& ids, bool force);
 Result<std::string> replace(Changing& changing, const Replacement& wanted, const Folders& folders);
 
+enum class LabelPart { kZone, kWeight };
+// Each word is SERVERS=NUMBER.
+Result<std::string> relabel(Changing& changing, const std::vector<std::string>& words,
+                            LabelPart part);
+
 }  // namespace tenure::cli

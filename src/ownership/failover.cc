@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/planted.h"
+#include "ownership/shares.h"
 
 namespace tenure::ownership {
 namespace {
@@ -80,16 +81,26 @@ View Loads::view(const Table& table, const Servers& servers,
   // Groups start at different servers, so that they do not all fill the same ones.
   View view{.fills_vacancies = servers.fills_vacancies, .turn = table.draw().group.value};
   const Life best = std::ranges::min(lives_to_gain);
-  uint32_t fullest = 0;
+  // The eligible servers share what they hold, and what the dead and the drained must give up.
+  Shares shares(servers.labels, view.turn);
+  shares.add_shards(held_.back());
   for (size_t server = 0; server < lives_to_gain.size(); ++server) {
-    if (lives_to_gain[server] == best) fullest = std::max(fullest, held_[server]);
+    const bool is_eligible = lives_to_gain[server] == best;
+    if (is_eligible) shares.add_server(server);
+    if (is_eligible || servers.lives[server] >= Life::kDrained) shares.add_shards(held_[server]);
   }
-  const bool needs_weights = table.draw().candidates.count() == 0 || !table.chosen().empty();
+  const auto excess_of = [&](size_t server) { return held_[server] - shares.of(server); };
+  int64_t fullest = INT64_MIN;
+  for (size_t server = 0; server < lives_to_gain.size(); ++server) {
+    if (lives_to_gain[server] == best) fullest = std::max(fullest, excess_of(server));
+  }
+  const bool needs_room = table.draw().candidates.count() == 0 || !table.chosen().empty();
   view.servers.resize(lives_to_gain.size());
   for (size_t server = 0; server < lives_to_gain.size(); ++server) {
     const Life life = lives_to_gain[server];
-    view.servers[server] = {life, servers.lives[server] == Life::kDead,
-                            needs_weights && life == best ? fullest - held_[server] : 0};
+    view.servers[server] = {
+        life, servers.lives[server] == Life::kDead,
+        needs_room && life == best ? static_cast<uint32_t>(fullest - excess_of(server)) : 0};
   }
   return view;
 }

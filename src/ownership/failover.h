@@ -15,6 +15,7 @@ struct Servers {
   std::span<const uint32_t> incarnations;  // By server. 0, or left out: unknown.
   bool fills_vacancies = true;             // As in a View.
   bool keeps_primaries = false;            // Likewise.
+  Labels labels;
 };
 
 // Clients' proposals that wait for one epoch's seal, in the order in which they came.
@@ -31,7 +32,8 @@ class Loads {
   void move(int32_t from, int32_t to);
   // Whether any shard has a dead primary, or none.
   bool has_orphans(std::span<const Life> lives) const;
-  // With no runs or pins. A server's weight is how many fewer shards it holds than the fullest.
+  // With no runs or pins. A server's room is how much further it is below its share than the
+  // fullest.
   View view(const Table& table, const Servers& servers, std::span<const Life> lives_to_gain) const;
 
  private:

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/planted.h"
+#include "ownership/shares.h"
 
 namespace tenure::ownership {
 namespace {
@@ -58,15 +59,23 @@ void even_out(const Table& table, const HomingInput& input, std::vector<Assignme
     ++loads[value.primary];
   }
 
+  Shares shares(input.labels, input.turn);
+  for (uint32_t server = 0; server < servers; ++server) {
+    if (input.lives[server] != Life::kAlive) continue;
+    shares.add_server(server);
+    shares.add_shards(loads[server]);
+  }
+
   const auto server_at = [&](uint32_t distance) { return (input.turn + distance) % servers; };
-  using Rank = std::pair<uint32_t, uint32_t>;  // Load, and distance from the turn.
-  std::priority_queue<Rank> givers;            // By the load that each would be left with.
+  using Rank = std::pair<int64_t, uint32_t>;  // Load above its share, and distance from the turn.
+  std::priority_queue<Rank> givers;           // By the load that each would be left with.
   std::priority_queue<Rank, std::vector<Rank>, std::greater<>> takers;
   for (uint32_t distance = 0; distance < servers; ++distance) {
     const uint32_t server = server_at(distance);
     const Life life = input.lives[server];
-    if (life != Life::kDead && loads[server] > 0) givers.emplace(loads[server] - 1, distance);
-    if (life == Life::kAlive) takers.emplace(loads[server], distance);
+    const int64_t excess = loads[server] - shares.of(server);
+    if (life != Life::kDead && loads[server] > 0) givers.emplace(excess - 1, distance);
+    if (life == Life::kAlive) takers.emplace(excess, distance);
   }
   MovableShards movable(table, servers);
   while (moves.size() < input.most && !givers.empty() && !takers.empty() &&
@@ -79,7 +88,7 @@ void even_out(const Table& table, const HomingInput& input, std::vector<Assignme
     takers.pop();
     TENURE_CHECK(from != to);
     moves.push_back({*index, {static_cast<int32_t>(server_at(to)), 0}});
-    if (left > 0) givers.emplace(left - 1, from);
+    givers.emplace(left - 1, from);
     takers.emplace(load + 1, to);
   }
 }

@@ -14,11 +14,12 @@ struct HomingInput {
   // of the group are evened out.
   uint32_t first = 0;
   uint32_t end = UINT32_MAX;
+  Labels labels;
 };
 
 // Moves for shards whose values the pod chose, and for which nothing is decided ahead. One that has
 // a list of candidates goes to the first. Those that any server may hold go from the servers that
-// hold the most of the group's shards to those that hold the fewest, until no move would help.
+// are furthest above their shares of the group to those furthest below, until no move would help.
 std::vector<Assignment> moves_home(const Table& table, const HomingInput& input);
 
 }  // namespace tenure::ownership

@@ -29,7 +29,7 @@ bool View::has_restarted(int32_t primary) const {
 Dealer::Dealer(const View& view) {
   for (const View::Server server : view.servers) life_ = std::min(life_, server.life);
   for (uint16_t id = 0; id < view.servers.size() && life_ != Life::kDead; ++id) {
-    if (view.servers[id].life == life_) eligible_.push_back({id, view.servers[id].weight});
+    if (view.servers[id].life == life_) eligible_.push_back({id, view.servers[id].room});
   }
   if (eligible_.empty()) {
     eligible_.push_back({static_cast<uint16_t>(kNoPrimary), 0});
@@ -38,13 +38,13 @@ Dealer::Dealer(const View& view) {
     std::ranges::rotate(eligible_,
                         std::ranges::lower_bound(eligible_, first, {}, &Eligible::server));
   }
-  next_weight_ = std::ranges::max(eligible_, {}, &Eligible::weight).weight;
-  level_ = next_weight_ + 1;
+  next_room_ = std::ranges::max(eligible_, {}, &Eligible::room).room;
+  level_ = next_room_ + 1;
 }
 
 void Dealer::deal(std::span<uint16_t> takers) {
   // Once every server is in the round, all rounds are the same. Several are then taken as one.
-  while (next_weight_ < 0 && round_.size() < takers.size()) {
+  while (next_room_ < 0 && round_.size() < takers.size()) {
     const std::vector<uint16_t> round = round_;
     round_.insert(round_.end(), round.begin(), round.end());
   }
@@ -58,14 +58,14 @@ void Dealer::deal(std::span<uint16_t> takers) {
 
 void Dealer::begin_round() {
   dealt_ = 0;
-  if (next_weight_ < 0 || --level_ > next_weight_) return;
+  if (next_room_ < 0 || --level_ > next_room_) return;
   round_.clear();
-  next_weight_ = -1;
-  for (const auto [server, weight] : eligible_) {
-    if (weight >= level_) {
+  next_room_ = -1;
+  for (const auto [server, room] : eligible_) {
+    if (room >= level_) {
       round_.push_back(server);
     } else {
-      next_weight_ = std::max<int64_t>(next_weight_, weight);
+      next_room_ = std::max<int64_t>(next_room_, room);
     }
   }
 }
@@ -141,7 +141,7 @@ using ownership::View;
 constexpr uint64_t kRepeatsBit = 1;
 constexpr uint64_t kGoneBit = 2;
 constexpr uint64_t kLifeUnit = 4;
-constexpr uint64_t kWeightUnit = 32;
+constexpr uint64_t kRoomUnit = 32;
 
 }  // namespace
 
@@ -151,7 +151,7 @@ void Codec<View::Servers>::put(Bytes& out, const View::Servers& servers) {
     const View::Server server = *next;
     const auto end = std::find_if(next, servers.end(), [&](auto other) { return other != server; });
     const uint64_t further = end - std::exchange(next, end) - 1;
-    put_varint(out, server.weight * kWeightUnit + static_cast<uint64_t>(server.life) * kLifeUnit +
+    put_varint(out, server.room * kRoomUnit + static_cast<uint64_t>(server.life) * kLifeUnit +
                         (server.is_gone ? kGoneBit : 0) + (further > 0 ? kRepeatsBit : 0));
     if (further > 0) put_varint(out, further);
   }
@@ -164,13 +164,13 @@ void Codec<View::Servers>::get(Reader& in, View::Servers& servers) {
   while (servers.size() < count && in.ok()) {
     const uint64_t word = in.varint();
     const uint64_t further = (word & kRepeatsBit) != 0 ? in.varint() : 0;
-    const auto life = static_cast<Life>(word % kWeightUnit / kLifeUnit);
-    const uint64_t weight = word / kWeightUnit;
-    if (further >= count - servers.size() || life > Life::kDead || weight > UINT32_MAX) {
+    const auto life = static_cast<Life>(word % kRoomUnit / kLifeUnit);
+    const uint64_t room = word / kRoomUnit;
+    if (further >= count - servers.size() || life > Life::kDead || room > UINT32_MAX) {
       return in.fail();
     }
     servers.insert(servers.end(), further + 1,
-                   {life, (word & kGoneBit) != 0, static_cast<uint32_t>(weight)});
+                   {life, (word & kGoneBit) != 0, static_cast<uint32_t>(room)});
   }
 }
 

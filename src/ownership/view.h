@@ -16,7 +16,7 @@ struct View {
   struct Server {
     Life life = Life::kDead;  // As one that may gain shards.
     bool is_gone = true;      // Whether it loses those that it holds. Only a dead one can.
-    uint32_t weight = 0;      // Its room for the orphans that any server may hold.
+    uint32_t room = 0;        // For the orphans that any server may hold.
     friend bool operator==(Server, Server) = default;
   };
   // By id. Any beyond the end is gone.
@@ -85,7 +85,7 @@ struct Shard {
 };
 
 // Deals out the orphans that any server may hold. Each goes to the eligible server that has the
-// most room left, which is its weight less what it has been dealt.
+// most room left, which is its room less what it has been dealt.
 class Dealer {
  public:
   explicit Dealer(const View& view);
@@ -103,17 +103,17 @@ class Dealer {
  private:
   struct Eligible {
     uint16_t server;
-    uint32_t weight;
+    uint32_t room;
   };
 
   void begin_round();
 
   Life life_ = Life::kDead;
   std::vector<Eligible> eligible_;  // From the view's turn on.
-  std::vector<uint16_t> round_;     // Those whose weights reach the level. Each is dealt one shard.
+  std::vector<uint16_t> round_;     // Those whose rooms reach the level. Each is dealt one shard.
   size_t dealt_ = 0;                // In this round.
   int64_t level_ = 0;               // It falls by one in each round.
-  int64_t next_weight_ = -1;        // The highest among the others, or -1 if there are none.
+  int64_t next_room_ = -1;          // The highest among the others, or -1 if there are none.
 };
 
 // One view, on its way through a group's shards. It is shown them with their indexes rising. A

@@ -558,7 +558,17 @@ struct Restart {
   WallTime at;        // Set by the process that takes the call.
 };
 
-using Change = std::variant<Drain, Add, Remove, Replace, Reshard, Restart>;
+// Changes what is given, and leaves the rest. No drawn candidate changes with it.
+struct Relabel {
+  struct Entry {
+    ServerId server;
+    std::optional<ZoneId> zone;
+    std::optional<uint32_t> weight;
+  };
+  std::vector<Entry> entries;
+};
+
+using Change = std::variant<Drain, Add, Remove, Replace, Reshard, Restart, Relabel>;
 
 struct ChangeCall {
   struct Arrival {

@@ -90,3 +90,23 @@ def test_a_newcomer_needs_a_zone_and_a_restore_keeps_it(make_pod, tmp_path):
         assert [server.zone for server in restored.status().servers] == zones
     finally:
         restored.destroy()
+
+
+def test_a_running_pod_is_given_zones_and_weights(make_pod):
+    pod = make_pod(shards=900, failback_after_ms=100, **SLOW_TO_SUSPECT)
+
+    def label(part, *words, **options):
+        return tenure("server", part, "--dir", pod.dir, *words, **options)
+
+    for wrong in ["3"], ["3=x"], ["9=1"], ["3=1", "3=2"], ["3=0"], ["3=1001"]:
+        assert label("weight", *wrong, check=False).returncode != 0
+    json.loads(label("weight", "3=5", "--json").stdout)
+    eventually(lambda: [p for p, _ in pod.settles()].count(3) == 500, "server 3 has its share")
+
+    def is_warned():
+        return any("zone 0 has most" in found["what"] for found in doctor(pod)["findings"])
+
+    label("zone", "3=1", "4=2")
+    eventually(is_warned, "doctor names the zone")
+    label("zone", "2=1")
+    eventually(lambda: not is_warned(), "doctor is content")

@@ -180,5 +180,71 @@ TEST_F(Placement, GroupsThatOneRackCouldStopMoveOneAtATimeAndThenStay) {
   run_on_time(1s);
 }
 
+TEST_F(Placement, APodWithoutZonesIsGivenSomeWhileItRuns) {
+  start_without_zones(8, 8);
+  pod::Relabel relabel;
+  for (const ServerId id : ids(4, 7))
+    relabel.entries.push_back({id, ZoneId(id.value == 7 ? 2 : 1)});
+  ASSERT_EQ(decide(0, relabel).verdict, kDecided);
+  run_on_time(5s);
+  switch_off(zone(0));
+  run_on_time(1s);
+  EXPECT_EQ(decide(7, pod::Reshard{map().shards + 1}).verdict, kDecided);
+}
+
+class Weights : public PodMap {
+ protected:
+  // Server i has the weight i + 1.
+  void start_weighted(uint32_t candidates) {
+    Plan plan = calm_plan(1, 5, 3, 3000);
+    for (const ServerId id : ids(0, 4)) plan.shape.labels.set(id, {.weight = id.value + 1});
+    plan.shape.candidates = candidates;
+    plan.load = {};
+    plan.tuning.failback_after = 500ms;
+    start(plan);
+  }
+  bool holds(const std::vector<int>& wanted, int within = 8) {
+    std::vector<int> excess(wanted.size());
+    for (GroupId group; group.value < harness().layout.groups(); ++group) {
+      for (const auto value : simulation_->auditor.values_in_force(group))
+        ++excess.at(value.primary);
+    }
+    std::ranges::transform(excess, wanted, excess.begin(), std::minus());
+    return std::ranges::all_of(excess, [&](int off) { return std::abs(off) <= within; });
+  }
+};
+
+TEST_F(Weights, AreHeededAtFirstInAFailoverInADrainAndOnTheWayHome) {
+  start_weighted(0);
+  EXPECT_TRUE(holds({200, 400, 600, 800, 1000}));
+  pod().processes[4].crash();
+  run_for(150ms);
+  EXPECT_TRUE(holds({300, 600, 900, 1200, 0}));
+  ASSERT_EQ(decide(0, pod::Drain{{ServerId(3)}}).verdict, kDecided);
+  run_for(600ms);
+  EXPECT_TRUE(holds({500, 1000, 1500, 0, 0}));
+  pod().processes[4].start();
+  ASSERT_EQ(decide(0, pod::Drain{{ServerId(3)}, false}).verdict, kDecided);
+  run_for(12s);
+  EXPECT_TRUE(holds({200, 400, 600, 800, 1000}));
+
+  const auto at_rest = simulation_->auditor.values_in_force(GroupId(0));
+  run_for(4s);
+  EXPECT_EQ(simulation_->auditor.values_in_force(GroupId(0)), at_rest);
+}
+
+TEST_F(Weights, CanBeChanged) {
+  start_weighted(0);
+  EXPECT_EQ(decide(0, pod::Relabel{{{.server = ServerId(0), .weight = 0}}}).verdict, kRefused);
+  ASSERT_EQ(decide(0, pod::Relabel{{{.server = ServerId(0), .weight = 6}}}).verdict, kDecided);
+  run_for(8s);
+  EXPECT_TRUE(holds({900, 300, 450, 600, 750}));
+}
+
+TEST_F(Weights, AreHeededByTheDrawOfCandidates) {
+  start_weighted(3);
+  EXPECT_TRUE(holds({200, 400, 600, 800, 1000}, /*within=*/80));
+}
+
 }  // namespace
 }  // namespace tenure::sim

@@ -67,6 +67,15 @@ std::vector<ServerId> Operator::some_servers(uint32_t most) {
 pod::Change Operator::draw_change() {
   const pod::Layout& layout = harness_.layout;
   const bool has_zones = harness_.plan.kind == Kind::kZones;
+  if (has_zones && rng_.chance(0.2)) {
+    const bool moves_zones = rng_.chance(0.5);
+    pod::Relabel relabel;
+    for (const ServerId id : some_servers(6)) {
+      relabel.entries.push_back({.server = id, .weight = rng_.between(1, 5)});
+      if (moves_zones) relabel.entries.back().zone = ZoneId(rng_.below(4));
+    }
+    return relabel;
+  }
   const uint32_t kind = rng_.below(10);
   if (kind < 2) return pod::Drain{some_servers(3), rng_.chance(0.7)};
   if (kind < 5 && layout.servers() < 24) {

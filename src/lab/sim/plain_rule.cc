@@ -11,7 +11,7 @@ class PlainRule {
   using Value = ownership::Value;
 
   explicit PlainRule(const ownership::View& view) : view_(view) {
-    for (const ownership::View::Server server : view.servers) room_.push_back(server.weight);
+    for (const ownership::View::Server server : view.servers) room_.push_back(server.room);
   }
 
   bool is_gone(const PlainShard& shard) const { return view_.of(shard.value.primary).is_gone; }
@@ -72,7 +72,7 @@ class PlainRule {
 
  private:
   const ownership::View& view_;
-  std::vector<int64_t> room_;  // By server: its weight, less the shards that it has been dealt.
+  std::vector<int64_t> room_;  // By server: its room, less the shards that it has been dealt.
 };
 
 }  // namespace

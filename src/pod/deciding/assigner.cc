@@ -182,8 +182,11 @@ std::vector<ServerId> Assigner::awaited_in_restart() const {
 
 ownership::Servers Assigner::servers() const {
   const Eligibility::View& known = eligibility_.view();
-  return {lives(), table_.roster().apply_to(known.lives_to_gain), known.incarnations,
-          known.fills_vacancies};
+  return {.lives = lives(),
+          .lives_to_gain = table_.roster().apply_to(known.lives_to_gain),
+          .incarnations = known.incarnations,
+          .fills_vacancies = known.fills_vacancies,
+          .labels = context_.layout.map().labels};
 }
 
 }  // namespace tenure::pod

@@ -40,7 +40,8 @@ std::vector<ownership::Assignment> Failback::next_moves(std::vector<Life> lives,
                                      .turn = group_.value,
                                      .most = (shards + kEpochsForAll - 1) / kEpochsForAll,
                                      .first = shards * slice_ / slices,
-                                     .end = shards * (slice_ + 1) / slices};
+                                     .end = shards * (slice_ + 1) / slices,
+                                     .labels = context_.layout.map().labels};
   auto found = moves_home(table_, input);
   effort_ += found.empty() ? input.end - input.first : shards;
   if (found.size() < input.most) slice_ = (slice_ + 1) % slices;
@@ -51,7 +52,8 @@ std::vector<ownership::Assignment> Failback::next_moves(std::vector<Life> lives,
 
 Imbalance Failback::rebalance(Lives lives, bool confirmed) {
   effort_ += table_.size();
-  const auto all = moves_home(table_, {lives, group_.value});
+  const auto all = moves_home(
+      table_, {.lives = lives, .turn = group_.value, .labels = context_.layout.map().labels});
   std::vector<int32_t> gains(kMaxServers);
   for (const auto& [index, value] : all) {
     --gains[table_.values()[index].primary];

@@ -45,6 +45,12 @@ Result<> make(PodMap& map, const Layout&, const Drain& drain, const PodStatus&) 
   });
 }
 
+Result<> set_label(PodMap& map, ServerId id, Label label) {
+  if (!label.is_sound()) return fail("a weight is 1 to {}, not {}", kMaxWeight, label.weight);
+  map.labels.set(id, label);
+  return {};
+}
+
 // Cells that have room are filled before another is begun, and first those that lack its zone.
 CellId cell_for(const consensus::Site& newcomer, std::vector<std::vector<consensus::Site>>& cells,
                 size_t replicas) {
@@ -80,7 +86,6 @@ Result<> make(PodMap& map, const Layout& layout, const Add& add, const PodStatus
   }
   const size_t present = sites.size();
   for (const auto& [rack, address, label] : add.newcomers) {
-    if (!label.is_sound()) return fail("a weight is 1 to {}, not {}", kMaxWeight, label.weight);
     if (address.empty() || address.size() > kLongestAddress) return fail("give each an address");
     const auto is_there = [&address = address](const PodMap::Server& server) {
       return server.address == address && server.standing != Standing::kRemoved;
@@ -92,7 +97,7 @@ Result<> make(PodMap& map, const Layout& layout, const Add& add, const PodStatus
     if (auto unused = check_unlisted(ServerId(map.servers.size()), status); !unused) return unused;
     const ServerId id(map.servers.size());
     map.servers.push_back({rack, {}, Standing::kJoining, address});
-    map.labels.set(id, label);
+    if (auto set = set_label(map, id, label); !set) return set;
     consensus::Site& site = sites.emplace_back(map.site_of(id));
     site.cell = cell_for(site, cells, layout.shape().replicas);
   }
@@ -343,6 +348,20 @@ Result<> make(PodMap& map, const Layout& layout, const Replace& replace, const P
 
 Result<> make(PodMap& map, const Layout& layout, const Reshard& reshard, const PodStatus&) {
   return check_reshard(layout, reshard).and_then([&] { return add_shards(map, layout, reshard); });
+}
+
+Result<> make(PodMap& map, const Layout&, const Relabel& relabel, const PodStatus&) {
+  std::set<ServerId> seen;
+  for (const auto& [id, zone, weight] : relabel.entries) {
+    if (auto known = check_members(map, {&id, 1}, Standing::kLeaving); !known) return known;
+    if (!seen.insert(id).second) return fail("server {} is named twice", id);
+    const Label old = map.labels.of(id);
+    if (auto set = set_label(map, id, {zone.value_or(old.zone), weight.value_or(old.weight)});
+        !set) {
+      return set;
+    }
+  }
+  return {};
 }
 
 Result<> make(PodMap& map, const Layout&, const Restart& restart, const PodStatus&) {

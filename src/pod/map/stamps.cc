@@ -24,6 +24,9 @@ struct Subjects {
     for (const ServerId server : remove.servers) (*this)(server);
   }
   void operator()(const Replace& replace) { (*this)(replace.server); }
+  void operator()(const Relabel& relabel) {
+    for (const Relabel::Entry& entry : relabel.entries) (*this)(entry.server);
+  }
   void operator()(const Restart&) { stamps.set(kStampsOfAKind - 1); }
   void operator()(const Add& add) {
     for (const Add::Newcomer& one : add.newcomers) {

@@ -92,6 +92,17 @@ Result<pod::Change> to_change(const Request::Restart& request) {
   return pod::Restart{request.for_ms() * 1ms};
 }
 
+pod::Relabel to_change(const Request::Relabel& request) {
+  pod::Relabel relabel;
+  for (const Request::Label& label : request.labels()) {
+    pod::Relabel::Entry& entry = relabel.entries.emplace_back();
+    entry.server = ServerId(label.server());
+    if (label.has_zone()) entry.zone = ZoneId(label.zone());
+    if (label.has_weight()) entry.weight = label.weight();
+  }
+  return relabel;
+}
+
 Result<pod::Change> with_keep(pod::Drain drain, const Request& request) {
   constexpr uint64_t kLongestMs = pod::Drain::kLongestKeep / 1ms;
   if (request.keep_memory_ms() > kLongestMs) {
@@ -122,16 +133,19 @@ Result<pod::Change> to_change(const Request& request, const Backend& backend) {
       return to_change(request.shards());
     case Request::kRestart:
       return to_change(request.restart());
+    case Request::kRelabel:
+      return to_change(request.relabel());
     case Request::CHANGE_NOT_SET:
       break;
   }
-  return fail("say what to change: drain, undrain, add, remove, replace, shards or restart");
+  return fail(
+      "say what to change: drain, undrain, add, remove, replace, shards, restart or relabel");
 }
 
 int longest_list_in(const Request& request) {
   int longest = std::max({request.drain().servers_size(), request.undrain().servers_size(),
                           request.ok_to_stop().servers_size(), request.remove().servers_size(),
-                          request.add().newcomers_size()});
+                          request.add().newcomers_size(), request.relabel().labels_size()});
   for (const Request::Choice& choice : request.shards().candidates()) {
     longest = std::max(longest, choice.servers_size());
   }
