@@ -12,5 +12,4 @@
 
 **Test.** `CellsOfFewRacks.*`.
 
-**Still open.** `groups-stay-in-a-cell-of-one-rack`: a group that 0.2.0 or a removal has sent to such a cell, or that began there, leaves it only for load. No fix was tried.
-To move all of them would give one cell's leader the work of the whole pod, with no operator's word.
+**Since mended.** A group that began in such a cell now [leaves it by itself](../zones.md), for a cell with room, with no operator's word.

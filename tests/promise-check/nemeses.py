@@ -781,7 +781,12 @@ def hang(s):
 def replaced(s):
     """A memory stays dead until a spare has its place, while leaders change."""
     if len(cell := s.cell(group := s.group())) > s.status.replicas:
-        s.strike("kill", "server", victim := [s.rng.choice(group.memories)])
+        # Only a spare of the victim's own zone is sure to give no zone a majority.
+        zones = [s.status.servers[server].zone for server in cell]
+        has_mate = [m for m in group.memories if zones.count(s.status.servers[m].zone) > s.minority]
+        if not has_mate:
+            return
+        s.strike("kill", "server", victim := [s.rng.choice(has_mate)])
         s.linger()
         s.strike(
             "kill",
