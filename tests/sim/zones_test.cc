@@ -13,6 +13,10 @@ TEST(ZoneSeeds, AllPass) {
   }
 }
 
+TEST(ZoneSeeds, OneWhoseShardsAreAtHomeByTheirWeights) {
+  EXPECT_FALSE(run(SweepOptions{.kind = Kind::kZones}.plan_for(201)).failure);
+}
+
 // Throughout, the simulator fails the run if a log gains a majority in one zone needlessly.
 class Placement : public PodMap {
  protected:

@@ -1,5 +1,7 @@
 #include "lab/sim/liveness_checker.h"
 
+#include <cmath>
+
 #include <algorithm>
 
 namespace tenure::sim {
@@ -238,6 +240,22 @@ LivenessChecker::Complaint LivenessChecker::complain_of_strays(GroupId group) co
   const auto load_of = [&](ServerId id) {
     return std::ranges::count(values, static_cast<int32_t>(id.value), &ownership::Value::primary);
   };
+  const auto weight_of = [&](ServerId id) -> double { return layout.map().labels.of(id).weight; };
+  std::vector<ServerId> takers;
+  double shards = 0, weights = 0;
+  for (const Process& process : pod_.processes) {
+    const ServerId id = process.id();
+    if (!process.running() || !process.node().ready() || harness_.is_forgotten(id) ||
+        !layout.is_serving(id) || !pod_.daemon(id).is_well())
+      continue;
+    takers.push_back(id);
+    shards += static_cast<double>(load_of(id));
+    weights += weight_of(id);
+  }
+  const auto owes_a_shard = [&](ServerId from, ServerId to) {
+    const double by_weight = std::ceil((weight_of(from) - weight_of(to)) * shards / weights);
+    return static_cast<double>(load_of(from) - load_of(to)) > 1 + by_weight;
+  };
   for (uint32_t index = 0; index < values.size(); ++index) {
     const uint32_t shard = layout.shard_at(group, index);
     if (values[index].tag != 0 || auditor_.is_decided_ahead(shard) ||
@@ -245,12 +263,9 @@ LivenessChecker::Complaint LivenessChecker::complain_of_strays(GroupId group) co
       continue;
     const ServerId primary(values[index].primary);
     const auto candidates = auditor_.sets.candidates_of(shard);
-    for (const Process& other : pod_.processes) {
-      const ServerId id = other.id();
-      if (id == primary || !other.running() || !other.node().ready() || harness_.is_forgotten(id) ||
-          !layout.is_serving(id) || !pod_.daemon(id).is_well())
-        continue;
-      if (candidates.empty() ? load_of(id) + 1 < load_of(primary) : id == candidates.front()) {
+    for (const ServerId id : takers) {
+      if (id == primary) continue;
+      if (candidates.empty() ? owes_a_shard(primary, id) : id == candidates.front()) {
         return fmt::format("does not send shard {} home to server {}", shard, id);
       }
     }
