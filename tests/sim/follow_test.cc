@@ -138,6 +138,39 @@ TEST_P(Following, AFailoverCostsByTheServerAndNotByTheShard) {
   EXPECT_LT(bytes_with(64'000), few * 11 / 10);
 }
 
+// A fan-out cache paces records and listings apart, which would hide the leader's order.
+using FollowingLeaders = Following;
+INSTANTIATE_TEST_SUITE_P(, FollowingLeaders, testing::Values(false));
+
+TEST_P(FollowingLeaders, AProcessFailsAllItsGroupsOverBeforeItListsTheMovesOfAny) {
+  constexpr uint32_t kGroupsInCell = 8;
+  start(kServers * 70'000);
+  const RecordFollower& follower = follow(1);
+  const auto groups_failed_over = [&] {
+    uint32_t groups = 0;
+    for (GroupId group; group.value < kGroupsInCell; ++group) {
+      groups += follower.of(group).table().held_in_force(0) == 0;
+    }
+    return groups;
+  };
+  std::optional<uint32_t> at_first_listing;
+  pod::WatchCall call{.early = true};
+  for (GroupId group; group.value < kGroupsInCell; ++group) call.groups.push_back(group);
+  const auto note = [&](const pod::SharedFailovers&) {
+    if (!at_first_listing) at_first_listing = groups_failed_over();
+    return true;
+  };
+  process(1).call([&](pod::Node& node) {
+    ASSERT_TRUE(node.watch(call, {.settled = [](const auto&) { return true; }, .failovers = note}));
+  });
+  run_epochs(2);
+  for (uint32_t id = 0; id < kServers; ++id) {
+    if (id != 1) process(id).crash();
+  }
+  run_epochs(2);
+  EXPECT_EQ(at_first_listing, kGroupsInCell);
+}
+
 TEST_P(Following, ACrowdThatChangesServersCostsThePodWhatOneFollowerDoes) {
   start(1600);
   follow(3);
