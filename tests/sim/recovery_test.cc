@@ -77,6 +77,30 @@ TEST_F(SecondLoss, IsRecoveredThoughACheckpointFollowedTheFirst) {
   EXPECT_TRUE(second.done) << second.detail;
 }
 
+TEST_F(Loss, IsRecoveredAgainThoughAFastClockGaveTheFirstForkTheHigherBallot) {
+  pod.memories[0].skew(20s);
+  wipe({0, 1, 2});
+  ASSERT_TRUE(recover().done);
+  const consensus::Ballot first = last_decided().forks.at(0).ballot;
+  pod.memories[0].copy_disk();
+  pod.memories[0].skew(0s);
+  for (Process& process : pod.processes) process.crash();
+  wipe({0, 1, 2});
+  for (Process& process : pod.processes) process.start();
+  scheduler.run_for(2s);
+  const pod::Recovery second = recover({.confirmed = true, .clocks_are_right = true});
+  ASSERT_TRUE(second.done) << second.detail;
+  EXPECT_LT(last_decided().forks.at(0).ballot, first);
+  expect_it_to_settle_within(40s);
+
+  pod.memories[0].die(Death::kKilled);
+  pod.memories[0].start(Back::kOld);
+  for (Process& process : pod.processes) process.crash();
+  for (Process& process : pod.processes) process.start();
+  expect_it_to_settle_within(5s);
+  EXPECT_LT(last_decided().forks.at(0).ballot, first);
+}
+
 TEST_F(Loss, EpochsThatWereWrittenOffBringNoLaterOnesWithinReach) {
   wipe({0, 1});
   const pod::Recovery first = recover();

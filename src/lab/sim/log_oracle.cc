@@ -125,8 +125,13 @@ Proposal& LogOracle::find_or_add(consensus::Accepted accepted) {
        ++later) {
     check_against(*later->second, added);
   }
-  if (added.record.starts_branch() && branch_of(added.record) == added.ballot &&
-      added.ballot > last_decided().ballot) {
+  if (!added.record.starts_branch() || branch_of(added.record) != added.ballot) return added;
+  // A fork's ballot is a time, so a clock that was ahead may have given a lost branch a higher one.
+  const consensus::Ballot lost = branch_of(last_decided().record);
+  const bool is_lower = added.ballot < lost && !can_do_without_restart() &&
+                        began_stuck_.contains(consensus::proposer_of(added.ballot));
+  if (is_lower) lower_successors_.emplace(added.ballot, lost);
+  if (is_lower || added.ballot > last_decided().ballot) {
     if (can_do_without_restart()) {
       was_needed_by(consensus::proposer_of(added.ballot))
           ? harness_.count("excused: a recovery that was needed when it began")
@@ -135,6 +140,13 @@ Proposal& LogOracle::find_or_add(consensus::Accepted accepted) {
     for (Proposal& old : store_) old.superseded = &old != &added;
   }
   return added;
+}
+
+bool LogOracle::is_on_later_branch(const Record& record, const Record& other) const {
+  const consensus::Ballot own = branch_of(record);
+  const consensus::Ballot others = branch_of(other);
+  return own > others ? !lower_successors_.contains({others, own})
+                      : lower_successors_.contains({own, others});
 }
 
 // Nothing is given up that the disks can establish, unless an operator distrusts them. The flag
@@ -217,7 +229,7 @@ const Proposal* LogOracle::acknowledged(ServerId id, const memory::Write& write)
   const Record& record = proposal.record;
   const auto known = proposals_.decided.find(record.position);
   if (known != proposals_.decided.end() && is_same(known->second->record, record)) return nullptr;
-  if (!proposals_.decided.empty() && branch_of(record) < branch_of(last_decided().record))
+  if (!proposals_.decided.empty() && is_on_later_branch(last_decided().record, record))
     return nullptr;
   const auto part_of = [&](const Member& member) {
     Part part = Part::kNone;
@@ -242,7 +254,7 @@ void LogOracle::decide(Proposal& proposal) {
   if (harness_.verbose()) harness_.note("  g{}: {} is on a quorum", group_, position);
   if (!proposals_.decided.empty()) {
     const Record& last = last_decided().record;
-    if (branch_of(proposal.record) > branch_of(last)) {
+    if (is_on_later_branch(proposal.record, last)) {
       check_that_it_meets(proposal, last);
       follow_branch(proposal.record);
     } else if (position != last.end()) {

@@ -40,6 +40,7 @@ class LogOracle {
   Proposal& find_or_add(consensus::Accepted accepted);
   bool can_do_without_restart(std::optional<ServerId> led_by = {}) const;
   bool was_needed_by(ServerId process) const;
+  bool is_on_later_branch(const consensus::Record& record, const consensus::Record& other) const;
   void decide(Proposal& proposal);
   void check_that_it_meets(const Proposal& fork, const consensus::Record& last);
   void follow_branch(const consensus::Record& restart);
@@ -54,6 +55,8 @@ class LogOracle {
   Proposals proposals_;
   std::vector<Proposal*> ever_decided_;
   std::map<consensus::Ballot, Instant> first_record_at_;
+  // Each branch that has taken the place of one with a higher ballot, and that one.
+  std::set<std::pair<consensus::Ballot, consensus::Ballot>> lower_successors_;
   std::set<ServerId> began_stuck_;  // Processes whose last ballot began when it could not resume.
   // Processes that could reach most members when their last ballot began, and when that was.
   std::map<ServerId, Instant> began_in_touch_;
