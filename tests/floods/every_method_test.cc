@@ -271,6 +271,8 @@ class EveryMethod : public testing::Test, public FloodedPod {
             {"DeleteShard", "", kCalls, 100, delete_shard},
             {"Status", "", kCalls, 1000, status},
             {"Ping", "", kCalls, 1000, ping},
+            // The fabric does its work, which tests/server/test_path_floods.py floods.
+            {"TryPaths", "", kCalls, 1000, ping},
             {"KeepAlive", "", kCalls, 20, keep_alive},
             {"Describe", "", kCalls, 1000, describe},
             {"Recover", "", kCalls, 100, recover},
