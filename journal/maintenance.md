@@ -57,6 +57,7 @@ In the window a leader counts the dead as doubtful, so they keep their shards. T
 because a neighbour has just exited. The planted bug `kRestartMovesShards` shows that. The window is in each group's log, so a process that starts with no map heeds it.
 
 In the simulator, 240 restarts of 16 servers and their memories, over 1 ms to 3 s and with or without storage daemons, moved no shard, and left no group a second without an epoch.
+1,500 of the usual storms with changes, and with checked drains and restarts beside them, broke no check.
 
 `tools/time-restart build/bin` restarts all 96 daemons of a local pod of 48 servers and 250,000 shards at once, with disk durability. The two ways took turns, on 32 cores whose load was about 150.
 The pod was seconds old, so a start had little to read. An epoch is 0.2 s.
