@@ -35,13 +35,13 @@ struct Snapshot {
   CandidateStore chosen;
   Roster roster;
   std::vector<uint32_t> ended;  // The shards whose tenures a restart has ended.
+  bool has_set_news = false;    // Some candidates have been changed since the last seal.
   uint32_t unannounced = 0;     // So many of the last rows were added by births.
   Bytes registry;
   std::optional<Rows> rows;
-  bool has_set_news = false;  // Some candidates have been changed since the last seal.
   TENURE_FIELDS(settled, is_decision, old_values, earlies, last_loss, failovers, old_tenures_began,
                 old_untagged, old_sets, doubt_ended, old_map_version, refusals, old_extract,
-                withholds_all, chosen, roster, ended, unannounced, registry, rows, has_set_news)
+                withholds_all, chosen, roster, ended, has_set_news, unannounced, registry, rows)
 };
 
 }  // namespace tenure::ownership

@@ -186,6 +186,12 @@ TEST_P(Served, OfAChangeAndAnOutOfSyncTheLaterOneCounts) {
   let_epochs_pass(3);
   EXPECT_EQ(copies_on(other, run()), 1);
   EXPECT_EQ(told(kDecided), 2);
+
+  const ServedDaemons::Tenure tenure = run().held.at(shard);
+  drop();
+  own().send(run(), {.changes = {{shard, tenure.token, tenure.set.version + 7, {kOwn, other}}}});
+  let_epochs_pass(1);
+  EXPECT_EQ(copies_on(other, run()), 0) << "a change that is refused overrides nothing";
 }
 
 TEST_P(Served, ADrainThatFollowsOneThatWasCalledOffAsksAgain) {

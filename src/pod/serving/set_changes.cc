@@ -30,7 +30,7 @@ SetChanges::~SetChanges() {
 
 void SetChanges::add(uint64_t id, Entry entry) {
   const uint32_t shard = entry.shard;
-  if (!tenures_.note_change(shard, entry.epoch, id)) return;
+  if (!tenures_.find(shard, entry.epoch)) return;
   const bool names_stranger = std::ranges::any_of(entry.servers, [&](ServerId server) {
     return server.value >= services_.context.layout.servers();
   });

@@ -99,12 +99,6 @@ const Tenures::Tenure* Tenures::find(uint32_t shard, Epoch token) const {
   return tenure.is_known_to_daemon() && tenure.since == token ? &tenure : nullptr;
 }
 
-bool Tenures::note_change(uint32_t shard, Epoch token, uint64_t id) {
-  if (!find(shard, token)) return false;
-  tenures_.at(shard).changed_in = id;
-  return true;
-}
-
 void Tenures::take_set(uint32_t shard, Epoch token, CandidatesAnswer set) {
   if (find(shard, token)) update_set(shard, tenures_.at(shard), std::move(set));
 }
@@ -114,6 +108,8 @@ void Tenures::update_set(uint32_t shard, Tenure& tenure, CandidatesAnswer set) {
   const bool is_same =
       set.version == old.version && set.servers == old.servers && set.in_doubt == old.in_doubt;
   if (is_same || set.version < old.version) return;
+  // If the shard has been deleted, its loss is on the way.
+  if (set.is_vacant || set.born != old.born) return;
   replace_set(shard, tenure, std::move(set));
   tenure.has_new_set = true;
   untold_.insert(shard);
@@ -122,6 +118,7 @@ void Tenures::update_set(uint32_t shard, Tenure& tenure, CandidatesAnswer set) {
 void Tenures::answer(ServeEvent verdict) {
   const uint32_t shard = verdict.shard;
   if (!find(shard, verdict.token)) return;
+  if (verdict.kind == ServeEvent::Kind::kDecided) tenures_.at(shard).changed_in = verdict.id;
   verdicts_[shard] = std::move(verdict);
   untold_.insert(shard);
 }

@@ -19,7 +19,7 @@ class Tenures {
     CandidatesAnswer set;
     Epoch told;               // The token that the daemon has, or 0.
     uint64_t gained_as = 0;   // The number of the event that gave it that.
-    uint64_t changed_in = 0;  // The id of the daemon's last request that named a set for it.
+    uint64_t changed_in = 0;  // The id of the daemon's last change of its set that was made.
     bool is_held = false;
     bool has_new_set = false;
 
@@ -38,8 +38,6 @@ class Tenures {
   // Appends the shards whose sets have that server.
   void list_copies_on(ServerId server, std::vector<uint32_t>& shards);
 
-  // Returns whether find() finds the tenure.
-  bool note_change(uint32_t shard, Epoch token, uint64_t id);
   // These two do nothing for a tenure that is over. Nor does a set replace one of a higher version.
   void take_set(uint32_t shard, Epoch token, CandidatesAnswer set);
   // Has the event told with the shard's set, in place of any such event that is still untold.
