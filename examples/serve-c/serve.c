@@ -56,6 +56,7 @@ int main(int argc, char** argv) {
       poll(&ready, 1, -1);  // Beside the descriptors of your own clients and disks.
     }
   }
+  fflush(stdout);
   fprintf(stderr, "serve: %s\n", tenure_error(link));
   tenure_close(link);
   return 1;
