@@ -76,6 +76,8 @@ def test_changing_a_pod_under_load(pod):
         change("add", "--count", 1)
         succeeds(change, "remove", 3)
         pod.cli("fault", "cut", "--pick=ids:2", "--for-ms", 300)
+        tenure("restart", "begin", "--dir", pod.dir)
+        tenure("restart", "end", "--now", "--dir", pod.dir)
         change("list")
         pod.cli("rebalance", "--confirm")
     follow_programs(pod)
