@@ -78,6 +78,8 @@ def test_changing_a_pod_under_load(pod):
         pod.cli("fault", "cut", "--pick=ids:2", "--for-ms", 300)
         tenure("restart", "begin", "--dir", pod.dir)
         tenure("restart", "end", "--now", "--dir", pod.dir)
+        change("zone", "4=1")
+        change("weight", "4=2")
         change("list")
         pod.cli("rebalance", "--confirm")
     follow_programs(pod)

@@ -14,14 +14,33 @@ namespace {
 // These follow from the list of servers.
 constexpr const char* kCountedKeys[] = {"servers", "racks", "zones", "tie_breakers"};
 
+// The groups are chosen once, for a new pod. A file that names none has one for each server.
+uint32_t groups_per_server_of(const PodOptions& options) {
+  return options.groups_per_cell == 0 ? std::max(options.groups_per_server, 1U) : 0;
+}
+
+// Of the servers that the first pod of its lineage was formatted with.
+std::pair<std::vector<RackId>, Labels> racks_and_labels_of(const PodFile& pod) {
+  std::vector<RackId> racks(pod.lineage ? pod.lineage->servers : pod.servers.size());
+  Labels labels;
+  for (ServerId id; id.value < std::min(racks.size(), pod.servers.size()); ++id) {
+    racks[id.value] = pod.servers[id.value].rack;
+    labels.set(id, pod.servers[id.value].label);
+  }
+  return {std::move(racks), std::move(labels)};
+}
+
 // Servers that disagreed about any of this could give different answers.
 std::string fingerprint(const PodFile& pod) {
-  const pod::Shape shape = pod.shape();
+  const PodOptions& options = pod.options;
+  const auto [racks, labels] = racks_and_labels_of(pod);
+  const uint32_t groups_per_server = groups_per_server_of(options);
+  const Duration epoch = std::chrono::milliseconds(options.epoch_ms);
   Bytes bytes;
   std::apply(
       [&](const auto&... field) { (put(bytes, field), ...); },
-      std::tie(shape.racks, shape.shards, shape.replicas, shape.candidates, shape.candidate_seed,
-               shape.groups_per_server, shape.genesis, shape.epoch, pod.options.durability));
+      std::tie(racks, options.shards, options.replicas, options.candidates, options.candidate_seed,
+               groups_per_server, pod.genesis, epoch, options.durability));
   if (pod.lineage) {
     const auto& [first, genesis, servers, restores] = *pod.lineage;
     std::apply([&](const auto&... field) { (put(bytes, field), ...); },
@@ -29,11 +48,11 @@ std::string fingerprint(const PodFile& pod) {
   }
   if (pod.format > 1) put(bytes, pod.format);
   // The files of older pods do not mention sets, and those pods keep them.
-  if (!shape.keeps_sets) put(bytes, shape.keeps_sets);
-  if (shape.groups_per_cell != 0) put(bytes, shape.groups_per_cell);
-  if (!shape.labels.listed.empty()) put(bytes, shape.labels);
-  if (!shape.cells.empty()) put(bytes, shape.cells);
-  return fmt::format("{:016x}", checksum(bytes, shape.pod.value));
+  if (!options.sets) put(bytes, options.sets);
+  if (options.groups_per_cell != 0) put(bytes, options.groups_per_cell);
+  if (!labels.listed.empty()) put(bytes, labels);
+  if (!pod.cells.empty()) put(bytes, pod.cells);
+  return fmt::format("{:016x}", checksum(bytes, pod.id.value));
 }
 
 void count_zones(PodFile& pod) {
@@ -229,7 +248,7 @@ std::string PodFile::to_toml() const {
   }
   text += "]\n\n[pod]\n";
   PodOptions stated = options;
-  stated.groups_per_server = shape().groups_per_server;
+  stated.groups_per_server = groups_per_server_of(options);
   stated.rollbacks = rollbacks_of(options);
   std::string_view table = "pod";
   for_each_option(
@@ -262,30 +281,22 @@ std::map<std::string, std::string> PodFile::settings() const {
 }
 
 pod::Shape PodFile::shape() const {
-  // The groups are chosen once, for a new pod. A file that names none has one for each server.
-  const uint32_t per_server =
-      options.groups_per_cell == 0 ? std::max(options.groups_per_server, 1U) : 0;
-  pod::Shape shape{.pod = id,
-                   .cells = cells,
-                   .shards = options.shards,
-                   .replicas = options.replicas,
-                   .candidates = options.candidates,
-                   .candidate_seed = options.candidate_seed,
-                   .keeps_sets = options.sets,
-                   .groups_per_server = per_server,
-                   .groups_per_cell = options.groups_per_cell,
-                   .genesis = genesis,
-                   .epoch = std::chrono::milliseconds(options.epoch_ms),
-                   .format = format};
-  for (const Server& server : servers) shape.racks.push_back(server.rack);
-  if (lineage) {
-    shape.ancestor = lineage->pod;
-    shape.racks.resize(lineage->servers);
-  }
-  for (ServerId server; server.value < std::min(shape.racks.size(), servers.size()); ++server) {
-    shape.labels.set(server, servers[server.value].label);
-  }
-  return shape;
+  auto [racks, labels] = racks_and_labels_of(*this);
+  return {.pod = id,
+          .racks = std::move(racks),
+          .labels = std::move(labels),
+          .cells = cells,
+          .shards = options.shards,
+          .replicas = options.replicas,
+          .candidates = options.candidates,
+          .candidate_seed = options.candidate_seed,
+          .keeps_sets = options.sets,
+          .groups_per_server = groups_per_server_of(options),
+          .groups_per_cell = options.groups_per_cell,
+          .ancestor = lineage ? lineage->pod : PodId(),
+          .genesis = genesis,
+          .epoch = std::chrono::milliseconds(options.epoch_ms),
+          .format = format};
 }
 
 Result<> check_same(const PodFile& wanted, const PodFile& actual) {
