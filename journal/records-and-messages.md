@@ -38,8 +38,8 @@ fabric's pulse thread, and the half that decides who leads. Splitting `pod/leadi
 |---|---|---|
 | `View` (*built*) | `rule`; `furthest` epoch; for each server its life, whether it is gone, and its weight; `fills_vacancies`; `turn`; `runs`, a list of (server, run); `pins`, a list of (index, epoch, value) | `Failovers` |
 | `Seal` (*built*) | It stays case 0, with its moves as [packed columns](packed-columns.md), and an optional `View` | Its own older form |
-| `Births` | A list of (index, request id, candidates), which may grow the table | `Growth` with `NewLists`, for shards that are created one by one |
-| `Deaths` | A list of (index, epoch of birth) | |
+| `Births` (*[built](creating-shards.md)*) | A list of (index, request id, candidates, primary), which may grow the table | `Growth` with `NewLists`, for shards that are created one by one |
+| `Deaths` (*built*) | Indexes, the last epoch that old proposals may reach, and refused request ids | |
 | `OutOfSync` | `primary`, its run, and `server`, which leaves every set of that primary's that the guards of `SetCandidates` allow | Thousands of `NewSet`s |
 | `HandOver` | A list of (index, token, next primary) | A planned move in a seal, where the old primary has released the shard |
 
