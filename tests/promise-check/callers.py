@@ -187,6 +187,8 @@ def keys(s):
         "Recover": 3,
         "Vouch": 3,
         "Rebalance": 3,
+        "CreateShard": 3,
+        "DeleteShard": 3,
         "Describe": 3,
         "ReadLog": 3,
     }

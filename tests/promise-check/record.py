@@ -4,6 +4,7 @@ from math import inf
 
 DECIDED, UNDECIDED, UNAVAILABLE, REFUSED = 1, 2, 3, 4  # Outcome
 SET_DECIDED, SET_DEPOSED, SET_UNAVAILABLE = 1, 2, 5  # SetCandidatesResponse.Verdict
+SHARD_DECIDED, SHARD_DELETED, SHARD_UNAVAILABLE = 1, 3, 5  # ShardResponse.Verdict
 NOBODY = -1
 HOT, TAGGED, NARROWED, UNTOUCHED = range(4)  # What clients do to a shard: see Record.kind.
 
@@ -32,6 +33,21 @@ class Call:
     pushback: bool = False  # The pod said that it is overloaded.
     life: int | None = None  # Of the run in which a SetCandidates is made.
     losses: tuple = ()  # For each of `shards`, the `lost_through` that the call repeats, if any.
+
+
+@dataclass(slots=True)
+class ShardCall:
+    """One try of CreateShard, DeleteShard or GetShard."""
+
+    method: str
+    start: float
+    number: int | None
+    request: int | None = None
+    born: int | None = None
+    end: float = inf
+    verdict: int | None = None
+    shard: int = 0
+    present: int | None = None  # The birth of the shard that has the number, by the answer.
 
 
 @dataclass(slots=True)
@@ -193,6 +209,7 @@ class Record:
         default_factory=dict
     )  # By shard, those of the pod map. Empty: any server.
     calls: list = field(default_factory=list)
+    shard_calls: list = field(default_factory=list)
     streams: list = field(default_factory=list)
     looks: list = field(default_factory=list)
     comings: list = field(default_factory=list)  # (start, end, what coming_epoch() gave)

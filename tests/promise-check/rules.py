@@ -7,6 +7,7 @@ from collections import Counter, defaultdict
 from itertools import accumulate
 from math import inf
 import serve_rules
+import shard_rules
 from record import (
     DECIDED,
     HOT,
@@ -130,6 +131,7 @@ class Evidence:
         self.lists = defaultdict(list)
         for listed in record.lists:
             self.lists[listed.shard].append(listed)
+        self.deletions = shard_rules.deletions_by_number(record)
         self.last_read = max((call.epoch for call in record.calls), default=0)
         self.harms = defaultdict(list)
         for harm in record.harms:
@@ -950,6 +952,11 @@ def taken_from_the_healthy(ev, name):
                 ev.checked[name] += 1
                 time = ev.first_told(shard, epoch)
                 since = min(time, ev.r.tick(epoch - 1)) - 2
+                if value[0] == NOBODY and any(
+                    start < time and born < epoch < heir
+                    for born, heir, start in ev.deletions[shard]
+                ):
+                    continue
                 if any(old[0] not in one for one in ev.lists_between(shard, since, time)):
                     continue
                 # A failover may pass over values that were decided at once. Then the loser is whoever was in force.
@@ -1446,6 +1453,13 @@ def restored(ev):
             for epoch in range(1, ev.settled.before(shard % ev.r.groups, restore.begin) + 1):
                 if (shard, epoch) not in read and not ev.r.is_given_up(shard, epoch, restore.begin):
                     yield f"the restored pod lacks shard {shard} epoch {epoch}, which had settled before the backup began"
+
+
+# Shards that are created and deleted.
+
+rule("D130")(shard_rules.one_shard_for_each_request)
+rule("D131")(shard_rules.one_shard_for_each_number)
+rule("D132")(shard_rules.deleted_shards_are_gone)
 
 
 # Callers.
