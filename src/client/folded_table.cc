@@ -31,8 +31,11 @@ Folding::Verdict FoldedTable::take(const ownership::Records& records) {
 Follower::Verdict FoldedTable::fold(const ownership::Records& records) {
   if (records.rows.empty() || records.to <= cursor()) {
     Epoch settled = table().settled();
-    return follower_.take(records, [&](const ownership::Change&) {
-      if (wishes_.tells_tenures) note_record(std::exchange(settled, table().settled()));
+    size_t failovers = table().failovers().size();
+    return follower_.take(records, [&](const ownership::Change& change) {
+      if (!wishes_.tells_tenures) return;
+      note_record(change, std::exchange(settled, table().settled()),
+                  std::exchange(failovers, table().failovers().size()));
     });
   }
   Follower next(table().blank());
@@ -43,8 +46,15 @@ Follower::Verdict FoldedTable::fold(const ownership::Records& records) {
   return verdict;
 }
 
-void FoldedTable::note_record(Epoch settled_before) {
-  may_be_any_ = may_be_any_ || !table().failovers().empty();
+void FoldedTable::note_record(const ownership::Change& change, Epoch settled_before,
+                              size_t failovers_before) {
+  if (const auto* births = std::get_if<ownership::Births>(&change)) {
+    for (const ownership::Birth& birth : *births) touched_.push_back(birth.index);
+  } else if (const auto* deaths = std::get_if<ownership::Deaths>(&change)) {
+    std::ranges::copy(deaths->indexes, std::back_inserter(touched_));
+  } else if (table().failovers().size() > failovers_before) {
+    may_be_any_ = true;
+  }
   for (Epoch epoch = settled_before + 1; !may_be_any_ && table().knows(epoch); ++epoch) {
     epoch = table().first_news_from(epoch);
     if (!table().knows(epoch)) return;

@@ -41,14 +41,14 @@ class FoldedTable final : public GroupTable {
  private:
   const ownership::Table& table() const { return follower_.table(); }
   ownership::Follower::Verdict fold(const ownership::Records& records);
-  void note_record(Epoch settled_before);
+  void note_record(const ownership::Change& change, Epoch settled_before, size_t failovers_before);
   Epoch began(uint32_t index) const;
   Owner owner_at(uint32_t index) const;
 
   ownership::Follower follower_;
   Wishes wishes_;
-  // The indexes that seals have touched since take_new_tenures(). After a failover or new rows, it
-  // may be any.
+  // The indexes that seals, births and deaths have touched since take_new_tenures(). After a
+  // failover or new rows, it may be any.
   std::vector<uint32_t> touched_;
   bool may_be_any_ = false;
   std::vector<Epoch> told_;  // By index: began(), as of take_new_tenures().

@@ -173,5 +173,26 @@ TEST(FoldedTable, RefusesADrawThatWouldNeverEnd) {
   EXPECT_FALSE(candidates_by(draw));
 }
 
+TEST(FoldedTable, TellsOfBirthsAndDeaths) {
+  ownership::Table leader(4);
+  leader.apply(ownership::Seal{Epoch(1), {{0, {1}}, {1, {1}}, {2, {1}}, {3, {1}}}});
+  FoldedTable folded({}, {.tells_tenures = true});
+  ownership::Cursor cursor{Epoch(2), 1};
+  ASSERT_EQ(folded.take({.to = cursor, .rows = leader.snapshot()}), Folding::Verdict::kTaken);
+  folded.take_new_tenures();
+  const auto news_of = [&](const ownership::Change& change) {
+    const ownership::Cursor from = std::exchange(cursor, {cursor.epoch, cursor.position + 1});
+    folded.take({.from = from, .to = cursor, .records = {{from.position, encode(change)}}});
+    return folded.take_new_tenures();
+  };
+  EXPECT_THAT(news_of(ownership::Deaths{{2}}), testing::ElementsAre(2));
+  EXPECT_EQ(folded.owner(2)->primary, ownership::kNoPrimary);
+  const ownership::Births births{{2, ownership::RequestId(1), {}, 3},
+                                 {4, ownership::RequestId(2), {}, 3}};
+  EXPECT_THAT(news_of(births), testing::ElementsAre(2, 4));
+  EXPECT_EQ(folded.owner(2)->since, 3);
+  EXPECT_EQ(folded.owner(4)->primary, 3);
+}
+
 }  // namespace
 }  // namespace tenure::client

@@ -1,0 +1,47 @@
+"""The Python library creates and deletes shards, and a server's table follows them."""
+
+import grpc
+import pytest
+import tenure
+from local_pod import PATIENCE_S, SLOW_TO_SUSPECT, eventually
+
+
+@pytest.fixture
+def pod(make_pod):
+    return make_pod(candidates=2, **SLOW_TO_SUSPECT)
+
+
+def code_of(call, *arguments, **options):
+    with pytest.raises(tenure.Error) as failure:
+        call(*arguments, **options)
+    return failure.value.code
+
+
+def test_a_primary_gains_a_created_shard_and_loses_a_deleted_one(client):
+    with tenure.Primaries(client, primary=3) as table:
+        table.wait_for(timeout=PATIENCE_S)
+        shard = client.create_shard([3], request_id=7)
+        assert shard.candidates.is_new and shard.candidates.born == shard.born
+        assert (
+            eventually(lambda: table.last_known(shard.number), "it is gained").token >= shard.born
+        )
+        assert client.create_shard([3], request_id=7)[:2] == shard[:2]
+        assert code_of(client.create_shard, number=shard.number) == grpc.StatusCode.ALREADY_EXISTS
+
+        client.delete_shard(shard.number, shard.born)
+        eventually(lambda: table.last_known(shard.number) is None, "it is lost")
+    assert client.shard(shard.number) is None
+    assert code_of(client.create_shard, [3], request_id=7) == grpc.StatusCode.NOT_FOUND
+    assert len(client.create_shard().candidates.servers) == 2
+
+
+def test_a_creation_without_an_answer_tells_how_to_repeat_it(pod, client):
+    pod.settles([0])
+    for memory in pod.memories[:3]:
+        memory.kill()
+    with tenure.Client.for_dir(pod.dir, timeout=1) as hasty:
+        with pytest.raises(tenure.OutcomeUnknown) as unknown:
+            hasty.create_shard(number=500)
+    pod.restart_dead()
+    pod.settles([0])
+    assert client.create_shard(number=500, request_id=unknown.value.request_id).number == 500
