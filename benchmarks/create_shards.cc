@@ -1,7 +1,8 @@
 // Creates shards one call at a time, at a steady rate, on a fresh local pod for each seed. Halfway
 // through, the process that leads the most groups is killed. Every server's storage follows its own
 // shards, and a shard is usable once its caller has the answer and its primary has a token. Times
-// count from when each call was due. History is weighed over all copies, with every seal in it.
+// count from when each call was due. History is weighed over all copies, with every seal and
+// checkpoint in it. A failover often brings checkpoints on.
 #include <absl/synchronization/mutex.h>
 
 #include <CLI/CLI.hpp>
@@ -183,7 +184,9 @@ Result<> run(LocalPod& pod, const Flags& flags, uint32_t seed) {
   gauges.start_counting();
   std::vector<Creation> creations(size_t{flags.rate} * flags.seconds);
   uint32_t groups_hit = 0;
+  double bytes_halfway = 0;
   const uint64_t undeleted = call_all(creations, callers, flags, random, [&] {
+    bytes_halfway = static_cast<double>(gauges.counters().history_bytes.value());
     if (flags.fault == "none") return;
     const auto [leader, groups] = busiest_leader(pod, gauges);
     groups_hit = groups;
@@ -201,11 +204,11 @@ Result<> run(LocalPod& pod, const Flags& flags, uint32_t seed) {
   return times_to_use(creations, storage).map([&](const std::vector<double>& ms) {
     fmt::print(
         "seed {}: {} shards; usable in ms: p50 {:.2f} p99 {:.2f} p99.9 {:.1f} max {:.1f}, {} over "
-        "20; {:.0f} bytes each; "
+        "20; {:.0f} bytes each, {:.0f} in the first half; "
         "{} groups lost their leader; {} epochs missed, latest {:.0f} ms\n",
         seed, ms.size(), ms[ms.size() / 2], ms[ms.size() * 99 / 100], ms[ms.size() * 999 / 1000],
         ms.back(), ms.end() - std::ranges::upper_bound(ms, 20.0), bytes / std::ssize(ms),
-        groups_hit, epochs.missed, epochs.latest / 1.0ms);
+        2 * bytes_halfway / std::ssize(ms), groups_hit, epochs.missed, epochs.latest / 1.0ms);
   });
 }
 

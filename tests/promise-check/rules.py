@@ -131,6 +131,7 @@ class Evidence:
         self.lists = defaultdict(list)
         for listed in record.lists:
             self.lists[listed.shard].append(listed)
+        self.lives = shard_rules.lives_by_number(record)
         self.deletions = shard_rules.deletions_by_number(record)
         self.last_read = max((call.epoch for call in record.calls), default=0)
         self.harms = defaultdict(list)
@@ -444,6 +445,8 @@ def refusal_has_cause(ev):
         for shard, (server, tag), row in zip(call.shards, call.asked, call.rows):
             if row[0] == REFUSED:
                 ev.checked["refusal_has_cause"] += 1
+                if shard_rules.may_be_vacant(ev.lives.get(shard), call):
+                    continue
                 first = versions.before(shard, call.start)
                 lists = [ev.r.candidates.get(shard)] * (not first) + [
                     servers for v, t, servers in asked[shard] if v >= first and t < call.end

@@ -49,6 +49,11 @@ def lives_by_number(record):
     return lives
 
 
+def may_be_vacant(lives, call):
+    """Whether a number that requests have given out may have had no shard at some moment of the call."""
+    return lives and not any(life.told < call.start and call.end < life.doomed for life in lives)
+
+
 def one_shard_for_each_request(ev):
     for request, tries in ev.each("one_shard_for_each_request", creations(ev.r).items()):
         tries = answered(tries)

@@ -31,10 +31,10 @@ def come_and_go(s):
     clients, first, began = s.clients, s.clients.total, now()
     rng, numbers, requests = clients.rng, list(range(first, first + 4)), []
 
+    servers = clients.founders[:16]
+
     def create(shard):
-        fields = dict(
-            request_id=rng.getrandbits(63) + 1, shard=shard, servers=clients.founders[:16]
-        )
+        fields = dict(request_id=rng.getrandbits(63) + 1, shard=shard, servers=servers)
         requests.append(("CreateShard", fields))
         if (call := ask(s, "CreateShard", **fields)).verdict == SHARD_DECIDED:
             numbers.append(call.shard)
@@ -42,7 +42,10 @@ def come_and_go(s):
     def delete(shard):
         if (born := ask(s, "GetShard", shard=shard).present) is None:
             return
-        epoch, value = clients.current() + rng.randint(1, 6), (clients.server(), next(clients.tags))
+        epoch, value = clients.current() + rng.randint(1, 6), (
+            rng.choice(servers),
+            next(clients.tags),
+        )
         proposal = clients.send("Propose", value[0], [shard], epoch, rng.random() < 0.2, [value], 3)
         wait([proposal], 0.01)
         requests.append(("DeleteShard", dict(shard=shard, born=born)))
@@ -68,6 +71,7 @@ def come_and_go(s):
     shards = range(first, max(numbers) + 1)
     s.record.added[-1] = began, first, shards.stop
     s.record.candidates.update(dict.fromkeys(shards, frozenset()))
+    s.record.candidates.update(dict.fromkeys(numbers, frozenset(servers)))
     s.record.unlisted.update(shards)
     s.command("shards", f"--total={shards.stop}")
     s.take_in(shards)
