@@ -55,7 +55,8 @@ struct Rejection {
   // A run that is kForgotten has to begin its watch again, and cannot resume it.
   // A call that is kBeyondMap names what this process's map lacks, and a newer one may have.
   // Only one that is kCrowdedOut had begun, and may yet take effect: it had to give way to another.
-  enum class Kind { kInvalid, kOverloaded, kForgotten, kBeyondMap, kCrowdedOut };
+  // One that is kUnheard names a shard that only its group could know of, and that does not answer.
+  enum class Kind { kInvalid, kOverloaded, kForgotten, kBeyondMap, kCrowdedOut, kUnheard };
   Kind kind;
   std::string message;
   Duration retry_after{};  // Not zero: calls like it will be refused for about this long.

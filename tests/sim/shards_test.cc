@@ -63,7 +63,8 @@ TEST_F(CreatedShard, OfAGroupThatIsDownHoldsUpNoOtherEntryOfACall) {
     sim_.pod.memory(id).die(Death::kKilled);
   const CellId other(1 - layout.cell_of(GroupId(0)).value);
   Process& via = sim_.pod.process(layout.servers_in(other).back());
-  const std::vector<uint32_t> shards{kShard, layout.groups_in(other).front().value};
+  const std::vector<uint32_t> shards{kShard, kShard + layout.groups_in(other).front().value};
+  ASSERT_TRUE(ask({Action::kCreate, shards[1], ownership::RequestId(2)}).exists);
   std::vector<pod::Outcome> outcomes;
   via.call([&](pod::Node& node) {
     ASSERT_FALSE(node.read({{}, shards}, [](const auto&) {}));

@@ -159,6 +159,8 @@ void Auditor::fail_over(GroupId group, const ownership::Early& failover, const P
     const auto last = audit.decision(audit.last_failover(index).value_or(audit.settled), index);
     const bool is_birth_or_death = sets.shards.is_vacant(instance.shard) ||
                                    sets.shards.born_of(instance.shard) == instance.epoch;
+    if (!harness_.plan.tuning.fails_over_early && !is_birth_or_death)
+      return harness_.fail("failover", "{} failed over, and may move only in seals", instance);
     const bool stays = last && last->value.primary == value.primary;
     Decision& decision = audit.early.insert({{failover.epoch, index}, {value, &by}}).first->second;
     if (decision.value != value || std::exchange(decision.in_force_by, &by)) {

@@ -18,9 +18,6 @@ PlainShard Auditor::plain_shard(GroupId group, uint32_t index) const {
 
 void Auditor::take_view(GroupId group, const ownership::View& view, const Proposal& by) {
   Audit& audit = audits_[group.value];
-  if (!harness_.plan.tuning.fails_over_early) {
-    return harness_.fail("failover", "group {} has a view, and may fail over only in seals", group);
-  }
   if (audit.settled == audit.lost_through) {
     harness_.fail("failover", "group {} has a view before its first seal since a loss", group);
   }

@@ -158,12 +158,7 @@ Accepted Splitter::check_shards(std::span<const uint32_t> shards) const {
     return invalid("a call has at most {} entries, not {}", kMaxCallEntries, shards.size());
   }
   if (shards.empty() || std::ranges::max(shards) < context_.layout.shape().shards) return {};
-  std::optional<uint32_t> highest_unknown;
-  for (const uint32_t shard : shards) {
-    if (shard > highest_unknown && !may_have_row(shard)) highest_unknown = shard;
-  }
-  if (highest_unknown) return unknown_shard(context_.layout, *highest_unknown);
-  return {};
+  return check_unannounced(shards);
 }
 
 void Splitter::take_reply(const Reply& reply, const Part& part, Outcome if_undecided,

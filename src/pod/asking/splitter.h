@@ -95,7 +95,7 @@ class Splitter {
   // What it knows of a group's rows beyond those that the map announces.
   struct Extent {
     uint32_t rows = 0;
-    // Set if the group did not say. Any number may then be its, and it is not asked again so soon.
+    // Set if the group did not say. It is not asked again until then.
     std::optional<Instant> unheard_until;
   };
 
@@ -123,7 +123,7 @@ class Splitter {
                            std::function<void(Ruling)> done);
   void go_on_with(CallId id);
   Accepted check_shards(std::span<const uint32_t> shards) const;
-  bool may_have_row(uint32_t shard) const;
+  Accepted check_unannounced(std::span<const uint32_t> shards) const;
   // Returns whether the reply tells them.
   bool note_rows(GroupId group, const Reply& reply);
   std::vector<Part> split(std::span<const uint32_t> shards, size_t most_entries);

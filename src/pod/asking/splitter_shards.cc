@@ -118,12 +118,29 @@ bool Splitter::note_rows(GroupId group, const Reply& reply) {
   return true;
 }
 
-bool Splitter::may_have_row(uint32_t shard) const {
+// Where shards are created, one group that is down must not fail a whole call. Elsewhere the number
+// is far more likely a mistake, and such a call must change nothing.
+Accepted Splitter::check_unannounced(std::span<const uint32_t> shards) const {
   const Layout& layout = context_.layout;
-  if (shard < layout.shape().shards) return true;
-  const Extent& extent = extents_[layout.group_of_shard(shard).value];
-  return layout.index_of_shard(shard) <
-         (extent.unheard_until ? ownership::kMaxShardsPerGroup : extent.rows);
+  std::optional<uint32_t> unknown;
+  std::optional<uint32_t> unheard;
+  for (const uint32_t shard : shards) {
+    const Extent& extent = extents_[layout.group_of_shard(shard).value];
+    const uint32_t index = layout.index_of_shard(shard);
+    if (shard < layout.shape().shards || index < extent.rows) continue;
+    auto& highest =
+        extent.unheard_until && index < ownership::kMaxShardsPerGroup ? unheard : unknown;
+    highest = std::max(highest.value_or(0), shard);
+  }
+  if (unknown) return unknown_shard(layout, *unknown);
+  if (!unheard) return {};
+  for (GroupId group; group.value < layout.groups(); ++group) {
+    if (extents_[group.value].rows > layout.shards_in(group)) return {};
+  }
+  return tl::unexpected(Rejection{Rejection::Kind::kUnheard,
+                                  fmt::format("by this server's pod map there is no shard {}, and "
+                                              "its group does not say whether it has been created",
+                                              *unheard)});
 }
 
 }  // namespace tenure::pod

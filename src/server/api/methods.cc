@@ -292,7 +292,8 @@ void serve_read_log(Api& api, Rpc& rpc) {
 void refuse(Rpc& rpc, const pod::Rejection& rejection) {
   using Kind = pod::Rejection::Kind;
   if (rejection.kind == Kind::kForgotten) return rpc.finish(grpc::DATA_LOSS, rejection.message);
-  if (rejection.kind == Kind::kBeyondMap || rejection.kind == Kind::kCrowdedOut) {
+  if (rejection.kind == Kind::kBeyondMap || rejection.kind == Kind::kCrowdedOut ||
+      rejection.kind == Kind::kUnheard) {
     return rpc.finish(grpc::UNAVAILABLE, rejection.message);
   }
   const bool invalid = rejection.kind == Kind::kInvalid;

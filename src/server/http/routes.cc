@@ -47,7 +47,9 @@ Response as_json(const google::protobuf::Message& message) {
 }
 
 Response as_error(const pod::Rejection& rejection) {
-  if (rejection.kind == pod::Rejection::Kind::kBeyondMap) return {503, rejection.message + "\n"};
+  if (rejection.kind == pod::Rejection::Kind::kBeyondMap ||
+      rejection.kind == pod::Rejection::Kind::kUnheard)
+    return {503, rejection.message + "\n"};
   return {rejection.kind == pod::Rejection::Kind::kInvalid ? 400U : 429U, rejection.message + "\n"};
 }
 
