@@ -35,14 +35,20 @@ A shard is usable once its caller has the answer and its primary has a token. Th
 | 3 | Killed, 20 s | 1.1 / 5.3 / 122 ms | 16 | **680** | 0 |
 | 4 | The same | 1.0 / 5.1 / 92 ms | 13 | **817** | 0 |
 | 5 | The same | 1.0 / 5.2 / 111 ms | 21 | 171 | 0 |
+| 6 | Killed, 12 s | 1.2 / 5.6 / 150 ms | 21 of 12,000 | 171 | 0 |
+| 7 | The same | 1.2 / 5.5 / 127 ms | 18 | 171 | 0 |
+| 8 | No fault, 7,000 a second for 70 s | 1.9 / 8.9 / 61 ms | 740 of 490,000 | **258** | 0 |
 
 A birth with three candidates is 17 bytes, and its entry's header 13: 150 over five copies. The pod's seals add 21 to each at this rate. A death is about 100.
-**These runs are too short to hold a checkpoint's share.** A group writes one after about as many bytes of changes as the last one had, and at least 256 kB here. By arithmetic that adds about a third in this pod at first,
-and doubles the figure once checkpoints are that large. Counting births for less would meet 200 bytes for good, and lengthen every takeover's replay by as much, so it was left.
+**So the aim of 200 bytes is met by the records, and missed once checkpoints count.** A group writes one after about as many bytes of changes as the last one had, and some 256 kB here. Seed 8 ran long enough for that.
+By arithmetic the figure tends to 300 as checkpoints grow. Counting births for less would meet the aim, and lengthen every takeover's replay by as much, so it was left.
+
+Seeds 3 and 4 were a surprise: 10 and 13 MB too many. Three controls at one call a second wrote 8, 0 and 3 MB after the same fault. So those bytes come of the death and not of the births, most likely as checkpoints that the view's work brings on.
 
 ## Wrong guesses
 
 - A hop looked free. But visiting one failover passed over the whole column, and so did a client's table that tells of tenures. Both now cost by the birth. This was seen in the code, and not timed before.
 - `Serve` gives a gained shard the set that the leader has now. For a shard that had been deleted since, that was the empty set, which means any server, or its successor's. Such a gain is now left out.
+- A process whose question to a group went unanswered first took any number for that group's. An old test showed that a mistaken number then failed no call. It now does so only once it has seen created shards.
 - The first plan let a shard be created after a loss, and withheld it. A death and a birth would then have ended its doubt unasked. A creation now repeats `lost_through`, as a proposal does.
 - `tenure resume` had nothing to say to a group whose primaries had ended every doubt themselves, so that group would never have given a number again. Its first row now stands for the free numbers.
