@@ -134,8 +134,13 @@ Command::Run define(CLI::App& command) {
   CLI::Option* servers =
       command.add_option("--servers", flags->sweep.servers, "Default: each seed chooses")
           ->check(CLI::Range(3U, kMaxServers));
-  CLI::Option* kind = command.add_option("--kind", flags->kind, "Default: each seed has its own")
-                          ->check(CLI::IsMember(kinds()));
+  std::vector<std::string_view> kind_names;
+  for (const sim::Kind one : sim::kKinds) kind_names.push_back(sim::name(one));
+  CLI::Option* kind = command
+                          .add_option("--kind", flags->kind,
+                                      fmt::format("One of {}. Default: each seed has its own",
+                                                  fmt::join(kind_names, ", ")))
+                          ->check(unlisted(CLI::IsMember(kinds())));
   command.add_option("--threads", flags->sweep.threads, "Default: one for each core")
       ->check(CLI::Range(1, 1024));
   command.add_option("--most-failures", flags->sweep.most_failures, "Stop after this many")

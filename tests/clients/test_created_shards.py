@@ -21,7 +21,7 @@ def test_a_primary_gains_a_created_shard_and_loses_a_deleted_one(client):
     with tenure.Primaries(client, primary=3) as table:
         table.wait_for(timeout=PATIENCE_S)
         shard = client.create_shard([3], request_id=7)
-        assert shard.candidates.is_new and shard.candidates.born == shard.born
+        assert shard.is_new and shard.candidates == ([3], 1, 0)
         assert (
             eventually(lambda: table.last_known(shard.number), "it is gained").token >= shard.born
         )

@@ -1460,7 +1460,7 @@ def restored(ev):
 
 # Shards that are created and deleted.
 
-rule("D130")(shard_rules.one_shard_for_each_request)
+rule("D133")(shard_rules.one_shard_for_each_request)
 rule("D131")(shard_rules.one_shard_for_each_number)
 rule("D132")(shard_rules.deleted_shards_are_gone)
 

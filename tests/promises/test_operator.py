@@ -27,7 +27,7 @@ def test_no_command_is_left_out_of_this_file():
         text = tenure(*words, "--help").stdout.split("Testing and measuring")[0]
         return set(re.findall(r"(?m)^  ([a-z]+)  ", text))
 
-    commands = commands_in() | commands_in("server") | commands_in("context")
+    commands = commands_in() | commands_in("server") | commands_in("context") | commands_in("shard")
     assert {"doctor", "drain", "use"} < commands
     calls = Path(__file__).read_text().split("# The commands.\n")[-1]
     assert not {command for command in commands if f'"{command}"' not in calls}
@@ -143,6 +143,11 @@ def test_vouching_after_a_power_cut(make_pod):
         "all logs resume",
     )
     pod.read_back()
+
+
+def test_creating_and_deleting_a_shard(pod):
+    for words in ("create", 777, "--request-id", "a"), ("show", 777), ("delete", 777, "--confirm"):
+        succeeds(tenure, "shard", *words, "--dir", pod.dir)
 
 
 def test_making_a_pod_for_real_machines(pod, start_machine, tmp_path):

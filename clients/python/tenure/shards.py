@@ -25,9 +25,7 @@ def new_request_id() -> int:
 
 
 def candidates_of(told: pb.GetCandidatesResponse.Candidates) -> Candidates:
-    return Candidates(
-        list(told.servers), told.version, told.lost_through, told.born, told.is_new, told.vacant
-    )
+    return Candidates(list(told.servers), told.version, told.lost_through)
 
 
 def shard_of(answer: pb.ShardResponse) -> Shard:
@@ -41,4 +39,5 @@ def shard_of(answer: pb.ShardResponse) -> Shard:
         answer.tag,
         answer.token,
         candidates_of(answer.set),
+        answer.set.is_new,
     )

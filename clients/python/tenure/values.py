@@ -70,9 +70,6 @@ class Candidates(NamedTuple):
     version: int  # How often set_candidates has changed them.
     # Not 0: changes up to this epoch may be lost. Unless a later primary has, compare every copy.
     lost_through: int = 0
-    born: int = 0  # As in Shard. Data that was kept under another is a deleted shard's.
-    is_new: bool = False  # create_shard made this set, and nobody has changed it.
-    vacant: bool = False  # No shard has this number, so no server may be its primary.
 
 
 class NewCandidates(NamedTuple):
@@ -107,6 +104,7 @@ class Shard(NamedTuple):
     tag: int
     token: int  # Of that tenure. A primary acts only under the tokens of its own stream.
     candidates: Candidates
+    is_new: bool  # It was created with those candidates, and nobody has changed them.
 
 
 class Error(Exception):
