@@ -1,0 +1,73 @@
+# The promise check of Serve, shards, zones and maintenance
+
+A separate review, which wrote none of their code, ran [the promise check](../../tests/promise-check/README.md) and tried the new calls by hand.
+The builds also had the pulse thread and the C++ client's new transport.
+**No run lost a decision, gave two values for an instance, or gave one token to two runs.** Two bugs in `Serve` could have cost a data path its writes. Both are mended.
+
+## What is newly promised
+
+| Promise | In [the list](../../tests/promise-check/promises.md) |
+|---|---|
+| `Serve` gives each token once, tells true sets in order, and drops a copy only as it was asked | D23, D37, D170 to D172, D174 |
+| A planned move is a hand-over | D173 |
+| Rival drains can all be stopped, their memories keep their places, and an announced restart moves nothing | D150 to D152 |
+| A request id makes one shard, a number has one at a time, and nothing of a deleted one touches its successor | Those of `come_and_go` |
+| No zone has a majority, and all goes on without one | That of `feed_dies` |
+
+No daemon of the check had changed a set through `Serve`, said that a copy was out of sync, or broken its stream. `--serve` now does, with three rules of its own.
+
+## What it found
+
+| Bug | Found by | State |
+|---|---|---|
+| When the pod refused one shard's part of an `OutOfSync`, the process repeated it for the whole group. Another shard lost a copy that had since been refilled and added | Reading, then a real pod | Mended |
+| `tenure shards` and `server replace` changed a held shard's candidates with no event. The daemon went by the old copies, and its next `OutOfSync` overwrote the operator's list | The same | Mended |
+| A change that added a server, and an `OutOfSync` right after it, ran in the opposite order | The same: 10 tries of 10 in C | Mended |
+| After a drain that was called off, the next one sent no `RELEASE` | The same | Mended |
+| `server remove` and `replace` left a shard's last copy on a drained server | The same | Mended |
+| The mending of the first four dropped the guard that keeps a successor's set from a deleted shard's tenure | Reading | Mended |
+| With all loops of 48 but one stuck, other cells' groups were rescued only after 1.6 s, when their pulses had stopped. Calls were `UNAVAILABLE` | 930006 | Open: `cells-of-stuck-loops-are-rescued-late`. With a first mending, two cells of six were still that late in 930018 |
+| In an announced restart a shard can get its new token and keep a client's tag | 930010, and both runs of its script | Open: `announced-restart-can-keep-a-tag` |
+| With syncs of 500 ms under load, the newest epoch is 3 to 12 s old, so no table answers. 6c51a194 has the same lag | 930004 | Open: `tables-stall-on-slow-disks-under-load` |
+
+The trials of the first five were repeated at 3e11eda4, and none showed its bug.
+
+## The runs
+
+All had disk durability, on 32 cores with a load average of 60 to 165. No failed run was repeated on the same build.
+
+| Commit | Seed | Servers | Flags | Acts | Calls | Faults | Result |
+|---|---|---|---|---|---|---|---|
+| 6e5e5b17 | 930001 | 5 | 3 candidates, archives | 8 | 46,953 | 101 | Held, but ended early: one host had archived nothing after 60 s, since the log grew too slowly |
+| | 930002 | 16 | 3 candidates, keepalive, TLS, rollbacks 2 | 39 | 105,612 | 571 | Held |
+| | 930003 | 7 | Serve; chosen acts | 5 | 16,809 | 33 | Held |
+| | 930004 | 7 | Serve | 48 | 144,043 | 379 | **`library_is_served` broken** |
+| 3705a371, with zones | 930006 | 48 | 3 candidates, zones of 21, 21 and 6 | 37 | 108,378 | 1,357 | **`answered` broken** |
+| 6242a679, with births | 930008 | 5 | 3 candidates, archives | 40 | 129,701 | 371 | Held |
+| | 930009 | 7 | `rival_drains` | 3 | 25,361 | 40 | Held |
+| | 930010 | 16 | The examples in C and Go, TLS; rivals and restarts | 9 | 33,434 | 154 | **`restart_renews` broken** |
+| | 930011 | 16 | Serve, TLS, rollbacks 2, going home | 43 | 112,940 | 560 | **`healthy_keep_shards` broken** |
+| 3e11eda4 | 930012 | 5 | Serve | 21 | 84,931 | 239 | Held |
+| | 930014 | 16 | `come_and_go`, `majority` | 11 | 20,030 | 165 | **`refusal_has_cause` broken** |
+| | 930015 | 48 | Zones; `feed_dies`, `replaced` | 10 | 18,405 | 260 | Held |
+| | 930017 | 16 | Serve, going home | 14 | 29,741 | 172 | Held |
+| 57086eb8, and a rescue of stuck cells | 930018 | 48 | Zones; `stuck_loops` | 3 | 8,989 | 205 | **`answered` broken** |
+
+`volumes.py --seconds 100 --least-copies 2` ran with seed 930005 at 6e5e5b17, and 930013 at 3e11eda4. In 992 faults they wrote 103,813 blocks and read 250,244, and none was wrong.
+
+In two further trials of 40 s, five rivals created and deleted six numbers under `Serve` daemons that also spoke for tenures which were over. Processes died, and the second had drains, rebalances and announced restarts.
+Of 1,696 births none had two winners, and no event had another birth's token or set.
+
+## Rules that were wrong
+
+- **`healthy_keep_shards`** took every move home ahead of its tick for a failover. All 1,383 in 930011 followed a `RELEASE`. Its author now allows one only for a tenure that the daemon released.
+- **`refusal_has_cause`** did not know that a proposal for a deleted shard is refused. Its author now allows that only where the number may have been vacant, and 930014's record then holds.
+- **`copies_that_rejoined_stay`**, which is new, at first took an answer for that of the daemon's last change. 930004's record holds with that put right.
+
+This review read the first two changes, and finds them as strict as the promises.
+
+## Gaps
+
+- `rival_drains` checks nothing if some set has one copy, since every drain is then refused. It had no case in two of the five long runs that played it.
+- `--serve` calls no server out of sync in a pod with drawn candidates. D173 and D174 have no rule, and no rule asks that a group moves to a better place.
+- The block device was not yet on `Serve`, and no run had weights. Groups were small, no pod had over 48 servers, and no speed was judged.
