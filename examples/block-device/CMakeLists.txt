@@ -1,8 +1,11 @@
-# Tenure's own build includes this folder. Copied elsewhere, it uses the installed client library.
+# Tenure's own build includes this folder. Copied elsewhere, it uses the installed libraries.
 cmake_minimum_required(VERSION 3.25)
 if(NOT TARGET Tenure::client)
   project(BlockDevice LANGUAGES CXX)
   find_package(Tenure 0.4 REQUIRED)
+  find_package(PkgConfig REQUIRED)
+  pkg_check_modules(SERVE REQUIRED IMPORTED_TARGET tenure-serve)
+  add_library(tenure_serve ALIAS PkgConfig::SERVE)
 endif()
 find_package(nlohmann_json REQUIRED)
 find_package(OpenSSL REQUIRED)
@@ -11,9 +14,10 @@ set(CMAKE_POSITION_INDEPENDENT_CODE ON)
 set(CMAKE_UNITY_BUILD OFF)
 
 add_library(block-common STATIC config.cc wire.cc)
-target_link_libraries(block-common PUBLIC Tenure::client PRIVATE nlohmann_json::nlohmann_json OpenSSL::Crypto)
+target_link_libraries(block-common PUBLIC Tenure::client tenure_serve
+                      PRIVATE nlohmann_json::nlohmann_json OpenSSL::Crypto)
 
-add_executable(block-daemon copy.cc daemon.cc primary.cc)
+add_executable(block-daemon copy.cc daemon.cc primary.cc tenures.cc)
 target_link_libraries(block-daemon PRIVATE block-common OpenSSL::Crypto spdlog::spdlog)
 
 add_library(block-gateway MODULE gateway.cc)

@@ -1,6 +1,7 @@
 #include "config.h"
 
 #include <arpa/inet.h>
+#include <tenure/serve.h>
 
 #include <filesystem>
 #include <fstream>
@@ -25,16 +26,16 @@ std::string text_of(const path& file) {
   return text;
 }
 
-tenure::client::Options read_pod(const path& file) {
+void read_pod(const path& file, Config& config) {
   const json pod = json::parse(text_of(file));
-  tenure::client::Options options;
+  tenure::client::Options& options = config.pod;
   for (const json& server : pod.at("servers")) options.servers.push_back(server.at("grpc"));
   if (pod.at("token").is_string()) options.token = pod["token"];
   options.pod_id = pod.value("pod_id", "");
   if (const json authority = pod.value("ca_file", json()); authority.is_string()) {
-    options.tls = {.authority_pem = text_of(file.parent_path() / authority)};
+    config.ca_file = file.parent_path() / authority;
+    options.tls = {.authority_pem = text_of(config.ca_file)};
   }
-  return options;
 }
 
 std::string read_secret(const path& folder, const json& all) {
@@ -63,18 +64,18 @@ sockaddr_in parse_address(const std::string& text) {
 Config Config::read(const std::string& file) {
   const json all = json::parse(text_of(file));
   Config config{
-      .pod = read_pod(path(file).parent_path() / all.at("pod")),
       .secret = read_secret(path(file).parent_path(), all),
       .keepalive_ttl = std::chrono::milliseconds(all.value("keepalive_ttl_ms", kDefaultTimeoutMs)),
       .copy_timeout = std::chrono::milliseconds(all.value("copy_timeout_ms", kDefaultTimeoutMs)),
       .least_copies = all.value("least_copies", kDefaultLeastCopies)};
+  read_pod(path(file).parent_path() / all.at("pod"), config);
   for (const json& address : all.at("daemons")) config.daemons.push_back(parse_address(address));
   for (const json& volume : all.at("volumes")) {
     const std::vector<uint32_t> homes = volume.at("homes");
     const std::set<uint32_t> distinct(homes.begin(), homes.end());
-    if (homes.empty() || distinct.size() < homes.size() ||
+    if (homes.empty() || homes.size() > TENURE_MAX_SERVERS || distinct.size() < homes.size() ||
         *distinct.rbegin() >= config.daemons.size()) {
-      throw std::runtime_error("the homes of " + volume.dump() + " must be different daemons");
+      throw std::runtime_error("the homes of " + volume.dump() + " must be 1 to 16 different daemons");
     }
     if (config.least_copies == 0 || config.least_copies > homes.size()) {
       throw std::runtime_error(

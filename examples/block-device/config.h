@@ -4,6 +4,7 @@
 #include <netinet/in.h>
 #include <tenure/client.h>
 
+#include <algorithm>
 #include <chrono>
 #include <string>
 #include <vector>
@@ -15,10 +16,13 @@ struct Volume {
   uint32_t id = 0;
   uint64_t bytes = 0;
   std::vector<uint32_t> homes;  // The servers that keep its copies, in order of preference.
+
+  bool has_home(uint32_t server) const { return std::ranges::count(homes, server) > 0; }
 };
 
 struct Config {
   tenure::client::Options pod;       // Its `servers` are in order of their ids.
+  std::string ca_file;               // Where the authority of its `tls` lies, if it has any.
   std::vector<sockaddr_in> daemons;  // By server.
   std::vector<Volume> volumes;
   std::string secret;  // Whoever has it may read and write every volume.

@@ -4,8 +4,6 @@
 #include <sys/resource.h>
 #include <sys/socket.h>
 #include <tenure/client.h>
-#include <tenure/keep_alive.h>
-#include <tenure/primaries.h>
 
 #include <algorithm>
 #include <atomic>
@@ -24,8 +22,6 @@ namespace {
 
 using namespace std::chrono_literals;
 using tenure::client::Client;
-using tenure::client::KeepAlive;
-using tenure::client::Primaries;
 
 constexpr auto kTendPause = 100ms;
 // Each connection has a thread. A failover may bring those of a volume's primary and of all its
@@ -72,15 +68,6 @@ std::unique_ptr<Client> open_own_process(tenure::client::Options options, uint32
   return std::move(*client);
 }
 
-std::unique_ptr<Primaries> follow_own_shards(Client& pod, uint32_t server) {
-  while (true) {
-    auto table = Primaries::follow(pod, {.primary = server});
-    if (table) return std::move(*table);
-    spdlog::warn("waiting for this server's process: {}", table.error().error_message());
-    std::this_thread::sleep_for(1s);
-  }
-}
-
 class Daemon {
  public:
   Daemon(const Config& config, uint32_t server, const std::filesystem::path& folder)
@@ -89,31 +76,23 @@ class Daemon {
         listener_(bind_to(config.daemons.at(server))),
         pod_(open_own_process(config.pod, server)) {
     for (const Volume& volume : config.volumes) {
-      if (std::ranges::count(volume.homes, server) == 0) continue;
+      if (!volume.has_home(server)) continue;
       copies_.try_emplace(volume.id, volume, folder / fmt::format("volume-{}", volume.id));
+      primaries_.try_emplace(volume.id, config, volume, server, *pod_, tenures_);
       room_.release(kConnectionsPerCopy);
     }
   }
 
   [[noreturn]] void run() {
     if (listen(listener_, kSpareConnections) < 0) throw std::runtime_error("cannot listen");
-    // The copies need no pod, and other primaries may be waiting for them.
     std::thread(&Daemon::accept_connections, this).detach();
-    table_ = follow_own_shards(*pod_, server_);
-    for (const auto& [id, copy] : copies_) {
-      primaries_.try_emplace(id, config_, config_.volumes[id], server_, *pod_, *table_);
-    }
-    has_primaries_ = true;
-    // Only now that it can serve does it ask to be a primary.
-    const auto alive =
-        KeepAlive::start(config_.pod, {.server = server_, .ttl = config_.keepalive_ttl});
-    if (!alive) exit_with(alive.error());
     for (auto& entry : primaries_) {
-      std::thread([&primary = entry.second] {
-        for (;; std::this_thread::sleep_for(kTendPause)) primary.tend();
+      std::thread([this, &entry] {
+        for (;; tenures_.await_news(entry.first, kTendPause)) entry.second.tend();
       }).detach();
     }
-    exit_when_superseded(**alive);
+    // Only now that it can serve does it ask to be a primary.
+    exit_with("the pod has ended its run: " + tenures_.run());
   }
 
  private:
@@ -157,19 +136,6 @@ class Daemon {
     for (; request; request = connection.receive()) connection.send(serve(*request, id));
   }
 
-  // Otherwise it would be given volumes that it never hears of, or never be given one again.
-  [[noreturn]] void exit_when_superseded(const KeepAlive& alive) const {
-    while (true) {
-      const grpc::Status table = table_->wait_for(UINT64_MAX, kTendPause).error();
-      if (table.error_code() != grpc::DEADLINE_EXCEEDED) {
-        exit_with("its table has ended: " + table.error_message());
-      }
-      if (const grpc::Status call = alive.status(); call.error_code() == grpc::INVALID_ARGUMENT) {
-        exit_with("the pod refuses its KeepAlive: " + call.error_message());
-      }
-    }
-  }
-
   Message serve(const Message& request, uint64_t connection) {
     const Header& asked = request.header;
     if (!copies_.contains(asked.volume)) return {{.kind = Kind::kRefused}};
@@ -179,7 +145,6 @@ class Daemon {
       return {{.kind = Kind::kRefused}};
     }
     if (asked.kind == Kind::kClientRead || asked.kind == Kind::kClientWrite) {
-      if (!has_primaries_) return {{.kind = Kind::kRefused}};
       return primaries_.at(asked.volume).serve(request);
     }
     return copies_.at(asked.volume).serve(request, connection);
@@ -187,12 +152,11 @@ class Daemon {
 
   const Config& config_;
   const uint32_t server_;
-  const int listener_;  // First, so that a second start does not end the table of one that runs.
+  const int listener_;  // A second start fails on this, and so does not end the first's run.
   const std::unique_ptr<Client> pod_;
-  std::unique_ptr<Primaries> table_;
+  Tenures tenures_{config_, server_};
   std::map<uint32_t, Copy> copies_;
   std::map<uint32_t, Primary> primaries_;
-  std::atomic<bool> has_primaries_ = false;
   std::atomic<uint64_t> connections_ = 0;  // That it has accepted so far.
   std::counting_semaphore<> room_{kSpareConnections};
 };

@@ -25,13 +25,19 @@ constexpr auto kRetryPause = 10ms;
 constexpr auto kLookPause = 1s;
 // Between two pieces of a refill, so that gateways get their turn.
 constexpr auto kRefillPause = 200us;
-// A new primary waits this many times less for a copy, which has no disk to wait for then. If it
-// died with the old primary, clients have sat through one timeout already.
-constexpr int kTakeoverHaste = 10;
+// The wait for a copy is this many times shorter if the pod has found its server dead, and in a
+// tenure's first takeover. Either way, clients may have sat through one timeout already.
+constexpr int kHaste = 10;
 constexpr char kUnconfirmed[] = "the pod did not confirm which copies are in sync";
 
 bool contains(const std::vector<uint32_t>& servers, uint32_t server) {
   return std::ranges::count(servers, server) > 0;
+}
+
+tenure_set with_servers(tenure_set set, const auto& servers) {
+  set.count = std::min<size_t>(servers.size(), TENURE_MAX_SERVERS);
+  std::copy_n(servers.begin(), set.count, set.servers);
+  return set;
 }
 
 std::string ask_for_files(uint32_t shard, uint32_t best_server) {
@@ -74,24 +80,28 @@ bool Primary::has_enough_copies() {
 }
 
 bool Primary::in_charge() {
-  const auto owner = table_.last_known(volume_.id).value_or(tenure::client::Owner{});
-  const bool is_new = std::exchange(tenure_, owner.token) != owner.token;
+  Tenures::Tenure tenure = tenures_.of(volume_.id);
+  if (tenure.is_wanted_back) {
+    // No request is under way, so every copy in sync has the same writes.
+    tenures_.release(volume_.id, std::exchange(tenure.token, 0));
+  }
+  const bool is_new = std::exchange(token_, tenure.token) != tenure.token;
   if (is_new) {
     copies_.clear();
     longest_wait_ = kFirstLongestWait;
     refill_patience_ = config_.copy_timeout;
   }
   if (!copies_.empty()) return true;
-  if (tenure_ == 0 || (!is_new && Clock::now() < retry_at_)) return false;
-  // Not the table's token. A table may miss that the pod has given the same server a new tenure,
-  // and the pod would then refuse that token for ever.
-  token_ = owner.epoch;
-  return take_over(is_new ? config_.copy_timeout / kTakeoverHaste : config_.copy_timeout);
+  if (token_ == 0) return false;
+  if (is_new) return take_over(tenure.first_set, config_.copy_timeout / kHaste);
+  if (Clock::now() < retry_at_) return false;
+  const std::optional<tenure_set> listed = read_candidates();
+  return listed && take_over(*listed, config_.copy_timeout);
 }
 
 // After a loss the pod names nobody by itself, since it cannot know who will allow for that.
 void Primary::offer_to_compare() {
-  if (Clock::now() < offer_at_ || table_.last_known(volume_.id)) return;
+  if (Clock::now() < offer_at_ || tenures_.of(volume_.id).token != 0) return;
   offer_at_ = Clock::now() + kLookPause;
   v1::ReadRequest read;
   read.add_shards(volume_.id);
@@ -113,39 +123,39 @@ void Primary::offer_to_compare() {
   pod_.propose(offer, [](const auto&) {});
 }
 
-// Gives up if the pod does not say.
-std::optional<v1::GetCandidatesResponse::Candidates> Primary::read_candidates() {
+// The stream does not tell of an operator's changes. Gives up if the pod does not say.
+std::optional<tenure_set> Primary::read_candidates() {
   v1::GetCandidatesRequest request;
   request.add_shards(volume_.id);
   request.set_partial(true);
   const auto began = Clock::now();
   const auto answer = pod_.candidates(request, longest_wait_);
   allow_for(Clock::now() - began);
-  if (answer && !answer->candidates(0).unavailable()) return answer->candidates(0);
-  give_up("the pod does not say which copies are in sync");
-  return std::nullopt;
+  if (!answer || answer->candidates(0).unavailable()) {
+    give_up("the pod does not say which copies are in sync");
+    return std::nullopt;
+  }
+  const auto& found = answer->candidates(0);
+  return with_servers({found.version(), found.lost_through(), found.in_doubt()}, found.servers());
 }
 
-bool Primary::take_over(Clock::duration patience) {
+bool Primary::take_over(const tenure_set& listed, Clock::duration patience) {
   ++takeovers_;
-  const auto answer = read_candidates();
-  if (!answer) return false;
-  const auto& listed = *answer;
-  members_.assign(listed.servers().begin(), listed.servers().end());
+  members_.assign(listed.servers, listed.servers + listed.count);
   if (members_.empty()) return give_up("its shard has no candidates: set them to its homes");
-  candidates_version_ = listed.version();
-  lost_through_ = listed.lost_through();
+  candidates_version_ = listed.version;
+  lost_through_ = listed.lost_through;
 
   copies_ = fence(token_, volume_.homes, members_, patience);
   if (copies_.empty()) return give_up("no copy obeys");
   if (std::ranges::all_of(copies_, &Peer::is_blank)) {
     // A loss may have taken the volume's first set.
-    return begin_anew(listed.version() == 0 && !listed.in_doubt());
+    return begin_anew(listed.version == 0 && !listed.in_doubt);
   }
   const auto is_since_loss = [&](const Peer& copy) {
-    return copy.reply.header.version.epoch > listed.lost_through();
+    return copy.reply.header.version.epoch > listed.lost_through;
   };
-  if (listed.lost_through() != 0 && std::ranges::none_of(copies_, is_since_loss)) {
+  if (listed.lost_through != 0 && std::ranges::none_of(copies_, is_since_loss)) {
     return take_over_in_doubt();
   }
   if (!vouch_for_recent_files(patience)) return false;
@@ -167,7 +177,7 @@ bool Primary::take_over(Clock::duration patience) {
     return copy.in_sync && copy.is_vouched_for();
   };
   const bool may_be_old =
-      newest.set < listed.version() && std::ranges::none_of(copies_, is_vouched_member);
+      newest.set < listed.version && std::ranges::none_of(copies_, is_vouched_member);
   if (!is_sure && may_be_old && !sees_every_disk()) return false;
   // A member lacks at most the one write that was in flight, unless its disk has gone back.
   const auto is_recent_member = [&](const Peer& copy) {
@@ -207,8 +217,8 @@ bool Primary::end_takeover(const std::vector<uint32_t>& may_be_refilled) {
 }
 
 bool Primary::refill_before_serving() {
-  // A refusal is as good a proof: a primary that has been replaced is told so instead.
-  if (set_candidates() != v1::SetCandidatesResponse::REFUSED) return give_up(kUnconfirmed);
+  // A refusal is as good a proof: a primary that has been replaced gets no answer.
+  if (set_candidates() != Tenures::Verdict::kRefused) return give_up(kUnconfirmed);
   for (uint64_t offset = 0; offset < volume_.bytes; offset += kMostBytes) {
     if (!refill(offset, std::min<uint64_t>(kMostBytes, volume_.bytes - offset))) return false;
   }
@@ -228,7 +238,7 @@ bool Primary::vouch_for_recent_files(Clock::duration patience) {
   // The first reading may be from before they started, and so as old as their files.
   const auto again = read_candidates();
   if (!again) return false;
-  if (again->version() != candidates_version_ || again->lost_through() != lost_through_) {
+  if (again->version != candidates_version_ || again->lost_through != lost_through_) {
     return give_up("the set has changed during the takeover");
   }
   const auto request_for = [&](const Peer& copy) -> Message {
@@ -380,7 +390,7 @@ void Primary::tend() {
 // It asks once the pod has refused a set, and then until no home is barred.
 void Primary::learn_who_is_barred() {
   std::unique_lock lock(mutex_);
-  if ((!was_refused_ && barred_.empty()) || Clock::now() < status_at_ || tenure_ == 0) return;
+  if ((!was_refused_ && barred_.empty()) || Clock::now() < status_at_ || token_ == 0) return;
   const Clock::duration patience = longest_wait_;
   lock.unlock();
   const auto pod = pod_.status(patience);
@@ -441,30 +451,19 @@ bool Primary::ask(const RequestFor& request_for) {
 }
 
 // The pod refuses a primary that it has replaced.
-v1::SetCandidatesResponse::Verdict Primary::set_candidates() {
-  const std::vector<uint32_t> servers = in_sync();
-  v1::SetCandidatesRequest request;
-  request.set_primary(server_);
-  auto& entry = *request.add_entries();
-  entry.set_shard(volume_.id);
-  entry.set_epoch(token_);
-  entry.set_version(candidates_version_);
-  entry.set_lost_through(lost_through_);
-  entry.mutable_servers()->Assign(servers.begin(), servers.end());
+Tenures::Verdict Primary::set_candidates() {
+  const tenure_set set = with_servers({candidates_version_, lost_through_}, in_sync());
   const auto began = Clock::now();
-  const auto answer = pod_.set_candidates(request, longest_wait_);
+  const Tenures::Verdict verdict = tenures_.change_set(volume_.id, token_, set, longest_wait_);
   allow_for(Clock::now() - began);
-  if (!answer) return v1::SetCandidatesResponse::UNAVAILABLE;
-  if (answer->verdicts(0) == v1::SetCandidatesResponse::DECIDED) {
-    candidates_version_ = answer->versions(0);
-  }
-  was_refused_ |= answer->verdicts(0) == v1::SetCandidatesResponse::REFUSED;
-  return answer->verdicts(0);
+  if (verdict == Tenures::Verdict::kDecided) ++candidates_version_;
+  was_refused_ |= verdict == Tenures::Verdict::kRefused;
+  return verdict;
 }
 
 // Makes the copies in sync the shard's candidates.
 bool Primary::publish() {
-  if (set_candidates() != v1::SetCandidatesResponse::DECIDED) return give_up(kUnconfirmed);
+  if (set_candidates() != Tenures::Verdict::kDecided) return give_up(kUnconfirmed);
   trouble_.clear();
   spdlog::info("volume {}, epoch {}: in sync on {}", volume_.id, token_, in_sync());
   // From here on they outrank any copy that was left out, whatever more it holds, and any older
@@ -520,14 +519,22 @@ void Primary::exchange(uint64_t token, std::vector<Peer>& peers, const RequestFo
   }
   const bool any_in_sync = std::ranges::any_of(peers, &Peer::in_sync);
   auto deadline = Clock::now() + (any_in_sync ? longest_wait_ : patience);
+  auto deadline_for_dead = deadline;
+  const auto is_dead = [&](Peer* peer) { return tenures_.has_died_since(peer->server, peer->heard); };
   while (true) {
-    const bool last_look = Clock::now() >= deadline || is_over(token);
+    const auto now = Clock::now();
+    const bool last_look = now >= deadline || tenures_.of(volume_.id).token != token ||
+                           (now >= deadline_for_dead && std::ranges::all_of(waiting, is_dead));
     std::vector<Connection*> connections;
     std::erase_if(waiting, [&](Peer* peer) {
       auto reply = peer->connection.try_receive();
       if (!reply) return peer->connection.broken();
       peer->reply = std::move(*reply);
-      if (peer->in_sync) deadline = std::min(deadline, Clock::now() + patience);
+      peer->heard = Clock::now();
+      if (peer->in_sync) {
+        deadline = std::min(deadline, peer->heard + patience);
+        deadline_for_dead = std::min(deadline_for_dead, peer->heard + patience / kHaste);
+      }
       return true;
     });
     if (waiting.empty() || last_look) break;
@@ -535,12 +542,6 @@ void Primary::exchange(uint64_t token, std::vector<Peer>& peers, const RequestFo
     Connection::wait(connections, 1);
   }
   std::erase_if(peers, [](const Peer& peer) { return peer.reply.header.kind != Kind::kDone; });
-}
-
-// However old the table is: it is the copies and the pod that stop a primary, never the table.
-bool Primary::is_over(uint64_t token) const {
-  const auto owner = table_.last_known(volume_.id);
-  return !owner || owner->token > token;
 }
 
 // In the order of the homes, which the pod keeps to in a failover, and in going home.

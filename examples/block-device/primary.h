@@ -1,7 +1,6 @@
 #pragma once
 
 #include <tenure/client.h>
-#include <tenure/primaries.h>
 
 #include <chrono>
 #include <functional>
@@ -11,6 +10,7 @@
 #include <vector>
 
 #include "config.h"
+#include "tenures.h"
 #include "wire.h"
 
 namespace block {
@@ -28,8 +28,8 @@ namespace block {
 class Primary {
  public:
   Primary(const Config& config, const Volume& volume, uint32_t server, tenure::client::Client& pod,
-          const tenure::client::Primaries& table)
-      : config_(config), volume_(volume), server_(server), pod_(pod), table_(table) {}
+          Tenures& tenures)
+      : config_(config), volume_(volume), server_(server), pod_(pod), tenures_(tenures) {}
 
   // Answers a gateway.
   Message serve(const Message& request);
@@ -44,6 +44,7 @@ class Primary {
     Connection connection;
     bool in_sync = false;
     Message reply;  // The last.
+    Clock::time_point heard = Clock::now();
 
     // By its reply to the fence.
     bool is_blank() const { return reply.header.version == Version{}; }
@@ -54,8 +55,8 @@ class Primary {
   bool in_charge();
   bool has_enough_copies();
   void offer_to_compare();
-  std::optional<tenure::v1::GetCandidatesResponse::Candidates> read_candidates();
-  bool take_over(Clock::duration patience);
+  std::optional<tenure_set> read_candidates();
+  bool take_over(const tenure_set& listed, Clock::duration patience);
   bool end_takeover(const std::vector<uint32_t>& may_be_refilled);
   bool refill_before_serving();
   bool vouch_for_recent_files(Clock::duration patience);
@@ -69,7 +70,7 @@ class Primary {
   void spare_those_ahead(std::vector<Peer>& returned);
   bool refill(uint64_t offset, uint32_t length);
   bool ask(const RequestFor& request_for);
-  tenure::v1::SetCandidatesResponse::Verdict set_candidates();
+  Tenures::Verdict set_candidates();
   bool publish();
   void warn(const std::string& why);
   bool give_up(const std::string& why);
@@ -79,7 +80,6 @@ class Primary {
                           const std::vector<uint32_t>& in_sync, Clock::duration patience) const;
   void exchange(uint64_t token, std::vector<Peer>& peers, const RequestFor& request_for,
                 Clock::duration patience) const;
-  bool is_over(uint64_t token) const;
   std::vector<uint32_t> in_sync() const;
   bool refilling() const { return copies_.size() > in_sync().size(); }
 
@@ -87,11 +87,10 @@ class Primary {
   const Volume& volume_;
   const uint32_t server_;
   tenure::client::Client& pod_;
-  const tenure::client::Primaries& table_;
+  Tenures& tenures_;
 
   std::mutex mutex_;
-  uint64_t tenure_ = 0;  // The epoch in which it began, as far as the table knows. 0: none.
-  uint64_t token_ = 0;   // The newest epoch of that tenure when it last took over.
+  uint64_t token_ = 0;  // 0: it is not the primary, as far as it knows.
   uint64_t takeovers_ = 0;
   std::vector<Peer> copies_;  // In sync, or being refilled. Empty: it is not in charge.
   Version version_;

@@ -46,6 +46,7 @@ def test_a_copy_of_it_finds_all_that_it_needs_in_the_installed_library(tmp_path)
     )
     for command in [
         ["--install", BUILD, "--component", "client", "--prefix", prefix],
+        ["--install", BUILD, "--component", "serve", "--prefix", prefix],
         ["-S", copy, "-B", build, "-G", "Ninja", f"-DCMAKE_PREFIX_PATH={prefix}"],
         ["--build", build],
     ]:

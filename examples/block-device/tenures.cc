@@ -1,0 +1,95 @@
+#include "tenures.h"
+
+#include <poll.h>
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+namespace block {
+
+std::string Tenures::run() {
+  const auto or_null = [](const std::string& text) { return text.empty() ? nullptr : text.c_str(); };
+  const tenure_options options{.address = config_.pod.servers.at(server_).c_str(),
+                               .server = server_,
+                               .ttl_ms = static_cast<uint32_t>(config_.keepalive_ttl.count()),
+                               .token = or_null(config_.pod.token),
+                               .pod_id = or_null(config_.pod.pod_id),
+                               .ca_file = or_null(config_.ca_file)};
+  std::unique_lock lock(mutex_);
+  link_ = tenure_open(&options);
+  pollfd ready{.fd = tenure_fd(link_), .events = POLLIN};
+  for (bool was_away = false;;) {
+    tenure_event event{};
+    int result = 0;
+    while ((result = tenure_next(link_, &event)) > 0) take(event);
+    const char* error = tenure_error(link_);
+    if (result < 0) return error;
+    if (!std::exchange(was_away, error != nullptr) && error != nullptr) {
+      spdlog::warn("waiting for this server's process: {}", error);
+    }
+    lock.unlock();
+    poll(&ready, 1, -1);
+    lock.lock();
+  }
+}
+
+void Tenures::take(const tenure_event& event) {
+  if (event.kind == TENURE_DEAD) {
+    deaths_[event.server] = Clock::now();
+  } else if (event.kind == TENURE_ALIVE) {
+    deaths_.erase(event.server);
+  } else if (event.kind == TENURE_LOST_ALL) {
+    for (State& volume : volumes_) {
+      volume.tenure = {};
+      volume.changed.notify_all();
+    }
+  } else if (event.shard < volumes_.size() && config_.volumes[event.shard].has_home(server_)) {
+    State& volume = volumes_[event.shard];
+    if (event.kind == TENURE_GAINED) volume.tenure = {event.token, event.set};
+    if (event.kind == TENURE_LOST) volume.tenure = {};
+    if (event.kind == TENURE_RELEASE) volume.tenure.is_wanted_back = true;
+    if (event.kind == TENURE_DECIDED || event.kind == TENURE_REFUSED) volume.answer = event;
+    volume.has_news |= event.kind == TENURE_GAINED || event.kind == TENURE_RELEASE;
+    volume.changed.notify_all();
+  } else if (event.kind == TENURE_RELEASE) {
+    tenure_release(link_, event.shard, event.token);  // It is none of this server's volumes.
+  }
+}
+
+Tenures::Tenure Tenures::of(uint32_t volume) {
+  const std::lock_guard lock(mutex_);
+  return volumes_[volume].tenure;
+}
+
+void Tenures::await_news(uint32_t volume, Clock::duration at_most) {
+  std::unique_lock lock(mutex_);
+  State& state = volumes_[volume];
+  state.changed.wait_for(lock, at_most, [&] { return std::exchange(state.has_news, false); });
+}
+
+Tenures::Verdict Tenures::change_set(uint32_t volume, uint64_t token, const tenure_set& set,
+                                     Clock::duration patience) {
+  std::unique_lock lock(mutex_);
+  State& state = volumes_[volume];
+  const uint64_t id = tenure_change_set(link_, volume, token, &set);
+  state.changed.wait_for(lock, patience,
+                         [&] { return state.answer.id == id || state.tenure.token != token; });
+  if (state.answer.id != id) return Verdict::kUnknown;
+  if (state.answer.kind == TENURE_DECIDED) return Verdict::kDecided;
+  // Otherwise the primary has gone by an old set, and must begin again from the present one.
+  return state.answer.set.version == set.version ? Verdict::kRefused : Verdict::kUnknown;
+}
+
+void Tenures::release(uint32_t volume, uint64_t token) {
+  const std::lock_guard lock(mutex_);
+  if (volumes_[volume].tenure.token == token) volumes_[volume].tenure = {};
+  tenure_release(link_, volume, token);
+}
+
+bool Tenures::has_died_since(uint32_t server, Clock::time_point time) {
+  const std::lock_guard lock(mutex_);
+  const auto death = deaths_.find(server);
+  return death != deaths_.end() && death->second > time;
+}
+
+}  // namespace block
