@@ -36,7 +36,8 @@ Result<bench::Report> run_on_fresh_pod(const scenario::Scenario& scenario, const
       flags.dir, options,
       flags.dir.empty() ? LocalPod::Lifetime::kTemporary : LocalPod::Lifetime::kAttached);
   if (!pod) return tl::unexpected(pod.error());
-  return (options.keepalive ? pod->use_stand_ins(scenario.daemon_ttl) : Result<>())
+  const std::string_view daemon = scenario.keep_sets ? "serve --keep-sets" : "serve";
+  return (options.keepalive ? pod->use_stand_ins(scenario.daemon_ttl, daemon) : Result<>())
       .and_then([&] { return pod->start_all(); })
       .and_then([&] { return pod->await_epoch(kFirstEpochPatience, flags.run.interrupted); })
       .and_then([&] { return bench::LocalSystem::open(*pod, scenario.seed); })

@@ -38,6 +38,7 @@ struct Geometry {
   // Whether a client keeps the library's table, and whether every server watches its own shards.
   bool has_table = false;
   bool has_server_watchers = false;
+  bool has_hand_overs = false;  // Daemons release their shards, so those go home ahead of seals.
 
   uint32_t servers() const { return static_cast<uint32_t>(racks.size()); }
   uint32_t shards_in(uint32_t group) const { return (shards - group + groups - 1) / groups; }

@@ -16,6 +16,7 @@
 #include "lab/bench/load/server_watchers.h"
 #include "lab/bench/load/watchers.h"
 #include "lab/bench/measure/repairs.h"
+#include "lab/bench/measure/writable.h"
 #include "memory/verbs.h"
 #include "server/config/files.h"
 
@@ -284,9 +285,16 @@ class Run {
     report_.checker_lag = evaluators_.recorder().worst_lag();
     report_.checkers_held_up = evaluators_.recorder().has_held_up();
     add_measures(report_, geometry_, window_, evaluators_.tallies(), faults, end);
+    if (scenario_.keep_sets && internals) time_writes(internals->tenure_notes(), faults, end);
     // A record of faults may begin before the run.
     std::erase_if(report_.faults, [](const FaultReport& fault) { return fault.at < 0ms; });
     return std::move(report_);
+  }
+
+  void time_writes(std::vector<TenureNotes> told, const FaultLog& faults, Instant end) {
+    const auto times = until_writable(geometry_, std::move(told), faults, end, report_.violations);
+    for (size_t strike = 0; strike < times.size(); ++strike)
+      report_.faults.at(strike).writable = times[strike];
   }
 
   Progress progress() {

@@ -11,6 +11,7 @@
 
 #include "base/result.h"
 #include "lab/bench/geometry.h"
+#include "lab/bench/tenure_log.h"
 #include "lab/scenario/scenario.h"
 #include "ownership/value.h"
 #include "pod/calls.h"
@@ -197,6 +198,8 @@ class Internals {
 
   // Kills every program at once, so that none can tidy up.
   virtual void halt() {}
+  // After halt: what the daemons that keep sets have been told.
+  virtual std::vector<TenureNotes> tenure_notes() { return {}; }
   virtual bool can_read_back() const { return false; }
   // After halt, from several threads. With `accepted`, a last record that may be a loser follows.
   virtual void read_back(GroupId, ServerId /*memory*/, bool /*accepted*/, const StoredVisitor&) {}

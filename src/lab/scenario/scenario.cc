@@ -192,6 +192,11 @@ Scenario read_scenario(Section root, const server::PodOptions& base) {
   Section load = root.table("load");
   load.get("server_watchers", scenario.server_watchers);
   load.get("daemon_ttl_ms", scenario.daemon_ttl, 1ms, pod::kLeastTtl / 1ms, pod::kMostTtl / 1ms);
+  load.get("keep_sets", scenario.keep_sets);
+  if (scenario.keep_sets &&
+      (!scenario.pod.keepalive || scenario.pod.candidates == 0 || root.has("reshard"))) {
+    load.reject("keep_sets", "it needs a pod with keepalive and candidates, and no [reshard]");
+  }
   scenario.phases = read_phases(root, load, scenario.pod);
   for (Section& fault : root.tables("fault")) {
     scenario.faults.push_back(read_fault(fault, scenario.pod));

@@ -96,6 +96,9 @@ struct Scenario {
   // each server sees (journal/exchanges.md).
   bool server_watchers = false;
   Duration daemon_ttl{};  // Of the stand-ins, in a pod with `keepalive`. 0: the pod's timeout.
+  // The stand-ins drop dead servers from their sets, and the bench times that. Off, since the sets
+  // then narrow the choice of primaries. Turn it on for `writable_ms` (journal/out-of-sync.md).
+  bool keep_sets = false;
   std::vector<Fault> faults;
   std::optional<Reshard> reshard;
 

@@ -103,9 +103,9 @@ class LocalPod {
   // Brings the pids in pod.json up to date.
   Result<> write_pod_json();
 
-  // From now on `tenure keepalive` stands in for each server's storage daemon, and is started and
-  // stopped with the pod. A `ttl` of 0 is the pod's timeout.
-  Result<> use_stand_ins(Duration ttl);
+  // From now on this command of `tenure`, with any flags, stands in for each server's storage
+  // daemon, and is started and stopped with the pod. A `ttl` of 0 is the pod's timeout.
+  Result<> use_stand_ins(Duration ttl, std::string_view command = "keepalive");
   bool has_stand_ins() const;
   std::map<ServerId, pid_t> find_stand_ins() const;
   Result<pid_t> start_stand_in(ServerId server);

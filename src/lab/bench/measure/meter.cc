@@ -174,6 +174,10 @@ void Meter::count_changes(Group& group, const pod::Settled& settled, GroupTally:
   for (const uint32_t index : group.failovers[settled.epoch]) {
     if (announced[index]) continue;
     announced[index] = true;
+    if (const auto cause = hand_over_in(group, settled, index)) {
+      causes[index] = *cause;
+      continue;
+    }
     causes[index] = Cause::kFailover;
     judge_failover(group, index, settled.epoch,
                    has_just_resumed ? group.stopped_in : settled.epoch);
@@ -182,6 +186,7 @@ void Meter::count_changes(Group& group, const pod::Settled& settled, GroupTally:
     const uint32_t index = settled.shards[i] / geometry_.groups;
     const bool moved = settled.primaries[i] != group.at_tick.primaries[index];
     if (!moved && settled.tags[i] == group.tags[index]) continue;
+    if (causes[index] == Cause::kGoingHome) continue;
     if (settled.tags[i] == 0 && !announced[index] &&
         goes_home(group, settled.shards[i], settled.primaries[i], settled.epoch)) {
       causes[index] = Cause::kGoingHome;
@@ -196,6 +201,22 @@ void Meter::count_changes(Group& group, const pod::Settled& settled, GroupTally:
   group.tally.shards_gone_home += std::ranges::count(causes, Cause::kGoingHome);
   receipt.failovers = std::ranges::count(causes, Cause::kFailover);
   judge_moves(group, settled.epoch, causes);
+}
+
+// To a watch a hand-over looks like a failover. It takes a shard home, unless a proposal wins.
+std::optional<Meter::Cause> Meter::hand_over_in(const Group& group, const pod::Settled& settled,
+                                                uint32_t index) const {
+  if (!geometry_.has_hand_overs || geometry_.failback_after == 0ns || group.tags[index] != 0 ||
+      exemptions_.cover(group.at_tick.primaries[index], settled.epoch)) {
+    return std::nullopt;
+  }
+  const uint32_t shard = index * geometry_.groups + group.id;
+  const auto listed = std::ranges::lower_bound(settled.shards, shard);
+  if (listed == settled.shards.end() || *listed != shard) return std::nullopt;
+  const size_t place = listed - settled.shards.begin();
+  if (settled.tags[place] != 0) return Cause::kMove;
+  if (!goes_home(group, shard, settled.primaries[place], settled.epoch)) return std::nullopt;
+  return Cause::kGoingHome;
 }
 
 // Shards that are being added count once every group has them.

@@ -1,1 +1,1 @@
-tenure_library(bench_pod tenure_bench tenure_client tenure_launch tenure_disk)
+tenure_library(bench_pod tenure_bench tenure_client tenure_launch tenure_disk tenure_serve)

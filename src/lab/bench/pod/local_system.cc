@@ -7,6 +7,7 @@
 #include "lab/bench/pod/own_watches.h"
 #include "lab/bench/pod/pod_client.h"
 #include "lab/bench/pod/reshard.h"
+#include "lab/bench/pod/tenure_file.h"
 #include "pod/audit.h"
 #include "server/config/files.h"
 
@@ -28,7 +29,8 @@ Geometry geometry_of(const server::LocalPod& pod) {
                     .timeout = pod.options().timeout_ms * 1ms,
                     .failback_after = pod.options().failback_after_ms * 1ms,
                     .candidates_per_shard = shape.candidates,
-                    .has_table = true};
+                    .has_table = true,
+ .has_hand_overs = pod.has_stand_ins()};
   geometry.candidates.reserve(size_t{shape.shards} * shape.candidates);
   for (uint32_t shard = 0; shard < shape.shards; ++shard) {
     for (const ServerId id : layout.candidates().of(shard)) geometry.candidates.push_back(id.value);
@@ -135,6 +137,8 @@ void LocalSystem::halt() {
   status_client_.reset();
   machines_->kill_everything();
 }
+
+std::vector<TenureNotes> LocalSystem::tenure_notes() { return read_tenure_files(pod_); }
 
 void LocalSystem::read_back(GroupId group, ServerId memory, bool accepted,
                             const StoredVisitor& visitor) {

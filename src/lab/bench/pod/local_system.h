@@ -38,6 +38,7 @@ class LocalSystem : public System, private Placement, private Internals {
   Counters counters() override { return gauges_.counters(); }
   std::optional<std::vector<bool>> whole_memories() override;
   void halt() override;
+  std::vector<TenureNotes> tenure_notes() override;
   bool can_read_back() const override { return true; }
   void read_back(GroupId group, ServerId memory, bool accepted,
                  const StoredVisitor& visitor) override;

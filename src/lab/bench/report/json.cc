@@ -40,6 +40,7 @@ Json json_of(const FaultReport& report) {
       {"failover_at_tick_ms", json_of(report.failover_at_tick)},
       {"failover_by_watch_ms", json_of(report.failover_by_watch)},
       {"failover_at_servers_ms", json_of(report.failover_at_servers)},
+      {"writable_ms", json_of(report.writable)},
       {"signalling_ms", json_of(report.signalling)},
       {"failover_finished", report.failover ? Json(report.failover->finished) : Json()},
       {"caught_write", json_of(report.caught_write)},
@@ -138,6 +139,7 @@ std::string to_json(const Report& report) {
   json["traffic"] = traffic_of(report);
   json["failover_by_watch_ms"] = json_of(report.failover_by_watch_ms());
   json["failover_at_servers_ms"] = json_of(report.failover_at_servers_ms());
+  json["writable_ms"] = json_of(report.writable_ms());
   json["server_watch_settle_ms"] = json_of(report.server_watches.settle_ms);
   json["unfinished"] = report.unfinished();
   json["reshard_ms"] = json_of(report.reshard_time);

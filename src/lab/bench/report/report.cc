@@ -70,6 +70,10 @@ std::optional<Distribution> Report::failover_at_servers_ms() const {
   return distribution_ms(present(faults, &FaultReport::failover_at_servers));
 }
 
+std::optional<Distribution> Report::writable_ms() const {
+  return distribution_ms(present(faults, &FaultReport::writable));
+}
+
 std::optional<Distribution> Report::repair_ms() const { return distribution_ms(repairs); }
 
 std::optional<double> Report::reads_answered() const {
@@ -83,7 +87,7 @@ std::optional<double> Report::history_bytes_per_epoch() const {
 uint64_t Report::unfinished() const {
   uint64_t count = server_watches.unfinished;
   for (const FaultReport& fault : faults) {
-    const auto times = {fault.failover, fault.failover_by_watch, fault.failover_at_servers};
+    const auto times = {fault.failover, fault.failover_by_watch, fault.failover_at_servers, fault.writable};
     count += std::ranges::any_of(times, [](const auto& time) { return time && !time->finished; });
   }
   for (const auto& times : {present(epochs, &EpochTiming::settle), repairs}) {

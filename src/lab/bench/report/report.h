@@ -20,6 +20,7 @@ struct FaultReport {
   std::optional<Elapsed> failover_at_tick;
   std::optional<Elapsed> failover_by_watch;
   std::optional<Elapsed> failover_at_servers;
+  std::optional<Elapsed> writable;
   std::optional<bool> caught_write;  // Empty unless it is a tear or a hold.
 };
 
@@ -83,6 +84,7 @@ struct Report {
   std::optional<Distribution> failover_at_tick_ms() const;
   std::optional<Distribution> failover_by_watch_ms() const;
   std::optional<Distribution> failover_at_servers_ms() const;
+  std::optional<Distribution> writable_ms() const;
   std::optional<Distribution> repair_ms() const;
   std::optional<double> reads_answered() const;
   std::optional<double> history_bytes_per_epoch() const;

@@ -52,6 +52,7 @@ SummaryPart main_job(const Report& report) {
   rows.add_bad("missed epochs", report.missed_epochs());
   rows.add_times("failover", report.failover_ms(), 1ms);
   rows.add_times("failover at every server", report.failover_at_servers_ms(), 1ms);
+  rows.add_times("until writable", report.writable_ms(), 1ms);
   rows.add_times("failover by a watch", report.failover_by_watch_ms(), 1ms);
   rows.add_times("failover at the tick", report.failover_at_tick_ms(), 1ms);
   rows.add_times("settle", report.settle_ms(), 1ms);

@@ -1,0 +1,47 @@
+#include "cli/command.h"
+#include "cli/local/interrupt.h"
+#include "lab/bench/pod/stand_in.h"
+
+namespace tenure::cli::serve_command {
+namespace {
+
+struct Flags {
+  std::string dir;
+  uint32_t server = 0;
+  uint32_t ttl_ms = 100;
+  bool keep_sets = false;
+};
+
+Exit serve(const Flags& flags) {
+  const Interrupt interrupt;
+  const auto pod = server::LocalPod::open(flags.dir);
+  if (!pod) return complain(Exit::kBadInput, pod.error());
+  if (flags.server >= pod->servers().size()) {
+    return complain(Exit::kBadInput, fmt::format("the pod has no server {}", flags.server));
+  }
+  bench::StandIn daemon(*pod, ServerId(flags.server), flags.ttl_ms * 1ms, flags.keep_sets);
+  while (!interrupt.came()) {
+    if (const Result<> stepped = daemon.step(); !stepped)
+      return complain(Exit::kFailed, stepped.error());
+  }
+  return Exit::kOk;
+}
+
+Command::Run define(CLI::App& command) {
+  const auto flags = std::make_shared<Flags>();
+  command.add_option("id", flags->server, "The server whose daemon it is")->required();
+  command.add_option("--dir", flags->dir, "The local pod")->type_name("D")->required();
+  command.add_option("--ttl-ms", flags->ttl_ms, "The silence after which it loses its shards")
+      ->type_name("N")
+      ->capture_default_str();
+  command.add_flag("--keep-sets", flags->keep_sets,
+                   "Drop dead servers from its shards' sets, and take them back in");
+  command.footer("It ends the run of any other daemon of that server. The bench starts these.");
+  return [flags] { return serve(*flags); };
+}
+
+const Command kServe("serve", Section::kLab, "Stand in for a storage daemon that holds its tenures",
+                     define);
+
+}  // namespace
+}  // namespace tenure::cli::serve_command

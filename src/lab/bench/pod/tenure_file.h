@@ -1,0 +1,27 @@
+#pragma once
+
+#include <mutex>
+#include <thread>
+
+#include "lab/bench/tenure_log.h"
+#include "server/launch/local_pod.h"
+
+namespace tenure::bench {
+
+// One run of a stand-in writes its notes into a file in the pod's folder. A thread does that, so
+// that a slow disk cannot make the daemon late.
+class TenureFile {
+ public:
+  TenureFile(const server::LocalPod& pod, ServerId server);
+  void add(TenureNotes notes);
+
+ private:
+  std::mutex mutex_;
+  std::vector<TenureNotes> unwritten_;
+  std::jthread writer_;
+};
+
+// Of all runs. One that was killed may lack its last tenth of a second.
+std::vector<TenureNotes> read_tenure_files(const server::LocalPod& pod);
+
+}  // namespace tenure::bench
