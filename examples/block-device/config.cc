@@ -75,7 +75,8 @@ Config Config::read(const std::string& file) {
     const std::set<uint32_t> distinct(homes.begin(), homes.end());
     if (homes.empty() || homes.size() > TENURE_MAX_SERVERS || distinct.size() < homes.size() ||
         *distinct.rbegin() >= config.daemons.size()) {
-      throw std::runtime_error("the homes of " + volume.dump() + " must be 1 to 16 different daemons");
+      throw std::runtime_error("the homes of " + volume.dump() +
+                               " must be 1 to 16 different daemons");
     }
     if (config.least_copies == 0 || config.least_copies > homes.size()) {
       throw std::runtime_error(

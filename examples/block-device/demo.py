@@ -30,7 +30,12 @@ def parse_arguments():
     add = parser.add_argument
     add("--servers", type=int, default=16, metavar="N", help="default: 16")
     add("--dead", type=int, metavar="N", help="default: a bare majority")
-    add("--how", choices=["kill", "power"], default="power", help="default: power, which is silent")
+    add(
+        "--how",
+        choices=["kill", "power", "drain"],
+        default="power",
+        help="default: power, which is silent. A drain only moves the primaries of one server",
+    )
     add("--failover", choices=["early", "tick"], default="early", help="default: early")
     add(
         "--least-copies",
@@ -49,7 +54,7 @@ def parse_arguments():
     add("--json", type=Path, metavar="OUT", help="write the report here too")
     arguments = parser.parse_args()
     if arguments.dead is None:
-        arguments.dead = arguments.servers // 2 + 1
+        arguments.dead = 1 if arguments.how == "drain" else arguments.servers // 2 + 1
     if not 5 <= arguments.servers <= 200 or not 0 <= arguments.dead < arguments.servers:
         parser.error("it takes from 5 to 200 servers, of which at least one must live")
     return arguments
@@ -87,6 +92,15 @@ def strike(victims, how):
         victim.release()
     for victim in victims:
         victim.start()
+    return at_ms
+
+
+def drain(pod, servers):
+    """Returns when it began, once they serve again."""
+    at_ms = time.time() * 1000
+    tenure("server", "drain", "--dir", pod, *servers)
+    time.sleep(DOWN_S)
+    tenure("server", "undrain", "--dir", pod, *servers)
     return at_ms
 
 
@@ -128,8 +142,12 @@ def run(arguments, folder, cleanup):
     fio = subprocess.Popen(bed.fio(uris, STAMP, *options), cwd=folder, stdout=subprocess.DEVNULL)
     cleanup.callback(fio.kill)
     time.sleep(FAULT_AT_S + dice.random())
-    print(f"Servers {dead} lose their processes and daemons ({arguments.how}) for {DOWN_S} s.")
-    fault_ms = strike([p for s in dead for p in (processes[s], bed.daemons[s])], arguments.how)
+    if arguments.how == "drain":
+        print(f"Servers {dead} are drained for {DOWN_S} s.")
+        fault_ms, dead = drain(pod, dead), []
+    else:
+        print(f"Servers {dead} lose their processes and daemons ({arguments.how}) for {DOWN_S} s.")
+        fault_ms = strike([p for s in dead for p in (processes[s], bed.daemons[s])], arguments.how)
     fio.wait(PATIENCE_S)
 
     jobs = json.loads("{" + (folder / "fio.json").read_text().partition("{")[2])["jobs"]

@@ -520,7 +520,9 @@ void Primary::exchange(uint64_t token, std::vector<Peer>& peers, const RequestFo
   const bool any_in_sync = std::ranges::any_of(peers, &Peer::in_sync);
   auto deadline = Clock::now() + (any_in_sync ? longest_wait_ : patience);
   auto deadline_for_dead = deadline;
-  const auto is_dead = [&](Peer* peer) { return tenures_.has_died_since(peer->server, peer->heard); };
+  const auto is_dead = [&](Peer* peer) {
+    return tenures_.has_died_since(peer->server, peer->heard);
+  };
   while (true) {
     const auto now = Clock::now();
     const bool last_look = now >= deadline || tenures_.of(volume_.id).token != token ||

@@ -8,7 +8,9 @@
 namespace block {
 
 std::string Tenures::run() {
-  const auto or_null = [](const std::string& text) { return text.empty() ? nullptr : text.c_str(); };
+  const auto or_null = [](const std::string& text) {
+    return text.empty() ? nullptr : text.c_str();
+  };
   const tenure_options options{.address = config_.pod.servers.at(server_).c_str(),
                                .server = server_,
                                .ttl_ms = static_cast<uint32_t>(config_.keepalive_ttl.count()),

@@ -51,6 +51,11 @@ def test_daemons_hang_and_exit(run):
     assert sum(report["shards_failed_over_by_epoch"]) >= 600
 
 
+def test_daemons_drop_the_dead_from_their_sets(run):
+    report = run("daemons-keep-sets")
+    assert report["writable_ms"]["max"] > 0
+
+
 def test_processes_die_pause_and_are_held(run):
     report = run("processes")
     assert report["shards_left_out"] == 0

@@ -54,7 +54,8 @@ Result<pid_t> LocalPod::start_stand_in(ServerId server) {
   if (own.empty()) return fail("this pod has no stand-in daemons");
   const Result<Path> program = program_path("tenure");
   if (!program) return tl::unexpected(program.error());
-  std::vector<std::string> command{*program, own[1], std::to_string(server.value), "--dir", dir(), "--ttl-ms", own[0]};
+  std::vector<std::string> command{*program,   own[1], std::to_string(server.value), "--dir", dir(),
+                                   "--ttl-ms", own[0]};
   command.insert(command.end(), own.begin() + 2, own.end());
   return state_->spawner.spawn(command, folder_of(dir(), server.value) / "daemon.log", nullptr)
       .map(&Running::pid);

@@ -100,7 +100,7 @@ class Meter {
   void learn(View& view, uint32_t shard, int32_t primary) const;
   void count_stranded(Instant at);
   std::optional<Cause> hand_over_in(const Group& group, const pod::Settled& settled,
- uint32_t index) const;
+                                    uint32_t index) const;
   bool goes_home(const Group& group, uint32_t shard, int32_t to, Epoch epoch) const;
   void judge_failover(Group& group, uint32_t index, Epoch epoch, Epoch due_in);
   void judge_moves(Group& group, Epoch epoch, std::span<const Cause> causes);

@@ -37,10 +37,11 @@ bool stops_primaries(const Strike& strike) {
 Blocked blocked_by(size_t number, const Geometry& geometry, const FaultLog& faults,
                    std::span<const Held> shards) {
   const Instant at = faults.strikes[number].at;
-  Blocked blocked{number, std::vector<bool>(geometry.servers()), std::vector<bool>(shards.size()), 0,
-                  at};
+  Blocked blocked{number, std::vector<bool>(geometry.servers()), std::vector<bool>(shards.size()),
+                  0, at};
   for (const Strike& strike : faults.strikes) {
-    if (!stops_primaries(strike) || at < strike.at || at >= strike.undone.value_or(kNever)) continue;
+    if (!stops_primaries(strike) || at < strike.at || at >= strike.undone.value_or(kNever))
+      continue;
     for (const ServerId server : strike.servers) blocked.is_down[server.value] = true;
   }
   const std::vector<Intervals> stopped = left_out(faults, geometry.groups);

@@ -87,7 +87,8 @@ std::optional<double> Report::history_bytes_per_epoch() const {
 uint64_t Report::unfinished() const {
   uint64_t count = server_watches.unfinished;
   for (const FaultReport& fault : faults) {
-    const auto times = {fault.failover, fault.failover_by_watch, fault.failover_at_servers, fault.writable};
+    const auto times = {fault.failover, fault.failover_by_watch, fault.failover_at_servers,
+                        fault.writable};
     count += std::ranges::any_of(times, [](const auto& time) { return time && !time->finished; });
   }
   for (const auto& times : {present(epochs, &EpochTiming::settle), repairs}) {
