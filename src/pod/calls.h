@@ -315,6 +315,14 @@ struct Listing {
   TENURE_FIELDS(server, shard)
 };
 
+// What a leader has done for primaries since it took over.
+struct TenureCounts {
+  uint64_t out_of_sync = 0;  // Calls that dropped servers from many sets, in their short form.
+  uint64_t handed_over = 0;  // Shards that their primaries had released.
+  uint64_t overdue = 0;      // Planned moves that went ahead without a release.
+  TENURE_FIELDS(out_of_sync, handed_over, overdue)
+};
+
 struct GroupStatus {
   GroupId id;
   std::optional<ServerId> leader;
@@ -338,6 +346,7 @@ struct GroupStatus {
   // It lately went on after a power cut without one of its memories. See consensus::Trust.
   bool resumed_on_trust = false;
   uint64_t shards_failed_over = 0;  // Ahead of their ticks, by this leader since it took over.
+  TenureCounts tenures;
   // A shard that would have no live copy in sync without the servers that are to go.
   std::optional<uint32_t> stranded;
   // These two take a pass over the shards, so they are counted only on request.
@@ -371,7 +380,7 @@ struct GroupStatus {
   ShardCounts counts;
   TENURE_FIELDS(id, leader, ballot, memories, voting, whole, filled, settled_epoch, settle_time,
                 trouble, needs_recovery, map_version, needs_old_members, sealed, log_ahead,
-                awaiting_vouch, resumed_on_trust, shards_failed_over, stranded, holdings,
+                awaiting_vouch, resumed_on_trust, shards_failed_over, tenures, stranded, holdings,
                 shards_without_primary, shown_settled, without_candidates, has_retired, led,
                 highest_listed, log_behind, withheld, drained_named_ahead, has_unread_history,
                 leaders_time, ticks_time, copies_from, awaits_news_of_copy, has_lost_history,

@@ -10,6 +10,7 @@ TEST_F(HandOvers, ADrainMovesTheShardAsSoonAsItIsReleased) {
   EXPECT_EQ(status().map_version, map_before) << "whoever drains would take the drain for done";
   release(kP, start_);
   EXPECT_EQ(told, std::vector{Told(2, kQ)});
+  EXPECT_EQ(status().tenures.handed_over, 1);
   EXPECT_EQ(status().shards_failed_over, 0);
   pass_tick();
   EXPECT_GT(status().map_version, map_before);
@@ -17,6 +18,7 @@ TEST_F(HandOvers, ADrainMovesTheShardAsSoonAsItIsReleased) {
 
 TEST_F(HandOvers, AShardThatIsNeverReleasedMovesInTheFirstSealAfterTheDeadline) {
   EXPECT_EQ(never_release(), Told(2, kQ));
+  EXPECT_GE(status().tenures.overdue, 1);
 }
 
 TEST_F(HandOvers, AServerWhoseDaemonDoesNotListenWaitsForNothing) {
@@ -92,6 +94,7 @@ TEST_F(CopiesOutOfSync, TakeOneSmallRecordAndARepeatIsToldTheSame) {
   for (int times = 0; times < 2; ++times) {
     EXPECT_EQ(send(call), Verdict::kDecided);
     EXPECT_EQ(set(), (ownership::CandidateSet{1, {kP, kQ}}));
+    EXPECT_EQ(status().tenures.out_of_sync, 1);
   }
 }
 

@@ -40,10 +40,13 @@ class RequestQueue {
   // Of the pod map by which it sealed the last settled epoch. 0 if it was not this leader that did.
   uint64_t map_version() const { return settled_by_map_; }
   uint64_t shards_failed_over() const { return shards_failed_over_; }
-  uint64_t out_of_sync_decided() const { return out_of_sync_decided_; }
   ShardCounts shard_counts() const {
     return {table_.size(), table_.shard_count(), shards_created_, shards_deleted_,
             table_.withholds_all() ? table_.last_loss()->lost_through : Epoch()};
+  }
+  TenureCounts tenure_counts() const {
+    const HandOvers& hand_overs = assigner_.hand_overs();
+    return {out_of_sync_decided_, hand_overs.shards_handed_over(), hand_overs.releases_overdue()};
   }
 
  private:

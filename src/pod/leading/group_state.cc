@@ -306,6 +306,7 @@ GroupStatus GroupState::status_as_leader() const {
   status.map_version = term()->request_queue.map_version();
   status.counts = term()->request_queue.shard_counts();
   status.shards_failed_over = term()->request_queue.shards_failed_over();
+  status.tenures = term()->request_queue.tenure_counts();
   if (status.trouble.empty() && logged_map() > context_.layout.map().version) {
     status.trouble = fmt::format(
         "its leader lacks version {} of the pod map, which its log has followed. Bring back the "

@@ -85,6 +85,15 @@ void add_group(MetricsPage& page, const pod::Layout& layout, const pod::GroupSta
                group.counts.created, labels);
   page.counter("tenure_group_shards_deleted_total", "Under this ballot.", group.counts.deleted,
                labels);
+  page.counter("tenure_group_shards_handed_over_total",
+               "Moved as soon as their primaries had released them, under this ballot.",
+               group.tenures.handed_over, labels);
+  page.counter("tenure_group_releases_overdue_total",
+               "Planned moves whose primaries did not release them in time, under this ballot.",
+               group.tenures.overdue, labels);
+  page.counter("tenure_group_out_of_sync_total",
+               "Times that a primary dropped servers from all its sets at once, under this ballot.",
+               group.tenures.out_of_sync, labels);
   page.gauge("tenure_group_shards_without_primary", "Its shards that have no live candidate.",
              group.shards_without_primary, labels);
   page.gauge("tenure_group_short_sets",
