@@ -14,10 +14,13 @@ using namespace std::chrono_literals;
 namespace v1 = tenure::v1;
 using Clock = std::chrono::steady_clock;
 
-// The bounds of `longest_wait_`. After that wait it takes over again. Clients sit through a
-// refill's patience, so that never grows beyond the first.
+// The bounds of `longest_wait_`. After that wait it takes over again. Clients sit through
+// `patience_`, so that never grows beyond the first.
 constexpr Clock::duration kFirstLongestWait = 2s;
 constexpr Clock::duration kLastLongestWait = 64s;
+// The patience with copies is that of the configuration again once none has needed more for so
+// long.
+constexpr auto kSlownessRemembered = 10s;
 // Between two tries to take over in one tenure.
 constexpr auto kRetryPause = 10ms;
 // Between two looks at whether the pod waits for a server that will compare the copies, or at
@@ -89,7 +92,6 @@ bool Primary::in_charge() {
   if (is_new) {
     copies_.clear();
     longest_wait_ = kFirstLongestWait;
-    refill_patience_ = config_.copy_timeout;
   }
   if (!copies_.empty()) return true;
   if (token_ == 0) return false;
@@ -438,13 +440,16 @@ bool Primary::refill(uint64_t offset, uint32_t length) {
 // the others' replies are then those of publish().
 bool Primary::ask(const RequestFor& request_for) {
   const std::vector<uint32_t> before = in_sync();
-  const Clock::duration patience = refilling() ? refill_patience_ : config_.copy_timeout;
-  const size_t refills = copies_.size() - before.size();
+  const size_t asked = copies_.size();
   const auto began = Clock::now();
-  exchange(token_, copies_, request_for, patience);
-  allow_for(Clock::now() - began);
-  if (copies_.size() - in_sync().size() < refills && Clock::now() >= began + patience) {
-    refill_patience_ = std::max(patience, std::min(2 * patience, kFirstLongestWait));
+  if (began >= forget_slowness_at_) patience_ = config_.copy_timeout;
+  exchange(token_, copies_, request_for, patience_);
+  const auto took = Clock::now() - began;
+  allow_for(took);
+  // Otherwise a copy that is merely slow would leave and rejoin for ever.
+  if (took >= config_.copy_timeout) forget_slowness_at_ = began + kSlownessRemembered;
+  if (copies_.size() < asked && took >= patience_) {
+    patience_ = std::max(patience_, std::min(2 * patience_, kFirstLongestWait));
   }
   if (in_sync().empty()) return give_up("no copy obeys");
   return in_sync() == before || publish();
@@ -535,7 +540,8 @@ void Primary::exchange(uint64_t token, std::vector<Peer>& peers, const RequestFo
       peer->heard = Clock::now();
       if (peer->in_sync) {
         deadline = std::min(deadline, peer->heard + patience);
-        deadline_for_dead = std::min(deadline_for_dead, peer->heard + patience / kHaste);
+        deadline_for_dead =
+            std::min(deadline_for_dead, peer->heard + config_.copy_timeout / kHaste);
       }
       return true;
     });

@@ -103,10 +103,11 @@ class Primary {
   bool was_refused_ = false;      // Since it last asked which those are.
   Clock::time_point status_at_;
   // Each grows when it runs short, so that what is merely slow gets through in the end.
-  Clock::duration longest_wait_{};     // For the pod, or for the first copy to answer.
-  Clock::duration refill_patience_{};  // For the other copies, while any is being refilled.
-  bool asked_lately_ = false;          // Since tend() last ran.
-  std::string trouble_;                // The last that was logged.
+  Clock::duration longest_wait_{};  // For the pod, or for the first copy to answer.
+  Clock::duration patience_{};      // For the other copies.
+  Clock::time_point forget_slowness_at_;
+  bool asked_lately_ = false;  // Since tend() last ran.
+  std::string trouble_;        // The last that was logged.
 };
 
 }  // namespace block
