@@ -15,21 +15,12 @@ void for_each_change(const Table& table, std::span<const OutOfSync> record, auto
   constexpr uint16_t kNoPlace = UINT16_MAX;
   std::array<uint16_t, kMaxServers + 1> places{};  // By primary + 1.
   places.fill(kNoPlace);
-  std::array<uint8_t, kMaxServers> is_named{};
+  CopyIndex::Servers is_named;
   for (size_t place = 0; place < record.size(); ++place) {
     places[record[place].primary.value + 1] = place;
     for (const ServerId server : record[place].servers) is_named[server.value] = true;
   }
-  const auto may_change = [&](uint32_t index) {
-    if (table.chosen().source_of(index) == CandidateStore::Source::kDrawn) return true;
-    uint8_t has_any = 0;
-    for (const ServerId server : table.chosen().servers_of(index))
-      has_any |= is_named[server.value % kMaxServers];
-    return has_any != 0;
-  };
-
-  for (uint32_t index = 0; index < table.size(); ++index) {
-    if (!may_change(index)) continue;
+  for (const uint32_t index : table.rows_that_may_have(is_named)) {
     const uint16_t place = places[table.in_force(index).value.primary + 1];
     if (place == kNoPlace) continue;
     const OutOfSync& entry = record[place];

@@ -8,6 +8,7 @@
 #include <span>
 #include <vector>
 
+#include "ownership/copy_index.h"
 #include "ownership/group_draw.h"
 #include "ownership/hops.h"
 #include "ownership/moves.h"
@@ -140,6 +141,11 @@ class Table {
   // unless the row is vacant.
   Candidates::List candidates_of(uint32_t index) const;
   bool allows(Assignment assignment) const;
+  // Among them are all whose candidates have one of these servers. Unlike any other look-up, it is
+  // only for the thread that applies changes.
+  std::span<const uint32_t> rows_that_may_have(const CopyIndex::Servers& servers) const {
+    return copy_index_.rows_with(servers, size(), chosen_, draw_);
+  }
   // False if every value that is in force, or decided ahead, is known to name a candidate.
   bool may_name_outsiders() const { return may_name_outsiders_; }
   const CandidateStore& chosen() const { return chosen_; }
@@ -252,6 +258,7 @@ class Table {
   Registry registry_;
   std::optional<Loss> last_loss_;
   CandidateStore chosen_;
+  mutable CopyIndex copy_index_;
   bool may_name_outsiders_ = false;
   Roster roster_;
   std::vector<uint8_t> doubt_ended_;
