@@ -12,6 +12,8 @@ class Releasers {
 
   // From now on, at most runs of every process.
   void start();
+  // To hold a move up is a fault, and the examination comes after all faults.
+  void be_prompt() { is_prompt_ = true; }
   void release(Process& via, uint32_t shard, Epoch token);
 
  private:
@@ -22,6 +24,7 @@ class Releasers {
   Auditor& auditor_;
   Rng rng_{mix(harness_.plan.seed) + 41};
   std::map<ServerId, uint64_t> lives_seen_;
+  bool is_prompt_ = false;
 };
 
 }  // namespace tenure::sim

@@ -181,6 +181,7 @@ void Simulation::examine() {
   clients.stop_load();
   primaries.stop();
   provisioner.stop();
+  releasers.be_prompt();
   LivenessChecker liveness_checker(pod, auditor, clients, server_watchers_);
   if (follower_) liveness_checker.expect_on_time(*follower_);
   std::ranges::for_each(served_, &ServedDaemons::calm_down);
