@@ -190,7 +190,8 @@ std::optional<Change> Table::parse(ByteView bytes) const {
 
 void Table::apply(const Change& change) {
   const bool adds_no_candidates = std::holds_alternative<std::vector<OutOfSync>>(change) ||
-      std::holds_alternative<View>(change) || std::holds_alternative<Seal>(change);
+                                  std::holds_alternative<View>(change) ||
+                                  std::holds_alternative<Seal>(change);
   if (!adds_no_candidates) copy_index_ = {};
   std::visit(
       Overloaded{

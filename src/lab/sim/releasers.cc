@@ -17,8 +17,9 @@ void Releasers::start() {
 void Releasers::answer(Process& via, const pod::ReleaseAsk& ask) {
   for (const pod::ReleaseAsk::Move& move : ask.moves) {
     for (uint32_t times = is_prompt_ ? 1 : rng_.among({0, 1, 1, 1, 2}); times > 0; --times) {
-      const Duration delay =
-          is_prompt_ || rng_.chance(0.5) ? 0ns : rng_.between(0ns, 4 * harness_.plan.tuning.timeout);
+      const Duration delay = is_prompt_ || rng_.chance(0.5)
+                                 ? 0ns
+                                 : rng_.between(0ns, 4 * harness_.plan.tuning.timeout);
       harness_.scheduler.after(delay, [this, &via, shard = move.shard, token = ask.epoch] {
         release(via, shard, token);
       });
