@@ -55,6 +55,8 @@ class Example:
                 self.held.update(served.tokens[-1:])
             elif kind == "LOST" and line.endswith("\n"):
                 self.held.pop(int(numbers[0]))
+            elif kind == "RELEASE" and line.endswith("\n"):
+                served.released.add((int(numbers[0]), int(numbers[1])))
             elif kind == "LOST_ALL":
                 self.held.clear()
         self.error = "INVALID_ARGUMENT" if "a newer run" in line else line

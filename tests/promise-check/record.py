@@ -98,6 +98,7 @@ class Served:
     language: str
     tokens: list = field(default_factory=list)
     talk: list = field(default_factory=list)  # Each Said, in order. The examples have none.
+    released: set = field(default_factory=set)  # Those of them that it gave up when asked.
 
 
 @dataclass(slots=True)

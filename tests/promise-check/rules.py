@@ -977,10 +977,18 @@ def taken_from_the_healthy(ev, name):
                     yield shard, epoch, old, time
 
 
+def was_released(ev, server, shard, epoch):
+    """Whether the server's daemon released the last tenure that it gained before this epoch."""
+    runs = [run for run in ev.r.served if run.server == server]
+    gains = [gain for run in runs for gain in run.tokens if gain[0] == shard and gain[1] < epoch]
+    return any(max(gains, default=None) in run.released for run in runs)
+
+
 @rule("D30")
 def healthy_keep_shards(ev):
     for shard, epoch, (server, tag), time in taken_from_the_healthy(ev, "healthy_keep_shards"):
-        if tag or not ev.r.failback or epoch in ev.failovers[shard]:
+        is_early = epoch in ev.failovers[shard] and not was_released(ev, server, shard, epoch)
+        if tag or not ev.r.failback or is_early:
             faults = sorted(
                 {f"{h.how} {h.what}" for h in ev.r.harms if h.begin < time < h.over + 1}
             )
