@@ -160,7 +160,7 @@ struct SetCandidatesCall {
   // Of the primary's run. Without it only the tenure is checked, so the API demands it of clients.
   std::optional<uint64_t> life;
   // If given, the entries drop just these servers, from all of the primary's sets that have others.
-  // That changes no answer. Where it is true, a group needs only one small request and record.
+  // A group then needs only one small request and record. An entry that does more is refused.
   std::vector<ServerId> out_of_sync;
 };
 

@@ -114,6 +114,13 @@ TEST_F(CopiesOutOfSync, AFormerPrimaryCannotDropItsSuccessor) {
   EXPECT_EQ(send(call), Verdict::kDeposed);
 }
 
+TEST_F(CopiesOutOfSync, ADropFromAnOldListDoesNotUndoTheNext) {
+  const pod::SetCandidatesCall call = without(kR);
+  choose_candidates({kP, kR, bystander().id()});
+  EXPECT_EQ(send(call), Verdict::kRefused);
+  EXPECT_EQ(set().version, 0);
+}
+
 TEST_F(CopiesOutOfSync, AServerThatIsNamedAheadStays) {
   EXPECT_EQ(drop_a_server_that_is_named_ahead(), Verdict::kRefused);
 }

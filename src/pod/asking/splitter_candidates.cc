@@ -37,6 +37,7 @@ ownership::SetRequest request_of(const Layout& layout, const SetCandidatesCall::
 ChangeSetsRequest long_form(const Layout& layout, const SetCandidatesCall& call,
                             std::span<const uint32_t> entries) {
   ChangeSetsRequest change{call.primary};
+  change.out_of_sync = call.out_of_sync;
   change.requests.reserve(entries.size());
   for (const uint32_t entry : entries) {
     change.requests.push_back(request_of(layout, call.entries[entry]));

@@ -53,10 +53,11 @@ struct ChangeSetsRequest {
   std::optional<ServerId> primary;
   std::vector<ownership::SetRequest> requests;
   std::vector<Epoch> known_losses;  // Beside the requests.
+  std::vector<ServerId> out_of_sync;  // If given, each request may only drop these.
   Epoch known_loss(size_t place) const {
     return place < known_losses.size() ? known_losses[place] : Epoch();
   }
-  TENURE_FIELDS(primary, requests, known_losses)
+  TENURE_FIELDS(primary, requests, known_losses, out_of_sync)
 };
 
 // It is answered with a ShardAnswer.

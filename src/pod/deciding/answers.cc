@@ -148,7 +148,15 @@ CandidateSets sets_of(const Layout& layout, const ownership::Table& table,
 
 std::optional<ownership::SetVerdict> verdict_on(const ownership::Table& table,
                                                 const ChangeSetsRequest& change, size_t place) {
-  return verdict_on(table, change.primary, change.requests[place], change.known_loss(place));
+  const ownership::SetRequest& request = change.requests[place];
+  const auto verdict = verdict_on(table, change.primary, request, change.known_loss(place));
+  if (verdict || change.out_of_sync.empty()) return verdict;
+  // An operator's list raises no version, and a drop that was meant for the last must not undo it.
+  ownership::ServerList rest;
+  std::ranges::copy_if(table.candidates_of(request.index), std::back_inserter(rest),
+                       [&](ServerId id) { return std::ranges::count(change.out_of_sync, id) == 0; });
+  if (rest != request.servers) return ownership::SetVerdict::kRefused;
+  return std::nullopt;
 }
 
 std::optional<SetAnswers> verdicts_on(const ownership::Table& table,
