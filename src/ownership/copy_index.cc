@@ -2,17 +2,32 @@
 
 #include <array>
 
+#include "ownership/table.h"
+
 namespace tenure::ownership {
 
-std::span<const uint32_t> CopyIndex::rows_with(const Servers& servers, uint32_t size,
-                                               const CandidateStore& chosen,
-                                               const GroupDraw& draw) {
-  if ((servers & ~servers_).none()) return rows_;
-  servers_ |= servers;
+void CopyIndex::cover(const Servers& servers, const Table& table) {
+  if ((servers & ~servers_).any()) {
+    servers_ |= servers;
+    find_rows(table);
+    forget_primaries();
+  }
+  if (!by_primary_.empty()) return;
+  for (const uint32_t row : rows_) {
+    const int32_t primary = table.in_force(row).value.primary;
+    if (primary == kNoPrimary) continue;
+    if (primary >= std::ssize(by_primary_)) by_primary_.resize(primary + 1);
+    by_primary_[primary].push_back(row);
+  }
+}
+
+void CopyIndex::find_rows(const Table& table) {
   std::array<uint8_t, kMaxServers> is_sought{};
   for (size_t server = 0; server < kMaxServers; ++server) is_sought[server] = servers_[server];
+  const CandidateStore& chosen = table.chosen();
+  const GroupDraw& draw = table.draw();
   rows_.clear();
-  for (uint32_t row = 0; row < size; ++row) {
+  for (uint32_t row = 0, size = table.size(); row < size; ++row) {
     uint8_t has_any = 0;
     if (chosen.source_of(row) != CandidateStore::Source::kDrawn) {
       for (const ServerId id : chosen.servers_of(row)) has_any |= is_sought[id.value % kMaxServers];
@@ -23,7 +38,6 @@ std::span<const uint32_t> CopyIndex::rows_with(const Servers& servers, uint32_t 
     }
     if (has_any != 0) rows_.push_back(row);
   }
-  return rows_;
 }
 
 }  // namespace tenure::ownership

@@ -189,10 +189,11 @@ std::optional<Change> Table::parse(ByteView bytes) const {
 }
 
 void Table::apply(const Change& change) {
-  const bool adds_no_candidates = std::holds_alternative<std::vector<OutOfSync>>(change) ||
-                                  std::holds_alternative<View>(change) ||
-                                  std::holds_alternative<Seal>(change);
-  if (!adds_no_candidates) copy_index_ = {};
+  if (std::holds_alternative<View>(change) || std::holds_alternative<Seal>(change)) {
+    copy_index_.forget_primaries();
+  } else if (!std::holds_alternative<std::vector<OutOfSync>>(change)) {
+    copy_index_ = {};
+  }
   std::visit(
       Overloaded{
           [&](const Seal& seal) { settle(seal); }, [&](const View& view) { take_view(view); },

@@ -141,10 +141,10 @@ class Table {
   // unless the row is vacant.
   Candidates::List candidates_of(uint32_t index) const;
   bool allows(Assignment assignment) const;
-  // Among them are all whose candidates have one of these servers. Unlike any other look-up, it is
-  // only for the thread that applies changes.
-  std::span<const uint32_t> rows_that_may_have(const CopyIndex::Servers& servers) const {
-    return copy_index_.rows_with(servers, size(), chosen_, draw_);
+  // Unlike any other look-up, this is only for the thread that applies changes.
+  const CopyIndex& copy_index(const CopyIndex::Servers& servers) const {
+    copy_index_.cover(servers, *this);
+    return copy_index_;
   }
   // False if every value that is in force, or decided ahead, is known to name a candidate.
   bool may_name_outsiders() const { return may_name_outsiders_; }

@@ -37,7 +37,7 @@ class Admission {
   // share one thread, so long listings and checkpoints wait until none is.
   void note_deciding(GroupId group) { deciding_[group] = rushed_at_ = clock_.now(); }
   void note_decided(GroupId group) { deciding_.erase(group); }
-  void note_long_listing() { rushed_at_ = clock_.now(); }
+  void note_rush() { rushed_at_ = clock_.now(); }
   // One that has been at it for a timeout is waiting for its memories, and not for the thread.
   bool is_any_deciding() const;
   // When any of that work was last begun.

@@ -237,7 +237,7 @@ Instant RequestQueue::answer_long_listings() {
         now < long_listings_since_ + context_.layout.shape().epoch) {
       return now + context_.pace.retry;
     }
-    admission_.note_long_listing();
+    admission_.note_rush();
     answer_some(long_listings_);
   }
   return long_listings_.empty() ? long_listings_since_ = kNever : now;

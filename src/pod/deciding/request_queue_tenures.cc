@@ -55,6 +55,7 @@ bool RequestQueue::drop_copies() {
   }
   if (record.empty()) return false;
   out_of_sync_decided_ += record.size();
+  admission_.note_rush();  // More will follow, and a checkpoint would hold them up.
   append(std::move(record));
   return true;
 }
