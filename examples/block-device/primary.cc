@@ -138,7 +138,11 @@ std::optional<tenure_set> Primary::read_candidates() {
     return std::nullopt;
   }
   const auto& found = answer->candidates(0);
-  return with_servers({found.version(), found.lost_through(), found.in_doubt()}, found.servers());
+  return with_servers({.version = found.version(),
+                       .lost_through = found.lost_through(),
+                       .is_new = found.is_new(),
+                       .in_doubt = found.in_doubt()},
+                      found.servers());
 }
 
 bool Primary::take_over(const tenure_set& listed, Clock::duration patience) {
@@ -152,7 +156,7 @@ bool Primary::take_over(const tenure_set& listed, Clock::duration patience) {
   if (copies_.empty()) return give_up("no copy obeys");
   if (std::ranges::all_of(copies_, &Peer::is_blank)) {
     // A loss may have taken the volume's first set.
-    return begin_anew(listed.version == 0 && !listed.in_doubt);
+    return begin_anew((listed.version == 0 || listed.is_new) && !listed.in_doubt);
   }
   const auto is_since_loss = [&](const Peer& copy) {
     return copy.reply.header.version.epoch > listed.lost_through;
@@ -457,7 +461,8 @@ bool Primary::ask(const RequestFor& request_for) {
 
 // The pod refuses a primary that it has replaced.
 Tenures::Verdict Primary::set_candidates() {
-  const tenure_set set = with_servers({candidates_version_, lost_through_}, in_sync());
+  const tenure_set set =
+      with_servers({.version = candidates_version_, .lost_through = lost_through_}, in_sync());
   const auto began = Clock::now();
   const Tenures::Verdict verdict = tenures_.change_set(volume_.id, token_, set, longest_wait_);
   allow_for(Clock::now() - began);
