@@ -47,7 +47,7 @@ def test_a_write_waits_for_a_second_copy_while_reads_go_on(rig, background, how)
     getattr(rig.daemons[first], how)()
     register.write()
 
-    getattr(rig.daemons[second], how)()
+    rig.freeze(second) if how == "pause" else rig.daemons[second].kill()
     write = background.submit(register.write)
     eventually(lambda: write.done() or rig.candidates(VOLUME) == [last], "one copy is left")
     time.sleep(FAILOVER_S)
