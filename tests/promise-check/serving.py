@@ -69,6 +69,7 @@ class Daemon:
             self.released = self.released[-20:] + [self.held.pop(shard, said)]
         elif kind == "RELEASE":
             if self.rng.random() < 0.8 and self.held.pop(shard, None):
+                self.served.released.add((shard, event.token))
                 self.ask(releases=[dict(shard=shard, token=event.token)])
         elif kind == "GAINED":
             self.served.tokens.append((shard, event.token))
