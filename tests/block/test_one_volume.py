@@ -488,6 +488,8 @@ def test_a_secret_of_its_own_takes_the_place_of_the_pods_token(make_pod, tmp_pat
         rig.stop()
 
 
+# Without `keepalive`, so that a busy machine cannot move the volume and have the requests refused.
+@pytest.mark.parametrize("pace", [{"keepalive": False}])
 def test_a_daemon_reads_no_request_while_a_reply_is_unsent(rig, register):
     primary, *_ = primary_and_others(rig)
     reads = FRAME.pack(CLIENT_READ, VOLUME, 0, PIECE, 0, 0, 0, 0, 0) * 200
