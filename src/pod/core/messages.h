@@ -52,7 +52,7 @@ struct GetSetsRequest {
 struct ChangeSetsRequest {
   std::optional<ServerId> primary;
   std::vector<ownership::SetRequest> requests;
-  std::vector<Epoch> known_losses;  // Beside the requests.
+  std::vector<Epoch> known_losses;    // Beside the requests.
   std::vector<ServerId> out_of_sync;  // If given, each request may only drop these.
   Epoch known_loss(size_t place) const {
     return place < known_losses.size() ? known_losses[place] : Epoch();

@@ -153,8 +153,9 @@ std::optional<ownership::SetVerdict> verdict_on(const ownership::Table& table,
   if (verdict || change.out_of_sync.empty()) return verdict;
   // An operator's list raises no version, and a drop that was meant for the last must not undo it.
   ownership::ServerList rest;
-  std::ranges::copy_if(table.candidates_of(request.index), std::back_inserter(rest),
-                       [&](ServerId id) { return std::ranges::count(change.out_of_sync, id) == 0; });
+  std::ranges::copy_if(
+      table.candidates_of(request.index), std::back_inserter(rest),
+      [&](ServerId id) { return std::ranges::count(change.out_of_sync, id) == 0; });
   if (rest != request.servers) return ownership::SetVerdict::kRefused;
   return std::nullopt;
 }
