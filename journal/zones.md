@@ -20,6 +20,20 @@ map replicas, newcomers' cells and groups' goals.
 | When does a group change its cell unasked? | Only if a zone or a rack could stop it here and not there, and up to twice a cell's first load | Whenever fewer pairs would share a rack. One slightly better cell would draw the whole pod |
 | Weights in a failover | The leader measures each server's room from its weighted share. Views and their rule are unchanged | A second rule, with a weighted dealer in every reader |
 
+## Measured
+
+`tenure bench scenarios/feed-dies.toml --seconds 22`, with six faults a run, on 32 cores that other work kept at a load of about 100. The timeout was 56 ms.
+
+| Seed | Median failover | Worst | Shards left out, missed epochs |
+|---|---|---|---|
+| 1 | 64 ms | **79 ms** | 0 |
+| 2 | 62 ms | **78 ms** | 0 |
+| 3 | 64 ms | **82 ms** | 0 |
+
+Four faults of 18 missed the aim of 70 ms. They were not traced, and two came just before a tick.
+
+A pod of 8 servers in six racks that 0.3.0 had formatted had 2, 2, 7, 7, 7, 5, 5 and 5 groups on its memories. After the upgrade it went to 4, 4, 6, 6, 6, 6, 4 and 4 by itself, and each server kept its number of primaries.
+
 ## Wrong guesses
 
 - Dealing each cell the zone of which it has fewest seemed exact. Among 3,000 random plans it failed 15 or more, all with 7 replicas, such as 19/26/30: cells that could use either of two zones used up the one that the last cell needed.
