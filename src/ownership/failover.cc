@@ -9,10 +9,12 @@ namespace tenure::ownership {
 namespace {
 
 // A view may give a shard to any server that lives, so it puts all their runs on record.
+// In an announced restart it leaves a doubtful server's to the view that can renew its tenures.
 std::vector<View::Run> new_runs(const Table& table, const Servers& servers) {
   std::vector<View::Run> runs;
   for (ServerId id; id.value < servers.lives.size() && !planted(Bug::kIgnoreRestart); ++id) {
-    if (servers.lives[id.value] != Life::kDead &&
+    const Life life = servers.lives[id.value];
+    if ((servers.keeps_primaries ? is_sure(life) : life != Life::kDead) &&
         table.is_new_incarnation(id, servers.incarnations)) {
       runs.push_back({id, servers.incarnations[id.value]});
     }
