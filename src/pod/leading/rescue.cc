@@ -12,6 +12,7 @@ namespace {
 // at a time, and does not add to the load all at once. Each cell whose groups it has had to take
 // earns one more.
 constexpr ptrdiff_t kMostUnproven = 8;
+constexpr uint32_t kCellsWalkedPerStep = 32;
 
 }  // namespace
 
@@ -26,7 +27,9 @@ void Rescue::review(bool leads_cell, bool in_trouble, std::vector<CellId> proxie
   } else {
     // Only the first rank is in a hurry, and its walk ends at the first cell that answers.
     const bool whole = now >= whole_walk_at_;
-    if (whole) whole_walk_at_ = now + context_.pace.rank_step;
+    // A follower ranks behind the leaders of all cells, so in a large pod it can look less often.
+    const uint32_t steps = leads_cell ? 1 : std::max(layout.cells() / kCellsWalkedPerStep, 1U);
+    if (whole) whole_walk_at_ = now + context_.pace.rank_step * steps;
     turns = walk_ring({context_.self, leads_cell, in_trouble, whole});
     std::ranges::copy(proxied, std::back_inserter(turns.first));
     std::erase_if(turns.first, [&](CellId cell) { return has_other_rescuer(cell); });
