@@ -1,6 +1,7 @@
 // What a cell makes of a loop that is stuck, of a process that stalls, and of few memories.
 
 #include "pod/core/pace.h"
+#include "pod/liveness/pulser.h"
 #include "sim/cells_of_eight.h"
 
 namespace tenure::sim {
@@ -58,6 +59,31 @@ TEST_F(Pulses, LoopsThatAreOftenLateCostNoShardAndDelayNoVerdict) {
   pod.process(victim).crash();
   run_for(pace.timeout + 20ms);
   EXPECT_EQ(shards_of(victim), 0);
+}
+
+TEST_F(Pulses, AStallOfOnlyThePulseThreadCostsNoShard) {
+  for (const ServerId victim : {cell(0)[5], leader}) {
+    pod.process(victim).stall_pulses(pace.timeout * 3);
+    run_for(2s);
+    EXPECT_EQ(shards_of(victim), share);
+  }
+}
+
+TEST_F(Pulses, OneThatLandsLateRevivesNobody) {
+  const ServerId victim = cell(0)[7];
+  pod::Pulser::Turn held_up;
+  pod.process(victim).call([&](pod::Node& node) { held_up = node.pulser().step(kLongAgo); });
+  const uint64_t life = pod.process(victim).life();
+  run_for(pace.beat * 3);
+  pod.process(victim).crash();
+  run_for(pace.timeout * 2);
+  for (auto& [memory, request] : held_up.requests) {
+    pod.carry_request(victim, life, memory, std::move(request));
+  }
+  run_for(pace.timeout * 3);
+  const auto verdicts = pod.process(leader).node().verdicts().newest();
+  ASSERT_EQ(verdicts.size(), 1);
+  EXPECT_FALSE(verdicts.front().ended);
 }
 
 TEST_F(Pulses, AStallOfEveryMachineAccusesNobody) {

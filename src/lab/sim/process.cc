@@ -119,6 +119,12 @@ void Process::unhang() {
   if (--hangs_ == 0 && running_) wake_after(harness_.now());
 }
 
+void Process::stall_pulses(Duration length) {
+  harness_.on_fault();
+  pulses_stall_until_ = harness_.now() + length;
+  pulse_at(pulses_stall_until_);
+}
+
 void Process::pulse_at(Instant due) {
   const Conditions& conditions = harness_.plan.conditions;
   const Duration most = conditions.pulses_wait ? conditions.step_delay : kMostPulseDelay;
@@ -164,7 +170,7 @@ void Process::probe(ServerId process) {
 }
 
 void Process::receive_probe(ServerId from) {
-  if (!running_) return;
+  if (!running_ || harness_.now() < pulses_stall_until_) return;
   if (!pulses()) {
     if (!std::ranges::count(probers_, from)) probers_.push_back(from);
   } else if (std::optional<Bytes> answer = node_->pulser().answer_probe(clocks().instant)) {

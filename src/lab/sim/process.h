@@ -60,6 +60,8 @@ class Process : pod::Network, pod::Observer {
   // Likewise, but only its main loop stands still.
   void hang();
   void unhang();
+  // Only its pulse thread stands still, for so long.
+  void stall_pulses(Duration length);
   // Only its own wall clock, and not that of its memory host.
   void skew(Duration by) { skew_ = by; }
   // From now on, most requests that write stay in the fabric, and so does all that follows them.
@@ -134,6 +136,7 @@ class Process : pod::Network, pod::Observer {
   uint32_t exited_ = 0;
   uint32_t pauses_ = 0;
   uint32_t hangs_ = 0;
+  Instant pulses_stall_until_ = kLongAgo;
   Duration skew_{};
   Duration uptime_at_genesis_{};  // Keeps the monotonic clocks of two processes unrelated.
 

@@ -336,7 +336,11 @@ void Board::take(View& view, uint32_t place, const Slot& slot, Instant not_befor
   // One that may be old undoes no verdict. If its writer lives, the next will.
   const bool may_be_old = is_undated || heard < long_ago;
   const bool is_buried = may_be_old && is_known && membership_.is_dead(process);
-  if (is_new_pulse && !is_buried && process != context_.self) {
+  // One that has been held up on its way lands on top of later ones, and would pass for recent.
+  const auto known = presences_.find(process);
+  const bool is_straggler = known != presences_.end() && stamp <= known->second.beat.sign.stamp &&
+                            beat->sign.incarnation == known->second.beat.sign.incarnation;
+  if (is_new_pulse && !is_straggler && !is_buried && process != context_.self) {
     sightings_.push_back({{process, beat->sign}, not_before});
   }
   if (process == context_.self || !is_known || layout.is_removed(process)) return;

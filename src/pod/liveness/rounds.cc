@@ -159,6 +159,7 @@ Instant Rounds::advance(std::vector<Post> posts, bool leads) {
   if (std::exchange(leads_, leads) != leads || has_changed || has_beaten_) choose_partners();
   write_rows();
   vector_.review();
+  call_suspects();
   const Instant roll_due = call_roll();
   const Instant links_due = tend_links();
   greet();
@@ -300,6 +301,22 @@ void Rounds::tend(ServerId process, Link& link, bool has_turn) {
     if (link.is_chosen) link.probe_at = std::min(link.probe_at, now + context_.pace.retry);
   } else if (has_turn || !link.owed.empty()) {
     send(process, link, Kind::kNews, false);
+  }
+}
+
+// Pulses and answers to probes come from one thread, whose core a hypervisor may withhold. The
+// suspect's loop probably runs on another, and its answer is a sign of life too.
+void Rounds::call_suspects() {
+  if (!leads_ || !membership_.has_recent_suspects()) return;
+  for (const ServerId mate : context_.layout.servers_in(context_.home)) {
+    const Report& report = membership_.report_of(mate);
+    if (report.health != Health::kSuspect ||
+        std::exchange(called_[mate], report.sign.stamp) == report.sign.stamp) {
+      continue;
+    }
+    Round check = head(Kind::kCheck);
+    check.hashes = vector_.hashes();
+    network_.signal(mate, encode_round(check, {}));
   }
 }
 

@@ -72,6 +72,7 @@ class Rounds {
 
   void choose_partners();
   void write_rows();
+  void call_suspects();
   Instant call_roll();
   Instant tend_links();
   void tend(ServerId process, Link& link, bool has_turn);
@@ -91,6 +92,7 @@ class Rounds {
   Partners partners_;
   std::vector<Post> posts_;
   std::map<ServerId, Link> links_;
+  std::map<ServerId, WallTime> called_;  // Cell-mates, by the sign after which they were suspected.
   std::vector<CellId> greeted_;
   std::vector<CellId> to_greet_;
   uint64_t chosen_under_ = 0;   // A sum of versions.
