@@ -37,6 +37,16 @@ TEST_F(Pulses, ALeaderWhoseLoopIsStuckIsReplacedSoonAndKeepsItsShards) {
   EXPECT_EQ(shards_of(leader), share);
 }
 
+TEST_F(Pulses, TheOnlyLoopThatIsNotStuckLeadsEveryGroupLongBeforeTheOthersStopPulsing) {
+  const ServerId survivor = cell(1)[2];
+  for (const ServerId id : pod.servers()) {
+    if (id != survivor) pod.process(id).hang();
+  }
+  run_for(pace.rest + pace.stuck + pace.timeout * 2);
+  EXPECT_EQ(pod.process(survivor).node().led_groups().size(), harness.layout.groups());
+  EXPECT_EQ(shards_of(leader), share);
+}
+
 TEST_F(Pulses, ALoopThatStaysStuckCostsItsServerItsShards) {
   for (const ServerId victim : {leader, cell(1)[5]}) {
     pod.process(victim).hang();

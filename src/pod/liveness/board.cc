@@ -322,6 +322,8 @@ void Board::take(View& view, uint32_t place, const Slot& slot, Instant not_befor
   if (!beat || beat->map_version + 1 < layout.map().machine_of(beat->process)) return;
   const ServerId process = beat->process;
   const WallTime stamp = beat->sign.stamp = slot.pulse.stamp;
+  const bool is_stuck = slot.pulse.loop_late >= stuck_after_;
+  if (is_stuck) beat->sign.fitness = Fitness::kUnfit;
   const bool is_new_pulse = view.slots[place].stamp != stamp;
   news_ |= view.slots[place].beat_checksum != slot.beat_checksum;
   view.slots[place] = {stamp, slot.beat_checksum, slot.mail, process};
@@ -347,8 +349,7 @@ void Board::take(View& view, uint32_t place, const Slot& slot, Instant not_befor
   // Its letters are as old, and bear signs of life too.
   if (!is_buried) mail_.collect(view.memory, place, process, beat->sign.incarnation, slot.mail);
   if (!is_new_pulse) return;
-  take({*std::move(beat), heard, is_undated, slot.pulse.loop_late >= stuck_after_,
-        slot.pulse.longest_stall, view.memory});
+  take({*std::move(beat), heard, is_undated, is_stuck, slot.pulse.longest_stall, view.memory});
 }
 
 void Board::take(Presence seen) {

@@ -94,8 +94,11 @@ std::optional<Bytes> Pulser::answer_probe(Instant now) {
   const std::lock_guard lock(mutex_);
   pass_time(now);
   if (beat_.empty() || loop_late() >= pace_.hung) return std::nullopt;
-  sign_.stamp = next_stamp();
-  return encode(Item(ProbeReply{sign_}));
+  Sign sign = sign_;
+  sign.stamp = next_stamp();
+  // Other cells do not read this board. They must come to the rescue if every loop here is stuck.
+  if (loop_late() >= unfit_after_) sign.fitness = Fitness::kUnfit;
+  return encode(Item(ProbeReply{sign}));
 }
 
 void Pulser::note_real_time(bool is_real_time) {
@@ -107,6 +110,7 @@ Pulser::Outlook Pulser::begin_step(Instant now) {
   const std::lock_guard lock(mutex_);
   pass_time(now);
   note_lateness();
+  unfit_after_ = stuck_after();
   loop_due_ = now_;
   has_woken_loop_ = false;
   return {pauses_, std::exchange(reading_, std::nullopt), pulsing_, stuck_after(), lateness_};

@@ -106,9 +106,10 @@ class Pulser {
   Instant now_;
   Duration offset_;
   Clock::Pauses pauses_;
-  Instant loop_due_;             // During a step: when that began.
-  bool has_woken_loop_ = false;  // Since its last step began.
-  Duration lateness_{};          // The worst of its own loop's, fading.
+  Instant loop_due_;                    // During a step: when that began.
+  bool has_woken_loop_ = false;         // Since its last step began.
+  Duration lateness_{};                 // The worst of its own loop's, fading.
+  Duration unfit_after_ = pace_.stuck;  // stuck_after(), as of the loop's last step.
   Instant pulsed_at_ = kNever;
   LongestStall longest_stall_;
   bool is_real_time_ = false;
