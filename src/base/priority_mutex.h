@@ -2,11 +2,13 @@
 
 #include <pthread.h>
 
+#include "base/lock.h"
+
 namespace tenure {
 
 // A mutex that a real-time thread may share with an ordinary one. Its holder borrows the priority
 // of whoever waits, so a holder that is short of a core cannot keep the other waiting.
-class PriorityMutex {
+class PriorityMutex final : public Lock {
  public:
   PriorityMutex() {
     pthread_mutexattr_t inherits;
@@ -19,8 +21,8 @@ class PriorityMutex {
   PriorityMutex& operator=(const PriorityMutex&) = delete;
   ~PriorityMutex() { ::pthread_mutex_destroy(&mutex_); }
 
-  void lock() { ::pthread_mutex_lock(&mutex_); }
-  void unlock() { ::pthread_mutex_unlock(&mutex_); }
+  void lock() override { ::pthread_mutex_lock(&mutex_); }
+  void unlock() override { ::pthread_mutex_unlock(&mutex_); }
 
  private:
   pthread_mutex_t mutex_{};

@@ -47,7 +47,9 @@ PulseThread::PulseThread(std::unique_ptr<Context> context, Context& main, Descri
       gaps_(main.gauges->pulse_gap),
       main_loop_(main.loop),
       echo_(context_->key, self_, context_->config.machine, context_->start.id),
-      probes_(std::move(probes)) {}
+      probes_(std::move(probes)) {
+  pulser_.share_under(mutex_);
+}
 
 void PulseThread::start() {
   thread_ = std::thread([this] { run(); });

@@ -5,6 +5,7 @@
 #include <memory>
 #include <thread>
 
+#include "base/priority_mutex.h"
 #include "fabric/link/dialer.h"
 #include "fabric/loop/task_queue.h"
 #include "fabric/signal/echo.h"
@@ -47,6 +48,7 @@ class PulseThread {
 
   const std::unique_ptr<Context> context_;
   pod::Pulser& pulser_;
+  PriorityMutex mutex_;  // The Pulser takes it.
   Histogram& gaps_;
   Loop& main_loop_;
   const ServerId self_ = context_->config.self;

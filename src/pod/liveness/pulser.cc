@@ -1,7 +1,6 @@
 #include "pod/liveness/pulser.h"
 
 #include <algorithm>
-#include <mutex>
 
 #include "base/random.h"
 #include "pod/core/messages.h"
@@ -14,7 +13,7 @@ Pulser::Pulser(const Pace& pace, Now now)
       offset_(now.wall.time_since_epoch() - now.instant.time_since_epoch()),
       loop_due_(now.instant) {}
 
-// Each thread reads the clock before it takes the mutex, so `now` may be a moment old.
+// Each thread reads the clock before it takes the lock, so `now` may be a moment old.
 void Pulser::pass_time(Instant now) {
   if (now <= now_) return;
   const Instant awake_until = std::min(now, now_ + pace_.pause);
@@ -31,7 +30,7 @@ void Pulser::pass_time(Instant now) {
 }
 
 Pulser::Turn Pulser::step(Instant now) {
-  const std::lock_guard lock(mutex_);
+  const LockGuard guard(lock_);
   pass_time(now);
   if (pulsed_at_ != kNever) longest_stall_.note(now_ - pulsed_at_, now_);
   pulsed_at_ = now_;
@@ -62,7 +61,7 @@ Pulser::Turn Pulser::step(Instant now) {
 }
 
 void Pulser::on_reply(ServerId memory, memory::Reply reply) {
-  const std::lock_guard lock(mutex_);
+  const LockGuard guard(lock_);
   if (memory != watched_ || is_answered_ || reply.completions.empty()) return;
   memory::Completion& read = reply.completions.back();
   if (read.id != read_id_ || read.status != memory::Status::kOk) return;
@@ -91,7 +90,7 @@ void Pulser::look_at(Reading& reading) {
 }
 
 std::optional<Bytes> Pulser::answer_probe(Instant now) {
-  const std::lock_guard lock(mutex_);
+  const LockGuard guard(lock_);
   pass_time(now);
   if (beat_.empty() || loop_late() >= pace_.hung) return std::nullopt;
   Sign sign = sign_;
@@ -102,12 +101,12 @@ std::optional<Bytes> Pulser::answer_probe(Instant now) {
 }
 
 void Pulser::note_real_time(bool is_real_time) {
-  const std::lock_guard lock(mutex_);
+  const LockGuard guard(lock_);
   is_real_time_ = is_real_time;
 }
 
 Pulser::Outlook Pulser::begin_step(Instant now) {
-  const std::lock_guard lock(mutex_);
+  const LockGuard guard(lock_);
   pass_time(now);
   note_lateness();
   unfit_after_ = stuck_after();
@@ -117,20 +116,20 @@ Pulser::Outlook Pulser::begin_step(Instant now) {
 }
 
 void Pulser::end_step(Instant due, Duration offset) {
-  const std::lock_guard lock(mutex_);
+  const LockGuard guard(lock_);
   loop_due_ = has_woken_loop_ ? now_ : std::max(due, now_);
   offset_ = offset;
 }
 
 void Pulser::set_beat(Bytes beat, const Sign& sign) {
-  const std::lock_guard lock(mutex_);
+  const LockGuard guard(lock_);
   beat_ = std::move(beat);
   sign_ = sign;
   stamp_ = std::max(stamp_, sign.stamp);
 }
 
 void Pulser::set_memories(std::vector<ServerId> memories, std::optional<ServerId> watched) {
-  const std::lock_guard lock(mutex_);
+  const LockGuard guard(lock_);
   memories_ = std::move(memories);
   if (std::exchange(watched_, watched) == watched) return;
   seen_ = {};
@@ -139,18 +138,18 @@ void Pulser::set_memories(std::vector<ServerId> memories, std::optional<ServerId
 }
 
 Pulse Pulser::issue(WallTime least) {
-  const std::lock_guard lock(mutex_);
+  const LockGuard guard(lock_);
   stamp_ = std::max(stamp_ + 1ns, least);
   return {.stamp = stamp_, .longest_stall = longest_stall_.get()};
 }
 
 Duration Pulser::longest_stall() const {
-  const std::lock_guard lock(mutex_);
+  const LockGuard guard(lock_);
   return longest_stall_.get();
 }
 
 bool Pulser::is_real_time() const {
-  const std::lock_guard lock(mutex_);
+  const LockGuard guard(lock_);
   return is_real_time_;
 }
 

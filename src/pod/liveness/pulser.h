@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "base/priority_mutex.h"
+#include "base/lock.h"
 #include "pod/core/clock.h"
 #include "pod/health.h"
 #include "pod/liveness/longest_stall.h"
@@ -58,6 +58,8 @@ class Pulser {
 
   // Every `now` is on the monotonic clock.
   Pulser(const Pace& pace, Now now);
+  // Before a second thread calls it. The lock must outlive every call.
+  void share_under(Lock& lock) { lock_ = &lock; }
 
   // For the pulse thread.
   Turn step(Instant now);
@@ -101,7 +103,7 @@ class Pulser {
   WallTime next_stamp() { return stamp_ = std::max(stamp_ + 1ns, time()); }
 
   const Pace pace_;
-  mutable PriorityMutex mutex_;  // Guards all that follows.
+  Lock* lock_ = nullptr;  // Guards all that follows.
 
   Instant now_;
   Duration offset_;
