@@ -81,6 +81,18 @@ TEST_F(MembershipTest, ADaemonsFormerRunNeverReturnsUnderALaterStamp) {
   EXPECT_EQ(membership.heard(p), clock.now());
 }
 
+TEST_F(MembershipTest, OneWhoHeardTheVictimAfterItsJudgeDidWaitsForNoLaterVouch) {
+  const Report last_pulse = alive(p);
+  pass(6ms);
+  membership.take(alive(p));
+  pass(pace.suspicion - 5ms);
+  membership.take(alive(q));
+  pass(pace.timeout);
+  membership.take_finding(found(last_pulse, Health::kSilent));
+  EXPECT_EQ(life_of(p), Life::kDead);
+  EXPECT_EQ(life_of(q), Life::kAlive);
+}
+
 TEST_F(MembershipTest, AVerdictIsUndoneByTheNextBeatButAnExitOnlyByANewRun) {
   membership.take(found(alive(p), Health::kSilent));
   membership.take(found(alive(q), Health::kExited));

@@ -154,7 +154,9 @@ void Membership::take_finding(const Report& report) {
   if (health <= found.health) return;
   found.health = health;
   found.judge = report.judge;
-  record(found);
+  // The other cells vouch for their survivors by the judge's sign. They never had this later one.
+  record(found,
+         std::clamp(report.sign.stamp, found.sign.stamp - pace_.suspicion, found.sign.stamp));
 }
 
 void Membership::turn_back(ServerId server, WallTime time) {
@@ -174,7 +176,7 @@ void Membership::declare(ServerId server, Health health) {
   record(report);
 }
 
-void Membership::record(const Report& report) {
+void Membership::record(const Report& report, WallTime judged_by) {
   // Whatever others say, a process never takes itself for dead.
   TENURE_CHECK(report.server != self_ || report.health == Health::kAlive);
   const Report before = std::exchange(entries_[report.server.value].report, report);
@@ -187,7 +189,7 @@ void Membership::record(const Report& report) {
   const uint32_t run = before.sign.incarnation;
   if (run != 0 && run != report.sign.incarnation) restarted_.push_back(report.server);
   verdicts_.note(before, report, clock_.time(), entries_.size());
-  cast_doubt(report, before);
+  cast_doubt(report, before, judged_by);
 }
 
 void Membership::note_surprise(WallTime time) {
@@ -196,15 +198,14 @@ void Membership::note_surprise(WallTime time) {
   suspected_at_ = std::max(suspected_at_, time);
 }
 
-void Membership::cast_doubt(const Report& report, const Report& before) {
+void Membership::cast_doubt(const Report& report, const Report& before, WallTime judged_by) {
   if (before.sign.daemon.is_calling() && !report.sign.daemon.is_calling())
     death_heard_at_ = clock_.now();
   // A daemon that is late needs no such care: those that hung with it are suspect by now.
   const bool has_just_left = has_left(report) && !has_left(before);
   if (!has_just_left && (report.health <= before.health || is_death(before.health))) return;
   const bool is_sudden = has_just_left || report.health == Health::kExited;
-  const WallTime suspected =
-      in_whole_jiffies(report.sign.stamp + (is_sudden ? 0ns : pace_.suspicion));
+  const WallTime suspected = in_whole_jiffies(judged_by + (is_sudden ? 0ns : pace_.suspicion));
   suspected_at_ = std::max(suspected_at_, suspected);
   if (is_sudden) note_surprise(suspected);
   if (!is_sudden && !is_death(report.health)) return;

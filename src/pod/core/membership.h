@@ -100,8 +100,10 @@ class Membership {
   Instant date(Sign& sign, const Sign& known, Instant not_before) const;
   bool is_echo(const Entry& entry, const Report& report) const;
   bool proves_wrong(const Report& report, const Report& before) const;
-  void record(const Report& report);
-  void cast_doubt(const Report& report, const Report& before);
+  // `judged_by`: the stamp of the last sign that the report's judge had.
+  void record(const Report& report, WallTime judged_by);
+  void record(const Report& report) { record(report, report.sign.stamp); }
+  void cast_doubt(const Report& report, const Report& before, WallTime judged_by);
   void doubt_those_before(WallTime stamp);
   void review(ServerId server);
 
