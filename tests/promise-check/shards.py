@@ -25,7 +25,7 @@ def ask(s, method, **fields):
     raise Stuck
 
 
-@act(lambda stage: stage.record.early_failover and not stage.record.losses)
+@act(lambda stage: stage.record.early_failover)
 def come_and_go(s):
     """In the end every number has a shard again, and the pod map announces them, so later acts use them as any others."""
     clients, first, began = s.clients, s.clients.total, now()
@@ -62,6 +62,7 @@ def come_and_go(s):
                 method, fields = rng.choice(requests)
                 ask(s, method, **fields)
 
+    s.end_doubts()
     s.record.added.append((began, first, first))
     for _ in range(3):
         with ThreadPoolExecutor(6) as pool, leaders_restart(s):
@@ -74,4 +75,5 @@ def come_and_go(s):
     s.record.candidates.update(dict.fromkeys(numbers, frozenset(servers)))
     s.record.unlisted.update(shards)
     s.command("shards", f"--total={shards.stop}")
-    s.take_in(shards)
+    clients.total = shards.stop
+    s.end_doubts()
