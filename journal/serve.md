@@ -7,7 +7,9 @@ ended up with 40 threads, and its idle link took 59 ms of CPU a second. Other la
 
 ## Options
 
-**Who names a run.** With `KeepAlive` the daemon draws a `life`. A generator that nobody seeded, as in Go before 1.20, gives every run the same one, and they then resume each other's watches. So the process names the run.
+**Who names a run.** With `KeepAlive` the daemon draws a `life`. A generator that nobody seeded, as in Go before 1.20, gives every run the same one, and they then resume each other's watches. So at first the process named the run.
+A separate review showed the price: a first `hello` that was repeated began a second run, and the late one ended its own daemon or a newer one. So a `hello` has a nonce. It decides only which run goes on.
+Two daemons with one nonce still share no token, since neither has the other's `resume`.
 
 **What a break costs.** Events may be on their way when a stream breaks.
 

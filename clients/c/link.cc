@@ -5,6 +5,7 @@
 #include <sys/timerfd.h>
 
 #include <algorithm>
+#include <random>
 
 namespace tenure::serve {
 namespace {
@@ -24,6 +25,8 @@ Link::Link(const tenure_options& options)
       period_(std::max<Clock::duration>(Clock::duration(ttl_) / kRequestsPerTtl, kLeastPause)),
       poller_(::epoll_create1(EPOLL_CLOEXEC)),
       timer_(::timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC)) {
+  std::random_device device;
+  nonce_ = std::uniform_int_distribution<uint64_t>(1)(device);
   epoll_event interest{.events = EPOLLIN};
   const bool can_poll =
       poller_ && timer_ && ::epoll_ctl(poller_.get(), EPOLL_CTL_ADD, timer_.get(), &interest) == 0;
@@ -64,7 +67,7 @@ bool Link::exchange() {
       hang_up(opened.error());
       return false;
     }
-    call_->add(hello(server_, ttl_.count(), resume_, requests_.last_taken_id()));
+    call_->add(hello(server_, ttl_.count(), resume_, requests_.last_taken_id(), nonce_));
   }
   const Tried<bool> received = receive();
   const Tried<> sent = received ? send() : tl::unexpected(received.error());

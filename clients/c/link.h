@@ -39,6 +39,7 @@ class Link {
   const Descriptor poller_;
   const Descriptor timer_;
   Endpoint endpoint_;
+  uint64_t nonce_ = 0;
 
   std::optional<GrpcCall> call_;
   size_t attempts_ = 0;

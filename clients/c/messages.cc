@@ -19,7 +19,7 @@ namespace of_request {
 enum : protozero::pbf_tag_type { kHello = 1, kId, kChanges, kOutOfSync, kReleases, kLeaving };
 }
 namespace of_hello {
-enum : protozero::pbf_tag_type { kServer = 1, kTtlMs, kResume, kLastId };
+enum : protozero::pbf_tag_type { kServer = 1, kTtlMs, kResume, kLastId, kNonce };
 }
 namespace of_change {
 enum : protozero::pbf_tag_type { kShard = 1, kToken, kVersion, kServers, kLostThrough };
@@ -73,7 +73,8 @@ void read_field(protozero::pbf_reader& in, Event& event) {
 
 }  // namespace
 
-std::string hello(uint32_t server, uint32_t ttl_ms, const std::string& resume, uint64_t last_id) {
+std::string hello(uint32_t server, uint32_t ttl_ms, const std::string& resume, uint64_t last_id,
+                  uint64_t nonce) {
   std::string bytes;
   pbf_writer request(bytes);
   pbf_writer out(request, of_request::kHello);
@@ -81,6 +82,7 @@ std::string hello(uint32_t server, uint32_t ttl_ms, const std::string& resume, u
   out.add_uint32(of_hello::kTtlMs, ttl_ms);
   out.add_bytes(of_hello::kResume, resume);
   out.add_uint64(of_hello::kLastId, last_id);
+  out.add_uint64(of_hello::kNonce, nonce);
   out.commit();
   return bytes;
 }

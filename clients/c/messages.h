@@ -12,7 +12,8 @@
 
 namespace tenure::serve {
 
-std::string hello(uint32_t server, uint32_t ttl_ms, const std::string& resume, uint64_t last_id);
+std::string hello(uint32_t server, uint32_t ttl_ms, const std::string& resume, uint64_t last_id,
+                  uint64_t nonce);
 std::string farewell();
 
 // What the daemon has asked for and has yet to leave, as encoded requests with rising ids.

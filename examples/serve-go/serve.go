@@ -5,6 +5,8 @@ package main
 
 import (
 	"context"
+	"crypto/rand"
+	"encoding/binary"
 	"fmt"
 	"log"
 	"os"
@@ -104,6 +106,9 @@ func main() {
 		security = grpc.WithTransportCredentials(tls)
 	}
 	hello := &tenure.ServeRequest_Hello{Server: number(os.Args[1]), TtlMs: number(os.Args[3])}
+	if err := binary.Read(rand.Reader, binary.LittleEndian, &hello.Nonce); err != nil {
+		log.Fatal(err)
+	}
 	for last := codes.OK; ; time.Sleep(20 * time.Millisecond) {
 		err := serve(os.Args[2], security, hello)
 		if status.Code(err) == codes.InvalidArgument { // As when a newer run has begun.

@@ -15,6 +15,7 @@ struct ServeCall {
   Duration ttl{};
   Bytes resume;
   uint64_t last_id = 0;
+  uint64_t nonce = 0;
 };
 
 struct ServeRequest {

@@ -9,6 +9,7 @@ import threading
 
 class Relay(socketserver.ThreadingTCPServer):
     daemon_threads = True
+    passes_answers = True
 
     def __init__(self, target):
         super().__init__(("127.0.0.1", 0), None)
@@ -24,7 +25,8 @@ class Relay(socketserver.ThreadingTCPServer):
                     return
                 self._sockets += [far, near]
             while data := (source := select.select([near, far], [], [])[0][0]).recv(65536):
-                (far if source is near else near).sendall(data)
+                if source is near or self.passes_answers:
+                    (far if source is near else near).sendall(data)
 
     @contextlib.contextmanager
     def cut(self):

@@ -158,6 +158,21 @@ def test_a_second_daemon_ends_the_first_even_across_a_restart_of_the_process(pod
     assert len(set(tokens)) == len(tokens)
 
 
+@pytest.mark.parametrize("start", ["c"], indirect=True)  # gRPC sends no call to a silent server.
+def test_a_first_hello_that_is_repeated_ends_no_newer_run(pod, start):
+    earlier = await_tenures(pod, start(pod, 1), 1)
+    with Relay(pod.json["servers"][1]["grpc"]) as relay:
+        relay.passes_answers = False
+        unanswered = start(pod, 1, address=relay.address)
+        with pytest.raises(tenure.Error, match="a newer run"):
+            eventually(lambda: unanswered.read() and not earlier.read(), "its hello has been taken")
+        with relay.cut():
+            newer = await_tenures(pod, start(pod, 1), 1)
+            relay.passes_answers = True
+        unanswered.await_end("a newer run")
+    await_tenures(pod, newer, 1)
+
+
 def test_a_stream_that_breaks_goes_on_with_its_tokens_and_its_requests(pod, start):
     with Relay(pod.json["servers"][1]["grpc"]) as relay:
         daemon = await_tenures(pod, start(pod, 1, address=relay.address), 1)

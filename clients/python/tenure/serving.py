@@ -3,6 +3,7 @@
 import contextlib
 import math
 import queue
+import secrets
 import threading
 import time
 from collections.abc import Iterable, Iterator
@@ -39,7 +40,9 @@ class Serving:
         if not 0.01 <= ttl <= 60:
             raise ValueError("ttl must be from 0.01 to 60 seconds")
         self.error: Error | None = Error(grpc.StatusCode.UNAVAILABLE, "it has not answered yet")
-        self._hello = pb.ServeRequest.Hello(server=server, ttl_ms=round(ttl * 1000))
+        self._hello = pb.ServeRequest.Hello(
+            server=server, ttl_ms=round(ttl * 1000), nonce=secrets.randbits(64)
+        )
         self._period_s = ttl / _REQUESTS_PER_TTL
         self._due = 0.0
         self._events: Iterator[pb.ServeEvent] = iter(())

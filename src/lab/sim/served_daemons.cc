@@ -15,7 +15,8 @@ constexpr size_t kMostServedRuns = 6;
 
 ServedDaemons::Run& ServedDaemons::start_run() {
   harness_.note("d{} starts run {}", process_.id(), runs_.size());
-  look_around(runs_.emplace_back());
+  runs_.push_back({.nonce = runs_.size() + 1});
+  look_around(runs_.back());
   return runs_.back();
 }
 
@@ -105,7 +106,7 @@ void ServedDaemons::open(Run& run) {
     run.has_stopped = true;
     run.call.reset();
   };
-  const pod::ServeCall hello{process_.id(), ttl_, run.resume, run.last_id};
+  const pod::ServeCall hello{process_.id(), ttl_, run.resume, run.last_id, run.nonce};
   process_.call([this, &run, stream, hello, sink](pod::Node& node) {
     if (run.stream != stream) return;
     const pod::Node::Accepted accepted = node.serve(hello, sink);
@@ -116,7 +117,7 @@ void ServedDaemons::open(Run& run) {
 }
 
 void ServedDaemons::check_order(Run& run) {
-  if (run.resume.empty()) run.place = ++runs_begun_;
+  if (run.place == 0) run.place = ++runs_begun_;
   if (run.place == runs_begun_ || !process_.keeps_runs()) return;
   harness_.fail("fencing", "an old run of d{} was served after a newer had begun", process_.id());
 }

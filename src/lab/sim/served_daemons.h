@@ -29,6 +29,7 @@ class ServedDaemons {
     bool is_heard = true;
     bool releases = true;
 
+    uint64_t nonce = 0;
     Bytes resume;
     uint64_t last_id = 0;
     uint64_t stream = 0;        // It rises when one ends, and what was on its way is then lost.

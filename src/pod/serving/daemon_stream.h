@@ -8,7 +8,7 @@ namespace tenure::pod {
 // The Serve stream of this server's storage daemon. At most one is open, and it is of the newest
 // run.
 //
-// The process names each run, so no daemon can choose another's life. A run outlasts its stream. It
+// A run outlasts its stream, but it
 // goes on with the next only if the two ends agree on all that each has sent. Otherwise it begins
 // again with new tokens. So no event, and no token, is ever sent twice.
 class DaemonStream {

@@ -19,7 +19,7 @@ ServeParts to_parts(const v1::ServeRequest& request) {
   if (request.has_hello()) {
     const auto& hello = request.hello();
     parts.hello = {server_numbered(hello.server()), hello.ttl_ms() * 1ms, hello.resume(),
-                   hello.last_id()};
+                   hello.last_id(), hello.nonce()};
   }
   size_t entries = 0;
   const auto with_room = [&]() -> pod::ServeRequest& {
