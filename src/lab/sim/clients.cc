@@ -291,6 +291,8 @@ void Clients::rejected(uint64_t pending_call, const pod::Rejection& rejection) {
   if (rejection.kind == pod::Rejection::Kind::kOverloaded && pod_.machines.charge()) {
     return harness_.count("calls turned away");
   }
+  // The API tells this as UNAVAILABLE, as it does any other silence of a group.
+  if (rejection.kind == pod::Rejection::Kind::kUnheard) return harness_.count("shards not found");
   harness_.fail("call", "a call was rejected: {}", rejection.message);
 }
 
