@@ -24,7 +24,11 @@ void FanoutCache::take(const Path& from, Subscription subscription) {
   if (!subscriber.answers.empty()) return deliver(from, subscriber);
 
   Needs needs;
-  for (const auto& [topic, groups] : std::exchange(subscription.needs, {})) needs[topic] |= groups;
+  subscriber.groups = {};
+  for (const auto& [topic, groups] : std::exchange(subscription.needs, {})) {
+    needs[topic] |= groups;
+    subscriber.groups |= groups;
+  }
   subscriber.due =
       context_.now() + std::clamp(subscription.within, 0ns, context_.tuning.patience * 4);
   subscriber.is_answered = false;
@@ -129,7 +133,12 @@ void FanoutCache::gather(Subscriber& subscriber) {
     const bool is_change = topic.stage == Topic::Stage::kChanges && next.stage == topic.stage;
     Instant due = soonest;
     if (is_change && next.epoch == topic.epoch) {
-      if (pages.empty()) continue;
+      const auto has_page = [](const Delivery::Answer& any) { return !any.pages.empty(); };
+      if (ends_burst(subscriber, groups) && std::ranges::any_of(answers, has_page)) {
+        due = now;
+      } else if (pages.empty()) {
+        continue;
+      }
     } else if (is_change) {
       const Instant tick = context_.clock.instant_of(context_.layout.tick_of(topic.epoch));
       const Instant latest = std::max(soonest, std::min(tick, now) + linger(context_));
@@ -137,6 +146,16 @@ void FanoutCache::gather(Subscriber& subscriber) {
     }
     subscriber.due = std::min(subscriber.due, due);
   }
+}
+
+// A death brings a failover in every group. Once the last has come, there is nothing to wait for.
+bool FanoutCache::ends_burst(Subscriber& subscriber, const GroupSet& failed_over) const {
+  const Instant now = context_.now();
+  GroupSet& rest = subscriber.yet_to_fail_over;
+  if (now >= std::exchange(subscriber.burst_ends, now + context_.pace.timeout) || rest.empty())
+    rest = subscriber.groups;
+  rest = std::move(rest) - failed_over;
+  return rest.empty();
 }
 
 void FanoutCache::deliver(const Path& path, Subscriber& subscriber) {

@@ -37,12 +37,16 @@ class FanoutCache {
     Instant answered_at = kLongAgo;
     std::vector<Delivery::Answer> answers;
     size_t bytes = 0;  // Of those.
+    GroupSet groups;   // All that it follows.
+    GroupSet yet_to_fail_over;  // Those that have had no part in the present burst of failovers.
+    Instant burst_ends = kLongAgo;
   };
 
   bool is_sound(const Subscription& subscription) const;
   Channel widen(const Line& line) const;
   static void want(Subscriber& subscriber, const Needs& needs);
   void gather(Subscriber& subscriber);
+  bool ends_burst(Subscriber& subscriber, const GroupSet& failed_over) const;
   void deliver(const Path& path, Subscriber& subscriber);
 
   const Context& context_;
