@@ -36,8 +36,8 @@ class FanoutCache {
     Instant due;
     Instant answered_at = kLongAgo;
     std::vector<Delivery::Answer> answers;
-    size_t bytes = 0;  // Of those.
-    GroupSet groups;   // All that it follows.
+    size_t bytes = 0;           // Of those.
+    GroupSet groups;            // All that it follows.
     GroupSet yet_to_fail_over;  // Those that have had no part in the present burst of failovers.
     Instant burst_ends = kLongAgo;
   };

@@ -259,7 +259,18 @@ void Membership::review(ServerId server) {
                            report.sign.stamp < doubt_before_;
   Life life = is_doubtful && server != self_ ? Life::kDoubtful : Life::kAlive;
   if (is_death(report.health) || layout_.is_removed(server)) life = Life::kDead;
-  version_ += std::exchange(lives_[server.value], life) != life;
+  const Life before = std::exchange(lives_[server.value], life);
+  version_ += before != life;
+  if (before == Life::kDoubtful && life != before) go_on_gathering();
+}
+
+// While signs and verdicts keep coming, the rest are likely to follow. In a large pod they take
+// several rounds, and each failover between two of those would cost every group a record.
+void Membership::go_on_gathering() {
+  const Instant now = clock_.now();
+  if (doubt_ends_ == kNever || now >= doubt_ends_ - pace_.timeout + pace_.overdue) return;
+  gathering_ends_ =
+      std::max(gathering_ends_ == kNever ? now : gathering_ends_, now + pace_.gathering);
 }
 
 }  // namespace tenure::pod

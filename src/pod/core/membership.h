@@ -106,6 +106,7 @@ class Membership {
   void cast_doubt(const Report& report, const Report& before, WallTime judged_by);
   void doubt_those_before(WallTime stamp);
   void review(ServerId server);
+  void go_on_gathering();
 
   const Layout& layout_;
   const Pace pace_;
