@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "base/priority.h"
 #include "fabric/exit_word.h"
 
 namespace tenure::fabric {
@@ -28,6 +29,7 @@ void ExitWatch::arm(Instant now) {
   arm_after_ = now + kBetweenArmings;
   std::thread([file = file_, shared = shared_] {
     pthread_setname_np(pthread_self(), "exit-watch");
+    make_thread_real_time();
     const bool has_exited = ExitWord::await(file);
     shared->is_waiting = false;
     if (has_exited) eventfd_write(shared->doorbell.get(), 1);

@@ -39,8 +39,7 @@ class ProcessDriver::Parts final : private pod::Observer {
   }
 
   void run() {
-    const std::unique_ptr<ExitWord> exit_word = hold_exit_word();
-    pulses->start();
+    pulses->start([this] { return hold_exit_word(); });
     Precedence precedence;
     while (!stopping && !context->dismissal) {
       const Instant due = step();

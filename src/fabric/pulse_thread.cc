@@ -2,6 +2,7 @@
 
 #include <csignal>
 #include <functional>
+#include <future>
 
 #include "base/clock.h"
 #include "base/priority.h"
@@ -51,8 +52,15 @@ PulseThread::PulseThread(std::unique_ptr<Context> context, Context& main, Descri
   pulser_.share_under(mutex_);
 }
 
-void PulseThread::start() {
-  thread_ = std::thread([this] { run(); });
+void PulseThread::start(const std::function<std::unique_ptr<ExitWord>()>& hold) {
+  std::promise<void> held;
+  const std::future<void> is_held = held.get_future();
+  thread_ = std::thread([this, &hold, held = std::move(held)]() mutable {
+    const std::unique_ptr<ExitWord> exit_word = hold();
+    held.set_value();
+    run();
+  });
+  is_held.wait();
 }
 
 void PulseThread::stop() {

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/priority_mutex.h"
+#include "fabric/exit_word.h"
 #include "fabric/link/dialer.h"
 #include "fabric/loop/task_queue.h"
 #include "fabric/signal/echo.h"
@@ -27,7 +28,9 @@ class PulseThread {
   PulseThread& operator=(const PulseThread&) = delete;
   ~PulseThread() { stop(); }
 
-  void start();
+  // The thread holds the exit word, since a killed process's other threads may wait milliseconds
+  // for a core before they end. This returns once `hold` has run there.
+  void start(const std::function<std::unique_ptr<ExitWord>()>& hold);
   // Returns once the thread has ended.
   void stop();
   // From any thread.
