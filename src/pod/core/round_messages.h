@@ -61,7 +61,6 @@ struct Round {
     kCheck,     // Asks for the rows whose hashes differ.
     kRefresh,   // Likewise, and for those that have only been written again.
     kAnswer,    // The last datagram of the answer to either.
-    kRollCall,  // Asks a cell-mate for a sign of life.
     kGreeting,  // Makes nobody pass it on.
   };
   Kind kind{};

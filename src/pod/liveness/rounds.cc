@@ -125,7 +125,6 @@ void Rounds::take(ServerId from, Round round) {
   link.probe_at = kNever;
   if (round.is_from_partner) link.wanted_until = now + refresh_period(from) + context_.pace.refresh;
   for (const CellId cell : outdated) link.owed[cell] = true;
-  if (round.kind == Kind::kRollCall && !link.asked) link.asked = round.kind;
   if (round.kind == Kind::kCheck || round.kind == Kind::kRefresh) {
     if (link.asked != Kind::kRefresh) link.asked = round.kind;
     vector_.compare(round.hashes, [&](CellId cell, bool in_details) {
@@ -232,7 +231,7 @@ void Rounds::write_rows() {
   }
 }
 
-// After an exit there is no time to wait for the members' next pulses.
+// After an exit there is no time to wait for the members' next pulses. A probe wakes no loop.
 Instant Rounds::call_roll() {
   const Instant now = context_.now();
   if (!leads_ || !vector_.is_awaited(context_.home)) return kNever;
@@ -248,7 +247,7 @@ Instant Rounds::call_roll() {
       continue;
     }
     last_roll_call_ = now;
-    send(process, link, Kind::kRollCall, false);
+    network_.probe(process);
   }
   return kNever;
 }
@@ -258,12 +257,14 @@ Instant Rounds::tend_links() {
   const Pace& pace = context_.pace;
   const Instant last_round = last_round_;
   const Instant last_to_followers = last_round_to_followers_;
-  const auto next_turn = [&](bool follows, bool has_new_claim) {
+  const auto next_turn = [&](const Link& link, bool follows) {
+    const bool has_new_claim = link.news_sent < vector_.editions().claims;
     // A new leader holds its seal for only a round trip, in which proposals must come to it again.
     if (!follows)
       return last_round + (has_new_claim || follows_death() ? pace.quick_round : pace.round);
-    return last_to_followers +
-           (has_new_claim || is_surprised() ? pace.quick_round : pace.round_in_cell);
+    if (has_new_claim) return last_to_followers + pace.quick_round;
+    // No failover waits for a follower to hear of an exit, so the leaders get the cores first.
+    return is_surprised() ? link.news_since + pace.round : last_to_followers + pace.round_in_cell;
   };
 
   Instant due = kNever;
@@ -272,7 +273,8 @@ Instant Rounds::tend_links() {
     const auto& editions = vector_.editions();
     const bool has_news =
         is_open(link) && link.news_sent < (follows ? editions.outline : editions.news);
-    const Instant turn = has_news ? next_turn(follows, link.news_sent < editions.claims) : kNever;
+    link.news_since = has_news ? std::min(link.news_since, now) : kNever;
+    const Instant turn = has_news ? next_turn(link, follows) : kNever;
     tend(process, link, now >= turn);
     if (!is_open(link)) continue;
     due = std::min({due, now < turn ? turn : kNever, link.check_at, link.probe_at,
@@ -366,6 +368,7 @@ void Rounds::send(ServerId process, Link& link, Kind kind, bool with_all_rows) {
   const bool is_newcomer = with_details > Partners::kMostArcs;
   link.owed.clear();
   link.news_sent = vector_.editions().news;
+  link.news_since = kNever;
   if (with_all_rows) link.rows_sent = vector_.editions().row;
   if (kind == Kind::kNews && rows.empty()) return;
 

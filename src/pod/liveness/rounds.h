@@ -49,10 +49,11 @@ class Rounds {
     uint32_t incarnation = 0;         // Of the other.
     bool is_by_mail = false;
     Edition news_sent = 0;
-    Edition rows_sent = 0;      // Including those that were only written again.
-    Instant check_at = kNever;  // Unless the two vectors turn out to agree before.
-    Duration check_wait{};      // It doubles with each check.
-    Instant probe_at = kNever;  // Unless an answer comes before.
+    Instant news_since = kNever;  // Of what has yet to be sent.
+    Edition rows_sent = 0;        // Including those that were only written again.
+    Instant check_at = kNever;    // Unless the two vectors turn out to agree before.
+    Duration check_wait{};        // It doubles with each check.
+    Instant probe_at = kNever;    // Unless an answer comes before.
     Instant refresh_at = kNever;
     std::optional<Round::Kind> asked;  // What the other has asked for.
     std::map<CellId, bool> owed;       // Rows that the other lacks, and whether with details.
