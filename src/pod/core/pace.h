@@ -82,6 +82,8 @@ struct Pace {
   const Duration round;
   // 1 ms. The same just after a death, when failovers are waiting for them.
   const Duration quick_round;
+  // 2 ms. A prompt server has heard of a new leader, and has sent it its proposals again.
+  const Duration rerouting = quick_round * 2;
   // 15 ms. Between two rounds from a leader to its followers.
   const Duration round_in_cell;
   // 168 ms. Between two exchanges of the liveness vector with another cell, when nothing changes.

@@ -32,7 +32,7 @@ Instant RequestQueue::write_next_record() {
     // their failovers would be dated back to its beginning.
     const bool is_outage = context_.clock.time() >
                            context_.layout.tick_of(table_.settled() + 1) + context_.tuning.patience;
-    if (!seal_hold_.holds_failovers() && !is_outage) fail_over();
+    if (!seal_hold_.holds_failovers(ticks_.current() - table_.settled()) && !is_outage) fail_over();
     return leader_.idle() ? std::min(seals_from, context_.now() + context_.pace.retry) : kNever;
   }
   const Epoch epoch = due_epoch();

@@ -16,7 +16,11 @@ class SealHold {
   // At least once a beat. Returns from when that epoch may be sealed, by what is known now.
   Instant review(Epoch epoch);
   // A failover takes an instance too, but a dead primary's shards wait for no late sender.
-  bool holds_failovers() const { return context_.now() < began_ + context_.pace.reply_wait; }
+  // If several epochs are due it waits longer, since it would be dated back to the first of them.
+  bool holds_failovers(uint64_t epochs_due) const {
+    const Pace& pace = context_.pace;
+    return context_.now() < began_ + (epochs_due > 1 ? pace.reply_wait : pace.rerouting);
+  }
 
  private:
   const Context& context_;
