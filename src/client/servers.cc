@@ -121,7 +121,8 @@ Instant Servers::poll(Instant now) {
   if (now < reconnect_at_) return reconnect_at_;
   while (next_to_greet_ < standbys_) {
     const size_t server = shuffled_[next_to_greet_++];
-    if (peers_[server].greeting || is_connected(server)) continue;
+    const Peer& peer = peers_[server];
+    if (peer.greeting || (peer.is_greeted && is_connected(server))) continue;
     greet(server);
     return reconnect_at_ = now + kBetweenGreetings;
   }
@@ -132,7 +133,10 @@ Instant Servers::poll(Instant now) {
 // A server counts a connection as a stranger's until a call on it has proved a role.
 void Servers::greet(size_t server) {
   Peer& standby = peers_[server];
-  Done<v1::PingResponse> done = [&standby](auto) { standby.greeting.reset(); };
+  Done<v1::PingResponse> done = [&standby](const Reply<v1::PingResponse>& reply) {
+    standby.is_greeted = reply || reply.error().error_code() != grpc::DEADLINE_EXCEEDED;
+    standby.greeting.reset();
+  };
   standby.greeting = call(server, method::kPing, v1::PingRequest(), clock_now() + kPingTimeout,
                           std::move(done), Unconnected::kWait);
 }

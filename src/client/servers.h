@@ -101,6 +101,7 @@ class Servers {
     std::string address;
     std::shared_ptr<Channel> channel;
     Attempt greeting;
+    bool is_greeted = true;  // Unless the last greeting ran out of time.
     bool rejects = false;
   };
   // How far a group's log was ahead of time, when that was last heard to rise.
