@@ -7,12 +7,12 @@
 #include <map>
 
 #include "base/clock.h"
+#include "client/crew.h"
 #include "client/folded_table.h"
 #include "client/life.h"
 #include "client/owner_table.h"
 #include "client/progress.h"
 #include "client/sessions.h"
-#include "client/share_out.h"
 
 namespace tenure::client {
 
@@ -105,7 +105,7 @@ struct Primaries::Listener {
 
 Primaries::Primaries(Session& session, const v1::PingResponse& pod, TableOptions options,
                      std::shared_ptr<const Life> life)
-    : session_(session), pod_(pod), life_(std::move(life)) {
+    : session_(session), pod_(pod), life_(std::move(life)), crew_(std::make_unique<Crew>()) {
   for (uint32_t id = 0; id < groups(); ++id)
     groups_.push_back(std::make_unique<Group>(id, options.primary));
   v1::WatchRequest request;
@@ -169,7 +169,7 @@ std::vector<Folding::Folded> Primaries::fold(const v1::Draw& draw, std::span<con
   }
   const std::vector jobs(places.begin(), places.end());
   std::vector<Folding::Folded> results(batch.size());
-  share_out(jobs.size(), [&](size_t job) {
+  crew_->share_out(jobs.size(), [&](size_t job) {
     Group& group = *groups_[jobs[job].first];
     for (const size_t place : jobs[job].second) results[place] = group.fold(*decoded[place]);
   });

@@ -13,6 +13,7 @@
 
 namespace tenure::client {
 
+class Crew;
 class Session;
 struct Life;
 
@@ -103,6 +104,7 @@ class Primaries {
   mutable std::condition_variable changed_;
   grpc::Status stalled_;
   grpc::Status ended_;
+  std::unique_ptr<Crew> crew_;
   Watch watch_;  // Last, so that it stops first.
 };
 

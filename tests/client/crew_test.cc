@@ -1,4 +1,4 @@
-#include "client/share_out.h"
+#include "client/crew.h"
 
 #include <gmock/gmock.h>
 
@@ -9,11 +9,12 @@
 namespace tenure::client {
 namespace {
 
-TEST(ShareOut, RunsEachJobOnceWhicheverIsTheFirstLongOne) {
+TEST(Crew, RunsEachJobOnceWhicheverIsTheFirstLongOne) {
+  Crew crew;
   for (const size_t count : {0, 1, 2, 30}) {
     for (size_t first_long = 0; first_long <= count; ++first_long) {
       std::vector<int> runs(count);
-      share_out(count, [&](size_t job) {
+      crew.share_out(count, [&](size_t job) {
         if (job >= first_long) std::this_thread::sleep_for(300us);
         ++runs.at(job);
       });
