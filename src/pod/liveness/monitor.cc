@@ -34,8 +34,10 @@ std::vector<Monitor::Finding> Monitor::review(bool is_well) {
     if (member == context_.self || membership_.is_dead(member)) continue;
     const Health health = judge(member);
     if (health > membership_.health_of(member)) findings.push_back({member, health});
-    if (health == Health::kSilent && cell_ == context_.home)
-      verdicts_[member] = {context_.now(), verdicts_[member].last};
+    if (health == Health::kAlive || cell_ != context_.home) continue;
+    Verdicts& given = verdicts_[member];
+    if (given.first_suspicion <= heard_here(member)) given.first_suspicion = context_.now();
+    if (health == Health::kSilent) given.before_last = std::exchange(given.last, context_.now());
   }
   // With no board to read, only time passes.
   review_at_ = sight == Sight::kClear ? kNever : read_due_;
@@ -62,10 +64,17 @@ Health Monitor::judge(ServerId process) {
 // Its silence here proves nothing, since others keep hearing it. The suspicion draws its next sign,
 // which may be as slow as any row.
 bool Monitor::lives_behind_cut(ServerId process) const {
-  const auto given = verdicts_.find(process);
-  const Instant heard_here = std::max(board_.heard(process), prober_.answered_at(process));
-  return given != verdicts_.end() && given->second.before_last > heard_here &&
-         membership_.heard(process) > context_.now() - context_.pace.oldest_row();
+  const auto found = verdicts_.find(process);
+  const Instant heard = membership_.heard(process);
+  if (found == verdicts_.end() || heard <= context_.now() - context_.pace.oldest_row())
+    return false;
+  const auto& [last, before_last, first_suspicion] = found->second;
+  const bool has_outlived_suspicion = heard > first_suspicion + context_.pace.hearsay(true);
+  return (has_outlived_suspicion ? first_suspicion : before_last) > heard_here(process);
+}
+
+Instant Monitor::heard_here(ServerId process) const {
+  return std::max(board_.heard(process), prober_.answered_at(process));
 }
 
 bool Monitor::has_exited(ServerId process, uint32_t incarnation) const {

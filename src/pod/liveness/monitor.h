@@ -44,9 +44,11 @@ class Monitor {
   struct Verdicts {
     Instant last = kLongAgo;
     Instant before_last = kLongAgo;
+    Instant first_suspicion = kLongAgo;  // Since this process last heard it.
   };
 
   Health judge(ServerId process);
+  Instant heard_here(ServerId process) const;
   bool lives_behind_cut(ServerId process) const;
   bool has_exited(ServerId process, uint32_t incarnation) const;
 
