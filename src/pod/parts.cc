@@ -281,8 +281,12 @@ void Node::Parts::review() {
     rounds.note_finding();
   }
   const bool has_news = std::exchange(news_seen_, news()) != news();
-  if (has_news)
-    rescue.review(leads_own_cell(), membership.has_recent_suspects(), router.cells_to_visit());
+  if (has_news) {
+    // The last process of a pod needs all of the timeout to take the other cells over.
+    const bool is_heir = !home.leads_cell() && home.monitor().is_left_alone();
+    rescue.review(is_heir || leads_own_cell(), is_heir || membership.has_recent_suspects(),
+                  router.cells_to_visit());
+  }
   bool is_well = false;
   for_each_cell_state(
       [&](CellState& cell_state) { is_well |= cell_state.board().fitness() == Fitness::kPrompt; });

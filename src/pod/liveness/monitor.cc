@@ -90,6 +90,16 @@ bool Monitor::is_present(const Board::Presence& presence) const {
          !presence.is_stuck && !has_exited(process, presence.beat.sign.incarnation);
 }
 
+bool Monitor::is_left_alone() const {
+  const auto is_as_expected = [&](ServerId member) {
+    if (member == context_.self) return board_.is_watched(member);
+    return !board_.is_watched(member) &&
+           context_.now() - board_.heard(member) >= context_.pace.overdue;
+  };
+  return as_of() && std::ranges::all_of(context_.layout.servers_in(cell_), is_as_expected) &&
+         board_.fitness() == Fitness::kPrompt;
+}
+
 Instant Monitor::advance() { return std::min(board_.advance(read_due_), review_at_); }
 
 }  // namespace tenure::pod

@@ -38,6 +38,9 @@ class Monitor {
   }
   // Whether it is on the board, and is not suspected there, stuck, or known to have exited.
   bool is_present(const Board::Presence& presence) const;
+  // Whether this process's pulse was the only one in the last heartbeat, so that it is about to
+  // lead.
+  bool is_left_alone() const;
 
  private:
   // When this process found a cell-mate silent. A late or misdated last sign can undo one verdict.
