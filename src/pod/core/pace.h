@@ -82,6 +82,8 @@ struct Pace {
   const Duration round;
   // 1 ms. The same just after a death, when failovers are waiting for them.
   const Duration quick_round;
+  // 1 ms. The same after an exit, when no timeout hides the three rounds that a failover needs.
+  const Duration round_after_exit = std::min<Duration>(quick_round, 1ms);
   // 2 ms. A prompt server has heard of a new leader, and has sent it its proposals again.
   const Duration rerouting = quick_round * 2;
   // 15 ms. Between two rounds from a leader to its followers.

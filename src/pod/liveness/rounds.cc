@@ -237,8 +237,8 @@ Instant Rounds::call_roll() {
   if (!leads_ || !vector_.is_awaited(context_.home)) return kNever;
   const WallTime surprise = membership_.surprised_at();
   if (surprise == roll_called_for_) return kNever;
-  const Instant due =
-      std::max(last_roll_call_ + context_.pace.quick_round, context_.clock.instant_of(surprise));
+  const Instant due = std::max(last_roll_call_ + context_.pace.round_after_exit,
+                               context_.clock.instant_of(surprise));
   if (now < due) return due;
   roll_called_for_ = surprise;
   for (auto& [process, link] : links_) {
@@ -259,6 +259,8 @@ Instant Rounds::tend_links() {
   const Instant last_to_followers = last_round_to_followers_;
   const auto next_turn = [&](const Link& link, bool follows) {
     const bool has_new_claim = link.news_sent < vector_.editions().claims;
+    if (!follows && is_surprised() && membership_.gathering_ends() != kNever)
+      return last_round + pace.round_after_exit;
     // A new leader holds its seal for only a round trip, in which proposals must come to it again.
     if (!follows)
       return last_round + (has_new_claim || follows_death() ? pace.quick_round : pace.round);
