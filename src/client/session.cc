@@ -93,7 +93,8 @@ Instant Session::poll() {
 
 void Session::on_main_moved() {
   // The watches first: they tell of the failover, and should not queue behind the calls.
-  for (const auto& subscription : subscriptions_) subscription->on_main_moved();
+  for (const auto& subscription : subscriptions_)
+    subscription->on_main_moved(spare_.server().has_value());
   calls_.send_again();
   if (options_.on_move) options_.on_move(*main_.server());
 }

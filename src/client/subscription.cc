@@ -52,13 +52,18 @@ Subscription::Subscription(const Links& links, const Options& options, v1::Watch
       watcher_(std::move(watcher)),
       folding_(std::move(folding)),
       began_at_(clock_now()),
-      main_(links.main),
+      main_(std::make_shared<Leg>(links.main)),
       detour_(std::make_shared<Leg>(links.spare)) {}
 
 // Only a new server is given time. One that keeps turning the watch away must become overdue.
-void Subscription::on_main_moved() {
+void Subscription::on_main_moved(bool may_be_cut) {
+  if (may_be_cut && has_every_group()) {
+    former_main_ = std::exchange(main_, std::make_shared<Leg>(links_.main));
+    main_->groups = former_main_->groups;
+    former_main_until_ = clock_now() + links_.servers.pod()->epoch_ms() * 1ms + margin() * 2;
+  }
   if (progress_) progress_->restart_main(clock_now());
-  reopen(main_);
+  reopen(*main_);
 }
 
 void Subscription::on_spare_moved() {
@@ -70,19 +75,21 @@ void Subscription::on_spare_moved() {
 
 void Subscription::stop() {
   stopped_ = true;
-  main_.streams.clear();
+  former_main_.reset();
+  main_->streams.clear();
   drop_detours();
 }
 
 Instant Subscription::poll(Instant now) {
   if (now >= fold_at_) fold();
-  if (!stopped_ && !progress_ && links_.main.server() && now >= main_.reopen_at) {
+  if (now >= former_main_until_) former_main_.reset();
+  if (!stopped_ && !progress_ && links_.main.server() && now >= main_->reopen_at) {
     begin(*links_.servers.pod(), now);
   }
   if (!stopped_ && !links_.servers.pod() && links_.servers.all_reject())
     end(links_.servers.rejection());
   if (stopped_) return kNever;
-  const Instant main_due = reopen_if_due(main_, now);
+  const Instant main_due = reopen_if_due(*main_, now);
   if (now >= review_at_) {
     if (progress_ && links_.main.server() && links_.servers.size() > 1) review_detour(now);
     review_stall(now);
@@ -99,7 +106,7 @@ void Subscription::begin(const v1::PingResponse& pod, Instant now) {
     for (uint32_t group = 0; group < pod.groups(); ++group) request_.add_groups(group);
   }
   progress_.emplace(request_, std::chrono::milliseconds(pod.epoch_ms()), now);
-  main_.groups = progress_->groups();
+  main_->groups = progress_->groups();
 }
 
 // A seal may rightly wait out the pod's timeout, and a takeover after that.
@@ -116,9 +123,12 @@ Instant Subscription::next_review(Instant now) const {
 
 void Subscription::review_detour(Instant now) {
   Progress::Overdue overdue = progress_->overdue(now, margin());
-  if (overdue.groups.empty()) return drop_detours();
+  if (overdue.groups.empty()) {
+    if (!former_main_) drop_detours();
+    return;
+  }
   std::erase_if(carriers_, [&](const auto& carried) {
-    return !std::ranges::binary_search(overdue.groups, carried.first);
+    return !former_main_ && !std::ranges::binary_search(overdue.groups, carried.first);
   });
   if (detour_->groups.empty() || overdue.unhelped.empty()) {
     spare_patience_ = margin() / 2 + kStartUpPerGroup * overdue.groups.size();
@@ -215,7 +225,7 @@ void Subscription::fold() {
 
 void Subscription::note_folded(const Arrival& arrival, const Folding::Folded& folded) {
   const auto [verdict, group, epoch] = folded;
-  Leg& leg = arrival.detour ? *arrival.detour : main_;
+  Leg& leg = arrival.detour ? *arrival.detour : *main_;
   leg.link.heard_from(arrival.server);  // The time that folding took is not the server's silence.
   if (verdict == Folding::Verdict::kUnreadable) folding_.reset();
   if (verdict != Folding::Verdict::kTaken)
@@ -233,17 +243,17 @@ void Subscription::on_response(Leg& leg, size_t server, std::set<uint32_t>& unli
   if (response.has_draw()) draw_ = response.draw();
   for (const std::string& records : response.records()) {
     unfolded_.push_back(records);
-    arrivals_.push_back({&leg == &main_ ? nullptr : leg.shared_from_this(), server, arrived});
+    arrivals_.push_back({&leg == main_.get() ? nullptr : leg.shared_from_this(), server, arrived});
   }
   if (response.settled_size() + response.failovers_size() > 0) folding_.reset();
   for (const v1::Settled& settled : response.settled()) {
-    if (&leg == &main_) no_room_ = grpc::Status::OK;
+    if (&leg == main_.get()) no_room_ = grpc::Status::OK;
     const bool whole = unlisted.erase(settled.group()) > 0;
     const uint64_t reached = progress_->reached(settled.group());
-    const auto verdict = progress_->receive(settled.group(), settled.epoch(), &leg == &main_,
+    const auto verdict = progress_->receive(settled.group(), settled.epoch(), &leg == main_.get(),
                                             arrived, whole, settled.skipped());
     if (verdict == Progress::Verdict::kNext) {
-      if (&leg != &main_) carriers_[settled.group()] = leg.shared_from_this();
+      if (&leg != main_.get()) carriers_[settled.group()] = leg.shared_from_this();
       if (settled.skipped() == 0) {
         watcher_.settled(settled);
       } else {
@@ -273,14 +283,15 @@ void Subscription::on_ended(Leg& leg, size_t server, const grpc::Status& status)
 }
 
 void Subscription::restart() {
-  main_.streams.clear();
+  former_main_.reset();
+  main_->streams.clear();
   drop_detours();
   progress_.reset();
   folding_.reset();
   request_.clear_from_epoch();
   request_.clear_resume_after();
   began_at_ = clock_now();
-  main_.reopen_at = restarted_at_ = std::max(began_at_, restarted_at_ + kLeastBetweenRestarts);
+  main_->reopen_at = restarted_at_ = std::max(began_at_, restarted_at_ + kLeastBetweenRestarts);
   watcher_.restarted();
 }
 

@@ -23,7 +23,7 @@ class Subscription {
   Subscription(const Links& links, const Options& options, v1::WatchRequest request,
                Watcher watcher, std::optional<Folding> folding);
 
-  void on_main_moved();
+  void on_main_moved(bool may_be_cut);
   void on_spare_moved();
   bool needs_spare() const { return !detour_->groups.empty(); }
   bool has_every_group() const { return !stopped_ && progress_ && progress_->has_every_group(); }
@@ -86,7 +86,11 @@ class Subscription {
   Instant restarted_at_ = kLongAgo;
   grpc::Status no_room_;  // How a server last turned it away, if nothing has come since.
   grpc::StatusCode stall_ = grpc::OK;  // As the watcher was last told.
-  Leg main_;
+  std::shared_ptr<Leg> main_;
+  // In a pod that is cut, it may have groups that the new server lacks. It and the detours stay
+  // until those would be overdue there, and it is then their carrier.
+  std::shared_ptr<Leg> former_main_;
+  Instant former_main_until_ = kNever;
   std::shared_ptr<Leg> detour_;  // At the spare link's server.
   // By group: the detour that brought its newest epoch. This alone keeps the former ones.
   std::map<uint32_t, std::shared_ptr<Leg>> carriers_;
