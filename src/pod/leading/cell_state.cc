@@ -185,7 +185,9 @@ std::optional<Ballot> CellState::consider(size_t slot, std::span<const Contender
     group_state.set_campaigning(false);
   }
   // A rescuer leaves a cell to whoever the routes name, and so would never see that beat age.
-  return board_.presences().at(holder->process).is_undated ? std::nullopt : holder->claim;
+  const bool may_be_old =
+      board_.presences().at(holder->process).is_undated && !board_.is_watched(holder->process);
+  return may_be_old ? std::nullopt : holder->claim;
 }
 
 // A moving group can be led through relays, by processes that cannot read its board.
