@@ -21,6 +21,9 @@ A suspicion that has lasted three refreshes changes its row's hashes, so it trav
 
 Those three held the verdict back once others had heard the process a timeout later than the judge had. That delayed real failovers in `WildClocks.*` and `DaemonSeeds.*`, so verdicts are counted instead.
 
+**A second rule.** With pulses, 6 of 30 seeds still failed: a judge that others' signs usually reached in time gave its two verdicts many seconds into the cut.
+It now also holds back once others have heard the process half a second after its own first suspicion. None of the 30 then failed.
+
 **Cost.** If such a process then dies, that judge finds it after up to 21 timeouts. Each judge's first two verdicts after the cut may still be wrong, and move shards.
 
 **Tests.** `PartialCut.*`, `LaterPartialCut.*`.

@@ -36,8 +36,8 @@ struct TableOptions {
 
 // A local table of every shard's primary, which a watch keeps up to date. Any thread may ask it.
 // It carries on by itself after epochs that were lost. A table of all shards is sent the records
-// of the pod's logs, and works their moves out by itself. With millions of shards it uses up to
-// eight threads for that.
+// of the pod's logs, and works their moves out by itself. A large one keeps up to seven more
+// threads for that.
 //
 // Only a run's table gives tokens. It can lag, so a token is not a lease: a primary sends it with
 // each write on the data path, and the receiver refuses one below the highest that it has seen.

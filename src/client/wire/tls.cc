@@ -49,7 +49,7 @@ bool use_certificate(SSL_CTX* context, const Tls& tls) {
 }  // namespace
 
 Result<TlsContext> make_tls_context(const Tls& tls) {
-  const TlsContext context(SSL_CTX_new(TLS_client_method()), SSL_CTX_free);
+  TlsContext context(SSL_CTX_new(TLS_client_method()), SSL_CTX_free);
   if (!context) return fail("OpenSSL cannot start; check its configuration file");
   constexpr unsigned char kHttp2[] = {2, 'h', '2'};
   SSL_CTX_set_alpn_protos(context.get(), kHttp2, sizeof kHttp2);
