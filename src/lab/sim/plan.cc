@@ -4,6 +4,7 @@
 #include <set>
 
 #include "lab/sim/rng.h"
+#include "pod/layout.h"
 #include "pod/pod_map.h"
 
 namespace tenure::sim {

@@ -74,7 +74,7 @@ bool RequestQueue::hand_over() {
   auto record =
       assigner_.hand_over(released, proposals_for(table_.settled() + 1), ticks_.furthest());
   if (record) {
-    append(*std::move(record));
+    append(*record);
   } else {
     // What is left waits for a seal or a failover, and is not worth a look in every millisecond.
     next_hand_over_at_ = context_.now() + context_.pace.beat;
