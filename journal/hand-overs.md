@@ -24,9 +24,9 @@ fio's longest write in ms, by `examples/block-device/demo`, at a load of 60 to 1
 
 | | With a table and `KeepAlive` | With `Serve` | Target |
 |---|---|---|---|
-| 9 of 16 go silent | 89 | 99, 83, 118 | 70, **missed** |
+| 9 of 16 go silent | 89 | 99, 83, 118, 107 | 70, **missed** |
 | The same in a pod of 64 shards | 69 | 64 | |
-| A drain | 16, or 10 during the drain itself | 18, 34, 18 | 10, **missed** |
+| A drain | 16, or 10 during the drain itself | 18, 34, 18, 49 | 10, **missed** |
 
 **At the demo's size the port is no faster, and may be slower.** Its pod has 250,000 shards for 32 volumes. So a daemon is sent some 20,000 events in the fault and 30,000 in the drain, and a volume's own wait among them.
 The second row shows that the rest is near its floor, which is the timeout, a tenth of it for a dead copy, and one record. The next step is to send answers ahead of gains.

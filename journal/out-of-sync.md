@@ -28,10 +28,10 @@ The machine had a load of 60 to 160 on 32 cores throughout, so these show propor
 
 | Row of `tools/targets` | Failover | Until writable | Target |
 |---|---|---|---|
-| `production-writable`, three runs | 139, 196, 143 | 197, 312, 278 | 80, **missed** |
-| `dense-writable`, two runs | 258, 259 | 369, 286 | 81, **missed** |
+| `production-writable`, four runs | 139, 196, 143, 206 | 197, 312, 278, 312 | 80, **missed** |
+| `dense-writable`, three runs | 258, 259, 269 | 369, 286, 1,506 | 81, **missed** |
 
-The last run of the first row also had 5,198 needless failovers.
+The last two runs of each row had the index by primary, which is described below. One of `production`'s had 5,198 needless failovers, and the last of `dense` missed 7 epochs.
 
 The floor is the timeout and two records, one for the view and one for the sets of the shards that it moved: about 62 ms with synced disks.
 The bottleneck is the thread of each of the six leaders. These are its CPU ms in one profiled fault, before the last two changes below:
@@ -49,13 +49,14 @@ Every other process spends 20 to 30 ms on its daemon's tenures, and each daemon 
 | Change | Gains |
 |---|---|
 | `CopyIndex`: one pass over the table for each dead server, and not two for each record | The passes were the top two symbols of a profile at 7.2 million shards. The one that is left takes 12 ms of a leader |
-| The index by primary, so that a record costs by its own sets | Not measured alone |
-| Checkpoints are put off, as after a failover | Not measured alone |
+| An index by primary, so that a record costs by its own sets | **A wrong guess.** Judging took 19 ms in place of 20 in `production`, and 71 in place of 31 in `dense`, most of it in fetching rows out of order. That is one profile of each |
+| Checkpoints are put off, as after a failover | They took 8 ms in place of 25, together with other changes to their timing |
 
 The wrong guess was that all primaries would share one or two records. They hear of a death at different times, and then again speak for the shards that they gain.
 
 ## What is next
 
+- The index by primary should go. [This patch](alternatives/copies-in-row-order.patch), on 9eae0cb0, takes it out.
 - The leader works each change out twice, to judge it and to apply it.
 - A shard that the view has moved needs a second round. A view could drop the old primary itself, but only for a daemon that has said that its own copy is good.
 - Daemons on `Serve` cost the leader a page of tenures, with their sets, before clients get theirs. `daemons-die` went from 62 to 85 ms when its daemons began to hold tenures, and `production` from 93 to 99, in one run of each.
