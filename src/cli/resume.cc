@@ -46,7 +46,9 @@ tl::expected<Survey, grpc::Status> look_at(const std::vector<uint32_t>& shards,
     for (int i = 0; i < answer->candidates_size(); ++i) {
       const auto& candidates = answer->candidates(i);
       survey.unavailable += candidates.unavailable();
-      if (candidates.version() > 0 && !candidates.vacant()) survey.with_set = request.shards(i);
+      // Every created shard is born with a set, which shows nothing about storage until it changes.
+      if (candidates.version() > 0 && !candidates.vacant() && !candidates.is_new())
+        survey.with_set = request.shards(i);
       if (!candidates.in_doubt()) continue;
       Entry& entry = survey.in_doubt.emplace_back();
       entry.set_shard(request.shards(i));

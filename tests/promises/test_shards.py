@@ -150,3 +150,36 @@ def test_a_restored_pod_gives_no_number_that_a_lost_shard_may_have(make_pod, tmp
         assert len({told.shard for told in fresh} - {50, lost}) == 30
     finally:
         restored.destroy()
+
+
+def test_a_restored_pod_resumes_unforced_if_no_created_set_has_changed(make_pod, tmp_path):
+    pod = make_pod(shards=5, **SLOW_TO_SUSPECT)
+    pod.settles([0])
+    shard_command(pod, "create", 50, "--candidates", "1")
+    pod.cli("backup", tmp_path / "backup")
+    pod.down()
+    restored = LocalPod(tmp_path / "restored")
+    try:
+        tenure("restore", tmp_path / "backup", "--dir", restored.dir, "--after-epoch", 0)
+        restored.up()
+        restored.settles(range(5))
+        restored.cli("resume", "--confirm")
+        eventually(lambda: primary_of(restored, 50) == 1, "the created shard has its primary")
+        assert ask(restored, "CreateShard", request_id=1).verdict == Verdict.DECIDED
+    finally:
+        restored.destroy()
+
+
+def test_doctor_counts_the_created_shards_that_a_zone_would_stop(make_pod):
+    pod = make_pod(shards=5, **SLOW_TO_SUSPECT)
+    pod.settles(range(5))
+    tenure("server", "zone", "4=1", "--dir", pod.dir)
+    for number in (50, 51, 52):
+        shard_command(pod, "create", number)
+    shard_command(pod, "delete", 3, "--born", 0)
+
+    def stopped():
+        zones = json.loads(pod.cli("doctor", "--json", check=False).stdout)["zones"]
+        return [zone["loss_stops_shards"] for zone in zones]
+
+    eventually(lambda: stopped() == [7, 0], "doctor counts the shards that exist")

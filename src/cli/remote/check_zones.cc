@@ -4,6 +4,7 @@
 #include <map>
 
 #include "cli/remote/checks.h"
+#include "cli/remote/shard_numbers.h"
 #include "cli/remote/text.h"
 #include "cli/remote/zones.h"
 
@@ -48,11 +49,10 @@ std::vector<ZoneLoss> zone_losses(const v1::StatusResponse& status) {
              !(leaves_a_process && has_majority_without(loss, log));
     };
     loss.stops_map = stops(status.map_log());
-    const uint32_t groups = status.groups_size();
     for (const auto& group : status.groups()) {
       if (!stops(group)) continue;
       loss.stopped_groups.push_back(group.id());
-      loss.stopped_shards += (status.shards() - group.id() + groups - 1) / groups;
+      loss.stopped_shards += shards_in(status, group);
     }
   }
   return losses;

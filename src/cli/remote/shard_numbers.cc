@@ -37,10 +37,13 @@ bool has_unannounced_numbers(const v1::StatusResponse& status) {
 
 uint64_t shards_in(const v1::StatusResponse& status) {
   uint64_t shards = status.shards();
-  for (const auto& group : status.groups()) {
-    if (group.numbers() > 0) shards = shards + group.shards() - announced_in(status, group.id());
-  }
+  for (const auto& group : status.groups())
+    shards = shards + shards_in(status, group) - announced_in(status, group.id());
   return shards;
+}
+
+uint32_t shards_in(const v1::StatusResponse& status, const v1::StatusResponse::Group& group) {
+  return group.numbers() > 0 ? group.shards() : announced_in(status, group.id());
 }
 
 }  // namespace tenure::cli

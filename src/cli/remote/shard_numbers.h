@@ -15,5 +15,6 @@ std::vector<uint32_t> all_numbers(const v1::StatusResponse& status);
 bool has_unannounced_numbers(const v1::StatusResponse& status);
 // How many shards exist. A group without a leader counts with its share of those announced.
 uint64_t shards_in(const v1::StatusResponse& status);
+uint32_t shards_in(const v1::StatusResponse& status, const v1::StatusResponse::Group& group);
 
 }  // namespace tenure::cli
