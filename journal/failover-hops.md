@@ -35,6 +35,21 @@ The host withheld up to 33 s in a run of the first seed, and up to 7 s in the ot
 
 **Every target is missed.** Three scenarios gained nothing, and `lone-survivor` by watch may be worse. In `crash`, moves on time were 98.0/97.8/97.7%, against 98.5/97.7/98.0.
 
+The merged code, 22e26c8e, then ran alone on another such VM, with seeds 20201 to 20203. [The earlier figures](redesign-figures.md) are from other machines.
+No run had a violation or a needless failover, and only `thousand-watched` missed epochs (4/3/3).
+
+| Worst failover | By table | By watch | Earlier, by watch |
+|---|---|---|---|
+| `crash` | 31/33/31 | 34/32/32 | 66/59/60 |
+| `quick`, one victim (target 20) | 20/40/19 | 18/39/18 | |
+| `stalls` | 97/98/97 | 97/98/97 | 97/97/99 |
+| `pile-up` | 68/76/75 | 68/77/75 | 74/71/74 |
+| `bad-links`, `half-heard` | None | None | None |
+| `thousand-watched` (target 200) | 935/784/736 | 794/700/690 | 826/590/926 |
+
+**`thousand-watched` gained nothing, and no design was tried for it alone.** At servers it took 1,045/995/1,002. In one trace the first verdict came at 246, and the last view at 326.
+But news of deaths kept arriving until 561, and the bench's eight clients moved 15 times, the last at 799. The machine used 13 s of CPU in that second, with no function ahead. What takes the time after 326 is not known.
+
 ## Floors and bottlenecks
 
 The floor here is the best single fault that we saw, on either machine. In nearly every quiet run the worst was the first, which comes 5 ms before a tick.
