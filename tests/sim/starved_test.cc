@@ -70,6 +70,26 @@ TEST(Starved, WithoutRealTimePriorityLatePulsesMoveNoShardAndAddFewRequests) {
   }
 }
 
+// Pulses count too, and are as late as the loops.
+TEST(Starved, ProcessesThatAreLateAskLittleMoreOfTheirMemoriesAndStarvedOnesLess) {
+  const auto all_requests = [](Duration lateness) {
+    Plan plan = small_crowd(lateness);
+    plan.conditions.pulses_wait = true;
+    Simulation simulation(plan);
+    simulation.harness.scheduler.run_for(5s);
+    const uint64_t before = simulation.pod.volume().requests;
+    simulation.harness.scheduler.run_for(5s);
+    return simulation.pod.volume().requests - before;
+  };
+  const uint64_t usual = all_requests(50us);
+  for (const Duration lateness : {20ms, 30ms, 45ms}) {
+    EXPECT_LT(all_requests(lateness), usual * 21 / 20) << lateness / 1ms << " ms late";
+  }
+  for (const Duration lateness : {100ms, 150ms, 500ms}) {
+    EXPECT_LT(all_requests(lateness), usual * 9 / 10) << lateness / 1ms << " ms late";
+  }
+}
+
 TEST(Starved, ACellThatIsLeftWithTwoLeadersGoesBackToOne) {
   Simulation simulation(small_crowd(50us));
   Scheduler& scheduler = simulation.harness.scheduler;
