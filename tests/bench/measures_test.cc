@@ -238,6 +238,44 @@ TEST_F(WithFailback, GoingHomeIsCountedApartIfItKeepsTheRules) {
   EXPECT_EQ(report.needless_failovers, 3);
 }
 
+Geometry with_hand_overs(bool has_candidates) {
+  Geometry geometry = with_failback(tiny_pod());
+  geometry.has_hand_overs = true;
+  if (has_candidates) return geometry;
+  geometry.candidates_per_shard = 0;
+  geometry.candidates.clear();
+  return geometry;
+}
+
+// Shard 0 is away from home. The parameter says whether shards have candidates.
+class WithHandOvers : public Measures, public ::testing::WithParamInterface<bool> {
+ protected:
+  WithHandOvers() : Measures(with_hand_overs(GetParam())) {
+    meter.set_window(Window::of(geometry, Epoch(2), 10s));
+    at(300).kill({0});
+    at(401).settle(2, {{0, {GetParam() ? 1 : 2, 0}}});
+    at(410).revive({0});
+    settle_on_time(3, 9);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(, WithHandOvers, ::testing::Bool());
+
+TEST_P(WithHandOvers, ANeedlessFailoverDoesNotPassForOne) {
+  at(1900).fail_over(10, 0, {0, 0});  // Home.
+  fail_over(10, 1, {1, 0});           // A new token for a healthy server.
+  fail_over(10, 3, {0, 7});           // From a healthy server, by a client's proposal.
+  at(2001).settle(10, {{0, {0, 0}}, {1, {1, 0}}, {3, {0, 7}}});
+  const Report report = finish();
+  EXPECT_EQ(report.shards_gone_home, 1);
+  EXPECT_EQ(report.needless_failovers, 2);
+}
+
+TEST_P(WithHandOvers, OneIsFoundWhereverItsEpochListsIt) {
+  at(1900).fail_over(10, 0, {0, 0});
+  at(2001).settle(10, {{2, {3, 7}}, {0, {0, 0}}});
+  EXPECT_EQ(finish().needless_failovers, 0);
+}
+
 TEST_F(Measures, AFaultLongAgoExcusesNoFailover) {
   meter.set_window(Window::of(geometry, Epoch(2), 10s));
   at(300).kill({0});

@@ -1,6 +1,7 @@
 #include "lab/bench/measure/meter.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/overloaded.h"
 
@@ -165,7 +166,7 @@ void Meter::on_handed(const Handed& handed, Instant at) {
 
 // Call it while the group still has the values of the epoch before.
 void Meter::count_changes(Group& group, const pod::Settled& settled, GroupTally::Receipt& receipt) {
-  std::vector causes(group.tags.size(), Cause::kNothingNew);
+  std::vector<Cause> causes = hand_overs_in(group, settled, group.failovers[settled.epoch]);
   // A Failover ends a tenure even if its value is a client's, or names the same server again.
   std::vector<bool> announced(group.tags.size());
   // A group that has stood still can only now renew the tokens of servers that restarted meanwhile.
@@ -174,10 +175,7 @@ void Meter::count_changes(Group& group, const pod::Settled& settled, GroupTally:
   for (const uint32_t index : group.failovers[settled.epoch]) {
     if (announced[index]) continue;
     announced[index] = true;
-    if (const auto cause = hand_over_in(group, settled, index)) {
-      causes[index] = *cause;
-      continue;
-    }
+    if (causes[index] != Cause::kNothingNew) continue;
     causes[index] = Cause::kFailover;
     judge_failover(group, index, settled.epoch,
                    has_just_resumed ? group.stopped_in : settled.epoch);
@@ -203,20 +201,40 @@ void Meter::count_changes(Group& group, const pod::Settled& settled, GroupTally:
   judge_moves(group, settled.epoch, causes);
 }
 
-// To a watch a hand-over looks like a failover. It takes a shard home, unless a proposal wins.
-std::optional<Meter::Cause> Meter::hand_over_in(const Group& group, const pod::Settled& settled,
-                                                uint32_t index) const {
-  if (!geometry_.has_hand_overs || geometry_.failback_after == 0ns || group.tags[index] != 0 ||
-      exemptions_.cover(group.at_tick.primaries[index], settled.epoch)) {
-    return std::nullopt;
+// By index. To a watch a hand-over looks like a failover. It takes a shard home, unless a proposal
+// wins.
+std::vector<Meter::Cause> Meter::hand_overs_in(const Group& group, const pod::Settled& settled,
+                                               std::span<const uint32_t> moved_early) const {
+  std::vector causes(group.tags.size(), Cause::kNothingNew);
+  if (!geometry_.has_hand_overs || geometry_.failback_after == 0ns || moved_early.empty())
+    return causes;
+  std::vector<int32_t> kept_by = group.at_tick.primaries;
+  for (const uint32_t index : moved_early) kept_by[index] = ownership::kNoPrimary;
+  const std::set<int32_t> keepers(kept_by.begin(), kept_by.end());
+  for (size_t i = 0; i < settled.shards.size(); ++i) {
+    const uint32_t shard = settled.shards[i];
+    const uint32_t index = shard / geometry_.groups;
+    const int32_t from = group.at_tick.primaries[index];
+    if (kept_by[index] == from || group.tags[index] != 0 || is_drawn_home(shard, from) ||
+        exemptions_.cover(from, settled.epoch)) {
+      continue;
+    }
+    // Without candidates, hand-overs even out the load, so they never take all that a server has.
+    if (geometry_.candidates_per_shard == 0 && !keepers.contains(from)) continue;
+    if (settled.tags[i] != 0) {
+      causes[index] = Cause::kMove;
+    } else if (goes_home(group, shard, settled.primaries[i], settled.epoch)) {
+      causes[index] = Cause::kGoingHome;
+    }
   }
-  const uint32_t shard = index * geometry_.groups + group.id;
-  const auto listed = std::ranges::lower_bound(settled.shards, shard);
-  if (listed == settled.shards.end() || *listed != shard) return std::nullopt;
-  const size_t place = listed - settled.shards.begin();
-  if (settled.tags[place] != 0) return Cause::kMove;
-  if (!goes_home(group, shard, settled.primaries[place], settled.epoch)) return std::nullopt;
-  return Cause::kGoingHome;
+  return causes;
+}
+
+bool Meter::is_drawn_home(uint32_t shard, int32_t server) const {
+  const bool is_relisted = resharding_.asked && geometry_.reshard.candidates.contains(shard);
+  if (is_relisted || shard >= geometry_.shards) return false;
+  const auto candidates = geometry_.candidates_of(shard);
+  return !candidates.empty() && candidates.front() == server;
 }
 
 // Shards that are being added count once every group has them.

@@ -99,8 +99,9 @@ class Meter {
   bool stranded(uint32_t shard, int32_t primary) const;
   void learn(View& view, uint32_t shard, int32_t primary) const;
   void count_stranded(Instant at);
-  std::optional<Cause> hand_over_in(const Group& group, const pod::Settled& settled,
-                                    uint32_t index) const;
+  std::vector<Cause> hand_overs_in(const Group& group, const pod::Settled& settled,
+                                   std::span<const uint32_t> moved_early) const;
+  bool is_drawn_home(uint32_t shard, int32_t server) const;
   bool goes_home(const Group& group, uint32_t shard, int32_t to, Epoch epoch) const;
   void judge_failover(Group& group, uint32_t index, Epoch epoch, Epoch due_in);
   void judge_moves(Group& group, Epoch epoch, std::span<const Cause> causes);
