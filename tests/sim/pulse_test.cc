@@ -47,6 +47,22 @@ TEST_F(Pulses, TheOnlyLoopThatIsNotStuckLeadsEveryGroupLongBeforeTheOthersStopPu
   EXPECT_EQ(shards_of(leader), share);
 }
 
+TEST_F(Pulses, EarlierHangsOfAStuckLoopOrOfItsRescuerDelayNoRescue) {
+  const ServerId survivor = cell(1)[2];
+  pod.process(survivor).hang();
+  run_for(pace.hung);
+  pod.process(leader).hang();
+  run_for(pace.hung * 3 / 4);
+  for (const ServerId id : {survivor, leader}) pod.process(id).unhang();
+  run_for(pace.timeout * 4);
+
+  for (const ServerId id : pod.servers()) {
+    if (id != survivor) pod.process(id).hang();
+  }
+  run_for(pace.rest + pace.stuck + pace.timeout * 2);
+  EXPECT_EQ(pod.process(survivor).node().led_groups().size(), harness.layout.groups());
+}
+
 TEST_F(Pulses, ALoopThatStaysStuckCostsItsServerItsShards) {
   for (const ServerId victim : {leader, cell(1)[5]}) {
     pod.process(victim).hang();

@@ -109,7 +109,9 @@ Pulser::Outlook Pulser::begin_step(Instant now) {
   const LockGuard guard(lock_);
   pass_time(now);
   note_lateness();
-  unfit_after_ = stuck_after();
+  // A hang is an accident, and says nothing of how late the next step will be.
+  if (loop_late() >= pace_.hung) lateness_ = 0ns;
+  unfit_after_ = stuck_after(std::min(loop_late(), lateness_));
   loop_due_ = now_;
   has_woken_loop_ = false;
   return {pauses_, std::exchange(reading_, std::nullopt), pulsing_, stuck_after(), lateness_};

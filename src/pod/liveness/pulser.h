@@ -98,7 +98,8 @@ class Pulser {
   Duration loop_late() const { return now_ > loop_due_ ? now_ - loop_due_ : 0ns; }
   void note_lateness() { lateness_ = std::max(lateness_, loop_late()); }
   // A loop that is late itself would lead no better. To depose another would only make more work.
-  Duration stuck_after() const { return std::max(pace_.stuck, lateness_ * 3); }
+  Duration stuck_after(Duration lateness) const { return std::max(pace_.stuck, lateness * 3); }
+  Duration stuck_after() const { return stuck_after(lateness_); }
   WallTime time() const { return WallTime(now_.time_since_epoch() + offset_); }
   WallTime next_stamp() { return stamp_ = std::max(stamp_ + 1ns, time()); }
 
@@ -111,7 +112,7 @@ class Pulser {
   Instant loop_due_;                    // During a step: when that began.
   bool has_woken_loop_ = false;         // Since its last step began.
   Duration lateness_{};                 // The worst of its own loop's, fading.
-  Duration unfit_after_ = pace_.stuck;  // stuck_after(), as of the loop's last step.
+  Duration unfit_after_ = pace_.stuck;  // By the lateness of its last step alone.
   Instant pulsed_at_ = kNever;
   LongestStall longest_stall_;
   bool is_real_time_ = false;
