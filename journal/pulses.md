@@ -34,32 +34,71 @@ Mail now goes to every memory too, so that nobody chooses boards. That is four t
 - **That a pause of the whole process says nothing about its loop.** The first pulse after a stall of the machine called the loop stuck, and its cell changed leader.
 - **That a count of beats measures time.** A follower that has nothing to do now sleeps through most beats, and so remembered an ignored probe four times as long.
 - **That mail is harmless.** A process that was cut off wrote letters into its own memory and died. Once the cut healed, their signs of life revived it.
+- **That priority makes a thread punctual.** In a run of `quick` with 5,176 needless failovers, `perf` showed pulse threads asleep in `epoll` for up to 28 ms on a timer of 3, and on a lock for under 3 ms. The machine's host stole 0.7 s in that run, which is the likely cause.
+  So a leader now asks a suspect's loop as well, which probably runs on another core. That is shown only in the simulator: six short real runs had no needless failover with it or without.
+- **That pulses made the extra rounds of a mass fault.** What changed was never found. But of 3,620 at 248 servers, 860 went to leaders that had just died, or told a leader of silence that it had found itself. Both are gone.
+- **That only the board made late loops ask more.** Most of it was the search for a relay, which asked eight neighbours again at every beat.
 
-## What it gains, and what is left
+## Figures
 
-In the simulator, the loops of 24 loaded servers post 2,300 memory requests in 125 heartbeats. Their beats alone were 6,000 before. The pulses are 27,000, of which one in nine gets a reply.
+Each cell has three seeds, on a fresh machine with 32 cores. `steady` and `survivor-short-of-memories` ran for 6 s and `thousand` for 14, with seeds 20321 to 20323. No run had a violation or a needless failover.
+The first column is from [earlier series](redesign-figures.md), on other machines, and other features came in between. So the difference is not that of pulses alone.
 
-Real pods, with two seeds each, on 32 cores. A third seed had 8 to 114 s stolen by the machine's host in each scenario, and missed up to 7 epochs. No run had a violation or a needless failover.
-
-| Scenario | Without pulses | With them | Target |
+| Scenario | Before | With pulses | Target |
 |---|---|---|---|
-| `survivor-short-of-memories`, ms | 1,175 and 1,152, before the other redesigns too | 91 and 99 | 75 |
-| `quick`, ms | 43 and 42 | 46 and 50 | 25 |
-| `crash`, ms | About the same | 38 and 63 | 20 |
-| `pile-up`, ms | 64 and 64 | 74 and 71 | |
-| `steady`, cores | 2.15 | 2.05 | 0.9 |
-| `thousand`, ms; cores | 340 and 379; 9.5 | 928 and 1,059; 16.8, at the pace below | 150; 7 |
+| `survivor-short-of-memories`, ms | 1,175/1,152/1,131 | 85/75/85 | 75 |
+| `steady`, cores | 2.1/2.2/2.2 | 1.8/1.8/2.0 | 0.9 |
+| `steady`, MB | 271/272/272 | 300/300/301 | |
+| `thousand`, ms | 340/379/371 | 392/384/381 | 150 |
+| `thousand`, missed epochs | 1/1/1 | 1/1/0 | 0 |
+| `thousand`, cores | 9.6/9.4/9.2 | 8.6/8.6/8.6 | 7 |
+| `thousand`, GB | 7.2 | 8.0/8.0/7.9 | 6.5 |
 
-**So pulses mend the rescue, and save next to no CPU.** On a crowded machine, where waking is cheaper, `steady` took 1.34 cores: 0.67 in the loops, 0.31 in the hosts, 0.25 in the pulse threads and 0.11 in gRPC.
-A pulse took 52 µs. Each loop still ran over 200 times a second. At a load average of over 170, the longest gap between pulses of 10 ms was 13.5 ms, in two runs of 8 and 10 s. One of them missed most of its epochs.
+**Pulses mend the rescue, save a tenth of the CPU, and take a tenth more RAM. Every target is missed.**
+Without the privilege, one run each of `majority-dies`, `crash` and `half-heard` on a busy machine had no missed epoch and no needless failover.
 
-**A pace of 16 and 80 ms for 1,000 servers on one machine was built, and dropped:** [the patch](alternatives/timeout-of-80-ms-for-a-thousand.patch) applies to the commit that adds it. It gave the last row.
-It triples the pulses and every leader's beats, which is the likely cause. But that run was not profiled, and `thousand` has not been run with pulses at the old pace.
+### `thousand`: a shorter timeout makes it slower
+
+These runs last 8 s, with the fault at 3 s and the restart at 5 (seeds 20311 to 20313). The last row is run as the table above.
+
+| Heartbeat and timeout, ms | Failover, ms | By watch | Missed | Cores |
+|---|---|---|---|---|
+| **52 and 260, as chosen** | 403/383/390 | 362/358/352 | 1/1/1 | 14.8/14.2/14.3 |
+| 52 and 160 | 504/680/556 | 389/528/401 | 1/2/1 | 15.3/15.4/14.9 |
+| 26 and 80, much as [this patch](alternatives/timeout-of-80-ms-for-a-thousand.patch) chooses | 803/757/753 | 646/611/660 | 17/9/7 | 20.6/20.2/20.3 |
+| 26 and 80 for verdicts, 52 and 260 for all other waits | 614/464/548 | 565/389/475 | 2/1/2 | 17.2/16.6/16.9 |
+| The same, and clients go by 260 too: [a patch](alternatives/pace-verdicts-apart-from-loops.patch) for 3705a371 | 484/486/386 | 353/378/335 | 1/1/1 | 10.4/9.8/9.6 |
+
+Two paces end the overload in the restart, but gain no time, so they are not worth a setting. Profiles on a busy machine show why:
+
+- **The floor is CPU.** From suspicion to the last record, the pod spends about 3 core-seconds, or 100 ms of 32 cores. No function has over a tenth of that. A long timeout hides the takeovers' share.
+- Three quarters of the verdicts came by 105 ms, but the last at 146 to 203. Each group then fails over a second time, and the table of one client takes over 100 ms to fold both.
+- A client leaves a server after two fifths of the timeout. At 80 ms the first deliveries to a watch came again every 75 ms, as if it kept leaving servers that were only busy.
+
+**RAM.** A follower has 2.5 MB of heap, a host 2.3, and a leader up to 27. jemalloc's `dirty_decay_ms:0` took a run with a restart from 8.0 to 7.0 GB, but from 10.1 to 11.5 cores (one run each, on a busy machine).
+`dirty_decay_ms:1000` saved nothing: it was set in the second row above. What the 0.8 GB more consist of was not traced. A second context, eight more links and an arena for the pulse thread are likely.
+
+### `steady`: the cost is waking
+
+On a busy machine it takes 1.26 cores, in 25,000 wakings a second. On an idle one each costs half as much again.
+
+| Threads | Wakings a second, each | Cores |
+|---|---|---|
+| 6 leaders' loops | 924 | 0.45 |
+| 48 hosts | 173 | 0.30 |
+| 48 pulse threads | 114 | 0.21 |
+| 42 followers' loops | 77 | 0.18 |
+| 48 gRPC threads | 44 | 0.11 |
+
+By their periods, liveness makes about a third of those wakings, and the clients' calls the rest. So even free liveness would leave about 1.2 cores on an idle machine.
+No further design was built. Longer rests, and one question to a host in place of two, would each remove under 5% of the wakings. Reads, which wake three hosts each, are the next thing to look at.
+
+### The other misses
+
+No further design was built for these either.
+
+- **`survivor-short-of-memories`.** In one run of three faults, verdicts came at 47 to 60 ms, and the last of 48 takeovers at 76, 62 and 63. So only the first rescue is slow, when no link is open yet. The floor is the timeout and about 10 ms.
+- **Datagrams.** A mass fault of 4,000 simulated servers takes 134,800, where it took 138,600, and the target is 50,000. Of the 10 that a server sends in a calm second, 5 are watermarks and not probes, which answers the question in [Rounds](rounds.md). The target allows 12.5 for the second of the fault, so it cannot be met while those stay.
 
 `tenure init` still chooses 150 ms. Whole virtual machines [have stalled for up to 140 ms](default-timeout.md), and no priority helps there.
-
 The simulator charges a pulse no CPU, and its timed plans all have the privilege. A stuck loop still counts as alive, so for up to a second its server may be given shards.
-Each process still wakes each host of its cell about two and a half times a second, to renew its place and to see whether the host hangs. That is over half of a calm loop's requests, and the next thing to remove.
-
-**Two tests fail, and neither cause has been traced.** `Rounds.TakeFewDatagramsForEachServerInAMassFault` counts 3,620 rounds, where it allows 3,100 and there were 2,962. The restart after it takes 13,305, where it took 7,436.
-`Starved.LoopsThatAreLateDeposeNobodyAndAskNoMoreAboutWhoLives` counts 2,375 requests from loops that are 100 ms late, and allows 2,290. It passed before candidates stopped resting.

@@ -26,7 +26,7 @@ No daemon of the check had changed a set through `Serve`, said that a copy was o
 | After a drain that was called off, the next one sent no `RELEASE` | The same | Mended |
 | `server remove` and `replace` left a shard's last copy on a drained server | The same | Mended |
 | The mending of the first four dropped the guard that keeps a successor's set from a deleted shard's tenure | Reading | Mended |
-| With all loops of 48 but one stuck, other cells' groups were rescued only after 1.6 s, when their pulses had stopped. Calls were `UNAVAILABLE` | 930006 | Open: `cells-of-stuck-loops-are-rescued-late`. With a first mending, two cells of six were still that late in 930018 |
+| With all loops of 48 but one stuck, other cells' groups were rescued only after 1.6 s, when their pulses had stopped. Calls were `UNAVAILABLE` | 930006 | [Mended](../bugs/cell-of-stuck-loops-is-not-rescued.md). With a first mending, two cells of six were still that late in 930018 |
 | In an announced restart a shard can get its new token and keep a client's tag | 930010, and two more runs of that act alone | [Mended](../bugs/announced-restart-keeps-a-tag.md) |
 | With syncs of 500 ms under load, the newest epoch is 3 to 12 s old, so no table answers. 6c51a194 has the same lag | 930004, and one of three runs of `slow_disks` alone | Open: `tables-stall-on-slow-disks-under-load` |
 
