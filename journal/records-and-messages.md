@@ -40,8 +40,8 @@ fabric's pulse thread, and the half that decides who leads. Splitting `pod/leadi
 | `Seal` (*built*) | It stays case 0, with its moves as [packed columns](packed-columns.md), and an optional `View` | Its own older form |
 | `Births` (*[built](creating-shards.md)*) | A list of (index, request id, candidates, primary), which may grow the table | `Growth` with `NewLists`, for shards that are created one by one |
 | `Deaths` (*built*) | Indexes, the last epoch that old proposals may reach, and refused request ids | |
-| `OutOfSync` | `primary`, its run, and `server`, which leaves every set of that primary's that the guards of `SetCandidates` allow | Thousands of `NewSet`s |
-| `HandOver` | A list of (index, token, next primary) | A planned move in a seal, where the old primary has released the shard |
+| `OutOfSync` (*[built](out-of-sync.md)*) | A primary, its newest token, and the servers that leave its sets | Thousands of `NewSet`s |
+| `HandOver` (*[built](hand-overs.md)*) | An epoch, and a list of (index, value) | A planned move in a seal, where the old primary has released the shard |
 
 Today a change of lists is put in order by the map's log, and costs two maps. `Births` and `Deaths` go straight to the group, since a thousand a second cannot pass through the map.
 
