@@ -2,6 +2,7 @@
 #include "cli/remote/diagnosis.h"
 #include "cli/remote/text.h"
 #include "pod/calls.h"
+#include "pod/change_calls.h"
 
 namespace tenure::cli::restart_command {
 namespace {

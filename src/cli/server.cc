@@ -5,6 +5,7 @@
 #include "cli/remote/output.h"
 #include "cli/remote/text.h"
 #include "pod/calls.h"
+#include "pod/change_calls.h"
 
 namespace tenure::cli::server_command {
 namespace {

@@ -4,10 +4,12 @@
 #include <tl/expected.hpp>
 
 #include "pod/calls.h"
+#include "pod/change_calls.h"
 #include "pod/core/tenure_messages.h"
 #include "pod/core/verdict_log.h"
 #include "pod/layout.h"
 #include "pod/serve_calls.h"
+#include "pod/status.h"
 #include "pod/world.h"
 
 namespace tenure::pod {

@@ -15,6 +15,7 @@
 #include "lab/scenario/scenario.h"
 #include "ownership/value.h"
 #include "pod/calls.h"
+#include "pod/change_calls.h"
 
 namespace tenure::bench {
 

@@ -6,6 +6,7 @@
 
 #include "lab/scenario/overrides.h"
 #include "pod/calls.h"
+#include "pod/change_calls.h"
 #include "pod/layout.h"
 #include "server/config/option_keys.h"
 #include "server/config/toml_file.h"

@@ -6,6 +6,7 @@
 #include "lab/sim/plan.h"
 #include "memory/verbs.h"
 #include "pod/calls.h"
+#include "pod/change_calls.h"
 #include "pod/world.h"
 
 namespace tenure::sim {

@@ -4,11 +4,13 @@
 #include "memory/verbs.h"
 #include "ownership/value.h"
 #include "pod/calls.h"
+#include "pod/change_calls.h"
 #include "pod/core/round_messages.h"
 #include "pod/core/routes.h"
 #include "pod/core/tenure_messages.h"
 #include "pod/core/watch_messages.h"
 #include "pod/core/watermark_messages.h"
+#include "pod/status.h"
 
 namespace tenure::pod {
 

@@ -7,6 +7,7 @@
 #include "consensus/membership.h"
 #include "pod/calls.h"
 #include "pod/layout.h"
+#include "pod/status.h"
 
 namespace tenure::pod {
 

@@ -3,7 +3,9 @@
 
 #include "consensus/membership.h"
 #include "pod/calls.h"
+#include "pod/change_calls.h"
 #include "pod/layout.h"
+#include "pod/status.h"
 
 namespace tenure::pod {
 

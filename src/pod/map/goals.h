@@ -3,6 +3,7 @@
 
 #include "pod/calls.h"
 #include "pod/layout.h"
+#include "pod/status.h"
 
 namespace tenure::pod {
 

@@ -2,9 +2,11 @@
 
 #include "pod/asking/splitter.h"
 #include "pod/calls.h"
+#include "pod/change_calls.h"
 #include "pod/core/membership.h"
 #include "pod/map/map_replica_watch.h"
 #include "pod/map/stand_in.h"
+#include "pod/status.h"
 
 namespace tenure::pod {
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "pod/calls.h"
+#include "pod/change_calls.h"
 #include "pod/layout.h"
 
 namespace tenure::pod {

@@ -1,0 +1,102 @@
+// The changes that an operator asks of a pod, and the answer.
+#pragma once
+
+#include "pod/calls.h"
+
+namespace tenure::pod {
+
+struct Drain {
+  // It is long enough for a reboot with a firmware update, and a forgotten server is still
+  // replaced.
+  static constexpr Duration kUsualKeep = 15min;
+  static constexpr Duration kLongestKeep = 24h * 7;
+  // Whether the drain is refused unless its servers may be stopped. With kOnly nothing changes.
+  enum class Check : uint8_t { kNone, kFirst, kOnly };
+
+  std::vector<ServerId> servers;
+  bool drained = true;
+  Check check = Check::kNone;
+  // How long their memories keep their places if they are away. If it is empty, a new drain takes
+  // kUsualKeep, and a repeat changes nothing. An undrain can only shorten that time, and leaves
+  // Tuning::replace_after of it.
+  std::optional<Duration> keep;
+  WallTime at;  // Set by the process that takes the call.
+};
+
+struct Add {
+  struct Newcomer {
+    RackId rack;
+    std::string address;  // One that is in the map already is not added again.
+    Label label;
+  };
+  std::vector<Newcomer> newcomers;
+};
+
+struct Remove {
+  std::vector<ServerId> servers;
+  bool force = false;  // Even if one that is down may have history that a group lacks.
+};
+
+// Another machine, with an empty memory, is about to take this server's id and its place.
+struct Replace {
+  ServerId server;
+  std::string address;  // Empty: the same.
+  bool force = false;   // Even if it may have a shard's last copy in sync.
+  // Takes it out of the sets, but names no new machine, and leaves its address.
+  bool only_prepares = false;
+};
+
+struct Reshard {
+  uint32_t shards = 0;          // In all. 0: as many as there are.
+  ownership::Lists candidates;  // By shard.
+  // If given, the input is only checked, as if the pod had at least this many shards already.
+  std::optional<uint32_t> only_check_from;
+};
+
+// Announces that the pod's daemons are about to be restarted.
+struct Restart {
+  static constexpr Duration kLongest = 10min;
+
+  Duration length{};  // 0: the restart is over.
+  WallTime at;        // Set by the process that takes the call.
+};
+
+// Changes what is given, and leaves the rest. No drawn candidate changes with it.
+struct Relabel {
+  struct Entry {
+    ServerId server;
+    std::optional<ZoneId> zone;
+    std::optional<uint32_t> weight;
+  };
+  std::vector<Entry> entries;
+};
+
+using Change = std::variant<Drain, Add, Remove, Replace, Reshard, Restart, Relabel>;
+
+struct ChangeCall {
+  struct Arrival {
+    Instant at;
+    uint64_t map_version = 0;  // That this process had then.
+  };
+
+  Change change;
+  bool restart_map = false;            // If the map's log has lost a majority of its votes.
+  uint32_t servers_in_newest_map = 0;  // A restart needs it. As in RecoverCall.
+  std::optional<uint64_t> made_on;     // A version of the map from before the call's first try.
+  std::optional<Arrival> arrival;      // Of this try. Empty: just now.
+  Instant deadline = kNever;
+};
+
+struct Changed {
+  // Numbered as in the client API. A change that was unavailable may yet be decided.
+  enum class Verdict : uint8_t { kDecided = 1, kRefused, kUnavailable };
+  Verdict verdict;
+  std::string reason;
+  // If decided: a map in which the change has begun.
+  uint64_t map_version = 0;
+  Bytes map;  // An encoded PodMap.
+  // If unavailable: this try did nothing, since its subject had been changed by `map_version`.
+  bool overtaken = false;
+};
+
+}  // namespace tenure::pod
