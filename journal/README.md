@@ -36,7 +36,7 @@ Older entries use [older words](names.md#old-words-and-new). No entry is removed
 
 ## Bugs and reviews
 
-[Each bug has an entry](bugs/README.md) in a folder of its own. The separate reviews of 0.4.0 are of [clients](reviews/0.4.0-clients.md) · [last check](reviews/0.4.0-last-check.md) · [lists](reviews/0.4.0-lists.md) · [losses](reviews/0.4.0-losses.md) · [machines](reviews/0.4.0-machines.md) · [promise check](reviews/0.4.0-promise-check.md) · [release](reviews/0.4.0-release.md) · [the redesign's promises](reviews/0.4.0-redesign-check.md) · [its changed tests](reviews/0.4.0-redesign-tests.md).
+[Each bug has an entry](bugs/README.md) in a folder of its own. The separate reviews of 0.4.0 are of [clients](reviews/0.4.0-clients.md) · [last check](reviews/0.4.0-last-check.md) · [lists](reviews/0.4.0-lists.md) · [losses](reviews/0.4.0-losses.md) · [machines](reviews/0.4.0-machines.md) · [promise check](reviews/0.4.0-promise-check.md) · [release](reviews/0.4.0-release.md) · [the redesign's promises](reviews/0.4.0-redesign-check.md) · [its changed tests](reviews/0.4.0-redesign-tests.md) · [a daemon from the documents](reviews/0.4.0-a-daemon-from-the-documents.md) · [a storage teams week](reviews/0.4.0-a-storage-teams-week.md) · [features changed tests](reviews/0.4.0-features-changed-tests.md) · [features check](reviews/0.4.0-features-check.md).
 
 Designs that were built and dropped are kept in [alternatives](alternatives), as patches and prototypes.
 
