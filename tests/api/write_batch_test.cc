@@ -31,8 +31,7 @@ struct SlowWriter final : WriteBatch::Writer {
 
 // The loop does not run, so it is a full batch that writes.
 TEST(WriteBatch, EachWriterThatIsStillThereWritesOnceAndIsThenToldOnTheLoopsThread) {
-  RpcLoop loop(fabric::Poller::open().value(), Descriptor(::eventfd(0, EFD_NONBLOCK)),
-               [] { return 0ns; });
+  RpcLoop loop(Poller::open().value(), Descriptor(::eventfd(0, EFD_NONBLOCK)), [] { return 0ns; });
   WriteBatch batch(loop);
   batch.add(std::make_shared<SlowWriter>(), RpcLoop::Priority::kAtOnce);
   std::vector<std::shared_ptr<SlowWriter>> writers;

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/bytes.h"
-#include "fabric/loop/poller.h"
+#include "base/poller.h"
 
 namespace tenure::fabric {
 

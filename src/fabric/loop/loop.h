@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "base/descriptor.h"
+#include "base/poller.h"
 #include "fabric/gauges/counter.h"
-#include "fabric/loop/poller.h"
 #include "fabric/loop/spin_policy.h"
 
 namespace tenure::fabric {

@@ -7,7 +7,7 @@ namespace tenure::server {
 namespace {
 
 using Priority = RpcLoop::Priority;
-using Interest = fabric::Poller::Interest;
+using Interest = Poller::Interest;
 
 // The lines of one address in the loop's backlog. A connection has one place in each, at most.
 enum Line : uint64_t { kShortReads, kLongReads, kParses };

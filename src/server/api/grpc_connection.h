@@ -26,7 +26,7 @@ class GrpcConnection : public std::enable_shared_from_this<GrpcConnection>,
   virtual ~GrpcConnection();
 
   // False if the kernel refuses.
-  bool start() { return watch(fabric::Poller::Interest::kInput); }
+  bool start() { return watch(Poller::Interest::kInput); }
   bool has_been_silent_for(Duration length) const;
   Instant opened_at() const { return opened_at_; }
   // A newcomer that will soon get its first turn, or had that less than `length` ago.
@@ -57,16 +57,16 @@ class GrpcConnection : public std::enable_shared_from_this<GrpcConnection>,
   bool receive_from_stranger(std::string_view bytes);
   bool send();
   bool await_next_turn();
-  bool watch(std::optional<fabric::Poller::Interest> interest);
+  bool watch(std::optional<Poller::Interest> interest);
 
   GrpcListener& listener_;
   const uint64_t id_;
   const Instant opened_at_;
   ClientSocket socket_;
   Peer peer_;
-  fabric::Poller::Watch watch_;
+  Poller::Watch watch_;
   std::optional<Http2Session> session_;  // From its first byte on.
-  std::optional<fabric::Poller::Interest> interest_;
+  std::optional<Poller::Interest> interest_;
   std::string unsent_;
   bool in_batch_ = false;          // The listener's batch is to write what is unsent.
   std::optional<size_t> written_;  // By that.

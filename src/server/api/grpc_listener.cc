@@ -43,7 +43,7 @@ Result<> GrpcListener::listen(const Config& config) {
 }
 
 void GrpcListener::watch_listening() {
-  if (watch_.start(listening_.get(), fabric::Poller::Interest::kInput)) return;
+  if (watch_.start(listening_.get(), Poller::Interest::kInput)) return;
   loop.at(clock_now() + kPauseWhenExhausted, [this] { watch_listening(); });
 }
 

@@ -64,7 +64,7 @@ class GrpcListener {
   void sweep();
 
   Descriptor listening_;
-  fabric::Poller::Watch watch_{loop.poller(), [this] { on_ready(); }};
+  Poller::Watch watch_{loop.poller(), [this] { on_ready(); }};
   uint64_t last_id_ = 0;
   Table strangers_;
   Crowds unheard_;  // Those of them that have had no turn.

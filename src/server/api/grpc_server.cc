@@ -6,7 +6,7 @@
 
 namespace tenure::server {
 
-GrpcServer::GrpcServer(Backend& backend, fabric::Poller poller, Descriptor doorbell)
+GrpcServer::GrpcServer(Backend& backend, Poller poller, Descriptor doorbell)
     : loop_(std::move(poller), std::move(doorbell),
             [&backend] { return backend.injected_lateness(); }),
       api_{backend, loop_, encodings_},
@@ -42,7 +42,7 @@ Result<std::unique_ptr<GrpcServer>> GrpcServer::listen(Backend& backend) {
   google::protobuf::SetLogHandler([](auto, const char*, int, const std::string& message) {
     spdlog::debug("protobuf: {}", message);
   });
-  auto poller = fabric::Poller::open();
+  auto poller = Poller::open();
   if (!poller) return tl::unexpected(poller.error());
   Descriptor doorbell(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC));
   if (!doorbell) return fail("cannot make an eventfd: {}", last_error());

@@ -33,7 +33,7 @@ class GrpcServer {
   static constexpr size_t kMaxCalls = 1 << 15;
   static_assert(Places::most_for(kMaxCalls) <= Backend::kMaxKeepAlives);
 
-  GrpcServer(Backend& backend, fabric::Poller poller, Descriptor doorbell);
+  GrpcServer(Backend& backend, Poller poller, Descriptor doorbell);
   void admit(Rpc& rpc);
 
   RpcLoop loop_;

@@ -15,9 +15,9 @@ constexpr Duration kLongestSleep = 1h;
 
 }  // namespace
 
-RpcLoop::RpcLoop(fabric::Poller poller, Descriptor doorbell, std::function<Duration()> lateness)
+RpcLoop::RpcLoop(Poller poller, Descriptor doorbell, std::function<Duration()> lateness)
     : poller_(std::move(poller)), doorbell_(std::move(doorbell)), lateness_(std::move(lateness)) {
-  TENURE_CHECK(doorbell_watch_.start(doorbell_.get(), fabric::Poller::Interest::kDoorbell));
+  TENURE_CHECK(doorbell_watch_.start(doorbell_.get(), Poller::Interest::kDoorbell));
 }
 
 void RpcLoop::run() {

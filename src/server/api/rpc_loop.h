@@ -13,8 +13,8 @@
 #include <vector>
 
 #include "base/descriptor.h"
+#include "base/poller.h"
 #include "base/queue_delay.h"
-#include "fabric/loop/poller.h"
 #include "server/api/turns.h"
 
 namespace tenure::server {
@@ -36,7 +36,7 @@ class RpcLoop {
 
   // `doorbell` is an eventfd. Whatever the Node has for a client is posted, so that is where an
   // injected `lateness` applies.
-  RpcLoop(fabric::Poller poller, Descriptor doorbell, std::function<Duration()> lateness);
+  RpcLoop(Poller poller, Descriptor doorbell, std::function<Duration()> lateness);
 
   [[noreturn]] void run();
 
@@ -54,7 +54,7 @@ class RpcLoop {
   void cancel(Timer timer) { timers_.erase(timer); }
   // Runs the task once every socket that has input now has had a turn.
   void after_input(Task task) { after_input_.push_back(std::move(task)); }
-  fabric::Poller& poller() { return poller_; }
+  Poller& poller() { return poller_; }
 
   // For how long it has not caught up with its clients' calls.
   Duration queue_delay() const { return queue_delay_.length(); }
@@ -77,9 +77,9 @@ class RpcLoop {
   void catch_up_with_sockets(Duration slice);
   Duration longest_wait() const;
 
-  fabric::Poller poller_;
+  Poller poller_;
   Descriptor doorbell_;
-  fabric::Poller::Watch doorbell_watch_{poller_, [this] { take_posted(); }};
+  Poller::Watch doorbell_watch_{poller_, [this] { take_posted(); }};
   std::map<Timer, Task> timers_;
   uint64_t timers_set_ = 0;
   std::array<std::deque<Task>, 5> queues_;
