@@ -83,7 +83,8 @@ Config Config::read(const std::string& file) {
           "`least_copies`, which is 2 unless given, must be from 1 to the number of homes of " +
           volume.dump());
     }
-    config.volumes.push_back({uint32_t(config.volumes.size()), volume.at("bytes"), homes});
+    config.volumes.push_back({uint32_t(config.volumes.size()), volume.at("bytes"), homes,
+                              volume.value("born", uint64_t{0})});
   }
   return config;
 }

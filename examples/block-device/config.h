@@ -16,7 +16,12 @@ struct Volume {
   uint32_t id = 0;
   uint64_t bytes = 0;
   std::vector<uint32_t> homes;  // The servers that keep its copies, in order of preference.
+  uint64_t born = 0;            // Tells its shard from others that have had the number.
 
+  // A volume never opens the files of another that had its number.
+  std::string file_name() const {
+    return "volume-" + std::to_string(id) + (born == 0 ? "" : "-born-" + std::to_string(born));
+  }
   bool has_home(uint32_t server) const { return std::ranges::count(homes, server) > 0; }
 };
 

@@ -77,7 +77,7 @@ class Daemon {
         pod_(open_own_process(config.pod, server)) {
     for (const Volume& volume : config.volumes) {
       if (!volume.has_home(server)) continue;
-      copies_.try_emplace(volume.id, volume, folder / fmt::format("volume-{}", volume.id));
+      copies_.try_emplace(volume.id, volume, folder / volume.file_name());
       primaries_.try_emplace(volume.id, config, volume, server, *pod_, tenures_);
       room_.release(kConnectionsPerCopy);
     }
@@ -139,6 +139,9 @@ class Daemon {
   Message serve(const Message& request, uint64_t connection) {
     const Header& asked = request.header;
     if (!copies_.contains(asked.volume)) return {{.kind = Kind::kRefused}};
+    if (const uint64_t born = config_.volumes[asked.volume].born; asked.born != born) {
+      return {{.kind = asked.born < born ? Kind::kDeleted : Kind::kRefused}};
+    }
     const uint64_t bytes = config_.volumes[asked.volume].bytes;
     const uint64_t length = std::max<uint64_t>(asked.length, request.data.size());
     if (length > kMostBytes || asked.offset > bytes || length > bytes - asked.offset) {

@@ -84,6 +84,7 @@ class Export {
 
   Outcome call(Message request) {
     request.header.volume = volume_.id;
+    request.header.born = volume_.born;
     request.header.version = version_;
     for (bool is_repeat = false;; is_repeat = true) {
       // It fails if the client has left, or if nbdkit is stopping. So a write names only a count
@@ -91,6 +92,10 @@ class Export {
       if (nbdkit_nanosleep(0, is_repeat ? kRetryPause.count() : 0) < 0) return {};
       auto reply = try_primary(request);
       if (!reply || reply->header.kind == Kind::kRefused) continue;
+      if (reply->header.kind == Kind::kDeleted) {
+        fail("was deleted. To reach the one that has its number, start a gateway with its `born`");
+        return {};
+      }
       if (reply->header.version.writes < version_.writes) {
         fail("has gone back in time: every copy in sync has old files");
         return {};

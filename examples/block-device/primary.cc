@@ -50,6 +50,13 @@ std::string ask_for_files(uint32_t shard, uint32_t best_server) {
       shard, best_server);
 }
 
+std::string ask_for_birth(const Volume& volume, uint64_t born) {
+  return fmt::format(
+      "its shard was born in epoch {0}, not {1}. Give the volume `\"born\": {0}`, and start its "
+      "daemons and gateways again. It is then empty, unless you first rename each {2} to {3}",
+      born, volume.born, volume.file_name(), Volume{.id = volume.id, .born = born}.file_name());
+}
+
 }  // namespace
 
 Message Primary::serve(const Message& request) {
@@ -140,6 +147,7 @@ std::optional<tenure_set> Primary::read_candidates() {
   const auto& found = answer->candidates(0);
   return with_servers({.version = found.version(),
                        .lost_through = found.lost_through(),
+                       .born = found.born(),
                        .is_new = found.is_new(),
                        .in_doubt = found.in_doubt()},
                       found.servers());
@@ -147,6 +155,7 @@ std::optional<tenure_set> Primary::read_candidates() {
 
 bool Primary::take_over(const tenure_set& listed, Clock::duration patience) {
   ++takeovers_;
+  if (listed.born != volume_.born) return give_up(ask_for_birth(volume_, listed.born));
   members_.assign(listed.servers, listed.servers + listed.count);
   if (members_.empty()) return give_up("its shard has no candidates: set them to its homes");
   candidates_version_ = listed.version;
@@ -269,8 +278,8 @@ bool Primary::sees_every_disk(bool is_new) {
   if (is_new || unseen.empty()) return true;
   return give_up(fmt::format(
       "servers {} have empty files. Put theirs back, or give up any writes that they alone had "
-      "with `touch volume-{}.lost` in the folder of each, while its daemon runs",
-      unseen, volume_.id));
+      "with `touch {}.lost` in the folder of each, while its daemon runs",
+      unseen, volume_.file_name()));
 }
 
 // Every copy that answers is blank.
@@ -523,6 +532,7 @@ void Primary::exchange(uint64_t token, std::vector<Peer>& peers, const RequestFo
   for (Peer& peer : peers) {
     Message request = request_for(peer);
     request.header.volume = volume_.id;
+    request.header.born = volume_.born;
     peer.connection.send(request);
     peer.reply = {};
     waiting.push_back(&peer);

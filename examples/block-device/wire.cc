@@ -26,10 +26,11 @@ constexpr size_t kChallengeBytes = 32;
 constexpr size_t kAnswerBytes = 32;
 constexpr int kProbeAfterS = 5;  // So that a peer that has lost power frees its place in a minute.
 
-// It names the end that gives it, so that nobody can hand an end its own answer back.
+// It names the end that gives it, so that nobody can hand an end its own answer back. The number
+// rises when `Frame` changes, so that programs which would misread each other never talk.
 std::string answer(const std::string& key, bool is_dialer, const std::string& own_challenge,
                    const std::string& other_challenge) {
-  const std::string text = (is_dialer ? "dialer" : "daemon") + own_challenge + other_challenge;
+  const std::string text = (is_dialer ? "dialer" : "daemon 2") + own_challenge + other_challenge;
   std::string hash(kAnswerBytes, '\0');
   if (!HMAC(EVP_sha256(), key.data(), key.size(), reinterpret_cast<const uint8_t*>(text.data()),
             text.size(), reinterpret_cast<uint8_t*>(hash.data()), nullptr)) {

@@ -51,6 +51,8 @@ enum class Kind : uint32_t {
   kOtherVersion,
   // From a primary to a copy: its file is of the pod's present set. Answered as a fence is.
   kVouch,
+  // A reply: the volume's number now belongs to one that was born later.
+  kDeleted,
 };
 
 // It travels as it lies in memory, so all machines must have one byte order.
@@ -61,6 +63,7 @@ struct Header {
   uint32_t length = 0;     // To read, or to digest.
   uint32_t restarted = 0;  // In the reply to kFence: 1 if its files may be old. See copy.h.
   Version version;
+  uint64_t born = 0;  // In a request: that of the volume.
 };
 
 struct Message {

@@ -28,7 +28,7 @@ VOLUME_BYTES = 1 << 20
 DATA_START = 4096  # In a copy's file.
 TIMEOUT_MS = 300  # The pod's, a daemon's and a copy's.
 # As in wire.h.
-FRAME = struct.Struct("IIQIIQQQQ")
+FRAME = struct.Struct("IIQIIQQQ8xQ")  # The padding is a `born` of 0.
 CLIENT_READ, CLIENT_WRITE, DONE, REFUSED, OTHER_VERSION = 0, 1, 6, 7, 8
 
 
