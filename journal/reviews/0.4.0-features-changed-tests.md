@@ -1,6 +1,6 @@
 # A second reading of the tests that 0.4.0's features changed
 
-A separate review read what changed in existing tests, checkers, transcripts and the bench from 7549fc11 to 38674db3. Most verdicts come from reading alone. No existing scenario or target was changed.
+A separate review read what changed in existing tests, checkers, transcripts and the bench from 7549fc11 to df89a4a8. Most verdicts come from reading alone. No existing scenario or target was changed.
 
 ## Not accepted
 
@@ -31,7 +31,7 @@ A separate review read what changed in existing tests, checkers, transcripts and
 | Block device: unsent replies without `keepalive` | The test assumes one primary, and the failure's log shows late daemons and copies. It no longer shows by the way that a greedy client costs no daemon its shards |
 | `client_under_poll` deleted, and the bench's poller | The library no longer uses gRPC's pollers. The same tests still run |
 | The bench's daemons on `Serve` | The same `ttl`, and more work for the pod. They are other programs, so the CPU that they leave to the pod may differ |
-| Six scripts in `tests/defects` deleted | Each has an asserting test. That of the slow clock now checks the simulated server's lag, and no real table |
+| Seven scripts in `tests/defects` deleted | Each has an asserting test. That of the slow clock now checks the simulated server's lag, and no real table |
 
 ## Reading the last record on full disks (be403487)
 
