@@ -1089,14 +1089,16 @@ def decided_sets(ev):
 def asked_by_replace(ev):
     """(shard, version, time, servers): `tenure server replace` asks that each set of its time go on without the server."""
     versions = Peaks((shard, c.end, version) for c, shard, version, _ in decided_sets(ev))
+    sets = [(shard, entry[2] + 1, call.start, entry[3]) for call, shard, entry, _ in ev.sets]
+    sets += serve_rules.asked_by_out_of_sync(ev.r)
     for window in ev.r.replaced:
-        for call, shard, (_, _, version, servers), _ in ev.sets:
+        for shard, version, time, servers in sets:
             if (
-                call.start < window.end
-                and version + 1 >= versions.before(shard, window.begin)
+                time < window.end
+                and version >= versions.before(shard, window.begin)
                 and window.servers & set(servers)
             ):
-                yield shard, version + 2, window.begin, tuple(
+                yield shard, version + 1, window.begin, tuple(
                     server for server in servers if server not in window.servers
                 )
 
