@@ -71,3 +71,40 @@ This review read the first two changes, and finds them as strict as the promises
 - `rival_drains` checks nothing if some set has one copy, since every drain is then refused. It had no case in two of the five long runs that played it.
 - `--serve` calls no server out of sync in a pod with drawn candidates. D173 and D174 have no rule, and no rule asks that a group moves to a better place.
 - The block device was not yet on `Serve`, and no run had weights. Groups were small, no pod had over 48 servers, and no speed was judged.
+
+## After the last fixes
+
+Another separate review repeated the check at df89a4a8, beside a full CI, with a load average of about 90 to 235. No seed was run twice.
+**No record shows a lost decision, two values for an instance, or one token in two runs.** Six of twelve runs held, five broke a rule, and one ended early.
+
+| Seed | Servers | Flags | Acts | Calls | Faults | Result |
+|---|---|---|---|---|---|---|
+| 931001 | 48 | Plain | 33 | 90,839 | 860 | Held |
+| 931002 | 48 | Zones, 3 candidates | 4 | 14,275 | 235 | **`no_guess` and `recovery_keeps` broken.** Not read back |
+| 931003 | 16 | Serve, going home | 28 | 88,301 | 382 | **`sets_in_order` broken** |
+| 931004 | 16 | Keepalive, TLS, rollbacks 2 | 23 | 54,585 | 396 | **`deadline_brings_answers` broken** |
+| 931005 | 16 | The examples, TLS | 16 | 46,950 | 224 | Held |
+| 931008 | 5 | Archives | 25 | 90,490 | 224 | Held |
+| 931009 | 48 | Zones; `stuck_loops`, `feed_dies`, `cuts` | 12 | 29,804 | 398 | Held |
+| 931010 | 5 | Serve | 27 | 84,886 | 182 | Held |
+| 931011 | 16 | Weights of 1, 4 and 20, going home | 24 | 77,761 | 547 | **`restart_moves_nothing` broken** |
+| 931012 | 48 | Zones, Serve, TLS | 12 | 50,762 | 380 | **`heals`, `healthy_keep_shards` and `copies_that_rejoined_stay` broken.** Not read back |
+| 931013 | 16 | Archives, keepalive, 3 candidates | 17 | 47,747 | 267 | No breach, but `tenure fault` failed. Not read back |
+| 931014 | 8 | `few_bad_disks` | 10 | 15,513 | 43 | Held |
+
+| Seed | What the record and the logs show | State |
+|---|---|---|
+| 931002 | Four groups went on after `old_copies`. They were just those of their cell on the memory that started first, and their leader had only been paused. That fits [the refill that D118 allows](../bugs/old-copies-test-raced-with-a-refill.md), which no log shows. No value changed, and a proposal from after the copy was read back | The act's pause does not close that race. Unchanged |
+| 931003 | `server replace` took its server out of a set that an `OutOfSync` had left. The rule knew only sets that a call had named | The rule is mended. This review read the change and finds it as strict. The record then holds |
+| 931004 | One proposal with a deadline of 0.5 s got `DEADLINE_EXCEEDED`. The recorder saw that 0.33 s late, and the machine stood still 0.27 s later | Probably starvation. Not proven |
+| 931011 | Nine shards went home at a tick 166 ms after the pod had ended the restart. The act counts the restart until `restart end` exits, which was 54 ms later still | The act's window is too long. Unchanged |
+| 931012 | In all five breaches of `copies_that_rejoined_stay`, the daemon's own next change dropped the copies. It had sent that before the last one's `DECIDED` | The rule is wrong. Unchanged |
+| | Each server that lost shards had the verdict `daemon_late`. All 48 daemons are threads of the recorder | Probably starvation. Not proven |
+| | After its reads had failed, a memory's copy of history ended 39 s after the disk was mended, and 3 s after the check gave up. The scrub copies the log's tail one entry at a time. In 931014 no such act took over 9 s | Open, and not reproduced |
+| 931013 | `tenure fault` needs the gauges of every server, also of one that is only starting | Open: `fault-fails-while-a-server-is-added` |
+
+`volumes.py --seconds 100 --least-copies 2`, with seed 931006, wrote 49,040 blocks and read 120,414 in 522 faults, and none was wrong.
+`tests/from-the-guide`, with seed 931007, had no breach in 51,892 calls and 82 faults.
+
+The C++ client sent no call to a stand-in gRPC server whose certificate had the wrong name, address or authority, had expired, or was not yet valid. With a right one its calls arrived.
+`tenure status` and `tenure watch` were tried, by name and by address.
