@@ -2,7 +2,7 @@
 
 ## Found or mended for 0.4.0
 
-[any-change-of-the-map-bars-a-recovery](any-change-of-the-map-bars-a-recovery.md) · [audit-misses-a-failover-told-in-part](audit-misses-a-failover-told-in-part.md) · [default-tables-give-two-runs-one-token](default-tables-give-two-runs-one-token.md) · [each-reader-searches-for-a-lost-segment](each-reader-searches-for-a-lost-segment.md) · [far-refusal-is-lost](far-refusal-is-lost.md) · [files-that-vanish-under-a-host](files-that-vanish-under-a-host.md) · [first-folders-begin-the-pod-again](first-folders-begin-the-pod-again.md) · [late-change-that-names-no-map](late-change-that-names-no-map.md) · [leader-confirms-what-a-reader-has-outdated](leader-confirms-what-a-reader-has-outdated.md) · [list-is-passed-over-by-an-old-count-of-shards](list-is-passed-over-by-an-old-count-of-shards.md) · [mismatches-with-the-system](mismatches-with-the-system.md) · [oracle-asks-for-a-sync-that-is-not-promised](oracle-asks-for-a-sync-that-is-not-promised.md) · [planted-empty-confirmation-goes-uncaught](planted-empty-confirmation-goes-uncaught.md) · [removal-takes-a-copy-that-a-lost-set-had](removal-takes-a-copy-that-a-lost-set-had.md) · [replaced-server-stops-before-it-answers](replaced-server-stops-before-it-answers.md) · [restart-of-the-map-makes-up-a-checkpoint](restart-of-the-map-makes-up-a-checkpoint.md) · [restore-names-a-copy-that-a-first-set-dropped](restore-names-a-copy-that-a-first-set-dropped.md) · [resumed-map-is-said-to-wait](resumed-map-is-said-to-wait.md) · [restored-map-passes-its-own-log](restored-map-passes-its-own-log.md) · [seal-names-a-server-never-heard-of](seal-names-a-server-never-heard-of.md) · [simulated-operator-sends-sets-to-a-pod-without-them](simulated-operator-sends-sets-to-a-pod-without-them.md) · [two-tests-hold-only-for-some-seeds](two-tests-hold-only-for-some-seeds.md) · [unread-history-counted-as-kept](unread-history-counted-as-kept.md) · [recovery-without-a-checkpoint-kept-nothing](recovery-without-a-checkpoint-kept-nothing.md) · [rivals-end-a-takeovers-wait-for-a-lost-entry](rivals-end-a-takeovers-wait-for-a-lost-entry.md) · [late-seal-keeps-a-removed-server](late-seal-keeps-a-removed-server.md) · [daemons-former-state-returns](daemons-former-state-returns.md) · [hedge-stops-at-the-second-server](hedge-stops-at-the-second-server.md) · [table-passes-for-current-after-an-outage-beside-a-slow-clock](table-passes-for-current-after-an-outage-beside-a-slow-clock.md) · [shards-keep-moving-under-a-partial-cut](shards-keep-moving-under-a-partial-cut.md) · [watch-behind-cut-leaders-is-late](watch-behind-cut-leaders-is-late.md) · [announced-restart-keeps-a-tag](announced-restart-keeps-a-tag.md) · [auditor-withholds-a-shard-through-a-late-seal](auditor-withholds-a-shard-through-a-late-seal.md) · [cell-of-stuck-loops-is-not-rescued](cell-of-stuck-loops-is-not-rescued.md) · [cells-disagree-on-when-to-vouch](cells-disagree-on-when-to-vouch.md) · [follower-forgets-a-leader-whose-stamps-are-ahead](follower-forgets-a-leader-whose-stamps-are-ahead.md) · [late-pulse-revives-the-dead](late-pulse-revives-the-dead.md) · [move-in-a-cut-pod-drops-every-detour](move-in-a-cut-pod-drops-every-detour.md) · [new-leader-is-heard-of-after-its-seal](new-leader-is-heard-of-after-its-seal.md) · [old-copies-test-raced-with-a-refill](old-copies-test-raced-with-a-refill.md) · [oracle-orders-branches-by-ballot](oracle-orders-branches-by-ballot.md) · [serve-kept-old-sets](serve-kept-old-sets.md) · [stop-deadlocks-in-the-allocator](stop-deadlocks-in-the-allocator.md) · [suspect-daemon-passes-for-sound](suspect-daemon-passes-for-sound.md) · [undecided-record-hides-the-last-on-full-disks](undecided-record-hides-the-last-on-full-disks.md) · [visitors-evict-a-working-leader](visitors-evict-a-working-leader.md) · [new-volume-has-a-deleted-volumes-blocks](new-volume-has-a-deleted-volumes-blocks.md) · [random-block-faults-can-need-an-operator](random-block-faults-can-need-an-operator.md)
+[any-change-of-the-map-bars-a-recovery](any-change-of-the-map-bars-a-recovery.md) · [audit-misses-a-failover-told-in-part](audit-misses-a-failover-told-in-part.md) · [default-tables-give-two-runs-one-token](default-tables-give-two-runs-one-token.md) · [each-reader-searches-for-a-lost-segment](each-reader-searches-for-a-lost-segment.md) · [far-refusal-is-lost](far-refusal-is-lost.md) · [files-that-vanish-under-a-host](files-that-vanish-under-a-host.md) · [first-folders-begin-the-pod-again](first-folders-begin-the-pod-again.md) · [late-change-that-names-no-map](late-change-that-names-no-map.md) · [leader-confirms-what-a-reader-has-outdated](leader-confirms-what-a-reader-has-outdated.md) · [list-is-passed-over-by-an-old-count-of-shards](list-is-passed-over-by-an-old-count-of-shards.md) · [mismatches-with-the-system](mismatches-with-the-system.md) · [oracle-asks-for-a-sync-that-is-not-promised](oracle-asks-for-a-sync-that-is-not-promised.md) · [planted-empty-confirmation-goes-uncaught](planted-empty-confirmation-goes-uncaught.md) · [removal-takes-a-copy-that-a-lost-set-had](removal-takes-a-copy-that-a-lost-set-had.md) · [replaced-server-stops-before-it-answers](replaced-server-stops-before-it-answers.md) · [restart-of-the-map-makes-up-a-checkpoint](restart-of-the-map-makes-up-a-checkpoint.md) · [restore-names-a-copy-that-a-first-set-dropped](restore-names-a-copy-that-a-first-set-dropped.md) · [resumed-map-is-said-to-wait](resumed-map-is-said-to-wait.md) · [restored-map-passes-its-own-log](restored-map-passes-its-own-log.md) · [seal-names-a-server-never-heard-of](seal-names-a-server-never-heard-of.md) · [simulated-operator-sends-sets-to-a-pod-without-them](simulated-operator-sends-sets-to-a-pod-without-them.md) · [two-tests-hold-only-for-some-seeds](two-tests-hold-only-for-some-seeds.md) · [unread-history-counted-as-kept](unread-history-counted-as-kept.md) · [recovery-without-a-checkpoint-kept-nothing](recovery-without-a-checkpoint-kept-nothing.md) · [rivals-end-a-takeovers-wait-for-a-lost-entry](rivals-end-a-takeovers-wait-for-a-lost-entry.md) · [late-seal-keeps-a-removed-server](late-seal-keeps-a-removed-server.md) · [daemons-former-state-returns](daemons-former-state-returns.md) · [hedge-stops-at-the-second-server](hedge-stops-at-the-second-server.md) · [table-passes-for-current-after-an-outage-beside-a-slow-clock](table-passes-for-current-after-an-outage-beside-a-slow-clock.md) · [shards-keep-moving-under-a-partial-cut](shards-keep-moving-under-a-partial-cut.md) · [watch-behind-cut-leaders-is-late](watch-behind-cut-leaders-is-late.md) · [announced-restart-keeps-a-tag](announced-restart-keeps-a-tag.md) · [auditor-withholds-a-shard-through-a-late-seal](auditor-withholds-a-shard-through-a-late-seal.md) · [cell-of-stuck-loops-is-not-rescued](cell-of-stuck-loops-is-not-rescued.md) · [cells-disagree-on-when-to-vouch](cells-disagree-on-when-to-vouch.md) · [follower-forgets-a-leader-whose-stamps-are-ahead](follower-forgets-a-leader-whose-stamps-are-ahead.md) · [late-pulse-revives-the-dead](late-pulse-revives-the-dead.md) · [move-in-a-cut-pod-drops-every-detour](move-in-a-cut-pod-drops-every-detour.md) · [new-leader-is-heard-of-after-its-seal](new-leader-is-heard-of-after-its-seal.md) · [old-copies-test-raced-with-a-refill](old-copies-test-raced-with-a-refill.md) · [oracle-orders-branches-by-ballot](oracle-orders-branches-by-ballot.md) · [serve-kept-old-sets](serve-kept-old-sets.md) · [stop-deadlocks-in-the-allocator](stop-deadlocks-in-the-allocator.md) · [suspect-daemon-passes-for-sound](suspect-daemon-passes-for-sound.md) · [undecided-record-hides-the-last-on-full-disks](undecided-record-hides-the-last-on-full-disks.md) · [visitors-evict-a-working-leader](visitors-evict-a-working-leader.md) · [new-volume-has-a-deleted-volumes-blocks](new-volume-has-a-deleted-volumes-blocks.md) · [random-block-faults-can-need-an-operator](random-block-faults-can-need-an-operator.md) · [auditor-misses-a-renewal-by-a-seal](auditor-misses-a-renewal-by-a-seal.md)
 
 ## Mended in 0.3.0
 
