@@ -5,7 +5,7 @@
 #include <functional>
 
 #include "consensus/membership.h"
-#include "pod/calls.h"
+#include "pod/change_calls.h"
 #include "pod/layout.h"
 #include "pod/status.h"
 

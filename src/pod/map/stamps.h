@@ -3,7 +3,7 @@
 // any of its subjects has been changed since.
 #pragma once
 
-#include "pod/calls.h"
+#include "pod/change_calls.h"
 #include "pod/pod_map.h"
 
 namespace tenure::pod {
