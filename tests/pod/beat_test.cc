@@ -29,6 +29,14 @@ TEST(Beat, IsNoneIfBlankOrTornOrOfAnotherPod) {
   }
 }
 
+TEST(Beat, IsNoneIfNoSlotCouldHoldIt) {
+  const Bytes body = encode(Beat{.program_version = std::string(kMaxBeatBytes, 'v')});
+  Bytes bytes;
+  put_fixed(bytes, checksum(body, kOwnPod.value));
+  put(bytes, body);
+  EXPECT_FALSE(parse_beat(bytes, kOwnPod));
+}
+
 TEST(Beat, APulseCountsOnlyWholeAndWithItsOwnBeat) {
   const Bytes word = write_of_mail_word(5).data;
   const Bytes pulse = write_of_pulse({WallTime(1h), 3ms, 4ms}, some_slot()).data;

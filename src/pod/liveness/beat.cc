@@ -30,6 +30,7 @@ std::optional<Beat> parse_beat(ByteView bytes, PodId pod) {
   Reader in(bytes);
   const auto sum = in.fixed<uint64_t>();
   const ByteView body = in.take(in.varint());
+  if (bytes.size() - in.rest().size() > kMaxBeatBytes) return std::nullopt;
   return sum == checksum(body, pod.value) ? decode<Beat>(body) : std::nullopt;
 }
 
