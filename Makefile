@@ -14,6 +14,8 @@ build:
 CORES := $(shell nproc)
 SANITIZERS = $(shell [ $(CORES) -ge 16 ] && echo some || echo none)
 FUZZ_SECONDS = 300
+# Make's own default for this variable is `lint`.
+LINT =
 
 test: test-packages
 	@tools/test $(SANITIZERS) $(if $(LINT),--lint)
@@ -49,17 +51,17 @@ benchmarks: test-packages
 	@cmake --preset release >/dev/null
 	@cmake --build --preset release --target benchmarks
 
-# Draws Tenure beside etcd, and the block device's writes, again from docs/reports.
+# Draws Tenure beside etcd, and the block device's writes, again from journal/reports.
 plots:
 	@tools/install-packages tools/plot-packages.txt
 	@tools/plot-sweep
-	@tools/plot-timeouts
 	@tools/plot-block-device
 
 test-packages:
 	@tools/install-packages tools/packages.txt tools/test-packages.txt examples/block-device/packages.txt
 
 dist: build
+	@echo python3 | tools/install-packages
 	@tools/make-dist build/bin build/dist
 
 format: test-packages

@@ -15,6 +15,11 @@ tenure_benchmark(last_process tenure_client tenure_launch)
 tenure_benchmark(table_speed tenure_ownership tenure_allocator)
 tenure_benchmark(view_speed tenure_ownership tenure_allocator)
 
+# The smallest storage daemon, for tools/measure-idle-link.
+add_executable(serve EXCLUDE_FROM_ALL ${PROJECT_SOURCE_DIR}/examples/serve-c/serve.c)
+target_link_libraries(serve PRIVATE tenure_serve)
+add_dependencies(benchmarks serve)
+
 # `make build` does not install this library.
 find_package(benchmark QUIET)
 if(benchmark_FOUND)

@@ -3,8 +3,6 @@
 // shards, and a shard is usable once its caller has the answer and its primary has a token. Times
 // count from when each call was due. History is weighed over all copies, with every seal and
 // checkpoint in it. A failover often brings checkpoints on.
-#include <absl/synchronization/mutex.h>
-
 #include <CLI/CLI.hpp>
 #include <csignal>
 #include <latch>
@@ -15,6 +13,7 @@
 #include "base/clock.h"
 #include "base/random.h"
 #include "client/primaries.h"
+#include "fresh_pods.h"
 #include "lab/bench/pod/pod_gauges.h"
 
 namespace tenure {
@@ -34,8 +33,6 @@ struct Flags {
   uint32_t callers = 8;
   double deleted = 0;
   std::string fault = "kill";
-  uint32_t first_seed = 1;
-  uint32_t seeds = 3;
 };
 
 struct Creation {
@@ -57,20 +54,13 @@ struct Epochs {
   std::map<uint32_t, uint64_t> reached;  // By group.
 };
 
-std::unique_ptr<client::Client> open_client(const LocalPod& pod, uint32_t preferred) {
-  client::Options options{.token = pod.tokens().admin};
-  for (const server::LocalServer& server : pod.servers()) options.servers.push_back(server.grpc);
-  options.preferred = preferred;
-  return client::Client::open(options).value();
-}
-
 Result<> start_storage(const LocalPod& pod, std::vector<Storage>& all) {
   for (uint32_t id = 0; id < all.size(); ++id) {
     const auto note = [&storage = all[id], first = pod.options().shards](uint32_t shard,
                                                                          auto owner) {
       if (shard >= first && owner) storage.tokens.insert({shard, {owner->token, clock_now()}});
     };
-    all[id].client = open_client(pod, id);
+    all[id].client = open_client(pod, id, pod.tokens().admin);
     all[id].table =
         client::Primaries::follow(*all[id].client, {.primary = id, .on_tenure = note}).value();
   }
@@ -172,10 +162,12 @@ Result<> run(LocalPod& pod, const Flags& flags, uint32_t seed) {
   if (Result<> started = start_storage(pod, storage); !started) return started;
   Random random(seed);
   std::vector<std::unique_ptr<client::Client>> callers(flags.callers);
-  for (auto& caller : callers) caller = open_client(pod, random.below(flags.servers));
+  for (auto& caller : callers)
+    caller = open_client(pod, random.below(flags.servers), pod.tokens().admin);
   for (auto& caller : callers) std::ignore = caller->ping();
-  bench::PodGauges gauges = bench::PodGauges::open(pod).value();
-  const auto onlooker = open_client(pod, random.below(flags.servers));
+  bench::PodGauges gauges(pod);
+  if (Result<> open = gauges.check_all_open(); !open) return open;
+  const auto onlooker = open_client(pod, random.below(flags.servers), pod.tokens().admin);
   Epochs epochs;
   client::Watch watch =
       watch_epochs(pod, *onlooker, pod.layout().epoch_at(wall_now() + kRest), epochs);
@@ -227,24 +219,8 @@ int main(int argc, char** argv) {
   app.add_option("--deleted", flags.deleted, "The share of them that is deleted again at once");
   app.add_option("--fault", flags.fault, "A frozen process gives no sign of its death")
       ->check(CLI::IsMember({"kill", "freeze", "none"}));
-  app.add_option("--first-seed", flags.first_seed);
-  app.add_option("--seeds", flags.seeds);
+  Seeds seeds(app, 3);
   CLI11_PARSE(app, argc, argv);
-  // Debian's Abseil would make the clients take turns at one global lock.
-  absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
-
-  for (uint32_t seed = flags.first_seed; seed < flags.first_seed + flags.seeds; ++seed) {
-    const server::PodOptions options{
-        .servers = flags.servers, .shards = flags.shards, .candidates = 3, .candidate_seed = seed};
-    const Result<> result =
-        LocalPod::create({}, options, LocalPod::Lifetime::kTemporary).and_then([&](LocalPod pod) {
-          return pod.start_all().and_then([&] { return pod.await_epoch(kPatience); }).and_then([&] {
-            return run(pod, flags, seed);
-          });
-        });
-    if (result) continue;
-    fmt::print(stderr, "seed {}: {}\n", seed, result.error());
-    return 1;
-  }
-  return 0;
+  return run_on_fresh_pods(seeds, {.servers = flags.servers, .shards = flags.shards},
+                           [&](LocalPod& pod, uint32_t seed) { return run(pod, flags, seed); });
 }

@@ -2,8 +2,6 @@
 // primary has a client of its own. On a fresh pod for each seed, it times from the first call to
 // the last answer, and weighs what history gains over all copies. The copies then rejoin, and so
 // on.
-#include <absl/synchronization/mutex.h>
-
 #include <CLI/CLI.hpp>
 #include <latch>
 #include <numeric>
@@ -13,6 +11,7 @@
 #include "base/clock.h"
 #include "base/random.h"
 #include "client/primaries.h"
+#include "fresh_pods.h"
 #include "lab/bench/pod/pod_gauges.h"
 
 namespace tenure {
@@ -27,8 +26,6 @@ struct Flags {
   uint32_t servers = 48;
   uint32_t dropping = 100'000;
   uint32_t rounds = 5;
-  uint32_t first_seed = 1;
-  uint32_t seeds = 5;
 };
 
 struct Primary {
@@ -38,12 +35,9 @@ struct Primary {
 };
 
 std::vector<Primary> find_primaries(const LocalPod& pod, uint32_t shards) {
-  client::Options options{.token = pod.tokens().write};
-  for (const server::LocalServer& server : pod.servers()) options.servers.push_back(server.grpc);
-  std::vector<Primary> primaries(options.servers.size());
+  std::vector<Primary> primaries(pod.servers().size());
   for (uint32_t id = 0; id < primaries.size(); ++id) {
-    options.preferred = id;
-    primaries[id].client = client::Client::open(options).value();
+    primaries[id].client = open_client(pod, id, pod.tokens().write);
     primaries[id].whole.set_primary(id);
     primaries[id].table = client::Primaries::follow(*primaries[id].client, {.primary = id}).value();
   }
@@ -94,7 +88,8 @@ Result<Duration> change_all(std::span<Primary> primaries, uint64_t version) {
 Result<> run(LocalPod& pod, const Flags& flags, uint32_t seed) {
   std::this_thread::sleep_for(kRest);
   std::vector<Primary> primaries = find_primaries(pod, flags.dropping);
-  bench::PodGauges gauges = bench::PodGauges::open(pod).value();
+  bench::PodGauges gauges(pod);
+  if (Result<> open = gauges.check_all_open(); !open) return open;
   Random random(seed);
   std::vector<double> drops_ms;
   std::vector<double> bytes;
@@ -123,24 +118,8 @@ int main(int argc, char** argv) {
   app.add_option("--servers", flags.servers);
   app.add_option("--dropping", flags.dropping)->check(CLI::Range(1, 250'000));
   app.add_option("--rounds", flags.rounds, "Of dropping and rejoining")->check(CLI::PositiveNumber);
-  app.add_option("--first-seed", flags.first_seed);
-  app.add_option("--seeds", flags.seeds);
+  Seeds seeds(app, 5);
   CLI11_PARSE(app, argc, argv);
-  // Debian's Abseil would make the clients take turns at one global lock.
-  absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
-
-  for (uint32_t seed = flags.first_seed; seed < flags.first_seed + flags.seeds; ++seed) {
-    const server::PodOptions options{
-        .servers = flags.servers, .candidates = 3, .candidate_seed = seed};
-    const Result<> result =
-        LocalPod::create({}, options, LocalPod::Lifetime::kTemporary).and_then([&](LocalPod pod) {
-          return pod.start_all().and_then([&] { return pod.await_epoch(30s); }).and_then([&] {
-            return run(pod, flags, seed);
-          });
-        });
-    if (result) continue;
-    fmt::print(stderr, "seed {}: {}\n", seed, result.error());
-    return 1;
-  }
-  return 0;
+  return run_on_fresh_pods(seeds, {.servers = flags.servers},
+                           [&](LocalPod& pod, uint32_t seed) { return run(pod, flags, seed); });
 }

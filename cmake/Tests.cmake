@@ -1,7 +1,15 @@
-# tools/test goes by three labels. A test marked `pods` needs only the programs, and mostly waits for
-# them. One marked `computes` never looks at a clock. One marked `alone` needs the whole machine.
-# Any other test needs no label.
+# tools/test goes by four labels. A test marked `pods` needs only the programs, and mostly waits for
+# them. One marked `computes` never looks at a clock, and if it also `sweeps` it uses every core.
+# One marked `alone` needs the whole machine. Any other test needs no label.
 find_package(GTest REQUIRED)
+
+# These take over a minute and a half, and begin first. In a new build ctest has no times to go by.
+set(TENURE_LONG_TESTS
+  backup-restore bench-commands bench-scenarios clients-early clients-keep_alive clients-runs
+  clients-stopped promises-5_no_guess promises-careful_changes promises-changes promises-maintenance
+  server-archive server-beginning server-floods server-keys server-limits server-old_machines
+  server-runbook server-strangers server-up_and_down web-real_pod)
+set(TENURE_LONG_TEST_COST 200)
 
 # The headers that most tests read are compiled once. journal/build.md says why only for the tests.
 file(CONFIGURE OUTPUT ${PROJECT_BINARY_DIR}/nothing.cc CONTENT "")
@@ -25,19 +33,22 @@ endfunction()
 # tenure_add_test(NAME COMMAND...): a test. If the variable PARTS_NAME is set, its cases are dealt out
 # among so many tests that run side by side: NAME_a, NAME_b and so on. Sets `tests` to their names.
 function(tenure_add_test name)
-  if(NOT PARTS_${name})
+  if(PARTS_${name})
+    set(tests "")
+    math(EXPR last "${PARTS_${name}} - 1")
+    foreach(index RANGE ${last})
+      string(SUBSTRING abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ ${index} 1 letter)
+      add_test(NAME ${name}_${letter}
+        COMMAND env GTEST_TOTAL_SHARDS=${PARTS_${name}} GTEST_SHARD_INDEX=${index} ${ARGN})
+      list(APPEND tests ${name}_${letter})
+    endforeach()
+  else()
     add_test(NAME ${name} COMMAND ${ARGN})
-    set(tests ${name} PARENT_SCOPE)
-    return()
+    set(tests ${name})
   endif()
-  set(tests "")
-  math(EXPR last "${PARTS_${name}} - 1")
-  foreach(index RANGE ${last})
-    string(SUBSTRING abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ ${index} 1 letter)
-    add_test(NAME ${name}_${letter}
-      COMMAND env GTEST_TOTAL_SHARDS=${PARTS_${name}} GTEST_SHARD_INDEX=${index} ${ARGN})
-    list(APPEND tests ${name}_${letter})
-  endforeach()
+  if(name IN_LIST TENURE_LONG_TESTS)
+    set_tests_properties(${tests} PROPERTIES COST ${TENURE_LONG_TEST_COST})
+  endif()
   set(tests ${tests} PARENT_SCOPE)
 endfunction()
 

@@ -3,13 +3,20 @@
 The journal has one entry for each design decision, with the problem, the options and their numbers, and the wrong guesses. Figures are as
 they were measured at the time, and the current ones are in [docs/performance.md](../docs/performance.md).
 
-## Read these five first
+## The main decisions
 
-1. [Why this needs several machines](why-several-machines.md) explains why a majority of processes is not enough.
-2. [Permissions, or plain Disk Paxos](permissions-or-disk-paxos.md) builds both protocols, and finds a draw.
-3. [Early failover, and one failure detector](failure-detector.md) is where the headline comes from, and how five protocols became one.
-4. [A power cut, and a machine that stays dead](power-cuts.md) works out how far a disk can be trusted.
-5. [Bugs, and what found them](bugs.md) shows which kinds of test have paid.
+| Question | Decision | Entry |
+|---|---|---|
+| How can a pod decide when most processes are dead? | The votes lie in memories, which outlive processes | [Why this needs several machines](why-several-machines.md) |
+| How is a stale leader stopped? | Its permission is revoked. Plain Disk Paxos was built too, and the result was a draw | [Permissions, or plain Disk Paxos](permissions-or-disk-paxos.md) |
+| Who shares whose memory, with 8 accessors? | Cells of 8, with one place left for a rescuer | [Which memory graph](memory-graph.md) |
+| How does a log survive torn writes? | Two buffers, and only decided entries in the log | [Two buffers and a log](log-layout.md) |
+| Must a failover wait for the tick? | No: it decides the next epoch at once | [Early failover](failure-detector.md) |
+| What does a failover write? | A view of the servers, and no list of shards | [Views](views.md) |
+| Who leads? | Each process has a rank, and waits for its turn | [One rule for leading](one-rule-for-leading.md) |
+| Whose clock makes a tick? | Those of a majority of the memory hosts | [Clocks](clocks.md) |
+| How far is a disk trusted after a power cut? | Quorums allow for old copies | [Power cuts](power-cuts.md) |
+| Can two releases decide together? | No | [One release at a time](one-release-at-a-time.md) |
 
 ## Every entry
 
@@ -21,22 +28,24 @@ Older entries use [older words](names.md#old-words-and-new). No entry is removed
 | Safe by default | [One release at a time](one-release-at-a-time.md) · [Safe defaults](safe-defaults.md) · [Watermarks](watermarks.md) · [The operator's word](operators-word.md) · [Telling machines apart](machines.md) |
 | Format 3 | **[The records and messages](records-and-messages.md)** · [Candidates in the log](candidates-in-the-log.md) |
 | Failover by the server | [Views](views.md) · [Packed columns](packed-columns.md) · [Watch pages](watch-pages.md) · [Folding clients](folding-clients.md) · [Fewer groups](fewer-groups.md) · [The figures](redesign-figures.md) |
-| Liveness | [Rounds](rounds.md) · [One rule for leading](one-rule-for-leading.md) · [One rule for delivery](delivery.md) · [Pulses](pulses.md) |
-| Tuning | [Its figures](tuning-figures.md) · [Deciding before listing](deciding-before-listing.md) · [From a verdict to a client](failover-hops.md) · [The client's transport](client-transport.md) · [What safety cost](cost-of-safety.md) |
+| Liveness | [Rounds](rounds.md) · [One rule for leading](one-rule-for-leading.md) · [One rule for delivery](delivery.md) · [Pulses](pulses.md) · [What it still misses](liveness-misses.md) |
+| Tuning | [Its figures](tuning-figures.md) · [The figures of 0.4.0](final-figures.md) · [Deciding before listing](deciding-before-listing.md) · [Telling before sealing, and each miss](telling-before-sealing.md) · [From a verdict to a client](failover-hops.md) · [The client's transport](client-transport.md) · [What safety cost](cost-of-safety.md) |
 | For operators | [Creating shards](creating-shards.md) · [Zones](zones.md) · [Maintenance](maintenance.md) · [Accidents](accidents.md) |
 | For storage daemons | [Serve](serve.md) · [Copies out of sync](out-of-sync.md) · [Hand-overs](hand-overs.md) |
-| The protocol | [Two buffers and a log](log-layout.md) · [Permissions, or plain Disk Paxos](permissions-or-disk-paxos.md) · [The pod map](pod-map.md) · [Repairing it](map-repair.md) · [Whose clock makes a tick](clocks.md) · [A power cut, and a machine that stays dead](power-cuts.md) |
+| The protocol | [Two buffers and a log](log-layout.md) · [Permissions, or plain Disk Paxos](permissions-or-disk-paxos.md) · [The pod map](pod-map.md) · [Repairing it](map-repair.md) · [Whose clock makes a tick](clocks.md) · [A power cut, and a machine that stays dead](power-cuts.md) · [What a recovery keeps](recovery.md) |
 | Failover | **[Early failover, and one failure detector](failure-detector.md)** · [The worst faults](rescue.md) · [Late seals](late-seals.md) · [Clients](client-failover.md) · [Refusals](refusals.md) · [Stale tables](stale-tables.md) · [Which memory graph](memory-graph.md) · [Copies in sync](in-sync-sets.md) · [Going home](going-home.md) · [Storage daemons](keepalive.md) · [Two runs, one token](runs.md) |
 | Cost | [Groups, leaders, durability and transport](groups-and-leaders.md) · [The hot paths](hot-paths.md) · [The slowest reads](tails.md) · [Every server watches its shards](exchanges.md) · [Watches share what they fetch](shared-watches.md) · [Four collapses](overload.md) · [Admission](admission.md) · [Flat memory](flat-memory.md) · [etcd beside it](etcd.md) · [A crowd at the last process](last-process.md) · [What a calm pod costs](calm-cost.md) · [One writer](one-writer.md) · [1,000 servers on one machine](thousand.md) |
 | Memory hosts | [Their rules](memory-rules.md) · [As unkind as a card](cards.md) · [Their storage](memory-storage.md) · [Slow disks](slow-disks.md) · [The scrub](scrub.md) · [Full disks](full-disks.md) · [The archive](archive.md) |
 | The fabric | [Rings against TCP](rings-against-tcp.md) · [The event loop](loop.md) · [Callbacks and their owners](callbacks.md) · [Reconnecting](reconnecting.md) · [Authentication](authentication.md) |
-| Running it | [Rolling upgrades](upgrades.md) · [gRPC over nghttp2](nghttp2.md) · [Debian's libraries](debian-libraries.md) · [Keys](keys.md) · [Local pods](local-pods.md) · [The live page](live-page.md) · [Seeing verdicts](seeing-verdicts.md) · [Separate machines](real-machines.md) · [The default timeout](default-timeout.md) · [Backups](backup.md) |
+| Running it | [gRPC over nghttp2](nghttp2.md) · [Debian's libraries](debian-libraries.md) · [Keys](keys.md) · [Local pods](local-pods.md) · [The live page](live-page.md) · [Seeing verdicts](seeing-verdicts.md) · [Separate machines](real-machines.md) · [The redesign on them](real-machines-redesign.md) · [Their clocks, power and disks](faults-on-machines.md) · [The default timeout](default-timeout.md) · [Backups](backup.md) |
 | Using it | [A block device](block-device.md) |
 | Evidence | [Bugs, and what found them](bugs.md) · [The limits of 0.2.0](limits.md) · [Checks that were changed](separate-review.md) · [The simulator](simulator.md) · [Its stalls](stalls.md) · [Its stopwatch](timed-simulation.md) · [The model](model.md) · [The bench](bench.md) · [What it could not see](stricter-bench.md) · [Fuzzers and lint](checks.md) · [Assertions, and tests near the code](unit-tests.md) · [The build, and a trial on a fresh machine](build.md) · [Names](names.md) · [Less](less.md) |
 
 ## Bugs and reviews
 
-[Each bug has an entry](bugs/README.md) in a folder of its own. The separate reviews of 0.4.0 are of [clients](reviews/0.4.0-clients.md) · [last check](reviews/0.4.0-last-check.md) · [lists](reviews/0.4.0-lists.md) · [losses](reviews/0.4.0-losses.md) · [machines](reviews/0.4.0-machines.md) · [promise check](reviews/0.4.0-promise-check.md) · [release](reviews/0.4.0-release.md) · [the redesign's promises](reviews/0.4.0-redesign-check.md) · [its changed tests](reviews/0.4.0-redesign-tests.md) · [a daemon from the documents](reviews/0.4.0-a-daemon-from-the-documents.md) · [a storage teams week](reviews/0.4.0-a-storage-teams-week.md) · [features changed tests](reviews/0.4.0-features-changed-tests.md) · [features check](reviews/0.4.0-features-check.md).
+[Each bug has an entry](bugs/README.md) in a folder of its own. The separate reviews of 0.4.0 are of [clients](reviews/0.4.0-clients.md) · [last check](reviews/0.4.0-last-check.md) · [lists](reviews/0.4.0-lists.md) · [losses](reviews/0.4.0-losses.md) · [machines](reviews/0.4.0-machines.md) · [promise check](reviews/0.4.0-promise-check.md) · [release](reviews/0.4.0-release.md) · [the redesign's promises](reviews/0.4.0-redesign-check.md) · [its changed tests](reviews/0.4.0-redesign-tests.md) · [a daemon from the documents](reviews/0.4.0-a-daemon-from-the-documents.md) · [a week of operating it](reviews/0.4.0-a-storage-teams-week.md) · [the features' changed tests](reviews/0.4.0-features-changed-tests.md) · [the features' promises](reviews/0.4.0-features-check.md) · [the rules changed before the release](reviews/0.4.0-release-changed-rules.md).
+
+Earlier releases had [the last check of 0.2.0](reviews/0.2.0-last-check.md) and [the promise check of 0.3.0](reviews/0.3.0-promise-check.md). The raw output of past runs is in [reports](reports).
 
 Designs that were built and dropped are kept in [alternatives](alternatives), as patches and prototypes.
 
@@ -44,7 +53,8 @@ Designs that were built and dropped are kept in [alternatives](alternatives), as
 
 | Replaced by | Entries |
 |---|---|
-| [One failure detector](failure-detector.md) | [The roll call, and the timeout](roll-call.md) · [Who is alive](liveness.md) · [Rare beats, for 1,000 servers](rare-beats.md) · [A head start](head-start.md) · [Seals on time, and watchers late](lost-speakers.md) · [A mass restart](mass-restart.md) · [A beat lost with its board](lost-board.md) · [A starved pod](starved.md) |
+| [One failure detector](failure-detector.md) | [The roll call, and the timeout](roll-call.md) · [Who is alive](liveness.md) · [Rare beats, for 1,000 servers](rare-beats.md) · [A head start](head-start.md) · [A mass restart](mass-restart.md) |
+| [One release at a time](one-release-at-a-time.md) | [Rolling upgrades](upgrades.md) |
 | [gRPC over nghttp2](nghttp2.md) | [gRPC's own library](grpc-threads.md) |
 | [Debian's libraries](debian-libraries.md) | [Small programs](small-programs.md) |
-| [The current figures](../docs/performance.md) | [Older figures](older-figures.md) · [Those of separate machines](real-machines-figures.md) |
+| [The current figures](../docs/performance.md) | [Those of 0.3.0](figures-of-0.3.0.md) · [Older figures](older-figures.md) · [Those of separate machines](real-machines-figures.md) · [Separate machines before the redesign](real-machines-before-the-redesign.md) |

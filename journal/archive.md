@@ -65,3 +65,44 @@ A chain is merged as it is read, so checking and restoring did not change.
 - A host once took as long to exit as its mount hung. The test's three hosts shared the mount, and Linux makes the second to look up a name wait for the first,
   beyond even SIGKILL (`d_alloc_parallel`; two `cat`s show it). The test now gives each a mount, as machines have. Only a separate process for the archive would cure it.
 - It has run on ext4, and under a mount that never answers. It has not run on NFS, or under systemd.
+
+## What moves, and when
+
+A log moves in chunks of 4 MiB, oldest first. The last `archive_keep_mib` (64) before its newest record stay, and so does all from
+the last checkpoint on, which a new leader must read. That is about 100 bytes for each shard of the group.
+
+A chunk's room is freed only after its file has been synced, read back, compared and given its name, and the host's own journal
+has recorded that durably. A crash at any point leaves at least one good copy in force. The file system of `memory_dir` must be able to punch
+holes, as ext4 and XFS can. The logs keep their length, so measure them with `du`.
+
+The host copies one chunk after another, whether or not it is written to.
+
+A refill, a spare's fill and the copy after a recovery are faster than that, so they wait whenever the disk is [short of room](../docs/memory-host.md#room). They then go at the
+archive's pace, and the group's status says that the copy waits. Seals do not wait with them.
+
+## When it is away
+
+An archive that is unmounted, returns errors, or takes over a second for one read counts as failing. `tenure doctor` names the server,
+and [an alert](../docs/runbook.md#tenurearchivefailing) fires. The host starts, votes and stops as ever, and new history stays on its disk. If that fills up, it clears by itself once the archive is back.
+
+A wait for a mount that hangs can be beyond any signal. So child processes do all the waiting, and hold none of the host's locks or ports.
+A host that stops may leave two of them behind, which end when the mount answers or after `umount -f`.
+
+| Whose archive | What waits |
+|---|---|
+| Some of a group's memories' | A read of an old epoch, by up to 5 s for each, if it begins before they are known to be away |
+| All of them, if they are only slow | A read of an archived epoch, up to its deadline, while no block takes over 5 s |
+| All of them | Archived epochs are `UNAVAILABLE` for now. A backup that needs them fails, and a new memory is not whole |
+
+Seals, failovers, proposals, and reads of the newest epoch never wait for an archive. A leader looks up past epochs in turn, so one
+that is still on the disks may queue behind one that is archived. A memory's scrub pauses where it needs the archive.
+A memory whose history is in an archive that is away votes, but does not count as whole. While that leaves too few whole, `tenure server replace` of a live memory is refused: bring the archive back first.
+
+## When it has lost files
+
+The host's journal says which bytes are archived. The host compares that with the names and sizes of the files at each start, when the archive comes back, when a read finds
+something missing or damaged, and otherwise every 5 s, or less often if that would take over a hundredth of its time; those listings measure only each log's newest 64 again. The groups' leaders copy what it lacks from
+other memories at once, and until then it is not whole.
+
+If `memory_dir` is lost, the memory is refilled from the others, and replaces its old
+files as it goes. An archive alone restores nothing: it is no backup.

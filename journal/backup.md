@@ -1,7 +1,7 @@
 # Backups, and a restore that decides nothing twice
 
 The problem: a restored pod knows the past up to the backup, and nothing of what the original decided afterwards,
-or is deciding now. Promise 3 forbids it a second value for any of those epochs. [docs/backup.md](../docs/backup.md)
+or is deciding now. Promise 3 forbids it a second value for any of those epochs. [docs/backup.md](../docs/recovery.md#backups)
 says what was built. The options below were set aside by argument; only the last was built.
 
 ## Which epochs are safe

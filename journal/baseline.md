@@ -16,7 +16,7 @@ short because we expected it to collapse. Build it in another folder, and then:
 | `lone-survivor` | 41 | 15 s | 0 | 261 ms | 4.7, 186 ms | 141 ms | 2.8 |
 | `steady` | 41 | 10 s | 0 | | 4.6, 7.2 ms | **5.4** ms | **4.1** |
 
-Figures in bold miss their target. [docs/reports/baseline.txt](../docs/reports/baseline.txt) has the rest of each run.
+Figures in bold miss their target. [journal/reports/baseline.txt](reports/baseline.txt) has the rest of each run.
 
 **Good.** It had no violation and no needless failover, and answered every read. We were wrong to expect a collapse: on an idle
 machine, it failed over in one epoch from the start.
@@ -39,7 +39,7 @@ That is **af90538**. It has the roll call, moves shards only at a tick, and has 
 
     make build && SEEDS="1101 1102 1103" tools/measure-targets majority-dies crash stalls bad-links lone-survivor
 
-[These runs](../docs/reports/targets-af90538.txt) were at full length, on an idle 32-vCPU AMD EPYC VM. None had a violation or a missed epoch.
+[These runs](reports/targets-af90538.txt) were at full length, on an idle 32-vCPU AMD EPYC VM. None had a violation or a missed epoch.
 
 | Scenario | Seeds | Worst failover | Worst settle time | Moves on time | Needless failovers |
 |---|---|---|---|---|---|
@@ -49,4 +49,4 @@ That is **af90538**. It has the roll call, moves shards only at a tick, and has 
 | `stalls` | 1 | No shard moved | 97 ms | 100% | 0 |
 | `bad-links` | 1 | 107 ms | 56 ms | 98.3% | **53,136** |
 
-The timeout was 56 ms, and 130 in `stalls`. The slightly earlier 975e4fa took 273 ms in [a short run of `thousand`](../docs/reports/short-runs-975e4fa.txt).
+The timeout was 56 ms, and 130 in `stalls`. The slightly earlier 975e4fa took 273 ms in [a short run of `thousand`](reports/short-runs-975e4fa.txt).

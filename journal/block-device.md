@@ -44,7 +44,7 @@ goes to all.
 
 ## What it measures
 
-[The first figures](../docs/reports/block-device-fd92017.txt) were 95 to 97 ms for four seeds with silent deaths, and 140 for the fifth. In the daemons' logs a new
+[The first figures](reports/block-device-fd92017.txt) were 95 to 97 ms for four seeds with silent deaths, and 140 for the fifth. In the daemons' logs a new
 primary is in charge 11 to 15 ms after the pod's leaders are back at work, of which 10 are its wait for a dead copy. The rest is the pod's timeout and failover.
 
 We expected one timeout for a primary that lives. But nine servers do not stop in the same millisecond: one copy answers a last write and the other does not,
@@ -75,7 +75,7 @@ on time, but a move counted as one entry and costs about eight. So all the moves
 | Wait for no copy that the pod passed over | Not built. The slowest volume is one whose *last* copy is dead, and of that the order says nothing |
 | Give the demo's pod fewer shards | No. The figure is for a volume among 250,000 |
 
-On the busy VM, at a load of 50 to 115, the result took 80, 85, 103, 124 and 127 ms for five new seeds. [On an idle one](../docs/performance.md#a-block-device) it took 89, 95, 97, 106 and 120, and we did not trace the last two. So the 100 ms are still missed. What is left is one thread that moves half of a pod's shards.
+On the busy VM, at a load of 50 to 115, the result took 80, 85, 103, 124 and 127 ms for five new seeds. [On an idle one](figures-of-0.3.0.md#a-block-device) it took 89, 95, 97, 106 and 120, and we did not trace the last two. So the 100 ms are still missed. What is left is one thread that moves half of a pod's shards.
 
 ## The test
 

@@ -104,10 +104,10 @@
 | The dashboard's panels lacked `overrides`, which Grafana's schema requires | Checking it against the types of `@grafana/schema` 13.2.3 | They have it |
 | A rescuer that stopped being its own cell's speaker was heard by nobody, so calls for the rescued cell waited until they were late | Epochs of 184 ms in `thousand`, a second after the fault | Followers subscribe to rescuers |
 | After the whole machine stood still, the first to wake deposed leaders, and late samples set clocks back | 21,525 needless failovers in a calm `thousand` | Nobody suspects just after oversleeping; a clock goes back only on lasting evidence |
-| With rare beats, a beat that the one board had acknowledged died with it, and its process lost its shards | `amnesia` on 8 cores | [Nobody is called dead until they have been woken](lost-board.md) |
+| With rare beats, a beat that the one board had acknowledged died with it, and its process lost its shards | `amnesia` on 8 cores | [Nobody is called dead until they have been woken](bugs/beat-dies-with-its-board.md) |
 | A moving group was given to its new cell while its last change of members was the newest record. A takeover could then need an old member that it could not reach | Seeds 10,017,628 and 11,141,845 | The map waits for a later record |
 | A restart of the map that had forgotten servers stopped each process that read it, which then found the old map in the notices, for ever | Seeds 11,071,335 and 11,321,180 | It writes the notices before it stops |
-| A large pod that had been starved stayed down, because timeouts stretched only from a quarter of a rare beat | A CPU hog beside 600 servers | [Narrowed](starved.md): they stretch sooner, and the late rest |
+| A large pod that had been starved stayed down, because timeouts stretched only from a quarter of a rare beat | A CPU hog beside 600 servers | [Narrowed](bugs/starved-pod-stays-down.md): they stretch sooner, and the late rest |
 | The tests' search for daemons failed if any program on the machine ended at the wrong moment | Running more tests at once | It passes over that program |
 | In a pod with a hub, two pauses of a process passed for starvation, and it was slow to find the dead | Seed 13,031,295, minutes after the change that caused it | One late beat counts for less |
 | With epochs of 5 ms, a server's own watch gained so little with each round that it took 2 s to catch up | Seed 13,144,041 | It asks the leaders sooner where epochs are short |
@@ -117,8 +117,8 @@
 | A leader that was over an epoch late sealed the newest epoch, and dropped the proposals that it held for those before, though their primaries were alive | `test_an_epoch_that_is_full_is_refused_with_a_pushback_and_is_still_sealed`, on a machine that was compiling | [One record decides them](late-seals.md) before the seal |
 | The simulator's check wanted the last process to finish its own removal, and to go on settling | Seed 17,096,391 | It must settle alone, and the removal must finish once a second process starts |
 | `tenure recover` said that no group needed recovery, and exited 0, when no process had answered for the groups that did | Its test, with the pod's programs stopped at random for 100 to 600 ms | It looks again for 3 s, then names the groups that it cannot judge and exits 1 |
-| After a fault just before a tick, the hub stayed subscribed to dead speakers and named them as leaders, so watchers got epochs up to 150 ms after their seals | Timing a watcher, and not only the seals, in the simulator | [It gives up on an overdue speaker](lost-speakers.md), and a new one greets it |
-| Where servers had names, the first signal to each peer and the first answer were dropped while the name was looked up, so live cells were found silent in every mass fault | A trace of 1,000 servers on 50 machines | [Names are looked up ahead](lost-speakers.md#names-were-looked-up-too-late) |
+| After a fault just before a tick, the hub stayed subscribed to dead speakers and named them as leaders, so watchers got epochs up to 150 ms after their seals | Timing a watcher, and not only the seals, in the simulator | [It gives up on an overdue speaker](bugs/seals-on-time-and-watchers-late.md), and a new one greets it |
+| Where servers had names, the first signal to each peer and the first answer were dropped while the name was looked up, so live cells were found silent in every mass fault | A trace of 1,000 servers on 50 machines | [Names are looked up ahead](bugs/seals-on-time-and-watchers-late.md#names-were-looked-up-too-late) |
 | A process that led very many cells got to one call in each step, and so refused most calls as overload | `last-of-thousand`, and a trace of why calls failed | [Calls have their own budget](real-machines.md#the-last-of-a-thousand-refused-its-clients) in a step |
 | The bench paused a held process as soon as its trap sprang, so some or all of the writes that it reported caught never reached a memory | A trial as a new user would make it: no stale write was refused. Then 2 of 16 runs side by side had none, and 10 of 48 more had too few | It waits until the process has ended that step. All of 48 runs then had every write refused |
 | A process that was paused in mid-step judged calls that came afterwards by the time before the pause, and refused proposals for the next epoch as "over 64 ticks away" | The outside audit, with seed 1: a process that had just started stood still for 10 s | A step that is an epoch old takes no new call. The record could also be explained by stale news setting a new process's clock back, so a refusal needs its own clock to agree too; that part has no test |

@@ -188,3 +188,42 @@ So the floor is the CPU: about 12 minutes of 32 cores. Each figure is one run on
 **The aim is missed.** In the quietest run, from cold but with its packages installed, every other step had ended after 14.5 minutes, and that part was still running when the run was stopped at 18.
 So what is left is that part, which cannot begin until `tests/sim` has been compiled for ASan as one unit (338 s on a full machine). The simulator's profile is flat, and most of it is beats,
 so cheaper liveness will shorten CI too.
+
+## Back under a quarter of an hour
+
+**Problem.** With the last features, `.ci/run` in a new clone took 1,025 s on 32 idle cores. We had no quiet machine, so these are seconds of CPU, each from one run on a busy one.
+
+| Found | Change | Gain by itself |
+|---|---|---|
+| Each killed pod of a test left its witnesses in RAM, and `tenure up` reads all such folders under one lock. A day of tests had left 5,889 | The tests remove their own | A start took 0.9 s of CPU, and 0.35 with 432 folders |
+| `pkg_check_modules` asks about grpc++ many times, at over a second each | Two questions, also for users of `find_package(Tenure)` | Each configuration: 19 s became 2.5 |
+| A path in a definition kept two large units out of ccache in a new clone | Only one file of each has it | With the last row, the programs were there after 12 s and not 70 |
+| ASan records a stack for each allocation | Two frames, for the simulator's tests | With no frames, 18.2 s became 15.1 on one test. But it then reports no leak. Two were not timed by themselves |
+| The lint compiles each file alone, at 2 to 10 s | Through ccache | 2.6 s became 0.01 for a file that it has seen |
+| In a new build ctest has no times, so long tests began last | A list of those that begin first | Not timed by itself |
+| Sweeps with 32 threads starved the tests with one | They are steps of their own, in the idle class | The ASan step's last test and its sweeps ended within 5 s of each other |
+| The simulator's tests were built for TSan, which never ran them | Not built | One of the largest units |
+| With nothing in ccache, the largest units got a fifth of a core | Builds go before the tests that compute | Not timed |
+
+| Wrong guess | Result |
+|---|---|
+| UBSan's handlers make the simulator slow | With traps in their place, 12 seeds took 13.0 s against 12.6. With `-O2` too, 11.9. Without UBSan, 10.4. Dropped |
+| Clang, jemalloc or huge pages read a file alone sooner | All within the noise |
+
+**Result.** One whole run, with the optimised build in ccache but not the sanitizers' builds nor the lint, took 23,100 s of CPU. That is 720 s of 32 cores, and the pod of 1,000 servers then runs alone for 67.
+It shared the machine with about as much other work, and took 1,436 s. So **a quarter of an hour is an estimate, and was not measured.** The simulator under ASan is still the largest part, and its profile is flat.
+
+## A minimal Debian, for 0.4.0
+
+`tools/try-fresh` as a user with sudo. `make run` and the block device's demo worked. `make test` on two cores of a busy machine took 50 minutes, and found these:
+
+- `ip` knows the names `tcp` and `udp` only with the package `netbase`.
+- Two tests of the disk needed root, since their witness lay in `/dev/shm` itself.
+- The test of tokens wanted a response from a `Serve` stream that leaves at once. None is promised.
+- A plain `make test` linted too, since Make has a variable `LINT` of its own.
+
+One more test failed while the machine's disk was full. The package had 97 dead links, which now name the file in the source, and no recipe for its block device.
+Installed in another minimal Debian, it ran a pod, and the block device by the new recipe.
+
+**A simulated test that went by luck.** `NorBesideOneThatHasHeardOfTheChangeAndSoTakesNoWord` needs a server that has heard of a newer map. It heard only if a round still reached it.
+On the seeds that failed at 9677ba0d it never had, and so the operator's false word was rightly taken. The test now hands it that round, and passes on 25 seeds of 25, at that commit too.

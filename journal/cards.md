@@ -34,8 +34,32 @@ probe brought more attaches, and so more probes. Now there is one a second at mo
 
 ## Checking real verbs
 
-`check-card` has ten rules that the protocol needs and three that it is only ready for. [All hold on Soft-RoCE](../docs/reports/soft-roce.txt), and with `--never-revoke` seven of the ten fail.
+`check-card` has ten rules that the protocol needs and three that it is only ready for. [All hold on Soft-RoCE](reports/soft-roce.txt), and with `--never-revoke` seven of the ten fail.
 It runs under QEMU without KVM, so that it needs no module in the machine's own kernel. libfabric's software providers would have needed no virtual machine, but there a write in flight lands after its
 revocation, which is the one thing that the protocol cannot bear.
 
-Nothing has run on a real card, and [the stand-in is still kinder than one](../docs/fabric.md#what-a-fabric-over-verbs-would-take) in six ways.
+Nothing has run on a real card, and [the stand-in is still kinder than one](cards.md#what-a-fabric-over-verbs-would-take) in six ways.
+
+## What a fabric over verbs would take
+
+| Here | With verbs |
+|---|---|
+| A place | Two reliable-connection queue pairs. The handshake stays, to exchange their numbers |
+| `Read`, `Write` | RDMA READ and WRITE. A request is a chain of work requests, with a fence before a write that follows a read |
+| `Grant`, `Attach`, `Reconnect` | A message to a small agent on the memory's machine. For a grant it checks that the key has risen, and binds the space's window again |
+| A guard's incarnation and key | The window's `rkey`. Windows are of type 1, whose keys hold on any connection, as a relay and a reconnection need. A retired one is kept, bound to no bytes, until the agent restarts |
+| The board and mail slots | A window for each place |
+| Eviction of silent accessors | The agent cannot see one-sided operations, so it must watch the board |
+| Messages, signals | SEND over a reliable connection, and unreliable datagrams |
+
+The stand-in is still kinder than a card in these ways, and each is real work:
+
+- **A grant and the reads under it** travel in one request. A card needs the new `rkey` first, which is one more round trip in a takeover.
+- **Sequence numbers** are checked by the host. A queue pair keeps its own order, but nothing orders two of them. So a relay would have to check the numbers, and a grant
+  could not pass from one relay to another.
+- **Every reply** carries the host's incarnation, highest key and time, and its info is always fresh, even while it hangs. A card returns only bytes: these would be
+  read from a page that the agent keeps, and a hung agent's clock would stand still.
+- **The witness** is advanced by the host at every write. Regions must instead lie in memory that outlives the agent, whose survival is then the witness, and
+  `durability = "disk"` needs persistent memory and a flush after each write.
+- **The log** has no practical end and registered memory has, so its tail is registered, and older history is read through the agent.
+- **Authentication** of one-sided traffic must come from the network, such as IPsec offload.

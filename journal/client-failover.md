@@ -167,3 +167,27 @@ A watch also woke every 10 ms to look for overdue groups, and now sleeps until o
 So Python's search showed no gain. gRPC starts a thread for each of its pings, and waits for that to run. Its wait also doubled after a single move, which has been mended since, and not timed again.
 
 **Left.** A hundred clients in one program, each with 50 watches, swamp their one poller with first listings. Every server then seems silent, and each move begins the listings again. A program should share one client.
+
+## The rules in full
+
+These are the rules of both libraries in 0.4.0.
+
+- With the pod's id, as `for_dir` and `tenure --dir` take it from `pod.json`, it shuns servers of any other pod, and so does `KeepAlive`. Without, the first server to answer decides.
+  Every call names that id, as the metadata `tenure-pod`, so an address that changes pods between two pings answers `UNAVAILABLE`.
+- It sticks to one server, and stays connected to up to 64 `standbys`. While it has a call or a watch open, it pings its server whenever that is quiet. Otherwise, or if it keeps to one server, it pings four times a second.
+- After about half of the pod's timeout without a word, it pings 16 standbys at once, and then ever more servers. So a watch is at a live server when the pod decides. It moves only if another answers first.
+- Without a watch, the C++ client waits longer for a server that it keeps busy: 1 ms for each 5,000 entries a second, up to 1.5 timeouts.
+- A ping may wait behind the client's own traffic on a narrow link. So each move from a silent server doubles the wait, until the calls that were repeated have ended and pings have been prompt for a second.
+- One server's refusal of the token is not final: it may have missed a reload. A call is `UNAUTHENTICATED` if every server says so, or after 3 s in which the rest were silent, and the client goes on asking.
+  A watch ends only if every server refuses from the start. A call that is `PERMISSION_DENIED` is tried once more, elsewhere.
+- A server that has exited is left at once. Neither client goes back to a server that returns.
+- It also leaves a server that says it is not ready, at most once a second, and only for one that is.
+- On a move it resumes each watch and repeats each call in flight.
+- A server can answer pings and yet be cut off from some groups. So both clients hedge: they send `UNAVAILABLE` entries, also those of `GetCandidates` and of a forced `SetCandidates`, to a
+  second server, for as long as that helps, and move there if it helped with most. An operator's call that was unavailable, or left groups unheard, is repeated there whole.
+  The second server has the rest of the call's time, unless it falls silent. If it helps with only some entries, the others go on to a third.
+  A `Recover` that was refused is not: only one whose `detail` begins "no process that reaches its memories answered", or a preview's "too few of its cell's memories".
+  A server whose ping names the group in `rescued_groups` leads it, and counts as ready and near. If no standby is ready and near the group, they ask all the other servers for one that is. Both also stream overdue
+  groups from other servers, as many as a cut has sides: if they can, from those whose pings name them in `near_groups`. The Python client does so
+  when a group has stalled for 3 s, and ever more seldom if no server is near it. If its own server brings no group at all, it moves.
+  When a hedge moves it, groups go on coming from the last server until the new one brings them.

@@ -39,3 +39,11 @@ Groups that are ahead keep their own pace, so their epochs may differ by a few. 
   moved the next seal forward. Written-off epochs are waited for, unless the log was ahead before the loss.
 - "A step's time is no later than any reply that it takes" was false: a step waits a few microseconds for the rest of a volley, and a pause just there
   would have made a host seem seconds ahead. Found by reading, not by a test.
+
+## What clients do about wrong clocks
+
+`coming_epoch(shard)` asks the pod. It goes by the clocks of the shard's own group, whichever server is asked. Without a shard it goes by those of most cells, or by the log that is furthest ahead. While two groups are over 64 ticks apart, no one epoch suits both.
+Only a leader knows how far its log has come, so it waits for one, for up to two timeouts or a second. For a group that is down for longer it goes by the clocks.
+After a recovery it is the first epoch that was not given up. At first that is further off than a proposal may be, so it waits, as a rule for up to five ticks. The proposal then waits for the other 64, unless it is `at_once`.
+
+A watch can ask for `skip_unchanged`, since [a leap of 30 days cost 13 million messages](bugs/running-watches-crawl-through-a-leap.md).

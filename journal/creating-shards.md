@@ -52,3 +52,13 @@ Seeds 3 and 4 were a surprise: 10 and 13 MB too many. Three controls at one call
 - A process whose question to a group went unanswered first took any number for that group's. An old test showed that a mistaken number then failed no call. It now does so only once it has seen created shards.
 - The first plan let a shard be created after a loss, and withheld it. A death and a birth would then have ended its doubt unasked. A creation now repeats `lost_through`, as a proposal does.
 - `tenure resume` had nothing to say to a group whose primaries had ended every doubt themselves, so that group would never have given a number again. Its first row now stands for the free numbers.
+
+## Why nothing of a deleted shard reaches the next
+
+| Sent for the old shard | Why it does nothing |
+|---|---|
+| Its creation, or its deletion | They name its request id, or its `born` |
+| A token, or a release | Every token of the new shard is higher |
+| `SetCandidates`, even if forced | The set's version goes on rising |
+| An operator's list | A created shard has a set, which outranks lists. `tenure shards --force` changes it |
+| A proposal | One that names a `born` counts only for that shard. One that names none is passed over in the epochs that were in reach at the deletion: 64 ticks and a second |

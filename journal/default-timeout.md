@@ -3,7 +3,7 @@
 **Problem.** `init` chose 60 ms. With early failover a stall longer than the timeout always moves shards, where it used to be forgiven unless a tick fell in it.
 Earlier VMs had stalled for 80 to 140 ms, and moved shards twice in 40 calm seconds at 52 ms.
 
-We ran 48 VMs of 2 cores at six timeouts. [The figures and the plot](../docs/real-machines.md#the-timeout) are with the others.
+We ran 48 VMs of 2 cores at six timeouts. [The figures](real-machines-before-the-redesign.md#the-timeout) are with the others.
 
 **Our guess was that stalls would decide it. They did not.** This set of VMs never stalled for over 46 ms, and from 45 ms up no shard moved in calm. What moved shards was the pod's own work.
 When 47 processes return to a lone survivor, it is so busy handing groups back that its new cell-mates find it silent. That happened after each of three returns at 45 and 60 ms, after two at 100, and after none at 150 or 200.

@@ -7,12 +7,12 @@ faults, clock and checker. The code is in `src/lab/etcd`.
 ```
 apt-get install etcd-server   # it also starts a service that is not needed
 tools/sweep --picks 6         # 5 minutes; saves build/sweep/
-cp build/sweep/sweep.txt docs/reports/ && make plots
+cp build/sweep/sweep.txt journal/reports/ && make plots
 ```
 
 Unless marked, figures are from a 32-core Intel Xeon 2.6 GHz VM with Debian 12, which was busy with other work.
 All use the pod and load of `majority-dies`. The newest sweep is in
-[docs/reports/sweep.txt](../docs/reports/sweep.txt).
+[journal/reports/sweep.txt](reports/sweep.txt).
 
 ## How etcd was helped
 
@@ -43,7 +43,7 @@ a waiting proposal wins, a server that is late gains nothing, and at most two fa
 
 Two rules are left out. A process that exits waits for its timeout like a silent one, so the sweep has only silent deaths. And a restart that is quicker than the timeout goes unnoticed.
 
-These figures are from an otherwise idle 32-vCPU AMD EPYC VM, with a timeout of 56 ms. [docs/reports](../docs/reports) has both sweeps, under Tenure's commits.
+These figures are from an otherwise idle 32-vCPU AMD EPYC VM, with a timeout of 56 ms. [journal/reports](reports) has both sweeps, under Tenure's commits.
 
 | etcd's worst failover, while it had its majority | At the tick (beside 8304ad6) | At once (beside 975e4fa) |
 |---|---|---|
@@ -56,7 +56,7 @@ What is left after the timeout grows with the dead, from under 10 ms for one to 
 how that time divides, and a settler with several threads might save some of it.
 
 **The election timeout** used not to matter, since any election was over before the next tick. Now it must be over by the time that the dead are found. etcd's leader was silenced 13 times in each of
-[three runs](../docs/reports/etcd-elections.txt):
+[three runs](reports/etcd-elections.txt):
 
 | Election timeout | Worst failover | Worst settle | Cores |
 |---|---|---|---|
@@ -69,7 +69,7 @@ Holding etcd to 1, 2 or 4 threads gained nothing that rose above the noise.
 ## The first results, when both waited for the tick
 
 **No raw report of this sweep was kept.** Commit de6be52, `tools/sweep --picks 6`, run once on an otherwise idle 32-core AMD EPYC VM with Debian 12.
-The dead return after 700 ms. No run had a violation. [A later sweep](../docs/reports/sweep-8304ad6.txt) gave the same picture,
+The dead return after 700 ms. No run had a violation. [A later sweep](reports/sweep-8304ad6.txt) gave the same picture,
 but that etcd no longer won on memory or on the slowest calm epochs.
 
 | | Tenure | etcd, packed | etcd, a key per instance |

@@ -21,7 +21,7 @@ Each row is from one or two runs of three faults, so it shows a cause, and is no
 ## Figures
 
 A quiet VM with 32 cores (AMD EPYC), af6408b8 and the new code alternately, seeds 20301 to 20303, and 7 s a run. Both have the pulse thread.
-The new code also has other work of the same hours, and [touched memory for a table's hops](alternatives/touched-hops.patch), which is not merged and was not timed by itself.
+The new code also has other work of the same hours, and [touched memory for a table's hops](telling-before-sealing.md), which was timed by itself only later.
 The host withheld up to 33 s in a run of the first seed, and up to 7 s in the others. No run had a violation, a missed epoch or a needless failover.
 
 | Worst failover | Old, by table | New | Old, by watch | New | Target |

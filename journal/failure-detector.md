@@ -2,7 +2,7 @@
 
 [docs/failover.md](../docs/failover.md) says how it works. This says why, and what else was tried.
 It supersedes [the roll call](roll-call.md), [who is alive](liveness.md), [rare beats](rare-beats.md), [the head start](head-start.md),
-[lost speakers](lost-speakers.md), [the mass restart](mass-restart.md), [starved processes](starved.md) and [the lost board](lost-board.md).
+[lost speakers](bugs/seals-on-time-and-watchers-late.md), [the mass restart](mass-restart.md), [starved processes](bugs/starved-pod-stays-down.md) and [the lost board](bugs/beat-dies-with-its-board.md).
 The old layer's last commit is **af90538**. Early failover came in 576c733, and the detector in 63c24a5.
 
 Unless a figure says "idle", it is from a 32-core VM on which builds and tests were running too, so only its ratios mean much.

@@ -5,10 +5,8 @@ Thirty minutes of `steady` ended with the pod's RAM still rising by 1 MiB a minu
 with other tenants, one run each.
 
 ```sh
-tools/soak --seconds 1800 --out build/soak && tools/plot-soak build/soak.csv --out build/soak.png
+tools/soak --seconds 1800 --out build/soak
 ```
-
-![The pod's RAM over 30 minutes, with each allocator](../docs/plots/soak.png)
 
 ## What grew
 

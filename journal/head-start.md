@@ -86,10 +86,10 @@ rule holds only while the many are dead, not in their first three epochs, and on
 
 ## What is left
 
-This is as it stood then. [Lost speakers](lost-speakers.md) and [a mass restart](mass-restart.md) take up both matters.
+This is as it stood then. [Lost speakers](bugs/seals-on-time-and-watchers-late.md) and [a mass restart](mass-restart.md) take up both matters.
 
 On [50 VMs](real-machines.md) the head start made calm epochs, returns and a fault 75 ms before a tick better. But the epoch of a fault 5 ms before a tick settled 32 to 88 ms later than without it,
-in three runs of three, and was missed. We thought that those who rest look at their leader too late. That was wrong: [the hub lost track of new speakers](lost-speakers.md).
+in three runs of three, and was missed. We thought that those who rest look at their leader too late. That was wrong: [the hub lost track of new speakers](bugs/seals-on-time-and-watchers-late.md).
 
 **The return still costs epochs**: in one full run of five on the EPYC VM, and three of four on the Xeon. In the one that we traced, almost no process of the pod ran for 90 ms as the kills began, a few
 stood still for 150, and one watcher got nothing for half a second. Waiting nine pulses for a speaker in a shaken pod, and not three, was worse: 4 missed epochs in two runs of five faults against none,

@@ -69,7 +69,7 @@ A tool that changes many lists often can use the logs already: `SetCandidates` w
 
 `build/benchmarks/drop_candidates` on an idle 32-core VM, six seeds: 100,000 drops took 22 to 42 ms. The first version met the target, and I did not
 profile it. A drop adds 25 bytes over five copies. Every fifth round or so brings on a checkpoint in each group and adds about 100; the mean is 42.
-[Five more seeds](../docs/reports/drop-candidates.txt), at a8bda6b, took 22 to 36 ms, and their ten rounds with a checkpoint added 98 or 99 bytes. Three quarters of that is the checkpoint of all 250,000 shards, which the rounds before it
+[Five more seeds](reports/drop-candidates.txt), at a8bda6b, took 22 to 36 ms, and their ten rounds with a checkpoint added 98 or 99 bytes. Three quarters of that is the checkpoint of all 250,000 shards, which the rounds before it
 earned too. Leaving out a table's trailing shards that have no set would bring it well under 100, but only because this benchmark drops the first 100,000, so we did not.
 
 ## What the checks found
@@ -80,3 +80,16 @@ That was the oracle: a recovery can go back on added shards, and it had kept the
 A test on real processes killed a primary and expected the second of its list. Once it got the third, which was the group's leader: after an exit
 everyone else is in doubt until heard from, and the leader is not. Waiting for the second would cost a timeout whenever that had died too, so the
 rule stays "first eligible", and the test of the order now uses a silent death.
+
+## A removal's last step
+
+A removal asks again before it ends, and waits for as long as that is so: `tenure server list` and `tenure doctor` name the shard. Meanwhile a primary's list is taken as usual, even if it has only servers that are leaving.
+It is then in the group's log, and holds the removal up until the primary has added a copy that stays. An operator's list of that kind is `REFUSED`. `tenure server undrain` calls a removal off.
+
+Once nothing holds it up, the removal takes its **last step**: each group's log **retires** the server, in order with the changes of its sets, or refuses because of a last copy.
+If all have retired it, it is removed. If not, the step is taken back and tried later. In between, a list that would rely on the server is `UNAVAILABLE`, and afterwards it is `REFUSED` or taken as usual. No list can gain a server that has been removed.
+
+So a primary is never refused while the server is there, and the server is never removed after `DECIDED`. The pod cannot see your copies, though. It goes by the old set
+if the primary says nothing, or has heard only `UNAVAILABLE` or `DEPOSED`, or speaks after its group's last step. So keep a removed server's disks until its shards have been served without it.
+
+`Replace.force` overrules the check that [a replacement takes no last copy](bugs/replace-takes-the-last-copy-in-sync.md). It leaves the sets of silent groups, and those in doubt, as they are.

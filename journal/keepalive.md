@@ -75,7 +75,7 @@ Seeds 21 to 25, for 17 s each, on a 32-core VM that other work kept at a load of
 | Exit | 15 | 63 to 93 | 8 |
 
 No run had a violation, a missed epoch or a needless failover. The pod treats the two alike, and in the simulator both take under 60 ms. So the guess is that ending 25 programs
-holds the machine up, which separate servers would not do to each other. Each run also had 24 to 64 new ballots, as a stall would cause. An idle machine bore it out. There, with [five new seeds](../docs/reports/daemons-die.txt) at full length,
+holds the machine up, which separate servers would not do to each other. Each run also had 24 to 64 new ballots, as a stall would cause. An idle machine bore it out. There, with [five new seeds](reports/daemons-die.txt) at full length,
 25 hangs took 57 to 66 ms and 25 exits took 64 to 70, with no change to the pod.
 
 ## What the checks got wrong

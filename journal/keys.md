@@ -32,3 +32,9 @@ A server's certificate is good only for serving, so a pattern of `*` does not ma
 
 The pod's own key still needs all servers restarted together. HTTP takes no client certificates, since a browser would ask its user for one
 at each of the pod's servers. A certificate that expires keeps the connection that it has.
+
+## What a reload checks
+
+OpenSSL judges the server's certificate as a client would. It must be current, for a server, and name the server's address. If a `ca.pem` lies beside it, it must lead to an
+authority there. A bare SIGHUP waives that last rule for the certificate that is in use, so that a leaked authority can be retired at once. A `ca.pem` is unsound if it has a damaged certificate, or no current one.
+A process does start with such files, since epochs need no certificate, and logs `event=certificate_unusable`.

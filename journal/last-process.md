@@ -54,7 +54,7 @@ The trials were on the busy VM, with new connections. Before them a run there to
 
 The loop gathers up to 256 writes, starts three threads, takes part itself, and waits for the last write. So no state is shared while anything else runs, and TLS is shared out too. A process with fewer than 256 clients writes as before.
 
-| On an idle 32-core AMD EPYC VM ([report](../docs/reports/last-process.txt)) | Before, five runs | After, three runs |
+| On an idle 32-core AMD EPYC VM ([report](reports/last-process.txt)) | Before, five runs | After, three runs |
 |---|---|---|
 | New connections | 2.5 to 3.7 s | 1.6, 1.7, 1.9 s |
 | Open connections | 1.8 to 9.2 s | 1.0, 1.0, 1.5 s |

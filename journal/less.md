@@ -16,7 +16,7 @@ entry that used it names the last commit that has it. For all of these that is d
 | `benchmarks/age_real_pod.py` | 133 | [Whether a pod ages](simulator.md). `tests/aged` asks that in every run |
 | `benchmarks/failover_speed.cc` | 93 | Nothing that a document cites |
 | `benchmarks/api_cost.cc` | 89 | [The cost of gRPC's own library](grpc-threads.md), which the daemons no longer use for their calls |
-| `benchmarks/starve_pod.py` | 76 | [How the old detector bore starvation](starved.md) |
+| `benchmarks/starve_pod.py` | 76 | [How the old detector bore starvation](bugs/starved-pod-stays-down.md) |
 | `tools/measure-changes` | 24 | [What a change of a full pod costs](pod-map.md#measured) |
 | Their lines in the build | 7 | |
 | **In all** | **1,934** | |

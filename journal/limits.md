@@ -1,7 +1,7 @@
 # The limits of 0.2.0
 
 The documents of 0.2.0 had 33 limits that took back part of [a promise](../tests/promise-check/promises.md), which `git show 6c51a194:docs/promises-of-0.2.0.md` lists. Each part of each is now mended,
-or [an open bug](../README.md#known-issues) with a test, or has no fix. The last is shown by two runs that no process can tell apart, and that call for opposite acts.
+or [an open bug](../docs/known-issues.md) with a test, or has no fix. The last is shown by two runs that no process can tell apart, and that call for opposite acts.
 
 ## Mended
 
@@ -63,7 +63,7 @@ or [an open bug](../README.md#known-issues) with a test, or has no fix. The last
 | L28, the rest | Most of the map's memories have forgotten, and held no newer map | They held one, of which no server that answers knows, nor the caller | Promise 5 holds for the map too, so only an operator restarts it. [Their word](../docs/pod-map.md#is-the-map-the-newest) stands for the lost majority |
 | L29, the rest | The last process is leaving, and another will start | None will | If it stopped, promise 4 would fail |
 | L31 | A process has restarted, and missed a signal | Its last run took that signal, and somebody replays it | The sender hears the same, and must repeat it in the first, or failover waits. It costs time, and never a right answer |
-| L31, the rest | A server sends something | Whoever has its key sends the same | Only keys tell them apart, and the brief has no server that lies. A certificate is revoked [by its name](../docs/keys.md#clients-certificates), so no list is read |
+| L31, the rest | A server sends something | Whoever has its key sends the same | Only keys tell them apart, and Tenure assumes that no server lies. A certificate is revoked [by its name](../docs/keys.md#clients-certificates), so no list is read |
 | L32, the rest | A volume's copies in sync go on, and their disks last | All of those disks are lost later | No number of copies outlasts that. A write now [waits for two](safe-defaults.md) |
 | L33 | Three of a group's five memories are without power | They are cut off, and deciding with another process | Promise 5 forbids a guess. No placement helps: whichever five a group has, three of them may be among the 25 |
 
@@ -72,6 +72,7 @@ or [an open bug](../README.md#known-issues) with a test, or has no fix. The last
 | One run | The other, which looks the same | So |
 |---|---|---|
 | Servers that are replaced while down have lost their disks | They are only switched off, and have the last sound copy of some history | The first is how a pod is repaired, so any number may be replaced, though only with `--force` while a group has no leader. Only a local pod's disks are erased by the command. Keep a real one until `tenure doctor` calls every group whole |
+| A group comes out of an outage with three memories of five, and one of their clocks is behind | That clock is right, and the other two are ahead | No seal may come early, so it [stays as far behind as it was down](bugs/slow-clock-keeps-a-group-behind-after-an-outage.md). Proposals wait for it, for up to a minute |
 | A caller asks for the coming epoch, names no shard, and means a group that is ahead | It means one that is over 64 ticks behind that | No epoch suits both. `coming_epoch(shard)` does |
 | Every copy of a volume has restarted, one has a file of the present set, and the others' disks are lost | That file is an old copy, and the other disks are only not mounted | D110 has it go on in the first. In the second that loses the writes since the copy was made |
 | A write to a volume went unanswered, and was never done. Others have written since | It was done, and they have written over it | A copy remembers only so many writes. To repeat it could undo theirs, so the client gets an I/O error |
@@ -79,7 +80,7 @@ or [an open bug](../README.md#known-issues) with a test, or has no fix. The last
 | A server restarts from an old disk | It is a clone that has taken the original's IP address, and so cut it off | It has every file and the address. [It is dismissed](../docs/fabric.md#one-machine-for-each-server) once the original is heard again |
 | In a cell that has been stalling or restarting, a process is silent for a timeout, and has stalled again | It has died | As L6. D30 has the pod wait, and D25 has it act. It waits [some timeouts more](../docs/failover.md) |
 | Many connections of one role and address are a crowd of modest clients | All but one are a flood | They take turns alike, so that one waits |
-| At a removal's last step, a copy that stays is in sync, as its set says | It has just been lost, and the primary's list is late, or went only to a leader that fell before any log took it. | A removal must end in the first. The primary has heard no `DECIDED`, and must go on asking. [Keep a removed server's disks](../docs/candidates.md#the-last-copy) |
+| At a removal's last step, a copy that stays is in sync, as its set says | It has just been lost, and the primary's list is late, or went only to a leader that fell before any log took it. | A removal must end in the first. The primary has heard no `DECIDED`, and must go on asking. [Keep a removed server's disks](../docs/shards.md#the-last-copy) |
 | A server is removed or replaced, and the other copy's server lives | That one died too lately to be suspected | As if it had died just afterwards. Keep the disks likewise |
 | A memory that is down is replaced, and stays down | It comes back just after the check | The dead must stay replaceable. Its log [is then as if it had never come back](bugs/memory-that-votes-is-replaced-as-dead.md) |
 | A volume's set changed while all its daemons were down, and their files are the newest | Those files are old copies, and the newest lay on the disk that is blank | No primary has seen either. So [it waits for an operator](bugs/unanswered-takeover-waits-for-an-operator.md) |

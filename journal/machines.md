@@ -74,3 +74,12 @@ Two are no bugs.
 
 - **A clone's memory host at another address runs on.** Peers call only the server's address, so it has no vote. The documents say so, and `doctor` says to stop all daemons of that machine.
 - **`doctor` exits with 0 while a clone calls.** The status says whether the pod is impaired, and a dismissed clone impairs nothing. `doctor` names it for a day, also under `dismissed` in its JSON. Nobody learns when a clone has been stopped for good, so a failure would outlast its remedy by that day.
+
+## The rules in 0.4.0
+
+A machine's *number* is one more than the version of the `map` in its folder, or 0. `tenure server replace` decides the new number in the pod map, and every lower one is refused on links, in signals and on boards.
+
+A listener calls back if a link comes from another IP address than the server's, or from a new start of its process. A link from another address is admitted only once the process has owned it,
+so a server behind a gateway needs its process's port to be reachable from every memory host. Any other waits 100 ms at most, as does one whose server's name cannot be looked up.
+
+A memory host has no map. So introductions to it carry a *directory* (`src/fabric/directory.h`) of the servers that were added, replaced or removed, and it keeps the newest in RAM. An old map alone is no bar.

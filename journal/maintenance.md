@@ -73,6 +73,5 @@ A first form of the tool polled `tenure status`, with a deadline of 0.1 s, and s
 ## Limits
 
 - A server that dies during an announced restart keeps its shards until that ends, even if it has been restarted already.
-- In a restart `Serve` still reports a restarting process as dead, so primaries drop healthy copies. To hold that back would stall their writes if the storage daemon is down too.
 - An addition of servers may move a group into a cell whose servers were drained before. It takes those last, but it may take them.
 - The log does not say why a shard moved. `tenure history` goes by the times of the two servers' last drains, and says nothing of a return after a death.

@@ -51,3 +51,27 @@ with a map of any age that names a memory that is up. The judge knows only promi
 | `kIgnoreKeptMap` | Seed 2418 of `--changes` | A group has no leader |
 
 With the fixes in, 10,000 seeds of `--changes` passed. The last two searches took minutes of CPU, so `make test` has scripts set their scenes, for the same judge.
+
+## What the reconciler does in 0.4.0
+
+| It finds | It does |
+|---|---|
+| A member that has lost its vote or lags, or a map that its proposer told nobody of | Leads the log with nothing to decide, which mends that |
+| A member that has been silent, or had a failing disk, for `replace_after_ms` | Leads the log, which gives its place to a spare, as in a group |
+| A spare that has been silent, or had a failing disk, for as long | Decides a map with a working memory in its place. So the map's version can rise with no operator |
+| A zone or cell with two map replicas more than another, as after servers were added | Decides a map with a server of that other in the place of a spare |
+| A zone or cell with two members more than that of a spare | Leads the log, which gives a member's place to that spare |
+| A group that one zone or rack could stop, and [a cell where none could](../docs/deploy.md#where-groups-lie) | Decides a map that moves it |
+| Nothing wrong, and no new ballot for `replace_after_ms` (16 s at least) | Leads the log with nothing to decide, since a disk that hangs shows only to whoever writes to it |
+
+A change is given four seconds, and 16 syncs more if the disks that its majority needs are slow. The caller's `--timeout` must allow for that.
+
+Each record holds a whole map, so a new member is filled only from the last checkpoint, and the log is led for as long as that gets on. A process that has seen a map replica absent
+goes on looking when it is no longer the reconciler, so the wait outlasts a change of leader. After a power cut the process of each map replica looks too, until no heir is left.
+Each counts the [heirs' wait](../docs/protocol.md#after-a-power-cut) by what it has seen itself, and has the log led once that is over.
+
+If for four seconds no reconciler has lasted for three, the first 8 live processes **stand in**: they do all of this but the spreading, and tell the reconciler what they see (`src/pod/map/stand_in.h`).
+
+A member whose memory has restarted since the last look counts as having no vote, and `doctor` waits for a new reconciler's first look.
+What it saw is in `tenure status`, `tenure doctor` and its `tenure_map_log_*` metrics, and [two alerts](../docs/runbook.md#tenurepodmapunavailable) watch those.
+A log without a quorum still yields the maps that it has decided.

@@ -50,7 +50,7 @@ The cure that needs no privilege is for the hub not to lead its cell's groups, s
 | What we saw | Change | Before, and after |
 |---|---|---|
 | A fault 75 ms before a tick. The hub knew of most deaths 24 ms after the tick, but the heavy seals waited for the last few cells until 70 or 85. Some shards then took a second epoch anyway | On a packed machine, seals go as soon as the hub has passed on that a quarter are dead (b6647b1) | 138 to 194 ms, and once 276; then 125 to 184, half of them under 130 |
-| A fault 5 ms before a tick. Seals were on time and watchers were not | [The hub keeps track of new speakers](lost-speakers.md) | On the EPYC, the first fault of three runs in five had taken over 240 ms |
+| A fault 5 ms before a tick. Seals were on time and watchers were not | [The hub keeps track of new speakers](bugs/seals-on-time-and-watchers-late.md) | On the EPYC, the first fault of three runs in five had taken over 240 ms |
 | The same. Every speaker polled its board for the dead, every 4 ms, while 60 takeovers needed the cores | A leader waits for a pulse, or until the first of them can time out (fd9b387) | 12,200 steps in those 100 ms; then 8,000, when followers slackened too |
 | The same, with the hub dead. New leaders waited for it until 120 ms | Until 100 (83a52c6) | In the simulator the usual case went from 121 ms to 103 |
 

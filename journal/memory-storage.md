@@ -90,3 +90,64 @@ The SIGKILL test first failed about one run in seven, and the store was right. I
 traced, one host had made a write without acknowledging it, the next was killed before it got that far, and
 the test had forgotten that the write might be there. It now remembers the furthest write that any host began,
 and passed 60 runs of 60 kills each.
+
+## Disks that fail, case by case
+
+[The manual](../docs/memory-host.md#a-full-or-failing-disk) has the rules. These are the details, as they stand in 0.4.0.
+
+A host keeps 32 former incarnations. It forgets the oldest that none of its buffers mentions, so no number of boots costs it a vote.
+
+A read of [archived history](../docs/recovery.md#archiving-old-history) never waits. It is `kNotYet` while the host fetches it, and the process asks again at its next beat;
+or `kUnreachable`, and it asks another memory. Neither breaks the connection. A card could not do this: its host's CPU would have to serve such reads.
+
+A read of a log that the disk fails is `kUnreadable`. That breaks no connection, and does not mark the disk as failing.
+What is not in the page cache is read by another thread. Once that has taken 100 ms such reads are `kNotYet`, and after 2 s `kUnreadable`, until the disk answers.
+
+**Losses.** A read of a space's `kLosses` yields the next stretch of its log that the host [knows to be gone](archive.md#when-it-has-lost-files), or to have been cut off its file, which it looks for each second and before each write. A number in the host's info
+changes whenever the answer may have, and a leader counts the memory as whole only once it has asked again.
+
+### Files that another program deletes or replaces
+
+| What | A running host notices | And then |
+|---|---|---|
+| The journal | Before a sync counts, and within 250 ms | It writes the journal anew from RAM, and logs `disk_failing` and `disk_mended` |
+| The folder | Likewise | Its disk counts as failing until the folder is back, or the host is restarted |
+| A log | Within a second | The log is a [loss](../docs/memory-host.md#rules), which leaders mend. A label that is only damaged is written again |
+| The witness, as logind deletes an ordinary user's at a logout | Within 100 ms of serving | It makes a new one. If it cannot, its disk counts as failing |
+
+### A full or failing disk
+
+Changes get `kDiskFailed`, `disk_failing` is set, and reads go on. What was acknowledged stays in the witness.
+The flusher tries again every 250 ms, and writes again all that a failed sync may have dropped. It has that in RAM, so it reads nothing. If the
+witness's own storage is full, writes get `kDiskFailed` but `disk_failing` is not set.
+
+A stop on a full disk is clean all the same. With `"disk"` all that was acknowledged is synced already. With `"memory"` the host
+keeps a **reserve**, a file of an eighth of its history, from 256 KiB to 64 MiB, and puts there what the journal has no room for. If
+that is too small, the host says so and exits with an error. A file system that copies on write may not keep the room.
+Until its logs have been synced again, a host serves them with the journal's changes laid over them.
+
+Linux tells of a failed write-back once, and goes on showing the pages. So a stop that meets an error writes the logs' ends and the journal anew. It falls back on the
+reserve only if no sync of that journal has failed, and a read past the cache finds it whole.
+
+### Room
+
+A host's info says that it is **short of room** when less is free than waits for its archive, or less than an eighth of the room that its logs can have, up to 256 MiB.
+A leader asks before each MiB of old history that it copies, and waits unless all that is left is under an eighth of what is free.
+It prefers a spare that has a working archive, or room for the whole log, and gives up one whose copy waits with no archive to make room.
+
+A full disk goes on moving chunks to its archive. The moves are saved ahead of the writes that wait for room, and the new journal
+gets the room of **`ballast`**, an empty file of some 10 MiB that a memory with an archive keeps for this.
+
+### Reads that fail
+
+A read that fails says nothing of the bytes. Only a sector that has failed for 10 s, on a disk that is seen to work meanwhile, counts as damaged.
+
+| Where | At first | If only sectors stay bad | If the disk stays away |
+|---|---|---|---|
+| The journal, the reserve or a label, at a start | The host waits | `kDamaged`. The old file stays as `journal.unreadable-TIME` | It exits, and has touched nothing |
+| A log | `kUnreadable`, which the scrub mends as a gap. The memory is not whole until a read succeeds | Zeros | `kUnreadable` |
+| A page of which a write covers only part | The disk is failing | The page is written whole, with zeros, for the scrub to mend | The disk is failing |
+| The archive | `kUnreachable` | Zeros, and a loss | `kUnreachable` |
+
+A disk is seen to work if it gives half of a sample of the file's pages, past the cache. Except for a read of a log, it must also keep a file named `probe`.
+At a start that goes for every file of more than a page, and a page is tried 16 times. In an archive any file will do.

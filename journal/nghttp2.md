@@ -54,3 +54,37 @@ On an idle machine the first had reached 3.8 GB.
 ## The price
 
 About 900 lines are ours to keep, in the place that faces strangers. Requests cannot be compressed, as before.
+
+## The limits in full
+
+These are the limits of one process in 0.4.0. [The manual](../docs/deploy.md#limits-of-one-process) has those that a sound client can meet.
+
+| What | Limit | Beyond it |
+|---|---|---|
+| Entries in a request | 262,144 | `INVALID_ARGUMENT`. Fields that the server does not know count as entries |
+| Bytes in a request | 16 MiB, not compressed; 64 KiB for a method that takes no lists | `RESOURCE_EXHAUSTED` |
+| Parsed or encoded on gRPC's thread | a request of 256 KiB; 16,384 lists of candidates in an answer | it waits for a second thread, at which roles take turns, then the addresses of each, and then their connections |
+| Reading and parsing, in one turn of gRPC's thread | 64 KiB of a connection, and 4 ms for all | the rest waits, and takes turns likewise. So a call waits behind many connections only if they have its role and its address |
+| Open calls with a token | 32,768, and as many again of `KeepAlive` | `RESOURCE_EXHAUSTED`, for whoever has the most |
+| Calls waiting for an answer | 8,192, with 4 million entries. A list of candidates counts as 4, and each group that may be asked as 16 | `RESOURCE_EXHAUSTED`; or a call of whoever has the most is `UNAVAILABLE` |
+| Proposals and reads in an epoch | [what leaves its seals on time](../docs/api.md#overload) | `RESOURCE_EXHAUSTED`, or `UNAVAILABLE` entries |
+| Working without catching up | a timeout, or 200 ms on gRPC's thread | calls about shards are `RESOURCE_EXHAUSTED`, but for those of [modest callers](../docs/api.md#overload) |
+| Watches | 8,192 | `RESOURCE_EXHAUSTED`, for whoever has the most. One that resumes at over 8 different epochs counts as an eighth for each, and a C++ table of all shards as an eighth for each group |
+| A watcher that takes nothing while more waits | 10 s | `RESOURCE_EXHAUSTED`, after what was already sent |
+| Requests and responses that wait for their clients | 128 MiB in all | in the role that has the most, the calls that have waited longest are `RESOURCE_EXHAUSTED` |
+| Metadata of a call | 8 KiB | the connection is closed |
+| `SETTINGS` frames on a connection | a million a second, divided by the most calls that it has had open. Priorities are ignored | the connection is closed |
+| gRPC connections | half of the limit on open files, and 16,384 | a stranger's is closed, or else the oldest of the role, and then of the address, that has the most. Those that have called `KeepAlive` go last |
+| Connections of strangers, on which no call has proved a role | 8,192 that wait to be heard, and 2,048 that have been | one from the address that has the most is closed: the oldest, or the newest while the oldest is being heard |
+| One stranger's connection, after its first 12 turns or 8 KiB | 1 MB a second, and a tenth of the time | it waits. Addresses take turns, and every other turn of an address is a newcomer's |
+| Bytes that wait on a stranger's connection | 24 KiB | it is closed, as is one that does not read |
+| A stranger's calls that are refused or cancelled | 64 on a connection | `GOAWAY`, and it is closed a second later |
+| Open calls without a token | 8 on a connection | `RESOURCE_EXHAUSTED` |
+| HTTP connections | 256. From 32 on, each gets one answer | the oldest from the address that has the most is closed |
+
+Until it has shown a token or a certificate, a client differs from a stranger only by its address. So one that shares its address with a flood of
+TLS handshakes may have to try again, and `/readyz` then says 503. It gets in only by luck if they are over 8,192 at once, or are renewed faster than a process can answer. Such a flood at the HTTP port makes every probe wait for seconds.
+
+One connection may have all of a server's calls or watches while nobody else wants any. When they run out, a newcomer gets in if another role, or
+another address of its role, or another connection of its address, holds more than it would. Then the newest calls of the greediest connection there give way. Connections that are alike in all this take turns:
+one that has nothing, and asks for at most a 64th of the whole, gets the place of the one that has had its own longest, if that is a second or more. All of HTTP counts as one reader's connection.

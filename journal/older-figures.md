@@ -15,19 +15,19 @@ Every figure is from `tenure bench`, with every answer checked. Unless it says o
 otherwise idle 32-vCPU AMD EPYC VM with Debian 12, which ran the pod and its clients. Two small fixes came later (481c861 and 09981f8), and have [six runs of their own](#after-the-last-fixes).
 The VM shares its host, so we say where its cores, together, *waited* long for it.
 
-**Which figures can be checked.** [reports/](../docs/reports) has a line for each run behind the targets, the ceiling, the baseline, etcd, the other faults, the cost of one
+**Which figures can be checked.** [reports/](reports) has a line for each run behind the targets, the ceiling, the baseline, etcd, the other faults, the cost of one
 server, and the runs of `thousand` but for seven. It has **no raw report** for these, which were copied from the bench's output at the time:
 
 - the six runs of 09981f8, [after the last fixes](#after-the-last-fixes), and the four of ee5feb9;
 - the floods of dfbc5c1, the shares of survivors, and every figure for which this page links to the journal;
-- the runs of 30 minutes, but for the first one's [memory](../docs/reports/steady-for-30-minutes.csv), and the sweep of de6be52.
+- the runs of 30 minutes, but for the first one's [memory](reports/steady-for-30-minutes.csv), and the sweep of de6be52.
 
 These figures are also of a bench that excused every failover during a `cut`, and from a server whose memory alone had a fault.
 
 ## The targets
 
 Each figure is the worst of five new seeds, at the full length of the scenario, unless it says otherwise. No run was repeated or left
-out. [reports/targets-5c7299a.txt](../docs/reports/targets-5c7299a.txt) has them all.
+out. [reports/targets-5c7299a.txt](reports/targets-5c7299a.txt) has them all.
 
 | Scenario | Figure | Target | Measured | |
 |---|---|---|---|---|
@@ -54,7 +54,7 @@ out. [reports/targets-5c7299a.txt](../docs/reports/targets-5c7299a.txt) has them
 
 `commit_us` runs from the first post of a record, so it leaves out some 3 µs of making it ([why](hot-paths.md)).
 
-[The same runs of 8304ad6](../docs/reports/targets-8304ad6.txt) had a higher ceiling, and a worst settle time of 27 ms on 2 cores. But one of its five runs of `steady`, which waited
+[The same runs of 8304ad6](reports/targets-8304ad6.txt) had a higher ceiling, and a worst settle time of 27 ms on 2 cores. But one of its five runs of `steady`, which waited
 25 s, missed both tails, with 12.1 and 7.7 ms. Nothing since has been aimed at them, so a busy host may do that again.
 
 ### After the last fixes
@@ -97,8 +97,6 @@ cores busy. There the p99 settle time was 6.1 ms, the worst 153, and the p99 rea
 ```sh
 chrt -r 5 taskset -c 24-31 tools/soak --seconds 1800 -- --seed 477 --set pod.heartbeat_ms=11 --set pod.timeout_ms=56
 ```
-
-![The pod's RAM over 30 minutes](../docs/plots/thirty-minutes.png)
 
 With shared pages counted once it levels off at 350 MiB, and rises by 0.4 MiB a minute, or 0.12%, in the second half. At an earlier commit, with the clock ten
 times as fast, that rise ended too ([journal/flat-memory.md](flat-memory.md)). An earlier run, beside pods of 250 and 1,000
@@ -144,11 +142,11 @@ The baseline is a7f3dac, the first whole version ([journal/baseline.md](baseline
 
 **The headline figure is hardly better than the baseline's:** the medians are 212.3 and 215.1 ms. Both are near the floor, and slightly more moves are now late.
 What has improved is the margin before an epoch is missed, reads during a fault, CPU and memory. The baseline came within 0.1 ms of missing
-one here, and missed two with [seeds 401 to 403](../docs/reports/targets-8304ad6.txt).
+one here, and missed two with [seeds 401 to 403](reports/targets-8304ad6.txt).
 
 ## Against etcd
 
-From [the sweep of 975e4fa](../docs/reports/sweep-975e4fa.txt), with a timeout of 56 ms. etcd already failed over before the tick, and Tenure did not.
+From [the sweep of 975e4fa](reports/sweep-975e4fa.txt), with a timeout of 56 ms. etcd already failed over before the tick, and Tenure did not.
 
 |  | Tenure | etcd, packed |
 | --- | --- | --- |
@@ -161,7 +159,7 @@ From [the sweep of 975e4fa](../docs/reports/sweep-975e4fa.txt), with a timeout o
 
 ## Under other faults
 
-These 124 runs are of earlier commits. None had a violation. [reports/faults.txt](../docs/reports/faults.txt) has each, with its commit and machine.
+These 124 runs are of earlier commits. None had a violation. [reports/faults.txt](reports/faults.txt) has each, with its commit and machine.
 
 | Scenario, 10 seeds each | Missed epochs | Runs with needless failovers | Worst repair |
 |---|---|---|---|
@@ -171,7 +169,7 @@ These 124 runs are of earlier commits. None had a violation. [reports/faults.txt
 | `amnesia`, beside two other pods | 1 in each run, while every process was dead; **2 more in one run** | 0 | 98 ms |
 | `blackout`, beside two other pods | 0, apart from those without a memory majority | 0 | 461 ms |
 | `stale-and-torn`, 20 seeds, each alone on 8 cores | **5, in one run,** on the slowest VM | **1** | 463 ms |
-| `amnesia`, likewise | 2 in each run, while every process was dead or starting; **3 and 4 in two** | **13**, when the first memories died; [since mended](lost-board.md) | 263 ms |
+| `amnesia`, likewise | 2 in each run, while every process was dead or starting; **3 and 4 in two** | **13**, when the first memories died; [since mended](bugs/beat-dies-with-its-board.md) | 263 ms |
 | `blackout`, likewise | 0, apart from those without a memory majority | 0 | 1,290 ms |
 | `stale-and-torn`, on a swamped machine (load about 60 on 24 cores) | **452, in 7 runs** | **6** | 3,025 ms |
 
@@ -211,15 +209,13 @@ The 501 restart on the cores of the living, which used to cost epochs ([journal]
   The Xeon missed fewer with them, in few runs, and failed over more slowly.
 - **Failover can exceed 400 ms.** The scenario tries only two moments of an epoch. After a fault 110 to 150 ms before a tick some shards wait for the next epoch,
   and we have seen 440 ms ([journal](mass-restart.md#then-the-faults-epoch-was-the-slowest-again)).
-- **The margin is thin.** Five runs of the earlier 8c3cf7d, which waited 28 to 55 s each, [missed 28 epochs and took up to 730 ms](../docs/reports/targets-e0a35c7.txt). On a host that was far
+- **The margin is thin.** Five runs of the earlier 8c3cf7d, which waited 28 to 55 s each, [missed 28 epochs and took up to 730 ms](reports/targets-e0a35c7.txt). On a host that was far
   shorter of cores, an earlier commit [collapsed and stayed down](rare-beats.md#what-was-left).
 
 **With 999 dead** (`last-of-thousand`, one run), the survivor had every shard after 3.17 s, at a cost of 15 epochs, and missed none after that. Of the run's reads 99% were answered,
 and of its proposals 98%. At 8304ad6 it was 16% of both ([journal](real-machines.md#the-last-of-a-thousand-refused-its-clients)).
 
 ### The cost of one server
-
-![CPU, messages, memory requests, connections and memory for each server, in pods of 48, 200 and 1,000](../docs/plots/scaling.png)
 
 These runs are of commit 8304ad6. No figure of the average server doubles. Every server watches its own shards, and candidates lie anywhere. Pods of 200 and 1,000
 beat less often by default, which flatters them, so the second figure of each pair is with beats every 100 ms at all sizes.
@@ -232,8 +228,8 @@ beat less often by default, which flatters them, so the second figure of each pa
 
 It is not wholly flat: messages grow 1.8 times from 200 to 1,000, and the busiest server's connections more than four times. None of these six runs of 35 s
 missed an epoch. The first figures are from runs that waited 130 s in all, and there the pod of 48 had a p99 settle time of 81 ms; at an earlier commit it had 6,
-with 6.3% of a core and 38 connections. `tools/scaling --variants watchers fixed` (last in d925a2c) makes them, and `tools/scaling --servers --out docs/reports/scaling` draws
-the plot from [their figures](../docs/reports/scaling).
+with 6.3% of a core and 38 connections. `tools/scaling --variants watchers fixed` (last in d925a2c) makes them, and `tools/scaling --servers --out journal/reports/scaling` draws
+the plot from [their figures](reports/scaling).
 
 ## Trade-offs
 
@@ -252,7 +248,7 @@ Each was built both ways. The figures are from the entries, and so from earlier 
 
 These were the targets before the work on [the worst faults](rescue.md), [1,000 servers](thousand.md) and [the cost of a calm pod](calm-cost.md).
 Each figure is the worst of its seeds. Five were asked, and only the headline has them. No run was repeated or left out, and none of these missed an epoch or had a needless failover.
-They are of [bd16248](../docs/reports/targets-bd16248.txt), or where marked † of the slightly earlier [73c1dba](../docs/reports/targets-73c1dba.txt). That one took turns with [af90538](../docs/reports/targets-af90538.txt),
+They are of [bd16248](reports/targets-bd16248.txt), or where marked † of the slightly earlier [73c1dba](reports/targets-73c1dba.txt). That one took turns with [af90538](reports/targets-af90538.txt),
 the last commit before early failover, which had three seeds of `majority-dies` and one of the others.
 
 | Scenario | Seeds | Figure | Asked | af90538 | Measured | |
@@ -294,7 +290,7 @@ In `thousand` the timeout was 175 ms. Each commit had one run, with no violation
 
 Nothing between the two commits was aimed at the late epochs and needless failovers of the first, so they may come again.
 
-The block device's longest write was 95, 95, 97, 97 and 140 ms with silent deaths, and 54 to 72 ms with kills ([report](../docs/reports/block-device-fd92017.txt)).
+The block device's longest write was 95, 95, 97, 97 and 140 ms with silent deaths, and 54 to 72 ms with kills ([report](reports/block-device-fd92017.txt)).
 
 ## Not measured again
 

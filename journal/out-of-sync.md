@@ -56,7 +56,7 @@ The wrong guess was that all primaries would share one or two records. They hear
 
 ## What is next
 
-- The index by primary should go. [This patch](alternatives/copies-in-row-order.patch), on 9eae0cb0, takes it out.
+- The index by primary has gone since. [This patch](alternatives/copies-by-primary.patch) keeps it, and [a later entry](telling-before-sealing.md) has the figures.
 - The leader works each change out twice, to judge it and to apply it.
 - A shard that the view has moved needs a second round. A view could drop the old primary itself, but only for a daemon that has said that its own copy is good.
 - Daemons on `Serve` cost the leader a page of tenures, with their sets, before clients get theirs. `daemons-die` went from 62 to 85 ms when its daemons began to hold tenures, and `production` from 93 to 99, in one run of each.

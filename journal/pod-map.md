@@ -73,3 +73,31 @@ longer with more history to copy.
 Shards are changed by the bench itself, from a scenario's `[reshard]`. A checker that found out about a change by asking the
 pod would hear of it after the watch did, and would have to excuse whatever came in between. One that makes the change knows
 that nothing may show before it asks.
+
+## Refusals and waits in 0.4.0
+
+**These changes are refused,** with the reason:
+
+- A removal that would leave some group without a cell that has enough working memories, or some shard without a candidate.
+- A removal whose groups could only go to cells that await blank machines, if with those of their own cell these are a majority of `replicas`. Nor do newcomers get such groups.
+- A removal while any group has no working majority, or that of a server whose memory works while groups are still moving.
+- A removal that would make a group [turn back](../docs/pod-map.md#how-a-change-is-carried-out) to a cell with too few working memories. `tenure server replace` lets it go on instead.
+- The replacement of a running memory, if without it some group, or the map's own log, would lack a majority that has all of its history.
+  Memories whose blank machines are still awaited count as gone, and only a minority of `replicas` may be so in a cell, or among the map replicas, which gain none of them. That goes for a server that is down too, since it may return. To replace a dead one, first call off the failed replacements of those that still run.
+- A removal or a replacement that would take a shard's [last copy in sync](../docs/shards.md#the-last-copy), or while some group cannot say whether it would. `replace --force` overrules that.
+- More shards, if the candidates that are drawn for one are all leaving or removed. Name others in the same command.
+- A newcomer, while some shard's set or list still has a server that a restart of the map has forgotten.
+
+A removal and a move wait for these things:
+
+- **Removing.** The servers are *leaving*: drained, and replaced in every log by others of their cell. If too
+  few stay in a cell, its groups move, to the cells that spread them best. When no log has them, each group is asked to [retire them](../docs/shards.md#the-last-copy). If all do, they are *removed*. That step waits until a process that stays is running, since a removed process stops.
+  After a recovery, **no server is removed or replaced until most members of the group have read and copied all its history,** which may lie in [a cell that they have left](../docs/protocol.md#what-a-recovery-keeps).
+  Such a change is refused, and a removal that had begun waits. If a server's disk is gone for good, stop its memory host and add `--force`. Servers that are leaving may have history that the members lack.
+  If they fall silent, those that were up when they were told to leave stay until they have answered, and `tenure doctor` says so. So do those of a cell that the group has left, if their disks fail to read what it lacks.
+  The removal of a server that is down is refused while a group lacks history that it may have. Start it, or give that up with `--force`, which takes `replace_after_ms`. All this holds for the group's own cell too.
+- **A death during a move.** A member that dies is replaced first, from the old cell if the new one has no spare. If the new cell has too few working memories, the move waits, and `tenure doctor`
+  names the server. Bring it back, replace it, or remove it. After a removal the groups **turn back**: they gather in their old cell, and then stay there or go to one that has room.
+
+The libraries name the map that a call was made on, in `made_on_map`, and try again if the only try was overtaken. A call that names none counts from its arrival, and the server pings the caller on the
+call's connection to see that it still waits. A proxy that ends HTTP/2 answers that ping itself, so a call through one should name its map. Subjects share 128 stamps, so of two changes at once, one may have to be repeated.

@@ -60,3 +60,8 @@ other groups' epochs and the operator's `--after-epoch` as further signs. `tenur
   for lost epochs without counting ballots. Now it counts.
 - We took "decided" to mean acknowledged by a majority, and so did the simulator, which failed 7 seeds of 6,000 once forks kept the last record. In
   the one that we traced, the record had landed and the power went before any host had answered. That is decided all the same, since every takeover would find it.
+
+## Logs that cannot be read
+
+A recovery [once took a failed read for the end of a log](bugs/recover-drops-all-history-on-a-failed-read.md). It is now refused while a memory cannot read a part that may hold more.
+`without_unreadable` gives that part up, for a disk that is past mending.

@@ -8,7 +8,7 @@ A process proved that it lived from its main loop, by writing a beat into two me
 - **A beat cost 240 to 370 µs,** since it woke two hosts, and ran the whole step up to three times. `steady` took 2.4 cores.
 - **A rescuer's majority need not include those two memories.** It then waited about a second for members that might beat where it could not read.
 
-Those figures are from a separate review. [docs/failover.md](../docs/failover.md#who-lives-within-a-cell) has the rules that replaced all this, and [docs/fabric.md](../docs/fabric.md#pulses) the means.
+Those figures are from a separate review. [docs/failover.md](../docs/failover.md#who-lives-within-a-cell) has the rules that replaced all this, and [src/fabric/README.md](../src/fabric/README.md#pulses) the means.
 
 ## The choices
 

@@ -75,7 +75,7 @@ Whoever is missed then is moved by the next epoch. Four seeds each, quiet, two f
 
 ## What was left
 
-[A head start](head-start.md) has since mended the first of these, and [the collapse](starved.md) has been traced and narrowed.
+[A head start](head-start.md) has since mended the first of these, and [the collapse](bugs/starved-pod-stays-down.md) has been traced and narrowed.
 
 On a quiet machine two runs of three still missed one epoch, by 10 and 17 ms: the deaths reach the leaders just before the roll call ends, and moving
 half of the shards then takes the rest of the epoch and a little more. Before deaths got through that soon, no epoch was missed in four runs

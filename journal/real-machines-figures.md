@@ -1,6 +1,6 @@
 # Separate machines: earlier figures
 
-*Superseded by [the current figures](../docs/real-machines.md).*
+*Superseded by [the current figures](../docs/performance.md#on-separate-machines).*
 
 Most of these are the figures of commits that moved shards only at a tick. The last two sections are later.
 
@@ -31,7 +31,7 @@ GRPC_POLL_STRATEGY=poll tenure bench scenarios/thousand.toml --pod pod/pod.json 
 ```
 
 Failover is from the fault until clients had an epoch that gave no shard to any of the dead. The bench checks all that clients can see. In a pod that it did not
-start it cannot check the rules *stored*, *majority* and *accessors* of [bench.md](../docs/bench.md).
+start it cannot check the rules *stored*, *majority* and *accessors* of [docs/testing.md](../docs/testing.md#the-bench).
 
 ## The newest runs
 
@@ -45,7 +45,7 @@ The pods and their loads were as below, and the programs close to 4062ea2. The l
 | Settle time: median | 15 ms | 17 ms | 14 ms | 14 ms |
 | The same faults with 57c721f: worst failover, missed epochs | 337 ms, 2 | 383 ms, 4 | 352 ms, 4 | 362 ms, 3 |
 
-Every read was answered. [The journal](lost-speakers.md) has each moment of the epoch, and what was mended.
+Every read was answered. [The journal](bugs/seals-on-time-and-watchers-late.md) has each moment of the epoch, and what was mended.
 
 The last process of 48 needs CPU. **Give a server four cores if it must survive alone without missing an epoch** ([figures](real-machines.md#what-the-lone-survivor-waits-for)).
 
@@ -185,7 +185,7 @@ The journal has [that comparison](real-machines.md#both-pods-again-after-the-hea
 
 ## With early failover, before the last check
 
-*Superseded by [the current figures](../docs/real-machines.md).* These runs kept their reports.
+*Superseded by [the current figures](../docs/performance.md#on-separate-machines).* These runs kept their reports.
 
 | Pod | Fault | Failover | Aim | Missed epochs |
 |---|---|---|---|---|
@@ -197,7 +197,7 @@ The journal has [that comparison](real-machines.md#both-pods-again-after-the-hea
 
 ### 48 servers on 48 machines
 
-250,000 shards with 3 candidates each, in 6 racks, under the load of `scenarios/steady.toml`. The table above is of [one run](../docs/reports/48-machines/mass-150.json) of 3842295, with six faults of each kind.
+250,000 shards with 3 candidates each, in 6 racks, under the load of `scenarios/steady.toml`. The table above is of [one run](reports/48-machines/mass-150.json) of 3842295, with six faults of each kind.
 Random processes got SIGSTOP or SIGKILL, 1 to 150 ms before a tick, and were started again 1.5 s later. No failover was needless.
 An earlier run (39660cc) took 179 to 198, 76 to 183 and 270 to 773 ms. Over all runs with this timeout, 25 silent took up to 224 ms.
 
@@ -229,7 +229,7 @@ The slowed servers were the first of their cells, which usually lead, and 40 gro
 
 ### 1,000 servers on 250 machines
 
-[One run](../docs/reports/250-machines/thousand.json) of bd16248, of 68 s, with four servers on each VM and the same heartbeat and timeout as at 48. The pod had 5,208,000 shards in 25 racks,
+[One run](reports/250-machines/thousand.json) of bd16248, of 68 s, with four servers on each VM and the same heartbeat and timeout as at 48. The pod had 5,208,000 shards in 25 racks,
 under the load of `scenarios/thousand.toml`. The round trip was 1.9 ms. Four times, 501 random processes got SIGSTOP within 4 ms, and were started again 4 s later.
 
 | Milliseconds, from the fault | | | | |
@@ -257,10 +257,10 @@ The large pod has a fifth of the moves for each server, and a twentieth of the r
 
 ## Clocks, power and disks on 16 machines
 
-*Superseded by [the check on 48 machines](../docs/faults-on-machines.md).*
+*Superseded by [the check on 48 machines](faults-on-machines.md).*
 
 Twelve runs had real steps of the clock, losses of power, cut links, and disks that were capped or full. In nine, every rule of the outside audit held.
-[Three failed](#the-runs-that-failed) by mistakes in their script or recorder, and the mended runs passed. [The reports](../docs/reports/16-machines) are kept, but not the records behind them.
+[Three failed](#the-runs-that-failed) by mistakes in their script or recorder, and the mended runs passed. [The reports](reports/16-machines) are kept, but not the records behind them.
 
 The servers were 16 VMs of 2 cores in 8 racks, with TLS, and the clients had one of 8 cores. Their network is a tunnel on their own cores, with a round trip
 of about 2 ms, and their speeds vary. Each VM served two pods with `durability = "disk"`, so one fault hit both. Under one, of 199 shards, the
@@ -302,14 +302,14 @@ Every program was killed with its connections open, unsynced writes were dropped
 Nothing that had been reported was lost. Two things cost time. A restart of the processes forgets a vouch that has not yet led to a quorum, and begins the wait again.
 And the pod map still waited 89 s after the second cut. In the later run, with newer programs, it had resumed and replaced its dead memory before the third cut.
 
-With early failover (34e61cc, [report](../docs/reports/16-machines/power-mended.txt)) the same three cuts broke no rule in 78,509 calls, and all 1,447 epochs read back.
+With early failover (34e61cc, [report](reports/16-machines/power-mended.txt)) the same three cuts broke no rule in 78,509 calls, and all 1,447 epochs read back.
 The waits were 8.5 s, 67 s, and 21 s, which ended with the vouch. The bench counted 42,184 needless failovers, and the logs have no verdict at those times. They came in waves 60 s after servers had
 returned, so they were shards going home, which that bench could not tell apart. The same kind of cuts on one machine confirm it: with 16 servers, 16,000 shards and both waits at 5 s, the bench
 of that time (0deba82) counted 1,135 needless failovers, and today's counts none, and 1,152 shards that went home. The run on machines was not repeated.
 
 ### Everything at once
 
-One run of 130 s, with a timeout of 150 ms ([report](../docs/reports/16-machines/mixed-mended.txt)). Every rule held in 39,243 calls, and the bench found no violation and no needless failover.
+One run of 130 s, with a timeout of 150 ms ([report](reports/16-machines/mixed-mended.txt)). Every rule held in 39,243 calls, and the bench found no violation and no needless failover.
 
 | Fault | Wait |
 |---|---|
@@ -330,10 +330,10 @@ The last two runs were examined from their records in a separate review. No inst
 
 | Run | What broke | Why |
 |---|---|---|
-| [Power](../docs/reports/16-machines/power-again.txt) | Five rules | The script vouched for 3 servers and not for 10, and declared an outage of groups that had all their memories. Its record was lost, so 5,673 breaches of `no_guess` were never checked. With the outage declared rightly, that rule held in both later runs |
-| [Power again](../docs/reports/16-machines/power-third.txt) | Two rules of progress, and two that read history back | The script demanded them of every group, while groups 0 and 7 had two memories of five. Only those two were named, and the reading stopped at the first shard of group 7. The script now brings four servers back first |
+| [Power](reports/16-machines/power-again.txt) | Five rules | The script vouched for 3 servers and not for 10, and declared an outage of groups that had all their memories. Its record was lost, so 5,673 breaches of `no_guess` were never checked. With the outage declared rightly, that rule held in both later runs |
+| [Power again](reports/16-machines/power-third.txt) | Two rules of progress, and two that read history back | The script demanded them of every group, while groups 0 and 7 had two memories of five. Only those two were named, and the reading stopped at the first shard of group 7. The script now brings four servers back first |
 | | The bench: 60 stale reads | The bench's mistake. It took a proposal that a late leader had decided ahead of its seal for a value in force, which [it is not](../docs/protocol.md#failover). Its report keeps three examples. They fit that, as does their shard's history, and a unit test gives the same complaint |
-| [Everything at once](../docs/reports/16-machines/mixed.txt) | Progress, for 172 shards | The recorder waited 3 s for each silent server, and never asked a live one about 171 of them. The other was read once, in the epoch for which a client had chosen a dead primary at once. The next epoch gave it a live one |
+| [Everything at once](reports/16-machines/mixed.txt) | Progress, for 172 shards | The recorder waited 3 s for each silent server, and never asked a live one about 171 of them. The other was read once, in the epoch for which a client had chosen a dead primary at once. The next epoch gave it a live one |
 
 ### Slow disks
 

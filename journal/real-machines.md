@@ -4,7 +4,7 @@
 
 **Problem.** On one machine all processes share a clock, a round trip is microseconds, bytes are
 free, and names are never looked up. Anything that leans on one of those passes every test there.
-[docs/real-machines.md](../docs/real-machines.md) has the hardware and the figures. Safety held from the
+[Another entry](real-machines-before-the-redesign.md) has the hardware and the figures. Safety held from the
 first run. What broke was time, and what the pod says about itself.
 
 ## The scrubs kept step
@@ -198,7 +198,7 @@ their own server is dead. So in the last run a second watcher stayed on a server
 proves little: this watcher also lagged the bench by 145 ms at the other fault, and its own load may be why the run was the worst.
 
 In the two slowest of those epochs the hub's cell was in trouble. Server 0 died in one. In the other it lived and was deposed, 240 ms after the fault. The logs do not say when a group sealed, or when
-the server of a watch learnt of its new leader, and those were the two times to record next: see [what they showed](lost-speakers.md).
+the server of a watch learnt of its new leader, and those were the two times to record next: see [what they showed](bugs/seals-on-time-and-watchers-late.md).
 
 Also not traced: with no fault, groups changed leader 376 times in 24 s, and no epoch took over 64 ms. VMs that their hosts hold still are the likely cause. We could not count how many shards moved for nothing.
 
@@ -217,7 +217,7 @@ a tick its steps last up to 65 ms, since loading logs and sealing fall together.
 |---|---|
 | The process's main thread | 156 ms: 38 to replay logs, 31 to make seals and 28 to apply them. Page faults are 56 of it |
 | The VM's network tunnel | 102 ms |
-| Its other threads but gRPC's, which were [looking up names](lost-speakers.md#names-were-looked-up-too-late) | 80 ms |
+| Its other threads but gRPC's, which were [looking up names](bugs/seals-on-time-and-watchers-late.md#names-were-looked-up-too-late) | 80 ms |
 | gRPC | 48 ms |
 
 So we expected much from the change to names, and the traced faults did improve, from 365, 319, 335, 332, 251 and 119 ms to 340, 302, 224, 204, 107 and 108. **On new seeds the gain was gone.** In 16 faults each, in turn, on the same slow VMs,

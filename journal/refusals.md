@@ -33,3 +33,13 @@ report its refusals as `UNAVAILABLE`.
 A drain was never among the API's reasons to refuse. A proposal at once for a drained server now waits for the tick and is passed over.
 
 I first meant to wait always, since that is the shortest rule. It would have made "change the proposal" useless advice.
+
+## The rules in 0.4.0
+
+- A server that is not among the candidates that the shard was born with, is refused at once, unless the call has other entries for that group that wait for the tick.
+- If anybody has set the shard's candidates, the proposed server may have been one a moment ago, when an earlier try came. The call then waits for the epoch's decision, and is
+  `DECIDED` if that is its value. A proposal `at_once` for a drained server waits in the same way, and the seal passes it over. The other entries of such a call are decided at once all the same.
+- A group keeps up to 65,536 refusals until their epochs settle. A proposal whose refusal it cannot keep waits for the decision.
+- A recovery or a restore gives up every epoch for which it may have lost a refusal. That is why a far epoch is `UNAVAILABLE`, and not refused.
+- A proposal that lacks `lost_through` is not refused where [a shard waits after a loss](../docs/recovery.md#when-sets-go-back). It is passed over, also if it is `at_once`, and hears the epoch's decision.
+- When the libraries have had to repeat a call, they report its refusals as `UNAVAILABLE`: an earlier try may lie in a paused process, and outlast a refusal that a recovery loses.

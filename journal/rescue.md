@@ -2,7 +2,7 @@
 
 With [early failover](failure-detector.md) in place, the worst failover of `majority-dies` was 93 ms where 75 were asked, and 98.7% of moves were on time where 99 were.
 `crash` took 78 ms for 30, and `lone-survivor` 173 for 120. The first two aims were met in every idle run that we made for this entry. **The last two are still missed.**
-[The final runs](../docs/performance.md#the-targets), of five new seeds at full length, **missed the first too,** in four faults of 65. They took 94, 49 and 191 ms.
+[The final runs](figures-of-0.3.0.md#the-targets), of five new seeds at full length, **missed the first too,** in four faults of 65. They took 94, 49 and 191 ms.
 
 | Idle | Asked | bd16248 | These runs | Of |
 |---|---|---|---|---|

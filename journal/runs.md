@@ -51,3 +51,12 @@ Two daemons that use generated code, send neither a `life` nor a `KeepAlive`, an
 
 The pod sees the same bytes from two daemons as from a daemon and a monitor, and each gets what was decided. So this is a limit and no wrong answer. Neither can change a set.
 The `.proto` says so in its first lines, and the promises list it. A daemon that follows the first `.proto` and calls `KeepAlive` is covered.
+
+## Restarts in 0.4.0
+
+Each run of a process has a random **incarnation**. A view notes every one that is new to the log, and so **ends** all the tenures that its server has.
+A shard that has to wait by [rule 5 or 8](../docs/protocol.md#failover) keeps that mark until it moves. A seal notes only the incarnations of servers that hold nothing, so their restarts cost no record.
+Where records take so long that a seal
+is always due, every fourth gives way, or a restart would never be dealt with. A leader cannot note the incarnation of a server that it has
+never heard of, so while there is one, a new term seals nothing for up to a timeout, and half an epoch at most. If a seal names that server
+after all, its first sign of life counts as a restart, which costs a token and is safe.

@@ -1,7 +1,7 @@
 # Reading the checks that were changed
 
 When a check fails, either it or the system is wrong, and the author of both is a poor judge of which. So a separate review went through the fault tests that
-had been changed. [The results of the last check](../docs/separate-review.md) are in the documents. Most changes were sound. These were not.
+had been changed. [The results of the last check](reviews/0.2.0-last-check.md) are in the documents. Most changes were sound. These were not.
 
 | The change | What was wrong with it | Now |
 |---|---|---|
@@ -45,7 +45,7 @@ The checks that changed after that were read by someone who had written none of 
 
 The same reader went through the new assertions for any that a peer, a disk, a clock or an operator could trip, and found none: each such input is judged
 before it gets there. One reply between processes, that to `GetCandidates`, gained a field in a way that older builds cannot read. That was left, since release 0.1.0 has no such call and
-talks to no later one. [The rules for formats](../docs/upgrades.md#for-whoever-changes-a-format) now name the case.
+talks to no later one. [The rules for formats](../CONTRIBUTING.md#changing-a-format) now name the case.
 
 ## A third reading
 
@@ -122,7 +122,7 @@ or this release writes ends its index with its own position, so the first refuse
 
 ## The last changes to tests
 
-Each was read by a tester who had not written it.
+Each was read by a separate review that had not written it.
 
 | The change | Verdict |
 |---|---|
@@ -153,7 +153,7 @@ all leaders agree on. Every process of a cell already knows since when a memory 
 
 ## The passes before the last
 
-Fixes kept arriving, so the whole check was made four times, with new seeds each time. [The documents](../docs/separate-review.md) have the last.
+Fixes kept arriving, so the whole check was made four times, with new seeds each time. [The documents](reviews/0.2.0-last-check.md) have the last.
 In these three, too, every rule held, no block was wrong, and none of the fourteen scripts showed its defect.
 
 | Commit | Runs of the audit | Calls | Decided answers | Faults of the block device | Blocks written |
@@ -204,15 +204,15 @@ It also read the fault tests that had been changed along with the code. [Six had
 
 ### The data path, the libraries and operations
 
-A second reviewer, who had written none of these, checked what the first had left out. The counts are from its last pass, at 0f98ddd, after the fixes below.
+A second review, which had written none of these, checked what the first had left out. The counts are from its last pass, at 0f98ddd, after the fixes below.
 **No answer was wrong.** All but the block device ran on pods of 5 to 7 servers made by `tenure init`, with TLS, by the steps in the documents. Only the first recorder is kept.
 
 | What | Faults | Record, and what it was held to |
 |---|---|---|
 | [The block device](../docs/data-path.md): `tests/outside/volumes.py --seconds 200`, with seed 71, and with seed 72 and `-- --failback-after-ms=300 --epoch-ms=50` | 2,250 that overlap: processes, memory hosts, daemons and gateways killed or paused, links cut, and 296 copies made old or empty | 448,230 blocks written and 977,382 read. None lost, stale or torn, and every copy back in sync after each storm |
 | Both libraries, as 65 runs of six storage daemons | 190 kills and pauses of up to five at once, and 19 lone daemons that hang | 5,998 tenures, 1,202 of them heard before their tick. Each token rose, and its epoch reads as that server's. No `exclusive` tables shared one. 30,876 sets decided, one for each version, and no primary outside its set |
-| [The archive](../docs/archive.md), and a chain of 20 [backups](../docs/backup.md) taken meanwhile | 33: kills, 4 of them in a move; pauses; empty and old disks; archives away. Then every memory replaced, two archives rotten and a third emptied | 11.3 million values compared with their first answer, in the pod and in its restore. A chain with one bit changed or one file missing restored nothing |
-| [Upgrades](../docs/upgrades.md) to a made-up next release, down, and up again; and from 0.1.0 | 21 rolling restarts; 16 mass kills in the mixed pod; an old process after the last step, also alone | 1.7 million values compared. No epoch was missed in the rolling restarts, and the old process stopped |
+| [The archive](../docs/recovery.md#archiving-old-history), and a chain of 20 [backups](../docs/recovery.md#backups) taken meanwhile | 33: kills, 4 of them in a move; pauses; empty and old disks; archives away. Then every memory replaced, two archives rotten and a third emptied | 11.3 million values compared with their first answer, in the pod and in its restore. A chain with one bit changed or one file missing restored nothing |
+| [Upgrades](../docs/maintenance.md#upgrading) to a made-up next release, down, and up again; and from 0.1.0 | 21 rolling restarts; 16 mass kills in the mixed pod; an old process after the last step, also alone | 1.7 million values compared. No epoch was missed in the rolling restarts, and the old process stopped |
 | [Keys](../docs/keys.md) | A token retired, an unsound reload, 200 SIGHUPs, a server added, a new authority | 18 times, nine calls at every server: each caller got its role and no more. No epoch was missed |
 
 The block device's recorder fails on the daemon without the fence and on the one without the set in sync, each within its first three storms. It does not catch the one that
@@ -226,13 +226,13 @@ It found these, and [each is mended](bugs.md):
 
 It left these:
 
-- Where any server will do, going home [makes up for every move of a client's](../docs/candidates.md#going-home). With a quarter of the shards moved in each epoch, the pod moved a 64th more, and never rested.
+- Where any server will do, going home [makes up for every move of a client's](../docs/shards.md#going-home). With a quarter of the shards moved in each epoch, the pod moved a 64th more, and never rested.
 - In one of three passes over the archive, a Python client saw an epoch 3 s late, and no fault lasted that long without a majority. Some 260 more faults did not bring it back, and its cause is not known.
 - For a second after a new pod starts, `doctor` may warn that the pod map's memories have lost their witnesses. It does not notice rotten or missing archive files before the scrub does.
 - `tenure shards 1=1 1=2` is accepted, and the last list wins. `tenure server add` does not add the newcomer to the operator's `pod.json`.
 
 ### What was not checked
 
-- An archive that hangs, the units under systemd, and the alerts in a running Prometheus. Their own tests are in [the list](../docs/promises.md).
-- Real power cuts, clocks and disks. Here they are injected; [these runs](../docs/faults-on-machines.md) had machines.
+- An archive that hangs, the units under systemd, and the alerts in a running Prometheus. Their own tests are in [the list](../tests/promises.md).
+- Real power cuts, clocks and disks. Here they are injected; [these runs](faults-on-machines.md) had machines.
 - Faults that last for more than some seconds. `replace_after_ms` was 2 s.

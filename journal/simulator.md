@@ -2,7 +2,7 @@
 
 On real processes a scenario meets a handful of faults in 30 seconds, and a failure cannot be run again. The
 protocol has no I/O and no clock of its own, so a simulator can run the same code about 50 times faster than
-real time on one core, and replay any run. [`docs/simulator.md`](../docs/simulator.md) says what it does. Figures are from a
+real time on one core, and replay any run. [The manual](../docs/testing.md#the-simulator) says what it does. Figures are from a
 busy 32-core Intel Xeon 2.6 GHz VM, Debian 12.
 
 ## Checking at the memories, not only at the clients
@@ -169,7 +169,7 @@ minutes. After each we mended what it showed; [stalls.md](stalls.md) has every c
 
 The last simulated **13.1 days**, and 2.0 more with changes. It dealt 9,801,436 faults, each of the 18 kinds at least 474,000 times and
 3,026,138 of them aimed. It saw 7.5 million takeovers, 230 million records decided, 860 million reports checked at the memories, 1.4 million
-changes of members and 866,324 recoveries. [docs/reports/simulator.txt](../docs/reports/simulator.txt) has every count.
+changes of members and 866,324 recoveries. [journal/reports/simulator.txt](reports/simulator.txt) has every count.
 
 **Seed 9108069, the one failure of that million, was the check's.** A watcher needed an old epoch whose entry had rotted on one memory, had never reached
 another, and was sound only on a third that stayed dead. A watch skips nothing, so it waited, as it must, while the group settled on time. The

@@ -49,7 +49,7 @@ Real pods of 8 servers, with every disk slow and the leader killed, one run each
 
 ## What a real disk added
 
-On [16 machines](../docs/faults-on-machines.md) with disks capped at 10 operations a second, two processes took groups from each other for 30 s, five takeovers ran out of time,
+On [16 machines](faults-on-machines.md) with disks capped at 10 operations a second, two processes took groups from each other for 30 s, five takeovers ran out of time,
 and a pod fell 33.6 s behind. Memory hosts had gone silent, which a slow disk should never cause.
 
 We guessed that the programs' pages had been dropped and were being read again, and nearly locked them in RAM. But there was not one major fault. Samples of `/proc/PID/stack`

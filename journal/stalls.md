@@ -154,7 +154,7 @@ At d27e915, 3 of 400,000 failed, and 1 of 150,000 with changes:
 
 | Seed | Cause | Script |
 |---|---|---|
-| 13031295, 13271191, and 13351716 by its complaint | [Two pauses passed for starvation](starved.md#what-we-tried) | `Starved.TwoPausesDoNotPassForIt` |
+| 13031295, 13271191, and 13351716 by its complaint | [Two pauses passed for starvation](bugs/starved-pod-stays-down.md#what-we-tried) | `Starved.TwoPausesDoNotPassForIt` |
 | 13144041 | A server's watch was behind, but not by enough to ask the leaders, and a round through the exchanges took most of a 5 ms epoch | `ShortEpochs.AServersWatchThatHasFallenBehindSoonCatchesUp` |
 
 **Seed 14030538** (ef58284, with changes) showed that the mend for moving groups was half of one. A member had lagged since before the last changes, the other two were wiped
@@ -181,7 +181,7 @@ We meant to pass ten million seeds on one commit, and did not. Trial sweeps of a
 Those are in [bugs.md](bugs.md). Four of them mattered beyond the simulator: a watcher that was not told early of the shards that it lost, a recovery that wrote off hours of the future, and two ways for a
 group to stay leaderless for good. Each had been there through sweeps of some thousands of seeds, which is all that a change usually gets. So the large sweep should have come first, and not last.
 
-After those fixes, [8,925,000 new seeds](../docs/reports/last-seeds.txt) ran on 23 VMs of 8 cores, until the budget for machines ran out.
+After those fixes, [8,925,000 new seeds](reports/last-seeds.txt) ran on 23 VMs of 8 cores, until the budget for machines ran out.
 
 | Commit | Kind | Seeds | Failed |
 |---|---|---|---|

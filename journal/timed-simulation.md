@@ -8,7 +8,7 @@ fail over in 957 ms passed 3,000 seeds. A clock an hour ahead sealed that hour, 
 - **Nothing lasted.** A run took about a second, and the clock's bug needed a minute.
 - **The oracle had been copied from the product.** It excused any seal that the worst clock could explain, and asked a group to resume only when the product's own rule said so.
 
-[`docs/simulator.md`](../docs/simulator.md) says what it does now. Figures are from a busy 32-core Intel Xeon VM, Debian 12.
+[The manual](../docs/testing.md#the-simulator) says what it does now. Figures are from a busy 32-core Intel Xeon VM, Debian 12.
 
 ## Two kinds of run, not one
 

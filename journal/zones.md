@@ -9,7 +9,7 @@ map replicas, newcomers' cells and groups' goals.
 ## The design
 
 `consensus::crowding` counts the members that share a site's zone, cell and rack, in that order, and all five now use it. A swap that lowers it lowers the sum over all members, so moves cannot circle.
-[docs/zones.md](../docs/zones.md) has the behaviour.
+[docs/zones.md](../docs/deploy.md#zones) has the behaviour.
 
 | Question | Chosen | Left, and why |
 |---|---|---|
@@ -49,3 +49,14 @@ A pod of 8 servers in six racks that 0.3.0 had formatted had 2, 2, 7, 7, 7, 5, 5
 - A new leader forgets how often a memory has been replaced, and begins the wait for it again. Leaders that never last for `replace_after_ms` even nothing out.
 - Cells never trade servers once they run. A stored pod whose third zone lies in few cells can shelter only twice those cells' groups.
 - Where shards with lists and shards for any server are mixed, a view counts all orphans as its to deal, so it favours heavy servers until shards go home.
+
+## How even the history is
+
+One rule places every log (`src/consensus/placement.h`): as few of its memories as can be share a zone, and then a rack. The pod map's log is spread over cells before racks.
+Among equal places, each group has **planned** memories, which make its cell's history as even as that rule allows:
+
+| A cell of 8, with 8 groups of 5 replicas | Groups on each memory |
+|---|---|
+| 8 racks, or zones of 3, 3 and 2 | 5 |
+| 6 racks | 6, or 4 where two share a rack |
+| Zones of 4, 3 and 1 | 4; 5 or 6; and all 8 on the tie-breaker, whose disk must be that much larger |

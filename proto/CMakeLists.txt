@@ -1,5 +1,5 @@
 find_package(PkgConfig REQUIRED)
-pkg_check_modules(GRPC REQUIRED IMPORTED_TARGET GLOBAL grpc++ protobuf)
+include(${PROJECT_SOURCE_DIR}/cmake/Grpc.cmake)
 find_program(PROTOC protoc REQUIRED)
 find_program(PROTOC_GRPC grpc_cpp_plugin REQUIRED)
 

@@ -135,9 +135,11 @@ uint64_t Link::change_set(uint32_t shard, uint64_t token, const tenure_set& set)
   return requests_due_now().change_set(shard, token, set);
 }
 
-void Link::out_of_sync(uint32_t server) {
-  if (last_.number != 0) requests_due_now().out_of_sync(server, last_.number);
+void Link::taken_over(uint32_t shard, uint64_t token) {
+  requests_due_now().taken_over(shard, token);
 }
+
+void Link::out_of_sync(uint32_t server) { requests_due_now().out_of_sync(server); }
 
 void Link::release(uint32_t shard, uint64_t token) { requests_due_now().release(shard, token); }
 
@@ -171,6 +173,10 @@ const char* tenure_error(const tenure_link* link) { return link->error(); }
 uint64_t tenure_change_set(tenure_link* link, uint32_t shard, uint64_t token,
                            const tenure_set* set) {
   return link->change_set(shard, token, *set);
+}
+
+void tenure_taken_over(tenure_link* link, uint32_t shard, uint64_t token) {
+  link->taken_over(shard, token);
 }
 
 void tenure_out_of_sync(tenure_link* link, uint32_t server) { link->out_of_sync(server); }

@@ -18,6 +18,7 @@ class Link {
   const char* error() const { return error_.empty() ? nullptr : error_.c_str(); }
 
   uint64_t change_set(uint32_t shard, uint64_t token, const tenure_set& set);
+  void taken_over(uint32_t shard, uint64_t token);
   void out_of_sync(uint32_t server);
   void release(uint32_t shard, uint64_t token);
   void leave();

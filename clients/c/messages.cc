@@ -17,7 +17,8 @@ constexpr size_t kMostWaitingBytes = 48 << 20;
 // The numbers of the fields, as in tenure.proto.
 namespace of_request {
 enum : protozero::pbf_tag_type { kHello = 1, kId, kChanges, kOutOfSync, kReleases, kLeaving };
-}
+enum : protozero::pbf_tag_type { kTakenOver = 7 };
+}  // namespace of_request
 namespace of_hello {
 enum : protozero::pbf_tag_type { kServer = 1, kTtlMs, kResume, kLastId, kNonce };
 }
@@ -25,9 +26,9 @@ namespace of_change {
 enum : protozero::pbf_tag_type { kShard = 1, kToken, kVersion, kServers, kLostThrough };
 }
 namespace of_out_of_sync {
-enum : protozero::pbf_tag_type { kServer = 1, kSeen };
+enum : protozero::pbf_tag_type { kServer = 1 };
 }
-namespace of_release {
+namespace of_tenure {
 enum : protozero::pbf_tag_type { kShard = 1, kToken };
 }
 namespace of_response {
@@ -35,7 +36,7 @@ enum : protozero::pbf_tag_type { kEvents = 1, kResume };
 }
 namespace of_event {
 enum : protozero::pbf_tag_type { kKind = 1, kShard, kToken, kVersion, kServers, kLostThrough };
-enum : protozero::pbf_tag_type { kInDoubt = 7, kServer, kId, kReason, kWithinMs, kNumber };
+enum : protozero::pbf_tag_type { kInDoubt = 7, kServer, kId, kReason, kWithinMs };
 enum : protozero::pbf_tag_type { kBorn = 20, kIsNew };
 }  // namespace of_event
 
@@ -55,7 +56,6 @@ void read_field(protozero::pbf_reader& in, Event& event) {
     if (tag == of_event::kServer) fields.server = value;
     if (tag == of_event::kId) fields.id = value;
     if (tag == of_event::kWithinMs) fields.within_ms = value;
-    if (tag == of_event::kNumber) event.number = value;
     return;
   }
   if (!in.has_wire_type(protozero::pbf_wire_type::length_delimited)) return in.skip();
@@ -123,26 +123,37 @@ uint64_t Requests::change_set(uint32_t shard, uint64_t token, const tenure_set& 
   return last_taken_id_ + requests_.size();
 }
 
-void Requests::out_of_sync(uint32_t server, uint64_t seen) {
+void Requests::taken_over(uint32_t shard, uint64_t token) {
+  if (!out_of_sync_.empty()) {
+    write_out_of_sync();
+    begin_request();
+  }
+  write_tenure(of_request::kTakenOver, shard, token);
+}
+
+void Requests::out_of_sync(uint32_t server) {
   with_room();
-  out_of_sync_[server] = seen;
+  out_of_sync_.insert(server);
 }
 
 void Requests::release(uint32_t shard, uint64_t token) {
+  write_tenure(of_request::kReleases, shard, token);
+}
+
+void Requests::write_tenure(protozero::pbf_tag_type field, uint32_t shard, uint64_t token) {
   pbf_writer request(with_room());
-  pbf_writer out(request, of_request::kReleases);
-  out.add_uint32(of_release::kShard, shard);
-  out.add_uint64(of_release::kToken, token);
+  pbf_writer out(request, field);
+  out.add_uint32(of_tenure::kShard, shard);
+  out.add_uint64(of_tenure::kToken, token);
 }
 
 bool Requests::is_overfull() const { return bytes_ > kMostWaitingBytes; }
 
 void Requests::write_out_of_sync() {
-  for (const auto& [server, seen] : std::exchange(out_of_sync_, {})) {
+  for (const uint32_t server : std::exchange(out_of_sync_, {})) {
     pbf_writer request(requests_.back());
     pbf_writer out(request, of_request::kOutOfSync);
     out.add_uint32(of_out_of_sync::kServer, server);
-    out.add_uint64(of_out_of_sync::kSeen, seen);
   }
 }
 

@@ -2,9 +2,9 @@
 // daemon needs no runtime of Protocol Buffers.
 #pragma once
 
-#include <map>
 #include <optional>
 #include <protozero/pbf_reader.hpp>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -21,7 +21,8 @@ class Requests {
  public:
   // Returns the id of its request.
   uint64_t change_set(uint32_t shard, uint64_t token, const tenure_set& set);
-  void out_of_sync(uint32_t server, uint64_t seen);
+  void taken_over(uint32_t shard, uint64_t token);
+  void out_of_sync(uint32_t server);
   void release(uint32_t shard, uint64_t token);
 
   bool empty() const { return requests_.empty(); }
@@ -33,12 +34,12 @@ class Requests {
  private:
   void begin_request();
   std::string& with_room();
+  void write_tenure(protozero::pbf_tag_type field, uint32_t shard, uint64_t token);
   void write_out_of_sync();
 
   size_t bytes_ = 0;  // Of all but the last.
   std::vector<std::string> requests_;
-  std::map<uint32_t, uint64_t>
-      out_of_sync_;  // A daemon may repeat it for each shard that it gains.
+  std::set<uint32_t> out_of_sync_;  // A daemon may repeat it for each shard that it gains.
   uint64_t last_taken_id_ = 0;
 };
 
@@ -47,7 +48,6 @@ std::string resume_in(std::string_view response);
 
 struct Event {
   tenure_event fields{};  // But for the reason.
-  uint64_t number = 0;
   std::string reason;
 };
 

@@ -37,6 +37,10 @@ bool contains(const std::vector<uint32_t>& servers, uint32_t server) {
   return std::ranges::count(servers, server) > 0;
 }
 
+void grow(Clock::duration& patience) {
+  patience = std::max(patience, std::min(2 * patience, kFirstLongestWait));
+}
+
 tenure_set with_servers(tenure_set set, const auto& servers) {
   set.count = std::min<size_t>(servers.size(), TENURE_MAX_SERVERS);
   std::copy_n(servers.begin(), set.count, set.servers);
@@ -105,7 +109,7 @@ bool Primary::in_charge() {
   if (is_new) return take_over(tenure.first_set, config_.copy_timeout / kHaste);
   if (Clock::now() < retry_at_) return false;
   const std::optional<tenure_set> listed = read_candidates();
-  return listed && take_over(*listed, config_.copy_timeout);
+  return listed && take_over(*listed, retry_patience_);
 }
 
 // After a loss the pod names nobody by itself, since it cannot know who will allow for that.
@@ -184,6 +188,7 @@ bool Primary::take_over(const tenure_set& listed, Clock::duration patience) {
       copies_, {}, [&](const Peer& copy) { return std::pair(rank(copy), copy.in_sync); });
   const auto [is_sure, newest] = rank(*best);
   if (!is_sure && in_sync().size() < members_.size()) {
+    grow(retry_patience_);
     return give_up("every copy in sync has restarted or is away: waiting for those that are away");
   }
   // A file from before the set last changed may lack writes that any other home has, unless it was
@@ -267,6 +272,7 @@ bool Primary::vouch_for_recent_files(Clock::duration patience) {
 // is known never to have had a set, or an operator says that the disk is lost.
 bool Primary::sees_every_disk(bool is_new) {
   if (copies_.size() < volume_.homes.size()) {
+    grow(retry_patience_);
     return give_up(
         "the copies that answer may be old: waiting for all the homes. Start their daemons, or "
         "take any that is gone for good out of the configuration");
@@ -300,6 +306,7 @@ bool Primary::begin_anew(bool is_new) {
 // added.
 bool Primary::take_over_in_doubt() {
   if (copies_.size() < volume_.homes.size()) {
+    grow(retry_patience_);
     return give_up("the pod may have forgotten which copies are in sync: waiting for all of them");
   }
   if (!sees_every_disk()) return false;  // Any home may have gone on alone.
@@ -382,7 +389,9 @@ void Primary::tend() {
   const auto goes_on = [&] { return in_charge() && takeovers_ == takeovers; };
 
   lock.unlock();
-  std::vector<Peer> returned = fence(token, missing, {}, config_.copy_timeout);
+  std::vector<Peer> returned = fence(token, missing, {}, rejoin_patience_);
+  grow(rejoin_patience_);
+  if (missing.empty()) rejoin_patience_ = config_.copy_timeout;
   lock.lock();
   if (returned.empty() || !goes_on()) return;
   spare_those_ahead(returned);
@@ -461,9 +470,7 @@ bool Primary::ask(const RequestFor& request_for) {
   allow_for(took);
   // Otherwise a copy that is merely slow would leave and rejoin for ever.
   if (took >= config_.copy_timeout) forget_slowness_at_ = began + kSlownessRemembered;
-  if (copies_.size() < asked && took >= patience_) {
-    patience_ = std::max(patience_, std::min(2 * patience_, kFirstLongestWait));
-  }
+  if (copies_.size() < asked && took >= patience_) grow(patience_);
   if (in_sync().empty()) return give_up("no copy obeys");
   return in_sync() == before || publish();
 }
@@ -484,6 +491,7 @@ Tenures::Verdict Primary::set_candidates() {
 bool Primary::publish() {
   if (set_candidates() != Tenures::Verdict::kDecided) return give_up(kUnconfirmed);
   trouble_.clear();
+  retry_patience_ = config_.copy_timeout;
   spdlog::info("volume {}, epoch {}: in sync on {}", volume_.id, token_, in_sync());
   // From here on they outrank any copy that was left out, whatever more it holds, and any older
   // file of their own.

@@ -105,6 +105,8 @@ class Primary {
   // Each grows when it runs short, so that what is merely slow gets through in the end.
   Clock::duration longest_wait_{};  // For the pod, or for the first copy to answer.
   Clock::duration patience_{};      // For the other copies.
+  Clock::duration retry_patience_ = config_.copy_timeout;   // For those that a takeover needs.
+  Clock::duration rejoin_patience_ = config_.copy_timeout;  // For those that tend() fences.
   Clock::time_point forget_slowness_at_;
   bool asked_lately_ = false;  // Since tend() last ran.
   std::string trouble_;        // The last that was logged.

@@ -2,11 +2,11 @@
 
 ## Found or mended for 0.4.0
 
-[any-change-of-the-map-bars-a-recovery](any-change-of-the-map-bars-a-recovery.md) · [audit-misses-a-failover-told-in-part](audit-misses-a-failover-told-in-part.md) · [default-tables-give-two-runs-one-token](default-tables-give-two-runs-one-token.md) · [each-reader-searches-for-a-lost-segment](each-reader-searches-for-a-lost-segment.md) · [far-refusal-is-lost](far-refusal-is-lost.md) · [files-that-vanish-under-a-host](files-that-vanish-under-a-host.md) · [first-folders-begin-the-pod-again](first-folders-begin-the-pod-again.md) · [late-change-that-names-no-map](late-change-that-names-no-map.md) · [leader-confirms-what-a-reader-has-outdated](leader-confirms-what-a-reader-has-outdated.md) · [list-is-passed-over-by-an-old-count-of-shards](list-is-passed-over-by-an-old-count-of-shards.md) · [mismatches-with-the-system](mismatches-with-the-system.md) · [oracle-asks-for-a-sync-that-is-not-promised](oracle-asks-for-a-sync-that-is-not-promised.md) · [planted-empty-confirmation-goes-uncaught](planted-empty-confirmation-goes-uncaught.md) · [removal-takes-a-copy-that-a-lost-set-had](removal-takes-a-copy-that-a-lost-set-had.md) · [replaced-server-stops-before-it-answers](replaced-server-stops-before-it-answers.md) · [restart-of-the-map-makes-up-a-checkpoint](restart-of-the-map-makes-up-a-checkpoint.md) · [restore-names-a-copy-that-a-first-set-dropped](restore-names-a-copy-that-a-first-set-dropped.md) · [resumed-map-is-said-to-wait](resumed-map-is-said-to-wait.md) · [restored-map-passes-its-own-log](restored-map-passes-its-own-log.md) · [seal-names-a-server-never-heard-of](seal-names-a-server-never-heard-of.md) · [simulated-operator-sends-sets-to-a-pod-without-them](simulated-operator-sends-sets-to-a-pod-without-them.md) · [two-tests-hold-only-for-some-seeds](two-tests-hold-only-for-some-seeds.md) · [unread-history-counted-as-kept](unread-history-counted-as-kept.md) · [recovery-without-a-checkpoint-kept-nothing](recovery-without-a-checkpoint-kept-nothing.md) · [rivals-end-a-takeovers-wait-for-a-lost-entry](rivals-end-a-takeovers-wait-for-a-lost-entry.md) · [late-seal-keeps-a-removed-server](late-seal-keeps-a-removed-server.md) · [daemons-former-state-returns](daemons-former-state-returns.md) · [hedge-stops-at-the-second-server](hedge-stops-at-the-second-server.md) · [table-passes-for-current-after-an-outage-beside-a-slow-clock](table-passes-for-current-after-an-outage-beside-a-slow-clock.md) · [shards-keep-moving-under-a-partial-cut](shards-keep-moving-under-a-partial-cut.md) · [watch-behind-cut-leaders-is-late](watch-behind-cut-leaders-is-late.md) · [announced-restart-keeps-a-tag](announced-restart-keeps-a-tag.md) · [auditor-withholds-a-shard-through-a-late-seal](auditor-withholds-a-shard-through-a-late-seal.md) · [cell-of-stuck-loops-is-not-rescued](cell-of-stuck-loops-is-not-rescued.md) · [cells-disagree-on-when-to-vouch](cells-disagree-on-when-to-vouch.md) · [follower-forgets-a-leader-whose-stamps-are-ahead](follower-forgets-a-leader-whose-stamps-are-ahead.md) · [late-pulse-revives-the-dead](late-pulse-revives-the-dead.md) · [move-in-a-cut-pod-drops-every-detour](move-in-a-cut-pod-drops-every-detour.md) · [new-leader-is-heard-of-after-its-seal](new-leader-is-heard-of-after-its-seal.md) · [old-copies-test-raced-with-a-refill](old-copies-test-raced-with-a-refill.md) · [oracle-orders-branches-by-ballot](oracle-orders-branches-by-ballot.md) · [serve-kept-old-sets](serve-kept-old-sets.md) · [stop-deadlocks-in-the-allocator](stop-deadlocks-in-the-allocator.md) · [suspect-daemon-passes-for-sound](suspect-daemon-passes-for-sound.md) · [undecided-record-hides-the-last-on-full-disks](undecided-record-hides-the-last-on-full-disks.md) · [visitors-evict-a-working-leader](visitors-evict-a-working-leader.md) · [new-volume-has-a-deleted-volumes-blocks](new-volume-has-a-deleted-volumes-blocks.md) · [random-block-faults-can-need-an-operator](random-block-faults-can-need-an-operator.md) · [auditor-misses-a-renewal-by-a-seal](auditor-misses-a-renewal-by-a-seal.md)
+[any-change-of-the-map-bars-a-recovery](any-change-of-the-map-bars-a-recovery.md) · [audit-misses-a-failover-told-in-part](audit-misses-a-failover-told-in-part.md) · [default-tables-give-two-runs-one-token](default-tables-give-two-runs-one-token.md) · [each-reader-searches-for-a-lost-segment](each-reader-searches-for-a-lost-segment.md) · [far-refusal-is-lost](far-refusal-is-lost.md) · [files-that-vanish-under-a-host](files-that-vanish-under-a-host.md) · [first-folders-begin-the-pod-again](first-folders-begin-the-pod-again.md) · [late-change-that-names-no-map](late-change-that-names-no-map.md) · [leader-confirms-what-a-reader-has-outdated](leader-confirms-what-a-reader-has-outdated.md) · [list-is-passed-over-by-an-old-count-of-shards](list-is-passed-over-by-an-old-count-of-shards.md) · [mismatches-with-the-system](mismatches-with-the-system.md) · [oracle-asks-for-a-sync-that-is-not-promised](oracle-asks-for-a-sync-that-is-not-promised.md) · [planted-empty-confirmation-goes-uncaught](planted-empty-confirmation-goes-uncaught.md) · [removal-takes-a-copy-that-a-lost-set-had](removal-takes-a-copy-that-a-lost-set-had.md) · [replaced-server-stops-before-it-answers](replaced-server-stops-before-it-answers.md) · [restart-of-the-map-makes-up-a-checkpoint](restart-of-the-map-makes-up-a-checkpoint.md) · [restore-names-a-copy-that-a-first-set-dropped](restore-names-a-copy-that-a-first-set-dropped.md) · [resumed-map-is-said-to-wait](resumed-map-is-said-to-wait.md) · [restored-map-passes-its-own-log](restored-map-passes-its-own-log.md) · [seal-names-a-server-never-heard-of](seal-names-a-server-never-heard-of.md) · [simulated-operator-sends-sets-to-a-pod-without-them](simulated-operator-sends-sets-to-a-pod-without-them.md) · [two-tests-hold-only-for-some-seeds](two-tests-hold-only-for-some-seeds.md) · [unread-history-counted-as-kept](unread-history-counted-as-kept.md) · [recovery-without-a-checkpoint-kept-nothing](recovery-without-a-checkpoint-kept-nothing.md) · [rivals-end-a-takeovers-wait-for-a-lost-entry](rivals-end-a-takeovers-wait-for-a-lost-entry.md) · [late-seal-keeps-a-removed-server](late-seal-keeps-a-removed-server.md) · [daemons-former-state-returns](daemons-former-state-returns.md) · [hedge-stops-at-the-second-server](hedge-stops-at-the-second-server.md) · [table-passes-for-current-after-an-outage-beside-a-slow-clock](table-passes-for-current-after-an-outage-beside-a-slow-clock.md) · [shards-keep-moving-under-a-partial-cut](shards-keep-moving-under-a-partial-cut.md) · [watch-behind-cut-leaders-is-late](watch-behind-cut-leaders-is-late.md) · [announced-restart-keeps-a-tag](announced-restart-keeps-a-tag.md) · [auditor-withholds-a-shard-through-a-late-seal](auditor-withholds-a-shard-through-a-late-seal.md) · [cell-of-stuck-loops-is-not-rescued](cell-of-stuck-loops-is-not-rescued.md) · [cells-disagree-on-when-to-vouch](cells-disagree-on-when-to-vouch.md) · [follower-forgets-a-leader-whose-stamps-are-ahead](follower-forgets-a-leader-whose-stamps-are-ahead.md) · [late-pulse-revives-the-dead](late-pulse-revives-the-dead.md) · [move-in-a-cut-pod-drops-every-detour](move-in-a-cut-pod-drops-every-detour.md) · [new-leader-is-heard-of-after-its-seal](new-leader-is-heard-of-after-its-seal.md) · [old-copies-test-raced-with-a-refill](old-copies-test-raced-with-a-refill.md) · [oracle-orders-branches-by-ballot](oracle-orders-branches-by-ballot.md) · [serve-kept-old-sets](serve-kept-old-sets.md) · [stop-deadlocks-in-the-allocator](stop-deadlocks-in-the-allocator.md) · [suspect-daemon-passes-for-sound](suspect-daemon-passes-for-sound.md) · [undecided-record-hides-the-last-on-full-disks](undecided-record-hides-the-last-on-full-disks.md) · [visitors-evict-a-working-leader](visitors-evict-a-working-leader.md) · [new-volume-has-a-deleted-volumes-blocks](new-volume-has-a-deleted-volumes-blocks.md) · [random-block-faults-can-need-an-operator](random-block-faults-can-need-an-operator.md) · [auditor-misses-a-renewal-by-a-seal](auditor-misses-a-renewal-by-a-seal.md) · [answering-servers-are-called-silent](answering-servers-are-called-silent.md) · [copy-that-is-slow-to-connect-never-rejoins](copy-that-is-slow-to-connect-never-rejoins.md) · [failed-change-leaves-a-list-behind](failed-change-leaves-a-list-behind.md) · [fault-fails-while-a-server-is-added](fault-fails-while-a-server-is-added.md) · [late-takeover-gives-its-epoch-up](late-takeover-gives-its-epoch-up.md) · [one-undrain-ends-two-drains](one-undrain-ends-two-drains.md) · [out-of-sync-covers-shards-not-taken-over](out-of-sync-covers-shards-not-taken-over.md) · [read-back-meets-a-hand-over](read-back-meets-a-hand-over.md) · [refused-table-becomes-its-programs-run](refused-table-becomes-its-programs-run.md) · [relabelling-takes-the-third-zone-away](relabelling-takes-the-third-zone-away.md) · [request-id-creates-a-second-shard](request-id-creates-a-second-shard.md) · [restart-reports-servers-dead](restart-reports-servers-dead.md) · [scrub-fills-a-tail-one-entry-at-a-time](scrub-fills-a-tail-one-entry-at-a-time.md) · [shard-goes-home-in-a-restart](shard-goes-home-in-a-restart.md) · [shard-is-created-in-one-zone](shard-is-created-in-one-zone.md) · [shard-is-created-on-drained-servers](shard-is-created-on-drained-servers.md) · [simulated-client-reads-a-shard-that-was-lost](simulated-client-reads-a-shard-that-was-lost.md) · [simulated-operator-never-ends-a-doubt](simulated-operator-never-ends-a-doubt.md) · [simulated-rollback-erases-its-own-evidence](simulated-rollback-erases-its-own-evidence.md) · [verdict-on-a-cell-of-one-comes-late](verdict-on-a-cell-of-one-comes-late.md)
 
 ## Mended in 0.3.0
 
-Worst first. Each says how it showed, its cause, its fix and its test. Those that are still open are in [the README](../../README.md#known-issues).
+Worst first. Each says how it showed, its cause, its fix and its test. Those that are still open are among [the known issues](../../docs/known-issues.md).
 
 | Cause | Bugs |
 |---|---|
@@ -39,3 +39,7 @@ Worst first. Each says how it showed, its cause, its fix and its test. Those tha
 | Others | [refused-recovery-is-put-to-another-server](refused-recovery-is-put-to-another-server.md) · [late-seals-starve-a-refusal](late-seals-starve-a-refusal.md) · [late-leader-passes-over-a-million-proposals](late-leader-passes-over-a-million-proposals.md) · [first-daemon-back-between-two-ticks-takes-every-shard](first-daemon-back-between-two-ticks-takes-every-shard.md) · [first-copy-overtakes-the-archives-folder](first-copy-overtakes-the-archives-folder.md) · [restore-forgets-the-timeout](restore-forgets-the-timeout.md) · [restore-refuses-a-rack-that-add-took](restore-refuses-a-rack-that-add-took.md) · [endless-timeout-ends-at-once-in-python](endless-timeout-ends-at-once-in-python.md) · [doctor-blames-a-healthy-server-by-chance](doctor-blames-a-healthy-server-by-chance.md) · [undrain-waits-for-the-wrong-things](undrain-waits-for-the-wrong-things.md) · [python-watch-left-by-break-deadlocks-its-client](python-watch-left-by-break-deadlocks-its-client.md) · [doctor-misses-settings-that-differ](doctor-misses-settings-that-differ.md) · [doctor-misses-a-stuck-swap-or-removal](doctor-misses-a-stuck-swap-or-removal.md) · [ipv6-address-in-another-spelling-takes-no-tls-client](ipv6-address-in-another-spelling-takes-no-tls-client.md) |
 
 These were open at that release, and have entries of their own, worst first: [old-images-beside-an-absentee-pass-a-roll-call](old-images-beside-an-absentee-pass-a-roll-call.md) · [sites-that-share-nothing-restore-out-of-order](sites-that-share-nothing-restore-out-of-order.md) · [refusal-dies-with-its-disks-and-its-leader](refusal-dies-with-its-disks-and-its-leader.md) · [overload-feeds-itself](overload-feeds-itself.md) · [last-beat-outlives-its-verdict](last-beat-outlives-its-verdict.md) · [slow-clock-keeps-a-group-behind-after-an-outage](slow-clock-keeps-a-group-behind-after-an-outage.md) · [coming-epoch-has-settled-when-a-leader-dies-ahead](coming-epoch-has-settled-when-a-leader-dies-ahead.md) · [volume-with-no-process-at-home-cannot-fail-over](volume-with-no-process-at-home-cannot-fail-over.md) · [one-restart-counts-as-three](one-restart-counts-as-three.md) · [slow-clock-makes-a-far-proposal-unavailable](slow-clock-makes-a-far-proposal-unavailable.md)
+
+## In the first design of liveness
+
+[One failure detector](../failure-detector.md) has replaced that design: [beat-dies-with-its-board](beat-dies-with-its-board.md) · [seals-on-time-and-watchers-late](seals-on-time-and-watchers-late.md) · [starved-pod-stays-down](starved-pod-stays-down.md)

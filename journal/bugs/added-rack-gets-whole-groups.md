@@ -2,7 +2,7 @@
 
 **Showed.** Five servers of one rack joined eight in eight racks. Three groups moved there by themselves, and the loss of that rack stopped them.
 
-**Found by** a tester of the core.
+**Found by** a separate review of the core.
 
 **Cause.** A group's goal was chosen by load alone.
 

@@ -2,7 +2,7 @@
 
 **Showed.** Half of the first servers were removed, and `tenure shards --total` succeeded. An eighth of the new shards never got a primary.
 
-**Found by** a tester of the core.
+**Found by** a separate review of the core.
 
 **Cause.** Candidates are drawn among the first servers. Only a removal checked that each shard keeps one.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Nobody compared the archive with the journal, and a host had no way to tell a leader. A memory whose archive was away counted as whole too.
 
-**Fix.** The host [keeps an inventory](../../docs/archive.md#when-it-has-lost-files) of its files. Its info says when that has changed, and the memory is
+**Fix.** The host [keeps an inventory](../archive.md#when-it-has-lost-files) of its files. Its info says when that has changed, and the memory is
 then not whole until the leader has read its losses and filled them. While the archive is away the host cannot tell, so it is not whole.
 After a start or an absence every file is measured, and the inventory's number is one that no earlier life of the host has had.
 

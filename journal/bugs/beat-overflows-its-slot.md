@@ -1,6 +1,6 @@
 # A beat overflowed its slot
 
-**Showed.** In a cell of 32 groups that had been recovered when the pod was over a year old, two processes with wrong clocks kept deposing each other. A tester of other fixes found it.
+**Showed.** In a cell of 32 groups that had been recovered when the pod was over a year old, two processes with wrong clocks kept deposing each other. A separate review of other fixes found it.
 
 **Cause.** A recovery's round is the pod's age in milliseconds. With 32 of those, a skew and the program's version, a beat passed its 256 bytes. The memories refused it, so whoever claimed every group fell silent on the board.
 

@@ -3,7 +3,7 @@
 **Showed.** In two ways, when no disk of a volume was mounted. An old file beneath one mount point was served beside two blank ones. And with three blank ones, `tenure server replace` of a home made the volume begin anew.
 Either way the good files were overwritten once they came back.
 
-**Found by** a tester of the latest fixes.
+**Found by** a separate review of the latest fixes.
 
 **Cause.** After [the last fix](missing-disk-passes-for-an-empty-one.md) a primary that waited for all the homes still counted a blank one. And it took any change of the set for `tenure shards --force`.
 

@@ -2,7 +2,7 @@
 
 **Showed.** A volume went on with one copy, and its group was then recovered. That daemon started before its disk was mounted. A dropped copy was served, and later written over the good one.
 
-**Found by** a tester of the clients.
+**Found by** a separate review of the clients.
 
 **Cause.** A takeover in doubt took the newest version, whoever had it, and so skipped [the check of blank members](unmounted-last-copy-loses-its-writes.md).
 

@@ -2,7 +2,7 @@
 
 **Showed.** With 300 volumes and three gateways, two of three daemons were killed. Reads through the third gateway hung for good, and nothing was logged.
 
-**Found by** a tester of the clients.
+**Found by** a separate review of the clients.
 
 **Cause.** A daemon took 1,000 connections, whatever it had to serve. Each copy needs one, and each gateway kept one for every volume that it had ever served. A failover brought them all to the survivor.
 

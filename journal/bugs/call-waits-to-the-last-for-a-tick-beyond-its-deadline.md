@@ -2,7 +2,7 @@
 
 **Showed.** On an overloaded machine, 13 calls ended in `DEADLINE_EXCEEDED` in place of their answers. Those that were looked at had deadlines of 0.5 s.
 
-**Found by** [the promise check](../../docs/reports/promise-check.md). The cause was found by reading: in a steady time, only its proposals for later ticks last that long.
+**Found by** [the promise check](../reviews/0.3.0-promise-check.md). The cause was found by reading: in a steady time, only its proposals for later ticks last that long.
 
 **Cause.** A server answered when an eighth of the time was left, some 60 ms. But a process may stall for the pod's timeout and count as well.
 

@@ -2,7 +2,7 @@
 
 **Showed.** While the call waited, a table of the same client got none of its shards in healthy groups.
 
-**Found by** a tester of the clients.
+**Found by** a separate review of the clients.
 
 **Cause.** The call failed as `UNAVAILABLE`, which the client takes for the server's failure. So it ended all its calls and watches there, came back, and did so again.
 

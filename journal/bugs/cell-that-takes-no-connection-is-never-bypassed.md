@@ -11,4 +11,4 @@
 
 **Cost.** The first call through each server waits for nine to twelve timeouts of checks. Nothing is sent while answers come in time.
 
-A tester of this fix found that [a second visitor is crowded out](second-visitor-is-crowded-out.md).
+A separate review of this fix found that [a second visitor is crowded out](second-visitor-is-crowded-out.md).

@@ -2,7 +2,7 @@
 
 **Showed.** Five hosts of one cell went 20 s ahead. Through its servers no move of another cell's shard won, and tables that had every epoch on time said that they had stalled. Tables at sound servers did so now and then.
 
-**Found by** a tester of the clients.
+**Found by** a separate review of the clients.
 
 **Cause.** `Status` and `Ping` gave the median of one cell's clocks, and the libraries took it for every group's. Any standby's ping set a library's time.
 

@@ -1,8 +1,8 @@
 # The coming epoch was one that a recovery had given up
 
-**Showed.** Two seconds after a recovery that gave up epochs through 93, `coming_epoch(7)` was 37. A proposal for it, as [the recipe](../../docs/candidates.md#when-sets-go-back) has it, was `UNAVAILABLE`, and the shard stayed without a primary.
+**Showed.** Two seconds after a recovery that gave up epochs through 93, `coming_epoch(7)` was 37. A proposal for it, as [the recipe](../../docs/recovery.md#when-sets-go-back) has it, was `UNAVAILABLE`, and the shard stayed without a primary.
 
-**Found by** a tester of the clients.
+**Found by** a separate review of the clients.
 
 **Cause.** Epochs that are written off have yet to tick, but do not make a log count as ahead. Both libraries and `tenure propose` then went by the time alone.
 

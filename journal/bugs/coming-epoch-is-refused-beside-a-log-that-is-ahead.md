@@ -1,6 +1,6 @@
 # Healthy groups refused the coming epoch
 
-**Showed.** One cell's logs were ten minutes ahead of time. Every other group refused `coming_epoch()`, and so `tenure propose`, for twenty minutes. A tester of the clients found it.
+**Showed.** One cell's logs were ten minutes ahead of time. Every other group refused `coming_epoch()`, and so `tenure propose`, for twenty minutes. A separate review of the clients found it.
 With epochs of 1 ms, every group refused it.
 
 **Cause.** It was one number for the pod, that of the furthest group, and 100 ms were added. A group refuses an epoch that is over 64 ticks away.

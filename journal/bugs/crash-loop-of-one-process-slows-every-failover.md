@@ -2,7 +2,7 @@
 
 **Showed.** While one process restarted every 50 ms, another's failover took 1,450 ms and not 430.
 
-**Found by** a tester of the fixes.
+**Found by** a separate review of the fixes.
 
 **Cause.** [The brake on mass restarts](overload-feeds-itself.md) counted restarts, and not servers.
 

@@ -2,7 +2,7 @@
 
 **Showed.** In about one start in a hundred, a server's only daemon heard that a newer run had called, and stopped for good.
 
-**Found by** a tester of the clients.
+**Found by** a separate review of the clients.
 
 **Cause.** The kept order of runs was queued as an ordinary task, and `KeepAlive` goes ahead of those. The list then replaced the one that had the new run.
 

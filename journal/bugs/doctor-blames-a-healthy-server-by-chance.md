@@ -2,7 +2,7 @@
 
 **Showed.** On a busy machine, 13 of 615 runs said that some server takes no call, for "No such file or directory".
 
-**Found by** a tester of the fixes.
+**Found by** a separate review of the fixes.
 
 **Cause.** It tried once, on a new channel. No TCP connection gives that error, so it arises in the client. Where in gRPC was not found.
 

@@ -2,7 +2,7 @@
 
 **Showed.** No set could gain a server whose blank machine had never been seen, or a removal waited for a last copy. `tenure doctor` said "All is well".
 
-**Found by** a tester of the operator's tools.
+**Found by** a separate review of the operator's tools.
 
 **Cause.** Only `tenure server list` looked at those two.
 

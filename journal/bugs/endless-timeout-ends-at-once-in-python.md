@@ -2,7 +2,7 @@
 
 **Showed.** With `Client(timeout=float("inf"))`, or `sys.maxsize`, every call raised `DEADLINE_EXCEEDED` at once.
 
-**Found by** a tester of the clients.
+**Found by** a separate review of the clients.
 
 **Cause.** The time that was left went to gRPC as it was, and overflowed there. `Primaries.wait_for` gave its own to a lock, which has a limit too.
 

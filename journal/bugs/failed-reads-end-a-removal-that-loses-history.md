@@ -3,7 +3,7 @@
 **Showed.** A group was recovered from a cell that it had left. Before its members had copied the history, the two servers that had it were told to leave, and then their disks failed reads, or hung in them.
 Within 12 s they were removed. Their disks were soon well again, but up to 32 of 73 noted epochs were `UNAVAILABLE` for good. With no fault nothing was lost, and a survivor of the group's own cell stayed.
 
-**Found by** a tester who attacked [the fix for a silent survivor](silence-ends-the-removal-of-a-survivor.md).
+**Found by** a separate review that attacked [the fix for a silent survivor](silence-ends-the-removal-of-a-survivor.md).
 
 **Cause.** `Scrub::fill` takes a former memory's failed read for a loss, since nobody mends a bad sector there. The members then lack nothing that is known. And `GroupState::copies_from` named only the memories that are silent.
 

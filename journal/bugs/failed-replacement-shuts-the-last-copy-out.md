@@ -2,7 +2,7 @@
 
 **Showed.** Both servers of a set were replaced at new addresses, at once. One command failed, since its server had the last copy by then. But that machine was dismissed all the same, and only `--force` brought it back.
 
-**Found by** a tester of the operator's tools.
+**Found by** a separate review of the operator's tools.
 
 **Cause.** The first map of a replacement had the new address, before the server was out of its sets.
 

@@ -2,7 +2,7 @@
 
 **Showed.** `backup hourly --since nightly` exited with 0 and could never be restored, since `backup nightly` had ended meanwhile. Also, the first backup after `tenure upgrade` replaced the last that 0.2.0 could restore.
 
-**Found by** a tester of the operator's tools.
+**Found by** a separate review of the operator's tools.
 
 **Cause.** A file is kept for the finished backups that go on from it, and an incremental one checked its chain only at its start. A backup's format was not counted as something that it holds.
 

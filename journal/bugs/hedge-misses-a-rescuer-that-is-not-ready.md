@@ -2,7 +2,7 @@
 
 **Showed.** No server was ready, and five of six were cut off from a group, which the sixth led from outside its cell. Most reads were `UNAVAILABLE`.
 
-**Found by** a tester of [the fix for calls that never ended](calls-never-end-among-unready-servers.md). The promise check met it too, in seed 310112: a watch got nothing of a group whose rescuer was not ready, though most servers were.
+**Found by** a separate review of [the fix for calls that never ended](calls-never-end-among-unready-servers.md). The promise check met it too, in seed 310112: a watch got nothing of a group whose rescuer was not ready, though most servers were.
 
 **Cause.** A ping spoke only of a server's own cell. So a client chose its second server by chance, and would have preferred any that was ready.
 

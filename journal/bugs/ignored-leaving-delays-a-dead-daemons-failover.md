@@ -2,7 +2,7 @@
 
 **Showed.** A daemon with a `ttl_ms` of a second died. Its successor never got healthy, and left. The failover came after 2.3 s.
 
-**Found by** a tester of the clients.
+**Found by** a separate review of the clients.
 
 **Cause.** Every `leaving` that was answered called off the alarm for the daemon's silence, also [one that is passed over](late-leaving-ends-a-newer-run.md).
 

@@ -2,7 +2,7 @@
 
 **Showed.** `init` and `server add` took `[2001:0db8::1]`, and the daemons ran. Every client failed with "Peer name is not in peer certificate".
 
-**Found by** a tester of the operator's tools.
+**Found by** a separate review of the operator's tools.
 
 **Cause.** gRPC compares the text that it dials with the certificate's address in its shortest form. The pod gave out the operator's spelling.
 

@@ -1,6 +1,6 @@
 # A run that was leaving ended its successor
 
-**Showed.** A daemon never got through to its process. It was stopped, and its last request, `leaving`, came after the next run had called. That run was told to stop, and the server lost its shards. A tester suspected it.
+**Showed.** A daemon never got through to its process. It was stopped, and its last request, `leaving`, came after the next run had called. That run was told to stop, and the server lost its shards. A separate review suspected it.
 
 **Found by** a fix of 0.3.0 or a separate review of one. Which was not recorded.
 

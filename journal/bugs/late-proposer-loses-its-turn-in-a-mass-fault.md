@@ -7,7 +7,7 @@ An attempt to break [an earlier fix](timely-proposal-loses-its-turn.md) found it
 
 **Fix.** A leader that may not have been told holds its first seal until all that live have shown it and have had time to send, for the timeout at most. Failovers go ahead meanwhile. After an outage of over a second it does not wait: those calls have given up, and the failovers would be dated back to its beginning. To tell more processes would have cost messages at every epoch.
 
-A tester of this fix found two faults in it. At first the wait always lasted the whole timeout, so a rolling restart missed epochs where that is longer than an epoch. And a process that had just started, and knew of no earlier leader, did not wait at all.
+A separate review of this fix found two faults in it. At first the wait always lasted the whole timeout, so a rolling restart missed epochs where that is longer than an epoch. And a process that had just started, and knew of no earlier leader, did not wait at all.
 
 **Test.** `LateProposer.*` and `RollingRestart.HoldsNoSealWhileAllArePrompt`, in `tests/sim/late_proposer_test.cc`.
 

@@ -3,7 +3,7 @@
 **Showed.** As [before](new-leader-forgets-that-a-removal-must-wait.md), but the leader was killed just after it had refused the list. The primary asked again 4 s later, and the server was gone.
 So it was when the map had its note, but the pod then stood still for longer than the wait.
 
-**Found by** two testers who attacked the wait for a refused list.
+**Found by** two separate reviews that attacked the wait for a refused list.
 
 **Cause.** No log has the refused list. For about a timeout only that leader knows of it, and the map's note lapses by the clock.
 
@@ -11,7 +11,7 @@ So it was when the map had its note, but the pod then stood still for longer tha
 A leader then holds the request and reports the shard, so the step is taken back and the list decided. The memory of refused lists and both waits of 30 timeouts are gone, and with them the earlier fixes of this kind.
 
 No clock is needed. A server is removed only from a map that bars such lists, after each group has sealed by that map and has reported no last copy. A later leader finds that map's version in the log.
-A list that no log has taken was never answered, and is as one that is still on its way. [No pod can heed those](../../docs/candidates.md#the-last-copy).
+A list that no log has taken was never answered, and is as one that is still on its way. [No pod can heed those](../../docs/shards.md#the-last-copy).
 
 **Test.** `LeavingPrimary.*`, `LastStep*.*`, `AnyMoment.*`, `LastCopiesTest.APrimaryIsRefusedOnlyOnceItsCopiesAreRemoved`.
 

@@ -2,7 +2,7 @@
 
 **Showed.** In format 1 the set was {X, Y}, X was leaving, and Y died. The list {X} was never taken, so the volume took no write. Y barred the upgrade.
 
-**Found by** a tester of the operator's tools.
+**Found by** a separate review of the operator's tools.
 
 **Cause.** Such a list waits for a map by which no server is removed. In format 1 any map that has a server leaving may be followed by its removal.
 

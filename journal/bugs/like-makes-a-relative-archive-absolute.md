@@ -2,7 +2,7 @@
 
 **Showed.** With `archive_dir = "archive"` in `--like`, as `restore` writes it, a newcomer could not archive. With `--like ./server.toml`, it got no copy of `pod.toml`.
 
-**Found by** a tester of changes on real machines.
+**Found by** a separate review of changes on real machines.
 
 **Cause.** Paths are made absolute when they are read, and this one was not turned back. And the pattern's folder was compared with a slash at its end.
 

@@ -1,6 +1,6 @@
 # Many reboots cost sound disks their votes
 
-**Showed.** A tester of the core found it. Three of five servers booted 33 times while the other two were off. With all five back, every group said that they had lost their data, and only a recovery helped.
+**Showed.** A separate review of the core found it. Three of five servers booted 33 times while the other two were off. With all five back, every group said that they had lost their data, and only a recovery helped.
 
 **Cause.** A host keeps 32 forebears, and forgot the oldest: the very one that the groups named.
 

@@ -3,7 +3,7 @@
 **Showed.** In two ways. All three daemons started before their disks were mounted: the volume read as zeros, and each good file was refilled with them as it came back.
 And after a restore the last copy in sync, which the restored set lacked, was not mounted yet: a dropped copy was served, and written over it.
 
-**Found by** a tester of the latest fixes.
+**Found by** a separate review of the latest fixes.
 
 **Cause.** [Three](empty-copy-wipes-the-good-ones.md) [earlier](unmounted-last-copy-loses-its-writes.md) [fixes](blank-last-copy-is-believed-after-a-recovery.md) each distrusted a blank file in one place. Elsewhere it still counted as a copy with no writes.
 

@@ -2,7 +2,7 @@
 
 **Showed.** A successor of the same name was down, and the others had restarted. The old machine's process stopped 30 ms after each start, but had been seen alive by then. Its server was a primary in 77 epochs on end.
 
-**Found by** a tester who attacked [the fix for namesakes](replaced-machine-passes-for-a-successor-of-its-name.md).
+**Found by** a separate review that attacked [the fix for namesakes](replaced-machine-passes-for-a-successor-of-its-name.md).
 
 **Cause.** Only the old process itself acted on the generation in the map.
 

@@ -2,7 +2,7 @@
 
 **Showed.** A primary [was refused](removal-takes-a-last-copy-whose-set-it-refused.md), and the leader restarted. The removal ended before the primary asked again.
 
-**Found by** a tester who attacked that fix.
+**Found by** a separate review that attacked that fix.
 
 **Cause.** Only that leader knew of the refusal, and the first report without it ended the wait.
 

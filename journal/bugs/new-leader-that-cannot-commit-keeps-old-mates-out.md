@@ -1,6 +1,6 @@
 # A new leader that could not commit kept cell-mates of 0.2.0 out
 
-**Showed.** In mid-upgrade, the one upgraded process led, and lost its links to two memories while a third's disk was full. No group settled until it was killed. A tester of [an earlier fix](split-cell-with-full-disks-never-rests.md) found it.
+**Showed.** In mid-upgrade, the one upgraded process led, and lost its links to two memories while a third's disk was full. No group settled until it was killed. A separate review of [an earlier fix](split-cell-with-full-disks-never-rests.md) found it.
 
 **Cause.** It said that it was cut off only in a field of its beat that 0.2.0 passes over.
 

@@ -3,7 +3,7 @@
 **Showed.** In a pod that was half rolled, a replacement was `DECIDED` while a leader of 0.2.0 kept the server in a set. The blank machine became that shard's primary.
 And in format 1, [replacements of running servers](replacements-together-take-the-majority.md) could still take a majority together.
 
-**Found by** a tester of the operator's tools.
+**Found by** a separate review of the operator's tools.
 
 **Cause.** A leader of 0.2.0 lists no sets, which was read as "no set has it". A map of format 1 records no swaps.
 

@@ -2,7 +2,7 @@
 
 **Showed.** Under systemd it came back every second, and claimed its cell's groups. With a timeout of 1.5 s, the newest epochs were unsettled for up to 30 s of 30.
 
-**Found by** a tester of the latest fixes.
+**Found by** a separate review of the latest fixes.
 
 **Cause.** 0.2.0 mostly exits before [the stub](old-process-stops-an-upgraded-pod.md) is on its disk. Each run claimed groups after half a timeout, and asked for the map only after a whole one.
 

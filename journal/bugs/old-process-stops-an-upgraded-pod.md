@@ -2,7 +2,7 @@
 
 **Showed.** After `tenure upgrade`, server 0's process was started from the old package. It kept running and claimed its cell's groups, whose logs it could not read. The others deferred to it, so no epoch settled.
 
-**Found by** a tester of the operator's tools.
+**Found by** a separate review of the operator's tools.
 
 **Cause.** 0.2.0 stops when it decodes a map of a higher format. But a map of format 2 has more fields, so it took each for damaged. The made-up next release of `tests/upgrade` left the map as it was.
 

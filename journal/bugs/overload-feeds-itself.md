@@ -7,7 +7,7 @@
 **Fix.** The rules are the same for every size. A beat that is over half a period late counts as the next one too. A host is asked about an exit only once a probe is ignored.
 Each needless takeover doubles the cell's patience with its leader (`Grace`). A wrong suspicion of a cell-mate slows the judges' clocks as a wrong verdict does, and both fade over eight timeouts.
 These were judged in the simulator. On real processes they were not enough: three runs of `thousand` at ffbb91a5 took 7,541, 383 and 13,300 shards from healthy servers,
-against 5,605, 0 and 0 at 2d14155 ([figures](../../docs/performance.md#what-the-fixes-of-030-cost)). Most epochs were missed while 501 processes restarted, and the pod took a sixth more CPU.
+against 5,605, 0 and 0 at 2d14155 ([figures](../figures-of-0.3.0.md#what-the-fixes-of-030-cost)). Most epochs were missed while 501 processes restarted, and the pod took a sixth more CPU.
 
 **Test.** `Starved.ProcessesThatAreLateAskLessOfTheirMemories`, which is the test of the old brake, unchanged. `Duels.EndAfterOneNeedlessTakeoverWhichACalmForgets`, `Duels.StallsThatGrowBeyondTheTimeoutMoveNoShard`.
 The test of the README's bench no longer claims most of the cores.

@@ -2,7 +2,7 @@
 
 **Showed.** A proposal for an epoch some seconds ahead was `UNAVAILABLE` before its tick, with every memory well. Its value then won.
 
-**Found by** a tester of the core, first in the promise check (seed 310103).
+**Found by** a separate review of the core, first in the promise check (seed 310103).
 
 **Cause.** The call's deadline was its tick, turned into an instant of the clock for timeouts at that moment's rate. That clock runs slow after wrong verdicts. When it came back to speed, the deadline came first.
 A step back of the hosts' clocks did the same.

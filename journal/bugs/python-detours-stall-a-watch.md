@@ -1,7 +1,7 @@
 # A Python watch stalled in spite of its detours
 
 **Showed.** A table whose server was cut off from a group never went on after that group's recovery. And while one group had been down for a minute, half of the tables took no detour around a new cut.
-A tester of the [detours](watch-covers-only-two-sides-of-a-cut.md) found both. The C++ client had neither.
+A separate review of the [detours](watch-covers-only-two-sides-of-a-cut.md) found both. The C++ client had neither.
 
 **Found by** a fix of 0.3.0 or a separate review of one. Which was not recorded.
 

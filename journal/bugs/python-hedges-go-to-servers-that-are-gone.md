@@ -2,7 +2,7 @@
 
 **Showed.** A client outlived the removal of four servers that it had learnt of. In a later cut between two cells, 6 of 22 reads were `UNAVAILABLE`, which a new client had answered.
 
-**Found by** a tester of the clients.
+**Found by** a separate review of the clients.
 
 **Cause.** A server counted as answering until a ping of it failed. One that was removed, or was not among the 64 standbys, was never pinged again. A hedged request that failed changed nothing.
 

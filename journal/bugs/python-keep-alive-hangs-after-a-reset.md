@@ -1,6 +1,6 @@
 # Python's KeepAlive never called again after a reset
 
-**Showed.** A process hung, and its machine was reset. A healthy daemon on another machine never called the new process, and its `error` was `None`. The server could be no primary. A tester of the clients found it.
+**Showed.** A process hung, and its machine was reset. A healthy daemon on another machine never called the new process, and its `error` was `None`. The server could be no primary. A separate review of the clients found it.
 
 **Cause.** The daemon waited for an answer on a connection whose other end was gone. It sent nothing more, so no packet told it so. Only the C++ library had gRPC's own pings.
 

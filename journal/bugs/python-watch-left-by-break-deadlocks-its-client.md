@@ -2,7 +2,7 @@
 
 **Showed.** A program left `for settled in pod.watch()` by `break`, a few times over. Then every call of every thread hung, with no fault.
 
-**Found by** a tester of the clients.
+**Found by** a separate review of the clients.
 
 **Cause.** A watch and its generator referred to each other, so only the collector ended one. That runs at any allocation, also under the lock of `Stay`, which ending a call took again.
 

@@ -2,7 +2,7 @@
 
 **Showed.** Three cells were cut from each other, and a client read shards of two. Its table got nothing of the third for as long as the cut lasted. With one cut it said `Stalled` a third of the time.
 
-**Found by** a tester of the clients.
+**Found by** a separate review of the clients.
 
 **Cause.** Each hedge that helped moved the client, about every 2 s. The 3 s before a detour counted from the last move, and each move lost the groups of the side that it left.
 

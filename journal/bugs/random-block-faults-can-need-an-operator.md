@@ -6,4 +6,7 @@
 Such a file cannot be told from an old one, so [step 7](../../examples/block-device/copies.md#7-do-not-trust-a-copy-that-has-restarted) waits for an operator's word about the blank disk. The test gives none.
 When that state was staged by hand, the word brought the volume back with its data.
 
-**Fix.** **Open.** The test could give that word for exactly the files that it has blanked.
+**Fix.** The test was wrong, since the wait is documented. It now gives that word, but only for a file that it has erased itself, that a daemon's log has asked for, and while no file has a note of the present set.
+A primary that asks in any other state still fails the test. `tests/outside/volumes.py` erases files too, and does the same. No fault, limit or check of the data changed.
+
+**Test.** `test_a_set_that_no_file_has_noted_waits_for_word_of_a_blank_disk` stages the state.

@@ -2,7 +2,7 @@
 
 **Showed.** A pod grew, and later every member of a group that had moved lost its disk. `tenure recover` forked at position 0, though three sound disks of the pod held the log up to the move.
 
-**Found by** a tester of the core.
+**Found by** a separate review of the core.
 
 **Cause.** A recovery, a refill and a read of history asked only the group's present cell. No map says where a group has been.
 

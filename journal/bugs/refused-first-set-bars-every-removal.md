@@ -2,7 +2,7 @@
 
 **Showed.** An unrelated server was said to have the shard's last copy. It came from [a fix](removal-takes-a-last-copy-whose-first-set-it-refused.md).
 
-**Found by** a tester who attacked that fix.
+**Found by** a separate review that attacked that fix.
 
 **Cause.** The leader remembered that it had refused a list, and not which.
 

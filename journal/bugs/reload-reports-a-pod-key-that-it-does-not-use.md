@@ -2,7 +2,7 @@
 
 **Showed.** All servers were reloaded with a new `pod_key`. `doctor` said "All is well" though no daemon could restart, and `server replace` wrote a folder whose machine could not join.
 
-**Found by** a tester of the operator's tools.
+**Found by** a separate review of the operator's tools.
 
 **Cause.** The digest of the keys was taken of the file, but the fabric keeps the key that it started with.
 

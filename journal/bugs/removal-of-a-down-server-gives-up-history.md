@@ -2,7 +2,7 @@
 
 **Showed.** A recovered group had yet to copy its history from servers that were down for a while. A plain `tenure server remove` of them exited 0, and that history was gone, though their disks came back.
 
-**Found by** the tester who attacked [the fix for former cells](long-silence-ends-a-removal-that-loses-history.md).
+**Found by** the separate review that attacked [the fix for former cells](long-silence-ends-a-removal-that-loses-history.md).
 
 **Cause.** To remove a server that is down was taken as the word that its disk is gone.
 

@@ -2,7 +2,7 @@
 
 **Showed.** As [before](removal-takes-a-last-copy-whose-set-it-refused.md), but the shard had only an operator's list so far.
 
-**Found by** a tester who attacked that fix.
+**Found by** a separate review that attacked that fix.
 
 **Cause.** A leader looked only at shards that had sets, and let a set only shrink to servers that are leaving.
 

@@ -2,7 +2,7 @@
 
 **Showed.** The set was {X, Y}, and X was leaving. Y's daemon restarted on an empty disk. The set {X} was refused again and again, the removal ended, and only X had the volume.
 
-**Found by** a tester of the clients.
+**Found by** a separate review of the clients.
 
 **Cause.** The pod took a member that lives for a copy in sync. [The earlier fix](leaving-primary-cannot-drop-its-dead-peer.md) covered only dead ones, and a refusal left no trace.
 

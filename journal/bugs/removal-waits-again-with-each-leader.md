@@ -2,7 +2,7 @@
 
 **Showed.** A removal that had once had to wait never ended while some leader restarted every few seconds. It came from [a fix](new-leader-forgets-that-a-removal-must-wait.md).
 
-**Found by** a tester who attacked that fix.
+**Found by** a separate review that attacked that fix.
 
 **Cause.** That fix wanted every group to have had one leader for 30 timeouts.
 

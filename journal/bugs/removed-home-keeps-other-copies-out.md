@@ -2,7 +2,7 @@
 
 **Showed.** After `tenure server remove`, that server's daemon ran on. Another daemon restarted, and its copy never came back into sync.
 
-**Found by** a tester of the clients.
+**Found by** a separate review of the clients.
 
 **Cause.** The primary adds all homes that answer in one request, and no set may gain a removed server.
 

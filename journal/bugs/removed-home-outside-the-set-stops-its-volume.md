@@ -2,7 +2,7 @@
 
 **Showed.** As [before](removed-home-stops-its-volume-after-a-recovery.md), but an operator had taken that home out of the set.
 
-**Found by** a tester who attacked that fix.
+**Found by** a separate review that attacked that fix.
 
 **Cause.** A takeover in doubt keeps every home with the newest version, and no set may gain a server that is removed.
 

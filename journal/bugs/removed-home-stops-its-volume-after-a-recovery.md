@@ -2,7 +2,7 @@
 
 **Showed.** As [at a restart](removed-home-stops-its-volume-at-the-next-restart.md), but the set was in doubt.
 
-**Found by** a tester who attacked that fix.
+**Found by** a separate review that attacked that fix.
 
 **Cause.** A takeover in doubt had an ending of its own.
 

@@ -2,7 +2,7 @@
 
 **Showed.** A volume was in sync on 0, 1 and 2, and server 2 was removed while its daemon ran on. Daemons 0 and 1 restarted, and the volume hung beside three whole copies.
 
-**Found by** a tester of the clients.
+**Found by** a separate review of the clients.
 
 **Cause.** A takeover keeps only the members that have run all along. The pod takes no set of only removed servers, and each try asked for the same.
 

@@ -2,7 +2,7 @@
 
 **Showed.** The three machines of a group died, and were replaced with `--out pod`, where `init` had left their first memories. The group began again at epoch 1, and an instance had two values.
 
-**Found by** a tester of changes on real machines.
+**Found by** a separate review of changes on real machines.
 
 **Cause.** The command took any folder of the same pod, and kept what its `memory/` held.
 

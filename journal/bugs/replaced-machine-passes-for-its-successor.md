@@ -4,7 +4,7 @@
 The pod took that for a restart of the healthy successor, whose shards lost their values, once a second under the shipped unit. An old process that had only hung
 could also give its storage the tokens of the new machine's. A removed server added a verdict at each start.
 
-**Found by** two testers, of the core and of the operator's tools.
+**Found by** two separate reviews, of the core and of the operator's tools.
 
 **Cause.** The secret and the id are the same on both machines, and nothing else was asked of a peer. A new map changed whom a process dialled, but not whom it heard.
 

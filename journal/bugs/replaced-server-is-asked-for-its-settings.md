@@ -2,7 +2,7 @@
 
 **Showed.** `server replace` was refused at random, for the settings or keys of the very server that it was to replace.
 
-**Found by** a tester of changes on real machines.
+**Found by** a separate review of changes on real machines.
 
 **Cause.** The newcomer's files were compared with those of whichever server answered.
 

@@ -2,7 +2,7 @@
 
 **Showed.** Two of five servers awaited their swaps. A third replacement was accepted while that server rebooted. It came back, all three were swapped, and every log had lost its majority.
 
-**Found by** a tester of the latest fixes.
+**Found by** a separate review of the latest fixes.
 
 **Cause.** [The check](replacements-together-take-the-majority.md) took down for gone. The map replicas could also gain awaited servers after it had been made.
 

@@ -2,7 +2,7 @@
 
 **Showed.** With no fault and no `--force`, `server replace` was accepted for three of five servers in turn. Once the machines were swapped, every group had lost its majority. With all five, all history was gone.
 
-**Found by** a tester of the operator's tools.
+**Found by** a separate review of the operator's tools.
 
 **Cause.** A memory whose replacement was decided still ran, and so counted as whole in the check of the next.
 

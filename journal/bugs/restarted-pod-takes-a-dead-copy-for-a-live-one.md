@@ -2,7 +2,7 @@
 
 **Showed.** A set was {3, 4}, and server 4 had been off for seconds. `tenure server replace 3` was refused. Made while the processes restarted, it was decided: server 3 was wiped, and the shard had no primary.
 
-**Found by** a tester of the core.
+**Found by** a separate review of the core.
 
 **Cause.** A leader counted every server that it had not found dead as a copy. A new process has found none dead, and a change that waits is judged as soon as all groups are led.
 

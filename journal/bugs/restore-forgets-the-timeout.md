@@ -1,6 +1,6 @@
 # A restore forgot the pod's timeout
 
-**Showed.** A pod on one machine had a timeout of 400 ms, and had removed a server. `tenure restore --dir` gave it about 52 ms. A tester noticed it.
+**Showed.** A pod on one machine had a timeout of 400 ms, and had removed a server. `tenure restore --dir` gave it about 52 ms. A separate review noticed it.
 
 **Found by** a fix of 0.3.0 or a separate review of one. Which was not recorded.
 

@@ -13,4 +13,4 @@
 **Cost.** A backup's closing may have one more byte, though never before `tenure upgrade`. Such a restore compresses, syncs and reads back each copy of each chunk, so it takes longer, and the operator has a second folder to move.
 A restored memory starts with at most 4 MiB of each log on its disk, where a running one keeps `archive_keep_mib`.
 
-**Left.** A backup from before `tenure upgrade` has no such note, and nor has one whose `Status` call failed. Those [restore as before](../../docs/backup.md#restoring).
+**Left.** A backup from before `tenure upgrade` has no such note, and nor has one whose `Status` call failed. Those [restore as before](../../docs/recovery.md#restoring).

@@ -2,7 +2,7 @@
 
 **Showed.** A server was added in a rack of 2^31 or more. The pod worked and its backups were sound, but none could be restored: "servers.rack: must be a whole number from 0 to 2147483647".
 
-**Found by** a tester of the operator's tools.
+**Found by** a separate review of the operator's tools.
 
 **Cause.** The API and the pod map hold a rack in 32 bits, and `pod.toml` allowed 31.
 

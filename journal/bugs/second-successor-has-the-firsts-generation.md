@@ -2,7 +2,7 @@
 
 **Showed.** Before `tenure upgrade`, a server was replaced twice at one name. The first successor came back, and ran on beside the second as one server.
 
-**Found by** a tester who attacked [the fix for namesakes](replaced-machine-passes-for-a-successor-of-its-name.md).
+**Found by** a separate review that attacked [the fix for namesakes](replaced-machine-passes-for-a-successor-of-its-name.md).
 
 **Cause.** A generation is the version of the map in the folder, and a replacement that had nothing to note made no new version.
 

@@ -2,7 +2,7 @@
 
 **Showed.** A cell took no connections. If the next took none either, or could not reach its memories, calls for its shards failed for good through some cells.
 
-**Found by** a tester of [the first fix for such a cell](cell-that-takes-no-connection-is-never-bypassed.md).
+**Found by** a separate review of [the first fix for such a cell](cell-that-takes-no-connection-is-never-bypassed.md).
 
 **Cause.** Each cell chose a visitor among the leaders that it could connect to, and a board has one place to spare. And nobody checked that the visitor got there.
 

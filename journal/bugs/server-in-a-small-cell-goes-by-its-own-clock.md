@@ -2,7 +2,7 @@
 
 **Showed.** The ninth server of nine had a clock that was 3 s behind. Every `tenure propose` through it chose an epoch that had settled. With a right clock, it missed a step of the pod's.
 
-**Found by** a tester of the core.
+**Found by** a separate review of the core.
 
 **Cause.** A process wants the median of as many hosts as make a group's majority, and read only its own cell's. With fewer it kept its own clock, or whatever a look at the map's log had once shown.
 

@@ -2,7 +2,7 @@
 
 **Showed.** A group was recovered from one memory of its own cell. Before the others had copied it, that server was told to leave, and then fell silent. After `replace_after_ms` it was removed, and 18 of 37 noted epochs were gone. In format 1 the same befell a former cell.
 
-**Found by** a tester who attacked [the fix for former cells](long-silence-ends-a-removal-that-loses-history.md).
+**Found by** a separate review that attacked [the fix for former cells](long-silence-ends-a-removal-that-loses-history.md).
 
 **Cause.** A group named only the memories of other cells as those that it may have to copy from. And a map of format 1 cannot note who was up.
 

@@ -6,9 +6,10 @@
 
 **Cause.** Its leader cannot tell that from two clocks that are ahead.
 
-**Fix.** **Open,** but `coming_epoch(shard)` now gives an epoch that such a group takes. It ends when a spare has replaced a dead memory, or the clock is set right.
+**Fix.** The leader now [keeps such a proposal](slow-clock-makes-a-far-proposal-unavailable.md) through a lag of up to a minute, and `coming_epoch(shard)` gives an epoch that needs no wait.
+The lag itself has [no fix](../limits.md). It ends when a spare has replaced a dead memory, or the clock is set right.
 
 **Tried.** The leader caught up to what another group had sealed, as far as most of its answering clocks agreed (cb36caab). But then two fast clocks of five seal the future, if most of another group's are fast too.
 That breaks a promise for ever, where this only makes epochs late, so it was undone. Every rule that catches up has such a case, since the two look the same from everywhere.
 
-**Test.** `DISABLED_HeldBackGroup.*`.
+**Test.** `HeldBackGroup.*`.

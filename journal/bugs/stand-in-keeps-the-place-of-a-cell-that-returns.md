@@ -2,7 +2,7 @@
 
 **Showed.** Two cells took no connections, and one of them restarted. From then on its servers answered for no other cell's shards.
 
-**Found by** a tester of [referrals round the ring](second-visitor-is-crowded-out.md).
+**Found by** a separate review of [referrals round the ring](second-visitor-is-crowded-out.md).
 
 **Cause.** While the cell was away, another leader took its place on the board before it. Every call renewed that visit, whatever had become of its reason.
 

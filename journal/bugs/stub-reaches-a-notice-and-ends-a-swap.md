@@ -2,7 +2,7 @@
 
 **Showed.** As it stopped, a process of 0.2.0 wrote [its stub](old-process-stops-an-upgraded-pod.md) over a notice. A process of this release read it there, knew of no swap, and let a set gain the replaced server. The blank machine became that shard's primary.
 
-**Found by** a tester of the latest fixes.
+**Found by** a separate review of the latest fixes.
 
 **Cause.** A stub has the version of the map, and was passed over only in the kept file.
 

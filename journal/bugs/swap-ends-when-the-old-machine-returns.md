@@ -3,7 +3,7 @@
 **Showed.** A server that had once begun blank was replaced while it was down. Its old machine came back, the wait for the swap ended, and a primary added it to a set.
 After the real swap, the blank machine became that shard's primary.
 
-**Found by** a tester of the operator's tools.
+**Found by** a separate review of the operator's tools.
 
 **Cause.** The map noted the old incarnation only if the cell's leader had seen it since its own start. Otherwise any incarnation that had begun blank was taken for the new machine.
 

@@ -2,7 +2,7 @@
 
 **Showed.** A log was 15 s ahead of time, and a table's server lost its links to the memories. The table had every epoch, and said `Stalled` in 42 of 45 seconds, also after the log had caught up.
 
-**Found by** a tester of the clients. It came with [another fix](table-passes-for-current-in-a-cell-that-is-behind.md).
+**Found by** a separate review of the clients. It came with [another fix](table-passes-for-current-in-a-cell-that-is-behind.md).
 
 **Cause.** The libraries reckon that such a log goes on at full pace, until a ping names a later epoch or tells a time beyond the tick. A server that was not ready did neither.
 

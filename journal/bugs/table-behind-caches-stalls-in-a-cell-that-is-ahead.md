@@ -2,7 +2,7 @@
 
 **Showed.** One cell's hosts went 20 s ahead. There a table of one server's shards had every epoch of the other cells on time, and took them for 20 s old.
 
-**Found by** a tester of [the fix for clients](client-goes-by-the-clocks-of-its-servers-cell.md).
+**Found by** a separate review of [the fix for clients](client-goes-by-the-clocks-of-its-servers-cell.md).
 
 **Cause.** A process learned of another cell's time only from a leader's own answer.
 
@@ -17,4 +17,4 @@ A cache keeps a leader's time as long as its answer, so for a second or two afte
 **Still open.** `table-on-a-detour-stalls-in-a-cell-that-is-ahead`. A table judges all groups by its first server's time, also those that it gets through a second, of whose leaders the first hears nothing.
 The libraries would have to ping every server that carries a group, and keep a time for each. To go by a standby's last ping would let an old table pass for current after a leap.
 
-And [the time swings](time-swings-in-a-cell-that-is-ahead.md) in such a cell.
+[The time also swung](time-swings-in-a-cell-that-is-ahead.md) in such a cell.

@@ -2,7 +2,7 @@
 
 **Showed.** Five hosts of its server's cell went 20 s behind, and the queue on a table's link grew to 8 s. For a shard of another cell, `owner()` gave answers that were 7 s old.
 
-**Found by** a tester who attacked [the fix for a cell that is ahead](client-goes-by-the-clocks-of-its-servers-cell.md). It was there before that fix.
+**Found by** a separate review that attacked [the fix for a cell that is ahead](client-goes-by-the-clocks-of-its-servers-cell.md). It was there before that fix.
 
 **Cause.** A table measures an epoch's age by its server's time, unless pings say that the log is ahead of that. Only a leader could say so, and this one was on time by its own clocks.
 Besides, both libraries forgot what a ping had said once that epoch's tick was due, though the next ping was still in the queue. And between pings they took such a log to go at half pace.

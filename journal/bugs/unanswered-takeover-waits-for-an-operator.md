@@ -2,7 +2,7 @@
 
 **Showed.** All daemons of a volume restarted, one on a new disk. The takeover's `SetCandidates` was decided, but its answer was lost. The volume then waited for an operator, beside two whole copies.
 
-**Found by** a tester of [the fix that caused it](blank-files-count-as-an-answer.md).
+**Found by** a separate review of [the fix that caused it](blank-files-count-as-an-answer.md).
 
 **Cause.** The primary's own change made the good files older than the set, and an old file is not believed beside a blank one.
 

@@ -2,7 +2,7 @@
 
 **Showed.** The leader fell at the tick, and the asking process ran late. Its timely proposal was passed over if the leader's word of it had been lost, or if the group then had no leader for over a second.
 
-**Found by** a tester of [the fix for mass faults](late-proposer-loses-its-turn-in-a-mass-fault.md).
+**Found by** a separate review of [the fix for mass faults](late-proposer-loses-its-turn-in-a-mass-fault.md).
 
 **Cause.** A successor could not tell no word from lost word. And a call that gave up took its proposals with it, so that nobody sent them again.
 

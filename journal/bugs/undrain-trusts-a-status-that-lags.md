@@ -2,7 +2,7 @@
 
 **Showed.** In a rolling restart, a memory host did not start again. `undrain` exited with 0, and the next server's restart took the majority.
 
-**Found by** a tester who attacked the wait of `undrain`.
+**Found by** a separate review that attacked the wait of `undrain`.
 
 **Cause.** A status shows a memory as up for three timeouts after it has stopped.
 

@@ -5,7 +5,7 @@
 - A client was opened at a server that had lost its links to the memories. Its table answered while 12 s behind.
 - Such a server had kept a time that was 10 s ahead. Tables at *other* servers answered while 9 s behind.
 
-**Found by** a tester of the clients.
+**Found by** a separate review of the clients.
 
 **Cause.** The server told no time, but measured `ahead` and `behind_ms` by one. So a new client could give a backlog no age, and any client took a standby's `behind_ms` at face value.
 

@@ -2,7 +2,7 @@
 
 **Showed.** `tenure upgrade` passed with every memory host on 0.2.0, and one down. No harm was seen, but the way back was gone before any host had tried the release.
 
-**Found by** a tester of changes on real machines.
+**Found by** a separate review of changes on real machines.
 
 **Cause.** The pod judges only its processes, since only they have a format.
 

@@ -2,7 +2,7 @@
 
 **Showed.** It printed `"renewed": []` and `"skipped": 0`, whatever the pod had sent. A script would keep a token that is deposed.
 
-**Found by** a tester of the clients.
+**Found by** a separate review of the clients.
 
 **Cause.** The part of a `Settled` for the chosen shards was copied field by field, and two fields came later.
 

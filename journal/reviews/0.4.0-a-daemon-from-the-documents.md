@@ -61,7 +61,7 @@ The guide now covers each of these.
 | `DEAD` and `ALIVE` | They can repeat |
 | An empty set | A shard without candidates comes with one, and to send it back ends the run |
 | A recovery | Shards wait for a proposal or an operator, and the C library cannot propose |
-| [Candidates](../../docs/candidates.md#keeping-the-set) | It gave only the separate calls, and did not say that `Serve` replaces them. It now points to the guide |
+| [Candidates](../../docs/shards.md#keeping-the-set) | It gave only the separate calls, and did not say that `Serve` replaces them. It now points to the guide |
 
 ## Tried one by one, and sound
 

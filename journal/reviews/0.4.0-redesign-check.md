@@ -61,7 +61,7 @@ Two pods of 6c51a194, with 0 and 3 candidates, were stopped with about 1,000 sha
 
 Another separate review, which wrote none of the code, repeated the check with new seeds. It changed no rule, act or limit, and repeated no run.
 **No run lost a decision or gave two values for an instance. One run broke D53, by a bug that is still open.**
-The list of promises was compared with the brief, the README, docs/promises.md, and this release's changes to the API's and the protocol's documents. It needed no change.
+The list of promises was compared with the brief, the README, tests/promises.md, and this release's changes to the API's and the protocol's documents. It needed no change.
 
 All had disk durability, and most ran beside the full CI. fd4e8882 differs from ec197559 only in the simulator's auditor. 0bd7ff0a changes the libraries' hedges.
 

@@ -79,7 +79,7 @@ enum class Bug {
   kServeLastNewsWins,     // It gives a shard back on news of an epoch before the one that took it.
   kServeHidesRenewal,     // It gives no new token for a shard that its daemon holds already.
   kServeHidesOperator,    // It does not tell of a set that somebody else has changed.
-  kServeDropsUnseen,      // A copy leaves the sets of shards that the daemon had yet to hear of.
+  kServeDropsUnseen,      // A copy leaves the sets of shards that the daemon has not taken over.
   kUnsharedWatches,       // Each watch asks the leaders for itself.
   kUnrationedWatches,     // A process asks at once for every old table that its watches want.
   kAskForFarEpochs,       // A watch asks for its first epoch however far off that is.

@@ -41,6 +41,9 @@ Result<bench::Report> run_on_fresh_pod(const scenario::Scenario& scenario, const
       .and_then([&] { return pod->start_all(); })
       .and_then([&] { return pod->await_epoch(kFirstEpochPatience, flags.run.interrupted); })
       .and_then([&] { return bench::LocalSystem::open(*pod, scenario.seed); })
+      .and_then([](std::unique_ptr<bench::LocalSystem> system) {
+        return system->check_countable().map([&] { return std::move(system); });
+      })
       .and_then([&](auto system) { return bench::run(scenario, *system, flags.run); });
 }
 
@@ -128,7 +131,7 @@ Exit run_bench(Flags flags) {
 Command::Run define(CLI::App& command) {
   const auto flags = std::make_shared<Flags>();
   const auto seconds = std::make_shared<std::string>();
-  command.add_option("scenario", flags->file, "A file as in docs/scenarios.md")->required();
+  command.add_option("scenario", flags->file, "A file as in scenarios/README.md")->required();
   command.add_option("--seed", flags->seed, "Replace the scenario's seed")->type_name("N");
   command.add_option("--seconds", *seconds, "Replace its measured time")->type_name("N");
   command.add_option("--set", flags->overrides, "Replace any key, as in pod.servers=8")

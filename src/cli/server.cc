@@ -75,6 +75,12 @@ Command::Run define_drain(CLI::App& command) {
   const auto flags = std::make_shared<DrainFlags>();
   // ChangeRequest.force_drain in tenure.proto says why this is off, and when to give it.
   command.add_flag("--force", flags->force, "Even if stopping them would stop a group or a shard");
+  command
+      .add_option_function<std::string>(
+          "--owner", [flags](const std::string& name) { flags->owner = name; },
+          "Whose drain it is. Only its owner may repeat it. Default: the shell or script that "
+          "calls")
+      ->type_name("NAME");
   add_length_of_time(
       command, flags->keep_memory_ms, pod::Drain::kLongestKeep,
       fmt::format("How long their memories may be away without being replaced. Default: {}m",
@@ -140,8 +146,12 @@ Command::Run define_replace(CLI::App& command) {
 Command::Run define_relabel(CLI::App& command, LabelPart part) {
   const auto words = std::make_shared<std::vector<std::string>>();
   command.add_option("SETTINGS", *words, "Each as SERVERS=NUMBER, such as 0-7,12=2")->required();
-  return Changing::define(command,
-                          [=](Changing& changing) { return relabel(changing, *words, part); });
+  const auto force = std::make_shared<bool>();
+  // ChangeRequest.Relabel in tenure.proto says why this is off, and when to give it.
+  if (part == LabelPart::kZone)
+    command.add_flag("--force", *force, "Even if the loss of one zone could then stop a group");
+  return Changing::define(
+      command, [=](Changing& changing) { return relabel(changing, *words, part, *force); });
 }
 
 Command::Run define(CLI::App& command) {

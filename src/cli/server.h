@@ -23,6 +23,7 @@ struct Newcomers {
 struct DrainFlags {
   bool force = false;
   std::optional<uint64_t> keep_memory_ms;
+  std::optional<std::string> owner;
 };
 
 struct Replacement {
@@ -43,6 +44,6 @@ Result<std::string> replace(Changing& changing, const Replacement& wanted, const
 enum class LabelPart { kZone, kWeight };
 // Each word is SERVERS=NUMBER.
 Result<std::string> relabel(Changing& changing, const std::vector<std::string>& words,
-                            LabelPart part);
+                            LabelPart part, bool force);
 
 }  // namespace tenure::cli

@@ -1,3 +1,6 @@
+#include <sys/utsname.h>
+#include <unistd.h>
+
 #include "cli/remote/diagnosis.h"
 #include "cli/remote/output.h"
 #include "cli/remote/shard_numbers.h"
@@ -155,6 +158,13 @@ std::string way_back_for(const Status::Server& replaced) {
       replaced.id(), replaced.grpc());
 }
 
+// Operators often share an account and a machine, but not a shell.
+std::string calling_program() {
+  utsname machine{};
+  ::uname(&machine);
+  return fmt::format("{}:{}", machine.nodename, ::getppid());
+}
+
 }  // namespace
 
 Exit ok_to_stop(Target target, const Ids& ids) {
@@ -175,6 +185,7 @@ Result<std::string> drain(Changing& changing, const Ids& ids, DrainFlags flags) 
   v1::ChangeRequest request;
   request.mutable_drain()->mutable_servers()->Add(ids.begin(), ids.end());
   request.set_force_drain(flags.force);
+  request.set_drain_owner(flags.owner.value_or(calling_program()));
   if (flags.keep_memory_ms) request.set_keep_memory_ms(*flags.keep_memory_ms);
   Result<Held> held;
   const auto lacking = [&](const Status& status) {

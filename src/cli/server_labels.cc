@@ -9,8 +9,9 @@
 namespace tenure::cli {
 
 Result<std::string> relabel(Changing& changing, const std::vector<std::string>& words,
-                            LabelPart part) {
+                            LabelPart part, bool force) {
   v1::ChangeRequest request;
+  request.mutable_relabel()->set_force(force);
   changing.bad_input = true;
   for (const std::string& word : words) {
     const std::pair<std::string, std::string> sides = absl::StrSplit(word, absl::MaxSplits('=', 1));

@@ -21,6 +21,7 @@ struct Flags {
   uint64_t lost_through = 0;
   std::optional<uint64_t> born;
   bool confirmed = false;
+  bool one_zone = false;
 };
 
 std::string verdict_text(Response::Verdict verdict) {
@@ -65,6 +66,7 @@ Exit create(const Flags& flags, const Target& target) {
   v1::CreateShardRequest request;
   if (flags.shard) request.set_shard(*flags.shard);
   request.set_lost_through(flags.lost_through);
+  request.set_one_zone(flags.one_zone);
   if (!flags.servers.empty()) {
     const auto servers = parse_ranges(flags.servers, ownership::kMaxCandidates);
     if (!servers) return complain(Exit::kBadInput, "--candidates: " + servers.error());
@@ -134,6 +136,8 @@ Command::Run define_create(CLI::App& command, const std::shared_ptr<Flags>& flag
       .add_option("--candidates", flags->servers,
                   "Its first set, in order of preference, such as 3,7,11. Default: the pod's")
       ->type_name("SERVERS");
+  // CreateShardRequest in tenure.proto says why this is off, and when to give it.
+  command.add_flag("--one-zone", flags->one_zone, "Even if all of its candidates share a zone");
   command.add_option("--request-id", flags->request_id,
                      "Any unique text, such as a volume's UUID. A repeat yields the same shard");
   command

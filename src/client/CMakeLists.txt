@@ -32,6 +32,6 @@ configure_file(${PROJECT_SOURCE_DIR}/cmake/tenure.pc.in tenure.pc @ONLY)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/tenure.pc DESTINATION lib/pkgconfig COMPONENT client)
 install(EXPORT Tenure FILE TenureTargets.cmake NAMESPACE Tenure::
         DESTINATION ${package} COMPONENT client)
-install(FILES ${PROJECT_SOURCE_DIR}/cmake/TenureConfig.cmake
+install(FILES ${PROJECT_SOURCE_DIR}/cmake/TenureConfig.cmake ${PROJECT_SOURCE_DIR}/cmake/Grpc.cmake
               ${CMAKE_CURRENT_BINARY_DIR}/TenureConfigVersion.cmake
         DESTINATION ${package} COMPONENT client)

@@ -102,8 +102,10 @@ void Calls::fail(uint64_t id, grpc::Status status) {
 }
 
 grpc::Status Calls::timed_out(uint64_t id) const {
-  std::string why = link_.server() ? "no answer came in time" : link_.trouble().error_message();
   const std::string& last = calls_.at(id).last_error;
+  // If servers answer and fail the call, the link spends most of its time between two of them.
+  const bool blames_link = !link_.server() && (last.empty() || link_.knows_trouble());
+  std::string why = blames_link ? link_.trouble().error_message() : "no answer came in time";
   if (!last.empty()) why += ". The last try ended with: " + last;
   return {grpc::DEADLINE_EXCEEDED, why};
 }

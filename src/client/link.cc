@@ -45,6 +45,10 @@ grpc::Status Link::trouble() const {
                       knows_why ? search_->last_error() : "all are silent")};
 }
 
+bool Link::knows_trouble() const {
+  return !servers_.rejection().ok() || (search_ && !search_->last_error().empty());
+}
+
 void Link::heard_from(size_t server) {
   if (server != server_) return;
   heard_at_ = clock_now();

@@ -32,6 +32,8 @@ class Link {
   std::optional<size_t> server() const { return server_; }
   // Why it has no server that answers, as far as it knows. OK if it has one.
   grpc::Status trouble() const;
+  // Whether that has more to say than that no ping has been answered yet.
+  bool knows_trouble() const;
 
   void heard_from(size_t server);
   // That server failed, or is of no use. Another is found, or the same one if no other answers.

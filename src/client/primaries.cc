@@ -42,18 +42,18 @@ Reply<std::unique_ptr<Primaries>> Primaries::follow(Client& client, TableOptions
   const Reply<v1::PingResponse> pod = client.ping(timeout);
   if (!pod) return tl::unexpected(pod.error());
   Sessions& sessions = *client.sessions_;
-  const auto make = [&](Session& session, std::shared_ptr<const Life> life) {
+  const auto make = [&](Session& session, std::shared_ptr<const Life> life,
+                        std::unique_ptr<const Run> run) {
     return std::unique_ptr<Primaries>(
-        new Primaries(session, *pod, std::move(options), std::move(life)));
+        new Primaries(session, *pod, std::move(options), std::move(life), std::move(run)));
   };
   const int32_t server = options.primary.value_or(-1);
-  if (server < 0 || !options.exclusive) return make(sessions.main(), nullptr);
+  if (server < 0 || !options.exclusive) return make(sessions.main(), nullptr, nullptr);
   return address_of_process(client, server, timeout).map([&](const std::string& address) {
     std::shared_ptr<const Life> life = Life::take(server, Life::User::kTable);
     const Run run{life->number, address, pod->pod_id()};
-    run.begin_in_program(server);
     sessions.act_as(server, run);
-    return make(sessions.at(address, run.pod_id), std::move(life));
+    return make(sessions.at(address, run.pod_id), std::move(life), std::make_unique<Run>(run));
   });
 }
 
@@ -104,8 +104,12 @@ struct Primaries::Listener {
 };
 
 Primaries::Primaries(Session& session, const v1::PingResponse& pod, TableOptions options,
-                     std::shared_ptr<const Life> life)
-    : session_(session), pod_(pod), life_(std::move(life)), crew_(std::make_unique<Crew>()) {
+                     std::shared_ptr<const Life> life, std::unique_ptr<const Run> run)
+    : session_(session),
+      pod_(pod),
+      life_(std::move(life)),
+      untaken_run_(std::move(run)),
+      crew_(std::make_unique<Crew>()) {
   for (uint32_t id = 0; id < groups(); ++id)
     groups_.push_back(std::make_unique<Group>(id, options.primary));
   v1::WatchRequest request;
@@ -130,6 +134,8 @@ Primaries::~Primaries() { listener_->is_gone = true; }
 template <typename Message>
 void Primaries::apply(const Message& message) {
   if (message.group() >= groups()) return;
+  if (const auto run = std::move(untaken_run_))
+    run->begin_in_program(listener_->options.primary.value());
   Group& group = *groups_[message.group()];
   std::unique_lock lock(group.mutex);
   const OwnerTable::Shards news = group.stop_folding().apply(message);

@@ -16,6 +16,7 @@ namespace tenure::client {
 class Crew;
 class Session;
 struct Life;
+struct Run;
 
 struct TableOptions {
   // Set: this program acts as that server, and the table has the shards that it holds. Making the
@@ -76,7 +77,7 @@ class Primaries {
   struct Listener;
 
   Primaries(Session& session, const v1::PingResponse& pod, TableOptions options,
-            std::shared_ptr<const Life> life);
+            std::shared_ptr<const Life> life, std::unique_ptr<const Run> run);
   template <typename Message>
   void apply(const Message& message);
   Folding folding();
@@ -96,6 +97,7 @@ class Primaries {
   const v1::PingResponse pod_;
   std::shared_ptr<Listener> listener_;
   const std::shared_ptr<const Life> life_;  // Null in an onlooker's table.
+  std::unique_ptr<const Run> untaken_run_;  // Until the first news shows that the pod has taken it.
 
   std::vector<std::unique_ptr<Group>> groups_;
   std::atomic<bool> has_ended_ = false;

@@ -11,6 +11,7 @@ using memory::Region;
 // A memory that falls further behind than this is left to catch up from the log.
 constexpr size_t kMostWritesInFlight = 16;
 constexpr uint64_t kChunkBytes = 1 << 20;
+constexpr uint64_t kWriteBytes = kChunkBytes * 8;
 // In the least volumes between checkpoints: 4 MiB, as a rule.
 constexpr uint64_t kLongestLag = 256;
 
@@ -21,17 +22,6 @@ Range hull(Range a, Range b) {
 
 Range overlap(Range a, Range b) { return {std::max(a.from, b.from), std::min(a.to, b.to)}; }
 
-// As many whole entries as fit in one write, and at least one.
-ByteView first_entries(ByteView entries) {
-  uint64_t size = claimed_entry_size(entries);
-  while (size < entries.size()) {
-    const uint64_t more = size + claimed_entry_size(entries.substr(size));
-    if (more > kChunkBytes * 8) break;
-    size = more;
-  }
-  return entries.substr(0, size);
-}
-
 // How far this record, of another branch, speaks for that log too.
 Position shared_with(const Log& log, const Record& record) {
   Position end = end_on_branch(record, log.id);
@@ -40,6 +30,16 @@ Position shared_with(const Log& log, const Record& record) {
 }
 
 }  // namespace
+
+ByteView first_entries(ByteView entries, uint64_t most_bytes) {
+  uint64_t size = claimed_entry_size(entries);
+  while (size < entries.size()) {
+    const uint64_t more = size + claimed_entry_size(entries.substr(size));
+    if (more > most_bytes) break;
+    size = more;
+  }
+  return entries.substr(0, size);
+}
 
 Replica::Replica(Environment& environment, ServerId memory, Incarnation incarnation,
                  memory::Key key)
@@ -66,7 +66,7 @@ void Replica::feed(const Log& log, bool may_skip) {
       save_own_entry(log);
     } else if (*log_end_ < target) {
       // The log must never end within an entry: the rest may have to be fetched from there.
-      const ByteView entries = first_entries(log.slice({*log_end_, target}));
+      const ByteView entries = first_entries(log.slice({*log_end_, target}), kWriteBytes);
       write_log(*log_end_, Bytes(entries));
       *log_end_ = *log_end_ + entries.size();
     } else {
@@ -118,7 +118,7 @@ void Replica::find_place(const Log& log) {
 // Some of what a recovery keeps may lie in no log yet, where no scrub would find it.
 void Replica::write_run(const Run& run) {
   for (uint64_t done = 0; done < run.entries.size();) {
-    const ByteView entries = first_entries(ByteView(run.entries).substr(done));
+    const ByteView entries = first_entries(ByteView(run.entries).substr(done), kWriteBytes);
     write_log(run.position + done, Bytes(entries));
     done += entries.size();
   }

@@ -6,6 +6,9 @@
 
 namespace tenure::consensus {
 
+// As many whole entries as fit in so many bytes, and at least one.
+ByteView first_entries(ByteView entries, uint64_t most_bytes);
+
 // One memory under one grant: takes the permission, reads what is there, and then keeps the memory
 // up with the log. A memory gets a record only after every entry before it, so what it has once
 // accepted and helped to decide is in its log before it leaves its buffers.

@@ -222,8 +222,7 @@ void Scrub::fill(const Log& log) {
   state_ = State::kBusy;
   const Range gap = replica_.gap();
   if (gap.from >= log.tail_start) {
-    const ByteView entries = log.slice(gap);
-    return write(gap.from, Bytes(entries.substr(0, claimed_entry_size(entries))));
+    return write(gap.from, Bytes(first_entries(log.slice(gap), kFillBytes)));
   }
   const FetchRequest request{gap, log.sources(environment_.settings(), gap.from), kFillBytes};
   const Reachability reachability = reachability_now(log);

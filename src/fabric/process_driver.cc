@@ -43,7 +43,7 @@ class ProcessDriver::Parts final : private pod::Observer {
     Precedence precedence;
     while (!stopping && !context->dismissal) {
       const Instant due = step();
-      precedence.set(node_.leads());
+      precedence.set(node_.is_waited_for());
       // The `hold` fault has caught this step's writes, and the lab is about to pause the program.
       while (context->faults.hold_caught(self()) && !stopping) {
         context->loop.wait(clock_now() + kThawCheck);

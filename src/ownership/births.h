@@ -23,12 +23,18 @@ struct Births : std::vector<Birth> {
   using vector::vector;
 };
 
+// A request of which no later try creates a shard in this group.
+struct RefusedRequest {
+  RequestId request;
+  std::optional<uint32_t> elsewhere;  // The one number, of another group, that it may still create.
+  TENURE_FIELDS(request, elsewhere)
+};
+
 struct Deaths {
   std::vector<uint32_t> indexes;  // Rising.
   // The last epoch for which a proposal may have been made before this record.
   Epoch barred_through;
-  // Requests that are refused. No later try of them creates a shard.
-  std::vector<RequestId> refused;
+  std::vector<RefusedRequest> refused;
   TENURE_FIELDS(indexes, barred_through, refused)
 };
 

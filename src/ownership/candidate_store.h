@@ -33,6 +33,10 @@ class CandidateStore {
   uint64_t version_of(uint32_t index) const {
     return source_of(index) == Source::kSet ? numbers_[index] : 0;
   }
+  // 0 unless the shard goes by a list.
+  uint64_t ticket_of(uint32_t index) const {
+    return source_of(index) == Source::kList ? numbers_[index] : 0;
+  }
   // How many servers its set should have: as many as it had candidates before its first set, or as
   // that had if they were more. 0: it has no set.
   size_t full_size_of(uint32_t index) const { return index < size() ? full_sizes_[index] : 0; }

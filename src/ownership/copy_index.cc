@@ -6,19 +6,16 @@
 
 namespace tenure::ownership {
 
-void CopyIndex::cover(const Servers& servers, const Table& table) {
+std::span<const CopyIndex::Entry> CopyIndex::rows_with(const Servers& servers, const Table& table) {
   if ((servers & ~servers_).any()) {
     servers_ |= servers;
     find_rows(table);
     forget_primaries();
   }
-  if (!by_primary_.empty()) return;
-  for (const uint32_t row : rows_) {
-    const int32_t primary = table.in_force(row).value.primary;
-    if (primary == kNoPrimary) continue;
-    if (primary >= std::ssize(by_primary_)) by_primary_.resize(primary + 1);
-    by_primary_[primary].push_back(row);
+  if (!std::exchange(has_primaries_, true)) {
+    for (auto& [row, primary] : entries_) primary = table.in_force(row).value.primary;
   }
+  return entries_;
 }
 
 void CopyIndex::find_rows(const Table& table) {
@@ -26,7 +23,7 @@ void CopyIndex::find_rows(const Table& table) {
   for (size_t server = 0; server < kMaxServers; ++server) is_sought[server] = servers_[server];
   const CandidateStore& chosen = table.chosen();
   const GroupDraw& draw = table.draw();
-  rows_.clear();
+  entries_.clear();
   for (uint32_t row = 0, size = table.size(); row < size; ++row) {
     uint8_t has_any = 0;
     if (chosen.source_of(row) != CandidateStore::Source::kDrawn) {
@@ -36,7 +33,7 @@ void CopyIndex::find_rows(const Table& table) {
     } else {
       for (const ServerId id : draw.of(row)) has_any |= is_sought[id.value];
     }
-    if (has_any != 0) rows_.push_back(row);
+    if (has_any != 0) entries_.push_back({row, kNoPrimary});
   }
 }
 

@@ -10,29 +10,28 @@ namespace tenure::ownership {
 
 class Table;
 
-// Finds a primary's rows whose candidates have certain servers. After a death every primary says
-// the same of the same servers, in many records, and only the first should cost a pass over the
-// table.
+// Finds the rows whose candidates have certain servers. After a death every primary says the same
+// of the same server, in several records, and only the first should cost a pass over the table.
 //
 // Its owner must replace it whenever a row may have gained a candidate.
 class CopyIndex {
  public:
   using Servers = std::bitset<kMaxServers>;
+  struct Entry {
+    uint32_t row;
+    int32_t primary;  // The one in force.
+  };
 
-  void cover(const Servers& servers, const Table& table);
-  // Rows that no longer have any server that is covered may be among them.
-  std::span<const uint32_t> rows_of(ServerId primary) const {
-    if (primary.value >= by_primary_.size()) return {};
-    return by_primary_[primary.value];
-  }
-  void forget_primaries() { by_primary_.clear(); }
+  // By rising row. Rows that no longer have any of the servers, or never had, may be among them.
+  std::span<const Entry> rows_with(const Servers& servers, const Table& table);
+  void forget_primaries() { has_primaries_ = false; }
 
  private:
   void find_rows(const Table& table);
 
   Servers servers_;
-  std::vector<uint32_t> rows_;
-  std::vector<std::vector<uint32_t>> by_primary_;
+  std::vector<Entry> entries_;
+  bool has_primaries_ = false;
 };
 
 }  // namespace tenure::ownership

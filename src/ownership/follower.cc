@@ -7,6 +7,7 @@ Follower::Verdict Follower::take(const Records& records, const OnRecord& on_reco
   if (records.to <= cursor_) return Verdict::kRepeat;
   if (!records.rows.empty()) {
     if (!table_.restore(records.rows)) return drop();
+    table_.stay_ready_for_views();
   } else if (!has_rows() || records.from.branch != cursor_.branch || records.from > cursor_) {
     return Verdict::kGap;
   }

@@ -21,4 +21,12 @@ bool GroupDraw::draw_ahead(uint32_t rows) const {
   return row < rows;
 }
 
+void GroupDraw::draw_if_dense(std::span<const uint32_t> rows) const {
+  constexpr size_t kMostDrawnForEachWanted = 3;
+  if (rows.empty() || candidates.count() == 0) return;
+  const size_t drawn = ahead->size() / candidates.count();
+  if (rows.back() < drawn || rows.back() - drawn >= rows.size() * kMostDrawnForEachWanted) return;
+  while (draw_ahead(rows.back() + 1)) continue;
+}
+
 }  // namespace tenure::ownership

@@ -31,6 +31,9 @@ struct GroupDraw {
   // has time before a fault draws them ahead. This does one slice of the first `rows`, and returns
   // whether any are left. It changes no result.
   bool draw_ahead(uint32_t rows) const;
+  // Draws ahead through the last of these rows, which rise, unless they are few among those that
+  // this would draw. A shard with no live candidate is looked at again in every epoch.
+  void draw_if_dense(std::span<const uint32_t> rows) const;
 };
 
 }  // namespace tenure::ownership

@@ -62,12 +62,23 @@ void Hops::add_first(const Rows& settled, std::span<const uint32_t> rows,
 }
 
 void Hops::forget_through(Epoch epoch, const Rows& settled) {
-  const Hops old = std::exchange(*this, {});
+  Hops old = std::exchange(*this, {});
   for (uint32_t number = 0; number < old.epochs_.size(); ++number) {
     if (old.epochs_[number] <= epoch) continue;
     begin(old.epochs_[number]);
     old.for_each(number, [&](uint32_t row, Value value) { add(settled, row, value); });
   }
+  stays_ready_ = old.stays_ready_;
+  if (!stays_ready_ || !columns_[0].empty()) return;
+  columns_[0].swap(old.columns_[0]);
+  columns_[0].clear();
+}
+
+void Hops::stay_ready(const Rows& settled) {
+  stays_ready_ = true;
+  if (!columns_[0].empty()) return;
+  columns_[0].resize(settled.size());
+  columns_[0].clear();
 }
 
 uint32_t Hops::tag_of(Cell cell, uint32_t row) const {

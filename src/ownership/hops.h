@@ -53,6 +53,9 @@ class Hops {
                  std::span<const uint16_t> takers);
   // `settled` has taken in the hops through that epoch.
   void forget_through(Epoch epoch, const Rows& settled);
+  // From now on it keeps touched memory for a first hop of every row, since page faults would take
+  // half of a failover's time.
+  void stay_ready(const Rows& settled);
 
  private:
   struct Cell {
@@ -92,6 +95,7 @@ class Hops {
   std::vector<Extent> extents_;
   size_t count_ = 0;
   std::array<std::vector<Cell>, kMostHops> columns_;
+  bool stays_ready_ = false;
   // Only a client's value has a tag. They are by row and Cell::failover.
   absl::flat_hash_map<std::pair<uint32_t, uint16_t>, uint32_t> tags_;
   std::vector<int32_t> gains_;  // By primary + 1.

@@ -1,4 +1,4 @@
-// A server leaves the pod only if every shard can do without it. See docs/candidates.md.
+// A server leaves the pod only if every shard can do without it. See docs/shards.md.
 #pragma once
 
 #include "ownership/table.h"

@@ -1,4 +1,4 @@
-// Columns of numbers, packed to the bits that they need. docs/formats.md gives the bytes.
+// Columns of numbers, packed to the bits that they need. README.md here gives the bytes.
 //
 // Each block has a base and a width of its own, which is frame-of-reference coding. A block that
 // is mostly one number lists only the others. So a column costs nothing where it is constant, and

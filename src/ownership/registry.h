@@ -32,7 +32,8 @@ class Registry {
     RequestId request;
     uint32_t index = 0;
     Epoch born;
-    TENURE_FIELDS(request, index, born)
+    std::optional<uint32_t> elsewhere;  // As in its RefusedRequest.
+    TENURE_FIELDS(request, index, born, elsewhere)
   };
 
   // False beyond the table.
@@ -55,7 +56,9 @@ class Registry {
   void set_vacant(uint32_t index, bool is);
   void note_birth(uint32_t index, Origin origin);
   void note_death(uint32_t index, Epoch barred_through);
-  void note_refusal(RequestId request) { remember({request}); }
+  void note_refusal(RefusedRequest refusal) {
+    remember({.request = refusal.request, .elsewhere = refusal.elsewhere});
+  }
   void lift_bars_through(Epoch settled);
 
   // No bytes stand for one that has never been changed.

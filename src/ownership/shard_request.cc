@@ -17,6 +17,8 @@ using Said = ShardVerdict::Kind;
 constexpr uint32_t kMostRowsSkipped = 1 << 17;
 // The rest of an epoch's failovers are kept for views.
 constexpr size_t kMostFailoversBeforeTurnover = Hops::kMostFailovers / 8;
+// Draws go by the plan, so there may be none that has a server of another zone.
+constexpr uint32_t kMostDrawsForZone = 64;
 
 // A row that has a list awaits a change that adds shards. One that is barred is left alone too, so
 // that every proposal for the new shard counts.
@@ -41,9 +43,27 @@ std::string doubt_about(const Table& table, const ShardRequest& request) {
       loss);
 }
 
+bool lies_in_one_zone(const ServerList& set, const Labels& zones) {
+  return set.size() > 1 && std::ranges::all_of(set, [&](ServerId id) {
+           return zones.of(id).zone == zones.of(set.front()).zone;
+         });
+}
+
+// A draw knows nothing of zones that were given later. Its last server then yields to one that was
+// drawn for a following row, which keeps the servers' shares.
+void spread_over_zones(ServerList& drawn, const Table& table, uint32_t index, const Labels& zones) {
+  for (uint32_t step = 1; step <= kMostDrawsForZone && lies_in_one_zone(drawn, zones); ++step) {
+    const ServerId other = table.draw().of(index + step).front();
+    if (table.roster().serves(other) && !table.roster().of(other).awaits_swap &&
+        zones.of(other).zone != zones.of(drawn.front()).zone) {
+      drawn.back() = other;
+    }
+  }
+}
+
 // The set that a shard would be born with in that row, or why it cannot be.
 tl::expected<ServerList, ShardVerdict> first_set(const Table& table, const ShardRequest& request,
-                                                 uint32_t index) {
+                                                 uint32_t index, const Labels* zones) {
   const auto refuse = [&](std::string reason, Said kind = Said::kRefused) {
     return tl::unexpected(ShardVerdict{kind, request.index, std::move(reason)});
   };
@@ -67,27 +87,50 @@ tl::expected<ServerList, ShardVerdict> first_set(const Table& table, const Shard
           "server {} is leaving, removed or being replaced. Name other candidates", id));
     }
   }
+  if (zones && !request.allows_one_zone) {
+    if (is_drawn) spread_over_zones(set, table, index, *zones);
+    if (lies_in_one_zone(set, *zones)) {
+      return refuse(
+          fmt::format("every candidate is in zone {}, whose loss would stop the shard. "
+                      "Name one in another zone, or add --one-zone",
+                      zones->of(set.front()).zone));
+    }
+  }
+  const auto is_drained = [&](ServerId id) {
+    return table.roster().of(id).standing == Standing::kDrained;
+  };
+  if (!set.empty() && std::ranges::all_of(set, is_drained)) {
+    return refuse(
+        fmt::format("every candidate is drained, and may be stopped at any moment. Name "
+                    "one that serves, or undrain server {}",
+                    set.front()));
+  }
   if (set.size() <= longest_list(index)) return set;
   return refuse(
       fmt::format("name at most {} candidates, since its group is so large", longest_list(index)));
 }
 
 // Even a refusal is said only once the log holds it, since another try may be on its way.
-std::optional<ShardVerdict> verdict_on_creation(const Table& table, const ShardRequest& request) {
+std::optional<ShardVerdict> verdict_on_creation(const Table& table, const ShardRequest& request,
+                                                const Labels* zones) {
   const auto outcome = table.registry().outcome_of(request.id);
   if (!outcome) return std::nullopt;
-  if (outcome->born == Epoch()) {
-    const auto set =
-        first_set(table, request, request.index ? *request.index : first_free_from(table, 0));
-    if (!set) return set.error();
+  if (outcome->born == Epoch() && !outcome->elsewhere) {
+    const auto set = first_set(table, request,
+                               request.index ? *request.index : first_free_from(table, 0), zones);
+    if (!set && !request.elsewhere) return set.error();
     return ShardVerdict{Said::kRefused, request.index,
                         "an earlier try with this request id was refused. Use another id"};
   }
-  if (request.index && request.index != outcome->index) {
+  const uint32_t first = outcome->elsewhere.value_or(table.draw().shard_of(outcome->index));
+  const auto wanted = request.index ? table.draw().shard_of(*request.index) : request.elsewhere;
+  if (wanted.value_or(first) != first) {
     return ShardVerdict{Said::kRefused, request.index,
-                        fmt::format("this request id has made shard {}. Use another id",
-                                    table.draw().shard_of(outcome->index))};
+                        fmt::format("this request id is that of shard {}. Repeat it with that "
+                                    "number, or use another id for another shard",
+                                    first)};
   }
+  if (outcome->elsewhere) return ShardVerdict{.elsewhere = first};
   if (table.born(outcome->index) == outcome->born)
     return ShardVerdict{Said::kDecided, outcome->index};
   return ShardVerdict{Said::kDeleted, outcome->index,
@@ -121,17 +164,22 @@ bool ShardRequest::is_sound() const {
          std::ranges::all_of(servers, is_server);
 }
 
-std::optional<ShardVerdict> verdict_on(const Table& table, const ShardRequest& request) {
+std::optional<ShardVerdict> verdict_on(const Table& table, const ShardRequest& request,
+                                       const Labels* zones) {
   using enum ShardRequest::Kind;
   if (!table.is_decision())
     return ShardVerdict{.reason = "its group has yet to settle an epoch. Repeat this"};
-  if (request.kind == kCreate) return verdict_on_creation(table, request);
+  if (request.kind == kCreate) return verdict_on_creation(table, request, zones);
   if (request.kind == kDelete) return verdict_on_deletion(table, *request.index, request.born);
   return ShardVerdict{Said::kDecided, request.index};
 }
 
-Turnover::Turnover(const Table& table, const Servers& servers, Epoch barred_through)
-    : table_(table), view_(view_for_births(table, servers)), barred_through_(barred_through) {}
+Turnover::Turnover(const Table& table, const Servers& servers, const Labels* zones,
+                   Epoch barred_through)
+    : table_(table),
+      view_(view_for_births(table, servers)),
+      zones_(zones),
+      barred_through_(barred_through) {}
 
 bool Turnover::take(const ShardRequest& request) {
   if (request.kind == ShardRequest::Kind::kCreate) return take_creation(request);
@@ -142,13 +190,17 @@ bool Turnover::take(const ShardRequest& request) {
 
 // A rival, or a second try, is left out, and is judged by the record that the first goes into.
 bool Turnover::take_creation(const ShardRequest& request) {
+  if (request.elsewhere) {
+    refused_.emplace(request.id, request.elsewhere);
+    return true;
+  }
   if (!request.index) {
     while (births_.contains(free_from_ = first_free_from(table_, free_from_))) ++free_from_;
   }
   const uint32_t index = request.index.value_or(free_from_);
-  const auto set = first_set(table_, request, index);
+  const auto set = first_set(table_, request, index, zones_);
   if (!set) {
-    refused_.insert(request.id);
+    refused_.emplace(request.id, std::nullopt);
     return true;
   }
   if (!may_hop(index)) return false;
@@ -171,8 +223,9 @@ std::optional<Change> Turnover::births() const {
 
 std::optional<Change> Turnover::deaths() const {
   if (dying_.empty() && refused_.empty()) return std::nullopt;
-  return Deaths{
-      {dying_.begin(), dying_.end()}, barred_through_, {refused_.begin(), refused_.end()}};
+  Deaths deaths{{dying_.begin(), dying_.end()}, barred_through_};
+  for (const auto& [request, elsewhere] : refused_) deaths.refused.push_back({request, elsewhere});
+  return deaths;
 }
 
 }  // namespace tenure::ownership

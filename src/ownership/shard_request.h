@@ -3,6 +3,7 @@
 
 #include <string>
 
+#include "base/label.h"
 #include "ownership/failover.h"
 
 namespace tenure::ownership {
@@ -16,7 +17,10 @@ struct ShardRequest {
   ServerList servers;             // Empty: those that are drawn.
   Epoch known_loss;               // The end of the last loss that the caller has allowed for.
   Epoch born;                     // Of the shard that is to be deleted.
-  TENURE_FIELDS(kind, index, id, servers, known_loss, born)
+  // In place of `index`: the number of another group that a creation wants. It is noted here first.
+  std::optional<uint32_t> elsewhere;
+  bool allows_one_zone = false;
+  TENURE_FIELDS(kind, index, id, servers, known_loss, born, elsewhere, allows_one_zone)
 
   bool is_sound() const;
 };
@@ -26,19 +30,22 @@ struct ShardVerdict {
   enum class Kind : uint8_t { kDecided = 1, kConflict, kDeleted, kRefused, kUnavailable };
 
   Kind kind = Kind::kUnavailable;
-  std::optional<uint32_t> index;  // The row that it is about.
-  std::string reason;             // Empty if it is decided.
-  TENURE_FIELDS(kind, index, reason)
+  std::optional<uint32_t> index;      // The row that it is about.
+  std::string reason;                 // Empty if it is decided.
+  std::optional<uint32_t> elsewhere;  // If set, the verdict is up to the group of this number.
+  TENURE_FIELDS(kind, index, reason, elsewhere)
 };
 
-// Empty if the request needs a record first, which a Turnover makes.
-std::optional<ShardVerdict> verdict_on(const Table& table, const ShardRequest& request);
+// Empty if the request needs a record first, which a Turnover makes. `zones` is null unless the pod
+// has enough to bear the loss of one.
+std::optional<ShardVerdict> verdict_on(const Table& table, const ShardRequest& request,
+                                       const Labels* zones);
 
 // The next Births and the next Deaths in the making. Only one of them may be written, and then
 // every request is judged again. The table must not change meanwhile.
 class Turnover {
  public:
-  Turnover(const Table& table, const Servers& servers, Epoch barred_through);
+  Turnover(const Table& table, const Servers& servers, const Labels* zones, Epoch barred_through);
 
   // For a request that has no verdict. False if it has to wait for the next seal.
   bool take(const ShardRequest& request);
@@ -53,12 +60,13 @@ class Turnover {
   const Table& table_;
   const View view_;
   Rule rule_{view_};
+  const Labels* const zones_;
   const Epoch barred_through_;
   absl::btree_map<uint32_t, Birth> births_;
   absl::btree_set<RequestId> granted_;
   uint32_t free_from_ = 0;  // Every free row before this one is among births_.
   absl::btree_set<uint32_t> dying_;
-  absl::btree_set<RequestId> refused_;
+  absl::btree_map<RequestId, std::optional<uint32_t>> refused_;
 };
 
 }  // namespace tenure::ownership

@@ -14,7 +14,8 @@ uint32_t rank_of(Life life, uint16_t server) {
   return static_cast<uint32_t>(life) << kLifeShift | server;
 }
 
-uint32_t best_rank(std::span<const uint32_t> ranks, const auto& candidates) {
+[[gnu::always_inline]] inline uint32_t best_rank(std::span<const uint32_t> ranks,
+                                                 const auto& candidates) {
   uint32_t best = UINT32_MAX;
   uint32_t place = 0;
   for (const auto candidate : candidates) {
@@ -51,6 +52,7 @@ std::span<uint32_t> Sweep::concerned(const Rows& rows, const Hops* hops, uint32_
     rows_[found] = row++;
     found += is_concerned[std::min<size_t>(primary, is_concerned.size() - 1)];
   }
+  draw_.draw_if_dense(std::span(rows_).first(found));
   return std::span(rows_).first(found);
 }
 

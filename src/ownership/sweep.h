@@ -20,6 +20,8 @@ class Sweep {
   // Those of the block from `first` on whose primaries in force are gone, or have restarted. With
   // no hops, it goes by the settled ones.
   std::span<uint32_t> concerned(const Rows& rows, const Hops* hops, uint32_t first);
+  // Whether a row's taker may depend on which rows were given one before it.
+  bool may_deal() const { return !chosen_.empty() || draw_.candidates.count() == 0; }
   // Rule::taker() for each row. If `only_sure`, there is none unless its life is sure.
   void find_takers(std::span<const uint32_t> rows, bool only_sure, std::span<uint16_t> takers);
 

@@ -407,6 +407,7 @@ void Table::write_off(Epoch through, bool withholds_all) {
   restored_at_ = settled_;
   early_.clear();
   hops_ = {};
+  copy_index_ = {};
   ended_.clear();
   doubt_ended_.clear();
   forget_settled_refusals();

@@ -73,6 +73,7 @@ class Table {
   Epoch first_news_from(Epoch epoch) const;
   // From now on it knows only the epochs that are still to settle.
   void forget_moves();
+  void stay_ready_for_views() { hops_.stay_ready(rows_); }
 
   // Of an instance that has not settled: whatever was decided, whether or not it is in force.
   std::optional<Value> early_value(Epoch epoch, uint32_t index) const;
@@ -141,10 +142,10 @@ class Table {
   // unless the row is vacant.
   Candidates::List candidates_of(uint32_t index) const;
   bool allows(Assignment assignment) const;
-  // Unlike any other look-up, this is only for the thread that applies changes.
-  const CopyIndex& copy_index(const CopyIndex::Servers& servers) const {
-    copy_index_.cover(servers, *this);
-    return copy_index_;
+  // Among them are all whose candidates have one of these servers. Unlike any other look-up, it is
+  // only for the thread that applies changes.
+  std::span<const CopyIndex::Entry> rows_that_may_have(const CopyIndex::Servers& servers) const {
+    return copy_index_.rows_with(servers, *this);
   }
   // False if every value that is in force, or decided ahead, is known to name a candidate.
   bool may_name_outsiders() const { return may_name_outsiders_; }

@@ -58,7 +58,7 @@ void Table::take_deaths(const Deaths& deaths) {
     values.push_back({index});
   }
   put_in_force(std::move(values));
-  for (const RequestId request : deaths.refused) registry_.note_refusal(request);
+  for (const RefusedRequest refusal : deaths.refused) registry_.note_refusal(refusal);
 }
 
 // The version goes on rising, so no request for an earlier shard's candidates fits this one's.

@@ -247,7 +247,10 @@ void Table::place_orphans(const Seal& seal) {
   std::array<uint16_t, Sweep::kRowsInBlock> takers{};
   for (uint32_t first = 0; first < size(); first += Sweep::kRowsInBlock) {
     std::span<uint32_t> rows = without_vacant(*this, sweep.concerned(rows_, nullptr, first));
-    if (may_any_stay) rows = {rows.begin(), std::remove_if(rows.begin(), rows.end(), stays)};
+    // A row that stays must not use up a turn of the dealer's. Without a dealer that is asked last,
+    // of only those that would move: after a mass fault most rows have no primary, and get none.
+    if (may_any_stay && sweep.may_deal())
+      rows = {rows.begin(), std::remove_if(rows.begin(), rows.end(), stays)};
     if (seal.view->fills_vacancies) {
       sweep.find_takers(rows, /*only_sure=*/false, takers);
     } else {
@@ -256,6 +259,8 @@ void Table::place_orphans(const Seal& seal) {
     const std::span primaries = rows_.primaries();
     rows = keep_if(rows, takers,
                    [&](uint32_t row, uint16_t taker) { return taker != primaries[row]; });
+    if (may_any_stay && !sweep.may_deal())
+      rows = keep_if(rows, takers, [&](uint32_t row, uint16_t) { return !stays(row); });
     give(seal.epoch, rows, takers);
   }
 }

@@ -180,6 +180,7 @@ struct ShardCall {
   ownership::ServerList servers;
   Epoch lost_through;
   std::optional<Epoch> born;
+  bool allows_one_zone = false;
   Instant deadline = kNever;
   Modesty modesty = Modesty::kNone;
 };

@@ -20,7 +20,8 @@ struct Drain {
   // kUsualKeep, and a repeat changes nothing. An undrain can only shorten that time, and leaves
   // Tuning::replace_after of it.
   std::optional<Duration> keep;
-  WallTime at;  // Set by the process that takes the call.
+  WallTime at;        // Set by the process that takes the call.
+  std::string owner;  // A checked drain is a repeat only if it has the same.
 };
 
 struct Add {
@@ -69,6 +70,7 @@ struct Relabel {
     std::optional<uint32_t> weight;
   };
   std::vector<Entry> entries;
+  bool force = false;  // Even if one zone would come to have a group's majority.
 };
 
 using Change = std::variant<Drain, Add, Remove, Replace, Reshard, Restart, Relabel>;

@@ -157,6 +157,11 @@ void Layout::follow(PodMap map) {
   in_flux_ = map_->is_in_flux();
   shape_.shards = map_->shards;
   shape_.labels = map_->labels;
+  std::set<ZoneId> zones;
+  for (ServerId id; id.value < map_->servers.size(); ++id) {
+    if (map_->stays(id)) zones.insert(zone_of(id));
+  }
+  zones_ = zones.size();
 
   // Those that were in a cell at first keep their succession order.
   cells_.assign(map_->cells(), {});

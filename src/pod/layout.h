@@ -29,6 +29,7 @@ class Layout {
   uint32_t servers() const { return static_cast<uint32_t>(shape_.racks.size()); }
   uint32_t cells() const { return static_cast<uint32_t>(cells_.size()); }
   uint32_t groups() const { return static_cast<uint32_t>(cell_of_group_.size()); }
+  uint32_t zones() const { return zones_; }  // That have a server which stays.
   bool is_serving(ServerId server) const { return map_->standing_of(server) == Standing::kServing; }
   bool is_removed(ServerId server) const { return map_->standing_of(server) == Standing::kRemoved; }
   RackId rack_of(ServerId server) const { return shape_.racks[server.value]; }
@@ -96,6 +97,7 @@ class Layout {
   std::shared_ptr<const Plan> first_plan_;
   std::shared_ptr<const Plan> plan_;
   bool in_flux_ = false;
+  uint32_t zones_ = 0;
   ownership::Candidates candidates_;
   std::vector<Cell> cells_;
   std::vector<CellId> cell_of_server_;

@@ -7,15 +7,14 @@
 namespace tenure::pod {
 namespace {
 
-constexpr size_t kMostOldListsInRecord = 1 << 14;
+constexpr size_t kMostListsFromMap = 1 << 14;
 
 ownership::NewLists missing_old_lists(const Layout& layout, GroupId group,
                                       const ownership::CandidateStore& chosen) {
   using Source = ownership::CandidateStore::Source;
   const ownership::Lists& old = layout.map().old_lists;
   ownership::NewLists missing{layout.map().version};
-  for (size_t place = 0; place < old.size() && missing.lists.size() < kMostOldListsInRecord;
-       ++place) {
+  for (size_t place = 0; place < old.size() && missing.lists.size() < kMostListsFromMap; ++place) {
     if (layout.group_of_shard(old.keys[place]) != group) continue;
     const uint32_t index = layout.index_of_shard(old.keys[place]);
     const bool has_it = chosen.source_of(index) == Source::kList &&
@@ -24,6 +23,25 @@ ownership::NewLists missing_old_lists(const Layout& layout, GroupId group,
       missing.lists.add(index, old.at(place));
   }
   return missing;
+}
+
+// A change that failed may have left lists for shards that are only now added. One whose servers
+// have all been removed since gives way to the draw. The next ticket is enough for that, and leaves
+// every later change free to follow.
+ownership::NewLists draws_for_dead_lists(const ownership::Table& table, uint32_t shards) {
+  const ownership::CandidateStore& chosen = table.chosen();
+  const auto is_removed = [&](ServerId id) { return table.roster().is_removed(id); };
+  ownership::NewLists draws;
+  for (uint32_t index = table.announced();
+       index < std::min(shards, chosen.size()) && draws.lists.size() < kMostListsFromMap; ++index) {
+    const auto servers = chosen.servers_of(index);
+    if (chosen.ticket_of(index) == 0 || servers.empty() ||
+        !std::ranges::all_of(servers, is_removed))
+      continue;
+    if (draws.lists.empty()) draws.ticket = chosen.ticket_of(index) + 1;
+    if (draws.ticket == chosen.ticket_of(index) + 1) draws.lists.add(index, table.draw().of(index));
+  }
+  return draws;
 }
 
 }  // namespace
@@ -48,6 +66,8 @@ std::optional<ownership::Change> next_record_from(const Layout& layout, GroupId 
     return roster_of(map);
   }
   if (table.announced() < layout.shards_in(group)) {
+    ownership::NewLists draws = draws_for_dead_lists(table, layout.shards_in(group));
+    if (!draws.lists.empty()) return draws;
     return ownership::Growth{layout.shards_in(group)};
   }
   return std::nullopt;

@@ -205,7 +205,9 @@ ServerStatus Node::own_status() const {
   return own == cell.end() ? ServerStatus{parts_->context.self} : *own;
 }
 
-bool Node::leads() const { return parts_->leads(); }
+bool Node::is_waited_for() const {
+  return parts_->leads() || parts_->fanout_cache.has_subscribers();
+}
 
 const VerdictLog& Node::verdicts() const { return parts_->membership.verdicts(); }
 

@@ -94,8 +94,8 @@ class Node {
   // Whether this process reaches enough of its cell's memories to lead.
   bool ready() const;
   Readiness readiness() const;
-  // Whether it leads a group or a cell, or sets out to, so that others wait for it.
-  bool leads() const;
+  // Whether other processes wait for it: it leads or sets out to, or it is their fan-out cache.
+  bool is_waited_for() const;
   // Its own server's, as it sees it.
   ServerStatus own_status() const;
   const VerdictLog& verdicts() const;

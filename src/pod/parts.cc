@@ -21,6 +21,7 @@ void Node::Parts::begin_step(Now now) {
   home.board().take(outlook);
   membership.advance();
   const size_t cells = 1 + rescue.rescued_cells().size();
+  admission.note_rescuing(cells > 1);
   for_each_cell_state([&](CellState& cell_state) { cell_state.begin_step(cells); });
   router.begin_step();
   watches.begin_step();

@@ -70,11 +70,12 @@ struct PodMap {
   struct Drain {
     ServerId server;
     WallTime began;
-    WallTime ended;           // Zero until it is undrained.
-    WallTime kept_until;      // No log gives its memory's place to another before this.
-    bool is_checked = false;  // Its operator counts on the servers that were up and serving.
+    WallTime ended;       // Zero until it is undrained.
+    WallTime kept_until;  // No log gives its memory's place to another before this.
+    // Of a checked drain that lasts. That operator counts on the servers that were up and serving.
+    std::optional<std::string> owner;
     friend bool operator==(const Drain&, const Drain&) = default;
-    TENURE_FIELDS(server, began, ended, kept_until, is_checked)
+    TENURE_FIELDS(server, began, ended, kept_until, owner)
   };
 
   uint64_t version = 0;

@@ -5,7 +5,7 @@
 namespace tenure::pod {
 
 // The format of records that this release writes. It reads the earlier ones too. See
-// docs/upgrades.md.
+// CONTRIBUTING.md.
 inline constexpr uint32_t kNewestFormat = 3;
 
 }  // namespace tenure::pod

@@ -19,11 +19,7 @@ struct ServeCall {
 };
 
 struct ServeRequest {
-  struct OutOfSync {
-    ServerId server;
-    uint64_t seen = 0;
-  };
-  struct Release {
+  struct Tenure {
     uint32_t shard = 0;
     Epoch token;
   };
@@ -32,8 +28,9 @@ struct ServeRequest {
   bool is_followed_up = false;
   uint64_t id = 0;
   std::vector<SetCandidatesCall::Entry> changes;
-  std::vector<OutOfSync> out_of_sync;
-  std::vector<Release> releases;
+  std::vector<Tenure> taken_over;
+  std::vector<ServerId> out_of_sync;
+  std::vector<Tenure> releases;
   bool leaving = false;
   bool has_more = false;  // A further part of the same request follows.
 };

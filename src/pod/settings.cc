@@ -7,7 +7,7 @@
 namespace tenure::pod {
 namespace {
 
-// The least with which ordinary VMs lost no shard needlessly. See docs/real-machines.md.
+// The least with which ordinary VMs lost no shard needlessly. See journal/default-timeout.md.
 constexpr Duration kTimeoutOnMachines = 150ms;
 
 // The first is a guess, which a leader corrects within an epoch or two. It errs towards a late

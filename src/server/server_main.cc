@@ -54,6 +54,16 @@ fabric::Directory directory_of(const pod::Layout& layout, const Config& config) 
   return directory;
 }
 
+fabric::Config fabric_by(const pod::Layout& layout, const Config& config) {
+  fabric::Config fabric = fabric_config(config, Half::kProcess);
+  fabric.servers.resize(layout.servers());
+  for (ServerId id; id.value < layout.servers(); ++id) {
+    fabric.servers[id.value] = endpoints_at(address_of(id, layout.map(), config.pod));
+  }
+  fabric.directory = directory_of(layout, config);
+  return fabric;
+}
+
 fabric::Dismissal dismissal_by(const pod::Layout& layout, const Config& config) {
   const ServerId self = config.server.id;
   const std::string own = fmt::format("machine {} at {} is not server {}", config.machine,
@@ -205,15 +215,10 @@ Result<> serve(const Config& config) {
   tuning.program_version = program_version();
   tuning.machine = pod::machine_in_folder(given->map(), config.server.id);
 
-  fabric::Config fabric = fabric_config(config, Half::kProcess);
-  fabric.servers.resize(layout->servers());
-  for (ServerId id; id.value < layout->servers(); ++id) {
-    fabric.servers[id.value] = endpoints_at(address_of(id, layout->map(), config.pod));
-  }
-  fabric.directory = directory_of(*layout, config);
   MapFollower events(config, *layout, kept_map);
-  const auto driver =
-      open_patiently([&] { return fabric::ProcessDriver::open(fabric, *layout, tuning, events); });
+  const auto driver = open_patiently([&] {
+    return fabric::ProcessDriver::open(fabric_by(*layout, config), *layout, tuning, events);
+  });
   if (!driver) return tl::unexpected(driver.error());
   events.driver = driver->get();
   events.recall(**driver);

@@ -163,6 +163,13 @@ def test_a_pod_that_stops_for_good_with_no_fault_on_record_is_a_violation(pod, t
     pod.cli("fault", "undo")
 
 
+def test_a_fault_needs_no_gauges_of_a_server_that_has_yet_to_start(pod):
+    pod.processes[4].kill()
+    [gauges] = Path("/dev/shm").glob(f"tenure-*/{pod.json['pod_id']}/process-4.gauges")
+    gauges.unlink()
+    pod.cli("fault", "slow-disk", "--what=memory", "--pick=ids:0", "--by-ms=50", "--for-ms=100")
+
+
 def test_a_slow_process_answers_its_clients_late(pod):
     pod.cli("fault", "slow", "--pick=ids:1", "--by-ms=400")
     began = time.monotonic()

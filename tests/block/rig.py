@@ -29,6 +29,7 @@ DATA_START = 4096  # In a copy's file.
 TIMEOUT_MS = 300  # The pod's, a daemon's and a copy's.
 # As in wire.h.
 FRAME = struct.Struct("IIQIIQQQ8xQ")  # The padding is a `born` of 0.
+VERSION = struct.Struct("QQQ")  # A copy's epoch, writes and set.
 CLIENT_READ, CLIENT_WRITE, DONE, REFUSED, OTHER_VERSION = 0, 1, 6, 7, 8
 
 
@@ -46,6 +47,7 @@ class Link:
     def __init__(self, host):
         self.works = threading.Event()
         self.works.set()
+        self.connects_in_s = 0
         self.listener = socket.create_server((host, 0))
         self.address = "{}:{}".format(*self.listener.getsockname())
         in_background(self._accept, host)
@@ -57,6 +59,7 @@ class Link:
 
     def _connect(self, near, host):
         self.works.wait()
+        time.sleep(self.connects_in_s)
         with contextlib.suppress(OSError), near, socket.create_connection((host, PORT)) as far:
             back = threading.Thread(target=self._carry, args=(far, near), daemon=True)
             back.start()
@@ -139,6 +142,7 @@ class Rig(Testbed):
             settings["least_copies"] = least_copies
         super().__init__(folder, BUILD, pod.dir, homes, volume_bytes, **settings)
         self.pod = pod
+        self._erased = set()  # Each (server, volume) that has not been refilled since.
         self.links = {
             (a, b): Link(self.hosts[b]) for a, b in itertools.permutations(pod.servers, 2)
         }
@@ -201,9 +205,30 @@ class Rig(Testbed):
             def whole():
                 # Once it has answered, a primary has dropped whichever copies restarted.
                 served = any(self.ask(server, volume)[0] == DONE for server in homes)
+                if not served:
+                    self._admit_erasures(volume)
                 return served and self.candidates(volume) == homes
 
             eventually(whole, f"volume {volume} is in sync on {homes}")
+        self._erased.clear()
+
+    def erase(self, server, volume):
+        """Its disk is gone for good, and the operator knows that."""
+        self.file(server, volume).unlink()
+        self._erased.add((server, volume))
+
+    def _admit_erasures(self, volume):
+        """Only if no file has a note of the present set may a primary wait for a blank disk."""
+        asked = re.findall(rf"servers (\[.*\]) have empty .* volume-{volume}\.lost", self.log())
+        lost = {s for some in asked for s in json.loads(some) if (s, volume) in self._erased}
+        files = [self.file(server, volume) for server in self.homes[volume]]
+        if not lost or not all(file.exists() and file.stat().st_size for file in files):
+            return
+        request = pb.GetCandidatesRequest(shards=[volume], partial=True)
+        version = self.pod.call("GetCandidates", request, 0).candidates[0].version
+        if all(VERSION.unpack_from(file.read_bytes())[2] < version for file in files):
+            for server in lost:
+                self.file(server, volume).with_suffix(".lost").touch()
 
     def candidates(self, volume, via=0):
         request = pb.GetCandidatesRequest(shards=[volume], partial=True)

@@ -132,7 +132,7 @@ def all_restart_and_two_have_old_files(rig, register):
     newest = rig.candidates(STAGED)[-1]
     old, empty = (server for server in HOMES[STAGED] if server != newest)
     rig.file(old, STAGED).write_bytes(files[old])
-    rig.file(empty, STAGED).unlink()
+    rig.erase(empty, STAGED)
     for server in old, empty:
         rig.daemons[server].start()
     time.sleep(FAILOVER_S)
@@ -184,10 +184,13 @@ def restart_with_old_files(rig, server, snapshot):
     for volume, homes in enumerate(HOMES):
         if server in homes:
             eventually(lambda: rig.primary(volume) != server, "it is replaced")
-            if set(rig.candidates(volume)) - {server}:
+            if not set(rig.candidates(volume)) - {server}:
+                continue
+            if snapshot:
                 rig.file(server, volume).unlink()
-                if snapshot:
-                    shutil.copy(snapshot / f"volume-{volume}", rig.file(server, volume))
+                shutil.copy(snapshot / f"volume-{volume}", rig.file(server, volume))
+            else:
+                rig.erase(server, volume)
     rig.daemons[server].start()
 
 

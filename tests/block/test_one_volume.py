@@ -179,6 +179,16 @@ def test_a_takeover_that_loses_its_answer_beside_a_blank_disk_goes_on(rig, regis
     register.check()
 
 
+def test_a_set_that_no_file_has_noted_waits_for_word_of_a_blank_disk(rig, register):
+    first, blank, _ = primary_and_others(rig)
+    kill_at_once(rig, HOMES)
+    rig.erase(blank, VOLUME)
+    change_set_unanswered(rig, first)
+    rig.mend()
+    assert f"servers [{blank}] have empty files" in rig.log()
+    register.check()
+
+
 def test_nobody_vouches_for_an_old_file_though_the_set_changes(rig, register):
     _, dropped, _ = primary_and_others(rig)
     file = rig.file(dropped, VOLUME)
@@ -271,6 +281,15 @@ def test_a_copy_with_a_slow_disk_is_refilled_in_the_end(rig, register):
     _, slow, _ = primary_and_others(rig)
     rig.file(slow, VOLUME).with_suffix(".slow").write_text(str(3 * TIMEOUT_MS // 2))
     rig.restart_on_a_bad_disk(slow)
+    rig.mend()
+    register.check()
+
+
+@pytest.mark.parametrize("restarted", [1, len(HOMES)])
+def test_copies_that_are_slow_to_connect_rejoin_in_the_end(rig, register, restarted):
+    for link in rig.links.values():
+        link.connects_in_s = 2 * TIMEOUT_MS / 1000
+    kill_at_once(rig, primary_and_others(rig)[-restarted:])
     rig.mend()
     register.check()
 

@@ -166,6 +166,21 @@ TEST_F(GoingOn, ACallOutlivesOneServersRefusal) {
   }
 }
 
+TEST_F(GoingOn, ServersThatAllFailACallAreNotCalledSilent) {
+  pod_.change([](State& state) {
+    for (auto& server : state.servers) server.turns_away_with = grpc::UNAVAILABLE;
+  });
+  const auto client = Client::open(pod_.options()).value();
+  int answered = 0;
+  for (int tries = 0; tries < 400 && answered < 10; ++tries) {
+    const std::string why = client->read(read_of_one(0), 150ms).error().error_message();
+    if (why.find("as the test asked") == std::string::npos) continue;
+    ++answered;
+    EXPECT_EQ(why.find("silent"), std::string::npos) << why;
+  }
+  EXPECT_GT(answered, 0);
+}
+
 TEST_F(GoingOn, AReadEndsThoughPingsWaitBehindItsAnswer) {
   pod_.change([](State& state) {
     for (auto& server : state.servers) server.read_takes = 400ms;

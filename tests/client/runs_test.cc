@@ -67,6 +67,21 @@ TEST_F(RunsTest, AChangeGoesToItsOwnProcessInTheRunOfItsClientOrElseOfTheProgram
   EXPECT_THAT(lives_at((kServer + 1) % 3), IsEmpty());
 }
 
+TEST_F(RunsTest, ATableThatIsRefusedDoesNotBecomeTheProgramsRun) {
+  const auto daemon = open();
+  filled(*daemon, {.primary = kServer});
+  ASSERT_TRUE(
+      pod_.wait_until([](const auto& state) { return state.servers[kServer].open_watches == 0; }));
+  pod_.change([](FakePod::State& state) {
+    state.servers[kServer].ends_next_watch_with = grpc::INVALID_ARGUMENT;
+  });
+  const auto reader = open();
+  EXPECT_FALSE(Primaries::follow(*reader, {.primary = kServer}).value()->wait_for(1, 60s));
+  change_set(*daemon);
+  change_set(*open());
+  EXPECT_EQ(lives_at(kServer).at(0), lives_at(kServer).at(1));
+}
+
 TEST_F(RunsTest, AReplacedRunLosesItsShards) {
   std::promise<void> has_lost;
   const auto on_tenure = [&](uint32_t shard, std::optional<Owner> owner) {

@@ -88,6 +88,9 @@ class CLink:
         new = Set(version=version, count=len(servers), servers=tuple(servers))
         return self.library.tenure_change_set(self.link, shard, c.c_uint64(token), c.byref(new))
 
+    def taken_over(self, shard, token):
+        self.library.tenure_taken_over(self.link, shard, c.c_uint64(token))
+
     def out_of_sync(self, server):
         self.library.tenure_out_of_sync(self.link, server)
 

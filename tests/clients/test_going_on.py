@@ -234,7 +234,7 @@ def test_a_hedged_proposal_repeats_its_losses():
 
 
 def test_a_hedged_request_goes_beyond_the_standbys(fakes, monkeypatch):
-    monkeypatch.setattr(tenure.link, "_STANDBYS", 2)
+    monkeypatch.setattr(tenure.servers, "STANDBYS", 2)
     servers = fakes(6)
     for server in servers[:-1]:
         server.cut_off_from, server.listed = {1}, [each.address for each in servers]
@@ -245,7 +245,7 @@ def test_a_hedged_request_goes_beyond_the_standbys(fakes, monkeypatch):
 
 @pytest.mark.parametrize("how", ["removed", "dead"])
 def test_a_server_that_is_gone_is_offered_no_more(fakes, monkeypatch, how):
-    monkeypatch.setattr(tenure.link, "_STANDBYS", 1)
+    monkeypatch.setattr(tenure.servers, "STANDBYS", 1)
     present, other = fakes(2)
     present.listed, other.near = [present.address, other.address], [1]
     with client_at_first([present]) as client:
@@ -262,8 +262,8 @@ def test_a_hedged_request_that_fails_goes_to_another_server(fakes, monkeypatch):
     present.cut_off_from, failing.turns_away_with = {0}, grpc.StatusCode.UNAVAILABLE
     with client_at_first([present, failing, sound]) as client:
         link = client._link
-        eventually(lambda: len(link._answering) == 3, "all have answered")
-        spares = [(each.address, link.visit(each.address)) for each in (failing, sound)]
+        eventually(lambda: len(link.servers.answering) == 3, "all have answered")
+        spares = [(each.address, link.servers.visit(each.address)) for each in (failing, sound)]
         monkeypatch.setattr(link, "spare", lambda _: spares.pop(0))
         assert client.read([0])[0].value
 
@@ -385,7 +385,7 @@ def test_a_move_to_another_side_takes_no_group_from_a_watch(fakes, monkeypatch):
     monkeypatch.setattr(tenure.watch, "_STALL_S", 3600)
     # So that a busy machine causes no move of its own.
     monkeypatch.setattr(tenure.link.Link, "_silence_s", 60)
-    monkeypatch.setattr(tenure.link, "_PING_TIMEOUT_S", 60)
+    monkeypatch.setattr(tenure.servers, "_PING_TIMEOUT_S", 60)
     servers = three_sides(fakes)[:2]
     with client_at_first(servers) as client, client.watch(patience=600) as watch:
         assert next(watch).group == 0

@@ -57,7 +57,7 @@ def test_a_replaced_run_loses_its_tokens_and_cannot_drop_the_copies(start_run):
     assert keep(new, [SERVER, 0], token) == Verdict.DECIDED
 
 
-def test_onlookers_get_no_token_and_end_no_run(pod, start_run):
+def test_onlookers_get_no_token_and_end_no_run(pod, client, start_run):
     daemon, table = start_run()
     token = table.last_known(SHARD).token
     addresses = [server["grpc"] for server in pod.json["servers"]]
@@ -71,6 +71,7 @@ def test_onlookers_get_no_token_and_end_no_run(pod, start_run):
             with pytest.raises(tenure.Error, match="turn `exclusive` off"):
                 refused.join()
     assert keep(daemon, [SERVER], token) == Verdict.DECIDED
+    assert keep(client, [SERVER, 0], token) == Verdict.DECIDED
 
 
 def test_another_client_of_the_program_acts_in_its_run_and_another_program_in_none(

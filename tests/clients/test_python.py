@@ -130,7 +130,7 @@ def test_a_change_that_was_overtaken_is_made_again_only_if_it_had_one_try(client
                 return response(verdict=ChangeResponse.DECIDED)
             answer = response(verdict=ChangeResponse.UNAVAILABLE, overtaken=True, map_version=5)
             if is_repeat:
-                tenure.client._allow_for_earlier_try(answer)
+                tenure.calls._allow_for_earlier_try(answer)
             return answer
 
         monkeypatch.setattr(client, "_call", call)

@@ -103,6 +103,14 @@ def test_a_daemon_gains_shards_with_their_sets_and_changes_those(pod, client, st
         assert refusal.kind == ServeEvent.REFUSED and why in refusal.reason
         assert (refusal.version, refusal.servers) == (1, [1, backup])
 
+    others = {shard: one for shard, one in sets().items() if shard != first.shard}
+    daemon.link.out_of_sync(backup)
+    for held in daemon.held.values():
+        daemon.link.taken_over(held.shard, held.token)
+    eventually(lambda: backup not in sets()[first.shard][0], "it has left one set")
+    pod.decided(pod.epoch_now() + 1)
+    assert sets_in_pod() == others | {first.shard: sets()[first.shard]}
+
     daemon.link.out_of_sync(backup)
     eventually(lambda: all(backup not in one[0] for one in sets().values()), "it has left the sets")
     assert sets() == sets_in_pod()
@@ -123,6 +131,8 @@ def test_a_copy_that_has_rejoined_stays_while_the_pod_refuses_to_drop_it_elsewhe
         held = daemon.held[shard]
         return daemon.link.change_set(shard, held.token, held.version, [1, 2])
 
+    for each in shard, promised:
+        daemon.link.taken_over(each, daemon.held[each].token)
     pod.move([promised], 2, at_once=True)
     daemon.link.out_of_sync(2)
     eventually(lambda: daemon.read().held[shard].servers == [1, 3], "it is dropped")
@@ -250,7 +260,6 @@ def test_a_malformed_stream_is_ended_with_the_reason(pod):
         "ttl_ms": [pb.ServeRequest(hello={"ttl_ms": 1})],
         "`resume`": [pb.ServeRequest(hello={"ttl_ms": 1000, "resume": b"\xff"})],
         "`id`": [hello, pb.ServeRequest(releases=[{}] * 10_000)],
-        "`seen`": [hello, pb.ServeRequest(id=1, out_of_sync=[{"server": 1}])],
     }.items():
         with pytest.raises(grpc.RpcError) as ended:
             list(pod.call("Serve", iter(requests)))

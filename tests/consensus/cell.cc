@@ -92,6 +92,7 @@ void Process::post(ServerId memory, memory::Verb verb, Lifetime::Watch caller, O
     delayed.insert(memory.value);
   }
   const auto* write = std::get_if<memory::Write>(&verb);
+  if (write) ++writes_posted;
   if (write && memory == settings_.cell.back().memory && write->data.size() > 50'000 &&
       large_writes_left-- <= 0) {
     return;

@@ -67,6 +67,7 @@ class Process : public Environment {
   std::set<uint32_t> stuck;
   // Once it has made this many large writes to the last memory's log, the rest are never answered.
   int large_writes_left = INT32_MAX;
+  int writes_posted = 0;
 
   std::unique_ptr<PreVote> pre_vote;
   Random random{1};

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "consensus/cell.h"
+#include "consensus/led_cell.h"
 
 namespace tenure::consensus {
 namespace {
@@ -13,21 +13,12 @@ using testing::HasSubstr;
 using testing::IsEmpty;
 using testing::SizeIs;
 
-class Copies : public testing::Test {
+class Copies : public LedCell {
  protected:
   void SetUp() override {
     ASSERT_TRUE(a.take_over());
     append_many(20);
   }
-
-  void append_many(int count) {
-    for (int i = 0; i < count; ++i) {
-      ASSERT_TRUE(a.append("word " + std::to_string(i)));
-      a.leader->keep_house();
-      cell.run();
-    }
-  }
-  ByteView log_of(uint32_t memory) { return cell.store(memory).view(kSpace, Region::kLog); }
 
   Fetched fetch_all(std::vector<ServerId> sources) {
     const Log& log = a.leader->log();
@@ -59,8 +50,6 @@ class Copies : public testing::Test {
     EXPECT_THAT(a.leader->health().whole, SizeIs(3));
   }
 
-  Cell cell;
-  Process& a = cell.process(0);
   Record record;
 };
 

@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "consensus/cell.h"
+#include "consensus/led_cell.h"
 
 namespace tenure::consensus {
 namespace {
@@ -13,19 +13,9 @@ using testing::IsSupersetOf;
 using testing::Not;
 using testing::SizeIs;
 
-class LeaderTest : public testing::Test {
+class LeaderTest : public LedCell {
  protected:
-  explicit LeaderTest(uint32_t memories = 3) : cell(memories) {}
-  void SetUp() override { ASSERT_TRUE(a.take_over()); }
-
-  void append_many(int count) {
-    for (int i = 0; i < count; ++i) {
-      ASSERT_TRUE(a.append("word " + std::to_string(i)));
-      a.leader->keep_house();
-      cell.run();
-    }
-  }
-  ByteView log_of(uint32_t memory) { return cell.store(memory).view(kSpace, Region::kLog); }
+  using LedCell::LedCell;
 
   Archive::State read_first_segment() {
     for (;; cell.run()) {
@@ -34,8 +24,6 @@ class LeaderTest : public testing::Test {
     }
   }
 
-  Cell cell;
-  Process& a = cell.process(0);
   Process& b = cell.process(1);
   Process& c = cell.process(2);
 };
@@ -187,6 +175,18 @@ TEST_F(LeaderTest, TheScrubMendsOldHistory) {
   a.keep_house();
   EXPECT_EQ(log_of(1), log_of(0));
   EXPECT_EQ(a.events.count(Event::kHistoryMended), 1);
+}
+
+TEST_F(LeaderTest, TheScrubMendsManyEntriesOfTheTailInOneWrite) {
+  for (int i = 0; i < 300; ++i) ASSERT_TRUE(a.append("word"));
+  const Position damaged = a.leader->log().tail_start + 100;
+  ASSERT_LT(damaged + 4000, a.leader->log().tail_end());
+  cell.store(1).flip({kSpace, Region::kLog, damaged.value});
+  a.writes_posted = 0;
+  cell.pass(a.settings().scrub_pause * 2);
+  cell.run();
+  EXPECT_EQ(log_of(1), log_of(0));
+  EXPECT_EQ(a.writes_posted, 1);
 }
 
 TEST_F(LeaderTest, NoMemoryIsWholeWhileHistoryIsLost) {

@@ -29,7 +29,10 @@ void flip(const fs::path& path, uint64_t offset) {
 Rig::Rig() {
   std::string pattern = fs::temp_directory_path() / "tenure-disk-XXXXXX";
   scratch = mkdtemp(pattern.data());
-  site = {PodId(1), ServerId(2), scratch / "memory", "/dev/shm" / scratch.filename()};
+  // As a daemon's, the witness lies in a folder that its user owns.
+  const fs::path ram = "/dev/shm" / scratch.filename();
+  fs::create_directory(ram);
+  site = {PodId(1), ServerId(2), scratch / "memory", ram / "witness"};
   progress = new (mmap(nullptr, sizeof(Progress), PROT_READ | PROT_WRITE,
                        MAP_SHARED | MAP_ANONYMOUS, -1, 0)) Progress{};
   const memory::Write first[] = {{{kSpace, Region::kBuffer0}, "first record"},
@@ -44,7 +47,7 @@ Rig::~Rig() {
   BadDisk::mend();
   munmap(progress, sizeof(Progress));
   fs::remove_all(scratch);
-  fs::remove("/dev/shm" / scratch.filename());
+  fs::remove_all("/dev/shm" / scratch.filename());
 }
 
 void Rig::open(Durability durability) {

@@ -227,7 +227,7 @@ class EveryMethod : public testing::Test, public FloodedPod {
       pod::ServeRequest request{.id = 1};
       for (uint32_t entry = 0; entry < pod::kMostServeEntries / 2; ++entry) {
         request.changes.push_back({entry, Epoch(1), 0, {kVia}});
-        request.out_of_sync.push_back({ServerId(entry), 1});
+        request.out_of_sync.emplace_back(entry);
       }
       if (stream) node.take(*stream, std::move(request));
       return stream;

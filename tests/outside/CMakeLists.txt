@@ -10,9 +10,10 @@ add_test(NAME outside-audit-failback COMMAND ${audit} --servers 7
 add_test(NAME outside-audit-hops COMMAND ${audit} --hops --servers 6)
 add_test(NAME outside-audit-lasting COMMAND ${audit} --lasting --servers 7)
 add_test(NAME outside-audit-daemons COMMAND ${audit} --daemons)
+# They begin first, since two places are not free together again until all other tests have begun.
 set_tests_properties(outside-audit outside-audit-disk outside-audit-hops outside-audit-lasting
   outside-audit-failback outside-audit-daemons
-  PROPERTIES PROCESSORS 2 LABELS pods)
+  PROPERTIES PROCESSORS 2 LABELS pods COST 1000)
 
 if(TARGET block-daemon)
   add_test(NAME outside-volumes COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/volumes.py

@@ -1,4 +1,4 @@
-"""docs/promises.md names only checks that exist."""
+"""tests/promises.md names only checks that exist."""
 
 import re
 from pathlib import Path
@@ -13,7 +13,7 @@ def test_every_check_in_the_list_of_promises_exists():
     known = {*re.findall(r"def (\w+)\(", source), *re.findall(r"add_test\(NAME (\S+)", source)}
     for suite, name in re.findall(r"TEST\w*\((\w+),\s*(\w+)", source):
         known |= {f"{suite}.{name}", f"{suite}.*"}
-    rows = re.findall(r"^\|.*\|(.*)\|$", (TESTS.parent / "docs/promises.md").read_text(), re.M)
+    rows = re.findall(r"^\|.*\|(.*)\|$", (TESTS.parent / "tests/promises.md").read_text(), re.M)
     parts = [row.partition("**Broken:**") for row in rows]
     named = {name for checks, _, _ in parts for name in re.findall(r"`([^`]+)`", checks)}
     # These are expected to fail, and so are no checks.

@@ -8,8 +8,10 @@ import json
 import logging
 import os
 import random
+import re
 import shutil
 import signal
+import struct
 import subprocess
 import sys
 import tempfile
@@ -94,6 +96,7 @@ class Run:
         self.rng, self.pb = random.Random(options.seed), generate_messages(folder)
         self.daemons, self.gateways, self.links = [], [], {}
         self.record, self.faults = [], Counter()
+        self.erased = set()  # Each (server, volume) that has not been refilled since.
 
     async def start(self) -> None:
         self.pod.run("shards", *(f"{v}={','.join(map(str, h))}" for v, h in enumerate(HOMES)))
@@ -137,6 +140,9 @@ class Run:
 
     async def in_sync(self) -> list[list[int]]:
         """Each volume's candidates, or none where the pod does not say."""
+        return [[] if each.unavailable else list(each.servers) for each in await self.sets()]
+
+    async def sets(self) -> list:
         request = self.pb.GetCandidatesRequest(shards=range(len(HOMES)), partial=True)
         token = [("authorization", f"Bearer {self.pod.description['token']}")]
         for server in list(self.pod.live())[:1]:
@@ -146,9 +152,22 @@ class Run:
                 call = channel.unary_unary("/tenure.v1.Tenure/GetCandidates")
                 with suppress(grpc.RpcError):
                     answer = await call(request.SerializeToString(), timeout=0.2, metadata=token)
-                    sets = self.pb.GetCandidatesResponse.FromString(answer).candidates
-                    return [[] if each.unavailable else list(each.servers) for each in sets]
-        return [[] for _ in HOMES]
+                    return list(self.pb.GetCandidatesResponse.FromString(answer).candidates)
+        return []
+
+    async def admit_erasures(self) -> None:
+        """Only if no file has a note of the present set may a primary wait for a blank disk."""
+        while True:
+            await asyncio.sleep(1)
+            log = "".join(each.read_text() for each in self.folder.glob("daemon-*.log"))
+            for volume, present in enumerate(await self.sets()):
+                files = {s: self.folder / f"daemon-{s}/volume-{volume}" for s in HOMES[volume]}
+                asked = re.findall(rf"servers (\[.*\]) have empty .* volume-{volume}\.lost", log)
+                lost = {s for some in asked for s in json.loads(some) if (s, volume) in self.erased}
+                with suppress(FileNotFoundError, struct.error):  # Its daemon is still starting.
+                    noted = (struct.unpack_from("16xQ", f.read_bytes())[0] for f in files.values())
+                    for server in lost if lost and max(noted) < present.version else []:
+                        files[server].with_suffix(".lost").touch()
 
     async def mend(self) -> None:
         """Undoes every fault, and waits until all is read and every copy is in sync."""
@@ -170,9 +189,12 @@ class Run:
             link.works.set()
         for daemon in self.daemons:
             daemon.revive()
-        async with asyncio.timeout(PATIENCE_S):
+        async with asyncio.timeout(PATIENCE_S), asyncio.TaskGroup() as group:
+            operator = group.create_task(self.admit_erasures())
             while not await is_whole():
                 await asyncio.sleep(0.05)
+            operator.cancel()
+        self.erased.clear()
         crashed = [child for child in self.daemons if child.process.poll() is not None]
         assert not crashed and not self.pod.crashed(), "a program has ended by itself"
 
@@ -185,6 +207,8 @@ class Run:
                 file.unlink(missing_ok=True)
                 if self.rng.random() < 0.7:
                     shutil.copy(self.folder / f"old-{server}" / file.name, file)
+                else:
+                    self.erased.add((server, volume))
                 self.faults["old or empty copy"] += 1
         self.daemons[server].revive()
 

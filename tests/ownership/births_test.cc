@@ -35,10 +35,10 @@ class Turnovers : public testing::Test {
   // All come at the same time.
   std::vector<ShardVerdict> ask_all(const std::vector<ShardRequest>& requests) {
     for (;;) {
-      Turnover turnover(table, {lives}, table.settled() + 70);
+      Turnover turnover(table, {lives}, nullptr, table.settled() + 70);
       std::vector<ShardVerdict> verdicts;
       for (const ShardRequest& request : requests) {
-        const auto verdict = verdict_on(table, request);
+        const auto verdict = verdict_on(table, request, nullptr);
         verdict ? verdicts.push_back(*verdict) : void(turnover.take(request));
       }
       if (verdicts.size() == requests.size()) return verdicts;

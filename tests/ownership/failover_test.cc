@@ -53,6 +53,33 @@ class FailoverTest : public testing::Test {
   Epoch furthest{71};
 };
 
+TEST(Orphans, HaveTheirCandidatesDrawnOnlyOnceIfTheyAreMostOfATable) {
+  constexpr uint32_t kServers = 48, kRows = 5000;
+  std::vector<RackId> racks;
+  for (uint32_t server = 0; server < kServers; ++server) racks.emplace_back(server % 6);
+  const Candidates candidates(racks, 3, 1);
+  Servers servers{.lives = std::vector(kServers, Life::kAlive)};
+  const auto seal = [&](Table& table) {
+    table.apply(Change(make_seal(table, {table.settled() + 1, {}, servers})));
+  };
+  Table leaders(kRows, {candidates});
+  seal(leaders);
+  Table rescuers = Table::unrestored(kRows, {candidates});
+  ASSERT_TRUE(rescuers.restore(leaders.snapshot()));
+
+  servers.lives[1] = Life::kDead;
+  seal(rescuers);
+  EXPECT_THAT(rescuers.draw().drawn_ahead(0), IsEmpty());
+
+  std::fill(servers.lives.begin() + 1, servers.lives.end(), Life::kDead);
+  seal(rescuers);
+  for (uint32_t row = 0; row < kRows; ++row) {
+    const bool is_served = candidates.allows(row, ServerId(0));
+    ASSERT_EQ(rescuers.values()[row].primary, is_served ? 0 : kNoPrimary);
+    ASSERT_TRUE(is_served || !rescuers.draw().drawn_ahead(row).empty()) << row;
+  }
+}
+
 TEST_F(FailoverTest, SpreadsADeadPrimarysShardsInTheNextEpochWhichItsSealThenShows) {
   table = Table(2, draw_with({{kP, kQ, kR}, {kP, kR, kQ}}));
   seal(7);

@@ -2,7 +2,8 @@ file(GLOB harness CONFIGURE_DEPENDS harness/*.cc)
 add_library(pod_harness STATIC ${harness})
 tenure_test_code(pod_harness)
 target_link_libraries(pod_harness PUBLIC tenure_pod tenure_memory absl::strings)
-target_compile_definitions(pod_harness PRIVATE SCRIPTS_DIR="${CMAKE_CURRENT_SOURCE_DIR}/scripts")
+set_source_files_properties(harness/player.cc PROPERTIES
+  COMPILE_DEFINITIONS SCRIPTS_DIR="${CMAKE_CURRENT_SOURCE_DIR}/scripts")
 
 tenure_tests(pod pod_harness)
 

@@ -181,6 +181,8 @@ def keys(s):
         "GetCandidates": 1,
         "Status": 1,
         "Begin": 1,
+        "GetShard": 1,
+        "TryPaths": 1,
         "Propose": 2,
         "SetCandidates": 2,
         "Change": 3,

@@ -154,6 +154,7 @@ class Clients:
             (0.03, self.narrow),
             (0.05, self.narrow),
             (0.2, self.survey),
+            (0, self.measure_lag),
             (0.1, self.use_library),
             (0.05, self.look),
             (0, self.follow_by_library),
@@ -452,6 +453,13 @@ class Clients:
             self.record.accessors.append(
                 max(len(server.remote_accessors) for server in status.servers)
             )
+
+    def measure_lag(self):
+        """The recorder's threads take turns in one interpreter. This excuses nothing, but may explain a breach."""
+        begin = now()
+        sleep(0.01)
+        if now() - begin > 0.05:
+            self.record.lags.append((begin, now()))
 
     def stream(self, stream, seconds):
         """Follows one Watch until it ends, or for so long."""

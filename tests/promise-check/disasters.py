@@ -136,9 +136,9 @@ def recovery(s):
     recover_groups(s, hit, floor, before, begin, victims, twists, survivors, away)
 
 
-@act(on_disk)
-def old_copies(s):
-    """Every memory is put back from a copy, and has no witness. At least one process of each cell runs on, so every group must refuse."""
+def put_back_old_copies(s, meanwhile):
+    """On every memory, and with no witness. At least one process of each cell is only paused, and the others are dead.
+    Returns the `floor`, `before` and `begin` of `recover_groups`."""
     s.clients.keeps_sets = False
     floor = list(s.clients.newest)
     sleep(2)
@@ -150,9 +150,7 @@ def old_copies(s):
     s.revive("memory", s.pod.servers)
     s.demand(steady=False)
     s.linger(1, 2)
-    hit = {g.id for g in s.status.groups}
-    before, begin = {g: s.clients.doubts.get(g, 0) for g in hit}, now()
-    # A leader that ran would refill the first copy that returned from its own log, and rightly go on.
+    before, begin = {g: s.clients.doubts.get(g, 0) for g in s.all_groups}, now()
     s.strike("pause", "process", s.pod.servers)
     s.strike("kill", "memory", s.pod.servers)
     restarting = [
@@ -161,6 +159,7 @@ def old_copies(s):
         for server in s.rng.sample(cell, s.rng.choice([0, len(cell) - 1]))
     ]
     s.strike("kill", "process", restarting)
+    meanwhile([server for server in s.pod.servers if server not in restarting])
     for server in s.pod.servers:
         s.pod.damage(("memory", server), "old", s.rng)
         s.pod.witness(server).unlink()
@@ -171,8 +170,59 @@ def old_copies(s):
         "these memories do not start: ",
     ):
         raise Stuck
+    return floor, before, begin
+
+
+@act(on_disk)
+def old_copies(s):
+    """Processes run on, but each leader has stepped down before the copies start. So every group must refuse."""
+
+    def leaders_among(servers):
+        with ThreadPoolExecutor(len(servers)) as pool:  # With no leaders, a Status takes a second.
+            return [
+                server
+                for server, status in zip(servers, pool.map(s.clients.status, servers))
+                if not status or any(group.leader == server for group in status.groups)
+            ]
+
+    def let_leaders_step_down(paused):
+        s.revive("process", paused)
+        s.wait("heals", lambda: leaders_among(paused), "these lead without memories: ")
+        s.strike("pause", "process", paused)
+
+    loss = put_back_old_copies(s, let_leaders_step_down)
     s.revive("process", s.pod.servers)
-    recover_groups(s, hit, floor, before, begin, s.pod.servers, ["nothing"])
+    recover_groups(s, set(s.all_groups), *loss, s.pod.servers, ["nothing"])
+
+
+@act(on_disk)
+def leaders_among_old_copies(s):
+    """Leaders wake among the copies, often with one copy of each cell ahead of the rest. A leader that refills that one from its own
+    log goes on. No loss is recorded for such a group, so `kept` and `one_value` ask for all that it ever reported.
+    """
+    loss = put_back_old_copies(s, lambda paused: None)
+    late = [
+        server
+        for cell in s.cells()
+        for server in s.rng.sample(cell, s.rng.choice([0, len(cell) - 1]))
+    ]
+    s.strike("pause", "memory", late)
+    s.revive("process", s.pod.servers)
+    s.linger(0, 0.2)
+    s.revive("memory", late)
+    woken, floor, hit = now(), s.clients.current() + 1, set()
+
+    def undecided():
+        if not (status := s.clients.status(s.clients.server())):
+            return "no Status"
+        hit.update(group.id for group in status.groups if group.needs_recovery)
+        return [g.id for g in status.groups if g.id not in hit and g.settled_epoch <= floor]
+
+    if not s.wait("recovery_keeps", undecided, "these neither go on nor ask for a recovery: "):
+        raise Stuck
+    print(f"{'':12}groups [{ids(s.all_groups - hit)}] go on", flush=True)
+    s.record.starved.append(Window(s.label, woken, frozenset(hit), end=now()))
+    recover_groups(s, hit, *loss, s.pod.servers, ["nothing"])
 
 
 def recover_groups(s, hit, floor, before, begin, victims, twists, survivors=(), away=()):

@@ -64,5 +64,8 @@ def announced_restart(s):
         s.revive(what, servers[wave::waves])
         s.linger(0, 0.3)
     s.heal()
+    asked = now()
     s.command("restart end")
-    window.end = now()
+    # The command waits for every server, ends the restart, and then waits for every group to know that.
+    ends = [time for time in s.pod.logged('request="restart { }"') if time > asked]
+    window.end = min(ends, default=now())

@@ -1058,8 +1058,8 @@ def replace_server(s):
     )
     s.strike("kill", "server", [server])
     s.harm("drain", "server", [server])
-    for harm in s.record.harms[-3:-1]:
-        harm.undone = now()  # The command starts the new machine.
+    for harm in (h for h in s.record.harms if h.how == "kill" and h.servers == {server}):
+        harm.undone = min(harm.undone, now())  # The command starts the new machine.
     s.replace(server)
     del s.pod.down["process", server], s.pod.down["memory", server]
     s.recover()

@@ -6,8 +6,9 @@ import shutil
 import signal
 import subprocess
 from contextlib import contextmanager, suppress
+from datetime import datetime
 from pathlib import Path
-from time import monotonic as now, sleep
+from time import monotonic as now, sleep, time
 
 HALVES = "memory", "process"
 
@@ -181,6 +182,16 @@ class Pod:
 
     def chunks(self, server):
         return sorted(self.dir.glob(f"servers/{server}/archive/*/*/0*"))
+
+    def logged(self, text):
+        """When processes logged a line with this text, on the monotonic clock."""
+        return [
+            datetime.fromisoformat(line.split()[0].removeprefix("time=")).timestamp()
+            - (time() - now())
+            for log in self.dir.glob("servers/*/process.log")
+            for line in log.read_text(errors="replace").splitlines()
+            if text in line
+        ]
 
     def folder(self, program):
         return Path(self.entry(program)["dir"])

@@ -4,7 +4,7 @@ from math import inf
 
 DECIDED, UNDECIDED, UNAVAILABLE, REFUSED = 1, 2, 3, 4  # Outcome
 SET_DECIDED, SET_DEPOSED, SET_UNAVAILABLE = 1, 2, 5  # SetCandidatesResponse.Verdict
-SHARD_DECIDED, SHARD_DELETED, SHARD_UNAVAILABLE = 1, 3, 5  # ShardResponse.Verdict
+SHARD_DECIDED, SHARD_DELETED, SHARD_REFUSED, SHARD_UNAVAILABLE = 1, 3, 4, 5  # ShardResponse.Verdict
 NOBODY = -1
 HOT, TAGGED, NARROWED, UNTOUCHED = range(4)  # What clients do to a shard: see Record.kind.
 
@@ -88,6 +88,7 @@ class Said:
     token: int = 0
     version: int = 0
     servers: tuple = ()
+    within_s: float = 0  # Of a RELEASE.
 
 
 @dataclass(slots=True)
@@ -99,6 +100,17 @@ class Served:
     tokens: list = field(default_factory=list)
     talk: list = field(default_factory=list)  # Each Said, in order. The examples have none.
     released: set = field(default_factory=set)  # Those of them that it gave up when asked.
+
+
+@dataclass(slots=True)
+class Trial:
+    """One answer to TryPaths. A path is (server, kind)."""
+
+    server: int
+    begin: float
+    end: float
+    broken: set  # By the faults that were in force.
+    named: set
 
 
 @dataclass(slots=True)
@@ -215,12 +227,15 @@ class Record:
     looks: list = field(default_factory=list)
     comings: list = field(default_factory=list)  # (start, end, what coming_epoch() gave)
     accessors: list = field(default_factory=list)  # The most that a Status showed for one memory.
+    lags: list = field(default_factory=list)  # (begin, end) of the recorder's own delays.
+    trials: list = field(default_factory=list)
     harms: list = field(default_factory=list)
     steady: list = field(
         default_factory=list
     )  # Windows in which `servers` owe answers for `groups`.
     starved: list = field(default_factory=list)  # Windows in which `groups` had no memory majority.
     drained: list = field(default_factory=list)  # Windows in which `servers` were drained.
+    handing_over: list = field(default_factory=list)  # Windows of a drain with no other fault.
     restarts: list = field(default_factory=list)  # Windows in which a restart was announced.
     replaced: list = field(
         default_factory=list

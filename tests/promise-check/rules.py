@@ -36,7 +36,8 @@ RULES = {}
 TIMED = set(
     """deadline_brings_answers answered calls_return has_its_turn progress heals changes_finish failover_reaches watch_keeps_up
     names_the_living healthy_keep_shards home_by_64ths library_is_served bad_disks_hide_nothing backups_succeed
-    daemons_hold_tenures named_after_a_loss drained_can_stop clones_are_dismissed""".split()
+    daemons_hold_tenures named_after_a_loss drained_can_stop clones_are_dismissed good_paths_pass hand_overs_ask_first
+    daemons_hear_of_lists""".split()
 )
 
 
@@ -405,11 +406,14 @@ def deadline_brings_answers(ev):
         if (
             (window := ev.steady(call.start, call.end))
             and call.server in window.servers
-            and not ev.harmed(call.server, call.start, call.end, costs_shards)
+            and not ev.harmed(
+                call.server, call.start, call.end, lambda h: costs_shards(h) and h.how != "silent"
+            )
         ):
             ev.checked["deadline_brings_answers"] += 1
             if call.error == "DEADLINE_EXCEEDED":
-                yield f"{ev.name(call)} ran out of time with no answers, in '{window.label}'"
+                lags = [b - a for a, b in ev.r.lags if a < call.end and call.start < b]
+                yield f"{ev.name(call)} ran out of time with no answers, in '{window.label}'; the recorder lagged by {max(lags, default=0):.3f} s"
 
 
 @rule("D5 D6")
@@ -667,6 +671,17 @@ def watch_complete(ev):
                     yield f"shard {shard}, {ev.value[shard, epoch]}, is left out of epoch {epoch} in {ev.name(stream)}"
 
 
+def ended_by_failover(ev, shard, epoch):
+    """Earlier epochs whose primary it may have replaced. From one that has failed it passes over values that were decided at once, and a watch
+    may hear of it after their Settleds."""
+    lost, told = epoch - 1, ev.failovers[shard][epoch]
+    while (shard, lost) in ev.value and ev.is_at_once(shard, lost, told):
+        lost -= 1
+        primary, since = ev.primary(shard, lost), min(told, ev.r.tick(lost)) - 2
+        if ev.harmed(primary, since, told, costs_shards):
+            yield lost
+
+
 @rule("D19 D20")
 def filter_adds_nothing(ev):
     for stream in (stream for stream in ev.r.streams if stream.primary is not None):
@@ -674,8 +689,9 @@ def filter_adds_nothing(ev):
         for _, is_failover, group, epoch, values in ev.each("filter_adds_nothing", stream.news):
             first = min(epoch - 1, last.get(group) or epoch - 70) if is_failover else epoch - 1
             for shard in values:
+                lost = ended_by_failover(ev, shard, epoch) if is_failover else ()
                 if not {stream.primary, None} & {
-                    ev.primary(shard, e) for e in range(max(1, first), epoch + 1)
+                    ev.primary(shard, e) for e in (*lost, *range(max(1, first), epoch + 1))
                 }:
                     yield f"shard {shard} of epoch {epoch} is no business of {ev.name(stream)}"
             last[group] = last.get(group) if is_failover else epoch
@@ -704,7 +720,9 @@ def failover_reaches(ev):
                     tick - since > 1
                     and stream.primary
                     in (None, ev.primary(shard, epoch), ev.primary(shard, epoch - 1))
-                    and not ev.harmed(stream.server, since, tick, lambda h: h.how != "skew")
+                    and not ev.harmed(
+                        stream.server, since, tick, lambda h: h.how not in ("skew", "silent")
+                    )
                     and not ev.anywhere("ahead", since, tick)
                 ):
                     ev.checked["failover_reaches"] += 1
@@ -785,6 +803,13 @@ def served_tokens(ev):
 rule("D170")(serve_rules.events_in_order)
 rule("D171")(serve_rules.served_sets_are_true)
 rule("D172")(serve_rules.copies_that_rejoined_stay)
+rule("D175")(serve_rules.drops_need_a_takeover)
+rule("D173")(serve_rules.hand_overs_ask_first)
+
+
+@rule("D174")
+def daemons_hear_of_lists(ev):
+    return ev.failed_waits("daemons_hear_of_lists")
 
 
 @rule("D37")
@@ -1486,6 +1511,25 @@ def changes_happen_once(ev):
 @rule("D92 D93")
 def roles_hold(ev):
     return ev.failed_waits("roles_hold")
+
+
+# Paths.
+
+
+@rule("D180")
+def broken_paths_are_named(ev):
+    for trial in ev.each("broken_paths_are_named", (t for t in ev.r.trials if t.broken)):
+        if missed := sorted(trial.broken - trial.named):
+            yield f"server {trial.server} passed the broken paths {missed[:8]} at {ev.at(trial.end)}"
+
+
+@rule("D180")
+def good_paths_pass(ev):
+    yield from ev.failed_waits("good_paths_pass")
+    steady = (trial for trial in ev.r.trials if not ev.harmed(None, trial.begin, trial.end))
+    for trial in ev.each("good_paths_pass", steady):
+        if wrong := sorted(trial.named - trial.broken):
+            yield f"server {trial.server} called the paths {wrong[:8]} broken at {ev.at(trial.end)}"
 
 
 def judge(record):

@@ -1,8 +1,12 @@
 """What the record must show of the talk on Serve streams. rules.py names the promises."""
 from collections import defaultdict
-from itertools import combinations
+from itertools import combinations, pairwise
+from math import inf
+from operator import itemgetter
+from record import NARROWED, UNTOUCHED
 
 WITH_A_SET = "GAINED", "CHANGED", "DECIDED", "REFUSED"
+DELIVERY_S = 0.3  # How much of a RELEASE's time may have passed when the daemon reads it.
 
 
 def tenures(record):
@@ -27,7 +31,7 @@ def tenures(record):
 
 def asked_by_out_of_sync(record):
     """(shard, version, time, servers) for each set that the process may have asked for in a daemon's name."""
-    for _, talk in tenures(record):
+    for talk in (talk for _, talk in tenures(record) if record.kind(talk[0].shard) == NARROWED):
         out = {s.servers[0]: s.time for s in reversed(talk) if s.kind == "out_of_sync"}
         sets = {(s.version + (s.kind == "change"), s.servers) for s in talk if s.token}
         for version, servers in sets:
@@ -78,18 +82,20 @@ def served_sets_are_true(ev):
 def copies_that_rejoined_stay(ev):
     """A server that was out of sync, and that a later change has added, is not dropped again unasked."""
     for server, talk in tenures(ev.r):
-        present, adding, rejoined = (), {}, set()  # adding: by the set that is asked for.
+        heard = {said.version: said.servers for said in talk if said.kind in WITH_A_SET}
+        # adding: by the version and set that are asked for. rejoined: by server, the version that added it.
+        present, adding, rejoined = (), {}, {}
         for said in talk:
             if said.kind == "out_of_sync":
                 adding = {key: new - set(said.servers) for key, new in adding.items()}
-                rejoined -= set(said.servers)
+                rejoined.pop(said.servers[0], None)
             elif said.kind == "change":
                 adding[said.version + 1, said.servers] = set(said.servers) - set(present)
-                rejoined &= set(said.servers)
             elif said.kind in WITH_A_SET:
                 present = said.servers
                 if said.kind == "DECIDED":
-                    rejoined |= (added := adding.get((said.version, present), set()))
+                    added = adding.get((said.version, present), set())
+                    rejoined |= dict.fromkeys(added, said.version)
                     ev.checked["copies_that_rejoined_stay"] += len(added)
                 # A daemon that has yet to hear of its loss may be shown its successor's set.
                 last = ev.in_force(said.shard, said.time + 1)
@@ -97,6 +103,51 @@ def copies_that_rejoined_stay(ev):
                     ev.primary(said.shard, e) in (None, server) for e in range(said.token, last + 1)
                 )
                 replaced = {s for w in ev.r.replaced if w.begin < said.time for s in w.servers}
-                if (gone := rejoined - set(present) - replaced) and is_own:
+                asked_out = {
+                    copy
+                    for version, servers in adding
+                    if version <= said.version and heard.get(version, servers) == servers
+                    for copy, since in rejoined.items()
+                    if since < version and copy not in servers
+                }
+                if (gone := rejoined.keys() - present - replaced - asked_out) and is_own:
                     yield f"server {server} heard {said} at {ev.at(said.time)}, though it had added {sorted(gone)} again"
-                rejoined &= set(present)
+                rejoined = {copy: since for copy, since in rejoined.items() if copy in present}
+
+
+def drops_need_a_takeover(ev):
+    """The daemons take over only the NARROWED shards, so no other loses a copy to an OutOfSync."""
+    for server, talk in tenures(ev.r):
+        last, out = talk[0], set()
+        for said in talk if ev.r.kind(last.shard) != NARROWED else ():
+            if said.kind == "out_of_sync" and said.servers[0] in last.servers:
+                ev.checked["drops_need_a_takeover"] += 1
+                out.add(said.servers[0])
+            elif said.kind in WITH_A_SET:
+                replaced = {s for w in ev.r.replaced if w.begin < said.time for s in w.servers}
+                if said.version > last.version and (gone := out - set(said.servers) - replaced):
+                    yield f"server {server} heard {said} at {ev.at(said.time)}, without {sorted(gone)}, though it had not taken that over"
+                last, out = said, out & set(said.servers)
+
+
+def hand_overs_ask_first(ev):
+    """A drain asks the daemon for each shard that no client moves. Nobody gains it before the release, or else the deadline."""
+    gains = defaultdict(list)
+    for server, talk in tenures(ev.r):
+        if ev.r.kind(talk[0].shard) == UNTOUCHED:
+            gains[talk[0].shard].append((talk[0].token, server, talk))
+    for window in (w for w in ev.r.handing_over if not ev.harmed(None, w.begin, w.end)):
+        for shard, each in gains.items():
+            for (_, server, talk), (_, heir, (gain, *_)) in pairwise(
+                sorted(each, key=itemgetter(0))
+            ):
+                if server not in window.servers or not window.begin < gain.time < window.end:
+                    continue
+                ev.checked["hand_overs_ask_first"] += 1
+                free_at = [
+                    said.time + (said.kind == "RELEASE") * (said.within_s - DELIVERY_S)
+                    for said in talk
+                    if said.kind in ("RELEASE", "release")
+                ]
+                if gain.time < min(free_at, default=inf):
+                    yield f"server {heir} gained shard {shard} at {ev.at(gain.time)}, while the talk of server {server} ended with {talk[-3:]}"

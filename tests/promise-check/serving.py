@@ -6,7 +6,7 @@ import grpc
 from changes import leaders_restart
 from clients import pb
 from nemeses import act
-from record import NARROWED, SET_DECIDED, Call, Said, Served
+from record import NARROWED, SET_DECIDED, Call, Harm, Said, Served, Window
 
 
 class Daemon:
@@ -16,7 +16,7 @@ class Daemon:
         self.clients, self.server, self.ttl_s, self.rng = clients, server, ttl_s, clients.rng
         self.held, self.asked = {}, {}  # By shard: its last event, and its open (id, Call).
         self.released = []  # Tenures that are over, for which it now and then speaks again.
-        self.resume, self.last_id, self.seen, self.error = b"", 0, 0, None
+        self.resume, self.last_id, self.error = b"", 0, None
         self.lock, self.outbox, self.rpc = threading.Lock(), queue.SimpleQueue(), None
         self.served = Served(server, "Python")
         clients.record.served.append(self.served)
@@ -35,7 +35,7 @@ class Daemon:
             self.send(hello=hello | dict(resume=self.resume, last_id=self.last_id))
         self.rpc = self.clients.channel(self.server).stream_stream(
             "/tenure.v1.Tenure/Serve", None, pb.ServeResponse.FromString
-        )(iter(self.outbox.get, None), None, self.clients.metadata)
+        )(self.requests(self.outbox), None, self.clients.metadata)
         try:
             for response in self.rpc:
                 while self in self.clients.hung and not self.clients.stopping.wait(0.02):
@@ -50,6 +50,17 @@ class Daemon:
                 self.error = "INVALID_ARGUMENT" if "a newer run" in details else details
         self.outbox.put(None)
 
+    def requests(self, outbox):
+        """A daemon that the busy recorder keeps silent for its whole time has failed, and the record must say so."""
+        last_taken = now()
+        for request in iter(outbox.get, None):
+            taken = now()
+            yield request
+            if (sent := now()) - last_taken > self.ttl_s:
+                silence = Harm("silent", "daemon", frozenset([self.server]), last_taken, sent, sent)
+                self.clients.record.harms.append(silence)
+            last_taken = taken
+
     def send(self, **fields):
         self.outbox.put(pb.ServeRequest(**fields).SerializeToString())
 
@@ -58,10 +69,11 @@ class Daemon:
         self.send(id=self.last_id, **fields)
 
     def take(self, event):
-        kind, shard, self.seen = pb.ServeEvent.Kind.Name(event.kind), event.shard, event.number
+        kind, shard = pb.ServeEvent.Kind.Name(event.kind), event.shard
         if kind in ("DEAD", "ALIVE"):
             return kind == "DEAD" and self.drop(event.server)
         said = Said(now(), kind, shard, event.token, event.version, tuple(event.servers))
+        said.within_s = event.within_ms / 1000
         self.served.talk.append(said)
         if kind == "LOST_ALL":
             self.held.clear()
@@ -70,6 +82,7 @@ class Daemon:
         elif kind == "RELEASE":
             if self.rng.random() < 0.8 and self.held.pop(shard, None):
                 self.served.released.add((shard, event.token))
+                self.served.talk.append(Said(now(), "release", shard, event.token))
                 self.ask(releases=[dict(shard=shard, token=event.token)])
         elif kind == "GAINED":
             self.served.tokens.append((shard, event.token))
@@ -89,7 +102,7 @@ class Daemon:
             return
         with self.lock:
             self.send()
-            kept = [s for s in self.held.values() if self.clients.record.kind(s.shard) == NARROWED]
+            kept = self.kept()
             if (choice := self.rng.random()) < 0.4 and kept:
                 self.change(self.rng.choice(kept))
             elif choice < 0.5 and kept:
@@ -117,12 +130,14 @@ class Daemon:
         self.asked[shard] = self.last_id, call
 
     def drop(self, server):
-        """Other rules rely on the lists of the shards that are not NARROWED, so those must stay as they are."""
-        kind = self.clients.record.kind
-        is_listed = any(server in s.servers and kind(s.shard) != NARROWED for s in self.served.talk)
-        if self.clients.keeps_sets and self.seen and not is_listed:
+        """It takes over only the NARROWED shards, so the lists of the others must stay as they are."""
+        if self.clients.keeps_sets:
             self.served.talk.append(Said(now(), "out_of_sync", servers=(server,)))
-            self.ask(out_of_sync=[dict(server=server, seen=self.seen)])
+            kept = [dict(shard=s.shard, token=s.token) for s in self.kept()]
+            self.ask(taken_over=kept, out_of_sync=[dict(server=server)])
+
+    def kept(self):
+        return [s for s in self.held.values() if self.clients.record.kind(s.shard) == NARROWED]
 
     def leave(self):
         self.error = "it has left"
@@ -143,3 +158,35 @@ def broken_streams(s):
             s.linger(0, 0.15)
     drain.communicate()
     s.command("server undrain", drained)
+
+
+@act(lambda s: s.args.serve and s.record.early_failover)
+def hand_overs(s):
+    """The server with the most shards is drained, and nothing else fails."""
+    drained = max(s.clients.founders, key=lambda server: len(s.clients.daemons[server].held))
+    s.harm("drain", "server", [drained])
+    window = Window(s.label, now(), s.all_groups, frozenset([drained]))
+    s.record.handing_over.append(window)
+    s.command("server drain", drained, "--force")
+    window.end = now()
+    s.command("server undrain", drained)
+
+
+@act(lambda s: s.args.serve)
+def lists_reach_daemons(s):
+    """An operator turns the list of a shard round while leaders die. The daemon that holds it must hear of each order."""
+    servers = s.rng.sample(s.clients.founders, 3)
+    keeps_sets, s.clients.keeps_sets = s.clients.keeps_sets, False
+    (shard,) = s.add_shards(1, servers)
+
+    def lack():
+        held = [daemon.held.get(shard) for daemon in s.clients.daemons.values()]
+        heard = [list(said.servers) for said in held if said]
+        return heard != [servers] and f"shard {shard} has the list {servers}, and daemons {heard}"
+
+    for _ in range(3):
+        servers.append(servers.pop(0))
+        with leaders_restart(s, servers):
+            s.command("shards", f"{shard}={','.join(map(str, servers))}")
+        s.wait("daemons_hear_of_lists", lack)
+    s.clients.keeps_sets = keeps_sets

@@ -2,7 +2,7 @@
 from collections import defaultdict
 from dataclasses import dataclass
 from math import inf
-from record import DECIDED, NOBODY, SHARD_DECIDED, SHARD_DELETED, SHARD_UNAVAILABLE
+from record import DECIDED, NOBODY, SHARD_DECIDED, SHARD_DELETED, SHARD_REFUSED, SHARD_UNAVAILABLE
 
 
 @dataclass
@@ -56,7 +56,14 @@ def may_be_vacant(lives, call):
 
 def one_shard_for_each_request(ev):
     for request, tries in ev.each("one_shard_for_each_request", creations(ev.r).items()):
-        tries = answered(tries)
+        made = {c.shard for c in tries if c.verdict in (SHARD_DECIDED, SHARD_DELETED)}
+        # Once a try may have been given its number, those that name another are rightly refused.
+        taken = min((c.start for c in tries if c.number in made | {None}), default=inf)
+        tries = [
+            c
+            for c in answered(tries)
+            if c.verdict != SHARD_REFUSED or c.number in made | {None} or c.end < taken
+        ]
         numbers = {c.shard if c.verdict in (SHARD_DECIDED, SHARD_DELETED) else None for c in tries}
         births = {call.present for call in tries if call.verdict == SHARD_DECIDED}
         if len(numbers) > 1 or len(births) > 1 or None in births:

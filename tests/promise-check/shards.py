@@ -62,11 +62,23 @@ def come_and_go(s):
                 method, fields = rng.choice(requests)
                 ask(s, method, **fields)
 
+    def slip():
+        """Tries of one request name different numbers, all at once."""
+        request, chosen = rng.getrandbits(63) + 1, rng.sample(sorted(set(numbers)), 3)
+        for shard in chosen:
+            delete(shard)
+        tries = [dict(request_id=request, shard=shard, servers=servers) for shard in chosen]
+        with ThreadPoolExecutor(len(tries)) as pool:
+            list(pool.map(lambda fields: ask(s, "CreateShard", **fields), tries * 2))
+
     s.end_doubts()
     s.record.added.append((began, first, first))
     for _ in range(3):
         with ThreadPoolExecutor(6) as pool, leaders_restart(s):
             list(pool.map(provision, range(6)))
+    with leaders_restart(s):
+        for _ in range(8):
+            slip()
     for shard in set(numbers):
         create(shard)
     shards = range(first, max(numbers) + 1)

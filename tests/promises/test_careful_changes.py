@@ -4,7 +4,7 @@ import shutil
 import subprocess
 
 import tenure_pb2 as pb
-from local_pod import SLOW_TO_SUSPECT, TENURE, LocalPod, eventually, tenure
+from local_pod import SLOW_TO_SUSPECT, TENURE, eventually, tenure
 from test_changes import follow_programs, server
 from test_going_home import candidates
 
@@ -53,25 +53,19 @@ def test_a_replacement_takes_a_last_copy_only_by_force_and_leaves_the_other_sets
     assert pod.settles([7, 8]) == [(3, 0), (1, 0)]
 
 
-def test_a_forced_replacement_leaves_a_set_whose_doubt_has_ended(make_pod, tmp_path):
+def test_a_forced_replacement_leaves_a_set_whose_doubt_has_ended(make_pod, restore, tmp_path):
     pod = make_pod(**SLOW_TO_SUSPECT)
     pod.decided(1)
     keep(pod, 7, [3, 1])
     pod.cli("backup", tmp_path / "backup")
-    pod.down()
-    restored = LocalPod(tmp_path / "restored")
-    try:
-        tenure("restore", tmp_path / "backup", "--dir", restored.dir, "--after-epoch", 0)
-        restored.up()
-        restored.settles()
-        keep(restored, 8, [3, 1])
-        eventually(
-            lambda: not server(restored, "replace", 3, "--force", check=False).returncode, "it is"
-        )
-        follow_programs(restored)
-        assert (candidates(restored, 7), candidates(restored, 8)) == ([3, 1], [1])
-    finally:
-        restored.destroy()
+    restored, _ = restore(pod)
+    restored.settles()
+    keep(restored, 8, [3, 1])
+    eventually(
+        lambda: not server(restored, "replace", 3, "--force", check=False).returncode, "it is"
+    )
+    follow_programs(restored)
+    assert (candidates(restored, 7), candidates(restored, 8)) == ([3, 1], [1])
 
 
 def test_a_command_that_is_refused_has_changed_nothing(make_pod, tmp_path):

@@ -5,7 +5,7 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 import tenure_pb2 as pb
-from local_pod import PATIENCE_S, SLOW_TO_SUSPECT, LocalPod, eventually, tenure, values_of
+from local_pod import PATIENCE_S, SLOW_TO_SUSPECT, eventually, values_of
 from test_changes import server
 
 
@@ -101,63 +101,51 @@ def test_an_operator_overrules_a_primary_only_by_force(make_pod):
     assert pod.settles([7]) == [(other, 0)]
 
 
-def test_doctor_names_the_way_on_for_shards_that_a_restore_left_in_doubt(make_pod, tmp_path):
+def test_doctor_names_the_way_on_for_shards_that_a_restore_left_in_doubt(
+    make_pod, restore, tmp_path
+):
     pod = make_pod(**SLOW_TO_SUSPECT)
     pod.decided(1)
     primary = keep_in_sync(pod, 7, [])
     pod.cli("backup", tmp_path / "backup")
-    pod.down()
-    restored = LocalPod(tmp_path / "restored")
-    try:
-        tenure("restore", tmp_path / "backup", "--dir", restored.dir, "--after-epoch", 0)
-        restored.up()
+    restored, _ = restore(pod)
 
-        def advice():
-            return " ".join(restored.cli("doctor", check=False).stdout.split())
+    def advice():
+        return " ".join(restored.cli("doctor", check=False).stdout.split())
 
-        eventually(lambda: "`tenure resume`" in advice(), "doctor names the command")
-        restored.cli("resume", "0-6,8-199", "--confirm")
-        eventually(lambda: "such as shard 7" in advice(), "doctor names it")
-        assert "`tenure shards SHARD=SERVERS --force`" in advice()
-        restored.cli("shards", f"7={primary}", "--force")
-        assert restored.settles([7]) == [(primary, 0)]
-        eventually(lambda: "no primary" not in advice(), "doctor is content")
-    finally:
-        restored.destroy()
+    eventually(lambda: "`tenure resume`" in advice(), "doctor names the command")
+    restored.cli("resume", "0-6,8-199", "--confirm")
+    eventually(lambda: "such as shard 7" in advice(), "doctor names it")
+    assert "`tenure shards SHARD=SERVERS --force`" in advice()
+    restored.cli("shards", f"7={primary}", "--force")
+    assert restored.settles([7]) == [(primary, 0)]
+    eventually(lambda: "no primary" not in advice(), "doctor is content")
 
 
-def test_a_backup_has_the_sets(make_pod, tmp_path):
+def test_a_backup_has_the_sets(make_pod, restore, tmp_path):
     pod = make_pod(**SLOW_TO_SUSPECT)
     pod.decided(1)
     primary = keep_in_sync(pod, 7, [])
     pod.cli("backup", tmp_path / "backup")
-    pod.down()
-    restored = LocalPod(tmp_path / "restored")
-    try:
-        told = tenure(
-            "restore", tmp_path / "backup", "--dir", restored.dir, "--after-epoch", 0
-        ).stdout
-        restored.up()
-        assert candidates(restored, 7) == [primary]
-        [listed] = restored.call("GetCandidates", pb.GetCandidatesRequest(shards=[7])).candidates
-        assert f"goes on at epoch {listed.lost_through + 1}." in told and "in doubt" in told
+    restored, told = restore(pod)
+    assert candidates(restored, 7) == [primary]
+    [listed] = restored.call("GetCandidates", pb.GetCandidatesRequest(shards=[7])).candidates
+    assert f"goes on at epoch {listed.lost_through + 1}." in told and "in doubt" in told
 
-        def confirms(shard, **known):
-            [holder] = restored.read(shards=[shard]).primaries
-            return holder >= 0 and restored.set_as_primary(shard, [holder], **known)
+    def confirms(shard, **known):
+        [holder] = restored.read(shards=[shard]).primaries
+        return holder >= 0 and restored.set_as_primary(shard, [holder], **known)
 
-        verdicts = pb.SetCandidatesResponse
-        assert restored.decided(listed.lost_through + 3, [7])[0][0] == -1
-        unaware = restored.cli("propose", 7, primary, check=False)
-        assert unaware.returncode == 1 and f"--lost-through {listed.lost_through}" in unaware.stderr
-        assert restored.read(shards=[7]).primaries == [-1]
-        for shard in (7, 8):
-            offer = ("propose", shard, primary, "--lost-through", listed.lost_through)
-            eventually(lambda: restored.cli(*offer, check=False).returncode == 0, "it will compare")
-            eventually(lambda s=shard: confirms(s) == verdicts.REFUSED, "the set is in doubt")
-        known = {"lost_through": listed.lost_through}
-        eventually(lambda: confirms(7, **known) == verdicts.DECIDED, "it knows of the loss")
-        restored.cli("shards", f"8={primary}", "--force")
-        eventually(lambda: confirms(8) == verdicts.DECIDED, "an operator has ended the doubt")
-    finally:
-        restored.destroy()
+    verdicts = pb.SetCandidatesResponse
+    assert restored.decided(listed.lost_through + 3, [7])[0][0] == -1
+    unaware = restored.cli("propose", 7, primary, check=False)
+    assert unaware.returncode == 1 and f"--lost-through {listed.lost_through}" in unaware.stderr
+    assert restored.read(shards=[7]).primaries == [-1]
+    for shard in (7, 8):
+        offer = ("propose", shard, primary, "--lost-through", listed.lost_through)
+        eventually(lambda: restored.cli(*offer, check=False).returncode == 0, "it will compare")
+        eventually(lambda s=shard: confirms(s) == verdicts.REFUSED, "the set is in doubt")
+    known = {"lost_through": listed.lost_through}
+    eventually(lambda: confirms(7, **known) == verdicts.DECIDED, "it knows of the loss")
+    restored.cli("shards", f"8={primary}", "--force")
+    eventually(lambda: confirms(8) == verdicts.DECIDED, "an operator has ended the doubt")

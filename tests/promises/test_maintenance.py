@@ -1,11 +1,12 @@
 """No server is drained that the pod cannot spare, and one that reboots keeps its places."""
 
 import json
+import subprocess
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
 import tenure_pb2 as pb
-from local_pod import SLOW_TO_SUSPECT, eventually, tenure
+from local_pod import SLOW_TO_SUSPECT, TENURE, eventually, tenure
 from test_changes import server
 
 
@@ -171,3 +172,22 @@ def test_history_tells_of_a_drain(make_pod):
         return "server 1 was drained at" in history and "server 1 was undrained at" in history
 
     eventually(is_told, "both moves are explained")
+
+
+def test_only_its_owner_repeats_a_drain(make_pod):
+    pod = make_pod(**SLOW_TO_SUSPECT)
+    pod.becomes_whole()
+
+    def rival(*words):
+        command = [TENURE, "server", "drain", "--dir", pod.dir, *words]
+        in_own_shell = ["sh", "-c", '"$@"; exit', "sh", *command]
+        return subprocess.run(in_own_shell, capture_output=True, text=True)
+
+    eventually(lambda: not server(pod, "drain", 2, check=False).returncode, "it is drained")
+    refusal = rival("1-2")
+    assert refusal.returncode == 1 and "server 2 is drained already" in refusal.stderr
+    assert drained(pod) == {2}
+    server(pod, "drain", 2)
+    assert rival("2", "--owner", refusal.stderr.split('"')[-2]).returncode == 0
+    server(pod, "undrain", 2)
+    assert rival("2").returncode == 0

@@ -5,24 +5,9 @@ import json
 import grpc
 import pytest
 import tenure_pb2 as pb
-from local_pod import SLOW_TO_SUSPECT, LocalPod, eventually, tenure
+from local_pod import SLOW_TO_SUSPECT, eventually, tenure
 
 NOBODY = -1
-
-
-@pytest.fixture
-def restore(tmp_path):
-    """Stops a pod, and starts one from its backup. Returns that, and what the command said."""
-    restored = LocalPod(tmp_path / "restored")
-
-    def run(pod):
-        pod.down()
-        said = tenure("restore", tmp_path / "backup", "--dir", restored.dir, "--after-epoch", 0)
-        restored.up()
-        return restored, said.stdout
-
-    yield run
-    restored.destroy()
 
 
 def candidates(pod, shard):

@@ -6,7 +6,7 @@ import json
 import grpc
 import pytest
 import tenure_pb2 as pb
-from local_pod import SLOW_TO_SUSPECT, LocalPod, eventually, tenure
+from local_pod import SLOW_TO_SUSPECT, eventually, tenure
 
 NOBODY = -1
 Verdict = pb.ShardResponse
@@ -123,7 +123,7 @@ def test_lists_and_growth_go_on_beside_created_and_deleted_shards(make_pod):
     eventually(lambda: primary_of(pod, 230) == primary_of(pod, 400) == 4, "both move")
 
 
-def test_a_restored_pod_gives_no_number_that_a_lost_shard_may_have(make_pod, tmp_path):
+def test_a_restored_pod_gives_no_number_that_a_lost_shard_may_have(make_pod, restore, tmp_path):
     pod = make_pod(shards=5, **SLOW_TO_SUSPECT)
     pod.settles([0])
     kept = shard_command(pod, "create", 50, "--candidates", "1")
@@ -131,43 +131,31 @@ def test_a_restored_pod_gives_no_number_that_a_lost_shard_may_have(make_pod, tmp
         shard_command(pod, "delete", number, "--born", 0)
     pod.cli("backup", tmp_path / "backup")
     lost = shard_command(pod, "create", "--candidates", "2")["shard"]
-    pod.down()
-    restored = LocalPod(tmp_path / "restored")
-    try:
-        tenure("restore", tmp_path / "backup", "--dir", restored.dir, "--after-epoch", 0)
-        restored.up()
-        restored.settles(range(5))
-        assert ask(restored, "GetShard", shard=50).born == kept["born"]
-        assert not ask(restored, "GetShard", shard=3).exists
-        assert "tenure resume" in shard_command(restored, "create", code=1)["reason"]
-        loss = shard_command(restored, "create", lost, code=1)["lost_through"]
-        shard_command(restored, "create", lost, "--candidates", "2", "--lost-through", loss)
-        restored.cli("resume", "--confirm", "--force")
-        eventually(lambda: primary_of(restored, 50) == 1, "the kept shard has its primary")
-        assert primary_of(restored, 3) == NOBODY
-        fresh = [ask(restored, "CreateShard", request_id=each) for each in range(1, 31)]
-        assert {told.verdict for told in fresh} == {Verdict.DECIDED}
-        assert len({told.shard for told in fresh} - {50, lost}) == 30
-    finally:
-        restored.destroy()
+    restored, _ = restore(pod)
+    restored.settles(range(5))
+    assert ask(restored, "GetShard", shard=50).born == kept["born"]
+    assert not ask(restored, "GetShard", shard=3).exists
+    assert "tenure resume" in shard_command(restored, "create", code=1)["reason"]
+    loss = shard_command(restored, "create", lost, code=1)["lost_through"]
+    shard_command(restored, "create", lost, "--candidates", "2", "--lost-through", loss)
+    restored.cli("resume", "--confirm", "--force")
+    eventually(lambda: primary_of(restored, 50) == 1, "the kept shard has its primary")
+    assert primary_of(restored, 3) == NOBODY
+    fresh = [ask(restored, "CreateShard", request_id=each) for each in range(1, 31)]
+    assert {told.verdict for told in fresh} == {Verdict.DECIDED}
+    assert len({told.shard for told in fresh} - {50, lost}) == 30
 
 
-def test_a_restored_pod_resumes_unforced_if_no_created_set_has_changed(make_pod, tmp_path):
+def test_a_restored_pod_resumes_unforced_if_no_created_set_has_changed(make_pod, restore, tmp_path):
     pod = make_pod(shards=5, **SLOW_TO_SUSPECT)
     pod.settles([0])
     shard_command(pod, "create", 50, "--candidates", "1")
     pod.cli("backup", tmp_path / "backup")
-    pod.down()
-    restored = LocalPod(tmp_path / "restored")
-    try:
-        tenure("restore", tmp_path / "backup", "--dir", restored.dir, "--after-epoch", 0)
-        restored.up()
-        restored.settles(range(5))
-        restored.cli("resume", "--confirm")
-        eventually(lambda: primary_of(restored, 50) == 1, "the created shard has its primary")
-        assert ask(restored, "CreateShard", request_id=1).verdict == Verdict.DECIDED
-    finally:
-        restored.destroy()
+    restored, _ = restore(pod)
+    restored.settles(range(5))
+    restored.cli("resume", "--confirm")
+    eventually(lambda: primary_of(restored, 50) == 1, "the created shard has its primary")
+    assert ask(restored, "CreateShard", request_id=1).verdict == Verdict.DECIDED
 
 
 def test_doctor_counts_the_created_shards_that_a_zone_would_stop(make_pod):
@@ -183,3 +171,49 @@ def test_doctor_counts_the_created_shards_that_a_zone_would_stop(make_pod):
         return [zone["loss_stops_shards"] for zone in zones]
 
     eventually(lambda: stopped() == [7, 0], "doctor counts the shards that exist")
+
+
+def test_a_request_id_makes_one_shard_whichever_numbers_its_tries_name(pod):
+    pod.settles([0])
+
+    def create(request_id, number):
+        told = ask(pod, "CreateShard", (number or 0) % 5, request_id=request_id, shard=number)
+        return (told.shard, told.born) if told.verdict == Verdict.DECIDED else told.reason
+
+    def race(request_id):
+        numbers = [*range(request_id * 100, request_id * 100 + 5), None]
+        with concurrent.futures.ThreadPoolExecutor(6) as pool:
+            return list(pool.map(create, [request_id] * 6, numbers))
+
+    first = [race(request_id) for request_id in range(101, 106)]
+    for *numbered, made in first:
+        for told in numbered:
+            assert told == made or f"is that of shard {made[0]}." in told
+    pod.restart_processes()
+    assert [race(request_id) for request_id in range(101, 106)] == first
+
+
+def test_no_shard_is_created_on_drained_servers_alone(pod):
+    pod.settles([0])
+    tenure("server", "drain", "0-1", "--force", "--dir", pod.dir)
+    refusal = shard_command(pod, "create", "--candidates", "0,1", code=1)
+    assert "undrain server 0" in refusal["reason"]
+    assert shard_command(pod, "create", "--candidates", "0,1,2")["set"] == [0, 1, 2]
+    tenure("server", "undrain", 0, "--dir", pod.dir)
+    shard_command(pod, "create", "--candidates", "0,1")
+
+
+def test_a_shard_gets_all_its_copies_in_one_of_three_zones_only_on_request(make_pod):
+    pod = make_pod(candidates=2)
+    pod.settles([0])
+    early = "create", "--candidates", "0,1", "--request-id", "early"
+    number = shard_command(pod, *early)["shard"]
+    tenure("server", "zone", "2-3=1", "4=2", "--dir", pod.dir)
+    eventually(lambda: all(pod.status(id).servers[4].zone for id in pod.servers), "all know it")
+    for request_id in range(1, 41):
+        first, second = ask(pod, "CreateShard", request_id=request_id).set.servers
+        assert first // 2 != second // 2
+    assert "--one-zone" in shard_command(pod, "create", "--candidates", "0,1", code=1)["reason"]
+    for way_on in ["0,1", "--one-zone"], ["0,1,2"], ["0"]:
+        shard_command(pod, "create", "--candidates", *way_on)
+    assert shard_command(pod, *early)["shard"] == number

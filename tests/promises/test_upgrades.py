@@ -1,4 +1,4 @@
-"""docs/upgrades.md: one protocol rolls under load, and another is refused and named."""
+"""docs/maintenance.md: one protocol rolls under load, and another is refused and named."""
 
 import contextlib
 import json

@@ -3,7 +3,7 @@
 import json
 
 import pytest
-from local_pod import SLOW_TO_SUSPECT, LocalPod, eventually, tenure
+from local_pod import SLOW_TO_SUSPECT, eventually, tenure
 from traffic import traffic
 
 FEEDS = {"servers": 8, "zones": 3, "tie_breakers": 1, **SLOW_TO_SUSPECT}
@@ -67,7 +67,7 @@ def test_a_feed_dies_under_traffic_and_doctor_says_what_a_second_loss_would_stop
     pod.read_back()
 
 
-def test_a_newcomer_needs_a_zone_and_a_restore_keeps_it(make_pod, tmp_path):
+def test_a_newcomer_needs_a_zone_and_a_restore_keeps_it(make_pod, restore, tmp_path):
     pod = make_pod(candidates=3, **FEEDS | {"servers": 5})
     like = ["--like", pod.dir / "servers/0/server.toml", "--out", tmp_path / "new"]
 
@@ -82,14 +82,8 @@ def test_a_newcomer_needs_a_zone_and_a_restore_keeps_it(make_pod, tmp_path):
     assert zones == [0, 1, 0, 1, 2, 0, 1]
 
     pod.cli("backup", tmp_path / "backup")
-    pod.down()
-    restored = LocalPod(tmp_path / "restored")
-    try:
-        tenure("restore", tmp_path / "backup", "--dir", restored.dir, "--after-epoch", 0)
-        restored.up()
-        assert [server.zone for server in restored.status().servers] == zones
-    finally:
-        restored.destroy()
+    restored, _ = restore(pod)
+    assert [server.zone for server in restored.status().servers] == zones
 
 
 def test_a_running_pod_is_given_zones_and_weights(make_pod):
@@ -110,3 +104,15 @@ def test_a_running_pod_is_given_zones_and_weights(make_pod):
     eventually(is_warned, "doctor names the zone")
     label("zone", "2=1")
     eventually(lambda: not is_warned(), "doctor is content")
+
+
+def test_only_a_forced_relabelling_takes_the_third_zone_away(make_pod):
+    pod = make_pod(**FEEDS)
+    pod.settles([0])
+    zone = "server", "zone", "--dir", pod.dir
+    slip = tenure(*zone, "7=0", check=False)
+    assert slip.returncode == 1 and "--force" in slip.stderr
+    assert pod.status().servers[7].zone == 2
+    tenure(*zone, "7=0", "6=2")
+    tenure(*zone, "6=0", "--force")
+    eventually(lambda: len(doctor(pod)["zones"]) == 2, "two zones are left")

@@ -68,6 +68,9 @@ def code_of(channel, method, request=b"", token=None, **options):
     try:
         next(call)
         return grpc.StatusCode.OK
+    except StopIteration:
+        assert method == "Serve", "only a daemon that leaves at once may get no response"
+        return call.code()
     except grpc.RpcError as error:
         return error.code()
     finally:

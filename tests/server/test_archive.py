@@ -1,4 +1,4 @@
-"""docs/archive.md, on a pod made by `tenure init`."""
+"""docs/recovery.md, on a pod made by `tenure init`."""
 
 import contextlib
 import ctypes

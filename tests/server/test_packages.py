@@ -130,6 +130,15 @@ def test_its_examples_in_c_and_go_take_turns_as_a_servers_daemon_and_share_no_to
     assert given == sorted(set(given))
 
 
+def test_its_pages_have_no_dead_link(package):
+    top = package / "usr/share/doc/tenure"
+    link = r"\]\((?!https?:|#)([^)\s#]+)"
+    targets = [p.parent / to for p in top.rglob("*.md") for to in re.findall(link, p.read_text())]
+    assert top / "docs/quick-start.md" in targets
+    assert [target for target in targets if not target.exists()] == []
+    assert "(`CONTRIBUTING.md` in the source)" in (top / "README.md").read_text()
+
+
 def test_its_python_client_needs_no_build(package):
     found = {"PYTHONPATH": package / "usr/lib/python3/dist-packages"}
     script = "import tenure; print(tenure.ServeEvent.GAINED, tenure.__file__)"

@@ -174,5 +174,17 @@ TEST(RollingRestart, HoldsNoSealWhileAllArePrompt) {
   }
 }
 
+// The leader is suspected after 140 ms, and stays in doubt until the epoch is over.
+TEST(SealHold, CostsNoEpochWhereATakeoverEndsLateInIt) {
+  for (Duration before_tick = 0ms; before_tick < 15ms; before_tick += 5ms) {
+    Plan plan = lasting_plan(1, 16);
+    plan.tuning = pod::tuning_for(16, plan.shape.epoch, 10ms, 420ms);
+    const Figures figures = time_fault(plan, plan.shape.epoch - before_tick - 1ms,
+                                       [](Pod& pod) { pod.processes.front().crash(); });
+    EXPECT_GT(figures.settle, pod::Pace::seal_slack(plan.shape.epoch) - 20ms);
+    EXPECT_LE(figures.settle, plan.shape.epoch);
+  }
+}
+
 }  // namespace
 }  // namespace tenure::sim

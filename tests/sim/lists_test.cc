@@ -62,9 +62,7 @@ TEST_F(Lists, WaitOnlyForTheirOwnGroupsAndAddNoShardWithoutThem) {
   EXPECT_EQ(decide(0, growth).verdict, kDecided);
 }
 
-using DISABLED_ListOfAFailedChange = Lists;
-
-TEST_F(DISABLED_ListOfAFailedChange, LeavesNoLaterShardWithOnlyARemovedServer) {
+TEST_F(Lists, OfAFailedChangeLeaveNoLaterShardWithOnlyARemovedServer) {
   constexpr uint32_t kNewShard = 16;
   ask(kCaller, pod::Reshard{kNewShard + 1, {{kNewShard, ids(7, 7)}}});
   while (!simulation_->auditor.sets.lists.list_of(kNewShard)) run_for(1us);

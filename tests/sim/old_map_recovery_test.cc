@@ -1,5 +1,6 @@
 // A recovery, or a restart of the map, where the pod is larger than those who are asked can know.
 
+#include "pod/core/messages.h"
 #include "sim/reinstalled_scripts.h"
 
 namespace tenure::sim {
@@ -162,6 +163,11 @@ class ImagesBesideAnAbsentee : public OldMapLeft {
     ASSERT_EQ(decide(others[0].value, newcomers(5)).verdict, kDecided);
     ASSERT_TRUE(run_until([&] { return !harness().layout.groups_in(CellId(1)).empty(); }));
     moved_ = harness().layout.groups_in(CellId(1)).front();
+    if (hears) {
+      // The others send it no more rounds once they find it dead, which may be before the change.
+      const pod::Round round{.kind = pod::Round::Kind::kGreeting, .map_version = map().version};
+      pod().process(absentee).receive(others[0], encode(pod::Item(round)));
+    }
     stop(others);
     stop(ids(8, 12));
     run_for(1s);

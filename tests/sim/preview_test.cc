@@ -1,13 +1,13 @@
 // A recovery does only what its operator can have seen.
 
-#include "sim/scripts.h"
+#include "sim/loss_scripts.h"
 
 namespace tenure::sim {
 namespace {
 
 using testing::IsSubstring;
 
-class Preview : public testing::Test {
+class Preview : public LossScript {
  protected:
   static Plan plan() {
     Plan plan = calm_plan(1, 3, 3, 1);
@@ -15,19 +15,10 @@ class Preview : public testing::Test {
     plan.tuning.checkpoint_bytes = 200;
     return plan;
   }
-  explicit Preview(Plan given = plan()) : simulation(std::move(given)) {
+  explicit Preview(Plan given = plan()) : LossScript(std::move(given)) {
     scheduler.run_for(3005ms);
   }
-  void TearDown() override {
-    EXPECT_FALSE(harness.failure())
-        << harness.failure()->check << ": " << harness.failure()->detail;
-  }
 
-  void wipe(std::initializer_list<uint32_t> ids) {
-    for (const uint32_t id : ids) pod.memories[id].die(Death::kKilled);
-    for (const uint32_t id : ids) pod.memories[id].start(Back::kEmpty);
-    scheduler.run_for(500ms);
-  }
   void rot_end_of_log() {
     const uint64_t size = pod.memories[2].store().size({}, memory::Region::kLog);
     for (uint64_t at = size - 200; at < size; ++at)
@@ -45,10 +36,6 @@ class Preview : public testing::Test {
     return answer;
   }
 
-  Simulation simulation;
-  Harness& harness = simulation.harness;
-  Scheduler& scheduler = harness.scheduler;
-  Pod& pod = simulation.pod;
   pod::Recovery answer;
 };
 

@@ -2,26 +2,17 @@
 // epoch that was decided is not written off.
 
 #include "pod/deciding/recovery.h"
-#include "sim/scripts.h"
+#include "sim/loss_scripts.h"
 
 namespace tenure::sim {
 namespace {
 
-class Loss : public testing::Test {
+class Loss : public LossScript {
  protected:
-  explicit Loss(Plan plan = calm_plan(1, 3, 3, 6)) : simulation(std::move(plan)) {
+  explicit Loss(Plan plan = calm_plan(1, 3, 3, 6)) : LossScript(std::move(plan)) {
     scheduler.run_for(1005ms);
   }
-  void TearDown() override {
-    EXPECT_FALSE(harness.failure())
-        << harness.failure()->check << ": " << harness.failure()->detail;
-  }
 
-  void wipe(std::initializer_list<uint32_t> ids) {
-    for (const uint32_t id : ids) pod.memories[id].die(Death::kKilled);
-    for (const uint32_t id : ids) pod.memories[id].start(Back::kEmpty);
-    scheduler.run_for(500ms);
-  }
   void set_all_clocks_off_by(Duration error) {
     for (const ServerId id : pod.servers()) pod.skew(id, error);
     scheduler.run_for(3s);
@@ -44,11 +35,6 @@ class Loss : public testing::Test {
     scheduler.run_for(time);
     EXPECT_GT(settled(), before);
   }
-
-  Simulation simulation;
-  Harness& harness = simulation.harness;
-  Scheduler& scheduler = harness.scheduler;
-  Pod& pod = simulation.pod;
 };
 
 class SecondLoss : public Loss {

@@ -1,5 +1,7 @@
 // Memories come back from old copies, which no host can tell from sound disks.
 
+#include "lab/sim/rollback.h"
+
 #include "pod/core/messages.h"
 #include "sim/pod_map_scripts.h"
 #include "sim/scripts.h"
@@ -12,6 +14,28 @@ using testing::HasSubstr;
 TEST(Rollbacks, EndInARecoveryOnEverySeed) {
   const SweepOptions options{.first_seed = 1, .last_seed = 200, .kind = Kind::kRollbacks};
   expect_no_failure(options, sweep(options));
+}
+
+TEST(Rollbacks, ASeedThatOnceFailedPasses) {
+  const SweepOptions options{
+      .first_seed = 941142699, .last_seed = 941142699, .kind = Kind::kRollbacks};
+  expect_no_failure(options, sweep(options));
+}
+
+using RollbackAsAMapIsDecided = PodMap;
+
+TEST_F(RollbackAsAMapIsDecided, LeavesAProcessThatKnowsOfIt) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    start(with_rollback(calm_plan(seed, 8, 3, 8)));
+    for (Memory& memory : pod().memories) memory.copy_disk();
+    run_for(200ms);
+    ask(7, pod::Drain{ids(6, 6)});
+    while (simulation_->map_auditor.newest_version() == 0 && harness().now() < Instant(5s))
+      run_for(10us);
+    Rollback(*simulation_).put_copies_back(/*logs_stay=*/false);
+    ASSERT_FALSE(harness().failure()) << seed << ": " << harness().failure()->detail;
+    EXPECT_GE(map().version, 1);
+  }
 }
 
 using StartInALargePod = PodMap;

@@ -82,7 +82,7 @@ TEST_P(Served, ADeadServerLosesItsShardsAndLeavesEverySetBeforeTheNextTick) {
     DaemonRun& run = *runs_[id.value];
     EXPECT_EQ(run.dead, std::set{victim});
     held += run.held.size();
-    daemons_[id.value].send(run, {.out_of_sync = {{victim, run.events.back().number}}});
+    daemons_[id.value].send(run, {.out_of_sync = {victim}});
   }
   EXPECT_EQ(held, harness_.plan.shape.shards);
   harness_.scheduler.run_for(20ms);
@@ -99,7 +99,7 @@ TEST_P(Served, AStreamThatBreaksWithNothingLostKeepsItsTokens) {
 TEST_P(Served, AStreamThatLosesARequestBeginsAgainWithNewTokens) {
   const size_t held = run().held.size();
   run().is_heard = false;
-  own().send(run(), {.out_of_sync = {{backup(), run().events.back().number}}});
+  own().send(run(), {.out_of_sync = {backup()}});
   run().is_heard = true;
   own().break_stream(run());
   harness_.scheduler.run_for(100ms);
@@ -172,9 +172,7 @@ TEST_P(Served, OfAChangeAndAnOutOfSyncTheLaterOneCounts) {
     const ServedDaemons::Tenure& tenure = run().held.at(shard);
     own().send(run(), {.changes = {{shard, tenure.token, tenure.set.version, {kOwn, other}}}});
   };
-  const auto drop = [&] {
-    own().send(run(), {.out_of_sync = {{other, run().events.back().number}}});
-  };
+  const auto drop = [&] { own().send(run(), {.out_of_sync = {other}}); };
   drop();
   let_epochs_pass(1);
   keep();
@@ -194,6 +192,23 @@ TEST_P(Served, OfAChangeAndAnOutOfSyncTheLaterOneCounts) {
   EXPECT_EQ(copies_on(other, run()), 0) << "a change that is refused overrides nothing";
 }
 
+TEST_P(Served, ACopyLeavesOnlyTheSetsOfTenuresThatWereTakenOverBefore) {
+  const ServerId other = backup();
+  const uint32_t shard = run().held.begin()->first;
+  const Epoch old_token = run().held.at(shard).token;
+  run().takes_over = false;
+  move(shard, other);
+  move(shard, kOwn);
+  const auto copies_after = [&](pod::ServeRequest request) {
+    own().send(run(), std::move(request));
+    let_epochs_pass(2);
+    return copies_on(other, run());
+  };
+  EXPECT_EQ(copies_after({.taken_over = {{shard, old_token}}, .out_of_sync = {other}}), 1);
+  EXPECT_EQ(copies_after({.taken_over = {{shard, run().held.at(shard).token}}}), 1);
+  EXPECT_EQ(copies_after({.out_of_sync = {other}}), 0);
+}
+
 TEST_P(Served, ADrainThatFollowsOneThatWasCalledOffAsksAgain) {
   const size_t held = run().held.size();
   run().releases = false;
@@ -202,6 +217,22 @@ TEST_P(Served, ADrainThatFollowsOneThatWasCalledOffAsksAgain) {
     let_epochs_pass(drained ? 3 : 6);
   }
   EXPECT_EQ(told(kRelease), 2 * held);
+}
+
+TEST_P(Served, AnAnnouncedRestartTellsOnlyOfTheDeathsThatOutlastIt) {
+  const ServerId victim = backup();
+  simulation_.human.change(pod_.process(kOwn), pod::Restart{4s});
+  let_epochs_pass(2);
+  for (Process& process : pod_.processes) process.exit();
+  for (Process& process : pod_.processes) {
+    if (process.id() != victim) process.start();
+    harness_.scheduler.run_for(30ms);
+  }
+  let_epochs_pass(3);
+  EXPECT_EQ(told(kDead), 0);
+  harness_.scheduler.run_for(4s);
+  EXPECT_EQ(told(kDead), 1);
+  EXPECT_EQ(run().dead, std::set{victim});
 }
 
 TEST_P(Served, AChangeOutlastsTheLeaderThatItWasSentTo) {

@@ -81,6 +81,18 @@ TEST_F(HandOvers, ARebalanceAsksToo) {
   EXPECT_EQ(read_in_force(), Told(2, kR));
 }
 
+TEST_F(HandOvers, AnAnnouncedRestartCallsOffAMoveHomeThatIsWaiting) {
+  choose_candidates({kR, kP});
+  bystander().call([](pod::Node& node) { ASSERT_TRUE(node.rebalance({true}, [](auto) {})); });
+  pass_tick();
+  simulation_.human.change(bystander(), pod::Restart{pod::Restart::kLongest});
+  await_verdicts();
+  pass_tick();
+  EXPECT_EQ(read_in_force(), Told(2, kP));
+  release(kP, start_);
+  EXPECT_EQ(read_in_force(), Told(3, kP));
+}
+
 TEST_F(HandOvers, AMoveHomeThatIsNeverReleasedHappensAllTheSame) {
   choose_candidates({kR, kP});
   bystander().call([](pod::Node& node) { ASSERT_TRUE(node.rebalance({true}, [](auto) {})); });

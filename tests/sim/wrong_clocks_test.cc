@@ -254,18 +254,34 @@ TEST_F(CellAhead, WaitsForTheTickOfAnotherCell) {
   EXPECT_EQ(outcome, pod::Outcome::kDecided);
 }
 
-// tests/defects/time-swings-in-a-cell-that-is-ahead
-using DISABLED_LeaderOfCellAhead = CellAhead;
+// The parameter is the cell. The first has the reconciler, which also hears other cells' hosts.
+using ProcessesOfCellAhead = testing::TestWithParam<uint32_t>;
 
-TEST_F(DISABLED_LeaderOfCellAhead, KeepsOneTime) {
-  const auto time_at = [&](uint32_t id) {
-    return simulation.pod.processes[id].node().readiness().time;
+TEST_P(ProcessesOfCellAhead, KeepOneTime) {
+  Plan plan = calm_plan(1, 24, 5, 48);
+  plan.load = {};
+  Simulation simulation(plan);
+  Scheduler& scheduler = simulation.harness.scheduler;
+  const auto ahead = simulation.harness.layout.servers_in(CellId(GetParam()));
+  const ServerId right = simulation.harness.layout.servers_in(CellId(1)).front();
+  const auto time_at = [&](ServerId id) {
+    return simulation.pod.process(id).node().readiness().time;
   };
+  scheduler.run_for(1s);
+  simulation.pod.process(ahead.back()).call([](pod::Node& node) {
+    ASSERT_TRUE(node.watch({.primary = 3}, {[](const pod::SharedEpochs&) { return true; }}));
+  });
+  for (const ServerId id : ahead) simulation.pod.memory(id).skew(20s);
+  scheduler.run_for(3s);
   std::set<long> seconds_ahead;
-  for (int look = 0; look < 1000; ++look, run_for(10ms))
-    seconds_ahead.insert(std::lround(in_seconds(time_at(16) - time_at(0))));
-  EXPECT_EQ(seconds_ahead.size(), 1);
+  for (int look = 0; look < 1000; ++look, scheduler.run_for(10ms)) {
+    for (const ServerId id : ahead)
+      seconds_ahead.insert(std::lround(in_seconds(time_at(id) - time_at(right))));
+  }
+  EXPECT_EQ(seconds_ahead, std::set{20L});
 }
+
+INSTANTIATE_TEST_SUITE_P(Cells, ProcessesOfCellAhead, testing::Values(0, 2));
 
 class CachesInCellAhead : public CellAhead {
  protected:
@@ -324,26 +340,87 @@ TEST_P(CellBehind, TellsTablesHowFarOtherCellsHaveCome) {
 
 INSTANTIATE_TEST_SUITE_P(FanoutCaches, CellBehind, testing::Bool());
 
-// The pod's time is that of the other cell, which the group cannot reach.
-TEST(DISABLED_HeldBackGroup, TakesAMoveForThePodsComingEpoch) {
-  Plan plan = calm_plan(1, 10, 5, 10);
-  plan.load = {};
+// Group 0 comes out of an outage with three memories, one of whose clocks is behind. So it stays as
+// far behind the pod's time as the outage was long.
+class HeldBackGroup : public testing::Test {
+ protected:
+  static Plan plan() {
+    Plan plan = calm_plan(1, 10, 5, 10);
+    plan.load = {};
+    return plan;
+  }
+
+  void TearDown() override { EXPECT_LE(in_ms(simulation.auditor.earliest_seal()), 0); }
+  void run_for(Duration length) { simulation.harness.scheduler.run_for(length); }
+  void hold_back(Duration outage) {
+    run_for(1s);
+    for (const uint32_t id : {3, 4}) simulation.pod.memories[id].die(Death::kKilled);
+    simulation.pod.memories[2].skew(-1h);
+    for (Process& each : simulation.pod.processes) each.crash();
+    run_for(outage);
+    for (Process& each : simulation.pod.processes) each.start();
+    run_for(5s);
+  }
+  void propose(uint64_t ticks_ahead, bool at_once, uint32_t shard = 0) {
+    pod::ProposeCall call{simulation.harness.epoch() + ticks_ahead, {shard}, {1}, {7}};
+    call.at_once = at_once;
+    simulation.clients.answer_checker().proposed({call.epoch, shard}, {1, 7}, at_once);
+    process.call([this, call](pod::Node& node) {
+      ASSERT_TRUE(node.propose(call, [this](const pod::Answers& answers) {
+        outcome = answers.outcomes[0];
+        has_won = answers.tags[0] == 7;
+      }));
+    });
+  }
+  pod::ShardAnswer ask(const pod::ShardCall& call) {
+    const auto told = std::make_shared<pod::ShardAnswer>();
+    simulation.provisioner.ask(process, call, [told](const auto& answer) { *told = answer; });
+    run_for(500ms);
+    return *told;
+  }
+
   std::optional<pod::Outcome> outcome;
-  Simulation simulation(plan);
-  Scheduler& scheduler = simulation.harness.scheduler;
-  scheduler.run_for(1s);
-  for (const uint32_t id : {3, 4}) simulation.pod.memories[id].die(Death::kKilled);
-  simulation.pod.memories[2].skew(-1h);
-  for (Process& process : simulation.pod.processes) process.crash();
-  scheduler.run_for(30s);
-  for (Process& process : simulation.pod.processes) process.start();
-  scheduler.run_for(5s);
-  simulation.pod.processes.back().call([&](pod::Node& node) {
-    ASSERT_TRUE(node.propose({simulation.harness.epoch() + 1, {0}, {1}, {0}},
-                             [&](const pod::Answers& answers) { outcome = answers.outcomes[0]; }));
-  });
-  scheduler.run_for(60s);
+  bool has_won = false;
+  Simulation simulation{plan()};
+  Process& process = simulation.pod.processes.back();
+};
+
+TEST_F(HeldBackGroup, TakesAMoveForThePodsComingEpoch) {
+  hold_back(30s);
+  propose(1, /*at_once=*/false);
+  run_for(60s);
   EXPECT_EQ(outcome, pod::Outcome::kDecided);
+  EXPECT_TRUE(has_won);
+}
+
+TEST_F(HeldBackGroup, TakesAFarProposalAtOnceAsSoonAsItIsNearByItsOwnTime) {
+  hold_back(3s);
+  propose(62, /*at_once=*/true);
+  run_for(2s);
+  EXPECT_EQ(outcome, std::nullopt);
+  run_for(2s);
+  EXPECT_EQ(outcome, pod::Outcome::kDecided);
+  EXPECT_TRUE(has_won);
+}
+
+TEST_F(HeldBackGroup, KeepsNoProposalForLongerThanACallWaits) {
+  hold_back(80s);
+  propose(1, /*at_once=*/true);
+  run_for(100ms);
+  EXPECT_EQ(outcome, pod::Outcome::kUnavailable);
+}
+
+TEST_F(HeldBackGroup, LetsNoKeptProposalWinForAnotherShardOfItsNumber) {
+  using Action = ownership::ShardRequest::Kind;
+  hold_back(10s);
+  const uint32_t shard = simulation.harness.layout.groups() * 10;
+  const Epoch born = ask({Action::kCreate, shard, ownership::RequestId(1)}).set.born;
+  propose(62, /*at_once=*/true, shard);
+  ASSERT_FALSE(ask({.kind = Action::kDelete, .shard = shard, .born = born}).exists);
+  ASSERT_TRUE(ask({Action::kCreate, shard, ownership::RequestId(2)}).exists);
+  run_for(30s);
+  EXPECT_EQ(outcome, pod::Outcome::kDecided);
+  EXPECT_FALSE(has_won);
 }
 
 // The parameter: whether the watch goes through fan-out caches.

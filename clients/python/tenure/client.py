@@ -7,16 +7,17 @@ import threading
 import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any
 
 import grpc
 
 from . import tenure_pb2 as pb
-from .keep_alive import KeepAlive
-from .link import TRANSPORT_ERRORS, Link, Stay
+from .calls import Calls
 from .coming_epoch import coming_epoch_in, is_too_soon_to_propose, patience_for_leader_s
-from .hedged_requests import HedgedRequests
+from .keep_alive import KeepAlive
+from .link import Link
 from .runs import Run, runs_of_program
+from .servers import Servers
 from .serving import Serving
 from .shards import CHANGES_NOTHING, candidates_of, new_request_id, shard_of
 from .values import (
@@ -33,13 +34,10 @@ from .values import (
 )
 from .watch import Watch
 
-_Response = TypeVar("_Response")
 _TOO_SOON = (
     "a recovery or a restore gave up every epoch that is near enough to propose for; try again"
 )
 _REPEAT_PAUSE_S = 0.1
-# While some servers turn the client away and the rest are silent, a call waits so long for those.
-_PATIENCE_WHEN_REJECTED_S = 3.0
 
 
 def _check_authorities(ca_pem: bytes) -> None:
@@ -93,8 +91,8 @@ class Client:
             if ca_pem is not None
             else None
         )
-        self._link = Link(servers, token, tls, learn_servers, pod_id)
-        self._hedged_requests = HedgedRequests(self._link)
+        self._link = Link(Servers(servers, token, tls, learn_servers, pod_id))
+        self._call = Calls(self._link, timeout).call
         self._learns_servers = learn_servers
         self._open_at: Callable[[str], Client] = lambda address: Client(
             [address],
@@ -104,7 +102,7 @@ class Client:
             key_pem=key_pem,
             timeout=timeout,
             learn_servers=False,
-            pod_id=self._link.pod_id,
+            pod_id=self._link.servers.pod_id,
         )
         self._runs: dict[int, Run] = {}  # By server: the last that this client has begun.
         self._lock = threading.Lock()
@@ -215,6 +213,7 @@ class Client:
         number: int | None = None,
         request_id: int | None = None,
         lost_through: int = 0,
+        one_zone: bool = False,
     ) -> Shard:
         """Creates a shard with that first set, by default with a free number. Needs an admin token.
 
@@ -227,6 +226,7 @@ class Client:
             shard=number,
             servers=servers,
             lost_through=lost_through,
+            one_zone=one_zone,
         )
         try:
             answer = self._ask_about_shard("CreateShard", request)
@@ -279,7 +279,7 @@ class Client:
         """Which server the client is using, and the pod's shape."""
         asked_at = time.monotonic()
         pod = self._call("Ping", pb.PingRequest(), pb.PingResponse)
-        self._link.clock.note(pod, asked_at)
+        self._link.servers.clock.note(pod, asked_at)
         return pod
 
     def coming_epoch(self, shard: int | None = None) -> int:
@@ -306,15 +306,15 @@ class Client:
 
         A server that is not ready tells its best guess.
         """
-        return self._link.clock.now()
+        return self._link.servers.clock.now()
 
     def epoch_ahead(self, group: int) -> int:
         """About how far a group that it watches has settled, while its log is ahead of that, or 0."""
-        return self._link.clock.epoch_ahead(group)
+        return self._link.servers.clock.epoch_ahead(group)
 
     def lag_of(self, group: int) -> float:
         """By how many seconds a wrong clock makes the epochs of a group that it watches late, or 0."""
-        return self._link.clock.lag_of(group)
+        return self._link.servers.clock.lag_of(group)
 
     def change(self, request: pb.ChangeRequest) -> pb.ChangeResponse:
         """Changes the pod's servers or shards, with an admin token. Look at the verdict.
@@ -391,17 +391,18 @@ class Client:
             self._runs[primary] = Run(life, self._servers[0])
         return Watch(self._link, request, self._timeout if patience is None else patience)
 
-    def _begin_run(self, server: int, life: int) -> "Client":
-        """For Primaries. Returns a client that keeps to that server's process."""
+    def _begin_run(self, server: int, life: int) -> tuple["Client", dict[tuple[str, int], Run]]:
+        """For Primaries. Returns a client that keeps to that server's process, and the entry for
+        `runs_of_program`, which must wait until the pod has taken the run."""
         run = Run(life, self._address_of_process(server))
-        self._runs[server] = runs_of_program[self._pod_id(), server] = run
-        return self._at(run.address)
+        self._runs[server] = run
+        return self._at(run.address), {(self._pod_id(), server): run}
 
     def _run_of(self, server: int) -> Run | None:
         return self._runs.get(server) or runs_of_program.get((self._pod_id(), server))
 
     def _pod_id(self) -> str:
-        return self._link.pod_id or self.ping().pod_id
+        return self._link.servers.pod_id or self.ping().pod_id
 
     def _address_of_process(self, server: int) -> str:
         if self.keeps_to_one_server:
@@ -440,72 +441,6 @@ class Client:
 
     def _ask(self, name: str, request: pb.ProposeRequest | pb.ReadRequest) -> list[Answer]:
         return _answers(request.shards, self._call(name, request, pb.Answers))
-
-    def _call(
-        self, name: str, request: Any, response: type[_Response], deadline: float | None = None
-    ) -> _Response:
-        deadline = deadline or time.monotonic() + self._timeout
-        answer = self._call_until(deadline, name, request, response)
-        self._hedged_requests.improve(name, request, answer, deadline)
-        return answer
-
-    def _call_until(
-        self, deadline: float, name: str, request: Any, response: type[_Response]
-    ) -> _Response:
-        is_repeat = was_denied = False
-        while time.monotonic() < deadline:
-            stay = self._await_server(deadline, is_repeat)
-            try:
-                with stay.call(name, request, response, deadline - time.monotonic()) as future:
-                    if is_repeat:
-                        stay.note_repeat(future)
-                    answer: _Response = future.result()
-                if is_repeat and isinstance(answer, pb.Answers):
-                    _withdraw_refusals(answer)
-                if is_repeat and isinstance(answer, pb.ChangeResponse):
-                    _allow_for_earlier_try(answer)
-                return answer
-            except grpc.FutureCancelledError:
-                is_repeat = True
-            except grpc.RpcError as error:
-                # One server may have missed a change of tokens. Pings tell which know this one, but
-                # not its role.
-                if error.code() == grpc.StatusCode.PERMISSION_DENIED and not was_denied:
-                    was_denied = True
-                elif error.code() in TRANSPORT_ERRORS:
-                    is_repeat = True
-                elif error.code() != grpc.StatusCode.UNAUTHENTICATED:
-                    raise Error(error.code(), error.details()) from None
-                stay.end()
-        raise Error(grpc.StatusCode.DEADLINE_EXCEEDED, "no answer came in time")
-
-    def _await_server(self, deadline: float, is_repeat: bool) -> Stay:
-        while True:
-            try:
-                left_s = deadline - time.monotonic()
-                return self._link.stay(min(left_s, _PATIENCE_WHEN_REJECTED_S))[0]
-            except Error as error:
-                if error.code != grpc.StatusCode.DEADLINE_EXCEEDED:
-                    raise
-                # Not if some server may have taken it: the caller would conclude that it did nothing.
-                if (rejection := self._link.rejection) and not is_repeat:
-                    raise Error(rejection.code, rejection.message) from None
-                if time.monotonic() >= deadline:
-                    raise
-
-
-def _withdraw_refusals(answers: pb.Answers) -> None:
-    """An earlier try may lie in a paused process, and be taken once the cause has passed."""
-    for place, outcome in enumerate(answers.outcomes):
-        if outcome == pb.OUTCOME_REFUSED:
-            answers.outcomes[place] = pb.OUTCOME_UNAVAILABLE
-
-
-def _allow_for_earlier_try(answer: pb.ChangeResponse) -> None:
-    """It may yet be taken. Or it may be what overtook this one, and must not be made again."""
-    answer.overtaken = False
-    if answer.verdict == pb.ChangeResponse.REFUSED:
-        answer.verdict = pb.ChangeResponse.UNAVAILABLE
 
 
 def _answers(shards: Sequence[int], answers: pb.Answers) -> list[Answer]:

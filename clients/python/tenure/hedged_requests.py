@@ -9,7 +9,8 @@ import grpc
 
 from . import tenure_pb2 as pb
 from .hedges import hedge_for
-from .link import TRANSPORT_ERRORS, Link, Stay
+from .link import Link
+from .stay import TRANSPORT_ERRORS, Stay
 
 _PING_EVERY_S = 0.25
 _PING_TIMEOUT_S = 1.0

@@ -67,7 +67,7 @@ class KeepAlive:
             is_last_try = self._leaving.is_set()
             try:
                 # A channel that has failed would wait before it connects again.
-                with self._link.open_channel(self._address) as channel:
+                with self._link.servers.open_channel(self._address) as channel:
                     if self._is_another_pod(channel):
                         why = "that address belongs to another pod"
                         self.error = Error(grpc.StatusCode.INVALID_ARGUMENT, why)
@@ -83,13 +83,15 @@ class KeepAlive:
 
     def _is_another_pod(self, channel: grpc.Channel) -> bool:
         """That one's server answers UNAVAILABLE, and would be called for ever."""
-        if not self._link.pod_id:
+        if not self._link.servers.pod_id:
             return False
         ping = channel.unary_unary(
             "/tenure.v1.Tenure/Ping", pb.PingRequest.SerializeToString, pb.PingResponse.FromString
         )
-        pod: pb.PingResponse = ping(pb.PingRequest(), _TIME_TO_LEAVE_S, self._link.authorization)
-        return pod.pod_id != self._link.pod_id
+        pod: pb.PingResponse = ping(
+            pb.PingRequest(), _TIME_TO_LEAVE_S, self._link.servers.authorization
+        )
+        return pod.pod_id != self._link.servers.pod_id
 
     def _converse(self, channel: grpc.Channel) -> None:
         requests: queue.SimpleQueue[pb.KeepAliveRequest | None] = queue.SimpleQueue()
@@ -97,7 +99,7 @@ class KeepAlive:
             "/tenure.v1.Tenure/KeepAlive",
             pb.KeepAliveRequest.SerializeToString,
             pb.KeepAliveResponse.FromString,
-        )(iter(requests.get, None), metadata=self._link.metadata)
+        )(iter(requests.get, None), metadata=self._link.servers.metadata)
         try:
             due = time.monotonic()
             leaving = False

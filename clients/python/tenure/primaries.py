@@ -8,8 +8,9 @@ import grpc
 
 from .client import Client
 from .life import drop_life, take_life
-from .link import as_limit
 from .owner_table import OwnerTable
+from .runs import Run, runs_of_program
+from .stay import as_limit
 from .values import Error, Failover, Owner, Settled, Stalled
 from .watch import Watch
 
@@ -55,6 +56,7 @@ class Primaries:
         self._client = client
         self._pod = client.ping()
         self._life: int | None = None  # None in an onlooker's table.
+        self._untaken_run: dict[tuple[str, int], Run] = {}
         if exclusive and primary is not None and primary >= 0:
             self._life = take_life(primary, Primaries)
         self._primary = primary
@@ -172,7 +174,7 @@ class Primaries:
         """The server that is asked for its address may be cut off, and have an old map."""
         while not self._failure:
             try:
-                self._client = self._client._begin_run(server, life)
+                self._client, self._untaken_run = self._client._begin_run(server, life)
                 return
             except Error as error:
                 if error.code not in _PASSING:
@@ -208,6 +210,8 @@ class Primaries:
             return self._watch
 
     def _apply(self, news: Settled | Failover) -> None:
+        runs_of_program.update(self._untaken_run)
+        self._untaken_run.clear()
         group = self._groups[news.group]
         with self._changed:
             changed = group.apply(news)

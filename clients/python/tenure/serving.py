@@ -46,7 +46,6 @@ class Serving:
         self._period_s = ttl / _REQUESTS_PER_TTL
         self._due = 0.0
         self._events: Iterator[pb.ServeEvent] = iter(())
-        self._seen = 0
         # The reader holds one response, so a slow daemon holds the process back.
         self._responses: queue.Queue[pb.ServeResponse] = queue.Queue(1)
         self._leaving = threading.Event()
@@ -71,7 +70,6 @@ class Serving:
                     if self._requests.empty():
                         self._requests.put(pb.ServeRequest())
             if (event := next(self._events, None)) is not None:
-                self._seen = event.number
                 return event
             try:
                 wait_s = max(min(self._due, deadline) - now, 0)
@@ -96,11 +94,14 @@ class Serving:
         )
         return self._ask(pb.ServeRequest(changes=[change]))
 
+    def taken_over(self, shard: int, token: int) -> None:
+        """Says that its copies have been fenced and compared, as a change that is decided does."""
+        tenure = pb.ServeRequest.TakenOver(shard=shard, token=token)
+        self._ask(pb.ServeRequest(taken_over=[tenure]))
+
     def out_of_sync(self, server: int) -> None:
-        """Takes the server out of the set of each shard that has been gained so far."""
-        if self._seen:
-            copy = pb.ServeRequest.OutOfSync(server=server, seen=self._seen)
-            self._ask(pb.ServeRequest(out_of_sync=[copy]))
+        """Takes the server out of the set of each shard that has been taken over so far."""
+        self._ask(pb.ServeRequest(out_of_sync=[pb.ServeRequest.OutOfSync(server=server)]))
 
     def release(self, shard: int, token: int) -> None:
         """Answers a RELEASE."""
@@ -141,8 +142,8 @@ class Serving:
             error = Error(grpc.StatusCode.UNAVAILABLE, "the stream has ended")
             try:
                 # A channel that has failed would wait before it connects again.
-                with link.open_channel(address) as channel:
-                    self._converse(channel, link.metadata)
+                with link.servers.open_channel(address) as channel:
+                    self._converse(channel, link.servers.metadata)
             except grpc.RpcError as failure:
                 error = Error(failure.code(), failure.details())
             with self._lock:

@@ -11,7 +11,8 @@ from typing import Any
 import grpc
 
 from . import tenure_pb2 as pb
-from .link import TRANSPORT_ERRORS, Link, Stay
+from .link import Link
+from .stay import TRANSPORT_ERRORS, Stay
 from .values import Error, Failover, Settled, Stalled, Value
 
 # Empty responses let the watch look at the time while nothing settles.
@@ -103,7 +104,7 @@ class _Follower:
             except Error as error:
                 if error.code != grpc.StatusCode.DEADLINE_EXCEEDED:
                     raise
-                yield from self._complain(self._link.trouble())
+                yield from self._complain(self._link.servers.trouble())
                 continue
             self._last = self._last or dict.fromkeys(range(pod.groups), 0)
             self._heard_at = self._heard_at or dict.fromkeys(self._last, self._now())
@@ -177,7 +178,7 @@ class _Follower:
         yield None, stay, list(self._last)
         for address in set(self._detours.values()):
             groups = [group for group, at in self._detours.items() if at == address]
-            yield address, self._link.visit(address), groups
+            yield address, self._link.servers.visit(address), groups
 
     def _take(
         self, response: pb.WatchResponse, address: str | None, detours: dict[int, str]

@@ -75,7 +75,7 @@ std::optional<Finding> survey_protocols(const v1::StatusResponse& status,
   }
   return Finding{Finding::Severity::kCritical, what,
                  "Install the newest of these releases on each server that is behind, and restart "
-                 "both of its daemons: see docs/upgrades.md."};
+                 "both of its daemons: see docs/maintenance.md."};
 }
 
 }  // namespace tenure::cli

@@ -1,5 +1,5 @@
 // The files of an archive. Each holds one chunk of one log, compressed in blocks that can be read
-// apart. docs/memory-host.md gives the bytes. Every call may wait for the archive, even for ever.
+// apart. README.md here gives the bytes. Every call may wait for the archive, even for ever.
 #pragma once
 
 #include <map>

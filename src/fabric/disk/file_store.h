@@ -1,4 +1,4 @@
-// A memory's spaces in files, with a witness. docs/memory-host.md has the design and the formats.
+// A memory's spaces in files, with a witness. docs/memory-host.md has the design.
 #pragma once
 
 #include <functional>

@@ -1,5 +1,5 @@
 // Frames as a stream of bytes, in one direction. With a key they are encrypted and numbered, so
-// that none can be forged, repeated, left out or moved. The format is in docs/fabric.md.
+// that none can be forged, repeated, left out or moved. The format is in ../README.md.
 #pragma once
 
 #include <absl/functional/function_ref.h>

@@ -1,5 +1,5 @@
 // How a link begins. The dialer says hello, the listener answers with its own, and each proves that
-// it has the pod's secret by signing both. No I/O. The format is in docs/fabric.md.
+// it has the pod's secret by signing both. No I/O. The format is in ../README.md.
 #pragma once
 
 #include <utility>

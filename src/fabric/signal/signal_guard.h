@@ -2,7 +2,7 @@
 //
 // A process draws a random cookie for each sender, and takes only signed signals that bear it, each
 // numbered above the sender's last. It answers a signed signal that lacks the cookie with the
-// cookie and that last number, and the sender sends again. The format is in docs/fabric.md.
+// cookie and that last number, and the sender sends again. The format is in ../README.md.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

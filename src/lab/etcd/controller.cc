@@ -4,6 +4,7 @@
 
 #include "base/clock.h"
 #include "base/overloaded.h"
+#include "base/priority.h"
 
 namespace tenure::etcd {
 namespace {
@@ -21,6 +22,7 @@ constexpr int kPatienceInElections = 8;
 }  // namespace
 
 void beat(const Plan& plan, ServerId self) {
+  make_thread_real_time();  // As Tenure's pulse thread is.
   const Outbox outbox(plan);
   while (true) {
     outbox.send(Beat{self, wall_now()});

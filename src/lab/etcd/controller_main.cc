@@ -5,6 +5,7 @@
 #include <fstream>
 #include <thread>
 
+#include "base/priority.h"
 #include "lab/etcd/controller.h"
 
 int main(int count, char** arguments) {
@@ -28,6 +29,7 @@ int main(int count, char** arguments) {
     fmt::print(stderr, "tenure-etcd-controller: {}\n", inbox.error());
     return 1;
   }
+  Precedence().set(true);
   const std::jthread beater([&] { etcd::beat(*plan, self); });
   etcd::Controller(*plan, self, std::move(*inbox)).run();
 }

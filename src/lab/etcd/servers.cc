@@ -20,6 +20,8 @@ std::vector<std::string> member_command(const Plan& plan, ServerId id, const ser
   const auto election_ms = plan.election_timeout / 1ms;
   return {"/usr/bin/env",
           "GOGC=400",  // Trades memory for fewer collections.
+          "nice",
+          "--adjustment=-10",  // As a Tenure leader has. Without the privilege, etcd runs anyway.
           "etcd",
           fmt::format("--name=m{}", id),
           fmt::format("--data-dir={}/member-{}", dir.string(), id),

@@ -1,4 +1,4 @@
-// A scenario file, as docs/scenarios.md describes it: a pod, its traffic and its faults.
+// A scenario file, as scenarios/README.md describes it: a pod, its traffic and its faults.
 #pragma once
 
 #include <filesystem>

@@ -113,6 +113,7 @@ void Auditor::interpret(GroupId group, const ownership::Change& change, const Pr
   }
   if (const auto* growth = std::get_if<ownership::Growth>(&change)) {
     sets.shards.announced(group, growth->shards);
+    sets.lists.announced(group, growth->shards);
     audit.values.resize(std::max<size_t>(audit.values.size(), growth->shards));
     return audit.given_at.resize(audit.values.size());
   }
@@ -267,6 +268,7 @@ void Auditor::settle(GroupId group, const ownership::Seal& seal, const Proposal&
         follows_loss || std::ranges::count(seal.new_runs, ServerId(primary)) > 0;
     if (is_renewed && !is_failover({seal.epoch, harness_.layout.shard_at(group, index)}) &&
         !audit.last_failover(index)) {
+      audit.given_at[index] = harness_.now();
       audit.given_to_run[index] = audit.runs[primary];
     }
   }
@@ -337,8 +339,9 @@ void Auditor::check_sets(GroupId group, const ownership::Table& checkpoint,
            (audit.out_of_sync.contains(&decided) &&
             std::ranges::any_of(audit.log_oracle.decided(), is_earlier_hole));
   };
-  // A recovery may also go back on shards that were added.
-  for (uint32_t index = 0; index < audits_[group.value].values.size(); ++index) {
+  // A recovery may also go back on shards that were added, and a later one may find them again.
+  const size_t rows = std::max<size_t>(audit.values.size(), checkpoint.size());
+  for (uint32_t index = 0; index < rows; ++index) {
     const uint32_t shard = harness_.layout.shard_at(group, index);
     if (record.starts_branch()) sets.go_back(shard, checkpoint.set_of(index), is_lost);
     if (checkpoint.set_of(index) == sets.set_of(shard)) continue;

@@ -137,14 +137,15 @@ void Clients::propose(Process& via, Epoch epoch, std::vector<uint32_t> shards, b
                     at_once ? ", at once" : "");
     }
   }
-  call_about(via, call.shards, [this, &via, call](pod::Node& node) {
+  const uint64_t made = auditor_.sets.shards.moment();
+  call_about(via, call.shards, [this, &via, call, made](pod::Node& node) {
     if (is_behind(node) || is_forgotten(node, call.shards, call.primaries)) return;
     const uint64_t pending_call = open_pending_call(via);
     const auto accepted = node.propose(call, [this, call, pending_call](pod::Answers answers) {
       if (close_pending_call(pending_call, answers, call.shards.size()))
         check_proposed(call, answers);
     });
-    if (!accepted) rejected(pending_call, accepted.error());
+    if (!accepted) rejected(pending_call, accepted.error(), call.shards, made);
   });
 }
 
@@ -157,7 +158,8 @@ void Clients::read_in_force(Process& via, std::vector<uint32_t> shards, Done don
 }
 
 void Clients::read(Process& via, pod::ReadCall call, Done done) {
-  call_about(via, call.shards, [this, &via, call, done = std::move(done)](pod::Node& node) {
+  const uint64_t made = auditor_.sets.shards.moment();
+  call_about(via, call.shards, [this, &via, call, made, done = std::move(done)](pod::Node& node) {
     if (is_behind(node) || is_forgotten(node, call.shards)) return;
     if (harness_.verbose()) {
       harness_.note("client reads {} via p{}", Instance{call.epoch, call.shards[0]}, via.id());
@@ -170,7 +172,7 @@ void Clients::read(Process& via, pod::ReadCall call, Done done) {
           check_read(call, began, answers);
           if (done) done(answers);
         });
-    if (!accepted) rejected(pending_call, accepted.error());
+    if (!accepted) rejected(pending_call, accepted.error(), call.shards, made);
   });
 }
 
@@ -286,13 +288,17 @@ void Clients::told_held(GroupId group, Epoch epoch, int32_t primary, size_t shar
 }
 
 // Only a pod whose work takes time can have too much of it.
-void Clients::rejected(uint64_t pending_call, const pod::Rejection& rejection) {
+void Clients::rejected(uint64_t pending_call, const pod::Rejection& rejection,
+                       std::span<const uint32_t> shards, uint64_t made) {
   pending_calls_.erase(pending_call);
   if (rejection.kind == pod::Rejection::Kind::kOverloaded && pod_.machines.charge()) {
     return harness_.count("calls turned away");
   }
   // The API tells this as UNAVAILABLE, as it does any other silence of a group.
   if (rejection.kind == pod::Rejection::Kind::kUnheard) return harness_.count("shards not found");
+  const auto was_lost = [&](uint32_t shard) { return auditor_.sets.shards.was_lost(shard, made); };
+  if (rejection.kind == pod::Rejection::Kind::kBeyondMap && std::ranges::any_of(shards, was_lost))
+    return harness_.count("calls for shards that were lost");
   harness_.fail("call", "a call was rejected: {}", rejection.message);
 }
 

@@ -27,6 +27,9 @@ class Clients {
   // `done` never runs if the process dies first.
   void read(Process& via, Epoch epoch, std::vector<uint32_t> shards, Done done = {});
   void read_in_force(Process& via, std::vector<uint32_t> shards, Done done = {});
+  // As the API does, it first has the process find any of these shards that were created.
+  void call_about(Process& via, const std::vector<uint32_t>& shards,
+                  std::function<void(pod::Node&)> call);
 
   // Whatever any client learns passes through these.
   void told(Instance instance, ownership::Value value);
@@ -49,9 +52,6 @@ class Clients {
     Instant since;
   };
 
-  // As the API does, it first has the process find any of these shards that were created.
-  void call_about(Process& via, const std::vector<uint32_t>& shards,
-                  std::function<void(pod::Node&)> call);
   void read(Process& via, pod::ReadCall call, Done done);
   void told_in_force(Instance instance, ownership::Value value, AnswerChecker::Moment began);
   void call_at_random();
@@ -63,7 +63,9 @@ class Clients {
   std::vector<uint32_t> some_shards();
   int32_t some_primary(uint32_t shard, double strays);
 
-  void rejected(uint64_t pending_call, const pod::Rejection& rejection);
+  // `made` is the ShardOracle's moment at which the client made the call.
+  void rejected(uint64_t pending_call, const pod::Rejection& rejection,
+                std::span<const uint32_t> shards = {}, uint64_t made = 0);
   bool is_behind(const pod::Node& node) const;
   bool is_forgotten(const pod::Node& node, std::span<const uint32_t> shards,
                     std::span<const int32_t> primaries = {}) const;

@@ -18,11 +18,20 @@ void ListOracle::asked(const ownership::Lists& by_shard) {
 }
 
 void ListOracle::decided(GroupId group, const ownership::NewLists& record) {
+  const uint32_t announced = std::max(announced_[group], harness_.layout.first_shards_in(group));
   for (size_t place = 0; place < record.lists.size(); ++place) {
     const uint32_t shard = harness_.layout.shard_at(group, record.lists.keys[place]);
     const List list = as_list(record.lists.at(place));
     Shard& known = shards_[shard];
-    if (!asked_.contains({shard, list})) {
+    const pod::Layout& layout = harness_.layout;
+    const auto is_gone = [&](ServerId id) {
+      return id.value >= layout.servers() || layout.is_removed(id);
+    };
+    const bool restores_draw = known.list && !known.list->empty() &&
+                               std::ranges::all_of(*known.list, is_gone) &&
+                               std::ranges::equal(list, layout.candidates().of(shard));
+    if (!asked_.contains({shard, list}) &&
+        !(restores_draw && record.lists.keys[place] >= announced)) {
       harness_.fail("candidates", "shard {} was given the list {}, which nobody asked for", shard,
                     fmt::join(list, ","));
     } else if (record.ticket < known.ticket) {
@@ -40,6 +49,7 @@ void ListOracle::decided(GroupId group, const ownership::NewLists& record) {
 void ListOracle::check(uint32_t shard, const ownership::Table& checkpoint, bool restarts_log) {
   using Source = ownership::CandidateStore::Source;
   const uint32_t index = harness_.layout.index_of_shard(shard);
+  announced(harness_.layout.group_of_shard(shard), checkpoint.announced());
   const Source source = checkpoint.chosen().source_of(index);
   if (source == Source::kSet) return;
   std::optional<List> kept;

@@ -18,6 +18,7 @@ class ListOracle {
   void asked(const ownership::Lists& by_shard);
   // Fails the run unless an operator has asked for each, and no later change has come first.
   void decided(GroupId group, const ownership::NewLists& record);
+  void announced(GroupId group, uint32_t rows) { announced_[group] = rows; }
   // A checkpoint has the lists of the log. One that restarts the log may go back to any that the
   // shard has had, but must then withhold the shard.
   void check(uint32_t shard, const ownership::Table& checkpoint, bool restarts_log);
@@ -40,6 +41,7 @@ class ListOracle {
   Harness& harness_;
   std::set<std::pair<uint32_t, List>> asked_;
   std::map<uint32_t, Shard> shards_;
+  std::map<GroupId, uint32_t> announced_;  // By the last Growth or checkpoint.
 };
 
 }  // namespace tenure::sim

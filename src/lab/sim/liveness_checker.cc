@@ -193,10 +193,7 @@ void LivenessChecker::end_doubts(GroupId group) {
   }
   if (call.entries.empty()) return;
   harness_.count("sets confirmed after a loss");
-  pod_.any_process().call([=, this](pod::Node& node) {
-    // Created shards may be new to this process. It then rejects this call, and takes the next.
-    if (harness_.plan.kind == Kind::kShards)
-      std::ignore = node.find_shards({&call.entries.back().shard, 1}, kNever, [] {});
+  clients_.call_about(pod_.any_process(), {call.entries.back().shard}, [=, this](pod::Node& node) {
     std::ignore = node.set_candidates(call, [=, this](const pod::SetAnswers& answers) {
       for (size_t i = 0; i < answers.size(); ++i) {
         if (answers[i].verdict == ownership::SetVerdict::kDecided)

@@ -69,7 +69,7 @@ pod::Change Operator::draw_change() {
   const bool has_zones = harness_.plan.kind == Kind::kZones;
   if (has_zones && rng_.chance(0.2)) {
     const bool moves_zones = rng_.chance(0.5);
-    pod::Relabel relabel;
+    pod::Relabel relabel{.force = true};
     for (const ServerId id : some_servers(6)) {
       relabel.entries.push_back({.server = id, .weight = rng_.between(1, 5)});
       if (moves_zones) relabel.entries.back().zone = ZoneId(rng_.below(4));

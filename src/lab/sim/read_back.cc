@@ -55,8 +55,25 @@ void ReadBack::check_standing(Instance instance, ServerId primary) {
   if (!auditor_.sets.allows(instance.shard, primary)) {
     harness_.fail("stall", "{} stays with {}, which is a candidate no longer", instance, primary);
   } else if (!layout.is_serving(primary) && std::ranges::any_of(pod_.processes, could_take)) {
-    harness_.fail("stall", "{} stays with {}, which is drained", instance, primary);
+    if (!may_await_release(instance, primary))
+      return harness_.fail("stall", "{} stays with {}, which is drained", instance, primary);
+    handing_over_.insert(layout.group_of_shard(instance.shard));
   }
+}
+
+// A value that was decided at once may give a shard to a server that has been drained since. The
+// next seal asks for its release, and the hand-over has a timeout from then.
+bool ReadBack::may_await_release(Instance instance, ServerId primary) const {
+  const pod::Layout& layout = harness_.layout;
+  const pod::Tuning& tuning = harness_.plan.tuning;
+  const WallTime asked_after = layout.tick_of(instance.epoch) - tuning.timeout;
+  for (Epoch asks = instance.epoch; asks > Epoch(1) && layout.tick_of(asks) > asked_after;
+       asks = asks - 1) {
+    if (clients_.answer_checker().was_proposed_at_once({asks - 1, instance.shard}) &&
+        auditor_.names(primary.value, instance.shard, asks - 1, asks - 1))
+      return tuning.fails_over_early;
+  }
+  return false;
 }
 
 void ReadBack::check_primaries(const std::vector<uint32_t>& shards, const pod::Answers& answers) {
@@ -92,6 +109,12 @@ void ReadBack::await_answers() {
     harness_.scheduler.run_for(tuning.heartbeat / 4);
   }
   if (reads_open_ > 0) harness_.fail("stall", "{} reads got no answer", reads_open_);
+  if (handing_over_.empty() || harness_.failure()) return;
+  harness_.count("hand-overs awaited at the end");
+  harness_.scheduler.run_for(harness_.plan.shape.epoch);
+  for (const GroupId group : std::exchange(handing_over_, {}))
+    read(group, Epoch(0), Outcome::kDecided);
+  await_answers();
 }
 
 }  // namespace tenure::sim

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "lab/sim/clients.h"
 
 namespace tenure::sim {
@@ -21,12 +23,14 @@ class ReadBack {
   void read(GroupId group, Epoch epoch, pod::Outcome expected);
   void check_primaries(const std::vector<uint32_t>& shards, const pod::Answers& answers);
   void check_standing(Instance instance, ServerId primary);
+  bool may_await_release(Instance instance, ServerId primary) const;
 
   Pod& pod_;
   Harness& harness_;
   const Auditor& auditor_;
   Clients& clients_;
   uint64_t reads_open_ = 0;
+  std::set<GroupId> handing_over_;  // These are read again in the next epoch.
 };
 
 }  // namespace tenure::sim

@@ -13,6 +13,8 @@ class Rollback {
       : simulation_(simulation), pod_(simulation.pod), harness_(simulation.harness) {}
 
   void go_through();
+  // The last part of that, for memories that have been copied. The pod is then examined.
+  void put_copies_back(bool logs_stay);
 
  private:
   void let_every_group_settle();

@@ -10,6 +10,7 @@ namespace {
 using EventKind = pod::ServeEvent::Kind;
 
 constexpr size_t kMostServedRuns = 6;
+constexpr uint64_t kOneStuckTakeoverIn = 8;
 
 }  // namespace
 
@@ -41,7 +42,7 @@ void ServedDaemons::ask_at_random(Run& run) {
   const auto& [shard, tenure] = *std::next(run.held.begin(), rng_.below(run.held.size()));
   if (rng_.chance(0.4) && !tenure.set.servers.empty()) {
     const ServerId server = tenure.set.servers[rng_.below(tenure.set.servers.size())];
-    send(run, {.out_of_sync = {{server, run.events.back().number}}});
+    send(run, {.out_of_sync = {server}});
     return;
   }
   ownership::ServerList servers{process_.id()};
@@ -53,7 +54,8 @@ void ServedDaemons::ask_at_random(Run& run) {
 }
 
 uint64_t ServedDaemons::send(Run& run, pod::ServeRequest request) {
-  if (!request.changes.empty() || !request.out_of_sync.empty() || !request.releases.empty()) {
+  if (!request.changes.empty() || !request.taken_over.empty() || !request.out_of_sync.empty() ||
+      !request.releases.empty()) {
     request.id = ++run.last_id;
   }
   note_entitlements(run, request);
@@ -65,15 +67,23 @@ uint64_t ServedDaemons::send(Run& run, pod::ServeRequest request) {
   return run.last_id;
 }
 
-void ServedDaemons::note_entitlements(const Run& run, const pod::ServeRequest& request) {
+void ServedDaemons::note_entitlements(Run& run, const pod::ServeRequest& request) {
+  const auto take_over = [&](uint32_t shard, Epoch token) {
+    const auto held = run.held.find(shard);
+    if (held != run.held.end() && held->second.token == token) held->second.is_taken_over = true;
+  };
+  for (const auto& [shard, token] : request.taken_over) take_over(shard, token);
   for (const pod::SetCandidatesCall::Entry& change : request.changes) {
+    take_over(change.shard, change.epoch);
     auditor_.sets.asked(process_.id(), change);
     for (const ServerId server : change.servers)
       clients_.answer_checker().listed(change.shard, server);
   }
-  for (const auto& [server, seen] : request.out_of_sync) {
-    for (const auto& [shard, tenure] : run.held)
-      auditor_.sets.asked_to_drop(shard, {process_.id(), tenure.token, server});
+  for (const ServerId server : request.out_of_sync) {
+    for (const auto& [shard, tenure] : run.held) {
+      if (tenure.is_taken_over)
+        auditor_.sets.asked_to_drop(shard, {process_.id(), tenure.token, server});
+    }
   }
   for (const auto& [shard, token] : request.releases)
     auditor_.note_release(shard, process_.id(), token);
@@ -139,7 +149,15 @@ void ServedDaemons::read(Run& run, uint64_t stream, pod::ServeNews news) {
         ttl_ / 4, [this, &run, stream, news = std::move(news)] { read(run, stream, news); });
   }
   run.resume = std::move(news.resume);
-  for (const pod::ServeEvent& event : news.events) take(run, event);
+  pod::ServeRequest answer;
+  for (const pod::ServeEvent& event : news.events) {
+    take(run, event);
+    const bool is_stuck =
+        is_wild_ && mix(event.token.value + event.shard) % kOneStuckTakeoverIn == 0;
+    if (event.kind == EventKind::kGained && run.takes_over && !is_stuck)
+      answer.taken_over.push_back({event.shard, event.token});
+  }
+  if (!answer.taken_over.empty()) send(run, std::move(answer));
   if (!run.call || run.process_life != process_.life()) return;
   process_.call([call = *run.call](pod::Node& node) { node.resume(call); });
 }

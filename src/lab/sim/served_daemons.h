@@ -18,6 +18,7 @@ class ServedDaemons {
   struct Tenure {
     Epoch token;
     pod::CandidatesAnswer set;
+    bool is_taken_over = false;  // It has said so, or has asked for a change of the set.
   };
   struct Run {
     std::map<uint32_t, Tenure> held;
@@ -28,6 +29,7 @@ class ServedDaemons {
     bool reads = true;
     bool is_heard = true;
     bool releases = true;
+    bool takes_over = true;
 
     uint64_t nonce = 0;
     Bytes resume;
@@ -53,7 +55,7 @@ class ServedDaemons {
  private:
   void act();
   void ask_at_random(Run& run);
-  void note_entitlements(const Run& run, const pod::ServeRequest& request);
+  void note_entitlements(Run& run, const pod::ServeRequest& request);
   void look_around(Run& run);
   void open(Run& run);
   void check_order(Run& run);

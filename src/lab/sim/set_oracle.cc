@@ -54,13 +54,17 @@ void SetOracle::go_back(uint32_t shard, const CandidateSet& set,
   if (set.version > 0 && !record_of(shard, set)) {
     auto& history = shards_[shard].history;
     uint64_t uncounted = 0;
+    // If a hole has the birth that made the row, no change fits until the next birth.
+    bool has_row = shard < harness_.plan.shape.shards;
+    bool is_birth = true;
     for (const auto& [had, by] : std::vector(history)) {
-      if (is_in_hole(*by)) {
-        ++uncounted;
-      } else if (had.servers == set.servers && had.version > set.version &&
-                 had.version <= set.version + uncounted) {
+      const bool is_read = !is_in_hole(*by);
+      if (is_read && had.servers == set.servers && had.version > set.version &&
+          had.version <= set.version + uncounted) {
         history.emplace_back(set, by);
       }
+      has_row |= std::exchange(is_birth, had.servers.empty()) && is_read;
+      uncounted += !is_read || !has_row;
     }
   }
   if (set.version > 0 && !record_of(shard, set)) {

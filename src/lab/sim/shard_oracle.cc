@@ -53,6 +53,7 @@ void ShardOracle::add_rows(GroupId group, uint32_t rows) {
   for (uint32_t index = harness_.layout.first_shards_in(group); index < rows; ++index) {
     const uint32_t shard = harness_.layout.shard_at(group, index);
     if (lives_.insert({shard, {Stage()}}).second) unused_.insert(shard);
+    if (was_lost(shard, moment_)) lost_until_[shard] = ++moment_;
     harness_.most_shards = std::max(harness_.most_shards, shard + 1);
   }
 }
@@ -67,6 +68,10 @@ void ShardOracle::check(GroupId group, const ownership::Table& checkpoint, bool 
   const pod::Layout& layout = harness_.layout;
   if (restarts_log) {
     const auto is_in_group = [&](uint32_t shard) { return layout.group_of_shard(shard) == group; };
+    for (const auto& [shard, stages] : lives_) {
+      if (is_in_group(shard) && layout.index_of_shard(shard) >= checkpoint.size())
+        lost_until_[shard] = UINT64_MAX;
+    }
     std::erase_if(lives_, [&](const auto& life) { return is_in_group(life.first); });
     std::erase_if(unused_, is_in_group);
     add_rows(group, checkpoint.size());

@@ -34,6 +34,11 @@ class ShardOracle {
   bool is_vacant(uint32_t shard) const { return lives_.contains(shard) && !born_of(shard); }
   // Of the shard that has the number now, if any does.
   std::optional<Epoch> born_of(uint32_t shard) const;
+  // Whether, at any moment since that one, a recovery had left the number's group too short for it.
+  bool was_lost(uint32_t shard, uint64_t since) const {
+    const auto lost = lost_until_.find(shard);
+    return lost != lost_until_.end() && lost->second > since;
+  }
   // Whether any shard of that number was created with the server among its candidates.
   bool was_born_with(uint32_t shard, ServerId server) const {
     return listed_.contains({shard, server});
@@ -65,6 +70,7 @@ class ShardOracle {
   std::map<uint32_t, Epoch> meant_for_;  // By tag.
   std::set<uint32_t> unused_;            // The rows that have never had a shard.
   std::set<std::pair<uint32_t, ServerId>> listed_;
+  std::map<uint32_t, uint64_t> lost_until_;  // By number: the moment at which its row came back.
   uint64_t moment_ = 0;
   uint64_t last_loss_at_ = 0;
 };

@@ -6,7 +6,7 @@
 
 namespace tenure::sim {
 
-// The worst of a run, as docs/simulator.md defines them.
+// The worst of a run, as this folder's README.md defines them.
 struct Figures {
   Duration failover{};
   Duration settle{};

@@ -30,7 +30,7 @@ void FanoutCache::take(const Path& from, Subscription subscription) {
     subscriber.groups |= groups;
   }
   subscriber.due =
-      context_.now() + std::clamp(subscription.within, 0ns, context_.tuning.patience * 4);
+      context_.now() + std::clamp(subscription.within, 0ns, context_.pace.long_patience());
   subscriber.is_answered = false;
   subscriber.arrived = context_.clock.monotonic();
   subscriber.subscription = std::move(subscription);

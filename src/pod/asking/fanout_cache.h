@@ -20,6 +20,7 @@ class FanoutCache {
   void begin_step() { effort_in_step_ = 0; }
   // Returns when to call again.
   Instant advance();
+  bool has_subscribers() const { return !subscribers_.empty(); }
 
  private:
   using Name = std::pair<Path, Line>;

@@ -211,9 +211,12 @@ void Router::send(Open& open, const Route& route) {
   open.again_at = now + rest + open.wait;
   if (!open.is_watch)
     open.again_by_unslowed = context_.clock.unslowed() + rest + context_.pace.longest_repeat();
+  const WallTime time = context_.clock.time();
+  const Duration until_beat = context_.pace.last_beat(time) + context_.pace.beat - time;
   if (route.refers) {
     batcher_.send(route.path, encode(Item(Referral{open.item, not_within, open.is_orphan})));
-  } else if (!open.is_watch && not_within > context_.pace.overdue) {
+  } else if (!open.is_watch && not_within > until_beat + context_.pace.retry) {
+    // A leader wakes at every beat, and finds the request then.
     batcher_.leave(route.path, open.item);
   } else {
     batcher_.send(route.path, open.item);
@@ -363,7 +366,8 @@ bool Router::is_abandoned(GroupId group) {
   }
   // Absence counts only while someone has kept asking, for only then would a leader be heard of.
   const Duration patience = context_.tuning.patience;
-  if (now - std::exchange(absence.checked, now) > patience / 4) absence.since = kNever;
+  if (now - std::exchange(absence.checked, now) > context_.pace.still_asking)
+    absence.since = kNever;
   absence.since = std::min(absence.since, now);
   route_for({.cell = context_.layout.cell_of(group),
              .group = group,

@@ -124,6 +124,8 @@ class Splitter {
   void go_on_with(CallId id);
   Accepted check_shards(std::span<const uint32_t> shards) const;
   Accepted check_unannounced(std::span<const uint32_t> shards) const;
+  void ask_about_shard(CallId id, GroupId group, ShardCall call,
+                       std::shared_ptr<ShardAnswer> answer);
   // Returns whether the reply tells them.
   bool note_rows(GroupId group, const Reply& reply);
   std::vector<Part> split(std::span<const uint32_t> shards, size_t most_entries);

@@ -47,26 +47,41 @@ Accepted Splitter::shard(CallId id, const ShardCall& call, std::function<void(Sh
   if (Accepted sound = check_call(layout, call); !sound) return sound;
   if (const Duration wait = admission_.admit_call(); wait > 0ns && call.modesty == Modesty::kNone)
     return busy_for(wait);
-  // Every try of a request must come to the one log that knows what became of the others.
-  const GroupId group = call.shard ? layout.group_of_shard(*call.shard)
-                                   : GroupId(mix(call.request.value) % layout.groups());
-  const auto answer = std::make_shared<std::optional<ShardAnswer>>();
-  Accepted accepted =
-      open_until(id, call.deadline, call.modesty, 1, [answer, group, done = std::move(done)] {
-        if (*answer) return done(std::move(**answer));
-        done({{.reason = fmt::format("group {} is busy or unavailable. Repeat this", group)}});
-      });
+  const auto answer = std::make_shared<ShardAnswer>();
+  Accepted accepted = open_until(id, call.deadline, call.modesty, 1,
+                                 [answer, done = std::move(done)] { done(std::move(*answer)); });
   if (!accepted) return accepted;
+  // Whatever number it names, every try of a creation comes first to the one log that knows what
+  // became of the others.
+  const GroupId group = call.kind == ShardAction::kCreate
+                            ? GroupId(mix(call.request.value) % layout.groups())
+                            : layout.group_of_shard(*call.shard);
+  ask_about_shard(id, group, call, answer);
+  return {};
+}
+
+void Splitter::ask_about_shard(CallId id, GroupId group, ShardCall call,
+                               std::shared_ptr<ShardAnswer> answer) {
+  const Layout& layout = context_.layout;
+  *answer = {{.reason = fmt::format("group {} is busy or unavailable. Repeat this", group)}};
   OneShardRequest request{
       {call.kind, {}, call.request, call.servers, call.lost_through, call.born.value_or(Epoch())},
       layout.map().version,
       layout.shards_in(group)};
-  if (call.shard) request.shard.index = layout.index_of_shard(*call.shard);
-  ask(id, group, std::move(request), kLongAgo, [this, answer, group](Reply& reply) {
-    note_rows(group, reply);
-    if (auto* given = std::get_if<ShardAnswer>(&reply)) *answer = std::move(*given);
-  });
-  return {};
+  request.shard.allows_one_zone = call.allows_one_zone;
+  if (call.shard && layout.group_of_shard(*call.shard) == group) {
+    request.shard.index = layout.index_of_shard(*call.shard);
+  } else {
+    request.shard.elsewhere = call.shard;
+  }
+  auto take = [this, id, group, call = std::move(call),
+               answer = std::move(answer)](Reply& reply) mutable {
+    if (!note_rows(group, reply)) return;
+    *answer = std::get<ShardAnswer>(std::move(reply));
+    call.shard = answer->verdict.elsewhere;
+    if (call.shard) ask_about_shard(id, context_.layout.group_of_shard(*call.shard), call, answer);
+  };
+  ask(id, group, std::move(request), kLongAgo, std::move(take));
 }
 
 Accepted Splitter::find_shards(CallId id, std::span<const uint32_t> shards, Instant deadline,

@@ -85,9 +85,8 @@ void Subscriptions::send_if_due(const Line& line, Open& open) {
     subscription.needs.push_back({topic, groups});
     furthest = std::max(furthest, topic.epoch);
   }
-  // A seal may rightly wait for a dead leader to be missed, and for a takeover.
   const Instant tick = context_.clock.instant_of(context_.layout.tick_of(furthest));
-  subscription.within = std::clamp(tick - now, 0ns, tuning.patience * 2) + tuning.timeout * 2;
+  subscription.within = context_.pace.delivery_within(tick - now);
   subscription.sent = context_.clock.monotonic().time_since_epoch();
   subscription.offset = context_.clock.offset();
   open.again_at = now + subscription.within + tuning.timeout;
@@ -118,7 +117,7 @@ void Subscriptions::probe_avoided() {
   std::erase_if(avoided_, [&](const auto& entry) { return membership_.is_dead(entry.first); });
   for (auto& [fanout_cache, probe_at] : avoided_) {
     if (context_.now() < probe_at) continue;
-    probe_at = context_.now() + context_.tuning.timeout * 4;
+    probe_at = context_.now() + context_.pace.between_tries_of_cache;
     batcher_.send({fanout_cache}, encode(Item(Subscription())));
   }
 }

@@ -11,9 +11,8 @@ inline bool has_fanout_caches(const Context& context) {
   return context.layout.cells() > context.tuning.most_cells_without_fanout_cache;
 }
 
-// For so long after a tick, a fan-out cache waits for the seals of all the groups that are wanted.
 inline Duration linger(const Context& context) {
-  return std::min(context.layout.shape().epoch / 4, context.tuning.timeout / 2);
+  return context.pace.linger(context.layout.shape().epoch);
 }
 
 // Tells fan-out caches what this process needs of them. A line's subscription is sent again when

@@ -84,6 +84,10 @@ bool Admission::is_any_deciding() const {
       deciding_, [&](const auto& one) { return one.second > clock_.now() - tuning_.timeout; });
 }
 
+bool Admission::holds_reads() const {
+  return is_rescuing_ && (clock_.now() < rushed_at_ + tuning_.heartbeat || is_any_deciding());
+}
+
 Duration Admission::admit(Quota& quota, Epoch epoch, size_t weight) {
   if (const Duration wait = admit_call(); wait > 0ns) return wait;
   size_t& used = quota.used[epoch];

@@ -22,6 +22,9 @@ class Admission {
   // A seal that is due, or an answer to one of its proposers, is not out yet or only just.
   void note_unfinished_epoch();
   void note_beat(Duration late);
+  // Whether the process is at work in other cells than its own. It may then carry the whole pod.
+  void note_rescuing(bool is_rescuing) { is_rescuing_ = is_rescuing; }
+  bool is_rescuing() const { return is_rescuing_; }
 
   // These yield zero for "go ahead", and otherwise how long the caller should stay away.
   Duration admit_call() const;
@@ -42,6 +45,11 @@ class Admission {
   bool is_any_deciding() const;
   // When any of that work was last begun.
   Instant rushed_at() const { return rushed_at_; }
+  // Reads take a third of the thread of a process that carries a whole pod, so they wait too.
+  bool holds_reads() const;
+  // A group has yet to list a large failover for its watchers. Seals wait for that.
+  void note_listing() { listed_at_ = clock_.now(); }
+  Instant listed_at() const { return listed_at_; }
 
  private:
   struct Quota {
@@ -66,6 +74,7 @@ class Admission {
   Quota reads_;
   std::map<Modesty, size_t> modest_used_;  // Since the last tick.
   Duration queue_delay_{};
+  bool is_rescuing_ = false;
   // The last epoch to have ticked, and the worst lateness since.
   Epoch current_;
   Duration seals_late_{};
@@ -73,6 +82,7 @@ class Admission {
   Duration seals_were_late_{};  // In the epoch before.
   std::map<GroupId, Instant> deciding_;
   Instant rushed_at_ = kLongAgo;
+  Instant listed_at_ = kLongAgo;
 };
 
 }  // namespace tenure::pod

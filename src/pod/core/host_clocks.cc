@@ -27,6 +27,7 @@ void HostClocks::note(ServerId host, WallTime time, Instant asked, Instant answe
   // A reply that has waited says little. So the best estimate stands until one contradicts it.
   const bool stands = answered - reading.taken <= shelf_life_ && reading.offset <= most;
   reading = {stands ? std::max(reading.offset, least) : least, answered};
+  last_.at = kNever;
 }
 
 std::optional<WallTime> HostClocks::time_of(ServerId host, Instant now) const {
@@ -37,11 +38,14 @@ std::optional<WallTime> HostClocks::time_of(ServerId host, Instant now) const {
 
 std::optional<WallTime> HostClocks::reached_by_majority(std::span<const ServerId> hosts,
                                                         Instant now) const {
+  if (last_.at == now && std::ranges::equal(last_.hosts, hosts)) return last_.time;
   Times times;
   for (const ServerId host : hosts) {
     if (const auto time = time_of(host, now)) times.push_back(*time);
   }
-  return nth_latest(std::move(times), consensus::majority_of(hosts.size()));
+  last_.at = now;
+  last_.hosts.assign(hosts.begin(), hosts.end());
+  return last_.time = nth_latest(std::move(times), consensus::majority_of(hosts.size()));
 }
 
 std::optional<WallTime> HostClocks::median(size_t at_least, Instant now) const {

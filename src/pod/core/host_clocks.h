@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "base/ids.h"
 #include "base/time.h"
@@ -33,8 +34,16 @@ class HostClocks {
     Instant taken = kLongAgo;
   };
 
+  // A leader asks the same many times in a step, so the last answer stands until the next reading.
+  struct Majority {
+    Instant at = kNever;
+    std::vector<ServerId> hosts;
+    std::optional<WallTime> time;
+  };
+
   Duration shelf_life_;
   std::map<ServerId, Reading> readings_;
+  mutable Majority last_;
 };
 
 }  // namespace tenure::pod

@@ -8,11 +8,6 @@
 namespace tenure::pod {
 namespace {
 
-// For a cell of new processes to read its board, and for their news to spread.
-constexpr int kTimeoutsToSuspect = 2;
-// At most, between two restarts.
-constexpr int kTimeoutsInCrashLoop = 2;
-
 auto gist(const Report& report) {
   const Sign& sign = report.sign;
   return std::tuple(report.health, sign.incarnation, sign.fitness, sign.leads, sign.daemon);
@@ -237,7 +232,7 @@ bool Membership::has_unknown_servers() const {
 bool Membership::may_be_long_gone(ServerId server) const {
   const Entry& entry = entries_[server.value];
   return entry.heard <= entry.known_since &&
-         clock_.now() < entry.known_since + pace_.timeout * kTimeoutsToSuspect;
+         clock_.now() < entry.known_since + pace_.first_suspicions;
 }
 
 bool Membership::is_gathering() const {

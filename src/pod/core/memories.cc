@@ -8,7 +8,6 @@
 namespace tenure::pod {
 namespace {
 
-constexpr Duration kLongestWait = 10s;
 constexpr size_t kHeavyBytes = 64 << 10;
 // One or two may simply have been lost.
 constexpr int kProbesUntilStuck = 3;
@@ -59,7 +58,8 @@ void Memories::tend(ServerId memory) {
   const bool fails = link.info.disk_failing || contact_for_groups(memory) == Contact::kStuck;
   link.failing_since = fails ? std::min(link.failing_since, now) : kNever;
   link.slowest -= link.slowest / 32;
-  const Duration wait = std::max(tuning_.timeout * 3, std::min(link.slowest * 3, kLongestWait));
+  const Duration wait =
+      std::max(pace_.operation, std::min(link.slowest * 3, pace_.longest_operation));
   if (link.unanswered_since < now - wait) link.attached = false;
   expire(link, now - wait);
   // The answer to an attach says whether what is overdue is slow or lost.

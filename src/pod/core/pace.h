@@ -42,6 +42,8 @@ struct Pace {
 
   // How long after its tick a seal may begin, and still be known everywhere before the next.
   static Duration seal_slack(Duration epoch) { return epoch * 3 / 4; }
+  // How much of that it may spend waiting for the news of a large failover to go out.
+  static Duration listing_slack(Duration epoch) { return epoch * 5 / 8; }
   // 50 ms. An answer is late, and the way to the leader is checked. There is time left to go round.
   Duration late_answer(Duration epoch) const { return std::clamp(epoch / 4, suspicion, timeout); }
   // 56 ms. Between two checks of a connection. A loop that is merely busy must not fail three, or
@@ -58,7 +60,7 @@ struct Pace {
   Duration longest_repeat() const { return patience / 2; }
   // 250 ms. A status is complete, and whoever has not answered counts as down.
   Duration roll_call() const { return std::max(timeout * 4, inquiry); }
-  // 4 s. A status, a recovery or a read of a log ends, whatever has been heard.
+  // 4 s. A status, a recovery, a read of a log or a subscription ends, whatever has been heard.
   Duration long_patience() const { return patience * 4; }
   // 125 ms. An open call is looked at this often at least, since a clock may have been set.
   Duration between_reviews() const { return patience / 8; }
@@ -115,6 +117,45 @@ struct Pace {
   // 42 ms. A process that leads nothing and waits for nothing sleeps so long between two beats. A
   // whole timeout would pass for a stall.
   const Duration rest = std::max(timeout * 3 / 4, beat);
+
+  // 300 ms. The longest that a read gives way to seals and failovers. One of history may do so
+  // twice.
+  const Duration reads_give_way =
+      patience * 3 / 10;  // 28 ms. After a pause of its own, a judge gives the others so long
+                          // before it suspects them.
+  const Duration time_to_wake = timeout / 2;
+  // 112 ms. A cell of new processes has read its board, and their suspicions have spread.
+  const Duration first_suspicions = timeout * 2;
+  // 31 ms. A request for watermarks or its answer may be lost, so it is repeated this often.
+  const Duration between_inquiries = inquiry / 8;
+
+  // The waits for memories.
+  //
+  // 168 ms. An operation is given up. If replies have been slow, that takes up to 10 s.
+  const Duration operation = timeout * 3;
+  const Duration longest_operation = 10s;
+  // 40 ms. The way to a memory of another cell is kept for so long after it was last wanted.
+  const Duration relay_wanted = beat * 4;
+  // 112 ms. Such a memory counts as silent.
+  const Duration relay_silence = timeout * 2;
+  // 168 ms. One that is up has given its first answer, though its cell had to be rescued first.
+  const Duration time_to_reach = timeout * 3;
+
+  // The waits of requests and subscriptions.
+  //
+  // 333 ms. A proposal that must wait longer for its tick is told so, before its asker repeats it.
+  const Duration far_tick = patience / 3;
+  // 250 ms. A group counts as being without a leader only while it is asked for this often.
+  const Duration still_asking = patience / 4;
+  // 28 ms. For so long after a tick, a fan-out cache waits for the seals of all wanted groups.
+  Duration linger(Duration epoch) const { return std::min(epoch / 4, timeout / 2); }
+  // 112 ms after a tick, a fan-out cache delivers what it has. A seal may rightly wait for a dead
+  // leader to be missed, and for a takeover.
+  Duration delivery_within(Duration until_tick) const {
+    return std::clamp(until_tick, 0ns, patience * 2) + timeout * 2;
+  }
+  // 224 ms. Between two tries of a fan-out cache that has stopped answering.
+  const Duration between_tries_of_cache = timeout * 4;
 
   // 1 s. A planned move waits no longer for its primary to release the shard.
   const Duration release = patience;

@@ -6,8 +6,6 @@
 namespace tenure::pod {
 namespace {
 
-// A request or its answer may be lost, so a server that is silent is asked this often.
-constexpr int kTriesInRound = 8;
 // Beside its cell-mates. If every process that starts asked all the others, a mass restart would
 // cost by the square of the pod.
 constexpr uint32_t kOthersAskedAtStart = 64;
@@ -121,7 +119,7 @@ void Watermarks::begin_round() {
 }
 
 void Watermarks::ask(uint64_t id, Round& round) {
-  round.ask_at = context_.now() + context_.pace.inquiry / kTriesInRound;
+  round.ask_at = context_.now() + context_.pace.between_inquiries;
   const Bytes request =
       encode(Item(WatermarkRequest{id, {round.groups.begin(), round.groups.end()}}));
   for (const ServerId server : round.unheard) send(server, request);

@@ -44,8 +44,11 @@ bool Assigner::awaits_news() const {
 ownership::Seal Assigner::seal(Epoch epoch, Proposals proposals) {
   const std::vector<Life> lives = this->lives();
   std::vector<ownership::Assignment> moves_home = hand_overs_.begin_seal(lives);
-  if (moves_home.empty() && !is_in_restart())
+  if (is_in_restart()) {
+    moves_home.clear();
+  } else if (moves_home.empty()) {
     moves_home = failback_.next_moves(lives, eligibility_);
+  }
   const auto defers = [&](ownership::Assignment move) { return hand_overs_.defers(move, lives); };
   ownership::Seal seal =
       make_seal(table_, {epoch, std::move(proposals), servers(), moves_home, defers});

@@ -8,7 +8,7 @@ namespace tenure::pod {
 void FormerMemories::look() {
   const Layout& layout = context_.layout;
   if (layout.map().last_move_of(settings_.group) == 0) return;
-  const Outsider fresh{.awaited_until = context_.now() + Relays::time_to_reach(context_.tuning),
+  const Outsider fresh{.awaited_until = context_.now() + context_.pace.time_to_reach,
                        .heard_at = context_.now(),
                        .missed_at = context_.now()};
   const auto before = std::exchange(outsiders_, {});
@@ -59,7 +59,7 @@ bool FormerMemories::is_looking() const {
     if (!outsider.has_answered()) return context_.now() < outsider.awaited_until;
     // The way to a memory breaks for a moment when this process gives up its place there.
     return outsider.state == State::kHolds && relays_.contact(memory) == Contact::kSilent &&
-           context_.now() < outsider.heard_at + Relays::time_to_reach(context_.tuning);
+           context_.now() < outsider.heard_at + context_.pace.time_to_reach;
   });
 }
 

@@ -66,6 +66,18 @@ bool HistoryReader::answer_at_hand(const Incoming& incoming) {
   return true;
 }
 
+// A large group's segment is as much work as several seals, and a rescuer may have the readers of a
+// whole pod. A watcher that is behind cannot wait, and nobody waits for slack that never comes.
+bool HistoryReader::is_put_off() {
+  const bool is_heavy = table_.values().size() > kLargeGroup || admission_.is_rescuing();
+  if (waiting_.empty() || !is_heavy || admission_.has_slack()) {
+    put_off_until_ = kNever;
+    return false;
+  }
+  put_off_until_ = std::min(put_off_until_, context_.now() + context_.pace.reads_give_way);
+  return !is_watch(waiting_.front()) && context_.now() < put_off_until_;
+}
+
 bool HistoryReader::recall() {
   const uint64_t end = end_of_slice(effort_);
   while (!waiting_.empty() && answer_at_hand(waiting_.front())) {
@@ -73,10 +85,7 @@ bool HistoryReader::recall() {
     reading_since_ = kNever;
     if (effort_ >= end) return true;
   }
-  if (waiting_.empty()) return false;
-  // A large group's segment is as much work as several seals. A watcher that is behind cannot wait.
-  const bool can_wait = table_.values().size() > kLargeGroup && !is_watch(waiting_.front());
-  if (can_wait && !admission_.has_slack()) return false;
+  if (is_put_off() || waiting_.empty()) return false;
   const Epoch epoch = epoch_of(waiting_.front().query.request);
   const Archive::Segment segment = leader_.archive().segment_reaching(epoch.value);
   const bool is_pending = segment.state == Archive::State::kPending;

@@ -29,8 +29,9 @@ class HistoryReader {
 
  private:
   bool answer_at_hand(const Incoming& incoming);
-  bool recall();
+  bool is_put_off();
   // Returns whether it has answered, or has more to read in the next step.
+  bool recall();
 
   const Context& context_;
   const Admission& admission_;
@@ -43,6 +44,7 @@ class HistoryReader {
   const Respond respond_;
   std::deque<Incoming> waiting_;
   Instant reading_since_ = kNever;
+  Instant put_off_until_ = kNever;
 };
 
 }  // namespace tenure::pod

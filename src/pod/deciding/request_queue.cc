@@ -13,6 +13,8 @@ constexpr size_t kMostWeightHeld = 4 * kMaxCallEntries;
 // Beyond that, for modest callers and for operators.
 constexpr size_t kWeightInReserve = kMaxCallEntries;
 constexpr size_t kMovesInLongListing = 1 << 12;
+// Every new primary waits for its own part of these, with their sets.
+constexpr size_t kMovesInLargeFailover = 1 << 8;
 
 std::pair<uint64_t, uint64_t> key_of(const Incoming& incoming) {
   const auto& [to, via] = incoming.from;
@@ -61,7 +63,7 @@ RequestQueue::RequestQueue(const Context& context, const LeaderServices& service
       batcher_(services.batcher),
       eligibility_(services.eligibility),
       observer_(services.observer),
-      seal_hold_(context, services.membership),
+      seal_hold_(context, services.membership, services.admission),
       group_(group),
       leader_(leader),
       table_(ledger.table()),
@@ -87,7 +89,16 @@ void RequestQueue::take(Incoming incoming) {
   }
   weight_held_[incoming.query.request.index()] += weight_of(incoming.query.request);
   if (const Duration wait = admit(incoming); wait > 0ns) return respond(incoming, Busy{wait});
-  unsorted_.push_back(std::move(incoming));
+  const bool is_read = std::holds_alternative<ReadRequest>(incoming.query.request);
+  (is_read && admission_.is_rescuing() ? reads_ : unsorted_).push_back(std::move(incoming));
+}
+
+void RequestQueue::release_reads() {
+  if (reads_.empty()) return;
+  reads_held_until_ = std::min(reads_held_until_, context_.now() + context_.pace.reads_give_way);
+  if (admission_.holds_reads() && context_.now() < reads_held_until_) return;
+  std::ranges::move(std::exchange(reads_, {}), std::back_inserter(unsorted_));
+  reads_held_until_ = kNever;
 }
 
 Duration RequestQueue::admit(const Incoming& incoming) {
@@ -131,6 +142,7 @@ Instant RequestQueue::advance() {
     for (Incoming& incoming : std::exchange(in_record_, {})) unjudged_.push(std::move(incoming));
     answer_primaries();
   }
+  release_reads();
   for (Incoming& incoming : std::exchange(unsorted_, {})) {
     is_judged_on_arrival(incoming) ? unjudged_.push(std::move(incoming))
                                    : sort(std::move(incoming));
@@ -223,8 +235,12 @@ FairQueue& RequestQueue::queue_for(const Incoming& incoming) {
 
 FairQueue& RequestQueue::queue_for_news(const WatchRequest& watch) {
   const Epoch epoch = watch.topic.epoch;
-  const size_t moves = epoch > table_.settled() ? table_.hop_count() : table_.move_count_in(epoch);
-  return watch.channel.has_records() || moves < kMovesInLongListing ? watchers_ : long_listings_;
+  if (watch.channel.has_records()) return watchers_;
+  if (epoch <= table_.settled())
+    return table_.move_count_in(epoch) < kMovesInLongListing ? watchers_ : long_listings_;
+  if (table_.hop_count() < kMovesInLargeFailover) return watchers_;
+  admission_.note_listing();
+  return long_listings_;
 }
 
 // A table that follows the records has its answer as soon as the group has decided. A listing of
@@ -233,6 +249,7 @@ Instant RequestQueue::answer_long_listings() {
   const Instant now = context_.now();
   if (!long_listings_.empty()) {
     long_listings_since_ = std::min(long_listings_since_, now);
+    if (table_.hop_count() >= kMovesInLargeFailover) admission_.note_listing();
     if (admission_.is_any_deciding() &&
         now < long_listings_since_ + context_.layout.shape().epoch) {
       return now + context_.pace.retry;

@@ -63,6 +63,7 @@ class RequestQueue {
   Instant answer_long_listings();
   void answer_some(FairQueue& queue);
   void answer_some_confirmed();
+  void release_reads();
   void judge_some();
   void sort(Incoming incoming);
   void sort_proposal(Incoming incoming);
@@ -132,6 +133,7 @@ class RequestQueue {
   Instant next_hand_over_at_ = kLongAgo;
   uint64_t out_of_sync_decided_ = 0;
   Instant long_listings_since_ = kNever;
+  Instant reads_held_until_ = kNever;
   uint64_t seals_in_a_row_ = 0;
   bool sealed_last_ = false;
   bool ruled_last_ = false;
@@ -148,6 +150,7 @@ class RequestQueue {
   size_t weight_before_table_ = 0;
 
   // A request is in exactly one of these until it is answered.
+  std::vector<Incoming> reads_;  // A rescuer's, until its other groups have decided.
   std::vector<Incoming> unsorted_;
   FairQueue unjudged_;               // These take a pass over their entries to sort.
   std::vector<Incoming> too_early_;  // These are sorted again after the next seal.

@@ -14,13 +14,23 @@ const ownership::ShardRequest& shard_request_in(const Incoming& incoming) {
   return std::get<OneShardRequest>(incoming.query.request).shard;
 }
 
+const Labels* zones_to_heed(const Layout& layout) {
+  return layout.zones() > 2 ? &layout.shape().labels : nullptr;
+}
+
+std::optional<ownership::ShardVerdict> shard_verdict(const Layout& layout,
+                                                     const ownership::Table& table,
+                                                     const Incoming& incoming) {
+  return verdict_on(table, shard_request_in(incoming), zones_to_heed(layout));
+}
+
 }  // namespace
 
 void RequestQueue::sort_shard_request(Incoming incoming) {
   const auto& request = std::get<OneShardRequest>(incoming.query.request);
   if (request.announced > table_.announced()) {
     too_early_.push_back(std::move(incoming));
-  } else if (verdict_on(table_, request.shard)) {
+  } else if (shard_verdict(context_.layout, table_, incoming)) {
     await_confirmation(std::move(incoming));
   } else {
     turning_over_.push(std::move(incoming));
@@ -28,7 +38,7 @@ void RequestQueue::sort_shard_request(Incoming incoming) {
 }
 
 void RequestQueue::answer_shard_request(Incoming incoming) {
-  auto verdict = verdict_on(table_, shard_request_in(incoming));
+  auto verdict = shard_verdict(context_.layout, table_, incoming);
   if (!verdict) return sort(std::move(incoming));
   ShardAnswer answer{*std::move(verdict), table_.size()};
   if (const std::optional<uint32_t> index = answer.verdict.index) {
@@ -51,13 +61,16 @@ void RequestQueue::answer_shard_request(Incoming incoming) {
 // Requests are judged while no record is in flight, so by all that the log holds before this one.
 bool RequestQueue::turn_over() {
   if (turning_over_.empty()) return false;
-  const uint64_t skew = kSkewOfProposers / context_.layout.shape().epoch + 1;
-  ownership::Turnover turnover(table_, assigner_.servers(), ticks_.furthest() + skew);
+  // The bar must reach as far as any proposal that is being kept until it is near.
+  const Duration lead = ticks_.awaited_lag() + kSkewOfProposers;
+  const uint64_t skew = lead / context_.layout.shape().epoch + 1;
+  ownership::Turnover turnover(table_, assigner_.servers(), zones_to_heed(context_.layout),
+                               ticks_.furthest() + skew);
   effort_ += context_.layout.servers();
   while (!turning_over_.empty() && turnover.size() < kEnoughShardsInRecord) {
     Incoming incoming = turning_over_.pop();
     effort_ += kWeightOfQuery;
-    if (verdict_on(table_, shard_request_in(incoming))) {
+    if (shard_verdict(context_.layout, table_, incoming)) {
       await_confirmation(std::move(incoming));
     } else if (turnover.take(shard_request_in(incoming))) {
       in_record_.push_back(std::move(incoming));

@@ -5,6 +5,18 @@
 namespace tenure::pod {
 
 Instant SealHold::review(Epoch epoch) {
+  return std::max(until_proposed(epoch), until_listed(epoch));
+}
+
+Instant SealHold::until_listed(Epoch epoch) const {
+  const Instant delivered = admission_.listed_at() + context_.pace.beat;
+  if (delivered <= context_.now()) return delivered;
+  const Layout& layout = context_.layout;
+  const WallTime latest = layout.tick_of(epoch) + Pace::listing_slack(layout.shape().epoch);
+  return std::min(delivered, context_.clock.instant_of(latest));
+}
+
+Instant SealHold::until_proposed(Epoch epoch) {
   const Pace& pace = context_.pace;
   const Duration slack = Pace::seal_slack(context_.layout.shape().epoch);
   const Instant end = began_ + std::min(pace.timeout, slack);
@@ -12,9 +24,10 @@ Instant SealHold::review(Epoch epoch) {
   if (std::ranges::count(membership_.lives(), Life::kDoubtful) > 0)
     all_sent_by_ = context_.now() + pace.overdue;
   // No seal that can still be on time is made to miss its epoch.
-  const Instant last_on_time = context_.clock.instant_of(context_.layout.tick_of(epoch) + slack);
-  return std::min(
-      {all_sent_by_, end, last_on_time > began_ + pace.reply_wait ? last_on_time : end});
+  const Instant tick = context_.clock.instant_of(context_.layout.tick_of(epoch));
+  const Instant soonest = began_ + pace.reply_wait;
+  const bool can_be_on_time = soonest < tick + context_.layout.shape().epoch;
+  return std::min({all_sent_by_, end, can_be_on_time ? std::max(soonest, tick + slack) : end});
 }
 
 }  // namespace tenure::pod

@@ -1,17 +1,23 @@
 #pragma once
 
+#include "pod/core/admission.h"
 #include "pod/core/context.h"
 #include "pod/core/membership.h"
 
 namespace tenure::pod {
 
-// How long a new leader holds its seals. Proposals lie only in a leader's RAM, so their servers
-// have to send them again. The leader gives all of them a round trip for that. A server that is in
-// doubt may be a late sender, so the leader also waits until none is, for the timeout at most.
+// How long a leader holds a seal that is due.
+//
+// Proposals lie only in a leader's RAM, so their servers have to send them again to a new one. It
+// gives all of them a round trip for that. A server that is in doubt may be a late sender, so the
+// new leader also waits until none is, for the timeout at most.
+//
+// The seal after a large failover is as much work again, for the leader and for every client. So
+// any leader holds it until the news of the failover is out.
 class SealHold {
  public:
-  SealHold(const Context& context, const Membership& membership)
-      : context_(context), membership_(membership) {}
+  SealHold(const Context& context, const Membership& membership, const Admission& admission)
+      : context_(context), membership_(membership), admission_(admission) {}
 
   // At least once a beat. Returns from when that epoch may be sealed, by what is known now.
   Instant review(Epoch epoch);
@@ -23,8 +29,12 @@ class SealHold {
   }
 
  private:
+  Instant until_proposed(Epoch epoch);
+  Instant until_listed(Epoch epoch) const;
+
   const Context& context_;
   const Membership& membership_;
+  const Admission& admission_;
   const Instant began_ = context_.now();
   Instant all_sent_by_ = began_ + context_.pace.reply_wait;
 };

@@ -61,9 +61,11 @@ Epoch Ticks::furthest() const {
 }
 
 bool Ticks::is_all_but_near(Epoch epoch) const {
-  return epoch <=
-         layout_.epoch_at(time().value_or(clock_.time()) + kMostSoundSkew) + kMaxTicksAhead;
+  const WallTime latest = time().value_or(clock_.time()) + awaited_lag() + kMostSoundSkew;
+  return epoch <= layout_.epoch_at(latest) + kMaxTicksAhead;
 }
+
+Duration Ticks::awaited_lag() const { return std::min(log_behind(), kLongestDelay); }
 
 Instant Ticks::next() const {
   const auto now = time();

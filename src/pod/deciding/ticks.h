@@ -36,8 +36,10 @@ class Ticks {
   Epoch current() const;
   // The last epoch that may be decided ahead of its seal. A recovery counts on this.
   Epoch furthest() const;
-  // Whether only the difference between two sound clocks keeps the epoch beyond that.
+  // Whether only awaited_lag() and the skew of two sound clocks keep the epoch beyond that.
   bool is_all_but_near(Epoch epoch) const;
+  // As much of log_behind() as a call waits out. Proposers go by the pod's time.
+  Duration awaited_lag() const;
   // When the first epoch that has not settled ticks.
   Instant next() const;
   // By how much the tick of the last settled epoch is still to come.

@@ -23,8 +23,10 @@ void Batcher::leave(const Path& path, ByteView item) {
 
 void Batcher::respond(const Incoming& incoming, Reply reply) {
   Response response{incoming.query.id, std::move(reply), watermarks_.of(incoming.query.group)};
-  // A lone survivor answers itself about every shard of the pod.
-  if (incoming.from.to == context_.self) return responses_to_self_.push_back(std::move(response));
+  // A lone survivor sends itself pages about every shard of the pod, and those are not copied. It
+  // also has thousands of small answers in one step, which take far less memory when encoded.
+  if (incoming.from.to == context_.self && std::holds_alternative<WatchReply>(response.reply))
+    return responses_to_self_.push_back(std::move(response));
   Bytes& message = outgoing_[incoming.from];
   put(message, Item(std::move(response)));
   dispatch_if_full(incoming.from, message);

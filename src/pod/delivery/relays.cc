@@ -5,7 +5,6 @@
 namespace tenure::pod {
 namespace {
 
-constexpr int kBeatsWanted = 4;
 constexpr long kMostRelayedOpsInHand = 4096;
 // Two for the writes that were being saved when it came, and two for its own.
 constexpr int kMostSyncsInRelayedOp = 4;
@@ -37,7 +36,7 @@ Relays::Relays(const Context& context, const Routes& routes, Memories& memories,
 
 void Relays::want(ServerId memory) {
   const auto [way, is_new] = ways_.try_emplace(memory);
-  way->second.wanted_until = context_.now() + context_.pace.beat * kBeatsWanted;
+  way->second.wanted_until = context_.now() + context_.pace.relay_wanted;
   if (is_new && !is_at_hand(memory)) probe(memory, memory);
 }
 
@@ -156,7 +155,7 @@ Contact Relays::contact(ServerId memory) const {
   const auto way = ways_.find(memory);
   if (is_at_hand(memory) || way == ways_.end()) return memories_.contact_for_groups(memory);
   const Duration silence = context_.now() - way->second.answered;
-  if (silence > context_.tuning.timeout * 2) return Contact::kSilent;
+  if (silence > context_.pace.relay_silence) return Contact::kSilent;
   if (way->second.is_stuck) return Contact::kStuck;
   return silence > context_.pace.suspicion ? Contact::kLate : Contact::kPrompt;
 }

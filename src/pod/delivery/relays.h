@@ -20,8 +20,6 @@ class Relays {
 
   // Keeps a way to the memory open for a few beats.
   void want(ServerId memory);
-  // By when a memory that is up has answered: its cell may have to be rescued first.
-  static Duration time_to_reach(const Tuning& tuning) { return tuning.timeout * kTimeoutsToReach; }
   void beat();
   // Once a beat. A cell that is too small for a group has too few clocks to outvote a wrong one, so
   // its processes also read those of the map's memories.
@@ -36,8 +34,6 @@ class Relays {
   void take(RelayedOpDone done);
 
  private:
-  static constexpr int kTimeoutsToReach = 3;
-
   struct Way {
     Instant wanted_until;
     std::optional<ServerId> relay;

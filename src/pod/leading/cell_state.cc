@@ -262,6 +262,12 @@ bool CellState::is_trying() const {
          (!monitor_.as_of() || std::ranges::any_of(group_states_, &GroupState::is_trying));
 }
 
+bool CellState::hears_any_memory() const {
+  return std::ranges::any_of(context_.layout.servers_in(cell_), [&](ServerId memory) {
+    return services_.memories.contact(memory) != Contact::kSilent;
+  });
+}
+
 bool CellState::is_mid_epoch() const {
   const Duration epoch = context_.layout.shape().epoch;
   const Duration into = context_.clock.time() - context_.layout.tick_of(context_.current_epoch());

@@ -42,6 +42,7 @@ class CellState {
   void set_has_waited(bool has_waited) { has_waited_ = has_waited; }
   // Whether a pre-vote has yet to show if it can lead some group.
   bool is_trying() const;
+  bool hears_any_memory() const;
   bool campaigns() const { return std::ranges::any_of(group_states_, &GroupState::is_candidate); }
 
   GroupState* group_state(GroupId group);

@@ -21,11 +21,8 @@ constexpr size_t kMostStatusRequests = 1 << 14;
 // It is all that a step has.
 constexpr uint64_t kEffortOfDeferredWork = 1 << 16;
 
-// An asker repeats its proposal after half its patience, so this leaves some to spare.
-constexpr int kWaitsInPatience = 3;
-
 bool has_long_to_wait(const ProposeRequest& propose, const Context& context) {
-  const WallTime soon = context.clock.time() + context.tuning.patience / kWaitsInPatience;
+  const WallTime soon = context.clock.time() + context.pace.far_tick;
   return !propose.at_once && !propose.is_far && propose.epoch > context.layout.epoch_at(soon);
 }
 
@@ -62,8 +59,8 @@ void GroupState::rearrange() {
 }
 
 void GroupState::reach_out() {
-  // A rescuer has no time for this, and any process of the cell may be the next to lead.
-  if (context_.layout.cell_of(group()) == context_.home) {
+  // Any process of the cell may be the next to lead. A rescuer has time only once it leads.
+  if (context_.layout.cell_of(group()) == context_.home || is_leading()) {
     draw_.draw_ahead(context_.layout.shards_in(group()));
   }
   if (former_.is_active()) {

@@ -8,10 +8,12 @@
 namespace tenure::pod {
 namespace {
 
-// When every cell seems silent, it may be that this process is starved. So it looks at a few boards
-// at a time, and does not add to the load all at once. Each cell whose groups it has had to take
-// earns one more.
+// When every cell seems silent, this process may be starved, or the network congested. So it looks
+// at a few boards at a time, and does not add to the load all at once. Each cell whose groups it
+// has had to take earns one more. Each that it has lately tried in vain, beyond the first few,
+// costs one.
 constexpr ptrdiff_t kMostUnproven = 8;
+constexpr ptrdiff_t kLeastUnproven = 2;
 constexpr uint32_t kCellsWalkedPerStep = 32;
 
 }  // namespace
@@ -20,6 +22,7 @@ void Rescue::review(bool leads_cell, bool in_trouble, std::vector<CellId> proxie
   const Layout& layout = context_.layout;
   const Instant now = context_.now();
   cells_.resize(layout.cells());
+  unanswered_at_.resize(layout.cells(), kLongAgo);
   Turns turns;
   // A pod that is starting has cells that are not there yet.
   if (layout.is_starting_at(context_.clock.time()) || layout.is_removed(context_.self)) {
@@ -118,30 +121,45 @@ bool Rescue::stays(CellId cell, RescuedCell& rescued_cell, bool is_first) {
     cells_[cell.value] = {.came_at = came_at,
                           .back_at = now + pace.visit * static_cast<int>(ranks)};
   }
+  unanswered_at_[cell.value] =
+      cell_state->hears_any_memory() || now < came_at + pace.timeout ? kLongAgo : now;
   return false;
+}
+
+ptrdiff_t Rescue::room_for_more() const {
+  const Instant lately = context_.now() - context_.pace.longest_margin;
+  const ptrdiff_t in_vain =
+      std::ranges::count_if(unanswered_at_, [&](Instant left) { return left > lately; });
+  ptrdiff_t room = std::clamp(2 * kMostUnproven - in_vain, kLeastUnproven, kMostUnproven);
+  for (const auto& [cell, rescued_cell] : rescued_cells_) {
+    CellState& cell_state = *rescued_cell.cell_state;
+    room -= !cell_state.monitor().as_of() || !cell_state.hears_any_memory();
+    room += cell_state.leads_any_group();
+  }
+  return room;
 }
 
 void Rescue::set_out(const Turns& turns) {
   const Instant now = context_.now();
-  ptrdiff_t unproven = 0;
-  ptrdiff_t taken = 0;
-  for (const auto& [cell, rescued_cell] : rescued_cells_) {
-    unproven += !rescued_cell.cell_state->monitor().as_of();
-    taken += rescued_cell.cell_state->leads_any_group();
-  }
-  const auto go_to = [&](CellId cell, bool has_waited) {
+  std::vector<std::pair<CellId, bool>> goals;
+  const auto add = [&](CellId cell, bool has_waited) {
     TENURE_CHECK(cell != context_.home);
     const bool backs_off = backs_off_until_.contains(cell) && now < backs_off_until_.at(cell);
-    if (rescued_cells_.contains(cell) || backs_off || unproven >= kMostUnproven + taken) {
-      return;
-    }
-    ++unproven;
+    if (!rescued_cells_.contains(cell) && !backs_off) goals.emplace_back(cell, has_waited);
+  };
+  for (const CellId cell : turns.first) add(cell, false);
+  for (const CellId cell : turns.later) add(cell, true);
+  ptrdiff_t room = goals.empty() ? 0 : room_for_more();
+  if (room <= 0) return;
+  // Cells that never answer must not keep it from one that would.
+  std::ranges::stable_sort(goals, {}, [&](auto goal) { return unanswered_at_[goal.first.value]; });
+  for (const auto& [cell, has_waited] : goals) {
+    if (rescued_cells_.contains(cell)) continue;
     rescued_cells_.emplace(
         cell, RescuedCell{make_cell_state_(cell), now, now,
                           has_waited ? now + context_.pace.visit : kLongAgo, has_waited});
-  };
-  for (const CellId cell : turns.first) go_to(cell, false);
-  for (const CellId cell : turns.later) go_to(cell, true);
+    if (--room == 0) return;
+  }
 }
 
 bool Rescue::may_judge(ServerId process) const {

@@ -58,6 +58,7 @@ class Rescue {
   void note_vacancy(CellId cell);
   bool has_waited(CellId cell, int rank, bool leads_cell);
   bool stays(CellId cell, RescuedCell& rescued_cell, bool is_first);
+  ptrdiff_t room_for_more() const;
   void set_out(const Turns& turns);
   bool has_other_rescuer(CellId cell);
   Instant in_order_at(CellId cell) const { return std::max(began_, routes_.advanced_at(cell)); }
@@ -71,6 +72,7 @@ class Rescue {
   Random random_{context_.seed};
   std::map<CellId, RescuedCell> rescued_cells_;
   std::vector<CellWatch> cells_;
+  std::vector<Instant> unanswered_at_;  // By cell: when it last left, having heard no memory.
   std::map<CellId, Instant> backs_off_until_;
   Instant began_ = context_.now();
   Instant whole_walk_at_ = began_;

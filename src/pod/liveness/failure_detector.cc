@@ -77,7 +77,7 @@ Health FailureDetector::judge(const Evidence& evidence) const {
   const auto by_silence = [&](Instant from, Instant until, bool may_condemn, Health death) {
     const bool is_timed_out = counted_until(until, pace_.timeout) - from >= timeout_;
     if (is_timed_out && evidence.ignores_probes && may_condemn) return death;
-    const bool is_late = counted_until(until, pace_.timeout / 2) - from >= pace_.suspicion;
+    const bool is_late = counted_until(until, pace_.time_to_wake) - from >= pace_.suspicion;
     return is_late ? Health::kSuspect : Health::kAlive;
   };
   if (sight_ == Sight::kDark) {
@@ -91,7 +91,7 @@ Health FailureDetector::judge(const Evidence& evidence) const {
 std::optional<Instant> FailureDetector::as_of() const {
   if (sight_ == Sight::kClear) {
     if (read_at_ < may_suspect_at_) return std::nullopt;
-    return counted_until(read_at_, pace_.timeout / 2);
+    return counted_until(read_at_, pace_.time_to_wake);
   }
   if (now_ - began_ < pace_.timeout) return std::nullopt;
   return std::max(read_at_, now_ - pace_.timeout);
@@ -105,7 +105,7 @@ Instant FailureDetector::next_read(Instant heard) const {
     return std::max(std::clamp(woke_at_ + time_to_wake, due, due + pace_.timeout),
                     is_clear ? warm_at : from);
   };
-  for (const Instant moment : {when(pace_.suspicion, pace_.timeout / 2, may_suspect_at_),
+  for (const Instant moment : {when(pace_.suspicion, pace_.time_to_wake, may_suspect_at_),
                                when(timeout_, pace_.timeout, may_condemn_at_)}) {
     if (moment > (is_clear ? read_at_ : now_)) return moment;
   }

@@ -7,7 +7,8 @@
 
 namespace tenure::pod {
 
-// The rules by which one process judges the processes of one cell. There are no others.
+// The rules by which one process judges the processes of one cell. Monitor gathers the evidence,
+// and it or Rescue may hold a verdict back across a cut.
 //
 // Silence proves something only to one who would have heard. So it is counted up to the last read
 // of the cell's board, and not up to now, and a process that has lost sight of the board says

@@ -9,10 +9,13 @@ namespace {
 constexpr uint32_t kMostProbesInBeat = 256;
 // One that has long been silent is probed in one beat of so many, and so a cell gets one in each.
 constexpr uint64_t kBackOffBeats = 8;
-// So is any that is silent once a beat has had so many, or those not yet probed would get none.
+// If that came to more probes in a beat than this, they are further apart. When a whole pod seems
+// silent the network may be congested, and a thousand processes would keep it so.
+constexpr uint64_t kMostProbesOfLongSilent = 8;
+// Any that is silent backs off once a beat has had so many, or those not yet probed would get none.
 constexpr uint32_t kProbesBeforeBackOff = kMostProbesInBeat / 4;
-// After so many beats without a probe, what was found is forgotten.
-constexpr int kMemoryBeats = kBackOffBeats * 4;
+// After so many turns without a probe, what was found is forgotten.
+constexpr int kBackOffsRemembered = 4;
 // A probe is given so many round trips. One that is slow is forgotten by an eighth in each beat.
 constexpr int kRoundTripsToWait = 2;
 constexpr int kBeatsToForgetRoundTrip = 8;
@@ -20,25 +23,33 @@ constexpr int kBeatsToForgetRoundTrip = 8;
 }  // namespace
 
 Prober::Prober(const Layout& layout, const Pace& pace, const Clock& clock, ServerId self)
-    : layout_(layout), pace_(pace), clock_(clock), self_(self), peers_(layout.servers()) {}
+    : layout_(layout),
+      pace_(pace),
+      clock_(clock),
+      self_(self),
+      peers_(layout.servers()),
+      back_off_beats_(kBackOffBeats) {}
 
 void Prober::beat() {
   ++beat_;
   slowest_round_trip_ -= slowest_round_trip_ / kBeatsToForgetRoundTrip;
   sent_in_beat_ = 0;
+  back_off_beats_ = std::max({kBackOffBeats, back_off_beats_ - 1,
+                              std::exchange(long_silent_in_beat_, 0) / kMostProbesOfLongSilent});
 }
 
 void Prober::probe(ServerId process) {
   TENURE_CHECK(process.value < peers_.size() && sent_in_beat_ <= kMostProbesInBeat);
   Peer& peer = peers_[process.value];
-  if (process == self_ || peer.probed_in == beat_ || sent_in_beat_ == kMostProbesInBeat) return;
+  if (process == self_ || peer.wanted_in == beat_ || sent_in_beat_ == kMostProbesInBeat) return;
+  peer.wanted_in = beat_;
   const Instant now = clock_.now();
   if (!ignores(process) && peer.ignores) forgive(process);
   const bool backs_off = peer.ignores && (now - peer.deadline > pace_.timeout ||
                                           sent_in_beat_ >= kProbesBeforeBackOff);
-  if (backs_off && (beat_ + mix(process.value)) % kBackOffBeats != 0) return;
+  long_silent_in_beat_ += peer.ignores && now - peer.deadline > pace_.timeout;
+  if (backs_off && (beat_ + mix(process.value)) % back_off_beats_ != 0) return;
 
-  peer.probed_in = beat_;
   peer.probed_at = now;
   ++sent_in_beat_;
   due_.push_back(process);
@@ -83,7 +94,8 @@ bool Prober::answers(ServerId process) const {
 
 bool Prober::ignores(ServerId process) const {
   const Peer& peer = peers_[process.value];
-  return peer.ignores && clock_.now() - peer.probed_at <= pace_.beat * kMemoryBeats;
+  return peer.ignores && clock_.now() - peer.probed_at <=
+                             pace_.beat * static_cast<int>(back_off_beats_) * kBackOffsRemembered;
 }
 
 }  // namespace tenure::pod

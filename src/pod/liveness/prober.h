@@ -42,7 +42,7 @@ class Prober {
 
  private:
   struct Peer {
-    uint64_t probed_in = 0;       // Which beat.
+    uint64_t wanted_in = 0;       // Which beat.
     Instant asked_at = kLongAgo;  // The first time since its last answer.
     Instant probed_at = kLongAgo;
     Instant answered_at = kLongAgo;
@@ -60,6 +60,8 @@ class Prober {
   Duration slowest_round_trip_{};
   uint64_t beat_ = 1;
   uint32_t sent_in_beat_ = 0;
+  uint64_t long_silent_in_beat_ = 0;  // Of those that it has been asked to probe.
+  uint64_t back_off_beats_;           // From one probe of such a process to the next.
   uint64_t version_ = 0;
 };
 

@@ -32,6 +32,7 @@ Result<> check_members(const PodMap& map, std::span<const ServerId> servers, Sta
 Result<> make(PodMap& map, const Layout&, const Drain& drain, const PodStatus&) {
   if (drain.check == Drain::Check::kOnly)
     return check_members(map, drain.servers, Standing::kRemoved);
+  if (auto owned = check_owner(map, drain); !owned) return owned;
   std::vector<ServerId> members = drain.servers;
   const std::vector<ServerId> leaving = drain.drained ? std::vector<ServerId>() : map.leaving();
   std::erase_if(members, [&](ServerId id) { return std::ranges::binary_search(leaving, id); });
@@ -350,7 +351,7 @@ Result<> make(PodMap& map, const Layout& layout, const Reshard& reshard, const P
   return check_reshard(layout, reshard).and_then([&] { return add_shards(map, layout, reshard); });
 }
 
-Result<> make(PodMap& map, const Layout&, const Relabel& relabel, const PodStatus&) {
+Result<> make(PodMap& map, const Layout& layout, const Relabel& relabel, const PodStatus&) {
   std::set<ServerId> seen;
   for (const auto& [id, zone, weight] : relabel.entries) {
     if (auto known = check_members(map, {&id, 1}, Standing::kLeaving); !known) return known;
@@ -360,6 +361,16 @@ Result<> make(PodMap& map, const Layout&, const Relabel& relabel, const PodStatu
         !set) {
       return set;
     }
+  }
+  const std::vector<Load> before = loads_of(layout.map(), layout);
+  const std::vector<Load> after = loads_of(map, layout);
+  for (GroupId id; !relabel.force && id.value < map.groups.size(); ++id) {
+    const CellId cell = map.groups[id.value].goal;
+    if (before[cell.value].exposure.to_zone || !after[cell.value].exposure.to_zone) continue;
+    return fail(
+        "cell {} would have too few zones, so that the loss of one would stop group {}. `tenure "
+        "server list` shows each server's cell. If you mean that, add --force",
+        cell, id);
   }
   return {};
 }

@@ -12,6 +12,7 @@ namespace {
 // all.
 constexpr ptrdiff_t kMostEndedDrains = 64;
 constexpr size_t kMostGroupsInRefusal = 8;
+constexpr size_t kLongestOwner = 100;
 
 bool needs_no_check(const PodMap& map, const Drain& drain) {
   return drain.check != Drain::Check::kOnly && std::ranges::all_of(drain.servers, [&](ServerId id) {
@@ -160,11 +161,29 @@ Result<> check_not_counted_on(const PodMap& map, ServerId id, const PodStatus& s
                      (status.servers[id.value].process_up || works(id, status));
   if (!is_up || map.standing_of(id) != Standing::kServing || map.awaits_swap(id)) return {};
   for (const PodMap::Drain& drain : map.drains) {
-    if (!drain.is_checked || map.standing_of(drain.server) != Standing::kDrained) continue;
+    if (!drain.owner || map.standing_of(drain.server) != Standing::kDrained) continue;
     return fail(
         "server {0} is drained, and whoever stops it may count on server {1}. First run `tenure "
         "server drain {1}`, which checks that the pod can spare both, or undrain server {0}",
         drain.server, id);
+  }
+  return {};
+}
+
+Result<> check_owner(const PodMap& map, const Drain& drain) {
+  if (drain.check != Drain::Check::kFirst) return {};
+  if (drain.owner.size() > kLongestOwner)
+    return fail("the owner's name must have at most {} bytes", kLongestOwner);
+  for (const PodMap::Drain& other : map.drains) {
+    if (!other.owner || other.owner == drain.owner ||
+        map.standing_of(other.server) != Standing::kDrained ||
+        !std::ranges::count(drain.servers, other.server)) {
+      continue;
+    }
+    return fail(
+        "server {0} is drained already, by {1:?}, who may undrain it at any moment. Wait for that. "
+        "Or, if the drain is yours or has been left to you, add --owner {1:?}",
+        other.server, *other.owner);
   }
   return {};
 }
@@ -187,10 +206,11 @@ void note_drain(PodMap& map, const Drain& drain, ServerId server) {
   const WallTime until = drain.keep > 0ns ? drain.at + *drain.keep : WallTime();
   if (drain.drained) {
     if (drain.keep) entry->kept_until = until;
-    entry->is_checked |= drain.check == Drain::Check::kFirst;
+    if (drain.check == Drain::Check::kFirst) entry->owner = drain.owner;
     return;
   }
   if (map.standing_of(server) == Standing::kDrained) entry->ended = drain.at;
+  entry->owner.reset();
   entry->kept_until = std::min(entry->kept_until, until);
 }
 

@@ -26,6 +26,9 @@ Result<> check_stop_in_map_log(const PodMap& map, const Drain& drain, const PodS
 // allowed only if this one is down or drained too.
 Result<> check_not_counted_on(const PodMap& map, ServerId id, const PodStatus& status);
 
+// One undrain ends a drain, so no two operators may count on the same.
+Result<> check_owner(const PodMap& map, const Drain& drain);
+
 // Notes when the drain of one of its servers begins or ends, and how long that one's memory is
 // kept. It must come before the server's standing is changed.
 void note_drain(PodMap& map, const Drain& drain, ServerId server);

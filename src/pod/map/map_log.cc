@@ -121,7 +121,7 @@ size_t MapLog::map_replicas_in_reach() const {
 
 bool MapLog::is_time_for_pre_vote(Instant wanted_since) const {
   return map_replicas_in_reach() == context_.layout.map().map_replicas.size() ||
-         now() - wanted_since >= Relays::time_to_reach(context_.tuning);
+         now() - wanted_since >= context_.pace.time_to_reach;
 }
 
 std::unique_ptr<consensus::PreVote> MapLog::pre_vote() {

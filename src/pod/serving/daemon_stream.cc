@@ -54,15 +54,12 @@ void DaemonStream::take(CallId id, ServeRequest request) {
   well.is_followed_up = request.is_followed_up;
   if (const Accepted taken = daemons_.take(well); !taken) return end(taken.error());
   if (request.leaving) return end(std::nullopt);
-  const bool is_bare =
-      request.changes.empty() && request.out_of_sync.empty() && request.releases.empty();
+  const bool is_bare = request.changes.empty() && request.taken_over.empty() &&
+                       request.out_of_sync.empty() && request.releases.empty();
   if (request.id <= last_id_ && !is_bare) {
     return end(
         invalid("a request that asks for something needs an `id` above the last, {}", last_id_)
             .error());
-  }
-  if (std::ranges::count(request.out_of_sync, 0, &ServeRequest::OutOfSync::seen) > 0) {
-    return end(invalid("`seen` must be the `number` of the last event that was taken").error());
   }
   if (!request.has_more) last_id_ = std::max(last_id_, request.id);
   run_->take(std::move(request));
@@ -122,11 +119,23 @@ void DaemonStream::tell_of_servers(std::vector<ServeEvent>& events) {
   using enum ServeEvent::Kind;
   if (std::exchange(told_under_, membership_.version()) == membership_.version()) return;
   told_dead_.resize(context_.layout.servers(), false);
+  const bool withholds_deaths = may_be_in_restart();
   for (ServerId server; server.value < told_dead_.size(); ++server) {
     const bool dead = is_dead(server);
+    if (dead && withholds_deaths) {
+      told_under_.reset();
+      continue;
+    }
     if (std::exchange(told_dead_[server.value], dead) == dead) continue;
     events.push_back({.kind = dead ? kDead : kAlive, .server = server, .number = ++place_.events});
   }
+}
+
+// A server that is away for an announced restart has good copies. A process that has just started
+// may have yet to get the map that announces it.
+bool DaemonStream::may_be_in_restart() const {
+  return context_.now() < has_map_by_ ||
+         context_.layout.map().restart_left_at(context_.clock.time()) > 0ns;
 }
 
 // A daemon that is only slow to start with its pod has missed no write.

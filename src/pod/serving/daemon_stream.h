@@ -47,12 +47,14 @@ class DaemonStream {
   void end(std::optional<Rejection> why);
   void tell();
   void tell_of_servers(std::vector<ServeEvent>& events);
+  bool may_be_in_restart() const;
   bool is_dead(ServerId server) const;
 
   const ServedRun::Services services_;
   const Context& context_ = services_.of_sets.context;
   const Membership& membership_;
   DaemonMonitor& daemons_;
+  const Instant has_map_by_ = context_.now() + context_.pace.boarding();
 
   std::optional<Stream> stream_;
   std::optional<ServedRun> run_;

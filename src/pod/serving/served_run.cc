@@ -61,9 +61,13 @@ void ServedRun::take(ServeRequest request) {
     SetChanges& changes = stir_group_of(change.shard).changes;
     changes.add(request.id, std::move(change));
   }
+  for (const auto& [shard, token] : request.taken_over) {
+    groups_[context_.layout.group_of_shard(shard).value].tenures.note_takeover(shard, token,
+                                                                               request.id);
+  }
   SetChanges::Copies copies;
-  for (const auto& [server, seen] : request.out_of_sync) {
-    if (server.value < context_.layout.servers()) copies[server] = {seen, request.id};
+  for (const ServerId server : request.out_of_sync) {
+    if (server.value < context_.layout.servers()) copies[server] = request.id;
   }
   for (GroupId group; !copies.empty() && group.value < groups_.size(); ++group) {
     if (!groups_[group.value].tenures.empty()) stir(group).changes.add(copies);

@@ -17,9 +17,7 @@ constexpr char kRefusedByPod[] =
     "value decided at once names; or it relies on a server that is removed or being replaced";
 
 void merge_copies(SetChanges::Copies& into, const SetChanges::Copies& more) {
-  for (const auto& [server, said] : more) {
-    if (said.id >= into[server].id) into[server] = said;
-  }
+  for (const auto& [server, said] : more) into[server] = std::max(into[server], said);
 }
 
 }  // namespace
@@ -105,13 +103,13 @@ void SetChanges::put_off(const Copies& copies) {
       std::min(put_off_until_, services_.context.now() + services_.context.layout.shape().epoch);
 }
 
-// The daemon cannot have meant a shard that it had yet to hear of, whose only good copy may be on
-// that server. Nor can it have meant a set that it asked for afterwards.
+// The only good copy of a shard that the daemon had yet to take over may be on that server. Nor can
+// the daemon have meant a set that it asked for afterwards.
 std::vector<SetChanges::Entry> SetChanges::sets_without(const Copies& copies) const {
-  std::vector<Said> said(services_.context.layout.servers());
+  std::vector<uint64_t> said(services_.context.layout.servers());
   std::vector<uint32_t> shards;
   for (const auto& [server, when] : copies) {
-    said[server.value] = {planted(Bug::kServeDropsUnseen) ? UINT64_MAX : when.seen, when.id};
+    said[server.value] = when;
     tenures_.list_copies_on(server, shards);
   }
   std::ranges::sort(shards);
@@ -121,9 +119,10 @@ std::vector<SetChanges::Entry> SetChanges::sets_without(const Copies& copies) co
   for (const uint32_t shard : shards) {
     const Tenures::Tenure& tenure = tenures_.at(shard);
     const auto leaves = [&](ServerId server) {
-      return server.value < said.size() && said[server.value].seen >= tenure.gained_as &&
-             said[server.value].id >= tenure.changed_in;
+      return server.value < said.size() && said[server.value] > 0 &&
+             said[server.value] >= tenure.checked_in;
     };
+    if (tenure.checked_in == Tenures::kNoRequest && !planted(Bug::kServeDropsUnseen)) continue;
     if (!tenure.is_known_to_daemon() || tenure.set.in_doubt || changes_.contains(shard)) continue;
     const size_t leavers = std::ranges::count_if(tenure.set.servers, leaves);
     if (leavers == 0 || leavers == tenure.set.servers.size()) continue;

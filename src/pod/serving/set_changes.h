@@ -15,12 +15,8 @@ class SetChanges {
     CallIds& call_ids;
     Splitter& splitter;
   };
-  // When the daemon said that a server is out of sync: after which event, and in which request.
-  struct Said {
-    uint64_t seen = 0;
-    uint64_t id = 0;
-  };
-  using Copies = std::map<ServerId, Said>;
+  // By server, the id of the request that said that it is out of sync.
+  using Copies = std::map<ServerId, uint64_t>;
 
   // `wake` runs when a call has ended.
   SetChanges(const Services& services, Tenures& tenures, std::function<void()> wake)

@@ -34,6 +34,7 @@ void Tenures::gain(Epoch epoch, TenureNews::Gain gain) {
   if (tenure.is_held && !gain.is_renewed) return;
   tenure.since = epoch;
   tenure.is_held = true;
+  tenure.checked_in = kNoRequest;
   replace_set(gain.shard, tenure, std::move(gain.set));
   verdicts_.erase(gain.shard);
   asks_.erase(gain.shard);
@@ -99,6 +100,11 @@ const Tenures::Tenure* Tenures::find(uint32_t shard, Epoch token) const {
   return tenure.is_known_to_daemon() && tenure.since == token ? &tenure : nullptr;
 }
 
+void Tenures::note_takeover(uint32_t shard, Epoch token, uint64_t request) {
+  const Tenure* tenure = find(shard, token);
+  if (tenure && tenure->checked_in == kNoRequest) tenures_.at(shard).checked_in = request;
+}
+
 void Tenures::take_set(uint32_t shard, Epoch token, CandidatesAnswer set) {
   if (find(shard, token)) update_set(shard, tenures_.at(shard), std::move(set));
 }
@@ -118,7 +124,7 @@ void Tenures::update_set(uint32_t shard, Tenure& tenure, CandidatesAnswer set) {
 void Tenures::answer(ServeEvent verdict) {
   const uint32_t shard = verdict.shard;
   if (!find(shard, verdict.token)) return;
-  if (verdict.kind == ServeEvent::Kind::kDecided) tenures_.at(shard).changed_in = verdict.id;
+  if (verdict.kind == ServeEvent::Kind::kDecided) tenures_.at(shard).checked_in = verdict.id;
   verdicts_[shard] = std::move(verdict);
   untold_.insert(shard);
 }
@@ -162,7 +168,6 @@ void Tenures::tell_of(uint32_t shard, std::vector<ServeEvent>& events, uint64_t&
     tenure.told = {};
   } else if (std::exchange(tenure.told, tenure.since) != tenure.since) {
     add({kGained});
-    tenure.gained_as = numbers;
   } else if (auto verdict = verdicts_.extract(shard)) {
     add(std::move(verdict.mapped()));
   } else if (tenure.has_new_set) {

@@ -14,12 +14,14 @@ namespace tenure::pod {
 // on how slow the daemon is.
 class Tenures {
  public:
+  static constexpr uint64_t kNoRequest = 0;
+
   struct Tenure {
     Epoch since;  // The token, or if the shard is not held, the epoch that took it.
     CandidatesAnswer set;
-    Epoch told;               // The token that the daemon has, or 0.
-    uint64_t gained_as = 0;   // The number of the event that gave it that.
-    uint64_t changed_in = 0;  // The id of the daemon's last change of its set that was made.
+    Epoch told;  // The token that the daemon has, or 0.
+    // The request with which the daemon took the shard over, or has last changed its set since.
+    uint64_t checked_in = kNoRequest;
     bool is_held = false;
     bool has_new_set = false;
 
@@ -38,7 +40,9 @@ class Tenures {
   // Appends the shards whose sets have that server.
   void list_copies_on(ServerId server, std::vector<uint32_t>& shards);
 
-  // These two do nothing for a tenure that is over. Nor does a set replace one of a higher version.
+  // These three do nothing for a tenure that is over.
+  void note_takeover(uint32_t shard, Epoch token, uint64_t request);
+  // No set replaces one of a higher version.
   void take_set(uint32_t shard, Epoch token, CandidatesAnswer set);
   // Has the event told with the shard's set, in place of any such event that is still untold.
   void answer(ServeEvent verdict);

@@ -93,7 +93,7 @@ Result<pod::Change> to_change(const Request::Restart& request) {
 }
 
 pod::Relabel to_change(const Request::Relabel& request) {
-  pod::Relabel relabel;
+  pod::Relabel relabel{.force = request.force()};
   for (const Request::Label& label : request.labels()) {
     pod::Relabel::Entry& entry = relabel.entries.emplace_back();
     entry.server = ServerId(label.server());
@@ -103,12 +103,13 @@ pod::Relabel to_change(const Request::Relabel& request) {
   return relabel;
 }
 
-Result<pod::Change> with_keep(pod::Drain drain, const Request& request) {
+Result<pod::Change> with_terms(pod::Drain drain, const Request& request) {
   constexpr uint64_t kLongestMs = pod::Drain::kLongestKeep / 1ms;
   if (request.keep_memory_ms() > kLongestMs) {
     return fail("keep_memory_ms must be at most {}, which is a week", kLongestMs);
   }
   if (request.has_keep_memory_ms()) drain.keep = request.keep_memory_ms() * 1ms;
+  drain.owner = request.drain_owner();
   return drain;
 }
 
@@ -116,11 +117,11 @@ Result<pod::Change> to_change(const Request& request, const Backend& backend) {
   using enum pod::Drain::Check;
   switch (request.change_case()) {
     case Request::kDrain:
-      return with_keep(
+      return with_terms(
           {ids_of(request.drain().servers()), true, request.force_drain() ? kNone : kFirst},
           request);
     case Request::kUndrain:
-      return with_keep({ids_of(request.undrain().servers()), false}, request);
+      return with_terms({ids_of(request.undrain().servers()), false}, request);
     case Request::kOkToStop:
       return pod::Drain{ids_of(request.ok_to_stop().servers()), true, kOnly};
     case Request::kAdd:

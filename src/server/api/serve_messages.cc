@@ -35,8 +35,11 @@ ServeParts to_parts(const v1::ServeRequest& request) {
     for (const uint32_t server : change.servers()) entry.servers.push_back(server_numbered(server));
     with_room().changes.push_back(std::move(entry));
   }
+  for (const auto& tenure : request.taken_over()) {
+    with_room().taken_over.push_back({tenure.shard(), Epoch(tenure.token())});
+  }
   for (const auto& copy : request.out_of_sync()) {
-    with_room().out_of_sync.push_back({server_numbered(copy.server()), copy.seen()});
+    with_room().out_of_sync.push_back(server_numbered(copy.server()));
   }
   for (const auto& release : request.releases()) {
     with_room().releases.push_back({release.shard(), Epoch(release.token())});

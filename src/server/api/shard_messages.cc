@@ -7,7 +7,8 @@ namespace tenure::server {
 pod::ShardCall to_call(const v1::CreateShardRequest& request) {
   pod::ShardCall call{.kind = ownership::ShardRequest::Kind::kCreate,
                       .request = ownership::RequestId(request.request_id()),
-                      .lost_through = Epoch(request.lost_through())};
+                      .lost_through = Epoch(request.lost_through()),
+                      .allows_one_zone = request.one_zone()};
   if (request.has_shard()) call.shard = request.shard();
   for (const uint32_t server : request.servers()) call.servers.emplace_back(server);
   return call;

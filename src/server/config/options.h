@@ -13,7 +13,7 @@ enum class Transport { kAuto, kTcp };
 // When a dead primary's shards move.
 enum class Failover { kEarly, kTick };
 
-// What a person chooses about a pod: the [pod] and [fabric] keys of docs/scenarios.md.
+// What a person chooses about a pod: the [pod] and [fabric] keys of scenarios/README.md.
 struct PodOptions {
   uint32_t servers = 48;
   uint32_t racks = 6;  // Server i stands in rack i % racks.

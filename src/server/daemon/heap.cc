@@ -15,8 +15,11 @@ const char* malloc_conf = "narenas:2,tcache_max:1024,oversize_threshold:0";
 namespace tenure::server {
 namespace {
 
-// jemalloc maps ever larger pieces, from 2 MiB on. It has used 11 MiB when they reach this size.
-constexpr size_t kLeastHugePiece = 4 << 20;
+// jemalloc maps ever larger pieces, from 2 MiB on. It has used 77 MiB when they reach this size.
+// The last process of a usual pod stays below that. Where a virtual machine's host takes free
+// memory back, one fresh huge page holds it up for 10 ms or more: see
+// journal/real-machines-redesign.md.
+constexpr size_t kLeastHugePiece = 16 << 20;
 
 extent_hooks_t* plain_hooks = nullptr;
 
@@ -31,7 +34,9 @@ void* map_piece(extent_hooks_t*, void* wanted, size_t size, size_t alignment, bo
 
 void trim_heap() {
   static_assert(MALLCTL_ARENAS_ALL == 4096);
-  if (&mallctl != nullptr) mallctl("arena.4096.purge", nullptr, nullptr, nullptr, 0);
+  if (&mallctl == nullptr) return;
+  mallctl("thread.tcache.flush", nullptr, nullptr, nullptr, 0);
+  mallctl("arena.4096.purge", nullptr, nullptr, nullptr, 0);
 }
 
 void enter_heap() {

@@ -90,7 +90,7 @@ int tenure_next(struct tenure_link* link, struct tenure_event* event);
 // Why the link has ended, or why it is not connected now. NULL if all is well.
 const char* tenure_error(const struct tenure_link* link);
 
-// What the next three ask for leaves with a later call of tenure_next, and the descriptor is
+// What the next four ask for leaves with a later call of tenure_next, and the descriptor is
 // readable until then. It is repeated until it is done or the tenure has ended.
 
 // Replaces the set that has `set->version`. Repeat `lost_through` only once you have compared every
@@ -100,9 +100,13 @@ const char* tenure_error(const struct tenure_link* link);
 uint64_t tenure_change_set(struct tenure_link* link, uint32_t shard, uint64_t token,
                            const struct tenure_set* set);
 
-// Takes the server out of the set of each shard that you have been told of so far, unless that
-// would leave none, or the set is in doubt. Each new set comes as TENURE_CHANGED. It is cheap to
-// repeat. Of this and a change of one set, the later counts.
+// Says that you have fenced and compared the shard's copies, so each one in its set has every
+// acknowledged write, or is about to be called out of sync. A change that is decided says the same.
+void tenure_taken_over(struct tenure_link* link, uint32_t shard, uint64_t token);
+
+// Takes the server out of the set of each shard that you have taken over so far, unless that would
+// leave none, or the set is in doubt. Each new set comes as TENURE_CHANGED. It is cheap to repeat.
+// Of this and a change of one set, the later counts.
 void tenure_out_of_sync(struct tenure_link* link, uint32_t server);
 
 // Answers TENURE_RELEASE.

@@ -1,4 +1,4 @@
-// The faults that someone else has done to a pod, in the form that docs/bench.md gives.
+// The faults that someone else has done to a pod, in the form that scenarios/README.md gives.
 #pragma once
 
 #include <istream>

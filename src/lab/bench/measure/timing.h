@@ -1,4 +1,4 @@
-// Settle time and failover time, as docs/scenarios.md defines them.
+// Settle time and failover time, as scenarios/README.md defines them.
 #pragma once
 
 #include "lab/bench/faults/fault_log.h"

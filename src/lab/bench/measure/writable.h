@@ -1,4 +1,4 @@
-// The time until every shard is writable, as docs/scenarios.md defines it.
+// The time until every shard is writable, as scenarios/README.md defines it.
 #pragma once
 
 #include "lab/bench/check/violations.h"

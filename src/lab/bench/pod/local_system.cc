@@ -55,19 +55,17 @@ Result<std::unique_ptr<LocalSystem>> LocalSystem::open(server::LocalPod& pod, ui
   if (!options) return tl::unexpected(options.error());
   auto machines = LocalMachines::open(pod, seed);
   if (!machines) return tl::unexpected(machines.error());
-  auto gauges = PodGauges::open(pod);
-  if (!gauges) return tl::unexpected(gauges.error());
   return std::unique_ptr<LocalSystem>(
-      new LocalSystem(pod, std::move(*options), std::move(*machines), std::move(*gauges)));
+      new LocalSystem(pod, std::move(*options), std::move(*machines)));
 }
 
 LocalSystem::LocalSystem(server::LocalPod& pod, client::Options options,
-                         std::unique_ptr<LocalMachines> machines, PodGauges gauges)
+                         std::unique_ptr<LocalMachines> machines)
     : pod_(pod),
       options_(std::move(options)),
       geometry_(geometry_of(pod)),
       machines_(std::move(machines)),
-      gauges_(std::move(gauges)),
+      gauges_(pod),
       dead_memories_(geometry_.servers()) {
   for (GroupId group; group.value < geometry_.groups; ++group) {
     std::ranges::sort(members_.emplace_back(pod.layout().first_memories(group)));

@@ -12,6 +12,8 @@ class LocalSystem : public System, private Placement, private Internals {
  public:
   // The pod must have been started, and must outlive it.
   static Result<std::unique_ptr<LocalSystem>> open(server::LocalPod& pod, uint64_t seed);
+  // Fails if its counters would leave a server out.
+  Result<> check_countable() const { return gauges_.check_all_open(); }
 
   const Geometry& geometry() const override { return geometry_; }
   Result<std::unique_ptr<Client>> connect(ServerId first_choice) override;
@@ -27,7 +29,7 @@ class LocalSystem : public System, private Placement, private Internals {
 
  private:
   LocalSystem(server::LocalPod& pod, client::Options options,
-              std::unique_ptr<LocalMachines> machines, PodGauges gauges);
+              std::unique_ptr<LocalMachines> machines);
 
   std::optional<ServerId> leader(GroupId group) override { return gauges_.leader(group); }
   std::vector<ServerId> memories(GroupId group) override;

@@ -5,20 +5,22 @@
 
 namespace tenure::bench {
 
-Result<PodGauges> PodGauges::open(const server::LocalPod& pod) {
-  PodGauges gauges;
-  for (const server::LocalServer& server : pod.servers()) {
+PodGauges::PodGauges(const server::LocalPod& pod) {
+  for (ServerId id; id.value < pod.servers().size(); ++id) {
+    const server::LocalServer& server = pod.servers()[id.value];
     auto process = fabric::GaugeFile::open(server.process.gauges);
     auto memory = fabric::GaugeFile::open(server.memory.gauges);
-    if (!process || !memory) return tl::unexpected(process ? memory.error() : process.error());
-    gauges.servers_.push_back({std::move(*process), std::move(*memory), server.memory.dir});
+    if (process && memory) {
+      servers_.push_back({id, std::move(*process), std::move(*memory), server.memory.dir});
+    } else {
+      all_open_ = tl::unexpected(process ? memory.error() : process.error());
+    }
   }
-  return gauges;
 }
 
 std::unique_ptr<PodGauges::Sums> PodGauges::add_up() const {
   auto sums = std::make_unique<Sums>();
-  for (const auto& [process, memory, memory_dir] : servers_) {
+  for (const auto& [id, process, memory, memory_dir] : servers_) {
     sums->commit.add(process->commit);
     sums->memory_op.add(process->memory_op);
     sums->message.add(process->message);
@@ -71,11 +73,11 @@ Counters PodGauges::counters() const {
 std::optional<ServerId> PodGauges::leader(GroupId group) const {
   std::optional<ServerId> leader;
   uint64_t highest = 0;
-  for (uint32_t id = 0; id < servers_.size(); ++id) {
-    const uint64_t ballot = servers_[id].process->ballots.at(group.value).get();
+  for (const Server& server : servers_) {
+    const uint64_t ballot = server.process->ballots.at(group.value).get();
     if (ballot <= highest) continue;
     highest = ballot;
-    leader = ServerId(id);
+    leader = server.id;
   }
   return leader;
 }

@@ -9,7 +9,10 @@ namespace tenure::bench {
 // The gauges of all programs of a local pod, read without their help.
 class PodGauges {
  public:
-  static Result<PodGauges> open(const server::LocalPod& pod);
+  // It leaves out any server whose programs have yet to make theirs.
+  explicit PodGauges(const server::LocalPod& pod);
+  // Fails if there was one.
+  Result<> check_all_open() const { return all_open_; }
 
   void start_counting() { before_ = add_up(); }
   // Since start_counting, but for the most accessors, which is over the pod's whole life.
@@ -32,6 +35,7 @@ class PodGauges {
     Traffic traffic;
   };
   struct Server {
+    ServerId id;
     fabric::GaugeFile process;
     fabric::GaugeFile memory;
     std::filesystem::path memory_dir;
@@ -40,6 +44,7 @@ class PodGauges {
   std::unique_ptr<Sums> add_up() const;
 
   std::vector<Server> servers_;
+  Result<> all_open_;
   std::unique_ptr<Sums> before_ = std::make_unique<Sums>();
 };
 

@@ -37,10 +37,12 @@ Result<> StandIn::step() {
   ::poll(&ready, 1, -1);
   tenure_event event{};
   int result = 0;
-  while ((result = tenure_next(link_.get(), &event)) > 0) {
-    if (event.kind == TENURE_RELEASE) tenure_release(link_.get(), event.shard, event.token);
-    if (file_) keep_sets(event);
-  }
+  do {
+    while ((result = tenure_next(link_.get(), &event)) > 0) {
+      if (event.kind == TENURE_RELEASE) tenure_release(link_.get(), event.shard, event.token);
+      if (file_) keep_sets(event);
+    }
+  } while (result == 0 && drop_copies());
   if (result < 0) return fail("{}", tenure_error(link_.get()));
   if (!notes_.notes.empty()) {
     notes_.at = clock_now().time_since_epoch();
@@ -65,7 +67,8 @@ void StandIn::keep_sets(const tenure_event& event) {
       return;
     case TENURE_DEAD:
       is_dead_.at(event.server) = true;
-      return tenure_out_of_sync(link_.get(), event.server);
+      to_drop_.insert(event.server);
+      return;
     case TENURE_ALIVE:
       is_dead_.at(event.server) = false;
       review_at_ = std::min(review_at_, clock_now() + kCatchingUp);
@@ -79,8 +82,9 @@ void StandIn::take_set(const tenure_event& event) {
   tenure = {Epoch(event.token), event.set.version, {servers.begin(), servers.end()}};
   notes_.notes.push_back(
       {event.shard, tenure.token, event.kind == TENURE_GAINED, false, tenure.set});
+  if (event.kind == TENURE_GAINED) tenure_taken_over(link_.get(), event.shard, event.token);
   for (const uint32_t server : servers) {
-    if (is_dead_.at(server)) tenure_out_of_sync(link_.get(), server);
+    if (is_dead_.at(server)) to_drop_.insert(server);
   }
   if (servers.size() == homes_.count()) {
     short_sets_.erase(event.shard);
@@ -88,6 +92,11 @@ void StandIn::take_set(const tenure_event& event) {
   }
   short_sets_.insert(event.shard);
   if (review_at_ == kNever) review_at_ = clock_now() + kCatchingUp;
+}
+
+bool StandIn::drop_copies() {
+  for (const uint32_t server : to_drop_) tenure_out_of_sync(link_.get(), server);
+  return !std::exchange(to_drop_, {}).empty();
 }
 
 void StandIn::lose(uint32_t shard) {

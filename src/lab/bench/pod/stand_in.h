@@ -14,7 +14,8 @@ namespace tenure::bench {
 // stream, and releases at once whatever it is asked for.
 //
 // If it keeps sets, it also drops dead servers from them, takes a shard's drawn candidates back in
-// once they are alive, and writes down all that it is told.
+// once they are alive, and writes down all that it is told. It has no copies to compare, so a
+// takeover costs it no time.
 class StandIn {
  public:
   StandIn(const server::LocalPod& pod, ServerId server, Duration ttl, bool keeps_sets);
@@ -31,6 +32,8 @@ class StandIn {
 
   void keep_sets(const tenure_event& event);
   void take_set(const tenure_event& event);
+  // Returns whether it has asked for anything.
+  bool drop_copies();
   void lose(uint32_t shard);
   void refill_some();
 
@@ -40,6 +43,7 @@ class StandIn {
   TenureNotes notes_;
   absl::flat_hash_map<uint32_t, Tenure> tenures_;
   absl::flat_hash_set<uint32_t> short_sets_;
+  absl::flat_hash_set<uint32_t> to_drop_;  // Servers.
   std::deque<uint32_t> to_refill_;
   std::vector<bool> is_dead_ = std::vector<bool>(kMaxServers);
   Instant review_at_ = kNever;  // Of all the short sets.

@@ -1,4 +1,4 @@
-// What a run has found. docs/scenarios.md defines each figure.
+// What a run has found. scenarios/README.md defines each figure.
 #pragma once
 
 #include "lab/bench/check/violations.h"
