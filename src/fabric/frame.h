@@ -9,7 +9,7 @@
 namespace tenure::fabric {
 
 // Programs that differ in this cannot talk. Any change of a message needs a new one.
-inline constexpr uint16_t kWireVersion = 6;
+inline constexpr uint16_t kWireVersion = 7;
 
 // Both buffers of a group fit in one.
 inline constexpr size_t kMaxFrameBytes = 2 * memory::kMaxOpBytes + (1 << 20);

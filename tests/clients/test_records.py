@@ -6,7 +6,7 @@ import tenure_pb2 as pb
 import tenure_pb2_grpc
 from local_pod import CHANNEL_OPTIONS, PATIENCE_S
 
-FORMAT = 3
+FORMAT = 4
 FAR_CURSOR = bytes([0xFF, 0xFF, 0xFF, 0x7F] * 3)
 
 
@@ -29,6 +29,10 @@ def test_only_its_own_format_gets_records_and_a_bad_cursor_is_refused(make_pod):
         first = next(watch(records_format=FORMAT))
         assert len(first.draw.racks) == len(pod.json["servers"])
         assert first.records and not first.settled
-        for fields in {"records_format": FORMAT + 1}, {"records_format": FORMAT, "primary": 0}:
+        for fields in (
+            {"records_format": FORMAT - 1},
+            {"records_format": FORMAT + 1},
+            {"records_format": FORMAT, "primary": 0},
+        ):
             first = next(watch(**fields))
             assert first.settled and not first.records
