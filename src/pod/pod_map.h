@@ -70,12 +70,18 @@ struct PodMap {
   struct Drain {
     ServerId server;
     WallTime began;
-    WallTime ended;       // Zero until it is undrained.
-    WallTime kept_until;  // No log gives its memory's place to another before this.
-    // Of a checked drain that lasts. That operator counts on the servers that were up and serving.
-    std::optional<std::string> owner;
+    WallTime ended;           // Zero until it is undrained.
+    WallTime kept_until;      // No log gives its memory's place to another before this.
+    bool is_checked = false;  // Its operator counts on the servers that were up and serving.
     friend bool operator==(const Drain&, const Drain&) = default;
-    TENURE_FIELDS(server, began, ended, kept_until, owner)
+    TENURE_FIELDS(server, began, ended, kept_until, is_checked)
+  };
+  // Who has asked for a checked drain that lasts. A drain of format 3 has none.
+  struct DrainOwner {
+    ServerId server;
+    std::string name;
+    friend bool operator==(const DrainOwner&, const DrainOwner&) = default;
+    TENURE_FIELDS(server, name)
   };
 
   uint64_t version = 0;
@@ -98,9 +104,11 @@ struct PodMap {
   std::vector<Drain> drains;  // The oldest first. Old ones that are over are forgotten.
   std::optional<ownership::RestartWindow> restart;  // It may be over.
   Labels labels;
+  std::vector<DrainOwner> drain_owners;
   friend bool operator==(const PodMap&, const PodMap&) = default;
   TENURE_FIELDS(version, shards, servers, groups, map_replicas, old_lists, format, stamps, swaps,
-                machines, unused, leaving_alive, moved_in, has_lists, drains, restart, labels)
+                machines, unused, leaving_alive, moved_in, has_lists, drains, restart, labels,
+                drain_owners)
 
   bool may_belong_to(PodId pod) const { return stamps.empty() || stamps.pod == pod; }
   Standing standing_of(ServerId server) const { return servers[server.value].standing; }

@@ -247,6 +247,14 @@ TEST_F(ChangesTest, ASwapOfFormat2IsNotFinal) {
   EXPECT_EQ(decode<PodMap::Swap>(stored), PodMap::Swap{ServerId(3)});
 }
 
+TEST_F(ChangesTest, ACheckedDrainOfFormat3IsRead) {
+  Bytes stored = encode(ServerId(3));
+  for (const WallTime time : {WallTime(1h), WallTime(), WallTime(2h)}) put(stored, time);
+  put(stored, true);
+  EXPECT_EQ(decode<PodMap::Drain>(stored),
+            (PodMap::Drain{ServerId(3), WallTime(1h), WallTime(), WallTime(2h), true}));
+}
+
 class CellsOfFewRacks : public ChangesTest {
  protected:
   // Fills the two cells, and adds a third of eight servers.

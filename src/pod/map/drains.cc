@@ -161,7 +161,7 @@ Result<> check_not_counted_on(const PodMap& map, ServerId id, const PodStatus& s
                      (status.servers[id.value].process_up || works(id, status));
   if (!is_up || map.standing_of(id) != Standing::kServing || map.awaits_swap(id)) return {};
   for (const PodMap::Drain& drain : map.drains) {
-    if (!drain.owner || map.standing_of(drain.server) != Standing::kDrained) continue;
+    if (!drain.is_checked || map.standing_of(drain.server) != Standing::kDrained) continue;
     return fail(
         "server {0} is drained, and whoever stops it may count on server {1}. First run `tenure "
         "server drain {1}`, which checks that the pod can spare both, or undrain server {0}",
@@ -174,16 +174,15 @@ Result<> check_owner(const PodMap& map, const Drain& drain) {
   if (drain.check != Drain::Check::kFirst) return {};
   if (drain.owner.size() > kLongestOwner)
     return fail("the owner's name must have at most {} bytes", kLongestOwner);
-  for (const PodMap::Drain& other : map.drains) {
-    if (!other.owner || other.owner == drain.owner ||
-        map.standing_of(other.server) != Standing::kDrained ||
+  for (const PodMap::DrainOwner& other : map.drain_owners) {
+    if (other.name == drain.owner || map.standing_of(other.server) != Standing::kDrained ||
         !std::ranges::count(drain.servers, other.server)) {
       continue;
     }
     return fail(
         "server {0} is drained already, by {1:?}, who may undrain it at any moment. Wait for that. "
         "Or, if the drain is yours or has been left to you, add --owner {1:?}",
-        other.server, *other.owner);
+        other.server, other.name);
   }
   return {};
 }
@@ -191,6 +190,8 @@ Result<> check_owner(const PodMap& map, const Drain& drain) {
 void note_drain(PodMap& map, const Drain& drain, ServerId server) {
   using Entry = PodMap::Drain;
   const bool begins = drain.drained && map.standing_of(server) != Standing::kDrained;
+  if (!drain.drained)
+    std::erase_if(map.drain_owners, [&](const auto& owner) { return owner.server == server; });
   if (begins || (drain.drained && drain.keep && !map.last_drain_of(server))) {
     std::erase_if(map.drains, [&](const Entry& entry) { return entry.server == server; });
     const auto is_over = [&](const Entry& entry) {
@@ -206,11 +207,14 @@ void note_drain(PodMap& map, const Drain& drain, ServerId server) {
   const WallTime until = drain.keep > 0ns ? drain.at + *drain.keep : WallTime();
   if (drain.drained) {
     if (drain.keep) entry->kept_until = until;
-    if (drain.check == Drain::Check::kFirst) entry->owner = drain.owner;
+    if (drain.check != Drain::Check::kFirst) return;
+    entry->is_checked = true;
+    if (!std::ranges::count(map.drain_owners, server, &PodMap::DrainOwner::server))
+      map.drain_owners.push_back({server, drain.owner});
     return;
   }
   if (map.standing_of(server) == Standing::kDrained) entry->ended = drain.at;
-  entry->owner.reset();
+  entry->is_checked = false;
   entry->kept_until = std::min(entry->kept_until, until);
 }
 
