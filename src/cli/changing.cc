@@ -6,6 +6,7 @@
 
 #include "base/clock.h"
 #include "cli/remote/diagnosis.h"
+#include "cli/remote/full_status.h"
 #include "cli/remote/output.h"
 #include "cli/remote/text.h"
 #include "server/config/pod_file.h"
@@ -129,6 +130,11 @@ Result<> Changing::check_pod(PodId id, std::string_view files) {
 Result<Changing::Status> Changing::status() {
   return target.client.status().map_error(
       [](const grpc::Status& error) { return error.error_message(); });
+}
+
+Result<Changing::Status> Changing::full_status() {
+  return cli::full_status(target.client, std::chrono::duration_cast<Duration>(flags_.wait_s * 1s))
+      .map_error(&grpc::Status::error_message);
 }
 
 Result<Changing::Status> Changing::await(uint64_t version,

@@ -40,6 +40,8 @@ class Changing {
   // That these files, which have this id, are of the pod that is to be changed.
   Result<> check_pod(PodId id, std::string_view files);
   Result<Status> status();
+  // One in which every group's leader has answered, for a step that goes by what they report.
+  Result<Status> full_status();
   // Waits until `lacking` is empty for a status in which this version of the map is in force.
   Result<Status> await(uint64_t version, const std::function<std::string(const Status&)>& lacking);
   // Waits until no server is joining or leaving, and no group is moving.

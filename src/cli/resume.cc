@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "base/clock.h"
+#include "cli/remote/full_status.h"
 #include "cli/remote/output.h"
 #include "cli/remote/shard_numbers.h"
 #include "cli/remote/text.h"
@@ -14,6 +15,7 @@ namespace {
 using Entry = v1::SetCandidatesRequest::Entry;
 
 constexpr size_t kShardsInCall = 1 << 14;
+constexpr size_t kMostShardsNamed = 1 << 26;
 constexpr Duration kRetryPause = 200ms;
 
 struct Flags {
@@ -58,6 +60,15 @@ tl::expected<Survey, grpc::Status> look_at(const std::vector<uint32_t>& shards,
     }
   }
   return survey;
+}
+
+// One set anywhere shows that storage drops copies, so a shard that is unavailable is asked again.
+tl::expected<Survey, grpc::Status> look_until(Instant deadline, const std::vector<uint32_t>& shards,
+                                              client::Client& client) {
+  for (;; std::this_thread::sleep_for(kRetryPause)) {
+    auto survey = look_at(shards, client);
+    if (!survey || survey->unavailable == 0 || clock_now() >= deadline) return survey;
+  }
 }
 
 // Returns how many doubts have ended. A group takes none until its lost epochs have passed, which
@@ -130,16 +141,31 @@ Exit report(const Target& target, size_t resumed, size_t left) {
 }
 
 Exit resume(const Flags& flags, const Target& target) {
-  const auto pod = target.client.status();
-  if (!pod) return complain(pod.error());
-  Result<std::vector<uint32_t>> shards = all_numbers(*pod);
-  if (!flags.shards.empty()) shards = parse_ranges(flags.shards, shards->size());
+  Result<std::vector<uint32_t>> shards;
+  if (!flags.shards.empty()) shards = parse_ranges(flags.shards, kMostShardsNamed);
   if (!shards) return complain(Exit::kBadInput, shards.error());
-  const auto survey = look_at(*shards, target.client);
+  const auto patience = std::chrono::duration_cast<Duration>(flags.wait_s * 1s);
+  const auto full = full_status(target.client, patience, *shards);
+  // With --force no set is a bar, so the groups that answer need not wait for the others.
+  const auto pod = !full && flags.force ? target.client.status() : full;
+  if (!pod) return complain(pod.error());
+  if (flags.shards.empty()) shards = all_numbers(*pod);
+  const auto survey = look_until(clock_now() + (full ? patience : 0s), *shards, target.client);
   if (!survey) return complain(survey.error());
+  if (survey->unavailable > 0 && !flags.force) {
+    return complain(Exit::kFailed,
+                    fmt::format("nothing has changed: {} shards cannot show whether they have "
+                                "sets. Repeat this, or see `tenure doctor`",
+                                survey->unavailable));
+  }
+  const auto conclude = [&](size_t resumed, size_t left) {
+    if (full) return report(target, resumed, left);
+    if (resumed > 0 || left > 0) report(target, resumed, left);
+    return complain(full.error());
+  };
   const bool frees_numbers =
       flags.shards.empty() && std::ranges::any_of(pod->groups(), withholds_numbers);
-  if (survey->in_doubt.empty() && !frees_numbers) return report(target, 0, survey->unavailable);
+  if (survey->in_doubt.empty() && !frees_numbers) return conclude(0, survey->unavailable);
   if (survey->with_set && !survey->in_doubt.empty() && !flags.force) {
     return complain(
         Exit::kFailed,
@@ -154,18 +180,20 @@ Exit resume(const Flags& flags, const Target& target) {
     fmt::print(
         "{} shards are in doubt. This is your word that storage changed the candidates of none of\n"
         "them in the epochs that were lost. That is so if it never calls SetCandidates.\n"
-        "It is also your word that any shards created in those epochs have been created again.\n",
+        "It is also your word that any shards created in those epochs have been created again,\n"
+        "and, after a restore, that no candidate's machine has been replaced since the backup.\n"
+        "If it is false, a copy that is out of date or blank may become a primary.\n",
         survey->in_doubt.size());
   }
   if (!flags.confirmed && !operator_types("resume")) {
     return complain(Exit::kFailed, "nothing has changed; add --confirm to give that word");
   }
-  const Instant deadline = clock_now() + std::chrono::duration_cast<Duration>(flags.wait_s * 1s);
+  const Instant deadline = clock_now() + patience;
   const auto ended = end_doubts(survey->in_doubt, deadline, target.client);
   if (!ended) return complain(ended.error());
   tl::expected<size_t, grpc::Status> left = survey->in_doubt.size() - *ended + survey->unavailable;
   if (*left == 0 && frees_numbers) left = free_numbers(*pod, deadline, target.client);
-  return left ? report(target, *ended, *left) : complain(left.error());
+  return left ? conclude(*ended, *left) : complain(left.error());
 }
 
 Command::Run define(CLI::App& command) {

@@ -192,7 +192,7 @@ Result<std::string> run(const Flags& flags, Changing& changing) {
 
   const bool goes_beyond =
       flags.total > *present || (!lists->empty() && lists->keys.back() >= *present);
-  auto pod = goes_beyond ? changing.status() : v1::StatusResponse();
+  auto pod = goes_beyond ? changing.full_status() : v1::StatusResponse();
   if (!pod) return tl::unexpected(pod.error());
   pod->set_shards(*present);
   const bool may_overlap = flags.total > *present && has_unannounced_numbers(*pod);

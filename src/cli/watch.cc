@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/clock.h"
+#include "cli/remote/full_status.h"
 #include "cli/remote/output.h"
 #include "cli/remote/shard_numbers.h"
 #include "cli/remote/text.h"
@@ -142,16 +143,22 @@ Result<std::set<uint32_t>> parse_set(const std::string& text, const char* noun, 
 }
 
 // Only a status tells of created shards, and it asks every group.
-uint32_t end_of_numbers(const Flags& flags, const v1::PingResponse& pod, client::Client& client) {
-  if (parse_set(flags.shards, "shard", pod.shards())) return pod.shards();
-  const auto status = client.status();
-  return status ? all_numbers(*status).back() + 1 : pod.shards();
+client::Reply<uint32_t> end_of_numbers(const Flags& flags, const v1::PingResponse& pod,
+                                       client::Client& client) {
+  auto beyond = parse_ranges(flags.shards, pod::kMaxCallEntries).value_or(std::vector<uint32_t>());
+  std::erase_if(beyond, [&](uint32_t shard) { return shard < pod.shards(); });
+  if (beyond.empty()) return pod.shards();
+  return full_status(client, client.options().call_timeout, beyond).map([](const auto& status) {
+    return all_numbers(status).back() + 1;
+  });
 }
 
 Exit run(const Flags& flags, Target target) {
   const auto pod = target.client.ping();
   if (!pod) return complain(pod.error());
-  const auto shards = parse_set(flags.shards, "shard", end_of_numbers(flags, *pod, target.client));
+  const auto numbers = end_of_numbers(flags, *pod, target.client);
+  if (!numbers) return complain(numbers.error());
+  const auto shards = parse_set(flags.shards, "shard", *numbers);
   if (!shards) return complain(Exit::kBadInput, shards.error());
   auto groups = parse_set(flags.groups, "group", pod->groups());
   if (!groups) return complain(Exit::kBadInput, groups.error());

@@ -1,6 +1,8 @@
 """After a loss no shard has a primary, until its data path or an operator has spoken."""
 
 import json
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import grpc
 import pytest
@@ -136,3 +138,37 @@ def test_a_server_of_a_pod_without_sets_can_be_replaced(make_pod):
     tenure("server", "replace", "--dir", pod.dir, 4)
     pod.attach()
     pod.move(pod.shards, primary=4)
+
+
+def test_a_group_without_a_leader_is_not_taken_to_have_no_created_shards(
+    make_pod, restore, tmp_path
+):
+    pod = make_pod(**SLOW_TO_SUSPECT)
+    tenure("shard", "create", "--dir", pod.dir, 200, "--candidates", "0,1,2")
+    pod.cli("shards", "200=1,2", "--force")
+    pod.cli("backup", tmp_path / "backup")
+    restored, _ = restore(pod)
+    for memory in restored.memories[:3]:
+        memory.kill()
+    restored.restart_processes()
+    for words in ("resume", "--confirm", "--wait", 0), ("watch", 200, "--timeout", 5):
+        said = lambda: restored.cli(*words, check=False).stderr
+        eventually(lambda: "no leader answers for group" in said(), "it names the silent groups")
+
+    with ThreadPoolExecutor() as pool:
+        resume = pool.submit(restored.cli, "resume", "--confirm", check=False)
+        time.sleep(1)
+        restored.restart_dead()
+    assert resume.result().returncode == 1 and "shard 200 has a set" in resume.result().stderr
+    restored.cli("resume", "--confirm", "--force")
+    assert not candidates(restored, 200).in_doubt
+
+
+def test_added_shards_overrule_a_created_ones_set_though_its_group_is_between_leaders(make_pod):
+    pod = make_pod(shards=10, **SLOW_TO_SUSPECT)
+    for total in 20, 30, 40:
+        tenure("shard", "create", "--dir", pod.dir, total - 8, "--candidates", "0,1")
+        pod.restart_processes()
+        words = "shards", "--total", total, f"{total - 10}-{total - 1}=3,4", "--force"
+        eventually(lambda: pod.cli(*words, check=False).returncode == 0, "it succeeds")
+        assert candidates(pod, total - 8).servers == [3, 4]
