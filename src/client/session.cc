@@ -39,7 +39,7 @@ std::shared_ptr<void> Session::watch(v1::WatchRequest request, Watcher watcher,
   const auto subscription = std::make_shared<Subscription>(links_, options_, std::move(request),
                                                            std::move(watcher), std::move(folding));
   loop_.post([this, subscription] { subscriptions_.push_back(subscription); });
-  return {subscription.get(), [this, subscription](void*) { unwatch(subscription); }};
+  return {subscription.get(), std::bind_front(&Session::unwatch, this)};
 }
 
 std::optional<grpc::Status> Session::refusal(const Pushback* pushback, Instant called_at) const {
@@ -53,16 +53,18 @@ std::optional<grpc::Status> Session::refusal(const Pushback* pushback, Instant c
       {grpc::RESOURCE_EXHAUSTED, "calls come faster than one client can send; make them larger"}};
 }
 
-void Session::unwatch(const std::shared_ptr<Subscription>& subscription) {
-  const auto stopped = std::make_shared<std::promise<void>>();
-  std::future<void> future = stopped->get_future();
+// The callbacks go back to the caller's thread, since what they hold may wait for the client as it
+// is destroyed.
+void Session::unwatch(Subscription* subscription) {
+  const auto stopped = std::make_shared<std::promise<Watcher>>();
+  std::future<Watcher> future = stopped->get_future();
   loop_.post([this, subscription, stopped] {
     subscription->stop();
-    std::erase(subscriptions_, subscription);
-    stopped->set_value();
+    stopped->set_value(subscription->take_watcher());
+    std::erase_if(subscriptions_, [&](const auto& own) { return own.get() == subscription; });
   });
   if (on_own_thread()) return subscription->stop();
-  future.wait();
+  future.get();
 }
 
 Stake Session::stake() const {

@@ -44,7 +44,7 @@ class Session {
  private:
   // Why a call should not even be sent.
   std::optional<grpc::Status> refusal(const Pushback* pushback, Instant called_at) const;
-  void unwatch(const std::shared_ptr<Subscription>& subscription);
+  void unwatch(Subscription* subscription);
   Stake stake() const;
   void on_main_moved();
   void on_spare_moved();
@@ -62,6 +62,7 @@ class Session {
   Links links_;
   Calls calls_;
   HedgedRequests hedged_requests_;
+  // Their only owner, so that no thread but the loop's destroys a stream.
   std::vector<std::shared_ptr<Subscription>> subscriptions_;
   Instant promoted_at_ = kLongAgo;
 };

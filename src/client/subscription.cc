@@ -75,6 +75,12 @@ void Subscription::on_spare_moved() {
 
 void Subscription::stop() {
   stopped_ = true;
+  close_streams();
+}
+
+void Subscription::close_streams() {
+  unfolded_.clear();
+  arrivals_.clear();
   former_main_.reset();
   main_->streams.clear();
   drop_detours();
@@ -283,9 +289,7 @@ void Subscription::on_ended(Leg& leg, size_t server, const grpc::Status& status)
 }
 
 void Subscription::restart() {
-  former_main_.reset();
-  main_->streams.clear();
-  drop_detours();
+  close_streams();
   progress_.reset();
   folding_.reset();
   request_.clear_from_epoch();

@@ -32,6 +32,8 @@ class Subscription {
   size_t groups_owed_to_spare() const { return owed_to_spare_; }
   // No callback runs after this. It may be called from one.
   void stop();
+  // Once it has stopped.
+  Watcher take_watcher() { return std::move(watcher_); }
 
   // Returns when it is next due.
   Instant poll(Instant now);
@@ -58,6 +60,7 @@ class Subscription {
   Instant next_review(Instant now) const;
   void review_detour(Instant now);
   void drop_detours();
+  void close_streams();
   void review_stall(Instant now);
   grpc::Status why_stalled(Instant now) const;
   void reopen(Leg& leg);
