@@ -57,7 +57,6 @@ void DaemonCalls::pass_on(Rpc& rpc, const pod::KeepAliveCall& call) {
 
 void DaemonCalls::expect_request_within(Duration ttl) {
   due_ = clock_now() + ttl;
-  loop_.cancel(alarm_);
   alarm_at_ = kNever;
   set_alarm();
 }
@@ -65,8 +64,7 @@ void DaemonCalls::expect_request_within(Duration ttl) {
 void DaemonCalls::set_alarm() {
   if (due_ >= alarm_at_) return;
   alarm_at_ = due_;
-  alarm_ = loop_.set_timer(due_, [this, at = due_] {
-    if (at != alarm_at_) return;
+  alarm_.set(due_, [this, at = due_] {
     loop_.after_input([this, at] {
       if (at != alarm_at_) return;
       alarm_at_ = kNever;

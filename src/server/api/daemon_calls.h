@@ -34,7 +34,7 @@ class DaemonCalls {
   uint64_t stamp_ = 0;         // The last.
   Instant due_ = kNever;       // Of the next request.
   Instant alarm_at_ = kNever;  // The earliest that is set.
-  RpcLoop::Timer alarm_;
+  RpcLoop::Timer alarm_{loop_};
 };
 
 }  // namespace tenure::server

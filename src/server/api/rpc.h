@@ -28,6 +28,17 @@ class Rpc : public std::enable_shared_from_this<Rpc> {
   using Message = google::protobuf::Message;
   using Handler = std::function<void(Rpc&)>;
 
+  // What serves a call of many messages. The call is its only owner, so it cannot outlive the call.
+  // Whatever points to it must be kept by the call or by its own Timers, or be made by `while_open`
+  // or `from_any_thread`.
+  class Stream {
+   public:
+    Stream() = default;
+    Stream(const Stream&) = delete;
+    Stream& operator=(const Stream&) = delete;
+    virtual ~Stream() = default;
+  };
+
   // Room for a request with too many entries to be told so.
   static constexpr size_t kMaxRequestBytes = 16 << 20;
 
@@ -104,6 +115,29 @@ class Rpc : public std::enable_shared_from_this<Rpc> {
   void shed();
   // In bytes. What several calls hold is divided among them.
   size_t share_of_buffers() const;
+
+  // Only once.
+  template <typename Kind, typename... Args>
+  Kind& make_stream(Args&... args) {
+    served_by_ = std::make_unique<Kind>(args..., *this);
+    return static_cast<Kind&>(*served_by_);
+  }
+  // A function for the loop's thread. It calls `then` unless the call has been finished, and keeps
+  // the call in memory meanwhile.
+  template <typename Then>
+  auto while_open(Then then) {
+    return [weak = weak_from_this(), then = std::move(then)]<typename... Args>(Args&&... args) {
+      const auto self = weak.lock();
+      if (self && !self->finished_) then(std::forward<Args>(args)...);
+    };
+  }
+  // Likewise for any thread, which posts that to the loop.
+  template <typename Then>
+  auto from_any_thread(RpcLoop& loop, Then then) {
+    return [&loop, guarded = while_open(std::move(then))](auto... args) {
+      loop.post([guarded, ... args = std::move(args)]() mutable { guarded(std::move(args)...); });
+    };
+  }
 
   // Runs when the call has ended, with whether the client or the network cut it short.
   void on_end(absl::AnyInvocable<void(bool cancelled)> then) { after_end_ = std::move(then); }
@@ -188,6 +222,7 @@ class Rpc : public std::enable_shared_from_this<Rpc> {
   absl::AnyInvocable<void(bool)> after_end_;
   Places::Share share_;
   CallCounts* counts_ = nullptr;
+  std::unique_ptr<Stream> served_by_;
 };
 
 }  // namespace tenure::server

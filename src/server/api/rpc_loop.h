@@ -22,7 +22,27 @@ namespace tenure::server {
 class RpcLoop {
  public:
   using Task = absl::AnyInvocable<void()>;
-  using Timer = std::pair<Instant, uint64_t>;
+  using TimerKey = std::pair<Instant, uint64_t>;
+
+  // Holds one task until it is due. The task goes with the timer, so it may point to its owner.
+  class Timer {
+   public:
+    explicit Timer(RpcLoop& loop) : loop_(loop) {}
+    Timer(const Timer&) = delete;
+    Timer& operator=(const Timer&) = delete;
+    ~Timer() { cancel(); }
+
+    void set(Instant due, Task task) {
+      cancel();
+      key_ = loop_.add_timer(due, std::move(task));
+    }
+    void cancel() { loop_.timers_.erase(key_); }
+    bool is_set() const { return loop_.timers_.contains(key_); }
+
+   private:
+    RpcLoop& loop_;
+    TimerKey key_;
+  };
 
   // Each turn does all that is kAtOnce, and a slice of each of the others. So watches and pings
   // wait behind none of these, and none of these can starve another.
@@ -46,12 +66,8 @@ class RpcLoop {
   // The rest is for the loop's own thread.
   void defer(Task task, Priority priority) { queue_of(priority).push_back(std::move(task)); }
   void put_in_backlog(const Turns<Task>::Path& path, Task task);
-  void at(Instant due, Task task) { set_timer(due, std::move(task)); }
-  Timer set_timer(Instant due, Task task) {
-    return timers_.emplace(Timer{due, ++timers_set_}, std::move(task)).first->first;
-  }
-  // It may have run already.
-  void cancel(Timer timer) { timers_.erase(timer); }
+  // It cannot be cancelled, so the task must point only to what lasts as long as the loop.
+  void at(Instant due, Task task) { add_timer(due, std::move(task)); }
   // Runs the task once every socket that has input now has had a turn.
   void after_input(Task task) { after_input_.push_back(std::move(task)); }
   Poller& poller() { return poller_; }
@@ -68,6 +84,9 @@ class RpcLoop {
  private:
   using Posted = std::vector<std::pair<Task, Priority>>;
 
+  TimerKey add_timer(Instant due, Task task) {
+    return timers_.emplace(TimerKey{due, ++timers_set_}, std::move(task)).first->first;
+  }
   void take_posted();
   void start_after_input();
   void start_after_backlog(Turns<Task>::Ticket ticket, Task task);
@@ -80,7 +99,7 @@ class RpcLoop {
   Poller poller_;
   Descriptor doorbell_;
   Poller::Watch doorbell_watch_{poller_, [this] { take_posted(); }};
-  std::map<Timer, Task> timers_;
+  std::map<TimerKey, Task> timers_;
   uint64_t timers_set_ = 0;
   std::array<std::deque<Task>, 5> queues_;
   Turns<Task> backlog_;  // The queue of that priority has a task to run each.

@@ -10,15 +10,13 @@
 namespace tenure::server {
 namespace {
 
-// The Rpc owns it, and it lives on the loop's thread.
-class ServeStream : public std::enable_shared_from_this<ServeStream> {
+class ServeStream : public Rpc::Stream {
  public:
   ServeStream(Api& api, Rpc& rpc) : api_(api), rpc_(rpc) {}
 
   void start() {
-    rpc_.on_end([self = shared_from_this()](bool) {
-      self->tell_node([](pod::Node& node, pod::CallId id) { node.cancel(id); });
-    });
+    rpc_.on_end(
+        [this](bool) { tell_node([](pod::Node& node, pod::CallId id) { node.cancel(id); }); });
     read();
   }
 
@@ -32,12 +30,7 @@ class ServeStream : public std::enable_shared_from_this<ServeStream> {
   // A function for any thread, which calls `method` on the loop's unless the call has ended.
   template <typename... Args>
   std::function<void(Args...)> on_loop(void (ServeStream::*method)(Args...)) {
-    return [&loop = api_.loop, weak = weak_from_this(), method](Args... args) {
-      loop.post([weak, method, ... args = std::move(args)]() mutable {
-        const auto self = weak.lock();
-        if (self && !self->rpc_.finished()) (*self.*method)(std::move(args)...);
-      });
-    };
+    return rpc_.from_any_thread(api_.loop, std::bind_front(method, this));
   }
 
   template <typename Tell>
@@ -61,7 +54,7 @@ class ServeStream : public std::enable_shared_from_this<ServeStream> {
     parts_.assign(std::move_iterator(parts.requests.begin()),
                   std::move_iterator(parts.requests.end()));
     if (parts.hello) return open(*std::move(parts.hello));
-    api_.loop.cancel(reminder_);
+    reminder_.cancel();
     if (parts_.empty()) say_well();
     pass_on();
   }
@@ -90,9 +83,8 @@ class ServeStream : public std::enable_shared_from_this<ServeStream> {
     const Instant now = clock_now();
     const bool is_prompt = now - heard_ < *ttl_ * 2 / 5;
     if (is_prompt) {
-      reminder_ = api_.loop.set_timer(now + *ttl_ / 2, [self = shared_from_this(), now] {
-        self->tell_node(
-            [now](pod::Node& node, pod::CallId id) { node.take(id, {clock_now() - now}); });
+      reminder_.set(now + *ttl_ / 2, [this, now] {
+        tell_node([now](pod::Node& node, pod::CallId id) { node.take(id, {clock_now() - now}); });
       });
     }
     if (shared_->heard.exchange(now) != kNever && is_prompt) return;
@@ -130,7 +122,7 @@ class ServeStream : public std::enable_shared_from_this<ServeStream> {
   const std::shared_ptr<Shared> shared_ = std::make_shared<Shared>();
   std::optional<Duration> ttl_;  // From the hello on.
   Instant heard_;
-  RpcLoop::Timer reminder_;
+  RpcLoop::Timer reminder_{api_.loop};
   std::deque<pod::ServeRequest> parts_;  // Of the last request, that the Node has yet to be given.
   v1::ServeResponse response_;
 };
@@ -140,7 +132,7 @@ class ServeStream : public std::enable_shared_from_this<ServeStream> {
 void serve_daemon(Api& api, Rpc& rpc) {
   if (refuse_foreign_daemon(api.backend, rpc)) return;
   rpc.peer().is_daemon = true;
-  std::make_shared<ServeStream>(api, rpc)->start();
+  rpc.make_stream<ServeStream>(api).start();
 }
 
 }  // namespace tenure::server

@@ -33,11 +33,8 @@ HealthCheckResponse health(bool ready) {
 void follow_health(Api& api, Rpc& rpc, std::optional<bool> told) {
   api.health.ask(rpc, [&api, told](Rpc& rpc, const pod::Readiness& readiness) {
     const bool ready = readiness.ready;
-    auto again = [&api, weak = rpc.weak_from_this(), ready] {
-      api.loop.at(clock_now() + kHealthPeriod, [&api, weak, ready] {
-        if (const auto rpc = weak.lock()) follow_health(api, *rpc, ready);
-      });
-    };
+    const auto follow = rpc.while_open([&api, &rpc, ready] { follow_health(api, rpc, ready); });
+    const auto again = [&api, follow] { api.loop.at(clock_now() + kHealthPeriod, follow); };
     if (told == ready) return again();
     rpc.write(health(ready), again);
   });

@@ -26,12 +26,11 @@ void serve_try_paths(Api& api, Rpc& rpc) {
     if (std::cmp_greater(request.servers_size(), kMaxServers)) {
       return rpc.finish(grpc::INVALID_ARGUMENT, "that is more servers than a pod can have");
     }
-    const auto done = [&api,
-                       caller = rpc.weak_from_this()](std::vector<fabric::BrokenPath> broken) {
-      api.loop.post([&api, caller, broken = std::move(broken)] {
+    const auto reply = rpc.while_open([&rpc](const auto& all) { rpc.reply(response_with(all)); });
+    const auto done = [&api, reply](std::vector<fabric::BrokenPath> broken) {
+      api.loop.post([&api, reply, broken = std::move(broken)] {
         --api.calls_for_paths;
-        const auto rpc = caller.lock();
-        if (rpc && !rpc->finished()) rpc->reply(response_with(broken));
+        reply(broken);
       });
     };
     std::set<ServerId> servers(request.servers().begin(), request.servers().end());

@@ -42,8 +42,8 @@ pod::SharedFailover renewals_as_failover(const pod::Settled& settled) {
   return std::make_shared<pod::Failover>(std::move(failover));
 }
 
-// The Rpc owns it. It lives on the loop's thread; the Node's thread shares only `backlog_weight_`.
-class WatchStream : public std::enable_shared_from_this<WatchStream> {
+// It lives on the loop's thread. The Node's thread shares only `backlog_weight_`.
+class WatchStream : public Rpc::Stream {
  public:
   WatchStream(Api& api, Rpc& rpc) : api_(api), rpc_(rpc) {}
 
@@ -57,7 +57,7 @@ class WatchStream : public std::enable_shared_from_this<WatchStream> {
     is_early_ = request.early() && api_.backend.tuning.fails_over_early;
     handle_ = api_.backend.watch(rpc_.account(), std::move(call), sink(),
                                  handoff(&WatchStream::on_accepted), shedding(api_, rpc_));
-    rpc_.on_end([self = shared_from_this()](bool) { self->let_go(); });
+    rpc_.on_end([this](bool) { let_go(); });
   }
 
  private:
@@ -69,17 +69,7 @@ class WatchStream : public std::enable_shared_from_this<WatchStream> {
   // A function for any thread, which calls `method` on the loop's unless the watch has ended.
   template <typename... Args>
   std::function<void(Args...)> handoff(void (WatchStream::*method)(Args...)) {
-    return [&loop = api_.loop, weak = weak_from_this(), method](Args... args) {
-      loop.post([weak, method, ... args = std::move(args)]() mutable {
-        if (const auto self = weak.lock()) (*self.*method)(std::move(args)...);
-      });
-    };
-  }
-
-  RpcLoop::Task later(void (WatchStream::*method)()) {
-    return [weak = weak_from_this(), method] {
-      if (const auto self = weak.lock()) (*self.*method)();
-    };
+    return rpc_.from_any_thread(api_.loop, std::bind_front(method, this));
   }
 
   pod::WatchSink sink() {
@@ -93,14 +83,15 @@ class WatchStream : public std::enable_shared_from_this<WatchStream> {
 
   template <typename Batch>
   std::function<bool(Batch)> sink_for() {
-    return [&api = api_, total = backlog_weight_, weak = weak_from_this()](Batch batch) {
+    const auto take = rpc_.while_open(std::bind_front(&WatchStream::on_news<Batch>, this));
+    return [&api = api_, total = backlog_weight_, take](Batch batch) {
       size_t weight = 0;
       for (const auto& news : batch) weight += weight_of(*news);
       const bool full = (*total += weight) >= kBacklogEntries;
       api.posted_for_watches += weight;
-      api.loop.post([&api, weak, weight, full, batch = std::move(batch)] {
+      api.loop.post([&api, take, weight, full, batch = std::move(batch)] {
         api.posted_for_watches -= weight;
-        if (const auto self = weak.lock()) self->on_news(batch, full);
+        take(batch, full);
       });
       return !full;
     };
@@ -109,14 +100,13 @@ class WatchStream : public std::enable_shared_from_this<WatchStream> {
   void on_accepted(Backend::Reply<void> accepted) {
     if (!accepted) return refuse(rpc_, accepted.error());
     // The client learns at once that its watch stands, even if the first epoch is far off.
-    if (!rpc_.writing()) rpc_.write_headers(later(&WatchStream::send));
+    if (!rpc_.writing()) rpc_.write_headers([this] { send(); });
     last_write_ = clock_now();
     if (keepalive_) keep_alive();
   }
 
   template <typename Batch>
   void on_news(const Batch& batch, bool full) {
-    if (rpc_.finished()) return;
     if (is_own_without_life_ && api_.daemon.is_replaced(rpc_.peer())) {
       return refuse(rpc_, {pod::Rejection::Kind::kInvalid, pod::kOldRunMessage});
     }
@@ -149,12 +139,9 @@ class WatchStream : public std::enable_shared_from_this<WatchStream> {
     send();
   }
 
-  void on_superseded(pod::Rejection why) {
-    if (!rpc_.finished()) refuse(rpc_, why);
-  }
+  void on_superseded(pod::Rejection why) { refuse(rpc_, why); }
 
   void send() {
-    if (rpc_.finished()) return;
     if (rpc_.writing()) return guard_against_blocking();
     std::vector<Buffers::Piece> response;
     size_t weight = 0;
@@ -177,17 +164,15 @@ class WatchStream : public std::enable_shared_from_this<WatchStream> {
 
   void write(std::vector<Buffers::Piece> response) {
     last_write_ = clock_now();
-    rpc_.write_encoded(std::move(response), later(&WatchStream::send));
+    rpc_.write_encoded(std::move(response), [this] { send(); });
   }
 
   void guard_against_blocking() {
-    if (std::exchange(guarded_, true)) return;
-    guard_timer_ =
-        api_.loop.set_timer(last_write_ + kMaxBlocked, later(&WatchStream::end_if_blocked));
+    if (guard_timer_.is_set()) return;
+    guard_timer_.set(last_write_ + kMaxBlocked, [this] { end_if_blocked(); });
   }
 
   void end_if_blocked() {
-    guarded_ = false;
     if (backlog_.empty()) return;
     if (clock_now() - last_write_ < kMaxBlocked) return guard_against_blocking();
     rpc_.finish(grpc::RESOURCE_EXHAUSTED,
@@ -201,8 +186,7 @@ class WatchStream : public std::enable_shared_from_this<WatchStream> {
       return keep_alive_at(last_write_ + *keepalive_);
     }
     // By way of the Node's thread: a process whose Node is stuck must fall silent.
-    api_.health.ask(rpc_,
-                    [then = handoff(&WatchStream::on_node_running)](Rpc&, const auto&) { then(); });
+    api_.health.ask(rpc_, [this](Rpc&, const auto&) { on_node_running(); });
   }
 
   void on_node_running() {
@@ -211,15 +195,15 @@ class WatchStream : public std::enable_shared_from_this<WatchStream> {
   }
 
   void keep_alive_at(Instant due) {
-    keepalive_timer_ = api_.loop.set_timer(due, later(&WatchStream::keep_alive));
+    keepalive_timer_.set(due, [this] { keep_alive(); });
   }
 
   // Keeps the handle, and so this watcher's place, for as long as its stream holds any memory.
   void let_go() {
     if (!std::exchange(cancelled_, true)) api_.backend.cancel(handle_);
     backlog_ = {};
-    api_.loop.cancel(guard_timer_);
-    api_.loop.cancel(keepalive_timer_);
+    guard_timer_.cancel();
+    keepalive_timer_.cancel();
   }
 
   Api& api_;
@@ -231,14 +215,13 @@ class WatchStream : public std::enable_shared_from_this<WatchStream> {
   std::optional<Duration> keepalive_;
   std::optional<std::string> loss_;
   Instant last_write_;
-  RpcLoop::Timer guard_timer_;
-  RpcLoop::Timer keepalive_timer_;
+  RpcLoop::Timer guard_timer_{api_.loop};
+  RpcLoop::Timer keepalive_timer_{api_.loop};
   // It follows this server's shards and names no life. On a daemon's connection it is that run's.
   bool is_own_without_life_ = false;
   bool is_early_ = false;
   bool has_draw_ = false;
   bool paused_ = false;
-  bool guarded_ = false;
   bool cancelled_ = false;
 };
 
@@ -254,11 +237,11 @@ void serve_watch(Api& api, Rpc& rpc) {
           "write token; to look on only, leave `life` out, or turn `exclusive` off");
     }
     if (request.has_life() && refuse_foreign_daemon(api.backend, rpc)) return;
-    const auto stream = std::make_shared<WatchStream>(api, rpc);
-    if (!wants_records(request)) return stream->start(request, to_call(request));
+    auto& stream = rpc.make_stream<WatchStream>(api);
+    if (!wants_records(request)) return stream.start(request, to_call(request));
     Result<pod::FollowCall> call = to_follow_call(request);
     if (!call) return rpc.finish(grpc::INVALID_ARGUMENT, call.error());
-    stream->start(request, *std::move(call));
+    stream.start(request, *std::move(call));
   });
 }
 
