@@ -3,6 +3,9 @@
 # One marked `alone` needs the whole machine. Any other test needs no label.
 find_package(GTest REQUIRED)
 
+# Every test that opens a port or starts a pod runs under this.
+set(TENURE_ISOLATED ${PROJECT_SOURCE_DIR}/tools/isolated)
+
 # These take over a minute and a half, and begin first. In a new build ctest has no times to go by.
 set(TENURE_LONG_TESTS
   backup-restore bench-commands bench-scenarios clients-early clients-keep_alive clients-runs
@@ -39,11 +42,12 @@ function(tenure_add_test name)
     foreach(index RANGE ${last})
       string(SUBSTRING abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ ${index} 1 letter)
       add_test(NAME ${name}_${letter}
-        COMMAND env GTEST_TOTAL_SHARDS=${PARTS_${name}} GTEST_SHARD_INDEX=${index} ${ARGN})
+        COMMAND env GTEST_TOTAL_SHARDS=${PARTS_${name}} GTEST_SHARD_INDEX=${index}
+                ${TENURE_ISOLATED} ${ARGN})
       list(APPEND tests ${name}_${letter})
     endforeach()
   else()
-    add_test(NAME ${name} COMMAND ${ARGN})
+    add_test(NAME ${name} COMMAND ${TENURE_ISOLATED} ${ARGN})
     set(tests ${name})
   endif()
   if(name IN_LIST TENURE_LONG_TESTS)
@@ -70,7 +74,7 @@ function(tenure_pytests name)
   file(GLOB files CONFIGURE_DEPENDS test_*.py)
   foreach(file ${files})
     string(REGEX REPLACE "^.*/test_(.*)\\.py$" "${name}-\\1" test ${file})
-    tenure_add_test(${test} /usr/bin/python3 -B -m pytest -q -p no:cacheprovider -p pod_fixtures ${file})
+    tenure_add_test(${test} /usr/bin/python3 -B -m pytest -q -rfEs -p no:cacheprovider -p pod_fixtures ${file})
     set_tests_properties(${tests} PROPERTIES LABELS pods FIXTURES_REQUIRED "${ARGN}"
       ENVIRONMENT "PYTHONPATH=${path};TENURE_BUILD=${PROJECT_BINARY_DIR}")
   endforeach()

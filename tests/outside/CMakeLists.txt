@@ -1,7 +1,8 @@
 # The audit shares nothing with the other tests: it gets the programs and the .proto, and no more.
 add_test(NAME outside-rules
   COMMAND /usr/bin/python3 -B -m pytest -q -p no:cacheprovider ${CMAKE_CURRENT_SOURCE_DIR})
-set(audit /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/audit.py --bin ${PROJECT_BINARY_DIR}/bin)
+set(audit ${TENURE_ISOLATED} /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/audit.py
+  --bin ${PROJECT_BINARY_DIR}/bin)
 add_test(NAME outside-audit COMMAND ${audit})
 add_test(NAME outside-audit-disk
   COMMAND ${audit} --durability disk --servers 7 --acts blackout witnesses_lost storm)
@@ -16,7 +17,8 @@ set_tests_properties(outside-audit outside-audit-disk outside-audit-hops outside
   PROPERTIES PROCESSORS 2 LABELS pods COST 1000)
 
 if(TARGET block-daemon)
-  add_test(NAME outside-volumes COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/volumes.py
+  add_test(NAME outside-volumes
+    COMMAND ${TENURE_ISOLATED} /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/volumes.py
     --build ${PROJECT_BINARY_DIR} --seconds 15)
   set_tests_properties(outside-volumes PROPERTIES PROCESSORS 2)
 endif()

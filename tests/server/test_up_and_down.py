@@ -336,17 +336,21 @@ def can_mount():
 
 @pytest.mark.skipif(not can_mount(), reason="it needs a /dev/shm of its own")
 def test_another_user_who_takes_the_folder_in_ram_stops_no_pod_at_any_boot(tmp_path):
+    run = f"""
+        ip link set lo up
+        {TENURE} up --detach "$@"
+        {TENURE} status --dir "$2"
+        test -e "$(sed -n 's/^ram_dir = "\\(.*\\)"/\\1/p' "$2"/servers/2/server.toml)/claim"
+        {TENURE} down --dir "$2"
+    """
+    (tmp_path / "run").write_text(run)
     script = f"""
         boot() {{
             mount -t tmpfs tmpfs /dev/shm
             for name; do mkdir "$name" && chown 65534 "$name"; done
         }}
-        run() {{
-            {TENURE} up --detach "$@"
-            {TENURE} status --dir "$2"
-            test -e "$(sed -n 's/^ram_dir = "\\(.*\\)"/\\1/p' "$2"/servers/2/server.toml)/claim"
-            {TENURE} down --dir "$2"
-        }}
+        # A boot forgets the claims that keep pods off each other's ports.
+        run() {{ unshare --net sh -ex run "$@"; }}
         usual=/dev/shm/tenure-{os.getuid()}
         tiny="{' '.join(map(str, TINY))}"
         boot
