@@ -49,8 +49,7 @@ void show_progress(uint64_t left, uint64_t total, bool is_last) {
 }
 
 // That of the group which is furthest behind. Empty if the pod does not say.
-std::optional<uint64_t> settled_epoch(const Target& target) {
-  const auto status = target.client.status();
+std::optional<uint64_t> settled_epoch(const client::Reply<v1::StatusResponse>& status) {
   if (!status || status->groups().empty()) return std::nullopt;
   return std::ranges::min(status->groups(), {}, &v1::StatusResponse::Group::settled_epoch)
       .settled_epoch();
@@ -64,12 +63,18 @@ Exit carry_out(uint64_t total, const Flags& flags, Target target) {
   uint64_t fewest_left = UINT64_MAX;
   std::optional<uint64_t> gained_in;
   for (;; std::this_thread::sleep_for(kLookEvery)) {
+    const auto status = target.client.status();
+    if (status && status->restart_left_ms() > 0) {
+      return complain(
+          Exit::kFailed,
+          "no shard moves while a restart is under way. Run `tenure restart end`, and repeat this");
+    }
     const auto plan = target.client.rebalance(request);
     if (!plan) return complain(plan.error());
     const uint64_t left = plan->shards_to_move();
     total = std::max(total, left);
     const bool all_heard = plan->unheard_groups().empty();
-    const auto epoch = settled_epoch(target);
+    const auto epoch = settled_epoch(status);
     if (left < fewest_left || !all_heard || !gained_in) gained_in = epoch;
     fewest_left = all_heard ? std::min(fewest_left, left) : UINT64_MAX;
     const bool is_in_vain = gained_in && epoch > *gained_in + kEpochsWithoutGain;

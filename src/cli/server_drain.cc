@@ -58,17 +58,36 @@ Result<Held> count_held(client::Client& client, const Status& status, const Ids&
   return held;
 }
 
-std::string still_led(const Status& status, const Ids& ids) {
+// Only a forced drain is content if no other process of the cell could lead.
+std::string still_led(const Status& status, const Ids& ids, bool force) {
   for (const Status::Group& group : status.groups()) {
     const auto could_lead = [&](const Status::Server& server) {
       return can_take_over(server) && server.cell() == group.cell();
     };
-    if (std::ranges::count(ids, group.leader()) &&
-        std::ranges::any_of(status.servers(), could_lead)) {
-      return fmt::format("server {} still leads group {}", group.leader(), group.id());
-    }
+    if (!std::ranges::count(ids, group.leader())) continue;
+    const bool has_heir = std::ranges::any_of(status.servers(), could_lead);
+    if (!has_heir && force) continue;
+    return fmt::format(
+        "server {} still leads group {}{}", group.leader(), group.id(),
+        has_heir ? "" : ", and no other process of that cell serves. Start one, or add --force");
   }
   return {};
+}
+
+std::string what_stays(const Status& status, const Ids& ids, Held held) {
+  std::string text;
+  if (held.stuck > 0)
+    text = fmt::format(" {} shards stay, because no other candidate of theirs is serving.",
+                       held.stuck);
+  Ids led;
+  for (const Status::Group& group : status.groups()) {
+    if (std::ranges::count(ids, group.leader())) led.push_back(group.id());
+  }
+  if (led.empty()) return text;
+  return fmt::format(
+      "{} It still leads {}, because no other process of its cell serves. Another cell takes over "
+      "once it is stopped.",
+      text, name_all("group", led));
 }
 
 // Such a value is final, so the shard will go to the server, and has to move off it again.
@@ -189,7 +208,7 @@ Result<std::string> drain(Changing& changing, const Ids& ids, DrainFlags flags) 
   if (flags.keep_memory_ms) request.set_keep_memory_ms(*flags.keep_memory_ms);
   Result<Held> held;
   const auto lacking = [&](const Status& status) {
-    if (std::string led = still_led(status, ids); !led.empty()) return led;
+    if (std::string led = still_led(status, ids, flags.force); !led.empty()) return led;
     if (std::string named = still_named(status, ids); !named.empty()) return named;
     held = count_held(changing.target.client, status, ids);
     if (!held) return held.error();
@@ -202,11 +221,9 @@ Result<std::string> drain(Changing& changing, const Ids& ids, DrainFlags flags) 
   };
   return changing.decide(request)
       .and_then([&](const auto& decided) { return changing.await(decided.map_version(), lacking); })
-      .map([&](const Status&) {
-        std::string done = fmt::format("Drained {}.", name_all("server", ids));
-        if (held->stuck == 0) return done;
-        return fmt::format("{} {} shards stay, because no other candidate of theirs is serving.",
-                           done, held->stuck);
+      .map([&](const Status& status) {
+        return fmt::format("Drained {}.{}", name_all("server", ids),
+                           what_stays(status, ids, *held));
       });
 }
 

@@ -12,6 +12,9 @@
 namespace tenure::cli {
 namespace {
 
+// What the help may call an option's number.
+constexpr std::string_view kNamesOfNumbers[] = {"N", "EPOCH", "BYTES", "SERVERS"};
+
 const char* title_of(Section section) {
   switch (section) {
     case Section::kLocalPod:
@@ -42,6 +45,12 @@ std::string refuse_if_empty(const std::string& text) {
   return text.empty() ? "it is empty, as from a variable that is not set" : "";
 }
 
+// An option whose type has been renamed for the help may also take a fraction, a list or a range.
+std::string rewrite_if_whole(std::string& text) {
+  if (text.empty()) return refuse_if_empty(text);
+  return text.find_first_of(".,-", 1) == text.npos ? rewrite_as_decimal<uint64_t>(text) : "";
+}
+
 // CLI11 would read -1 as the greatest number, 010 as 8, and an empty word as 0. An empty word for
 // anything else would pass for an option that was left out, and so might choose another pod.
 void insist_on_plain_words(CLI::App& command) {
@@ -51,6 +60,8 @@ void insist_on_plain_words(CLI::App& command) {
       option->transform(CLI::Validator(rewrite_as_decimal<uint64_t>, ""));
     } else if (type.starts_with("INT")) {
       option->transform(CLI::Validator(rewrite_as_decimal<int64_t>, ""));
+    } else if (std::ranges::count(kNamesOfNumbers, type.substr(0, type.find(':'))) > 0) {
+      option->transform(CLI::Validator(rewrite_if_whole, ""));
     } else if (option->get_expected_min() > 0 && !option->check_lname("token")) {
       option->check(CLI::Validator(refuse_if_empty, ""));
     }

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "cli/remote/zones.h"
+
 namespace tenure::cli {
 namespace {
 
@@ -29,6 +31,12 @@ v1::StatusResponse pod(uint32_t down) {
 }
 
 TEST(Diagnosis, FindsNothingInAHealthyPod) { EXPECT_TRUE(diagnose(pod(0)).empty()); }
+
+TEST(Diagnosis, SaysThatNoShardCanBeCreatedAfterALoss) {
+  v1::StatusResponse status = pod(0);
+  status.mutable_groups(0)->set_numbers_lost_through(90);
+  EXPECT_THAT(diagnose(status).at(0).remedy, HasSubstr("`tenure resume`"));
+}
 
 TEST(Diagnosis, NamesTheServerThatAMoveWaitsFor) {
   v1::StatusResponse status = pod(0);

@@ -172,6 +172,7 @@ TEST_F(ConfigTest, ThePaceMayBeEditedButNotTheShape) {
   for (const auto& [from, to] : {std::pair{"shards = 250000", "shards = 250001"},
                                  {"rack = 0", "rack = 2"},
                                  {"sets = true", "sets = false"},
+                                 {"keepalive = false", "keepalive = true"},
                                  {"epoch_ms = 200", "epoch_ms = 100"},
                                  {"durability = \"disk\"", "durability = \"memory\""}}) {
     EXPECT_THAT(error_after(pod, from, to), HasSubstr("edited after formatting"));

@@ -206,7 +206,8 @@ Finding describe_vacancies(const v1::StatusResponse& status) {
   const auto group = std::ranges::find_if(status.groups(), &Group::has_withheld_shard);
   if (group == status.groups().end()) {
     return {Severity::kCritical, what + ": none of their candidates can take them",
-            "Bring back what is named below, or give those shards other candidates with "
+            "Bring back what is named below, `tenure server undrain` a candidate that is drained, "
+            "or give those shards other candidates with "
             "`tenure shards`."};
   }
   return {
@@ -217,6 +218,21 @@ Finding describe_vacancies(const v1::StatusResponse& status) {
       "daemons, if those compare their copies and propose a primary. "
       "Otherwise find each shard's good copies, and name them with "
       "`tenure shards SHARD=SERVERS --force`. `tenure read` shows which shards have none."};
+}
+
+// While shards are withheld, the finding about those says what to do.
+void look_at_lost_numbers(std::vector<Finding>& findings, const v1::StatusResponse& status) {
+  std::vector<uint32_t> groups;
+  for (const Group& group : status.groups()) {
+    if (group.has_withheld_shard()) return;
+    if (group.numbers_lost_through() > 0) groups.push_back(group.id());
+  }
+  if (groups.empty()) return;
+  findings.push_back({Severity::kWarning,
+                      name_all("group", groups) + ": no new shard can be created, since a recovery "
+                                                  "or a restore may have lost created ones",
+                      "Create those again with `tenure shard create --lost-through`, and then run "
+                      "`tenure resume`."});
 }
 
 }  // namespace
@@ -275,6 +291,7 @@ void look_at_groups(std::vector<Finding>& findings, const v1::StatusResponse& st
     findings.push_back(describe(status, ailment, groups));
 
   if (shards_without_primary(status) > 0) findings.push_back(describe_vacancies(status));
+  look_at_lost_numbers(findings, status);
 
   std::vector<uint32_t> on_trust;
   for (const Group& group : status.groups()) {

@@ -23,6 +23,8 @@ Failback::Failback(const Context& context, GroupId group, const ownership::Table
 std::vector<ownership::Assignment> Failback::next_moves(std::vector<Life> lives,
                                                         const Eligibility& eligibility) {
   const Duration wait = context_.tuning.failback_after;
+  // No seal of an announced restart comes here, and the operator's word must not outlast that.
+  if (table_.settled() > confirmed_in_ + kEpochsForAll) seals_to_rebalance_ = 0;
   const bool is_rebalancing = seals_to_rebalance_ > 0;
   if (wait == 0ns && !is_rebalancing) return {};
   for (size_t server = 0; server < lives.size() && !is_rebalancing; ++server) {
@@ -61,6 +63,7 @@ Imbalance Failback::rebalance(Lives lives, bool confirmed) {
   }
   if (confirmed && !all.empty()) {
     seals_to_rebalance_ = kEpochsForAll;
+    confirmed_in_ = table_.settled();
     empty_looks_ = 0;
   }
 

@@ -30,6 +30,7 @@ class Failback {
   uint64_t& effort_;
   // Clients' moves can unbalance a group for ever, so a rebalance has only the seals that it needs.
   size_t seals_to_rebalance_ = 0;
+  Epoch confirmed_in_;
   // A look covers one slice of the table. So many in a row have found nothing to move, with the
   // servers in this state.
   uint32_t slice_ = 0;

@@ -52,6 +52,7 @@ std::string fingerprint(const PodFile& pod) {
   if (options.groups_per_cell != 0) put(bytes, options.groups_per_cell);
   if (!labels.listed.empty()) put(bytes, labels);
   if (!pod.cells.empty()) put(bytes, pod.cells);
+  if (pod.format > 3) put(bytes, options.keepalive);
   return fmt::format("{:016x}", checksum(bytes, pod.id.value));
 }
 
@@ -183,7 +184,7 @@ void read_formatted(Section& root, PodFile& pod) {
   if (written_fingerprint != fingerprint(pod)) {
     section.reject("fingerprint",
                    "the pod's servers, racks, zones, weights, shards, replicas, candidates, sets, "
-                   "groups, epoch or "
+                   "groups, epoch, keepalive or "
                    "durability were edited after formatting; copy this file from another server");
   }
 }

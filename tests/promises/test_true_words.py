@@ -1,0 +1,58 @@
+"""An operator's command succeeds only if what it promises is so."""
+
+import tenure_pb2 as pb
+from local_pod import SLOW_TO_SUSPECT, eventually, tenure
+from test_changes import server
+from test_maintenance import restart
+
+
+def primaries_of(pod):
+    return [primary for primary, _ in pod.settles()]
+
+
+def test_a_rebalance_is_refused_in_a_restart_and_does_not_outlast_it(make_pod):
+    pod = make_pod(**SLOW_TO_SUSPECT)
+    pod.becomes_whole()
+    server(pod, "drain", 4, "--force")
+    server(pod, "undrain", 4)
+    restart(pod, "begin", "--for", "10m")
+    eventually(lambda: all(pod.status(id).restart_left_ms for id in pod.servers), "all know")
+    assert "restart is under way" in pod.cli("rebalance", "--confirm", check=False).stderr
+    pod.call("Rebalance", pb.RebalanceRequest(confirmed=True))
+    pod.decided(pod.epoch_now() + 10)
+    pod.await_tick(pod.epoch_now() + 70)
+    restart(pod, "end")
+    pod.decided(pod.epoch_now() + 10)
+    assert 4 not in primaries_of(pod) or pod.status().verdicts
+    pod.cli("rebalance", "--confirm")
+    assert 4 in primaries_of(pod)
+
+
+def test_a_drain_does_not_succeed_while_its_server_leads(make_pod):
+    pod = make_pod(servers=10, replicas=3, **SLOW_TO_SUSPECT)
+    pod.becomes_whole()
+    servers = pod.status().servers
+    last, *others = [each.id for each in servers if each.cell != servers[0].cell]
+    for id in others:
+        pod.processes[id].kill()
+    eventually(lambda: last in {group.leader for group in pod.status().groups}, "it leads")
+
+    def says_why():
+        done = server(pod, "drain", last, "--wait", 2, check=False)
+        assert done.returncode == 1
+        return "no other process of that cell serves" in done.stderr
+
+    eventually(says_why, "the drain says what it waits for")
+    pod.processes[others[0]].start()
+    server(pod, "drain", last)
+
+
+def test_a_leading_zero_is_no_sign_of_an_octal_number(make_pod):
+    pod = make_pod(shards="0100")
+    assert pod.status().shards == 100
+    pod.settles()
+
+    def complaint():
+        return tenure("shard", "delete", 7, "--born", "0100", "--dir", pod.dir, check=False).stderr
+
+    eventually(lambda: "not 100" in complaint(), "it is read as a hundred")
