@@ -41,6 +41,7 @@ class Backup {
       while (from < run.from) TENURE_DISK_TRY(copy_piece(from, run.from));
       from = run.to;
     }
+    const uint64_t lost_with_base = lost_bytes;
     for (int tries = 0; !log_.end || from < *log_.end;) {
       const Position before = from;
       TENURE_DISK_TRY(copy_piece(from, Position(UINT64_MAX)));
@@ -53,6 +54,7 @@ class Backup {
       return fail("group {} has no history that can be read; see `tenure doctor`", group);
     }
     unsure_groups += !log_.end;
+    has_lost_since_base_ |= !flags_.since.empty() && lost_bytes > lost_with_base;
     return {};
   }
 
@@ -70,7 +72,8 @@ class Backup {
   // Why it is not whole, each with the next step.
   std::vector<std::string> flaws() const {
     std::vector<std::string> flaws;
-    if (lost_bytes > flags_.accept_lost) {
+    // The base may hold what an older figure was given for, and that must excuse no later loss.
+    if (has_lost_since_base_ ? lost_bytes != flags_.accept_lost : lost_bytes > flags_.accept_lost) {
       flaws.push_back(fmt::format(
           "The pod lacks {0} bytes of its history. Keep the older backups, and see `tenure "
           "doctor`. If that history is gone for good, add --accept-lost {0} from now on.",
@@ -161,22 +164,17 @@ class Backup {
     const bool is_newest = newest && newest->verdict() == v1::ChangeResponse::DECIDED;
     auto map = decode<pod::PodMap>(is_newest ? newest->map() : pod->map());
     if (!map) return fail("the pod's map is unreadable; use the release that the pod runs");
-    map_may_be_old = !is_newest && !is_known_to_all(map->version);
-    const bool has_archives = has_archived();
-    return backup::Closing{*std::move(map), WallTime(pod->now_unix_ns() * 1ns), has_archives};
-  }
-
-  bool has_archived() {
     const auto status = client_.status();
-    return status && std::ranges::any_of(status->servers(), [](const auto& server) {
-             return server.archived_bytes() > 0;
-           });
+    if (!status) return fail("{}", status.error().error_message());
+    map_may_be_old = !is_newest && !is_known_to_all(*status, map->version);
+    const bool has_archives = std::ranges::any_of(
+        status->servers(), [](const auto& server) { return server.archived_bytes() > 0; });
+    return backup::Closing{*std::move(map), WallTime(pod->now_unix_ns() * 1ns), has_archives};
   }
 
   // Processes tell each other of every new map. So one is not behind if it hears them all, or a
   // working leader of every group, and none has a newer.
-  bool is_known_to_all(uint64_t version) {
-    const auto status = client_.status();
+  static bool is_known_to_all(const v1::StatusResponse& status, uint64_t version) {
     const auto is_heard = [](const v1::StatusResponse::Server& server) {
       return server.process_up() || server.standing() == v1::STANDING_REMOVED;
     };
@@ -184,9 +182,9 @@ class Backup {
     const auto is_led = [](const v1::StatusResponse::Group& group) {
       return group.leader() >= 0 && 2 * group.voting_size() > group.memories_size();
     };
-    return status && !is_ahead(*status) && std::ranges::none_of(status->groups(), is_ahead) &&
-           (std::ranges::all_of(status->servers(), is_heard) ||
-            std::ranges::all_of(status->groups(), is_led));
+    return !is_ahead(status) && std::ranges::none_of(status.groups(), is_ahead) &&
+           (std::ranges::all_of(status.servers(), is_heard) ||
+            std::ranges::all_of(status.groups(), is_led));
   }
 
   Result<pod::LogPiece> read_piece(GroupId group, consensus::Position from) {
@@ -213,6 +211,7 @@ class Backup {
   const Flags& flags_;
   const Interrupt& interrupt_;
   Log log_;
+  bool has_lost_since_base_ = false;
 };
 
 Exit run(const Flags& flags, Target target) {

@@ -1,6 +1,7 @@
 #include "cli/remote/beginning.h"
 #include "cli/remote/output.h"
 #include "cli/remote/text.h"
+#include "cli/remote/unstarted_restore.h"
 #include "cli/target.h"
 
 namespace tenure::cli::begin_command {
@@ -29,14 +30,14 @@ void print_for_person(const Beginning& beginning, const std::string& dir) {
   }
 }
 
-Exit run(Target target) {
+Exit run(Target target, std::optional<uint64_t> after_epoch) {
   if (target.dir.empty()) {
     return complain(Exit::kBadInput,
                     "give the folder that `tenure init` or `restore` wrote, as --dir");
   }
   const client::Options& options = target.client.options();
-  const Result<Beginning> beginning =
-      begin_servers(folder_of(target.dir), options, options.call_timeout, /*asks_all=*/true);
+  const Result<Beginning> beginning = begin_servers(
+      folder_of(target.dir), options, options.call_timeout, /*asks_all=*/true, after_epoch);
   if (!beginning) return complain(Exit::kFailed, beginning.error());
   if (target.json) {
     print_json({{"begun_now", beginning->begun_now},
@@ -51,12 +52,15 @@ Exit run(Target target) {
 }
 
 Command::Run define(CLI::App& command) {
+  const auto after_epoch = std::make_shared<std::optional<uint64_t>>();
+  command.add_option("--after-epoch", *after_epoch, kHelpOnLateStart);
   command.footer(
       "Each server begins once, so this is safe to repeat. Any other command with that --dir also\n"
       "lets the servers begin that wait. Exits 1 if a server has yet to begin, or was started "
       "from\n"
       "a second copy of its folder.");
-  return on_pod_as_it_is(command, run);
+  return on_pod_as_it_is(command,
+                         [after_epoch](Target target) { return run(target, *after_epoch); });
 }
 
 const Command kBegin("begin", Section::kOperator,

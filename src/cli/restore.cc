@@ -2,7 +2,9 @@
 
 #include <absl/time/time.h>
 
+#include "base/clock.h"
 #include "cli/command.h"
+#include "cli/remote/unstarted_restore.h"
 #include "server/launch/local_pod.h"
 
 namespace tenure::cli::restore_command {
@@ -31,9 +33,11 @@ std::vector<ServerId> present_servers(const pod::PodMap& map) {
 void describe(const Contents& contents) {
   Epoch settled(UINT64_MAX);
   uint64_t lost_bytes = 0;
+  uint64_t shards = 0;
   for (const Contents::Group& group : contents.groups) {
     settled = std::min(settled, group.table.settled());
     lost_bytes += group.lost_bytes;
+    shards += group.table.shard_count();
   }
   const absl::Time taken_at = absl::FromUnixSeconds(contents.taken_at.time_since_epoch() / 1s);
   fmt::print(
@@ -41,7 +45,7 @@ void describe(const Contents& contents) {
       "{} servers, {} shards, and every group's history through epoch {}.\n",
       contents.path.string(), server::to_text(contents.pod.id),
       absl::FormatTime("%F %T UTC", taken_at, absl::UTCTimeZone()),
-      present_servers(contents.map).size(), contents.map.shards, settled);
+      present_servers(contents.map).size(), shards, settled);
   if (lost_bytes > 0) fmt::print("The pod had lost {} bytes of that history.\n", lost_bytes);
 }
 
@@ -99,7 +103,17 @@ Result<> restore(const Flags& flags, const Contents& contents) {
   for (const auto& [id, address] : *addresses)
     restoration->plan.servers[id.value].address = address;
 
-  return format(flags, *restoration).map([&](PodId id) {
+  const auto note = [&](PodId id) {
+    const server::PodFile& plan = restoration->plan;
+    const UnstartedRestore unstarted{.pod = id,
+                                     .first_pod = plan.lineage->pod,
+                                     .genesis = plan.genesis,
+                                     .epoch = plan.options.epoch_ms * 1ms,
+                                     .lost_through = restoration->lost_through,
+                                     .word_given_at = wall_now()};
+    return unstarted.write(flags.out.empty() ? flags.dir : flags.out).map([&] { return id; });
+  };
+  return format(flags, *restoration).and_then(note).map([&](PodId id) {
     fmt::print(
         "\nRestored it as pod {}, which goes on at epoch {}. Note that for the next restore.\n"
         "The epochs between the backup and that one are unavailable for ever.\n"
@@ -107,6 +121,8 @@ Result<> restore(const Flags& flags, const Contents& contents) {
         "no shard gets a primary by itself. If storage never calls SetCandidates, end that wait\n"
         "with `tenure resume` once the pod runs. Otherwise let the data path compare its copies,\n"
         "or name the good ones with `tenure shards SHARD=SERVERS --force`.\n"
+        "Do so too for the shards of any server that was replaced after the backup.\n"
+        "If it does not start within a minute, its start needs --after-epoch again.\n"
         "Stop the original if it still runs, and give clients the new pod.json.\n\n",
         server::to_text(id), restoration->lost_through + 1);
     if (flags.out.empty()) return fmt::print("  tenure up --dir {}\n", flags.dir);

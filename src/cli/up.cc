@@ -3,6 +3,7 @@
 #include "cli/command.h"
 #include "cli/local/interrupt.h"
 #include "cli/local/live_view.h"
+#include "cli/remote/unstarted_restore.h"
 #include "lab/scenario/scenario.h"
 #include "server/config/option_keys.h"
 
@@ -21,6 +22,7 @@ struct Flags {
   bool stand_ins = false;
   bool detach = false;
   uint16_t first_port = 0;
+  std::optional<uint64_t> after_epoch;
   PodOptions options;
   std::set<std::string_view> given;  // Of `options`.
 };
@@ -62,7 +64,9 @@ Result<LocalPod> resume(const Flags& flags) {
   if (flags.first_port != 0 && !address.ends_with(fmt::format(":{}", flags.first_port))) {
     return fail("the pod in {} keeps its ports, from {} on; leave out --port", flags.dir, address);
   }
-  return pod->check_ports().and_then([&] { return LocalPod::open(flags.dir, lifetime_of(flags)); });
+  return pod->check_ports()
+      .and_then([&] { return allow_start(flags.dir, flags.after_epoch); })
+      .and_then([&] { return LocalPod::open(flags.dir, lifetime_of(flags)); });
 }
 
 Result<LocalPod> create(const Flags& flags) {
@@ -85,6 +89,7 @@ Exit up(const Flags& flags) {
   if (!started) {
     return complain(Exit::kBadInput, started.error());
   }
+  note_started(pod->dir());
 
   if (flags.detach) {
     const auto settled = pod->await_epoch(kFirstEpochPatience, [&] { return interrupt.came(); });
@@ -144,6 +149,7 @@ Command::Run define(CLI::App& command) {
                    "With --keepalive: run `tenure keepalive` as each server's storage daemon");
   command.add_option("--port", flags->first_port,
                      "The first of 4 ports per server. Without: free ones");
+  command.add_option("--after-epoch", flags->after_epoch, kHelpOnLateStart)->needs(dir);
   server::for_each_option(
       [&](const server::OptionKey& key, auto& value) {
         add_setting(command, key, value)

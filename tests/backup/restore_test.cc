@@ -28,13 +28,20 @@ class Files : public testing::Test {
   ~Files() override { std::filesystem::remove_all(folder_); }
 
   server::Path path_of(const char* name) const { return server::Path(folder_) / name; }
-  // All but its finish. It has no history.
-  std::unique_ptr<Writer> write(const char* name, pod::PodMap map, const char* since = nullptr) {
+  // All but its finish. Its history is one entry at each of these positions.
+  std::unique_ptr<Writer> write(const char* name, pod::PodMap map, const char* since = nullptr,
+                                std::initializer_list<uint64_t> positions = {}) {
     const auto base = since ? read_base(path_of(since), path_of(name), pod_.id).value()
                             : std::pair<Base, Inventory>();
     auto writer = Writer::open(path_of(name), base.second).value();
     EXPECT_TRUE(writer->append(Opening{pod_.to_toml()}));
     EXPECT_TRUE(!since || writer->append(base.first));
+    for (const uint64_t at : positions) {
+      const consensus::Position position(at);
+      const Bytes entry =
+          make_entry(consensus::LogId{pod_.id}, position, consensus::EntryKind::kChange, "x");
+      EXPECT_TRUE(writer->append(Stretch{.position = position, .entries = entry}));
+    }
     EXPECT_TRUE(writer->append(Closing{std::move(map)}));
     return writer;
   }
@@ -67,6 +74,30 @@ TEST_F(Files, AnIncrementalOneFailsIfItsBaseIsReplacedMeanwhile) {
   EXPECT_FALSE(slow->finish());
   EXPECT_FALSE(exists(path_of("next")));
   EXPECT_TRUE(write("next", {.version = 3}, "full")->finish());
+}
+
+TEST_F(Files, TheEndOfAWholeChainIsKeptBesideABackupWithHoles) {
+  ASSERT_TRUE(write("full", {}, nullptr, {0})->finish());
+  ASSERT_TRUE(write("next", {}, "full", {100})->finish());
+  EXPECT_NE(write("next", {}, nullptr, {100})->finish().value(), std::nullopt);
+  ASSERT_TRUE(write("other", {}, "full", {100})->finish());
+  EXPECT_EQ(write("other", {}, nullptr, {0, 100})->finish().value(), std::nullopt);
+}
+
+TEST_F(Files, KeepTheChangesThatAreUnderWay) {
+  const pod::PodMap map{
+      .swaps = {{ServerId(1), true}},
+      .machines = {{ServerId(1), 5}},
+      .leaving_alive = {ServerId(0)},
+      .drains = {{.server = ServerId(2), .kept_until = WallTime(2h), .is_checked = true}},
+      .drain_owners = {{ServerId(2), "night shift"}}};
+  ASSERT_TRUE(write("full", map)->finish());
+  Part last;
+  ASSERT_TRUE(read_parts(path_of("full"), [&](Part& part) {
+    last = part;
+    return Result<>();
+  }));
+  EXPECT_TRUE(std::get<Closing>(last).map == map);
 }
 
 TEST_F(Files, TheLastBeforeAnUpgradeIsKept) {

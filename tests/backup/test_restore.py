@@ -499,3 +499,44 @@ def test_a_damaged_backup_restores_nothing(pod, file, tmp_path):
         )
         assert refused.returncode == 2 and words in refused.stderr
         assert not (tmp_path / "new").exists()
+
+
+def test_a_standby_does_not_start_once_another_restore_has_run(pod, restore, file, tmp_path):
+    pod.cli("backup", file)
+    standby = LocalPod(tmp_path / "standby")
+    try:
+        tenure("restore", file, "--dir", standby.dir, "--after-epoch", 0)
+        second = restore(pod)
+        epoch, _ = second.move([0], primary=1)
+        second.down()
+        seen = second.epoch_now()
+        assert "--after-epoch" in standby.cli("up", "--detach", check=False).stderr
+        refused = standby.cli("up", "--detach", "--after-epoch", seen, check=False)
+        assert "`tenure restore` anew" in refused.stderr
+    finally:
+        standby.destroy()
+    third = restore(pod, after_epoch=seen)
+    assert third.move([0], primary=2)[0] > seen
+    assert outcomes_of(third.read(epoch, [0])) == UNAVAILABLE
+
+
+def test_the_check_of_a_backup_counts_created_shards(pod, file):
+    for _ in range(3):
+        tenure("shard", "create", "--dir", pod.dir, "--candidates", "1,2")
+    pod.cli("backup", file)
+    assert "203 shards" in tenure("restore", file).stdout
+
+
+def test_an_old_figure_excuses_no_loss_beyond_the_base(make_pod, file):
+    pod = make_pod(shards=10000)
+    full = file.with_name("full")
+    pod.cli("backup", full)
+    end = max(end for group, _, end in stretches_in(full) if group == 0)
+    churn(pod, 14)
+    pod.rot_everywhere(group=0, position=end + 30_000)
+    flawed = pod.cli(
+        "backup", file, "--since", full, "--accept-lost", 10**9, "--json", check=False
+    )
+    lost_bytes = json.loads(flawed.stdout)["lost_bytes"]
+    assert flawed.returncode == 1 and lost_bytes > 0
+    pod.cli("backup", file, "--since", full, "--accept-lost", lost_bytes)

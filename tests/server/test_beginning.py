@@ -264,3 +264,35 @@ def test_servers_that_no_command_has_seen_never_begin_after_a_recovery(playbook)
     done = playbook.run("read", 0, "--epoch", decided[0]["epoch"], "--timeout", 5)
     assert done.returncode == 1, done.stdout
     playbook.finds_second_copies(SERVERS)
+
+
+def test_a_new_pod_leaves_alone_the_map_that_a_restore_has_left(playbook, make_pod, tmp_path):
+    other = make_pod(servers=3, racks=3, replicas=3)
+    other.cli("shards", "--total", 500_000)
+    other.cli("backup", tmp_path / "backup")
+    tenure("restore", tmp_path / "backup", "--after-epoch", 0, "--out", tmp_path / "drill")
+    for id in SERVERS:
+        playbook.machine(id).mkdir()
+        shutil.copy(tmp_path / f"drill/server-{id}/map", playbook.machine(id))
+    playbook.deploy(SERVERS)
+    assert sorted(playbook.begin()["begun_now"]) == list(SERVERS)
+    status = json.loads(playbook.run("status", "--json").stdout)
+    assert status["shards"] != 500_000
+
+
+def test_restored_folders_ask_again_if_another_restore_may_have_begun(playbook, decided, tmp_path):
+    playbook.run("backup", tmp_path / "backup")
+    playbook.reboot(SERVERS)
+    playbook.dir, rival = tmp_path / "standby", tmp_path / "rival"
+    for out in playbook.dir, rival:
+        tenure("restore", tmp_path / "backup", "--after-epoch", 0, "--out", out)
+    playbook.run("begin", "--timeout", 1, "--after-epoch", 0, dir=rival)
+    playbook.reinstall(SERVERS)
+    for command in "begin", "status":
+        assert "--after-epoch" in playbook.run(command).stderr
+    assert not any(map(playbook.has_votes, SERVERS))
+
+    seen = decided[0]["epoch"] + 10_000
+    assert playbook.run("begin", "--after-epoch", seen, "--timeout", PATIENCE_S).returncode == 0
+    assert playbook.run("resume", "--confirm").returncode == 0
+    assert playbook.decide()[0]["epoch"] > seen

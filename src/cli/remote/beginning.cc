@@ -9,6 +9,7 @@
 
 #include "base/clock.h"
 #include "cli/remote/text.h"
+#include "cli/remote/unstarted_restore.h"
 #include "client/methods.h"
 #include "client/reply.h"
 #include "server/config/beginning.h"
@@ -145,15 +146,44 @@ Result<bool> run_round(const std::filesystem::path& dir, Addresses addresses,
   }
   const bool is_under_way = take_in(starts, unbegun, beginning);
   if (unbegun == *on_disk) return is_under_way;
-  return unbegun.write(dir).map([&] { return is_under_way; });
+  return unbegun.write(dir).map([&] {
+    if (unbegun.servers.empty()) note_started(dir);
+    return is_under_way;
+  });
+}
+
+// Servers that come late to a pod which decides already need no word about other pods.
+bool decides(const Addresses& addresses, const Unbegun& unbegun, const client::Options& options) {
+  for (const auto& [id, address] : addresses) {
+    if (unbegun.servers.contains(id)) continue;
+    const auto status = client::call_once(
+        options, address, client::method::kStatus, v1::StatusRequest(),
+        {.deadline = clock_now() + options.call_timeout, .pod_id = options.pod_id});
+    if (status) return std::ranges::any_of(status->groups(), &v1::StatusResponse::Group::sealed);
+  }
+  return false;
+}
+
+Result<> check_late_start(const std::filesystem::path& dir, const Addresses& addresses,
+                          const client::Options& options, std::optional<uint64_t> after_epoch) {
+  return Unbegun::read(dir).and_then([&](const Unbegun& unbegun) -> Result<> {
+    if (unbegun.servers.empty()) return {};
+    Result<> allowed = allow_start(dir, after_epoch);
+    if (allowed || !decides(addresses, unbegun, options)) return allowed;
+    note_started(dir);
+    return {};
+  });
 }
 
 }  // namespace
 
 Result<Beginning> begin_servers(const std::filesystem::path& dir, const client::Options& options,
-                                Duration patience, bool asks_all) {
+                                Duration patience, bool asks_all,
+                                std::optional<uint64_t> after_epoch) {
   const Result<Addresses> addresses = read_addresses(dir / "pod.json");
   if (!addresses) return tl::unexpected(addresses.error());
+  if (auto allowed = check_late_start(dir, *addresses, options, after_epoch); !allowed)
+    return tl::unexpected(allowed.error());
   Beginning beginning;
   Instant give_up = clock_now() + patience;
   for (bool was_under_way = false;; std::this_thread::sleep_for(kAskAgainAfter)) {

@@ -22,9 +22,10 @@ struct Beginning {
 };
 
 // `dir` is the operator's folder. Waits this long for servers that may yet begin. Those that have
-// begun are asked only if `asks_all`.
+// begun are asked only if `asks_all`. `after_epoch` is as in unstarted_restore.h.
 Result<Beginning> begin_servers(const std::filesystem::path& dir, const client::Options& options,
-                                Duration patience, bool asks_all);
+                                Duration patience, bool asks_all,
+                                std::optional<uint64_t> after_epoch = {});
 
 // Lets no further server begin. A recovery gives up most of a group's memories, and if those have
 // yet to begin, their first folders would be a second majority.

@@ -12,12 +12,22 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Context, dir, servers, token, ca
                                                 key_file)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Contexts, named, current)
 
-std::filesystem::path Contexts::file() {
-  const char* config = std::getenv("XDG_CONFIG_HOME");
+namespace {
+
+std::filesystem::path user_folder(const char* variable, const char* under_home) {
+  const char* named = std::getenv(variable);
   const char* home = std::getenv("HOME");
-  const auto folder = config && *config ? std::filesystem::path(config)
-                                        : std::filesystem::path(home ? home : ".") / ".config";
-  return folder / "tenure" / "contexts.json";
+  const auto folder = named && *named ? std::filesystem::path(named)
+                                      : std::filesystem::path(home ? home : ".") / under_home;
+  return folder / "tenure";
+}
+
+}  // namespace
+
+std::filesystem::path notes_folder() { return user_folder("XDG_STATE_HOME", ".local/state"); }
+
+std::filesystem::path Contexts::file() {
+  return user_folder("XDG_CONFIG_HOME", ".config") / "contexts.json";
 }
 
 Result<Contexts> Contexts::load() {

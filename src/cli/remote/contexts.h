@@ -32,4 +32,7 @@ struct Contexts {
   Result<Context> find(const std::string& name) const;
 };
 
+// Where commands note what a later one on this machine must know. It may be lost at any time.
+std::filesystem::path notes_folder();
+
 }  // namespace tenure::cli

@@ -171,6 +171,15 @@ Result<> visit_chain(Chain& chain, const std::function<Result<>(Part&)>& visit) 
   return visit(chain.back().part);
 }
 
+Result<Inventory> inventory_of(Chain& chain) {
+  Inventory inventory;
+  const auto add = [&](Part& part) {
+    inventory.add(part);
+    return Result<>();
+  };
+  return visit_chain(chain, add).map([&] { return std::move(inventory); });
+}
+
 // Whether `ours` holds all that the backups in a folder do which go on from the one with this
 // checksum.
 bool includes_successors(const Inventory& ours, const server::Path& folder, uint64_t checksum) {
@@ -200,12 +209,18 @@ std::optional<server::Path> name_to_keep(const server::Path& path, const Invento
   std::error_code error;
   if (file_size(path, error) == 0 || error == std::errc::no_such_file_or_directory) return {};
   Result<Source> old = Source::open(path);
-  const Result<Inventory> theirs = old.and_then(&Source::take_inventory);
+  const Result<Inventory> own = old.and_then(&Source::take_inventory);
   // What cannot be read now may be sound, or may be no backup at all.
-  if (!theirs) return kept_name(path, server::random_id());
+  if (!own) return kept_name(path, server::random_id());
   // Only a backup of an earlier format leads back to an earlier release.
   if (old->version < disk::kFormatVersion) return kept_name(path, old->sum);
-  if (ours.includes(*theirs) && includes_successors(ours, path.parent_path(), old->sum)) return {};
+  // An incremental one counts with any bases that it still has, which do not come as far alone.
+  const Inventory theirs = old->base
+                               ? open_chain(path)
+                                     .and_then([](Chain chain) { return inventory_of(chain); })
+                                     .value_or(*own)
+                               : *own;
+  if (ours.includes(theirs) && includes_successors(ours, path.parent_path(), old->sum)) return {};
   return kept_name(path, old->sum);
 }
 
@@ -298,21 +313,18 @@ Result<std::pair<Base, Inventory>> read_base(const server::Path& base, const ser
   if (chain->size() == kLongestChain) {
     return fail("{} ends a chain of {} backups; take a full one", base.string(), kLongestChain);
   }
-  Inventory inventory;
-  inventory.add(chain->back().opening);
-  if (inventory.pod != pod) {
+  Inventory opened;
+  opened.add(chain->back().opening);
+  if (opened.pod != pod) {
     return fail("{} is a backup of another pod; take a full one", base.string());
   }
-  const Result<> read = visit_chain(*chain, [&](Part& part) {
-    inventory.add(part);
-    return Result<>();
-  });
-  if (!read) return fail("{}, or take a full backup", read.error());
+  Result<Inventory> inventory = inventory_of(*chain);
+  if (!inventory) return fail("{}, or take a full backup", inventory.error());
 
   Base next{base.filename(), chain->back().file.size(), chain->back().sum};
   for (GroupId group;; ++group) {
-    const std::vector<Run> runs = inventory.logs.runs_of(group);
-    if (runs.empty()) return std::pair(std::move(next), std::move(inventory));
+    const std::vector<Run> runs = inventory->logs.runs_of(group);
+    if (runs.empty()) return std::pair(std::move(next), *std::move(inventory));
     next.ends.push_back({runs.back().to, runs.back().forks});
   }
 }

@@ -3,10 +3,26 @@
 #include <fmt/format.h>
 
 #include "base/bytes.h"
+#include "pod/pod_map.h"
 #include "server/config/files.h"
 #include "server/config/toml_file.h"
 
 namespace tenure::server {
+namespace {
+
+// The first server.toml names no map, and a playbook may copy it over a successor's. But a map
+// beside it may also have been left by another pod. Only format 1 wrote a successor's map without
+// the name of its pod. One that is damaged counts, so that the process complains of it.
+Path unnamed_map_of(const Config& config) {
+  Path file = config.file.parent_path() / "map";
+  if (std::error_code ignored; !std::filesystem::exists(file, ignored)) return {};
+  const auto map = decode<pod::PodMap>(read_file(file).value_or(""));
+  const bool is_own =
+      !map || map->stamps.pod == config.pod.id || (map->format == 1 && config.pod.format == 1);
+  return is_own ? file : Path();
+}
+
+}  // namespace
 
 Result<ServerFile> ServerFile::read(const Path& file) {
   ServerFile server;
@@ -37,9 +53,6 @@ Result<ServerFile> ServerFile::read(const Path& file) {
     get_path("ram_dir", server.ram_dir);
     get_path("fault_control", server.fault_control);
     root.get("address", server.address);
-    // The first server.toml names no map, and a playbook may copy it over a successor's.
-    const Path map = std::filesystem::absolute(file).parent_path() / "map";
-    if (std::error_code ignored; std::filesystem::exists(map, ignored)) server.map_file = map;
     get_path("map", server.map_file);
     root.reject_the_rest();
     if (root.has("address") && !Address::parse(server.address)) {
@@ -103,6 +116,7 @@ Result<Config> Config::load(const Path& server_file) {
   }
   Config config{*std::move(server), *std::move(pod), *std::move(secrets),
                 std::filesystem::absolute(server_file)};
+  if (config.server.map_file.empty()) config.server.map_file = unnamed_map_of(config);
   if (!config.server.map_file.empty()) {
     // A map begins with its version. Only a process needs the rest, and says if that is damaged.
     const std::string map = read_file(config.server.map_file).value_or("");

@@ -125,7 +125,9 @@ Result<> format_servers(const pod::Layout& layout, const ServerFile& common,
                         const std::vector<Path>& folders, bool run_here, const Past* past) {
   std::vector<Incarnation> incarnations(layout.servers());
   for (Incarnation& incarnation : incarnations) incarnation = Incarnation(random_id());
-  const Bytes map = past ? encode(past->map) : Bytes();
+  pod::PodMap own_map = past ? past->map : pod::PodMap();
+  own_map.stamps.pod = layout.shape().pod;
+  const Bytes map = encode(own_map);
   std::vector<disk::Site> sites(folders.size());
   const auto write_settings = [&](size_t i) {
     ServerFile server = common;

@@ -36,7 +36,7 @@ void NewFolder::vacate() const {
 void remove_files_of_pod(const Path& folder) {
   const std::regex of_a_pod(
       R"(servers|(server|old-disks)-\d+|(ca|tls)\.(pem|key)|pod\.(toml|json)|secrets\.toml|)"
-      R"(admin\.token|stand-ins)");
+      R"(admin\.token|stand-ins|unstarted)");
   std::error_code ignored;
   for (const auto& entry : fs::directory_iterator(folder, ignored)) {
     if (std::regex_match(entry.path().filename().string(), of_a_pod))
