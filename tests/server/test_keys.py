@@ -8,13 +8,14 @@ import ssl
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import grpc
 import pytest
 import tenure_pb2 as pb
 import tenure_pb2_grpc
 from grpc import StatusCode
-from harness import bearer, channel_to, code_of, connect, get, split_address
+from harness import bearer, channel_to, code_of, connect, get, snapshot, split_address
 from http2 import PREFACE, SETTINGS, frame, frames_from
 from local_pod import PATIENCE_S, SLOW_TO_SUSPECT, eventually, tenure
 from machines import plan_for
@@ -269,6 +270,17 @@ def test_a_clients_certificate_has_the_role_of_its_name_until_that_is_taken_away
     machine.reload()
     assert is_cut_off(watch)
     assert code_of(channel(machines, client=store), "Ping") == StatusCode.UNAUTHENTICATED
+
+
+def test_a_clients_certificate_replaces_only_a_clients(formatted):
+    (formatted.dir / "lone.key").write_text("somebody's key")
+    for name, folder in ("ca", formatted.dir), ("lone", formatted.dir), ("tls", formatted[0].dir):
+        before = snapshot(folder)
+        words = "certificate", "client", name, "--dir", formatted.dir, "--out", folder
+        assert "choose another name" in tenure(*words, check=False).stderr
+        assert snapshot(folder) == before
+    keys = {Path(f"{certify(formatted, 'alice', formatted.dir)}.key").read_text() for _ in range(2)}
+    assert len(keys) == 2
 
 
 def test_only_a_current_client_certificate_of_a_trusted_authority_counts(machines, tmp_path):

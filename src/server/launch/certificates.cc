@@ -72,6 +72,12 @@ Result<> issue(const Party& issuer, const std::string& name, int days, Extension
   return write_key(leaf, key).and_then([&] { return write_file(certificate, to_pem(chain)); });
 }
 
+bool holds_clients_certificate(const Path& file) {
+  const Result<Certificates> chain = read_certificates(file);
+  return chain && X509_check_ca(chain->front().get()) == 0 &&
+         X509_get_extended_key_usage(chain->front().get()) == XKU_SSL_CLIENT;
+}
+
 }  // namespace
 
 Authority Authority::make() {
@@ -141,6 +147,13 @@ Result<> Authority::issue_to_client(const std::string& name, const Path& certifi
         return std::isalnum(c) || std::string_view("-_.@").find(c) != std::string_view::npos;
       })) {
     return fail("a client's name is 1 to {} letters, digits and any of -_.@", kMaxNameBytes);
+  }
+  // The files are named after the client, so they may be those of the authority or of a server.
+  for (const Path& file : {certificate, key}) {
+    std::error_code ignored;
+    if (!std::filesystem::exists(file, ignored) || holds_clients_certificate(certificate)) continue;
+    return fail("{} exists, and is not a client's; choose another name or folder, or move it away",
+                file.string());
   }
   return issue(*self_, name, days, {{NID_ext_key_usage, "clientAuth"}}, certificate, key);
 }
