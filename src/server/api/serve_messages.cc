@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "pod/layout.h"
+#include "pod/asking/list_check.h"
 
 namespace tenure::server {
 namespace {
@@ -15,7 +15,7 @@ ServerId server_numbered(uint32_t number) {
 }  // namespace
 
 ServeParts to_parts(const v1::ServeRequest& request) {
-  ServeParts parts;
+  ServeParts parts{.id = request.id()};
   if (request.has_hello()) {
     const auto& hello = request.hello();
     parts.hello = {server_numbered(hello.server()), hello.ttl_ms() * 1ms, hello.resume(),
@@ -33,6 +33,7 @@ ServeParts to_parts(const v1::ServeRequest& request) {
                                         .version = change.version(),
                                         .lost_through = Epoch(change.lost_through())};
     for (const uint32_t server : change.servers()) entry.servers.push_back(server_numbered(server));
+    if (parts.sets) parts.sets = pod::check_list(kMaxServers, entry, /*may_be_any=*/false);
     with_room().changes.push_back(std::move(entry));
   }
   for (const auto& tenure : request.taken_over()) {
@@ -44,6 +45,7 @@ ServeParts to_parts(const v1::ServeRequest& request) {
   for (const auto& release : request.releases()) {
     with_room().releases.push_back({release.shard(), Epoch(release.token())});
   }
+  parts.needs_id = entries > 0;
   if (request.leaving()) with_room().leaving = true;
   if (request.id() != 0 || entries > 0) with_room().has_more = false;
   return parts;

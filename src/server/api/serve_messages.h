@@ -1,6 +1,7 @@
 // Between the messages of Serve and the Node's structs.
 #pragma once
 
+#include "pod/asking/rejection.h"
 #include "pod/serve_calls.h"
 #include "tenure.pb.h"
 
@@ -10,6 +11,9 @@ struct ServeParts {
   std::optional<pod::ServeCall> hello;
   // None if the request only says that the daemon is well. Each is little work for the Node.
   std::vector<pod::ServeRequest> requests;
+  uint64_t id = 0;
+  bool needs_id = false;
+  pod::Accepted sets;  // Whether every one is well formed.
 };
 
 ServeParts to_parts(const v1::ServeRequest& request);

@@ -1,5 +1,6 @@
-// A Serve stream. It only carries messages: every rule is in pod/serving. The Node hands over one
-// response at a time, and the next request is read only once the Node has taken the last.
+// A Serve stream. It checks and carries messages: the rules of a run are in pod/serving. The Node
+// hands over one response at a time, and the next request is read only once the Node has taken the
+// last.
 
 #include <atomic>
 
@@ -47,10 +48,22 @@ class ServeStream : public Rpc::Stream {
         to_parts, [this](ServeParts& parts) { on_request(parts); }, grpc::OK);
   }
 
-  void on_request(ServeParts& parts) {
+  // The Node takes a request in parts, so all of it must be checked before the first.
+  pod::Accepted check(const ServeParts& parts) const {
     if (parts.hello.has_value() == ttl_.has_value()) {
-      return rpc_.finish(grpc::INVALID_ARGUMENT, "the first request needs a hello, and only that");
+      return pod::invalid("the first request needs a hello, and only that");
     }
+    if (parts.needs_id && parts.id <= last_id_) {
+      return pod::invalid("a request that asks for something needs an `id` above the last, {}",
+                          last_id_);
+    }
+    return parts.sets;
+  }
+
+  void on_request(ServeParts& parts) {
+    if (parts.hello) last_id_ = parts.hello->last_id;
+    if (const pod::Accepted sound = check(parts); !sound) return refuse(rpc_, sound.error());
+    last_id_ = std::max(last_id_, parts.id);
     parts_.assign(std::move_iterator(parts.requests.begin()),
                   std::move_iterator(parts.requests.end()));
     if (parts.hello) return open(*std::move(parts.hello));
@@ -121,6 +134,7 @@ class ServeStream : public Rpc::Stream {
   Rpc& rpc_;
   const std::shared_ptr<Shared> shared_ = std::make_shared<Shared>();
   std::optional<Duration> ttl_;  // From the hello on.
+  uint64_t last_id_ = 0;
   Instant heard_;
   RpcLoop::Timer reminder_{api_.loop};
   std::deque<pod::ServeRequest> parts_;  // Of the last request, that the Node has yet to be given.
