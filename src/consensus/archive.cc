@@ -136,15 +136,18 @@ void Archive::look_beyond(Piece lost) {
   if (name == hole_) return fail_with(std::move(lost));
   ++reads_;
   overdue_at_ = environment_.now() + environment_.settings().takeover_limit;
-  read_beyond(environment_, log_, rest, lifetime_.watch(),
-              [this, name, lost = std::move(lost)](const std::vector<Run>& runs) {
-                --reads_;
-                overdue_at_ = kLongAgo;
-                hole_ = name;
-                beyond_hole_.clear();
-                for (const Run& run : runs) beyond_hole_ += run.entries;
-                fail_with(lost);
-              });
+  read_beyond(
+      environment_, log_, rest, lifetime_.watch(),
+      [this, name, lost = std::move(lost)](const std::vector<Run>& runs, const Fetched& shortfall) {
+        --reads_;
+        overdue_at_ = kLongAgo;
+        if (!log_.is_lost(shortfall))
+          return fail_with({lost.range, State::kUnavailable, lost.entries});
+        hole_ = name;
+        beyond_hole_.clear();
+        for (const Run& run : runs) beyond_hole_ += run.entries;
+        fail_with(lost);
+      });
 }
 
 void Archive::fail_with(Piece piece) {

@@ -280,7 +280,11 @@ class Salvage : public std::enable_shared_from_this<Salvage> {
       }
     }
     read_beyond(environment_, std::move(hole), caller_,
-                [this, self = shared_from_this()](std::vector<Run> runs) {
+                [this, self = shared_from_this()](std::vector<Run> runs, const Fetched& shortfall) {
+                  for (const Finding& finding : findings_) {
+                    if (!shortfall.heard_all({finding.memory}))
+                      unread_.push_back(extent_of(finding));
+                  }
                   remains_.beyond = std::move(runs);
                   look_before();
                 });

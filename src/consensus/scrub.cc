@@ -91,7 +91,13 @@ void Scrub::pass_hole(const Log& log, Archive& archive) {
   }
   state_ = State::kBusy;
   read_beyond(environment_, log, {hole, *end}, lifetime_.watch(),
-              [this, end = *end](const std::vector<Run>& runs) {
+              [this, &log, end = *end](const std::vector<Run>& runs, const Fetched& shortfall) {
+                if (!shortfall.heard_all(log.awaited()) ||
+                    !shortfall.heard_all(awaited_former(environment_))) {
+                  state_ = State::kIdle;
+                  fill_after_ = environment_.now() + environment_.settings().retry_after;
+                  return;
+                }
                 state_ = State::kFoundLoss;
                 give_up_until(runs.empty() ? end : runs.front().position);
               });

@@ -56,6 +56,7 @@ class Search : public std::enable_shared_from_this<Search> {
     uint64_t window = kFirstWindowBytes;
     int bad_pages = 0;  // In a row.
     bool timed_out = false;
+    bool is_silent = false;
     Position unread_to;
   };
 
@@ -127,7 +128,10 @@ class Search : public std::enable_shared_from_this<Search> {
     pass_over(cursor, Position(from.value - std::min(from.value, stride)));
   }
 
-  void give_up(Cursor& cursor) { pass_over(cursor, Position(0)); }
+  void give_up(Cursor& cursor) {
+    cursor.is_silent = true;
+    pass_over(cursor, Position(0));
+  }
 
   void pass_over(Cursor& cursor, Position down_to) {
     cursor.unread_to = std::max(cursor.unread_to, std::exchange(cursor.at, down_to));
@@ -137,7 +141,9 @@ class Search : public std::enable_shared_from_this<Search> {
 
   void conclude() {
     for (const Cursor& cursor : cursors_) {
-      if (cursor.unread_to > floor()) found_.unread.push_back({cursor.memory, cursor.unread_to});
+      if (cursor.unread_to <= floor()) continue;
+      found_.unread.push_back({cursor.memory, cursor.unread_to});
+      if (cursor.is_silent) found_.silent.push_back(cursor.memory);
     }
     done_(std::move(found_));
   }

@@ -29,6 +29,7 @@ struct Searched {
   Bytes checkpoint;  // The entry, which is sound. Empty if none was found.
   // The memories that failed a read beyond that, each with the end of the last part that failed.
   std::vector<Extent> unread;
+  std::vector<ServerId> silent;  // Those of them that stopped answering.
 };
 
 // Reads these logs backwards from their ends, to the last sound checkpoint that any of them has.

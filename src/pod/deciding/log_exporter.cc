@@ -27,7 +27,7 @@ void LogExporter::advance() {
 }
 
 std::optional<Reply> LogExporter::copy(Job& job) {
-  if (job.finding_rest && !job.rest) return std::nullopt;
+  if (job.awaits_callback()) return std::nullopt;
   // A deposed leader's log would lack decisions that have been reported.
   if (!job.read_index) job.read_index = leader_.request_read_index();
   const bool confirmed = leader_.is_confirmed(*job.read_index);
@@ -95,7 +95,10 @@ std::optional<Reply> LogExporter::pass_hole(Job& job, LogPiece piece) {
     if (!bracket.is_read_beyond(hole)) return piece;
     job.looking_beyond = true;
     consensus::read_beyond(environment_, leader_.log(), {hole, piece.next}, lifetime_.watch(),
-                           [&job, end = piece.next](const std::vector<consensus::Run>& runs) {
+                           [&job, end = piece.next](const std::vector<consensus::Run>& runs,
+                                                    const consensus::Fetched& shortfall) {
+                             std::ranges::copy(shortfall.silent,
+                                               std::back_inserter(job.fetched->silent));
                              job.end_of_hole = runs.empty() ? end : runs.front().position;
                            });
   }

@@ -29,6 +29,11 @@ class LogExporter {
     bool finding_rest = false;
     consensus::Position rest_from;
     std::optional<std::optional<Bytes>> rest;  // As Leader::find_rest yields it.
+
+    // Each callback points to the job, so the job must stay until then.
+    bool awaits_callback() const {
+      return (fetching && !fetched) || (looking_beyond && !end_of_hole) || (finding_rest && !rest);
+    }
   };
 
   // Empty while it waits for the memories.
