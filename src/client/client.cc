@@ -38,9 +38,11 @@ uint64_t new_request_id() {
 Result<std::unique_ptr<Client>> Client::open(Options options) {
   Result<Access> access = options.check_servers().and_then([&] { return Access::from(options); });
   if (!access) return tl::unexpected(access.error());
-  return Loop::open().map([&](std::unique_ptr<Loop> loop) {
-    return std::unique_ptr<Client>(new Client(
-        std::make_unique<Sessions>(std::move(loop), std::move(options), *std::move(access))));
+  return Loop::open().and_then([&](std::unique_ptr<Loop> loop) {
+    auto sessions =
+        std::make_unique<Sessions>(std::move(loop), std::move(options), *std::move(access));
+    return sessions->start().map(
+        [&] { return std::unique_ptr<Client>(new Client(std::move(sessions))); });
   });
 }
 

@@ -4,6 +4,7 @@
 
 #include "base/clock.h"
 #include "base/cores.h"
+#include "base/thread.h"
 
 namespace tenure::client {
 namespace {
@@ -40,10 +41,10 @@ void Crew::share_out(size_t count, const std::function<void(size_t)>& job) {
 
 void Crew::call_for_help(size_t helpers) {
   for (size_t helper = 0; helper < helpers; ++helper) called_.notify_one();
-  try {
-    while (threads_.size() < helpers) threads_.emplace_back([this] { help(); });
-  } catch (const std::system_error&) {
-    return;  // It does without a thread that cannot be had.
+  while (threads_.size() < helpers) {
+    Result<std::thread> helper = start_thread([this] { help(); });
+    if (!helper) return;  // Fewer will do.
+    threads_.push_back(std::move(*helper));
   }
 }
 

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/clock.h"
+#include "base/thread.h"
 #include "client/life.h"
 #include "client/methods.h"
 
@@ -37,10 +38,12 @@ class KeepAlive::Caller : public std::enable_shared_from_this<Caller> {
     if (thread_.joinable()) thread_.detach();
   }
 
-  void start() {
+  Result<> start() {
     const std::lock_guard lock(mutex_);
-    thread_ = std::thread([self = shared_from_this()] { self->run(); });
-    thread_id_ = thread_.get_id();
+    return start_thread([self = shared_from_this()] { self->run(); }).map([&](std::thread thread) {
+      thread_ = std::move(thread);
+      thread_id_ = thread_.get_id();
+    });
   }
 
   void leave() {
@@ -177,15 +180,14 @@ Result<std::unique_ptr<KeepAlive>> KeepAlive::start(const Options& pod, KeepAliv
   const Options own{.servers = {options.address}};
   Result<Access> access = own.check_servers().and_then([&] { return Access::from(pod); });
   if (!access) return tl::unexpected(access.error());
-  return Loop::open().map([&](std::unique_ptr<Loop> loop) {
-    return std::unique_ptr<KeepAlive>(new KeepAlive(std::make_shared<Caller>(
+  return Loop::open().and_then([&](std::unique_ptr<Loop> loop) {
+    std::unique_ptr<KeepAlive> alive(new KeepAlive(std::make_shared<Caller>(
         std::move(loop), *std::move(access), pod.pod_id, std::move(options))));
+    return alive->caller_->start().map([&] { return std::move(alive); });
   });
 }
 
-KeepAlive::KeepAlive(std::shared_ptr<Caller> caller) : caller_(std::move(caller)) {
-  caller_->start();
-}
+KeepAlive::KeepAlive(std::shared_ptr<Caller> caller) : caller_(std::move(caller)) {}
 
 KeepAlive::~KeepAlive() { leave(); }
 

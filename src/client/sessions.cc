@@ -7,8 +7,10 @@ namespace tenure::client {
 Sessions::Sessions(std::unique_ptr<Loop> loop, Options options, Access access)
     : loop_(std::move(loop)),
       access_(std::move(access)),
-      main_(*loop_, std::move(options), access_, std::random_device()()) {
-  loop_->start([this] { return poll(); });
+      main_(*loop_, std::move(options), access_, std::random_device()()) {}
+
+Result<> Sessions::start() {
+  return loop_->start([this] { return poll(); });
 }
 
 Sessions::~Sessions() {

@@ -16,6 +16,7 @@ class Sessions {
   Sessions(std::unique_ptr<Loop> loop, Options options, Access access);
   ~Sessions();
 
+  Result<> start();
   Session& main() { return main_; }
   // The session that keeps to this address. It lasts as long as the client.
   Session& at(const std::string& address, const std::string& pod_id);

@@ -3,9 +3,9 @@
 #include <condition_variable>
 #include <deque>
 #include <map>
-#include <thread>
 
 #include "base/clock.h"
+#include "base/thread.h"
 
 namespace tenure::fabric {
 namespace {
@@ -29,7 +29,7 @@ struct AddressBook::Pages : std::enable_shared_from_this<Pages> {
 
   // All but the last are called with the mutex held.
   Entry& entry_of(const std::string& host);
-  void start_clerk();
+  bool start_clerk();  // False if no thread can be had.
   void queue_unknown();
   void look_up_now(const std::string& host, Lock& lock);
   void work_as_clerk();
@@ -72,14 +72,18 @@ Result<SocketAddress> AddressBook::find(const Endpoint& endpoint, Instant now) {
   if (now >= entry.next_lookup) {
     entry.next_lookup = kNever;
     if (entry.address) {
-      pages_->queue.push_back(endpoint.host);
-      pages_->start_clerk();
+      if (pages_->start_clerk()) {
+        pages_->queue.push_back(endpoint.host);
+      } else {
+        entry.next_lookup = now + kAfterFailure;
+      }
     } else {
       // The clerk may be held up by some other name.
-      std::thread([pages = pages_, host = endpoint.host] {
+      const Result<> started = start_detached([pages = pages_, host = endpoint.host] {
         Pages::Lock lock(pages->mutex);
         pages->look_up_now(host, lock);
-      }).detach();
+      });
+      if (!started) entry = {tl::unexpected(started.error()), now + kAfterFailure};
     }
   }
   return entry.address.map([&](const SocketAddress& host) { return host.at_port(endpoint.port); });
@@ -94,10 +98,10 @@ AddressBook::Pages::Entry& AddressBook::Pages::entry_of(const std::string& host)
   return entry->second;
 }
 
-void AddressBook::Pages::start_clerk() {
+bool AddressBook::Pages::start_clerk() {
   changed.notify_one();
-  if (std::exchange(has_clerk, true)) return;
-  std::thread([pages = shared_from_this()] { pages->work_as_clerk(); }).detach();
+  return has_clerk =
+             has_clerk || start_detached([pages = shared_from_this()] { pages->work_as_clerk(); });
 }
 
 void AddressBook::Pages::queue_unknown() {

@@ -2,9 +2,8 @@
 
 #include <sys/eventfd.h>
 
-#include <thread>
-
 #include "base/priority.h"
+#include "base/thread.h"
 #include "fabric/exit_word.h"
 
 namespace tenure::fabric {
@@ -27,13 +26,14 @@ ExitWatch::ExitWatch(Context& context, std::function<void()> exited)
 void ExitWatch::arm(Instant now) {
   if (now < arm_after_ || shared_->is_waiting.exchange(true)) return;
   arm_after_ = now + kBetweenArmings;
-  std::thread([file = file_, shared = shared_] {
+  const Result<> started = start_detached([file = file_, shared = shared_] {
     pthread_setname_np(pthread_self(), "exit-watch");
     make_thread_real_time();
     const bool has_exited = ExitWord::await(file);
     shared->is_waiting = false;
     if (has_exited) eventfd_write(shared->doorbell.get(), 1);
-  }).detach();
+  });
+  if (!started) shared_->is_waiting = false;
 }
 
 }  // namespace tenure::fabric

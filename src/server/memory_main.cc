@@ -5,6 +5,7 @@
 #include <cstdlib>
 #include <future>
 
+#include "base/thread.h"
 #include "fabric/disk/file_store.h"
 #include "fabric/disk/first_folder.h"
 #include "fabric/host_driver.h"
@@ -63,8 +64,14 @@ class DiskAlarm {
 
 // To end in mid-sync is no worse than a crash: the witness has what the files lack.
 Result<> stop_or_exit(disk::FileStore& store) {
-  std::future<Result<>> stopped = std::async(std::launch::async, [&] { return store.stop(); });
-  if (stopped.wait_for(kLongestStop) == std::future_status::ready) return stopped.get();
+  std::packaged_task<Result<>()> stop([&] { return store.stop(); });
+  std::future<Result<>> stopped = stop.get_future();
+  Result<std::thread> stopper = start_thread(std::move(stop));
+  if (!stopper) return store.stop();
+  if (stopped.wait_for(kLongestStop) == std::future_status::ready) {
+    stopper->join();
+    return stopped.get();
+  }
   spdlog::error(
       "event=stop_abandoned detail=\"the stop was not clean: the disk hangs. Start this host again "
       "before the machine is rebooted, or its memory will lose its vote\"");

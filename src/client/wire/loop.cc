@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "base/clock.h"
+#include "base/thread.h"
 
 namespace tenure::client {
 
@@ -36,17 +37,21 @@ Result<std::unique_ptr<Loop>> Loop::open() {
 Loop::Loop(Poller poller, Descriptor doorbell)
     : poller_(std::move(poller)), inbox_(std::make_shared<Inbox>(std::move(doorbell))) {}
 
-void Loop::start(std::function<Instant()> poll) {
+Result<> Loop::start(std::function<Instant()> poll) {
   const std::lock_guard lock(inbox_->mutex_);
-  thread_ = std::thread([this, poll = std::move(poll)] {
+  const auto run = [this, poll = std::move(poll)] {
     run_posted();  // Its lock keeps the thread waiting until thread_id_ names it.
     while (!is_stopped_) take_turn(poll());
     while (run_posted()) continue;
+  };
+  return start_thread(run).map([&](std::thread thread) {
+    thread_ = std::move(thread);
+    thread_id_ = thread_.get_id();
   });
-  thread_id_ = thread_.get_id();
 }
 
 void Loop::stop(const std::function<void()>& last) {
+  if (!thread_.joinable()) return;
   TENURE_CHECK(!is_current());
   post([this, &last] {
     is_stopped_ = true;

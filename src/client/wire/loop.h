@@ -55,7 +55,7 @@ class Loop {
   static Result<std::unique_ptr<Loop>> open();
 
   // `poll` runs after each turn. It returns when it is next due, if nothing happens first.
-  void start(std::function<Instant()> poll);
+  Result<> start(std::function<Instant()> poll);
   // Runs `last`, polls no more, and returns when every task has run.
   void stop(const std::function<void()>& last);
   // In place of those two: the calling thread is the loop's, until the condition holds.

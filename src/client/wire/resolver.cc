@@ -1,5 +1,7 @@
 #include "client/wire/resolver.h"
 
+#include "base/thread.h"
+
 namespace tenure::client {
 namespace {
 
@@ -35,12 +37,10 @@ void Resolver::look_up() {
       known->looked_up();
     });
   };
-  try {
-    // A look-up cannot be cancelled, and must not hold up the client's end.
-    std::thread([report, host = host_, port = port_] { report(resolve(host, port, 0)); }).detach();
-  } catch (const std::system_error& error) {
-    report(fail("cannot look {} up: {}", host_, error.what()));
-  }
+  // A look-up cannot be cancelled, and must not hold up the client's end.
+  const Result<> started =
+      start_detached([report, host = host_, port = port_] { report(resolve(host, port, 0)); });
+  if (!started) report(fail("cannot look {} up: {}", host_, started.error()));
 }
 
 }  // namespace tenure::client

@@ -2,7 +2,7 @@
 
 #include <pthread.h>
 
-#include <thread>
+#include "base/thread.h"
 
 namespace tenure::server {
 
@@ -24,12 +24,7 @@ void SideThread::start_next() {
 }
 
 bool SideThread::has_thread() {
-  try {
-    if (!has_thread_) std::thread([this] { run(); }).detach();
-    return has_thread_ = true;
-  } catch (const std::system_error&) {
-    return false;
-  }
+  return has_thread_ = has_thread_ || start_detached([this] { run(); });
 }
 
 void SideThread::run() {

@@ -2,11 +2,10 @@
 
 #include <atomic>
 #include <latch>
-#include <system_error>
-#include <thread>
 #include <utility>
 
 #include "base/cores.h"
+#include "base/thread.h"
 
 namespace tenure::server {
 namespace {
@@ -43,11 +42,7 @@ void write_all(std::vector<WriteBatch::Writer*> writers) {
   const size_t threads = std::min({writers.size() / kLeastWritesForThread, kMostThreads, cores});
   const auto writes = std::make_shared<SharedWrites>(std::move(writers));
   for (size_t started = 1; started < threads; ++started) {
-    try {
-      std::thread([writes] { writes->take_part(); }).detach();
-    } catch (const std::system_error&) {
-      break;  // Fewer will do.
-    }
+    if (!start_detached([writes] { writes->take_part(); })) break;  // Fewer will do.
   }
   writes->take_part();
   writes->wait();

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/bytes.h"
+#include "base/thread.h"
 #include "base/time.h"
 
 namespace tenure::server {
@@ -38,7 +39,18 @@ void KeptFile::keep(std::string contents) {
   changed_.notify_one();
   if (std::exchange(is_writing_, true)) return;
   if (writer_.joinable()) writer_.join();
-  writer_ = std::thread([this] { write_all(); });
+  if (Result<std::thread> writer = start_thread([this] { write_all(); })) {
+    writer_ = std::move(*writer);
+    return;
+  }
+  is_writing_ = false;
+  write(*std::exchange(unwritten_, std::nullopt));
+}
+
+bool KeptFile::write(const std::string& contents) const {
+  const Result<> written = write_file(file_, seal_of(contents) + contents);
+  if (!written) spdlog::warn("event=file_not_kept detail=\"{}\"", written.error());
+  return written.has_value();
 }
 
 void KeptFile::discard() {
@@ -64,10 +76,9 @@ void KeptFile::write_all() {
   while (unwritten_ && !stopping_) {
     std::string contents = *std::exchange(unwritten_, std::nullopt);
     lock.unlock();
-    const Result<> written = write_file(file_, seal_of(contents) + contents);
+    const bool written = write(contents);
     lock.lock();
     if (written) continue;
-    spdlog::warn("event=file_not_kept detail=\"{}\"", written.error());
     if (!changed_.wait_for(lock, kPauseAfterFailedWrite, has_news))
       unwritten_ = std::move(contents);
   }

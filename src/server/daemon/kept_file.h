@@ -18,13 +18,15 @@ class KeptFile {
 
   // Nothing if it is absent or damaged.
   std::optional<std::string> read() const;
-  // Returns at once. It is tried until it succeeds, or newer contents come.
+  // Returns at once. It is tried until it succeeds, or newer contents come. If no thread can be
+  // started, the caller's tries once.
   void keep(std::string contents);
   // Returns when the file is gone. Nothing is kept afterwards.
   void discard();
 
  private:
   std::string seal_of(std::string_view contents) const;
+  bool write(const std::string& contents) const;
   void write_all();
   void stop();
 

@@ -7,6 +7,7 @@
 
 #include <future>
 
+#include "base/thread.h"
 #include "base/time.h"
 #include "server/daemon/heap.h"
 
@@ -51,7 +52,10 @@ bool stop_log() {
     spdlog::details::registry::instance().set_tp(nullptr);
   });
   const std::future<void> drained = drain.get_future();
-  std::thread(std::move(drain)).detach();
+  if (!start_detached(std::move(drain))) {
+    std::this_thread::sleep_for(kStopPatience);
+    return false;
+  }
   return drained.wait_for(kStopPatience) == std::future_status::ready;
 }
 
