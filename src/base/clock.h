@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <ctime>
 
 #include "base/time.h"
 
@@ -9,6 +10,13 @@ namespace tenure {
 
 inline Instant clock_now() { return std::chrono::steady_clock::now(); }
 inline WallTime wall_now() { return std::chrono::system_clock::now(); }
+
+// For how long the calling thread has run.
+inline Duration thread_cpu_time() {
+  timespec time{};
+  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return time.tv_sec * 1s + time.tv_nsec * 1ns;
+}
 
 // Both clocks at one moment. A thread that loses its core between two readings would otherwise find
 // the wall clock ahead by as long as it waited. What error is left makes the wall clock seem

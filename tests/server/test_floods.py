@@ -157,6 +157,46 @@ def test_clients_that_do_not_read_lose_their_calls_and_others_keep_theirs(make_p
         give_up.cancel()
 
 
+@pytest.mark.parametrize("has_writer", [False, True], ids=["alone", "beside-a-writer"])
+def test_what_waits_behind_an_unread_response_counts_against_its_reader(make_pod, has_writer):
+    pod = make_pod(shards=400_000, epoch_ms=20, candidates=3, **SLOW_TO_SUSPECT)
+    pod.await_tick(400)
+    token, pid = pod.json["read_token"], pod.processes[0].pid
+    shed = 'tenure_calls_total{method="Watch",code="RESOURCE_EXHAUSTED"}'
+    late = pb.ProposeRequest(epoch=1, shards=range(1000), primaries=[0] * 1000, tags=[1] * 1000)
+
+    def have_been_shed():
+        if has_writer:
+            pod.call("Propose", late)
+        return metric(pod, shed) >= 300
+
+    with growing_at_most(pid, 320), greet(pod.json["servers"][0]["grpc"]) as link:
+        requests = [pb.WatchRequest(from_epoch=n + 1, keepalive_ms=5) for n in range(400)]
+        calls = [
+            call(2 * n + 1, WATCH, r.SerializeToString(), token) for n, r in enumerate(requests)
+        ]
+        link.sendall(window_for_streams(0) + b"".join(calls))
+        eventually(have_been_shed, "most of the watches have been ended")
+
+
+def test_a_strangers_scrapes_get_a_small_share_of_a_leaders_thread(make_pod):
+    """A crowded machine can only make that share smaller."""
+    pod = make_pod(shards=1 << 18, epoch_ms=1000, **SLOW_TO_SUSPECT)
+    pod.settles([0])
+    for first in range(0, len(pod.shards), 1 << 15):
+        entries = [{"shard": first + n, "servers": [0, 1, 2]} for n in range(1 << 15)]
+        pod.call("SetCandidates", pb.SetCandidatesRequest(entries=entries, force=True))
+    pod.settles([0])
+    leader = pod.status().groups[0].leader
+    schedule = Path(f"/proc/{pod.processes[leader].pid}/schedstat")
+    began, had_worked = time.monotonic_ns(), int(schedule.read_text().split()[0])
+    with meanwhile(lambda _: get(pod.json["servers"][leader]["http"], "/metrics")):
+        time.sleep(3)
+    worked = int(schedule.read_text().split()[0]) - had_worked
+    print("SHARE", worked / (time.monotonic_ns() - began))
+    assert worked < (time.monotonic_ns() - began) / 5
+
+
 def test_a_client_may_cancel_calls_by_the_thousand_and_keep_its_connection(pod):
     watch = pod.call("Watch", pb.WatchRequest())
     for _ in range(3000):

@@ -103,6 +103,7 @@ def test_json_agrees_with_grpc_and_the_page_is_served(pod):
     assert (status["answered_by"], status["servers"][2]["http"]) == (2, address)
     for query in "", "shard=x", "shard=200", "shard=4294967296", "shard=1&from=1&count=257":
         assert get(address, f"/api/history?{query}", token)[0] == 400, query
+    assert get(address, f"/api/history?shard=1&from={2**64 - 1}&count=3", token)[0] == 400
     assert get(address, "/")[1] == (ROOT / "web/index.html").read_text()
     assert get(address, "/../pod.json")[0] == 404
 

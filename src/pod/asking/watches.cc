@@ -231,10 +231,13 @@ Instant Watches::deliver() {
   return std::min(rest_ends_, are_sinks_behind() ? context_.now() + kPauseWhileBehind : kNever);
 }
 
+// All sinks that can tell say the same, and at most one, that of a Serve call, cannot.
 bool Watches::are_sinks_behind() const {
-  if (watches_.empty()) return false;
-  const WatchSink& any = watches_.begin()->second.sink;
-  return any.is_behind && any.is_behind();
+  const auto is_behind = [](const Watch& watch) {
+    return watch.sink.is_behind && watch.sink.is_behind();
+  };
+  return !watches_.empty() &&
+         (is_behind(watches_.begin()->second) || is_behind(watches_.rbegin()->second));
 }
 
 void Watches::take_turn(CallId id, Watch& watch) {

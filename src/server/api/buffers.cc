@@ -8,6 +8,12 @@
 namespace tenure::server {
 namespace {
 
+// Most pieces are of a few bytes, and cost far more than that.
+size_t cost_of(const std::string& piece) {
+  constexpr size_t kBytesOfBookkeeping = 64;
+  return piece.capacity() + kBytesOfBookkeeping;
+}
+
 std::optional<Role> role_with_most(const Buffers::Waiting& calls) {
   std::map<std::optional<Role>, size_t> bytes;
   for (const Rpc* rpc : calls) bytes[rpc->role()] += rpc->share_of_buffers();
@@ -19,17 +25,29 @@ std::optional<Role> role_with_most(const Buffers::Waiting& calls) {
 Buffers::Piece Buffers::keep(std::string bytes) {
   struct Counted {
     Counted(Buffers& buffers, std::string bytes) : buffers(buffers), bytes(std::move(bytes)) {
-      buffers.resized(0, this->bytes.capacity());
+      buffers.resized(0, cost_of(this->bytes));
     }
     Counted(const Counted&) = delete;
     Counted& operator=(const Counted&) = delete;
-    ~Counted() { buffers.resized(bytes.capacity(), 0); }
+    ~Counted() { buffers.resized(cost_of(bytes), 0); }
 
     Buffers& buffers;
     const std::string bytes;
   };
   const auto counted = std::make_shared<Counted>(*this, std::move(bytes));
   return {counted, &counted->bytes};
+}
+
+size_t Buffers::share_of(const Piece& piece) { return cost_of(*piece) / piece.use_count(); }
+
+void Buffers::resized(size_t from, size_t to) {
+  bytes_ += to - from;
+  if (bytes_ <= kMaxBytes || std::exchange(will_shed_, true)) return;
+  const auto soon = [this] {
+    shed();
+    will_shed_ = false;
+  };
+  loop_.defer(soon, RpcLoop::Priority::kAtOnce);
 }
 
 void Buffers::shed() {

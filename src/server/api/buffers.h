@@ -4,6 +4,8 @@
 #include <memory>
 #include <string>
 
+#include "server/api/rpc_loop.h"
+
 namespace tenure::server {
 
 class Rpc;
@@ -19,16 +21,23 @@ class Buffers {
 
   static constexpr size_t kMaxBytes = 128 << 20;
 
+  explicit Buffers(RpcLoop& loop) : loop_(loop) {}
+
   Piece keep(std::string bytes);
-  void resized(size_t from, size_t to) { bytes_ += to - from; }
+  // If that makes them too many, calls are shed in this turn of the loop.
+  void resized(size_t from, size_t to);
   size_t bytes() const { return bytes_; }
+  // One holder's part of what it is counted as.
+  static size_t share_of(const Piece& piece);
   // Not from inside a call's handler.
   void shed();
 
   Waiting waiting;  // The longest first.
 
  private:
+  RpcLoop& loop_;
   size_t bytes_ = 0;
+  bool will_shed_ = false;
 };
 
 }  // namespace tenure::server

@@ -9,7 +9,7 @@ namespace tenure::server {
 GrpcServer::GrpcServer(Backend& backend, Poller poller, Descriptor doorbell)
     : loop_(std::move(poller), std::move(doorbell),
             [&backend] { return backend.injected_lateness(); }),
-      api_{backend, loop_, encodings_},
+      api_{backend, loop_, buffers_, encodings_},
       methods_{{
           {"/tenure.v1.Tenure/Read", Role::kRead, serve_read},
           {"/tenure.v1.Tenure/Propose", Role::kWrite, serve_propose},

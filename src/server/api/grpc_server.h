@@ -37,7 +37,7 @@ class GrpcServer {
   void admit(Rpc& rpc);
 
   RpcLoop loop_;
-  Buffers buffers_;
+  Buffers buffers_{loop_};
   Encodings encodings_{loop_, buffers_};
   Api api_;
   std::array<Method, 24> methods_;

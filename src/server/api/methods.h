@@ -12,6 +12,7 @@ namespace tenure::server {
 struct Api {
   Backend& backend;
   RpcLoop& loop;
+  Buffers& buffers;
   Encodings& encodings;
   DaemonCalls daemon{backend, loop};
   HealthChecks health{backend, loop};

@@ -290,8 +290,8 @@ void Rpc::shed() {
 }
 
 size_t Rpc::share_of_buffers() const {
-  size_t bytes = counted_;
-  for (const Buffers::Piece& piece : outgoing_) bytes += piece->size() / piece.use_count();
+  size_t bytes = counted_ + (served_by_ ? served_by_->share_of_buffers() : 0);
+  for (const Buffers::Piece& piece : outgoing_) bytes += Buffers::share_of(piece);
   return bytes;
 }
 
@@ -311,7 +311,9 @@ void Rpc::stir() {
 }
 
 void Rpc::track_buffers() {
-  const size_t capacity = incoming_.empty() ? 0 : incoming_.capacity();
+  if (outgoing_.empty()) outgoing_.shrink_to_fit();
+  const size_t capacity = (incoming_.empty() ? 0 : incoming_.capacity()) +
+                          outgoing_.capacity() * sizeof(Buffers::Piece);
   buffers_.resized(std::exchange(counted_, capacity), capacity);
   const bool waits = !incoming_.empty() || !outgoing_.empty();
   if (waits == waiting_.has_value()) return;

@@ -37,6 +37,9 @@ class Rpc : public std::enable_shared_from_this<Rpc> {
     Stream(const Stream&) = delete;
     Stream& operator=(const Stream&) = delete;
     virtual ~Stream() = default;
+
+    // Of what waits behind the call's present write.
+    virtual size_t share_of_buffers() const { return 0; }
   };
 
   // Room for a request with too many entries to be told so.
@@ -196,7 +199,7 @@ class Rpc : public std::enable_shared_from_this<Rpc> {
 
   std::string incoming_;
   size_t consumed_ = 0;  // Of `incoming_`.
-  size_t counted_ = 0;   // Its capacity, as Buffers knows it.
+  size_t counted_ = 0;   // Its capacity and that of `outgoing_`, as Buffers knows them.
   bool requests_over_ = false;
   bool came_in_parts_ = false;  // The next request.
   bool is_put_off_ = false;     // Its parsing.

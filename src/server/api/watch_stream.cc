@@ -60,6 +60,12 @@ class WatchStream : public Rpc::Stream {
     rpc_.on_end([this](bool) { let_go(); });
   }
 
+  size_t share_of_buffers() const override {
+    size_t bytes = counted_;
+    for (const Encoded& news : backlog_) bytes += Buffers::share_of(news.bytes);
+    return bytes;
+  }
+
  private:
   struct Encoded {
     Buffers::Piece bytes;
@@ -141,7 +147,14 @@ class WatchStream : public Rpc::Stream {
 
   void on_superseded(pod::Rejection why) { refuse(rpc_, why); }
 
+  // Watches share their pieces, but each has its own list of them.
+  void count_backlog() {
+    const size_t bytes = backlog_.size() * sizeof(Encoded);
+    api_.buffers.resized(std::exchange(counted_, bytes), bytes);
+  }
+
   void send() {
+    count_backlog();
     if (rpc_.writing()) return guard_against_blocking();
     std::vector<Buffers::Piece> response;
     size_t weight = 0;
@@ -151,6 +164,7 @@ class WatchStream : public Rpc::Stream {
       response.push_back(std::move(backlog_.front().bytes));
       backlog_.pop_front();
     }
+    count_backlog();
     if (weight > 0) {
       write(std::move(response));
     } else if (loss_) {
@@ -202,6 +216,7 @@ class WatchStream : public Rpc::Stream {
   void let_go() {
     if (!std::exchange(cancelled_, true)) api_.backend.cancel(handle_);
     backlog_ = {};
+    count_backlog();
     guard_timer_.cancel();
     keepalive_timer_.cancel();
   }
@@ -210,6 +225,7 @@ class WatchStream : public Rpc::Stream {
   Rpc& rpc_;
   Backend::Handle handle_;
   std::deque<Encoded> backlog_;
+  size_t counted_ = 0;  // Its own bytes, as Buffers knows them.
   // Of the backlog, and of what is on its way there.
   std::shared_ptr<std::atomic<size_t>> backlog_weight_ = std::make_shared<std::atomic<size_t>>(0);
   std::optional<Duration> keepalive_;

@@ -186,6 +186,11 @@ class BeastServer : public HttpServer {
 
   void post(std::function<void()> task) override { asio::post(io_, std::move(task)); }
 
+  void after(Duration pause, std::function<void()> task) override {
+    const auto timer = std::make_shared<asio::steady_timer>(io_, pause);
+    timer->async_wait([timer, task = std::move(task)](Error) { task(); });
+  }
+
  private:
   void accept() {
     acceptor_.async_accept([this](Error error, tcp::socket socket) {

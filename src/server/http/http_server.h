@@ -32,6 +32,7 @@ class HttpServer {
   virtual void run(Handler handler) = 0;
   // From any thread: runs the task on the server's.
   virtual void post(std::function<void()> task) = 0;
+  virtual void after(Duration pause, std::function<void()> task) = 0;
 };
 
 }  // namespace tenure::server

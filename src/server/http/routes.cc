@@ -21,6 +21,10 @@ constexpr uint64_t kMaxEpochsPerRequest = 256;
 constexpr size_t kMaxWaitingForPage = 1024;
 // Anyone may scrape, and a count costs a query for each group.
 constexpr Duration kLeastTimeBetweenCounts = 1s;
+// A look for metrics passes over every set on the Node's thread. The next waits so many times as
+// long as that took, so scrapes get only a small share of the thread.
+constexpr int kRestPerLook = 50;
+constexpr Duration kLongestRest = 4s;
 constexpr char kNotRunning[] = "this process is not running; use another server\n";
 
 Response web_file(std::string_view path) {
@@ -114,21 +118,29 @@ void Routes::await(Page& page, Respond respond) {
 // Metrics are worth having whatever has become of gRPC's.
 void Routes::look(Page& page) {
   auto waiting = std::make_shared<std::vector<Respond>>(std::exchange(page.waiting, {}));
-  const auto answer = [this, &page, waiting](const NodeView& view) {
-    http_.post([this, &page, waiting, view] {
+  const auto answer = [this, &page, waiting](const NodeView& view, Duration took) {
+    http_.post([this, &page, waiting, view, took] {
       if (page.needs_groups) count_primaries(view);
       const Response response = page.render(*this, view);
       for (const Respond& respond : *waiting) respond(response);
-      page.looking = false;
-      if (!page.waiting.empty()) look(page);
+      http_.after(std::min(took * kRestPerLook, kLongestRest), [this, &page] {
+        page.looking = false;
+        if (!page.waiting.empty()) look(page);
+      });
     });
   };
   page.looking = backend_.peek([this, &page, answer](const pod::Node& node) {
-    if (page.needs_groups)
-      return answer({node.ready(), node.led_groups(/*counts_primaries=*/true),
-                     node.refusing_groups(), node.map_status(), node.own_status(),
-                     node.verdicts().newest(), node.verdicts().counts()});
-    grpc_.post([answer, ready = node.ready()] { answer({ready}); });
+    if (!page.needs_groups)
+      return grpc_.post([answer, ready = node.ready()] { answer({ready}, {}); });
+    const Duration before = thread_cpu_time();
+    const NodeView view{node.ready(),
+                        node.led_groups(/*counts_primaries=*/true),
+                        node.refusing_groups(),
+                        node.map_status(),
+                        node.own_status(),
+                        node.verdicts().newest(),
+                        node.verdicts().counts()};
+    answer(view, thread_cpu_time() - before);
   });
   if (page.looking) return;
   for (const Respond& respond : *waiting) respond({503, kNotRunning});
@@ -190,7 +202,7 @@ void Routes::serve_epochs(const Request& request, const char* first_key, Respond
   const auto count = parameter(request.query, "count", 1);
   const bool early = parameter(request.query, "early", 0) == 1;
   if (!shard || !first || !count || *shard > UINT32_MAX || *count == 0 ||
-      *count > (*first == 0 ? 1 : kMaxEpochsPerRequest)) {
+      *count - 1 > UINT64_MAX - *first || *count > (*first == 0 ? 1 : kMaxEpochsPerRequest)) {
     return respond({400, fmt::format("the query is shard=S&{}=EPOCH&count=N, with N from 1 to {}\n",
                                      first_key, kMaxEpochsPerRequest)});
   }
