@@ -70,7 +70,7 @@ void FoldedTable::draw_ahead() const {
 std::vector<uint32_t> FoldedTable::take_new_tenures() {
   std::vector<uint32_t> shards;
   const auto look_at = [&](uint32_t index) {
-    const Epoch since = began(index);
+    const Epoch since = table().has_shard(index) ? began(index) : Epoch(0);
     if (std::exchange(told_[index], since) != since)
       shards.push_back(table().draw().shard_of(index));
   };
@@ -96,12 +96,13 @@ Owner FoldedTable::owner_at(uint32_t index) const {
 
 std::optional<Owner> FoldedTable::owner(uint32_t shard) const {
   const uint32_t index = shard / table().draw().groups;
-  return index < table().size() ? std::optional(owner_at(index)) : std::nullopt;
+  return table().has_shard(index) ? std::optional(owner_at(index)) : std::nullopt;
 }
 
 void FoldedTable::for_each(const VisitOwner& visit) const {
-  for (uint32_t index = 0; index < table().size(); ++index)
-    visit(table().draw().shard_of(index), owner_at(index));
+  for (uint32_t index = 0; index < table().size(); ++index) {
+    if (table().has_shard(index)) visit(table().draw().shard_of(index), owner_at(index));
+  }
 }
 
 }  // namespace tenure::client

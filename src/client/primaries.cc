@@ -229,7 +229,8 @@ void Primaries::tell(const std::vector<uint32_t>& shards) {
   const std::shared_ptr<Listener> listener = listener_;
   if (!listener->options.on_tenure) return;
   for (const uint32_t shard : shards) {
-    listener->options.on_tenure(shard, last_known(shard));
+    const std::optional<Owner> owner = last_known(shard);
+    listener->options.on_tenure(shard, listener->options.primary ? owner : owner.value_or(Owner()));
     if (listener->is_gone) return;
   }
 }

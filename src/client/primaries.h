@@ -25,7 +25,8 @@ struct TableOptions {
   // False: a failover shows only once its epoch has settled.
   bool early = true;
   // Runs on the client's thread when a shard's tenure begins, and so for every shard at first.
-  // A table of all shards leaves out a tenure that is over by the time that it hears of it.
+  // A table of all shards leaves out a tenure that is over by the time that it hears of it, and
+  // tells of a deletion by an Owner whose `primary` is -1 and whose `since` is 0.
   // Empty: `primary` has lost the shard. It may drop the table, and is then not called again.
   std::function<void(uint32_t shard, std::optional<Owner>)> on_tenure;
   // False: only look on at `primary`'s shards. That ends no run, and gives no token.

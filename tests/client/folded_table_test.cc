@@ -186,12 +186,19 @@ TEST(FoldedTable, TellsOfBirthsAndDeaths) {
     return folded.take_new_tenures();
   };
   EXPECT_THAT(news_of(ownership::Deaths{{2}}), testing::ElementsAre(2));
-  EXPECT_EQ(folded.owner(2)->primary, ownership::kNoPrimary);
+  EXPECT_FALSE(folded.owner(2));
   const ownership::Births births{{2, ownership::RequestId(1), {}, 3},
                                  {4, ownership::RequestId(2), {}, 3}};
   EXPECT_THAT(news_of(births), testing::ElementsAre(2, 4));
   EXPECT_EQ(folded.owner(2)->since, 3);
   EXPECT_EQ(folded.owner(4)->primary, 3);
+
+  EXPECT_THAT(news_of(ownership::Births{{7, ownership::RequestId(3), {}, 3}}),
+              testing::ElementsAre(7));
+  EXPECT_FALSE(folded.owner(6));
+  std::vector<uint32_t> visited;
+  folded.for_each([&](uint32_t shard, const Owner&) { visited.push_back(shard); });
+  EXPECT_THAT(visited, testing::ElementsAre(0, 1, 2, 3, 4, 7));
 }
 
 }  // namespace

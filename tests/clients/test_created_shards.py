@@ -35,6 +35,13 @@ def test_a_primary_gains_a_created_shard_and_loses_a_deleted_one(client):
     assert len(client.create_shard().candidates.servers) == 2
 
 
+def test_a_number_that_no_shard_has_has_no_candidates(client):
+    client.delete_shard(500, client.create_shard([3], number=500).born)
+    skipped = 500 - client.ping().groups
+    assert client.candidates([500, skipped]) == [None, None]
+    assert client.candidate_sets([500, skipped]) == {500: None, skipped: None}
+
+
 def test_a_creation_without_an_answer_tells_how_to_repeat_it(pod, client):
     pod.settles([0])
     for memory in pod.memories[:3]:

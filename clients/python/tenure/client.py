@@ -163,23 +163,23 @@ class Client:
         request = pb.ReadRequest(epoch=epoch, shards=shards, early=early)
         return self._ask("Read", request)
 
-    def candidates(self, shards: Iterable[int]) -> list[list[int]]:
-        """The servers that may be each shard's primary. Empty: any server."""
+    def candidates(self, shards: Iterable[int]) -> list[list[int] | None]:
+        """The servers that may be each shard's primary. Empty: any server. None: no such shard."""
         deadline = time.monotonic() + self._timeout
         # Without `partial`, a group that is down would look like a server that has failed.
         request = pb.GetCandidatesRequest(shards=shards, partial=True)
         while True:
             sets = self._call("GetCandidates", request, pb.GetCandidatesResponse, deadline)
             if not any(each.unavailable for each in sets.candidates):
-                return [list(each.servers) for each in sets.candidates]
+                return [None if each.vacant else list(each.servers) for each in sets.candidates]
             time.sleep(_REPEAT_PAUSE_S)
 
-    def candidate_sets(self, shards: Iterable[int]) -> dict[int, Candidates]:
+    def candidate_sets(self, shards: Iterable[int]) -> dict[int, Candidates | None]:
         """The same with their versions, leaving out the shards whose groups are unavailable."""
         request = pb.GetCandidatesRequest(shards=shards, partial=True)
         response = self._call("GetCandidates", request, pb.GetCandidatesResponse)
         return {
-            shard: candidates_of(candidates)
+            shard: None if candidates.vacant else candidates_of(candidates)
             for shard, candidates in zip(request.shards, response.candidates, strict=True)
             if not candidates.unavailable
         }
