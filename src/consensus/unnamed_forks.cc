@@ -24,10 +24,11 @@ std::pair<uint64_t, ByteView> cheap_entry_in(ByteView bytes) {
 }
 
 std::optional<Ballot> ballot_of(const LogId& log, Position position, ByteView bytes,
-                                Ballots ballots) {
+                                Ballots ballots, Ballot remembered) {
   const auto [offset, entry] = cheap_entry_in(bytes);
   if (entry.empty() || sound_prefix(log, position + offset, entry) > 0) return std::nullopt;
-  LogId tried{log.pod, log.group, {Fork()}};
+  LogId tried{log.pod, log.group, {Fork{.ballot = remembered}}};
+  if (sound_prefix(tried, position + offset, entry) > 0) return remembered;
   for (uint64_t round = ballots.last_round + 1; round-- > ballots.first_round;) {
     for (ServerId proposer; proposer.value < ballots.proposers; ++proposer) {
       tried.forks[0].ballot = make_ballot(round, proposer);
@@ -45,23 +46,27 @@ void UnnamedForks::note(ServerId memory, Position position, ByteView bytes) {
   const auto checkpoint =
       parse_checkpoint({EntryKind::kCheckpoint, bytes.substr(0, size).substr(kEntryHeaderBytes)});
   const Ballots ballots = checkpoint ? environment_.ballots_of_fork(checkpoint->state) : Ballots();
-  if (ballots.proposers == 0) return;
+  if (ballots.proposers == 0 && environment_.watermark().branch == Ballot()) return;
   suspects_[{position, memory}] = {size <= kProbeBytes / 16 ? position : position + size, ballots};
 }
 
 // The earliest comes first, so that a branch is taken to start where it is first seen.
 void UnnamedForks::guess(LogId log, Ballot above, std::function<void(LogId)> done) {
+  if (!log.forks.empty()) above = std::max(above, log.forks.back().ballot);
+  const Ballot remembered = environment_.watermark().branch;
+  while (remembered <= above && !suspects_.empty() &&
+         suspects_.begin()->second.ballots.proposers == 0)
+    suspects_.erase(suspects_.begin());
   if (suspects_.empty()) return done(std::move(log));
   const auto node = suspects_.extract(suspects_.begin());
   const Position position = node.key().first;
   Suspect suspect = node.mapped();
-  if (!log.forks.empty()) above = std::max(above, log.forks.back().ballot);
   suspect.ballots.first_round = std::max(suspect.ballots.first_round, round_of(above));
   const auto from = environment_.settings().address(memory::Region::kLog, suspect.probe.value);
   environment_.post(
       node.key().second, memory::Read{from, kProbeBytes}, caller_,
       [=, this](const Answer& answer) mutable {
-        const auto ballot = ballot_of(log, suspect.probe, answer.data, suspect.ballots);
+        const auto ballot = ballot_of(log, suspect.probe, answer.data, suspect.ballots, remembered);
         if (ballot > above) {
           std::erase_if(log.forks, [&](const Fork& fork) { return fork.position >= position; });
           log.forks.push_back({position, *ballot});

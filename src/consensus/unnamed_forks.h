@@ -9,7 +9,8 @@ namespace tenure::consensus {
 
 // Release 0.2.0 named a fork only in the buffers, and its branch cannot be read without its ballot.
 // But that is the time of the recovery, which the checkpoint of the fork shows to within seconds.
-// So each ballot of that time is tried, and a checksum says which it was.
+// So each ballot of that time is tried, and a checksum says which it was. So is the one that the
+// watermark names, for a fork whose checkpoint is damaged or shows another time.
 class UnnamedForks {
  public:
   UnnamedForks(Environment& environment, Lifetime::Watch caller)

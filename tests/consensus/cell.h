@@ -75,6 +75,7 @@ class Process : public Environment {
   Words machine;
   std::unique_ptr<Leader> leader;
   std::multiset<Event> events;
+  Ballot remembered_branch;
 
   void allow_rollbacks(uint32_t rollbacks) { settings_.rollbacks = rollbacks; }
   void hear_of_removal(uint32_t memory) { settings_.cell[memory].leaving = true; }
@@ -86,7 +87,7 @@ class Process : public Environment {
   const memory::HostInfo& last_info(ServerId memory) const override;
   Waits& waits() override { return waits_; }
   // It keeps none, so that each script holds for a process that has just started.
-  Watermark watermark() const override { return {}; }
+  Watermark watermark() const override { return {.branch = remembered_branch}; }
   void raise_watermark(const Watermark&) override {}
   void ask_peers(Lifetime::Watch, std::function<void()> done) override { done(); }
   Ballots ballots_of_fork(ByteView state) const override {

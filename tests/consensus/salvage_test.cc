@@ -246,6 +246,17 @@ TEST_F(UnnamedFork, IsFoundWithoutAnyRecord) {
   EXPECT_EQ(b.machine.words, kept);
 }
 
+TEST_F(UnnamedFork, IsFoundByTheWatermarkIfItsCheckpointShowsAnotherTime) {
+  lose_all_but_memory_2();
+  ASSERT_TRUE(recover_at(a, 5000));
+  write_checkpoints(0);
+  b.remembered_branch = a.leader->log().id.forks.back().ballot;
+  lose_all_but_memory_2();
+  lose_journal(2);
+  ASSERT_TRUE(recover_at(b, 6000));
+  EXPECT_EQ(b.machine.words, kept);
+}
+
 TEST_F(UnnamedFork, AndSoAreSeveralInARow) {
   for (const uint64_t round : {50, 70}) {
     lose_all_but_memory_2();
