@@ -40,7 +40,7 @@ std::vector<View::Pin> pins_for(const Table& table, const View& view,
     const bool is_orphan =
         row.is_ended || view.of(row.value.primary).is_gone || view.has_restarted(row.value.primary);
     return is_orphan && row.epoch < epoch && table.allows(proposal) &&
-           !table.is_refused(epoch, proposal);
+           !table.refused().bars(epoch, proposal);
   };
   std::vector<View::Pin> pins;
   const Epoch last = std::min(last_epoch_in_reach(table), view.furthest);

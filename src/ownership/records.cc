@@ -44,12 +44,14 @@ void Codec<Seal>::put(Bytes& out, const Seal& seal) {
   tenure::put(out, Epoch(0));
   tenure::put(out, seal.epoch);
   put_assignments(out, seal.changes);
-  if (seal.untagged.empty() && seal.incarnations.empty() && seal.new_runs.empty() && !seal.view)
+  if (seal.untagged.empty() && seal.incarnations.empty() && seal.new_runs.empty() && !seal.view &&
+      seal.refusals.proposals.empty())
     return;
   ownership::put_index_list(out, seal.untagged);
   tenure::put(out, seal.incarnations);
   tenure::put(out, seal.new_runs);
   tenure::put(out, seal.view);
+  if (!seal.refusals.proposals.empty()) tenure::put(out, seal.refusals);
 }
 
 void Codec<Seal>::get(Reader& in, Seal& seal) {
@@ -63,6 +65,7 @@ void Codec<Seal>::get(Reader& in, Seal& seal) {
   tenure::get(in, seal.incarnations);
   tenure::get(in, seal.new_runs);
   tenure::get(in, seal.view);
+  if (!in.rest().empty()) tenure::get(in, seal.refusals);
 }
 
 }  // namespace tenure

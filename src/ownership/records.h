@@ -21,6 +21,19 @@ struct ServerIncarnation {
   TENURE_FIELDS(server, incarnation)
 };
 
+// Values decided ahead of their epoch's seal: at once, or by a leader that is too late for one.
+struct Early {
+  Epoch epoch;
+  std::vector<Assignment> values;
+  TENURE_FIELDS(epoch, values)
+};
+
+// From now on no proposal of these values wins.
+struct Refusals {
+  std::vector<Early> proposals;
+  TENURE_FIELDS(proposals)
+};
+
 // Settles every epoch up to this one. Those before it are unchanged, but for values decided early.
 struct Seal {
   Epoch epoch;
@@ -32,13 +45,7 @@ struct Seal {
   std::vector<ServerId> new_runs;
   // It places the orphans whose instances in this epoch are still open. It has no runs or pins.
   std::optional<View> view;
-};
-
-// Values decided ahead of their epoch's seal: at once, or by a leader that is too late for one.
-struct Early {
-  Epoch epoch;
-  std::vector<Assignment> values;
-  TENURE_FIELDS(epoch, values)
+  Refusals refusals;  // Of proposals that have waited for this seal.
 };
 
 // A group's checkpoint must fit in one write.
@@ -79,12 +86,6 @@ struct Retirement {
 struct Eviction {
   ServerId server;
   TENURE_FIELDS(server)
-};
-
-// From now on no proposal of these values wins.
-struct Refusals {
-  std::vector<Early> proposals;
-  TENURE_FIELDS(proposals)
 };
 
 // An operator's word that the last loss took no change of these shards' candidates.

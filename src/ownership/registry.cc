@@ -1,13 +1,29 @@
 #include "ownership/registry.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 
 #include "base/planted.h"
+#include "base/random.h"
 #include "ownership/packed.h"
 
 namespace tenure::ownership {
 namespace {
+
+// With a million requests in the filter, one new request in 500 passes for one of them.
+constexpr uint32_t kFilterWords = 1 << 18;
+
+// The word and the bit of each of a request's marks. They are a part of the format.
+std::array<std::pair<uint32_t, uint64_t>, 4> marks_of(RequestId request) {
+  std::array<std::pair<uint32_t, uint64_t>, 4> marks;
+  uint64_t hash = request.value;
+  for (auto& mark : marks) {
+    hash = mix(hash + 1);
+    mark = {hash / 64 % kFilterWords, uint64_t{1} << hash % 64};
+  }
+  return marks;
+}
 
 template <typename T>
 void put_by_index(Bytes& out, const absl::btree_map<uint32_t, T>& items) {
@@ -54,6 +70,13 @@ std::optional<Registry::Outcome> Registry::outcome_of(RequestId request) const {
   return found == by_request_->end() ? std::nullopt : std::optional(found->second);
 }
 
+bool Registry::may_have_forgotten(RequestId request) const {
+  return std::ranges::all_of(marks_of(request), [&](const auto& mark) {
+    const auto word = forgotten_.find(mark.first);
+    return word != forgotten_.end() && (word->second & mark.second) != 0;
+  });
+}
+
 bool Registry::remembers_death(uint32_t index, Epoch born) const {
   return std::ranges::any_of(past_, [&](const Outcome& past) {
     const bool was_refused = past.request != RequestId() && past.born == Epoch();
@@ -94,7 +117,9 @@ void Registry::lift_bars_through(Epoch settled) {
 
 void Registry::remember(Outcome outcome) {
   if (past_.size() == kMostRemembered) {
-    if (by_request_) by_request_->erase(past_.front().request.value);
+    const RequestId oldest = past_.front().request;
+    if (by_request_) by_request_->erase(oldest.value);
+    for (const auto& [word, bit] : marks_of(oldest)) forgotten_[word] |= bit;
     past_.pop_front();
   }
   past_.push_back(outcome);
@@ -113,6 +138,7 @@ Bytes Registry::stored() const {
   put_by_index(out, origins_);
   put_by_index(out, bars_);
   tenure::put(out, std::vector(past_.begin(), past_.end()));
+  if (!forgotten_.empty()) put_by_index(out, forgotten_);
   return out;
 }
 
@@ -126,6 +152,7 @@ std::optional<Registry> Registry::restored(ByteView bytes, uint32_t rows) {
   get_by_index(in, rows, registry.bars_);
   std::vector<Outcome> past;
   tenure::get(in, past);
+  if (!in.rest().empty()) get_by_index(in, kFilterWords, registry.forgotten_);
   if (!in.ok() || !in.rest().empty() || past.size() > kMostRemembered ||
       registry.first_vacant_from(rows)) {
     return std::nullopt;

@@ -47,6 +47,8 @@ class Registry {
   Origin origin_of(uint32_t index) const;
   // It knows every request whose shard exists, and the last kMostRemembered others.
   std::optional<Outcome> outcome_of(RequestId request) const;
+  // True of every request whose outcome it has dropped, and by chance of a few others.
+  bool may_have_forgotten(RequestId request) const;
   bool remembers_death(uint32_t index, Epoch born) const;
   // Up to this epoch, a proposal for the row may have been meant for a shard that is deleted. It is
   // 0 once that epoch has settled.
@@ -76,6 +78,8 @@ class Registry {
   uint32_t vacancies_ = 0;
   absl::btree_map<uint32_t, Origin> origins_;
   std::deque<Outcome> past_;  // The oldest first.
+  // A Bloom filter of the requests that have left past_. It holds only the words that are not 0.
+  absl::btree_map<uint32_t, uint64_t> forgotten_;
   absl::btree_map<uint32_t, Epoch> bars_;
   // It is made at the first look-up, so neither a takeover nor a client's table pays for it.
   mutable std::optional<absl::flat_hash_map<uint64_t, Outcome>> by_request_;

@@ -55,7 +55,7 @@ Choices winners_of(const Table& table, const SealInput& input) {
     for (const Assignment proposal : proposals) {
       TENURE_CHECK(proposal.index < table.size());
       if (!winners.has(proposal.index) && life_of(lives, proposal.value.primary) < Life::kDrained &&
-          table.allows(proposal) && !table.is_refused(input.epoch, proposal)) {
+          table.allows(proposal) && !table.refused().bars(input.epoch, proposal)) {
         winners.add(proposal);
       }
     }

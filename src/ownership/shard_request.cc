@@ -20,6 +20,9 @@ constexpr size_t kMostFailoversBeforeTurnover = Hops::kMostFailovers / 8;
 // Draws go by the plan, so there may be none that has a server of another zone.
 constexpr uint32_t kMostDrawsForZone = 64;
 
+constexpr char kForgottenReason[] =
+    "this request id may have been used long ago. For a new shard, use another id";
+
 // A row that has a list awaits a change that adds shards. One that is barred is left alone too, so
 // that every proposal for the new shard counts.
 uint32_t first_free_from(const Table& table, uint32_t index) {
@@ -67,6 +70,7 @@ tl::expected<ServerList, ShardVerdict> first_set(const Table& table, const Shard
   const auto refuse = [&](std::string reason, Said kind = Said::kRefused) {
     return tl::unexpected(ShardVerdict{kind, request.index, std::move(reason)});
   };
+  if (request.may_be_forgotten) return refuse(kForgottenReason);
   if (table.has_shard(index) && !planted(Bug::kBothRivalsCreate))
     return refuse("another shard has that number", Said::kConflict);
   if (std::string doubt = doubt_about(table, request); !doubt.empty()) return refuse(doubt);
@@ -114,7 +118,12 @@ tl::expected<ServerList, ShardVerdict> first_set(const Table& table, const Shard
 std::optional<ShardVerdict> verdict_on_creation(const Table& table, const ShardRequest& request,
                                                 const Labels* zones) {
   const auto outcome = table.registry().outcome_of(request.id);
-  if (!outcome) return std::nullopt;
+  if (!outcome) {
+    if (!table.registry().may_have_forgotten(request.id)) return std::nullopt;
+    if (request.elsewhere)
+      return ShardVerdict{.elsewhere = request.elsewhere, .may_be_forgotten = true};
+    return ShardVerdict{Said::kRefused, request.index, kForgottenReason};
+  }
   if (outcome->born == Epoch() && !outcome->elsewhere) {
     const auto set = first_set(table, request,
                                request.index ? *request.index : first_free_from(table, 0), zones);

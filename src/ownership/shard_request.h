@@ -20,7 +20,11 @@ struct ShardRequest {
   // In place of `index`: the number of another group that a creation wants. It is noted here first.
   std::optional<uint32_t> elsewhere;
   bool allows_one_zone = false;
-  TENURE_FIELDS(kind, index, id, servers, known_loss, born, elsewhere, allows_one_zone)
+  // The group of its id may have forgotten it. It hears any outcome that it had, and creates
+  // nothing.
+  bool may_be_forgotten = false;
+  TENURE_FIELDS(kind, index, id, servers, known_loss, born, elsewhere, allows_one_zone,
+                may_be_forgotten)
 
   bool is_sound() const;
 };
@@ -33,7 +37,8 @@ struct ShardVerdict {
   std::optional<uint32_t> index;      // The row that it is about.
   std::string reason;                 // Empty if it is decided.
   std::optional<uint32_t> elsewhere;  // If set, the verdict is up to the group of this number.
-  TENURE_FIELDS(kind, index, reason, elsewhere)
+  bool may_be_forgotten = false;      // For the request to that group.
+  TENURE_FIELDS(kind, index, reason, elsewhere, may_be_forgotten)
 };
 
 // Empty if the request needs a record first, which a Turnover makes. `zones` is null unless the pod

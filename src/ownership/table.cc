@@ -51,6 +51,7 @@ Epoch Table::first_news_from(Epoch epoch) const {
 void Table::forget_moves() {
   moves_ = {};
   renewals_.clear();
+  refused_.forget_before(settled_);
   set_news_.forget_through(settled_);
   restored_at_ = settled_;
 }
@@ -145,7 +146,8 @@ bool Table::can_follow(const Change& change) const {
   const Overloaded follows{
       [&](const Seal& seal) {
         return fits(seal.epoch, seal.changes) && are_of_servers(seal.incarnations) &&
-               are_shards(seal.untagged) && std::ranges::is_sorted(seal.new_runs) &&
+               are_shards(seal.untagged) && fits(seal.refusals.proposals) &&
+               std::ranges::is_sorted(seal.new_runs) &&
                (!seal.view || (fits(*seal.view) && seal.view->runs.empty()));
       },
       [&](const View& view) { return fits(view); },
@@ -213,7 +215,7 @@ void Table::apply(const Change& change) {
           [&](Eviction eviction) { evict(eviction.server); },
           [&](const std::vector<OutOfSync>& entries) { change_sets(sets_without(*this, entries)); },
           [&](const HandOver& hand_over) { fail_over({{hand_over.moves}}); },
-          [&](const Refusals& refusals) { refuse(refusals); },
+          [&](const Refusals& refusals) { refused_.add(refusals); },
           [&](const EndedDoubts& ended) { end_doubts(ended); },
           [&](const Births& births) { take_births(births); },
           [&](const Deaths& deaths) { take_deaths(deaths); },
@@ -270,7 +272,7 @@ void Table::settle(const Seal& seal) {
   is_decision_ = true;
   review_outsiders();
   registry_.lift_bars_through(settled_);
-  forget_settled_refusals();
+  refused_.add(seal.refusals);
   TENURE_CHECK(early_.empty() || early_.begin()->first > settled_);
 }
 
@@ -373,26 +375,6 @@ void Table::evict(ServerId server) {
   }
 }
 
-void Table::refuse(const Refusals& refusals) {
-  for (const auto& [epoch, proposals] : refusals.proposals) {
-    for (const Assignment proposal : proposals) refusals_.insert(refusal_of(epoch, proposal));
-  }
-}
-
-Refusals Table::refusals() const {
-  std::vector<Early> refused;
-  for (const auto& [epoch, index, primary, tag] : refusals_) {
-    if (refused.empty() || refused.back().epoch != epoch) refused.push_back({epoch});
-    refused.back().values.push_back({index, {primary, tag}});
-  }
-  return {std::move(refused)};
-}
-
-void Table::forget_settled_refusals() {
-  const auto is_open = [&](const Refusal& refusal) { return std::get<Epoch>(refusal) > settled_; };
-  refusals_.erase(refusals_.begin(), std::ranges::find_if(refusals_, is_open));
-}
-
 void Table::write_off(Epoch through, bool withholds_all) {
   const Epoch known = last_loss_ && !is_decision_ ? last_loss_->known_through : settled_;
   settled_ = std::max(settled_, through);
@@ -410,7 +392,6 @@ void Table::write_off(Epoch through, bool withholds_all) {
   copy_index_ = {};
   ended_.clear();
   doubt_ended_.clear();
-  forget_settled_refusals();
 }
 
 bool Table::are_shards(std::span<const uint32_t> indexes) const {

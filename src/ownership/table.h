@@ -1,7 +1,6 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/btree_set.h>
 
 #include <algorithm>
 #include <map>
@@ -13,6 +12,7 @@
 #include "ownership/hops.h"
 #include "ownership/moves.h"
 #include "ownership/records.h"
+#include "ownership/refused.h"
 #include "ownership/registry.h"
 #include "ownership/rows.h"
 #include "ownership/set_news.h"
@@ -171,6 +171,7 @@ class Table {
   // The pod gives such a shard none until a client that knows of the loss has proposed one, or the
   // doubt has ended. That goes for shards that are added meanwhile too: they may have existed.
   bool is_withheld(uint32_t index) const {
+    if (index >= size()) return withholds_all_;
     return is_in_doubt(index) && (withholds_all_ || chosen_.version_of(index) > 0) &&
            rows_[index].primary == kNoPrimary &&
            rows_.began(index) <= last_loss_->lost_through + 1 && in_force(index).epoch == settled_;
@@ -180,12 +181,8 @@ class Table {
   // has had no roster since it was of format 2.
   uint64_t map_version() const { return std::max(roster_.map_version, old_map_version_); }
 
-  // Of an instance that has not settled.
-  bool is_refused(Epoch epoch, Assignment proposal) const {
-    return !refusals_.empty() && refusals_.contains(refusal_of(epoch, proposal));
-  }
-  Refusals refusals() const;
-  size_t refusal_count() const { return refusals_.size(); }
+  // For the settled epoch, for those that it knows, and for those to come.
+  const Refused& refused() const { return refused_; }
 
   bool can_follow(const Change& change) const;
   // Empty unless the bytes are a change that can follow this state.
@@ -208,11 +205,6 @@ class Table {
 
  private:
   class Pass;
-  using Refusal = std::tuple<Epoch, uint32_t, int32_t, uint32_t>;
-
-  static Refusal refusal_of(Epoch epoch, Assignment proposal) {
-    return {epoch, proposal.index, proposal.value.primary, proposal.value.tag};
-  }
 
   InForce last_decided(Epoch epoch, uint32_t index) const;
   bool names_outsider(uint32_t index) const;
@@ -240,8 +232,6 @@ class Table {
   void end_doubts(const EndedDoubts& ended);
   void change_lists(const NewLists& lists);
   void evict(ServerId server);
-  void refuse(const Refusals& refusals);
-  void forget_settled_refusals();
   bool are_shards(std::span<const uint32_t> indexes) const;
   bool fits(const Failovers& failovers) const;
   bool fits(const View& view) const;
@@ -265,7 +255,7 @@ class Table {
   std::vector<uint8_t> doubt_ended_;
   bool withholds_all_ = false;
   uint64_t old_map_version_ = 0;
-  absl::btree_set<Refusal> refusals_;
+  Refused refused_;
 
   std::map<Epoch, absl::btree_map<uint32_t, Value>> early_;
   Hops hops_;

@@ -56,7 +56,7 @@ Bytes Table::snapshot() const {
   snapshot.withholds_all = withholds_all_;
   snapshot.old_map_version = old_map_version_;
   snapshot.roster = roster_;
-  snapshot.refusals = refusals();
+  snapshot.refusals = refused_.from(settled_);
   snapshot.has_set_news = set_news_.first_from(settled_ + 1) == settled_ + 1;
   return encode(snapshot);
 }
@@ -77,7 +77,7 @@ bool Table::restore(Snapshot snapshot) {
   std::optional<Registry> registry = Registry::restored(snapshot.registry, size());
   if (!snapshot.rows || !registry || size() < uint64_t{first_shards_} + snapshot.unannounced ||
       !fits(snapshot.earlies) || !fits(snapshot.failovers) || !are_shards(snapshot.ended) ||
-      !fits(snapshot.refusals.proposals) || !snapshot.roster.is_sound()) {
+      !snapshot.roster.is_sound()) {
     *this = blank();
     return false;
   }
@@ -96,7 +96,7 @@ bool Table::restore(Snapshot snapshot) {
   for (const uint32_t index : snapshot.ended) ended_[index] = tenure_began(index);
   old_map_version_ = snapshot.old_map_version;
   roster_ = std::move(snapshot.roster);
-  refuse(snapshot.refusals);
+  refused_.add(snapshot.refusals);
   if (snapshot.has_set_news) set_news_.add_all(settled_ + 1, size());
   return true;
 }

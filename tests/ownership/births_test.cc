@@ -169,7 +169,7 @@ TEST_F(Turnovers, GiveNoFreeNumberAfterALossUntilAnOperatorHasSpoken) {
   EXPECT_EQ(create(5).kind, Said::kDecided);
 }
 
-TEST_F(Turnovers, RememberOnlySoManyDeletionsButEveryLivingShard) {
+TEST_F(Turnovers, RememberEveryLivingShardAndRefuseAnIdWhoseOutcomeIsForgotten) {
   create(1);
   std::vector<ShardRequest> requests;
   for (uint64_t id = 2; id < Registry::kMostRemembered + 3; ++id)
@@ -180,7 +180,20 @@ TEST_F(Turnovers, RememberOnlySoManyDeletionsButEveryLivingShard) {
   ask_all(requests);
   EXPECT_EQ(create(1).index, 8);
   EXPECT_EQ(create(3).kind, Said::kDeleted);
-  EXPECT_EQ(create(2).kind, Said::kDecided);
+  EXPECT_EQ(create(2).kind, Said::kRefused);
+  EXPECT_EQ(create(2, 100).kind, Said::kRefused);
+  EXPECT_TRUE(ask_all({{.kind = Kind::kCreate, .id = RequestId(2), .elsewhere = 5}})[0].may_be_forgotten);
+  for (uint64_t id = 100'000; id < 100'020; ++id) EXPECT_EQ(create(id).kind, Said::kDecided);
+}
+
+TEST_F(Turnovers, CreateNothingForAnIdThatItsOwnGroupHasForgotten) {
+  const auto repeat = [&](uint64_t id, uint32_t index) {
+    return ask_all({{.kind = Kind::kCreate, .index = index, .id = RequestId(id), .may_be_forgotten = true}})[0].kind;
+  };
+  create(1, 20);
+  EXPECT_EQ(repeat(1, 20), Said::kDecided);
+  EXPECT_EQ(repeat(2, 21), Said::kRefused);
+  EXPECT_EQ(create(2, 21).kind, Said::kRefused);
 }
 
 TEST(ABirth, WithThreeCandidatesTakes17Bytes) {

@@ -244,7 +244,7 @@ TEST_F(Group, ARefusedProposalWinsNeitherInASealNorInAFailover) {
   table = before;
   seal(proposals);
   EXPECT_EQ(table.values()[0], proposals[1].value);
-  EXPECT_EQ(table.refusal_count(), 0);
+  EXPECT_EQ(table.refused().count_from(table.settled() + 1), 0);
 }
 
 TEST(OldFormats, ReadAsTheyDid) {

@@ -116,6 +116,47 @@ TEST_F(Outsider, StaysRefusedUnderAnotherLeader) {
   EXPECT_EQ(decided_, retagged);
 }
 
+TEST_F(Outsider, IsNotCarriedIntoItsEpochByAnEarlierProposal) {
+  for (const bool at_once : {true, false}) {
+    SetUp();
+    const Epoch epoch = harness().epoch() + pod::kMaxTicksAhead;
+    ASSERT_EQ(await(propose(4, epoch, false, outsider_)), Outcome::kRefused);
+    set_candidates({ServerId(candidate_.primary), ServerId(outsider_.primary)});
+    ASSERT_LT(harness().epoch() + 3, epoch);
+    EXPECT_EQ(await(propose(1, harness().epoch() + 3, at_once, outsider_)), Outcome::kDecided);
+    EXPECT_NE(decided_, outsider_);
+    run_for(harness().plan.shape.epoch * pod::kMaxTicksAhead);
+    EXPECT_EQ(await(propose(2, epoch, false, outsider_)), Outcome::kRefused);
+  }
+}
+
+TEST_F(Outsider, WithTagZeroIsRefusedOnlyOnceThePodCannotChooseItEither) {
+  const ownership::Value untagged{outsider_.primary, 0};
+  const Epoch epoch = harness().epoch() + 40;
+  ASSERT_EQ(await(propose(4, epoch, false, untagged)), Outcome::kRefused);
+  set_candidates({ServerId(outsider_.primary)});
+  run_for(harness().plan.shape.epoch * pod::kMaxTicksAhead);
+  EXPECT_EQ(await(propose(2, epoch, false, untagged)), Outcome::kRefused);
+  EXPECT_EQ(await(propose(2, epoch, false, candidate_)), Outcome::kDecided);
+  EXPECT_NE(decided_, untagged);
+}
+
+TEST_F(Refusals, NeitherARefusalNorALossChangesWithLaterCandidatesOrLeaders) {
+  set_candidates(ids(0, 1));
+  const Epoch epoch = harness().epoch() + 5;
+  const ownership::Value late{1, 5};
+  ASSERT_EQ(await(propose(2, epoch, false)), Outcome::kRefused);
+  ASSERT_EQ(await(propose(2, epoch, false, late)), Outcome::kDecided);
+  set_candidates(ids(2, 3));
+  for (int round = 0; round < 2; ++round) {
+    EXPECT_EQ(await(propose(4, epoch, false)), Outcome::kRefused);
+    EXPECT_EQ(await(propose(4, epoch, false, late)), Outcome::kDecided);
+    for (Process& process : pod().processes) process.crash();
+    for (Process& process : pod().processes) process.start();
+    run_for(10s);
+  }
+}
+
 TEST_F(Outsider, IsRefusedOnlyForEpochsThatARecoveryWritesOff) {
   const Epoch furthest = harness().epoch() + pod::kMaxTicksAhead;
   ASSERT_EQ(propose_and_lose_every_trace(furthest, outsider_), Outcome::kRefused);

@@ -403,6 +403,11 @@ void Splitter::ask(CallId id, GroupId group, Request request, Instant not_before
                    std::function<void(Reply&)> take) {
   Call& call = calls_.at(id);
   ++call.unanswered;
+  std::visit(
+      [&](auto& any) {
+        if constexpr (requires { any.announced; }) any.announced = context_.layout.shards_in(group);
+      },
+      request);
   call.queries.push_back(router_.ask(
       group, std::move(request), not_before,
       [this, id, &call, take = std::move(take)](Reply& reply) {

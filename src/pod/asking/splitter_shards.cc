@@ -63,12 +63,13 @@ Accepted Splitter::shard(CallId id, const ShardCall& call, std::function<void(Sh
 void Splitter::ask_about_shard(CallId id, GroupId group, ShardCall call,
                                std::shared_ptr<ShardAnswer> answer) {
   const Layout& layout = context_.layout;
+  const bool may_be_forgotten = answer->verdict.may_be_forgotten;
   *answer = {{.reason = fmt::format("group {} is busy or unavailable. Repeat this", group)}};
   OneShardRequest request{
       {call.kind, {}, call.request, call.servers, call.lost_through, call.born.value_or(Epoch())},
-      layout.map().version,
-      layout.shards_in(group)};
+      layout.map().version};
   request.shard.allows_one_zone = call.allows_one_zone;
+  request.shard.may_be_forgotten = may_be_forgotten;
   if (call.shard && layout.group_of_shard(*call.shard) == group) {
     request.shard.index = layout.index_of_shard(*call.shard);
   } else {

@@ -21,12 +21,13 @@ struct ProposeRequest {
   Epoch epoch;
   bool at_once = false;
   std::vector<ownership::Assignment> proposals;
-  // These two are by the map and the clock of the process that took the call.
+  // These three are by the map and the clock of the process that took the call.
   uint64_t map_version = 0;
+  uint32_t announced = 0;
   bool is_far = false;
   std::vector<Epoch> known_losses;  // Beside the proposals, as far as the last that knows of one.
   std::vector<Epoch> born;          // Beside the proposals, or empty.
-  TENURE_FIELDS(epoch, at_once, proposals, map_version, is_far, known_losses, born)
+  TENURE_FIELDS(epoch, at_once, proposals, map_version, announced, is_far, known_losses, born)
 
   Epoch known_loss(size_t entry) const {
     return entry < known_losses.size() ? known_losses[entry] : Epoch();
@@ -48,7 +49,8 @@ struct ReadRequest {
 
 struct GetSetsRequest {
   std::vector<uint32_t> indexes;
-  TENURE_FIELDS(indexes)
+  uint32_t announced = 0;  // As in a ProposeRequest.
+  TENURE_FIELDS(indexes, announced)
 };
 
 struct ChangeSetsRequest {
@@ -56,10 +58,11 @@ struct ChangeSetsRequest {
   std::vector<ownership::SetRequest> requests;
   std::vector<Epoch> known_losses;    // Beside the requests.
   std::vector<ServerId> out_of_sync;  // If given, each request may only drop these.
+  uint32_t announced = 0;             // As in a ProposeRequest.
   Epoch known_loss(size_t place) const {
     return place < known_losses.size() ? known_losses[place] : Epoch();
   }
-  TENURE_FIELDS(primary, requests, known_losses, out_of_sync)
+  TENURE_FIELDS(primary, requests, known_losses, out_of_sync, announced)
 };
 
 // It is answered with a ShardAnswer.

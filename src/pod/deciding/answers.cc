@@ -81,6 +81,17 @@ bool is_valid(const Request& request, uint32_t shards) {
   return is_within(request, shards) && !(propose && propose->epoch == Epoch(0));
 }
 
+bool awaits_growth(const ownership::Table& table, const Request& request) {
+  const bool is_behind = std::visit(
+      [&](const auto& any) {
+        if constexpr (requires { any.announced; }) return any.announced > table.announced();
+        return false;
+      },
+      request);
+  return is_behind && (std::holds_alternative<OneShardRequest>(request) ||
+                       !is_within(request, table.announced()));
+}
+
 Values settled_values(const ownership::Table& table, Epoch epoch, const Request& request) {
   Values answer{epoch};
   answer.values.resize(entries_of(request));

@@ -30,6 +30,8 @@ size_t weight_of(const Request& request);
 uint64_t effort_to_judge(const ownership::Table& table, const ChangeSetsRequest& change);
 // Whether a peer in good order could have sent it to a group of so many shards.
 bool is_valid(const Request& request, uint32_t shards);
+// Whether it names a shard that its caller's map has added, and the log has not.
+bool awaits_growth(const ownership::Table& table, const Request& request);
 
 // For a proposal or read about an epoch that has not settled.
 Values early_values(const ownership::Table& table, const Request& request);

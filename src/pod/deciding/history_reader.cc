@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "pod/deciding/answers.h"
+#include "pod/deciding/referee.h"
 
 namespace tenure::pod {
 namespace {
@@ -60,8 +61,14 @@ bool HistoryReader::answer_at_hand(const Incoming& incoming) {
   const ownership::Table* table = is_last ? &table_ : ledger_.find(epoch);
   if (!table) return false;
   const uint64_t undone = table->moves_undone();
-  respond_(incoming, watch ? publisher_.answer(*table, *watch)
-                           : Reply(settled_values(*table, epoch, request)));
+  if (watch) {
+    respond_(incoming, publisher_.answer(*table, *watch));
+  } else {
+    Values values = settled_values(*table, epoch, request);
+    if (const auto* propose = std::get_if<ProposeRequest>(&request))
+      values.refused = refused_in(context_.layout, *table, *propose, values);
+    respond_(incoming, std::move(values));
+  }
   effort_ += (table->moves_undone() - undone) / kMovesUndonePerEffort;
   return true;
 }

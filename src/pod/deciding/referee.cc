@@ -8,8 +8,10 @@ namespace {
 using ownership::Assignment;
 using Source = ownership::CandidateStore::Source;
 
-// Each stays in the checkpoints until its epoch has settled.
-constexpr size_t kMostRefusals = 1 << 16;
+// Epochs beyond the pod's century have no ticks of their own, and so never come near.
+bool never_ticks(const Layout& layout, Epoch epoch) {
+  return layout.tick_of(epoch) == layout.tick_of(epoch - 1);
+}
 
 }  // namespace
 
@@ -18,15 +20,16 @@ bool Referee::is_too_far(Epoch epoch) const {
 }
 
 bool Referee::awaits_roster(const ProposeRequest& request) const {
-  return request.map_version > table_.roster().map_version;
+  return request.map_version > table_.roster().map_version ||
+         request.announced > table_.announced();
 }
 
 bool Referee::may_decide_at_once(const ProposeRequest& request, uint32_t entry) const {
   const Assignment proposal = request.proposals[entry];
-  if (awaits_roster(request) || table_.is_refused(request.epoch, proposal)) return false;
+  if (awaits_roster(request) || table_.refused().bars(request.epoch, proposal)) return false;
   if (is_passed_over(request, entry)) return false;
   const ServerId server(proposal.value.primary);
-  if (is_outsider(proposal)) {
+  if (is_outsider(request, proposal)) {
     const bool has_set = table_.chosen().version_of(proposal.index) > 0;
     return planted(has_set ? Bug::kAtOnceIgnoresSet : Bug::kAtOnceIgnoresList);
   }
@@ -47,37 +50,36 @@ std::vector<std::span<const Assignment>> Referee::admitted(const ProposeRequest&
 }
 
 // Where somebody has set the candidates, the server may have been one when an earlier try came, and
-// may be one again at the tick. A recovery can lose a refusal, and writes off only the epochs that
-// were near. So a proposal for a far epoch is never refused, unless that epoch never comes.
+// may be one again at the tick. Should it become one, the pod itself may choose it, with tag 0.
+// A recovery can lose a refusal, and writes off only the epochs that were near. So a proposal for a
+// far epoch is never refused, unless that epoch never comes.
 std::optional<std::vector<Assignment>> Referee::refusals_in(const ProposeRequest& request) const {
   std::vector<Assignment> refusals;
+  if (never_ticks(layout_, request.epoch)) return refusals;
   for (const Assignment proposal : request.proposals) {
-    if (can_never_win(request.epoch, proposal)) continue;
-    if (is_too_far(request.epoch) || !is_outsider(proposal)) return std::nullopt;
+    if (table_.refused().has(request.epoch, proposal)) continue;
+    if (is_too_far(request.epoch) || !is_outsider(request, proposal)) return std::nullopt;
     if (table_.early_value(request.epoch, proposal.index) || planted(Bug::kRefuseWhilePending)) {
       continue;
     }
-    if (table_.chosen().source_of(proposal.index) != Source::kDrawn) return std::nullopt;
+    if (proposal.value.tag == 0 || table_.chosen().source_of(proposal.index) != Source::kDrawn)
+      return std::nullopt;
     refusals.push_back(proposal);
   }
   return refusals;
 }
 
 bool Referee::has_room_for_refusals(size_t count) const {
-  return table_.refusal_count() + count <= kMostRefusals;
+  return table_.refused().count_from(table_.settled() + 1) + count <= kMostRefusals;
 }
 
-std::vector<uint32_t> Referee::refused(const ProposeRequest& request, const Values& answer) const {
-  std::vector<uint32_t> entries;
-  for (uint32_t entry = 0; entry < request.proposals.size(); ++entry) {
-    const Assignment proposal = request.proposals[entry];
-    const bool is_refused = std::ranges::binary_search(answer.undecided, entry)
-                                ? can_never_win(request.epoch, proposal) ||
-                                      (planted(Bug::kRefuseWhilePending) && is_outsider(proposal))
-                                : answer.values[entry] != proposal.value && is_outsider(proposal);
-    if (is_refused) entries.push_back(entry);
-  }
-  return entries;
+// Where a value was decided early, another try may have been told of it.
+std::vector<Assignment> Referee::refusals_at_seal(const ProposeRequest& request) const {
+  std::vector<Assignment> refusals;
+  std::ranges::copy_if(request.proposals, std::back_inserter(refusals), [&](Assignment proposal) {
+    return is_outsider(request, proposal) && !table_.early_value(request.epoch, proposal.index);
+  });
+  return refusals;
 }
 
 bool Referee::overlooks_loss(const ProposeRequest& request, uint32_t entry) const {
@@ -94,14 +96,27 @@ bool Referee::may_mistake_shard(const ProposeRequest& request, uint32_t entry) c
          (request.is_far && table_.born(index) != Epoch());
 }
 
-bool Referee::is_outsider(Assignment proposal) const {
+// A number that the log has yet to add only seems to be vacant.
+bool Referee::is_outsider(const ProposeRequest& request, Assignment proposal) const {
+  if (proposal.index >= table_.announced() && proposal.index < request.announced) return false;
   return proposal.value.primary != ownership::kNoPrimary && !table_.allows(proposal);
 }
 
-// Epochs beyond the pod's century have no ticks of their own, and so never come near.
-bool Referee::can_never_win(Epoch epoch, Assignment proposal) const {
-  return table_.is_refused(epoch, proposal) ||
-         (layout_.tick_of(epoch) == layout_.tick_of(epoch - 1) && is_too_far(epoch));
+std::vector<uint32_t> refused_in(const Layout& layout, const ownership::Table& table,
+                                 const ProposeRequest& request, const Values& answer) {
+  if (never_ticks(layout, request.epoch)) return answer.undecided;
+  std::vector<uint32_t> entries;
+  const bool is_hasty = planted(Bug::kRefuseWhilePending);
+  if (!table.refused().has_any_in(request.epoch) && !is_hasty) return entries;
+  for (uint32_t entry = 0; entry < request.proposals.size(); ++entry) {
+    const Assignment proposal = request.proposals[entry];
+    const bool has_won = answer.values[entry] == proposal.value &&
+                         !std::ranges::binary_search(answer.undecided, entry);
+    if (!has_won &&
+        (is_hasty ? !table.allows(proposal) : table.refused().has(request.epoch, proposal)))
+      entries.push_back(entry);
+  }
+  return entries;
 }
 
 }  // namespace tenure::pod

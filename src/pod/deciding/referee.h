@@ -7,9 +7,12 @@ namespace tenure::pod {
 
 // Judges clients' proposals for one group's leader. REFUSED promises that a value never wins, and
 // callers repeat their calls, so another try of it may be anywhere on its way. It is therefore said
-// only once the log holds another value for the instance, or the refusal itself.
+// only if the log holds the refusal, and then to every try, for ever.
 class Referee {
  public:
+  // Of those that await their epochs, and of those in one seal. Both go into checkpoints.
+  static constexpr size_t kMostRefusals = 1 << 16;
+
   Referee(const Layout& layout, const ownership::Table& table, const Ticks& ticks)
       : layout_(layout), table_(table), ticks_(ticks) {}
 
@@ -27,8 +30,8 @@ class Referee {
       const ProposeRequest& request) const;
   // Whether so many more may go into the log.
   bool has_room_for_refusals(size_t count) const;
-  // The entries of an answer that are refused, rising.
-  std::vector<uint32_t> refused(const ProposeRequest& request, const Values& answer) const;
+  // Those that the next record refuses, if it is the seal of their epoch.
+  std::vector<ownership::Assignment> refusals_at_seal(const ProposeRequest& request) const;
 
  private:
   // Whether it would end its shard's wait after a loss of which its maker does not know. It is only
@@ -40,12 +43,15 @@ class Referee {
     return overlooks_loss(request, entry) || may_mistake_shard(request, entry);
   }
   // Whether its server is not a candidate.
-  bool is_outsider(ownership::Assignment proposal) const;
-  bool can_never_win(Epoch epoch, ownership::Assignment proposal) const;
+  bool is_outsider(const ProposeRequest& request, ownership::Assignment proposal) const;
 
   const Layout& layout_;
   const ownership::Table& table_;
   const Ticks& ticks_;
 };
+
+// The entries of an answer that are refused, rising. The table is the one that gave the answer.
+std::vector<uint32_t> refused_in(const Layout& layout, const ownership::Table& table,
+                                 const ProposeRequest& request, const Values& answer);
 
 }  // namespace tenure::pod

@@ -197,6 +197,9 @@ bool RequestQueue::awaits_roster(const Request& request) const {
   if (const auto version = map_of_ruling(request)) return *version > table_.roster().map_version;
   const auto* one = std::get_if<OneShardRequest>(&request);
   if (one && one->map_version > table_.roster().map_version) return true;
+  // A proposal keeps its turn meanwhile, and the referee allows for that.
+  if (!std::holds_alternative<ProposeRequest>(request) && awaits_growth(table_, request))
+    return true;
   const bool needs_lists =
       is_about_sets(request) || std::holds_alternative<RebalanceRequest>(request);
   return needs_lists && lacks_old_lists(context_.layout, table_);
@@ -204,8 +207,8 @@ bool RequestQueue::awaits_roster(const Request& request) const {
 
 // Proposals at once may have been waiting for this roster too.
 void RequestQueue::note_roster() {
-  const uint64_t version = table_.roster().map_version;
-  if (std::exchange(roster_noted_, version) == version) return;
+  const std::pair followed(table_.roster().map_version, table_.announced());
+  if (std::exchange(roster_noted_, followed) == followed) return;
   std::ranges::move(std::exchange(awaiting_roster_, {}), std::back_inserter(unsorted_));
   for (auto& [epoch, held] : awaiting_seal_) {
     const auto at_once = std::ranges::stable_partition(held, std::not_fn(is_at_once));
@@ -415,7 +418,8 @@ void RequestQueue::answer_confirmed(Incoming incoming) {
 void RequestQueue::respond(const Incoming& incoming, Reply reply) {
   if (auto* values = std::get_if<Values>(&reply)) {
     const auto* propose = std::get_if<ProposeRequest>(&incoming.query.request);
-    if (propose) values->refused = referee_.refused(*propose, *values);
+    if (propose && propose->epoch > table_.settled())
+      values->refused = refused_in(context_.layout, table_, *propose, *values);
   }
   if (auto* news = std::get_if<WatchReply>(&reply)) {
     news->held_back = log_behind();

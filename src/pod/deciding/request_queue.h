@@ -98,6 +98,7 @@ class RequestQueue {
   bool rule();
   bool change_sets();
   bool refuse();
+  ownership::Refusals refusals_through(Epoch epoch) const;
   Assigner::Proposals proposals_for(Epoch epoch);
 
   // In request_queue_tenures.cc. The first three need the leader to be idle.
@@ -121,7 +122,7 @@ class RequestQueue {
   const Referee referee_{context_.layout, table_, ticks_};
   const Rulings rulings_{context_.layout, group_, table_};
   Publisher publisher_{context_, group_, leader_, table_, effort_};
-  uint64_t roster_noted_ = 0;
+  std::pair<uint64_t, uint32_t> roster_noted_;  // Its version, and the rows that were announced.
   Epoch settled_;
   Duration settle_time_{};
   uint64_t settled_by_map_ = 0;

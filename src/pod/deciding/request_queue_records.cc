@@ -163,6 +163,7 @@ void RequestQueue::seal(Epoch epoch) {
   TENURE_CHECK(epoch <= ticks_.current());
   ownership::Seal seal = assigner_.seal(epoch, proposals_for(epoch));
   seal.new_runs = begin_runs(epoch);
+  seal.refusals = refusals_through(epoch);
   admission_.note_deciding(group_);
   append(std::move(seal));
   ask_for_releases(epoch);
@@ -270,6 +271,23 @@ bool RequestQueue::refuse() {
   }
   if (count > 0) append(std::move(record));
   return count > 0;
+}
+
+// Those for which a seal has no room are told what was decided, as any loser is.
+ownership::Refusals RequestQueue::refusals_through(Epoch epoch) const {
+  ownership::Refusals refusals;
+  size_t room = Referee::kMostRefusals;
+  for (auto held = awaiting_seal_.begin(); held != awaiting_seal_.upper_bound(epoch); ++held) {
+    for (const Incoming& incoming : held->second) {
+      const auto* propose = std::get_if<ProposeRequest>(&incoming.query.request);
+      if (!propose) continue;
+      auto refused = referee_.refusals_at_seal(*propose);
+      refused.resize(std::min(refused.size(), room));
+      room -= refused.size();
+      if (!refused.empty()) refusals.proposals.push_back({held->first, std::move(refused)});
+    }
+  }
+  return refusals;
 }
 
 Assigner::Proposals RequestQueue::proposals_for(Epoch epoch) {

@@ -27,10 +27,7 @@ std::optional<ownership::ShardVerdict> shard_verdict(const Layout& layout,
 }  // namespace
 
 void RequestQueue::sort_shard_request(Incoming incoming) {
-  const auto& request = std::get<OneShardRequest>(incoming.query.request);
-  if (request.announced > table_.announced()) {
-    too_early_.push_back(std::move(incoming));
-  } else if (shard_verdict(context_.layout, table_, incoming)) {
+  if (shard_verdict(context_.layout, table_, incoming)) {
     await_confirmation(std::move(incoming));
   } else {
     turning_over_.push(std::move(incoming));
