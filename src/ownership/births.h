@@ -27,8 +27,27 @@ struct Births : std::vector<Birth> {
 struct RefusedRequest {
   RequestId request;
   std::optional<uint32_t> elsewhere;  // The one number, of another group, that it may still create.
-  TENURE_FIELDS(request, elsewhere)
+  TENURE_FIELDS(request)
 };
+
+// Format 3 has no `elsewhere`, so those of a list are stored after it. Empty if it has none.
+template <typename List>
+std::vector<std::optional<uint32_t>> numbers_elsewhere(const List& requests) {
+  std::vector<std::optional<uint32_t>> numbers;
+  numbers.reserve(requests.size());
+  for (const auto& request : requests) numbers.push_back(request.elsewhere);
+  while (!numbers.empty() && !numbers.back()) numbers.pop_back();
+  return numbers;
+}
+
+template <typename List>
+void get_numbers_elsewhere(Reader& in, List& requests) {
+  std::vector<std::optional<uint32_t>> numbers;
+  if (!in.rest().empty()) tenure::get(in, numbers);
+  if (numbers.size() > requests.size()) return in.fail();
+  for (size_t place = 0; place < numbers.size(); ++place)
+    requests[place].elsewhere = numbers[place];
+}
 
 struct Deaths {
   std::vector<uint32_t> indexes;  // Rising.
@@ -60,5 +79,23 @@ struct tenure::Codec<tenure::ownership::Births> {
       tenure::get(in, birth.servers);
       tenure::get(in, birth.primary);
     }
+  }
+};
+
+// It must be the last thing in its bytes.
+template <>
+struct tenure::Codec<tenure::ownership::Deaths> {
+  static void put(Bytes& out, const ownership::Deaths& deaths) {
+    tenure::put(out, deaths.indexes);
+    tenure::put(out, deaths.barred_through);
+    tenure::put(out, deaths.refused);
+    const auto numbers = numbers_elsewhere(deaths.refused);
+    if (!numbers.empty()) tenure::put(out, numbers);
+  }
+  static void get(Reader& in, ownership::Deaths& deaths) {
+    tenure::get(in, deaths.indexes);
+    tenure::get(in, deaths.barred_through);
+    tenure::get(in, deaths.refused);
+    get_numbers_elsewhere(in, deaths.refused);
   }
 };

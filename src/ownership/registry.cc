@@ -138,7 +138,10 @@ Bytes Registry::stored() const {
   put_by_index(out, origins_);
   put_by_index(out, bars_);
   tenure::put(out, std::vector(past_.begin(), past_.end()));
-  if (!forgotten_.empty()) put_by_index(out, forgotten_);
+  const auto elsewhere = numbers_elsewhere(past_);
+  if (elsewhere.empty() && forgotten_.empty()) return out;
+  tenure::put(out, elsewhere);
+  put_by_index(out, forgotten_);
   return out;
 }
 
@@ -152,6 +155,7 @@ std::optional<Registry> Registry::restored(ByteView bytes, uint32_t rows) {
   get_by_index(in, rows, registry.bars_);
   std::vector<Outcome> past;
   tenure::get(in, past);
+  get_numbers_elsewhere(in, past);
   if (!in.rest().empty()) get_by_index(in, kFilterWords, registry.forgotten_);
   if (!in.ok() || !in.rest().empty() || past.size() > kMostRemembered ||
       registry.first_vacant_from(rows)) {

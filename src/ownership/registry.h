@@ -33,7 +33,7 @@ class Registry {
     uint32_t index = 0;
     Epoch born;
     std::optional<uint32_t> elsewhere;  // As in its RefusedRequest.
-    TENURE_FIELDS(request, index, born, elsewhere)
+    TENURE_FIELDS(request, index, born)
   };
 
   // False beyond the table.

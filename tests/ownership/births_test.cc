@@ -182,18 +182,32 @@ TEST_F(Turnovers, RememberEveryLivingShardAndRefuseAnIdWhoseOutcomeIsForgotten) 
   EXPECT_EQ(create(3).kind, Said::kDeleted);
   EXPECT_EQ(create(2).kind, Said::kRefused);
   EXPECT_EQ(create(2, 100).kind, Said::kRefused);
-  EXPECT_TRUE(ask_all({{.kind = Kind::kCreate, .id = RequestId(2), .elsewhere = 5}})[0].may_be_forgotten);
+  EXPECT_TRUE(
+      ask_all({{.kind = Kind::kCreate, .id = RequestId(2), .elsewhere = 5}})[0].may_be_forgotten);
   for (uint64_t id = 100'000; id < 100'020; ++id) EXPECT_EQ(create(id).kind, Said::kDecided);
 }
 
 TEST_F(Turnovers, CreateNothingForAnIdThatItsOwnGroupHasForgotten) {
   const auto repeat = [&](uint64_t id, uint32_t index) {
-    return ask_all({{.kind = Kind::kCreate, .index = index, .id = RequestId(id), .may_be_forgotten = true}})[0].kind;
+    return ask_all({{.kind = Kind::kCreate,
+                     .index = index,
+                     .id = RequestId(id),
+                     .may_be_forgotten = true}})[0]
+        .kind;
   };
   create(1, 20);
   EXPECT_EQ(repeat(1, 20), Said::kDecided);
   EXPECT_EQ(repeat(2, 21), Said::kRefused);
   EXPECT_EQ(create(2, 21).kind, Said::kRefused);
+}
+
+TEST_F(Turnovers, ReadTheRefusalsOfFormat3AndKeepANumberElsewhere) {
+  ASSERT_TRUE(table.apply(Bytes{16, 0, 0, 2, 7, 8}));
+  EXPECT_EQ(create(8).kind, Said::kRefused);
+  EXPECT_TRUE(table.registry().stored().ends_with(Bytes{2, 7, 0, 0, 8, 0, 0}));
+  apply(Deaths{.refused = {{RequestId(9)}, {RequestId(10), 5}, {RequestId(11)}}});
+  EXPECT_EQ(create(10).elsewhere, 5);
+  for (const uint64_t id : {7, 9, 11}) EXPECT_EQ(create(id).kind, Said::kRefused);
 }
 
 TEST(ABirth, WithThreeCandidatesTakes17Bytes) {
