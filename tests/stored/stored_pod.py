@@ -164,9 +164,14 @@ class StoredPod:
     def standings(self):
         return [pb.Standing.Name(server.standing) for server in self.status().servers]
 
-    def record(self):
+    def births(self, numbers):
+        """Each number's `born`, or None if no shard has it."""
+        reply = self.call("GetCandidates", pb.GetCandidatesRequest(shards=range(numbers)))
+        return [None if one.vacant else one.born for one in reply.candidates]
+
+    def record(self, numbers=None):
         """Of a restored pod, whose epochs have leapt, it has the first and the last."""
-        shards, last = self.status().shards, self.settled()
+        shards, last = numbers or self.status().shards, self.settled()
         epochs = {*range(1, min(last, MOST_EPOCHS) + 1), *range(max(last - 50, 1), last + 1)}
         return {
             "shards": shards,

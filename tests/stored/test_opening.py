@@ -8,7 +8,7 @@ import tenure_pb2 as pb
 from local_pod import eventually
 from stored_pod import RAM
 
-RELEASES = ["0.1.0", "0.2.0", "0.3.0"]
+RELEASES = ["0.1.0", "0.2.0", "0.3.0", "0.4.0"]
 SERVING, LEAVING, REMOVED = "STANDING_SERVING", "STANDING_LEAVING", "STANDING_REMOVED"
 
 
@@ -17,7 +17,12 @@ def recorded(top, name):
 
 
 def check_history(pod, record):
-    assert pod.status().shards == record["shards"] and len(record["history"]) > 20
+    assert pod.status().shards == record["shards"]
+    check_epochs(pod, record)
+
+
+def check_epochs(pod, record):
+    assert len(record["history"]) > 20
     for epoch, digest in record["history"]:
         eventually(
             lambda: pod.digest(epoch, record["shards"]) == digest, f"epoch {epoch} is as it was"
@@ -155,3 +160,23 @@ def test_a_chain_of_backups_goes_on_across_the_upgrade(release, unpack, pod_in):
     pod.cli("backup", top / "new.backup", "--since", top / "later.backup")
     pod.stop()
     check_restore(pod_in(top / "again"), top / "new.backup", record)
+
+
+@pytest.mark.parametrize("restored", [False, True], ids=["started", "restored"])
+def test_two_cells_with_daemons_and_created_shards_give_every_answer(restored, unpack, pod_in):
+    top = unpack("0.4.0-cells")
+    pod, record = pod_in(top / ("again" if restored else "pod")), recorded(top, "pod")
+    if restored:
+        pod.cli("restore", top / "full.backup", "--after-epoch", 0)
+    pod.start()
+    shown = lambda shard: pod.call("GetShard", pb.GetShardRequest(shard=shard)).verdict
+    for shard in range(236, 240):
+        eventually(lambda: shown(shard) == pb.ShardResponse.DECIDED, "its group is led")
+    check_epochs(pod, record)
+    check_candidates(pod, record)
+    assert pod.standings() == record["standings"]
+    assert pod.births(record["shards"]) == record["births"]
+    for shard in range(204, 240):
+        again = pod.call("CreateShard", pb.CreateShardRequest(request_id=shard, shard=shard))
+        is_deleted = shard in range(208, 240, 5)
+        assert again.verdict == (again.DELETED if is_deleted else again.DECIDED), again
