@@ -210,6 +210,13 @@ TEST_F(Turnovers, ReadTheRefusalsOfFormat3AndKeepANumberElsewhere) {
   for (const uint64_t id : {7, 9, 11}) EXPECT_EQ(create(id).kind, Said::kRefused);
 }
 
+TEST_F(Turnovers, WithholdARowThatHasYetToBeAddedAfterALoss) {
+  EXPECT_FALSE(table.is_withheld(kMaxShardsPerGroup - 1));
+  table.write_off(Epoch(80), true);
+  for (uint32_t index = table.size(); index < kMaxShardsPerGroup; index += 1000)
+    ASSERT_TRUE(table.is_withheld(index));
+}
+
 TEST(ABirth, WithThreeCandidatesTakes17Bytes) {
   const Birth birth{104'000, RequestId(UINT64_MAX), {ServerId(47), ServerId(1), ServerId(2)}, 47};
   EXPECT_EQ(encode(Change(Births{birth})).size(), 17);
