@@ -19,10 +19,9 @@ constexpr int kDefaultTimeoutMs = 50;
 constexpr uint32_t kDefaultLeastCopies = 2;
 
 std::string text_of(const path& file) {
-  std::string text;
-  if (std::ifstream in(file); !std::getline(in, text, '\0')) {
-    throw std::runtime_error("cannot read " + file.string());
-  }
+  std::ifstream in(file);
+  std::string text(std::istreambuf_iterator<char>(in), {});
+  if (text.empty()) throw std::runtime_error(file.string() + " is empty, or cannot be read");
   return text;
 }
 

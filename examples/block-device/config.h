@@ -11,6 +11,10 @@
 
 namespace block {
 
+inline bool contains(const std::vector<uint32_t>& servers, uint32_t server) {
+  return std::ranges::count(servers, server) > 0;
+}
+
 // Volume v is the pod's shard v.
 struct Volume {
   uint32_t id = 0;
@@ -22,7 +26,7 @@ struct Volume {
   std::string file_name() const {
     return "volume-" + std::to_string(id) + (born == 0 ? "" : "-born-" + std::to_string(born));
   }
-  bool has_home(uint32_t server) const { return std::ranges::count(homes, server) > 0; }
+  bool has_home(uint32_t server) const { return contains(homes, server); }
 };
 
 struct Config {

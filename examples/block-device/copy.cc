@@ -12,6 +12,8 @@
 namespace block {
 namespace {
 
+using Clock = std::chrono::steady_clock;
+
 constexpr uint64_t kDataStart = 4096;  // In the file. The version lies before it.
 // For an earlier request. Behind a disk that hangs, callers would pile up until the daemon is full.
 constexpr std::chrono::seconds kLongestQueueing{1};
@@ -28,14 +30,22 @@ std::string digest_of(const std::string& data) {
 Copy::Copy(const Volume& volume, std::string path)
     : path_(std::move(path)), file_(open(path_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600)) {
   check(file_ >= 0 && flock(file_, LOCK_EX | LOCK_NB) == 0);
-  errno = posix_fallocate(file_, 0, kDataStart + volume.bytes);
+  check(pread(file_, &version_, sizeof version_, 0) >= 0);
+  check(pread(file_, &written_by_, sizeof written_by_, sizeof version_) >= 0);
+  if (written_by_ == Clock::time_point{} || written_by_ > Clock::now()) written_by_ = Clock::now();
+  const off_t size = kDataStart + volume.bytes;
+  is_short_ = version_ != Version{} && lseek(file_, 0, SEEK_END) < size;
+  if (is_short_) {
+    version_ = {};
+    return;
+  }
+  errno = posix_fallocate(file_, 0, size);
   check(errno == 0 && fsync(file_) == 0);
   // After a sync that failed, Linux keeps the pages that never reached the disk, and calls them
   // clean. They would pass every comparison, until the day that they leave the cache.
   errno = posix_fadvise(file_, 0, 0, POSIX_FADV_DONTNEED);
   check(errno == 0);
-  const int folder = open(std::filesystem::absolute(path_).parent_path().c_str(), O_RDONLY);
-  check(fsync(folder) == 0 && close(folder) == 0);
+  sync_folder();
   check(pread(file_, &version_, sizeof version_, 0) == sizeof version_);
   highest_epoch_ = version_.epoch;
   take_word_of_loss();  // One that was left here may be about another day's loss.
@@ -49,16 +59,21 @@ Message Copy::serve(const Message& request, uint64_t connection) {
   const Header& asked = request.header;
   if (asked.kind == Kind::kFence) return fence(asked.version.epoch, connection);
   // Epochs alone would let in what the same primary sent on a connection that it has given up.
-  if (connection != obeyed_) return {{.kind = Kind::kRefused}};
+  if (connection != obeyed_ || is_short_) return {{.kind = Kind::kRefused}};
   if (asked.kind == Kind::kVouch) {
     is_vouched_for_ = true;
     return report();
+  }
+  if (asked.kind == Kind::kSpare) {
+    const int file = creat(mark().c_str(), 0600);
+    check(file >= 0 && close(file) == 0);
+    sync_folder();
   }
 
   Message reply{{.kind = Kind::kDone}};
   if (asked.kind == Kind::kRead) reply.data = read(asked.offset, asked.length);
   if (asked.kind == Kind::kDigest) reply.data = digest_of(read(asked.offset, asked.length));
-  if (asked.kind == Kind::kWrite) write(asked.offset, request.data, asked.version);
+  if (asked.kind == Kind::kWrite) write(asked, request.data);
   return reply;
 }
 
@@ -71,14 +86,32 @@ Message Copy::fence(uint64_t epoch, uint64_t connection) {
 }
 
 Message Copy::report() const {
-  Message reply{{.kind = Kind::kDone, .restarted = restarted_, .version = version_}};
+  Message reply{{.kind = Kind::kDone,
+                 .offset = last_offset_,
+                 .length = last_length_,
+                 .restarted = restarted_,
+                 .version = version_}};
+  reply.header.quiet_ms = (Clock::now() - written_by_) / std::chrono::milliseconds(1);
   if (is_lost_) reply.data = kDiskIsLost;
   if (is_vouched_for_) reply.data = kFileIsRecent;
+  if (is_short_ || access(mark().c_str(), F_OK) == 0) reply.data = kFileIsSpared;
   return reply;
 }
 
 // By this file an operator says that the disk which the copy had before will not come back.
 bool Copy::take_word_of_loss() const { return unlink((path_ + ".lost").c_str()) == 0; }
+
+// The name of an empty file that says that this one is spared. It has the version, so that it says
+// nothing of a file that takes this one's place.
+std::string Copy::mark() const {
+  return path_ + ".spared-" + std::to_string(version_.epoch) + "-" +
+         std::to_string(version_.writes);
+}
+
+void Copy::sync_folder() const {
+  const int folder = open(std::filesystem::absolute(path_).parent_path().c_str(), O_RDONLY);
+  check(fsync(folder) == 0 && close(folder) == 0);
+}
 
 std::string Copy::read(uint64_t offset, uint32_t length) const {
   std::string data(length, '\0');
@@ -87,12 +120,21 @@ std::string Copy::read(uint64_t offset, uint32_t length) const {
 }
 
 // A crash may keep any part of this write, which nobody has been told is done.
-void Copy::write(uint64_t offset, const std::string& data, Version version) {
-  check(pwrite(file_, data.data(), data.size(), kDataStart + offset) == std::ssize(data));
+void Copy::write(const Header& asked, const std::string& data) {
+  const Version version = asked.version;
+  check(pwrite(file_, data.data(), data.size(), kDataStart + asked.offset) == std::ssize(data));
   is_vouched_for_ = false;
   restarted_ = version == Version{};
-  if (!restarted_) version_ = version;
+  if (version.writes != version_.writes) {
+    last_offset_ = asked.offset;
+    last_length_ = restarted_ ? 0 : data.size();
+  }
+  if (!restarted_) {
+    version_ = version;
+    written_by_ = Clock::now() - std::chrono::milliseconds(asked.age_ms);
+  }
   check(pwrite(file_, &version_, sizeof version_, 0) == sizeof version_);
+  check(pwrite(file_, &written_by_, sizeof written_by_, sizeof version_) == sizeof written_by_);
   check(fdatasync(file_) == 0);
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <mutex>
 #include <string>
 
@@ -31,7 +32,9 @@ class Copy {
   Message report() const;
   bool take_word_of_loss() const;
   std::string read(uint64_t offset, uint32_t length) const;
-  void write(uint64_t offset, const std::string& data, Version version);
+  void write(const Header& asked, const std::string& data);
+  std::string mark() const;
+  void sync_folder() const;
   void check(bool succeeded) const;
 
   const std::string path_;
@@ -39,9 +42,14 @@ class Copy {
 
   std::timed_mutex mutex_;
   Version version_;
+  uint64_t last_offset_ = 0;  // Of the last write that the version counts.
+  uint32_t last_length_ = 0;  // 0: unknown.
+  // When that write had been done. The file has it too. A reboot only makes it seem later.
+  std::chrono::steady_clock::time_point written_by_;
   bool restarted_ = true;
   bool is_vouched_for_ = false;
-  bool is_lost_ = false;  // An operator has said so of its former disk, since it started.
+  bool is_short_ = false;  // Its file has a version, and lacks a part of the volume.
+  bool is_lost_ = false;   // An operator has said so of its former disk, since it started.
   uint64_t highest_epoch_ = 0;
   uint64_t obeyed_ = 0;  // The connection that showed that epoch last.
 };

@@ -4,8 +4,10 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <thread>
+#include <random>
 #include <utility>
+
+#include "proposals.h"
 
 namespace block {
 namespace {
@@ -26,20 +28,12 @@ constexpr auto kRetryPause = 10ms;
 // Between two looks at whether the pod waits for a server that will compare the copies, or at
 // which homes it bars.
 constexpr auto kLookPause = 1s;
-// Between two pieces of a refill, so that gateways get their turn.
-constexpr auto kRefillPause = 200us;
 // The wait for a copy is this many times shorter if the pod has found its server dead, and in a
 // tenure's first takeover. Either way, clients may have sat through one timeout already.
 constexpr int kHaste = 10;
-constexpr char kUnconfirmed[] = "the pod did not confirm which copies are in sync";
-
-bool contains(const std::vector<uint32_t>& servers, uint32_t server) {
-  return std::ranges::count(servers, server) > 0;
-}
-
-void grow(Clock::duration& patience) {
-  patience = std::max(patience, std::min(2 * patience, kFirstLongestWait));
-}
+constexpr size_t kMostRecentVersions = 64;
+// For the volume's lock. Tries that their gateways have given up would otherwise fill the daemon.
+constexpr auto kLongestQueueing = 1s;
 
 tenure_set with_servers(tenure_set set, const auto& servers) {
   set.count = std::min<size_t>(servers.size(), TENURE_MAX_SERVERS);
@@ -54,6 +48,13 @@ std::string ask_for_files(uint32_t shard, uint32_t best_server) {
       shard, best_server);
 }
 
+std::string ask_for_whole_file(uint32_t server) {
+  return fmt::format(
+      "the file of server {} is shorter than the volume. Put the whole one back or move it away, "
+      "or extend it with `truncate` if you have raised `bytes`. Then start its daemon again",
+      server);
+}
+
 std::string ask_for_birth(const Volume& volume, uint64_t born) {
   return fmt::format(
       "its shard was born in epoch {0}, not {1}. Give the volume `\"born\": {0}`, and start its "
@@ -64,28 +65,56 @@ std::string ask_for_birth(const Volume& volume, uint64_t born) {
 }  // namespace
 
 Message Primary::serve(const Message& request) {
-  const std::lock_guard lock(mutex_);
+  has_client_ = true;
+  const std::unique_lock lock(mutex_, kLongestQueueing);
+  if (!lock) return {{.kind = Kind::kRefused}};
   const Header& asked = request.header;
   asked_lately_ = true;
   if (!in_charge()) return {{.kind = Kind::kRefused}};
+  if (asked.kind == Kind::kClientArrival) ++ticket_;
   // Even a repeat, since a gateway that finds its bytes in place acknowledges the write.
   const bool is_write = asked.kind == Kind::kClientWrite;
   if (is_write && !has_enough_copies()) return {{.kind = Kind::kRefused}};
 
-  // A try that its gateway gave up may turn up after later writes. It then has an old version.
-  if (is_write && asked.version.writes == version_.writes) {
+  // A try that its gateway gave up may turn up after later writes, or under a later client.
+  const bool is_late =
+      asked.version.writes != version_.writes || (asked.ticket != 0 && asked.ticket != ticket_);
+  if (is_write && !is_late) {
+    last_write_ = {asked.offset, static_cast<uint32_t>(request.data.size()), {version_}};
     ++version_.writes;
     const bool done = write(asked.offset, request.data) && has_enough_copies();
     return {{.kind = done ? Kind::kDone : Kind::kRefused, .version = version_}};
   }
   auto data = read(asked.offset, asked.length);
   if (!data || (is_write && !has_enough_copies())) return {{.kind = Kind::kRefused}};
-  const Kind kind = asked.kind == Kind::kClientRead ? Kind::kDone : Kind::kOtherVersion;
-  return {{.kind = kind, .version = version_}, std::move(*data)};
+  const Kind kind = is_write ? Kind::kOtherVersion : Kind::kDone;
+  return {{.kind = kind, .ticket = ticket_, .version = version_, .quiet_ms = last_write_.age_ms()},
+          std::move(*data)};
+}
+
+void Primary::tend() {
+  learn_who_is_barred();
+  std::unique_lock lock(mutex_);
+  // A volume in use finds dead copies by itself, and its writes should not wait behind this too.
+  const bool is_idle = !std::exchange(asked_lately_, false);
+  if (in_charge()) {
+    if (!is_idle || read(0, 0)) bring_copies_back(lock);
+    return;
+  }
+  if (Clock::now() < propose_at_) return;
+  propose_at_ = Clock::now() + kLookPause;
+  // It goes round in the order of the ids, so that each member gets its turn.
+  std::vector<uint32_t> unreached = unreached_;
+  std::ranges::sort(unreached, {}, [&](uint32_t id) { return std::pair(id < server_, id); });
+  lock.unlock();
+  if (tenures_.of(volume_.id).token == 0) return offer_to_compare(pod_, volume_.id, server_);
+  if (unreached.empty() || !pass_on(pod_, volume_.id, unreached)) return;
+  has_client_ = false;
+  has_passed_on_ = true;
 }
 
 bool Primary::has_enough_copies() {
-  if (in_sync().size() >= config_.least_copies) return true;
+  if (members_.size() >= config_.least_copies) return true;
   warn(
       fmt::format("writes wait until {} copies are in sync: start the daemons of homes {}, or "
                   "lower `least_copies`",
@@ -102,52 +131,50 @@ bool Primary::in_charge() {
   const bool is_new = std::exchange(token_, tenure.token) != tenure.token;
   if (is_new) {
     copies_.clear();
+    unreached_.clear();
     longest_wait_ = kFirstLongestWait;
   }
+  if (!copies_.empty()) follow(tenure);
   if (!copies_.empty()) return true;
   if (token_ == 0) return false;
-  if (is_new) return take_over(tenure.first_set, config_.copy_timeout / kHaste);
+  if (is_new) return take_over(tenure.set, config_.copy_timeout / kHaste);
   if (Clock::now() < retry_at_) return false;
   const std::optional<tenure_set> listed = read_candidates();
   return listed && take_over(*listed, retry_patience_);
 }
 
-// After a loss the pod names nobody by itself, since it cannot know who will allow for that.
-void Primary::offer_to_compare() {
-  if (Clock::now() < offer_at_ || tenures_.of(volume_.id).token != 0) return;
-  offer_at_ = Clock::now() + kLookPause;
-  v1::ReadRequest read;
-  read.add_shards(volume_.id);
-  read.set_early(true);
-  const auto now = pod_.read(read, kLookPause);
-  if (!now || now->outcomes(0) != v1::OUTCOME_DECIDED || now->primaries(0) >= 0) return;
-  v1::GetCandidatesRequest get;
-  get.add_shards(volume_.id);
-  const auto sets = pod_.candidates(get, kLookPause);
-  if (!sets || sets->candidates(0).lost_through() == 0) return;
-  const auto epoch = pod_.coming_epoch(volume_.id, kLookPause);
-  if (!epoch || std::ranges::count(sets->candidates(0).servers(), server_) == 0) return;
-  v1::ProposeRequest offer;
-  offer.set_epoch(*epoch);
-  offer.add_shards(volume_.id);
-  offer.add_primaries(static_cast<int32_t>(server_));
-  offer.add_tags(0);
-  offer.add_lost_through(sets->candidates(0).lost_through());
-  pod_.propose(offer, [](const auto&) {});
+// Takes the answer to an addition, or a change that somebody else has made.
+void Primary::follow(const Tenures::Tenure& tenure) {
+  const tenure_set& set = tenure.set;
+  if (set.version <= candidates_version_) {
+    if (addition_ == 0 || tenure.refused != addition_) return;
+    was_refused_ = true;
+    give_up(kUnconfirmed);
+  } else if (set.lost_through == lost_through_ &&
+             std::vector(set.servers, set.servers + set.count) == in_sync()) {
+    candidates_version_ = set.version;
+    note_set();
+  } else {
+    give_up("the set has been changed: taking over again");
+  }
 }
 
-// The stream does not tell of an operator's changes. Gives up if the pod does not say.
+// Gives up if the pod does not say.
 std::optional<tenure_set> Primary::read_candidates() {
+  const auto began = Clock::now();
+  const auto set = present_set(longest_wait_);
+  allow_for(Clock::now() - began);
+  if (!set) give_up("the pod does not say which copies are in sync");
+  return set;
+}
+
+// The stream may be behind, and this is not.
+std::optional<tenure_set> Primary::present_set(Clock::duration patience) const {
   v1::GetCandidatesRequest request;
   request.add_shards(volume_.id);
   request.set_partial(true);
-  const auto began = Clock::now();
-  const auto answer = pod_.candidates(request, longest_wait_);
-  allow_for(Clock::now() - began);
-  if (!answer || answer->candidates(0).unavailable()) {
-    give_up("the pod does not say which copies are in sync");
-    return std::nullopt;
-  }
+  const auto answer = pod_.candidates(request, patience);
+  if (!answer || answer->candidates(0).unavailable()) return std::nullopt;
   const auto& found = answer->candidates(0);
   return with_servers({.version = found.version(),
                        .lost_through = found.lost_through(),
@@ -159,6 +186,9 @@ std::optional<tenure_set> Primary::read_candidates() {
 
 bool Primary::take_over(const tenure_set& listed, Clock::duration patience) {
   ++takeovers_;
+  // Clients may have come to other primaries meanwhile, so no earlier ticket may hold.
+  ticket_ = std::random_device()();
+  addition_ = 0;
   if (listed.born != volume_.born) return give_up(ask_for_birth(volume_, listed.born));
   members_.assign(listed.servers, listed.servers + listed.count);
   if (members_.empty()) return give_up("its shard has no candidates: set them to its homes");
@@ -166,11 +196,11 @@ bool Primary::take_over(const tenure_set& listed, Clock::duration patience) {
   lost_through_ = listed.lost_through;
 
   copies_ = fence(token_, volume_.homes, members_, patience);
+  if (!may_go_without_the_silent()) return false;
   if (copies_.empty()) return give_up("no copy obeys");
-  if (std::ranges::all_of(copies_, &Peer::is_blank)) {
-    // A loss may have taken the volume's first set.
-    return begin_anew((listed.version == 0 || listed.is_new) && !listed.in_doubt);
-  }
+  // A loss may have taken the volume's first set.
+  const bool is_new = (listed.version == 0 || listed.is_new) && !listed.in_doubt;
+  if (std::ranges::all_of(copies_, &Peer::is_blank)) return begin_anew(is_new);
   const auto is_since_loss = [&](const Peer& copy) {
     return copy.reply.header.version.epoch > listed.lost_through;
   };
@@ -199,6 +229,8 @@ bool Primary::take_over(const tenure_set& listed, Clock::duration patience) {
   const bool may_be_old =
       newest.set < listed.version && std::ranges::none_of(copies_, is_vouched_member);
   if (!is_sure && may_be_old && !sees_every_disk()) return false;
+  // Even a file of the present set may be a snapshot, and the disk of a blank member have more.
+  if (!is_sure && !is_new && !sees_disks_of(members_)) return false;
   // A member lacks at most the one write that was in flight, unless its disk has gone back.
   const auto is_recent_member = [&](const Peer& copy) {
     return copy.in_sync && !copy.is_blank() &&
@@ -214,8 +246,19 @@ bool Primary::take_over(const tenure_set& listed, Clock::duration patience) {
   for (Peer& copy : copies_) {
     copy.in_sync = copy.server == chosen || rank(copy) == std::pair(true, newest);
   }
-  version_ = newest;
+  go_on_from(*best);
   return end_takeover(members_);
+}
+
+void Primary::go_on_from(const Peer& copy) {
+  const Header& best = copy.reply.header;
+  if (std::exchange(version_, best.version) == best.version && !best.restarted) return;
+  last_write_ = {best.offset, best.length};
+  last_write_.done_by = copy.heard - std::chrono::milliseconds(best.quiet_ms);
+  if (best.restarted) return;
+  last_write_.versions.insert(version_);
+  if (best.length > 0)
+    last_write_.versions.insert({version_.epoch, version_.writes - 1, version_.set});
 }
 
 // Publishes the copies in sync, even if the set is the same. That proves that no later primary had
@@ -234,16 +277,6 @@ bool Primary::end_takeover(const std::vector<uint32_t>& may_be_refilled) {
     return is_barred(copy.server) && !contains(members_, copy.server);
   });
   return copies_.empty() ? give_up("only a home that was removed has the volume") : publish();
-}
-
-bool Primary::refill_before_serving() {
-  // A refusal is as good a proof: a primary that has been replaced gets no answer.
-  if (set_candidates() != Tenures::Verdict::kRefused) return give_up(kUnconfirmed);
-  for (uint64_t offset = 0; offset < volume_.bytes; offset += kMostBytes) {
-    if (!refill(offset, std::min<uint64_t>(kMostBytes, volume_.bytes - offset))) return false;
-  }
-  for (Peer& copy : copies_) copy.in_sync = true;
-  return true;
 }
 
 // The next change of the set makes every file look old until it has a note of that, which it never
@@ -268,8 +301,7 @@ bool Primary::vouch_for_recent_files(Clock::duration patience) {
   return !copies_.empty() || give_up("no copy obeys");
 }
 
-// Gives up unless every home has shown what it has. A blank file shows nothing, unless the volume
-// is known never to have had a set, or an operator says that the disk is lost.
+// Gives up unless every home has shown what it has. A volume that never had a set has nothing.
 bool Primary::sees_every_disk(bool is_new) {
   if (copies_.size() < volume_.homes.size()) {
     grow(retry_patience_);
@@ -277,11 +309,19 @@ bool Primary::sees_every_disk(bool is_new) {
         "the copies that answer may be old: waiting for all the homes. Start their daemons, or "
         "take any that is gone for good out of the configuration");
   }
+  return is_new || sees_disks_of(volume_.homes);
+}
+
+// A blank file shows nothing, unless an operator says that the disk is lost.
+bool Primary::sees_disks_of(const std::vector<uint32_t>& servers) {
   std::vector<uint32_t> unseen;
   for (const Peer& copy : copies_) {
-    if (copy.is_blank() && copy.reply.data != kDiskIsLost) unseen.push_back(copy.server);
+    const bool is_unseen = copy.is_blank() && copy.reply.data != kDiskIsLost;
+    if (!is_unseen || !contains(servers, copy.server)) continue;
+    if (copy.is_spared()) return give_up(ask_for_whole_file(copy.server));
+    unseen.push_back(copy.server);
   }
-  if (is_new || unseen.empty()) return true;
+  if (unseen.empty()) return true;
   return give_up(fmt::format(
       "servers {} have empty files. Put theirs back, or give up any writes that they alone had "
       "with `touch {}.lost` in the folder of each, while its daemon runs",
@@ -299,6 +339,7 @@ bool Primary::begin_anew(bool is_new) {
   copies_[0].in_sync = true;
   // The file first, or a crash would leave a volume that has a set and only blank copies.
   version_ = {.epoch = token_};
+  last_write_ = {};
   return write(0, "") && publish();
 }
 
@@ -315,8 +356,8 @@ bool Primary::take_over_in_doubt() {
   };
   const auto best = rank(*std::ranges::max_element(copies_, {}, rank));
   for (Peer& copy : copies_) copy.in_sync = rank(copy) == best;
-  const auto [newest, ran_all_along] = best;
-  version_ = newest;
+  const bool ran_all_along = best.second;
+  go_on_from(*std::ranges::find(copies_, true, &Peer::in_sync));
   spare_those_ahead(copies_);
   return (ran_all_along || compare_copies()) && end_takeover(volume_.homes);
 }
@@ -364,51 +405,17 @@ std::optional<std::string> Primary::read(uint64_t offset, uint32_t length) {
 // A copy that is being refilled gets the bytes, but keeps its old version until it has all the
 // others. That stays true of it, and it may yet be the best that is left.
 bool Primary::write(uint64_t offset, const std::string& data) {
+  std::set<Version>& recent = last_write_.versions;
+  recent.insert(version_);
+  if (recent.size() > kMostRecentVersions) recent.erase(recent.begin());
   return ask([&](const Peer& copy) -> Message {
     const Version version = copy.in_sync ? version_ : Version{};
-    return {{.kind = Kind::kWrite, .offset = offset, .version = version}, data};
+    return {{.kind = Kind::kWrite,
+             .offset = offset,
+             .age_ms = last_write_.age_ms(),
+             .version = version},
+            data};
   });
-}
-
-void Primary::tend() {
-  learn_who_is_barred();
-  std::unique_lock lock(mutex_);
-  // A volume in use finds dead copies by itself, and its writes should not wait behind this too.
-  const bool is_idle = !std::exchange(asked_lately_, false);
-  if (!in_charge()) {
-    lock.unlock();
-    return offer_to_compare();
-  }
-  if (is_idle && !read(0, 0)) return;
-  std::vector<uint32_t> missing = volume_.homes;
-  std::erase_if(missing, [&](uint32_t server) {
-    return contains(in_sync(), server) || contains(barred_, server);
-  });
-  const uint64_t token = token_;
-  const uint64_t takeovers = takeovers_;
-  const auto goes_on = [&] { return in_charge() && takeovers_ == takeovers; };
-
-  lock.unlock();
-  std::vector<Peer> returned = fence(token, missing, {}, rejoin_patience_);
-  grow(rejoin_patience_);
-  if (missing.empty()) rejoin_patience_ = config_.copy_timeout;
-  lock.lock();
-  if (returned.empty() || !goes_on()) return;
-  spare_those_ahead(returned);
-  // As in take_over(), the pod confirms between the fence and the first change.
-  if (returned.empty() || !publish()) return;
-  std::ranges::move(returned, std::back_inserter(copies_));
-
-  for (uint64_t offset = 0; offset < volume_.bytes; offset += kMostBytes) {
-    lock.unlock();
-    std::this_thread::sleep_for(kRefillPause);
-    lock.lock();
-    const uint32_t length = std::min<uint64_t>(kMostBytes, volume_.bytes - offset);
-    if (!goes_on() || !refilling() || !refill(offset, length)) return;
-  }
-  // Only now may the pod name them.
-  for (Peer& copy : copies_) copy.in_sync = true;
-  if (write(0, "")) publish();
 }
 
 // It asks once the pod has refused a set, and then until no home is barred.
@@ -429,35 +436,6 @@ void Primary::learn_who_is_barred() {
   }
 }
 
-// A copy that was left out has at most one write more than the volume. One with more is from a disk
-// that was not there when the volume went on, and may be all that is left of those writes.
-void Primary::spare_those_ahead(std::vector<Peer>& returned) {
-  std::vector<uint32_t> ahead;
-  for (const Peer& copy : returned) {
-    if (copy.reply.header.version.writes > version_.writes + 1) ahead.push_back(copy.server);
-  }
-  if (ahead.empty()) return;
-  std::erase_if(returned, [&](const Peer& copy) { return contains(ahead, copy.server); });
-  warn(fmt::format(
-      "the files of servers {} have writes that the volume lacks. Stop those daemons, move the "
-      "files away, and start them again to have them refilled",
-      ahead));
-}
-
-bool Primary::refill(uint64_t offset, uint32_t length) {
-  Message digest{{.kind = Kind::kDigest, .offset = offset, .length = length}};
-  const std::vector<uint32_t> before = in_sync();
-  if (!ask([&](const Peer&) { return digest; })) return false;
-  const auto agrees = [&](const Peer& copy) { return copy.reply.data == copies_[0].reply.data; };
-  if (in_sync() == before && std::ranges::all_of(copies_, agrees)) return true;
-
-  const auto data = read(offset, length);
-  return data && ask([&](const Peer& copy) -> Message {
-           if (copy.in_sync) return {{.kind = Kind::kRead}};
-           return {{.kind = Kind::kWrite, .offset = offset}, *data};
-         });
-}
-
 // Returns whether every candidate has obeyed. Those that did not are candidates no longer, and
 // the others' replies are then those of publish().
 bool Primary::ask(const RequestFor& request_for) {
@@ -471,16 +449,40 @@ bool Primary::ask(const RequestFor& request_for) {
   // Otherwise a copy that is merely slow would leave and rejoin for ever.
   if (took >= config_.copy_timeout) forget_slowness_at_ = began + kSlownessRemembered;
   if (copies_.size() < asked && took >= patience_) grow(patience_);
+  if (in_sync() != before && !may_go_without_the_silent()) return false;
   if (in_sync().empty()) return give_up("no copy obeys");
   return in_sync() == before || publish();
 }
 
+// A primary that reaches too few members to write, though the others live, may itself be the one
+// that is cut off. If it dropped them, nobody could take its place. So it gives up, and tend()
+// passes the volume on. It goes on alone only if that has not helped, and a gateway reaches it.
+bool Primary::may_go_without_the_silent() {
+  const std::vector<uint32_t> reached = in_sync();
+  const bool is_news = std::exchange(unreached_, members_).empty();
+  std::erase_if(unreached_, [&](uint32_t server) {
+    return server == server_ || contains(reached, server) || !volume_.has_home(server) ||
+           tenures_.has_died_since(server, {});
+  });
+  if (reached.size() >= config_.least_copies || (has_passed_on_ && has_client_)) unreached_.clear();
+  if (unreached_.empty()) return true;
+  // By then they have answered, if they were merely slow, or the pod has found them dead.
+  if (is_news) propose_at_ = Clock::now() + config_.keepalive_ttl + config_.copy_timeout;
+  if (!is_news) grow(retry_patience_);
+  return give_up(fmt::format(
+      "servers {} live and do not answer: check the network between the daemons, and their disks",
+      unreached_));
+}
+
+tenure_set Primary::wanted_set() const {
+  return with_servers({.version = candidates_version_, .lost_through = lost_through_}, in_sync());
+}
+
 // The pod refuses a primary that it has replaced.
 Tenures::Verdict Primary::set_candidates() {
-  const tenure_set set =
-      with_servers({.version = candidates_version_, .lost_through = lost_through_}, in_sync());
   const auto began = Clock::now();
-  const Tenures::Verdict verdict = tenures_.change_set(volume_.id, token_, set, longest_wait_);
+  const Tenures::Verdict verdict =
+      tenures_.change_set(volume_.id, token_, wanted_set(), longest_wait_);
   allow_for(Clock::now() - began);
   if (verdict == Tenures::Verdict::kDecided) ++candidates_version_;
   was_refused_ |= verdict == Tenures::Verdict::kRefused;
@@ -490,6 +492,14 @@ Tenures::Verdict Primary::set_candidates() {
 // Makes the copies in sync the shard's candidates.
 bool Primary::publish() {
   if (set_candidates() != Tenures::Verdict::kDecided) return give_up(kUnconfirmed);
+  return note_set();
+}
+
+// The pod has made the copies in sync its set.
+bool Primary::note_set() {
+  members_ = in_sync();
+  addition_ = 0;
+  has_passed_on_ = false;
   trouble_.clear();
   retry_patience_ = config_.copy_timeout;
   spdlog::info("volume {}, epoch {}: in sync on {}", volume_.id, token_, in_sync());
@@ -498,6 +508,10 @@ bool Primary::publish() {
   version_.epoch = token_;
   version_.set = candidates_version_;
   return write(0, "");
+}
+
+void Primary::grow(Clock::duration& patience) {
+  patience = std::max(patience, std::min(2 * patience, kFirstLongestWait));
 }
 
 void Primary::allow_for(Clock::duration took) {

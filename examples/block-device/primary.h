@@ -2,10 +2,12 @@
 
 #include <tenure/client.h>
 
+#include <atomic>
 #include <chrono>
 #include <functional>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -48,32 +50,54 @@ class Primary {
 
     // By its reply to the fence.
     bool is_blank() const { return reply.header.version == Version{}; }
+    bool is_spared() const { return reply.data == kFileIsSpared; }
     bool is_vouched_for() const { return reply.data == kFileIsRecent; }
   };
   using RequestFor = std::function<Message(const Peer&)>;
+  // A copy that has one of these versions, and has not restarted, differs from the volume only
+  // here.
+  struct LastWrite {
+    uint64_t offset = 0;
+    uint32_t length = 0;
+    std::set<Version> versions;
+    Clock::time_point done_by = Clock::now();
+
+    uint32_t age_ms() const {
+      return std::min<int64_t>((Clock::now() - done_by) / std::chrono::milliseconds(1), UINT32_MAX);
+    }
+  };
+  static constexpr char kUnconfirmed[] = "the pod did not confirm which copies are in sync";
 
   bool in_charge();
+  void follow(const Tenures::Tenure& tenure);
   bool has_enough_copies();
-  void offer_to_compare();
   std::optional<tenure_set> read_candidates();
+  std::optional<tenure_set> present_set(Clock::duration patience) const;
   bool take_over(const tenure_set& listed, Clock::duration patience);
+  void go_on_from(const Peer& copy);
   bool end_takeover(const std::vector<uint32_t>& may_be_refilled);
   bool refill_before_serving();
   bool vouch_for_recent_files(Clock::duration patience);
   bool sees_every_disk(bool is_new = false);
+  bool sees_disks_of(const std::vector<uint32_t>& servers);
   bool begin_anew(bool is_new);
   bool take_over_in_doubt();
   bool compare_copies();
   std::optional<std::string> read(uint64_t offset, uint32_t length);
   bool write(uint64_t offset, const std::string& data);
   void learn_who_is_barred();
+  void bring_copies_back(std::unique_lock<std::timed_mutex>& lock);
   void spare_those_ahead(std::vector<Peer>& returned);
   bool refill(uint64_t offset, uint32_t length);
   bool ask(const RequestFor& request_for);
+  bool may_go_without_the_silent();
+  tenure_set wanted_set() const;
   Tenures::Verdict set_candidates();
   bool publish();
+  bool note_set();
   void warn(const std::string& why);
   bool give_up(const std::string& why);
+  static void grow(Clock::duration& patience);
   void allow_for(Clock::duration took);
 
   std::vector<Peer> fence(uint64_t token, const std::vector<uint32_t>& servers,
@@ -89,16 +113,22 @@ class Primary {
   tenure::client::Client& pod_;
   Tenures& tenures_;
 
-  std::mutex mutex_;
+  std::timed_mutex mutex_;
   uint64_t token_ = 0;  // 0: it is not the primary, as far as it knows.
   uint64_t takeovers_ = 0;
   std::vector<Peer> copies_;  // In sync, or being refilled. Empty: it is not in charge.
   Version version_;
-  std::vector<uint32_t> members_;  // Of the set, when it last took over.
+  LastWrite last_write_;
+  uint32_t ticket_ = 0;            // It changes whenever a new client may have come.
+  std::vector<uint32_t> members_;  // Of the pod's set.
+  uint64_t addition_ = 0;          // The id of a change that adds copies, until it is answered.
   uint64_t candidates_version_ = 0;
   uint64_t lost_through_ = 0;  // The pod's last loss, which take_over() has allowed for.
   Clock::time_point retry_at_;
-  Clock::time_point offer_at_;    // Only tend() uses it.
+  Clock::time_point propose_at_;
+  std::vector<uint32_t> unreached_;          // Live members, for whose silence it has given up.
+  std::atomic<bool> has_passed_on_ = false;  // Or has tried to, since it last had a set decided.
+  std::atomic<bool> has_client_ = false;  // A gateway has reached it since it passed the volume on.
   std::vector<uint32_t> barred_;  // Homes that no set may gain: removed, or about to be swapped.
   bool was_refused_ = false;      // Since it last asked which those are.
   Clock::time_point status_at_;

@@ -51,7 +51,11 @@ void Tenures::take(const tenure_event& event) {
     if (event.kind == TENURE_LOST) volume.tenure = {};
     if (event.kind == TENURE_RELEASE) volume.tenure.is_wanted_back = true;
     if (event.kind == TENURE_DECIDED || event.kind == TENURE_REFUSED) volume.answer = event;
-    volume.has_news |= event.kind == TENURE_GAINED || event.kind == TENURE_RELEASE;
+    if (event.kind == TENURE_REFUSED) volume.tenure.refused = event.id;
+    const bool has_set = event.kind == TENURE_GAINED || event.kind == TENURE_CHANGED ||
+                         event.kind == TENURE_DECIDED || event.kind == TENURE_REFUSED;
+    if (has_set) volume.tenure.set = event.set;
+    volume.has_news |= has_set || event.kind == TENURE_RELEASE;
     volume.changed.notify_all();
   } else if (event.kind == TENURE_RELEASE) {
     tenure_release(link_, event.shard, event.token);  // It is none of this server's volumes.
@@ -67,6 +71,11 @@ void Tenures::await_news(uint32_t volume, Clock::duration at_most) {
   std::unique_lock lock(mutex_);
   State& state = volumes_[volume];
   state.changed.wait_for(lock, at_most, [&] { return std::exchange(state.has_news, false); });
+}
+
+uint64_t Tenures::ask_for_set(uint32_t volume, uint64_t token, const tenure_set& set) {
+  const std::lock_guard lock(mutex_);
+  return tenure_change_set(link_, volume, token, &set);
 }
 
 Tenures::Verdict Tenures::change_set(uint32_t volume, uint64_t token, const tenure_set& set,

@@ -18,8 +18,9 @@ class Tenures {
  public:
   using Clock = std::chrono::steady_clock;
   struct Tenure {
-    uint64_t token = 0;  // 0: the volume is another server's, or has been released.
-    tenure_set first_set{};
+    uint64_t token = 0;    // 0: the volume is another server's, or has been released.
+    tenure_set set{};      // The last that the pod has told of.
+    uint64_t refused = 0;  // The id of the last change that it has refused.
     bool is_wanted_back = false;
   };
   // After kUnknown the change may yet happen, or never.
@@ -32,8 +33,10 @@ class Tenures {
   std::string run();
 
   Tenure of(uint32_t volume);
-  // Returns sooner if the volume is gained, or wanted back.
+  // Returns sooner if the volume is gained or wanted back, or has a new set.
   void await_news(uint32_t volume, Clock::duration at_most);
+  // Returns the change's id, and does not wait.
+  uint64_t ask_for_set(uint32_t volume, uint64_t token, const tenure_set& set);
   Verdict change_set(uint32_t volume, uint64_t token, const tenure_set& set,
                      Clock::duration patience);
   void release(uint32_t volume, uint64_t token);

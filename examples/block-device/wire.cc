@@ -59,6 +59,10 @@ Connection Connection::accepted(int socket, std::string key) {
 Connection Connection::dial(const sockaddr_in& address, std::string key) {
   Connection connection(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
                         std::move(key), /*is_dialer=*/true);
+  // It ends with a reset. An orderly end would hold its port for a minute, and volumes that wait
+  // and try again would use them all up.
+  const linger reset{.l_onoff = 1, .l_linger = 0};
+  setsockopt(connection.socket_, SOL_SOCKET, SO_LINGER, &reset, sizeof reset);
   const auto* peer = reinterpret_cast<const sockaddr*>(&address);
   if (connect(connection.socket_, peer, sizeof address) < 0 && errno != EINPROGRESS) {
     connection.close();

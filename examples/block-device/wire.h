@@ -31,28 +31,37 @@ struct Version {
 
 // The data of a reply to a fence, once an operator has given up the copy's former disk,
 inline constexpr char kDiskIsLost[] = "lost";
-// or a primary has vouched for its file.
+// or a primary has vouched for its file,
 inline constexpr char kFileIsRecent[] = "recent";
+// or has found writes in it that the volume lacks. A file that is cut short is spared too, and its
+// version is given as zero.
+inline constexpr char kFileIsSpared[] = "spared";
 
 enum class Kind : uint32_t {
-  // From a gateway to a primary, with the newest version that the gateway has been told.
+  // From a gateway to a primary. A write names the count of writes that it is to follow.
   kClientRead,
   kClientWrite,
   // From a primary to a copy.
-  kFence,   // Obey only this connection, whose primary has `version.epoch`. Gives the version.
+  // Obey only this connection, whose primary has `version.epoch`. Gives the version, and the place
+  // of the last write that it counts, if the copy knows that.
+  kFence,
   kRead,    // Of no bytes, it only shows that the primary has not been fenced out.
   kDigest,  // Gives a hash of the bytes.
   kWrite,   // Store the bytes, if any, and then the version, unless that is zero.
   // Replies.
   kDone,
   kRefused,
-  // Nothing was written, since the volume is at this version and not the gateway's. Gives the bytes
-  // that the write would have replaced.
+  // Nothing was written, since the count or the ticket is not the present one. Gives the bytes that
+  // the write would have replaced.
   kOtherVersion,
   // From a primary to a copy: its file is of the pod's present set. Answered as a fence is.
   kVouch,
   // A reply: the volume's number now belongs to one that was born later.
   kDeleted,
+  // A kClientRead from a client that may be the successor of a dead one. It raises the ticket by 1.
+  kClientArrival,
+  // From a primary to a copy: mark its file as one that must not be refilled.
+  kSpare,
 };
 
 // It travels as it lies in memory, so all machines must have one byte order.
@@ -60,10 +69,17 @@ struct Header {
   Kind kind = Kind::kRefused;
   uint32_t volume = 0;
   uint64_t offset = 0;
-  uint32_t length = 0;     // To read, or to digest.
-  uint32_t restarted = 0;  // In the reply to kFence: 1 if its files may be old. See copy.h.
+  uint32_t length = 0;  // To read, or to digest.
+  union {
+    uint32_t restarted = 0;  // In the reply to kFence: 1 if its files may be old. See copy.h.
+    uint32_t ticket;         // In a primary's reply, and in a write that depends on it.
+    uint32_t age_ms;         // In kWrite: as `quiet_ms`.
+  };
   Version version;
-  uint64_t born = 0;  // In a request: that of the volume.
+  union {
+    uint64_t born = 0;  // In a request: that of the volume.
+    uint64_t quiet_ms;  // In a reply with a version: its last write is at least this old.
+  };
 };
 
 struct Message {

@@ -34,6 +34,7 @@ daemon_without(doubt primary.cc "listed.lost_through != 0" "false")
 add_library(block-bad-disk MODULE bad_disk.cc)
 
 set(PARTS_block-one_volume 2)
+set(PARTS_block-copies 2)
 tenure_pytests(block)
 # They need more than the programs, so they wait until all is built.
 get_property(tests DIRECTORY PROPERTY TESTS)

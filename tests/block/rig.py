@@ -48,6 +48,7 @@ class Link:
         self.works = threading.Event()
         self.works.set()
         self.connects_in_s = 0
+        self.is_cut_by = None  # Bytes that cut it when they come.
         self.listener = socket.create_server((host, 0))
         self.address = "{}:{}".format(*self.listener.getsockname())
         in_background(self._accept, host)
@@ -69,7 +70,10 @@ class Link:
     def _carry(self, source, sink):
         with contextlib.suppress(OSError):
             sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            while (data := source.recv(1 << 18)) and self.works.wait():
+            while data := source.recv(1 << 18):
+                if self.is_cut_by and self.is_cut_by in data:
+                    self.works.clear()
+                self.works.wait()
                 sink.sendall(data)
         with contextlib.suppress(OSError):
             sink.shutdown(socket.SHUT_RDWR)
@@ -82,18 +86,21 @@ class Disk:
         self._nbd = nbd.NBD()
         self._nbd.connect_uri(uri)
 
-    def _finish(self, cookie):
+    def finish(self, cookie):
         deadline = time.monotonic() + PATIENCE_S
         while not self._nbd.aio_command_completed(cookie):
             assert time.monotonic() < deadline, "the volume does not answer"
             self._nbd.poll(100)
 
+    def begin_write(self, number):
+        return self._nbd.aio_pwrite(nbd.Buffer.from_bytearray(block_of(number)), 0)
+
     def write(self, number):
-        self._finish(self._nbd.aio_pwrite(nbd.Buffer.from_bytearray(block_of(number)), 0))
+        self.finish(self.begin_write(number))
 
     def read(self):
         buffer = nbd.Buffer(BLOCK)
-        self._finish(self._nbd.aio_pread(buffer, 0))
+        self.finish(self._nbd.aio_pread(buffer, 0))
         return number_in(buffer.to_bytearray())
 
 
@@ -143,6 +150,7 @@ class Rig(Testbed):
         super().__init__(folder, BUILD, pod.dir, homes, volume_bytes, **settings)
         self.pod = pod
         self._erased = set()  # Each (server, volume) that has not been refilled since.
+        self._pids = set()  # Of the daemons, when every copy was last in sync.
         self.links = {
             (a, b): Link(self.hosts[b]) for a, b in itertools.permutations(pod.servers, 2)
         }
@@ -211,6 +219,7 @@ class Rig(Testbed):
 
             eventually(whole, f"volume {volume} is in sync on {homes}")
         self._erased.clear()
+        self._pids = {daemon.pid for daemon in self.daemons}
 
     def erase(self, server, volume):
         """Its disk is gone for good, and the operator knows that."""
@@ -218,17 +227,20 @@ class Rig(Testbed):
         self._erased.add((server, volume))
 
     def _admit_erasures(self, volume):
-        """Only if no file has a note of the present set may a primary wait for a blank disk."""
+        """A primary may wait for a blank disk only if no file has a note of the present set, or if
+        the disk is a member's and every member has restarted."""
         asked = re.findall(rf"servers (\[.*\]) have empty .* volume-{volume}\.lost", self.log())
         lost = {s for some in asked for s in json.loads(some) if (s, volume) in self._erased}
         files = [self.file(server, volume) for server in self.homes[volume]]
         if not lost or not all(file.exists() and file.stat().st_size for file in files):
             return
         request = pb.GetCandidatesRequest(shards=[volume], partial=True)
-        version = self.pod.call("GetCandidates", request, 0).candidates[0].version
-        if all(VERSION.unpack_from(file.read_bytes())[2] < version for file in files):
-            for server in lost:
-                self.file(server, volume).with_suffix(".lost").touch()
+        present = self.pod.call("GetCandidates", request, 0).candidates[0]
+        if any(VERSION.unpack_from(file.read_bytes())[2] >= present.version for file in files):
+            has_run_on = any(self.daemons[s].pid in self._pids for s in present.servers)
+            lost &= set() if has_run_on else set(present.servers)
+        for server in lost:
+            self.file(server, volume).with_suffix(".lost").touch()
 
     def candidates(self, volume, via=0):
         request = pb.GetCandidatesRequest(shards=[volume], partial=True)

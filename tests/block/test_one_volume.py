@@ -507,6 +507,20 @@ def test_a_secret_of_its_own_takes_the_place_of_the_pods_token(make_pod, tmp_pat
         rig.stop()
 
 
+def test_a_secret_counts_beyond_a_zero_byte(make_pod, tmp_path):
+    (tmp_path / "secret").write_text("a\0b")
+    rig = Rig(make_pod(keepalive=True, timeout_ms=TIMEOUT_MS), tmp_path, [[0]])
+    with contextlib.ExitStack() as at_the_end:
+        at_the_end.callback(rig.stop)
+        rig.start_daemon(secret_file="secret")
+
+        def lets_the_holder_in():
+            assert rig.ask(0, VOLUME, secret="a")[0] == REFUSED
+            return rig.ask(0, VOLUME, secret="a\0b")[0] == DONE
+
+        eventually(lets_the_holder_in, "it lets the holder in")
+
+
 # Without `keepalive`, so that a busy machine cannot move the volume and have the requests refused.
 @pytest.mark.parametrize("pace", [{"keepalive": False}])
 def test_a_daemon_reads_no_request_while_a_reply_is_unsent(rig, register):

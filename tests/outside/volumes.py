@@ -97,6 +97,7 @@ class Run:
         self.daemons, self.gateways, self.links = [], [], {}
         self.record, self.faults = [], Counter()
         self.erased = set()  # Each (server, volume) that has not been refilled since.
+        self.runs = set()  # Of the daemons, when every copy was last in sync.
 
     async def start(self) -> None:
         self.pod.run("shards", *(f"{v}={','.join(map(str, h))}" for v, h in enumerate(HOMES)))
@@ -156,7 +157,8 @@ class Run:
         return []
 
     async def admit_erasures(self) -> None:
-        """Only if no file has a note of the present set may a primary wait for a blank disk."""
+        """A primary may wait for a blank disk only if no file has a note of the present set, or if
+        the disk is a member's and every member has restarted."""
         while True:
             await asyncio.sleep(1)
             log = "".join(each.read_text() for each in self.folder.glob("daemon-*.log"))
@@ -166,7 +168,10 @@ class Run:
                 lost = {s for some in asked for s in json.loads(some) if (s, volume) in self.erased}
                 with suppress(FileNotFoundError, struct.error):  # Its daemon is still starting.
                     noted = (struct.unpack_from("16xQ", f.read_bytes())[0] for f in files.values())
-                    for server in lost if lost and max(noted) < present.version else []:
+                    if lost and max(noted) >= present.version:
+                        runs = {self.daemons[server].process for server in present.servers}
+                        lost &= set() if runs & self.runs else set(present.servers)
+                    for server in lost:
                         files[server].with_suffix(".lost").touch()
 
     async def mend(self) -> None:
@@ -195,6 +200,7 @@ class Run:
                 await asyncio.sleep(0.05)
             operator.cancel()
         self.erased.clear()
+        self.runs = {daemon.process for daemon in self.daemons}
         crashed = [child for child in self.daemons if child.process.poll() is not None]
         assert not crashed and not self.pod.crashed(), "a program has ended by itself"
 

@@ -1,0 +1,182 @@
+"""Clients of one volume die, leave and take turns."""
+
+import contextlib
+import time
+from pathlib import Path
+
+import nbd
+import pytest
+from local_pod import PATIENCE_S, SLOW_TO_SUSPECT, eventually
+from rig import BLOCK, PORT, REFUSED, Disk, Rig, block_of, in_background, number_in
+from test_one_volume import HOMES, VOLUME, gateway_behind_traps, kill_at_once, primary_and_others
+
+PAUSE_S = 1  # Well over that of attachment.cc.
+
+
+@pytest.fixture
+def unstarted(make_pod, tmp_path):
+    """No copy is dropped for being slow."""
+    rig = Rig(make_pod(keepalive=True, **SLOW_TO_SUSPECT), tmp_path, [HOMES], least_copies=None)
+    rig.config |= {"keepalive_ttl_ms": 3000, "copy_timeout_ms": 2000 * PATIENCE_S}
+    yield rig
+    rig.stop()
+
+
+@pytest.fixture
+def rig(unstarted):
+    unstarted.start()
+    unstarted.mend()
+    return unstarted
+
+
+def attach(uri):
+    client = nbd.NBD()
+    client.connect_uri(uri)
+    return client
+
+
+def is_written(disk, number):
+    with contextlib.suppress(nbd.Error):
+        disk.write(number)
+        return True
+
+
+def leave_one_copy(rig):
+    last, *others = primary_and_others(rig)
+    kill_at_once(rig, others)
+    eventually(lambda: rig.candidates(VOLUME) == [last], "one copy is left")
+    return last, others
+
+
+@pytest.mark.parametrize("gateway", ["same", "other"])
+def test_queued_writes_of_a_silent_client_do_not_replace_its_successors(rig, gateway):
+    silent = attach(rig.uris[VOLUME])
+    silent.pwrite(block_of(1), 0)
+    leave_one_copy(rig)
+    for number in range(2, 18):
+        silent.aio_pwrite(block_of(number), 0)
+    eventually(lambda: "writes wait until" in rig.log(), "its writes wait")
+    time.sleep(PAUSE_S)
+
+    uri = (rig.uris if gateway == "same" else rig.other_uris)[VOLUME]
+    successor = Disk(uri)
+    write = successor.begin_write(99)
+    time.sleep(PAUSE_S)
+    rig.mend()
+    try:
+        successor.finish(write)
+    except nbd.Error:
+        # Two gateways cannot tell which of two waiting clients lives.
+        assert gateway == "other" and "anew" in (rig.folder / "gateway-1.log").read_text()
+        eventually(lambda: is_written(Disk(uri), 99), "it writes, once it is attached anew")
+    while silent.aio_in_flight():
+        assert silent.poll(1000 * PATIENCE_S)
+    assert successor.read() == 99
+
+
+@pytest.mark.parametrize("gateway", ["dies", "lives"])
+@pytest.mark.parametrize("act", ["rewrites", "reads", "attaches and reads"])
+def test_a_dead_clients_late_try_is_not_written_under_its_successor(rig, act, gateway):
+    successor = Disk(rig.uris[VOLUME])
+    successor.write(1)
+    uri, sprung, opened = gateway_behind_traps(rig, 77, holds_answer=False)
+    dead = attach(uri)
+    dead.pwrite(block_of(2), BLOCK)
+    dead.aio_pwrite(block_of(77), 0)
+    assert sprung.wait(PATIENCE_S)
+    del dead
+    if gateway == "dies":
+        rig.gateways[-1].kill()
+    time.sleep(PAUSE_S)
+
+    if act == "attaches and reads":
+        successor = Disk(rig.other_uris[VOLUME])
+    if act == "rewrites":
+        assert is_written(successor, 1) or is_written(Disk(rig.uris[VOLUME]), 1)
+    else:
+        assert successor.read() == 1
+    opened.set()
+    time.sleep(PAUSE_S)
+    assert successor.read() == 1
+
+
+def test_attached_clients_take_turns(rig):
+    def take_turns():
+        disks = [Disk(uris[VOLUME]) for uris in (rig.uris, rig.uris, rig.other_uris)]
+        for number, disk in enumerate(2 * disks, 1):
+            if not is_written(disk, number):  # A crowded machine may have made it wait.
+                return False
+            assert [each.read() for each in disks] == 3 * [number]
+            disk.write(number)  # The next has not seen this one.
+        return True
+
+    eventually(take_turns, "each has had two turns")
+
+
+def test_a_client_takes_its_turn_during_a_failover(rig):
+    standby = Disk(rig.other_uris[VOLUME])
+    Disk(rig.uris[VOLUME]).write(1)
+    time.sleep(3 * PAUSE_S)
+    primary, *_ = primary_and_others(rig)
+    rig.freeze(primary)
+    write = standby.begin_write(2)
+    time.sleep(PAUSE_S)
+    rig.daemons[primary].kill()
+    standby.finish(write)
+    assert Disk(rig.uris[VOLUME]).read() == 2
+
+
+@pytest.mark.parametrize("has_written", [False, True])
+def test_writes_before_an_orderly_disconnection_are_done(rig, has_written):
+    Disk(rig.other_uris[VOLUME]).write(1)
+    client, errors = attach(rig.uris[VOLUME]), []
+    if has_written:
+        client.pwrite(block_of(1), 0)
+        time.sleep(PAUSE_S)
+    for block in range(32):
+        client.aio_pwrite(block_of(2), block * BLOCK, lambda error: errors.append(error.value) or 1)
+    client.shutdown()
+    assert errors == 32 * [0]
+    assert attach(rig.other_uris[VOLUME]).pread(32 * BLOCK, 0) == 32 * block_of(2)
+
+
+def test_a_waiting_write_holds_up_no_other_connection(rig):
+    writer = attach(rig.uris[VOLUME])
+    writer.pwrite(block_of(1), 0)
+    leave_one_copy(rig)
+    writer.aio_pwrite(block_of(2), BLOCK)
+    eventually(lambda: "writes wait until" in rig.log(), "the write waits")
+    assert Disk(rig.uris[VOLUME]).read() == 1
+
+
+def test_tries_do_not_pile_up_behind_a_primary_that_waits(rig):
+    primary, hung, _ = primary_and_others(rig)
+    rig.freeze(hung)
+    in_background(rig.ask, primary, VOLUME)
+    time.sleep(PAUSE_S)
+    assert rig.ask(primary, VOLUME)[0] == REFUSED
+
+
+def test_a_volume_that_waits_holds_no_ports(unstarted):
+    rig = unstarted
+    for _ in rig.pod.servers:  # Without links, whose own connections would count.
+        rig.start_daemon()
+    client = attach(rig.start_gateway()[VOLUME])
+    client.pwrite(block_of(1), 0)
+    eventually(lambda: rig.candidates(VOLUME) == HOMES, "all are in sync")
+    last, others = leave_one_copy(rig)
+    rig.daemons[last].kill()
+    for server in others:
+        rig.daemons[server].start()
+    eventually(lambda: rig.primary(VOLUME) == -1, "the volume has no primary")
+    client.aio_pread(nbd.Buffer(BLOCK), 0)
+    time.sleep(3)
+
+    def as_the_kernel_says(host):
+        return bytes(map(int, reversed(host.split(".")))).hex().upper() + f":{PORT:04X}"
+
+    daemons, time_wait = set(map(as_the_kernel_says, rig.hosts)), "06"
+    rows = map(str.split, Path("/proc/net/tcp").read_text().splitlines())
+    assert sum(row[2] in daemons and row[3] == time_wait for row in rows) == 0
+    rig.daemons[last].start()
+    assert number_in(client.pread(BLOCK, 0)) == 1

@@ -1,0 +1,225 @@
+"""A volume of the default kind serves while it has its copies, and waits where it cannot tell."""
+
+import struct
+import time
+
+import pytest
+import tenure_pb2 as pb
+from local_pod import SLOW_TO_SUSPECT, eventually
+from rig import BLOCK, DATA_START, DONE, Disk, Register, Rig, block_of, in_background, number_in
+from test_one_volume import HOMES, PIECE, VOLUME, kill_at_once, primary_and_others, version_of
+
+PIECES = 64
+TIMEOUT_S = 3
+
+
+@pytest.fixture
+def rig(make_pod, tmp_path):
+    pod = make_pod(keepalive=True, **SLOW_TO_SUSPECT)
+    rig = Rig(pod, tmp_path, [HOMES], PIECES * PIECE, least_copies=None)
+    rig.config |= {"keepalive_ttl_ms": 1000 * TIMEOUT_S, "copy_timeout_ms": 1000 * TIMEOUT_S}
+    try:
+        rig.start()
+        rig.mend()
+        yield rig
+    finally:
+        rig.stop()
+
+
+@pytest.fixture
+def register(rig):
+    register = Register(rig, VOLUME)
+    register.write()
+    return register
+
+
+def drop(rig, server):
+    rig.daemons[server].kill()
+    eventually(lambda: server not in rig.candidates(VOLUME), "it is dropped")
+
+
+def set_version(rig):
+    request = pb.GetCandidatesRequest(shards=[VOLUME])
+    return rig.pod.call("GetCandidates", request, 0).candidates[0].version
+
+
+def test_a_dead_copy_that_an_operator_adds_is_dropped_again(rig, register):
+    _, dead, _ = primary_and_others(rig)
+    drop(rig, dead)
+    before = set_version(rig)
+    rig.pod.cli("shards", f"{VOLUME}=1,2,3", "--force")
+    assert set_version(rig) > before
+    eventually(lambda: dead not in rig.candidates(VOLUME), "the primary has gone by the new set")
+    register.write()
+    register.check()
+
+
+def test_files_get_a_note_of_an_operators_set(rig, register):
+    """Otherwise they would look old after a restart, and the volume wait for all its homes."""
+    _, dead, _ = primary_and_others(rig)
+    drop(rig, dead)
+    rest = rig.candidates(VOLUME)
+    rig.pod.cli("shards", f"{VOLUME}={rest[1]},{rest[0]}", "--force")
+    eventually(lambda: rig.candidates(VOLUME) == rest, "the primary has gone by the new set")
+    register.check()
+    kill_at_once(rig, rest)
+    for server in rest:
+        rig.daemons[server].start()
+    register.check()
+
+
+@pytest.mark.parametrize("old, disks", [(1, "mounted late"), (2, "mounted late"), (1, "lost")])
+def test_snapshots_are_not_served_beside_a_blank_member(rig, register, old, disks):
+    files = {server: rig.file(server, VOLUME) for server in HOMES}
+    snapshot, blank = files[HOMES[0]].read_bytes(), HOMES[old:]
+    register.write()
+    kill_at_once(rig, HOMES)
+    for server, file in files.items():
+        file.rename(file.with_suffix(".away")) if server in blank else file.write_bytes(snapshot)
+        rig.daemons[server].start()
+
+    def asks_for_an_operator():
+        assert all(rig.ask(server, VOLUME)[0] != DONE for server in HOMES)
+        return f"servers {blank} have empty files" in rig.log()
+
+    eventually(asks_for_an_operator, "it asks for an operator")
+    if disks == "lost":
+        rig.give_up_lost_disks()
+        register.acknowledged -= 1
+    else:
+        kill_at_once(rig, blank)
+        for server in blank:
+            files[server].with_suffix(".away").rename(files[server])
+    rig.mend()
+    register.check()
+
+
+@pytest.mark.parametrize("remedy", ["put back", "moved away"])
+def test_a_file_that_is_cut_short_is_neither_served_nor_changed(rig, register, remedy):
+    kill_at_once(rig, HOMES)
+    file = rig.file(HOMES[0], VOLUME)
+    whole = file.read_bytes()
+    file.write_bytes(whole[:DATA_START])
+    for server in HOMES:
+        rig.daemons[server].start()
+
+    def asks_for_an_operator():
+        assert all(rig.ask(server, VOLUME)[0] != DONE for server in HOMES)
+        return f"server {HOMES[0]} is shorter" in rig.log()
+
+    eventually(asks_for_an_operator, "it asks for an operator")
+    assert file.read_bytes() == whole[:DATA_START]
+    rig.daemons[HOMES[0]].kill()
+    file.write_bytes(whole) if remedy == "put back" else rig.erase(HOMES[0], VOLUME)
+    rig.mend()
+    register.check()
+
+
+def test_a_spared_file_stays_so_through_writes_and_restarts(rig, register):
+    primary, ahead, _ = primary_and_others(rig)
+    drop(rig, ahead)
+    epoch, writes, set_then = version_of(rig, ahead)
+    file = rig.file(ahead, VOLUME)
+    with file.open("r+b") as head:
+        head.write(struct.pack("QQQ", epoch, writes + 2, set_then))
+    had = rig.contents(ahead, VOLUME)
+    rig.daemons[ahead].start()
+    eventually(lambda: "move the files" in rig.log(), "it is spared")
+    for _ in range(5):
+        register.write()
+    kill_at_once(rig, [primary, ahead])
+    warnings = rig.log().count("move the files")
+    for server in primary, ahead:
+        rig.daemons[server].start()
+
+    def is_spared_again():
+        assert ahead not in rig.candidates(VOLUME)
+        return rig.log().count("move the files") > warnings
+
+    eventually(is_spared_again, "the next primary spares it")
+    assert rig.contents(ahead, VOLUME) == had
+    rig.daemons[ahead].kill()
+    file.rename(file.with_suffix(".kept"))
+    rig.mend()
+    register.check()
+
+
+def test_a_failover_keeps_the_second_copy_though_it_is_slow_to_connect(rig, register):
+    primary, *others = primary_and_others(rig)
+    for link in rig.links.values():
+        link.connects_in_s = TIMEOUT_S / 5
+
+    def sets_of_one():
+        return sum(rig.log().count(f"in sync on [{server}]") for server in others)
+
+    before = sets_of_one()
+    rig.daemons[primary].kill()
+    register.write()
+    assert sets_of_one() == before
+
+
+def test_a_copy_that_lacks_only_the_last_write_is_not_compared_from_end_to_end(rig, register):
+    primary, ahead, behind = primary_and_others(rig)
+    # Only a comparison of the last piece would mend this.
+    with rig.file(behind, VOLUME).open("r+b") as file:
+        file.seek(-1, 2)
+        file.write(b"!")
+    number = register.next_number()
+    rig.links[primary, behind].is_cut_by = block_of(number)
+    in_background(rig.ask, primary, VOLUME, number, version_of(rig, primary)[1])
+    eventually(lambda: version_of(rig, ahead) > version_of(rig, behind), "the copies differ")
+    rig.daemons[primary].kill()
+    eventually(lambda: rig.candidates(VOLUME) == [ahead, behind], "both are in sync")
+    contents = rig.contents(behind, VOLUME)
+    assert (number_in(contents[:BLOCK]), contents[-1:]) == (number, b"!")
+
+
+@pytest.mark.parametrize("in_sync", [3, 2])
+def test_a_primary_whose_link_is_dead_passes_the_volume_on(rig, register, in_sync):
+    primary, near, third = primary_and_others(rig)
+    # This gateway reaches the primary over a link that is cut with the others.
+    addresses = list(rig.config["daemons"])
+    addresses[primary] = rig.links[near, primary].address
+    disk = Disk(rig.start_gateway(daemons=addresses)[VOLUME])
+    if in_sync == 2:
+        drop(rig, third)
+        register.check()
+    rig.cut(primary)
+    if in_sync == 2:
+        rig.daemons[third].start()
+    eventually(lambda: rig.primary(VOLUME) != primary, "it is passed on")
+    register.expect(disk.read())
+    disk.write(99)
+    assert rig.candidates(VOLUME) == [near, third]
+
+
+def test_reads_go_on_though_no_copy_reaches_another(rig, register):
+    primary, _, dead = primary_and_others(rig)
+    drop(rig, dead)
+    rig.cut(primary)
+    eventually(lambda: rig.primary(VOLUME) != primary, "it is passed on")
+    register.check()
+
+
+@pytest.mark.parametrize("pod_goes", ["before the refill", "during the refill"])
+def test_a_returning_copy_stops_nothing_while_the_pod_is_away(rig, register, pod_goes):
+    _, returning, _ = primary_and_others(rig)
+    drop(rig, returning)
+    register.write()
+    slow = rig.file(returning, VOLUME).with_suffix(".slow")
+    if pod_goes == "during the refill":
+        slow.write_text("500")
+        rig.restart_on_a_bad_disk(returning)
+        number = register.acknowledged.to_bytes(8, "little")
+        eventually(lambda: rig.contents(returning, VOLUME).startswith(number), "the refill begins")
+    for memory in rig.pod.memories[:3]:
+        memory.kill()
+    slow.unlink() if pod_goes == "during the refill" else rig.daemons[returning].start()
+    for _ in range(30):
+        time.sleep(0.2)
+        register.write()
+        register.check()
+    rig.pod.restart_dead()
+    rig.mend()
+    register.check()
+    assert len({rig.contents(server, VOLUME) for server in HOMES}) == 1
