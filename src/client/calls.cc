@@ -14,6 +14,12 @@ constexpr Duration kPatienceWhenRejected = 3s;
 
 grpc::Status closed() { return {grpc::CANCELLED, "the client was closed"}; }
 
+// These say that a try did nothing. Another server, or this one earlier, may have taken the call.
+bool speaks_of_one_try(const grpc::Status& status) {
+  return status.error_code() == grpc::PERMISSION_DENIED ||
+         status.error_code() == grpc::UNIMPLEMENTED;
+}
+
 }  // namespace
 
 // Or it may be what overtook this one, and then the change must not be made again.
@@ -94,6 +100,10 @@ void Calls::on_error(uint64_t id, size_t server, const grpc::Status& status) {
     return link_.leave(server, shard ? std::optional(servers_.group_of(*shard)) : std::nullopt);
   }
   link_.heard_from(server);
+  if (call.tries > call.refusals + 1 && speaks_of_one_try(status)) {
+    return fail(id, {grpc::UNAVAILABLE, "an earlier try may have been taken; the last got: " +
+                                            status.error_message()});
+  }
   fail(id, status);
 }
 

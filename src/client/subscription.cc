@@ -246,6 +246,7 @@ void Subscription::note_folded(const Arrival& arrival, const Folding::Folded& fo
 void Subscription::on_response(Leg& leg, size_t server, std::set<uint32_t>& unlisted,
                                const v1::WatchResponse& response) {
   const Instant arrived = clock_now();
+  was_let_in_ = true;
   if (response.has_draw()) draw_ = response.draw();
   for (const std::string& records : response.records()) {
     unfolded_.push_back(records);
@@ -283,7 +284,10 @@ void Subscription::on_ended(Leg& leg, size_t server, const grpc::Status& status)
   if (status.ok() || is_transport_error(status) || status.error_code() == grpc::UNAUTHENTICATED)
     return leg.link.leave(server);
   if (status.error_code() == grpc::DATA_LOSS && watcher_.restarted) return restart();
-  if (status.error_code() != grpc::RESOURCE_EXHAUSTED) return end(status);
+  // A caller that has been let in may be turned away for a while, as the pod's keys are changed.
+  const bool may_pass = status.error_code() == grpc::RESOURCE_EXHAUSTED ||
+                        (status.error_code() == grpc::PERMISSION_DENIED && was_let_in_);
+  if (!may_pass) return end(status);
   no_room_ = status;
   leg.reopen_at = std::min(leg.reopen_at, clock_now() + kReopenPause);
 }

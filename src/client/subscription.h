@@ -84,6 +84,7 @@ class Subscription {
   std::vector<Arrival> arrivals_;  // One for each of those.
   Instant fold_at_ = kLongAgo;
   bool stopped_ = false;
+  bool was_let_in_ = false;
   std::optional<Progress> progress_;  // Empty until the pod's shape is known.
   Instant began_at_;
   Instant restarted_at_ = kLongAgo;

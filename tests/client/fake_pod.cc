@@ -54,6 +54,7 @@ class FakePod::Service final : public v1::Tenure::Service {
                        v1::Answers* answers) override {
     Lock lock(pod_.mutex_);
     ++me_.proposals;
+    if (me_.turns_away_with) return {*me_.turns_away_with, "as the test asked"};
     if (me_.overloaded) {
       context->AddTrailingMetadata("grpc-retry-pushback-ms", "1000");
       return {grpc::RESOURCE_EXHAUSTED, "busy"};

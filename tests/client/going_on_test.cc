@@ -166,6 +166,21 @@ TEST_F(GoingOn, ACallOutlivesOneServersRefusal) {
   }
 }
 
+TEST_F(GoingOn, ADenialOfARepeatedCallLeavesItsOutcomeOpen) {
+  FakePod pod(1);
+  const auto client = Client::open(pod.options()).value();
+  v1::ProposeRequest request;
+  request.set_epoch(9);
+  request.add_shards(0);
+  auto reply = std::async(std::launch::async, [&] { return client->propose(request, 60s); });
+  ASSERT_TRUE(pod.wait_until([](const State& state) { return state.servers[0].proposals > 0; }));
+  pod.kill(0);
+  pod.change([](State& state) { state.servers[0].turns_away_with = grpc::PERMISSION_DENIED; });
+  pod.restart(0);
+  const grpc::Status status = reply.get().error();
+  EXPECT_EQ(status.error_code(), grpc::UNAVAILABLE) << status.error_message();
+}
+
 TEST_F(GoingOn, ServersThatAllFailACallAreNotCalledSilent) {
   pod_.change([](State& state) {
     for (auto& server : state.servers) server.turns_away_with = grpc::UNAVAILABLE;

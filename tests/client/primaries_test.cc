@@ -74,8 +74,8 @@ TEST_F(PrimariesTest, CarriesOnAfterEpochsThatWereLost) {
 
 TEST_F(PrimariesTest, SaysThatItsWatchHasEnded) {
   follow();
-  change_every_server([](auto& server) { server.ends_next_watch_with = grpc::PERMISSION_DENIED; });
-  EXPECT_TRUE(comes_to(grpc::PERMISSION_DENIED));
+  change_every_server([](auto& server) { server.ends_next_watch_with = grpc::INVALID_ARGUMENT; });
+  EXPECT_TRUE(comes_to(grpc::INVALID_ARGUMENT));
 }
 
 TEST_F(PrimariesTest, SaysThatItsTokenWasRetired) {

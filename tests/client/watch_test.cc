@@ -170,6 +170,23 @@ TEST(Watch, EndsWhenNoServerCouldDoBetter) {
   EXPECT_EQ(end_of_watch(*Client::open(pod.options()).value(), {}), grpc::UNAUTHENTICATED);
 }
 
+TEST(Watch, OutlivesADenialOnlyOnceItHasBeenLetIn) {
+  FakePod pod(1);
+  const auto client = Client::open(pod.options()).value();
+  const auto deny = [](State& state) {
+    state.servers[0].ends_next_watch_with = grpc::PERMISSION_DENIED;
+  };
+  pod.change(deny);
+  EXPECT_EQ(end_of_watch(*client, {}), grpc::PERMISSION_DENIED);
+  Follower follower(*client, 1);
+  ASSERT_TRUE(follower.reaches(1));
+  pod.change(deny);
+  ASSERT_TRUE(
+      pod.wait_until([](const State& state) { return !state.servers[0].ends_next_watch_with; }));
+  pod.settle_through(3);
+  EXPECT_TRUE(follower.reaches(3));
+}
+
 TEST(Watch, CanBeStoppedFromItsOwnCallback) {
   FakePod pod(1);
   const auto client = Client::open(pod.options()).value();

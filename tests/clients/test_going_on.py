@@ -313,6 +313,31 @@ def test_a_call_outlives_one_servers_refusal(fakes, code):
         eventually(works, "the other server has answered")
 
 
+def test_a_denial_of_a_repeated_creation_leaves_its_outcome_open(fakes):
+    [server] = fakes(1)
+
+    def break_off(request, context):
+        server.turns_away_with = grpc.StatusCode.PERMISSION_DENIED
+        context.abort(grpc.StatusCode.UNAVAILABLE, "the keys were reloaded")
+
+    server.CreateShard = break_off
+    with client_at_first([server]) as client, pytest.raises(tenure.OutcomeUnknown):
+        client.create_shard()
+
+
+def test_a_watch_that_has_been_let_in_outlives_a_denial(fakes):
+    [server] = fakes(1)
+
+    def deny_after_one_epoch(request, context):
+        del server.Watch
+        yield next(server.Watch(request, context))
+        context.abort(grpc.StatusCode.PERMISSION_DENIED, "for a moment")
+
+    server.Watch = deny_after_one_epoch
+    with client_at_first([server]) as client, client.watch(groups=[0]) as watch:
+        assert [settled.epoch for settled in itertools.islice(watch, 3)] == [1, 2, 3]
+
+
 def test_a_read_ends_though_pings_wait_behind_its_answer(fakes):
     servers = fakes(2)
     for server in servers:

@@ -14,6 +14,8 @@ from .values import Error
 _Response = TypeVar("_Response")
 # While some servers turn the client away and the rest are silent, a call waits so long for those.
 _PATIENCE_WHEN_REJECTED_S = 3.0
+# These say that a try did nothing. Another server, or this one earlier, may have taken the call.
+_OF_ONE_TRY = grpc.StatusCode.PERMISSION_DENIED, grpc.StatusCode.UNIMPLEMENTED
 
 
 class Calls:
@@ -57,6 +59,9 @@ class Calls:
                     was_denied = True
                 elif error.code() in TRANSPORT_ERRORS:
                     is_repeat = True
+                elif is_repeat and error.code() in _OF_ONE_TRY:
+                    why = f"an earlier try may have been taken; the last got: {error.details()}"
+                    raise Error(grpc.StatusCode.UNAVAILABLE, why) from None
                 elif error.code() != grpc.StatusCode.UNAUTHENTICATED:
                     raise Error(error.code(), error.details()) from None
                 stay.end()

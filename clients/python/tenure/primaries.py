@@ -184,7 +184,7 @@ class Primaries:
                     self._changed.wait_for(lambda: self._failure, _LOOK_AGAIN_S)
 
     def _follow(self, watch: Watch) -> None:
-        """Returns when the watch is closed, or has reached epochs that were lost."""
+        """Returns when the watch is closed, or must begin again, as after epochs that were lost."""
         while True:
             try:
                 news = next(watch, None)
@@ -192,7 +192,9 @@ class Primaries:
                 self._stalled = stalled
                 continue
             except Error as error:
-                if error.code == grpc.StatusCode.DATA_LOSS:
+                was_let_in = any(group.settled for group in self._groups)
+                may_pass = was_let_in and error.code == grpc.StatusCode.PERMISSION_DENIED
+                if may_pass or error.code == grpc.StatusCode.DATA_LOSS:
                     return
                 raise
             if news is None:

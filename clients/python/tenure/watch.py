@@ -77,6 +77,7 @@ class _Follower:
         self._patience_s = patience_s
         self._last = dict.fromkeys(request.groups, 0)  # By group. 0: nothing yet.
         self._closed = False
+        self._worth_a_pause = {grpc.StatusCode.RESOURCE_EXHAUSTED}
         self._streams: dict[Any, str | None] = {}  # With the server, if it is a detour's.
         # By group: the other server that it comes from, until the client's own has it again.
         self._detours: dict[int, str] = {}
@@ -119,7 +120,7 @@ class _Follower:
                 pass
             except grpc.RpcError as error:
                 trouble = Error(error.code(), error.details())
-                if trouble.code == grpc.StatusCode.RESOURCE_EXHAUSTED:
+                if trouble.code in self._worth_a_pause:
                     no_room_since = no_room_since or self._now()
                     if self._now() - no_room_since > _NO_ROOM_S:
                         no_room_since = None
@@ -160,6 +161,8 @@ class _Follower:
             for stream, response in _merged(list(self._streams)):
                 address = self._streams[stream]
                 if isinstance(response, pb.WatchResponse):
+                    # Once it is let in, a denial may pass: the pod's keys may be being changed.
+                    self._worth_a_pause.add(grpc.StatusCode.PERMISSION_DENIED)
                     yield from self._take(response, address, detours)
                     yield from self._complain(None)
                     if self._tries_another(stay, opened_at, stall_s):
