@@ -9,6 +9,7 @@
 #include "cli/server.h"
 #include "server/launch/join.h"
 #include "server/launch/local_pod.h"
+#include "server/launch/pod_json.h"
 #include "server/tls/pem.h"
 
 namespace tenure::cli {
@@ -118,7 +119,22 @@ Result<LocalPod> open_local_pod(Changing& changing) {
   });
 }
 
-Result<std::string> write_folders(const pod::PodMap& map, const Ids& ids, const Folders& folders,
+// A storage daemon finds its server's process by pod.json.
+std::string tell_daemons(const std::string& dir, const pod::PodMap& map, const Ids& ids,
+                         const Folders& folders) {
+  const std::string by_hand = "Give each storage daemon its server's new address.\n";
+  if (dir.empty() || LocalPod::is_in(dir)) return by_hand;
+  const Result<> listed =
+      server::Config::load(folders.like).and_then([&](const server::Config& config) {
+        return server::list_in_pod_json(folder_of(dir), config.pod, map, ids);
+      });
+  if (!listed) return fmt::format("pod.json is as it was: {}. {}", listed.error(), by_hand);
+  return fmt::format("Give each storage daemon the new {}.\n",
+                     (folder_of(dir) / "pod.json").string());
+}
+
+Result<std::string> write_folders(const std::string& dir, const pod::PodMap& map, const Ids& ids,
+                                  const Folders& folders,
                                   const std::optional<Authority>& authority) {
   for (const uint32_t id : ids) {
     const server::Path folder = folder_for(id, folders);
@@ -128,11 +144,12 @@ Result<std::string> write_folders(const pod::PodMap& map, const Ids& ids, const 
   }
   return fmt::format(
       "The files of {} are in {}. Move each folder to its machine, and start both daemons.\n"
-      "{}The pod does the rest: see `tenure server list`.",
+      "{}{}The pod does the rest: see `tenure server list`.",
       name_all("server", ids), folders.out,
       authority ? ""
                 : "If the pod uses TLS, first add tls.pem and tls.key: see `tenure certificate "
-                  "server --help`.\n");
+                  "server --help`.\n",
+      tell_daemons(dir, map, ids, folders));
 }
 
 Ids joining_in(const pod::PodMap& map) {
@@ -277,8 +294,9 @@ Result<std::string> replace_as_aimed(Changing& changing, const Replacement& want
   }
   const auto authority = prepare(changing, folders, wanted.id);
   if (!authority) return tl::unexpected(authority.error());
-  return changing.decide(request).and_then(map_in).and_then(
-      [&](const pod::PodMap& map) { return write_folders(map, {wanted.id}, folders, *authority); });
+  return changing.decide(request).and_then(map_in).and_then([&](const pod::PodMap& map) {
+    return write_folders(changing.target.dir, map, {wanted.id}, folders, *authority);
+  });
 }
 
 Result<std::string> remove_as_aimed(Changing& changing, const Ids& ids, bool force) {
@@ -349,7 +367,7 @@ Result<std::string> add(Changing& changing, const Newcomers& newcomers, const Fo
   return changing.decide(request).and_then(map_in).and_then(
       [&](const pod::PodMap& map) -> Result<std::string> {
         if (joining_in(map).empty()) return "They have all joined already.";
-        return write_folders(map, joining_in(map), folders, *authority);
+        return write_folders(changing.target.dir, map, joining_in(map), folders, *authority);
       });
 }
 

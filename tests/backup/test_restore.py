@@ -265,6 +265,17 @@ def test_a_changed_pod_map_is_restored(make_pod, restore, file):
     again.move([7], primary=3)
 
 
+def test_a_removed_server_keeps_its_place_in_the_new_pod_json(make_pod, file, tmp_path):
+    pod = make_pod(servers=6, racks=6, **SLOW_TO_SUSPECT)
+    tenure("server", "remove", "--dir", pod.dir, 1)
+    pod.processes[1].release(), pod.memories[1].release()
+    pod.cli("backup", file)
+    pod.down()
+    tenure("restore", file, "--out", tmp_path / "out", "--after-epoch", 0)
+    listed = json.loads((tmp_path / "out/pod.json").read_text())["servers"]
+    assert [server["id"] for server in listed] == list(pod.servers)
+
+
 def test_a_pod_with_the_highest_rack_is_restored(pod, restore, file):
     rack = 2**32 - 1
     newcomers = [{"address": "127.0.0.1:1", "rack": rack}]

@@ -171,6 +171,16 @@ def test_a_machine_is_given_its_place_back_by_another_replacement(site, elsewher
     go_back_to(old, site, "--address", f"127.0.0.4:{site.ports[2]}")
 
 
+def test_pod_json_follows_a_replacement_and_an_addition(site, elsewhere):
+    expected = [server["grpc"] for server in site.json["servers"]] + [f"127.0.0.10:{site.ports[4]}"]
+    with_folder(site, "add", f"{expected[3]}@3").start_both()
+    await_health(site)
+    expected[2] = elsewhere
+    replace(site, elsewhere)
+    listed = json.loads((site.dir / "pod.json").read_text())["servers"]
+    assert [server["grpc"] for server in listed] == expected
+
+
 def test_a_replacement_at_another_address_can_be_taken_back(site, elsewhere):
     old = site[2]
     own = json.loads(operate(site, "server", "list", "--json").stdout)[2]["grpc"]

@@ -26,9 +26,4 @@ void CurrentLayout::set(const pod::Layout& layout) {
   layout_.swap(copy);
 }
 
-Address address_of(ServerId server, const pod::PodMap& map, const PodFile& pod) {
-  if (const auto address = Address::parse(map.servers[server.value].address)) return *address;
-  return server.value < pod.servers.size() ? pod.servers[server.value].address : Address();
-}
-
 }  // namespace tenure::server

@@ -23,6 +23,4 @@ class CurrentLayout {
   std::shared_ptr<const pod::Layout> layout_;
 };
 
-Address address_of(ServerId server, const pod::PodMap& map, const PodFile& pod);
-
 }  // namespace tenure::server

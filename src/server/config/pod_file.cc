@@ -312,4 +312,9 @@ Result<> check_same(const PodFile& wanted, const PodFile& actual) {
 
 std::string to_text(PodId id) { return fmt::format("{:016x}", id.value); }
 
+Address address_of(ServerId server, const pod::PodMap& map, const PodFile& pod) {
+  if (const auto address = Address::parse(map.servers[server.value].address)) return *address;
+  return server.value < pod.servers.size() ? pod.servers[server.value].address : Address();
+}
+
 }  // namespace tenure::server

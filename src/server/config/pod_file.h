@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "pod/pod_map.h"
 #include "pod/settings.h"
 #include "server/config/address.h"
 #include "server/config/files.h"
@@ -70,5 +71,7 @@ Result<> check_same(const PodFile& wanted, const PodFile& actual);
 
 // As people see it: 16 hexadecimal digits.
 std::string to_text(PodId id);
+
+Address address_of(ServerId server, const pod::PodMap& map, const PodFile& pod);
 
 }  // namespace tenure::server

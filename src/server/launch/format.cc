@@ -86,9 +86,10 @@ Result<> write_pod(const PodFile& pod, const pod::Layout& layout, const Path& ou
   };
   nlohmann::ordered_json clients = pod_json(pod, secrets);
   Unbegun unbegun;
-  for (size_t i = folders.size(); i-- > 0;) {
+  for (size_t i = 0; i < folders.size(); ++i) {
     if (layout.is_removed(ServerId(i))) {
-      clients["servers"].erase(i);
+      // It keeps its place, by which a storage daemon finds its own server.
+      clients["servers"][i]["removed"] = true;
     } else {
       unbegun.servers[ServerId(i)] = kNoTicket;
     }

@@ -2,6 +2,18 @@
 
 namespace tenure::server {
 
+namespace {
+
+nlohmann::ordered_json entry_for(size_t id, RackId rack, ZoneId zone, const Address& address) {
+  return {{"id", id},
+          {"rack", rack.value},
+          {"zone", zone.value},
+          {"grpc", address.of(Port::kGrpc)},
+          {"http", address.of(Port::kHttp)}};
+}
+
+}  // namespace
+
 nlohmann::ordered_json pod_json(const PodFile& pod, const Secrets& secrets) {
   nlohmann::ordered_json json = {{"pod_id", to_text(pod.id)},
                                  {"token", secrets.token(Role::kWrite)},
@@ -11,11 +23,7 @@ nlohmann::ordered_json pod_json(const PodFile& pod, const Secrets& secrets) {
   if (pod.options.tls) json["ca_file"] = "ca.pem";
   for (size_t id = 0; id < pod.servers.size(); ++id) {
     const auto& [rack, address, label] = pod.servers[id];
-    json["servers"].push_back({{"id", id},
-                               {"rack", rack.value},
-                               {"zone", label.zone.value},
-                               {"grpc", address.of(Port::kGrpc)},
-                               {"http", address.of(Port::kHttp)}});
+    json["servers"].push_back(entry_for(id, rack, label.zone, address));
   }
   return json;
 }
@@ -23,6 +31,22 @@ nlohmann::ordered_json pod_json(const PodFile& pod, const Secrets& secrets) {
 Result<> write_pod_json(const Path& dir, const nlohmann::ordered_json& json) {
   const std::string text = json.dump(2, ' ', false, nlohmann::json::error_handler_t::replace);
   return write_file(dir / "pod.json", text + "\n", Readers::kOwner);
+}
+
+Result<> list_in_pod_json(const Path& dir, const PodFile& pod, const pod::PodMap& map,
+                          std::span<const uint32_t> ids) {
+  const Result<std::string> text = read_text(dir / "pod.json");
+  if (!text) return tl::unexpected(text.error());
+  auto json = nlohmann::ordered_json::parse(*text, nullptr, /*allow_exceptions=*/false);
+  if (!json.is_object() || !json["servers"].is_array()) return fail("it lists no servers");
+  for (ServerId id; id.value < map.servers.size(); ++id) {
+    nlohmann::ordered_json& entry = json["servers"][id.value];
+    const bool is_listed = entry.is_object() && entry["id"] == id.value;
+    if (is_listed && std::ranges::count(ids, id.value) == 0) continue;
+    entry = entry_for(id.value, map.servers[id.value].rack, map.labels.of(id).zone,
+                      address_of(id, map, pod));
+  }
+  return write_pod_json(dir, json);
 }
 
 }  // namespace tenure::server

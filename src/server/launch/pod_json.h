@@ -15,4 +15,9 @@ nlohmann::ordered_json pod_json(const PodFile& pod, const Secrets& secrets);
 
 Result<> write_pod_json(const Path& dir, const nlohmann::ordered_json& json);
 
+// Gives these servers, and any that the file lacks, the map's addresses. The others keep theirs,
+// which an operator may have chosen.
+Result<> list_in_pod_json(const Path& dir, const PodFile& pod, const pod::PodMap& map,
+                          std::span<const uint32_t> ids);
+
 }  // namespace tenure::server
