@@ -101,6 +101,7 @@ Tried<> Connection::open(const Endpoint& endpoint, size_t attempt) {
     return trouble(last_error());
   }
   if (!endpoint.tls) return {};
+  means_one_pod_ = !endpoint.pod_id.empty();
   tls_.reset(SSL_new(endpoint.tls.get()));
   if (!tls_ || SSL_set1_host(tls_.get(), endpoint.server_name.c_str()) != 1) {
     return trouble(tls_error());
@@ -159,6 +160,7 @@ Tried<std::string> Connection::decrypt(std::string_view bytes) {
   std::array<char, SSL3_RT_MAX_PLAIN_LENGTH> record;
   for (size_t size = 0;;) {
     const int result = SSL_read_ex(tls_.get(), record.data(), record.size(), &size);
+    if (result != 1 && !plain.empty()) return plain;  // Any failure shows again at the next use.
     if (result != 1) return check_tls(result).map([&] { return std::move(plain); });
     plain.append(record.data(), size);
   }
@@ -170,7 +172,11 @@ Tried<> Connection::check_tls(int result) {
   const std::string why = "TLS has failed: " + tls_error();
   const auto verdict = SSL_get_verify_result(tls_.get());
   if (verdict == X509_V_OK) return trouble(why);
-  return trouble(why + ": " + X509_verify_cert_error_string(verdict), Trouble::Kind::kRefusal);
+  // Each pod has an authority of its own, so another pod's process never gets to compare the id.
+  const bool is_away = means_one_pod_ && (verdict == X509_V_ERR_UNABLE_TO_GET_ISSUER_CERT_LOCALLY ||
+                                          verdict == X509_V_ERR_SELF_SIGNED_CERT_IN_CHAIN);
+  return trouble(why + ": " + X509_verify_cert_error_string(verdict),
+                 is_away ? Trouble::Kind::kPassing : Trouble::Kind::kRefusal);
 }
 
 }  // namespace tenure::serve

@@ -73,6 +73,7 @@ class Connection {
   std::string plain_;  // Until the handshake is over.
   std::string unsent_;
   bool awaits_room_ = false;
+  bool means_one_pod_ = false;
 };
 
 }  // namespace tenure::serve

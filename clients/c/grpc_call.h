@@ -20,6 +20,7 @@ class GrpcCall {
   // The next response, if one has come whole. It lasts until the next call. The socket is read only
   // when there is none at hand, so a slow reader holds the process back. Any end is trouble.
   Tried<std::optional<std::string_view>> read();
+  bool has_ended_well() const { return status_ == "0"; }
 
  private:
   struct Callbacks;

@@ -16,6 +16,7 @@ constexpr int kRequestsPerTtl = 3;  // The process suspects a daemon after half 
 constexpr auto kLeastPause = 1ms;
 constexpr auto kMostBetweenAttempts = 20ms;
 constexpr auto kTimeToLeave = 1s;
+constexpr auto kTimeToConnect = 5s;
 
 }  // namespace
 
@@ -59,15 +60,21 @@ int Link::next(tenure_event& event) try {
   return -1;
 }
 
+Tried<> Link::dial() {
+  dialed_at_ = Clock::now();
+  return call_.emplace(poller_.get()).open(endpoint_, attempts_).map([this] {
+    call_->add(hello(server_, ttl_.count(), resume_, requests_.last_taken_id(), nonce_));
+  });
+}
+
 // It reads first, since a process that has closed the connection may have said why.
 bool Link::exchange() {
   if (!call_) {
     if (Clock::now() < due_) return false;
-    if (const Tried<> opened = call_.emplace(poller_.get()).open(endpoint_, attempts_); !opened) {
+    if (const Tried<> opened = dial(); !opened) {
       hang_up(opened.error());
       return false;
     }
-    call_->add(hello(server_, ttl_.count(), resume_, requests_.last_taken_id(), nonce_));
   }
   const Tried<bool> received = receive();
   const Tried<> sent = received ? send() : tl::unexpected(received.error());
@@ -80,6 +87,10 @@ bool Link::exchange() {
 Tried<> Link::send() {
   if (Tried<> flushed = call_->flush(); !flushed) return flushed;
   const Clock::time_point now = Clock::now();
+  // Nothing is sent while a handshake is awaited, so TCP would never notice a machine that is gone.
+  if (!is_answered_ && call_->has_unsent() && now > dialed_at_ + kTimeToConnect) {
+    return trouble("it does not finish the handshake");
+  }
   const bool asks = is_answered_ && !requests_.empty();
   const bool is_due = now >= due_;
   if (is_due) due_ = now + period_;
@@ -143,12 +154,19 @@ void Link::out_of_sync(uint32_t server) { requests_due_now().out_of_sync(server)
 
 void Link::release(uint32_t shard, uint64_t token) { requests_due_now().release(shard, token); }
 
-// The process ends the call once it has heard.
+// The stream may have broken unnoticed. A run that has never been answered dials no more, since its
+// Hello could end a newer run.
 void Link::leave() {
-  if (!call_) return;
-  call_->add(farewell());
   const Clock::time_point deadline = Clock::now() + std::min<Clock::duration>(ttl_, kTimeToLeave);
   set_timer(deadline);
+  if (call_) say_farewell(deadline);
+  const bool is_heard = call_ && call_->has_ended_well();
+  if (!is_heard && !has_ended_ && !resume_.empty() && dial()) say_farewell(deadline);
+}
+
+// The process ends the call once it has heard.
+void Link::say_farewell(Clock::time_point deadline) {
+  call_->add(farewell());
   for (pollfd ready{descriptor(), POLLIN}; Clock::now() < deadline;) {
     const auto response = call_->read();
     if (!response || !call_->flush()) return;

@@ -27,6 +27,8 @@ class Link {
   using Clock = std::chrono::steady_clock;
 
   Requests& requests_due_now();
+  Tried<> dial();
+  void say_farewell(Clock::time_point deadline);
   // Returns whether a response has come.
   bool exchange();
   Tried<> send();
@@ -43,6 +45,7 @@ class Link {
   uint64_t nonce_ = 0;
 
   std::optional<GrpcCall> call_;
+  Clock::time_point dialed_at_;
   size_t attempts_ = 0;
   bool is_answered_ = false;  // On this call.
   Clock::time_point due_;     // Of the next request, or of the next attempt.

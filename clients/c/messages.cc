@@ -40,6 +40,9 @@ enum : protozero::pbf_tag_type { kInDoubt = 7, kServer, kId, kReason, kWithinMs 
 enum : protozero::pbf_tag_type { kBorn = 20, kIsNew };
 }  // namespace of_event
 
+// Many changes travel in one request, and the process answers each with that request's id.
+uint64_t id_of_change(uint64_t request_id, uint32_t shard) { return request_id << 32 | shard; }
+
 void read_field(protozero::pbf_reader& in, Event& event) {
   tenure_event& fields = event.fields;
   const protozero::pbf_tag_type tag = in.tag();
@@ -94,6 +97,7 @@ std::string farewell() {
 }
 
 void Requests::begin_request() {
+  changed_.clear();
   if (!requests_.empty()) bytes_ += requests_.back().size();
   std::string& request = requests_.emplace_back();
   pbf_writer(request).add_uint64(of_request::kId, last_taken_id_ + requests_.size());
@@ -110,30 +114,32 @@ uint64_t Requests::change_set(uint32_t shard, uint64_t token, const tenure_set& 
   const std::span servers(set.servers, set.count <= TENURE_MAX_SERVERS ? set.count : 0);
   if (std::ranges::any_of(servers,
                           [&](uint32_t server) { return out_of_sync_.contains(server); })) {
-    write_out_of_sync();
-    begin_request();
+    follow_out_of_sync();
   }
+  if (changed_.contains(shard)) begin_request();
   pbf_writer request(with_room());
+  changed_.insert(shard);
   pbf_writer out(request, of_request::kChanges);
   out.add_uint32(of_change::kShard, shard);
   out.add_uint64(of_change::kToken, token);
   out.add_uint64(of_change::kVersion, set.version);
   out.add_packed_uint32(of_change::kServers, servers.begin(), servers.end());
   out.add_uint64(of_change::kLostThrough, set.lost_through);
-  return last_taken_id_ + requests_.size();
+  return id_of_change(last_taken_id_ + requests_.size(), shard);
 }
 
 void Requests::taken_over(uint32_t shard, uint64_t token) {
-  if (!out_of_sync_.empty()) {
-    write_out_of_sync();
-    begin_request();
-  }
+  if (!out_of_sync_.empty()) follow_out_of_sync();
   write_tenure(of_request::kTakenOver, shard, token);
 }
 
+// Those of one request have no order, so each server gets a request of its own.
 void Requests::out_of_sync(uint32_t server) {
-  with_room();
-  out_of_sync_.insert(server);
+  if (!out_of_sync_.insert(server).second) return;
+  if (out_of_sync_.size() > 1) begin_request();
+  pbf_writer request(with_room());
+  pbf_writer out(request, of_request::kOutOfSync);
+  out.add_uint32(of_out_of_sync::kServer, server);
 }
 
 void Requests::release(uint32_t shard, uint64_t token) {
@@ -149,16 +155,14 @@ void Requests::write_tenure(protozero::pbf_tag_type field, uint32_t shard, uint6
 
 bool Requests::is_overfull() const { return bytes_ > kMostWaitingBytes; }
 
-void Requests::write_out_of_sync() {
-  for (const uint32_t server : std::exchange(out_of_sync_, {})) {
-    pbf_writer request(requests_.back());
-    pbf_writer out(request, of_request::kOutOfSync);
-    out.add_uint32(of_out_of_sync::kServer, server);
-  }
+void Requests::follow_out_of_sync() {
+  out_of_sync_.clear();
+  begin_request();
 }
 
 std::vector<std::string> Requests::take() {
-  write_out_of_sync();
+  out_of_sync_.clear();
+  changed_.clear();
   bytes_ = 0;
   last_taken_id_ += requests_.size();
   return std::exchange(requests_, {});
@@ -176,6 +180,7 @@ std::optional<Event> next_event(protozero::pbf_reader& response) {
   }
   Event event;
   for (protozero::pbf_reader in = response.get_message(); in.next();) read_field(in, event);
+  if (event.fields.id != 0) event.fields.id = id_of_change(event.fields.id, event.fields.shard);
   return event;
 }
 

@@ -19,7 +19,7 @@ std::string farewell();
 // What the daemon has asked for and has yet to leave, as encoded requests with rising ids.
 class Requests {
  public:
-  // Returns the id of its request.
+  // Returns the id that its answer will have.
   uint64_t change_set(uint32_t shard, uint64_t token, const tenure_set& set);
   void taken_over(uint32_t shard, uint64_t token);
   void out_of_sync(uint32_t server);
@@ -35,11 +35,12 @@ class Requests {
   void begin_request();
   std::string& with_room();
   void write_tenure(protozero::pbf_tag_type field, uint32_t shard, uint64_t token);
-  void write_out_of_sync();
+  void follow_out_of_sync();
 
   size_t bytes_ = 0;  // Of all but the last.
   std::vector<std::string> requests_;
   std::set<uint32_t> out_of_sync_;  // A daemon may repeat it for each shard that it gains.
+  std::set<uint32_t> changed_;      // The shards of the last request's changes.
   uint64_t last_taken_id_ = 0;
 };
 

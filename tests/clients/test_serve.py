@@ -1,5 +1,7 @@
 """Storage daemons on the Serve stream, with the libraries for Python and for C, on real pods."""
 
+import time
+
 import c_link
 import grpc
 import pytest
@@ -213,6 +215,58 @@ def test_a_daemon_that_stops_asking_or_leaves_is_dead_to_the_others(make_pod, st
     eventually(lambda: states()[1:] == [pb.DAEMON_LATE, pb.DAEMON_LEFT], "the status says why")
     eventually(lambda: hangs.read() and stays.read().dead == {2}, "the one that hung is back")
     eventually(lambda: not hangs.read().held, "it has heard what it lost")
+
+
+def state_of(pod, server):
+    return pod.status(server).servers[server].daemon
+
+
+def test_a_daemon_leaves_though_its_stream_has_just_broken(make_pod, start):
+    pod = make_pod(keepalive="true", **SLOW_TO_SUSPECT)
+
+    def leaves():
+        """A library gives that only a second, which a crowded machine may miss."""
+        with Relay(pod.json["servers"][1]["grpc"]) as relay:
+            daemon = start(pod, 1, address=relay.address)
+            eventually(lambda: not daemon.read().link.error, "it is answered")
+            with relay.cut():
+                time.sleep(0.1)
+            daemon.link.leave()
+        pod.await_tick(pod.epoch_now() + 2)
+        return state_of(pod, 1) == pb.DAEMON_LEFT
+
+    eventually(leaves, "a daemon has left")
+
+
+@pytest.mark.parametrize("start", ["python"], indirect=True)
+def test_neither_requests_nor_new_streams_keep_a_hung_daemon_alive(make_pod, start):
+    pod = make_pod(keepalive="true", **SLOW_TO_SUSPECT)
+    with Relay(pod.json["servers"][1]["grpc"]) as relay:
+        daemon = start(pod, 1, ttl=2, address=relay.address)
+        eventually(lambda: daemon.read() and state_of(pod, 1) == pb.DAEMON_ON_TIME, "it calls")
+
+        def asks_in_vain():
+            daemon.link.out_of_sync(2)
+            return state_of(pod, 1) == pb.DAEMON_LATE
+
+        eventually(asks_in_vain, "it is late")
+        with relay.cut():
+            pass
+        time.sleep(0.5)
+        assert state_of(pod, 1) == pb.DAEMON_LATE
+        eventually(lambda: daemon.read() and state_of(pod, 1) == pb.DAEMON_ON_TIME, "it is back")
+
+
+def test_changes_of_one_turn_have_ids_of_their_own(pod, start):
+    daemon = await_tenures(pod, start(pod, 1), 1)
+    good, stale, *_ = daemon.held.values()
+    replaced, made, refused = [
+        daemon.link.change_set(held.shard, held.token, version, [1])
+        for held, version in ((good, 99), (good, good.version), (stale, 99))
+    ]
+    assert len({replaced, made, refused}) == 3
+    assert daemon.answer(made).kind == ServeEvent.DECIDED
+    assert daemon.answer(refused).kind == ServeEvent.REFUSED
 
 
 def test_a_drain_asks_the_daemon_to_release_its_shards(pod, client, start):

@@ -31,7 +31,8 @@ class Serving:
 
     Asking for events is what says that the daemon is well, so do it where the data is served. After
     `ttl` seconds without that, the shards fail over. It raises Error once the run has ended for good,
-    as when a newer one has begun. One thread takes the events, and any may make requests.
+    as when a newer one has begun. One thread takes the events, and any may make requests,
+    which wait while nobody asks for events.
 
     It connects again for as long as the process is away. Meanwhile `error` says why.
     """
@@ -49,6 +50,7 @@ class Serving:
         # The reader holds one response, so a slow daemon holds the process back.
         self._responses: queue.Queue[pb.ServeResponse] = queue.Queue(1)
         self._leaving = threading.Event()
+        self._owes_farewell = False
         self._ended: Error | None = None
         self._lock = threading.Lock()
         self._call: Any = None
@@ -67,6 +69,7 @@ class Serving:
             if now >= self._due:
                 self._due = now + self._period_s
                 with self._lock:
+                    self._send_unsent()
                     if self._requests.empty():
                         self._requests.put(pb.ServeRequest())
             if (event := next(self._events, None)) is not None:
@@ -110,12 +113,15 @@ class Serving:
     def leave(self) -> None:
         """Fails the server's shards over now, and ends the run. It waits up to a second."""
         with self._lock:
+            self._owes_farewell |= not self._ended
             self._ended = self._ended or Error(grpc.StatusCode.CANCELLED, "this daemon has left")
             self._leaving.set()
             self._requests.put(pb.ServeRequest(leaving=True))
         self._thread.join(_TIME_TO_LEAVE_S)
-        if self._call is not None:
-            self._call.cancel()
+        with self._lock:
+            self._owes_farewell = False
+            if self._call is not None:
+                self._call.cancel()
 
     def __enter__(self) -> "Serving":
         return self
@@ -127,11 +133,16 @@ class Serving:
         with self._lock:
             self._unsent.append(request)
             request.id = self._hello.last_id + len(self._unsent)
-            if self.error is None:
-                self._send_unsent()
+            self._send_unsent()
         return request.id
 
+    def _is_asked_for_events(self) -> bool:
+        """Every request says that the daemon is well, so none may leave unless this holds."""
+        return time.monotonic() < self._due
+
     def _send_unsent(self) -> None:
+        if self.error or not self._is_asked_for_events():
+            return
         for request in self._unsent:
             self._requests.put(request)
         self._hello.last_id += len(self._unsent)
@@ -139,22 +150,30 @@ class Serving:
 
     def _run(self, link: Link, address: str) -> None:
         while not self._ended:
-            error = Error(grpc.StatusCode.UNAVAILABLE, "the stream has ended")
-            try:
-                # A channel that has failed would wait before it connects again.
-                with link.servers.open_channel(address) as channel:
-                    self._converse(channel, link.servers.metadata)
-            except grpc.RpcError as failure:
-                error = Error(failure.code(), failure.details())
-            with self._lock:
-                self.error = error
-                self._requests.put(None)
-            is_refused = error.code in _REFUSALS and not self._hello.resume
-            if is_refused or error.code == grpc.StatusCode.INVALID_ARGUMENT:
-                self._ended = error
-                with contextlib.suppress(queue.Full):
-                    self._responses.put_nowait(pb.ServeResponse())  # It wakes the reader.
-            self._leaving.wait(min(self._period_s, _MOST_BETWEEN_CONNECTS_S))
+            if not self._hello.resume or self._is_asked_for_events():
+                self._call_once(link, address)
+            self._leaving.wait(min(self._period_s / 2, _MOST_BETWEEN_CONNECTS_S))
+        # A run that has never been answered calls no more, since its Hello could end a newer run.
+        if self._owes_farewell and self._hello.resume:
+            self._call_once(link, address)
+
+    def _call_once(self, link: Link, address: str) -> None:
+        error = Error(grpc.StatusCode.UNAVAILABLE, "the stream has ended")
+        try:
+            # A channel that has failed would wait before it connects again.
+            with link.servers.open_channel(address) as channel:
+                self._converse(channel, link.servers.metadata)
+            self._owes_farewell = False
+        except grpc.RpcError as failure:
+            error = Error(failure.code(), failure.details())
+        with self._lock:
+            self.error = error
+            self._requests.put(None)
+        is_refused = error.code in _REFUSALS and not self._hello.resume
+        if is_refused or error.code == grpc.StatusCode.INVALID_ARGUMENT:
+            self._ended = error
+            with contextlib.suppress(queue.Full):
+                self._responses.put_nowait(pb.ServeResponse())  # It wakes the reader.
 
     def _converse(self, channel: grpc.Channel, metadata: list[tuple[str, str]]) -> None:
         serve = channel.stream_stream(
@@ -163,10 +182,10 @@ class Serving:
             pb.ServeResponse.FromString,
         )
         with self._lock:
-            if self._ended:
+            if self._ended and not (self._owes_farewell and self._hello.resume):
                 return
             self._requests = queue.SimpleQueue()
-            self._requests.put(pb.ServeRequest(hello=self._hello))
+            self._requests.put(pb.ServeRequest(hello=self._hello, leaving=self._owes_farewell))
             self._call = serve(iter(self._requests.get, None), metadata=metadata)
         for response in self._call:
             with self._lock:

@@ -50,7 +50,8 @@ std::optional<size_t> ClientSocket::read(std::span<char> room) {
   while (room.size() - total >= kRecordBytes) {
     ERR_clear_error();
     const int size = SSL_read(tls_.get(), room.data() + total, kRecordBytes);
-    if (size <= 0) return tls_may_go_on(size) ? std::optional(total) : std::nullopt;
+    // What came before the connection's end still counts. The next read meets the end again.
+    if (size <= 0) return total > 0 || tls_may_go_on(size) ? std::optional(total) : std::nullopt;
     total += size;
   }
   return total;

@@ -295,9 +295,19 @@ size_t Rpc::share_of_buffers() const {
   return bytes;
 }
 
+std::string_view Rpc::last_unread() const {
+  std::string_view rest = std::string_view(incoming_).substr(consumed_);
+  std::string_view last;
+  while (rest.size() >= kPrefixBytes && rest.size() - kPrefixBytes >= size_in(rest)) {
+    last = rest.substr(kPrefixBytes, size_in(rest));
+    rest.remove_prefix(kPrefixBytes + last.size());
+  }
+  return last;
+}
+
 void Rpc::end() {
   session_ = nullptr;
-  conclude(grpc::CANCELLED);
+  if (conclude(grpc::CANCELLED) && served_by_) served_by_->on_last_unread(last_unread());
   drop_buffers();
   on_read_ = nullptr;
   aside_ = nullptr;

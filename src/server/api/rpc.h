@@ -38,6 +38,8 @@ class Rpc : public std::enable_shared_from_this<Rpc> {
     Stream& operator=(const Stream&) = delete;
     virtual ~Stream() = default;
 
+    // The call has been cut short. This is the last whole request that was unread, or empty.
+    virtual void on_last_unread(std::string_view /*body*/) {}
     // Of what waits behind the call's present write.
     virtual size_t share_of_buffers() const { return 0; }
   };
@@ -167,6 +169,7 @@ class Rpc : public std::enable_shared_from_this<Rpc> {
 
   void read_with(Parser parser, const google::protobuf::Descriptor& type, grpc::StatusCode if_none);
   void deliver_request();
+  std::string_view last_unread() const;
   // For the next request, which has come whole.
   void plan_parsing(size_t size);
   void parse_here();

@@ -21,6 +21,17 @@ class ServeStream : public Rpc::Stream {
     read();
   }
 
+  // A daemon need not wait for an answer to its `leaving`.
+  void on_last_unread(std::string_view body) override {
+    constexpr size_t kMostBytesOfFarewell = 64 << 10;
+    v1::ServeRequest last;
+    const bool is_leaving =
+        (!parts_.empty() && parts_.back().leaving) ||
+        (body.size() <= kMostBytesOfFarewell && parse(body, last) && last.leaving());
+    if (is_leaving)
+      tell_node([](pod::Node& node, pod::CallId id) { node.take(id, {.leaving = true}); });
+  }
+
  private:
   struct Shared {
     std::optional<pod::CallId> id;  // Only the Node's thread touches it.
