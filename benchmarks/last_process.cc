@@ -130,6 +130,7 @@ class Crowd {
     watcher.held = 0;
     v1::WatchRequest request;
     request.set_early(true);
+    request.set_onlooker(true);
     if (watcher.filter) request.set_primary(*watcher.filter);
     watcher.call = servers_->watch(
         watcher.connection, request, [&](const auto& response) { take(watcher, response); },

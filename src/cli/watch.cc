@@ -167,6 +167,7 @@ Exit run(const Flags& flags, Target target) {
   v1::WatchRequest request;
   request.set_from_epoch(flags.from_epoch);
   request.set_early(flags.early);
+  request.set_onlooker(true);
   // Whoever counts epochs or reads history gets each of them.
   request.set_skip_unchanged(flags.from_epoch == 0 && flags.epochs == 0 &&
                              (flags.early || !target.json));

@@ -193,6 +193,7 @@ Watch Client::watch(v1::WatchRequest request, Watcher watcher) {
   if (request.has_life() && options().keeps_to_one_server()) {
     sessions_->act_as(request.primary(), {request.life(), options().servers[0]});
   }
+  if (!request.early()) request.set_onlooker(true);  // Storage that fences would set `early`.
   return Watch(sessions_->main().watch(std::move(request), std::move(watcher)));
 }
 

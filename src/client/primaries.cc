@@ -117,6 +117,7 @@ Primaries::Primaries(Session& session, const v1::PingResponse& pod, TableOptions
   request.set_skip_unchanged(true);
   if (options.primary) request.set_primary(*options.primary);
   if (life_) request.set_life(life_->number);
+  request.set_onlooker(!life_);
   listener_ = std::make_shared<Listener>(std::move(options));
   const auto take = [this](const auto& message) { apply(message); };
   Watcher watcher{.settled = take,

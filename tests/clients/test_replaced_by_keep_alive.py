@@ -59,7 +59,7 @@ def test_a_program_that_leaves_and_calls_again_keeps_its_table(pod, client):
 def test_a_bare_daemon_whose_watch_names_no_life_is_not_sent_its_successors_tokens(pod):
     start_other_daemons(pod)
     how = {"metadata": [("authorization", f"Bearer {pod.json['token']}")], "timeout": PATIENCE_S}
-    own_shards = pb.WatchRequest(primary=SERVER, early=True)
+    own_shards = pb.WatchRequest(primary=SERVER, early=True, onlooker=True)
     onlooker = pod.call("Watch", own_shards, SERVER)
     with grpc.insecure_channel(pod.json["servers"][SERVER]["grpc"], CHANNEL_OPTIONS) as channel:
         old = tenure_pb2_grpc.TenureStub(channel)

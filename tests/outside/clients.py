@@ -197,7 +197,13 @@ class Clients:
 
     async def _stream(self, watch: Watch, last, server: int, seconds=None, nap_s=0, **where):
         stream = self.ask(
-            server, "Watch", seconds, primary=watch.primary, early=watch.early, **where
+            server,
+            "Watch",
+            seconds,
+            primary=watch.primary,
+            early=watch.early,
+            onlooker=True,
+            **where,
         )
         try:
             await asyncio.sleep(nap_s)

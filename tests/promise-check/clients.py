@@ -472,6 +472,7 @@ class Clients:
             if stream.resume_after
             else [],
             life=stream.life,
+            onlooker=stream.life is None,
             keepalive_ms=self.rng.choice([0, 100]),
         )
         rpc = self.channel(stream.server).unary_stream(

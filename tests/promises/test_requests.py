@@ -35,7 +35,7 @@ def test_a_malformed_request_fails_whole_and_changes_nothing(pod):
         ("Read", pb.ReadRequest(shards=[0] * (2**20 + 1))),
         ("GetCandidates", pb.GetCandidatesRequest(shards=[len(pod.shards)])),
         ("Watch", pb.WatchRequest(groups=[len(pod.groups)])),
-        ("Watch", pb.WatchRequest(primary=len(pod.servers))),
+        ("Watch", pb.WatchRequest(primary=len(pod.servers), onlooker=True)),
         ("Watch", pb.WatchRequest(groups=[0, 1], resume_after=[1])),
         ("Recover", pb.RecoverRequest(group=len(pod.groups))),
     ]:

@@ -117,3 +117,24 @@ def test_a_daemon_refuses_to_start_in_an_unsafe_way(pod, name):
     exposed = daemon(name, config)
     assert exposed.returncode == 2 and "chmod 600" in exposed.stderr
     (pod.dir / "secrets.toml").chmod(0o600)
+
+
+def test_a_writers_watch_of_one_server_names_a_run_or_says_that_it_looks_on(pod):
+    def code(token, via=0, **fields):
+        request = pb.WatchRequest(primary=0, **fields).SerializeToString()
+        with channel_to(pod.json["servers"][via]["grpc"]) as channel:
+            return code_of(channel, "Watch", request, pod.json[token])
+
+    beginnings = (
+        {},
+        {"early": True},
+        {"early": True, "from_epoch": 1},
+        {"groups": [0], "resume_after": [0]},
+    )
+    for fields in beginnings:
+        for token, via in ("write_token", 0), ("token", 1):
+            assert code(token, via, **fields) == StatusCode.INVALID_ARGUMENT
+            assert code(token, via, onlooker=True, **fields) == StatusCode.OK
+        assert code("read_token", **fields) == StatusCode.OK
+    assert code("write_token", early=True, life=7) == StatusCode.OK
+    assert code("write_token", from_epoch=1) == StatusCode.OK

@@ -125,7 +125,9 @@ def test_strangers_who_fill_every_place_lock_nobody_out(pod):
 def test_clients_that_do_not_read_lose_their_calls_and_others_keep_theirs(make_pod):
     pod = make_pod(shards=200_000, epoch_ms=20, candidates=3, **SLOW_TO_SUSPECT)
     address, token = pod.json["servers"][0]["grpc"], pod.json["read_token"]
-    diligent = pod.call("Watch", pb.WatchRequest(groups=[0], primary=0), timeout=None)
+    diligent = pod.call(
+        "Watch", pb.WatchRequest(groups=[0], primary=0, onlooker=True), timeout=None
+    )
     pod.await_tick(400)
     old_tables = [pb.WatchRequest(from_epoch=n).SerializeToString() for n in range(1, 400)]
     candidates = pb.GetCandidatesRequest(shards=[0] * 16_000).SerializeToString()

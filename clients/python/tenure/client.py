@@ -374,6 +374,7 @@ class Client:
         patience: float | None = None,
         life: int | None = None,
         skip_unchanged: bool | None = None,
+        onlooker: bool = False,
     ) -> Watch:
         """Every settled epoch, by default of all groups and from the newest.
 
@@ -381,10 +382,14 @@ class Client:
         also yields each Failover. Raises Stalled whenever it has waited `patience` seconds for some
         group's epoch; by default, the client's timeout. `life` and `skip_unchanged` are as in
         WatchRequest. By default an early watch from the newest epoch skips.
+
+        With `primary`, `early` and more than a read token it needs a `life`, or else `onlooker`:
+        the caller's word that it does not act as that server.
         """
         request = pb.WatchRequest(
             from_epoch=from_epoch, groups=groups, primary=primary, early=early, life=life
         )
+        request.onlooker = onlooker or not early
         wants_news = early and not from_epoch
         request.skip_unchanged = wants_news if skip_unchanged is None else skip_unchanged
         if life is not None and primary is not None and self.keeps_to_one_server:

@@ -74,6 +74,7 @@ class Primaries:
             patience=self._longest_wait_s,
             life=self._life,
             skip_unchanged=True,
+            onlooker=self._life is None,
         )
         self._watch: Watch | None = None
         self._thread = threading.Thread(target=self._run, name="tenure-primaries", daemon=True)

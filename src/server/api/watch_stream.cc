@@ -241,6 +241,15 @@ class WatchStream : public Rpc::Stream {
   bool cancelled_ = false;
 };
 
+// Two runs of a storage daemon that followed their server like this would be told the same epochs,
+// and would fence with them. A reader is no daemon, and a daemon does not begin with history.
+bool may_be_nameless_run(const v1::WatchRequest& request, std::optional<Role> role) {
+  const bool names_epoch =
+      request.from_epoch() != 0 || std::ranges::any_of(request.resume_after(), std::identity());
+  return request.has_primary() && request.primary() >= 0 && !request.has_life() &&
+         !request.onlooker() && role >= Role::kWrite && (request.early() || !names_epoch);
+}
+
 }  // namespace
 
 void serve_watch(Api& api, Rpc& rpc) {
@@ -253,6 +262,12 @@ void serve_watch(Api& api, Rpc& rpc) {
           "write token; to look on only, leave `life` out, or turn `exclusive` off");
     }
     if (request.has_life() && refuse_foreign_daemon(api.backend, rpc)) return;
+    if (may_be_nameless_run(request, rpc.role())) {
+      return rpc.finish(
+          grpc::INVALID_ARGUMENT,
+          "this watch has a `primary` and names no run. A storage daemon must call Serve, or set "
+          "a random `life`; a monitor must set `onlooker`, or use the read token");
+    }
     auto& stream = rpc.make_stream<WatchStream>(api);
     if (!wants_records(request)) return stream.start(request, to_call(request));
     Result<pod::FollowCall> call = to_follow_call(request);

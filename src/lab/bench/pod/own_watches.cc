@@ -46,6 +46,7 @@ class OwnWatches {
       v1::WatchRequest request;
       request.set_primary(static_cast<int32_t>(watch.server.value));
       request.set_early(true);
+      request.set_onlooker(true);
       watch.heard = false;
       watch.stream = servers_.watch(
           watch.server.value, request,
