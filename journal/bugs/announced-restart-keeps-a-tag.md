@@ -6,4 +6,4 @@
 
 **Cause.** A view that renewed other servers' tenures also put a doubtful server's run on record, and marked its tenures as ended. The seal that began its daemon's run renewed them with their old values, and the marks lapsed.
 
-**Fix.** In an announced restart a view notes only the runs of servers that are surely alive. The test is `AnnouncedRestart.ClearsATagThoughTheDaemonsRunBeginsWhileItsServerIsDoubtful`.
+**Fix.** In an announced restart a view notes only the runs of servers that are surely alive. The test is `AnnouncedRestart.RenewsATenureThoughTheDaemonsRunBeginsWhileItsServerIsDoubtful`.

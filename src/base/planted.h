@@ -80,6 +80,9 @@ enum class Bug {
   kServeHidesRenewal,     // It gives no new token for a shard that its daemon holds already.
   kServeHidesOperator,    // It does not tell of a set that somebody else has changed.
   kServeDropsUnseen,      // A copy leaves the sets of shards that the daemon has not taken over.
+  kListKeepsVersion,      // An operator's list voids no request that was built on the last.
+  kAdditionKeepsTenure,   // A tenure goes on though an operator has added a server to its set.
+  kDrainedIsLastResort,   // A drained server gains the shards that have no other live candidate.
   kUnsharedWatches,       // Each watch asks the leaders for itself.
   kUnrationedWatches,     // A process asks at once for every old table that its watches want.
   kAskForFarEpochs,       // A watch asks for its first epoch however far off that is.

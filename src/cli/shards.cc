@@ -64,6 +64,10 @@ Result<bool> keeps_sets(client::Client& client) {
       .map([](const server::PodFile& file) { return file.options.sets; });
 }
 
+bool has_set(const v1::GetCandidatesResponse::Candidates& candidates) {
+  return candidates.born() > 0 || (candidates.version() > 0 && !candidates.is_new());
+}
+
 // For those of the shards whose primaries keep their candidates, where a list has no say.
 Result<v1::SetCandidatesRequest> overruling(const Request& request, const v1::StatusResponse& pod,
                                             bool force, client::Client& client) {
@@ -90,7 +94,7 @@ Result<v1::SetCandidatesRequest> overruling(const Request& request, const v1::St
           get.shards(i));
     }
     // A loss may have taken the set itself.
-    if (set.version() == 0 && !(force && set.in_doubt())) continue;
+    if (!has_set(set) && !(force && set.in_doubt())) continue;
     auto& entry = *overrule.add_entries();
     entry.set_shard(get.shards(i));
     entry.set_version(set.version());
@@ -148,10 +152,25 @@ std::string_view advice_on(v1::SetCandidatesResponse::Verdict verdict) {
          "list`, and name others";
 }
 
-Result<> overrule_primaries(const v1::SetCandidatesRequest& overrule, client::Client& client) {
+// A shard in doubt that has no set has just taken the list, which may have raised its version.
+Result<> follow_lists(v1::SetCandidatesRequest& overrule, client::Client& client) {
+  v1::GetCandidatesRequest get;
+  for (const auto& entry : overrule.entries()) get.add_shards(entry.shard());
+  const auto sets = client.candidates(get);
+  if (!sets) return fail("{}", sets.error().error_message());
+  for (int i = 0; i < sets->candidates_size(); ++i) {
+    const auto& set = sets->candidates(i);
+    if (!has_set(set)) overrule.mutable_entries(i)->set_version(set.version());
+  }
+  return {};
+}
+
+Result<> overrule_primaries(v1::SetCandidatesRequest overrule, client::Client& client) {
   if (overrule.entries().empty()) return {};
   constexpr std::string_view kPartly =
       "Lists have changed, and other sets may have. It is safe to repeat";
+  if (const Result<> followed = follow_lists(overrule, client); !followed)
+    return fail("{}. {}", followed.error(), kPartly);
   const auto answers = client.set_candidates(overrule);
   if (!answers) return fail("{}. {}", answers.error().error_message(), kPartly);
   for (int i = 0; i < answers->verdicts_size(); ++i) {

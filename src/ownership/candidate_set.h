@@ -9,7 +9,7 @@ namespace tenure::ownership {
 using ServerList = absl::InlinedVector<ServerId, 4>;
 
 struct CandidateSet {
-  uint64_t version = 0;  // How often it has been set. While it is 0, the pod map's list holds.
+  uint64_t version = 0;  // Every change raises it, but for a list that comes before any daemon.
   ServerList servers;
   friend bool operator==(const CandidateSet&, const CandidateSet&) = default;
   TENURE_FIELDS(version, servers)

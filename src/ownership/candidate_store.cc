@@ -8,6 +8,14 @@
 #include "ownership/packed.h"
 
 namespace tenure::ownership {
+namespace {
+
+// A set's note is its rise times this, plus the server.
+constexpr uint32_t kRiseUnit = kMaxServers;
+// In a checkpoint this is added to the source of each row that has a note.
+constexpr uint8_t kHasNote = 4;
+
+}  // namespace
 
 bool CandidateStore::takes_list(uint32_t index, uint64_t ticket) const {
   const Source source = source_of(index);
@@ -15,16 +23,48 @@ bool CandidateStore::takes_list(uint32_t index, uint64_t ticket) const {
   return planted(Bug::kLateListWins) ? ticket != numbers_[index] : ticket > numbers_[index];
 }
 
-void CandidateStore::put_list(uint32_t index, uint64_t ticket, std::span<const ServerId> servers) {
-  if (takes_list(index, ticket)) put(index, Source::kList, ticket, servers);
+void CandidateStore::put_list(uint32_t index, uint64_t ticket, std::span<const ServerId> servers,
+                              bool raises_version) {
+  if (!takes_list(index, ticket)) return;
+  const uint64_t version = version_of(index) + uint64_t{raises_version};
+  put(index, Source::kList, ticket, servers);
+  notes_[index] = version;
+}
+
+// A primary moves a copy by adding the new server, and then dropping the old one. A server that is
+// drained is only away, and its copy is expected back.
+bool CandidateStore::ends_move(uint32_t index, std::span<const ServerId> servers,
+                               const Roster& roster) const {
+  const auto is_kept = [&](ServerId server) { return std::ranges::count(servers, server) > 0; };
+  const auto is_missed = [&](ServerId server) {
+    const Roster::Entry entry = roster.of(server);
+    return !is_kept(server) && (entry.standing == Standing::kDrained || entry.awaits_swap);
+  };
+  return servers.size() + notes_[index] / kRiseUnit == full_sizes_[index] &&
+         is_kept(ServerId(notes_[index] % kRiseUnit)) &&
+         std::ranges::none_of(servers_of(index), is_missed);
 }
 
 void CandidateStore::put_set(uint32_t index, uint64_t version, std::span<const ServerId> servers,
-                             std::span<const ServerId> drawn) {
+                             std::span<const ServerId> drawn, const Roster& roster, bool is_loss) {
   const std::span<const ServerId> before =
       source_of(index) == Source::kDrawn ? drawn : extent_of(index);
-  const size_t full_size =
-      full_size_of(index) > 0 ? full_size_of(index) : std::max(before.size(), servers.size());
+  // A server that is added while another does not serve takes that one's place.
+  const size_t serving = std::ranges::count_if(servers, std::bind_front(&Roster::serves, &roster));
+  const auto gained = std::ranges::find_if(
+      servers, [&](ServerId server) { return std::ranges::count(before, server) == 0; });
+  size_t full_size = full_size_of(index);
+  uint32_t note = 0;
+  if (full_size == 0) {
+    full_size = std::max(before.size(), servers.size());
+  } else if (serving > full_size && gained != servers.end()) {
+    note = (serving - full_size) * kRiseUnit + gained->value % kRiseUnit;
+    full_size = serving;
+  } else if (servers.size() == lengths_[index]) {
+    note = notes_[index];
+  } else if (!is_loss && ends_move(index, servers, roster)) {
+    full_size = servers.size();
+  }
   ServerList extent(servers.begin(), servers.end());
   for (const ServerId server : before) {
     if (extent.size() < full_size && !std::ranges::count(extent, server)) extent.push_back(server);
@@ -33,6 +73,7 @@ void CandidateStore::put_set(uint32_t index, uint64_t version, std::span<const S
   lengths_[index] = servers.size();
   // An old list may name a server twice.
   full_sizes_[index] = std::min(full_size, extent.size());
+  notes_[index] = note;
 }
 
 void CandidateStore::begin_set(uint32_t index, std::span<const ServerId> servers) {
@@ -55,6 +96,7 @@ void CandidateStore::put(uint32_t index, Source source, uint64_t number,
   lengths_[index] = servers.size();
   sources_[index] = source;
   numbers_[index] = number;
+  notes_[index] = 0;
   // A pass over all shards is thus paid for by as many changes.
   if (servers_.size() > 2 * in_use_ + size()) compact();
 }
@@ -62,6 +104,7 @@ void CandidateStore::put(uint32_t index, Source source, uint64_t number,
 void CandidateStore::resize(size_t shards) {
   sources_.resize(shards);
   numbers_.resize(shards);
+  notes_.resize(shards);
   starts_.resize(shards);
   lengths_.resize(shards);
   full_sizes_.resize(shards);
@@ -89,7 +132,10 @@ void Codec<CandidateStore>::put(Bytes& out, const CandidateStore& store) {
   using ownership::put_packed;
   const uint32_t size = store.size();
   put_varint(out, size);
-  ownership::put_column(out, store.sources_);
+  put_packed(out, size, [&](size_t index) {
+    return static_cast<uint32_t>(store.sources_[index]) +
+           (store.notes_[index] == 0 ? 0 : ownership::kHasNote);
+  });
   ownership::put_column(out, store.lengths_);
   ownership::put_column(out, store.full_sizes_);
   put_packed(out, size, [&](size_t index) { return store.numbers_[index]; });
@@ -100,6 +146,8 @@ void Codec<CandidateStore>::put(Bytes& out, const CandidateStore& store) {
     while (rest.empty()) rest = store.extent_of(next++);
     return std::exchange(rest, rest.subspan(1)).front().value;
   });
+  if (std::ranges::any_of(store.notes_, [](uint32_t note) { return note != 0; }))
+    ownership::put_column(out, store.notes_);
 }
 
 void Codec<CandidateStore>::get(Reader& in, CandidateStore& store) {
@@ -115,8 +163,12 @@ void Codec<CandidateStore>::get(Reader& in, CandidateStore& store) {
   get_packed(in, size, [=](size_t index, uint64_t low) { numbers[index] = low; });
   get_packed(in, size, [=](size_t index, uint64_t high) { numbers[index] |= high << 32; });
   size_t in_use = 0;
+  bool has_notes = false;
   for (size_t index = 0; index < size; ++index) {
-    const CandidateStore::Source source = store.sources_[index];
+    CandidateStore::Source& source = store.sources_[index];
+    has_notes |= (static_cast<uint8_t>(source) & ownership::kHasNote) != 0;
+    source =
+        static_cast<CandidateStore::Source>(static_cast<uint8_t>(source) & ~ownership::kHasNote);
     const size_t longest = source == kDrawn ? 0 : ownership::kMaxCandidates;
     const size_t extent = std::max(store.lengths_[index], store.full_sizes_[index]);
     if (source > kSet || extent > longest || (source == kDrawn) != (numbers[index] == 0)) {
@@ -127,6 +179,7 @@ void Codec<CandidateStore>::get(Reader& in, CandidateStore& store) {
   store.servers_.resize(store.in_use_ = in_use);
   const std::span servers(store.servers_);
   get_packed(in, in_use, [=](size_t place, uint32_t id) { servers[place] = ServerId(id); });
+  if (has_notes) store.notes_ = ownership::get_column<uint32_t>(in, size);
 }
 
 }  // namespace tenure

@@ -3,13 +3,14 @@
 #include <algorithm>
 
 #include "ownership/lists.h"
+#include "ownership/roster.h"
 
 namespace tenure::ownership {
 
 // The candidates that somebody has chosen for one group's shards, by index: operators' lists and
 // primaries' sets alike. All servers lie in one column, so a change costs by its own length.
 //
-// A shard's source only rises, and so does its number for as long as its source stays.
+// A shard's source and its version only rise, and so does its ticket while it has a list.
 class CandidateStore {
  public:
   enum class Source : uint8_t {
@@ -29,16 +30,18 @@ class CandidateStore {
     if (index >= size()) return {};
     return std::span(servers_).subspan(starts_[index], lengths_[index]);
   }
-  // How often the shard's set has been changed. 0: it has none.
+  bool has_set(uint32_t index) const { return source_of(index) == Source::kSet; }
+  // It counts the changes of the shard's candidates, by lists and by sets alike.
   uint64_t version_of(uint32_t index) const {
-    return source_of(index) == Source::kSet ? numbers_[index] : 0;
+    if (index >= size()) return 0;
+    return has_set(index) ? numbers_[index] : notes_[index];
   }
   // 0 unless the shard goes by a list.
   uint64_t ticket_of(uint32_t index) const {
     return source_of(index) == Source::kList ? numbers_[index] : 0;
   }
-  // How many servers its set should have: as many as it had candidates before its first set, or as
-  // that had if they were more. 0: it has no set.
+  // How many servers its set should have: the most candidates that the shard has had, not counting
+  // those that it had only while a copy was being moved. 0: it has no set.
   size_t full_size_of(uint32_t index) const { return index < size() ? full_sizes_[index] : 0; }
   // The servers that its set has lost, the last first, as far as it is below its full size.
   std::span<const ServerId> dropped_from(uint32_t index) const {
@@ -49,10 +52,13 @@ class CandidateStore {
   bool takes_list(uint32_t index, uint64_t ticket) const;
 
   // Does nothing unless takes_list().
-  void put_list(uint32_t index, uint64_t ticket, std::span<const ServerId> servers);
-  // `drawn` are the shard's candidates if its source is still kDrawn.
+  void put_list(uint32_t index, uint64_t ticket, std::span<const ServerId> servers,
+                bool raises_version = false);
+  // `drawn` are the shard's candidates if its source is still kDrawn. `is_loss` says that the
+  // servers which leave the set have failed.
   void put_set(uint32_t index, uint64_t version, std::span<const ServerId> servers,
-               std::span<const ServerId> drawn = {});
+               std::span<const ServerId> drawn = {}, const Roster& roster = {},
+               bool is_loss = false);
   // The next version of the set, for another shard. Nothing else of the last one is remembered.
   void begin_set(uint32_t index, std::span<const ServerId> servers);
 
@@ -65,11 +71,15 @@ class CandidateStore {
     return std::span(servers_).subspan(starts_[index],
                                        std::max(lengths_[index], full_sizes_[index]));
   }
+  bool ends_move(uint32_t index, std::span<const ServerId> servers, const Roster& roster) const;
   void resize(size_t shards);
   void compact();
 
   std::vector<Source> sources_;
   std::vector<uint64_t> numbers_;
+  // A list's version. For a set whose last change of size has raised its full size: by how much,
+  // and one of the servers that it has gained. Otherwise 0.
+  std::vector<uint32_t> notes_;
   std::vector<uint32_t> starts_;
   std::vector<uint8_t> lengths_;
   std::vector<uint8_t> full_sizes_;

@@ -78,8 +78,16 @@ bool Loads::has_orphans(std::span<const Life> lives) const {
   return held_.back() > 0;
 }
 
-View Loads::view(const Table& table, const Servers& servers,
-                 std::span<const Life> lives_to_gain) const {
+View Loads::view(const Table& table, const Servers& servers, std::span<const Life> lives) const {
+  // An operator has been told that a drained server may be stopped. One that is leaving stays the
+  // last resort, since it may have to hand a shard's last copy on.
+  std::vector<Life> lives_to_gain(lives.begin(), lives.end());
+  for (const Roster::Entry& entry : table.roster().exceptions) {
+    if (entry.standing == Standing::kDrained && entry.server.value < lives_to_gain.size() &&
+        !planted(Bug::kDrainedIsLastResort)) {
+      lives_to_gain[entry.server.value] = Life::kDead;
+    }
+  }
   // Groups start at different servers, so that they do not all fill the same ones.
   View view{.fills_vacancies = servers.fills_vacancies, .turn = table.draw().group.value};
   const Life best = std::ranges::min(lives_to_gain);

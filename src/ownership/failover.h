@@ -33,8 +33,8 @@ class Loads {
   // Whether any shard has a dead primary, or none.
   bool has_orphans(std::span<const Life> lives) const;
   // With no runs or pins. A server's room is how much further it is below its share than the
-  // fullest.
-  View view(const Table& table, const Servers& servers, std::span<const Life> lives_to_gain) const;
+  // fullest. `lives` say who may gain shards, but a server that the roster has drained never may.
+  View view(const Table& table, const Servers& servers, std::span<const Life> lives) const;
 
  private:
   std::vector<uint32_t> held_;  // The last is for shards that have no known primary.

@@ -20,7 +20,7 @@ LastCopies find_last_copies(const Table& table, std::span<const Life> lives,
   };
   const auto is_dead = [](Life any) { return any == Life::kDead; };
   for (uint32_t index = 0; index < table.values().size() && !found.stranded; ++index) {
-    const bool has_set = table.chosen().version_of(index) > 0;
+    const bool has_set = table.chosen().has_set(index);
     // The records that were lost may have left any server with the only copy, in this set or not.
     if (table.is_in_doubt(index) && (has_set || table.withholds_all())) {
       found.stranded = index;

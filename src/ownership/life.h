@@ -9,7 +9,7 @@ namespace tenure::ownership {
 
 // From the best choice of primary to the worst. A doubtful server keeps its shards, and is given
 // more only by a seal that has no better candidate. A drained one keeps only those that no other
-// candidate is surely alive to take.
+// candidate is surely alive to take. Servers that are joining or leaving count as drained.
 enum class Life : uint8_t { kAlive, kDoubtful, kDrained, kDoubtfulDrained, kDead };
 
 inline bool is_sure(Life life) { return life == Life::kAlive || life == Life::kDrained; }

@@ -45,13 +45,14 @@ void Codec<Seal>::put(Bytes& out, const Seal& seal) {
   tenure::put(out, seal.epoch);
   put_assignments(out, seal.changes);
   if (seal.untagged.empty() && seal.incarnations.empty() && seal.new_runs.empty() && !seal.view &&
-      seal.refusals.proposals.empty())
+      seal.refusals.proposals.empty() && seal.renewed.empty())
     return;
   ownership::put_index_list(out, seal.untagged);
   tenure::put(out, seal.incarnations);
   tenure::put(out, seal.new_runs);
   tenure::put(out, seal.view);
-  if (!seal.refusals.proposals.empty()) tenure::put(out, seal.refusals);
+  if (!seal.refusals.proposals.empty() || !seal.renewed.empty()) tenure::put(out, seal.refusals);
+  if (!seal.renewed.empty()) ownership::put_index_list(out, seal.renewed);
 }
 
 void Codec<Seal>::get(Reader& in, Seal& seal) {
@@ -66,6 +67,7 @@ void Codec<Seal>::get(Reader& in, Seal& seal) {
   tenure::get(in, seal.new_runs);
   tenure::get(in, seal.view);
   if (!in.rest().empty()) tenure::get(in, seal.refusals);
+  if (!in.rest().empty()) seal.renewed = ownership::get_index_list(in);
 }
 
 }  // namespace tenure

@@ -45,7 +45,8 @@ struct Seal {
   std::vector<ServerId> new_runs;
   // It places the orphans whose instances in this epoch are still open. It has no runs or pins.
   std::optional<View> view;
-  Refusals refusals;  // Of proposals that have waited for this seal.
+  Refusals refusals;              // Of proposals that have waited for this seal.
+  std::vector<uint32_t> renewed;  // These shards are given anew to their primaries in this epoch.
 };
 
 // A group's checkpoint must fit in one write.
@@ -54,8 +55,11 @@ inline constexpr uint32_t kMaxShardsPerGroup = 1 << 20;
 // The pod map has announced this many rows. Each of the new ones is a shard from now on, unless a
 // request has created or deleted it. It had no primary in any earlier epoch.
 struct Growth {
+  static constexpr size_t kFirstFields = 1;
+
   uint32_t shards = 0;
-  TENURE_FIELDS(shards)
+  bool is_beyond_doubt = false;  // The last loss cannot have taken any of the new shards.
+  TENURE_FIELDS(shards, is_beyond_doubt)
 };
 
 // Values that are in force from now on, ahead of their epochs' seals. This record decides them,
@@ -68,9 +72,13 @@ struct Failovers {
 
 // Operators' lists, by index. A list for a shard that has yet to be added waits for it.
 struct NewLists {
+  static constexpr size_t kFirstFields = 2;
+
   uint64_t ticket = 0;  // A version of the pod map, which puts changes of lists in order.
   Lists lists;
-  TENURE_FIELDS(ticket, lists)
+  // They raise versions and overrule tenures, as operators' sets do. Those of format 3 do not.
+  bool binds_primaries = false;
+  TENURE_FIELDS(ticket, lists, binds_primaries)
 
   bool is_sound() const { return ticket > 0 && lists.is_sound(kMaxShardsPerGroup, kMaxServers); }
 };
@@ -115,10 +123,18 @@ struct HandOver {
   TENURE_FIELDS(moves)
 };
 
+// Changes of sets, some of which are operators'. No shard is in both lists.
+struct ForcedSets {
+  std::vector<NewSet> of_primaries;
+  std::vector<NewSet> of_operators;  // One that adds a server overrules the shard's tenure.
+  TENURE_FIELDS(of_primaries, of_operators)
+};
+
 // What one record of a group's log says.
-using Change = std::variant<Seal, std::vector<Early>, Growth, Failovers, std::vector<NewSet>,
-                            OldMapRecord, Refusals, EndedDoubts, Roster, NewLists, Retirement,
-                            Eviction, View, std::vector<OutOfSync>, HandOver, Births, Deaths>;
+using Change =
+    std::variant<Seal, std::vector<Early>, Growth, Failovers, std::vector<NewSet>, OldMapRecord,
+                 Refusals, EndedDoubts, Roster, NewLists, Retirement, Eviction, View,
+                 std::vector<OutOfSync>, HandOver, Births, Deaths, ForcedSets>;
 
 }  // namespace tenure::ownership
 

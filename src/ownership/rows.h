@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <iterator>
 #include <span>
 #include <vector>
@@ -71,6 +72,9 @@ class Rows {
 
   bool is_untagged(uint32_t index) const {
     return (untagged_[index / kFlagsInWord] >> index % kFlagsInWord & 1) != 0;
+  }
+  bool has_untagged() const {
+    return std::ranges::any_of(untagged_, [](uint32_t word) { return word != 0; });
   }
   void set_untagged(uint32_t index, bool is) {
     if (is != is_untagged(index)) untagged_[index / kFlagsInWord] ^= 1U << index % kFlagsInWord;

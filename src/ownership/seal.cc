@@ -146,6 +146,20 @@ class Draft {
     }
   }
 
+  // A hop that only renews a tenure leaves a client's value the client's. A tag shows that by
+  // itself.
+  void keep_untagged() {
+    if (table_.failovers().empty() || !table_.values().has_untagged()) return;
+    for (uint32_t number = 0; number < table_.failovers().size(); ++number) {
+      table_.for_each_in_failover(number, [&](uint32_t index, Value value) {
+        if (table_.values().is_untagged(index) && value == table_.values()[index] &&
+            !chosen_.has(index) && is_unchanged(index)) {
+          seal_.untagged.push_back(index);
+        }
+      });
+    }
+  }
+
   Seal finish() && {
     if (!std::ranges::is_sorted(seal_.changes, {}, &Assignment::index)) {
       std::ranges::sort(seal_.changes, {}, &Assignment::index);
@@ -183,6 +197,13 @@ class Draft {
     return true;
   }
 
+  // From the settled epoch through the seal's.
+  bool is_unchanged(uint32_t index) const {
+    return std::ranges::all_of(std::array{table_.settled() + 1, epoch_}, [&](Epoch epoch) {
+      return table_.carried_into(epoch, index).value == table_.values()[index];
+    });
+  }
+
   bool has_drained_primaries() const {
     for (size_t server = 0; server < servers_.lives.size(); ++server) {
       const Life life = servers_.lives[server];
@@ -209,6 +230,7 @@ Seal make_seal(const Table& table, const SealInput& input) {
   for (const Assignment move : input.moves_home) draft.plan_hand_over(move);
   draft.move_drained_and_dropped();
   if (follows_loss(table)) draft.renew_restarted();
+  draft.keep_untagged();
   Seal seal = std::move(draft).finish();
   note_pinned(table, input, seal.untagged);
   return seal;

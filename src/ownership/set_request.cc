@@ -55,7 +55,7 @@ std::optional<SetVerdict> verdict_on(const Table& table, std::optional<ServerId>
   }
   if (primary && !is_in_tenure(table, *primary, request)) return SetVerdict::kDeposed;
 
-  const CandidateSet& set = table.set_of(request.index);
+  const CandidateSet set = table.set_of(request.index);
   if (request.unchanged) {
     if (set.version != request.version) return SetVerdict::kConflict;
     // Once no shard is in doubt, the first row stands for the numbers that seem to be free.
@@ -69,7 +69,7 @@ std::optional<SetVerdict> verdict_on(const Table& table, std::optional<ServerId>
   if (table.is_vacant(request.index))
     return set.version == request.version ? SetVerdict::kRefused : SetVerdict::kConflict;
   if (set.version > request.version && set.version - 1 == request.version &&
-      set.servers == request.servers) {
+      set.servers == request.servers && table.chosen().has_set(request.index)) {
     return SetVerdict::kDecided;
   }
   if (set.version != request.version && !planted(Bug::kSetAnyVersion)) return SetVerdict::kConflict;
@@ -79,7 +79,7 @@ std::optional<SetVerdict> verdict_on(const Table& table, std::optional<ServerId>
       known_loss != table.last_loss()->lost_through) {
     return SetVerdict::kRefused;
   }
-  // Release 0.2.0 may have left a longer one, whose primary must be able to drop a copy.
+  // A draw or release 0.2.0 may have left a longer one, whose primary must be able to drop a copy.
   if (request.servers.size() > std::max(longest_list(request.index), set.servers.size())) {
     return SetVerdict::kRefused;
   }

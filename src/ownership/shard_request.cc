@@ -6,6 +6,7 @@
 #include <tl/expected.hpp>
 
 #include "base/planted.h"
+#include "base/random.h"
 #include "ownership/set_request.h"
 
 namespace tenure::ownership {
@@ -46,6 +47,10 @@ std::string doubt_about(const Table& table, const ShardRequest& request) {
       loss);
 }
 
+bool can_hold_copy(const Roster& roster, ServerId server) {
+  return roster.stays(server) && !roster.of(server).awaits_swap;
+}
+
 bool lies_in_one_zone(const ServerList& set, const Labels& zones) {
   return set.size() > 1 && std::ranges::all_of(set, [&](ServerId id) {
            return zones.of(id).zone == zones.of(set.front()).zone;
@@ -62,6 +67,33 @@ void spread_over_zones(ServerList& drawn, const Table& table, uint32_t index, co
       drawn.back() = other;
     }
   }
+}
+
+// The server that takes the place of a drawn one which can hold no copy. It is in a rack and a zone
+// that the set has least of. Shards look from different servers on, so that they share the load.
+std::optional<ServerId> substitute_in(const ServerList& set, const Table& table, uint32_t index,
+                                      const Labels* zones) {
+  const Roster& roster = table.roster();
+  const std::span<const RackId> racks = table.draw().candidates.racks();
+  const auto unfitness = [&](ServerId id) {
+    const auto shares_zone = [&](ServerId other) {
+      return zones && zones->of(other).zone == zones->of(id).zone;
+    };
+    // The draw knows no rack of a server that was added later.
+    const auto may_share_rack = [&](ServerId other) {
+      return std::max(id, other).value >= racks.size() || racks[other.value] == racks[id.value];
+    };
+    return std::tuple(!roster.serves(id), std::ranges::count_if(set, shares_zone),
+                      std::ranges::any_of(set, may_share_rack));
+  };
+  std::optional<ServerId> best;
+  const uint64_t first = mix(table.draw().shard_of(index)) % kMaxServers;
+  for (uint32_t step = 0; step < roster.servers; ++step) {
+    const ServerId id((first + step) % roster.servers);
+    if (!can_hold_copy(roster, id) || std::ranges::count(set, id) > 0) continue;
+    if (!best || unfitness(id) < unfitness(*best)) best = id;
+  }
+  return best;
 }
 
 // The set that a shard would be born with in that row, or why it cannot be.
@@ -84,12 +116,22 @@ tl::expected<ServerList, ShardVerdict> first_set(const Table& table, const Shard
   const bool is_drawn = request.servers.empty();
   ServerList set;
   for (const ServerId id : is_drawn ? std::span(drawn) : std::span(request.servers)) {
-    if (table.roster().stays(id) && !table.roster().of(id).awaits_swap) {
+    if (can_hold_copy(table.roster(), id)) {
       set.push_back(id);
-    } else if (!is_drawn || (set.empty() && id == drawn.back())) {
+    } else if (!is_drawn) {
       return refuse(fmt::format(
           "server {} is leaving, removed or being replaced. Name other candidates", id));
     }
+  }
+  while (is_drawn && set.size() < drawn.size()) {
+    const std::optional<ServerId> substitute = substitute_in(set, table, index, zones);
+    if (!substitute) {
+      return refuse(
+          fmt::format("the pod draws {} candidates, and only {} servers are not leaving, removed "
+                      "or being replaced. Name the candidates, or add a server",
+                      drawn.size(), set.size()));
+    }
+    set.push_back(*substitute);
   }
   if (zones && !request.allows_one_zone) {
     if (is_drawn) spread_over_zones(set, table, index, *zones);

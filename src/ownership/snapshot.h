@@ -39,9 +39,12 @@ struct Snapshot {
   uint32_t unannounced = 0;     // So many of the last rows were added by births.
   Bytes registry;
   std::optional<Rows> rows;
+  std::vector<uint32_t> overruled;  // The shards whose tenures an operator has overruled.
+  std::optional<std::vector<uint8_t>> daemon_runs;  // By server, unless they are unknown.
   TENURE_FIELDS(settled, is_decision, old_values, earlies, last_loss, failovers, old_tenures_began,
                 old_untagged, old_sets, doubt_ended, old_map_version, refusals, old_extract,
-                withholds_all, chosen, roster, ended, has_set_news, unannounced, registry, rows)
+                withholds_all, chosen, roster, ended, has_set_news, unannounced, registry, rows,
+                overruled, daemon_runs)
 };
 
 }  // namespace tenure::ownership

@@ -12,6 +12,7 @@ namespace {
 
 // A seal's changes lie far apart, so the rows of later ones are fetched meanwhile.
 constexpr size_t kChangesAhead = 8;
+constexpr uint8_t kSeveralRuns = 2;
 
 bool are_of_servers(std::span<const ServerIncarnation> incarnations) {
   return std::ranges::all_of(incarnations,
@@ -111,6 +112,12 @@ bool Table::is_new_incarnation(ServerId server, std::span<const uint32_t> incarn
   return of(incarnations) != 0 && of(incarnations) != of(incarnations_);
 }
 
+uint8_t Table::daemon_runs_of(int32_t primary) const {
+  if (primary == kNoPrimary) return 0;
+  if (!daemon_runs_) return kSeveralRuns;
+  return std::cmp_less(primary, daemon_runs_->size()) ? (*daemon_runs_)[primary] : 0;
+}
+
 std::vector<Value> Table::values_ahead(uint32_t index) const {
   std::vector<Value> ahead;
   const Epoch present = in_force(index).epoch;
@@ -123,17 +130,28 @@ std::vector<Value> Table::values_ahead(uint32_t index) const {
 }
 
 CandidateSet Table::set_of(uint32_t index) const {
-  const uint64_t version = chosen_.version_of(index);
-  const std::span<const ServerId> servers = chosen_.servers_of(index);
-  return version == 0 ? CandidateSet() : CandidateSet{version, {servers.begin(), servers.end()}};
+  const Candidates::List servers = candidates_of(index);
+  return {chosen_.version_of(index), {servers.begin(), servers.end()}};
+}
+
+bool Table::is_overruled(uint32_t index) const {
+  const auto mark = overruled_.find(index);
+  return mark != overruled_.end() && mark->second == tenure_began(index);
+}
+
+std::vector<uint32_t> Table::overruled() const {
+  std::vector<uint32_t> indexes;
+  for (const auto& [index, began] : overruled_) {
+    if (began == tenure_began(index)) indexes.push_back(index);
+  }
+  return indexes;
 }
 
 bool Table::would_evict(uint32_t index, ServerId server) const {
   const std::span<const ServerId> servers = chosen_.servers_of(index);
-  return chosen_.version_of(index) > 0 && std::ranges::count(servers, server) > 0 &&
-         !is_in_doubt(index) && std::ranges::any_of(servers, [&](ServerId other) {
-           return other != server && roster_.stays(other);
-         });
+  return chosen_.has_set(index) && std::ranges::count(servers, server) > 0 && !is_in_doubt(index) &&
+         std::ranges::any_of(
+             servers, [&](ServerId other) { return other != server && roster_.stays(other); });
 }
 
 size_t Table::early_count() const {
@@ -143,18 +161,22 @@ size_t Table::early_count() const {
 }
 
 bool Table::can_follow(const Change& change) const {
+  const auto are_of_shards = [&](const std::vector<NewSet>& sets) {
+    return std::ranges::all_of(sets, [&](const NewSet& set) { return set.index < size(); });
+  };
   const Overloaded follows{
       [&](const Seal& seal) {
         return fits(seal.epoch, seal.changes) && are_of_servers(seal.incarnations) &&
                are_shards(seal.untagged) && fits(seal.refusals.proposals) &&
-               std::ranges::is_sorted(seal.new_runs) &&
+               are_shards(seal.renewed) && std::ranges::is_sorted(seal.new_runs) &&
                (!seal.view || (fits(*seal.view) && seal.view->runs.empty()));
       },
       [&](const View& view) { return fits(view); },
       [&](const Births& births) { return fits(births); },
       [&](const Deaths& deaths) { return fits(deaths); },
-      [&](const std::vector<NewSet>& sets) {
-        return std::ranges::all_of(sets, [&](const NewSet& set) { return set.index < size(); });
+      are_of_shards,
+      [&](const ForcedSets& sets) {
+        return are_of_shards(sets.of_primaries) && are_of_shards(sets.of_operators);
       },
       [&](const Failovers& failovers) { return fits(failovers); },
       [&](const std::vector<Early>& earlies) { return fits(earlies); },
@@ -196,31 +218,35 @@ void Table::apply(const Change& change) {
   } else if (!std::holds_alternative<std::vector<OutOfSync>>(change)) {
     copy_index_ = {};
   }
-  std::visit(
-      Overloaded{
-          [&](const Seal& seal) { settle(seal); }, [&](const View& view) { take_view(view); },
-          [&](const std::vector<Early>& earlies) { decide_early(earlies); },
-          [&](const Failovers& failovers) { fail_over(failovers); },
-          [&](const std::vector<NewSet>& sets) {
-            change_sets(sets);
-            for (const NewSet& set : sets) note_set(set.index);
-          },
-          [&](const OldMapRecord& map) { old_map_version_ = map.version; },
-          [&](const Roster& roster) {
-            roster_ = roster;
-            old_map_version_ = 0;
-          },
-          [&](const NewLists& lists) { change_lists(lists); },
-          [&](const Retirement& retirement) { roster_.retire(retirement.servers); },
-          [&](Eviction eviction) { evict(eviction.server); },
-          [&](const std::vector<OutOfSync>& entries) { change_sets(sets_without(*this, entries)); },
-          [&](const HandOver& hand_over) { fail_over({{hand_over.moves}}); },
-          [&](const Refusals& refusals) { refused_.add(refusals); },
-          [&](const EndedDoubts& ended) { end_doubts(ended); },
-          [&](const Births& births) { take_births(births); },
-          [&](const Deaths& deaths) { take_deaths(deaths); },
-          [&](Growth growth) { grow(growth.shards); }},
-      change);
+  std::visit(Overloaded{[&](const Seal& seal) { settle(seal); },
+                        [&](const View& view) { take_view(view); },
+                        [&](const std::vector<Early>& earlies) { decide_early(earlies); },
+                        [&](const Failovers& failovers) { fail_over(failovers); },
+                        [&](const std::vector<NewSet>& sets) { change_sets(sets); },
+                        [&](const ForcedSets& sets) {
+                          change_sets(sets.of_primaries);
+                          for (const NewSet& set : sets.of_operators)
+                            overrule_if_added(set.index, set.servers);
+                          change_sets(sets.of_operators);
+                        },
+                        [&](const OldMapRecord& map) { old_map_version_ = map.version; },
+                        [&](const Roster& roster) {
+                          roster_ = roster;
+                          old_map_version_ = 0;
+                        },
+                        [&](const NewLists& lists) { change_lists(lists); },
+                        [&](const Retirement& retirement) { roster_.retire(retirement.servers); },
+                        [&](Eviction eviction) { evict(eviction.server); },
+                        [&](const std::vector<OutOfSync>& entries) {
+                          change_sets(sets_without(*this, entries), /*are_out_of_sync=*/true);
+                        },
+                        [&](const HandOver& hand_over) { fail_over({{hand_over.moves}}); },
+                        [&](const Refusals& refusals) { refused_.add(refusals); },
+                        [&](const EndedDoubts& ended) { end_doubts(ended); },
+                        [&](const Births& births) { take_births(births); },
+                        [&](const Deaths& deaths) { take_deaths(deaths); },
+                        [&](Growth growth) { grow(growth); }},
+             change);
 }
 
 bool Table::apply(ByteView bytes) {
@@ -267,7 +293,9 @@ void Table::settle(const Seal& seal) {
   early_.erase(early_.begin(), early_.upper_bound(seal.epoch));
   hops_.forget_through(seal.epoch, rows_);
   renew(seal);
-  absl::erase_if(ended_, [&](const auto& mark) { return tenure_began(mark.first) != mark.second; });
+  const auto is_over = [&](const auto& mark) { return tenure_began(mark.first) != mark.second; };
+  absl::erase_if(ended_, is_over);
+  absl::erase_if(overruled_, is_over);
   settled_ = seal.epoch;
   is_decision_ = true;
   review_outsiders();
@@ -289,11 +317,19 @@ void Table::settle_early(Epoch epoch) {
 }
 
 void Table::renew(const Seal& seal) {
-  for (uint32_t index = 0; !seal.new_runs.empty() && index < size(); ++index) {
-    if (!std::ranges::binary_search(seal.new_runs, ServerId(rows_[index].primary))) continue;
-    if (tenure_began(index) >= seal.epoch) continue;
+  const auto give_anew = [&](uint32_t index) {
+    if (tenure_began(index) >= seal.epoch) return;
     rows_.set_began(index, seal.epoch);
     renewals_[seal.epoch].push_back(index);
+  };
+  std::ranges::for_each(seal.renewed, give_anew);
+  for (const ServerId server : seal.new_runs) {
+    if (!daemon_runs_ || server.value >= kMaxServers) continue;
+    if (server.value >= daemon_runs_->size()) daemon_runs_->resize(server.value + 1);
+    if (uint8_t& runs = (*daemon_runs_)[server.value]; runs < kSeveralRuns) ++runs;
+  }
+  for (uint32_t index = 0; !seal.new_runs.empty() && index < size(); ++index) {
+    if (std::ranges::binary_search(seal.new_runs, ServerId(rows_[index].primary))) give_anew(index);
   }
   for (auto next = renewals_.upper_bound(settled_); next != renewals_.end(); ++next)
     std::ranges::sort(next->second);
@@ -337,13 +373,30 @@ void Table::record(std::span<const ServerIncarnation> incarnations) {
   }
 }
 
-void Table::change_sets(const std::vector<NewSet>& sets) {
-  if (last_loss_) doubt_ended_.resize(size());
+void Table::change_sets(const std::vector<NewSet>& sets, bool are_out_of_sync) {
   for (const auto& [index, servers] : sets) {
-    chosen_.put_set(index, chosen_.version_of(index) + 1, servers, candidates_of(index));
+    chosen_.put_set(index, chosen_.version_of(index) + 1, servers, candidates_of(index), roster_,
+                    are_out_of_sync);
     may_name_outsiders_ |= names_outsider(index);
-    if (last_loss_) doubt_ended_[index] = true;
+    end_doubt(index);
+    if (!are_out_of_sync) note_set(index);
   }
+}
+
+// Where any server will do, the primary has been told of no copy, and so none can be left out.
+void Table::overrule_if_added(uint32_t index, std::span<const ServerId> servers) {
+  if (daemon_runs_of(in_force(index).value.primary) == 0 || planted(Bug::kAdditionKeepsTenure))
+    return;
+  const Candidates::List before = candidates_of(index);
+  const auto is_added = [&](ServerId server) { return std::ranges::count(before, server) == 0; };
+  if (!before.empty() && (servers.empty() || std::ranges::any_of(servers, is_added)))
+    overruled_[index] = tenure_began(index);
+}
+
+void Table::end_doubt(uint32_t index) {
+  if (!last_loss_) return;
+  doubt_ended_.resize(size());
+  doubt_ended_[index] = true;
 }
 
 void Table::end_doubts(const EndedDoubts& ended) {
@@ -358,9 +411,15 @@ void Table::end_doubts(const EndedDoubts& ended) {
 
 void Table::change_lists(const NewLists& lists) {
   for (size_t place = 0; place < lists.lists.size(); ++place) {
-    chosen_.put_list(lists.lists.keys[place], lists.ticket, lists.lists.at(place));
-    note_set(lists.lists.keys[place]);
-    may_name_outsiders_ |= names_outsider(lists.lists.keys[place]);
+    const uint32_t index = lists.lists.keys[place];
+    // Until a storage daemon has begun, nobody can have built a request on the candidates.
+    const bool is_change = lists.binds_primaries && has_shard(index) &&
+                           chosen_.takes_list(index, lists.ticket) &&
+                           (!daemon_runs_ || !daemon_runs_->empty());
+    if (is_change) overrule_if_added(index, lists.lists.at(place));
+    chosen_.put_list(index, lists.ticket, lists.lists.at(place), is_change);
+    note_set(index);
+    may_name_outsiders_ |= names_outsider(index);
   }
 }
 
@@ -384,13 +443,14 @@ void Table::write_off(Epoch through, bool withholds_all) {
   withholds_all_ = withholds_all && !planted(Bug::kLossNamesShardsWithoutSets);
   for (uint32_t index = 0; index < size(); ++index) {
     rows_.set_began(index, settled_ + 1);
-    if (withholds_all_ || chosen_.version_of(index) > 0) rows_.put(index, {});
+    if (withholds_all_ || chosen_.has_set(index)) rows_.put(index, {});
   }
   restored_at_ = settled_;
   early_.clear();
   hops_ = {};
   copy_index_ = {};
   ended_.clear();
+  overruled_.clear();
   doubt_ended_.clear();
 }
 

@@ -29,7 +29,7 @@ class Table {
   // With as many shards as the group was formatted with.
   explicit Table(uint32_t shards, GroupDraw draw = {})
       : first_shards_(shards), draw_(std::move(draw)) {
-    grow(shards);
+    grow({shards});
   }
 
   uint32_t first_shards() const { return first_shards_; }
@@ -122,6 +122,9 @@ class Table {
   bool has_ended_tenure(int32_t primary) const;
   std::vector<bool> servers_with_ended_tenures() const;  // The same for all, by server.
   bool has_ended_tenures() const { return !ended_.empty(); }
+  // How many runs the server's storage daemon has begun, up to 2. It is 2 where a checkpoint of an
+  // earlier format leaves that unknown, and 0 for kNoPrimary.
+  uint8_t daemon_runs_of(int32_t primary) const;
   // Whether the view, as the next record, would move any shard. It looks no further than the first.
   bool would_fail_over(const View& view) const;
   // All that a Rule reads of a shard.
@@ -153,8 +156,12 @@ class Table {
   // It leaves out what an OutOfSync does, since only a primary asks for that.
   const SetNews& set_news() const { return set_news_; }
   const Roster& roster() const { return roster_; }
-  // It is empty, and has version 0, unless the shard has a set.
+  // Its candidates, from whichever source, and their version.
   CandidateSet set_of(uint32_t index) const;
+  // Whether an operator has added a candidate during the shard's tenure. Its primary may still be
+  // acknowledging writes without that server, so the tenure has to end.
+  bool is_overruled(uint32_t index) const;
+  std::vector<uint32_t> overruled() const;  // Rising.
   // Whether the shard's set has the server, and another that stays. A set that is in doubt is left
   // alone, since a change would end the doubt.
   bool would_evict(uint32_t index, ServerId server) const;
@@ -172,7 +179,7 @@ class Table {
   // doubt has ended. That goes for shards that are added meanwhile too: they may have existed.
   bool is_withheld(uint32_t index) const {
     if (index >= size()) return withholds_all_;
-    return is_in_doubt(index) && (withholds_all_ || chosen_.version_of(index) > 0) &&
+    return is_in_doubt(index) && (withholds_all_ || chosen_.has_set(index)) &&
            rows_[index].primary == kNoPrimary &&
            rows_.began(index) <= last_loss_->lost_through + 1 && in_force(index).epoch == settled_;
   }
@@ -209,7 +216,7 @@ class Table {
   InForce last_decided(Epoch epoch, uint32_t index) const;
   bool names_outsider(uint32_t index) const;
   void review_outsiders();
-  void grow(uint32_t shards);
+  void grow(Growth growth);
   void take_births(const Births& births);
   void take_deaths(const Deaths& deaths);
   void begin_set(uint32_t index, std::span<const ServerId> servers);
@@ -228,7 +235,10 @@ class Table {
   void take_view(const View& view);
   void record(std::span<const ServerIncarnation> incarnations);
   void note_set(uint32_t index) { set_news_.add(settled_ + 1, index); }
-  void change_sets(const std::vector<NewSet>& sets);
+  void change_sets(const std::vector<NewSet>& sets, bool are_out_of_sync = false);
+  // For an operator's change, before it is made.
+  void overrule_if_added(uint32_t index, std::span<const ServerId> servers);
+  void end_doubt(uint32_t index);
   void end_doubts(const EndedDoubts& ended);
   void change_lists(const NewLists& lists);
   void evict(ServerId server);
@@ -259,9 +269,11 @@ class Table {
 
   std::map<Epoch, absl::btree_map<uint32_t, Value>> early_;
   Hops hops_;
-  std::vector<uint32_t> incarnations_;  // By server. 0: none.
+  std::vector<uint32_t> incarnations_;                              // By server. 0: none.
+  std::optional<std::vector<uint8_t>> daemon_runs_{std::in_place};  // By server.
   // By index, when each tenure began that a restart has ended, and whose shard has had to wait.
   absl::btree_map<uint32_t, Epoch> ended_;
+  absl::btree_map<uint32_t, Epoch> overruled_;  // The same for tenures that are overruled.
 
   Epoch restored_at_;
   Moves moves_;

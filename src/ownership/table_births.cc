@@ -15,12 +15,15 @@ bool rises_strictly(const auto& items, auto key) {
 }  // namespace
 
 // A number that has been created or deleted by request has a set, and stays as it is.
-void Table::grow(uint32_t shards) {
-  for (uint32_t index = announced(); index < std::min(shards, size()); ++index) {
-    if (chosen_.version_of(index) == 0) registry_.set_vacant(index, false);
+void Table::grow(Growth growth) {
+  const uint32_t first = announced();
+  for (uint32_t index = first; index < std::min(growth.shards, size()); ++index) {
+    if (!chosen_.has_set(index)) registry_.set_vacant(index, false);
   }
-  rows_.grow(std::max(shards, size()));
-  unannounced_ = size() - shards;
+  rows_.grow(std::max(growth.shards, size()));
+  unannounced_ = size() - growth.shards;
+  for (uint32_t index = first; growth.is_beyond_doubt && index < growth.shards; ++index)
+    end_doubt(index);
 }
 
 // After a hole in the log a row may be born or die twice, so neither asks whether it is vacant.
@@ -64,9 +67,7 @@ void Table::take_deaths(const Deaths& deaths) {
 // The version goes on rising, so no request for an earlier shard's candidates fits this one's.
 void Table::begin_set(uint32_t index, std::span<const ServerId> servers) {
   chosen_.begin_set(index, servers);
-  if (!last_loss_) return;
-  doubt_ended_.resize(size());
-  doubt_ended_[index] = true;
+  end_doubt(index);
 }
 
 void Table::put_in_force(std::vector<Assignment> values) {

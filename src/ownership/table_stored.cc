@@ -49,6 +49,8 @@ Bytes Table::snapshot() const {
     if (incarnation != 0) snapshot.failovers.incarnations.push_back({id, incarnation});
   }
   snapshot.rows = rows_;
+  snapshot.overruled = overruled();
+  snapshot.daemon_runs = daemon_runs_;
   if (!planted(Bug::kForgetSets)) snapshot.chosen = chosen_;
   snapshot.unannounced = unannounced_;
   snapshot.registry = registry_.stored();
@@ -77,7 +79,7 @@ bool Table::restore(Snapshot snapshot) {
   std::optional<Registry> registry = Registry::restored(snapshot.registry, size());
   if (!snapshot.rows || !registry || size() < uint64_t{first_shards_} + snapshot.unannounced ||
       !fits(snapshot.earlies) || !fits(snapshot.failovers) || !are_shards(snapshot.ended) ||
-      !snapshot.roster.is_sound()) {
+      !are_shards(snapshot.overruled) || !snapshot.roster.is_sound()) {
     *this = blank();
     return false;
   }
@@ -91,9 +93,11 @@ bool Table::restore(Snapshot snapshot) {
   may_name_outsiders_ = !chosen_.empty();
   doubt_ended_ = std::move(snapshot.doubt_ended);
   withholds_all_ = snapshot.withholds_all;
+  daemon_runs_ = std::move(snapshot.daemon_runs);
   decide_early(snapshot.earlies);
   fail_over(snapshot.failovers);
   for (const uint32_t index : snapshot.ended) ended_[index] = tenure_began(index);
+  for (const uint32_t index : snapshot.overruled) overruled_[index] = tenure_began(index);
   old_map_version_ = snapshot.old_map_version;
   roster_ = std::move(snapshot.roster);
   refused_.add(snapshot.refusals);

@@ -17,7 +17,7 @@ bool View::is_sound() const {
   const auto is_possible = [](Server server) {
     return !server.is_gone || server.life == Life::kDead;
   };
-  return rule == kRule && std::ranges::all_of(servers, is_possible) &&
+  return rule >= 1 && rule <= kRule && std::ranges::all_of(servers, is_possible) &&
          servers.size() <= kMaxServers && rises(pins, &View::Pin::instance) &&
          rises(runs, &Run::server) && (runs.empty() || runs.back().server.value < servers.size());
 }
@@ -77,8 +77,13 @@ Row Rule::next_row(Row row, const Shard& shard) {
   const View::Server primary = view_.of(row.value.primary);
   const bool is_kept =
       view_.keeps_primaries && !primary.is_gone && is_among(shard.candidates, row.value.primary);
-  if (!is_sure(best) || (is_kept && !is_sure(primary.life))) return row;
+  // A server that may gain nothing still gets its own shard anew, if nobody else is to have it.
+  const bool is_renewed = view_.rule >= 2 && !primary.is_gone && primary.life == Life::kDead &&
+                          is_among(shard.candidates, row.value.primary) &&
+                          (is_kept || best == Life::kDead);
+  if (!is_renewed && (!is_sure(best) || (is_kept && !is_sure(primary.life)))) return row;
   const auto is_eligible = [&](Value value) {
+    if (is_renewed) return value.primary == row.value.primary;
     return view_.of(value.primary).life == best && is_among(shard.candidates, value.primary);
   };
   const auto hop = [&](Epoch epoch, Value value) {
@@ -96,7 +101,8 @@ Row Rule::next_row(Row row, const Shard& shard) {
       return hop(epoch, *value);
     }
     const bool is_ranked = shard.candidates.is_chosen && !shard.candidates.empty();
-    const bool stays = is_kept || (!is_ranked && is_eligible(row.value));
+    if (is_kept && view_.rule >= 2) return hop(epoch, row.value);
+    const bool stays = is_kept || is_renewed || (!is_ranked && is_eligible(row.value));
     return hop(epoch, {stays ? row.value.primary : taker(shard.candidates), 0});
   }
   return row;

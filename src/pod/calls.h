@@ -135,7 +135,7 @@ struct CandidatesAnswer : ownership::CandidateSet {
   Epoch lost_through;      // Not 0: the group's last loss, which may have taken changes of the set.
   bool in_doubt = false;   // Nobody has set or confirmed the candidates since that loss.
   Epoch born;              // 0 unless a request created the shard.
-  bool is_new = false;     // A request created it, and the set is the one that it was born with.
+  bool is_new = false;     // The version is that of a created shard's first set, or of a list.
   bool is_vacant = false;  // No shard has this number.
   TENURE_FIELDS(version, servers, lost_through, in_doubt, born, is_new, is_vacant)
 };

@@ -68,7 +68,9 @@ std::optional<ownership::Change> next_record_from(const Layout& layout, GroupId 
   if (table.announced() < layout.shards_in(group)) {
     ownership::NewLists draws = draws_for_dead_lists(table, layout.shards_in(group));
     if (!draws.lists.empty()) return draws;
-    return ownership::Growth{layout.shards_in(group)};
+    // Once an operator has answered for the whole group, the shards that are added are new.
+    return ownership::Growth{layout.shards_in(group),
+                             !table.withholds_all() && !table.has_shard_in_doubt()};
   }
   return std::nullopt;
 }

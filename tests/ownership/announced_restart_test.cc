@@ -5,7 +5,7 @@
 namespace tenure::ownership {
 namespace {
 
-TEST(AnnouncedRestart, ClearsATagThoughTheDaemonsRunBeginsWhileItsServerIsDoubtful) {
+TEST(AnnouncedRestart, RenewsATenureThoughTheDaemonsRunBeginsWhileItsServerIsDoubtful) {
   Table table(2);
   std::vector<uint32_t> runs = {1, 1};
   Servers servers{
@@ -26,7 +26,9 @@ TEST(AnnouncedRestart, ClearsATagThoughTheDaemonsRunBeginsWhileItsServerIsDoubtf
   table.apply(seal);
   servers.lives[1] = Life::kAlive;
   fail_over();
-  EXPECT_EQ(table.values_in_force(), (std::vector<Value>{{0, 0}, {1, 0}}));
+  EXPECT_EQ(table.values_in_force(), (std::vector<Value>{{0, 7}, {1, 7}}));
+  EXPECT_EQ(table.tenure_began(0), Epoch(2));
+  EXPECT_EQ(table.tenure_began(1), Epoch(3));
 }
 
 }  // namespace

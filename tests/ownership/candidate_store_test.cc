@@ -104,7 +104,7 @@ TEST(CandidateStore, RefusesBytesThatAreNoStore) {
 
 TEST(NewLists, OneListIsOneSmallRecord) {
   const Change record = NewLists{300, {{5000, servers({3, 17, 40})}}};
-  EXPECT_LE(encode(record).size(), 12);
+  EXPECT_LE(encode(record).size(), 13);
 }
 
 TEST(NewLists, WaitForTheirShardsThroughACheckpoint) {

@@ -88,11 +88,11 @@ TEST_F(AssignerWithAnOldMap, TakesAShardFromAPrimaryThatItsSetLeavesOut) {
   EXPECT_EQ(table.values()[known].primary, 6);
 }
 
-TEST_F(AssignerWithAnOldMap, GivesADrainedServerOnlyAShardThatHasNoOther) {
+TEST_F(AssignerWithAnOldMap, GivesADrainedServerNotEvenAShardThatHasNoOther) {
   apply(std::vector<ownership::NewSet>{{known, {ServerId(3)}},
                                        {known + 1, {ServerId(3), ServerId(4)}}});
   seal(Epoch(3));
-  EXPECT_EQ(table.values()[known].primary, 3);
+  EXPECT_EQ(table.values()[known].primary, ownership::kNoPrimary);
   EXPECT_EQ(table.values()[known + 1].primary, 4);
 }
 

@@ -49,5 +49,15 @@ TEST_F(EligibilityTest, AReturnIsCountedApart) {
   EXPECT_EQ(eligibility.view().incarnations[p.value], 8);
 }
 
+TEST_F(EligibilityTest, WithoutKeepaliveADaemonsCallIsNoNewsAndAServeStreamIsNewsOnce) {
+  ASSERT_TRUE(daemons.take({1s, self, 7}));
+  EXPECT_FALSE(daemons.review().sign);
+  daemons.set_hands_over(true);
+  membership.issue(Fitness::kPrompt, false, daemons.review().sign.value());
+  EXPECT_TRUE(membership.own().daemon.hands_over);
+  EXPECT_FALSE(daemons.review().sign);
+  EXPECT_EQ(daemons.incarnation_of(self), membership.incarnation_of(self));
+}
+
 }  // namespace
 }  // namespace tenure::pod

@@ -112,5 +112,23 @@ TEST_F(MapRecords, WithoutSetsALossWithholdsShardsOnlyOnceThePodHasLists) {
   EXPECT_TRUE(table.is_withheld(2));
 }
 
+TEST_F(MapRecords, AddedShardsAreInDoubtOnlyUntilTheWholeGroupHasBeenAnsweredFor) {
+  const auto add_shard = [&] {
+    change_map([&](PodMap& map) { map.shards += layout.groups(); });
+    follow(layout);
+    return table.size() - 1;
+  };
+  write_off(layout, kGroup, table, Epoch(70));
+  EXPECT_TRUE(table.is_in_doubt(add_shard()));
+  for (uint32_t index = 0; index < table.size(); ++index)
+    table.apply(ownership::EndedDoubts{{index}});
+  EXPECT_FALSE(table.is_in_doubt(add_shard()));
+
+  Bytes of_format_3 = encode(ownership::Change(ownership::Growth{table.size() + 1, true}));
+  of_format_3.pop_back();
+  ASSERT_TRUE(table.apply(of_format_3));
+  EXPECT_TRUE(table.is_in_doubt(table.size() - 1));
+}
+
 }  // namespace
 }  // namespace tenure::pod

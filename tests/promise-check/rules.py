@@ -949,7 +949,10 @@ def names_the_living(ev):
 
 @rule("D28 D37")
 def restart_renews(ev):
-    """A client's value does not outlast a restart of its server, since a new tenure has tag 0."""
+    """A client's value does not outlast a restart of its server, since a new tenure has tag 0.
+
+    In an announced restart the value stays, so there a watch must have told of the new tenure.
+    """
     for harm in ev.r.harms if ev.r.early_failover else ():
         if harm.how in ("kill", "power", "restart") and harm.what != "memory" and harm.over < inf:
             for shard in (s for s in range(ev.r.shards) if ev.r.kind(s) == TAGGED):
@@ -962,6 +965,12 @@ def restart_renews(ev):
                         )
                         == old
                     ):
+                        first = ev.settled.before(shard % ev.r.groups, harm.begin) + 1
+                        if any(w.begin < harm.begin < w.end for w in ev.r.restarts) and any(
+                            e in ev.failovers[shard] or (shard, e) in ev.r.renewed
+                            for e in range(first, epoch + 1)
+                        ):
+                            continue
                         spans_a_loss = any(
                             l.group == shard % ev.r.groups
                             and harm.begin < ev.r.tick(l.lost_through + 1)

@@ -24,7 +24,7 @@ class Served : public testing::TestWithParam<uint32_t> {
     return plan;
   }
 
-  Served() {
+  explicit Served(const Plan& given = plan()) : simulation_(given) {
     for (const ServerId id : pod_.servers()) {
       pod_.daemon(id).stop(Trouble::kDaemonsHang);
       auto& own = daemons_.emplace_back(pod_, simulation_.auditor, simulation_.clients, id);
@@ -62,7 +62,21 @@ class Served : public testing::TestWithParam<uint32_t> {
     let_epochs_pass(1);
   }
 
-  Simulation simulation_{plan()};
+  void list(uint32_t shard, const ownership::ServerList& servers, Operator::Done done = {}) {
+    pod::Reshard reshard;
+    reshard.candidates.add(shard, servers);
+    simulation_.human.change(pod_.process(ServerId(0)), reshard, std::move(done));
+  }
+  // The set of one of kOwn's shards, and a server more.
+  ownership::ServerList grown_set(uint32_t shard) {
+    ownership::ServerList servers = run().held.at(shard).set.servers;
+    ServerId added;
+    while (std::ranges::count(servers, added) > 0) ++added;
+    servers.insert(servers.begin(), added);
+    return servers;
+  }
+
+  Simulation simulation_;
   Harness& harness_ = simulation_.harness;
   Pod& pod_ = simulation_.pod;
   std::deque<ServedDaemons> daemons_;
@@ -159,7 +173,7 @@ TEST_P(Served, AnOperatorsListAndAForcedSetAreToldAtTheNextTick) {
   simulation_.human.change(pod_.process(kOwn), reshard);
   let_epochs_pass(4);
   EXPECT_EQ(run().held.at(shard).set.servers, listed);
-  simulation_.primaries.set(pod_.process(kOwn), std::nullopt, {shard, {}, 0, {kOwn}});
+  simulation_.primaries.set(pod_.process(kOwn), std::nullopt, {shard, {}, 1, {kOwn}});
   let_epochs_pass(1);
   EXPECT_EQ(run().held.at(shard).set.servers, ownership::ServerList{kOwn});
   EXPECT_EQ(told(kChanged), 2);
@@ -193,6 +207,8 @@ TEST_P(Served, OfAChangeAndAnOutOfSyncTheLaterOneCounts) {
 }
 
 TEST_P(Served, ACopyLeavesOnlyTheSetsOfTenuresThatWereTakenOverBefore) {
+  runs_[kOwn.value] = &own().start_run();
+  let_epochs_pass(3);
   const ServerId other = backup();
   const uint32_t shard = run().held.begin()->first;
   const Epoch old_token = run().held.at(shard).token;
@@ -250,6 +266,168 @@ TEST_P(Served, AChangeOutlastsTheLeaderThatItWasSentTo) {
   EXPECT_EQ(told(kDecided), 1);
 }
 
+TEST_P(Served, AFirstSetThatWasBuiltOnAnEarlierListIsRefused) {
+  const auto [shard, tenure] = *run().held.begin();
+  const ownership::ServerList listed{kOwn, backup()};
+  const pod::SetCandidatesCall::Entry confirmation{shard, tenure.token, 0, tenure.set.servers};
+  run().reads = false;
+  list(shard, listed, [&](const auto&) { own().send(run(), {.changes = {confirmation}}); });
+  let_epochs_pass(5);
+  run().reads = true;
+  let_epochs_pass(1);
+  EXPECT_EQ(told(kRefused), 1);
+  EXPECT_EQ(run().held.at(shard).set.servers, listed);
+  EXPECT_TRUE(run().held.at(shard).set.is_new);
+}
+
+TEST_P(Served, AnOperatorWhoAddsACopyIsAnsweredOnceThePrimaryHasReleasedTheShard) {
+  const auto [shard, tenure] = *run().held.begin();
+  std::vector<int64_t> releases_at_answers;
+  const auto count = [&] { releases_at_answers.push_back(told(kRelease)); };
+  const auto note = [&](const auto&) { count(); };
+  list(shard, grown_set(shard), note);
+  let_epochs_pass(5);
+  const Epoch second_token = run().held.at(shard).token;
+  const ownership::ServerList forced = grown_set(shard);
+  simulation_.primaries.set(pod_.process(ServerId(0)), std::nullopt, {shard, {}, 1, forced}, note);
+  harness_.scheduler.run_for(60ms);
+  EXPECT_EQ(releases_at_answers, (std::vector<int64_t>{1, 2}));
+  EXPECT_GT(second_token, tenure.token);
+  EXPECT_GT(run().held.at(shard).token, second_token);
+  EXPECT_EQ(run().held.at(shard).set.servers, forced);
+}
+
+TEST_P(Served, ASealEndsTheTenureOfAPrimaryThatDoesNotReleaseAShardWithANewCopy) {
+  const auto [shard, tenure] = *run().held.begin();
+  run().releases = false;
+  std::optional<ownership::SetVerdict> verdict;
+  simulation_.primaries.set(pod_.process(ServerId(0)), std::nullopt,
+                            {shard, {}, 0, grown_set(shard)},
+                            [&](pod::SetAnswer answer) { verdict = answer.verdict; });
+  harness_.scheduler.run_for(60ms);
+  EXPECT_FALSE(verdict);
+  let_epochs_pass(3);
+  EXPECT_EQ(verdict, ownership::SetVerdict::kDecided);
+  EXPECT_GT(run().held.at(shard).token, tenure.token);
+}
+
+TEST_P(Served, AnOutOfSyncThatIsRepeatedSparesACopyThatAReplacedChangeHasAdded) {
+  std::map<GroupId, std::vector<uint32_t>> by_group;
+  for (const auto& [shard, tenure] : run().held)
+    by_group[harness_.layout.group_of_shard(shard)].push_back(shard);
+  const std::vector<uint32_t> shards = std::ranges::max_element(by_group, {}, [](const auto& any) {
+                                         return any.second.size();
+                                       })->second;
+  const ServerId x(2);
+  const ServerId y(3);
+  const auto change = [&](uint32_t shard, const ownership::ServerList& servers) {
+    const ServedDaemons::Tenure& tenure = run().held.at(shard);
+    own().send(run(), {.changes = {{shard, tenure.token, tenure.set.version, servers}}});
+  };
+  for (const uint32_t shard : shards) change(shard, {kOwn, x});
+  let_epochs_pass(1);
+  // The pod refuses to drop x from this shard, so the process goes on trying.
+  simulation_.clients.propose(pod_.process(kOwn), harness_.epoch() + 50, {shards.at(1)}, true, 0,
+                              x);
+  let_epochs_pass(1);
+  own().send(run(), {.out_of_sync = {x}});
+  let_epochs_pass(1);
+  harness_.scheduler.run_for(50ms);
+  ASSERT_EQ(run().held.at(shards[0]).set.servers, ownership::ServerList{kOwn});
+
+  const uint64_t version = run().held.at(shards[0]).set.version;
+  change(shards[0], {kOwn, x});
+  while (simulation_.auditor.sets.set_of(shards[0]).version == version)
+    harness_.scheduler.run_for(1us);
+  change(shards[0], {kOwn, x, y});
+  let_epochs_pass(3);
+  ASSERT_EQ(told(kRefused), 1);
+  EXPECT_EQ(run().held.at(shards[0]).set.servers, (ownership::ServerList{kOwn, x}));
+}
+
+TEST_P(Served, OfTwoOutOfSyncsOnlyTheOneThatWouldEmptyASetIsPassedOver) {
+  const auto [shard, tenure] = *run().held.begin();
+  const ServerId other = backup();
+  own().send(run(), {.changes = {{shard, tenure.token, 0, {kOwn, other}}}});
+  own().send(run(), {.out_of_sync = {other}});
+  own().send(run(), {.out_of_sync = {kOwn}});
+  let_epochs_pass(2);
+  EXPECT_EQ(run().held.at(shard).set.servers, ownership::ServerList{kOwn});
+}
+
+TEST_P(Served, ALaterOutOfSyncDoesNotOvertakeOneThatThePodRefusesForNow) {
+  const auto [shard, tenure] = *run().held.begin();
+  const ServerId other = backup();
+  own().send(run(), {.changes = {{shard, tenure.token, 0, {kOwn, other}}}});
+  simulation_.clients.propose(pod_.process(kOwn), harness_.epoch() + 5, {shard}, true, 0, kOwn);
+  for (const ServerId server : {kOwn, other}) {
+    harness_.scheduler.run_for(30ms);
+    own().send(run(), {.out_of_sync = {server}});
+  }
+  let_epochs_pass(8);
+  EXPECT_EQ(simulation_.auditor.sets.set_of(shard).servers, ownership::ServerList{other});
+}
+
+TEST_P(Served, AFirstRunNeedsATakeoverOnlyWhereTheCandidatesHaveChanged) {
+  const ServerId other = backup();
+  const uint32_t shard = run().held.begin()->first;
+  run().takes_over = false;
+  for (const int64_t left : {0, 1}) {
+    move(shard, other);
+    move(shard, kOwn);
+    own().send(run(), {.out_of_sync = {other}});
+    let_epochs_pass(2);
+    EXPECT_EQ(copies_on(other, run()), left);
+    own().send(run(), {.changes = {{shard, run().held.at(shard).token, 1, {kOwn, other}}}});
+    let_epochs_pass(1);
+  }
+}
+
+TEST_P(Served, ADrainAsksADaemonWhoseProcessIsCutOffFromMessages) {
+  std::vector<bool> picked(pod_.servers().size());
+  picked[kOwn.value] = true;
+  const size_t held = run().held.size();
+  const Wire::CutId cut = pod_.wire.cut({.picked = picked, .memory = false});
+  let_epochs_pass(10);
+  ASSERT_EQ(run().held.size(), held);
+  simulation_.human.change(pod_.process(ServerId(0)), pod::Drain{{kOwn}, true});
+  let_epochs_pass(15);
+  EXPECT_EQ(told(kRelease), held);
+  EXPECT_TRUE(run().held.empty());
+  pod_.wire.heal(cut);
+}
+
+class ServedWithoutOptions : public Served {
+ protected:
+  ServedWithoutOptions() : Served(bare_plan()) {}
+
+  static Plan bare_plan() {
+    Plan bare = plan();
+    bare.tuning.keepalive = bare.shape.keeps_sets = false;
+    return bare;
+  }
+};
+
+TEST_P(ServedWithoutOptions, ANewRunMovesNoShardAndClearsNoTag) {
+  const uint32_t shard = run().held.begin()->first;
+  const ServerId chosen = backup();
+  move(shard, chosen);
+  const GroupId group = harness_.layout.group_of_shard(shard);
+  const auto before = simulation_.auditor.values_in_force(group);
+  const DaemonRun& second = daemons_[chosen.value].start_run();
+  let_epochs_pass(5);
+  EXPECT_EQ(simulation_.auditor.values_in_force(group), before);
+  EXPECT_GT(second.held.at(shard).token, runs_[chosen.value]->held.at(shard).token);
+}
+
+TEST_P(ServedWithoutOptions, ADropOfACopyIsRefusedAndTheRunGoesOn) {
+  own().send(run(), {.out_of_sync = {backup()}});
+  let_epochs_pass(3);
+  EXPECT_EQ(told(kRefused), copies_on(backup(), run()));
+  EXPECT_FALSE(run().has_stopped);
+}
+
+INSTANTIATE_TEST_SUITE_P(Servers, ServedWithoutOptions, testing::Values(16));
 // The larger has fan-out caches.
 INSTANTIATE_TEST_SUITE_P(Servers, Served, testing::Values(16, 40));
 

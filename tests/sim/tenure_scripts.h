@@ -13,8 +13,10 @@ class HandOvers : public Failovers {
   void listen(ServerId server) {
     pod_.process(server).call([this](pod::Node& node) {
       node.listen_for_releases([this](const pod::ReleaseAsk& ask) {
-        for (const auto& [shard, next] : ask.moves) {
-          if (shard == kShard) asked_.push_back(next);
+        for (const auto& [shard, epoch, next] : ask.moves) {
+          // One seal's request may come by several ways.
+          if (shard == kShard && std::exchange(asked_in_, harness_.epoch()) != harness_.epoch())
+            asked_.push_back(next);
         }
       });
     });
@@ -54,6 +56,7 @@ class HandOvers : public Failovers {
   }
 
   std::vector<ServerId> asked_;  // To whom the shard was to go, each time.
+  Epoch asked_in_;
 };
 
 // P holds the shard, whose list is P, Q and R.

@@ -14,8 +14,8 @@ using namespace ownership;
 // A random history of one group, and a model of it that has no columns.
 class History {
  public:
-  explicit History(uint64_t seed)
-      : random_(seed), servers_(2 + random_.below(12)), table_(0, some_draw()) {
+  History(uint64_t seed, uint32_t rule)
+      : rule_(rule), random_(seed), servers_(2 + random_.below(12)), table_(0, some_draw()) {
     // Some groups have several blocks of rows, and in some no shard is unusual.
     grow(seed % 16 == 0 ? 2100 : 1 + random_.below(40));
     if (random_.chance(0.5)) table_.draw().draw_ahead(random_.below(table_.size() + 1));
@@ -88,6 +88,7 @@ class History {
     View view{.furthest = table_.settled() + (random_.chance(0.2) ? random_.below(3) : 64),
               .fills_vacancies = random_.chance(0.9),
               .turn = static_cast<uint32_t>(random_.below(50))};
+    view.rule = rule_;
     view.keeps_primaries = has_announced_restarts_ && random_.chance(0.5);
     const double alive = random_.fraction();
     const uint64_t most_weight = 1 + random_.below(table_.size());
@@ -204,6 +205,7 @@ class History {
     }
   }
 
+  uint32_t rule_;
   Random random_;
   const uint32_t servers_;
   const bool is_plain_ = random_.chance(0.25);
@@ -214,7 +216,7 @@ class History {
 
 TEST(Views, ATableDoesWhatThePlainRuleDoes) {
   for (uint64_t seed = 0; seed < 400; ++seed) {
-    History history(seed);
+    History history(seed, 1 + seed / 32 % View::kRule);
     if (seed >= 320) history.allow_announced_restarts();
     for (int step = 0; step < 25; ++step) {
       history.step();
@@ -228,7 +230,7 @@ TEST(Views, ATableDoesWhatThePlainRuleDoes) {
 TEST(Views, Rule1NeverChanges) {
   uint64_t digest = 0;
   for (uint64_t seed = 1; seed < 64; seed += 2) {
-    History history(seed);
+    History history(seed, 1);
     for (int step = 0; step < 40; ++step) {
       history.step();
       for (uint32_t index = 0; index < history.table().size(); ++index) {
@@ -274,7 +276,7 @@ TEST(Views, ThatAreNotSoundCannotFollow) {
     return table.parse(encode(Change(view))).has_value();
   };
   EXPECT_TRUE(follows([](View&) {}));
-  EXPECT_FALSE(follows([](View& view) { view.rule = 2; }));
+  EXPECT_FALSE(follows([](View& view) { view.rule = View::kRule + 1; }));
   EXPECT_FALSE(follows([](View& view) { view.servers[0] = {Life::kAlive, true}; }));
   EXPECT_FALSE(follows([](View& view) { view.servers[0].life = static_cast<Life>(5); }));
   EXPECT_FALSE(follows([](View& view) { view.servers.resize(kMaxServers + 1); }));

@@ -76,6 +76,9 @@ void Auditor::interpret(GroupId group, const ownership::Change& change, const Pr
   audit.given_at.resize(audit.values.size());
   audit.given_to_run.resize(audit.values.size());
   audit.servers.decided(change, audit.values.size(), decided);
+  if (const auto* forced = std::get_if<ownership::ForcedSets>(&change)) {
+    return force_sets(group, *forced, decided);
+  }
   if (std::holds_alternative<ownership::Failovers>(change)) {
     return harness_.fail("format", "group {} decided a failover of an older format", group);
   }
@@ -118,7 +121,7 @@ void Auditor::interpret(GroupId group, const ownership::Change& change, const Pr
     return audit.given_at.resize(audit.values.size());
   }
   if (const auto* lists = std::get_if<ownership::NewLists>(&change)) {
-    return sets.lists.decided(group, *lists);
+    return take_lists(group, *lists, decided);
   }
   if (std::holds_alternative<ownership::Refusals>(change)) {
     return harness_.count("records of refusals");
@@ -180,18 +183,24 @@ void Auditor::fail_over(GroupId group, const ownership::Early& failover, const P
 // No value names a server that the shard's set leaves out, by the log up to that record.
 void Auditor::check_named(Instance instance, Value value) {
   sets.shards.check_value(instance.shard, instance.epoch, value);
-  if (value.primary == ownership::kNoPrimary || sets.set_of(instance.shard).version == 0) return;
+  if (value.primary == ownership::kNoPrimary || !sets.has_set(instance.shard)) return;
   harness_.count("tenures checked against a set");
   if (sets.allows(instance.shard, ServerId(value.primary))) return;
   harness_.fail("candidates", "{} went to {}, which had been dropped", instance, value);
 }
 
-// Nor does a shard go to a server that its list leaves out, or that the log has removed.
+bool Auditor::may_gain(uint32_t shard, ServerId server) const {
+  return sets.allows(shard, server) &&
+         roster(harness_.layout.group_of_shard(shard)).of(server).standing !=
+             pod::Standing::kDrained;
+}
+
+// Nor does a shard go to a server that its list leaves out, or that the log has drained or removed.
 void Auditor::check_given(Instance instance, Value value) {
   check_named(instance, value);
   const ServerId server(value.primary);
   if (value.primary == ownership::kNoPrimary ||
-      (sets.allows(instance.shard, server) &&
+      (may_gain(instance.shard, server) &&
        !roster(harness_.layout.group_of_shard(instance.shard)).is_removed(server))) {
     return;
   }
@@ -218,7 +227,11 @@ void Auditor::settle(GroupId group, const ownership::Seal& seal, const Proposal&
                   in_ms(early_by));
   }
 
-  for (const ServerId server : seal.new_runs) audit.new_runs.emplace(seal.epoch, server);
+  for (const ServerId server : seal.new_runs) {
+    audit.new_runs.emplace(seal.epoch, server);
+    ++audit.daemon_runs[server];
+  }
+  for (const uint32_t index : seal.renewed) audit.renewed.emplace(seal.epoch, index);
   const bool follows_loss = audit.settled == audit.lost_through;
   if (follows_loss) std::ranges::fill(audit.given_at, harness_.now());
   for (const auto& [server, run] : seal.incarnations) ++audit.runs[server.value];
@@ -264,8 +277,7 @@ void Auditor::settle(GroupId group, const ownership::Seal& seal, const Proposal&
   }
   for (uint32_t index = 0; index < audit.values.size(); ++index) {
     const int32_t primary = audit.values[index].primary;
-    const bool is_renewed =
-        follows_loss || std::ranges::count(seal.new_runs, ServerId(primary)) > 0;
+    const bool is_renewed = follows_loss || audit.seal_renews(seal.epoch, index, ServerId(primary));
     if (is_renewed && !is_failover({seal.epoch, harness_.layout.shard_at(group, index)}) &&
         !audit.last_failover(index)) {
       audit.given_at[index] = harness_.now();
@@ -282,7 +294,7 @@ void Auditor::check_checkpoint(GroupId group, const consensus::Entry& entry, con
     return harness_.fail("format", "group {} decided a checkpoint that makes no sense", group);
   }
   audit.folded = table;
-  check_sets(group, table, by.record);
+  check_sets(group, table, by);
   sets.shards.check(group, table, by.record.starts_branch());
   audit.servers.check(table, by.record.starts_branch());
   for (const uint32_t shard : sets.lists.shards()) {
@@ -322,8 +334,8 @@ bool Auditor::agrees_with(GroupId group, const ownership::Table& table) const {
   return true;
 }
 
-void Auditor::check_sets(GroupId group, const ownership::Table& checkpoint,
-                         const consensus::Record& record) {
+void Auditor::check_sets(GroupId group, const ownership::Table& checkpoint, const Proposal& by) {
+  const consensus::Record& record = by.record;
   const auto is_in_hole = [&](const Proposal& decided) {
     return std::ranges::none_of(record.before, [&](const consensus::Member& member) {
       return StoredLog(pod_, group).has_in_log(pod_.memory(member.memory), decided.record);
@@ -343,8 +355,8 @@ void Auditor::check_sets(GroupId group, const ownership::Table& checkpoint,
   const size_t rows = std::max<size_t>(audit.values.size(), checkpoint.size());
   for (uint32_t index = 0; index < rows; ++index) {
     const uint32_t shard = harness_.layout.shard_at(group, index);
-    if (record.starts_branch()) sets.go_back(shard, checkpoint.set_of(index), is_lost);
-    if (checkpoint.set_of(index) == sets.set_of(shard)) continue;
+    if (record.starts_branch()) sets.go_back(shard, checkpoint, by, is_lost);
+    if (sets.agrees_with(checkpoint, shard)) continue;
     return harness_.fail("agreement", "a checkpoint has other candidates for shard {} than the log",
                          shard);
   }
@@ -361,6 +373,7 @@ void Auditor::write_off(Audit& audit, const ownership::Table& restart) {
   audit.settled = audit.lost_through = restart.settled();
   audit.values.assign(restart.values().begin(), restart.values().end());
   audit.given_at.resize(audit.values.size());
+  for (auto& [server, runs] : audit.daemon_runs) runs = restart.daemon_runs_of(server.value);
   audit.withheld.clear();
   for (uint32_t index = 0; (harness_.layout.shape().keeps_sets || restart.withholds_all()) &&
                            index < audit.values.size();
@@ -414,7 +427,7 @@ bool Auditor::is_in_tenure(uint32_t shard, ServerId primary, Epoch epoch) const 
   for (Epoch next = epoch; next <= in_force; ++next) {
     const auto decision = audit.decision(next, index);
     if (!decision || ServerId(decision->value.primary) != primary) return false;
-    if (next > epoch && (decision->in_force_by || audit.new_runs.contains({next, primary})))
+    if (next > epoch && (decision->in_force_by || audit.seal_renews(next, index, primary)))
       return false;
   }
   return true;

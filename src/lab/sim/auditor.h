@@ -41,6 +41,13 @@ class Auditor {
   void note_release(uint32_t shard, ServerId primary, Epoch token) {
     released_.insert({shard, {primary, token}});
   }
+  // Whether it is a candidate, and is not drained.
+  bool may_gain(uint32_t shard, ServerId server) const;
+  // How many runs of the server's daemon the shard's group has begun, by the seals that it has
+  // kept.
+  size_t daemon_runs(uint32_t shard, ServerId server) const;
+  // For a set that an operator has been told is decided.
+  void check_forced(uint32_t shard, uint64_t version);
   // Whether the tenure in force has been released.
   bool is_released(uint32_t shard) const;
   // Whether an instance of the shard beyond the last settled one is decided.
@@ -98,6 +105,8 @@ class Auditor {
     std::map<Epoch, SettledEpochs> epochs;                 // By the last.
     std::map<std::pair<Epoch, uint32_t>, Decision> early;  // By epoch and index.
     std::set<std::pair<Epoch, ServerId>> new_runs;
+    std::set<std::pair<Epoch, uint32_t>> renewed;  // The instances that seals name as such.
+    std::map<ServerId, size_t> daemon_runs;
     Epoch lost_through;
     std::set<uint32_t> withheld;  // By index: those that only a client may give a primary.
     std::deque<ownership::Early> failovers;
@@ -106,6 +115,9 @@ class Auditor {
     std::map<int32_t, uint32_t> runs;    // By server: how many of its runs the log has noted.
     std::vector<uint32_t> given_to_run;  // By index: that count when its tenure was put in force.
 
+    bool seal_renews(Epoch epoch, uint32_t index, ServerId primary) const {
+      return new_runs.contains({epoch, primary}) || renewed.contains({epoch, index});
+    }
     // Null, unless it has settled.
     const SettledEpochs* find(Epoch epoch) const;
     std::optional<Decision> decision(Epoch epoch, uint32_t index) const;
@@ -118,8 +130,7 @@ class Auditor {
   void check_named(Instance instance, ownership::Value value);
   void check_given(Instance instance, ownership::Value value);
   void check_released(GroupId group, ownership::Assignment given, bool is_clients);
-  void check_sets(GroupId group, const ownership::Table& checkpoint,
-                  const consensus::Record& record);
+  void check_sets(GroupId group, const ownership::Table& checkpoint, const Proposal& by);
   void settle(GroupId group, const ownership::Seal& seal, const Proposal& by);
   PlainShard plain_shard(GroupId group, uint32_t index) const;
   void take_births(GroupId group, const ownership::Births& births, const Proposal& by);
@@ -132,6 +143,8 @@ class Auditor {
   std::vector<ownership::NewSet> spell_out(GroupId group,
                                            std::span<const ownership::OutOfSync> record) const;
   void drop_copies(GroupId group, std::span<const ownership::OutOfSync> record, const Proposal& by);
+  void force_sets(GroupId group, const ownership::ForcedSets& forced, const Proposal& by);
+  void take_lists(GroupId group, const ownership::NewLists& lists, const Proposal& by);
   void hand_over(GroupId group, const ownership::Early& moves, const Proposal& by);
   void check_checkpoint(GroupId group, const consensus::Entry& entry, const Proposal& by);
   void write_off(Audit& audit, const ownership::Table& restart);
@@ -141,6 +154,8 @@ class Auditor {
   Harness& harness_;
   std::deque<Audit> audits_;
   std::multimap<uint32_t, std::pair<ServerId, Epoch>> released_;  // By shard.
+  // By shard and version, the tenure in which an operator's set has added a server.
+  std::map<std::pair<uint32_t, uint64_t>, std::pair<ServerId, Epoch>> overruled_;
   Duration earliest_seal_{};
   // No store changes within one action, so a record need be looked for only once in each.
   std::pair<const Proposal*, uint64_t> last_found_;

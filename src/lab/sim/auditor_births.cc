@@ -15,6 +15,14 @@ void Auditor::take_births(GroupId group, const ownership::Births& births, const 
     const uint32_t shard = harness_.layout.shard_at(group, birth.index);
     const Epoch epoch = audit.last_failover(birth.index).value_or(audit.settled) + 1;
     sets.shards.born(shard, epoch, birth);
+    const ownership::Candidates::List drawn = harness_.layout.candidates().of(shard);
+    const auto is_unfit = [&](ServerId id) {
+      return !roster(group).stays(id) || roster(group).of(id).awaits_swap;
+    };
+    if (birth.servers.size() == drawn.size()) {
+      sets.shards.substituted(
+          shard, std::span(birth.servers).last(std::ranges::count_if(drawn, is_unfit)));
+    }
     sets.put(shard, birth.servers, by);
     audit.withheld.erase(birth.index);
     hops[epoch].push_back({birth.index, {birth.primary}});

@@ -1,4 +1,4 @@
-// How the Auditor follows the records that primaries ask for about many tenures at once.
+// How the Auditor follows the records that change or end many tenures at once.
 
 #include "lab/sim/auditor.h"
 
@@ -32,6 +32,47 @@ void Auditor::drop_copies(GroupId group, std::span<const ownership::OutOfSync> r
   interpret(group, changed, by);
 }
 
+void Auditor::force_sets(GroupId group, const ownership::ForcedSets& forced, const Proposal& by) {
+  interpret(group, forced.of_primaries, by);
+  const std::vector<ownership::Value> values = values_in_force(group);
+  for (const auto& [index, servers] : forced.of_operators) {
+    const uint32_t shard = harness_.layout.shard_at(group, index);
+    const ServerId primary(values.at(index).primary);
+    const std::optional<Epoch> began = tenure_began(shard, primary);
+    if (began && daemon_runs(shard, primary) > 0 &&
+        !std::ranges::all_of(servers, std::bind_front(&SetOracle::allows, &sets, shard))) {
+      overruled_[{shard, sets.set_of(shard).version + 1}] = {primary, *began};
+    }
+  }
+  interpret(group, forced.of_operators, by);
+}
+
+size_t Auditor::daemon_runs(uint32_t shard, ServerId server) const {
+  const auto& runs = audits_[harness_.layout.group_of_shard(shard).value].daemon_runs;
+  return runs.contains(server) ? runs.at(server) : 0;
+}
+
+void Auditor::check_forced(uint32_t shard, uint64_t version) {
+  const auto found = overruled_.find({shard, version});
+  if (found == overruled_.end()) return;
+  harness_.count("tenures that an operator's set ended");
+  const auto [primary, began] = found->second;
+  if (!is_in_tenure(shard, primary, began)) return;
+  harness_.fail("candidates", "server {} keeps its tenure of shard {}, which has gained a copy",
+                primary, shard);
+}
+
+void Auditor::take_lists(GroupId group, const ownership::NewLists& lists, const Proposal& by) {
+  const Audit& audit = audits_[group.value];
+  const bool has_had_daemon =
+      std::ranges::any_of(audit.daemon_runs, [](const auto& runs) { return runs.second > 0; });
+  for (const uint32_t shard : sets.lists.decided(group, lists)) {
+    const uint32_t index = harness_.layout.index_of_shard(shard);
+    if (index >= audit.values.size() || sets.has_set(shard)) continue;
+    if (has_had_daemon && !sets.shards.is_vacant(shard)) sets.put_list(shard, by);
+  }
+}
+
 void Auditor::hand_over(GroupId group, const ownership::Early& moves, const Proposal& by) {
   const Audit& audit = audits_[group.value];
   for (const auto& [index, value] : moves.values) {
@@ -63,7 +104,7 @@ std::optional<Epoch> Auditor::tenure_began(uint32_t shard, ServerId primary) con
     const auto decision = audit.decision(epoch, index);
     if (!decision || ServerId(decision->value.primary) != primary) break;
     began = epoch;
-    if (decision->in_force_by || audit.new_runs.contains({epoch, primary})) break;
+    if (decision->in_force_by || audit.seal_renews(epoch, index, primary)) break;
   }
   return began;
 }

@@ -79,11 +79,12 @@ void Auditor::check_fold(GroupId group, const ownership::Change& change) {
     // That is over so soon that a real checkpoint seldom falls in it.
     folded.restore(folded.snapshot());
   }
-  const bool drops_copies = std::holds_alternative<std::vector<ownership::OutOfSync>>(change);
-  for (uint32_t index = 0; drops_copies && index < folded.size(); ++index) {
+  const bool derives_sets = std::holds_alternative<std::vector<ownership::OutOfSync>>(change) ||
+                            std::holds_alternative<ownership::NewLists>(change);
+  for (uint32_t index = 0; derives_sets && index < folded.size(); ++index) {
     const uint32_t shard = harness_.layout.shard_at(group, index);
-    if (folded.set_of(index) != sets.set_of(shard))
-      harness_.fail("candidates", "an OutOfSync does not do to shard {} what its rule says", shard);
+    if (!sets.agrees_with(folded, shard))
+      harness_.fail("candidates", "a record does not do to shard {} what its rule says", shard);
   }
   const auto* seal = std::get_if<ownership::Seal>(&change);
   const bool has_view =

@@ -17,7 +17,8 @@ void ListOracle::asked(const ownership::Lists& by_shard) {
   }
 }
 
-void ListOracle::decided(GroupId group, const ownership::NewLists& record) {
+std::vector<uint32_t> ListOracle::decided(GroupId group, const ownership::NewLists& record) {
+  std::vector<uint32_t> listed;
   const uint32_t announced = std::max(announced_[group], harness_.layout.first_shards_in(group));
   for (size_t place = 0; place < record.lists.size(); ++place) {
     const uint32_t shard = harness_.layout.shard_at(group, record.lists.keys[place]);
@@ -43,7 +44,9 @@ void ListOracle::decided(GroupId group, const ownership::NewLists& record) {
     if (std::exchange(known.ticket, record.ticket) == record.ticket) continue;
     known.history.push_back(known.list.emplace(list));
     known.newest_ticket = std::max(known.newest_ticket, record.ticket);
+    listed.push_back(shard);
   }
+  return listed;
 }
 
 void ListOracle::check(uint32_t shard, const ownership::Table& checkpoint, bool restarts_log) {

@@ -17,7 +17,8 @@ class ListOracle {
 
   void asked(const ownership::Lists& by_shard);
   // Fails the run unless an operator has asked for each, and no later change has come first.
-  void decided(GroupId group, const ownership::NewLists& record);
+  // Returns the shards that have taken theirs.
+  std::vector<uint32_t> decided(GroupId group, const ownership::NewLists& record);
   void announced(GroupId group, uint32_t rows) { announced_[group] = rows; }
   // A checkpoint has the lists of the log. One that restarts the log may go back to any that the
   // shard has had, but must then withhold the shard.

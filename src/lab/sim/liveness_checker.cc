@@ -211,7 +211,7 @@ LivenessChecker::Complaint LivenessChecker::complain_of_primaries(GroupId group)
     const uint32_t shard = layout.shard_at(group, index);
     const auto could_take = [&](const Process& process) {
       return process.running() && pod_.daemon(process.id()).is_well() && process.node().ready() &&
-             !harness_.is_forgotten(process.id()) && auditor_.sets.allows(shard, process.id());
+             !harness_.is_forgotten(process.id()) && auditor_.may_gain(shard, process.id());
     };
     const ServerId primary(values[index].primary);
     if (harness_.is_forgotten(primary) || !pod_.process(primary).running() ||

@@ -43,17 +43,22 @@ class PlainRule {
     const bool is_orphan =
         is_gone(shard) ? view_.fills_vacancies && !shard.is_withheld : shard.is_of_old_run;
     if (!is_orphan || shard.unsettled_failovers >= 2) return std::nullopt;
-    const std::vector<int32_t> eligible = eligible_for(shard);
+    std::vector<int32_t> eligible = eligible_for(shard);
     const auto is_eligible = [&](Value value) {
       return std::ranges::count(eligible, value.primary) > 0;
     };
     const Life life = eligible.empty() ? Life::kDead : view_.of(eligible.front()).life;
-    if (life != Life::kAlive && life != Life::kDrained) return std::nullopt;
     const bool may_stay = shard.candidates.empty() ||
                           std::ranges::count(shard.candidates, ServerId(shard.value.primary)) > 0;
     const bool must_stay = view_.keeps_primaries && may_stay && !is_gone(shard);
     const Life own = view_.of(shard.value.primary).life;
-    if (must_stay && own != Life::kAlive && own != Life::kDrained) return std::nullopt;
+    if (view_.rule > 1 && own == Life::kDead && !is_gone(shard) && may_stay &&
+        (must_stay || eligible.empty())) {
+      eligible = {shard.value.primary};
+    } else if ((life != Life::kAlive && life != Life::kDrained) ||
+               (must_stay && own != Life::kAlive && own != Life::kDrained)) {
+      return std::nullopt;
+    }
 
     Epoch epoch = shard.epoch + 1;
     while (shard.at_once.contains(epoch) && !is_eligible(shard.at_once.at(epoch))) ++epoch;
@@ -65,7 +70,8 @@ class PlainRule {
       }
     }
     const bool has_order = shard.is_chosen && !shard.candidates.empty();
-    if (must_stay || (is_eligible(shard.value) && !has_order))
+    if (must_stay && view_.rule > 1) return {{epoch, shard.value}};
+    if (must_stay || (is_eligible(shard.value) && (!has_order || own == Life::kDead)))
       return {{epoch, {shard.value.primary, 0}}};
     return {{epoch, {taker_of(shard), 0}}};
   }

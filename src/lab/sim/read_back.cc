@@ -91,7 +91,7 @@ void ReadBack::check_primaries(const std::vector<uint32_t>& shards, const pod::A
       continue;
     const int32_t primary = answers.primaries[i];
     const auto may_serve = [&](const Process& process) {
-      return is_surely_live(process.id()) && auditor_.sets.allows(shards[i], process.id());
+      return is_surely_live(process.id()) && auditor_.may_gain(shards[i], process.id());
     };
     if (primary == ownership::kNoPrimary ? std::ranges::any_of(pod_.processes, may_serve)
                                          : !is_up(ServerId(primary))) {

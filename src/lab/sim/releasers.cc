@@ -20,7 +20,7 @@ void Releasers::answer(Process& via, const pod::ReleaseAsk& ask) {
       const Duration delay = is_prompt_ || rng_.chance(0.5)
                                  ? 0ns
                                  : rng_.between(0ns, 4 * harness_.plan.tuning.timeout);
-      harness_.scheduler.after(delay, [this, &via, shard = move.shard, token = ask.epoch] {
+      harness_.scheduler.after(delay, [this, &via, shard = move.shard, token = move.epoch] {
         release(via, shard, token);
       });
     }

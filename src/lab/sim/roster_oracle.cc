@@ -35,6 +35,11 @@ void RosterOracle::decided(const ownership::Change& change, uint32_t shards, con
                         [&](const ownership::EndedDoubts& ended) {
                           beyond_doubt_.insert(ended.indexes.begin(), ended.indexes.end());
                         },
+                        [&](ownership::Growth growth) {
+                          for (; announced_ < growth.shards; ++announced_) {
+                            if (growth.is_beyond_doubt) beyond_doubt_.insert(announced_);
+                          }
+                        },
                         [](const auto&) {}};
   std::visit(take, change);
 }
@@ -83,7 +88,7 @@ void RosterOracle::check_removals(const Roster& next, uint32_t shards) {
 
 void RosterOracle::check_gains(const ownership::NewSet& set) {
   const uint32_t shard = harness_.layout.shard_at(group_, set.index);
-  const ownership::ServerList before = sets_.set_of(shard).servers;
+  const ownership::Candidates::List before = sets_.candidates_of(shard);
   for (const ServerId id : set.servers) {
     if (std::ranges::count(before, id) || !(roster_.is_removed(id) || roster_.of(id).awaits_swap))
       continue;
@@ -127,6 +132,7 @@ void RosterOracle::check(const ownership::Table& checkpoint, bool restarts_log) 
   check_against_map(kept);
   roster_ = kept;
   shards_at_loss_ = checkpoint.values().size();
+  announced_ = checkpoint.announced();
   has_had_loss_ = true;
   beyond_doubt_.clear();
 }

@@ -37,6 +37,7 @@ class RosterOracle {
   ownership::Roster roster_;
   bool has_had_loss_ = false;
   uint32_t shards_at_loss_ = 0;
+  uint32_t announced_ = 0;
   std::set<uint32_t> beyond_doubt_;  // By index.
 };
 

@@ -80,6 +80,7 @@ void ServedDaemons::note_entitlements(Run& run, const pod::ServeRequest& request
       clients_.answer_checker().listed(change.shard, server);
   }
   for (const ServerId server : request.out_of_sync) {
+    auditor_.sets.called_out_of_sync(process_.id(), server);
     for (const auto& [shard, tenure] : run.held) {
       if (tenure.is_taken_over)
         auditor_.sets.asked_to_drop(shard, {process_.id(), tenure.token, server});
@@ -169,6 +170,8 @@ void ServedDaemons::check(const pod::ServeEvent& event) {
   if (event.set.version > 0) auditor_.check_reported(event.shard, event.set);
   if (event.kind != EventKind::kGained) return;
   harness_.count("tokens served");
+  if (event.set.version == 0 && auditor_.daemon_runs(event.shard, process_.id()) == 1)
+    auditor_.sets.gained_with_whole_copy(event.shard, process_.id(), event.token);
   if (!auditor_.names(process_.id().value, event.shard, event.token, event.token)) {
     harness_.fail("promise 2", "d{} was given shard {} in epoch {}, which is not so decided",
                   process_.id(), event.shard, event.token);

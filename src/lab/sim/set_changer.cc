@@ -194,7 +194,7 @@ ownership::Lists SetChanger::give_up_last_copies() {
     const auto candidates = auditor_.sets.candidates_of(shard);
     const ownership::CandidateSet held{auditor_.sets.set_of(shard).version,
                                        {candidates.begin(), candidates.end()}};
-    if (held.version == 0 && std::ranges::any_of(candidates, stays)) continue;
+    if (!auditor_.sets.has_set(shard) && std::ranges::any_of(candidates, stays)) continue;
     const bool may_be_in_doubt = told_of(shard).lost_through != Epoch(0);
     if (std::ranges::find_first_of(held.servers, leaving) == held.servers.end() ||
         (std::ranges::any_of(held.servers, is_other_copy) && !may_be_in_doubt)) {
@@ -236,6 +236,7 @@ void SetChanger::check_verdict(std::optional<ServerId> primary, const Entry& ent
   bool is_right = true;
   if (answer.verdict == SetVerdict::kDecided) {
     auditor_.check_reported(entry.shard, {answer.version, entry.servers});
+    if (!primary) auditor_.check_forced(entry.shard, answer.version);
     is_right = answer.version == entry.version + 1;
   } else if (answer.verdict == SetVerdict::kDeposed) {
     is_right = primary && !auditor_.is_in_tenure(entry.shard, *primary, entry.epoch);

@@ -6,6 +6,16 @@ namespace tenure::sim {
 
 using ownership::CandidateSet;
 
+namespace {
+
+// The ListOracle answers for the candidates of version 0.
+CandidateSet numbered_set(const ownership::Table& table, uint32_t index) {
+  const CandidateSet set = table.set_of(index);
+  return set.version > 0 ? set : CandidateSet();
+}
+
+}  // namespace
+
 void SetOracle::asked(std::optional<ServerId> primary, const Entry& entry) {
   shards_[entry.shard].requests.emplace_back(primary, entry);
 }
@@ -29,7 +39,14 @@ void SetOracle::decided(uint32_t shard, const ownership::ServerList& servers, co
     const auto drops_it = [&](const Drop& drop) {
       return drop.server == server && is_in_tenure(drop.primary, drop.token);
     };
-    return std::ranges::count(servers, server) > 0 || std::ranges::none_of(known.drops, drops_it);
+    const auto drops_it_unchecked = [&](const auto& whole) {
+      const auto [primary, token] = whole.second;
+      return out_of_sync_.contains({primary, server}) && is_in_tenure(primary, token);
+    };
+    const auto [first, end] = whole_copies_.equal_range(shard);
+    return std::ranges::count(servers, server) > 0 ||
+           (std::ranges::none_of(known.drops, drops_it) &&
+            std::none_of(first, end, drops_it_unchecked));
   });
   const bool is_drop = !kept.empty() && kept.size() < before.size() && kept == servers;
   if (!is_drop && std::ranges::none_of(known.requests, is_entitled) &&
@@ -44,13 +61,33 @@ void SetOracle::decided(uint32_t shard, const ownership::ServerList& servers, co
 void SetOracle::put(uint32_t shard, const ownership::ServerList& servers, const Proposal& by) {
   Shard& known = shards_[shard];
   known.set = {known.set.version + 1, servers};
+  known.has_set = known.has_had_set = true;
   known.history.emplace_back(known.set, &by);
   harness_.note("  shard {} has {} from version {}", shard, fmt::join(servers, ","),
                 known.set.version);
 }
 
-void SetOracle::go_back(uint32_t shard, const CandidateSet& set,
+void SetOracle::put_list(uint32_t shard, const Proposal& by) {
+  Shard& known = shards_[shard];
+  const ListOracle::List& list = *lists.list_of(shard);
+  known.set = {known.set.version + 1, {list.begin(), list.end()}};
+  known.history.emplace_back(known.set, &by);
+}
+
+bool SetOracle::agrees_with(const ownership::Table& table, uint32_t shard) const {
+  const uint32_t index = harness_.layout.index_of_shard(shard);
+  return numbered_set(table, index) == set_of(shard) &&
+         table.chosen().has_set(index) == has_set(shard);
+}
+
+void SetOracle::go_back(uint32_t shard, const ownership::Table& checkpoint,
+                        const Proposal& recovery,
                         const std::function<bool(const Proposal&)>& is_in_hole) {
+  const uint32_t index = harness_.layout.index_of_shard(shard);
+  const CandidateSet set = numbered_set(checkpoint, index);
+  const bool is_set = checkpoint.chosen().has_set(index);
+  // The ListOracle holds a list to those that the shard has had.
+  if (set.version > 0 && !is_set) shards_[shard].history.emplace_back(set, &recovery);
   if (set.version > 0 && !record_of(shard, set)) {
     auto& history = shards_[shard].history;
     uint64_t uncounted = 0;
@@ -70,7 +107,9 @@ void SetOracle::go_back(uint32_t shard, const CandidateSet& set,
   if (set.version > 0 && !record_of(shard, set)) {
     harness_.fail("recovery", "shard {} resumes with candidates that it never had", shard);
   }
-  if (set != set_of(shard)) shards_[shard].set = set;
+  if (agrees_with(checkpoint, shard)) return;
+  shards_[shard].set = set;
+  shards_[shard].has_set = is_set;
 }
 
 CandidateSet SetOracle::set_of(uint32_t shard) const {
@@ -91,7 +130,7 @@ const Proposal* SetOracle::record_of(uint32_t shard, const CandidateSet& set) co
 ownership::Candidates::List SetOracle::candidates_of(uint32_t shard) const {
   if (shards.is_vacant(shard)) return {};
   const CandidateSet set = set_of(shard);
-  if (set.version > 0) return {set.servers.begin(), set.servers.end()};
+  if (has_set(shard)) return {set.servers.begin(), set.servers.end()};
   const ListOracle::List* list = lists.list_of(shard);
   return list ? ownership::Candidates::List::chosen(*list) : harness_.layout.candidates().of(shard);
 }

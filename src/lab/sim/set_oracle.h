@@ -29,6 +29,13 @@ class SetOracle {
   void asked(std::optional<ServerId> primary, const Entry& entry);
   // That entitles the primary's process to take the server out of any set of that tenure.
   void asked_to_drop(uint32_t shard, Drop drop) { shards_[shard].drops.push_back(drop); }
+  void gained_with_whole_copy(uint32_t shard, ServerId primary, Epoch token) {
+    whole_copies_.emplace(shard, std::pair(primary, token));
+  }
+  // That entitles it to do so before a takeover, but only where its own copy is known to be whole.
+  void called_out_of_sync(ServerId primary, ServerId server) {
+    out_of_sync_.emplace(primary, server);
+  }
   // That entitles the pod to take this server, and no other, out of any set that has more, until
   // the call is decided or refused.
   void asked_to_replace(ServerId server) { replaced_.insert(server); }
@@ -38,16 +45,22 @@ class SetOracle {
                const IsInTenure& is_in_tenure);
   // The next version, which needs no such request if it is a birth's or a death's.
   void put(uint32_t shard, const ownership::ServerList& servers, const Proposal& by);
+  // The shard's list, which it has just taken, is the next version.
+  void put_list(uint32_t shard, const Proposal& by);
   // A recovery may go back to any that the shard has had. Its version falls short by no more than
   // the changes before it that lie in holes, which nobody can count.
-  void go_back(uint32_t shard, const ownership::CandidateSet& set,
+  void go_back(uint32_t shard, const ownership::Table& checkpoint, const Proposal& recovery,
                const std::function<bool(const Proposal&)>& is_in_hole);
 
   bool has_any() const { return !shards_.empty(); }
-  bool has_had_set(uint32_t shard) const {
-    return shards_.contains(shard) && !shards_.at(shard).history.empty();
+  bool has_set(uint32_t shard) const {
+    return shards_.contains(shard) && shards_.at(shard).has_set;
   }
-  // Version 0 if it has none.
+  bool has_had_set(uint32_t shard) const {
+    return shards_.contains(shard) && shards_.at(shard).has_had_set;
+  }
+  bool agrees_with(const ownership::Table& table, uint32_t shard) const;
+  // Empty at version 0.
   ownership::CandidateSet set_of(uint32_t shard) const;
   // The last record that gave it this one, if any did.
   const Proposal* record_of(uint32_t shard, const ownership::CandidateSet& set) const;
@@ -58,6 +71,8 @@ class SetOracle {
  private:
   struct Shard {
     ownership::CandidateSet set;
+    bool has_set = false;  // Otherwise that is its list.
+    bool has_had_set = false;
     std::vector<std::pair<std::optional<ServerId>, Entry>> requests;
     std::vector<Drop> drops;
     std::vector<std::pair<ownership::CandidateSet, const Proposal*>> history;
@@ -66,6 +81,8 @@ class SetOracle {
   Harness& harness_;
   std::map<uint32_t, Shard> shards_;
   std::multiset<ServerId> replaced_;
+  std::set<std::pair<ServerId, ServerId>> out_of_sync_;
+  std::multimap<uint32_t, std::pair<ServerId, Epoch>> whole_copies_;  // By shard.
 };
 
 }  // namespace tenure::sim

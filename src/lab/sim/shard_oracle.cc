@@ -85,7 +85,7 @@ void ShardOracle::check(GroupId group, const ownership::Table& checkpoint, bool 
     const uint32_t shard = layout.shard_at(group, index);
     const auto kept =
         checkpoint.is_vacant(index) ? std::nullopt : std::optional(checkpoint.born(index));
-    if (restarts_log && !kept && checkpoint.chosen().version_of(index) > 0) unused_.erase(shard);
+    if (restarts_log && !kept && checkpoint.chosen().has_set(index)) unused_.erase(shard);
     if (kept == born_of(shard)) continue;
     if (!restarts_log)
       return harness_.fail("agreement", "a checkpoint has another shard {} than the log", shard);

@@ -43,6 +43,10 @@ class ShardOracle {
   bool was_born_with(uint32_t shard, ServerId server) const {
     return listed_.contains({shard, server});
   }
+  // It was born with these in place of drawn servers that could hold no copy.
+  void substituted(uint32_t shard, std::span<const ServerId> servers) {
+    for (const ServerId server : servers) listed_.emplace(shard, server);
+  }
 
  private:
   // From that epoch on, the number is that of the shard with this birth, or of none.

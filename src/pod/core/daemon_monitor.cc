@@ -54,7 +54,11 @@ Instant DaemonMonitor::late_at() const {
 }
 
 DaemonMonitor::News DaemonMonitor::review() {
-  if (!tuning_.keepalive) return own_ == membership_.own().daemon ? News() : News{own_};
+  if (!tuning_.keepalive) {
+    // Leaders would take a new run for a restart of the server, so they hear nothing else.
+    DaemonSign sign = membership_.own().daemon;
+    return std::exchange(sign.hands_over, own_.hands_over) == own_.hands_over ? News() : News{sign};
+  }
   const Instant now = clock_.now();
   if (own_.is_calling() && now >= suspect_at_) own_.state = State::kSuspect;
   if (own_.is_calling() && now >= late_at()) own_.state = State::kLate;

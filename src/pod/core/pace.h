@@ -159,6 +159,10 @@ struct Pace {
 
   // 1 s. A planned move waits no longer for its primary to release the shard.
   const Duration release = patience;
+  // 250 ms. The same where an operator's call waits too, and must not run out of patience.
+  const Duration release_for_operator = std::min(release, patience / 4);
+  // 15 ms. A release has not come, and is asked for again by the ways round a cut.
+  const Duration late_release = std::min(overdue, release_for_operator / 8);
   // 1 ms. Between a group's records of hand-overs, for each failover that it has unsettled.
   const Duration between_hand_overs = beat / 10;
 

@@ -19,14 +19,14 @@ struct OutOfSyncRequest {
 struct ReleaseAsk {
   struct Move {
     uint32_t shard = 0;
-    ServerId next;
-    TENURE_FIELDS(shard, next)
+    Epoch epoch;    // It is about a tenure that began no later.
+    ServerId next;  // The primary itself, if it is to get the shard anew.
+    TENURE_FIELDS(shard, epoch, next)
   };
 
-  Epoch epoch;        // It is about tenures that began no later.
   Duration within{};  // After that the first of them may move, released or not.
   std::vector<Move> moves;
-  TENURE_FIELDS(epoch, within, moves)
+  TENURE_FIELDS(within, moves)
 };
 
 // The primary no longer acts in these tenures. It is answered with a Ruling once all are over.

@@ -13,7 +13,10 @@ struct TenureNews {
     uint32_t shard = 0;
     bool is_renewed = false;  // It begins a tenure even if the server held the shard before.
     CandidatesAnswer set;
-    TENURE_FIELDS(shard, is_renewed, set)
+    // The server has been a candidate from the start, and its daemon has never restarted. So its
+    // copy has every acknowledged write, and the daemon may drop others without a takeover.
+    bool is_own_copy_whole = false;
+    TENURE_FIELDS(shard, is_renewed, set, is_own_copy_whole)
   };
   struct Set {
     uint32_t shard = 0;

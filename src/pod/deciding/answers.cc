@@ -62,6 +62,15 @@ size_t weight_of(const Request& request) {
   return kWeightOfQuery + entries_of(request) * (has_lists ? kWeightOfList : 1);
 }
 
+bool awaits_overruled_tenure(const ownership::Table& table, const Request& request) {
+  const auto is_overruled = std::bind_front(&ownership::Table::is_overruled, &table);
+  if (const auto* lists = std::get_if<ListsRequest>(&request))
+    return std::ranges::any_of(lists->lists.lists.keys, is_overruled);
+  const auto* change = std::get_if<ChangeSetsRequest>(&request);
+  return change && !change->primary &&
+         std::ranges::any_of(change->requests, is_overruled, &ownership::SetRequest::index);
+}
+
 uint64_t effort_to_judge(const ownership::Table& table, const ChangeSetsRequest& change) {
   return change.requests.size() * (kWeightOfList + table.early_epochs().size());
 }
@@ -144,14 +153,14 @@ CandidateSets sets_of(const Layout& layout, const ownership::Table& table,
   sets.reserve(get.indexes.size());
   const Epoch lost_through = table.last_loss() ? table.last_loss()->lost_through : Epoch(0);
   for (const uint32_t index : get.indexes) {
-    const auto list = table.candidates_of(index);
+    const uint64_t version = table.chosen().version_of(index);
     const ownership::Registry::Origin origin = table.registry().origin_of(index);
     sets.emplace_back(CandidatesAnswer{
-        {table.chosen().version_of(index), {list.begin(), list.end()}},
-        lost_through,
+        table.set_of(index), lost_through,
         (layout.shape().keeps_sets || table.withholds_all()) && table.is_in_doubt(index),
         origin.born,
-        origin.born != Epoch() && origin.first_version == table.chosen().version_of(index),
+        table.chosen().has_set(index) ? origin.born != Epoch() && origin.first_version == version
+                                      : version > 0,
         table.is_vacant(index)});
   }
   return sets;
@@ -162,11 +171,13 @@ std::optional<ownership::SetVerdict> verdict_on(const ownership::Table& table,
   const ownership::SetRequest& request = change.requests[place];
   const auto verdict = verdict_on(table, change.primary, request, change.known_loss(place));
   if (verdict || change.out_of_sync.empty()) return verdict;
-  // An operator's list raises no version, and a drop that was meant for the last must not undo it.
+  // Several lists may have had version 0, and a drop that was meant for one must not undo the next.
   ownership::ServerList rest;
-  std::ranges::copy_if(
-      table.candidates_of(request.index), std::back_inserter(rest),
-      [&](ServerId id) { return std::ranges::count(change.out_of_sync, id) == 0; });
+  for (const ServerId id : table.candidates_of(request.index)) {
+    const bool stays =
+        std::ranges::count(request.servers, id) > 0 || !std::ranges::count(change.out_of_sync, id);
+    if (stays && !std::ranges::count(rest, id)) rest.push_back(id);
+  }
   if (rest != request.servers) return ownership::SetVerdict::kRefused;
   return std::nullopt;
 }

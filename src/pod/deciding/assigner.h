@@ -33,7 +33,7 @@ class Assigner {
   // Empty if none of the shards that have been released can move now.
   std::optional<ownership::HandOver> hand_over(std::span<const HandOverRequest* const> released,
                                                Proposals proposals, Epoch furthest);
-  const HandOvers& hand_overs() const { return hand_overs_; }
+  HandOvers& hand_overs() { return hand_overs_; }
   // For a watch that begins. Empty unless it is at its server's own process, and the newest epoch
   // would give it tokens from before a restart.
   std::optional<Epoch> first_epoch_for(const WatchRequest& watch);

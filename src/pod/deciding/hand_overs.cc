@@ -21,13 +21,16 @@ std::vector<Assignment> HandOvers::begin_seal(std::span<const Life> lives) {
   return moves_home;
 }
 
+bool HandOvers::wants_to_be_asked(uint32_t index) const {
+  const ServerId primary(table_.in_force(index).value.primary);
+  return context_.tuning.fails_over_early && table_.is_decision() &&
+         primary.value < context_.layout.servers() &&
+         membership_.report_of(primary).sign.daemon.hands_over;
+}
+
 bool HandOvers::defers(Assignment move, std::span<const Life> lives) {
-  const int32_t primary = table_.in_force(move.index).value.primary;
-  const Life life = life_of(lives, primary);
-  if (!context_.tuning.fails_over_early || !table_.is_decision() || life == Life::kDead ||
-      !membership_.report_of(ServerId(primary)).sign.daemon.hands_over) {
-    return false;
-  }
+  const Life life = life_of(lives, table_.in_force(move.index).value.primary);
+  if (life == Life::kDead || !wants_to_be_asked(move.index)) return false;
   Waiting waiting{table_.tenure_began(move.index), move.value.primary,
                   context_.now() + context_.pace.release, life < Life::kDrained};
   if (const auto last = waited_.find(move.index);
@@ -59,18 +62,58 @@ bool HandOvers::is_still_due(uint32_t index, const Waiting& move,
          !table_.is_clients(index) && table_.values_ahead(index).empty();
 }
 
-std::multimap<ServerId, ReleaseAsk> HandOvers::asks(Epoch sealed) const {
+bool HandOvers::note_overruled() {
+  const Instant deadline = context_.now() + context_.pace.release_for_operator;
+  const Moves before = std::exchange(overruled_, {});
+  bool has_new = false;
+  for (const uint32_t index : table_.overruled()) {
+    if (!wants_to_be_asked(index)) continue;
+    const int32_t primary = table_.in_force(index).value.primary;
+    const ownership::Candidates::List candidates = table_.candidates_of(index);
+    Waiting waiting{table_.tenure_began(index), primary, deadline};
+    if (!ownership::is_among(candidates, primary)) waiting.next = candidates.front().value;
+    const auto last = before.find(index);
+    if (last != before.end() && last->second.began == waiting.began) {
+      waiting.deadline = last->second.deadline;
+    } else {
+      has_new = true;
+    }
+    overruled_.emplace_hint(overruled_.end(), index, waiting);
+  }
+  return has_new;
+}
+
+// The daemon of a server that is in doubt may be serving, and would not hear of a new tenure. That
+// server is soon known to be alive, or else fails over.
+std::vector<uint32_t> HandOvers::overruled_and_due(std::span<const Life> lives) {
+  note_overruled();
+  std::vector<uint32_t> due = table_.overruled();
+  std::erase_if(due, [&](uint32_t index) {
+    const auto waiting = overruled_.find(index);
+    return !is_sure(life_of(lives, table_.in_force(index).value.primary)) ||
+           (waiting != overruled_.end() && context_.now() < waiting->second.deadline);
+  });
+  for (const uint32_t index : due) releases_overdue_ += overruled_.erase(index);
+  return due;
+}
+
+std::multimap<ServerId, ReleaseAsk> HandOvers::asks() const {
   constexpr size_t kMostMovesInAsk = 1 << 13;
   std::multimap<ServerId, ReleaseAsk> asks;
   std::map<ServerId, ReleaseAsk*> newest;
-  for (const auto& [index, move] : waiting_) {
+  const auto add = [&](const Moves::value_type& entry) {
+    const auto& [index, move] = entry;
+    if (move.began != table_.tenure_began(index) || move.deadline <= context_.now()) return;
     const ServerId primary(table_.in_force(index).value.primary);
     ReleaseAsk*& ask = newest[primary];
     if (!ask || ask->moves.size() == kMostMovesInAsk)
-      ask = &asks.emplace(primary, ReleaseAsk{sealed - 1, context_.pace.release})->second;
+      ask = &asks.emplace(primary, ReleaseAsk{context_.pace.release})->second;
     ask->within = std::min(ask->within, move.deadline - context_.now());
-    ask->moves.push_back({context_.layout.shard_at(group_, index), ServerId(move.next)});
-  }
+    ask->moves.push_back({context_.layout.shard_at(group_, index), table_.in_force(index).epoch,
+                          ServerId(move.next)});
+  };
+  std::ranges::for_each(waiting_, add);
+  std::ranges::for_each(overruled_, add);
   return asks;
 }
 
@@ -141,10 +184,10 @@ std::optional<Value> HandOvers::successor(uint32_t index, std::span<const Life> 
     return Value{planned->second.next};
   const Value present = table_.in_force(index).value;
   const ownership::Candidates::List candidates = table_.candidates_of(index);
-  if (life_of(lives, present.primary) >= Life::kDrained &&
-      rule.best_life(candidates) == Life::kAlive) {
+  const bool must_leave = life_of(lives, present.primary) >= Life::kDrained ||
+                          (table_.is_overruled(index) && !table_.allows({index, present}));
+  if (must_leave && rule.best_life(candidates) == Life::kAlive)
     return Value{rule.taker(candidates)};
-  }
   // The move has been called off, or another leader planned it. Only a new tenure lets the primary
   // act again.
   if (planted(Bug::kReleasedShardStays) || !table_.allows({index, present})) return std::nullopt;

@@ -28,8 +28,13 @@ class HandOvers {
   bool defers(ownership::Assignment move, std::span<const Life> lives);
   // Whether the last seal left out a move from a drained server.
   bool holds_up_drain() const { return holds_up_drain_; }
-  // By primary, for all the moves that the seal of this epoch left out.
-  std::multimap<ServerId, ReleaseAsk> asks(Epoch sealed) const;
+  // An overruled tenure ends as a planned move does, though its shard may stay where it is. This
+  // begins the wait for each new one, and returns whether there is any to ask for.
+  bool note_overruled();
+  // The overruled tenures that a seal is to end, since no release is awaited.
+  std::vector<uint32_t> overruled_and_due(std::span<const Life> lives);
+  // By primary, for all the tenures whose releases are awaited.
+  std::multimap<ServerId, ReleaseAsk> asks() const;
 
   // Whether the log shows that all of these tenures are over.
   bool are_over(const HandOverRequest& released) const;
@@ -51,6 +56,7 @@ class HandOvers {
   };
   using Moves = absl::btree_map<uint32_t, Waiting>;  // By index.
 
+  bool wants_to_be_asked(uint32_t index) const;
   bool is_still_due(uint32_t index, const Waiting& move, std::span<const Life> lives) const;
   bool is_known(HandOverRequest::Tenure tenure) const;
   bool is_over(ServerId primary, HandOverRequest::Tenure tenure) const;
@@ -64,6 +70,7 @@ class HandOvers {
   const ownership::Table& table_;
   Moves waiting_;
   Moves waited_;  // At the seal before the last.
+  Moves overruled_;
   bool holds_up_drain_ = false;
   uint64_t shards_handed_over_ = 0;
   uint64_t releases_overdue_ = 0;

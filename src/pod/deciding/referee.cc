@@ -30,7 +30,7 @@ bool Referee::may_decide_at_once(const ProposeRequest& request, uint32_t entry) 
   if (is_passed_over(request, entry)) return false;
   const ServerId server(proposal.value.primary);
   if (is_outsider(request, proposal)) {
-    const bool has_set = table_.chosen().version_of(proposal.index) > 0;
+    const bool has_set = table_.chosen().has_set(proposal.index);
     return planted(has_set ? Bug::kAtOnceIgnoresSet : Bug::kAtOnceIgnoresList);
   }
   return planted(Bug::kGoByOldMap) ? layout_.is_serving(server) : table_.roster().serves(server);

@@ -142,6 +142,7 @@ Instant RequestQueue::advance() {
     for (Incoming& incoming : std::exchange(in_record_, {})) unjudged_.push(std::move(incoming));
     answer_primaries();
   }
+  ask_by_detours();
   release_reads();
   for (Incoming& incoming : std::exchange(unsorted_, {})) {
     is_judged_on_arrival(incoming) ? unjudged_.push(std::move(incoming))
@@ -154,7 +155,9 @@ Instant RequestQueue::advance() {
     answer_some(readers_);
     answer_some(whole_tables_);
   }
+  if (leader_.idle()) answer_operators();
   Instant due = leader_.idle() ? write_next_record() : kNever;
+  due = std::min(due, detours_at_);
   if (!released_.empty() && next_hand_over_at_ > context_.now())
     due = std::min(due, next_hand_over_at_);
   publisher_.note_proposal();
@@ -416,6 +419,12 @@ void RequestQueue::answer_confirmed(Incoming incoming) {
 }
 
 void RequestQueue::respond(const Incoming& incoming, Reply reply) {
+  // Until then a primary may acknowledge writes without a server that the operator has added.
+  if (!std::holds_alternative<Busy>(reply) && !leader_.is_read_only() &&
+      awaits_overruled_tenure(table_, incoming.query.request)) {
+    overruling_.emplace_back(incoming, std::move(reply));
+    return;
+  }
   if (auto* values = std::get_if<Values>(&reply)) {
     const auto* propose = std::get_if<ProposeRequest>(&incoming.query.request);
     if (propose && propose->epoch > table_.settled())

@@ -105,7 +105,9 @@ class RequestQueue {
   void answer_primaries();
   bool drop_copies();
   bool hand_over();
-  void ask_for_releases(Epoch sealed);
+  void ask_for_releases();
+  void ask_by_detours();
+  void answer_operators();
 
   const Context& context_;
   Admission& admission_;
@@ -132,6 +134,9 @@ class RequestQueue {
   uint64_t shards_created_ = 0;
   uint64_t shards_deleted_ = 0;
   Instant next_hand_over_at_ = kLongAgo;
+  Instant detours_at_ = kNever;      // Releases that are still awaited then are asked for again.
+  bool may_have_overruled_ = false;  // By the last record.
+  bool may_have_ended_tenures_ = false;
   uint64_t out_of_sync_decided_ = 0;
   Instant long_listings_since_ = kNever;
   Instant reads_held_until_ = kNever;
@@ -173,6 +178,7 @@ class RequestQueue {
   std::vector<Incoming> dropping_;
   std::vector<Incoming> dropping_in_record_;
   std::vector<Incoming> released_;
+  std::vector<std::pair<Incoming, Reply>> overruling_;  // Until the tenures have ended.
   std::deque<std::pair<uint64_t, Incoming>> awaiting_confirmation_;
   FairQueue confirmed_;
   HistoryReader history_;

@@ -84,6 +84,9 @@ std::optional<Instant> RequestQueue::follow_map() {
 // Whoever reads the record asks the same, and could never lead this group again.
 void RequestQueue::append(const ownership::Change& change) {
   TENURE_CHECK(table_.can_follow(change));
+  may_have_overruled_ = std::holds_alternative<ownership::ForcedSets>(change) ||
+                        std::holds_alternative<ownership::NewLists>(change);
+  may_have_ended_tenures_ = !may_have_overruled_;
   leader_.append(encode(change));
 }
 
@@ -166,7 +169,7 @@ void RequestQueue::seal(Epoch epoch) {
   seal.refusals = refusals_through(epoch);
   admission_.note_deciding(group_);
   append(std::move(seal));
-  ask_for_releases(epoch);
+  ask_for_releases();
   sealed_last_ = true;
 }
 
@@ -220,13 +223,14 @@ bool RequestQueue::rule() {
 // Requests are judged while no record is in flight, so by all that the log holds before this one.
 bool RequestQueue::change_sets() {
   if (drop_copies()) return true;
-  std::vector<ownership::NewSet> sets;
+  ownership::ForcedSets sets;
   ownership::EndedDoubts ended;
   absl::flat_hash_set<uint32_t> taken;
   const uint64_t end = effort_ + kEnoughSetsInRecord * kWeightOfList;
   while (!changing_sets_.empty() && effort_ < end) {
     Incoming incoming = changing_sets_.pop();
     const auto& change = std::get<ChangeSetsRequest>(incoming.query.request);
+    auto& own = change.primary ? sets.of_primaries : sets.of_operators;
     const size_t before = taken.size();
     bool has_any_open = false;
     for (size_t place = 0; place < change.requests.size(); ++place) {
@@ -236,7 +240,7 @@ bool RequestQueue::change_sets() {
       has_any_open = true;
       if (!taken.insert(request.index).second) continue;
       request.unchanged ? ended.indexes.push_back(request.index)
-                        : sets.push_back({request.index, request.servers});
+                        : own.push_back({request.index, request.servers});
     }
     effort_ += effort_to_judge(table_, change);
     has_any_open ? in_record_.push_back(std::move(incoming))
@@ -248,7 +252,11 @@ bool RequestQueue::change_sets() {
     return false;
   }
   // A record is of one kind. Requests of the other kind are judged again after it.
-  sets.empty() ? append(std::move(ended)) : append(std::move(sets));
+  if (!sets.of_operators.empty()) {
+    append(std::move(sets));
+  } else {
+    sets.of_primaries.empty() ? append(std::move(ended)) : append(std::move(sets.of_primaries));
+  }
   return true;
 }
 

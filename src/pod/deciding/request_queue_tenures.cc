@@ -82,11 +82,41 @@ bool RequestQueue::hand_over() {
   return record.has_value();
 }
 
-void RequestQueue::ask_for_releases(Epoch sealed) {
-  for (auto& [primary, ask] : assigner_.hand_overs().asks(sealed)) {
+void RequestQueue::ask_for_releases() {
+  for (auto& [primary, ask] : assigner_.hand_overs().asks()) {
     effort_ += ask.moves.size();
     batcher_.send({primary}, encode(Item(std::move(ask))));
+    detours_at_ = std::min(detours_at_, context_.now() + context_.pace.late_release);
   }
+}
+
+// A server whose messages are cut keeps its shards, and this leader need not know of the cut.
+void RequestQueue::ask_by_detours() {
+  if (context_.now() < detours_at_) return;
+  detours_at_ = kNever;
+  for (auto& [primary, ask] : assigner_.hand_overs().asks()) {
+    effort_ += ask.moves.size();
+    const Bytes item = encode(Item(std::move(ask)));
+    const CellId cell = context_.layout.cell_of(primary);
+    if (batcher_.can_mail_to(cell)) {
+      batcher_.send({primary, context_.self}, item);
+      continue;
+    }
+    // The cut may be at either end, and may include some of the cell-mates there.
+    for (const CellId end : {cell, context_.home}) {
+      for (const ServerId mate : context_.layout.servers_in(end)) {
+        if (mate != primary && mate != context_.self) batcher_.send({primary, mate}, item);
+      }
+    }
+  }
+}
+
+void RequestQueue::answer_operators() {
+  if (std::exchange(may_have_overruled_, false) && assigner_.hand_overs().note_overruled())
+    ask_for_releases();
+  if (!std::exchange(may_have_ended_tenures_, false)) return;
+  for (auto& [incoming, reply] : std::exchange(overruling_, {}))
+    respond(incoming, std::move(reply));
 }
 
 }  // namespace tenure::pod

@@ -20,9 +20,10 @@ Ruling out_of_date() { return refusal("the pod map has changed meanwhile"); }
 
 // A shard that has a set or a later list is passed over, as if this list had come before that.
 Judgement Rulings::judge(const ListsRequest& request) const {
-  const auto& [ticket, lists] = request.lists;
+  const uint64_t ticket = request.lists.ticket;
+  const ownership::Lists& lists = request.lists.lists;
   TENURE_CHECK(ticket <= table_.roster().map_version);
-  ownership::NewLists record{ticket};
+  ownership::NewLists record{.ticket = ticket, .binds_primaries = !planted(Bug::kListKeepsVersion)};
   for (size_t place = 0; place < lists.size(); ++place) {
     const uint32_t index = lists.keys[place];
     if (!table_.chosen().takes_list(index, ticket)) continue;

@@ -51,8 +51,8 @@ void ServedRun::take(GroupId group, ByteView share, Epoch unsettled) {
 }
 
 void ServedRun::take(const ReleaseAsk& ask) {
-  for (const auto& [shard, next] : ask.moves) {
-    stir_group_of(shard).tenures.ask_to_release(shard, ask.epoch, next, context_.now(), ask.within);
+  for (const auto& [shard, epoch, next] : ask.moves) {
+    stir_group_of(shard).tenures.ask_to_release(shard, epoch, next, context_.now(), ask.within);
   }
 }
 
@@ -67,7 +67,7 @@ void ServedRun::take(ServeRequest request) {
   }
   SetChanges::Copies copies;
   for (const ServerId server : request.out_of_sync) {
-    if (server.value < context_.layout.servers()) copies[server] = request.id;
+    if (server.value < context_.layout.servers()) copies[server] = {request.id};
   }
   for (GroupId group; !copies.empty() && group.value < groups_.size(); ++group) {
     if (!groups_[group.value].tenures.empty()) stir(group).changes.add(copies);

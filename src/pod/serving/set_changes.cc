@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/planted.h"
-
 namespace tenure::pod {
 namespace {
 
@@ -12,12 +10,19 @@ using ownership::SetVerdict;
 
 constexpr char kOtherVersion[] = "the set has another version; ask again from this one";
 constexpr char kNoSuchServer[] = "the set names a server that this process does not know of";
+constexpr char kKeepsNoSets[] =
+    "this pod was made with `sets = false`, so only `tenure shards` can change candidates";
 constexpr char kRefusedByPod[] =
     "the set is in doubt and the change lacks its lost_through; or it leaves out a server that a "
     "value decided at once names; or it relies on a server that is removed or being replaced";
 
 void merge_copies(SetChanges::Copies& into, const SetChanges::Copies& more) {
-  for (const auto& [server, said] : more) into[server] = std::max(into[server], said);
+  constexpr size_t kMostRequestsOfServer = 256;
+  for (const auto& [server, said] : more) {
+    absl::btree_set<uint64_t>& ids = into[server];
+    ids.insert(said.begin(), said.end());
+    while (ids.size() > kMostRequestsOfServer) ids.erase(std::prev(ids.end(), 2));
+  }
 }
 
 }  // namespace
@@ -33,12 +38,17 @@ void SetChanges::add(uint64_t id, Entry entry) {
     return server.value >= services_.context.layout.servers();
   });
   changes_[shard] = {id, std::move(entry)};
-  if (names_stranger) conclude(shard, ServeEvent::Kind::kRefused, kNoSuchServer);
+  if (!services_.context.layout.shape().keeps_sets) {
+    conclude(shard, ServeEvent::Kind::kRefused, kKeepsNoSets);
+  } else if (names_stranger) {
+    conclude(shard, ServeEvent::Kind::kRefused, kNoSuchServer);
+  }
 }
 
 // A change that is under way may add a server that no set has yet.
 void SetChanges::add(const Copies& out_of_sync) {
   for (const auto& [server, said] : out_of_sync) {
+    tenures_.note_out_of_sync(*said.rbegin());
     if (tenures_.may_have_copy_on(server) || !changes_.empty())
       merge_copies(out_of_sync_, {{server, said}});
   }
@@ -53,7 +63,8 @@ Instant SetChanges::due() const {
 Accepted SetChanges::advance(size_t& effort) {
   if (due() > services_.context.now()) return {};
   if (!to_read_.empty()) return read_sets(effort);
-  if (put_off_until_ <= services_.context.now()) {
+  // No OutOfSync overtakes an earlier one, or it could leave only the copy that was given up first.
+  if (put_off_until_ <= services_.context.now() || !out_of_sync_.empty()) {
     put_off_until_ = kNever;
     merge_copies(out_of_sync_, std::exchange(put_off_, {}));
   }
@@ -85,6 +96,9 @@ Accepted SetChanges::drop_copies(size_t& effort) {
   if (!changes_.empty()) put_off(copies);
   std::vector<Entry> entries = sets_without(copies);
   effort += kWeightOfQuery + entries.size() * kWeightOfList;
+  if (!services_.context.layout.shape().keeps_sets) {
+    for (const Entry& entry : std::exchange(entries, {})) add(tenures_.last_out_of_sync(), entry);
+  }
   if (entries.empty()) return {};
   std::vector<ServerId> servers;
   for (const auto& [server, seen] : copies) servers.push_back(server);
@@ -106,49 +120,59 @@ void SetChanges::put_off(const Copies& copies) {
 // The only good copy of a shard that the daemon had yet to take over may be on that server. Nor can
 // the daemon have meant a set that it asked for afterwards.
 std::vector<SetChanges::Entry> SetChanges::sets_without(const Copies& copies) const {
-  std::vector<uint64_t> said(services_.context.layout.servers());
   std::vector<uint32_t> shards;
-  for (const auto& [server, when] : copies) {
-    said[server.value] = when;
-    tenures_.list_copies_on(server, shards);
-  }
+  for (const auto& [server, said] : copies) tenures_.list_copies_on(server, shards);
   std::ranges::sort(shards);
   shards.erase(std::unique(shards.begin(), shards.end()), shards.end());
   std::vector<Entry> entries;
   entries.reserve(shards.size());
   for (const uint32_t shard : shards) {
     const Tenures::Tenure& tenure = tenures_.at(shard);
-    const auto leaves = [&](ServerId server) {
-      return server.value < said.size() && said[server.value] > 0 &&
-             said[server.value] >= tenure.checked_in;
+    // The request that takes the server out of this set.
+    const auto dropped_in = [&](ServerId server) {
+      const auto said = copies.find(server);
+      if (said == copies.end()) return UINT64_MAX;
+      const auto id = said->second.lower_bound(tenure.checked_in);
+      return id == said->second.end() ? UINT64_MAX : *id;
     };
-    if (tenure.checked_in == Tenures::kNoRequest && !planted(Bug::kServeDropsUnseen)) continue;
+    if (tenure.checked_in == Tenures::kNoRequest) continue;
     if (!tenure.is_known_to_daemon() || tenure.set.in_doubt || changes_.contains(shard)) continue;
-    const size_t leavers = std::ranges::count_if(tenure.set.servers, leaves);
-    if (leavers == 0 || leavers == tenure.set.servers.size()) continue;
+    // Of several requests, only the one that would leave no server is passed over.
+    const uint64_t last = dropped_in(std::ranges::max(tenure.set.servers, {}, dropped_in));
+    const auto leaves = [&](ServerId server) { return dropped_in(server) < last; };
+    if (std::ranges::none_of(tenure.set.servers, leaves)) continue;
     Entry& entry = entries.emplace_back(Entry{shard, tenure.since, tenure.set.version});
-    std::ranges::remove_copy_if(tenure.set.servers, std::back_inserter(entry.servers), leaves);
+    // An old list may name a server twice.
+    for (const ServerId server : tenure.set.servers) {
+      if (!leaves(server) && !std::ranges::count(entry.servers, server))
+        entry.servers.push_back(server);
+    }
   }
   return entries;
 }
 
 Accepted SetChanges::send_changes(size_t& effort) {
   std::vector<Entry> entries;
+  absl::flat_hash_map<uint32_t, uint64_t> ids;  // By shard.
   for (auto& [shard, change] : changes_) {
     if (entries.size() == kMostServeEntries) break;
     entries.push_back(change.entry);
+    ids[shard] = change.id;
     change.is_sent = true;
   }
   effort += entries.size() * kWeightOfList;
-  return send(std::move(entries), {}, [this](const Entry& entry, SetVerdict verdict) {
-    const auto change = changes_.find(entry.shard);
-    if (change == changes_.end() || !change->second.is_sent) return;
-    if (verdict == SetVerdict::kDecided) conclude(entry.shard, ServeEvent::Kind::kDecided);
-    if (verdict == SetVerdict::kRefused)
-      conclude(entry.shard, ServeEvent::Kind::kRefused, kRefusedByPod);
-    if (verdict == SetVerdict::kDeposed) changes_.erase(change);
-    if (verdict == SetVerdict::kConflict) change->second.is_in_conflict = true;
-  });
+  return send(
+      std::move(entries), {}, [this, ids = std::move(ids)](const Entry& entry, SetVerdict verdict) {
+        if (verdict == SetVerdict::kDecided)
+          tenures_.note_change(entry.shard, entry.epoch, ids.at(entry.shard), entry.version + 1);
+        const auto change = changes_.find(entry.shard);
+        if (change == changes_.end() || !change->second.is_sent) return;
+        if (verdict == SetVerdict::kDecided) conclude(entry.shard, ServeEvent::Kind::kDecided);
+        if (verdict == SetVerdict::kRefused)
+          conclude(entry.shard, ServeEvent::Kind::kRefused, kRefusedByPod);
+        if (verdict == SetVerdict::kDeposed) changes_.erase(change);
+        if (verdict == SetVerdict::kConflict) change->second.is_in_conflict = true;
+      });
 }
 
 Accepted SetChanges::send(std::vector<Entry> entries, std::vector<ServerId> out_of_sync,

@@ -15,8 +15,8 @@ class SetChanges {
     CallIds& call_ids;
     Splitter& splitter;
   };
-  // By server, the id of the request that said that it is out of sync.
-  using Copies = std::map<ServerId, uint64_t>;
+  // By server, the ids of the requests that said that it is out of sync.
+  using Copies = std::map<ServerId, absl::btree_set<uint64_t>>;
 
   // `wake` runs when a call has ended.
   SetChanges(const Services& services, Tenures& tenures, std::function<void()> wake)

@@ -34,7 +34,7 @@ void Tenures::gain(Epoch epoch, TenureNews::Gain gain) {
   if (tenure.is_held && !gain.is_renewed) return;
   tenure.since = epoch;
   tenure.is_held = true;
-  tenure.checked_in = kNoRequest;
+  tenure.checked_in = gain.is_own_copy_whole ? last_out_of_sync_ + 1 : kNoRequest;
   replace_set(gain.shard, tenure, std::move(gain.set));
   verdicts_.erase(gain.shard);
   asks_.erase(gain.shard);
@@ -105,6 +105,13 @@ void Tenures::note_takeover(uint32_t shard, Epoch token, uint64_t request) {
   if (tenure && tenure->checked_in == kNoRequest) tenures_.at(shard).checked_in = request;
 }
 
+void Tenures::note_change(uint32_t shard, Epoch token, uint64_t request, uint64_t version) {
+  if (!find(shard, token)) return;
+  Tenure& tenure = tenures_.at(shard);
+  tenure.checked_in =
+      tenure.set.version == version ? request : std::max(request, last_out_of_sync_ + 1);
+}
+
 void Tenures::take_set(uint32_t shard, Epoch token, CandidatesAnswer set) {
   if (find(shard, token)) update_set(shard, tenures_.at(shard), std::move(set));
 }
@@ -116,6 +123,11 @@ void Tenures::update_set(uint32_t shard, Tenure& tenure, CandidatesAnswer set) {
   if (is_same || set.version < old.version) return;
   // If the shard has been deleted, its loss is on the way.
   if (set.is_vacant || set.born != old.born) return;
+  // Whoever has added a copy, nothing that the daemon has said of it so far still holds.
+  const auto is_added = [&](ServerId server) { return !std::ranges::count(old.servers, server); };
+  if (tenure.checked_in != kNoRequest && std::ranges::any_of(set.servers, is_added)) {
+    tenure.checked_in = std::max(tenure.checked_in, last_out_of_sync_ + 1);
+  }
   replace_set(shard, tenure, std::move(set));
   tenure.has_new_set = true;
   untold_.insert(shard);
@@ -124,7 +136,6 @@ void Tenures::update_set(uint32_t shard, Tenure& tenure, CandidatesAnswer set) {
 void Tenures::answer(ServeEvent verdict) {
   const uint32_t shard = verdict.shard;
   if (!find(shard, verdict.token)) return;
-  if (verdict.kind == ServeEvent::Kind::kDecided) tenures_.at(shard).checked_in = verdict.id;
   verdicts_[shard] = std::move(verdict);
   untold_.insert(shard);
 }

@@ -20,7 +20,8 @@ class Tenures {
     Epoch since;  // The token, or if the shard is not held, the epoch that took it.
     CandidatesAnswer set;
     Epoch told;  // The token that the daemon has, or 0.
-    // The request with which the daemon took the shard over, or has last changed its set since.
+    // No OutOfSync of an earlier request applies to the set. It is the request that took the shard
+    // over or last changed its set, or else the first to come after the set gained a server.
     uint64_t checked_in = kNoRequest;
     bool is_held = false;
     bool has_new_set = false;
@@ -40,8 +41,13 @@ class Tenures {
   // Appends the shards whose sets have that server.
   void list_copies_on(ServerId server, std::vector<uint32_t>& shards);
 
-  // These three do nothing for a tenure that is over.
+  void note_out_of_sync(uint64_t request) { last_out_of_sync_ = request; }
+  uint64_t last_out_of_sync() const { return last_out_of_sync_; }
+
+  // These four do nothing for a tenure that is over.
   void note_takeover(uint32_t shard, Epoch token, uint64_t request);
+  // That request has made this version of the set.
+  void note_change(uint32_t shard, Epoch token, uint64_t request, uint64_t version);
   // No set replaces one of a higher version.
   void take_set(uint32_t shard, Epoch token, CandidatesAnswer set);
   // Has the event told with the shard's set, in place of any such event that is still untold.
@@ -82,6 +88,7 @@ class Tenures {
   absl::btree_set<uint32_t> untold_;
   absl::btree_set<uint32_t> lost_;  // Each is kept while older news of it may still come.
   Epoch unsettled_;
+  uint64_t last_out_of_sync_ = kNoRequest;
 };
 
 }  // namespace tenure::pod

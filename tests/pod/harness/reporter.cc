@@ -179,6 +179,10 @@ void Reporter::report(GroupId group, const ownership::Change& change) {
                 fmt::format("record: the doubts of {} shards end", ended.indexes.size()));
           },
           [&](const Growth&) { transcript_.list("record: growth of group(s) {}", group.value); },
+          [&](const ownership::ForcedSets& sets) {
+            report(group, ownership::Change(sets.of_primaries));
+            report(group, ownership::Change(sets.of_operators));
+          },
           [&](const std::vector<NewSet>& sets) {
             for (const auto& [index, servers] : sets) {
               transcript_.say(fmt::format("record: shard {} has candidates {}",
