@@ -20,3 +20,7 @@ A repeat that the caller itself sends after another's change is the later of the
 **Separate review.** The first fix put the ping in place of the reasoning from a call's arrival, and made an overtaken try again on the newer map. That brought an older bug back. A try lay in a paused process,
 and its caller repeated it elsewhere without cancelling it, which the `.proto` allows. The process woke, its ping was answered, and the try undid the undrain that had followed. The simulator's `LateChanges.*` still passed,
 since they drive the Node, whose check real servers no longer used. Now both checks hold, and an overtaken try is `UNAVAILABLE`. The test is `test_a_try_that_lay_in_a_paused_process_undoes_nothing_though_it_is_never_cancelled`.
+
+**Behind a proxy, no fix keeps such calls working.** Take two runs. In one, a proxy holds a drain, whose caller gives up and undrains, and the proxy then delivers the drain. In the other, the caller undrains and then asks for a drain.
+The server gets the same bytes at the same times in both, and the proxy answers its ping in both. It must obey the second and must not obey the first. So the only fix is to refuse every call that names no map and whose subject has ever been changed.
+That would break each program that drains and undrains without a library, for a fault that one field in its request already prevents.

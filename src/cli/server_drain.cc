@@ -1,3 +1,4 @@
+#include <sys/stat.h>
 #include <sys/utsname.h>
 #include <unistd.h>
 
@@ -6,6 +7,7 @@
 #include "cli/remote/shard_numbers.h"
 #include "cli/remote/text.h"
 #include "cli/server.h"
+#include "server/config/secrets.h"
 
 namespace tenure::cli {
 namespace {
@@ -177,11 +179,16 @@ std::string way_back_for(const Status::Server& replaced) {
       replaced.id(), replaced.grpc());
 }
 
-// Operators often share an account and a machine, but not a shell.
+// Operators often share an account and a machine, but not a shell. Under `docker exec` or systemd
+// every caller has the same parent, so there no call passes for the repeat of another.
 std::string calling_program() {
   utsname machine{};
   ::uname(&machine);
-  return fmt::format("{}:{}", machine.nodename, ::getppid());
+  if (::getppid() <= 1) return fmt::format("{}:{:x}", machine.nodename, server::random_id());
+  // Containers that share the machine's name use the same process ids too.
+  struct stat ids {};
+  ::stat("/proc/self/ns/pid", &ids);
+  return fmt::format("{}:{:x}:{}", machine.nodename, ids.st_ino, ::getppid());
 }
 
 }  // namespace

@@ -1,54 +1,135 @@
 #include "ownership/last_copies.h"
 
 #include <algorithm>
+#include <map>
+
+#include "ownership/table.h"
 
 namespace tenure::ownership {
+namespace {
+
+constexpr size_t kMostEvictionsInRecord = 1 << 16;
+
+// Any server will do for such a shard, and one has it.
+bool goes_anywhere(const Table& table, uint32_t index, std::span<const ServerId> copies) {
+  return copies.empty() && table.in_force(index).value.primary != kNoPrimary;
+}
+
+// Empty if those that count lie in several zones, or if none counts.
+std::optional<ZoneId> only_zone_of(std::span<const ServerId> servers, const Labels& labels,
+                                   auto counts) {
+  std::optional<ZoneId> zone;
+  for (const ServerId id : servers) {
+    if (!counts(id)) continue;
+    if (zone && zone != labels.of(id).zone) return std::nullopt;
+    zone = labels.of(id).zone;
+  }
+  return zone;
+}
+
+}  // namespace
+
+Tally LastCopies::unserved() const {
+  Tally both = stranded;
+  both.add(unsure);
+  return both;
+}
+
+std::optional<uint32_t> LastCopies::at_risk() const {
+  return unserved().count > 0 ? unserved().first : in_doubt;
+}
 
 LastCopies find_last_copies(const Table& table, std::span<const Life> lives,
                             std::span<const ServerId> going) {
   LastCopies found;
   if (going.empty()) return found;
   std::vector<uint8_t> is_going(kMaxServers);
+  std::vector<Life> left(lives.begin(), lives.end());
+  left.resize(kMaxServers, Life::kDead);
   for (const ServerId id : going) {
-    if (id.value < kMaxServers) is_going[id.value] = true;
+    if (id.value >= kMaxServers) continue;
+    is_going[id.value] = true;
+    left[id.value] = Life::kDead;
   }
   const auto goes = [&](ServerId id) { return id.value < kMaxServers && is_going[id.value]; };
-  const auto stays = [&](ServerId id) { return !goes(id) && table.roster().stays(id); };
-  // A server that is down may be gone for good, and one that is doubtful may be down.
-  const auto life = [&](ServerId id) {
-    return stays(id) ? life_of(lives, static_cast<int32_t>(id.value)) : Life::kDead;
-  };
-  const auto is_dead = [](Life any) { return any == Life::kDead; };
-  for (uint32_t index = 0; index < table.values().size() && !found.stranded; ++index) {
-    const bool has_set = table.chosen().has_set(index);
-    // The records that were lost may have left any server with the only copy, in this set or not.
-    if (table.is_in_doubt(index) && (has_set || table.withholds_all())) {
-      found.stranded = index;
-      continue;
+  const Life best_of_all = std::ranges::min(left);
+  for (uint32_t index = 0; index < table.size(); ++index) {
+    const uint32_t shard = table.draw().shard_of(index);
+    if (!found.in_doubt && table.is_in_doubt(index) &&
+        (table.withholds_all() || table.chosen().has_set(index))) {
+      found.in_doubt = shard;
     }
-    const Candidates::List servers = table.candidates_of(index);
-    if (std::ranges::none_of(servers, goes)) continue;
-    if (!has_set) {
-      if (!found.without_candidates && std::ranges::none_of(servers, stays))
-        found.without_candidates = index;
-    } else if (std::ranges::all_of(servers, is_dead, life)) {
-      found.stranded = index;
-    } else if (std::ranges::none_of(servers, is_sure, life)) {
-      found.unsure = index;
-    }
+    const Candidates::List copies = table.candidates_of(index);
+    if (!goes_anywhere(table, index, copies) && std::ranges::none_of(copies, goes)) continue;
+    Life best = copies.empty() ? best_of_all : Life::kDead;
+    for (const ServerId id : copies) best = std::min(best, life_of(left, id));
+    if (!is_sure(best)) (best == Life::kDead ? found.stranded : found.unsure).add({1, shard});
+  }
+  table.for_each_at_once(Epoch(UINT64_MAX), [&](Epoch, uint32_t index, Value value) {
+    if (goes(ServerId(value.primary))) found.promised = table.draw().shard_of(index);
+  });
+  return found;
+}
+
+std::vector<ZoneTally> find_last_zones(const Table& table, std::span<const Life> lives,
+                                       const Labels& labels) {
+  const auto counts = [&](ServerId id) { return life_of(lives, id) != Life::kDead; };
+  std::vector<ServerId> all;
+  for (ServerId id; id.value < lives.size(); ++id) all.push_back(id);
+  const std::optional<ZoneId> zone_of_all = only_zone_of(all, labels, counts);
+  std::map<ZoneId, Tally> by_zone;
+  for (uint32_t index = 0; index < table.size(); ++index) {
+    const Candidates::List copies = table.candidates_of(index);
+    const std::optional<ZoneId> zone =
+        goes_anywhere(table, index, copies) ? zone_of_all : only_zone_of(copies, labels, counts);
+    if (zone) by_zone[*zone].add({1, table.draw().shard_of(index)});
+  }
+  std::vector<ZoneTally> found;
+  found.reserve(by_zone.size());
+  for (const auto& [zone, shards] : by_zone) found.push_back({zone, shards});
+  return found;
+}
+
+Tally find_merged_zones(const Table& table, const Labels& before, const Labels& after) {
+  const auto stays = [&](ServerId id) { return table.roster().stays(id); };
+  Tally merged;
+  for (uint32_t index = 0; index < table.size(); ++index) {
+    const Candidates::List copies = table.candidates_of(index);
+    if (only_zone_of(copies, after, stays) && !only_zone_of(copies, before, stays))
+      merged.add({1, table.draw().shard_of(index)});
+  }
+  return merged;
+}
+
+// A copy that is leaving is enough to keep, and then holds its removal up.
+Evictions find_evictions(const Table& table, ServerId server) {
+  Evictions found{server};
+  const auto is_other = [&](ServerId id) { return id != server && !table.roster().is_removed(id); };
+  for (uint32_t index = 0; index < table.size() && found.indexes.size() < kMostEvictionsInRecord;
+       ++index) {
+    const Candidates::List copies = table.candidates_of(index);
+    if (std::ranges::count(copies, server) > 0 && std::ranges::any_of(copies, is_other))
+      found.indexes.push_back(index);
   }
   return found;
 }
 
-Evictions find_evictions(const Table& table, ServerId server) {
-  Evictions found;
-  const auto names_it = [&](Value value) { return ServerId(value.primary) == server; };
-  for (uint32_t index = 0; index < table.chosen().size() && !found.promised; ++index) {
-    if (!table.would_evict(index, server)) continue;
-    found.any = true;
-    if (std::ranges::any_of(table.values_ahead(index), names_it)) found.promised = index;
+Result<> check_new_copies(const Roster& roster, std::span<const ServerId> servers) {
+  for (const ServerId id : servers) {
+    if (!roster.stays(id))
+      return fail("server {} is leaving or removed. Name other candidates", id);
+    if (!roster.of(id).awaits_swap) continue;
+    return fail(
+        "server {} is being replaced, and its blank machine would pass for a copy. Name other "
+        "candidates, or wait until that machine has started",
+        id);
   }
-  return found;
+  const auto is_in_service = [&](ServerId id) { return roster.is_in_service(id); };
+  if (servers.empty() || std::ranges::any_of(servers, is_in_service)) return {};
+  return fail(
+      "every candidate is drained, and may be stopped at any moment. Name one that serves, or "
+      "undrain server {}",
+      servers.front());
 }
 
 }  // namespace tenure::ownership

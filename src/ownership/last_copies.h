@@ -1,30 +1,67 @@
-// A server leaves the pod only if every shard can do without it. See docs/shards.md.
+// What a group's shards would lose with some servers. A shard's copies are its candidates, whether
+// they were drawn, listed or set. See docs/maintenance.md.
 #pragma once
 
-#include "ownership/table.h"
+#include "base/result.h"
+#include "ownership/roster.h"
 
 namespace tenure::ownership {
 
-// The index of one shard of each kind that would suffer if some servers went.
-struct LastCopies {
-  // A loss has left it in doubt, or its set has no other server that stays and may be alive.
-  std::optional<uint32_t> stranded;
-  // The other servers of its set are doubtful at best. They will soon be heard, or found dead.
-  std::optional<uint32_t> unsure;
-  // It has no set, and none of its other candidates stays. A replacement does it no harm.
-  std::optional<uint32_t> without_candidates;
+class Table;
+struct Evictions;
+
+inline Life life_of(std::span<const Life> lives, ServerId server) {
+  return life_of(lives, static_cast<int32_t>(server.value));
+}
+
+// Some shards: how many they are, and one to name in a message.
+struct Tally {
+  uint32_t count = 0;
+  uint32_t first = 0;
+  TENURE_FIELDS(count, first)
+
+  void add(Tally more) {
+    if (count == 0) first = more.first;
+    count += more.count;
+  }
 };
 
+struct LastCopies {
+  Tally stranded;  // Every other copy of theirs is dead.
+  Tally unsure;    // The others are doubtful at best. They will soon be heard, or found dead.
+  // The records that were lost may have left any server with this shard's only copy.
+  std::optional<uint32_t> in_doubt;
+  // A value that was decided at once gives this shard to one of the servers in a coming epoch.
+  std::optional<uint32_t> promised;
+  TENURE_FIELDS(stranded, unsure, in_doubt, promised)
+
+  // Those that might have no primary while the servers are stopped.
+  Tally unserved() const;
+  // One whose data might go with the servers' disks.
+  std::optional<uint32_t> at_risk() const;
+};
+
+// `lives` are by server. One that must not be counted on is given as dead.
 LastCopies find_last_copies(const Table& table, std::span<const Life> lives,
                             std::span<const ServerId> going);
 
-// Of the shards whose sets an Eviction of the server would change.
-struct Evictions {
-  bool any = false;
-  // A value that was decided at once names the server for this one, so its set must wait.
-  std::optional<uint32_t> promised;
+// The shards whose copies that may be alive all lie in one zone.
+struct ZoneTally {
+  ZoneId zone;
+  Tally shards;
+  TENURE_FIELDS(zone, shards)
 };
 
+std::vector<ZoneTally> find_last_zones(const Table& table, std::span<const Life> lives,
+                                       const Labels& labels);
+// The shards whose copies lie in several zones, and would come to lie in one.
+Tally find_merged_zones(const Table& table, const Labels& before, const Labels& after);
+
+// The next record that takes the server out of the shards that have another copy. Its indexes are
+// empty if none is needed.
 Evictions find_evictions(const Table& table, ServerId server);
+
+// Whether an operator may give a shard these servers as its only copies.
+Result<> check_new_copies(const Roster& roster, std::span<const ServerId> servers);
 
 }  // namespace tenure::ownership

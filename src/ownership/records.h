@@ -90,7 +90,7 @@ struct Retirement {
   TENURE_FIELDS(servers)
 };
 
-// The server leaves every set for which Table::would_evict() holds.
+// The server leaves every set for which Table::would_evict() holds. Only format 3 wrote it.
 struct Eviction {
   ServerId server;
   TENURE_FIELDS(server)
@@ -130,11 +130,19 @@ struct ForcedSets {
   TENURE_FIELDS(of_primaries, of_operators)
 };
 
+// A blank machine takes the server's place, so it leaves the candidates of these shards, which have
+// sets from then on. Unlike any other change of a set, that ends no doubt.
+struct Evictions {
+  ServerId server;
+  std::vector<uint32_t> indexes;
+  TENURE_FIELDS(server, indexes)
+};
+
 // What one record of a group's log says.
 using Change =
     std::variant<Seal, std::vector<Early>, Growth, Failovers, std::vector<NewSet>, OldMapRecord,
                  Refusals, EndedDoubts, Roster, NewLists, Retirement, Eviction, View,
-                 std::vector<OutOfSync>, HandOver, Births, Deaths, ForcedSets>;
+                 std::vector<OutOfSync>, HandOver, Births, Deaths, ForcedSets, Evictions>;
 
 }  // namespace tenure::ownership
 

@@ -22,6 +22,12 @@ Roster::Entry Roster::of(ServerId server) const {
   return found != exceptions.end() && found->server == server ? *found : Entry{server};
 }
 
+bool Roster::is_in_service(ServerId server) const {
+  const Entry entry = of(server);
+  return !entry.awaits_swap &&
+         (entry.standing == Standing::kServing || entry.standing == Standing::kJoining);
+}
+
 std::vector<ServerId> Roster::leaving() const {
   std::vector<ServerId> ids;
   for (const Entry& entry : exceptions) {

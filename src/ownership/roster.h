@@ -53,6 +53,8 @@ struct Roster {
   bool serves(ServerId server) const { return of(server).standing == Standing::kServing; }
   bool stays(ServerId server) const { return of(server).standing < Standing::kLeaving; }
   bool is_removed(ServerId server) const { return of(server).standing == Standing::kRemoved; }
+  // An operator may stop any other server at any moment, so nothing may count on one.
+  bool is_in_service(ServerId server) const;
   std::vector<ServerId> leaving() const;
   bool has_retired() const;
   // Who may gain shards, given who lives: a server that does not serve is drained, and one that is

@@ -1,30 +1,12 @@
-// What maintenance needs to know of a group's shards. See docs/maintenance.md.
+// The shards that lack some of their copies. See docs/maintenance.md.
 #pragma once
 
-#include "ownership/life.h"
+#include "ownership/last_copies.h"
 
 namespace tenure::ownership {
 
-class Table;
-
-// Some shards: how many they are, and one to name in a message.
-struct Tally {
-  uint32_t count = 0;
-  uint32_t first = 0;
-  TENURE_FIELDS(count, first)
-
-  void add(Tally more) {
-    if (count == 0) first = more.first;
-    count += more.count;
-  }
-};
-
-// The shards that one of `stopping` is a candidate of, and that have no other candidate which is
-// surely alive and not `out_of_service`. `lives` are by server.
-Tally find_unserved(const Table& table, std::span<const Life> lives,
-                    std::span<const ServerId> stopping, std::span<const ServerId> out_of_service);
-
-// A set is short if it has fewer servers that may be alive than its full size.
+// A set is short if it has fewer servers that may be alive than its full size. Candidates that were
+// drawn or listed count as a set.
 struct ShortSets {
   struct Absentee {
     ServerId server;

@@ -192,6 +192,7 @@ bool Table::can_follow(const Change& change) const {
         });
       },
       [](Eviction) { return true; },
+      [&](const Evictions& evictions) { return are_shards(evictions.indexes); },
       [](const std::vector<OutOfSync>& entries) {
         return std::ranges::all_of(entries, &OutOfSync::is_sound) &&
                std::ranges::adjacent_find(entries, std::ranges::greater_equal(),
@@ -237,6 +238,10 @@ void Table::apply(const Change& change) {
                         [&](const NewLists& lists) { change_lists(lists); },
                         [&](const Retirement& retirement) { roster_.retire(retirement.servers); },
                         [&](Eviction eviction) { evict(eviction.server); },
+                        [&](const Evictions& evictions) {
+                          for (const uint32_t index : evictions.indexes)
+                            evict(index, evictions.server);
+                        },
                         [&](const std::vector<OutOfSync>& entries) {
                           change_sets(sets_without(*this, entries), /*are_out_of_sync=*/true);
                         },
@@ -425,13 +430,19 @@ void Table::change_lists(const NewLists& lists) {
 
 void Table::evict(ServerId server) {
   for (uint32_t index = 0; index < chosen_.size(); ++index) {
-    if (!would_evict(index, server)) continue;
-    auto [version, servers] = set_of(index);
-    servers.erase(std::remove(servers.begin(), servers.end(), server), servers.end());
-    chosen_.put_set(index, version + 1, servers);
-    note_set(index);
-    may_name_outsiders_ |= names_outsider(index);
+    if (would_evict(index, server)) evict(index, server);
   }
+}
+
+void Table::evict(uint32_t index, ServerId server) {
+  const Candidates::List before = candidates_of(index);
+  ServerList rest;
+  std::ranges::remove_copy(before, std::back_inserter(rest), server);
+  // Beyond a hole in the log, the shard may have other candidates than its leader saw.
+  if (rest.empty() || rest.size() == before.size()) return;
+  chosen_.put_set(index, chosen_.version_of(index) + 1, rest, before, roster_, /*is_loss=*/true);
+  note_set(index);
+  may_name_outsiders_ |= names_outsider(index);
 }
 
 void Table::write_off(Epoch through, bool withholds_all) {

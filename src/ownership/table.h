@@ -242,6 +242,7 @@ class Table {
   void end_doubts(const EndedDoubts& ended);
   void change_lists(const NewLists& lists);
   void evict(ServerId server);
+  void evict(uint32_t index, ServerId server);
   bool are_shards(std::span<const uint32_t> indexes) const;
   bool fits(const Failovers& failovers) const;
   bool fits(const View& view) const;

@@ -45,6 +45,7 @@ struct Replace {
   bool force = false;   // Even if it may have a shard's last copy in sync.
   // Takes it out of the sets, but names no new machine, and leaves its address.
   bool only_prepares = false;
+  bool keeps_data = false;  // Its copies of shards move to the new machine, so it leaves no set.
 };
 
 struct Reshard {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/planted.h"
+#include "ownership/last_copies.h"
 
 namespace tenure::pod {
 namespace {
@@ -44,6 +45,21 @@ ownership::NewLists draws_for_dead_lists(const ownership::Table& table, uint32_t
   return draws;
 }
 
+// A group that had no leader during a forced replacement, or that has since lost the records of
+// one, must still take the blank machine out of its sets. The roster follows, and shows that it
+// has.
+std::optional<ownership::Evictions> missing_evictions(const Layout& layout,
+                                                      const ownership::Table& table) {
+  if (!layout.shape().keeps_sets) return std::nullopt;
+  for (const auto [server, machine] : layout.map().blank_machines) {
+    // The map that first named a machine has the version before its number.
+    if (machine <= table.map_version() + 1) continue;
+    ownership::Evictions evictions = find_evictions(table, server);
+    if (!evictions.indexes.empty()) return evictions;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 ownership::Roster roster_of(const PodMap& map) {
@@ -63,6 +79,7 @@ std::optional<ownership::Change> next_record_from(const Layout& layout, GroupId 
   if (map.version > table.roster().map_version) {
     ownership::NewLists missing = missing_old_lists(layout, group, table.chosen());
     if (!missing.lists.empty()) return missing;
+    if (auto evictions = missing_evictions(layout, table)) return *std::move(evictions);
     return roster_of(map);
   }
   if (table.announced() < layout.shards_in(group)) {

@@ -129,7 +129,8 @@ void Node::Parts::take(const CellState::Review& review) {
 void Node::Parts::take(Incoming incoming) {
   const GroupId group = incoming.query.group;
   if (const auto* cell_status = std::get_if<CellStatusRequest>(&incoming.query.request)) {
-    if (const CellState* cell_state = cell_state_in(cell_status->cell)) {
+    if (CellState* cell_state = cell_state_in(cell_status->cell)) {
+      if (cell_status->calls_roll) cell_state->board().read_all();
       batcher.respond(incoming, cell_state->server_statuses());
     }
   } else if (std::holds_alternative<MapRequest>(incoming.query.request)) {

@@ -17,6 +17,11 @@ const PodMap::Drain* PodMap::last_drain_of(ServerId server) const {
   return drain == drains.end() ? nullptr : &*drain;
 }
 
+bool PodMap::has_checked_drain(ServerId server) const {
+  const Drain* drain = last_drain_of(server);
+  return drain && drain->is_checked && standing_of(server) == Standing::kDrained;
+}
+
 bool PodMap::keeps_memory_of(ServerId server, WallTime now) const {
   const Drain* drain = last_drain_of(server);
   return drain && now < drain->kept_until && stays(server) && !awaits_swap(server);

@@ -105,10 +105,12 @@ struct PodMap {
   std::optional<ownership::RestartWindow> restart;  // It may be over.
   Labels labels;
   std::vector<DrainOwner> drain_owners;
+  // Each server's last machine that came without its copies of shards.
+  std::vector<Machine> blank_machines;
   friend bool operator==(const PodMap&, const PodMap&) = default;
   TENURE_FIELDS(version, shards, servers, groups, map_replicas, old_lists, format, stamps, swaps,
                 machines, unused, leaving_alive, moved_in, has_lists, drains, restart, labels,
-                drain_owners)
+                drain_owners, blank_machines)
 
   bool may_belong_to(PodId pod) const { return stamps.empty() || stamps.pod == pod; }
   Standing standing_of(ServerId server) const { return servers[server.value].standing; }
@@ -116,6 +118,7 @@ struct PodMap {
   bool awaits_swap(ServerId server) const;
   bool awaits_new_machine(ServerId server) const;
   const Drain* last_drain_of(ServerId server) const;  // Null if none is known.
+  bool has_checked_drain(ServerId server) const;      // One that lasts.
   bool keeps_memory_of(ServerId server, WallTime now) const;
   Duration restart_left_at(WallTime now) const { return restart ? restart->left_at(now) : 0ns; }
   uint64_t machine_of(ServerId server) const;

@@ -37,15 +37,12 @@ struct GroupStatus {
   bool resumed_on_trust = false;
   uint64_t shards_failed_over = 0;  // Ahead of their ticks, by this leader since it took over.
   TenureCounts tenures;
-  // A shard that would have no live copy in sync without the servers that are to go.
-  std::optional<uint32_t> stranded;
+  ownership::LastCopies last_copies;  // Of the servers that were asked about, or that are leaving.
   // These two take a pass over the shards, so they are counted only on request.
   std::vector<Holding> holdings;
   uint32_t shards_without_primary = 0;
   // The newest epoch that its log shows to have ticked. Empty until its memories have been read.
   std::optional<Epoch> shown_settled;
-  // A shard that has no set, and would have no candidate without the servers that are to go.
-  std::optional<uint32_t> without_candidates;
   bool has_retired = false;  // Some servers, which only the next map removes or releases.
   // It comes from a leader that has finished its takeover, and has memories that vote.
   bool led = false;
@@ -61,23 +58,33 @@ struct GroupStatus {
   std::optional<WallTime> ticks_time;
   // Memories of cells that it has left, which may have history that most members still lack.
   std::vector<ServerId> copies_from;
-  // `stranded` has another copy, whose server is doubtful. It will soon be heard or found dead.
-  bool awaits_news_of_copy = false;
   bool has_lost_history = false;  // Some member goes without what it has looked for in vain.
-  ownership::Tally unserved;      // Shards that could have no primary if the servers were stopped.
-  ownership::ShortSets short_sets;           // Counted with the holdings.
+  ownership::Tally merged_zones;  // By the labels that were asked about.
+  // These two are counted with the holdings.
+  ownership::ShortSets short_sets;
+  std::vector<ownership::ZoneTally> last_zones;
   std::vector<ServerId> awaited_in_restart;  // On request: those whose shards wait for them.
   ShardCounts counts;
   TENURE_FIELDS(id, leader, ballot, memories, voting, whole, filled, settled_epoch, settle_time,
                 trouble, needs_recovery, map_version, needs_old_members, sealed, log_ahead,
-                awaiting_vouch, resumed_on_trust, shards_failed_over, tenures, stranded, holdings,
-                shards_without_primary, shown_settled, without_candidates, has_retired, led,
-                highest_listed, log_behind, withheld, drained_named_ahead, has_unread_history,
-                leaders_time, ticks_time, copies_from, awaits_news_of_copy, has_lost_history,
-                unserved, short_sets, awaited_in_restart, counts)
+                awaiting_vouch, resumed_on_trust, shards_failed_over, tenures, last_copies,
+                holdings, shards_without_primary, shown_settled, has_retired, led, highest_listed,
+                log_behind, withheld, drained_named_ahead, has_unread_history, leaders_time,
+                ticks_time, copies_from, has_lost_history, merged_zones, short_sets, last_zones,
+                awaited_in_restart, counts)
 };
 
 struct ServerStatus {
+  // When the server was last heard, by the clock of the process that reports on its cell.
+  struct Hearing {
+    uint32_t witness = 0;  // That process's incarnation. 0: none has answered.
+    // These count from wherever that clock began.
+    Duration now{};
+    Duration process{};
+    Duration memory{};
+    TENURE_FIELDS(witness, now, process, memory)
+  };
+
   ServerId id;
   bool process_up = false;
   bool memory_up = false;
@@ -95,11 +102,12 @@ struct ServerStatus {
   std::string process_version;
   std::string memory_version;
   bool memory_hangs = false;  // Its host or its disk.
+  Hearing heard;
 
   bool memory_works() const { return memory_up && !disk_failing && !memory_hangs; }
   TENURE_FIELDS(id, process_up, memory_up, incarnation, disk_failing, remote_accessors,
                 process_skew, memory_skew, disk, longest_stall, lacks_real_time, daemon,
-                process_version, memory_version, memory_hangs)
+                process_version, memory_version, memory_hangs, heard)
 };
 
 // Of the pod map's own log.

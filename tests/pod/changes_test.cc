@@ -4,6 +4,7 @@
 
 #include "pod/map/first_layout.h"
 #include "pod/map/old_maps.h"
+#include "pod/map/sparing.h"
 #include "pod/map/stamps.h"
 #include "pod/shapes.h"
 
@@ -19,7 +20,7 @@ class ChangesTest : public testing::Test {
     for (ServerId id; id.value < layout.servers(); ++id) status.servers.push_back({id, true, true});
     for (GroupId id; id.value < layout.groups(); ++id) {
       GroupStatus& group = status.groups.emplace_back(GroupStatus{id});
-      group.memories = group.filled = layout.first_memories(id);
+      group.memories = group.voting = group.filled = layout.first_memories(id);
       group.led = true;
     }
   }
@@ -47,6 +48,16 @@ class ChangesTest : public testing::Test {
     auto [map, removable] = carry_on(layout, status, map_memories);
     remove_servers(map, removable);
     return map.standing_of(first);
+  }
+  void set_memory_up(ServerId id, bool is_up) {
+    status.servers[id.value].memory_up = is_up;
+    for (GroupStatus& group : status.groups) {
+      std::erase(group.voting, id);
+      if (is_up && std::ranges::count(group.memories, id)) group.voting.push_back(id);
+    }
+  }
+  static Drain checked(std::vector<ServerId> servers, std::optional<Duration> keep = {}) {
+    return {.servers = std::move(servers), .check = Drain::Check::kFirst, .keep = keep};
   }
   GroupStatus& far_group() {
     return *std::ranges::find_if(status.groups, [&](const GroupStatus& group) {
@@ -88,7 +99,7 @@ TEST_F(ChangesTest, RetirementsThatCannotEndInARemovalAreEndedByANewMap) {
   status.groups[0].has_retired = true;
   EXPECT_THAT(carry_on(layout, status, {}).removable, testing::ElementsAre(first));
   EXPECT_TRUE(carry_on(layout, status, {}).map == layout.map());
-  far_group().stranded = 7;
+  far_group().last_copies.stranded = {1, 7};
   EXPECT_TRUE(carry_on(layout, status, {}).removable.empty());
   EXPECT_GT(carry_on(layout, status, {}).map.version, layout.map().version);
   status.groups[0].has_retired = false;
@@ -131,9 +142,7 @@ TEST_F(ChangesTest, ARemovalMustLeaveEnoughWorkingMemories) {
 }
 
 TEST_F(ChangesTest, ARemovalMustLeaveEveryShardACandidate) {
-  status.groups[5].without_candidates = 5;
-  EXPECT_THAT(refusal_of(Remove{{first}}), HasSubstr("shard 5 would have no candidate"));
-  status.groups[3].stranded = 3;
+  status.groups[3].last_copies.stranded = {1, 3};
   EXPECT_THAT(refusal_of(Remove{{first}}), HasSubstr("shard 3 would have no copy in sync"));
 }
 
@@ -143,7 +152,7 @@ TEST_F(ChangesTest, TheLastStepOfARemovalAsksEveryGroupForLastCopies) {
   for (GroupStatus& group : status.groups) group.map_version = layout.map().version;
   ASSERT_EQ(standing_after_carrying_on(), Standing::kRemoved);
   const GroupStatus content = far_group();
-  far_group().stranded = 3;
+  far_group().last_copies.stranded = {1, 3};
   EXPECT_EQ(standing_after_carrying_on(), Standing::kLeaving);
   far_group() = content;
   far_group().map_version = 0;
@@ -174,7 +183,7 @@ TEST_F(ChangesTest, ReplacementsThatAwaitTheirSwapsLeaveEveryLogAMajority) {
   const std::vector<ServerId> members{mates[0], mates[5], far_group().memories[0],
                                       far_group().memories[1], far_group().memories[2]};
   consensus::Health map_log;
-  map_log.memories = map_log.filled = members;
+  map_log.memories = map_log.voting = map_log.filled = members;
   EXPECT_FALSE(check_map_log(layout.map(), Replace{members[2]}, status, map_log));
 
   begin(Drain{.servers = {mates[5]}, .drained = false});
@@ -330,7 +339,7 @@ TEST_F(ChangesTest, NoServerIsRemovedWhileAGroupCopiesFromItsFormerCells) {
 TEST_F(ChangesTest, NoServerIsRemovedOrReplacedUntilARecoveredGroupHasReadItsHistory) {
   far_group().has_unread_history = true;
   for (const bool is_up : {true, false}) {
-    status.servers[first.value].memory_up = is_up;
+    set_memory_up(first, is_up);
     for (const bool force : {false, true}) {
       for (const Change& change : {Change(Remove{.servers = {first}, .force = force}),
                                    Change(Replace{.server = first, .force = force})}) {
@@ -353,7 +362,7 @@ TEST_F(ChangesTest, NorIsOneThatRunsReplacedByForceWhileAGroupThatHasMovedHasNoL
   map.moved_in.assign(map.groups.size(), ++map.version);
   layout = layout.with(std::move(map)).value();
   EXPECT_THAT(refusal_of(forced), HasSubstr("stop its memory host"));
-  status.servers[first.value].memory_up = false;
+  set_memory_up(first, false);
   EXPECT_EQ(refusal_of(forced), "");
 }
 
@@ -361,12 +370,12 @@ TEST_F(ChangesTest, NoRunningServerIsReplacedWhileAGroupCopiesFromIt) {
   ASSERT_EQ(refusal_of(Replace{first}), "");
   far_group().copies_from = {first};
   EXPECT_THAT(refusal_of(Replace{first}), HasSubstr("have yet to copy"));
-  status.servers[first.value].memory_up = false;
+  set_memory_up(first, false);
   EXPECT_EQ(refusal_of(Replace{first}), "");
 }
 
 TEST_F(ChangesTest, OnlyForceRemovesADownServerThatMayHaveWhatAGroupLacks) {
-  status.servers[first.value].memory_up = false;
+  set_memory_up(first, false);
   GroupStatus& group = far_group();
   group.led = true;
   group.filled.clear();
@@ -381,10 +390,98 @@ TEST_F(ChangesTest, OnlyForceRemovesADownServerThatMayHaveWhatAGroupLacks) {
 }
 
 TEST_F(ChangesTest, OrThatWasTheOnlyMemberWithAllHistory) {
-  status.servers[first.value].memory_up = false;
+  set_memory_up(first, false);
   ASSERT_EQ(layout.cell_of(GroupId(0)), layout.cell_of(first));
   status.groups[0].filled = {first};
   EXPECT_THAT(refusal_of(Remove{{first}}), HasSubstr("--force"));
+}
+
+TEST_F(ChangesTest, EveryChangeThatGivesADiskUpProtectsTheSameHistory) {
+  set_memory_up(first, false);
+  status.groups[0].has_lost_history = true;
+  for (const Change& change :
+       std::vector<Change>{Remove{{first}}, Replace{first}, checked({first}, 0ns)})
+    EXPECT_THAT(refusal_of(change), HasSubstr("Start its memory host")) << change.index();
+  EXPECT_EQ(refusal_of(Replace{.server = first, .force = true}), "");
+  begin(checked({first}));
+  EXPECT_THAT(refusal_of(checked({first}, 0ns)), HasSubstr("may have history"))
+      << "as a repeat too";
+  set_memory_up(first, true);
+  EXPECT_EQ(refusal_of(Replace{first}), "");
+}
+
+TEST_F(ChangesTest, NoServerIsDrainedWhileOthersCopyHistoryFromIt) {
+  status.groups[0].has_unread_history = true;
+  EXPECT_THAT(refusal_of(checked({status.groups[0].memories[0]})), HasSubstr("still reading"));
+  const ServerId far = far_group().memories[0];
+  EXPECT_EQ(refusal_of(checked({far})), "");
+  EXPECT_THAT(refusal_of(checked({far}, 0ns)), HasSubstr("still reading"));
+  status.groups[0].copies_from = {far};
+  EXPECT_THAT(refusal_of(checked({far})), HasSubstr("have yet to copy"));
+}
+
+TEST_F(ChangesTest, AForcedDrainDoesNotPassForACheckedOne) {
+  const ServerId other = far_group().memories[0];
+  begin(checked({first}));
+  begin(Drain{{other}});
+  EXPECT_THAT(refusal_of(Remove{{other}}), HasSubstr("may count on server"));
+  EXPECT_THAT(refusal_of(Replace{other}), HasSubstr("may count on server"));
+  far_group().last_copies.stranded = {1, 7};
+  EXPECT_THAT(refusal_of(checked({other})), HasSubstr("shard 7 would have no copy"));
+  far_group().last_copies = {};
+  begin(checked({other}));
+  EXPECT_EQ(refusal_of(Remove{{other}}), "");
+}
+
+TEST_F(ChangesTest, AReplacementCountsOnNoDrainedVote) {
+  const std::vector<ServerId> members = status.groups[0].memories;
+  begin(Drain{{members[0], members[1]}});
+  EXPECT_THAT(refusal_of(Replace{members[2]}), HasSubstr("majority"));
+  begin(Drain{{members[1]}, false});
+  EXPECT_EQ(refusal_of(Replace{members[2]}), "");
+}
+
+TEST_F(CellsOfFewRacks, GetNoGroupWhileMostOfItsMembersCouldBeDrained) {
+  layout = Layout::make(shape_of(12, /*racks=*/1)).value();
+  const auto add = [](int from, int count) {
+    Add more;
+    while (count-- > 0) more.newcomers.push_back({RackId(0), std::to_string(from++)});
+    return more;
+  };
+  const auto welcome = [&] {
+    for (ServerId id(status.servers.size()); id.value < layout.servers(); ++id)
+      status.servers.push_back({id, true, true});
+    return carry_on(layout, status, {}).map;
+  };
+  begin(add(12, 8));
+  layout = layout.with(welcome()).value();
+  PodMap at_rest = layout.map();
+  for (PodMap::Group& group : at_rest.groups) group.goal = group.home;
+  layout = layout.with(at_rest).value();
+  const auto third = layout.servers_in(CellId(2));
+  const std::vector<ServerId> three(third.begin(), third.begin() + 3);
+
+  begin(checked(three));
+  EXPECT_THAT(refusal_of(add(20, 1)), HasSubstr("First undrain server"));
+  begin(Drain{three, false});
+  begin(add(20, 1));
+  EXPECT_GT(sent_to_third(welcome()), 0);
+  begin(checked(three));
+  EXPECT_EQ(sent_to_third(welcome()), 0) << "they were drained while the newcomer was joining";
+}
+
+TEST_F(ChangesTest, NoShardIsGivenOnlyDrainedServersOrOneThatIsBeingReplaced) {
+  Shape shape = shape_of(12);
+  shape.shards = 12;
+  shape.candidates = 1;
+  layout = Layout::make(shape).value();
+  const ServerId other = far_group().memories[0];
+  begin(checked({first}));
+  EXPECT_THAT(refusal_of(Reshard{200}), HasSubstr("drained"));
+  EXPECT_THAT(refusal_of(Reshard{0, {{5, {first}}}}), HasSubstr("undrain server 0"));
+  EXPECT_EQ(refusal_of(Reshard{0, {{5, {first, other}}}}), "");
+  begin(Replace{first});
+  EXPECT_THAT(refusal_of(Reshard{0, {{5, {first, other}}}}), HasSubstr("is being replaced"));
 }
 
 TEST_F(ChangesTest, TheEndOfASwapBringsBackNoMapReplicaThatWasLost) {
@@ -401,13 +498,13 @@ TEST_F(ChangesTest, AServerThatIsDownCountsAmongTheAwaitedAndStaysReplaceable) {
                                  layout.servers_in(layout.cell_of(first)).end());
   begin(Replace{mates[0]});
   begin(Replace{.server = mates[1], .only_prepares = true});
-  status.servers[mates[2].value].memory_up = false;
+  set_memory_up(mates[2], false);
   EXPECT_THAT(refusal_of(Replace{mates[2]}), HasSubstr("tenure server undrain"));
   begin(Drain{.servers = {mates[1]}, .drained = false});
   begin(Replace{mates[2]});
   EXPECT_THAT(refusal_of(Replace{mates[1]}), HasSubstr("could lose its majority"));
 
-  for (const size_t dead : {0, 1}) status.servers[mates[dead].value].memory_up = false;
+  for (const size_t dead : {0, 1}) set_memory_up(mates[dead], false);
   EXPECT_EQ(refusal_of(Replace{mates[1]}), "") << "none of them runs";
 }
 
@@ -449,9 +546,9 @@ TEST_F(ChangesTest, NoServerBecomesAMapReplicaWhileItsSwapIsAwaited) {
 }
 
 TEST_F(ChangesTest, AReplacementTakesALastCopyOnlyByForce) {
-  status.groups[3].stranded = 3;
+  status.groups[3].last_copies.stranded = {1, 3};
   for (const bool is_up : {true, false}) {
-    status.servers[first.value].memory_up = is_up;
+    set_memory_up(first, is_up);
     EXPECT_THAT(refusal_of(Replace{first}), HasSubstr("shard 3 would have no copy in sync"));
     EXPECT_EQ(refusal_of(Replace{.server = first, .force = true}), "");
   }

@@ -47,7 +47,7 @@ TEST_F(DroppedPrimary, LosesItsShardInTheNextEpochThoughThatIsSealedLate) {
   EXPECT_EQ(primary_in(Epoch(2)), static_cast<int32_t>(other.value));
 }
 
-TEST_F(DroppedPrimary, ThatWasRemovedKeepsAValueDecidedAtOnceForOneEpochOnly) {
+TEST_F(DroppedPrimary, IsRemovedOnlyAfterItsValueDecidedAtOnceThoughThatIsSealedLate) {
   start(6);
   pod_->wait(shape_.epoch * 3 / 2);
   pod_->deliver(ServerId(0), [&](Node& node) {
@@ -58,10 +58,20 @@ TEST_F(DroppedPrimary, ThatWasRemovedKeepsAValueDecidedAtOnceForOneEpochOnly) {
     std::ignore = node.change({.change = Remove{{ServerId(5)}}}, [](auto) {});
   });
   pod_->wait(shape_.epoch * 40);
+  const auto is_removed = [&] {
+    bool removed = false;
+    pod_->deliver(ServerId(0),
+                  [&](Node& node) { removed = node.layout().is_removed(ServerId(5)); });
+    pod_->wait(1ms);
+    return removed;
+  };
+  EXPECT_FALSE(is_removed());
 
   stop_first_five_for(6);
   EXPECT_EQ(primary_in(Epoch(43)), 5);
-  EXPECT_NE(primary_in(Epoch(44)), 5);
+  EXPECT_NE(primary_in(Epoch(48)), 5) << "it is the first to tick once the processes are back";
+  pod_->wait(shape_.epoch * 20);
+  EXPECT_TRUE(is_removed());
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "pod/map_records.h"
 #include "pod/shapes.h"
 
 namespace tenure::pod {
@@ -36,7 +37,8 @@ class RulingsTest : public testing::Test {
   void give(ServerList servers) { apply(std::vector<ownership::NewSet>{{0, std::move(servers)}}); }
   GroupStatus report(std::vector<ServerId> going = {}) {
     GroupStatus status;
-    rulings.report({std::move(going)}, lives, status);
+    rulings.report({.going = std::move(going), .uncounted = table.roster().leaving()}, lives,
+                   status);
     return status;
   }
   std::optional<SetVerdict> verdict_on(ServerList servers, std::optional<ServerId> primary = {}) {
@@ -66,26 +68,69 @@ class RulingsTest : public testing::Test {
 
 TEST_F(RulingsTest, AnotherCopyCountsIfItStaysAndIsUp) {
   give({kX, kY});
-  EXPECT_FALSE(report().stranded);
-  EXPECT_TRUE(report({kY}).stranded);
+  EXPECT_FALSE(report().last_copies.at_risk());
+  EXPECT_TRUE(report({kY}).last_copies.at_risk());
   lives[kY.value] = Life::kDead;
-  EXPECT_TRUE(report().stranded);
-  EXPECT_FALSE(report({ServerId(5)}).stranded) << "that one has no copy";
+  EXPECT_TRUE(report().last_copies.at_risk());
+  EXPECT_FALSE(report({ServerId(5)}).last_copies.at_risk()) << "that one has no copy";
 }
 
 TEST_F(RulingsTest, ACopyThatIsDoubtfulDoesNotCountYet) {
   give({kX, kY});
   for (const Life life : {Life::kAlive, Life::kDoubtful, Life::kDead}) {
     lives[kY.value] = life;
-    EXPECT_EQ(report().stranded.has_value(), life != Life::kAlive);
-    EXPECT_EQ(report().awaits_news_of_copy, life == Life::kDoubtful);
+    EXPECT_EQ(report().last_copies.at_risk().has_value(), life != Life::kAlive);
+    EXPECT_EQ(report().last_copies.unsure.count > 0, life == Life::kDoubtful);
     EXPECT_EQ(remove_x(), life == Life::kAlive ? kDecided : kRefused);
   }
 }
 
-TEST_F(RulingsTest, ACopyThatIsDrainedCounts) {
+TEST_F(RulingsTest, ACopyThatMayBeStoppedOrHasNotBeenHeardDoesNotCount) {
   give({kX, kY});
   stand({{kX, Standing::kLeaving}, {kY, Standing::kDrained}});
+  EXPECT_EQ(remove_x(), kRefused);
+  stand({{kX, Standing::kLeaving}, {kY, Standing::kServing, true}});
+  EXPECT_EQ(remove_x(), kRefused);
+  await_swap_of_x();
+  EXPECT_EQ(ask({.map_version = version(), .replaced = kX, .unheard = {kY}}), kRefused);
+  EXPECT_EQ(replace_x(), kDecided);
+}
+
+TEST_F(RulingsTest, AListIsHeldToTheRulesOfASet) {
+  stand({});
+  ASSERT_EQ(list(1, {kX, kY}), kDecided);
+  await_swap_of_x();
+  lives[kY.value] = Life::kDead;
+  EXPECT_EQ(replace_x(), kRefused);
+  GroupStatus status;
+  rulings.count_copies(lives, status);
+  EXPECT_EQ(status.short_sets.with_one_copy, 1);
+  lives[kY.value] = Life::kAlive;
+  EXPECT_EQ(replace_x(), kDecided);
+  EXPECT_THAT(table.candidates_of(0), ElementsAre(kY));
+}
+
+TEST_F(RulingsTest, AListGainsNoServerThatIsBeingReplaced) {
+  await_swap_of_x();
+  EXPECT_EQ(list(1, {kX, kY}), kRefused);
+}
+
+TEST_F(RulingsTest, ABlankMachineLeavesASetThatItSharedWithALeaver) {
+  give({kX, kZ});
+  stand({{kX, Standing::kServing, true}, {kZ, Standing::kLeaving}});
+  EXPECT_EQ(replace_x(true), kDecided);
+  EXPECT_THAT(table.candidates_of(0), ElementsAre(kZ));
+  stand({{kZ, Standing::kLeaving}});
+  EXPECT_EQ(ask({version(), {kZ}}), kRefused);
+}
+
+TEST_F(RulingsTest, ARemovalAndAListWaitForAValueThatNamesTheirServer) {
+  apply(std::vector<ownership::Early>{{Epoch(3), {{0, {kX.value, 7}}}}});
+  EXPECT_EQ(report().last_copies.promised, 0);
+  EXPECT_EQ(remove_x(), kRefused);
+  EXPECT_EQ(list(1, {kY}), kRefused);
+  apply(ownership::Seal{Epoch(3)});
+  EXPECT_EQ(list(1, {kY}), kDecided);
   EXPECT_EQ(remove_x(), kDecided);
 }
 
@@ -135,11 +180,10 @@ TEST_F(RulingsTest, ASetWaitsForTheRosterThatAddsItsServer) {
 TEST_F(RulingsTest, AListHoldsARemovalUpUnlessASetOutranksIt) {
   stand({});
   ASSERT_EQ(list(1, {kX}), kDecided);
-  EXPECT_EQ(report({kX}).without_candidates, 0);
-  EXPECT_FALSE(report({kX}).stranded) << "so it may be replaced";
+  EXPECT_EQ(report({kX}).last_copies.at_risk(), 0);
   stand({{kX, Standing::kLeaving}});
   EXPECT_EQ(remove_x(), kRefused);
-  EXPECT_TRUE(report().stranded);
+  EXPECT_TRUE(report().last_copies.at_risk());
   give({kY});
   EXPECT_EQ(remove_x(), kDecided);
 }
@@ -186,7 +230,7 @@ TEST_F(RulingsTest, AReplacementWaitsForAValueThatNamesItsServer) {
 
 TEST_F(RulingsTest, AShardThatMayHaveLostItsFirstSetLetsNobodyGoUntilItsDoubtHasEnded) {
   table.write_off(Epoch(9), true);
-  EXPECT_EQ(report({kY}).stranded, 0);
+  EXPECT_EQ(report({kY}).last_copies.at_risk(), 0);
   EXPECT_EQ(remove_x(), kRefused);
   apply(ownership::EndedDoubts{{0, 1, 2, 3}});
   EXPECT_EQ(remove_x(), kDecided);
@@ -197,7 +241,7 @@ TEST_F(RulingsTest, AServerThatASetInDoubtLacksMayHaveItsLastCopy) {
   give({kY});
   table.write_off(Epoch(9), true);
   apply(ownership::EndedDoubts{{1, 2, 3}});
-  EXPECT_EQ(report({kX}).stranded, 0);
+  EXPECT_EQ(report({kX}).last_copies.at_risk(), 0);
   EXPECT_EQ(remove_x(), kRefused);
   await_swap_of_x();
   EXPECT_EQ(replace_x(), kRefused);
@@ -220,14 +264,49 @@ TEST_F(RulingsTest, ALossHoldsNobodyInAPodWithoutSetsOrLists) {
   EXPECT_EQ(remove_x(), kDecided);
 }
 
-TEST_F(RulingsTest, ASetInDoubtLetsNobodyGoAndIsLeftAsItIs) {
+TEST_F(RulingsTest, ASetInDoubtLetsAServerGoOnlyByForceAndStaysInDoubt) {
   give({kX, kY});
   table.write_off(Epoch(9), false);
   EXPECT_EQ(remove_x(), kRefused);
   await_swap_of_x();
   EXPECT_EQ(replace_x(), kRefused);
   EXPECT_EQ(replace_x(true), kDecided);
-  EXPECT_THAT(table.set_of(0).servers, ElementsAre(kX, kY));
+  EXPECT_THAT(table.set_of(0).servers, ElementsAre(kY));
+  EXPECT_TRUE(table.is_withheld(0));
+}
+
+// The map alone tells the group of the replacement, whose new machine has started by now.
+class MissedReplacement : public RulingsTest {
+ protected:
+  MissedReplacement() {
+    apply(std::vector<ownership::NewSet>{{0, {kX, kY}}, {1, {kX}}});
+    PodMap map = layout.map();
+    map.machines = map.blank_machines = {{kX, version() + 2}};
+    map.version = version() + 2;
+    replaced = layout.with(map).value();
+  }
+  void follow(const Layout& newer) {
+    while (const auto record = next_record_from(newer, GroupId(0), table)) apply(*record);
+  }
+
+  Layout replaced = layout;
+};
+
+TEST_F(MissedReplacement, IsMadeUpForOnceByAGroupThatHadNoLeader) {
+  follow(replaced);
+  EXPECT_THAT(table.set_of(0).servers, ElementsAre(kY));
+  EXPECT_THAT(table.set_of(1).servers, ElementsAre(kX));
+  give({kY, kX});
+  PodMap later = replaced.map();
+  ++later.version;
+  follow(replaced.with(later).value());
+  EXPECT_THAT(table.set_of(0).servers, ElementsAre(kY, kX));
+}
+
+TEST_F(MissedReplacement, IsMadeUpForByARecovery) {
+  write_off(replaced, GroupId(0), table, Epoch(9));
+  EXPECT_THAT(table.set_of(0).servers, ElementsAre(kY));
+  EXPECT_TRUE(table.is_withheld(0));
 }
 
 }  // namespace

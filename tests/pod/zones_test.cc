@@ -240,5 +240,15 @@ TEST_F(ZonedChanges, TheLastTieBreakerGoesOnlyByForce) {
   EXPECT_TRUE(begin_change(layout, Remove{{ServerId(6)}}, all_well()));
 }
 
+TEST_F(ZonedChanges, OnlyForcePutsEveryCopyOfAShardInOneZone) {
+  Relabel relabel{{{.server = ServerId(0), .zone = ZoneId(2)}}};
+  PodStatus status = all_well();
+  EXPECT_TRUE(begin_change(layout, relabel, status));
+  status.groups[3].merged_zones = {1, 3};
+  EXPECT_THAT(begin_change(layout, relabel, status).error(), HasSubstr("shard 3 would have every"));
+  relabel.force = true;
+  EXPECT_TRUE(begin_change(layout, relabel, status));
+}
+
 }  // namespace
 }  // namespace tenure::pod

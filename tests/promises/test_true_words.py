@@ -1,7 +1,9 @@
 """An operator's command succeeds only if what it promises is so."""
 
+import subprocess
+
 import tenure_pb2 as pb
-from local_pod import SLOW_TO_SUSPECT, eventually, tenure
+from local_pod import SLOW_TO_SUSPECT, TENURE, eventually, tenure
 from test_changes import server
 from test_maintenance import restart
 
@@ -56,3 +58,19 @@ def test_a_leading_zero_is_no_sign_of_an_octal_number(make_pod):
         return tenure("shard", "delete", 7, "--born", "0100", "--dir", pod.dir, check=False).stderr
 
     eventually(lambda: "not 100" in complaint(), "it is read as a hundred")
+
+
+def test_callers_without_a_parent_of_their_own_share_no_drain(make_pod):
+    pod = make_pod(**SLOW_TO_SUSPECT)
+    pod.becomes_whole()
+
+    def drain(*words):
+        command = ["unshare", "--map-root-user", "--pid", "--fork", TENURE, "server", "drain", "2"]
+        return subprocess.run([*command, "--dir", pod.dir, *words], capture_output=True, text=True)
+
+    def is_refused():
+        refusal = drain().stderr
+        return "is drained already" in refusal and refusal
+
+    refusal = eventually(is_refused, "a second caller is refused")
+    assert drain("--owner", refusal.split('"')[-2]).returncode == 0

@@ -84,10 +84,14 @@ TEST_F(DrainedPod, KeepsALastCopyUnlessItIsForced) {
   run_for(200ms);
   EXPECT_THAT(refusal_of(checked_drain({x_})), HasSubstr("shard 0 would have no copy in sync"));
   ASSERT_EQ(decide(0, pod::Drain{{x_}}).verdict, kDecided);
-  EXPECT_EQ(decide(0, checked_drain({x_})).verdict, kDecided) << "a repeat is not refused";
+  EXPECT_THAT(refusal_of(checked_drain({x_})), HasSubstr("shard 0")) << "it was never checked";
   EXPECT_THAT(refusal_of(ok_to_stop({x_})), HasSubstr("shard 0"));
   pod().process(y_).start();
   EXPECT_EQ(decide(0, ok_to_stop({x_})).verdict, kDecided);
+  ASSERT_EQ(decide(0, checked_drain({x_})).verdict, kDecided);
+  pod().process(y_).crash();
+  run_for(200ms);
+  EXPECT_EQ(decide(0, checked_drain({x_})).verdict, kDecided) << "a repeat is not refused";
 }
 
 TEST_F(DrainedPod, GivesUpNoServerThatADrainMayCountOnUntilThatIsDrainedToo) {

@@ -25,7 +25,7 @@ TEST_F(LastCopies, ARemovalWaitsWhileTheOtherCopyIsDown) {
   pod().process(y_).crash();
   run_for(5s);
   EXPECT_FALSE(is_removed(x_));
-  EXPECT_EQ(status_of(*simulation_, 1s).groups.at(0).stranded, kShard);
+  EXPECT_EQ(status_of(*simulation_, 1s).groups.at(0).last_copies.at_risk(), kShard);
   pod().process(y_).start();
   EXPECT_TRUE(run_until([&] { return is_removed(x_); }));
 }
@@ -46,7 +46,7 @@ TEST_F(LastCopies, ARemovalThatWaitsCanBeCalledOffAndBegunAgain) {
 }
 
 // A set that leaves the server out is refused until that epoch, even if an operator asks.
-TEST_F(LastCopies, AnOperatorEndsARemovalThoughADistantValueNamesTheServer) {
+TEST_F(LastCopies, AnOperatorEndsARemovalOnceADistantValueThatNamesTheServerHasPassed) {
   ASSERT_EQ(set({x_, y_}), SetVerdict::kDecided);
   const Epoch distant = harness().epoch() + (pod::kMaxTicksAhead - 2);
   simulation_->clients.propose(pod().processes[0], distant, {kShard}, /*at_once=*/true,
@@ -59,9 +59,10 @@ TEST_F(LastCopies, AnOperatorEndsARemovalThoughADistantValueNamesTheServer) {
   EXPECT_EQ(set({z_}), SetVerdict::kRefused);
 
   simulation_->primaries.give_up_last_copies();
+  harness().run_until(distant - 1, 0ns);
+  ASSERT_FALSE(is_removed(x_));
   ASSERT_TRUE(run_until([&] { return is_removed(x_); }));
-  ASSERT_LT(harness().epoch(), distant);
-  harness().run_until(distant + 2, 0ns);
+  harness().run_until(harness().epoch() + 2, 0ns);
   EXPECT_NE(ServerId(simulation_->auditor.values_in_force(GroupId(0))[0].primary), x_);
 }
 
@@ -314,8 +315,8 @@ TEST_F(ReplacedServer, KeepsItsAddressIfAnotherReplacementLeavesItTheLastCopy) {
   ASSERT_EQ(left.size(), 1);
   const ServerId last = *left.begin();
   const ServerId other = last == x_ ? y_ : x_;
-  EXPECT_NE(answers[last].verdict, kDecided);
-  ASSERT_TRUE(map().awaits_swap(last)) << "both had begun";
+  EXPECT_EQ(answers[last].verdict, kRefused);
+  ASSERT_FALSE(map().awaits_swap(last)) << "it is judged again after its rival";
   EXPECT_EQ(map().servers[last.value].address, "");
   EXPECT_EQ(answers[other].verdict, kDecided);
   EXPECT_EQ(map().servers[other.value].address, fmt::format("new-{}", other));
@@ -393,7 +394,7 @@ TEST_F(LeavingPrimary, ThatFallsSilentHoldsARemovalUpOnlyUntilItIsOverruled) {
   begin_removal_of_x();
   ASSERT_EQ(keep_only_x(), SetVerdict::kDecided);
   expect_removal_to_wait();
-  EXPECT_EQ(status_of(*simulation_, 1s).groups.at(0).stranded, kShard);
+  EXPECT_EQ(status_of(*simulation_, 1s).groups.at(0).last_copies.at_risk(), kShard);
   ASSERT_EQ(set({y_}), SetVerdict::kDecided);
   EXPECT_TRUE(run_until([&] { return is_removed(x_); }));
 }

@@ -13,7 +13,8 @@ TEST_F(Refusals, ARepeatOfWhatHasWonIsDecidedAfterADrainOrNewCandidates) {
   ASSERT_EQ(decide(0, pod::Drain{ids(3, 3)}).verdict, kDecided);
   run_for(300ms);
   EXPECT_EQ(await(propose(2, epoch, true)), Outcome::kDecided);
-  set_candidates(ids(0, 1));
+  EXPECT_EQ(decide(0, pod::Reshard{.candidates = {{kShard, ids(0, 1)}}}).verdict, kUnavailable);
+  set_candidates(ids(2, 3));
   EXPECT_EQ(await(propose(2, epoch, true)), Outcome::kDecided);
   EXPECT_EQ(decided_, kValue);
   EXPECT_LT(harness().epoch(), epoch) << "it had no need to wait for the tick";

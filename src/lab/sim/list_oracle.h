@@ -26,6 +26,9 @@ class ListOracle {
 
   // Null if it has none.
   const List* list_of(uint32_t shard) const;
+  std::span<const List> all_of(uint32_t shard) const {
+    return shards_.contains(shard) ? shards_.at(shard).history : std::span<const List>();
+  }
   // The highest ticket of all the lists that it has been given, or 0.
   uint64_t newest_ticket_of(uint32_t shard) const;
   // All that have been given any.

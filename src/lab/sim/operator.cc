@@ -2,6 +2,7 @@
 
 #include "lab/sim/trace_text.h"
 #include "pod/map/operators_word.h"
+#include "pod/map/sparing.h"
 
 namespace tenure::sim {
 
@@ -176,6 +177,13 @@ std::string Operator::complaint(bool changes_must_finish) {
     ownership::Lists lists = sets_.give_up_last_copies();
     if (!lists.empty() && open_calls_.use_count() == 1)
       change(pod_.any_process(), pod::Reshard{0, std::move(lists)});
+    // A removal waits while every server that could take its shards is drained.
+    const auto drained =
+        std::ranges::find(map.servers, pod::Standing::kDrained, &pod::PodMap::Server::standing);
+    if (drained != map.servers.end() && map.has(pod::Standing::kLeaving) &&
+        pod::out_of_service(map).size() == map.servers.size() && open_calls_.use_count() == 1) {
+      change(pod_.any_process(), pod::Drain{{ServerId(drained - map.servers.begin())}, false});
+    }
   }
   if (!complaint.empty() || pod_.is_map_in_doubt) nudge();
   return complaint.empty() && open_calls_.use_count() > 1 ? "a change is unanswered" : complaint;

@@ -12,6 +12,7 @@ void RosterOracle::decided(const ownership::Change& change, uint32_t shards, con
   const Overloaded take{[&](const Roster& next) {
                           check_against_map(next);
                           check_removals(next, shards);
+                          check_replacements(next, shards);
                           roster_ = next;
                         },
                         [&](const ownership::Retirement& retirement) {
@@ -19,7 +20,7 @@ void RosterOracle::decided(const ownership::Change& change, uint32_t shards, con
                           check_doubts();
                           roster_.retire(retirement.servers);
                         },
-                        [&](ownership::Eviction eviction) { evict(eviction.server, shards, by); },
+                        [&](const ownership::Evictions& evictions) { evict(evictions, by); },
                         [&](const std::vector<ownership::NewSet>& sets) {
                           for (const ownership::NewSet& set : sets) {
                             check_gains(set);
@@ -97,19 +98,55 @@ void RosterOracle::check_gains(const ownership::NewSet& set) {
   }
 }
 
-void RosterOracle::evict(ServerId server, uint32_t shards, const Proposal& by) {
-  harness_.count("evictions");
-  if (!roster_.of(server).awaits_swap) {
-    return harness_.fail("candidates", "server {} was evicted while no swap was awaited", server);
+// A log that follows a map which names a new machine has no set left in which that passes for a
+// copy.
+void RosterOracle::check_replacements(const Roster& next, uint32_t shards) {
+  const pod::PodMap& map = harness_.layout.map();
+  if (map.version != next.map_version || !harness_.layout.shape().keeps_sets) return;
+  for (const pod::PodMap::Machine& machine : map.blank_machines) {
+    if (!has_new_machine(harness_.layout, machine.server)) continue;
+    const auto is_other = [&](ServerId id) {
+      return id != machine.server && !roster_.is_removed(id);
+    };
+    for (uint32_t index = 0; index < shards; ++index) {
+      const uint32_t shard = harness_.layout.shard_at(group_, index);
+      const auto copies = sets_.candidates_of(shard);
+      if (!std::ranges::count(copies, machine.server) || std::ranges::none_of(copies, is_other))
+        continue;
+      harness_.fail("last copy", "the blank machine of server {} is a candidate of shard {}",
+                    machine.server, shard);
+    }
   }
-  for (uint32_t index = 0; index < shards; ++index) {
+}
+
+bool RosterOracle::has_new_machine(const pod::Layout& layout, ServerId server) const {
+  return std::ranges::any_of(layout.map().blank_machines, [&](pod::PodMap::Machine blank) {
+    return blank.server == server && blank.number > roster_.map_version + 1;
+  });
+}
+
+void RosterOracle::evict(const ownership::Evictions& evictions, const Proposal& by) {
+  harness_.count("evictions");
+  const ServerId server = evictions.server;
+  const auto names_new_machine = [&](const pod::Layout& layout) {
+    return has_new_machine(layout, server);
+  };
+  const bool is_asked_for = roster_.of(server).awaits_swap && sets_.is_being_replaced(server);
+  if (!is_asked_for && !names_new_machine(harness_.layout) &&
+      std::ranges::none_of(harness_.earlier_layouts, names_new_machine)) {
+    return harness_.fail("candidates", "server {} was evicted, though nobody replaces it", server);
+  }
+  for (const uint32_t index : evictions.indexes) {
     const uint32_t shard = harness_.layout.shard_at(group_, index);
-    ownership::ServerList rest = sets_.set_of(shard).servers;
-    const auto gone = std::ranges::find(rest, server);
-    if (gone == rest.end() || is_in_doubt(index)) continue;
-    rest.erase(gone);
-    if (std::ranges::none_of(rest, [&](ServerId id) { return roster_.stays(id); })) continue;
-    sets_.decided(shard, rest, by, [](ServerId, Epoch) { return false; });
+    const auto before = sets_.candidates_of(shard);
+    ownership::ServerList rest;
+    std::ranges::remove_copy(before, std::back_inserter(rest), server);
+    if (rest.size() == before.size() ||
+        std::ranges::all_of(rest, [&](ServerId id) { return roster_.is_removed(id); })) {
+      return harness_.fail("last copy", "server {} was evicted from shard {}, which had {}", server,
+                           shard, fmt::join(before, ","));
+    }
+    sets_.put(shard, rest, by);
   }
 }
 

@@ -29,7 +29,10 @@ class RosterOracle {
   void check_doubts();
   void check_removals(const ownership::Roster& next, uint32_t shards);
   void check_gains(const ownership::NewSet& set);
-  void evict(ServerId server, uint32_t shards, const Proposal& by);
+  void check_replacements(const ownership::Roster& next, uint32_t shards);
+  // Whether that map names a machine of the server that the log has yet to hear of.
+  bool has_new_machine(const pod::Layout& layout, ServerId server) const;
+  void evict(const ownership::Evictions& evictions, const Proposal& by);
 
   Harness& harness_;
   SetOracle& sets_;

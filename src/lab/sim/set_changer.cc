@@ -1,6 +1,7 @@
 #include "lab/sim/set_changer.h"
 
 #include "lab/sim/trace_text.h"
+#include "pod/map_records.h"
 
 namespace tenure::sim {
 
@@ -180,12 +181,13 @@ std::function<void()> SetChanger::expect_lists(const ownership::Lists& by_shard)
 ownership::Lists SetChanger::give_up_last_copies() {
   const pod::PodMap& map = harness_.layout.map();
   const std::vector<ServerId> leaving = map.leaving();
-  const auto stays = [&](ServerId id) { return id.value < map.servers.size() && map.stays(id); };
-  const auto is_other_copy = [&](ServerId id) { return stays(id) && pod_.process(id).running(); };
+  const ownership::Roster roster = pod::roster_of(map);
+  const auto is_in_service = [&](ServerId id) { return roster.is_in_service(id); };
+  const auto is_other_copy = [&](ServerId id) {
+    return is_in_service(id) && pod_.process(id).running();
+  };
   const std::vector<ServerId> servers = pod_.servers();
-  // No set may gain a server whose replacement is open.
-  const auto heir = std::ranges::find_if(
-      servers, [&](ServerId id) { return is_other_copy(id) && !map.awaits_swap(id); });
+  const auto heir = std::ranges::find_if(servers, is_other_copy);
   ownership::Lists lists;
   if (heir == servers.end()) return lists;
   for (uint32_t shard = 0; shard < harness_.most_shards; ++shard) {
@@ -194,7 +196,7 @@ ownership::Lists SetChanger::give_up_last_copies() {
     const auto candidates = auditor_.sets.candidates_of(shard);
     const ownership::CandidateSet held{auditor_.sets.set_of(shard).version,
                                        {candidates.begin(), candidates.end()}};
-    if (!auditor_.sets.has_set(shard) && std::ranges::any_of(candidates, stays)) continue;
+    if (!auditor_.sets.has_set(shard) && std::ranges::any_of(candidates, is_in_service)) continue;
     const bool may_be_in_doubt = told_of(shard).lost_through != Epoch(0);
     if (std::ranges::find_first_of(held.servers, leaving) == held.servers.end() ||
         (std::ranges::any_of(held.servers, is_other_copy) && !may_be_in_doubt)) {

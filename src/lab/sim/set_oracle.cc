@@ -28,11 +28,6 @@ void SetOracle::decided(uint32_t shard, const ownership::ServerList& servers, co
     return entry.servers == servers && entry.version == known.set.version &&
            (!primary || is_in_tenure(*primary, entry.epoch));
   };
-  const auto is_all_that_went = [&](ServerId server) {
-    ownership::ServerList rest = known.set.servers;
-    rest.erase(std::remove(rest.begin(), rest.end(), server), rest.end());
-    return !rest.empty() && rest != known.set.servers && rest == servers;
-  };
   ownership::ServerList kept;
   const auto before = candidates_of(shard);
   std::ranges::copy_if(before, std::back_inserter(kept), [&](ServerId server) {
@@ -49,8 +44,7 @@ void SetOracle::decided(uint32_t shard, const ownership::ServerList& servers, co
             std::none_of(first, end, drops_it_unchecked));
   });
   const bool is_drop = !kept.empty() && kept.size() < before.size() && kept == servers;
-  if (!is_drop && std::ranges::none_of(known.requests, is_entitled) &&
-      std::ranges::none_of(replaced_, is_all_that_went)) {
+  if (!is_drop && std::ranges::none_of(known.requests, is_entitled)) {
     harness_.fail("candidates",
                   "shard {} was given {} after version {}, which its primary did not ask", shard,
                   fmt::join(servers, ","), known.set.version);
@@ -105,11 +99,31 @@ void SetOracle::go_back(uint32_t shard, const ownership::Table& checkpoint,
     }
   }
   if (set.version > 0 && !record_of(shard, set)) {
-    harness_.fail("recovery", "shard {} resumes with candidates that it never had", shard);
+    if (!follows_by_evictions(shard, set))
+      harness_.fail("recovery", "shard {} resumes with candidates that it never had", shard);
+    shards_[shard].history.emplace_back(set, &recovery);
+    shards_[shard].has_had_set = true;
   }
   if (agrees_with(checkpoint, shard)) return;
   shards_[shard].set = set;
   shards_[shard].has_set = is_set;
+}
+
+bool SetOracle::follows_by_evictions(uint32_t shard, const CandidateSet& set) const {
+  const auto leads_to_it = [&](std::span<const ServerId> had, uint64_t version) {
+    ownership::ServerList rest;
+    std::ranges::copy_if(had, std::back_inserter(rest), [&](ServerId id) {
+      return std::ranges::count(set.servers, id) > 0 || harness_.layout.map().machine_of(id) == 0;
+    });
+    return rest == set.servers && rest.size() < had.size() &&
+           set.version <= version + had.size() - rest.size();
+  };
+  return leads_to_it(harness_.layout.candidates().of(shard), 0) ||
+         std::ranges::any_of(lists.all_of(shard),
+                             [&](const auto& list) { return leads_to_it(list, 0); }) ||
+         std::ranges::any_of(shards_.at(shard).history, [&](const auto& past) {
+           return leads_to_it(past.first.servers, past.first.version);
+         });
 }
 
 CandidateSet SetOracle::set_of(uint32_t shard) const {

@@ -40,6 +40,7 @@ class SetOracle {
   // the call is decided or refused.
   void asked_to_replace(ServerId server) { replaced_.insert(server); }
   void replacement_ended(ServerId server) { replaced_.erase(replaced_.find(server)); }
+  bool is_being_replaced(ServerId server) const { return replaced_.contains(server); }
   // Fails the run unless some request was entitled to it at this point of the log.
   void decided(uint32_t shard, const ownership::ServerList& servers, const Proposal& by,
                const IsInTenure& is_in_tenure);
@@ -69,6 +70,9 @@ class SetOracle {
   bool allows(uint32_t shard, ServerId server) const;
 
  private:
+  // Whether it is one that the shard has had, after an eviction of each of some replaced servers.
+  bool follows_by_evictions(uint32_t shard, const ownership::CandidateSet& set) const;
+
   struct Shard {
     ownership::CandidateSet set;
     bool has_set = false;  // Otherwise that is its list.

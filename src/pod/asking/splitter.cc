@@ -279,14 +279,15 @@ Accepted Splitter::status(CallId id, std::function<void(PodStatus)> done,
   for (ServerId server; server.value < layout.servers(); ++server) pod->servers.push_back({server});
   for (CellId cell; cell.value < layout.cells(); ++cell) {
     if (layout.servers_in(cell).empty()) continue;
-    ask(id, {}, CellStatusRequest{cell}, kLongAgo, [pod = pod.get()](Reply& reply) {
-      auto* servers = std::get_if<std::vector<ServerStatus>>(&reply);
-      if (!servers) return;
-      for (ServerStatus& server : *servers) {
-        if (server.id.value < pod->servers.size())
-          pod->servers[server.id.value] = std::move(server);
-      }
-    });
+    ask(id, {}, CellStatusRequest{cell, request.calls_roll}, kLongAgo,
+        [pod = pod.get()](Reply& reply) {
+          auto* servers = std::get_if<std::vector<ServerStatus>>(&reply);
+          if (!servers) return;
+          for (ServerStatus& server : *servers) {
+            if (server.id.value < pod->servers.size())
+              pod->servers[server.id.value] = std::move(server);
+          }
+        });
   }
   ask(id, {}, MapRequest{}, kLongAgo, [pod = pod.get()](Reply& reply) {
     if (auto* map = std::get_if<std::optional<MapStatus>>(&reply)) pod->map = std::move(*map);

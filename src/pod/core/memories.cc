@@ -297,8 +297,12 @@ bool Memories::answers_within(ServerId memory, Duration limit) const {
 }
 
 bool Memories::is_in_reach(ServerId memory) const {
+  return answered_at(memory) > clock_.now() - pace_.timeout;
+}
+
+Instant Memories::answered_at(ServerId memory) const {
   const auto link = links_.find(memory);
-  return link != links_.end() && link->second.answered_at > clock_.now() - pace_.timeout;
+  return link == links_.end() ? kLongAgo : link->second.answered_at;
 }
 
 Instant Memories::ailing_since(ServerId memory) const {

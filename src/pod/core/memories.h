@@ -59,6 +59,7 @@ class Memories {
   bool answers_within(ServerId memory, Duration limit) const;
   // Whether it has said anything within the timeout, even that it has no place to give.
   bool is_in_reach(ServerId memory) const;
+  Instant answered_at(ServerId memory) const;
   // Since when it has owed this process an answer and given none, or its disk has failed; or now.
   Instant ailing_since(ServerId memory) const;
   const memory::HostInfo& last_info(ServerId memory) const;

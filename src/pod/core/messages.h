@@ -87,7 +87,8 @@ struct DepartureRequest {
   std::vector<ServerId> removed;
   std::optional<ServerId> replaced;  // In place of `removed`.
   bool force = false;                // Even if the server that is replaced has a last copy.
-  TENURE_FIELDS(map_version, removed, replaced, force)
+  std::vector<ServerId> unheard;     // Since the operator asked, so their copies do not count.
+  TENURE_FIELDS(map_version, removed, replaced, force, unheard)
 };
 
 struct Ruling {
@@ -104,14 +105,14 @@ struct RebalanceRequest {
 };
 
 struct StatusRequest {
-  std::vector<ServerId> going;  // To be removed or replaced. Empty: those that are leaving.
+  std::vector<ServerId> going;  // To be taken away. Empty: those that are leaving.
   bool counts_primaries = false;
   bool finds_highest_listed = false;
-  // For the check of a drain: its servers, and those that the asker's map has out of service.
-  std::vector<ServerId> stopping;
-  std::vector<ServerId> out_of_service;
+  bool calls_roll = false;          // As in a CellStatusRequest.
+  std::vector<ServerId> uncounted;  // Their copies make up for none of `going`.
+  std::optional<Labels> labels;     // That an operator wants to give.
   friend bool operator==(const StatusRequest&, const StatusRequest&) = default;
-  TENURE_FIELDS(going, counts_primaries, finds_highest_listed, stopping, out_of_service)
+  TENURE_FIELDS(going, counts_primaries, finds_highest_listed, calls_roll, uncounted, labels)
 };
 
 struct RecoverRequest {
@@ -138,7 +139,8 @@ struct MapRequest {
 // About a cell's servers; every other request but the one above is about a group.
 struct CellStatusRequest {
   CellId cell;
-  TENURE_FIELDS(cell)
+  bool calls_roll = false;  // The next answer should have newer signs of life than this one.
+  TENURE_FIELDS(cell, calls_roll)
 };
 
 using Request =

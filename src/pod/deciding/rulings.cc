@@ -16,6 +16,18 @@ Ruling refusal(fmt::format_string<Args...> format, Args&&... args) {
 
 Ruling out_of_date() { return refusal("the pod map has changed meanwhile"); }
 
+Ruling promised(uint32_t shard) {
+  return refusal("a value that was decided at once gives it shard {} in a coming epoch", shard);
+}
+
+std::vector<Life> lives_without(std::span<const Life> lives, std::span<const ServerId> uncounted) {
+  std::vector<Life> left(lives.begin(), lives.end());
+  for (const ServerId id : uncounted) {
+    if (id.value < left.size()) left[id.value] = Life::kDead;
+  }
+  return left;
+}
+
 }  // namespace
 
 // A shard that has a set or a later list is passed over, as if this list had come before that.
@@ -27,10 +39,19 @@ Judgement Rulings::judge(const ListsRequest& request) const {
   for (size_t place = 0; place < lists.size(); ++place) {
     const uint32_t index = lists.keys[place];
     if (!table_.chosen().takes_list(index, ticket)) continue;
-    for (const ServerId server : lists.at(place)) {
-      if (table_.roster().stays(server)) continue;
-      return refusal("the list of shard {} has server {}, which has begun to leave",
-                     layout_.shard_at(group_, index), server);
+    const uint32_t shard = layout_.shard_at(group_, index);
+    if (const auto fit = check_new_copies(table_.roster(), lists.at(place)); !fit)
+      return refusal("the list of shard {} came too late ({})", shard, fit.error());
+    // A value that was decided at once is final, so its server will be named whatever the list
+    // says.
+    for (const auto [primary, tag] :
+         index < table_.size() ? table_.values_ahead(index) : std::vector<ownership::Value>()) {
+      if (primary == ownership::kNoPrimary || ownership::is_among(lists.at(place), primary))
+        continue;
+      return refusal(
+          "the list of shard {} must wait for a coming epoch, in which a value that was decided at "
+          "once gives it to server {}",
+          shard, primary);
     }
     record.lists.add(index, lists.at(place));
   }
@@ -40,7 +61,8 @@ Judgement Rulings::judge(const ListsRequest& request) const {
 
 Judgement Rulings::judge(const DepartureRequest& request, std::span<const Life> lives) const {
   TENURE_CHECK(request.map_version <= table_.roster().map_version);
-  return request.replaced ? judge_replacement(request, lives) : judge_removal(request, lives);
+  const std::vector<Life> counted = lives_without(in_service(lives), request.unheard);
+  return request.replaced ? judge_replacement(request, counted) : judge_removal(request, counted);
 }
 
 // The next roster ends a retirement, so one counts only for the very map that the request names.
@@ -49,11 +71,10 @@ Judgement Rulings::judge_removal(const DepartureRequest& request,
   const ownership::Roster& roster = table_.roster();
   ownership::Change record = ownership::Retirement{request.removed};
   if (request.map_version != roster.map_version || !table_.can_follow(record)) return out_of_date();
-  const ownership::LastCopies last = last_copies(request.removed, lives);
-  for (const auto index : {last.stranded, last.unsure, last.without_candidates}) {
-    if (!index || planted(Bug::kRetireLastCopy)) continue;
-    return refusal("shard {} would have no copy left", layout_.shard_at(group_, *index));
-  }
+  const ownership::LastCopies last = find_last_copies(table_, lives, request.removed);
+  if (const auto shard = last.at_risk(); shard && !planted(Bug::kRetireLastCopy))
+    return refusal("shard {} would have no copy left", *shard);
+  if (last.promised) return promised(*last.promised);
   const auto is_retired = [&](ServerId id) { return roster.of(id).is_retired; };
   if (std::ranges::all_of(request.removed, is_retired)) return Ruling{Ruling::Verdict::kDecided};
   return record;
@@ -68,37 +89,47 @@ Judgement Rulings::judge_replacement(const DepartureRequest& request,
   if (!roster.of(server).awaits_swap ||
       (request.force && request.map_version != roster.map_version))
     return out_of_date();
-  const ownership::LastCopies last =
-      request.force ? ownership::LastCopies() : last_copies({&server, 1}, lives);
-  if (const auto shard = shard_at(last.stranded ? last.stranded : last.unsure)) {
-    return refusal("shard {} would have no copy in sync left", *shard);
+  if (!request.force) {
+    if (const auto shard = find_last_copies(table_, lives, {&server, 1}).at_risk())
+      return refusal("shard {} would have no copy in sync left", *shard);
   }
-  const ownership::Evictions evictions = find_evictions(table_, server);
-  if (const auto shard = shard_at(evictions.promised)) {
-    return refusal("a value that was decided at once gives it shard {} in a coming epoch", *shard);
+  // Without sets, no primary could ever add the server again.
+  if (!layout_.shape().keeps_sets) return Ruling{Ruling::Verdict::kDecided};
+  ownership::Evictions evictions = find_evictions(table_, server);
+  if (evictions.indexes.empty()) return Ruling{Ruling::Verdict::kDecided};
+  const auto names_it = [&](ownership::Value value) { return ServerId(value.primary) == server; };
+  for (const uint32_t index : evictions.indexes) {
+    if (std::ranges::any_of(table_.values_ahead(index), names_it))
+      return promised(layout_.shard_at(group_, index));
   }
-  if (!evictions.any) return Ruling{Ruling::Verdict::kDecided};
-  return ownership::Eviction{server};
+  return evictions;
 }
 
+// Whoever asks about servers also says which are out of service, since the roster may lag.
 void Rulings::report(const StatusRequest& request, std::span<const Life> lives,
                      GroupStatus& status) const {
-  const bool is_about_leavers = request.going.empty();
-  const ownership::LastCopies last =
-      last_copies(is_about_leavers ? table_.roster().leaving() : request.going, lives);
-  status.without_candidates = shard_at(last.without_candidates);
-  status.stranded = shard_at(last.stranded);
-  if (!status.stranded && is_about_leavers) status.stranded = status.without_candidates;
-  status.awaits_news_of_copy = !status.stranded && last.unsure;
-  if (status.awaits_news_of_copy) status.stranded = shard_at(last.unsure);
+  status.last_copies =
+      request.going.empty()
+          ? find_last_copies(table_, in_service(lives), table_.roster().leaving())
+          : find_last_copies(table_, lives_without(lives, request.uncounted), request.going);
   status.has_retired = table_.roster().has_retired();
   if (request.finds_highest_listed) status.highest_listed = highest_listed();
-  status.unserved = find_unserved(table_, lives, request.stopping, request.out_of_service);
+  if (request.labels)
+    status.merged_zones = find_merged_zones(table_, layout_.map().labels, *request.labels);
 }
 
-ownership::LastCopies Rulings::last_copies(std::span<const ServerId> going,
-                                           std::span<const Life> lives) const {
-  return find_last_copies(table_, lives, going);
+void Rulings::count_copies(std::span<const Life> lives, GroupStatus& status) const {
+  if (layout_.shape().keeps_sets) status.short_sets = find_short_sets(table_, lives);
+  if (layout_.zones() > 1)
+    status.last_zones = find_last_zones(table_, in_service(lives), layout_.map().labels);
+}
+
+std::vector<Life> Rulings::in_service(std::span<const Life> lives) const {
+  std::vector<Life> counted(lives.begin(), lives.end());
+  for (ServerId id; id.value < counted.size(); ++id) {
+    if (!table_.roster().is_in_service(id)) counted[id.value] = Life::kDead;
+  }
+  return counted;
 }
 
 std::optional<Listing> Rulings::highest_listed() const {
@@ -109,10 +140,6 @@ std::optional<Listing> Rulings::highest_listed() const {
     }
   }
   return highest;
-}
-
-std::optional<uint32_t> Rulings::shard_at(std::optional<uint32_t> index) const {
-  return index ? std::optional(layout_.shard_at(group_, *index)) : std::nullopt;
 }
 
 }  // namespace tenure::pod

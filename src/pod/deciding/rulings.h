@@ -2,7 +2,7 @@
 // while no record is in flight, and so in order with every change of a set.
 #pragma once
 
-#include "ownership/last_copies.h"
+#include "ownership/table.h"
 #include "pod/core/messages.h"
 #include "pod/layout.h"
 
@@ -20,16 +20,17 @@ class Rulings {
   Judgement judge(const ListsRequest& request) const;
   Judgement judge(const DepartureRequest& request, std::span<const Life> lives) const;
 
-  // Tells what would stand in the way of a removal or a replacement, before it begins or ends.
+  // Tells what would stand in the way of a change of servers, before it begins or ends.
   void report(const StatusRequest& request, std::span<const Life> lives, GroupStatus& status) const;
+  // Tells which shards lack copies, and which have all that are left in one zone.
+  void count_copies(std::span<const Life> lives, GroupStatus& status) const;
 
  private:
   Judgement judge_removal(const DepartureRequest& request, std::span<const Life> lives) const;
   Judgement judge_replacement(const DepartureRequest& request, std::span<const Life> lives) const;
-  ownership::LastCopies last_copies(std::span<const ServerId> going,
-                                    std::span<const Life> lives) const;
+  // The same lives, in which every server that the roster has out of service is dead.
+  std::vector<Life> in_service(std::span<const Life> lives) const;
   std::optional<Listing> highest_listed() const;
-  std::optional<uint32_t> shard_at(std::optional<uint32_t> index) const;
 
   const Layout& layout_;
   const GroupId group_;

@@ -289,6 +289,9 @@ std::vector<ServerStatus> CellState::server_statuses() const {
     const bool is_heard = board_.is_watched(id) ||
                           context_.now() - heard <= context_.pace.timeout + context_.pace.beat;
     server.process_up = id == context_.self || (is_heard && !services_.membership.is_dead(id));
+    const Duration now = context_.now().time_since_epoch();
+    server.heard = {context_.incarnation, now, id == context_.self ? now : heard.time_since_epoch(),
+                    services_.memories.answered_at(id).time_since_epoch()};
     server.lacks_real_time = server.process_up && board_.lacks_real_time(id);
     server.longest_stall = board_.longest_stall(id);
     if (server.process_up && context_.tuning.keepalive) {

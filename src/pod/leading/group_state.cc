@@ -254,7 +254,8 @@ GroupStatus GroupState::status(bool counts_primaries) const {
     count_primaries(context_.layout, term()->ledger.table(), status);
     status.drained_named_ahead = drained_named_ahead(context_.layout, term()->ledger.table());
     status.awaited_in_restart = term()->assigner.awaited_in_restart();
-    status.short_sets = find_short_sets(term()->ledger.table(), services_.eligibility.view().lives);
+    Rulings(context_.layout, group(), term()->ledger.table())
+        .count_copies(services_.eligibility.view().lives, status);
   }
   status.resumed_on_trust = now() < trust_alarm_until_;
   if (term()) {

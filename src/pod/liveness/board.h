@@ -47,6 +47,11 @@ class Board {
   // to call again.
   Instant advance(Instant read_due);
 
+  // A calm board is not read. This brings a new sign of every memory and process that lives.
+  void read_all() {
+    for (View& view : views_) read(view);
+  }
+
   std::vector<Sighting> take_sightings() { return std::exchange(sightings_, {}); }
   bool take_news() { return std::exchange(news_, false); }
   // When all memories were last asked, if a majority has answered and the rest have had time to.

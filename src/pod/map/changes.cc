@@ -5,11 +5,11 @@
 #include <algorithm>
 #include <set>
 
-#include "consensus/quorum.h"
 #include "pod/cells.h"
 #include "pod/map/drains.h"
 #include "pod/map/goals.h"
 #include "pod/map/resharding.h"
+#include "pod/map/sparing.h"
 
 namespace tenure::pod {
 namespace {
@@ -29,14 +29,15 @@ Result<> check_members(const PodMap& map, std::span<const ServerId> servers, Sta
 }
 
 // Undraining also calls a removal off, or a replacement that has only been prepared.
-Result<> make(PodMap& map, const Layout&, const Drain& drain, const PodStatus&) {
+Result<> make(PodMap& map, const Layout& layout, const Drain& drain, const PodStatus& status) {
+  const auto check = [&] { return check_spared(layout, map, drain, status); };
   if (drain.check == Drain::Check::kOnly)
-    return check_members(map, drain.servers, Standing::kRemoved);
+    return check_members(map, drain.servers, Standing::kRemoved).and_then(check);
   if (auto owned = check_owner(map, drain); !owned) return owned;
   std::vector<ServerId> members = drain.servers;
   const std::vector<ServerId> leaving = drain.drained ? std::vector<ServerId>() : map.leaving();
   std::erase_if(members, [&](ServerId id) { return std::ranges::binary_search(leaving, id); });
-  return check_members(map, members, Standing::kDrained).map([&] {
+  return check_members(map, members, Standing::kDrained).and_then(check).map([&] {
     for (const ServerId id : drain.servers) {
       note_drain(map, drain, id);
       map.servers[id.value].standing = drain.drained ? Standing::kDrained : Standing::kServing;
@@ -104,7 +105,7 @@ Result<> make(PodMap& map, const Layout& layout, const Add& add, const PodStatus
   }
   spread_over_cells(sites, present, layout.shape().replicas);
   for (const consensus::Site& site : sites) map.servers[site.memory.value].cell = site.cell;
-  return {};
+  return check_spared(layout, map, add, status);
 }
 
 Result<> check_way_out(const PodMap& map, const Layout& layout, const GroupStatus& group,
@@ -139,76 +140,13 @@ Result<> check_way_back(const Layout& layout, const GroupStatus& group, const Po
       group.id, layout.cell_of(group.id), working);
 }
 
-// Only its leader knows a group's sets, so a group that has none is a no.
-Result<> check_last_copies(const PodStatus& status, std::string_view otherwise) {
-  for (const GroupStatus& group : status.groups) {
-    if (group.stranded) {
-      return fail(
-          "shard {} would have no copy in sync left that is up and beyond doubt; bring one back, "
-          "or let its primary set another first. After a recovery or a restore, see `tenure "
-          "resume`. {}",
-          *group.stranded, otherwise);
-    }
-    if (!group.led) {
-      return fail(
-          "group {} cannot say whether a shard would lose its last copy in sync: {}. `tenure "
-          "doctor` "
-          "says how to resume it. {}",
-          group.id, group.trouble, otherwise);
-    }
-  }
-  return {};
-}
-
-Result<> check_lists(const PodStatus& status) {
-  for (const GroupStatus& group : status.groups) {
-    if (!group.without_candidates) continue;
-    return fail("shard {} would have no candidate left; give it others with `tenure shards`",
-                *group.without_candidates);
-  }
-  return {};
-}
-
-// A removal does not wait for those that are down, so what only they have would be lost.
-Result<> check_history(std::span<const ServerId> down, const Layout& layout,
-                       const PodStatus& status) {
-  const auto is_down = [&](ServerId id) { return std::ranges::count(down, id) > 0; };
-  for (const GroupStatus& group : status.groups) {
-    if (!group.has_lost_history && !std::ranges::all_of(group.filled, is_down)) continue;
-    const auto [home, goal] = layout.map().groups[group.id.value];
-    for (const ServerId id : down) {
-      const CellId cell = layout.cell_of(id);
-      if (cell != home && cell != goal && !std::ranges::count(group.copies_from, id)) continue;
-      return fail(
-          "memory {} is down, and may have history that group {} lacks. Start its memory host, and "
-          "try again. Or, if its disk is gone for good, give that history up with --force",
-          id, group.id);
-    }
-  }
-  return {};
-}
-
 // Groups leave a cell that the removal would leave with too few zones.
-Result<> keep_zones(PodMap& map, const Layout& layout, const PodStatus& status,
-                    std::span<Load> loads) {
-  const std::vector<Load> before = loads_of(layout.map(), layout);
-  Result<> kept;
-  for (GroupId id; id.value < map.groups.size(); ++id) {
+void keep_zones(PodMap& map, const Layout& layout, const PodStatus& status, std::span<Load> loads) {
+  for (const GroupId id : groups_newly_exposed(layout, map)) {
     PodMap::Group& group = map.groups[id.value];
-    if (before[layout.map().groups[id.value].goal.value].exposure.to_zone ||
-        !loads[group.goal.value].exposure.to_zone) {
-      continue;
-    }
     if (layout.map().groups[id.value].goal == group.home)
       shelter(group, map, layout, status, loads);
-    if (!kept || !loads[group.goal.value].exposure.to_zone) continue;
-    kept = fail(
-        "group {} would have most of its memories in one zone, since no cell with enough zones has "
-        "room and working memories for it. Use `tenure server replace`, or add servers first. With "
-        "--force, the loss of that zone will stop the group",
-        id);
   }
-  return kept;
 }
 
 Result<> make(PodMap& map, const Layout& layout, const Remove& remove, const PodStatus& status) {
@@ -221,10 +159,8 @@ Result<> make(PodMap& map, const Layout& layout, const Remove& remove, const Pod
         "groups are still moving; `tenure server list` shows which. Until they have arrived, only "
         "servers whose memories are down can be removed");
   }
-  std::vector<ServerId> down;
   for (const ServerId id : remove.servers) {
     const bool is_up = id.value < status.servers.size() && status.servers[id.value].memory_up;
-    if (!is_up && map.stays(id)) down.push_back(id);
     if (is_up && map.stays(id)) map.leaving_alive.push_back(id);
     map.servers[id.value].standing = std::max(map.standing_of(id), Standing::kLeaving);
   }
@@ -240,79 +176,23 @@ Result<> make(PodMap& map, const Layout& layout, const Remove& remove, const Pod
           "group {} would lose its majority: it needs {} memories in one cell, and no cell that "
           "has as many has room for it; add servers first{}",
           id, layout.shape().replicas,
-          map.swaps.empty() ? ""
-                            : ". Swaps that are awaited may bar a cell too: start their blank "
-                              "machines");
+          map.swaps.empty() && !map.has(Standing::kDrained)
+              ? ""
+              : ". Servers that are drained or being replaced may bar a cell too: undrain them, or "
+                "start their blank machines");
     }
   }
-  const Result<> zones_kept = keep_zones(map, layout, status, loads);
+  keep_zones(map, layout, status, loads);
   for (const GroupStatus& group : status.groups) {
     if (auto open = check_way_out(map, layout, group, status); !open) return open;
     if (!std::ranges::count(turning_back, group.id)) continue;
     if (auto open = check_way_back(layout, group, status); !open) return open;
   }
+  if (auto spared = check_spared(layout, map, remove, status); !spared) return spared;
   // They get their new goals only once they are back.
   for (const GroupId id : turning_back) map.groups[id.value] = layout.map().groups[id.value];
-  return check_last_copies(status, "Only `tenure shards --force` gives up a last copy")
-      .and_then([&] { return check_lists(status); })
-      .and_then([&] { return remove.force ? Result<>() : check_history(down, layout, status); })
-      .and_then([&] { return remove.force ? Result<>() : zones_kept; })
-      .map([&] { map.choose_map_replicas(); });
-}
-
-// Its cell may not have answered, or have yet to see it back. One that votes is up all the same.
-bool is_memory_up(ServerId id, const PodStatus& status) {
-  const auto votes_in = [&](const GroupStatus& group) {
-    return group.led && std::ranges::count(group.voting, id) > 0;
-  };
-  return (id.value < status.servers.size() && status.servers[id.value].memory_up) ||
-         std::ranges::any_of(status.groups, votes_in);
-}
-
-// The memories that a log has, and those that it may come to have.
-struct Holders {
-  std::string log;
-  size_t members = 0;
-  std::span<const ServerId> voting;
-  std::span<const ServerId> filled;
-  std::vector<ServerId> within_reach;
-  std::string trouble;
-};
-
-// Every memory whose swap is awaited may be emptied at any moment, and may be a member by then. One
-// that is down may return first, so it counts too. But the dead must stay replaceable: nothing is
-// refused unless one of them runs, whose replacement can wait.
-Result<> check_majority(ServerId emptied, const PodMap& map, const PodStatus& status,
-                        const Holders& holders) {
-  const auto is_up = [&](ServerId id) {
-    return is_memory_up(id, status) || std::ranges::count(holders.voting, id) > 0;
-  };
-  if (!std::ranges::count(holders.within_reach, emptied)) return {};
-  std::vector<ServerId> doomed = holders.within_reach;
-  std::erase_if(doomed, [&](ServerId id) { return id != emptied && !map.awaits_swap(id); });
-  if (std::ranges::none_of(doomed, is_up)) return {};
-  const size_t needed = consensus::majority_of(holders.members);
-  const size_t others = std::ranges::count_if(
-      holders.filled, [&](ServerId id) { return !std::ranges::count(doomed, id); });
-  if (doomed.size() > 1 && (others < needed || doomed.size() > holders.members - needed)) {
-    return fail(
-        "{} could lose its majority if servers {} were all swapped. First start the blank machines "
-        "of those that are awaited, or call off a replacement that has not been decided with "
-        "`tenure server undrain`",
-        holders.log, fmt::join(doomed, ", "));
-  }
-  if (others >= needed) return {};
-  return fail("without memory {}, {} would have {} whole memories, and a majority is {}: {}",
-              emptied, holders.log, others, needed, holders.trouble);
-}
-
-// As above, the dead stay replaceable.
-Result<> check_copying(ServerId emptied, const PodStatus& status, const GroupStatus& group) {
-  if (!std::ranges::count(group.copies_from, emptied) || !is_memory_up(emptied, status)) return {};
-  return fail(
-      "memory {} may have history of group {} that its members have yet to copy. Try again once "
-      "`tenure status` shows most of them whole. To give that history up, stop the memory host",
-      emptied, group.id);
+  map.choose_map_replicas();
+  return {};
 }
 
 Result<> make(PodMap& map, const Layout& layout, const Replace& replace, const PodStatus& status) {
@@ -320,29 +200,18 @@ Result<> make(PodMap& map, const Layout& layout, const Replace& replace, const P
     return known;
   }
   if (replace.address.size() > kLongestAddress) return fail("that address is too long");
-  for (const GroupStatus& group : status.groups) {
-    const auto [home, goal] = map.groups[group.id.value];
-    Holders holders{fmt::format("group {}", group.id), layout.shape().replicas, group.voting,
-                    group.filled};
-    holders.trouble = group.trouble;
-    for (const CellId cell : std::set{home, goal}) {
-      std::ranges::copy(layout.servers_in(cell), std::back_inserter(holders.within_reach));
-    }
-    auto spared = check_majority(replace.server, map, status, holders).and_then([&] {
-      return check_copying(replace.server, status, group);
-    });
-    if (!spared) return spared;
-  }
-  if (!replace.force) {
-    auto spared = check_last_copies(status, "With --force, what only this server has is given up");
-    if (!spared) return spared;
-  }
+  if (auto spared = check_spared(layout, map, replace, status); !spared) return spared;
   // Whatever the old machine has been given goes with it, so until then no set may gain the server.
   if (!map.awaits_swap(replace.server)) map.swaps.push_back({replace.server});
   if (replace.only_prepares) return {};
   std::ranges::find(map.swaps, replace.server, &PodMap::Swap::server)->is_final = true;
   // This map gets the next version, and goes into the new machine's folder.
   map.set_machine(replace.server, map.version + 2);
+  if (!replace.keeps_data) {
+    std::erase_if(map.blank_machines,
+                  [&](PodMap::Machine old) { return old.server == replace.server; });
+    map.blank_machines.push_back({replace.server, map.machine_of(replace.server)});
+  }
   if (!replace.address.empty()) map.servers[replace.server.value].address = replace.address;
   return {};
 }
@@ -351,60 +220,20 @@ Result<> make(PodMap& map, const Layout& layout, const Reshard& reshard, const P
   return check_reshard(layout, reshard).and_then([&] { return add_shards(map, layout, reshard); });
 }
 
-Result<> make(PodMap& map, const Layout& layout, const Relabel& relabel, const PodStatus&) {
+Result<> make(PodMap& map, const Layout& layout, const Relabel& relabel, const PodStatus& status) {
+  const Labels labels = labels_after(map, relabel);
   std::set<ServerId> seen;
   for (const auto& [id, zone, weight] : relabel.entries) {
     if (auto known = check_members(map, {&id, 1}, Standing::kLeaving); !known) return known;
     if (!seen.insert(id).second) return fail("server {} is named twice", id);
-    const Label old = map.labels.of(id);
-    if (auto set = set_label(map, id, {zone.value_or(old.zone), weight.value_or(old.weight)});
-        !set) {
-      return set;
-    }
+    if (auto set = set_label(map, id, labels.of(id)); !set) return set;
   }
-  const std::vector<Load> before = loads_of(layout.map(), layout);
-  const std::vector<Load> after = loads_of(map, layout);
-  for (GroupId id; !relabel.force && id.value < map.groups.size(); ++id) {
-    const CellId cell = map.groups[id.value].goal;
-    if (before[cell.value].exposure.to_zone || !after[cell.value].exposure.to_zone) continue;
-    return fail(
-        "cell {} would have too few zones, so that the loss of one would stop group {}. `tenure "
-        "server list` shows each server's cell. If you mean that, add --force",
-        cell, id);
-  }
-  return {};
+  return check_spared(layout, map, relabel, status);
 }
 
 Result<> make(PodMap& map, const Layout&, const Restart& restart, const PodStatus&) {
   map.restart.reset();
   if (restart.length > 0ns) map.restart = {restart.at, restart.length};
-  return {};
-}
-
-// Only an operator's word that a disk is gone for good lets a server go meanwhile, since the
-// reading may need its successor. A removal that has begun can be repeated, and waits.
-Result<> check_all_is_read(const PodMap& map, const Change& change, const PodStatus& status) {
-  // Only a leader can tell. Without one, every change but a forced replacement is refused anyway,
-  // and so is that in the group's own cell. But the group may have left history in any other.
-  const bool passes_leaderless = is_forced(change) && std::holds_alternative<Replace>(change);
-  const auto unread = std::ranges::find_if(status.groups, [&](const GroupStatus& group) {
-    return group.has_unread_history ||
-           (passes_leaderless && !group.led && map.last_move_of(group.id) > 0);
-  });
-  if (unread == status.groups.end()) return {};
-  for (const ServerId id : servers_given_up(change)) {
-    if (id.value >= map.servers.size() || !map.stays(id)) continue;
-    if (is_forced(change) && !is_memory_up(id, status)) continue;
-    return fail(
-        "group {} {}, and server {} may have "
-        "the last copy of some. Try again once `tenure status` shows most of the group's memories "
-        "whole. Or, if that server's disk is gone for good, stop its memory host and add --force. "
-        "The group says: {}",
-        unread->id,
-        unread->has_unread_history ? "is still reading its old history, as after a recovery"
-                                   : "has no leader to say where its history lies",
-        id, unread->trouble);
-  }
   return {};
 }
 
@@ -434,25 +263,17 @@ std::string way_on_for(ServerId id, const PodMap& map) {
 
 }  // namespace
 
-bool is_forced(const Change& change) {
-  if (const auto* remove = std::get_if<Remove>(&change)) return remove->force;
-  const auto* replace = std::get_if<Replace>(&change);
-  return replace && replace->force;
-}
-
 bool works(ServerId id, const PodStatus& status) {
   return id.value < status.servers.size() && status.servers[id.value].memory_works();
 }
 
-bool needs_status(const Change& change) {
-  return std::holds_alternative<Remove>(change) || std::holds_alternative<Replace>(change) ||
-         std::holds_alternative<Add>(change) || checked_drain_in(change);
-}
-
-std::vector<ServerId> servers_given_up(const Change& change) {
-  if (const auto* remove = std::get_if<Remove>(&change)) return remove->servers;
-  if (const auto* replace = std::get_if<Replace>(&change)) return {replace->server};
-  return {};
+Labels labels_after(const PodMap& map, const Relabel& relabel) {
+  Labels labels = map.labels;
+  for (const auto& [id, zone, weight] : relabel.entries) {
+    if (id.value >= map.servers.size()) continue;
+    labels.set(id, {zone.value_or(labels.of(id).zone), weight.value_or(labels.of(id).weight)});
+  }
+  return labels;
 }
 
 Result<> check_alone(const PodMap& map, const Change& change, const PodStatus& status) {
@@ -466,8 +287,9 @@ Result<> check_alone(const PodMap& map, const Change& change, const PodStatus& s
     return {};
   };
   if (std::holds_alternative<Add>(change)) return check_others(std::nullopt);
-  for (const ServerId id : servers_given_up(change)) {
-    if (auto spared = check_not_counted_on(map, id, status); !spared) return spared;
+  const Withdrawal taken = withdrawal_in(change);
+  if (taken.kind == Withdrawal::Kind::kStop) return {};
+  for (const ServerId id : taken.servers) {
     const bool is_up = works(id, status) && status.servers[id.value].process_up;
     if (!is_up || map.standing_of(id) >= Standing::kJoining || map.awaits_swap(id)) continue;
     if (auto alone = check_others(id); !alone) return alone;
@@ -475,25 +297,7 @@ Result<> check_alone(const PodMap& map, const Change& change, const PodStatus& s
   return {};
 }
 
-Result<> check_map_log(const PodMap& map, const Change& change, const PodStatus& status,
-                       const consensus::Health& map_log) {
-  const auto* replace = std::get_if<Replace>(&change);
-  if (!replace) return {};
-  std::set<ServerId> within_reach(map_log.memories.begin(), map_log.memories.end());
-  if (!within_reach.contains(replace->server) && map.swaps.empty()) return {};
-  within_reach.insert(map.map_replicas.begin(), map.map_replicas.end());
-  return check_majority(replace->server, map, status,
-                        {"the pod map's log",
-                         map_log.memories.size(),
-                         map_log.voting,
-                         map_log.filled,
-                         {within_reach.begin(), within_reach.end()},
-                         map_log.trouble + ". Bring back or replace those first"});
-}
-
 Result<PodMap> begin_change(const Layout& layout, const Change& change, const PodStatus& status) {
-  if (auto read = check_all_is_read(layout.map(), change, status); !read)
-    return tl::unexpected(read.error());
   PodMap map = layout.map();
   return std::visit([&](const auto& any) { return make(map, layout, any, status); }, change)
       .map([&] { return std::move(map); });

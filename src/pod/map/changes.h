@@ -4,7 +4,6 @@
 
 #include <functional>
 
-#include "consensus/membership.h"
 #include "pod/change_calls.h"
 #include "pod/layout.h"
 #include "pod/status.h"
@@ -14,18 +13,13 @@ namespace tenure::pod {
 // Whether that server's memory does.
 bool works(ServerId id, const PodStatus& status);
 
-// Whether the change can be judged only with the pod's status at hand.
-bool needs_status(const Change& change);
-// Those whose copies of shards it would take away. The status must have been asked about them.
-std::vector<ServerId> servers_given_up(const Change& change);
-bool is_forced(const Change& change);
+// It passes over servers that the map lacks.
+Labels labels_after(const PodMap& map, const Relabel& relabel);
+
 // For a change that is no repeat: whether it need not wait for another addition, removal or
 // replacement. A server that is down or joining never waits, so that no death holds a change up for
 // good, and an addition can be taken back.
 Result<> check_alone(const PodMap& map, const Change& change, const PodStatus& status);
-// Whether the map's own log can spare the memory that the change would empty.
-Result<> check_map_log(const PodMap& map, const Change& change, const PodStatus& status,
-                       const consensus::Health& map_log);
 
 // The map with the change begun, under the same version; or why it is refused.
 Result<PodMap> begin_change(const Layout& layout, const Change& change, const PodStatus& status);

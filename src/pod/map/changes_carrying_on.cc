@@ -10,16 +10,14 @@ namespace {
 
 void welcome(PodMap& map, const Layout& layout, const PodStatus& status) {
   // All at once, or groups would be shared out again for each.
-  std::vector<bool> grown(map.cells());
   for (ServerId id; id.value < map.servers.size(); ++id) {
     if (map.standing_of(id) != Standing::kJoining) continue;
     if (!status.servers[id.value].process_up || !status.servers[id.value].memory_up) return;
-    grown[layout.cell_of(id).value] = true;
   }
   for (PodMap::Server& server : map.servers) {
     if (server.standing == Standing::kJoining) server.standing = Standing::kServing;
   }
-  share_groups(map, layout, status, std::move(grown));
+  share_groups(map, layout, status);
   map.choose_map_replicas();
 }
 
@@ -58,7 +56,8 @@ Progress carry_on(const Layout& layout, const PodStatus& status,
     // A leader with an older map could yet choose a memory that is leaving.
     const bool is_current = report.led && report.map_version >= map.version;
     are_all_current &= is_current;
-    holds_removals |= !is_current || report.stranded || report.has_unread_history;
+    holds_removals |= !is_current || report.last_copies.at_risk() || report.last_copies.promised ||
+                      report.has_unread_history;
     has_retired |= is_current && report.has_retired;
     for (const ServerId id : removals_held_by(report, layout.map())) needed[id.value] = true;
     const auto has_arrived = [&](ServerId id) {

@@ -56,16 +56,23 @@ std::optional<CellId> best_cell(const Layout& layout, std::span<const Load> load
   return best;
 }
 
-// On its way a group may have any memories of both cells, and those whose swaps are awaited may all
-// be emptied at once.
+// A server that was drained before it began to leave is still its operator's to stop.
+bool may_be_stopped(ServerId id, const PodMap& map) {
+  const PodMap::Drain* drain = map.last_drain_of(id);
+  return map.standing_of(id) == Standing::kDrained || map.awaits_swap(id) ||
+         (drain && drain->is_checked);
+}
+
+// On its way a group may have any memories of both cells, and those that are drained or await their
+// swaps may all be stopped at once.
 bool is_safe_way(CellId from, CellId to, const PodMap& map, const Layout& layout) {
-  const auto awaited_in = [&](CellId cell) -> size_t {
-    return std::ranges::count(
-        map.swaps, cell, [&](const PodMap::Swap& swap) { return layout.cell_of(swap.server); });
+  const auto stopped_in = [&](CellId cell) -> size_t {
+    return std::ranges::count_if(layout.servers_in(cell),
+                                 [&](ServerId id) { return may_be_stopped(id, map); });
   };
   const size_t replicas = layout.shape().replicas;
-  return awaited_in(to) == 0 ||
-         awaited_in(from) + awaited_in(to) < consensus::majority_of(replicas);
+  return stopped_in(to) == 0 ||
+         stopped_in(from) + stopped_in(to) < consensus::majority_of(replicas);
 }
 
 bool is_calm(const PodMap& map) {
@@ -119,8 +126,11 @@ bool choose_goal(PodMap::Group& group, const PodMap& map, const Layout& layout,
   return goal.has_value();
 }
 
-void share_groups(PodMap& map, const Layout& layout, const PodStatus& status,
-                  std::vector<bool> grown) {
+void share_groups(PodMap& map, const Layout& layout, const PodStatus& status) {
+  std::vector<bool> grown(map.cells());
+  for (const PodMap::Server& server : layout.map().servers) {
+    if (server.standing == Standing::kJoining) grown[server.cell.value] = true;
+  }
   std::vector<Load> loads = loads_of(map, layout);
   for (PodMap::Group& group : map.groups) shelter(group, map, layout, status, loads);
   while (const auto goal = best_cell(layout, loads, [&](CellId id) { return grown[id.value]; })) {
@@ -138,6 +148,37 @@ void share_groups(PodMap& map, const Layout& layout, const PodStatus& status,
       redirect(group, *goal, loads);
     }
   }
+}
+
+std::optional<ServerId> drained_in_way_of_sharing(const Layout& layout, const PodStatus& status) {
+  const PodMap& map = layout.map();
+  PodMap undrained = map;
+  undrained.drains.clear();
+  for (PodMap::Server& server : undrained.servers) {
+    if (server.standing == Standing::kDrained) server.standing = Standing::kServing;
+  }
+  share_groups(undrained, layout, status);
+  for (GroupId id; id.value < map.groups.size(); ++id) {
+    const auto [home, goal] = undrained.groups[id.value];
+    if (goal == map.groups[id.value].goal || is_safe_way(home, goal, map, layout)) continue;
+    for (const ServerId server : layout.servers_in(goal)) {
+      if (map.standing_of(server) == Standing::kDrained) return server;
+    }
+  }
+  return std::nullopt;
+}
+
+std::vector<GroupId> groups_newly_exposed(const Layout& layout, const PodMap& after) {
+  const std::vector<Load> old_loads = loads_of(layout.map(), layout);
+  const std::vector<Load> new_loads = loads_of(after, layout);
+  std::vector<GroupId> exposed;
+  for (GroupId id; id.value < after.groups.size(); ++id) {
+    if (!old_loads[layout.map().groups[id.value].goal.value].exposure.to_zone &&
+        new_loads[after.groups[id.value].goal.value].exposure.to_zone) {
+      exposed.push_back(id);
+    }
+  }
+  return exposed;
 }
 
 bool shelter(PodMap::Group& group, const PodMap& map, const Layout& layout, const PodStatus& status,

@@ -1,4 +1,4 @@
-// Which cell each group should lie in. None is sent where awaited swaps could take its majority.
+// Which cell each group should lie in. None is sent where drains or swaps could take its majority.
 #pragma once
 
 #include "pod/calls.h"
@@ -31,10 +31,14 @@ ptrdiff_t working_memories_in(CellId cell, const PodMap& map, const Layout& layo
 // For a group whose goal has too few servers that stay. Returns whether any cell has room.
 bool choose_goal(PodMap::Group& group, const PodMap& map, const Layout& layout,
                  const PodStatus& status, std::span<Load> loads);
-// After an addition. A group moves only for shelter, or if that leaves its new cell no busier than
-// its old, and no more crowded.
-void share_groups(PodMap& map, const Layout& layout, const PodStatus& status,
-                  std::vector<bool> grown);
+// For the servers that the layout has joining. A group moves only for shelter, or if that leaves
+// its new cell no busier than its old, and no more crowded.
+void share_groups(PodMap& map, const Layout& layout, const PodStatus& status);
+// A drained server that would keep some group from such a move.
+std::optional<ServerId> drained_in_way_of_sharing(const Layout& layout, const PodStatus& status);
+
+// The groups that bear the loss of any zone by the layout's map, and would not by this one.
+std::vector<GroupId> groups_newly_exposed(const Layout& layout, const PodMap& after);
 
 // Sends a group that is at home to a cell where it is less exposed, if one has room and working
 // memories. Exposure follows from the map alone and no other move raises it but that of a removal,

@@ -3,9 +3,9 @@
 #include "base/check.h"
 #include "base/planted.h"
 #include "pod/map/changes.h"
-#include "pod/map/drains.h"
 #include "pod/map/goals.h"
 #include "pod/map/resharding.h"
+#include "pod/map/sparing.h"
 #include "pod/map/stamps.h"
 
 namespace tenure::pod {
@@ -41,6 +41,30 @@ bool is_drained_by_another_try(const Change& change, const PodMap& newest) {
          });
 }
 
+// Null unless the groups must be asked what the change would make of their shards' zones. As for a
+// new shard, that matters only in a pod that can bear the loss of a zone.
+const Relabel* checked_zones_in(const Change& change, const Layout& layout) {
+  const auto* relabel = std::get_if<Relabel>(&change);
+  const auto has_zone = [](const Relabel::Entry& entry) { return entry.zone.has_value(); };
+  const bool is_checked = relabel && !relabel->force && layout.zones() > 2 &&
+                          std::ranges::any_of(relabel->entries, has_zone);
+  return is_checked ? relabel : nullptr;
+}
+
+bool needs_status(const Change& change, const Layout& layout) {
+  return !withdrawal_in(change).servers.empty() || std::holds_alternative<Add>(change) ||
+         checked_zones_in(change, layout);
+}
+
+// Empty for a change that takes no server away.
+std::vector<ServerId> others_out_of_service(const PodMap& map, const Change& change) {
+  const std::vector<ServerId> taken = withdrawal_in(change).servers;
+  if (taken.empty()) return {};
+  std::vector<ServerId> others = out_of_service(map);
+  std::erase_if(others, [&](ServerId id) { return std::ranges::count(taken, id) > 0; });
+  return others;
+}
+
 }  // namespace
 
 Accepted Reconciler::change(CallId id, ChangeCall call, std::function<void(Changed)> done) {
@@ -61,10 +85,10 @@ Accepted Reconciler::change(CallId id, ChangeCall call, std::function<void(Chang
   if (auto* restart = std::get_if<Restart>(&call.change)) restart->at = arrived_at;
   const auto pending = std::make_shared<PendingChange>(PendingChange{
       id, std::move(call), std::move(done), context_.now() + context_.tuning.patience, arrived_at});
-  if (checked_drain_in(pending->call.change))
-    pending->out_of_service = out_of_service(context_.layout.map());
+  pending->out_of_service = others_out_of_service(context_.layout.map(), pending->call.change);
   pending_[id] = pending;
-  needs_status(pending->call.change) ? to_look_at_.push_back(pending) : begin(pending);
+  needs_status(pending->call.change, context_.layout) ? to_look_at_.push_back(pending)
+                                                      : begin(pending);
   return {};
 }
 
@@ -75,57 +99,58 @@ void Reconciler::cancel(CallId id) {
 }
 
 // The groups have the last word on last copies. This look is so that a change which they would hold
-// up is refused before it has changed anything. A group that is just changing its leader is no
-// reason to refuse, so it is given a while. So is one that has yet to hear whether a copy lives.
+// up is refused before it has changed anything. They are asked about it only after the roll call,
+// since that costs every leader a pass over its shards.
 void Reconciler::look_at(const Pending& pending) {
   const Change& change = pending->call.change;
-  const bool has_force = is_forced(change) && std::holds_alternative<Replace>(change);
-  const Drain* drain = checked_drain_in(change);
-  const auto seen = [this, pending, has_force, drain](PodStatus status) {
-    if (drain) {
-      pending->status = std::move(status);
-      return awaits_better_status(*pending, *drain) ? to_look_at_.push_back(pending)
-                                                    : begin(pending);
+  std::vector<ServerId> taken = withdrawal_in(change).servers;
+  StatusRequest request{.finds_highest_listed = std::holds_alternative<Add>(change),
+                        .calls_roll = !taken.empty()};
+  if (const Relabel* relabel = checked_zones_in(change, context_.layout))
+    request.labels = labels_after(context_.layout.map(), *relabel);
+  std::vector<ServerId> unheard = pending->roll_call.unheard_processes(context_.layout.servers());
+  if (pending->has_called_roll) {
+    request.going = taken;
+    std::ranges::set_union(pending->out_of_service, unheard, std::back_inserter(request.uncounted));
+  }
+  const auto seen = [=, this](PodStatus status) {
+    if (!taken.empty()) {
+      RollCall& roll_call = pending->roll_call;
+      roll_call.note(status);
+      const bool is_late = context_.now() >= pending->judge_by;
+      const bool is_complete = is_late || !roll_call.awaits_any(status, membership_);
+      const bool has_news =
+          !is_late && unheard != roll_call.unheard_processes(status.servers.size());
+      if (!std::exchange(pending->has_called_roll, is_complete) || !is_complete || has_news)
+        return to_look_at_.push_back(pending);
+      for (GroupStatus& group : status.groups) roll_call.strike_unheard(group, taken);
     }
-    const bool all_can_tell = std::ranges::all_of(status.groups, [&](const GroupStatus& group) {
-      return group.led && (has_force || !(group.has_unread_history || group.awaits_news_of_copy));
-    });
-    if (context_.now() < pending->judge_by && !all_can_tell) return to_look_at_.push_back(pending);
     pending->status = std::move(status);
-    begin(pending);
+    awaits_better_status(*pending) ? to_look_at_.push_back(pending) : begin(pending);
   };
-  const StatusRequest request{.going = servers_given_up(change),
-                              .finds_highest_listed = std::holds_alternative<Add>(change),
-                              .stopping = drain ? drain->servers : std::vector<ServerId>(),
-                              .out_of_service = pending->out_of_service};
   if (!splitter_.status(call_ids_.next(), seen, request)) to_look_at_.push_back(pending);
 }
 
-// A member that is catching up, a suspected copy and a change of leader all pass by themselves, so
-// a drain is refused only if the harm lasts. Each look costs every leader a pass over its shards.
-bool Reconciler::awaits_better_status(PendingChange& pending, const Drain& drain) const {
-  const bool are_all_led = std::ranges::all_of(pending.status.groups, &GroupStatus::led);
-  const Instant until = pending.judge_by + (are_all_led ? 0ns : context_.tuning.patience);
-  pending.look_after = context_.now() + context_.pace.between_reviews();
-  return context_.now() < until && !is_abandoned(pending) &&
-         !check_stop(context_.layout, drain, pending.status);
-}
-
-// The map's log puts drains in order, and each is judged without all that come before it. So if a
-// rival has been decided since the groups were asked, they are asked again.
-Result<> Reconciler::judge_stop(PendingChange& pending, const Layout& newest,
-                                const consensus::Health& map_log) {
-  const Drain* drain = checked_drain_in(pending.call.change);
-  if (!drain) return {};
-  const std::vector<ServerId> out = out_of_service(newest.map());
-  if (std::exchange(pending.out_of_service, out) != out && !planted(Bug::kDrainByStaleStatus)) {
-    pending.hitch = PendingChange::Hitch::kStaleStatus;
-    return fail("other servers were drained or undrained while this was checked. Try again");
+// A group that is just changing its leader is no reason to refuse, so it is given a while. So is
+// one that has yet to hear whether a copy lives. A member that is catching up passes by itself too,
+// so a drain is refused only if the harm lasts.
+bool Reconciler::awaits_better_status(PendingChange& pending) const {
+  const Change& change = pending.call.change;
+  const std::vector<GroupStatus>& groups = pending.status.groups;
+  const bool are_all_led = std::ranges::all_of(groups, &GroupStatus::led);
+  if (std::holds_alternative<Drain>(change)) {
+    const Instant until = pending.judge_by + (are_all_led ? 0ns : context_.tuning.patience);
+    pending.look_after = context_.now() + context_.pace.between_reviews();
+    return context_.now() < until && !is_abandoned(pending) &&
+           !begin_change(context_.layout, change, pending.status);
   }
-  if (auto spared = check_stop(newest, *drain, pending.status); !spared) return spared;
-  auto spared = check_stop_in_map_log(newest.map(), *drain, pending.status, map_log);
-  if (!spared) pending.hitch = PendingChange::Hitch::kTooSoon;
-  return spared;
+  const auto* replace = std::get_if<Replace>(&change);
+  const bool awaits_news =
+      !(replace && replace->force) && std::ranges::any_of(groups, [](const GroupStatus& group) {
+        const ownership::LastCopies& last = group.last_copies;
+        return group.has_unread_history || (last.unsure.count > 0 && last.stranded.count == 0);
+      });
+  return context_.now() < pending.judge_by && (!are_all_led || awaits_news);
 }
 
 void Reconciler::begin(const Pending& pending) {
@@ -145,7 +170,7 @@ bool Reconciler::is_abandoned(const PendingChange& pending) const {
 }
 
 Result<PodMap> Reconciler::judge(PendingChange& pending, const Layout& newest,
-                                 const consensus::Health& map_log) const {
+                                 consensus::Health map_log) const {
   using enum PendingChange::Hitch;
   pending.hitch = kNone;
   pending.judged_on = newest.map().version;
@@ -164,11 +189,19 @@ Result<PodMap> Reconciler::judge(PendingChange& pending, const Layout& newest,
   pending.is_out_of_sets &= replace && newest.map().awaits_swap(replace->server);
   pending.owes_machine = replace && !replace->only_prepares && !pending.is_out_of_sets;
   if (pending.owes_machine) replace->only_prepares = true;
+  // The map's log puts changes in order, and each is judged without the servers of all that come
+  // before it. So if a rival has been decided since the groups were asked, they are asked again.
+  const std::vector<ServerId> out = others_out_of_service(newest.map(), change);
+  if (std::exchange(pending.out_of_service, out) != out && !planted(Bug::kDrainByStaleStatus)) {
+    pending.hitch = kStaleStatus;
+    return fail("other servers were drained or undrained while this was checked. Try again");
+  }
   Result<PodMap> map = begin_change(newest, change, status);
   if (!map) return map;
   const auto* reshard = std::get_if<Reshard>(&change);
   if (reshard && reshard->only_check_from) return newest.map();
   // A leader that has just taken the log over does not know yet which memories are filled.
+  pending.roll_call.strike_unheard(map_log, withdrawal_in(change).servers);
   if (auto spared = check_map_log(newest.map(), change, status, map_log); !spared) {
     pending.hitch = kTooSoon;
     return tl::unexpected(spared.error());
@@ -178,8 +211,6 @@ Result<PodMap> Reconciler::judge(PendingChange& pending, const Layout& newest,
     pending.hitch = kOvertaken;
     return fail("{}", kOvertakenReason);
   }
-  if (auto spared = judge_stop(pending, newest, map_log); !spared)
-    return tl::unexpected(spared.error());
   if (*map == newest.map()) return map;
   // The other change may be just about to end.
   if (auto alone = check_alone(newest.map(), change, status); !alone) {
@@ -280,7 +311,11 @@ void Reconciler::set_lists(const Pending& pending, uint64_t ticket) {
 void Reconciler::evict(const Pending& pending, Changed decided) {
   pending->has_begun = true;
   const Replace& replace = std::get<Replace>(pending->call.change);
-  const DepartureRequest request{decided.map_version, {}, replace.server, replace.force};
+  const DepartureRequest request{decided.map_version,
+                                 {},
+                                 replace.server,
+                                 replace.force,
+                                 pending->roll_call.unheard_processes(context_.layout.servers())};
   const auto ruled = [this, pending, force = replace.force,
                       decided = std::move(decided)](const Ruling& ruling) {
     using enum Ruling::Verdict;
@@ -297,6 +332,7 @@ void Reconciler::evict(const Pending& pending, Changed decided) {
                         ruling.reason)});
   };
   if (is_abandoned(*pending)) return ruled({Ruling::Verdict::kRefused, "its time was up"});
+  if (replace.keeps_data) return ruled({Ruling::Verdict::kDecided});
   if (auto accepted = splitter_.let_go(call_ids_.next(), request, ruled); !accepted) {
     ruled({Ruling::Verdict::kRefused, accepted.error().message});
   }
@@ -318,7 +354,7 @@ void Reconciler::beat(bool leads_cell, const memory::HostInfo& own_memory) {
       to_look_at_.push_back(pending);
       continue;
     }
-    needs_status(pending->call.change) ? look_at(pending) : begin(pending);
+    needs_status(pending->call.change, context_.layout) ? look_at(pending) : begin(pending);
   }
   is_first_ = leads_cell && ring_.proxy_for(CellId(0)) == context_.self;
   const bool stands_in = stand_in_.beat(map_replica_watch_.status());

@@ -5,6 +5,7 @@
 #include "pod/change_calls.h"
 #include "pod/core/membership.h"
 #include "pod/map/map_replica_watch.h"
+#include "pod/map/roll_call.h"
 #include "pod/map/stand_in.h"
 #include "pod/status.h"
 
@@ -43,6 +44,8 @@ class Reconciler {
     bool is_cancelled = false;
     PodStatus status;                      // By which it is judged, if it needs one.
     std::vector<ServerId> out_of_service;  // As that status was asked, or as the next will be.
+    RollCall roll_call;
+    bool has_called_roll = false;
     Instant look_after = kLongAgo;
     // Why it was last refused, if not for its own sake.
     enum class Hitch { kNone, kOvertaken, kTooSoon, kStaleStatus } hitch{};
@@ -55,13 +58,11 @@ class Reconciler {
   using Pending = std::shared_ptr<PendingChange>;
 
   void look_at(const Pending& pending);
-  bool awaits_better_status(PendingChange& pending, const Drain& drain) const;
+  bool awaits_better_status(PendingChange& pending) const;
   void begin(const Pending& pending);
   bool is_abandoned(const PendingChange& pending) const;
   Result<PodMap> judge(PendingChange& pending, const Layout& newest,
-                       const consensus::Health& map_log) const;
-  static Result<> judge_stop(PendingChange& pending, const Layout& newest,
-                             const consensus::Health& map_log);
+                       consensus::Health map_log) const;
   bool is_late(const PendingChange& pending, const PodMap& newest) const;
   void conclude(const Pending& pending, Changed changed);
   Result<PodMap> judge_lists(PendingChange& pending, const Layout& newest) const;

@@ -2,15 +2,22 @@
 
 #include <algorithm>
 
+#include "ownership/last_copies.h"
+#include "pod/map_records.h"
+
 namespace tenure::pod {
 namespace {
 
-Result<> check_servers(const PodMap& map, std::span<const ServerId> servers) {
-  for (const ServerId id : servers) {
+Result<> check_servers(const PodMap& map, const ownership::Lists& lists) {
+  for (const ServerId id : lists.servers) {
     if (id.value >= map.servers.size()) {
       return fail("there is no server {}: the last is {}", id, map.servers.size() - 1);
     }
-    if (!map.stays(id)) return fail("server {} is leaving or removed", id);
+  }
+  const ownership::Roster roster = roster_of(map);
+  for (size_t place = 0; place < lists.size() && !roster.exceptions.empty(); ++place) {
+    if (auto fit = check_new_copies(roster, lists.at(place)); !fit)
+      return fail("for shard {}, {}", lists.keys[place], fit.error());
   }
   return {};
 }
@@ -18,19 +25,26 @@ Result<> check_servers(const PodMap& map, std::span<const ServerId> servers) {
 // Candidates are drawn among the first servers, whatever has become of those.
 Result<> check_drawn(const Layout& layout, const Reshard& reshard) {
   const PodMap& map = layout.map();
-  if (layout.shape().candidates == 0 ||
-      !(map.has(Standing::kLeaving) || map.has(Standing::kRemoved))) {
-    return {};
-  }
+  const ownership::Roster roster = roster_of(map);
+  if (layout.shape().candidates == 0 || roster.exceptions.empty()) return {};
   std::vector<bool> has_list(reshard.shards);
   for (const uint32_t shard : reshard.candidates.keys) has_list[shard] = true;
-  const auto stays = [&](ServerId id) { return map.stays(id); };
+  const auto is_in_service = [&](ServerId id) { return roster.is_in_service(id); };
+  // Its old machine may still run, and would take the new shard's writes with it.
+  const auto is_being_replaced = [&](ServerId id) {
+    return map.awaits_swap(id) && !map.awaits_new_machine(id);
+  };
   const uint32_t first = std::max(map.shards, reshard.only_check_from.value_or(0));
   for (uint32_t shard = first; shard < reshard.shards; ++shard) {
-    if (has_list[shard] || std::ranges::any_of(layout.candidates().of(shard), stays)) continue;
+    if (has_list[shard]) continue;
+    const ownership::Candidates::List drawn = layout.candidates().of(shard);
+    if (std::ranges::any_of(drawn, is_in_service) && std::ranges::none_of(drawn, is_being_replaced))
+      continue;
     return fail(
         "the candidates that are drawn for some new shards, such as {}, are all leaving or "
-        "removed. Give others in the same command: `tenure shards --total {} {}-{}=SERVERS`",
+        "removed, "
+        "or drained, or one is being replaced. Wait for that to end, or give others in the same "
+        "command: `tenure shards --total {} {}-{}=SERVERS`",
         shard, reshard.shards, first, reshard.shards - 1);
   }
   return {};
@@ -56,14 +70,14 @@ Result<> check_reshard(const Layout& layout, const Reshard& reshard) {
       return fail("shard {} can have at most {} candidates", shard, longest);
     }
   }
-  return check_servers(map, lists.servers);
+  return check_servers(map, lists);
 }
 
 Result<> add_shards(PodMap& map, const Layout& layout, const Reshard& reshard) {
   if (reshard.shards <= map.shards) return {};
   map.shards = reshard.shards;
   return layout.with(map)
-      .and_then([&](const Layout&) { return check_servers(map, reshard.candidates.servers); })
+      .and_then([&](const Layout&) { return check_servers(map, reshard.candidates); })
       .and_then([&] { return check_drawn(layout, reshard); });
 }
 

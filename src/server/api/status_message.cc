@@ -80,7 +80,7 @@ void describe(v1::StatusResponse::Group& out, const pod::GroupStatus& group,
   out.set_cell(layout.cell_of(group.id).value);
   out.set_goal_cell(layout.map().groups[group.id.value].goal.value);
   out.set_map_version(group.map_version);
-  if (group.stranded) out.set_stranded_shard(*group.stranded);
+  if (const auto shard = group.last_copies.at_risk()) out.set_stranded_shard(*shard);
   fill(out.mutable_holds_removal_of(), pod::removals_held_by(group, layout.map()));
   out.set_leader(group.leader ? static_cast<int32_t>(group.leader->value) : -1);
   out.set_ballot(group.ballot);

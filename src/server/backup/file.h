@@ -37,9 +37,9 @@ struct Closing {
   // and an announced restart are left out, since they concern only the original's programs.
   TENURE_FIELDS(map.version, map.shards, map.servers, map.groups, map.map_replicas, map.old_lists,
                 taken_at, map.format, has_archives, map.has_lists, map.labels, map.swaps,
-                map.machines, map.leaving_alive, map.drains, map.drain_owners)
+                map.machines, map.leaving_alive, map.drains, map.drain_owners, map.blank_machines)
 };
-static_assert(std::tuple_size_v<decltype(pod::PodMap().fields())> == 18,
+static_assert(std::tuple_size_v<decltype(pod::PodMap().fields())> == 19,
               "A restore forgets a new field of the pod map, unless Closing lists it.");
 
 // How far a backup has a group's log.

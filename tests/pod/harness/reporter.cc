@@ -162,7 +162,10 @@ void Reporter::report(GroupId group, const ownership::Change& change) {
           [&](const Retirement&) {
             transcript_.list("record: retirement in group(s) {}", group.value);
           },
-          [&](Eviction) { transcript_.list("record: eviction in group(s) {}", group.value); },
+          [](Eviction) {},
+          [&](const ownership::Evictions&) {
+            transcript_.list("record: eviction in group(s) {}", group.value);
+          },
           [&](const std::vector<OutOfSync>&) {
             transcript_.list("record: copies out of sync in group(s) {}", group.value);
           },

@@ -1,6 +1,6 @@
 # A stored map with a checked drain could not be read
 
-**Found** by a model that read the changes made since 0.4.0. No release had this bug.
+**Found** by a model's test of the operator's tools at 54c72496, and by a model that read that commit. No release had this bug.
 
 **Problem.** When drains got owners, an optional name took the place of the flag `is_checked` in `PodMap::Drain`. A stored `true` then announced a name that did not follow.
 So a pod that was upgraded during a checked drain, or after the removal of a drained server, could not have decoded its map.

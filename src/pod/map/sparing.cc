@@ -1,0 +1,198 @@
+#include "pod/map/sparing.h"
+
+#include <algorithm>
+
+#include "pod/map/changes.h"
+#include "pod/map/goals.h"
+#include "pod/map/sparing_votes.h"
+#include "pod/map_records.h"
+
+namespace tenure::pod {
+namespace {
+
+// Empty unless that memory may have the last copy of some of the group's history.
+std::string why_history_needs(ServerId id, const GroupStatus& group, const Withdrawal& taken,
+                              const Layout& layout, const PodStatus& status) {
+  using enum Withdrawal::Kind;
+  const bool is_member = std::ranges::count(group.memories, id) > 0;
+  if (group.has_unread_history && (taken.gives_up_memories || is_member))
+    return "is still reading its old history, as after a recovery";
+  // Without a leader every other change is refused anyway, and so is this one in the group's own
+  // cell. But the group may have left history in any other.
+  if (!group.led) {
+    const bool may_pass = taken.kind == kReplacement && taken.force;
+    return may_pass && layout.map().last_move_of(group.id) > 0
+               ? "has no leader to say where its history lies"
+               : "";
+  }
+  const bool is_source = std::ranges::count(group.copies_from, id) > 0;
+  // A removal waits for a memory that is up.
+  if (is_memory_up(id, status))
+    return is_source && taken.kind != kRemoval ? "has members that have yet to copy its history"
+                                               : "";
+  // Its disk has been given up already, and only another replacement can bring that back.
+  if (layout.map().awaits_new_machine(id)) return {};
+  const auto goes_unread = [&](ServerId memory) {
+    return std::ranges::count(taken.servers, memory) > 0 && !is_memory_up(memory, status);
+  };
+  const auto [home, goal] = layout.map().groups[group.id.value];
+  const bool may_have_any = is_source || layout.cell_of(id) == home || layout.cell_of(id) == goal;
+  const bool lacks_any = group.has_lost_history || std::ranges::all_of(group.filled, goes_unread);
+  return may_have_any && lacks_any ? "lacks some of its history" : "";
+}
+
+// Only an operator's word that a disk is gone for good gives history up.
+Result<> check_history(const Layout& layout, const Withdrawal& taken, const PodStatus& status) {
+  for (const ServerId id : taken.servers) {
+    const bool is_up = is_memory_up(id, status);
+    if (!layout.map().stays(id) || (!is_up && (taken.force || !taken.gives_up_memories))) continue;
+    for (const GroupStatus& group : status.groups) {
+      const std::string why = why_history_needs(id, group, taken, layout, status);
+      if (why.empty()) continue;
+      return fail(
+          "group {} {}, and memory {} may have history that no other has. {}. Or, if its disk is "
+          "gone for good, {}give that history up with --force. The group says: {}",
+          group.id, why, id,
+          is_up ? "Try again once `tenure status` shows most of the group's memories whole"
+                : "Start its memory host, and try again",
+          is_up ? "stop its memory host and " : "", group.trouble);
+    }
+  }
+  return {};
+}
+
+// Only its leader knows a group's sets, so a group that has none is a no.
+Result<> check_last_copies(const Withdrawal& taken, const PodStatus& status) {
+  const bool is_replaced = taken.kind == Withdrawal::Kind::kReplacement;
+  if (is_replaced && taken.force) return {};
+  const std::string_view otherwise =
+      is_replaced ? "If its data moves to the new machine, add --keeps-data. With --force, what "
+                    "only this server has is given up"
+                  : "Only `tenure shards --force` gives up a last copy";
+  for (const GroupStatus& group : status.groups) {
+    if (const auto shard = group.last_copies.at_risk()) {
+      return fail(
+          "shard {} would have no copy in sync left, since no candidate of its own that stays is "
+          "up, "
+          "undrained and beyond doubt; bring one back, or let its primary set another first. After "
+          "a "
+          "recovery or a restore, see `tenure resume`. {}",
+          *shard, otherwise);
+    }
+    if (!group.led) {
+      return fail(
+          "group {} cannot say whether a shard would lose its last copy in sync: {}. `tenure "
+          "doctor` says how to resume it. {}",
+          group.id, group.trouble, otherwise);
+    }
+  }
+  return {};
+}
+
+// A checked drain has counted on every server that was up, unless that had such a drain itself.
+Result<> check_not_counted_on(const PodMap& map, const Withdrawal& taken, const PodStatus& status) {
+  const auto drain = std::ranges::find_if(
+      map.drains, [&](const PodMap::Drain& any) { return map.has_checked_drain(any.server); });
+  if (drain == map.drains.end()) return {};
+  for (const ServerId id : taken.servers) {
+    const bool is_up = id.value < status.servers.size() &&
+                       (status.servers[id.value].process_up || works(id, status));
+    if (!is_up || map.standing_of(id) > Standing::kDrained || map.has_checked_drain(id) ||
+        map.awaits_swap(id)) {
+      continue;
+    }
+    return fail(
+        "server {0} is drained, and whoever stops it may count on server {1}. First run `tenure "
+        "server drain {1}`, which checks that the pod can spare both, or undrain server {0}",
+        drain->server, id);
+  }
+  return {};
+}
+
+Result<> check_zones(const Layout& layout, const PodMap& after, const Withdrawal& taken,
+                     const PodStatus& status) {
+  if (const std::vector<GroupId> exposed = groups_newly_exposed(layout, after); !exposed.empty()) {
+    return fail(
+        "cell {} would have too few zones, so group {} would have most of its memories in one "
+        "zone. "
+        "{}. With --force, the loss of that zone will stop the group",
+        after.groups[exposed.front().value].goal, exposed.front(),
+        taken.servers.empty()
+            ? "`tenure server list` shows each server's cell"
+            : "No cell with enough zones has room and working memories for it. Use `tenure server "
+              "replace`, or add servers first");
+  }
+  ownership::Tally merged;
+  for (const GroupStatus& group : status.groups) {
+    if (!group.led) {
+      return fail(
+          "group {} cannot say where its shards' copies would lie: {}. `tenure doctor` says how to "
+          "resume it, and --force does without its answer",
+          group.id, group.trouble);
+    }
+    merged.add(group.merged_zones);
+  }
+  if (merged.count == 0) return {};
+  return fail(
+      "{} would have every copy in one zone, whose loss would stop it. If you mean that, add "
+      "--force",
+      name_shards(merged));
+}
+
+// Groups are shared out only once, when the newcomers have joined.
+Result<> check_moves(const Layout& layout, const PodMap& after, const PodStatus& status) {
+  if (!after.has(Standing::kDrained)) return {};
+  return layout.with(after).and_then([&](const Layout& grown) -> Result<> {
+    const std::optional<ServerId> drained = drained_in_way_of_sharing(grown, status);
+    if (!drained) return {};
+    return fail(
+        "groups would move to cell {0}, and could lose their majority there when the drained "
+        "servers "
+        "are stopped. First undrain server {1}",
+        grown.cell_of(*drained), *drained);
+  });
+}
+
+}  // namespace
+
+Withdrawal withdrawal_in(const Change& change) {
+  using enum Withdrawal::Kind;
+  if (const auto* remove = std::get_if<Remove>(&change))
+    return {remove->servers, kRemoval, true, remove->force, true};
+  if (const auto* replace = std::get_if<Replace>(&change))
+    return {{replace->server}, kReplacement, true, replace->force, !replace->keeps_data};
+  if (const auto* relabel = std::get_if<Relabel>(&change)) return {.force = relabel->force};
+  const auto* drain = std::get_if<Drain>(&change);
+  if (!drain || drain->check == Drain::Check::kNone) return {};
+  return {drain->servers, kStop, drain->keep == 0ns};
+}
+
+std::vector<ServerId> out_of_service(const PodMap& map) {
+  const ownership::Roster roster = roster_of(map);
+  std::vector<ServerId> servers;
+  for (ServerId id; id.value < map.servers.size(); ++id) {
+    if (!roster.is_in_service(id)) servers.push_back(id);
+  }
+  return servers;
+}
+
+Result<> check_spared(const Layout& layout, const PodMap& after, const Change& change,
+                      const PodStatus& status) {
+  const Withdrawal taken = withdrawal_in(change);
+  const PodMap& map = layout.map();
+  const bool is_for_good = taken.kind != Withdrawal::Kind::kStop;
+  const bool adds = after.servers.size() > map.servers.size();
+  const bool changes_zones = !adds && (after.labels != map.labels || after.servers != map.servers);
+  Result<> spared;
+  if (taken.gives_up_memories || !repeats_checked_drain(map, change))
+    spared = check_history(layout, taken, status);
+  if (spared) spared = check_majorities(layout, taken, status);
+  if (spared && is_for_good) spared = check_not_counted_on(map, taken, status);
+  if (spared && taken.gives_up_copies) spared = check_last_copies(taken, status);
+  if (spared && stops_servers(map, change, status)) spared = check_stop(layout, taken, status);
+  if (spared && changes_zones && !taken.force) spared = check_zones(layout, after, taken, status);
+  if (spared && adds) spared = check_moves(layout, after, status);
+  return spared;
+}
+
+}  // namespace tenure::pod

@@ -1,0 +1,111 @@
+// Every command that takes a server away counts the same copies, and only those that it has heard.
+
+#include "sim/drain_scripts.h"
+
+namespace tenure::sim {
+namespace {
+
+using testing::HasSubstr;
+
+// It has a timeout so long that a change is over before anybody is suspected.
+class SlowDetector : public Drains {
+ protected:
+  void SetUp() override {
+    plan_.tuning.timeout = 600ms;
+    plan_.tuning.patience = 3s;
+    Drains::SetUp();
+    run_for(8s);
+  }
+  // Each in a pod of its own, and right after the fault.
+  void expect_refusals(const std::vector<pod::Change>& changes, const std::function<void()>& fault,
+                       const std::string& reason) {
+    for (const pod::Change& change : changes) {
+      SetUp();
+      fault();
+      const pod::Changed answer = decide(0, change);
+      EXPECT_EQ(answer.verdict, kRefused) << change.index();
+      EXPECT_THAT(answer.reason, HasSubstr(reason)) << change.index();
+      TearDown();
+    }
+  }
+};
+
+TEST_F(SlowDetector, NoChangeCountsOnACopyThatFellSilentBeforeIt) {
+  const auto silence_y = [&] {
+    ASSERT_EQ(set({x_, y_}), SetVerdict::kDecided);
+    pod().process(y_).pause();
+  };
+  expect_refusals({pod::Replace{x_}, pod::Remove{{x_}}, checked_drain({x_}), ok_to_stop({x_})},
+                  silence_y, "no copy in sync");
+  pod().process(y_).resume();
+  run_for(3s);
+  EXPECT_EQ(decide(0, pod::Replace{x_}).verdict, kDecided);
+}
+
+TEST_F(SlowDetector, NorOnAVoteThatDid) {
+  const std::vector<ServerId> members = harness().layout.first_memories(GroupId(0));
+  const auto silence_two = [&] {
+    for (const size_t place : {3, 4}) pod().memory(members[place]).pause();
+  };
+  expect_refusals({pod::Replace{members[2]}, checked_drain({members[2]})}, silence_two, "majority");
+}
+
+TEST_F(LastCopies, AServerThatKeepsItsDataStaysInItsSets) {
+  ASSERT_EQ(set({x_, y_}), SetVerdict::kDecided);
+  pod().process(y_).crash();
+  run_for(1s);
+  EXPECT_THAT(decide(0, pod::Replace{x_}).reason, HasSubstr("--keeps-data"));
+  ASSERT_EQ(decide(0, pod::Replace{.server = x_, .keeps_data = true}).verdict, kDecided);
+  run_for(3s);
+  EXPECT_THAT(simulation_->auditor.sets.candidates_of(kShard), testing::ElementsAre(x_, y_));
+  EXPECT_EQ(ServerId(simulation_->auditor.values_in_force(GroupId(0))[0].primary), x_);
+}
+
+class DrawnCopies : public LastCopies {
+ protected:
+  void SetUp() override {
+    plan_.shape.candidates = 2;
+    LastCopies::SetUp();
+    const auto drawn = harness().layout.candidates().of(kShard);
+    x_ = drawn[0];
+    y_ = drawn[1];
+    while (ServerId(caller_) == x_ || ServerId(caller_) == y_) ++caller_;
+  }
+
+  uint32_t caller_ = 0;
+};
+
+TEST_F(DrawnCopies, AreHeldToTheRulesOfASet) {
+  pod().process(y_).crash();
+  run_for(1s);
+  EXPECT_THAT(decide(caller_, pod::Replace{x_}).reason, HasSubstr("no copy in sync"));
+  EXPECT_THAT(decide(caller_, pod::Remove{{x_}}).reason, HasSubstr("no copy in sync"));
+  pod().process(y_).start();
+  run_for(1s);
+  ASSERT_EQ(decide(caller_, pod::Replace{x_}).verdict, kDecided);
+  EXPECT_THAT(simulation_->auditor.sets.candidates_of(kShard), testing::ElementsAre(y_));
+  run_for(2s);
+  EXPECT_EQ(status_of(*simulation_, 1s).groups.at(0).short_sets.with_one_copy, 1);
+}
+
+TEST_F(DrawnCopies, CountInWhatTheLossOfAZoneWouldStop) {
+  pod::Relabel zones;
+  for (const ServerId id : ids(0, 15)) {
+    zones.entries.push_back({id, ZoneId(id.value + 1)});
+  }
+  ASSERT_EQ(decide(caller_, zones).verdict, kDecided);
+  run_for(1s);
+  EXPECT_TRUE(status_of(*simulation_, 1s).groups.at(0).last_zones.empty());
+
+  pod::Relabel merger{{{y_, ZoneId(x_.value + 1)}}};
+  EXPECT_THAT(decide(caller_, merger).reason, HasSubstr("every copy in one zone"));
+  merger.force = true;
+  ASSERT_EQ(decide(caller_, merger).verdict, kDecided);
+  run_for(1s);
+  const auto last = status_of(*simulation_, 1s).groups.at(0).last_zones.at(0);
+  EXPECT_EQ(last.zone, ZoneId(x_.value + 1));
+  EXPECT_EQ(last.shards.first, kShard);
+}
+
+}  // namespace
+}  // namespace tenure::sim
