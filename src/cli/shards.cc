@@ -8,8 +8,6 @@
 namespace tenure::cli::shards_command {
 namespace {
 
-using Request = v1::ChangeRequest::Shards;
-
 // Shards that are added after a loss wait as the others of their group do.
 constexpr char kWithheldNote[] =
     "\nSome shards have had no primary since a recovery or a restore: see `tenure resume`.";
@@ -28,6 +26,10 @@ struct Flags {
 struct Part {
   v1::ChangeRequest change;
   v1::SetCandidatesRequest overrule;
+  // The lists of created shards beyond the total. The pod map lacks those, so they are only
+  // checked.
+  v1::ChangeRequest beyond;
+  size_t passed_over = 0;
 };
 
 // Each part adds the shards up to its last, so that every new shard is born with its list.
@@ -69,11 +71,12 @@ bool has_set(const v1::GetCandidatesResponse::Candidates& candidates) {
 }
 
 // For those of the shards whose primaries keep their candidates, where a list has no say.
-Result<v1::SetCandidatesRequest> overruling(const Request& request, const v1::StatusResponse& pod,
-                                            bool force, client::Client& client) {
+Result<> find_sets_of(Part& part, const v1::StatusResponse& pod, const Flags& flags,
+                      client::Client& client) {
+  const bool force = flags.force;
   v1::GetCandidatesRequest get;
   std::vector<const v1::ChangeRequest::Choice*> choices;
-  for (const auto& choice : request.candidates()) {
+  for (const auto& choice : part.change.shards().candidates()) {
     if (!has_number(pod, choice.shard())) continue;
     get.add_shards(choice.shard());
     choices.push_back(&choice);
@@ -83,11 +86,17 @@ Result<v1::SetCandidatesRequest> overruling(const Request& request, const v1::St
   const Result<bool> makes_sets = force ? keeps_sets(client) : true;
   if (!makes_sets) return tl::unexpected(makes_sets.error());
 
-  v1::SetCandidatesRequest overrule;
+  v1::SetCandidatesRequest& overrule = part.overrule;
   overrule.set_force(true);
   for (int i = 0; i < sets->candidates_size(); ++i) {
     const auto& set = sets->candidates(i);
-    if (set.vacant() && set.version() > 0) {
+    const bool is_deleted = set.vacant() && set.version() > 0;
+    const bool is_added = get.shards(i) >= pod.shards() && get.shards(i) < flags.total;
+    if (is_added && is_deleted) {
+      ++part.passed_over;
+      continue;
+    }
+    if (is_deleted) {
       return fail(
           "nothing has changed: shard {} has been deleted. Leave it out, or use `tenure shard "
           "create`",
@@ -105,41 +114,60 @@ Result<v1::SetCandidatesRequest> overruling(const Request& request, const v1::St
       entry.set_lost_through(set.lost_through());
     }
   }
-  return overrule;
+  return {};
 }
 
-Result<> find_sets(std::vector<Part>& parts, const v1::StatusResponse& pod, bool force,
+Result<> find_sets(std::vector<Part>& parts, const v1::StatusResponse& pod, const Flags& flags,
                    client::Client& client) {
   std::vector<uint32_t> with_sets;
   for (Part& part : parts) {
-    auto overrule = overruling(part.change.shards(), pod, force, client);
-    if (!overrule) return tl::unexpected(overrule.error());
-    part.overrule = *std::move(overrule);
+    if (auto found = find_sets_of(part, pod, flags, client); !found) return found;
     for (const auto& entry : part.overrule.entries()) with_sets.push_back(entry.shard());
-    // The pod map knows nothing of created shards, so only their sets change.
-    auto& choices = *part.change.mutable_shards()->mutable_candidates();
-    const auto is_created = [&](const auto& choice) {
-      return choice.shard() >= pod.shards() &&
-             std::ranges::binary_search(with_sets, choice.shard());
-    };
-    choices.erase(std::remove_if(choices.begin(), choices.end(), is_created), choices.end());
+    for (auto& choice : std::exchange(*part.change.mutable_shards()->mutable_candidates(), {})) {
+      const bool is_beyond = choice.shard() >= std::max(pod.shards(), flags.total) &&
+                             std::ranges::binary_search(with_sets, choice.shard());
+      *(is_beyond ? part.beyond : part.change).mutable_shards()->add_candidates() =
+          std::move(choice);
+    }
   }
-  if (with_sets.empty() || force) return {};
+  if (with_sets.empty() || flags.force) return {};
   return fail(
       "nothing has changed: the candidates of {} of those shards, such as {}, are the copies that "
       "their primaries know to be in sync. With --force a copy that is out of date may take over",
       with_sets.size(), with_sets.front());
 }
 
-// The pod judges each part whole, so the first needs no check of its own.
-Result<> check_later_parts(const std::vector<Part>& parts, Changing& changing) {
-  for (size_t number = 1; number < parts.size(); ++number) {
-    v1::ChangeRequest check = parts[number].change;
-    check.mutable_shards()->set_only_check_from(parts[number - 1].change.shards().total());
-    if (auto sound = changing.decide(std::move(check)); !sound)
-      return tl::unexpected(sound.error());
+Result<> only_check(v1::ChangeRequest change, uint32_t shards_before, Changing& changing) {
+  change.mutable_shards()->set_only_check_from(shards_before);
+  return changing.decide(std::move(change)).map([](const auto&) {});
+}
+
+// The pod judges each change whole, so the first needs no check of its own.
+Result<> check_parts(std::vector<Part>& parts, Changing& changing) {
+  Result<> sound;
+  for (size_t number = 0; number < parts.size() && sound; ++number) {
+    Part& part = parts[number];
+    if (number > 0)
+      sound = only_check(part.change, parts[number - 1].change.shards().total(), changing);
+    if (!sound || !part.beyond.has_shards()) continue;
+    const uint32_t end = part.beyond.shards().candidates().rbegin()->shard() + 1;
+    part.beyond.mutable_shards()->set_total(end);
+    sound = only_check(std::move(part.beyond), end, changing);
   }
-  return {};
+  return sound;
+}
+
+// A creation can take one of these numbers until its group has added them.
+bool may_any_be_taken(uint32_t first, uint32_t end, client::Client& client) {
+  const auto is_taken = [](const auto& set) { return set.vacant() || set.born() != 0; };
+  while (first < end) {
+    v1::GetCandidatesRequest get;
+    for (; first < end && std::cmp_less(get.shards_size(), server::kMaxRequestEntries); ++first)
+      get.add_shards(first);
+    const auto sets = client.candidates(get);
+    if (!sets || std::ranges::any_of(sets->candidates(), is_taken)) return true;
+  }
+  return false;
 }
 
 // A verdict comes without its reason, so this gives all that can apply to an operator's list.
@@ -214,19 +242,22 @@ Result<std::string> run(const Flags& flags, Changing& changing) {
   auto pod = goes_beyond ? changing.full_status() : v1::StatusResponse();
   if (!pod) return tl::unexpected(pod.error());
   pod->set_shards(*present);
-  const bool may_overlap = flags.total > *present && has_unannounced_numbers(*pod);
 
   std::vector<Part> parts = split(*lists, flags.total, *present);
-  return find_sets(parts, *pod, flags.force, changing.target.client)
-      .and_then([&] { return check_later_parts(parts, changing); })
+  if (auto found = find_sets(parts, *pod, flags, changing.target.client); !found)
+    return tl::unexpected(found.error());
+  size_t listed = lists->size();
+  for (const Part& part : parts) listed -= part.passed_over;
+  return check_parts(parts, changing)
       .and_then([&] { return make(std::move(parts), changing); })
       .and_then(
           [&](uint64_t version) { return changing.await(version, [](const auto&) { return ""; }); })
       .map([&](const v1::StatusResponse& status) {
+        const bool may_overlap = may_any_be_taken(*present, flags.total, changing.target.client);
         const bool are_any_withheld =
             std::ranges::any_of(status.groups(), &v1::StatusResponse::Group::has_withheld_shard);
         return fmt::format("The pod has {} shards. Candidates were set for {}.{}{}",
-                           shards_in(status), lists->size(), may_overlap ? kCreatedNote : "",
+                           shards_in(status), listed, may_overlap ? kCreatedNote : "",
                            are_any_withheld ? kWithheldNote : "");
       });
 }

@@ -29,12 +29,6 @@ std::vector<uint32_t> all_numbers(const v1::StatusResponse& status) {
   return numbers;
 }
 
-bool has_unannounced_numbers(const v1::StatusResponse& status) {
-  return std::ranges::any_of(status.groups(), [&](const auto& group) {
-    return group.numbers() > announced_in(status, group.id());
-  });
-}
-
 uint64_t shards_in(const v1::StatusResponse& status) {
   uint64_t shards = status.shards();
   for (const auto& group : status.groups())
