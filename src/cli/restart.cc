@@ -51,8 +51,12 @@ Result<std::string> end(Changing& changing) {
           "doctor`",
           name_all("server", awaited));
     }
-    if (status.restart_left_ms() == 0)
-      return "No restart is under way: it has ended, or its time ran out.";
+    if (status.restart_ran_out()) {
+      return fail(
+          "the time for the restart ran out, so the shards of any server that was late have moved. "
+          "See `tenure doctor`, and then run `tenure restart end --now` and `tenure rebalance`");
+    }
+    if (status.restart_left_ms() == 0) return "No restart is under way.";
     return announce(changing, 0).map([](const Status&) {
       return std::string("Every server has its shards back, and shards fail over again.");
     });

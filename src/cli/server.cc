@@ -136,8 +136,12 @@ Command::Run define_replace(CLI::App& command) {
   const auto wanted = std::make_shared<Replacement>();
   command.add_option("SERVER", wanted->id, "Its id")->required();
   command.add_option("--address", wanted->address, "Of the new machine, if it differs");
-  // ChangeRequest.Replace in tenure.proto says why this is off, and when to give it.
+  // ChangeRequest.Replace in tenure.proto says why these are off, and when to give them.
   command.add_flag("--force", wanted->force, "Even if it may have a shard's last copy in sync");
+  command
+      .add_flag("--keeps-data", wanted->keeps_data,
+                "Its shards' data moves with it, so it stays in every set")
+      ->needs("--address");
   return Changing::define(command, [=, folders = add_folder_flags(command)](Changing& changing) {
     return replace(changing, *wanted, *folders);
   });

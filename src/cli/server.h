@@ -30,6 +30,7 @@ struct Replacement {
   uint32_t id = 0;
   std::string address;
   bool force = false;
+  bool keeps_data = false;
 };
 
 Exit ok_to_stop(Target target, const Ids& ids);

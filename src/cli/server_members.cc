@@ -289,6 +289,7 @@ Result<std::string> replace_as_aimed(Changing& changing, const Replacement& want
   request.mutable_replace()->set_server(wanted.id);
   request.mutable_replace()->set_address(wanted.address);
   request.mutable_replace()->set_force(wanted.force);
+  request.mutable_replace()->set_keeps_data(wanted.keeps_data);
   if (LocalPod::is_in(changing.target.dir) && wanted.address.empty()) {
     return replace_locally(changing, wanted, request);
   }

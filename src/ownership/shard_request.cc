@@ -7,6 +7,7 @@
 
 #include "base/planted.h"
 #include "base/random.h"
+#include "ownership/last_copies.h"
 #include "ownership/set_request.h"
 
 namespace tenure::ownership {
@@ -116,12 +117,7 @@ tl::expected<ServerList, ShardVerdict> first_set(const Table& table, const Shard
   const bool is_drawn = request.servers.empty();
   ServerList set;
   for (const ServerId id : is_drawn ? std::span(drawn) : std::span(request.servers)) {
-    if (can_hold_copy(table.roster(), id)) {
-      set.push_back(id);
-    } else if (!is_drawn) {
-      return refuse(fmt::format(
-          "server {} is leaving, removed or being replaced. Name other candidates", id));
-    }
+    if (!is_drawn || can_hold_copy(table.roster(), id)) set.push_back(id);
   }
   while (is_drawn && set.size() < drawn.size()) {
     const std::optional<ServerId> substitute = substitute_in(set, table, index, zones);
@@ -142,15 +138,7 @@ tl::expected<ServerList, ShardVerdict> first_set(const Table& table, const Shard
                       zones->of(set.front()).zone));
     }
   }
-  const auto is_drained = [&](ServerId id) {
-    return table.roster().of(id).standing == Standing::kDrained;
-  };
-  if (!set.empty() && std::ranges::all_of(set, is_drained)) {
-    return refuse(
-        fmt::format("every candidate is drained, and may be stopped at any moment. Name "
-                    "one that serves, or undrain server {}",
-                    set.front()));
-  }
+  if (auto fit = check_new_copies(table.roster(), set); !fit) return refuse(std::move(fit.error()));
   if (set.size() <= longest_list(index)) return set;
   return refuse(
       fmt::format("name at most {} candidates, since its group is so large", longest_list(index)));

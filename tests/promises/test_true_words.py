@@ -12,6 +12,20 @@ def primaries_of(pod):
     return [primary for primary, _ in pod.settles()]
 
 
+def test_restart_end_fails_if_the_time_ran_out_before_it_was_called(make_pod):
+    pod = make_pod(**SLOW_TO_SUSPECT)
+    pod.becomes_whole()
+
+    def runs_out():
+        restart(pod, "begin", "--for", "1ms", check=False)
+        return all(pod.status(id).restart_ran_out for id in pod.servers)
+
+    eventually(runs_out, "the time runs out")
+    assert "ran out" in restart(pod, "end", check=False).stderr
+    restart(pod, "end", "--now")
+    eventually(lambda: not restart(pod, "end", check=False).returncode, "no restart is left")
+
+
 def test_a_rebalance_is_refused_in_a_restart_and_does_not_outlast_it(make_pod):
     pod = make_pod(**SLOW_TO_SUSPECT)
     pod.becomes_whole()

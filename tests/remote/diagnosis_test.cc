@@ -38,6 +38,18 @@ TEST(Diagnosis, SaysThatNoShardCanBeCreatedAfterALoss) {
   EXPECT_THAT(diagnose(status).at(0).remedy, HasSubstr("`tenure resume`"));
 }
 
+TEST(Diagnosis, CountsTheShardsWhoseCopiesAllLieInAZone) {
+  v1::StatusResponse status = pod(0);
+  for (auto& server : *status.mutable_servers()) server.set_zone(server.rack());
+  auto& last = *status.mutable_groups(0)->add_last_zones();
+  last.set_zone(1);
+  last.set_shards(9);
+  last.set_shard(17);
+  EXPECT_EQ(zone_losses(status).at(0).stopped_shards, 0);
+  EXPECT_EQ(zone_losses(status).at(1).stopped_shards, 9);
+  EXPECT_THAT(zones_text(status), HasSubstr("such as 17"));
+}
+
 TEST(Diagnosis, NamesTheServerThatAMoveWaitsFor) {
   v1::StatusResponse status = pod(0);
   status.mutable_groups(0)->set_goal_cell(1);

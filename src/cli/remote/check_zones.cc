@@ -30,6 +30,14 @@ std::string name_logs(const std::vector<uint32_t>& groups, bool with_map) {
   return name_all("group", groups) + (with_map ? " and the pod map's log" : "");
 }
 
+std::string name_stopped(const ZoneLoss& loss) {
+  std::string logs = name_logs(loss.stopped_groups, loss.stops_map);
+  if (!loss.shard_without_copy) return logs;
+  return fmt::format("{}shards with no copy elsewhere, such as {}",
+                     loss.stopped_groups.empty() && !loss.stops_map ? "" : logs + ", and ",
+                     *loss.shard_without_copy);
+}
+
 }  // namespace
 
 std::vector<ZoneLoss> zone_losses(const v1::StatusResponse& status) {
@@ -50,9 +58,16 @@ std::vector<ZoneLoss> zone_losses(const v1::StatusResponse& status) {
     };
     loss.stops_map = stops(status.map_log());
     for (const auto& group : status.groups()) {
-      if (!stops(group)) continue;
-      loss.stopped_groups.push_back(group.id());
-      loss.stopped_shards += shards_in(status, group);
+      if (stops(group)) {
+        loss.stopped_groups.push_back(group.id());
+        loss.stopped_shards += shards_in(status, group);
+        continue;
+      }
+      for (const auto& last : group.last_zones()) {
+        if (last.zone() != loss.zone) continue;
+        loss.stopped_shards += last.shards();
+        if (!loss.shard_without_copy) loss.shard_without_copy = last.shard();
+      }
     }
   }
   return losses;
@@ -95,8 +110,7 @@ std::string zones_text(const v1::StatusResponse& status) {
   std::vector<Row> rows = {{"ZONE", "SERVERS", "SHARDS", "WHAT"}};
   for (const ZoneLoss& loss : zone_losses(status)) {
     rows.push_back({std::to_string(loss.zone), std::to_string(loss.servers.size()),
-                    std::to_string(loss.stopped_shards),
-                    name_logs(loss.stopped_groups, loss.stops_map)});
+                    std::to_string(loss.stopped_shards), name_stopped(loss)});
   }
   return rows.size() == 1 ? "" : "\nThe loss of a whole zone would now stop:\n" + table(rows);
 }

@@ -14,6 +14,7 @@ struct ZoneLoss {
   std::vector<uint32_t> stopped_groups;
   uint32_t stopped_shards = 0;
   bool stops_map = false;
+  std::optional<uint32_t> shard_without_copy;  // One that stops though its group goes on.
 };
 
 // Empty for a pod of one zone.

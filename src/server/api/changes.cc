@@ -61,7 +61,8 @@ Result<pod::Change> to_change(const Request::Replace& request, const Backend& ba
   const auto address = request.address().empty() ? Result<std::string>()
                                                  : check_address(request.address(), id, backend);
   return address.map([&](const std::string& spelt) {
-    return pod::Change(pod::Replace{id, spelt, request.force(), request.only_prepare()});
+    return pod::Change(
+        pod::Replace{id, spelt, request.force(), request.only_prepare(), request.keeps_data()});
   });
 }
 

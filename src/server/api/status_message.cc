@@ -81,6 +81,12 @@ void describe(v1::StatusResponse::Group& out, const pod::GroupStatus& group,
   out.set_goal_cell(layout.map().groups[group.id.value].goal.value);
   out.set_map_version(group.map_version);
   if (const auto shard = group.last_copies.at_risk()) out.set_stranded_shard(*shard);
+  for (const auto& [zone, shards] : group.last_zones) {
+    v1::StatusResponse::LastZone& last = *out.add_last_zones();
+    last.set_zone(zone.value);
+    last.set_shards(shards.count);
+    last.set_shard(shards.first);
+  }
   fill(out.mutable_holds_removal_of(), pod::removals_held_by(group, layout.map()));
   out.set_leader(group.leader ? static_cast<int32_t>(group.leader->value) : -1);
   out.set_ballot(group.ballot);
@@ -115,6 +121,7 @@ void describe(v1::StatusResponse::Group& out, const pod::GroupStatus& group,
 void describe_maintenance(v1::StatusResponse& out, const pod::PodStatus& status,
                           const pod::PodMap& map) {
   out.set_restart_left_ms(map.restart_left_at(status.time) / 1ms);
+  out.set_restart_ran_out(map.restart && out.restart_left_ms() == 0);
   for (v1::StatusResponse::Server& server : *out.mutable_servers()) {
     const pod::PodMap::Drain* drain = map.last_drain_of(ServerId(server.id()));
     if (!drain) continue;
