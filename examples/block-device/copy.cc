@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <openssl/sha.h>
 #include <sys/file.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <chrono>
@@ -15,6 +16,8 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr uint64_t kDataStart = 4096;  // In the file. The version lies before it.
+// An attribute, so that equal copies have equal files. Without it, the daemon's start stands in.
+constexpr char kWrittenBy[] = "user.written-by";
 // For an earlier request. Behind a disk that hangs, callers would pile up until the daemon is full.
 constexpr std::chrono::seconds kLongestQueueing{1};
 
@@ -31,7 +34,7 @@ Copy::Copy(const Volume& volume, std::string path)
     : path_(std::move(path)), file_(open(path_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600)) {
   check(file_ >= 0 && flock(file_, LOCK_EX | LOCK_NB) == 0);
   check(pread(file_, &version_, sizeof version_, 0) >= 0);
-  check(pread(file_, &written_by_, sizeof written_by_, sizeof version_) >= 0);
+  fgetxattr(file_, kWrittenBy, &written_by_, sizeof written_by_);
   if (written_by_ == Clock::time_point{} || written_by_ > Clock::now()) written_by_ = Clock::now();
   const off_t size = kDataStart + volume.bytes;
   is_short_ = version_ != Version{} && lseek(file_, 0, SEEK_END) < size;
@@ -132,9 +135,11 @@ void Copy::write(const Header& asked, const std::string& data) {
   if (!restarted_) {
     version_ = version;
     written_by_ = Clock::now() - std::chrono::milliseconds(asked.age_ms);
+    if (fsetxattr(file_, kWrittenBy, &written_by_, sizeof written_by_, 0) < 0) {
+      fremovexattr(file_, kWrittenBy);
+    }
   }
   check(pwrite(file_, &version_, sizeof version_, 0) == sizeof version_);
-  check(pwrite(file_, &written_by_, sizeof written_by_, sizeof version_) == sizeof written_by_);
   check(fdatasync(file_) == 0);
 }
 

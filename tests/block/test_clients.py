@@ -7,7 +7,8 @@ from pathlib import Path
 import nbd
 import pytest
 from local_pod import PATIENCE_S, SLOW_TO_SUSPECT, eventually
-from rig import BLOCK, PORT, REFUSED, Disk, Rig, block_of, in_background, number_in
+from rig import BLOCK, PORT, REFUSED, Disk, Register, Rig, WrongData
+from rig import block_of, in_background, number_in
 from test_one_volume import HOMES, VOLUME, gateway_behind_traps, kill_at_once, primary_and_others
 
 PAUSE_S = 1  # Well over that of attachment.cc.
@@ -74,6 +75,22 @@ def test_queued_writes_of_a_silent_client_do_not_replace_its_successors(rig, gat
     assert successor.read() == 99
 
 
+@pytest.mark.xfail(
+    raises=WrongData, reason="it looks like that of a live client whose turn has come"
+)
+def test_nor_does_one_that_its_gateway_had_yet_to_read(rig):
+    silent, successor = Disk(rig.other_uris[VOLUME]), Register(rig, VOLUME)
+    silent.write(98)
+    rig.gateways[1].pause()
+    time.sleep(PAUSE_S)
+    write = silent.begin_write(99)
+    successor.write()
+    rig.gateways[1].resume()
+    with contextlib.suppress(nbd.Error):
+        silent.finish(write)
+    successor.check()
+
+
 @pytest.mark.parametrize("gateway", ["dies", "lives"])
 @pytest.mark.parametrize("act", ["rewrites", "reads", "attaches and reads"])
 def test_a_dead_clients_late_try_is_not_written_under_its_successor(rig, act, gateway):
@@ -115,7 +132,9 @@ def test_attached_clients_take_turns(rig):
 
 def test_a_client_takes_its_turn_during_a_failover(rig):
     standby = Disk(rig.other_uris[VOLUME])
-    Disk(rig.uris[VOLUME]).write(1)
+    standby.write(7)
+    for number in 8, 9:
+        Disk(rig.uris[VOLUME]).write(number)
     time.sleep(3 * PAUSE_S)
     primary, *_ = primary_and_others(rig)
     rig.freeze(primary)
