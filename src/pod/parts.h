@@ -92,7 +92,7 @@ struct Node::Parts {
 
   Router router{context, membership, routes, batcher, prober, ring};
   Splitter splitter{context, membership, admission, router};
-  SharedStatus shared_status{call_ids, splitter};
+  SharedStatus shared_status{context, call_ids, splitter};
   Releases releases{context, router, daemons};
   Subscriptions subscriptions{context, membership, batcher, prober, ring};
   Feeds feeds{context, router, subscriptions};

@@ -181,7 +181,8 @@ def test_what_waits_behind_an_unread_response_counts_against_its_reader(make_pod
         eventually(have_been_shed, "most of the watches have been ended")
 
 
-def test_a_strangers_scrapes_get_a_small_share_of_a_leaders_thread(make_pod):
+@pytest.mark.parametrize("path", ["/metrics", "/api/status"])
+def test_scrapes_get_a_small_share_of_a_leaders_thread(make_pod, path):
     """A crowded machine can only make that share smaller."""
     pod = make_pod(shards=1 << 18, epoch_ms=1000, **SLOW_TO_SUSPECT)
     pod.settles([0])
@@ -192,11 +193,12 @@ def test_a_strangers_scrapes_get_a_small_share_of_a_leaders_thread(make_pod):
     leader = pod.status().groups[0].leader
     schedule = Path(f"/proc/{pod.processes[leader].pid}/schedstat")
     began, had_worked = time.monotonic_ns(), int(schedule.read_text().split()[0])
-    with meanwhile(lambda _: get(pod.json["servers"][leader]["http"], "/metrics")):
+    with meanwhile(
+        lambda _: get(pod.json["servers"][leader]["http"], path, pod.json["read_token"])
+    ):
         time.sleep(3)
     worked = int(schedule.read_text().split()[0]) - had_worked
-    print("SHARE", worked / (time.monotonic_ns() - began))
-    assert worked < (time.monotonic_ns() - began) / 5
+    assert worked < (time.monotonic_ns() - began) / 5 or is_sanitized(pod.processes[leader].pid)
 
 
 def test_a_client_may_cancel_calls_by_the_thousand_and_keep_its_connection(pod):

@@ -1,6 +1,6 @@
 #include <algorithm>
-#include <bitset>
 
+#include "pod/asking/list_check.h"
 #include "pod/asking/splitter.h"
 
 namespace tenure::pod {
@@ -9,25 +9,6 @@ namespace {
 // A list of candidates costs a leader, and this process, far more than a value does.
 constexpr size_t kMostListsInQuery = 1 << 11;
 constexpr size_t kListsAskedAtOnce = 1 << 13;
-
-Accepted check_list(const Layout& layout, const SetCandidatesCall::Entry& entry, bool may_be_any) {
-  const ownership::ServerList& servers = entry.servers;
-  if ((servers.empty() && !may_be_any) || servers.size() > ownership::kMaxCandidates) {
-    return invalid("shard {} must have 1 to {} candidates, not {}", entry.shard,
-                   ownership::kMaxCandidates, servers.size());
-  }
-  std::bitset<kMaxServers> named;
-  for (const ServerId server : servers) {
-    if (server.value >= layout.servers()) {
-      return unknown_server(layout, server.value);
-    }
-    if (named[server.value]) {
-      return invalid("the candidates of shard {} name server {} twice", entry.shard, server);
-    }
-    named[server.value] = true;
-  }
-  return {};
-}
 
 ownership::SetRequest request_of(const Layout& layout, const SetCandidatesCall::Entry& entry) {
   return {layout.index_of_shard(entry.shard), entry.epoch, entry.version, entry.servers,
@@ -152,7 +133,7 @@ Accepted Splitter::set_candidates(CallId id, SetCandidatesCall call,
   std::vector<uint32_t> shards;
   shards.reserve(call.entries.size());
   for (const SetCandidatesCall::Entry& entry : call.entries) {
-    if (Accepted sound = check_list(layout, entry, !call.primary); !sound) return sound;
+    if (Accepted sound = check_list(layout.servers(), entry, !call.primary); !sound) return sound;
     if (entry.unchanged && (call.primary || !entry.servers.empty())) {
       return invalid("shard {} is `unchanged`, which needs `force` and no servers", entry.shard);
     }
