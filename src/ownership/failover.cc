@@ -31,6 +31,13 @@ Epoch last_epoch_in_reach(const Table& table) {
   return epoch;
 }
 
+// It is the only one of a shard's instances that a pin can decide. So a view has at most one pin
+// for each shard, and fits in a record however many epochs have proposals.
+Epoch first_open_after(const Table& table, Epoch epoch, uint32_t index) {
+  while (table.early_value(++epoch, index)) continue;
+  return epoch;
+}
+
 // As in a seal, no proposal wins for a drained server.
 std::vector<View::Pin> pins_for(const Table& table, const View& view,
                                 const std::function<Proposals(Epoch)>& proposals) {
@@ -39,8 +46,8 @@ std::vector<View::Pin> pins_for(const Table& table, const View& view,
     const Row row = table.row_at(proposal.index);
     const bool is_orphan =
         row.is_ended || view.of(row.value.primary).is_gone || view.has_restarted(row.value.primary);
-    return is_orphan && row.epoch < epoch && table.allows(proposal) &&
-           !table.refused().bars(epoch, proposal);
+    return is_orphan && epoch == first_open_after(table, row.epoch, proposal.index) &&
+           table.allows(proposal) && !table.refused().bars(epoch, proposal);
   };
   std::vector<View::Pin> pins;
   const Epoch last = std::min(last_epoch_in_reach(table), view.furthest);

@@ -139,6 +139,20 @@ TEST_F(FailoverTest, Rule2LetsTheFirstWaitingProposalForAnEligiblePrimaryWin) {
   EXPECT_EQ(table.in_force(1), in(8, kQ));
 }
 
+TEST_F(FailoverTest, PinsOnlyTheInstanceThatAnOrphanCanBeGiven) {
+  for (uint64_t epoch = 8; epoch < 60; ++epoch) {
+    decide_at_once(epoch, {kP, 1});
+    proposals[epoch] = {{1, {kR, 2}}};
+  }
+  proposals[60] = {{0, {kR, 3}}};
+  lives[kP] = Life::kDead;
+  const auto held = [&](Epoch epoch) { return Proposals{proposals[epoch.value]}; };
+  EXPECT_EQ(make_failover(table, servers(), held, furthest).value().pins.size(), 2);
+  fail_over();
+  EXPECT_EQ(table.in_force(0), in(60, kR, 3));
+  EXPECT_EQ(table.in_force(1), in(8, kR, 2));
+}
+
 TEST_F(FailoverTest, Rule2LeavesNothingForAProposalThatComesLater) {
   lives[kP] = Life::kDead;
   fail_over();
