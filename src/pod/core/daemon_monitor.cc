@@ -36,7 +36,7 @@ tl::expected<void, Rejection> DaemonMonitor::take(const KeepAliveCall& call) {
 
   // Daemons that hang together must all be suspect before the first is late. One that calls seldom
   // is given longer, or it would be suspected between any two calls.
-  const Instant arrival = std::max(heard_, clock_.from_monotonic(clock_.monotonic() - call.age));
+  const Instant arrival = std::max(heard_, clock_.instant_of_past(clock_.time() - call.age));
   const Duration gap = own_.is_calling() ? arrival - heard_ : 0ns;
   heard_ = arrival;
   ttl_ = call.ttl;
