@@ -186,9 +186,9 @@ std::map<std::string, Survey> examine_all(const std::vector<NamedStatus>& pods) 
       if (pods[i].status) surveys.at(pods[i].name) = examine(*pods[i].status, pods[i].options);
     }
   };
-  std::vector<std::thread> workers(kMostAtOnce);
-  for (std::thread& worker : workers) worker = std::thread(work);
-  for (std::thread& worker : workers) worker.join();
+  std::vector<std::jthread> workers(kMostAtOnce);
+  for (std::jthread& worker : workers) worker = std::jthread(work);
+  for (std::jthread& worker : workers) worker.join();
   return surveys;
 }
 

@@ -58,6 +58,11 @@ def test_a_bad_set_stops_the_good_ones_of_its_request(pod, serve):
         assert now.servers == first.servers
 
 
+def test_a_resume_whose_event_numbers_would_wrap_round_is_refused(pod):
+    hello = {"server": SERVER, "ttl_ms": 1000, "resume": bytes([7, 1, 1] + [255] * 9 + [1])}
+    expect_refusal(pod.call("Serve", iter([pb.ServeRequest(hello=hello)]), SERVER))
+
+
 def test_a_bad_first_request_ends_no_other_run(serve):
     requests, events = serve()
     held = next(event for event in events if event.kind == event.GAINED)

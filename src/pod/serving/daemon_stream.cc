@@ -11,7 +11,10 @@ Accepted DaemonStream::open(CallId id, const ServeCall& call, ServeSink sink) {
   const bool is_new = call.resume.empty();
   const uint64_t new_life = mix(call.nonce != 0 ? call.nonce : mix(context_.seed) + id.value);
   const std::optional<Place> place = is_new ? Place{new_life} : decode<Place>(call.resume);
-  if (!place) return invalid("`resume` must be empty, or the last that a response has brought");
+  // No run comes near so many events, and their numbers must never wrap round.
+  if (!place || place->events > uint64_t{INT64_MAX}) {
+    return invalid("`resume` must be empty, or the last that a response has brought");
+  }
   const KeepAliveCall well{call.ttl, call.server, place->life, false, place->first_stamp};
   if (Accepted taken = daemons_.take(well); !taken) return taken;
 
