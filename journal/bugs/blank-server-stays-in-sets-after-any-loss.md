@@ -8,4 +8,4 @@
 
 **Fix.** The group's leader chooses the sets to change, and knows which are still in doubt.
 
-**Test.** `test_a_forced_replacement_leaves_a_set_whose_doubt_has_ended`.
+**Test.** `test_a_forced_replacement_leaves_every_set_and_ends_no_doubt`.

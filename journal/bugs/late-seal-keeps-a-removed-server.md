@@ -6,4 +6,4 @@
 
 **Fix.** `Assigner::next_seal` asks the roster too. It looks at no row unless a list or a set may have dropped a primary.
 
-**Test.** `DroppedPrimary.ThatWasRemovedKeepsAValueDecidedAtOnceForOneEpochOnly`, which failed before.
+**Test.** `DroppedPrimary.IsRemovedOnlyAfterItsValueDecidedAtOnceThoughThatIsSealedLate`, which failed before.

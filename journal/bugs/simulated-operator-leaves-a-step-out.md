@@ -12,6 +12,6 @@
 
 **Fix.** The operator takes the vouch that is offered, after which the pod must ask for the recovery. And it keeps a promised server in the set, beside the new copy. Nothing is excused, and no deadline has moved.
 
-**Test.** `Recovery.IsAskedForOnceAVouchHasEndedAWaitThatHidADamagedLog`, `LastCopies.AnOperatorEndsARemovalThoughADistantValueNamesTheServer`, and both seeds.
+**Test.** `Recovery.IsAskedForOnceAVouchHasEndedAWaitThatHidADamagedLog`, `LastCopies.AnOperatorEndsARemovalOnceADistantValueThatNamesTheServerHasPassed`, and both seeds.
 
 **Cost.** None. The offer still says that a vouch resumes the group, which it cannot know of a log that it has not read.

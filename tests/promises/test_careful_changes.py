@@ -53,7 +53,7 @@ def test_a_replacement_takes_a_last_copy_only_by_force_and_leaves_the_other_sets
     assert pod.settles([7, 8]) == [(3, 0), (1, 0)]
 
 
-def test_a_forced_replacement_leaves_a_set_whose_doubt_has_ended(make_pod, restore, tmp_path):
+def test_a_forced_replacement_leaves_every_set_and_ends_no_doubt(make_pod, restore, tmp_path):
     pod = make_pod(**SLOW_TO_SUSPECT)
     pod.decided(1)
     keep(pod, 7, [3, 1])
@@ -65,7 +65,9 @@ def test_a_forced_replacement_leaves_a_set_whose_doubt_has_ended(make_pod, resto
         lambda: not server(restored, "replace", 3, "--force", check=False).returncode, "it is"
     )
     follow_programs(restored)
-    assert (candidates(restored, 7), candidates(restored, 8)) == ([3, 1], [1])
+    assert (candidates(restored, 7), candidates(restored, 8)) == ([1], [1])
+    listed = restored.call("GetCandidates", pb.GetCandidatesRequest(shards=[7, 8])).candidates
+    assert [each.in_doubt for each in listed] == [True, False]
 
 
 def test_a_command_that_is_refused_has_changed_nothing(make_pod, tmp_path):
