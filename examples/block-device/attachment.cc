@@ -29,9 +29,8 @@ constexpr char kReplaced[] =
     "was written by another client while this one had requests waiting. Let one client write at a "
     "time, over one connection. Attach this one anew if it is to write again";
 
-template <typename T>
-void raise_to(std::atomic<T>& most, T value) {
-  for (T seen = most; seen < value && !most.compare_exchange_weak(seen, value);) {
+void raise_to(std::atomic<Clock::time_point>& most, Clock::time_point value) {
+  for (Clock::time_point seen = most; seen < value && !most.compare_exchange_weak(seen, value);) {
   }
 }
 
@@ -123,7 +122,9 @@ bool Attachment::write_in_turn(uint64_t offset, const std::string& data) {
 // A client that has left gets one try, since it may have left in good order.
 std::optional<Message> Attachment::call(const Message& request, Clock::time_point deadline) {
   const auto began = Clock::now();
-  const uint64_t most_writes = export_.most_writes;
+  std::unique_lock lock(export_.mutex);
+  const Version seen = export_.newest;
+  lock.unlock();
   std::optional<Message> reply;
   while (true) {
     if (request.header.kind == Kind::kClientWrite && is_replaced()) {
@@ -147,10 +148,14 @@ std::optional<Message> Attachment::call(const Message& request, Clock::time_poin
     return fail(
         "was deleted. To reach the one that has its number, start a gateway with its `born`");
   }
-  if (reply->header.version.writes < most_writes) {
-    return fail("has gone back in time: every copy in sync has old files");
+  const Version version = reply->header.version;
+  const uint64_t kept = seen.epoch < version.epoch ? reply->header.inherited : version.writes;
+  if (kept < seen.writes) export_.has_gone_back = true;
+  if (export_.has_gone_back) {
+    return fail("has lost writes that this gateway saw. Check it, and start the gateway again");
   }
-  raise_to(export_.most_writes, reply->header.version.writes);
+  lock.lock();
+  export_.newest = std::max(export_.newest, version);
   return reply;
 }
 

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <chrono>
+#include <mutex>
 #include <optional>
 #include <string>
 
@@ -12,7 +13,9 @@ namespace block {
 // What a gateway's clients of one volume have in common.
 struct Export {
   const Volume& volume;
-  std::atomic<uint64_t> most_writes = 0;  // That a primary has told of.
+  std::mutex mutex;
+  Version newest;  // That a primary has told of. The mutex guards it.
+  std::atomic<bool> has_gone_back = false;
   // The latest time at which a client that then went on to write is known to have lived.
   std::atomic<std::chrono::steady_clock::time_point> writer_alive_at{};
 };

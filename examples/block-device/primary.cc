@@ -83,12 +83,18 @@ Message Primary::serve(const Message& request) {
     last_write_ = {asked.offset, static_cast<uint32_t>(request.data.size()), {version_}};
     ++version_.writes;
     const bool done = write(asked.offset, request.data) && has_enough_copies();
-    return {{.kind = done ? Kind::kDone : Kind::kRefused, .version = version_}};
+    return {{.kind = done ? Kind::kDone : Kind::kRefused,
+             .inherited = inherited_,
+             .version = version_}};
   }
   auto data = read(asked.offset, asked.length);
   if (!data || (is_write && !has_enough_copies())) return {{.kind = Kind::kRefused}};
   const Kind kind = is_write ? Kind::kOtherVersion : Kind::kDone;
-  return {{.kind = kind, .ticket = ticket_, .version = version_, .quiet_ms = last_write_.age_ms()},
+  return {{.kind = kind,
+           .inherited = inherited_,
+           .ticket = ticket_,
+           .version = version_,
+           .quiet_ms = last_write_.age_ms()},
           std::move(*data)};
 }
 
@@ -132,6 +138,7 @@ bool Primary::in_charge() {
   if (is_new) {
     copies_.clear();
     unreached_.clear();
+    inherited_ = UINT64_MAX;
     longest_wait_ = kFirstLongestWait;
   }
   if (!copies_.empty()) follow(tenure);
@@ -252,6 +259,7 @@ bool Primary::take_over(const tenure_set& listed, Clock::duration patience) {
 
 void Primary::go_on_from(const Peer& copy) {
   const Header& best = copy.reply.header;
+  inherited_ = std::min(inherited_, best.version.writes);
   if (std::exchange(version_, best.version) == best.version && !best.restarted) return;
   last_write_ = {best.offset, best.length};
   last_write_.done_by = copy.heard - std::chrono::milliseconds(best.quiet_ms);
@@ -339,6 +347,7 @@ bool Primary::begin_anew(bool is_new) {
   copies_[0].in_sync = true;
   // The file first, or a crash would leave a volume that has a set and only blank copies.
   version_ = {.epoch = token_};
+  inherited_ = 0;
   last_write_ = {};
   return write(0, "") && publish();
 }

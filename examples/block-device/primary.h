@@ -118,6 +118,9 @@ class Primary {
   uint64_t takeovers_ = 0;
   std::vector<Peer> copies_;  // In sync, or being refilled. Empty: it is not in charge.
   Version version_;
+  // The lowest count that it has taken over in this tenure. A higher one from an earlier tenure is
+  // of writes that the volume has lost.
+  uint64_t inherited_ = 0;
   LastWrite last_write_;
   uint32_t ticket_ = 0;            // It changes whenever a new client may have come.
   std::vector<uint32_t> members_;  // Of the pod's set.

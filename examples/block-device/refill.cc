@@ -81,8 +81,9 @@ void Primary::spare_those_ahead(std::vector<Peer>& returned) {
   std::vector<uint32_t> spared;
   std::vector<Peer> unmarked;
   for (Peer& copy : std::exchange(returned, {})) {
-    const bool is_ahead =
-        copy.is_spared() || copy.reply.header.version.writes > version_.writes + 1;
+    const Version found = copy.reply.header.version;
+    const uint64_t had = found.epoch < token_ ? inherited_ : version_.writes;
+    const bool is_ahead = copy.is_spared() || found.writes > had + 1;
     if (copy.in_sync || !is_ahead) {
       returned.push_back(std::move(copy));
       continue;

@@ -68,7 +68,10 @@ enum class Kind : uint32_t {
 struct Header {
   Kind kind = Kind::kRefused;
   uint32_t volume = 0;
-  uint64_t offset = 0;
+  union {
+    uint64_t offset = 0;
+    uint64_t inherited;  // In a primary's reply: the count of writes that its tenure began with.
+  };
   uint32_t length = 0;  // To read, or to digest.
   union {
     uint32_t restarted = 0;  // In the reply to kFence: 1 if its files may be old. See copy.h.

@@ -3,6 +3,7 @@
 import struct
 import time
 
+import nbd
 import pytest
 import tenure_pb2 as pb
 from local_pod import SLOW_TO_SUSPECT, eventually
@@ -142,6 +143,51 @@ def test_a_spared_file_stays_so_through_writes_and_restarts(rig, register):
     file.rename(file.with_suffix(".kept"))
     rig.mend()
     register.check()
+
+
+@pytest.mark.parametrize("has_noticed", [True, False])
+def test_later_writes_do_not_hide_that_a_volume_went_back(rig, register, has_noticed):
+    snapshot = rig.file(HOMES[0], VOLUME).read_bytes()
+    for _ in range(3):
+        register.write()
+    kill_at_once(rig, HOMES)
+    for server in HOMES:
+        rig.file(server, VOLUME).write_bytes(snapshot)
+    rig.mend()
+    if has_noticed:
+        with pytest.raises(nbd.Error):
+            Disk(rig.uris[VOLUME]).read()
+    other = Disk(rig.other_uris[VOLUME])
+    for _ in range(5):
+        other.write(99)
+    with pytest.raises(nbd.Error):
+        Disk(rig.uris[VOLUME]).read()
+    assert Disk(rig.start_gateway()[VOLUME]).read() == 99
+
+
+def test_a_file_is_spared_though_the_volume_has_passed_it_unseen(rig, register):
+    *old, late = HOMES
+    snapshot = rig.file(late, VOLUME).read_bytes()
+    for _ in range(3):
+        register.write()
+    kill_at_once(rig, HOMES)
+    whole = rig.file(late, VOLUME).read_bytes()
+    rig.erase(late, VOLUME)
+    for server in old:
+        rig.file(server, VOLUME).write_bytes(snapshot)
+        rig.daemons[server].start()
+    eventually(lambda: rig.primary(VOLUME) in old, "one of them is the primary")
+    rig.mend()
+    other = Disk(rig.other_uris[VOLUME])
+    for _ in range(5):
+        other.write(99)
+    drop(rig, late)
+    rig.file(late, VOLUME).write_bytes(whole)
+    rig.daemons[late].start()
+    eventually(
+        lambda: "move the files" in rig.log() or late in rig.candidates(VOLUME), "it is seen"
+    )
+    assert rig.file(late, VOLUME).read_bytes() == whole
 
 
 def test_a_failover_keeps_the_second_copy_though_it_is_slow_to_connect(rig, register):
