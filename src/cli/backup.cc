@@ -215,6 +215,16 @@ class Backup {
 };
 
 Exit run(const Flags& flags, Target target) {
+  const auto status = target.client.status();
+  if (!status) return complain(status.error());
+  // The file would bear this program's format. An older pod's release would refuse it, and a newer
+  // pod's records would pass for readable.
+  if (status->record_format() != pod::kNewestFormat) {
+    return complain(Exit::kFailed,
+                    fmt::format("no backup was made: the pod writes format {}, and this program "
+                                "format {}. Use the `tenure` of the release that the pod runs",
+                                status->record_format(), pod::kNewestFormat));
+  }
   const auto pod = target.client.describe();
   if (!pod) return complain(pod.error());
   const auto settings = server::PodFile::parse(pod->pod_toml(), "the pod's pod.toml");

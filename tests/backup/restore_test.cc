@@ -100,6 +100,15 @@ TEST_F(Files, KeepTheChangesThatAreUnderWay) {
   EXPECT_TRUE(std::get<Closing>(last).map == map);
 }
 
+TEST_F(Files, TwoWritersWithOneProcessIdShareNoFile) {
+  const auto first = write("full", {.version = 1}, nullptr, {0, 100});
+  const auto second = write("full", {.version = 2});
+  for (Writer* writer : {first.get(), second.get()}) {
+    EXPECT_TRUE(writer->finish());
+    EXPECT_TRUE(read_parts(path_of("full"), [](Part&) { return Result<>(); }));
+  }
+}
+
 TEST_F(Files, TheLastBeforeAnUpgradeIsKept) {
   ASSERT_TRUE(write("full", {.version = 1})->finish());
   constexpr int kVersionOfEntries = 12;

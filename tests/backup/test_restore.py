@@ -13,6 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 import grpc
 import pytest
 import tenure_pb2 as pb
+import tenure_pb2_grpc
 from local_pod import (
     LOG_START,
     SLOW_TO_SUSPECT,
@@ -551,3 +552,20 @@ def test_an_old_figure_excuses_no_loss_beyond_the_base(make_pod, file):
     lost_bytes = json.loads(flawed.stdout)["lost_bytes"]
     assert flawed.returncode == 1 and lost_bytes > 0
     pod.cli("backup", file, "--since", full, "--accept-lost", lost_bytes)
+
+
+def test_a_pod_of_another_format_is_left_to_its_own_release(file):
+    class OldPod(tenure_pb2_grpc.TenureServicer):
+        def Ping(self, request, context):
+            return pb.PingResponse(ready=True)
+
+        def Status(self, request, context):
+            return pb.StatusResponse(record_format=3)
+
+    server = grpc.server(ThreadPoolExecutor(2))
+    tenure_pb2_grpc.add_TenureServicer_to_server(OldPod(), server)
+    port = server.add_insecure_port("127.0.0.1:0")
+    server.start()
+    done = tenure("backup", file, "--server", f"127.0.0.1:{port}", "--token", "any", check=False)
+    server.stop(0)
+    assert done.returncode == 1 and "writes format 3" in done.stderr and not file.exists()

@@ -246,8 +246,10 @@ Result<std::unique_ptr<Writer>> Writer::open(server::Path path, Inventory of_bas
   if (exists(path, ignored) && !is_regular_file(path, ignored)) {
     return fail("{} is not a plain file; name the file to write", path.string());
   }
-  auto file = disk::File::open(fmt::format("{}.{}.partial", path.string(), ::getpid()),
-                               O_WRONLY | O_CREAT | O_TRUNC);
+  // Two runs in containers may have the same process id.
+  auto file =
+      disk::File::open(fmt::format("{}.{:016x}.partial", path.string(), server::random_id()),
+                       O_WRONLY | O_CREAT | O_EXCL);
   if (!file) return tl::unexpected(file.error());
   std::unique_ptr<Writer> writer(new Writer(std::move(path), *std::move(file)));
   writer->bytes_ = kHeadBytes;
