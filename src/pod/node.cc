@@ -160,6 +160,8 @@ void Node::recall_runs(std::vector<DaemonRun> runs) {
 
 void Node::recall_waits(ByteView waits) { parts_->wait_keeper.recall(waits); }
 
+void Node::recall_watermarks(ByteView watermarks) { parts_->watermarks.recall(watermarks); }
+
 void Node::resume(CallId watch) {
   parts_->watches.resume(watch);
   parts_->daemon_stream.resume(watch);

@@ -72,7 +72,7 @@ struct Node::Parts {
   CallIds call_ids;
 
   Memories memories{tuning, clock, host_clocks, network, mix(context.seed + 2)};
-  Watermarks watermarks{context, network};
+  Watermarks watermarks{context, network, observer};
   Batcher batcher{context, network, memories, watermarks, std::bind_front(&Parts::deliver, this)};
   Prober prober{layout, context.pace, clock, context.self};
   Ring ring{layout, membership, prober, context.home};

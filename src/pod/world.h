@@ -48,6 +48,8 @@ class Observer {
   virtual void on_runs(const std::vector<DaemonRun>&) {}
   // For how long it has waited for which memories. Likewise, for Node::recall_waits.
   virtual void on_waits(ByteView /*waits*/) {}
+  // How far it knows logs to be decided. For Node::recall_watermarks, also after a power cut.
+  virtual void on_watermarks(ByteView /*watermarks*/) {}
   // The process goes by a newer map from now on, and may send to the servers that it adds.
   virtual void on_map(const Layout& layout) = 0;
   // The map was restarted from one that lacks servers which this process knows of. It cannot forget

@@ -92,26 +92,31 @@ Result<pod::Layout> first_layout(const Config& config, const pod::Layout& given,
 }
 
 // Keeps the order of the storage daemon's runs, and the process's waits, for the next start. They
-// end with the machine, so the files are in RAM.
+// end with the machine, so the files are in RAM. The watermarks must outlast it.
 class RunKeeper : public EventLog {
  public:
   explicit RunKeeper(const Config& config)
       : runs_(config.server.daemon_runs(), config.pod.id.value),
-        waits_(config.server.process_waits(), config.pod.id.value) {}
+        waits_(config.server.process_waits(), config.pod.id.value),
+        watermarks_(config.server.watermarks(), config.pod.id.value, KeptFile::Writing::kInPlace) {}
 
   void on_runs(const std::vector<pod::DaemonRun>& runs) override { runs_.keep(runs); }
   void on_waits(ByteView waits) override { waits_.keep(Bytes(waits)); }
+  void on_watermarks(ByteView watermarks) override { watermarks_.keep(Bytes(watermarks)); }
   void recall(fabric::ProcessDriver& driver) {
     // Ahead, as calls of KeepAlive are, of which none may come first.
-    driver.submit_ahead([runs = runs_.recall(), waits = waits_.read()](pod::Node& node) {
+    driver.submit_ahead([runs = runs_.recall(), waits = waits_.read(),
+                         watermarks = watermarks_.read()](pod::Node& node) {
       node.recall_runs(runs);
       if (waits) node.recall_waits(*waits);
+      if (watermarks) node.recall_watermarks(*watermarks);
     });
   }
 
  private:
   RunFile runs_;
   KeptFile waits_;
+  KeptFile watermarks_;
 };
 
 // Passes each new pod map on to the fabric, to the other threads and to the next start.

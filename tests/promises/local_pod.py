@@ -247,6 +247,12 @@ class LocalPod:
             process.wipe()
             process.start()
 
+    def await_kept_watermarks(self, server):
+        """Waits until that process's file has all that it knows now. One write may be under way."""
+        read = lambda: [file.read_bytes() for file in self.processes[server].dir.glob("watermarks")]
+        for _ in range(2):
+            eventually(lambda before=read(): read() != before, "it has been written")
+
     def ram_dir(self):
         return Path(tomllib.loads(Path(self.memories[0].command[-1]).read_text())["ram_dir"])
 

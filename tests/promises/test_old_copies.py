@@ -159,3 +159,15 @@ def test_a_leader_that_wakes_among_old_copies_refuses_or_loses_nothing(make_pod,
         pod.restart_processes()
         for epoch in pod.ledger.decided():
             pod.decided(epoch, served)
+
+
+def test_a_process_that_has_restarted_still_exposes_old_copies(make_pod):
+    pod, lost = outgrow_copies(make_pod)
+    pod.await_kept_watermarks(0)
+    kill_memories(pod, restarting=pod.processes)
+    swap_disks_and_copies(pod)
+    for process in pod.processes[1:]:
+        process.wipe()
+    pod.restart_dead()
+    eventually(lambda: all(map(refuses, pod.status().groups)), "every group asks for a recovery")
+    assert outcomes_of(pod.read(lost)) == {pb.OUTCOME_UNAVAILABLE}

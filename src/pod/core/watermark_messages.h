@@ -23,7 +23,11 @@ struct WatermarkRequest {
 struct WatermarkNews {
   uint64_t answers = 0;  // The id of the request, if there was one.
   std::vector<GroupWatermark> watermarks;
-  TENURE_FIELDS(answers, watermarks)
+  std::vector<GroupWatermark> recalled;  // From the file of an earlier run, so a little behind.
+  // In an answer, those that the sender has followed. Otherwise, those in which it has just
+  // decided.
+  std::vector<GroupId> followed;
+  TENURE_FIELDS(answers, watermarks, recalled, followed)
 };
 
 }  // namespace tenure::pod

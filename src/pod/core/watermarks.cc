@@ -9,11 +9,14 @@ namespace {
 // Beside its cell-mates. If every process that starts asked all the others, a mass restart would
 // cost by the square of the pod.
 constexpr uint32_t kOthersAskedAtStart = 64;
+// A recovery that follows a restart gives up this much more, and each write costs a sync.
+constexpr Duration kKeepEvery = 4s;
+constexpr Duration kLongestWrite = 1s;
 
 }  // namespace
 
-Watermarks::Watermarks(const Context& context, Network& network)
-    : context_(context), network_(network) {
+Watermarks::Watermarks(const Context& context, Network& network, Observer& observer)
+    : context_(context), network_(network), observer_(observer) {
   // In a pod that has yet to tick, every process is new, and none has anything to tell.
   if (context.current_epoch() == Epoch(0)) return;
   const auto groups = context.layout.groups_in(context.home);
@@ -37,29 +40,106 @@ GroupWatermark Watermarks::with_checksum(GroupId group,
 
 void Watermarks::raise(GroupId group, const consensus::Watermark& watermark) {
   known_[group] = with_checksum(group, of(group).watermark.raised_to(watermark));
-  untold_.insert(group);
+  // Only a decision brings a mark. An inquiry finds records, which may be old.
+  untold_[group] |= watermark.mark != 0;
+  if (watermark.mark != 0 && group != kMapGroup) followed_.insert(group);
 }
 
-void Watermarks::take(const GroupWatermark& told) {
-  const consensus::Watermark known = of(told.group).watermark;
+consensus::Watermark Watermarks::highest(GroupId group) const {
+  const auto recalled = recalled_.find(group);
+  const consensus::Watermark known = of(group).watermark;
+  return recalled == recalled_.end() ? known : known.raised_to(recalled->second.watermark);
+}
+
+uint64_t Watermarks::epochs_between_writes() const {
+  return std::max<uint64_t>(kKeepEvery / context_.layout.shape().epoch, 1);
+}
+
+Epoch Watermarks::may_have_reached(GroupId group) const {
+  const auto recalled = recalled_.find(group);
+  if (recalled == recalled_.end()) return {};
+  return Epoch(recalled->second.watermark.mark + epochs_between_writes() +
+               kLongestWrite / context_.layout.shape().epoch);
+}
+
+Watermarks::Unaccounted Watermarks::unaccounted_for(GroupId group) const {
+  std::map<ServerId, bool> answers;
+  if (const auto found = answers_.find(group); found != answers_.end()) answers = found->second;
+  answers[context_.self] = followed_.contains(group);
+  Unaccounted unaccounted;
+  for (const auto& [server, has_followed] : answers) unaccounted.has_any_followed |= has_followed;
+  const Layout& layout = context_.layout;
+  for (const ServerId id : layout.servers_in(layout.cell_of(group))) {
+    if (layout.is_removed(id)) continue;
+    if (!answers.contains(id)) {
+      unaccounted.silent.insert(id);
+    } else if (!answers[id]) {
+      unaccounted.forgetful.insert(id);
+    }
+  }
+  return unaccounted;
+}
+
+void Watermarks::recall(ByteView kept) {
+  for (const GroupWatermark& one :
+       decode<std::vector<GroupWatermark>>(kept).value_or(std::vector<GroupWatermark>())) {
+    merge(recalled_, one);
+    followed_.insert(one.group);
+  }
+}
+
+// It goes by epochs and not by time, so that a leap of the clocks is written at once.
+void Watermarks::keep() {
+  const auto is_due = [&](GroupId group) {
+    const auto kept = kept_marks_.find(group);
+    return kept == kept_marks_.end() ||
+           highest(group).mark >= kept->second + epochs_between_writes();
+  };
+  if (std::ranges::none_of(followed_, is_due)) return;
+  std::vector<GroupWatermark> all;
+  for (const GroupId group : followed_) {
+    all.push_back(with_checksum(group, highest(group)));
+    kept_marks_[group] = all.back().watermark.mark;
+  }
+  observer_.on_watermarks(encode(all));
+}
+
+void Watermarks::merge(std::map<GroupId, GroupWatermark>& into, const GroupWatermark& told) const {
+  const auto found = into.find(told.group);
+  const consensus::Watermark known =
+      found == into.end() ? consensus::Watermark() : found->second.watermark;
   const consensus::Watermark raised = known.raised_to(told.watermark);
   if (raised == known || planted(Bug::kIgnorePeersWatermarks)) return;
   if (with_checksum(told.group, told.watermark).checksum != told.checksum) return;
-  known_[told.group] = with_checksum(told.group, raised);
+  into[told.group] = with_checksum(told.group, raised);
 }
+
+void Watermarks::take(const GroupWatermark& told) { merge(known_, told); }
 
 void Watermarks::take(ServerId from, const WatermarkRequest& request) {
   WatermarkNews answer{request.id};
   for (const GroupId group : std::set(request.groups.begin(), request.groups.end())) {
     if (known_.contains(group)) answer.watermarks.push_back(of(group));
+    if (recalled_.contains(group)) answer.recalled.push_back(recalled_.at(group));
+    if (followed_.contains(group)) answer.followed.push_back(group);
   }
   send(from, encode(Item(std::move(answer))));
 }
 
 void Watermarks::take(ServerId from, const WatermarkNews& news) {
   for (const GroupWatermark& told : news.watermarks) take(told);
+  for (const GroupWatermark& told : news.recalled) merge(recalled_, told);
+  const auto is_followed = [&](GroupId group) {
+    return std::ranges::count(news.followed, group) > 0;
+  };
+  if (news.answers == 0) {
+    for (const GroupId group : context_.layout.groups_in(context_.home)) {
+      if (is_followed(group)) followed_.insert(group);
+    }
+  }
   const auto round = rounds_.find(news.answers);
   if (round == rounds_.end()) return;
+  for (const GroupId group : round->second.groups) answers_[group][from] = is_followed(group);
   round->second.unheard.erase(from);
   const auto is_unheard = [&](ServerId mate) { return round->second.unheard.contains(mate); };
   if (news.answers == first_id_ &&
@@ -76,6 +156,7 @@ void Watermarks::ask_peers(GroupId group, Lifetime::Watch caller, std::function<
 
 void Watermarks::beat() {
   if (!untold_.empty()) tell_peers();
+  keep();
   if (!next_round_.groups.empty()) begin_round();
   for (auto next = rounds_.begin(); next != rounds_.end();) {
     auto& [id, round] = *next++;
@@ -93,7 +174,10 @@ bool Watermarks::is_peer(ServerId server) const {
 
 void Watermarks::tell_peers() {
   WatermarkNews news;
-  for (const GroupId group : std::exchange(untold_, {})) news.watermarks.push_back(of(group));
+  for (const auto& [group, has_decided] : std::exchange(untold_, {})) {
+    news.watermarks.push_back(of(group));
+    if (has_decided) news.followed.push_back(group);
+  }
   const Bytes message = encode(Item(std::move(news)));
   const Layout& layout = context_.layout;
   for (const ServerId mate : layout.servers_in(context_.home)) {

@@ -18,11 +18,33 @@ namespace tenure::pod {
 // cell-mates of its own within a beat, and the other servers in turn. When it starts it asks its
 // cell-mates and some dozens of others about its cell's groups. For an Inquiry it asks all. Nothing
 // here depends on who is thought to be alive or to lead.
+//
+// A process has *followed* a group once it has seen that decide. Its watermark is then above all
+// that its server ever decided there. It keeps those watermarks in a file, so that a restart
+// forgets only the last seconds. Without the file it works as well, but a recovery must ask the
+// operator.
 class Watermarks {
  public:
-  Watermarks(const Context& context, Network& network);
+  // The processes of a group's cell that may have led it further than is known.
+  struct Unaccounted {
+    std::set<ServerId> silent;
+    std::set<ServerId> forgetful;
+    bool has_any_followed = false;
+  };
 
+  Watermarks(const Context& context, Network& network, Observer& observer);
+
+  // By the processes that run.
   GroupWatermark of(GroupId group) const;
+  // By their earlier runs too.
+  consensus::Watermark highest(GroupId group) const;
+  // The highest epoch that an earlier run may have seen settled after it last wrote its file.
+  Epoch may_have_reached(GroupId group) const;
+  // By the answers since forget_answers().
+  Unaccounted unaccounted_for(GroupId group) const;
+  void forget_answers(GroupId group) { answers_.erase(group); }
+  // What the observer of this server's last process was last told.
+  void recall(ByteView kept);
   // By what this process has seen for itself.
   void raise(GroupId group, const consensus::Watermark& watermark);
   // Calls back in a later step, once all servers have answered or Pace::inquiry has passed.
@@ -49,6 +71,9 @@ class Watermarks {
 
   GroupWatermark with_checksum(GroupId group, const consensus::Watermark& watermark) const;
   bool is_peer(ServerId server) const;
+  void merge(std::map<GroupId, GroupWatermark>& into, const GroupWatermark& told) const;
+  uint64_t epochs_between_writes() const;
+  void keep();
   void tell_peers();
   void begin_round();
   void ask(uint64_t id, Round& round);
@@ -57,8 +82,13 @@ class Watermarks {
 
   const Context& context_;
   Network& network_;
+  Observer& observer_;
   std::map<GroupId, GroupWatermark> known_;
-  std::set<GroupId> untold_;
+  std::map<GroupId, GroupWatermark> recalled_;
+  std::set<GroupId> followed_;
+  std::map<GroupId, uint64_t> kept_marks_;
+  std::map<GroupId, std::map<ServerId, bool>> answers_;  // Whether each has followed the group.
+  std::map<GroupId, bool> untold_;                       // Whether this process has decided there.
   uint64_t turn_ = context_.self.value;
   std::set<GroupId> first_asked_;  // Until its cell-mates have answered, or that round ends.
   Round next_round_;

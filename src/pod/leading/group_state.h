@@ -121,9 +121,7 @@ class GroupState : public consensus::Environment {
     return context_.layout.map().keeps_memory_of(memory, context_.clock.time());
   }
   consensus::Waits& waits() override { return services_.waits[group()]; }
-  consensus::Watermark watermark() const override {
-    return services_.watermarks.of(group()).watermark;
-  }
+  consensus::Watermark watermark() const override { return services_.watermarks.highest(group()); }
   void raise_watermark(const consensus::Watermark& to) override {
     services_.watermarks.raise(group(), to);
   }

@@ -73,6 +73,16 @@ Result<> write_file(const Path& file, std::string_view text, Readers readers) {
   return fail("cannot write {}: {}", file.string(), why);
 }
 
+Result<> overwrite_file(const Path& file, std::string_view text) {
+  const Descriptor out(::open(file.c_str(), O_WRONLY | O_CLOEXEC));
+  if (!out) return write_file(file, text);
+  if (::write(out.get(), text.data(), text.size()) == std::ssize(text) &&
+      ::ftruncate(out.get(), std::ssize(text)) == 0 && ::fdatasync(out.get()) == 0) {
+    return {};
+  }
+  return fail("cannot write {}: {}", file.string(), last_error());
+}
+
 Result<> make_folder(const Path& folder) {
   std::error_code error;
   if (!folder.has_relative_path() || std::filesystem::is_directory(folder, error)) return {};

@@ -24,6 +24,10 @@ Result<std::string> as_text(std::string_view bytes, const Path& file);
 // waits until it is on disk. Makes its folder if need be.
 Result<> write_file(const Path& file, std::string_view text, Readers readers = Readers::kAnyone);
 
+// The same in place, for a file that is written often and has a checksum. It needs one sync of data
+// and leaves no draft for a copy of the folder to stumble on, but a power cut may tear it.
+Result<> overwrite_file(const Path& file, std::string_view text);
+
 // Makes the folder and those above it, if need be, so that they outlast a power cut.
 Result<> make_folder(const Path& folder);
 // Likewise, and shuts other users out. Refuses one that another user made, as any can in /dev/shm.

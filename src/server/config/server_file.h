@@ -50,6 +50,7 @@ struct ServerFile {
   std::string to_toml() const;
 
   Path newest_map() const { return process_dir / "map"; }
+  Path watermarks() const { return process_dir / "watermarks"; }
   Path witness() const { return ram_dir / fmt::format("memory-{}.witness", id); }
   Path process_lock() const { return ram_dir / fmt::format("process-{}.life", id); }
   Path daemon_runs() const { return ram_dir / fmt::format("process-{}.runs", id); }

@@ -13,7 +13,8 @@ constexpr Duration kPauseAfterFailedWrite = 10s;
 
 }  // namespace
 
-KeptFile::KeptFile(Path file, uint64_t seed) : file_(std::move(file)), seed_(seed) {}
+KeptFile::KeptFile(Path file, uint64_t seed, Writing writing)
+    : file_(std::move(file)), seed_(seed), writing_(writing) {}
 
 KeptFile::~KeptFile() { stop(); }
 
@@ -48,7 +49,9 @@ void KeptFile::keep(std::string contents) {
 }
 
 bool KeptFile::write(const std::string& contents) const {
-  const Result<> written = write_file(file_, seal_of(contents) + contents);
+  const std::string sealed = seal_of(contents) + contents;
+  const Result<> written =
+      writing_ == Writing::kInPlace ? overwrite_file(file_, sealed) : write_file(file_, sealed);
   if (!written) spdlog::warn("event=file_not_kept detail=\"{}\"", written.error());
   return written.has_value();
 }

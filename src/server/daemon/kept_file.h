@@ -12,8 +12,10 @@ namespace tenure::server {
 // A thread of its own writes it, so that a slow disk holds nobody up.
 class KeptFile {
  public:
+  enum class Writing { kInOneStep, kInPlace };
+
   // A file that was written with another `seed` counts as damaged.
-  KeptFile(Path file, uint64_t seed);
+  KeptFile(Path file, uint64_t seed, Writing writing = Writing::kInOneStep);
   ~KeptFile();
 
   // Nothing if it is absent or damaged.
@@ -32,6 +34,7 @@ class KeptFile {
 
   const Path file_;
   const uint64_t seed_;
+  const Writing writing_;
   std::mutex mutex_;
   std::condition_variable changed_;
   std::optional<std::string> unwritten_;
