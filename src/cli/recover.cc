@@ -10,6 +10,7 @@
 #include "cli/remote/text.h"
 #include "cli/vouch.h"
 #include "pod/calls.h"
+#include "server/config/files.h"
 
 namespace tenure::cli::recover_command {
 namespace {
@@ -22,6 +23,7 @@ struct Flags {
   bool confirmed = false;
   bool without_vouch = false;
   bool without_unreadable = false;
+  bool unbegun_is_gone = false;
   std::optional<uint64_t> after_epoch;
   uint32_t servers_in_newest_map = 0;
 };
@@ -54,12 +56,32 @@ client::Reply<Needs> find_needs(client::Client& client) {
   }
 }
 
-v1::RecoverRequest draft_request(const Flags& flags) {
+// It holds the group's last preview that this user was shown, which the pod forgets in a restart.
+server::Path shown_file(const v1::StatusResponse& pod, uint32_t group) {
+  return notes_folder() / server::Path(fmt::format("shown-{}-{}", pod.pod_id(), group)).filename();
+}
+
+void note_as_shown(const v1::StatusResponse& pod, const Recoveries& recoveries) {
+  for (const auto& [group, answer] : recoveries) {
+    if (!answer.recovery.possible()) continue;
+    if (const auto noted = server::write_file(shown_file(pod, group), answer.recovery.preview());
+        !noted) {
+      return fmt::print(stderr, "tenure: {}. So only the pod's processes remember this preview\n",
+                        noted.error());
+    }
+  }
+}
+
+v1::RecoverRequest draft_request(const Flags& flags, const Target& target) {
   v1::RecoverRequest request;
+  request.set_unseen(flags.confirmed);
+  request.set_none_may_begin(flags.unbegun_is_gone ||
+                             (!target.dir.empty() && is_original_folder(folder_of(target.dir))));
   request.set_without_vouch(flags.without_vouch);
   request.set_without_unreadable(flags.without_unreadable);
   request.set_after_epoch(flags.after_epoch.value_or(0));
-  request.set_clocks_are_right(flags.after_epoch.has_value());
+  request.set_clocks_are_right(flags.after_epoch > 0U);
+  request.set_clocks_were_never_ahead(flags.after_epoch == 0U);
   request.set_servers_in_newest_map(flags.servers_in_newest_map);
   return request;
 }
@@ -176,8 +198,11 @@ Exit offer_vouch(const Recoveries& recoveries, const std::vector<uint32_t>& heir
 Exit recover(const std::vector<uint32_t>& groups, const Flags& flags, Target target) {
   const auto pod = target.client.status();
   if (!pod) return complain(pod.error());
-  v1::RecoverRequest request = draft_request(flags);
+  v1::RecoverRequest request = draft_request(flags, target);
   Recoveries recoveries;
+  for (const uint32_t group : groups) {
+    recoveries[group].recovery.set_preview(server::read_file(shown_file(*pod, group)).value_or(""));
+  }
   grpc::Status status = ask(target.client, groups, request, recoveries);
   if (!status.ok()) return complain(status);
   std::set<uint32_t> heirs;
@@ -191,6 +216,7 @@ Exit recover(const std::vector<uint32_t>& groups, const Flags& flags, Target tar
 
   if (!flags.confirmed) {
     print(recoveries, pod->groups_size(), target.json);
+    note_as_shown(*pod, recoveries);
     // What costs nothing comes first. The other groups wait for the next run.
     if (!heirs.empty()) {
       const Exit exit = offer_vouch(recoveries, {heirs.begin(), heirs.end()}, flags, target);
@@ -211,6 +237,9 @@ Exit recover(const std::vector<uint32_t>& groups, const Flags& flags, Target tar
   }
   request.set_confirmed(true);
   status = ask(target.client, possible, request, recoveries);
+  for (const auto& [group, answer] : recoveries) {
+    if (std::error_code ignored; answer.recovery.done()) remove(shown_file(*pod, group), ignored);
+  }
   print(recoveries, pod->groups_size(), target.json);
   if (!status.ok()) return complain(status);
   if (!heirs.empty()) return offer_vouch(recoveries, {heirs.begin(), heirs.end()}, flags, target);
@@ -244,15 +273,18 @@ Exit run(const Flags& flags, Target target) {
 Command::Run define(CLI::App& command) {
   const auto flags = std::make_shared<Flags>();
   command.add_option("GROUPS", flags->groups, "Such as 3 or 0-7. Default: all that need it");
-  command.add_flag("--confirm", flags->confirmed, "Give up the epochs in doubt, without asking");
-  // RecoverRequest in tenure.proto says why these three are off, and when to give them.
+  command.add_flag("--confirm", flags->confirmed,
+                   "Give up the epochs in doubt without asking, but no more than was last shown");
+  // RecoverRequest in tenure.proto says why these four are off, and when to give them.
   command.add_flag("--without-vouch", flags->without_vouch,
                    "Even where `tenure vouch` could keep them");
   command.add_flag("--without-unreadable", flags->without_unreadable,
                    "Even where a disk that cannot be read now may hold more");
-  command.add_option(
-      "--after-epoch", flags->after_epoch,
-      "The clocks are right but were ahead, and no client has seen a later epoch settled");
+  command.add_flag("--unbegun-is-gone", flags->unbegun_is_gone,
+                   "No copy of the pod's folder has the file `unbegun`");
+  command.add_option("--after-epoch", flags->after_epoch,
+                     "The clocks are right, and no client has seen a later epoch settled. 0: they "
+                     "were never ahead");
   add_word_about_map(command, flags->servers_in_newest_map);
   command.footer(
       "A group that has lost a majority of its memories cannot know its last decisions, and\n"

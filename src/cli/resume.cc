@@ -180,7 +180,7 @@ Exit resume(const Flags& flags, const Target& target) {
     fmt::print(
         "{} shards are in doubt. This is your word that storage changed the candidates of none of\n"
         "them in the epochs that were lost. That is so if it never calls SetCandidates.\n"
-        "It is also your word that any shards created in those epochs have been created again,\n"
+        "It is also your word that any shards created or added in them have been made again,\n"
         "and, after a restore, that no candidate's machine has been replaced since the backup.\n"
         "If it is false, a copy that is out of date or blank may become a primary.\n",
         survey->in_doubt.size());

@@ -343,15 +343,19 @@ class Salvage : public std::enable_shared_from_this<Salvage> {
 }  // namespace
 
 // A later loss has a later record, or else has emptied the memories that would hold one.
+bool Preview::keeps_no_more_than(const Preview& other) const {
+  return std::tie(branch, kept, bytes_beyond) <=
+             std::tie(other.branch, other.kept, other.bytes_beyond) &&
+         are_within(other.also_lost, also_lost);
+}
+
 bool Preview::covers(const Preview& other) const {
   const auto has_changed = [&](const Member& now) {
     const auto then = std::ranges::find(heard, now.memory, &Member::memory);
     return then != heard.end() && *then != now;
   };
-  return group == other.group && newest == other.newest &&
-         std::tie(branch, kept, bytes_beyond) <=
-             std::tie(other.branch, other.kept, other.bytes_beyond) &&
-         are_within(other.also_lost, also_lost) && std::ranges::none_of(other.heard, has_changed);
+  return group == other.group && newest == other.newest && keeps_no_more_than(other) &&
+         std::ranges::none_of(other.heard, has_changed);
 }
 
 Preview preview_of(GroupId group, Findings findings) {

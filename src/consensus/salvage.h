@@ -21,6 +21,7 @@ struct Preview {
   uint64_t unread_through = 0;  // Up to this mark, damage that no scrub has met is not in that.
   TENURE_FIELDS(group, newest, heard, branch, kept, bytes_beyond, also_lost, unread_through)
 
+  bool keeps_no_more_than(const Preview& other) const;
   // Whether the other is the same loss, and gives up no more.
   bool covers(const Preview& other) const;
 };

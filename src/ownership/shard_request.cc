@@ -52,6 +52,14 @@ bool can_hold_copy(const Roster& roster, ServerId server) {
   return roster.stays(server) && !roster.of(server).awaits_swap;
 }
 
+// A row that the pod map has added since the loss, and that nobody has held or answered for, may
+// stand where the lost records had created a shard. No tenure of it has ever begun.
+bool yields_to_lost_shard(const Table& table, const ShardRequest& request) {
+  return request.index && table.withholds_all() && table.is_withheld(*request.index) &&
+         table.tenure_began(*request.index) == Epoch() &&
+         request.known_loss == table.last_loss()->lost_through;
+}
+
 bool lies_in_one_zone(const ServerList& set, const Labels& zones) {
   return set.size() > 1 && std::ranges::all_of(set, [&](ServerId id) {
            return zones.of(id).zone == zones.of(set.front()).zone;
@@ -104,7 +112,8 @@ tl::expected<ServerList, ShardVerdict> first_set(const Table& table, const Shard
     return tl::unexpected(ShardVerdict{kind, request.index, std::move(reason)});
   };
   if (request.may_be_forgotten) return refuse(kForgottenReason);
-  if (table.has_shard(index) && !planted(Bug::kBothRivalsCreate))
+  if (table.has_shard(index) && !yields_to_lost_shard(table, request) &&
+      !planted(Bug::kBothRivalsCreate))
     return refuse("another shard has that number", Said::kConflict);
   if (std::string doubt = doubt_about(table, request); !doubt.empty()) return refuse(doubt);
   if (index >= kMaxShardsPerGroup || table.registry().created() >= Registry::kMostCreated)

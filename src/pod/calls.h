@@ -327,15 +327,19 @@ struct RecoverCall {
   // An operator's word that the pod map is the newest, for when its log has no quorum: the number
   // of servers that the pod has. 0: no word.
   uint32_t servers_in_newest_map = 0;
+  bool unseen = false;  // Its answer is shown to nobody, and is held to what was.
+  // Two more words of the operator's: the lost epochs went beyond neither the clocks nor
+  // `after_epoch`, and no server can begin from its first folder any more.
+  bool answers_for_clocks = false;
+  bool none_may_begin = false;
   std::optional<WallTime> given_at;  // Set by the process that takes the call.
   // So are these: the map that it checked, and why that may be an old one.
   std::optional<uint64_t> map_version;
   std::string doubt_about_map;
-  Epoch last_shown;  // And the known_through of the last preview that it passed on,
-  std::vector<consensus::Marks> last_shown_lost{consensus::kAllMarks};  // and its also_lost.
+  Bytes last_shown;  // And the last preview that it passed on.
   TENURE_FIELDS(group, confirmed, without_vouch, after_epoch, clocks_are_right, preview,
                 without_unreadable, given_at, map_version, doubt_about_map, last_shown,
-                servers_in_newest_map, last_shown_lost)
+                servers_in_newest_map, unseen, answers_for_clocks, none_may_begin)
 };
 
 // An operator's word that these memories hold all that they ever acknowledged.

@@ -10,6 +10,13 @@ namespace {
 
 constexpr size_t kMostListsFromMap = 1 << 14;
 
+// Once every group has copied them, only a log that has never had a roster is without them.
+bool needs_old_lists(const PodMap& map, const ownership::Table& table) {
+  const uint64_t followed = table.roster().map_version;
+  return !map.old_lists.empty() && followed < map.version &&
+         (map.is_copying_old_lists() || followed == 0);
+}
+
 ownership::NewLists missing_old_lists(const Layout& layout, GroupId group,
                                       const ownership::CandidateStore& chosen) {
   using Source = ownership::CandidateStore::Source;
@@ -77,8 +84,10 @@ std::optional<ownership::Change> next_record_from(const Layout& layout, GroupId 
   const PodMap& map = layout.map();
   if (map.version < table.map_version()) return std::nullopt;
   if (map.version > table.roster().map_version) {
-    ownership::NewLists missing = missing_old_lists(layout, group, table.chosen());
-    if (!missing.lists.empty()) return missing;
+    if (needs_old_lists(map, table)) {
+      ownership::NewLists missing = missing_old_lists(layout, group, table.chosen());
+      if (!missing.lists.empty()) return missing;
+    }
     if (auto evictions = missing_evictions(layout, table)) return *std::move(evictions);
     return roster_of(map);
   }
@@ -93,14 +102,21 @@ std::optional<ownership::Change> next_record_from(const Layout& layout, GroupId 
 }
 
 bool lacks_old_lists(const Layout& layout, const ownership::Table& table) {
-  const uint64_t followed = table.roster().map_version;
-  return followed < table.map_version() ||
-         (followed < layout.map().version && !layout.map().old_lists.empty());
+  return table.roster().map_version < table.map_version() || needs_old_lists(layout.map(), table);
+}
+
+bool has_lost_old_lists(const Layout& layout, const ownership::Table& table) {
+  const PodMap& map = layout.map();
+  return table.roster().map_version == 0 && table.map_version() > 0 && map.has_lists &&
+         map.old_lists.empty();
 }
 
 void write_off(const Layout& layout, GroupId group, ownership::Table& table, Epoch through) {
   const PodMap& map = layout.map();
-  while (const auto change = next_record_from(layout, group, table)) table.apply(*change);
+  std::optional<ownership::Change> change;
+  while ((change = next_record_from(layout, group, table)) &&
+         !std::holds_alternative<ownership::Growth>(*change))
+    table.apply(*change);
   if (map.version >= table.map_version()) {
     // A Retirement may have been lost too, and the next map may rest on it.
     ownership::Roster roster = roster_of(map);
@@ -111,6 +127,9 @@ void write_off(const Layout& layout, GroupId group, ownership::Table& table, Epo
   const bool has_lists = (map.has_lists || !map.old_lists.empty() || !table.chosen().empty()) &&
                          !planted(Bug::kResumeWithOldLists);
   table.write_off(through, layout.shape().keeps_sets || has_lists);
+  // The lost records may have created shards with these numbers. So they are added after the loss,
+  // which lets such a shard be created again in their place.
+  while ((change = next_record_from(layout, group, table))) table.apply(*change);
 }
 
 }  // namespace tenure::pod

@@ -19,6 +19,9 @@ std::optional<ownership::Change> next_record_from(const Layout& layout, GroupId 
 // cannot say who any shard's candidates are.
 bool lacks_old_lists(const Layout& layout, const ownership::Table& table);
 
+// Whether it has yet to be given those, and release 0.4.0 has dropped them from the map.
+bool has_lost_old_lists(const Layout& layout, const ownership::Table& table);
+
 // Gives up on every epoch through this one, for a recovery or a restore. The layout must be by the
 // newest map. The records that followed that map may be among those lost, so the table takes them
 // again at once. Lists cannot be brought back, so a pod that has any withholds every shard.

@@ -24,7 +24,7 @@ inline constexpr uint32_t kMaxGroupsPerCell = 32;
 using ownership::Standing;
 
 // Whose map it is, and when its parts were last changed: see pod/map/stamps.h. A map of format 1
-// has none, and nor has the one that a pod begins with.
+// has none, and nor has the one that a pod begins with. That of a restored pod names only the pod.
 struct MapStamps {
   PodId pod;
   WallTime changed_at;               // By an operator, the last time.
@@ -89,7 +89,8 @@ struct PodMap {
   std::vector<Server> servers;
   std::vector<Group> groups;
   std::vector<ServerId> map_replicas;  // The memories that the map's own log may use.
-  // By shard. Only a map of format 1 or 2 has any, and its successors until every log has them.
+  // By shard. Only a map of format 1 or 2 has any, and its successors. They stay when every log
+  // has them, since a recovery may go back to a log that has not.
   ownership::Lists old_lists;
   uint32_t format = 1;  // That of the release which decided this map.
   MapStamps stamps;
@@ -112,7 +113,8 @@ struct PodMap {
                 machines, unused, leaving_alive, moved_in, has_lists, drains, restart, labels,
                 drain_owners, blank_machines)
 
-  bool may_belong_to(PodId pod) const { return stamps.empty() || stamps.pod == pod; }
+  bool may_belong_to(PodId pod) const { return stamps.pod == PodId() || stamps.pod == pod; }
+  bool is_copying_old_lists() const { return !old_lists.empty() && !has_lists; }
   Standing standing_of(ServerId server) const { return servers[server.value].standing; }
   bool stays(ServerId server) const { return standing_of(server) < Standing::kLeaving; }
   bool awaits_swap(ServerId server) const;

@@ -191,7 +191,9 @@ def test_logs_that_are_cut_short_after_a_restore_are_noticed(pod, file, tmp_path
             again.attach()
             eventually(lambda: all(g.needs_recovery for g in again.status().groups), "they refuse")
             assert "found=damaged" not in (again.dir / "servers/1/memory.log").read_text()
-            again.cli("recover", "--confirm", "--map-is-newest", len(pod.servers))
+            again.cli(
+                "recover", "--confirm", "--after-epoch", 0, "--map-is-newest", len(pod.servers)
+            )
             up.wait()
         again.becomes_whole()
         assert set(again.decided(epoch)) == {value}
@@ -332,7 +334,7 @@ def test_a_pod_is_restored_onto_other_machines(pod, file, tmp_path):
         for name in "tenure-memory", "tenure-server":
             daemons.append(subprocess.Popen([TENURE.with_name(name), "--config", config]))
     try:
-        tenure("begin", "--dir", out)
+        tenure("begin", "--dir", out, "--after-epoch", 0)
         again = LocalPod(out)
         again.attach()
         again.ledger = pod.ledger
@@ -461,7 +463,7 @@ def test_no_backup_goes_on_from_history_that_a_recovery_took_back(pod, restore, 
         copy.rename(original)
     pod.restart_dead()
     eventually(lambda: all(g.needs_recovery for g in pod.status().groups), "all groups refuse")
-    pod.cli("recover", "--confirm", "--map-is-newest", len(pod.servers))
+    pod.cli("recover", "--confirm", "--after-epoch", 0, "--map-is-newest", len(pod.servers))
     failed = pod.cli("backup", file, "--since", base, check=False)
     assert failed.returncode == 1 and "take a full backup" in failed.stderr and not file.exists()
 

@@ -603,7 +603,15 @@ def test_a_volume_in_doubt_goes_on_from_a_home_that_was_removed(rig_without_3, m
         memory.wipe()
     for victim in reversed(victims):
         victim.start()
-    recover = ["recover", "--confirm", "--without-vouch", "--map-is-newest", len(processes)]
+    recover = [
+        "recover",
+        "--confirm",
+        "--without-vouch",
+        "--after-epoch",
+        0,
+        "--map-is-newest",
+        len(processes),
+    ]
     eventually(lambda: all(g.needs_recovery for g in pod.status().groups), "every group refuses")
     eventually(lambda: pod.cli(*recover, check=False).returncode == 0, "it is recovered")
     register.check()

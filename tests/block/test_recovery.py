@@ -34,7 +34,9 @@ def make_the_pod_forget(rig, dying_daemons):
         memory.wipe()
     pod.restart_dead()
     eventually(lambda: all(g.needs_recovery for g in pod.status().groups), "every group refuses")
-    said = pod.cli("recover", "--confirm", "--map-is-newest", len(pod.servers)).stdout
+    said = pod.cli(
+        "recover", "--confirm", "--after-epoch", 0, "--map-is-newest", len(pod.servers)
+    ).stdout
     assert "modulo 5, is among 0-4" in said
 
 

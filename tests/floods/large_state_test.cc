@@ -121,7 +121,9 @@ TEST_F(ValuesAhead, AreRecoveredASliceAtATime) {
       ASSERT_TRUE(node.recover({.group = group,
                                 .confirmed = true,
                                 .without_vouch = true,
-                                .servers_in_newest_map = kServers},
+                                .servers_in_newest_map = kServers,
+                                .answers_for_clocks = true,
+                                .none_may_begin = true},
                                [&](const pod::Recovery& recovery) {
                                  EXPECT_TRUE(recovery.done) << recovery.detail;
                                  ++recovered;

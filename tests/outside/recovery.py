@@ -60,6 +60,7 @@ async def recover(s: Stage, group: int) -> None:
                 "Recover",
                 PATIENCE_S,
                 group=group,
+                clocks_were_never_ahead=True,
                 confirmed=True,
                 servers_in_newest_map=len(s.pod.servers),
             )

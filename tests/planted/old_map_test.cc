@@ -35,7 +35,9 @@ TEST_F(PlantedReinstalled, AnyMapIsNewestIsCaught) {
   grow_and_stop();
   reinstall(ids(0, 7));
   pod().processes[0].call([&](pod::Node& node) {
-    std::ignore = node.recover({moved_, true}, [](auto) {});
+    std::ignore = node.recover(
+        {.group = moved_, .confirmed = true, .answers_for_clocks = true, .none_may_begin = true},
+        [](auto) {});
   });
   run_for(2s);
   switch_on(ids(8, 12));

@@ -106,16 +106,17 @@ TEST_F(ChangesTest, RetirementsThatCannotEndInARemovalAreEndedByANewMap) {
   EXPECT_TRUE(carry_on(layout, status, {}).map == layout.map());
 }
 
-TEST_F(ChangesTest, AnOldMapsListsGoOnlyOnceEveryGroupHasSealedByIt) {
+TEST_F(ChangesTest, AnOldMapsListsCountAsCopiedOnlyOnceEveryGroupHasSealedByIt) {
   PodMap map = layout.map();
   map.version = 3;
   map.old_lists = {{5, {first}}};
   layout = layout.with(map).value();
   for (GroupStatus& group : status.groups) group.map_version = 3;
   far_group().map_version = 2;
-  EXPECT_FALSE(carry_on(layout, status, {}).map.old_lists.empty());
+  EXPECT_TRUE(carry_on(layout, status, {}).map.is_copying_old_lists());
   far_group().map_version = 3;
-  EXPECT_TRUE(carry_on(layout, status, {}).map.old_lists.empty());
+  EXPECT_FALSE(carry_on(layout, status, {}).map.is_copying_old_lists());
+  EXPECT_FALSE(carry_on(layout, status, {}).map.old_lists.empty()) << "a recovery may need them";
   EXPECT_TRUE(carry_on(layout, status, {}).map.has_lists);
 }
 

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "ownership/shard_request.h"
 #include "pod/shapes.h"
 
 namespace tenure::pod {
@@ -99,6 +100,56 @@ TEST_F(MapRecords, ALossBringsBackNoRemovedServerAndForgetsNoShardOrRetirement) 
   EXPECT_TRUE(table.roster().is_removed(ServerId(3)));
   EXPECT_TRUE(table.roster().of(ServerId(4)).is_retired);
   EXPECT_EQ(table.values().size(), layout.shards_in(kGroup));
+}
+
+TEST_F(MapRecords, OldListsThatHaveBeenCopiedGoOnlyToALogFromBeforeThat) {
+  const ownership::Table old = table;
+  list_in_map(ServerId(3));
+  follow(layout);
+  change_map([](PodMap& map) { map.has_lists = true; });
+  table.apply(ownership::Change(ownership::NewLists{layout.map().version, {{2, {ServerId(5)}}}}));
+  change_map([](PodMap&) {});
+  EXPECT_FALSE(lacks_old_lists(layout, table));
+  follow(layout);
+  EXPECT_THAT(table.chosen().servers_of(2), ElementsAre(ServerId(5)));
+  table = old;
+  write_off(layout, kGroup, table, Epoch(70));
+  EXPECT_THAT(table.chosen().servers_of(2), ElementsAre(ServerId(3)));
+}
+
+TEST_F(MapRecords, ALogOfFormat2HasLostTheListsThatTheMapHasDropped) {
+  list_in_map(ServerId(3));
+  table.apply(ownership::Change(ownership::OldMapRecord{1}));
+  change_map([](PodMap& map) { map.has_lists = true; });
+  EXPECT_FALSE(has_lost_old_lists(layout, table));
+  change_map([](PodMap& map) { map.old_lists = {}; });
+  EXPECT_TRUE(has_lost_old_lists(layout, table));
+}
+
+TEST_F(MapRecords, ALostShardIsCreatedAgainInARowThatWasAddedAfterTheKeptLog) {
+  const uint32_t added = table.size();
+  change_map([](PodMap& map) { map.shards += 800; });
+  write_off(layout, kGroup, table, Epoch(70));
+  ASSERT_TRUE(table.restore(table.snapshot()));
+  table.apply(ownership::Change(ownership::Seal{Epoch(71)}));
+  const std::vector lives(8, ownership::Life::kAlive);
+  const auto is_created = [&](uint32_t index, Epoch known_loss) {
+    ownership::Turnover turnover(table, {.lives = lives}, nullptr, Epoch());
+    turnover.take({.kind = ownership::ShardRequest::Kind::kCreate,
+                   .index = index,
+                   .id = ownership::RequestId(9),
+                   .servers = {ServerId(6)},
+                   .known_loss = known_loss});
+    const auto births = turnover.births();
+    return births && table.apply(encode(*births));
+  };
+  EXPECT_FALSE(is_created(added - 1, Epoch(70)));
+  EXPECT_FALSE(is_created(added, Epoch()));
+  EXPECT_TRUE(is_created(added, Epoch(70)));
+  EXPECT_FALSE(is_created(added, Epoch(70)));
+  ASSERT_TRUE(table.restore(table.snapshot()));
+  EXPECT_THAT(table.candidates_of(added), ElementsAre(ServerId(6)));
+  EXPECT_EQ(table.shard_count(), layout.shards_in(kGroup));
 }
 
 TEST_F(MapRecords, WithoutSetsALossWithholdsShardsOnlyOnceThePodHasLists) {

@@ -20,9 +20,12 @@ def rows_in(output):
 
 def tenure_recover(s, groups, *flags, meanwhile=lambda: None):
     """By group, what the command said."""
+    if s.is_asked_for_epoch:
+        flags += (f"--after-epoch={max(s.record.epoch_at(now()), *s.clients.newest)}",)
     child = s.pod.spawn("recover", ids(groups), "--json", word(s), *flags)
     meanwhile()
     s.complaint = child.communicate()[0]
+    s.is_asked_for_epoch |= "or has lost its files" in s.complaint
     for switched in list(s.switched) if "Set the clocks right" in s.complaint else ():
         s.unswitch(switched)  # The operator does as the refusal says.
     return {row["group"]: row for row in rows_in(s.complaint)}
@@ -228,7 +231,7 @@ def leaders_among_old_copies(s):
 def recover_groups(s, hit, floor, before, begin, victims, twists, survivors=(), away=()):
     """The groups that were `hit` at `begin` refuse. They had settled `floor`, and `before` has their earlier losses."""
     s.record.starved.append(Window(s.label, now(), frozenset(hit)))
-    losses = {}
+    losses, s.is_asked_for_epoch = {}, False
 
     def look():
         for group, row in tenure_recover(s, hit).items():

@@ -70,6 +70,8 @@ class LocalPod:
         self._tags = itertools.count(1)
 
     def up(self, **flags):
+        if (self.dir / "unstarted").exists():  # A busy machine may take over a minute to get here.
+            flags.setdefault("after_epoch", 0)
         words = [f"--{name.replace('_', '-')}={value}" for name, value in flags.items()]
         tenure("up", "--dir", self.dir, "--detach", *words)
         self.attach()

@@ -89,14 +89,15 @@ def test_a_majority_that_forgets_stops_the_pod_until_an_operator_gives_epochs_up
     needs_recovery(pod)
     eventually(lambda: pod.status().map_log.has_quorum, "the map's log is back")
 
-    preview = pod.cli("recover", "--json", check=False)
+    # No process has its files, so none knows how far the lost epochs went.
+    preview = pod.cli("recover", "--json", "--after-epoch", 0, check=False)
     assert preview.returncode == 1
     for plan in json.loads(preview.stdout):
         assert plan["possible"] and not plan["done"]
         assert kept <= plan["known_through"] < lost <= plan["lost_through"]
     needs_recovery(pod)
 
-    done = json.loads(pod.cli("recover", "--confirm", "--json").stdout)
+    done = json.loads(pod.cli("recover", "--confirm", "--json", "--after-epoch", 0).stdout)
     assert [plan["done"] for plan in done] == [True] * len(pod.groups)
     resumed = max(plan["lost_through"] for plan in done) + 1
     pod.decided(resumed)
@@ -170,7 +171,7 @@ def test_old_images_are_recovered_only_once_the_refusals_have_been_followed(make
     needs_recovery(pod)
 
     def answers(words, *flags):
-        said = pod.cli("recover", "--confirm", *flags, check=False).stdout
+        said = pod.cli("recover", "--confirm", "--after-epoch", 0, *flags, check=False).stdout
         assert "recovered. It is known" not in said
         return words in said
 
@@ -181,7 +182,7 @@ def test_old_images_are_recovered_only_once_the_refusals_have_been_followed(make
 
     pod.restart_dead()
     eventually(lambda: len(pod.status().servers) == 13, "the newer map gets round")
-    recover = "recover", "--confirm", "--map-is-newest", 13
+    recover = "recover", "--confirm", "--map-is-newest", 13, "--after-epoch", 0
     eventually(lambda: pod.cli(*recover, check=False).returncode == 0, "the others are recovered")
     assert set(pod.decided(epoch, moved)) == {value}
     pod.becomes_whole()

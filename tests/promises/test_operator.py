@@ -56,7 +56,7 @@ def test_looking_at_a_pod_and_saving_it(pod, tmp_path):
     restored = tmp_path / "restored"
     tenure("restore", tmp_path / "backup", "--dir", restored, "--after-epoch", 0)
     try:
-        tenure("up", "--dir", restored, "--detach")
+        tenure("up", "--dir", restored, "--detach", "--after-epoch", 0)
         succeeds(tenure, "read", "--dir", restored, 0, "--epoch", epoch)
     finally:
         tenure("down", "--dir", restored, "--destroy")
@@ -119,7 +119,7 @@ def test_recovering_groups_and_the_pod_map(pod):
     doctor_says("--restart-map")
     eventually(lambda: all(g.needs_recovery for g in pod.status().groups), "every group refuses")
     word = "--map-is-newest", len(pod.servers)
-    succeeds(pod.cli, "recover", "--confirm", *word)
+    succeeds(pod.cli, "recover", "--confirm", "--after-epoch", 0, *word)
     succeeds(tenure, "server", "undrain", "--dir", pod.dir, 0, "--restart-map", *word)
     doctor_says("`tenure resume`")
     succeeds(pod.cli, "resume", "--confirm")

@@ -163,7 +163,7 @@ def test_a_pod_that_has_lost_every_disk_goes_on_only_on_the_operators_word(make_
         memory.wipe()
     pod.restart_dead()
     eventually(lambda: all(g.needs_recovery for g in pod.status().groups), "every group refuses")
-    recover = "recover", "--confirm"
+    recover = "recover", "--confirm", "--after-epoch", 0
     eventually(lambda: "--map-is-newest" in pod.cli(*recover, check=False).stdout, "it is refused")
     recover += "--map-is-newest", len(pod.servers)
     eventually(lambda: pod.cli(*recover, check=False).returncode == 0, "it is done")

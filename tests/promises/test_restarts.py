@@ -58,7 +58,15 @@ def test_after_a_power_cut_disks_that_were_written_behind_wait_for_an_operator(p
     assert outcomes_of(pod.read()) == {pb.OUTCOME_UNAVAILABLE}
 
     def recovers():
-        done = pod.cli("recover", "--confirm", "--map-is-newest", len(pod.servers), check=False)
+        done = pod.cli(
+            "recover",
+            "--confirm",
+            "--after-epoch",
+            0,
+            "--map-is-newest",
+            len(pod.servers),
+            check=False,
+        )
         # It is right to refuse a group while one of its memories is stalled, and only then.
         reasons = re.findall(r"cannot be recovered now\n(.*)", done.stdout)
         assert bool(reasons) == (done.returncode != 0), done.stdout + done.stderr

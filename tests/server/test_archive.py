@@ -201,6 +201,7 @@ def test_a_restore_leaves_old_history_in_archives(site, tmp_path):
             folder.rename(site.archive_dir / folder.name)
         machine.edit("server.toml", "^archive_dir = .*", f'archive_dir = "{site.archive_dir}"')
         machine.start_both()
+    site.cli("begin", "--after-epoch", 0, "--timeout", 60)
     machines.await_decisions()
     site.cli("resume", "--confirm")
     site.becomes_whole()
@@ -258,7 +259,7 @@ def test_archived_history_is_read_refilled_and_backed_up_after_crashes_in_moves(
     site.cli("backup", tmp_path / "next", "--since", tmp_path / "full")
     site.dir = tmp_path / "restored"
     tenure("restore", tmp_path / "next", "--dir", site.dir, "--after-epoch", 0)
-    site.cli("up", "--detach")
+    site.cli("up", "--detach", "--after-epoch", 0)
     site.reads_the_same()
     site.cli("down", "--destroy")
 

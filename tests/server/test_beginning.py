@@ -119,7 +119,10 @@ def test_machines_that_are_all_reinstalled_serve_nothing_until_a_recovery(playbo
     for id in SERVERS:
         shutil.rmtree(playbook.machine(id) / "memory/first")
     eventually(lambda: "refusing" in playbook.run("doctor").stdout, "the blank groups refuse")
-    for words in ("recover", "--confirm", "--map-is-newest", 3), ("resume", "--confirm"):
+    for words in ("recover", "--confirm", "--after-epoch", 0, "--map-is-newest", 3), (
+        "resume",
+        "--confirm",
+    ):
         eventually(lambda words=words: playbook.run(*words).returncode == 0, words[0])
     assert playbook.decide()[0]["epoch"] > decided[0]["epoch"]
     assert playbook.run("read", 0, "--epoch", decided[0]["epoch"], "--timeout", 2).returncode == 1
@@ -198,7 +201,10 @@ def test_servers_that_started_blank_never_begin_once_the_pod_has_run_without_tha
     playbook.start(SERVERS)
     assert playbook.begin()["begun_now"] == [0]
     eventually(lambda: "refusing" in playbook.run("doctor").stdout, "the blank groups refuse")
-    for words in ("recover", "--confirm", "--map-is-newest", 3), ("resume", "--confirm"):
+    for words in ("recover", "--confirm", "--after-epoch", 0, "--map-is-newest", 3), (
+        "resume",
+        "--confirm",
+    ):
         eventually(lambda words=words: playbook.run(*words).returncode == 0, words[0])
     decided = playbook.decide()
 
@@ -296,3 +302,25 @@ def test_restored_folders_ask_again_if_another_restore_may_have_begun(playbook, 
     assert playbook.run("begin", "--after-epoch", seen, "--timeout", PATIENCE_S).returncode == 0
     assert playbook.run("resume", "--confirm").returncode == 0
     assert playbook.decide()[0]["epoch"] > seen
+
+
+def test_a_recovery_without_the_folder_asks_whether_servers_may_yet_begin(playbook, tmp_path):
+    playbook.copy(SERVERS)
+    for id in 1, 2:
+        shutil.rmtree(playbook.machine(id) / "memory")
+    playbook.start([0])
+    playbook.start([1, 2], halves=["memory"])
+    eventually(lambda: playbook.begin(timeout=1)["outstanding"] == [1, 2], "one has begun")
+    ignored = shutil.ignore_patterns("server-*", "unbegun")
+    keys = shutil.copytree(playbook.dir, tmp_path / "keys", ignore=ignored)
+    recover = "recover", "--confirm", "--map-is-newest", 3
+
+    def is_asked():
+        said = playbook.run(*recover, dir=keys).stdout
+        assert "recovered. It is known" not in said
+        return "--unbegun-is-gone" in said
+
+    eventually(is_asked, "it asks about the file")
+    (playbook.dir / "unbegun").unlink()
+    for words in (*recover, "--unbegun-is-gone"), ("resume", "--confirm"):
+        eventually(lambda words=words: playbook.run(*words, dir=keys).returncode == 0, words[0])

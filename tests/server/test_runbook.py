@@ -53,7 +53,15 @@ def test_an_operator_who_cannot_vouch_gives_up_the_epochs_in_doubt(make_pod):
         memory.wipe()
     pod.restart_dead()
     eventually(lambda: all(s.memory_up for s in pod.status().servers), "all are back")
-    recover = "recover", "--without-vouch", "--confirm", "--map-is-newest", len(pod.servers)
+    recover = (
+        "recover",
+        "--without-vouch",
+        "--confirm",
+        "--after-epoch",
+        0,
+        "--map-is-newest",
+        len(pod.servers),
+    )
     eventually(lambda: pod.cli(*recover, check=False).returncode == 0, "it recovers")
     eventually(lambda: pod.cli("read", "0-199", check=False).returncode == 0, "it settles")
     assert pod.decided(1) == first

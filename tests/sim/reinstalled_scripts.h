@@ -46,8 +46,11 @@ class Reinstalled : public PodMap {
   }
   // `servers` is the operator's word that the map is the newest. 0: none.
   pod::Recovery recover(GroupId group, uint32_t servers, uint32_t via = 0) {
-    const pod::RecoverCall call{
-        .group = group, .confirmed = true, .servers_in_newest_map = servers};
+    const pod::RecoverCall call{.group = group,
+                                .confirmed = true,
+                                .servers_in_newest_map = servers,
+                                .answers_for_clocks = true,
+                                .none_may_begin = true};
     return await<pod::Recovery>(
         [&](pod::Node& node, auto done) { return node.recover(call, done); }, via);
   }

@@ -223,7 +223,8 @@ TEST(Recovery, IsRefusedByACellThatHearsNoOtherAndSoMayHaveAnOldMap) {
     pod::Recovery recovery;
     pod.processes.front().call([&](pod::Node& node) {
       const pod::RecoverCall call{.confirmed = true,
-                                  .servers_in_newest_map = servers_in_newest_map};
+                                  .servers_in_newest_map = servers_in_newest_map,
+                                  .none_may_begin = true};
       std::ignore = node.recover(call, [&](auto answer) { recovery = answer; });
     });
     scheduler.run_for(1s);

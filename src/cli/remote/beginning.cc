@@ -196,6 +196,15 @@ Result<Beginning> begin_servers(const std::filesystem::path& dir, const client::
   }
 }
 
+bool is_original_folder(const std::filesystem::path& dir) {
+  std::error_code ignored;
+  const auto has_folder = [&](const auto& server) {
+    return exists(dir / fmt::format("server-{}", server.first), ignored);
+  };
+  return exists(Unbegun::file_in(dir), ignored) || exists(dir / "servers", ignored) ||
+         std::ranges::any_of(read_addresses(dir / "pod.json").value_or(Addresses()), has_folder);
+}
+
 Result<> end_beginning(const std::filesystem::path& dir) {
   if (const auto unbegun = Unbegun::read(dir); unbegun && unbegun->servers.empty()) return {};
   return lock_folder(dir).and_then([&](const Descriptor&) { return Unbegun{}.write(dir); });

@@ -27,6 +27,9 @@ Result<Beginning> begin_servers(const std::filesystem::path& dir, const client::
                                 Duration patience, bool asks_all,
                                 std::optional<uint64_t> after_epoch = {});
 
+// Whether this is where `unbegun` was written, as opposed to a folder with a copy of pod.json.
+bool is_original_folder(const std::filesystem::path& dir);
+
 // Lets no further server begin. A recovery gives up most of a group's memories, and if those have
 // yet to begin, their first folders would be a second majority.
 Result<> end_beginning(const std::filesystem::path& dir);

@@ -53,6 +53,7 @@ void Pod::vouch() {
 }
 
 pod::RecoverCall Pod::with_word(pod::RecoverCall call, const pod::Node& via) const {
+  call.answers_for_clocks = call.none_may_begin = true;
   if (via.layout().map().version >= harness.layout.map().version) {
     call.servers_in_newest_map = pod::count_servers(via.layout());
   }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "pod/deciding/recovery.h"
+#include "pod/map_records.h"
 
 namespace tenure::pod {
 namespace {
@@ -29,7 +30,19 @@ void Previews::take(Incoming incoming, const consensus::PreVote& refusal) {
     reading_.reset();
     former_.look();
   }
+  if (!call_in(incoming).answers_for_clocks && !asking_) {
+    services_.watermarks.forget_answers(environment_.settings().group);
+    ask_processes(context_.now() + context_.tuning.patience);
+  }
   waiting_.push_back({std::move(incoming), context_.now()});
+}
+
+void Previews::ask_processes(Instant until) {
+  environment_.ask_peers(asking_.emplace().watch(), [this, until] {
+    const bool may_hear_more =
+        !services_.watermarks.unaccounted_for(environment_.settings().group).silent.empty();
+    may_hear_more&& context_.now() < until ? ask_processes(until) : asking_.reset();
+  });
 }
 
 bool Previews::is_current(const consensus::PreVote& refusal) const {
@@ -58,6 +71,8 @@ void Previews::replay(consensus::Remains remains) {
       }
     }
     if (made_sense) {
+      reading_->has_settled = reading_->ledger.table().is_decision();
+      reading_->lacks_lists = has_lost_old_lists(context_.layout, reading_->ledger.table());
       reading_->ledger.write_off();
       reading_->known_through = reading_->ledger.table().last_loss()->known_through;
     }
@@ -80,21 +95,26 @@ std::optional<Previews::Confirmation> Previews::advance(const consensus::PreVote
           incoming, Recovery{.detail = "its disks are still being read. Try again in a while"});
       continue;
     }
-    const RecoverCall& call = call_in(incoming);
+    RecoverCall& call = std::get<RecoverRequest>(incoming.query.request).call;
+    if (asking_ && !call.answers_for_clocks) break;
+    call.after_epoch = std::max(call.after_epoch, Epoch(environment_.watermark().mark));
     const Recovery recovery = weigh(call, refusal);
     if (recovery.possible && call.confirmed) {
+      call.after_epoch =
+          std::max(call.after_epoch, services_.watermarks.may_have_reached(call.group));
       Confirmation confirmation{std::move(incoming),
                                 {reading_->remains->preview, call.without_unreadable}};
       waiting_.clear();
       reading_.reset();
       return confirmation;
     }
-    if (recovery.possible) last_shown_ = recovery;
+    if (recovery.possible && !call.unseen) last_shown_ = recovery.preview;
     // Whatever is in the way may be mended before the next call.
     if (!recovery.possible) reading_->good_until = kLongAgo;
     services_.batcher.respond(incoming, recovery);
   }
-  if (reading_ && reading_->remains && context_.now() >= reading_->good_until) reading_.reset();
+  if (waiting_.empty() && reading_ && reading_->remains && context_.now() >= reading_->good_until)
+    reading_.reset();
   return std::nullopt;
 }
 
@@ -115,7 +135,16 @@ Recovery Previews::weigh(const RecoverCall& call, const consensus::PreVote& refu
   if (!recovery.possible) return recovery;
 
   std::string bar = remains.bar({.without_unreadable = call.without_unreadable});
+  if (bar.empty() && reading_->lacks_lists && !call.without_unreadable) {
+    bar =
+        "the log that is left is from before an upgrade, and has none of the lists of candidates. "
+        "Bring "
+        "back a newer memory. If there is none, every `tenure shards` that was ever run must be "
+        "repeated before `tenure resume`";
+  }
   if (!bar.empty()) bar += ". Or give up what cannot be read, with --without-unreadable";
+  if (bar.empty()) bar = lack_of_word(call, refusal);
+  if (bar.empty() && call.unseen && !call.confirmed) bar = bar_by_what_was_shown(call);
   if (bar.empty() && call.confirmed) bar = bar_to_confirming(call, refusal);
   recovery.possible = bar.empty();
   if (recovery.possible) recovery.preview = encode(remains.preview);
@@ -145,16 +174,51 @@ std::string Previews::bar_to_confirming(const RecoverCall& call,
     return "the confirmation names no preview, and is older than this loss. Look at the loss "
            "again, and confirm that";
   }
-  const Recovery shown = last_shown_.value_or(
-      Recovery{.known_through = call.last_shown, .also_lost = call.last_shown_lost});
-  if (*reading_->known_through >= shown.known_through &&
-      are_within(reading_->remains->preview.also_lost, shown.also_lost)) {
-    return {};
+  return bar_by_what_was_shown(call);
+}
+
+// The caller may remember a preview, and so may the pod. This process has shown the newest, unless
+// it is new here.
+std::string Previews::bar_by_what_was_shown(const RecoverCall& call) const {
+  for (const ByteView bytes :
+       {ByteView(call.preview), ByteView(last_shown_.empty() ? call.last_shown : last_shown_)}) {
+    const auto shown = decode<consensus::Preview>(bytes);
+    if (!shown || shown->keeps_no_more_than(reading_->remains->preview)) continue;
+    return fmt::format(
+        "less can be read now than was shown: it is known only through epoch {}. Bring back the "
+        "memories "
+        "that are away. Look at the loss again, and confirm that",
+        *reading_->known_through);
   }
-  return fmt::format(
-      "it was shown as known through epoch {}, and less can be read now. Look at the loss again, "
-      "and confirm that",
-      shown.known_through);
+  return {};
+}
+
+std::string Previews::lack_of_word(const RecoverCall& call,
+                                   const consensus::PreVote& refusal) const {
+  std::vector<std::string> asks;
+  // Whoever led the lost epochs knew how far they went. A group that has a record, and that
+  // nobody has seen decide, has never got going.
+  auto [servers, forgetful, has_any_followed] = services_.watermarks.unaccounted_for(call.group);
+  servers.merge(forgetful);
+  const bool may_have_run = has_any_followed || reading_->has_settled || !refusal.newest();
+  if (!call.answers_for_clocks && !servers.empty() && may_have_run) {
+    asks.push_back(
+        fmt::format("process {} is silent or has lost its files, so only the clocks show how far "
+                    "the lost epochs "
+                    "went. Start it, or add --after-epoch EPOCH: the highest that any client has "
+                    "seen, or 0 if the "
+                    "clocks were never ahead. A false word can have an epoch decided twice",
+                    fmt::join(servers, ", ")));
+  }
+  if (!call.none_may_begin && !reading_->has_settled) {
+    asks.emplace_back(
+        "nothing shows that its servers have begun, and their first folders could be a second "
+        "majority. Give the folder that `tenure init` or `restore` wrote as --dir. Or delete "
+        "`unbegun` "
+        "from every copy of it, and add --unbegun-is-gone. If one is left, the pod can begin again "
+        "and decide its epochs twice");
+  }
+  return fmt::to_string(fmt::join(asks, ". Also, "));
 }
 
 // A fork's ballot says when it was made. A log that is ahead of time says nothing.
@@ -170,7 +234,8 @@ bool Previews::has_gone_on_since(WallTime time) const {
 
 void Previews::forget() {
   waiting_.clear();
-  last_shown_.reset();
+  last_shown_.clear();
+  asking_.reset();
 }
 
 }  // namespace tenure::pod

@@ -46,14 +46,19 @@ class Previews {
     std::optional<consensus::Remains> remains;
     std::optional<Epoch> known_through;  // Empty if the remains make no sense.
     Instant good_until = kLongAgo;       // For calls to come. Those that wait get it in any case.
+    bool has_settled = false;            // The kept log shows that most of its memories had begun.
+    bool lacks_lists = false;            // Those of an earlier release, which the map has no more.
     Lifetime lifetime;
   };
 
+  void ask_processes(Instant until);
   void read(const consensus::PreVote& refusal);
   void replay(consensus::Remains remains);
   bool is_current(const consensus::PreVote& refusal) const;
   Recovery weigh(const RecoverCall& call, const consensus::PreVote& refusal) const;
   std::string bar_to_confirming(const RecoverCall& call, const consensus::PreVote& refusal) const;
+  std::string bar_by_what_was_shown(const RecoverCall& call) const;
+  std::string lack_of_word(const RecoverCall& call, const consensus::PreVote& refusal) const;
   bool has_gone_on_since(WallTime time) const;
 
   const Context& context_;
@@ -62,7 +67,8 @@ class Previews {
   FormerMemories& former_;
   std::deque<Waiting> waiting_;
   std::unique_ptr<Reading> reading_;
-  std::optional<Recovery> last_shown_;  // To anyone.
+  Bytes last_shown_;                // To anyone.
+  std::optional<Lifetime> asking_;  // While the other processes are asked for their watermarks.
 };
 
 }  // namespace tenure::pod

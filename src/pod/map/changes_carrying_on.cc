@@ -80,10 +80,7 @@ Progress carry_on(const Layout& layout, const PodStatus& status,
     for (const ServerId id : layout.servers_in(group.goal)) needed[id.value] = true;
   }
   // A group seals by a map only once it has taken that map's lists into its log.
-  if (are_all_current && !map.old_lists.empty()) {
-    map.old_lists = {};
-    map.has_lists = true;
-  }
+  if (are_all_current && map.is_copying_old_lists()) map.has_lists = true;
   if (map.has(Standing::kJoining) && !map.is_moving()) welcome(map, layout, status);
   if (map != layout.map()) return {map};
 

@@ -238,7 +238,7 @@ Result<PodMap> Reconciler::judge_lists(PendingChange& pending, const Layout& new
     pending.hitch = kOvertaken;
     return fail("{}", kOvertakenReason);
   }
-  if (!map.old_lists.empty()) {
+  if (map.is_copying_old_lists()) {
     pending.hitch = kTooSoon;
     return fail(
         "the groups are still copying the lists of an earlier release. Try again once each has a "
@@ -363,7 +363,8 @@ void Reconciler::beat(bool leads_cell, const memory::HostInfo& own_memory) {
   if (!(leads_cell || stands_in) || busy_ || context_.now() < look_after_) return;
 
   const std::vector<ServerId> lost_spares = map_replica_watch_.take_lost_spares();
-  const bool has_work = context_.layout.is_in_flux() || !context_.layout.map().old_lists.empty();
+  const bool has_work =
+      context_.layout.is_in_flux() || context_.layout.map().is_copying_old_lists();
   const bool spreads = is_time_to_spread();
   if (lost_spares.empty() && !spreads && !(has_work && leads_cell && is_in_charge())) return;
   busy_ = true;

@@ -14,12 +14,11 @@ Accepted RecoveryGate::recover(CallId id, RecoverCall call, std::function<void(R
   if (call.group.value >= context_.layout.groups()) return splitter_.recover(id, call, done);
   if (waiting_.size() >= kMostRecoveriesWaiting) return overloaded("recoveries");
   call.given_at = earliest_arrival();
-  if (const auto last = previews_.find(call.group); last != previews_.end()) {
-    call.last_shown = last->second.known_through;
-    call.last_shown_lost = last->second.also_lost;
-  }
-  auto noted = [this, group = call.group, done = std::move(done)](Recovery recovery) {
-    if (recovery.possible) previews_[group] = recovery;
+  if (const auto last = previews_.find(call.group); last != previews_.end())
+    call.last_shown = last->second;
+  auto noted = [this, group = call.group, is_seen = !call.unseen,
+                done = std::move(done)](Recovery recovery) {
+    if (recovery.possible && is_seen) previews_[group] = recovery.preview;
     if (recovery.done) previews_.erase(group);
     done(std::move(recovery));
   };

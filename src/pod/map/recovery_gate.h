@@ -56,7 +56,7 @@ class RecoveryGate {
   Epoch shown_;
   Instant shown_until_ = kLongAgo;
   // Each group's last preview. The process that read the disks may die.
-  std::map<GroupId, Recovery> previews_;
+  std::map<GroupId, Bytes> previews_;
   Instant stepped_at_ = context_.clock.monotonic();
   Instant frozen_at_;  // Both are on the monotonic clock.
   Instant thawing_until_ = kLongAgo;

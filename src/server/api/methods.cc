@@ -232,10 +232,17 @@ void serve_ping(Api& api, Rpc& rpc) {
 void serve_recover(Api& api, Rpc& rpc) {
   rpc.read<v1::RecoverRequest>([&](const v1::RecoverRequest& request) {
     log_call(rpc, for_log(request));
-    const pod::RecoverCall call{GroupId(request.group()),     request.confirmed(),
-                                request.without_vouch(),      Epoch(request.after_epoch()),
-                                request.clocks_are_right(),   request.preview(),
-                                request.without_unreadable(), request.servers_in_newest_map()};
+    const pod::RecoverCall call{GroupId(request.group()),
+                                request.confirmed(),
+                                request.without_vouch(),
+                                Epoch(request.after_epoch()),
+                                request.clocks_are_right(),
+                                request.preview(),
+                                request.without_unreadable(),
+                                request.servers_in_newest_map(),
+                                request.unseen(),
+                                request.clocks_are_right() || request.clocks_were_never_ahead(),
+                                request.none_may_begin()};
     ask<pod::Recovery>(api, rpc, call);
   });
 }

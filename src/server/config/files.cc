@@ -74,11 +74,13 @@ Result<> write_file(const Path& file, std::string_view text, Readers readers) {
 }
 
 Result<> overwrite_file(const Path& file, std::string_view text) {
-  const Descriptor out(::open(file.c_str(), O_WRONLY | O_CLOEXEC));
-  if (!out) return write_file(file, text);
-  if (::write(out.get(), text.data(), text.size()) == std::ssize(text) &&
+  std::error_code ignored;
+  const bool is_new = !std::filesystem::exists(file, ignored);
+  if (auto made = make_folder(file.parent_path()); !made) return made;
+  const Descriptor out(::open(file.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644));
+  if (out && ::write(out.get(), text.data(), text.size()) == std::ssize(text) &&
       ::ftruncate(out.get(), std::ssize(text)) == 0 && ::fdatasync(out.get()) == 0) {
-    return {};
+    return is_new ? sync_name_of(file) : Result<>();
   }
   return fail("cannot write {}: {}", file.string(), last_error());
 }

@@ -1,0 +1,115 @@
+"""A recovery gives up only what was shown, and asks for what the pod cannot know."""
+
+import json
+
+import grpc
+import pytest
+from local_pod import SLOW_TO_SUSPECT, eventually, tenure
+
+THREE = {"servers": 3, "racks": 3, "replicas": 3, "groups_per_cell": 1, **SLOW_TO_SUSPECT}
+HOUR_MS = 3_600_000
+
+
+def recover(pod, *flags):
+    done = pod.cli("recover", 0, "--json", "--map-is-newest", len(pod.servers), *flags, check=False)
+    return json.loads(done.stdout or '[{"possible": false, "done": false, "detail": ""}]')[0]
+
+
+def answer_with(pod, words, *flags):
+    """The first that is possible, or is refused with these words."""
+
+    def ask():
+        answer = recover(pod, *flags)
+        return (answer["possible"] or words in answer["detail"]) and answer
+
+    return eventually(ask, "the recovery is judged")
+
+
+def replace_disks(pod, ids):
+    for step in "kill", "wipe", "start":
+        for id in ids:
+            getattr(pod.memories[id], step)()
+
+
+@pytest.mark.parametrize("who_remembers", ["the pod", "the operator's machine"])
+def test_a_confirmation_is_held_to_the_last_preview(make_pod, monkeypatch, tmp_path, who_remembers):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "first"))
+    pod = make_pod(**THREE | {"servers": 6, "racks": 6})
+    epoch, value = pod.move([0], primary=1)
+    pod.becomes_whole()
+    survivor, *lost = pod.status().groups[0].memories
+    replace_disks(pod, lost)
+    word = "--after-epoch", 0
+    assert answer_with(pod, "less can be read", *word)["known_through"] >= epoch
+    pod.memories[survivor].kill()
+    if who_remembers == "the pod":
+        monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "second"))
+    else:
+        pod.restart_processes()
+    for _ in range(2):
+        assert not answer_with(pod, "less can be read", "--confirm", *word)["possible"]
+
+    pod.memories[survivor].start()
+    eventually(lambda: recover(pod, "--confirm", *word)["done"], "it is recovered")
+    assert pod.decided(epoch, [0]) == [value]
+
+
+def test_a_greater_loss_can_be_confirmed_once_it_has_been_shown(make_pod):
+    pod = make_pod(**THREE)
+    pod.becomes_whole()
+    replace_disks(pod, [1, 2])
+    assert answer_with(pod, "less can be read")["known_through"] > 0
+    replace_disks(pod, [0])
+    assert not answer_with(pod, "less can be read", "--confirm")["possible"]
+    assert answer_with(pod, "less can be read")["known_through"] == 0
+    eventually(lambda: recover(pod, "--confirm")["done"], "it is recovered")
+
+
+@pytest.mark.parametrize("leaders", ["keep their files", "lose their files", "stay away"])
+def test_epochs_that_fast_clocks_had_settled_are_given_up_after_every_process_has_ended(
+    make_pod, leaders
+):
+    pod = make_pod(**THREE)
+    pod.becomes_whole()
+    pod.memories[0].kill()
+    pod.processes[0].kill()
+    pod.cli("fault", "skew", "--what=memory", "--pick=ids:1,2", f"--by-ms={HOUR_MS}")
+    far = pod.epoch_now() + HOUR_MS // pod.shape.epoch_ms
+    eventually(lambda: pod.read(shards=[0], via=1).epochs[0] >= far, "the hour has been sealed")
+    pod.await_kept_watermarks(1)
+    for program in pod.memories[1:]:
+        program.pause()
+    seen = max(far, *(pod.status(via).groups[0].settled_epoch for via in (1, 2)))
+    for program in pod.processes[1:] + pod.memories[1:]:
+        program.kill()
+    for program in pod.memories[1:] + pod.processes[1:] * (leaders != "keep their files"):
+        program.wipe()
+    pod.restart_dead()
+    for via in pod.servers:
+        eventually(lambda: pod.status(via).servers[via].memory_up, "every program is back")
+    pod.cli("fault", "undo")
+    for process in pod.processes:
+        process.kill()
+    for process in pod.processes[:1] if leaders == "stay away" else pod.processes:
+        process.start()
+
+    why = "has settled" if leaders == "keep their files" else "has lost its files"
+    refused = answer_with(pod, why, "--confirm")
+    assert not refused["possible"] and "--after-epoch" in refused["detail"]
+    word = "--confirm", "--after-epoch", seen
+    done = eventually(lambda: (answer := recover(pod, *word))["done"] and answer, "it is recovered")
+    assert done["lost_through"] > seen + 64
+    assert pod.decided(done["lost_through"] + 1, [0])
+
+
+def test_a_process_forgets_a_created_shard_that_a_recovery_has_lost(make_pod):
+    pod = make_pod(**THREE)
+    tenure("shard", "create", "--dir", pod.dir, 200, "--candidates", "1,2")
+    pod.settles([0, 200])
+    with pytest.raises(grpc.RpcError, match="no shard 300: none has been created"):
+        pod.read(shards=[300])
+    replace_disks(pod, [0, 1, 2])
+    eventually(lambda: recover(pod, "--confirm", "--after-epoch", 0)["done"], "it is recovered")
+    eventually(lambda: pod.status().groups[0].sealed, "it settles again")
+    with pytest.raises(grpc.RpcError, match="no shard 200"):
+        pod.read(shards=[0, 200])
