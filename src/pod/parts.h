@@ -91,7 +91,7 @@ struct Node::Parts {
                 }};
 
   Router router{context, membership, routes, batcher, prober, ring};
-  Splitter splitter{context, membership, admission, router};
+  Splitter splitter{context, membership, admission, router, watermarks};
   SharedStatus shared_status{context, call_ids, splitter};
   Releases releases{context, router, daemons};
   Subscriptions subscriptions{context, membership, batcher, prober, ring};

@@ -27,9 +27,14 @@ inline Accepted unknown_server(const Layout& layout, int64_t server) {
   return unknown("server", server, layout.servers(), kMaxServers);
 }
 
-inline Accepted unknown_shard(const Layout& layout, uint32_t shard) {
-  return unknown("shard", shard, layout.shape().shards,
-                 int64_t{ownership::kMaxShardsPerGroup} * layout.groups());
+// Created shards lie beyond the map's last, with gaps between them.
+inline Accepted unknown_shard(const Layout& layout, uint32_t shard, bool pod_has_created) {
+  Accepted rejected = unknown("shard", shard, layout.shape().shards,
+                              int64_t{ownership::kMaxShardsPerGroup} * layout.groups());
+  if (pod_has_created)
+    rejected.error().message =
+        fmt::format("there is no shard {}: none has been created with that number", shard);
+  return rejected;
 }
 
 inline Accepted overloaded(std::string_view what) {

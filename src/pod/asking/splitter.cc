@@ -55,11 +55,12 @@ void strike_lost_votes(PodStatus& pod) {
 }  // namespace
 
 Splitter::Splitter(const Context& context, const Membership& membership, const Admission& admission,
-                   Router& router)
+                   Router& router, const Watermarks& watermarks)
     : context_(context),
       membership_(membership),
       admission_(admission),
       router_(router),
+      watermarks_(watermarks),
       part_of_group_(context.layout.groups(), kNoPart) {}
 
 Accepted Splitter::propose(CallId id, const ProposeCall& call, std::function<void(Answers)> done) {

@@ -19,7 +19,7 @@ namespace tenure::pod {
 class Splitter {
  public:
   Splitter(const Context& context, const Membership& membership, const Admission& admission,
-           Router& router);
+           Router& router, const Watermarks& watermarks);
 
   Accepted propose(CallId id, const ProposeCall& call, std::function<void(Answers)> done);
   Accepted read(CallId id, const ReadCall& call, std::function<void(Answers)> done);
@@ -97,6 +97,7 @@ class Splitter {
     uint32_t rows = 0;
     // Set if the group did not say. It is not asked again until then.
     std::optional<Instant> unheard_until;
+    consensus::Ballot branch;  // Of the log that had so many rows.
   };
 
   struct Rulings;
@@ -127,6 +128,8 @@ class Splitter {
   void ask_about_shard(CallId id, GroupId group, ShardCall call,
                        std::shared_ptr<ShardAnswer> answer);
   // Returns whether the reply tells them.
+  // It forgets the rows if the group has been recovered since, which may have lost some.
+  Extent& current_extent(GroupId group);
   bool note_rows(GroupId group, const Reply& reply);
   std::vector<Part> split(std::span<const uint32_t> shards, size_t most_entries);
   static void take_reply(const Reply& reply, const Part& part, Outcome if_undecided,
@@ -153,6 +156,7 @@ class Splitter {
   const Membership& membership_;
   const Admission& admission_;
   Router& router_;
+  const Watermarks& watermarks_;
   Backoffs from_proposals_{context_};
   Backoffs from_reads_{context_};
   std::map<CallId, Call> calls_;

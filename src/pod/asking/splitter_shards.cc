@@ -101,7 +101,7 @@ Accepted Splitter::find_shards(CallId id, std::span<const uint32_t> shards, Inst
   for (const uint32_t shard : shards) {
     const GroupId group = layout.group_of_shard(shard);
     const uint32_t index = layout.index_of_shard(shard);
-    const Extent& extent = extents_[group.value];
+    const Extent& extent = current_extent(group);
     if (index < std::max(extent.rows, layout.shards_in(group)) ||
         index >= ownership::kMaxShardsPerGroup ||
         context_.clock.unslowed() < extent.unheard_until || !unheard->insert(group).second ||
@@ -117,17 +117,24 @@ Accepted Splitter::find_shards(CallId id, std::span<const uint32_t> shards, Inst
   return {};
 }
 
+Splitter::Extent& Splitter::current_extent(GroupId group) {
+  Extent& extent = extents_[group.value];
+  const consensus::Ballot branch = watermarks_.of(group).watermark.branch;
+  if (std::exchange(extent.branch, branch) != branch) extent.rows = 0;
+  return extent;
+}
+
 void Splitter::note_shard(uint32_t shard) {
   const Layout& layout = context_.layout;
   if (shard < layout.shape().shards) return;
-  uint32_t& rows = extents_[layout.group_of_shard(shard).value].rows;
+  uint32_t& rows = current_extent(layout.group_of_shard(shard)).rows;
   rows = std::max(rows, layout.index_of_shard(shard) + 1);
 }
 
 bool Splitter::note_rows(GroupId group, const Reply& reply) {
   const auto* answer = std::get_if<ShardAnswer>(&reply);
   if (!answer) return false;
-  Extent& extent = extents_[group.value];
+  Extent& extent = current_extent(group);
   extent.rows = std::max(extent.rows, answer->rows);
   // Until then, calls may have been let through without asking, and this answer may be older.
   if (context_.clock.unslowed() >= extent.unheard_until) extent.unheard_until.reset();
@@ -148,11 +155,12 @@ Accepted Splitter::check_unannounced(std::span<const uint32_t> shards) const {
         extent.unheard_until && index < ownership::kMaxShardsPerGroup ? unheard : unknown;
     highest = std::max(highest.value_or(0), shard);
   }
-  if (unknown) return unknown_shard(layout, *unknown);
-  if (!unheard) return {};
-  for (GroupId group; group.value < layout.groups(); ++group) {
-    if (extents_[group.value].rows > layout.shards_in(group)) return {};
-  }
+  if (!unknown && !unheard) return {};
+  bool has_created = false;
+  for (GroupId group; group.value < layout.groups(); ++group)
+    has_created |= extents_[group.value].rows > layout.shards_in(group);
+  if (unknown) return unknown_shard(layout, *unknown, has_created);
+  if (has_created) return {};
   return tl::unexpected(Rejection{Rejection::Kind::kUnheard,
                                   fmt::format("by this server's pod map there is no shard {}, and "
                                               "its group does not say whether it has been created",
