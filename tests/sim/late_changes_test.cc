@@ -63,6 +63,26 @@ TEST_F(LateChanges, UndoNoLaterChangeOfAShardThoughTheyWereNeverRepeated) {
   EXPECT_THAT(simulation_->auditor.sets.candidates_of(5), testing::ElementsAre(ServerId(2)));
 }
 
+TEST_F(LateChanges, FinishTheListsThatTheirFirstTryHasBegun) {
+  const pod::Reshard lists{0, {{4, {ServerId(1)}}, {5, {ServerId(2)}}}};
+  simulation_->primaries.expect_lists(lists.candidates);
+  const pod::ChangeCall call{.change = lists, .made_on = map().version};
+  hand_over(call);
+  while (map().version == *call.made_on) run_for(1us);
+  stalled().crash();
+  ASSERT_FALSE(answer_);
+  stalled().start();
+  run_for(1s);
+  hand_over(call);
+  EXPECT_EQ(answer().verdict, kDecided);
+  EXPECT_THAT(simulation_->auditor.sets.candidates_of(5), testing::ElementsAre(ServerId(2)));
+
+  ASSERT_EQ(decide(0, pod::Reshard{0, {{5, {ServerId(3)}}}}).verdict, kDecided);
+  hand_over(call);
+  EXPECT_TRUE(answer().overtaken);
+  EXPECT_THAT(answer().reason, testing::HasSubstr("some of the lists"));
+}
+
 TEST_F(LateChanges, AreKnownByTheMapThatTheyNameHoweverLateTheyArrive) {
   const uint64_t made_on = map().version;
   drain_and_undrain();

@@ -8,7 +8,8 @@
 namespace tenure::pod {
 namespace {
 
-// The first half are for servers and addresses, and the second for shards.
+// The first half are for servers and addresses, and the second for shards. One more number may
+// follow them: the digest of the last change of lists.
 constexpr size_t kStamps = 128;
 constexpr size_t kStampsOfAKind = kStamps / 2;
 
@@ -42,7 +43,14 @@ struct Subjects {
   std::bitset<kStamps> stamps;
 };
 
-bool has_stamps(const PodMap& map) { return map.stamps.changed_in.size() == kStamps; }
+bool has_stamps(const PodMap& map) { return map.stamps.changed_in.size() >= kStamps; }
+
+// Empty unless it sets lists.
+std::optional<uint64_t> digest_of(const Change& change) {
+  const auto* reshard = std::get_if<Reshard>(&change);
+  if (!reshard || reshard->candidates.empty()) return std::nullopt;
+  return checksum(encode(reshard->candidates), reshard->shards);
+}
 
 }  // namespace
 
@@ -59,9 +67,19 @@ void stamp_change(PodMap& map, PodId pod, const Change& change, WallTime now) {
   for (size_t i = 0; i < kStamps; ++i) {
     if (subjects.stamps[i]) map.stamps.changed_in[i] = map.version + 1;
   }
+  if (const auto digest = digest_of(change)) {
+    map.stamps.changed_in.resize(kStamps);
+    map.stamps.changed_in.push_back(*digest);
+  }
+}
+
+bool repeats_last_lists(const PodMap& newest, const Change& change) {
+  const std::vector<uint64_t>& numbers = newest.stamps.changed_in;
+  return numbers.size() > kStamps && numbers[kStamps] == digest_of(change);
 }
 
 bool is_overtaken(const PodMap& newest, const Change& change, uint64_t made_on) {
+  if (repeats_last_lists(newest, change)) return false;
   const Subjects subjects(change);
   for (size_t i = 0; i < kStamps; ++i) {
     const uint64_t changed_in = has_stamps(newest) ? newest.stamps.changed_in[i] : newest.version;

@@ -12,6 +12,10 @@ namespace tenure::pod {
 void stamp_pod(PodMap& map, PodId pod);
 void stamp_change(PodMap& map, PodId pod, const Change& change, WallTime now);
 
+// Whether these are the very lists that were last begun. To set them again undoes nothing, and
+// finishes what a try that was cut short has left.
+bool repeats_last_lists(const PodMap& newest, const Change& change);
+
 // Whether a subject of the change has been changed since this version. Subjects share their stamps,
 // and a map may have none, so it errs towards yes.
 bool is_overtaken(const PodMap& newest, const Change& change, uint64_t made_on);
