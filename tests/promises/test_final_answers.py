@@ -22,20 +22,20 @@ def test_the_pod_never_chooses_a_refused_value_itself(make_pod):
     pod = make_pod(candidates=3, **SLOW_TO_SUSPECT)
     ask(pod, "CreateShard", request_id=1, shard=300)
     outsider = min(set(range(5)) - set(candidates(pod, [7])[0].servers))
-    for shard, server, make_it_the_only_candidate in [
+    for shard, primary, make_it_the_only_candidate in [
         (250, 2, lambda: ask(pod, "CreateShard", request_id=2, shard=250, servers=[2])),
         (7, outsider, lambda: pod.cli("shards", f"7={outsider}")),
     ]:
 
         def is_refused(epoch):
-            request = pb.ProposeRequest(epoch=epoch, shards=[shard], primaries=[server], tags=[0])
+            request = pb.ProposeRequest(epoch=epoch, shards=[shard], primaries=[primary], tags=[0])
             return pod.call("Propose", request).outcomes == [pb.OUTCOME_REFUSED] and epoch
 
         epoch = pod.in_time(is_refused, ticks=40)
         make_it_the_only_candidate()
         pod.decided(epoch)
         assert is_refused(epoch)
-        assert pod.call("Read", pb.ReadRequest(epoch=epoch, shards=[shard])).primaries != [server]
+        assert pod.call("Read", pb.ReadRequest(epoch=epoch, shards=[shard])).primaries != [primary]
 
 
 def test_a_shard_is_not_vacant_once_its_addition_is_decided(make_pod):
