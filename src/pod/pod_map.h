@@ -28,7 +28,7 @@ using ownership::Standing;
 struct MapStamps {
   PodId pod;
   WallTime changed_at;               // By an operator, the last time.
-  std::vector<uint64_t> changed_in;  // Versions of the map.
+  std::vector<uint64_t> changed_in;  // Versions of the map, and perhaps a digest: see stamps.cc.
   friend bool operator==(const MapStamps&, const MapStamps&) = default;
   TENURE_FIELDS(pod, changed_at, changed_in)
 

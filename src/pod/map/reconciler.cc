@@ -233,10 +233,13 @@ Result<PodMap> Reconciler::judge_lists(PendingChange& pending, const Layout& new
     ++map.version;
     return add_shards(map, newest, std::get<Reshard>(change)).map([&] { return map; });
   }
+  // An earlier try of this call may have set some of them.
+  pending.has_begun |= repeats_last_lists(map, change) && pending.call.made_on &&
+                       is_overtaken(map, change, *pending.call.made_on);
   if (auto accepted = begin_change(newest, change, {}); !accepted) return accepted;
-  if (is_late(pending, map)) {
+  if (is_late(pending, map) && !repeats_last_lists(map, change)) {
     pending.hitch = kOvertaken;
-    return fail("{}", kOvertakenReason);
+    return fail("{}. An earlier try may have set some of the lists", kOvertakenReason);
   }
   if (map.is_copying_old_lists()) {
     pending.hitch = kTooSoon;

@@ -79,7 +79,6 @@ bool repeats_last_lists(const PodMap& newest, const Change& change) {
 }
 
 bool is_overtaken(const PodMap& newest, const Change& change, uint64_t made_on) {
-  if (repeats_last_lists(newest, change)) return false;
   const Subjects subjects(change);
   for (size_t i = 0; i < kStamps; ++i) {
     const uint64_t changed_in = has_stamps(newest) ? newest.stamps.changed_in[i] : newest.version;
