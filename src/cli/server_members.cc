@@ -122,7 +122,7 @@ Result<LocalPod> open_local_pod(Changing& changing) {
 // A storage daemon finds its server's process by pod.json.
 std::string tell_daemons(const std::string& dir, const pod::PodMap& map, const Ids& ids,
                          const Folders& folders) {
-  const std::string by_hand = "Give each storage daemon its server's new address.\n";
+  std::string by_hand = "Give each storage daemon its server's new address.\n";
   if (dir.empty() || LocalPod::is_in(dir)) return by_hand;
   const Result<> listed =
       server::Config::load(folders.like).and_then([&](const server::Config& config) {
