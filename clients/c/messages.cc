@@ -48,7 +48,7 @@ void read_field(protozero::pbf_reader& in, Event& event) {
   const protozero::pbf_tag_type tag = in.tag();
   if (in.has_wire_type(protozero::pbf_wire_type::varint)) {
     const uint64_t value = in.get_uint64();
-    if (tag == of_event::kKind && value <= TENURE_ALIVE) fields.kind = tenure_kind(value);
+    if (tag == of_event::kKind && value <= TENURE_SKIPPED) fields.kind = tenure_kind(value);
     if (tag == of_event::kShard) fields.shard = value;
     if (tag == of_event::kToken) fields.token = value;
     if (tag == of_event::kVersion) fields.set.version = value;

@@ -15,6 +15,16 @@ constexpr uint32_t kRiseUnit = kMaxServers;
 // In a checkpoint this is added to the source of each row that has a note.
 constexpr uint8_t kHasNote = 4;
 
+// It may fall short of that size, since an old list may name a server twice.
+ServerList padded(std::span<const ServerId> servers, std::span<const ServerId> others,
+                  size_t size) {
+  ServerList all(servers.begin(), servers.end());
+  for (const ServerId server : others) {
+    if (all.size() < size && !std::ranges::count(all, server)) all.push_back(server);
+  }
+  return all;
+}
+
 }  // namespace
 
 bool CandidateStore::takes_list(uint32_t index, uint64_t ticket) const {
@@ -23,8 +33,19 @@ bool CandidateStore::takes_list(uint32_t index, uint64_t ticket) const {
   return planted(Bug::kLateListWins) ? ticket != numbers_[index] : ticket > numbers_[index];
 }
 
+bool CandidateStore::is_narrower_than(uint32_t index, std::span<const ServerId> list) const {
+  const auto is_unknown = [&](ServerId server) {
+    return !std::ranges::count(extent_of(index), server);
+  };
+  return has_set(index) && full_size_of(index) < list.size() &&
+         std::ranges::any_of(list, is_unknown);
+}
+
 void CandidateStore::put_list(uint32_t index, uint64_t ticket, std::span<const ServerId> servers,
                               bool raises_version) {
+  if (is_narrower_than(index, servers))
+    put_extent(index, version_of(index), lengths_[index],
+               padded(extent_of(index), servers, servers.size()));
   if (!takes_list(index, ticket)) return;
   const uint64_t version = version_of(index) + uint64_t{raises_version};
   put(index, Source::kList, ticket, servers);
@@ -65,20 +86,20 @@ void CandidateStore::put_set(uint32_t index, uint64_t version, std::span<const S
   } else if (!is_loss && ends_move(index, servers, roster)) {
     full_size = servers.size();
   }
-  ServerList extent(servers.begin(), servers.end());
-  for (const ServerId server : before) {
-    if (extent.size() < full_size && !std::ranges::count(extent, server)) extent.push_back(server);
-  }
-  put(index, Source::kSet, version, extent);
-  lengths_[index] = servers.size();
-  // An old list may name a server twice.
-  full_sizes_[index] = std::min(full_size, extent.size());
+  put_extent(index, version, servers.size(), padded(servers, before, full_size));
+  full_sizes_[index] = std::min<size_t>(full_sizes_[index], full_size);
   notes_[index] = note;
 }
 
 void CandidateStore::begin_set(uint32_t index, std::span<const ServerId> servers) {
-  put(index, Source::kSet, version_of(index) + 1, servers);
-  full_sizes_[index] = servers.size();
+  put_extent(index, version_of(index) + 1, servers.size(), servers);
+}
+
+void CandidateStore::put_extent(uint32_t index, uint64_t version, size_t length,
+                                std::span<const ServerId> extent) {
+  put(index, Source::kSet, version, extent);
+  lengths_[index] = length;
+  full_sizes_[index] = extent.size();
 }
 
 void CandidateStore::put(uint32_t index, Source source, uint64_t number,

@@ -50,8 +50,10 @@ class CandidateStore {
   }
   // A set outranks every list, and a list outranks those with earlier tickets.
   bool takes_list(uint32_t index, uint64_t ticket) const;
+  // Whether the shard has a set that should be as long as this list, and does not know it.
+  bool is_narrower_than(uint32_t index, std::span<const ServerId> list) const;
 
-  // Does nothing unless takes_list().
+  // It changes no candidates unless takes_list(), but raises the full size of a narrower set.
   void put_list(uint32_t index, uint64_t ticket, std::span<const ServerId> servers,
                 bool raises_version = false);
   // `drawn` are the shard's candidates if its source is still kDrawn. `is_loss` says that the
@@ -71,6 +73,8 @@ class CandidateStore {
     return std::span(servers_).subspan(starts_[index],
                                        std::max(lengths_[index], full_sizes_[index]));
   }
+  void put_extent(uint32_t index, uint64_t version, size_t length,
+                  std::span<const ServerId> extent);
   bool ends_move(uint32_t index, std::span<const ServerId> servers, const Roster& roster) const;
   void resize(size_t shards);
   void compact();

@@ -88,7 +88,7 @@ bool Table::restore(Snapshot snapshot) {
   chosen_ = std::move(snapshot.chosen);
   for (uint32_t index = 0; index < snapshot.old_sets.size(); ++index) {
     const auto& [version, servers] = snapshot.old_sets[index];
-    if (version > 0) chosen_.put_set(index, version, servers);
+    if (version > 0) chosen_.put_set(index, version, servers, draw_.of(index));
   }
   may_name_outsiders_ = !chosen_.empty();
   doubt_ended_ = std::move(snapshot.doubt_ended);

@@ -27,7 +27,9 @@ ownership::NewLists missing_old_lists(const Layout& layout, GroupId group,
     const uint32_t index = layout.index_of_shard(old.keys[place]);
     const bool has_it = chosen.source_of(index) == Source::kList &&
                         std::ranges::equal(chosen.servers_of(index), old.at(place));
-    if (!has_it && chosen.takes_list(index, missing.ticket))
+    // A checkpoint of format 2 does not say how many copies a set should have.
+    if ((!has_it && chosen.takes_list(index, missing.ticket)) ||
+        chosen.is_narrower_than(index, old.at(place)))
       missing.lists.add(index, old.at(place));
   }
   return missing;

@@ -32,7 +32,8 @@ struct ServeRequest {
   std::vector<ServerId> out_of_sync;
   std::vector<Tenure> releases;
   bool leaving = false;
-  bool has_more = false;  // A further part of the same request follows.
+  bool has_more = false;             // A further part of the same request follows.
+  bool predates_taken_over = false;  // Its OutOfSync is that of release 0.4.0.
 };
 
 struct ServeEvent {
@@ -46,7 +47,8 @@ struct ServeEvent {
     kRefused,
     kRelease,
     kDead,
-    kAlive
+    kAlive,
+    kSkipped
   };
 
   Kind kind{};

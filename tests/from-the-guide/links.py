@@ -3,7 +3,7 @@
 import ctypes
 from ctypes import c_bool, c_char_p, c_int, c_uint32, c_uint64, c_void_p
 
-KINDS = "? GAINED LOST LOST_ALL CHANGED DECIDED REFUSED RELEASE DEAD ALIVE".split()
+KINDS = "? GAINED LOST LOST_ALL CHANGED DECIDED REFUSED RELEASE DEAD ALIVE SKIPPED".split()
 
 
 class Ended(Exception):

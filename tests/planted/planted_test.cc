@@ -25,6 +25,7 @@ struct Planting {
   Kind kind = Kind::kRaces;
   // It has caught the bug before, so trying it first saves a dear search. 0: none.
   uint64_t likely_seed = 0;
+  bool needs_changes = false;
 };
 
 constexpr Planting kPlantings[] = {
@@ -79,9 +80,9 @@ constexpr Planting kPlantings[] = {
     {"LossNamesShardsWithoutSets", Bug::kLossNamesShardsWithoutSets},
     {"SetDespitePassedOver", Bug::kSetDespitePassedOver},
     {"AtOnceIgnoresSet", Bug::kAtOnceIgnoresSet},
-    {"ListKeepsVersion", Bug::kListKeepsVersion},
+    {"ListKeepsVersion", Bug::kListKeepsVersion, Kind::kRaces, 0, true},
     {"AdditionKeepsTenure", Bug::kAdditionKeepsTenure},
-    {"DrainedIsLastResort", Bug::kDrainedIsLastResort},
+    {"DrainedIsLastResort", Bug::kDrainedIsLastResort, Kind::kRaces, 0, true},
     {"ForgetSets", Bug::kForgetSets},
     {"ClientsValuesGoHome", Bug::kClientsValuesGoHome, Kind::kLasting, 3},
     {"GoHomeAtOnce", Bug::kGoHomeAtOnce, Kind::kLasting, 4},
@@ -114,7 +115,8 @@ Summary search(const SweepOptions& options, uint64_t likely_seed) {
 class PlantedBug : public testing::TestWithParam<Planting> {};
 
 TEST_P(PlantedBug, IsCaught) {
-  const SweepOptions options = search_among(GetParam().kind);
+  SweepOptions options = search_among(GetParam().kind);
+  options.changes = GetParam().needs_changes;
   planted_bug = GetParam().bug;
   const Summary summary = search(options, GetParam().likely_seed);
   planted_bug = Bug::kNone;

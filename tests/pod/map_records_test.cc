@@ -43,6 +43,18 @@ TEST_F(MapRecords, APodThatHasNeverChangedNeedsNone) {
   EXPECT_FALSE(lacks_old_lists(layout, table));
 }
 
+TEST_F(MapRecords, ASetOfFormat2MissesTheServersThatItHasDroppedFromItsList) {
+  ownership::Snapshot of_format_2{.old_values = std::vector<ownership::Value>(table.size())};
+  of_format_2.old_sets = {{}, {}, {2, {ServerId(1)}}};
+  ASSERT_TRUE(table.restore(of_format_2));
+  change_map([&](PodMap& map) {
+    map.old_lists = {{layout.shard_at(kGroup, 2), {ServerId(0), ServerId(1), ServerId(2)}}};
+  });
+  follow(layout);
+  EXPECT_EQ(table.set_of(2), of_format_2.old_sets[2]);
+  EXPECT_THAT(table.chosen().dropped_from(2), ElementsAre(ServerId(0), ServerId(2)));
+}
+
 TEST_F(MapRecords, AnOldMapsListsComeBeforeAnythingElse) {
   list_in_map(ServerId(3));
   EXPECT_TRUE(lacks_old_lists(layout, table));

@@ -221,6 +221,7 @@ TEST_P(Served, ACopyLeavesOnlyTheSetsOfTenuresThatWereTakenOverBefore) {
     return copies_on(other, run());
   };
   EXPECT_EQ(copies_after({.taken_over = {{shard, old_token}}, .out_of_sync = {other}}), 1);
+  EXPECT_EQ(told(kSkipped), 1);
   EXPECT_EQ(copies_after({.taken_over = {{shard, run().held.at(shard).token}}}), 1);
   EXPECT_EQ(copies_after({.out_of_sync = {other}}), 0);
 }
@@ -381,6 +382,17 @@ TEST_P(Served, AFirstRunNeedsATakeoverOnlyWhereTheCandidatesHaveChanged) {
     own().send(run(), {.changes = {{shard, run().held.at(shard).token, 1, {kOwn, other}}}});
     let_epochs_pass(1);
   }
+}
+
+TEST_P(Served, AnOldDaemonThatTakesNothingOverIsEndedAndNotLeftWaiting) {
+  DaemonRun& second = own().start_run();
+  second.takes_over = false;
+  second.expects_end = true;
+  let_epochs_pass(3);
+  own().send(second, {.out_of_sync = {backup()}, .predates_taken_over = true});
+  let_epochs_pass(1);
+  EXPECT_TRUE(second.has_stopped);
+  own().start_run();
 }
 
 TEST_P(Served, ADrainAsksADaemonWhoseProcessIsCutOffFromMessages) {

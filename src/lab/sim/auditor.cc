@@ -104,6 +104,7 @@ void Auditor::interpret(GroupId group, const ownership::Change& change, const Pr
     for (const auto& [index, servers] : *changed) {
       const uint32_t shard = harness_.layout.shard_at(group, index);
       audit.withheld.erase(index);
+      note_whole_copy(group, index);
       sets.decided(shard, servers, decided, [&](ServerId primary, Epoch epoch) {
         return is_in_tenure(shard, primary, epoch);
       });

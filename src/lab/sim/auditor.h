@@ -144,6 +144,7 @@ class Auditor {
                                            std::span<const ownership::OutOfSync> record) const;
   void drop_copies(GroupId group, std::span<const ownership::OutOfSync> record, const Proposal& by);
   void force_sets(GroupId group, const ownership::ForcedSets& forced, const Proposal& by);
+  void note_whole_copy(GroupId group, uint32_t index);
   void take_lists(GroupId group, const ownership::NewLists& lists, const Proposal& by);
   void hand_over(GroupId group, const ownership::Early& moves, const Proposal& by);
   void check_checkpoint(GroupId group, const consensus::Entry& entry, const Proposal& by);

@@ -52,6 +52,17 @@ size_t Auditor::daemon_runs(uint32_t shard, ServerId server) const {
   return runs.contains(server) ? runs.at(server) : 0;
 }
 
+// For a shard whose candidates are about to change.
+void Auditor::note_whole_copy(GroupId group, uint32_t index) {
+  const uint32_t shard = harness_.layout.shard_at(group, index);
+  if (sets.set_of(shard).version > 0) return;
+  for (const ServerId server : sets.candidates_of(shard)) {
+    if (daemon_runs(shard, server) != 1) continue;
+    if (const auto began = tenure_began(shard, server))
+      sets.gained_with_whole_copy(shard, server, *began);
+  }
+}
+
 void Auditor::check_forced(uint32_t shard, uint64_t version) {
   const auto found = overruled_.find({shard, version});
   if (found == overruled_.end()) return;
@@ -69,6 +80,7 @@ void Auditor::take_lists(GroupId group, const ownership::NewLists& lists, const 
   for (const uint32_t shard : sets.lists.decided(group, lists)) {
     const uint32_t index = harness_.layout.index_of_shard(shard);
     if (index >= audit.values.size() || sets.has_set(shard)) continue;
+    note_whole_copy(group, index);
     if (has_had_daemon && !sets.shards.is_vacant(shard)) sets.put_list(shard, by);
   }
 }

@@ -111,7 +111,7 @@ void ServedDaemons::open(Run& run) {
   };
   sink.ended = [this, &run, stream](const std::optional<pod::Rejection>& why) {
     if (run.stream != stream) return;
-    if (why && why->message != pod::kOldRunMessage) {
+    if (why && why->message != pod::kOldRunMessage && !run.expects_end) {
       harness_.fail("call", "a Serve stream was ended: {}", why->message);
     }
     run.has_stopped = true;
@@ -170,8 +170,6 @@ void ServedDaemons::check(const pod::ServeEvent& event) {
   if (event.set.version > 0) auditor_.check_reported(event.shard, event.set);
   if (event.kind != EventKind::kGained) return;
   harness_.count("tokens served");
-  if (event.set.version == 0 && auditor_.daemon_runs(event.shard, process_.id()) == 1)
-    auditor_.sets.gained_with_whole_copy(event.shard, process_.id(), event.token);
   if (!auditor_.names(process_.id().value, event.shard, event.token, event.token)) {
     harness_.fail("promise 2", "d{} was given shard {} in epoch {}, which is not so decided",
                   process_.id(), event.shard, event.token);

@@ -30,6 +30,7 @@ class ServedDaemons {
     bool is_heard = true;
     bool releases = true;
     bool takes_over = true;
+    bool expects_end = false;  // It is to be refused, though it is the newest run.
 
     uint64_t nonce = 0;
     Bytes resume;

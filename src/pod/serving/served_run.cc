@@ -65,6 +65,21 @@ void ServedRun::take(ServeRequest request) {
     groups_[context_.layout.group_of_shard(shard).value].tenures.note_takeover(shard, token,
                                                                                request.id);
   }
+  takes_shards_over_ |= !request.changes.empty() || !request.taken_over.empty();
+  // Such a daemon would wait for ever for sets that never change.
+  const auto would_skip = [&](Group& group) {
+    return std::ranges::any_of(request.out_of_sync,
+                               std::bind_front(&Tenures::awaits_takeover, &group.tenures));
+  };
+  if (request.predates_taken_over && !takes_shards_over_ &&
+      std::ranges::any_of(groups_, would_skip)) {
+    failure_ =
+        invalid(
+            "this run has taken no shard over, so it can drop no copy. Build it with the "
+            "present library, and name each shard in `taken_over` once its copies are compared")
+            .error();
+    return;
+  }
   SetChanges::Copies copies;
   for (const ServerId server : request.out_of_sync) {
     if (server.value < context_.layout.servers()) copies[server] = {request.id};

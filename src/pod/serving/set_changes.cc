@@ -119,7 +119,7 @@ void SetChanges::put_off(const Copies& copies) {
 
 // The only good copy of a shard that the daemon had yet to take over may be on that server. Nor can
 // the daemon have meant a set that it asked for afterwards.
-std::vector<SetChanges::Entry> SetChanges::sets_without(const Copies& copies) const {
+std::vector<SetChanges::Entry> SetChanges::sets_without(const Copies& copies) {
   std::vector<uint32_t> shards;
   for (const auto& [server, said] : copies) tenures_.list_copies_on(server, shards);
   std::ranges::sort(shards);
@@ -135,8 +135,11 @@ std::vector<SetChanges::Entry> SetChanges::sets_without(const Copies& copies) co
       const auto id = said->second.lower_bound(tenure.checked_in);
       return id == said->second.end() ? UINT64_MAX : *id;
     };
-    if (tenure.checked_in == Tenures::kNoRequest) continue;
     if (!tenure.is_known_to_daemon() || tenure.set.in_doubt || changes_.contains(shard)) continue;
+    if (tenure.checked_in == Tenures::kNoRequest) {
+      tenures_.note_skipped(shard);
+      continue;
+    }
     // Of several requests, only the one that would leave no server is passed over.
     const uint64_t last = dropped_in(std::ranges::max(tenure.set.servers, {}, dropped_in));
     const auto leaves = [&](ServerId server) { return dropped_in(server) < last; };

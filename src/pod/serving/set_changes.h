@@ -45,7 +45,7 @@ class SetChanges {
   Accepted drop_copies(size_t& effort);
   void put_off(const Copies& copies);
   Accepted send_changes(size_t& effort);
-  std::vector<Entry> sets_without(const Copies& copies) const;
+  std::vector<Entry> sets_without(const Copies& copies);
   Accepted send(std::vector<Entry> entries, std::vector<ServerId> out_of_sync,
                 std::function<void(const Entry&, ownership::SetVerdict)> judged);
   void take(const Entry& entry, SetAnswer answer);

@@ -8,7 +8,8 @@
 namespace tenure::pod {
 namespace {
 
-constexpr size_t kMostEventsOfShard = 2;
+constexpr size_t kMostEventsOfShard = 3;
+constexpr char kNotTakenOver[] = "take the shard over, and then call the server out of sync again";
 
 }  // namespace
 
@@ -35,6 +36,9 @@ void Tenures::gain(Epoch epoch, TenureNews::Gain gain) {
   tenure.since = epoch;
   tenure.is_held = true;
   tenure.checked_in = gain.is_own_copy_whole ? last_out_of_sync_ + 1 : kNoRequest;
+  tenure.needs_no_takeover = gain.is_own_copy_whole;
+  tenure.skipped_by = last_out_of_sync_;
+  tenure.has_new_skip = false;
   replace_set(gain.shard, tenure, std::move(gain.set));
   verdicts_.erase(gain.shard);
   asks_.erase(gain.shard);
@@ -100,14 +104,32 @@ const Tenures::Tenure* Tenures::find(uint32_t shard, Epoch token) const {
   return tenure.is_known_to_daemon() && tenure.since == token ? &tenure : nullptr;
 }
 
+bool Tenures::awaits_takeover(ServerId server) {
+  std::vector<uint32_t> shards;
+  list_copies_on(server, shards);
+  return std::ranges::any_of(shards, [this](uint32_t shard) {
+    return at(shard).is_known_to_daemon() && at(shard).checked_in == kNoRequest;
+  });
+}
+
+void Tenures::note_skipped(uint32_t shard) {
+  Tenure& tenure = tenures_.at(shard);
+  if (std::exchange(tenure.skipped_by, last_out_of_sync_) == last_out_of_sync_) return;
+  tenure.has_new_skip = true;
+  untold_.insert(shard);
+}
+
 void Tenures::note_takeover(uint32_t shard, Epoch token, uint64_t request) {
-  const Tenure* tenure = find(shard, token);
-  if (tenure && tenure->checked_in == kNoRequest) tenures_.at(shard).checked_in = request;
+  if (!find(shard, token)) return;
+  Tenure& tenure = tenures_.at(shard);
+  tenure.needs_no_takeover = false;
+  if (tenure.checked_in == kNoRequest) tenure.checked_in = request;
 }
 
 void Tenures::note_change(uint32_t shard, Epoch token, uint64_t request, uint64_t version) {
   if (!find(shard, token)) return;
   Tenure& tenure = tenures_.at(shard);
+  tenure.needs_no_takeover = false;
   tenure.checked_in =
       tenure.set.version == version ? request : std::max(request, last_out_of_sync_ + 1);
 }
@@ -126,7 +148,8 @@ void Tenures::update_set(uint32_t shard, Tenure& tenure, CandidatesAnswer set) {
   // Whoever has added a copy, nothing that the daemon has said of it so far still holds.
   const auto is_added = [&](ServerId server) { return !std::ranges::count(old.servers, server); };
   if (tenure.checked_in != kNoRequest && std::ranges::any_of(set.servers, is_added)) {
-    tenure.checked_in = std::max(tenure.checked_in, last_out_of_sync_ + 1);
+    tenure.checked_in =
+        tenure.needs_no_takeover ? kNoRequest : std::max(tenure.checked_in, last_out_of_sync_ + 1);
   }
   replace_set(shard, tenure, std::move(set));
   tenure.has_new_set = true;
@@ -185,6 +208,8 @@ void Tenures::tell_of(uint32_t shard, std::vector<ServeEvent>& events, uint64_t&
     add({kChanged});
   }
   tenure.has_new_set = false;
+  if (std::exchange(tenure.has_new_skip, false) && tenure.is_held)
+    add({.kind = kSkipped, .id = tenure.skipped_by, .reason = kNotTakenOver});
   const auto ask = asks_.find(shard);
   if (ask == asks_.end() || std::exchange(ask->second.is_told, true)) return;
   const Duration left = std::max<Duration>(ask->second.deadline - now, 0ns);

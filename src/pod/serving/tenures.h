@@ -23,7 +23,10 @@ class Tenures {
     // No OutOfSync of an earlier request applies to the set. It is the request that took the shard
     // over or last changed its set, or else the first to come after the set gained a server.
     uint64_t checked_in = kNoRequest;
+    uint64_t skipped_by = kNoRequest;  // The last OutOfSync that came before its takeover.
     bool is_held = false;
+    bool needs_no_takeover = false;  // It has had none, and `checked_in` rests on the pod's word.
+    bool has_new_skip = false;
     bool has_new_set = false;
 
     bool is_known_to_daemon() const { return is_held && told == since; }
@@ -43,6 +46,11 @@ class Tenures {
 
   void note_out_of_sync(uint64_t request) { last_out_of_sync_ = request; }
   uint64_t last_out_of_sync() const { return last_out_of_sync_; }
+
+  // Whether the daemon has yet to take over a shard that it knows to have a copy on that server.
+  bool awaits_takeover(ServerId server);
+  // Has the daemon told that the last OutOfSync has skipped the shard, unless it knows that.
+  void note_skipped(uint32_t shard);
 
   // These four do nothing for a tenure that is over.
   void note_takeover(uint32_t shard, Epoch token, uint64_t request);

@@ -40,7 +40,9 @@ ServeParts to_parts(const v1::ServeRequest& request) {
     with_room().taken_over.push_back({tenure.shard(), Epoch(tenure.token())});
   }
   for (const auto& copy : request.out_of_sync()) {
-    with_room().out_of_sync.push_back(server_numbered(copy.server()));
+    pod::ServeRequest& part = with_room();
+    part.out_of_sync.push_back(server_numbered(copy.server()));
+    part.predates_taken_over = copy.seen() != 0;
   }
   for (const auto& release : request.releases()) {
     with_room().releases.push_back({release.shard(), Epoch(release.token())});

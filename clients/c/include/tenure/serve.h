@@ -59,8 +59,10 @@ enum tenure_kind {
   // called
   // off.
   TENURE_RELEASE = 7,
-  TENURE_DEAD = 8,  // The process or the daemon of `server` is dead. This may be wrong.
-  TENURE_ALIVE = 9  // It is not. Every server is alive until you are told otherwise.
+  TENURE_DEAD = 8,   // The process or the daemon of `server` is dead. This may be wrong.
+  TENURE_ALIVE = 9,  // It is not. Every server is alive until you are told otherwise.
+  // tenure_out_of_sync has left the set of `shard` alone. Take the shard over, and call it again.
+  TENURE_SKIPPED = 10
 };
 
 struct tenure_event {

@@ -54,6 +54,8 @@ Result<> StandIn::step() {
 
 void StandIn::keep_sets(const tenure_event& event) {
   switch (event.kind) {
+    case TENURE_SKIPPED:
+      break;  // It takes each shard over as soon as it has gained it.
     case TENURE_GAINED:
     case TENURE_CHANGED:
     case TENURE_DECIDED:
