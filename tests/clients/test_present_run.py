@@ -127,7 +127,7 @@ def test_a_replaced_run_stays_deposed_when_its_process_has_restarted(pod):
     def verdict(life):
         epoch = pod.read(shards=[SHARD]).epochs[0]
         request = pb.SetCandidatesRequest(primary=SERVER, life=life)
-        request.entries.add(shard=SHARD, epoch=epoch, servers=[SERVER])
+        request.entries.add(shard=SHARD, epoch=epoch, version=1, servers=[SERVER])
         return Verdict(pod.call("SetCandidates", request, SERVER).verdicts[0])
 
     eventually(lambda: verdict(lives[1]) == Verdict.DECIDED, "the present run changes the set")

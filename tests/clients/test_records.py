@@ -32,7 +32,7 @@ def test_only_its_own_format_gets_records_and_a_bad_cursor_is_refused(make_pod):
         for fields in (
             {"records_format": FORMAT - 1},
             {"records_format": FORMAT + 1},
-            {"records_format": FORMAT, "primary": 0},
+            {"records_format": FORMAT, "primary": 0, "onlooker": True},
         ):
             first = next(watch(**fields))
             assert first.settled and not first.records

@@ -85,6 +85,7 @@ def await_tenures(pod, daemon, server):
 
 
 def test_a_daemon_gains_shards_with_their_sets_and_changes_those(pod, client, start):
+    await_tenures(pod, start(pod, 1), 1)  # A server's first run would need no takeovers.
     daemon = await_tenures(pod, start(pod, 1), 1)
 
     def sets():

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "ownership/shard_request.h"
+#include "pod/deciding/answers.h"
 #include "pod/shapes.h"
 
 namespace tenure::pod {
@@ -173,6 +174,17 @@ TEST_F(MapRecords, WithoutSetsALossWithholdsShardsOnlyOnceThePodHasLists) {
   change_map([](PodMap& map) { map.has_lists = true; });
   write_off(layout, kGroup, table, Epoch(140));
   EXPECT_TRUE(table.is_withheld(2));
+}
+
+TEST_F(MapRecords, ADoubtOfFormat2IsReportedThoughItsShardHasAPrimary) {
+  ownership::Seal seal{Epoch(71)};
+  for (uint32_t index = 0; index < table.size(); ++index) seal.changes.push_back({index, {1}});
+  table.write_off(Epoch(70), /*withholds_all=*/false);
+  table.apply(seal);
+  GroupStatus status{.id = kGroup};
+  count_primaries(layout, table, status);
+  EXPECT_EQ(status.shards_without_primary, 0);
+  EXPECT_EQ(status.withheld, layout.shard_at(kGroup, 0));
 }
 
 TEST_F(MapRecords, AddedShardsAreInDoubtOnlyUntilTheWholeGroupHasBeenAnsweredFor) {

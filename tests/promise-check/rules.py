@@ -1137,8 +1137,15 @@ def asked_by_replace(ev):
                 )
 
 
+def asked_by_lists(ev):
+    """Each try of `tenure shards` may raise the version, so a list may have any."""
+    for _, shard, version, _ in ev.listings:
+        for listed in ev.lists.get(shard, ()):
+            yield shard, version, listed.begin, listed.servers
+
+
 def asked_by_the_pod(ev):
-    return [*asked_by_replace(ev), *serve_rules.asked_by_out_of_sync(ev.r)]
+    return [*asked_by_lists(ev), *asked_by_replace(ev), *serve_rules.asked_by_out_of_sync(ev.r)]
 
 
 @rule("D41")

@@ -224,6 +224,15 @@ Finding describe_vacancies(const v1::StatusResponse& status) {
 void look_at_lost_numbers(std::vector<Finding>& findings, const v1::StatusResponse& status) {
   std::vector<uint32_t> groups;
   for (const Group& group : status.groups()) {
+    if (group.has_withheld_shard() && shards_without_primary(status) == 0) {
+      findings.push_back(
+          {Severity::kWarning,
+           fmt::format(
+               "a recovery or a restore of an earlier release has left candidates in doubt, "
+               "such as shard {}'s, so their primaries cannot drop a dead copy",
+               group.withheld_shard()),
+           "Check that those candidates are the copies in sync, and run `tenure resume`."});
+    }
     if (group.has_withheld_shard()) return;
     if (group.numbers_lost_through() > 0) groups.push_back(group.id());
   }

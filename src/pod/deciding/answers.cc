@@ -204,9 +204,12 @@ void count_primaries(const Layout& layout, const ownership::Table& table, GroupS
     if (held > 0) status.holdings.push_back({server, held});
     counted += held;
   }
-  if (status.shards_without_primary == 0 || !table.last_loss()) return;
+  // A loss of format 2 left shards in doubt that have primaries all the same.
+  const bool counts_any_doubt = layout.shape().keeps_sets && !table.withholds_all();
+  if (!table.last_loss() || (status.shards_without_primary == 0 && !counts_any_doubt)) return;
   for (uint32_t index = 0; index < table.size() && !status.withheld; ++index) {
-    if (table.is_withheld(index)) status.withheld = layout.shard_at(status.id, index);
+    if (counts_any_doubt ? table.is_in_doubt(index) : table.is_withheld(index))
+      status.withheld = layout.shard_at(status.id, index);
   }
 }
 

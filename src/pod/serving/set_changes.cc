@@ -135,8 +135,8 @@ std::vector<SetChanges::Entry> SetChanges::sets_without(const Copies& copies) {
       const auto id = said->second.lower_bound(tenure.checked_in);
       return id == said->second.end() ? UINT64_MAX : *id;
     };
-    if (!tenure.is_known_to_daemon() || tenure.set.in_doubt || changes_.contains(shard)) continue;
-    if (tenure.checked_in == Tenures::kNoRequest) {
+    if (!tenure.is_known_to_daemon() || changes_.contains(shard)) continue;
+    if (tenure.checked_in == Tenures::kNoRequest || tenure.set.in_doubt) {
       tenures_.note_skipped(shard);
       continue;
     }

@@ -10,6 +10,8 @@ namespace {
 
 constexpr size_t kMostEventsOfShard = 3;
 constexpr char kNotTakenOver[] = "take the shard over, and then call the server out of sync again";
+constexpr char kInDoubt[] =
+    "the set is in doubt: compare every copy, and change it with lost_through";
 
 }  // namespace
 
@@ -209,7 +211,9 @@ void Tenures::tell_of(uint32_t shard, std::vector<ServeEvent>& events, uint64_t&
   }
   tenure.has_new_set = false;
   if (std::exchange(tenure.has_new_skip, false) && tenure.is_held)
-    add({.kind = kSkipped, .id = tenure.skipped_by, .reason = kNotTakenOver});
+    add({.kind = kSkipped,
+         .id = tenure.skipped_by,
+         .reason = tenure.set.in_doubt ? kInDoubt : kNotTakenOver});
   const auto ask = asks_.find(shard);
   if (ask == asks_.end() || std::exchange(ask->second.is_told, true)) return;
   const Duration left = std::max<Duration>(ask->second.deadline - now, 0ns);
