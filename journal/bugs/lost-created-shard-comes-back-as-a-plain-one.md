@@ -6,7 +6,7 @@
 
 **Cause.** The recovery adds the map's shards again, and a creation then found the number taken.
 
-**Fix.** It now adds them after the loss, so they are the only rows in which no tenure has ever begun. A creation that names the loss may take such a row while it is withheld. That also covers a `--total` that the operator repeats first.
+**Fix.** It now adds them after the loss, so they are the only rows in which no tenure has ever begun. A creation that names the loss may take such a row while it is withheld. That also covers a `--total` that the operator repeats first. Machines that were replaced after the kept log leave those rows too.
 
 **Rejected.** To let it take any row in doubt: a mistyped number would replace a real shard.
 

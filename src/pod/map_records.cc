@@ -58,11 +58,12 @@ ownership::NewLists draws_for_dead_lists(const ownership::Table& table, uint32_t
 // one, must still take the blank machine out of its sets. The roster follows, and shows that it
 // has.
 std::optional<ownership::Evictions> missing_evictions(const Layout& layout,
-                                                      const ownership::Table& table) {
+                                                      const ownership::Table& table,
+                                                      uint64_t followed) {
   if (!layout.shape().keeps_sets) return std::nullopt;
   for (const auto [server, machine] : layout.map().blank_machines) {
     // The map that first named a machine has the version before its number.
-    if (machine <= table.map_version() + 1) continue;
+    if (machine <= followed + 1) continue;
     ownership::Evictions evictions = find_evictions(table, server);
     if (!evictions.indexes.empty()) return evictions;
   }
@@ -90,7 +91,8 @@ std::optional<ownership::Change> next_record_from(const Layout& layout, GroupId 
       ownership::NewLists missing = missing_old_lists(layout, group, table.chosen());
       if (!missing.lists.empty()) return missing;
     }
-    if (auto evictions = missing_evictions(layout, table)) return *std::move(evictions);
+    if (auto evictions = missing_evictions(layout, table, table.map_version()))
+      return *std::move(evictions);
     return roster_of(map);
   }
   if (table.announced() < layout.shards_in(group)) {
@@ -115,6 +117,7 @@ bool has_lost_old_lists(const Layout& layout, const ownership::Table& table) {
 
 void write_off(const Layout& layout, GroupId group, ownership::Table& table, Epoch through) {
   const PodMap& map = layout.map();
+  const uint64_t followed = table.map_version();
   std::optional<ownership::Change> change;
   while ((change = next_record_from(layout, group, table)) &&
          !std::holds_alternative<ownership::Growth>(*change))
@@ -132,6 +135,9 @@ void write_off(const Layout& layout, GroupId group, ownership::Table& table, Epo
   // The lost records may have created shards with these numbers. So they are added after the loss,
   // which lets such a shard be created again in their place.
   while ((change = next_record_from(layout, group, table))) table.apply(*change);
+  // They may also have been drawn before a replacement.
+  while (auto evictions = missing_evictions(layout, table, followed))
+    table.apply(ownership::Change(*std::move(evictions)));
 }
 
 }  // namespace tenure::pod

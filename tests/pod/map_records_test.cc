@@ -165,6 +165,15 @@ TEST_F(MapRecords, ALostShardIsCreatedAgainInARowThatWasAddedAfterTheKeptLog) {
   EXPECT_EQ(table.shard_count(), layout.shards_in(kGroup));
 }
 
+TEST_F(MapRecords, AShardThatALossAddsAgainHasNoMachineThatWasReplacedSince) {
+  const uint32_t added = table.size();
+  table.apply(ownership::Change(ownership::NewLists{1, {{added, {ServerId(3), ServerId(4)}}}}));
+  change_map([](PodMap& map) { map.shards += 800; });
+  change_map([](PodMap& map) { map.blank_machines = {{ServerId(3), map.version + 2}}; });
+  write_off(layout, kGroup, table, Epoch(70));
+  EXPECT_THAT(table.candidates_of(added), ElementsAre(ServerId(4)));
+}
+
 TEST_F(MapRecords, WithoutSetsALossWithholdsShardsOnlyOnceThePodHasLists) {
   Shape shape = shape_of(8);
   shape.keeps_sets = false;

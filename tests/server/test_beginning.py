@@ -249,14 +249,18 @@ def test_the_first_folder_copied_over_a_successor_does_not_dismiss_it(playbook, 
     assert playbook.read(decided) == [(1, 77)]
 
 
-def test_servers_that_no_command_has_seen_never_begin_after_a_recovery(playbook):
-    """Their memory hosts start blank, and they have no process that could say so."""
+def begin_only_the_first(playbook):
     playbook.copy(SERVERS)
     for id in 1, 2:
         shutil.rmtree(playbook.machine(id) / "memory")
     playbook.start([0])
     playbook.start([1, 2], halves=["memory"])
     eventually(lambda: playbook.begin(timeout=1)["outstanding"] == [1, 2], "one has begun")
+
+
+def test_servers_that_no_command_has_seen_never_begin_after_a_recovery(playbook):
+    """Their memory hosts start blank, and they have no process that could say so."""
+    begin_only_the_first(playbook)
     preview = "recover", "--map-is-newest", 3
     eventually(lambda: "would be unavailable" in playbook.run(*preview).stdout, "a preview")
     assert (playbook.dir / "unbegun").exists()
@@ -305,12 +309,7 @@ def test_restored_folders_ask_again_if_another_restore_may_have_begun(playbook, 
 
 
 def test_a_recovery_without_the_folder_asks_whether_servers_may_yet_begin(playbook, tmp_path):
-    playbook.copy(SERVERS)
-    for id in 1, 2:
-        shutil.rmtree(playbook.machine(id) / "memory")
-    playbook.start([0])
-    playbook.start([1, 2], halves=["memory"])
-    eventually(lambda: playbook.begin(timeout=1)["outstanding"] == [1, 2], "one has begun")
+    begin_only_the_first(playbook)
     ignored = shutil.ignore_patterns("server-*", "unbegun")
     keys = shutil.copytree(playbook.dir, tmp_path / "keys", ignore=ignored)
     recover = "recover", "--confirm", "--map-is-newest", 3
