@@ -16,9 +16,8 @@ void print_for_person(const Beginning& beginning, const std::string& dir) {
   }
   if (!beginning.outstanding.empty()) {
     fmt::print(
-        "Not begun: {} ({}).\nGroups with a majority of their memories decide meanwhile. Start "
-        "both "
-        "daemons there, and run this again.\n",
+        "Not begun: {} ({}). Groups with a majority of their memories decide meanwhile. Start\n"
+        "both daemons there, and run this again.\n",
         name_all("server", beginning.outstanding), beginning.why_outstanding);
   }
   if (!beginning.second_copies.empty()) {
@@ -55,10 +54,9 @@ Command::Run define(CLI::App& command) {
   const auto after_epoch = std::make_shared<std::optional<uint64_t>>();
   command.add_option("--after-epoch", *after_epoch, kHelpOnLateStart);
   command.footer(
-      "Each server begins once, so this is safe to repeat. Any other command with that --dir also\n"
-      "lets the servers begin that wait. Exits 1 if a server has yet to begin, or was started "
-      "from\n"
-      "a second copy of its folder.");
+      "Each server begins once, so this is safe to repeat. Any other command with that --dir\n"
+      "also lets the servers begin that wait. Exits 1 if a server has yet to begin, or was\n"
+      "started from a second copy of its folder.");
   return on_pod_as_it_is(command,
                          [after_epoch](Target target) { return run(target, *after_epoch); });
 }

@@ -7,10 +7,10 @@
 #include "cli/changing.h"
 #include "cli/remote/beginning.h"
 #include "cli/remote/output.h"
+#include "cli/remote/shown_losses.h"
 #include "cli/remote/text.h"
 #include "cli/vouch.h"
 #include "pod/calls.h"
-#include "server/config/files.h"
 
 namespace tenure::cli::recover_command {
 namespace {
@@ -56,20 +56,14 @@ client::Reply<Needs> find_needs(client::Client& client) {
   }
 }
 
-// It holds the group's last preview that this user was shown, which the pod forgets in a restart.
-server::Path shown_file(const v1::StatusResponse& pod, uint32_t group) {
-  return notes_folder() / server::Path(fmt::format("shown-{}-{}", pod.pod_id(), group)).filename();
-}
-
-void note_as_shown(const v1::StatusResponse& pod, const Recoveries& recoveries) {
-  for (const auto& [group, answer] : recoveries) {
-    if (!answer.recovery.possible()) continue;
-    if (const auto noted = server::write_file(shown_file(pod, group), answer.recovery.preview());
-        !noted) {
-      return fmt::print(stderr, "tenure: {}. So only the pod's processes remember this preview\n",
-                        noted.error());
-    }
-  }
+// A command that names no group has looked at all of the pod's.
+void note_as_shown(const Recoveries& recoveries, uint32_t groups_looked_at, ShownLosses& shown) {
+  std::map<uint32_t, std::string> previews;
+  for (uint32_t group = 0; group < groups_looked_at; ++group) previews.emplace(group, "");
+  for (const auto& [group, answer] : recoveries) previews[group] = answer.recovery.preview();
+  if (const Result<> noted = shown.note(previews); !noted)
+    fmt::print(stderr, "tenure: {}. So only the pod's processes remember this preview\n",
+               noted.error());
 }
 
 v1::RecoverRequest draft_request(const Flags& flags, const Target& target) {
@@ -136,10 +130,9 @@ void print_loss(uint32_t group, const v1::RecoverResponse& recovery) {
              recovery.done() ? " are" : ", or later if you wait, would be");
   if (std::ranges::none_of(recovery.also_lost(), &v1::RecoverResponse::Epochs::unread)) return;
   fmt::print(
-      "  Once recovered, it reads those and keeps all that it finds. Until `tenure status` shows "
-      "it\n"
-      "  whole, no server can be removed or replaced. Keep every backup until a new one is "
-      "whole\n");
+      "  Once recovered, it reads those and keeps all that it finds. Until `tenure status`\n"
+      "  shows it whole, no server can be removed or replaced. Keep every backup until a new\n"
+      "  one is whole\n");
 }
 
 void print(const Recoveries& recoveries, uint32_t groups_in_pod, bool json) {
@@ -168,12 +161,12 @@ void print(const Recoveries& recoveries, uint32_t groups_in_pod, bool json) {
 
 bool operator_consents() {
   fmt::print(
-      "\nThis cannot be undone. If a memory can still be brought back, do that first.\n"
-      "It is safe only if the disks that are given up never return, and the lost records had not\n"
-      "settled epochs beyond the clocks and all that survives. They may have, if most clocks were\n"
-      "ahead and have been set back: then give --after-epoch. Check the clocks, and erase those "
-      "disks.\n"
-      "Refusals may be lost too: a proposal that was refused could win if it is sent again.\n");
+      "\nThis cannot be undone. If a memory can still be brought back, do that first. It is\n"
+      "safe only if the disks that are given up never return, and the lost records had not\n"
+      "settled epochs beyond the clocks and all that survives. They may have, if most clocks\n"
+      "were ahead and have been set back: then give --after-epoch. Check the clocks, and\n"
+      "erase those disks. Refusals may be lost too: a proposal that was refused could win if\n"
+      "it is sent again.\n");
   return operator_types("lose these epochs");
 }
 
@@ -200,10 +193,19 @@ Exit recover(const std::vector<uint32_t>& groups, const Flags& flags, Target tar
   if (!pod) return complain(pod.error());
   v1::RecoverRequest request = draft_request(flags, target);
   Recoveries recoveries;
+  ShownLosses shown(pod->pod_id());
+  std::vector<uint32_t> asked;
   for (const uint32_t group : groups) {
-    recoveries[group].recovery.set_preview(server::read_file(shown_file(*pod, group)).value_or(""));
+    v1::RecoverResponse& recovery = recoveries[group].recovery;
+    recovery.set_preview(shown.preview_of(group));
+    if (flags.confirmed && shown.was_left_out(group)) {
+      recovery.set_detail(
+          "the last preview showed no loss of it. Run this without --confirm first");
+    } else {
+      asked.push_back(group);
+    }
   }
-  grpc::Status status = ask(target.client, groups, request, recoveries);
+  grpc::Status status = ask(target.client, asked, request, recoveries);
   if (!status.ok()) return complain(status);
   std::set<uint32_t> heirs;
   std::vector<uint32_t> possible;
@@ -216,7 +218,7 @@ Exit recover(const std::vector<uint32_t>& groups, const Flags& flags, Target tar
 
   if (!flags.confirmed) {
     print(recoveries, pod->groups_size(), target.json);
-    note_as_shown(*pod, recoveries);
+    note_as_shown(recoveries, flags.groups.empty() ? pod->groups_size() : 0, shown);
     // What costs nothing comes first. The other groups wait for the next run.
     if (!heirs.empty()) {
       const Exit exit = offer_vouch(recoveries, {heirs.begin(), heirs.end()}, flags, target);
@@ -238,8 +240,13 @@ Exit recover(const std::vector<uint32_t>& groups, const Flags& flags, Target tar
   request.set_confirmed(true);
   status = ask(target.client, possible, request, recoveries);
   for (const auto& [group, answer] : recoveries) {
-    if (std::error_code ignored; answer.recovery.done()) remove(shown_file(*pod, group), ignored);
+    if (answer.recovery.done()) shown.note_recovered(group);
   }
+  const auto is_well = [&](const v1::StatusResponse::Group& group) {
+    const auto answer = recoveries.find(group.id());
+    return answer == recoveries.end() ? group.led() : answer->second.recovery.done();
+  };
+  if (std::ranges::all_of(pod->groups(), is_well)) shown.forget_all();
   print(recoveries, pod->groups_size(), target.json);
   if (!status.ok()) return complain(status);
   if (!heirs.empty()) return offer_vouch(recoveries, {heirs.begin(), heirs.end()}, flags, target);
@@ -289,11 +296,10 @@ Command::Run define(CLI::App& command) {
   command.footer(
       "A group that has lost a majority of its memories cannot know its last decisions, and\n"
       "refuses. This shows what is known and what could be lost, and asks before it acts. The\n"
-      "epochs in doubt are never decided again, provided that the lost disks never return, and "
-      "that\n"
-      "the clocks, a surviving log or --after-epoch show how far the group had come.\n"
-      "Where disks that only lost power would do,\n"
-      "it first offers `tenure vouch`, which loses nothing. It needs an admin token.");
+      "epochs in doubt are never decided again, provided that the lost disks never return,\n"
+      "and that the clocks, a surviving log or --after-epoch show how far the group had come.\n"
+      "Where disks that only lost power would do, it first offers `tenure vouch`, which loses\n"
+      "nothing. It needs an admin token.");
   return on_named_pod(command, [flags](Target target) { return run(*flags, target); });
 }
 

@@ -20,6 +20,7 @@ struct Flags {
   std::vector<std::string> addresses;
   bool allow_plaintext = false;
   std::optional<uint64_t> after_epoch;
+  WallTime given_at = wall_now();  // Another restore may run while this one reads and writes.
 };
 
 std::vector<ServerId> present_servers(const pod::PodMap& map) {
@@ -110,7 +111,7 @@ Result<> restore(const Flags& flags, const Contents& contents) {
                                      .genesis = plan.genesis,
                                      .epoch = plan.options.epoch_ms * 1ms,
                                      .lost_through = restoration->lost_through,
-                                     .word_given_at = wall_now()};
+                                     .word_given_at = flags.given_at};
     return unstarted.write(flags.out.empty() ? flags.dir : flags.out).map([&] { return id; });
   };
   return format(flags, *restoration).and_then(note).map([&](PodId id) {
@@ -122,7 +123,7 @@ Result<> restore(const Flags& flags, const Contents& contents) {
         "with `tenure resume` once the pod runs. Otherwise let the data path compare its copies,\n"
         "or name the good ones with `tenure shards SHARD=SERVERS --force`.\n"
         "Do so too for the shards of any server that was replaced after the backup.\n"
-        "If it does not start within a minute, its start needs --after-epoch again.\n"
+        "A minute after this command began, its start needs --after-epoch again.\n"
         "Stop the original if it still runs, and give clients the new pod.json.\n\n",
         server::to_text(id), restoration->lost_through + 1);
     if (flags.out.empty()) return fmt::print("  tenure up --dir {}\n", flags.dir);

@@ -80,9 +80,8 @@ Waiting waiting_in(const Status& status, const std::vector<uint32_t>& servers,
 bool operator_vouches(const std::vector<uint32_t>& servers) {
   fmt::print(
       "A vouch is your word that the disks of {} hold all that they ever acknowledged: none\n"
-      "was restored from a snapshot or a copy, or lost writes that it had synced. If that is "
-      "true,\n"
-      "nothing is given up. If not, an instance may be decided twice.\n",
+      "was restored from a snapshot or a copy, or lost writes that it had synced. If that is\n"
+      "true, nothing is given up. If not, an instance may be decided twice.\n",
       name_all("server", servers));
   return operator_types("these disks are intact");
 }
@@ -133,12 +132,10 @@ Command::Run define(CLI::App& command) {
   command.add_option("SERVERS", flags->servers, "Such as 3 or 0-2,5")->required();
   command.add_flag("--confirm", flags->confirmed, "Give your word without being asked");
   command.footer(
-      "After a power cut nothing can show that a disk is not an old copy, so a group waits for "
-      "more\n"
-      "than a majority of its memories. If you know that these disks are not, a bare majority "
-      "will\n"
-      "do, and nothing is given up. The vouch lapses with the next power cut. It needs an admin "
-      "token.");
+      "After a power cut nothing can show that a disk is not an old copy, so a group waits\n"
+      "for more than a majority of its memories. If you know that these disks are not, a bare\n"
+      "majority will do, and nothing is given up. The vouch lapses with the next power cut.\n"
+      "It needs an admin token.");
   return on_named_pod(command, [flags](Target target) {
     const auto servers = parse_ranges(flags->servers, UINT16_MAX);
     if (!servers) return complain(Exit::kBadInput, servers.error());

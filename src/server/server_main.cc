@@ -106,7 +106,9 @@ class RunKeeper : public EventLog {
   void recall(fabric::ProcessDriver& driver) {
     // Ahead, as calls of KeepAlive are, of which none may come first.
     driver.submit_ahead([runs = runs_.recall(), waits = waits_.read(),
-                         watermarks = watermarks_.read()](pod::Node& node) {
+                         watermarks = watermarks_.may_be_old_copy()
+                                          ? std::nullopt
+                                          : watermarks_.read()](pod::Node& node) {
       node.recall_runs(runs);
       if (waits) node.recall_waits(*waits);
       if (watermarks) node.recall_watermarks(*watermarks);

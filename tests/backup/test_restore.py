@@ -571,3 +571,27 @@ def test_a_pod_of_another_format_is_left_to_its_own_release(file):
     done = tenure("backup", file, "--server", f"127.0.0.1:{port}", "--token", "any", check=False)
     server.stop(0)
     assert done.returncode == 1 and "writes format 3" in done.stderr and not file.exists()
+
+
+def test_a_restore_that_another_has_overtaken_does_not_start(pod, restore, file, tmp_path):
+    pod.cli("backup", file)
+    slow = LocalPod(tmp_path / "slow")
+    command = [TENURE, "restore", file, "--out", slow.dir, "--after-epoch", "0"]
+
+    def stop_one_midway():
+        shutil.rmtree(slow.dir, ignore_errors=True)
+        child = subprocess.Popen(command, stdout=subprocess.DEVNULL)
+        while not slow.dir.exists() and child.poll() is None:
+            pass
+        child.send_signal(signal.SIGSTOP)
+        if not (slow.dir / "pod.json").exists():
+            return child
+        child.kill()
+        child.wait()
+
+    with eventually(stop_one_midway, "a restore is held up") as child:
+        try:
+            restore(pod)
+        finally:
+            child.send_signal(signal.SIGCONT)
+    assert "another restore has been started" in slow.cli("begin", check=False).stderr

@@ -16,7 +16,7 @@ async def restore_and_read(
     evidence = Evidence(record)
     settled = [evidence.sealed_before(group, backup_start) for group in range(record.shape.groups)]
     pod = original.restore(file, through)
-    pod.up()
+    pod.up([f"--after-epoch={through}"])
     clients = Clients(messages, pod.description)
     try:
         shape = (await clients.open()).shape

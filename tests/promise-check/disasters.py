@@ -364,7 +364,8 @@ def restore(s):
             pod.spawn(*words)
             for words in (
                 ["restore", file, "--after-epoch", max(s.clients.newest)],
-                ["up", "--detach"] + ["--stand-ins"] * s.args.keepalive,
+                ["up", "--detach", "--after-epoch", max(s.clients.newest)]
+                + ["--stand-ins"] * s.args.keepalive,
             )
         ):
             output = child.communicate()[0]

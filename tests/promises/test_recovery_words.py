@@ -1,6 +1,7 @@
 """A recovery gives up only what was shown, and asks for what the pod cannot know."""
 
 import json
+import shutil
 
 import grpc
 import pytest
@@ -113,3 +114,59 @@ def test_a_process_forgets_a_created_shard_that_a_recovery_has_lost(make_pod):
     eventually(lambda: pod.status().groups[0].sealed, "it settles again")
     with pytest.raises(grpc.RpcError, match="no shard 200"):
         pod.read(shards=[0, 200])
+
+
+def test_a_confirmation_covers_no_group_that_the_preview_left_out(make_pod):
+    pod = make_pod(**THREE | {"servers": 6, "racks": 6, "groups_per_cell": 2})
+    pod.becomes_whole()
+    first, second = (set(group.memories) for group in pod.status().groups)
+    assert len(first - second) >= 2
+    replace_disks(pod, first - second)
+
+    def recover_all(*flags):
+        words = "--json", "--after-epoch", 0, "--map-is-newest", 6, *flags
+        rows = json.loads(pod.cli("recover", *words, check=False).stdout or "[]")
+        return {row["group"] for row in rows if row["possible"]}
+
+    assert eventually(recover_all, "a loss is shown") == {0}
+    replace_disks(pod, second - first)
+    eventually(lambda: pod.status().groups[1].needs_recovery, "the other refuses too")
+    assert eventually(lambda: recover_all("--confirm"), "one is recovered") == {0}
+    assert not recover_all("--confirm")
+    assert eventually(recover_all, "the other is shown") == {1}
+    assert eventually(lambda: recover_all("--confirm"), "it is recovered") == {1}
+
+
+def test_a_process_dir_that_was_put_back_answers_for_no_clock(make_pod, tmp_path):
+    pod = make_pod(**THREE)
+    pod.await_kept_watermarks(1)
+    pod.kill_everything()
+    shutil.copytree(pod.processes[1].dir, tmp_path / "copy")
+    shutil.copytree(tmp_path / "copy", pod.processes[1].dir, dirs_exist_ok=True)
+    for memory in pod.memories[1:]:
+        memory.wipe()
+    pod.restart_dead()
+    assert not answer_with(pod, "process 1 is silent or has lost")["possible"]
+
+
+def test_a_file_from_before_a_recovery_does_not_stop_the_recovered_group(make_pod):
+    pod = make_pod(**THREE)
+    pod.becomes_whole()
+    pod.cli("fault", "skew", "--what=memory", "--pick=ids:1,2", f"--by-ms={HOUR_MS}")
+    far = pod.epoch_now() + HOUR_MS // pod.shape.epoch_ms
+    eventually(lambda: pod.read(shards=[0], via=1).epochs[0] >= far, "the hour has been sealed")
+    pod.await_kept_watermarks(1)
+    pod.cli("fault", "undo")
+    pod.kill_everything()
+    for program in pod.programs():
+        if program is not pod.processes[1]:
+            program.wipe()
+            program.start()
+    eventually(lambda: recover(pod, "--confirm", "--after-epoch", 0)["done"], "it is recovered")
+    eventually(lambda: pod.status().groups[0].sealed, "it settles again")
+    pod.restart_dead()
+    pod.settles([0], via=1)
+    for id in 0, 2:
+        pod.processes[id].kill()
+    later = pod.epoch_now() + 20
+    eventually(lambda: pod.status(1).groups[0].settled_epoch > later, "it goes on")

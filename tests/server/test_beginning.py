@@ -310,7 +310,7 @@ def test_restored_folders_ask_again_if_another_restore_may_have_begun(playbook, 
 
 def test_a_recovery_without_the_folder_asks_whether_servers_may_yet_begin(playbook, tmp_path):
     begin_only_the_first(playbook)
-    ignored = shutil.ignore_patterns("server-*", "unbegun")
+    ignored = shutil.ignore_patterns("server-[12]", "unbegun")
     keys = shutil.copytree(playbook.dir, tmp_path / "keys", ignore=ignored)
     recover = "recover", "--confirm", "--map-is-newest", 3
 
@@ -323,3 +323,17 @@ def test_a_recovery_without_the_folder_asks_whether_servers_may_yet_begin(playbo
     (playbook.dir / "unbegun").unlink()
     for words in (*recover, "--unbegun-is-gone"), ("resume", "--confirm"):
         eventually(lambda words=words: playbook.run(*words, dir=keys).returncode == 0, words[0])
+
+
+def test_a_restored_pods_servers_do_not_begin_one_at_a_time(playbook, decided, tmp_path):
+    playbook.run("backup", tmp_path / "backup")
+    playbook.reboot(SERVERS)
+    playbook.dir = tmp_path / "standby"
+    tenure("restore", tmp_path / "backup", "--after-epoch", 0, "--out", playbook.dir)
+    playbook.reinstall([0])
+    eventually(lambda: "waits to begin" in playbook.run("doctor").stdout, "the first waits")
+    begin = "begin", "--after-epoch", 0, "--timeout", 1
+    assert "most of its servers" in playbook.run(*begin).stdout and not playbook.has_votes(0)
+    playbook.reinstall([1, 2])
+    eventually(lambda: playbook.run(*begin).returncode == 0, "all have begun")
+    assert playbook.run("resume", "--confirm").returncode == 0

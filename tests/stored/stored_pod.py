@@ -83,7 +83,8 @@ class StoredPod:
 
     def start(self, *flags):
         if flags or self.is_local():
-            self.cli("up", "--detach", *flags)
+            word = ("--after-epoch", 0) if (self.dir / "unstarted").exists() else ()
+            self.cli("up", "--detach", *flags, *word)
         else:
             for machine in self.machines():
                 self.start_machine(machine)

@@ -128,12 +128,26 @@ bool take_in(const Starts& starts, Unbegun& unbegun, Beginning& beginning) {
   return is_under_way;
 }
 
+// Servers that have begun need no command to start. If a restored pod's began one at a time, it
+// might decide nothing until long after its operator's word, when another restore has its epochs.
+bool awaits_more_servers(const std::filesystem::path& dir, size_t servers, const Unbegun& unbegun,
+                         const Starts& starts) {
+  std::error_code ignored;
+  const auto has_ticket = [](const auto& server) { return server.second != kNoTicket; };
+  const size_t up = std::ranges::count_if(starts, [](const auto& start) {
+    return start.second && (start.second->waits() || start.second->has_started());
+  });
+  return exists(UnstartedRestore::file_in(dir), ignored) && unbegun.servers.size() == servers &&
+         std::ranges::none_of(unbegun.servers, has_ticket) && 2 * up <= servers;
+}
+
 Result<bool> run_round(const std::filesystem::path& dir, Addresses addresses,
                        const client::Options& options, bool asks_all, Beginning& beginning) {
   const Result<Descriptor> lock = lock_folder(dir);
   if (!lock) return tl::unexpected(lock.error());
   const Result<Unbegun> on_disk = Unbegun::read(dir);
   if (!on_disk) return tl::unexpected(on_disk.error());
+  const size_t servers = addresses.size();
   std::erase_if(addresses, [&](const auto& server) {
     return !asks_all && !on_disk->servers.contains(server.first);
   });
@@ -143,6 +157,11 @@ Result<bool> run_round(const std::filesystem::path& dir, Addresses addresses,
   if (is_old_copy(unbegun, starts)) {
     beginning.was_old_copy = true;
     unbegun = {};
+  }
+  if (awaits_more_servers(dir, servers, unbegun, starts)) {
+    beginning = {.why_outstanding = "a restored pod begins only when most of its servers run"};
+    for (const auto& [id, ticket] : unbegun.servers) beginning.outstanding.push_back(id.value);
+    return false;
   }
   const bool is_under_way = take_in(starts, unbegun, beginning);
   if (unbegun == *on_disk) return is_under_way;
@@ -201,8 +220,9 @@ bool is_original_folder(const std::filesystem::path& dir) {
   const auto has_folder = [&](const auto& server) {
     return exists(dir / fmt::format("server-{}", server.first), ignored);
   };
+  const Result<Addresses> addresses = read_addresses(dir / "pod.json");
   return exists(Unbegun::file_in(dir), ignored) || exists(dir / "servers", ignored) ||
-         std::ranges::any_of(read_addresses(dir / "pod.json").value_or(Addresses()), has_folder);
+         (addresses && std::ranges::all_of(*addresses, has_folder));
 }
 
 Result<> end_beginning(const std::filesystem::path& dir) {

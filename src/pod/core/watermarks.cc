@@ -13,6 +13,14 @@ constexpr uint32_t kOthersAskedAtStart = 64;
 constexpr Duration kKeepEvery = 4s;
 constexpr Duration kLongestWrite = 1s;
 
+// A group that has settled epochs on a later branch has given up whatever the earlier one had more,
+// on an operator's word. So a file from before that recovery must not stop it.
+consensus::Watermark on_later_branch(const consensus::Watermark& one,
+                                     const consensus::Watermark& other) {
+  const consensus::Watermark& later = one.branch > other.branch ? one : other;
+  return one.branch != other.branch && later.mark != 0 ? later : one.raised_to(other);
+}
+
 }  // namespace
 
 Watermarks::Watermarks(const Context& context, Network& network, Observer& observer)
@@ -39,7 +47,9 @@ GroupWatermark Watermarks::with_checksum(GroupId group,
 }
 
 void Watermarks::raise(GroupId group, const consensus::Watermark& watermark) {
-  known_[group] = with_checksum(group, of(group).watermark.raised_to(watermark));
+  // A recovery's first record has no mark, and carries on those that it has counted from.
+  known_[group] = with_checksum(
+      group, (watermark.mark == 0 ? highest(group) : of(group).watermark).raised_to(watermark));
   // Only a decision brings a mark. An inquiry finds records, which may be old.
   untold_[group] |= watermark.mark != 0;
   if (watermark.mark != 0 && group != kMapGroup) followed_.insert(group);
@@ -48,7 +58,7 @@ void Watermarks::raise(GroupId group, const consensus::Watermark& watermark) {
 consensus::Watermark Watermarks::highest(GroupId group) const {
   const auto recalled = recalled_.find(group);
   const consensus::Watermark known = of(group).watermark;
-  return recalled == recalled_.end() ? known : known.raised_to(recalled->second.watermark);
+  return recalled == recalled_.end() ? known : on_later_branch(known, recalled->second.watermark);
 }
 
 uint64_t Watermarks::epochs_between_writes() const {
@@ -108,7 +118,8 @@ void Watermarks::merge(std::map<GroupId, GroupWatermark>& into, const GroupWater
   const auto found = into.find(told.group);
   const consensus::Watermark known =
       found == into.end() ? consensus::Watermark() : found->second.watermark;
-  const consensus::Watermark raised = known.raised_to(told.watermark);
+  const consensus::Watermark raised = &into == &recalled_ ? on_later_branch(known, told.watermark)
+                                                          : known.raised_to(told.watermark);
   if (raised == known || planted(Bug::kIgnorePeersWatermarks)) return;
   if (with_checksum(told.group, told.watermark).checksum != told.checksum) return;
   into[told.group] = with_checksum(told.group, raised);

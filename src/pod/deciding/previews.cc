@@ -137,10 +137,9 @@ Recovery Previews::weigh(const RecoverCall& call, const consensus::PreVote& refu
   std::string bar = remains.bar({.without_unreadable = call.without_unreadable});
   if (bar.empty() && reading_->lacks_lists && !call.without_unreadable) {
     bar =
-        "the log that is left is from before an upgrade, and has none of the lists of candidates. "
-        "Bring "
-        "back a newer memory. If there is none, every `tenure shards` that was ever run must be "
-        "repeated before `tenure resume`";
+        "the log that is left is from before an upgrade, and has none of the lists of "
+        "candidates. Bring back a newer memory. If there is none, every `tenure shards` that "
+        "was ever run must be repeated before `tenure resume`";
   }
   if (!bar.empty()) bar += ". Or give up what cannot be read, with --without-unreadable";
   if (bar.empty()) bar = lack_of_word(call, refusal);
@@ -186,8 +185,7 @@ std::string Previews::bar_by_what_was_shown(const RecoverCall& call) const {
     if (!shown || shown->keeps_no_more_than(reading_->remains->preview)) continue;
     return fmt::format(
         "less can be read now than was shown: it is known only through epoch {}. Bring back the "
-        "memories "
-        "that are away. Look at the loss again, and confirm that",
+        "memories that are away. Look at the loss again, and confirm that",
         *reading_->known_through);
   }
   return {};
@@ -214,9 +212,8 @@ std::string Previews::lack_of_word(const RecoverCall& call,
     asks.emplace_back(
         "nothing shows that its servers have begun, and their first folders could be a second "
         "majority. Give the folder that `tenure init` or `restore` wrote as --dir. Or delete "
-        "`unbegun` "
-        "from every copy of it, and add --unbegun-is-gone. If one is left, the pod can begin again "
-        "and decide its epochs twice");
+        "`unbegun` from every copy of it, and add --unbegun-is-gone. If one is left, the pod "
+        "can begin again and decide its epochs twice");
   }
   return fmt::to_string(fmt::join(asks, ". Also, "));
 }

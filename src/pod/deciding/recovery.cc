@@ -60,9 +60,8 @@ std::string doubt_about_clock(const Context& context, consensus::Findings findin
   if (call.clocks_are_right || settled <= now + kClockErrorTicks) return {};
   return fmt::format(
       "the pod's time is in epoch {}, but epoch {} has settled. Set the clocks right first. If "
-      "they "
-      "are right, and were ahead before, give the highest epoch that any client has seen as "
-      "--after-epoch",
+      "they are right, and were ahead before, give the highest epoch that any client has seen "
+      "as --after-epoch",
       now, settled);
 }
 
