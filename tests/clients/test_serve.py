@@ -258,6 +258,16 @@ def test_neither_requests_nor_new_streams_keep_a_hung_daemon_alive(make_pod, sta
         eventually(lambda: daemon.read() and state_of(pod, 1) == pb.DAEMON_ON_TIME, "it is back")
 
 
+def test_python_sends_the_word_of_a_slow_daemon_that_takes_no_more_events(pod, client):
+    with client.serve(1, ttl=20) as link:
+        daemon = await_tenures(pod, Daemon(link), 1)
+        held = next(iter(daemon.held.values()))
+        daemon.answer(link.change_set(held.shard, held.token, held.version, [1, 2]))
+        time.sleep(6)
+        link.out_of_sync(1)
+        eventually(lambda: list(client.candidates([held.shard])[0]) == [2], "its copy is dropped")
+
+
 def test_changes_of_one_turn_have_ids_of_their_own(pod, start):
     daemon = await_tenures(pod, start(pod, 1), 1)
     good, stale, *_ = daemon.held.values()

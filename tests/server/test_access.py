@@ -136,5 +136,6 @@ def test_a_writers_watch_of_one_server_names_a_run_or_says_that_it_looks_on(pod)
             assert code(token, via, **fields) == StatusCode.INVALID_ARGUMENT
             assert code(token, via, onlooker=True, **fields) == StatusCode.OK
         assert code("read_token", **fields) == StatusCode.OK
+    assert code("write_token", early=True, life=0) == StatusCode.INVALID_ARGUMENT
     assert code("write_token", early=True, life=7) == StatusCode.OK
     assert code("write_token", from_epoch=1) == StatusCode.OK

@@ -46,6 +46,7 @@ class Serving:
         )
         self._period_s = ttl / _REQUESTS_PER_TTL
         self._due = 0.0
+        self._taker: int | None = None
         self._events: Iterator[pb.ServeEvent] = iter(())
         # The reader holds one response, so a slow daemon holds the process back.
         self._responses: queue.Queue[pb.ServeResponse] = queue.Queue(1)
@@ -63,6 +64,7 @@ class Serving:
 
     def next_event(self, timeout: float = math.inf) -> pb.ServeEvent | None:
         """None if there was none within `timeout` seconds."""
+        self._taker = threading.get_ident()
         deadline = time.monotonic() + timeout
         while not self._ended:
             now = time.monotonic()
@@ -116,6 +118,7 @@ class Serving:
             self._owes_farewell |= not self._ended
             self._ended = self._ended or Error(grpc.StatusCode.CANCELLED, "this daemon has left")
             self._leaving.set()
+            self._send_unsent()
             self._requests.put(pb.ServeRequest(leaving=True))
         self._thread.join(_TIME_TO_LEAVE_S)
         with self._lock:
@@ -138,10 +141,15 @@ class Serving:
 
     def _is_asked_for_events(self) -> bool:
         """Every request says that the daemon is well, so none may leave unless this holds."""
-        return time.monotonic() < self._due
+        return time.monotonic() < self._due + self._grace_s()
+
+    def _grace_s(self) -> float:
+        """The thread that takes the events is not hung while it asks, within its ttl."""
+        is_taker = threading.get_ident() == self._taker
+        return is_taker * self._period_s * (_REQUESTS_PER_TTL - 1)
 
     def _send_unsent(self) -> None:
-        if self.error or not self._is_asked_for_events():
+        if self.error or not (self._is_asked_for_events() or self._leaving.is_set()):
             return
         for request in self._unsent:
             self._requests.put(request)

@@ -246,7 +246,7 @@ class WatchStream : public Rpc::Stream {
 bool may_be_nameless_run(const v1::WatchRequest& request, std::optional<Role> role) {
   const bool names_epoch =
       request.from_epoch() != 0 || std::ranges::any_of(request.resume_after(), std::identity());
-  return request.has_primary() && request.primary() >= 0 && !request.has_life() &&
+  return request.has_primary() && request.primary() >= 0 && request.life() == 0 &&
          !request.onlooker() && role >= Role::kWrite && (request.early() || !names_epoch);
 }
 
