@@ -9,7 +9,7 @@ On other days a build linked programs again under running tests, and tests on re
 
 **Fix.** `tools/isolated` gives every test both a loopback and a `/dev/shm`, and each pod of that test has its own loopback. `tools/test` builds everything first, and runs nothing that computes beside tests that go by a clock.
 
-`test_down_tells_of_a_stop_that_was_not_clean` then failed once on a crowded machine, with a clean stop. By reading, a memory one second old has a journal that fits under the test's limit of 4,096 bytes.
-The test now gives it more to save.
+`test_down_tells_of_a_stop_that_was_not_clean` then failed once on a crowded machine, with a clean stop. I first guessed that a young journal fits under the test's limit of 4,096 bytes, and gave it more to save, but it failed again.
+Listing the folder showed that the host makes the deleted reserve anew, with one page, which can hold all that it has left. The test now puts a broken link in its place.
 
 **Cost.** The phases no longer overlap, so `make test` takes some minutes longer.

@@ -46,9 +46,10 @@ std::string refuse_if_empty(const std::string& text) {
 }
 
 // An option whose type has been renamed for the help may also take a fraction, a list or a range.
+template <typename Number>
 std::string rewrite_if_whole(std::string& text) {
   if (text.empty()) return refuse_if_empty(text);
-  return text.find_first_of(".,-", 1) == text.npos ? rewrite_as_decimal<uint64_t>(text) : "";
+  return text.find_first_of(".,-", 1) == text.npos ? rewrite_as_decimal<Number>(text) : "";
 }
 
 // CLI11 would read -1 as the greatest number, 010 as 8, and an empty word as 0. An empty word for
@@ -61,7 +62,9 @@ void insist_on_plain_words(CLI::App& command) {
     } else if (type.starts_with("INT")) {
       option->transform(CLI::Validator(rewrite_as_decimal<int64_t>, ""));
     } else if (std::ranges::count(kNamesOfNumbers, type.substr(0, type.find(':'))) > 0) {
-      option->transform(CLI::Validator(rewrite_if_whole, ""));
+      const bool is_signed = option->check_lname("by-ms");  // A clock may be set back.
+      option->transform(
+          CLI::Validator(is_signed ? rewrite_if_whole<int64_t> : rewrite_if_whole<uint64_t>, ""));
     } else if (option->get_expected_min() > 0 && !option->check_lname("token")) {
       option->check(CLI::Validator(refuse_if_empty, ""));
     }

@@ -252,11 +252,9 @@ def test_down_tells_of_a_stop_that_was_not_clean(pod):
     pod.move(pod.shards, primary=1)
     resource.prlimit(pod.memories[0].pid, resource.RLIMIT_FSIZE, (4096, resource.RLIM_INFINITY))
     eventually(lambda: pod.status().servers[0].disk_failing, "its disk fails")
-    # A young memory's whole journal would fit under the limit, and its stop would be clean.
-    for round in range(8):
-        tags = {shard: (1, (shard + round) * 2654435761 % 2**32) for shard in pod.shards}
-        pod.in_time(lambda epoch: pod.propose(epoch, tags, at_once=True).tags[1] == tags[1][1])
-    (pod.memories[0].dir / "reserve").unlink()
+    # If it were only deleted, the host could make a reserve of one page, which may be enough.
+    (pod.dir / "broken").symlink_to(pod.dir / "absent/reserve")
+    (pod.dir / "broken").replace(pod.memories[0].dir / "reserve")
     stopped = pod.cli("down", check=False)
     for program in pod.programs():
         program.release()
