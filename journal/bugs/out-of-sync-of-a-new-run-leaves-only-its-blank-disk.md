@@ -7,7 +7,7 @@
 **Cause.** The request covered every shard that the daemon had been told of.
 
 **Fix.** [It covers only shards that were taken over](out-of-sync-covers-shards-not-taken-over.md). The pod takes that for granted in one case, in which it knows that the daemon's own copy is whole: the log shows no earlier run of that server, and the shard is at version 0. After a checkpoint of an earlier format, no run counts as the first.
-A recovery can lose the record of a first run. The shard is then in doubt until an operator answers for it.
+Nor does any [after a loss](new-run-after-a-restore-passes-for-the-first.md).
 
 **Not taken.** The process's own list of runs is lost in the very power cut that blanks a disk. Sparing only servers that are `DEAD` fails for a daemon that drops a copy by its own timeout.
 

@@ -8,6 +8,6 @@
 
 **Fix.** A growth says whether its rows are beyond doubt. They are once an operator has answered for the whole group.
 
-**Test.** `MapRecords.AddedShardsAreInDoubtOnlyUntilTheWholeGroupHasBeenAnsweredFor`.
+**Test.** `MapRecords.AddedShardsAreInDoubtOnlyUntilTheWholeGroupHasBeenAnsweredFor`, and on real programs `test_after_a_restore_added_shards_drop_copies_once_they_are_taken_over`.
 
 **Cost.** A byte in the record. Shards that 0.4.0 has added in this way need one more `tenure resume`.

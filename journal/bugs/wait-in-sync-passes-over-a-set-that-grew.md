@@ -6,10 +6,10 @@
 
 **Cause.** A set's full size was fixed by its first version.
 
-**Fix.** The full size rises with the servers that serve in the set. It falls again only at the end of a move: the next change of size is no OutOfSync, keeps the newcomer, and drops as many others, none of them drained or being replaced.
+**Fix.** The leader judges whether a grown set loses a copy or ends a move (`is_loss_after_growth`), and the record says which sets keep their size as the full one.
 
-**Not taken.** With a plain high-water mark, every shard whose copy was moved off a leaving server would be short for good.
+**Not taken.** With a plain high-water mark, every shard whose copy was moved off a leaving server would be short for good. The first fix guessed at moves in the table alone, and [guessed wrong](moved-copy-leaves-its-set-short-for-good.md).
 
 **Test.** `OneSet.ASetThatHasGrownMissesWhatItDrops` and `OneSet.ACopyThatHasMovedIsNotMissed`.
 
-**Cost.** A set that is made smaller on purpose counts as short. The full size decides no value, so the rule also holds for old records.
+**Cost.** An OutOfSync that touches a grown set goes as a list of changes, and not as one small record.

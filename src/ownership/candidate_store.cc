@@ -10,8 +10,6 @@
 namespace tenure::ownership {
 namespace {
 
-// A set's note is its rise times this, plus the server.
-constexpr uint32_t kRiseUnit = kMaxServers;
 // In a checkpoint this is added to the source of each row that has a note.
 constexpr uint8_t kHasNote = 4;
 
@@ -52,43 +50,30 @@ void CandidateStore::put_list(uint32_t index, uint64_t ticket, std::span<const S
   notes_[index] = version;
 }
 
-// A primary moves a copy by adding the new server, and then dropping the old one. A server that is
-// drained is only away, and its copy is expected back.
-bool CandidateStore::ends_move(uint32_t index, std::span<const ServerId> servers,
-                               const Roster& roster) const {
-  const auto is_kept = [&](ServerId server) { return std::ranges::count(servers, server) > 0; };
-  const auto is_missed = [&](ServerId server) {
-    const Roster::Entry entry = roster.of(server);
-    return !is_kept(server) && (entry.standing == Standing::kDrained || entry.awaits_swap);
-  };
-  return servers.size() + notes_[index] / kRiseUnit == full_sizes_[index] &&
-         is_kept(ServerId(notes_[index] % kRiseUnit)) &&
-         std::ranges::none_of(servers_of(index), is_missed);
-}
-
 void CandidateStore::put_set(uint32_t index, uint64_t version, std::span<const ServerId> servers,
-                             std::span<const ServerId> drawn, const Roster& roster, bool is_loss) {
+                             std::span<const ServerId> drawn) {
   const std::span<const ServerId> before =
       source_of(index) == Source::kDrawn ? drawn : extent_of(index);
-  // A server that is added while another does not serve takes that one's place.
-  const size_t serving = std::ranges::count_if(servers, std::bind_front(&Roster::serves, &roster));
-  const auto gained = std::ranges::find_if(
-      servers, [&](ServerId server) { return std::ranges::count(before, server) == 0; });
-  size_t full_size = full_size_of(index);
-  uint32_t note = 0;
-  if (full_size == 0) {
-    full_size = std::max(before.size(), servers.size());
-  } else if (serving > full_size && gained != servers.end()) {
-    note = (serving - full_size) * kRiseUnit + gained->value % kRiseUnit;
-    full_size = serving;
-  } else if (servers.size() == lengths_[index]) {
-    note = notes_[index];
-  } else if (!is_loss && ends_move(index, servers, roster)) {
-    full_size = servers.size();
-  }
+  const size_t full_size =
+      full_size_of(index) > 0 ? full_size_of(index) : std::max(before.size(), servers.size());
+  const uint32_t note = has_set(index) ? notes_[index] : 0;
   put_extent(index, version, servers.size(), padded(servers, before, full_size));
   full_sizes_[index] = std::min<size_t>(full_sizes_[index], full_size);
   notes_[index] = note;
+}
+
+void CandidateStore::raise_full_size(uint32_t index) {
+  if (!has_grown(index)) return;
+  notes_[index] = first_full_size_of(index);
+  full_sizes_[index] = lengths_[index];
+}
+
+void CandidateStore::reset_full_size(uint32_t index) {
+  if (!has_set(index)) return;
+  const size_t first = first_full_size_of(index);
+  put_extent(index, version_of(index), lengths_[index],
+             padded(servers_of(index), extent_of(index), first));
+  full_sizes_[index] = std::min<size_t>(full_sizes_[index], first);
 }
 
 void CandidateStore::begin_set(uint32_t index, std::span<const ServerId> servers) {

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "ownership/lists.h"
-#include "ownership/roster.h"
 
 namespace tenure::ownership {
 
@@ -40,9 +39,16 @@ class CandidateStore {
   uint64_t ticket_of(uint32_t index) const {
     return source_of(index) == Source::kList ? numbers_[index] : 0;
   }
-  // How many servers its set should have: the most candidates that the shard has had, not counting
-  // those that it had only while a copy was being moved. 0: it has no set.
+  // How many servers its set should have. 0: it has no set.
   size_t full_size_of(uint32_t index) const { return index < size() ? full_sizes_[index] : 0; }
+  // The same before it was raised: as many as it had candidates before its first set, or as that
+  // had if they were more.
+  size_t first_full_size_of(uint32_t index) const {
+    return has_set(index) && notes_[index] > 0 ? notes_[index] : full_size_of(index);
+  }
+  bool has_grown(uint32_t index) const {
+    return has_set(index) && lengths_[index] > full_sizes_[index];
+  }
   // The servers that its set has lost, the last first, as far as it is below its full size.
   std::span<const ServerId> dropped_from(uint32_t index) const {
     if (index >= size()) return {};
@@ -56,11 +62,12 @@ class CandidateStore {
   // It changes no candidates unless takes_list(), but raises the full size of a narrower set.
   void put_list(uint32_t index, uint64_t ticket, std::span<const ServerId> servers,
                 bool raises_version = false);
-  // `drawn` are the shard's candidates if its source is still kDrawn. `is_loss` says that the
-  // servers which leave the set have failed.
+  // `drawn` are the shard's candidates if its source is still kDrawn.
   void put_set(uint32_t index, uint64_t version, std::span<const ServerId> servers,
-               std::span<const ServerId> drawn = {}, const Roster& roster = {},
-               bool is_loss = false);
+               std::span<const ServerId> drawn = {});
+  // To the set's present size, if it has grown.
+  void raise_full_size(uint32_t index);
+  void reset_full_size(uint32_t index);
   // The next version of the set, for another shard. Nothing else of the last one is remembered.
   void begin_set(uint32_t index, std::span<const ServerId> servers);
 
@@ -75,14 +82,12 @@ class CandidateStore {
   }
   void put_extent(uint32_t index, uint64_t version, size_t length,
                   std::span<const ServerId> extent);
-  bool ends_move(uint32_t index, std::span<const ServerId> servers, const Roster& roster) const;
   void resize(size_t shards);
   void compact();
 
   std::vector<Source> sources_;
   std::vector<uint64_t> numbers_;
-  // A list's version. For a set whose last change of size has raised its full size: by how much,
-  // and one of the servers that it has gained. Otherwise 0.
+  // A list's version, or the first full size of a set that has a higher one now. Otherwise 0.
   std::vector<uint32_t> notes_;
   std::vector<uint32_t> starts_;
   std::vector<uint8_t> lengths_;

@@ -123,11 +123,13 @@ struct HandOver {
   TENURE_FIELDS(moves)
 };
 
-// Changes of sets, some of which are operators'. No shard is in both lists.
+// Changes of sets that do more than give the next version. No shard is in both of the first lists.
 struct ForcedSets {
   std::vector<NewSet> of_primaries;
   std::vector<NewSet> of_operators;  // One that adds a server overrules the shard's tenure.
-  TENURE_FIELDS(of_primaries, of_operators)
+  // These sets have grown, and now lose a copy. The size that they had becomes their full size.
+  std::vector<uint32_t> losing;
+  TENURE_FIELDS(of_primaries, of_operators, losing)
 };
 
 // A blank machine takes the server's place, so it leaves the candidates of these shards, which have

@@ -92,4 +92,17 @@ std::optional<SetVerdict> verdict_on(const Table& table, std::optional<ServerId>
   return verdict_by_roster(table.roster(), primary.has_value(), set.servers, request.servers);
 }
 
+bool is_loss_after_growth(const Table& table, const SetRequest& request, bool is_out_of_sync,
+                          std::span<const Life> lives) {
+  const CandidateStore& chosen = table.chosen();
+  const std::span<const ServerId> before = chosen.servers_of(request.index);
+  if (!chosen.has_grown(request.index) || request.servers.size() >= before.size()) return false;
+  const auto is_missed = [&](ServerId id) {
+    return !std::ranges::count(request.servers, id) && table.roster().stays(id) &&
+           life_of(lives, id) != Life::kAlive;
+  };
+  return is_out_of_sync || request.servers.size() > chosen.full_size_of(request.index) ||
+         std::ranges::any_of(before, is_missed);
+}
+
 }  // namespace tenure::ownership

@@ -28,4 +28,9 @@ inline size_t longest_list(uint32_t index) {
 std::optional<SetVerdict> verdict_on(const Table& table, std::optional<ServerId> primary,
                                      const SetRequest& request, Epoch known_loss = {});
 
+// Whether a set that has grown would lose a copy by this change, and is not just ending the move of
+// one. `lives` are those of Roster::apply_to().
+bool is_loss_after_growth(const Table& table, const SetRequest& request, bool is_out_of_sync,
+                          std::span<const Life> lives);
+
 }  // namespace tenure::ownership

@@ -9,6 +9,7 @@ namespace tenure::ownership {
 ShortSets find_short_sets(const Table& table, std::span<const Life> lives) {
   const CandidateStore& chosen = table.chosen();
   const auto may_live = [&](ServerId id) { return life_of(lives, id) != Life::kDead; };
+  const auto stays = std::bind_front(&Roster::stays, &table.roster());
   const bool may_draws_be_short =
       table.draw().candidates.count() > 0 && std::ranges::count(lives, Life::kDead) > 0;
   const uint32_t end = may_draws_be_short ? table.size() : std::min(table.size(), chosen.size());
@@ -17,7 +18,10 @@ ShortSets find_short_sets(const Table& table, std::span<const Life> lives) {
   for (uint32_t index = 0; index < end; ++index) {
     const Candidates::List servers = table.candidates_of(index);
     const size_t copies = std::ranges::count_if(servers, may_live);
-    if (servers.empty() || copies >= std::max(servers.size(), chosen.full_size_of(index))) continue;
+    // A copy that was added has taken the place of one whose server has since been given up.
+    const size_t expected =
+        servers.size() + std::ranges::count_if(chosen.dropped_from(index), stays);
+    if (servers.empty() || copies >= std::max(expected, chosen.first_full_size_of(index))) continue;
     found.all.add({1, table.draw().shard_of(index)});
     found.with_one_copy += copies <= 1;
     for (const ServerId id : chosen.dropped_from(index)) {

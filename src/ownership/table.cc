@@ -224,12 +224,7 @@ void Table::apply(const Change& change) {
                         [&](const std::vector<Early>& earlies) { decide_early(earlies); },
                         [&](const Failovers& failovers) { fail_over(failovers); },
                         [&](const std::vector<NewSet>& sets) { change_sets(sets); },
-                        [&](const ForcedSets& sets) {
-                          change_sets(sets.of_primaries);
-                          for (const NewSet& set : sets.of_operators)
-                            overrule_if_added(set.index, set.servers);
-                          change_sets(sets.of_operators);
-                        },
+                        [&](const ForcedSets& sets) { force_sets(sets); },
                         [&](const OldMapRecord& map) { old_map_version_ = map.version; },
                         [&](const Roster& roster) {
                           roster_ = roster;
@@ -239,8 +234,10 @@ void Table::apply(const Change& change) {
                         [&](const Retirement& retirement) { roster_.retire(retirement.servers); },
                         [&](Eviction eviction) { evict(eviction.server); },
                         [&](const Evictions& evictions) {
-                          for (const uint32_t index : evictions.indexes)
+                          for (const uint32_t index : evictions.indexes) {
+                            chosen_.raise_full_size(index);
                             evict(index, evictions.server);
+                          }
                         },
                         [&](const std::vector<OutOfSync>& entries) {
                           change_sets(sets_without(*this, entries), /*are_out_of_sync=*/true);
@@ -380,21 +377,31 @@ void Table::record(std::span<const ServerIncarnation> incarnations) {
 
 void Table::change_sets(const std::vector<NewSet>& sets, bool are_out_of_sync) {
   for (const auto& [index, servers] : sets) {
-    chosen_.put_set(index, chosen_.version_of(index) + 1, servers, candidates_of(index), roster_,
-                    are_out_of_sync);
+    chosen_.put_set(index, chosen_.version_of(index) + 1, servers, candidates_of(index));
     may_name_outsiders_ |= names_outsider(index);
     end_doubt(index);
     if (!are_out_of_sync) note_set(index);
   }
 }
 
-// Where any server will do, the primary has been told of no copy, and so none can be left out.
+void Table::force_sets(const ForcedSets& sets) {
+  for (const uint32_t index : sets.losing) chosen_.raise_full_size(index);
+  change_sets(sets.of_primaries);
+  for (const auto& [index, servers] : sets.of_operators) {
+    overrule_if_added(index, servers);
+    // An operator who names just the servers that a set has says that they are enough.
+    if (std::ranges::is_permutation(servers, chosen_.servers_of(index)))
+      chosen_.reset_full_size(index);
+  }
+  change_sets(sets.of_operators);
+}
+
 void Table::overrule_if_added(uint32_t index, std::span<const ServerId> servers) {
   if (daemon_runs_of(in_force(index).value.primary) == 0 || planted(Bug::kAdditionKeepsTenure))
     return;
   const Candidates::List before = candidates_of(index);
   const auto is_added = [&](ServerId server) { return std::ranges::count(before, server) == 0; };
-  if (!before.empty() && (servers.empty() || std::ranges::any_of(servers, is_added)))
+  if (servers.empty() ? !before.empty() : std::ranges::any_of(servers, is_added))
     overruled_[index] = tenure_began(index);
 }
 
@@ -440,7 +447,7 @@ void Table::evict(uint32_t index, ServerId server) {
   std::ranges::remove_copy(before, std::back_inserter(rest), server);
   // Beyond a hole in the log, the shard may have other candidates than its leader saw.
   if (rest.empty() || rest.size() == before.size()) return;
-  chosen_.put_set(index, chosen_.version_of(index) + 1, rest, before, roster_, /*is_loss=*/true);
+  chosen_.put_set(index, chosen_.version_of(index) + 1, rest, before);
   note_set(index);
   may_name_outsiders_ |= names_outsider(index);
 }

@@ -236,6 +236,7 @@ class Table {
   void record(std::span<const ServerIncarnation> incarnations);
   void note_set(uint32_t index) { set_news_.add(settled_ + 1, index); }
   void change_sets(const std::vector<NewSet>& sets, bool are_out_of_sync = false);
+  void force_sets(const ForcedSets& sets);
   // For an operator's change, before it is made.
   void overrule_if_added(uint32_t index, std::span<const ServerId> servers);
   void end_doubt(uint32_t index);

@@ -26,17 +26,22 @@ struct DaemonSign {
     kLate,
     kLeft,
   };
+  enum class Stream : uint8_t {
+    kNone,
+    kOpen,    // It is on Serve, and wants to be asked before a planned move.
+    kBroken,  // Likewise, but it can hear nothing until it calls again.
+  };
   State state{};
   uint32_t runs = 0;                // How many runs of the daemon this run of the process has seen.
   bool is_past_cold_start = false;  // Of the pod. See DaemonMonitor.
-  bool hands_over = false;          // It wants to be asked before a planned move.
+  Stream stream{};
   // Counts the changes of the above. A stamp cannot order them, since the pulse thread repeats the
   // former state until the loop's step has handed it the new one.
   uint32_t edition = 0;
 
   bool is_calling() const { return state == State::kOnTime || state == State::kSuspect; }
   friend bool operator==(const DaemonSign&, const DaemonSign&) = default;
-  TENURE_FIELDS(state, runs, is_past_cold_start, hands_over, edition)
+  TENURE_FIELDS(state, runs, is_past_cold_start, stream, edition)
 };
 
 constexpr std::string_view name(DaemonSign::State state) {

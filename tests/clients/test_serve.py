@@ -7,7 +7,7 @@ import grpc
 import pytest
 import tenure
 import tenure_pb2 as pb
-from local_pod import SLOW_TO_SUSPECT, eventually
+from local_pod import SLOW_TO_SUSPECT, LocalPod, eventually
 from relay import Relay
 from tenure import ServeEvent
 
@@ -330,3 +330,28 @@ def test_a_malformed_stream_is_ended_with_the_reason(pod):
             list(pod.call("Serve", iter(requests)))
         assert ended.value.code() == grpc.StatusCode.INVALID_ARGUMENT
         assert why in ended.value.details()
+
+
+def test_after_a_restore_added_shards_drop_copies_once_they_are_taken_over(pod, tmp_path):
+    added, restored = len(pod.shards), LocalPod(tmp_path / "restored")
+    pod.cli("backup", tmp_path / "backup")
+    restored.cli("restore", tmp_path / "backup", "--after-epoch", 0)
+    try:
+        restored.up()
+        restored.cli("resume", "--confirm")
+        restored.cli("shards", "--total", added + 1, f"{added}=0,1,2")
+        restored.move([added], primary=0)
+        with tenure.Client.for_dir(restored.dir) as client, client.serve(0, ttl=LONG_TTL_S) as run:
+            daemon = Daemon(run)
+            eventually(lambda: added in daemon.read().held, "it has the new shard")
+            run.out_of_sync(2)
+            eventually(
+                lambda: added in [event.shard for event in daemon.told(ServeEvent.SKIPPED)],
+                "it hears that the backup cannot show it to be the first run",
+            )
+            assert client.candidates([added]) == [[0, 1, 2]]
+            run.taken_over(added, daemon.held[added].token)
+            run.out_of_sync(2)
+            eventually(lambda: daemon.read().held[added].servers == [0, 1], "the copy is dropped")
+    finally:
+        restored.destroy()

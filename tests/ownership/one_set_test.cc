@@ -5,6 +5,7 @@
 #include "ownership/seal.h"
 #include "ownership/set_request.h"
 #include "ownership/shard_request.h"
+#include "ownership/short_sets.h"
 
 namespace tenure::ownership {
 namespace {
@@ -49,7 +50,15 @@ class OneSet : public testing::Test {
   void list(const ServerList& candidates) {
     apply(NewLists{++ticket, {{0, {candidates.begin(), candidates.end()}}}, true});
   }
-  void set(const ServerList& copies) { apply(std::vector<NewSet>{{0, copies}}); }
+  void set(const ServerList& copies, bool is_out_of_sync = false) {
+    ForcedSets record{.of_primaries = {{0, copies}}};
+    if (is_loss_after_growth(table, {.servers = copies}, is_out_of_sync, servers().lives))
+      record.losing = {0};
+    apply(record);
+  }
+  bool is_short() const {
+    return !find_short_sets(table, std::vector(kServers, Life::kAlive)).absentees.empty();
+  }
   void change_roster(std::vector<Roster::Entry> exceptions) {
     apply(Roster{table.roster().map_version + 1, kServers, std::move(exceptions)});
   }
@@ -152,10 +161,11 @@ TEST_F(OneSet, ASetThatHasGrownMissesWhatItDrops) {
   set(ids({0, 1}));
   EXPECT_EQ(dropped(), ids({2}));
   set(ids({0, 1, 2, 3}));
+  lives[3] = Life::kDead;
   set(ids({0, 1, 2}));
   EXPECT_EQ(dropped(), ids({3}));
   set(ids({0, 1, 2, 3, 4}));
-  apply(std::vector<OutOfSync>{{ServerId(0), Epoch(1), {ServerId(1)}}});
+  set(ids({0, 2, 3, 4}), /*is_out_of_sync=*/true);
   EXPECT_EQ(dropped(), ids({1}));
   set(ids({0, 1, 2, 3, 4, 5}));
   change_roster({{ServerId(2), Standing::kDrained}});
@@ -173,7 +183,37 @@ TEST_F(OneSet, ACopyThatHasMovedIsNotMissed) {
   change_roster({{ServerId(1), Standing::kDrained}});
   set(ids({0, 1, 3, 4}));
   set(ids({0, 3, 4}));
-  EXPECT_EQ(table.chosen().full_size_of(0), 3);
+  EXPECT_TRUE(is_short());
+  change_roster({{ServerId(1), Standing::kRemoved}});
+  EXPECT_FALSE(is_short());
+}
+
+TEST_F(OneSet, AnOperatorCanTakeTheFullSizeBackToTheFirstAndNoFurther) {
+  seal();
+  set(ids({0, 1, 2}));
+  set(ids({0, 1, 2, 3}));
+  for (const ServerList& copies : {ids({0, 1, 2}), ids({0, 1})}) {
+    set(copies, /*is_out_of_sync=*/true);
+    EXPECT_TRUE(is_short());
+    apply(ForcedSets{.of_operators = {{0, copies}}});
+    EXPECT_EQ(is_short(), copies.size() < 3);
+  }
+}
+
+TEST_F(OneSet, RecordsOfFormat3RaiseNoFullSize) {
+  list(ids({0, 1, 2}));
+  seal();
+  for (const ServerList& copies : {ids({0, 1, 2}), ids({0, 1, 2, 3, 4}), ids({0, 1, 2, 3})})
+    apply(std::vector<NewSet>{{0, copies}});
+  apply(std::vector<OutOfSync>{{ServerId(0), Epoch(1), {ServerId(1)}}});
+  EXPECT_FALSE(is_short());
+}
+
+TEST_F(OneSet, TheFirstListOfAShardForAnyServerOverrulesItsTenure) {
+  list({});
+  start_daemons();
+  list(ids({0, 1}));
+  EXPECT_TRUE(table.is_overruled(0));
 }
 
 TEST_F(OneSet, ADrainedServerGainsNoShardEvenAsTheLastResort) {

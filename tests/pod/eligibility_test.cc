@@ -52,9 +52,9 @@ TEST_F(EligibilityTest, AReturnIsCountedApart) {
 TEST_F(EligibilityTest, WithoutKeepaliveADaemonsCallIsNoNewsAndAServeStreamIsNewsOnce) {
   ASSERT_TRUE(daemons.take({1s, self, 7}));
   EXPECT_FALSE(daemons.review().sign);
-  daemons.set_hands_over(true);
+  daemons.set_stream(DaemonSign::Stream::kOpen);
   membership.issue(Fitness::kPrompt, false, daemons.review().sign.value());
-  EXPECT_TRUE(membership.own().daemon.hands_over);
+  EXPECT_EQ(membership.own().daemon.stream, DaemonSign::Stream::kOpen);
   EXPECT_FALSE(daemons.review().sign);
   EXPECT_EQ(daemons.incarnation_of(self), membership.incarnation_of(self));
 }

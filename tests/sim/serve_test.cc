@@ -395,6 +395,24 @@ TEST_P(Served, AnOldDaemonThatTakesNothingOverIsEndedAndNotLeftWaiting) {
   own().start_run();
 }
 
+TEST_P(Served, AnAdditionIsNotAnsweredWhileThePrimarysStreamIsBroken) {
+  const uint32_t shard = run().held.begin()->first;
+  const ownership::ServerList forced = grown_set(shard);
+  own().send(run(), {.changes = {{shard, run().held.at(shard).token, 0, {kOwn}}}});
+  let_epochs_pass(1);
+  pod::CallId stream;
+  const pod::ServeSink deaf{[](const auto&) {}, [](const auto&) {}};
+  pod_.process(kOwn).call([&](pod::Node& node) { stream = node.serve({kOwn, 60s}, deaf).value(); });
+  let_epochs_pass(3);
+  pod_.process(kOwn).call([&](pod::Node& node) { node.cancel(stream); });
+  std::optional<ownership::SetVerdict> verdict;
+  simulation_.primaries.set(pod_.process(ServerId(0)), std::nullopt, {shard, {}, 1, forced},
+                            [&](pod::SetAnswer answer) { verdict = answer.verdict; });
+  let_epochs_pass(10);
+  EXPECT_EQ(verdict, ownership::SetVerdict::kUnavailable);
+  own().start_run();
+}
+
 TEST_P(Served, ADrainAsksADaemonWhoseProcessIsCutOffFromMessages) {
   std::vector<bool> picked(pod_.servers().size());
   picked[kOwn.value] = true;

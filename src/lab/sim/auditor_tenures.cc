@@ -55,7 +55,7 @@ size_t Auditor::daemon_runs(uint32_t shard, ServerId server) const {
 // For a shard whose candidates are about to change.
 void Auditor::note_whole_copy(GroupId group, uint32_t index) {
   const uint32_t shard = harness_.layout.shard_at(group, index);
-  if (sets.set_of(shard).version > 0) return;
+  if (sets.set_of(shard).version > 0 || lost_through(group) != Epoch()) return;
   for (const ServerId server : sets.candidates_of(shard)) {
     if (daemon_runs(shard, server) != 1) continue;
     if (const auto began = tenure_began(shard, server))

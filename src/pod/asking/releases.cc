@@ -6,7 +6,7 @@ namespace tenure::pod {
 
 void Releases::listen(Listener listener) {
   listener_ = std::move(listener);
-  daemons_.set_hands_over(listener_ != nullptr);
+  daemons_.set_stream(listener_ ? DaemonSign::Stream::kOpen : DaemonSign::Stream::kNone);
 }
 
 void Releases::take(const ReleaseAsk& ask) const {

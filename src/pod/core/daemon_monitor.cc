@@ -57,7 +57,7 @@ DaemonMonitor::News DaemonMonitor::review() {
   if (!tuning_.keepalive) {
     // Leaders would take a new run for a restart of the server, so they hear nothing else.
     DaemonSign sign = membership_.own().daemon;
-    return std::exchange(sign.hands_over, own_.hands_over) == own_.hands_over ? News() : News{sign};
+    return std::exchange(sign.stream, own_.stream) == own_.stream ? News() : News{sign};
   }
   const Instant now = clock_.now();
   if (own_.is_calling() && now >= suspect_at_) own_.state = State::kSuspect;

@@ -31,7 +31,7 @@ class DaemonMonitor {
   // The last call's time is over, and no other is waiting to be read. Silence is counted only up to
   // here, since it may be the thread that reads them that is late.
   void note_silence() { is_silent_ = true; }
-  void set_hands_over(bool does) { own_.hands_over = does; }
+  void set_stream(DaemonSign::Stream stream) { own_.stream = stream; }
   struct News {
     std::optional<DaemonSign> sign;  // If the process's sign of life says something else.
     bool has_wait_ended = false;     // That of a cold start, or of an outage.

@@ -21,11 +21,16 @@ std::vector<Assignment> HandOvers::begin_seal(std::span<const Life> lives) {
   return moves_home;
 }
 
-bool HandOvers::wants_to_be_asked(uint32_t index) const {
+DaemonSign::Stream HandOvers::stream_of_primary(uint32_t index) const {
   const ServerId primary(table_.in_force(index).value.primary);
+  return primary.value < context_.layout.servers()
+             ? membership_.report_of(primary).sign.daemon.stream
+             : DaemonSign::Stream::kNone;
+}
+
+bool HandOvers::wants_to_be_asked(uint32_t index) const {
   return context_.tuning.fails_over_early && table_.is_decision() &&
-         primary.value < context_.layout.servers() &&
-         membership_.report_of(primary).sign.daemon.hands_over;
+         stream_of_primary(index) != DaemonSign::Stream::kNone;
 }
 
 bool HandOvers::defers(Assignment move, std::span<const Life> lives) {
@@ -83,14 +88,15 @@ bool HandOvers::note_overruled() {
   return has_new;
 }
 
-// The daemon of a server that is in doubt may be serving, and would not hear of a new tenure. That
-// server is soon known to be alive, or else fails over.
+// The daemon of a server that is in doubt may be serving, and would not hear of a new tenure. Nor
+// would one whose stream has broken. Each is soon back, or else fails over.
 std::vector<uint32_t> HandOvers::overruled_and_due(std::span<const Life> lives) {
   note_overruled();
   std::vector<uint32_t> due = table_.overruled();
   std::erase_if(due, [&](uint32_t index) {
     const auto waiting = overruled_.find(index);
     return !is_sure(life_of(lives, table_.in_force(index).value.primary)) ||
+           stream_of_primary(index) == DaemonSign::Stream::kBroken ||
            (waiting != overruled_.end() && context_.now() < waiting->second.deadline);
   });
   for (const uint32_t index : due) releases_overdue_ += overruled_.erase(index);

@@ -56,6 +56,7 @@ class HandOvers {
   };
   using Moves = absl::btree_map<uint32_t, Waiting>;  // By index.
 
+  DaemonSign::Stream stream_of_primary(uint32_t index) const;
   bool wants_to_be_asked(uint32_t index) const;
   bool is_still_due(uint32_t index, const Waiting& move, std::span<const Life> lives) const;
   bool is_known(HandOverRequest::Tenure tenure) const;

@@ -223,6 +223,8 @@ bool RequestQueue::rule() {
 // Requests are judged while no record is in flight, so by all that the log holds before this one.
 bool RequestQueue::change_sets() {
   if (drop_copies()) return true;
+  if (changing_sets_.empty()) return false;
+  const std::vector<Life> lives = table_.roster().apply_to(eligibility_.view().lives);
   ownership::ForcedSets sets;
   ownership::EndedDoubts ended;
   absl::flat_hash_set<uint32_t> taken;
@@ -239,6 +241,10 @@ bool RequestQueue::change_sets() {
       if (verdict_on(table_, change, place)) continue;
       has_any_open = true;
       if (!taken.insert(request.index).second) continue;
+      if (!request.unchanged &&
+          is_loss_after_growth(table_, request, !change.out_of_sync.empty(), lives)) {
+        sets.losing.push_back(request.index);
+      }
       request.unchanged ? ended.indexes.push_back(request.index)
                         : own.push_back({request.index, request.servers});
     }
@@ -252,7 +258,7 @@ bool RequestQueue::change_sets() {
     return false;
   }
   // A record is of one kind. Requests of the other kind are judged again after it.
-  if (!sets.of_operators.empty()) {
+  if (!sets.of_operators.empty() || !sets.losing.empty()) {
     append(std::move(sets));
   } else {
     sets.of_primaries.empty() ? append(std::move(ended)) : append(std::move(sets.of_primaries));

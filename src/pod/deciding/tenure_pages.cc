@@ -32,9 +32,10 @@ TenureNews tenures_listed(int32_t server, const auto& listing, Epoch whole, cons
   news.gained.reserve(gained.indexes.size());
   for (std::optional<CandidatesAnswer>& set : sets_of(layout, table, gained)) {
     const uint32_t shard = layout.shard_at(listing.group, gained.indexes[news.gained.size()]);
-    const bool is_own_copy_whole =
-        (set->version == 0 && !set->servers.empty() && table.daemon_runs_of(server) == 1) ||
-        planted(Bug::kServeDropsUnseen);
+    // A loss may have taken the record of an earlier run.
+    const bool is_own_copy_whole = (set->version == 0 && !table.last_loss() &&
+                                    !set->servers.empty() && table.daemon_runs_of(server) == 1) ||
+                                   planted(Bug::kServeDropsUnseen);
     news.gained.push_back({shard, renews(listing, shard), *std::move(set), is_own_copy_whole});
   }
   return news;

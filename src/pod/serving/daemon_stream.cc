@@ -39,6 +39,7 @@ Accepted DaemonStream::open(CallId id, const ServeCall& call, ServeSink sink) {
     if (Accepted begun = begin_run(); !begun) return begun;
   }
   stream_ = Stream{id, std::move(sink)};
+  daemons_.set_stream(DaemonSign::Stream::kOpen);
   ttl_ = call.ttl;
   abandon_at_ = kNever;
   return {};
@@ -76,6 +77,7 @@ void DaemonStream::resume(CallId id) {
 void DaemonStream::cancel(CallId id) {
   if (!is_open(id)) return;
   stream_.reset();
+  daemons_.set_stream(DaemonSign::Stream::kBroken);
   abandon_at_ = context_.now() + ttl_ + context_.pace.patience;
 }
 
