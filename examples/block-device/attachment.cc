@@ -5,8 +5,8 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <random>
 #include <thread>
-#include <utility>
 
 namespace block {
 namespace {
@@ -16,6 +16,10 @@ using Clock = std::chrono::steady_clock;
 
 // A client that has had no request in hand for this long had none waiting in its socket.
 constexpr auto kPause = 250ms;
+// Ages pass from machine to machine, so times that are closer than this have no known order.
+constexpr auto kBlur = 10ms;
+// So many replies may fail to show whether the last write came before a request.
+constexpr int kMostDoubts = 3;
 // Between two tries lies this fraction of the wait so far, within these bounds. A new primary may
 // hear of its volume a moment after the gateway does.
 constexpr int kWaitPerRetryPause = 32;
@@ -23,99 +27,123 @@ constexpr Clock::duration kShortestRetryPause = 1ms;
 constexpr Clock::duration kLongestRetryPause = 50ms;
 // Before it tries a new connection to a primary that stays silent and is not replaced.
 constexpr auto kLongestSilence = 5s;
-constexpr auto kLongestAttaching = 1s;
+constexpr auto kLongestLook = 1s;  // For a reply that the client can do without.
 constexpr auto kNever = Clock::time_point::max();
 constexpr char kReplaced[] =
     "was written by another client while this one had requests waiting. Let one client write at a "
     "time, over one connection. Attach this one anew if it is to write again";
 
-void raise_to(std::atomic<Clock::time_point>& most, Clock::time_point value) {
-  for (Clock::time_point seen = most; seen < value && !most.compare_exchange_weak(seen, value);) {
-  }
+Clock::time_point ago(uint64_t age_ms, Clock::time_point from = Clock::now()) {
+  return from - std::chrono::milliseconds(age_ms);
 }
 
 }  // namespace
 
 // What it learns now is from before any request, so it holds even if the client leaves at once.
 Attachment::Attachment(const Config& config, Export& shared, const tenure::client::Primaries& table)
-    : export_(shared), route_(config, shared.volume, table) {
-  const auto reply = call({{.kind = Kind::kClientArrival}}, Clock::now() + kLongestAttaching);
-  if (reply) learn(reply->header);
-  idle_since_ = {};  // Its first request has waited behind none.
+    : export_(shared), route_(config, shared.volume, table), id_(std::random_device()() | 1) {
+  const auto reply =
+      call({{.kind = Kind::kClientRead, .is_arrival = 1}}, Clock::now() + kLongestLook);
+  if (!reply) return;
+  ticket_ = reply->header.ticket;
+  follow(reply->header);
 }
 
 std::optional<Message> Attachment::read(uint64_t offset, uint32_t length) {
-  const Kind kind = begin_request() ? Kind::kClientArrival : Kind::kClientRead;
-  return look({.kind = kind, .offset = offset, .length = length});
+  const bool has_paused = begin_request();
+  auto reply = call(
+      {{.kind = Kind::kClientRead, .offset = offset, .length = length, .is_arrival = has_paused}},
+      kNever);
+  if (reply && stays_for(0s)) {
+    ticket_ = reply->header.ticket;
+    if (has_lived_since(ago(reply->header.quiet_ms))) follow(reply->header);
+  }
+  end_request(reply && reply->header.version.writes == writes_);
+  return reply;
 }
 
 bool Attachment::write(uint64_t offset, const std::string& data) {
   begin_request();
-  if (!is_overtaken_ && stays_for(0s)) raise_to(export_.writer_alive_at, alive_at_);
-  if (is_current_ && !look({.kind = Kind::kClientArrival})) return false;
-  is_current_ = false;
-  if (std::exchange(is_successor_, false)) {
-    // After this empty write, the last writer cannot take the next for its own, whatever its bytes.
-    if (!write_in_turn(0, "")) return false;
-    // If that client lives and awaits its turn, it will then have paused.
-    stays_for(kPause);
-  }
-  return write_in_turn(offset, data);
+  if (stays_for(0s)) ask_for_turn();
+  const bool is_done = write_in_turn(offset, data);
+  end_request(is_done);
+  return is_done;
 }
 
-// Returns whether the request ends a pause.
+// Returns whether the request ends a pause. A queue leaves the gateway no idle time, so a request
+// may have waited for as long as the gateway has been more busy than idle since the last pause.
+// A short pause will do for a client that has missed no write, since a mistake then admits only
+// what others wrote in that moment.
 bool Attachment::begin_request() {
   const auto now = Clock::now();
-  const bool has_paused = now - idle_since_ >= kPause;
-  is_current_ |= has_paused;
-  is_overtaken_ &= !has_paused;
-  idle_since_ = now;
-  if (is_current_) alive_at_ = now;
-  return has_paused;
+  const auto idle = now - idle_since_;
+  const auto backlog = idle_since_ - alive_at_;
+  const bool is_new = idle >= std::min<Clock::duration>(backlog, is_current_ ? kBlur : kPause);
+  alive_at_ = is_new ? now : now - (backlog - idle);
+  return idle >= kPause;
 }
 
-std::optional<Message> Attachment::look(const Header& request) {
-  const auto is_from_its_lifetime = [&](const Header& reply) {
-    return Clock::now() - std::chrono::milliseconds(reply.quiet_ms) < alive_at_ + kPause;
-  };
-  auto reply = call({request}, kNever);
-  // The last write may seem newer than it is, because the reply was held up.
-  if (reply && is_current_ && !is_from_its_lifetime(reply->header)) reply = call({request}, kNever);
-  is_current_ &= reply && is_from_its_lifetime(reply->header);
-  if (!reply) return std::nullopt;
-  if (request.kind == Kind::kClientArrival) ++ticket_;  // Its own arrival does not shut it out.
-  if (stays_for(0s)) learn(reply->header);
-  return reply;
+void Attachment::end_request(bool is_current) {
+  // A reply that was held up says nothing of the writes since.
+  if (is_current && Clock::now() - tried_at_ >= kPause) {
+    const auto reply = route_.try_once({{.kind = Kind::kClientRead}}, Clock::now() + kLongestLook);
+    is_current = reply && reply->header.version.writes == writes_;
+  }
+  idle_since_ = Clock::now();
+  is_current_ = is_current;
 }
 
-// A count that has risen during a wait may include a successor's writes, so the client keeps its
-// own.
-void Attachment::learn(const Header& reply) {
-  ticket_ = reply.ticket;
-  if (writes_ && !is_current_) return;
-  is_successor_ |= reply.version.writes != writes_.value_or(0);
+void Attachment::follow(const Header& reply) {
+  if (reply.version.writes == writes_) return;
+  is_successor_ = reply.last_writer != id_;
   writes_ = reply.version.writes;
 }
 
+bool Attachment::has_lived_since(Clock::time_point then) const { return then < alive_at_ + kBlur; }
+
 bool Attachment::write_in_turn(uint64_t offset, const std::string& data) {
-  const uint32_t length = data.size();
-  Message request{{.kind = Kind::kClientWrite, .offset = offset, .length = length}, data};
-  while (writes_) {
-    request.header.version.writes = *writes_;
-    request.header.ticket = ticket_;
+  for (int doubts = 0; doubts < kMostDoubts;) {
+    // A successor first writes no bytes, which stops the last writer's queue.
+    Message request{{.kind = Kind::kClientWrite,
+                     .offset = offset,
+                     .ticket = ticket_,
+                     .version = {.writes = writes_, .set = id_}},
+                    is_successor_ ? "" : data};
+    request.header.length = request.data.size();
     const auto reply = call(request, kNever);
     if (!reply) return false;
-    const uint64_t since = reply->header.version.writes - *writes_;
-    // A try that had no answer may have been done. No other can be, now that the count has risen.
-    if (reply->header.kind == Kind::kDone || (since == 1 && reply->data == data)) {
-      ++*writes_;
-      return true;
+    const Header& found = reply->header;
+    const bool has_risen = found.version.writes != writes_;
+    const bool is_own = has_risen && found.last_writer == id_;
+    // One that has hung up may have done so in good order, or have died and have a successor.
+    const bool stays = stays_for(0s);
+    const bool may_renew =
+        stays || has_lived_since(ago(found.ticket_age_ms)) || Clock::now() < alive_at_ + kPause;
+    if (may_renew) ticket_ = found.ticket;
+    if (is_own) {
+      // A power cut may have kept the version of a try that had no answer, and not its bytes.
+      const bool is_done = !is_successor_ && (found.kind == Kind::kDone || reply->data == data);
+      // If the last writer lives and awaits its turn, it will then have paused.
+      if (is_successor_) stays_for(kPause);
+      follow(found);
+      if (is_done) return true;
+    } else if (has_risen ? !stays : !may_renew) {
+      fail("may have had another client since this one left");
+      return false;
+    } else if (has_risen && has_replaced(found.last_writer)) {
+      follow(found);  // That try was already on its way.
+    } else if (has_risen) {
+      // The age was true at some time between the try and its reply, and either may have been held
+      // up. If the doubt lasts, it is only as wide as the gateway is far from the primary.
+      if (!has_lived_since(ago(found.quiet_ms, tried_at_))) break;
+      const auto latest = ago(found.quiet_ms);
+      if (has_lived_since(latest) || (++doubts == kMostDoubts && latest < alive_at_ + kPause)) {
+        follow(found);
+        doubts = 0;
+      }
     }
-    if (!stays_for(0s)) break;
-    is_overtaken_ = since > 0;
-    ticket_ = reply->header.ticket;
   }
-  fail("may have had another client since this one left");
+  fail(kReplaced);
   return false;
 }
 
@@ -127,16 +155,14 @@ std::optional<Message> Attachment::call(const Message& request, Clock::time_poin
   lock.unlock();
   std::optional<Message> reply;
   while (true) {
-    if (request.header.kind == Kind::kClientWrite && is_replaced()) {
-      is_overtaken_ = true;
-      return fail(kReplaced);
-    }
-    reply = route_.try_once(request, std::min(deadline, Clock::now() + kLongestSilence));
-    idle_since_ = Clock::now();
+    if (request.header.kind == Kind::kClientWrite && is_replaced()) return fail(kReplaced);
+    tried_at_ = Clock::now();
+    reply = route_.try_once(request, std::min(deadline, tried_at_ + kLongestSilence));
     if (reply) break;
-    const auto pause = std::clamp((idle_since_ - began) / kWaitPerRetryPause, kShortestRetryPause,
-                                  kLongestRetryPause);
-    if (idle_since_ >= deadline) return std::nullopt;
+    const auto now = Clock::now();
+    const auto pause =
+        std::clamp((now - began) / kWaitPerRetryPause, kShortestRetryPause, kLongestRetryPause);
+    if (now >= deadline) return std::nullopt;
     if (deadline != kNever) {
       std::this_thread::sleep_for(
           pause);  // nbdkit's own sleep fails until the client has attached.
@@ -147,6 +173,9 @@ std::optional<Message> Attachment::call(const Message& request, Clock::time_poin
   if (reply->header.kind == Kind::kDeleted) {
     return fail(
         "was deleted. To reach the one that has its number, start a gateway with its `born`");
+  }
+  if (reply->header.ticket == 0) {
+    return fail("has a primary of an earlier release. Upgrade the daemons before the gateways");
   }
   const Version version = reply->header.version;
   const uint64_t kept = seen.epoch < version.epoch ? reply->header.inherited : version.writes;
@@ -165,8 +194,22 @@ bool Attachment::stays_for(Clock::duration time) {
   return !has_left_;
 }
 
+void Attachment::ask_for_turn() {
+  const std::lock_guard lock(export_.mutex);
+  if (alive_at_ < export_.writer_alive_at) return;
+  if (export_.writer != id_ && export_.writer != 0) export_.former_writer = export_.writer;
+  export_.writer = id_;
+  export_.writer_alive_at = alive_at_;
+}
+
 bool Attachment::is_replaced() const {
-  return is_overtaken_ || alive_at_ < export_.writer_alive_at.load();
+  const std::lock_guard lock(export_.mutex);
+  return alive_at_ < export_.writer_alive_at;
+}
+
+bool Attachment::has_replaced(uint32_t writer) const {
+  const std::lock_guard lock(export_.mutex);
+  return export_.writer == id_ && export_.former_writer == writer;
 }
 
 std::nullopt_t Attachment::fail(const char* why) const {

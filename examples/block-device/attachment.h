@@ -13,19 +13,21 @@ namespace block {
 // What a gateway's clients of one volume have in common.
 struct Export {
   const Volume& volume;
-  std::mutex mutex;
-  Version newest;  // That a primary has told of. The mutex guards it.
   std::atomic<bool> has_gone_back = false;
-  // The latest time at which a client that then went on to write is known to have lived.
-  std::atomic<std::chrono::steady_clock::time_point> writer_alive_at{};
+  std::mutex mutex;  // It guards the rest.
+  Version newest;    // That a primary has told of.
+  // Of the clients that have asked to write, the last to show life, and the one that it replaced.
+  uint32_t writer = 0;
+  std::chrono::steady_clock::time_point writer_alive_at;
+  std::optional<uint32_t> former_writer;
 };
 
 // One NBD client of a volume, whose requests come one at a time. copies.md, step 9, has the
 // reasons.
 //
-// An open socket does not show that a client lives, and a request may have lain in it for any time
-// behind earlier ones. Only a request that ends a pause is new. So a write is done only if nobody
-// else has written since the client's last pause. Otherwise it fails, as do those behind it.
+// An open socket does not show that a client lives, and a request may have lain in it behind
+// earlier ones. So a write is done only if the volume's last write is this client's own, or is from
+// before the client last showed life.
 class Attachment {
  public:
   // Waits for up to a second, if the volume does not answer.
@@ -42,24 +44,27 @@ class Attachment {
   using Clock = std::chrono::steady_clock;
 
   bool begin_request();
-  std::optional<Message> look(const Header& request);
-  void learn(const Header& reply);
+  void end_request(bool is_current);
+  void follow(const Header& reply);
+  bool has_lived_since(Clock::time_point then) const;
   bool write_in_turn(uint64_t offset, const std::string& data);
   std::optional<Message> call(const Message& request, Clock::time_point deadline);
   bool stays_for(Clock::duration time);
+  void ask_for_turn();
   bool is_replaced() const;
+  bool has_replaced(uint32_t writer) const;
   std::nullopt_t fail(const char* why) const;
 
   Export& export_;
   Route route_;
+  const uint32_t id_;
   Clock::time_point idle_since_;
-  Clock::time_point alive_at_;
-  std::optional<uint64_t> writes_;  // The count that its next write is to follow.
-  uint32_t ticket_ = 0;
-  bool is_current_ =
-      true;  // Since its last pause it has only read, and nobody wrote while it waited.
-  bool is_successor_ = false;  // The last of those writes was another client's.
-  bool is_overtaken_ = false;
+  Clock::time_point alive_at_;  // The request in hand is taken to have been sent then.
+  Clock::time_point tried_at_;  // When the last try left.
+  uint64_t writes_ = 0;         // The count that its next write is to follow.
+  uint32_t ticket_ = 2;         // No primary has this one.
+  bool is_successor_ = false;   // The last of those writes was another client's.
+  bool is_current_ = true;      // Its last request found that count.
   bool has_left_ = false;
 };
 

@@ -21,6 +21,12 @@ constexpr char kWrittenBy[] = "user.written-by";
 // For an earlier request. Behind a disk that hangs, callers would pile up until the daemon is full.
 constexpr std::chrono::seconds kLongestQueueing{1};
 
+// The start of the file. It lies in one sector, so a power cut keeps all of it or none.
+struct Label {
+  Version version;
+  uint64_t writer = 0;
+};
+
 std::string digest_of(const std::string& data) {
   std::string digest(SHA256_DIGEST_LENGTH, '\0');
   SHA256(reinterpret_cast<const uint8_t*>(data.data()), data.size(),
@@ -49,7 +55,10 @@ Copy::Copy(const Volume& volume, std::string path)
   errno = posix_fadvise(file_, 0, 0, POSIX_FADV_DONTNEED);
   check(errno == 0);
   sync_folder();
-  check(pread(file_, &version_, sizeof version_, 0) == sizeof version_);
+  Label label;
+  check(pread(file_, &label, sizeof label, 0) == sizeof label);
+  version_ = label.version;
+  writer_ = label.writer;
   highest_epoch_ = version_.epoch;
   take_word_of_loss();  // One that was left here may be about another day's loss.
 }
@@ -90,6 +99,7 @@ Message Copy::fence(uint64_t epoch, uint64_t connection) {
 
 Message Copy::report() const {
   Message reply{{.kind = Kind::kDone,
+                 .last_writer = writer_,
                  .offset = last_offset_,
                  .length = last_length_,
                  .restarted = restarted_,
@@ -132,14 +142,18 @@ void Copy::write(const Header& asked, const std::string& data) {
     last_offset_ = asked.offset;
     last_length_ = restarted_ ? 0 : data.size();
   }
-  if (!restarted_) {
-    version_ = version;
-    written_by_ = Clock::now() - std::chrono::milliseconds(asked.age_ms);
+  if (!restarted_ && (version.writes != version_.writes || asked.writer != writer_)) {
+    written_by_ = Clock::now();
     if (fsetxattr(file_, kWrittenBy, &written_by_, sizeof written_by_, 0) < 0) {
       fremovexattr(file_, kWrittenBy);
     }
   }
-  check(pwrite(file_, &version_, sizeof version_, 0) == sizeof version_);
+  if (!restarted_) {
+    version_ = version;
+    writer_ = asked.writer;
+  }
+  const Label label{version_, writer_};
+  check(pwrite(file_, &label, sizeof label, 0) == sizeof label);
   check(fdatasync(file_) == 0);
 }
 

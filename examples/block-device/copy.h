@@ -42,6 +42,7 @@ class Copy {
 
   std::timed_mutex mutex_;
   Version version_;
+  uint32_t writer_ = 0;       // The client whose write the version counts last.
   uint64_t last_offset_ = 0;  // Of the last write that the version counts.
   uint32_t last_length_ = 0;  // 0: unknown.
   // When that write had been done. The file has it too. A reboot only makes it seem later.

@@ -147,8 +147,7 @@ class Daemon {
     if (length > kMostBytes || asked.offset > bytes || length > bytes - asked.offset) {
       return {{.kind = Kind::kRefused}};
     }
-    if (asked.kind == Kind::kClientRead || asked.kind == Kind::kClientWrite ||
-        asked.kind == Kind::kClientArrival) {
+    if (asked.kind == Kind::kClientRead || asked.kind == Kind::kClientWrite) {
       return primaries_.at(asked.volume).serve(request);
     }
     return copies_.at(asked.volume).serve(request, connection);

@@ -34,6 +34,12 @@ constexpr int kHaste = 10;
 constexpr size_t kMostRecentVersions = 64;
 // For the volume's lock. Tries that their gateways have given up would otherwise fill the daemon.
 constexpr auto kLongestQueueing = 1s;
+// For a gateway to repeat a write with the ticket that it was given.
+constexpr auto kLongestRepeat = 1s;
+
+uint32_t ms_since(Clock::time_point then) {
+  return std::min<int64_t>((Clock::now() - then) / 1ms, UINT32_MAX);
+}
 
 tenure_set with_servers(tenure_set set, const auto& servers) {
   set.count = std::min<size_t>(servers.size(), TENURE_MAX_SERVERS);
@@ -66,36 +72,54 @@ std::string ask_for_birth(const Volume& volume, uint64_t born) {
 
 Message Primary::serve(const Message& request) {
   has_client_ = true;
-  const std::unique_lock lock(mutex_, kLongestQueueing);
+  std::unique_lock lock(mutex_, kLongestQueueing);
   if (!lock) return {{.kind = Kind::kRefused}};
   const Header& asked = request.header;
+  const bool is_arrival = asked.kind == Kind::kClientRead && asked.is_arrival;
+  if (is_arrival) {
+    // Readers would otherwise outdate each ticket before the writer could use it.
+    const uint64_t writes = version_.writes;
+    const auto deadline = repeat_due_by_;
+    written_.wait_until(lock, deadline, [&] { return version_.writes != writes; });
+  }
   asked_lately_ = true;
   if (!in_charge()) return {{.kind = Kind::kRefused}};
-  if (asked.kind == Kind::kClientArrival) ++ticket_;
+  if (is_arrival) change_ticket(ticket_ + 1);
   // Even a repeat, since a gateway that finds its bytes in place acknowledges the write.
   const bool is_write = asked.kind == Kind::kClientWrite;
   if (is_write && !has_enough_copies()) return {{.kind = Kind::kRefused}};
 
   // A try that its gateway gave up may turn up after later writes, or under a later client.
-  const bool is_late =
-      asked.version.writes != version_.writes || (asked.ticket != 0 && asked.ticket != ticket_);
-  if (is_write && !is_late) {
+  const bool is_next = is_write && asked.version.writes == version_.writes;
+  if (is_next && (asked.ticket == 0 || asked.ticket == ticket_)) {
     last_write_ = {asked.offset, static_cast<uint32_t>(request.data.size()), {version_}};
+    last_write_.writer = asked.version.set;
     ++version_.writes;
+    repeat_due_by_ = {};
+    written_.notify_all();
     const bool done = write(asked.offset, request.data) && has_enough_copies();
-    return {{.kind = done ? Kind::kDone : Kind::kRefused,
-             .inherited = inherited_,
-             .version = version_}};
+    return answer(done ? Kind::kDone : Kind::kRefused);
   }
   auto data = read(asked.offset, asked.length);
   if (!data || (is_write && !has_enough_copies())) return {{.kind = Kind::kRefused}};
-  const Kind kind = is_write ? Kind::kOtherVersion : Kind::kDone;
+  if (is_next) repeat_due_by_ = Clock::now() + kLongestRepeat;
+  return answer(is_write ? Kind::kOtherVersion : Kind::kDone, std::move(*data));
+}
+
+Message Primary::answer(Kind kind, std::string data) const {
   return {{.kind = kind,
+           .last_writer = last_write_.writer,
            .inherited = inherited_,
+           .ticket_age_ms = ms_since(ticket_since_),
            .ticket = ticket_,
            .version = version_,
-           .quiet_ms = last_write_.age_ms()},
-          std::move(*data)};
+           .quiet_ms = ms_since(last_write_.done_by)},
+          std::move(data)};
+}
+
+void Primary::change_ticket(uint32_t ticket) {
+  ticket_ = ticket | 1;
+  ticket_since_ = Clock::now();
 }
 
 void Primary::tend() {
@@ -194,7 +218,7 @@ std::optional<tenure_set> Primary::present_set(Clock::duration patience) const {
 bool Primary::take_over(const tenure_set& listed, Clock::duration patience) {
   ++takeovers_;
   // Clients may have come to other primaries meanwhile, so no earlier ticket may hold.
-  ticket_ = std::random_device()();
+  change_ticket(std::random_device()());
   addition_ = 0;
   if (listed.born != volume_.born) return give_up(ask_for_birth(volume_, listed.born));
   members_.assign(listed.servers, listed.servers + listed.count);
@@ -262,7 +286,13 @@ void Primary::go_on_from(const Peer& copy) {
   inherited_ = std::min(inherited_, best.version.writes);
   if (std::exchange(version_, best.version) == best.version && !best.restarted) return;
   last_write_ = {best.offset, best.length};
-  last_write_.done_by = copy.heard - std::chrono::milliseconds(best.quiet_ms);
+  last_write_.writer = best.last_writer;
+  // To a copy that was refilled, or that was slow to answer, the write seems later than it was.
+  for (const Peer& other : copies_) {
+    if (other.reply.header.version != version_) continue;
+    const std::chrono::milliseconds age(other.reply.header.quiet_ms);
+    last_write_.done_by = std::min(last_write_.done_by, other.heard - age);
+  }
   if (best.restarted) return;
   last_write_.versions.insert(version_);
   if (best.length > 0)
@@ -419,11 +449,9 @@ bool Primary::write(uint64_t offset, const std::string& data) {
   if (recent.size() > kMostRecentVersions) recent.erase(recent.begin());
   return ask([&](const Peer& copy) -> Message {
     const Version version = copy.in_sync ? version_ : Version{};
-    return {{.kind = Kind::kWrite,
-             .offset = offset,
-             .age_ms = last_write_.age_ms(),
-             .version = version},
-            data};
+    return {
+        {.kind = Kind::kWrite, .offset = offset, .writer = last_write_.writer, .version = version},
+        data};
   });
 }
 

@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <chrono>
+#include <condition_variable>
 #include <functional>
 #include <mutex>
 #include <optional>
@@ -61,13 +62,12 @@ class Primary {
     uint32_t length = 0;
     std::set<Version> versions;
     Clock::time_point done_by = Clock::now();
-
-    uint32_t age_ms() const {
-      return std::min<int64_t>((Clock::now() - done_by) / std::chrono::milliseconds(1), UINT32_MAX);
-    }
+    uint32_t writer = 0;
   };
   static constexpr char kUnconfirmed[] = "the pod did not confirm which copies are in sync";
 
+  Message answer(Kind kind, std::string data = {}) const;
+  void change_ticket(uint32_t ticket);
   bool in_charge();
   void follow(const Tenures::Tenure& tenure);
   bool has_enough_copies();
@@ -122,7 +122,10 @@ class Primary {
   // of writes that the volume has lost.
   uint64_t inherited_ = 0;
   LastWrite last_write_;
-  uint32_t ticket_ = 0;            // It changes whenever a new client may have come.
+  uint32_t ticket_ = 0;  // It changes whenever a new client may have come.
+  Clock::time_point ticket_since_;
+  Clock::time_point repeat_due_by_;  // Of a write that lacked only the present ticket.
+  std::condition_variable_any written_;
   std::vector<uint32_t> members_;  // Of the pod's set.
   uint64_t addition_ = 0;          // The id of a change that adds copies, until it is answered.
   uint64_t candidates_version_ = 0;

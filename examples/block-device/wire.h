@@ -38,7 +38,8 @@ inline constexpr char kFileIsRecent[] = "recent";
 inline constexpr char kFileIsSpared[] = "spared";
 
 enum class Kind : uint32_t {
-  // From a gateway to a primary. A write names the count of writes that it is to follow.
+  // From a gateway to a primary. A write names the count of writes that it is to follow, and has
+  // its client's id in place of `version.set`.
   kClientRead,
   kClientWrite,
   // From a primary to a copy.
@@ -58,8 +59,6 @@ enum class Kind : uint32_t {
   kVouch,
   // A reply: the volume's number now belongs to one that was born later.
   kDeleted,
-  // A kClientRead from a client that may be the successor of a dead one. It raises the ticket by 1.
-  kClientArrival,
   // From a primary to a copy: mark its file as one that must not be refilled.
   kSpare,
 };
@@ -67,16 +66,23 @@ enum class Kind : uint32_t {
 // It travels as it lies in memory, so all machines must have one byte order.
 struct Header {
   Kind kind = Kind::kRefused;
-  uint32_t volume = 0;
+  union {
+    uint32_t volume = 0;   // In a request.
+    uint32_t last_writer;  // In a reply with a version: the client that wrote last. 0: unknown.
+  };
   union {
     uint64_t offset = 0;
     uint64_t inherited;  // In a primary's reply: the count of writes that its tenure began with.
   };
-  uint32_t length = 0;  // To read, or to digest.
+  union {
+    uint32_t length = 0;     // To read, or to digest.
+    uint32_t ticket_age_ms;  // In a primary's reply.
+  };
   union {
     uint32_t restarted = 0;  // In the reply to kFence: 1 if its files may be old. See copy.h.
-    uint32_t ticket;         // In a primary's reply, and in a write that depends on it.
-    uint32_t age_ms;         // In kWrite: as `quiet_ms`.
+    uint32_t ticket;         // In a primary's reply, and in a write that depends on it. It is odd.
+    uint32_t is_arrival;     // In kClientRead: 1 to change the ticket, as a successor must.
+    uint32_t writer;         // In kWrite: as `last_writer`.
   };
   Version version;
   union {

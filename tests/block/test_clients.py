@@ -2,13 +2,14 @@
 
 import contextlib
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import nbd
 import pytest
 from local_pod import PATIENCE_S, SLOW_TO_SUSPECT, eventually
 from rig import BLOCK, PORT, REFUSED, Disk, Register, Rig, WrongData
-from rig import block_of, in_background, number_in
+from rig import block_of, number_in
 from test_one_volume import HOMES, VOLUME, gateway_behind_traps, kill_at_once, primary_and_others
 
 PAUSE_S = 1  # Well over that of attachment.cc.
@@ -171,9 +172,10 @@ def test_a_waiting_write_holds_up_no_other_connection(rig):
 def test_tries_do_not_pile_up_behind_a_primary_that_waits(rig):
     primary, hung, _ = primary_and_others(rig)
     rig.freeze(hung)
-    in_background(rig.ask, primary, VOLUME)
-    time.sleep(PAUSE_S)
-    assert rig.ask(primary, VOLUME)[0] == REFUSED
+    # Both at once, since the primary waits for the copy only a second longer than a try may queue.
+    with ThreadPoolExecutor() as pool:
+        tries = [pool.submit(rig.ask, primary, VOLUME) for _ in range(2)]
+    assert REFUSED in [each.result()[0] for each in tries]
 
 
 def test_a_volume_that_waits_holds_no_ports(unstarted):

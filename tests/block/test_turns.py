@@ -1,0 +1,211 @@
+"""A gateway tells whose write was the last, and whether its own client has lived since."""
+
+import contextlib
+import threading
+import time
+
+import nbd
+import pytest
+import test_clients
+from local_pod import PATIENCE_S, eventually
+from rig import BLOCK, DATA_START, DONE, FRAME, Disk, Link, block_of
+from test_clients import PAUSE_S, attach, is_written, leave_one_copy
+from test_one_volume import HOMES, VOLUME, gateway_behind_traps, kill_at_once, version_of
+
+rig, unstarted = test_clients.rig, test_clients.unstarted
+
+
+class Detour(Link):
+    """What it carries, either way, first goes through a function."""
+
+    def __init__(self, host, through):
+        self._through = through
+        super().__init__(host)
+
+    def _carry(self, source, sink):
+        with contextlib.suppress(OSError):
+            while data := source.recv(1 << 18):
+                sink.sendall(self._through(data))
+        super()._carry(source, sink)
+
+
+def gateway_through(rig, function):
+    return rig.start_gateway(daemons=[Detour(host, function).address for host in rig.hosts])[VOLUME]
+
+
+class Gate:
+    def __init__(self):
+        self.opened, self.holds = threading.Event(), threading.Semaphore(0)
+        self.opened.set()
+
+    def __call__(self, data):
+        if not self.opened.is_set():
+            self.holds.release()
+        self.opened.wait()
+        return data
+
+
+def drain(client):
+    while client.aio_in_flight():
+        assert client.poll(1000 * PATIENCE_S)
+
+
+def test_a_silent_clients_write_behind_reads_does_not_replace_its_successors(rig):
+    silent = attach(gateway_through(rig, lambda data: time.sleep(0.02) or data))
+    silent.pwrite(block_of(1), 0)
+    time.sleep(PAUSE_S)
+    for _ in range(63):
+        silent.aio_pread(nbd.Buffer(512), 0)
+    silent.aio_pwrite(block_of(2), 0)
+    time.sleep(PAUSE_S / 2)
+    eventually(lambda: is_written(Disk(rig.uris[VOLUME]), 99), "its successor writes")
+    drain(silent)
+    assert Disk(rig.uris[VOLUME]).read() == 99
+
+
+def test_a_silent_client_does_not_take_its_successors_write_for_its_own(rig):
+    successor, gate = Disk(rig.uris[VOLUME]), Gate()
+    successor.write(1)
+    leave_one_copy(rig)
+    silent = attach(gateway_through(rig, gate))
+    silent.aio_pwrite(block_of(2), 0)
+    eventually(lambda: "writes wait until" in rig.log(), "its write waits")
+    gate.opened.clear()
+    assert gate.holds.acquire(timeout=PATIENCE_S)
+    time.sleep(PAUSE_S)
+    rig.mend()
+    successor.write(99)
+    gate.opened.set()
+    drain(silent)
+    assert successor.read() == 99
+
+
+def test_a_silent_clients_write_does_not_replace_a_quick_successors(rig):
+    successor, gate = Disk(rig.uris[VOLUME]), Gate()
+    silent = attach(gateway_through(rig, gate))
+    silent.pread(BLOCK, 0)
+    successor.write(1)
+    time.sleep(PAUSE_S)
+    gate.opened.clear()
+    silent.aio_pwrite(block_of(2), 0)
+    assert gate.holds.acquire(timeout=PATIENCE_S)
+    time.sleep(0.15)
+    successor.write(99)
+    time.sleep(PAUSE_S)
+    gate.opened.set()
+    drain(silent)
+    assert successor.read() == 99
+
+
+def test_a_short_pause_after_a_reply_that_was_held_up_shows_no_life(rig):
+    gate, tries = Gate(), []
+    gate.opened.clear()
+
+    def hold_the_reply(data):
+        if block_of(2) in data:
+            tries.append(time.monotonic())
+        return gate(data) if block_of(1) in data else data
+
+    Disk(rig.uris[VOLUME]).write(1)
+    silent = attach(gateway_through(rig, hold_the_reply))
+    silent.pwrite(block_of(3), BLOCK)
+    silent.aio_pread(nbd.Buffer(BLOCK), 0)
+    assert gate.holds.acquire(timeout=PATIENCE_S)
+    time.sleep(PAUSE_S)
+    Disk(rig.uris[VOLUME]).write(99)
+    began = time.monotonic()
+    gate.opened.set()
+    drain(silent)
+    time.sleep(0.03)  # As if the gateway had been slow to take the next of a queue.
+    silent.aio_pwrite(block_of(2), 0)
+    drain(silent)
+    may_have_paused = tries[0] - began >= 0.25
+    assert Disk(rig.uris[VOLUME]).read() in ([2, 99] if may_have_paused else [99])
+
+
+def test_a_silent_clients_queue_does_not_shut_out_its_successor(rig):
+    Disk(rig.uris[VOLUME]).write(1)
+    silent, successor = attach(rig.uris[VOLUME]), Disk(rig.uris[VOLUME])
+    for _ in range(8):
+        silent.aio_pwrite(block_of(2), 0)
+    eventually(lambda: version_of(rig, HOMES[0])[1] > 1, "its turn has begun")
+    successor.write(99)
+    drain(silent)
+    assert successor.read() == 99
+
+
+def test_nor_does_its_try_that_was_on_its_way(rig):
+    gates = {number: Gate() for number in (2, 99)}
+    for gate in gates.values():
+        gate.opened.clear()
+
+    def hold_writes(data):
+        return next((gate(data) for n, gate in gates.items() if block_of(n) in data), data)
+
+    uri = gateway_through(rig, hold_writes)
+    silent, successor = Disk(uri), Disk(uri)
+    silent.read()
+    silent.begin_write(2)
+    assert gates[2].holds.acquire(timeout=PATIENCE_S)
+    write = successor.begin_write(99)
+    assert gates[99].holds.acquire(timeout=PATIENCE_S)
+    for gate in gates.values():
+        time.sleep(PAUSE_S)
+        gate.opened.set()
+    successor.finish(write)
+    assert successor.read() == 99
+
+
+def test_a_write_whose_bytes_a_power_cut_took_is_repeated(rig):
+    uri, sprung, opened = gateway_behind_traps(rig, 77, holds_answer=True)
+    disk = Disk(uri)
+    disk.write(1)
+    write = disk.begin_write(77)
+    assert sprung.wait(PATIENCE_S)
+    kill_at_once(rig, HOMES)
+    for server in HOMES:
+        with rig.file(server, VOLUME).open("r+b") as file:
+            file.seek(DATA_START)
+            file.write(block_of(1))
+    opened.set()
+    rig.mend()
+    disk.finish(write)
+    assert disk.read() == 77
+
+
+def test_readers_do_not_starve_the_writer(rig):
+    def let_a_reader_pass(data):
+        if block_of(77) in data:
+            reader = threading.Thread(target=attach, args=[rig.uris[VOLUME]], daemon=True)
+            reader.start()
+            reader.join(0.3)
+        return data
+
+    writer = Disk(gateway_through(rig, let_a_reader_pass))
+    writer.write(77)
+    assert Disk(rig.uris[VOLUME]).read() == 77
+
+
+def test_a_reader_fails_no_writes_before_an_orderly_disconnection(rig):
+    client = attach(gateway_through(rig, lambda data: time.sleep(0.02) or data))
+    client.pwrite(block_of(1), 0)
+    Disk(rig.uris[VOLUME]).read()
+    time.sleep(PAUSE_S)
+    for block in range(8):
+        client.aio_pwrite(block_of(2), block * BLOCK)
+    client.shutdown()
+    assert attach(rig.uris[VOLUME]).pread(8 * BLOCK, 0) == 8 * block_of(2)
+
+
+def test_a_gateway_says_that_its_daemons_are_too_old(rig):
+    def without_a_ticket(data):
+        if len(data) < FRAME.size or FRAME.unpack_from(data)[0] != DONE:
+            return data
+        fields = list(FRAME.unpack_from(data))
+        fields[4] = 0
+        return FRAME.pack(*fields) + data[FRAME.size :]
+
+    disk = Disk(gateway_through(rig, without_a_ticket))
+    with pytest.raises(nbd.Error):
+        disk.read()
+    assert "Upgrade the daemons" in (rig.folder / "gateway-2.log").read_text()
