@@ -3,9 +3,11 @@
 #include <fcntl.h>
 #include <linux/futex.h>
 #include <pthread.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <atomic>
+#include <climits>
 
 #include "fabric/shared_file.h"
 
@@ -61,16 +63,25 @@ uint32_t ExitWord::read(const std::filesystem::path& file) {
   return has_ended ? record.incarnation : 0;
 }
 
-// To take the mutex clears the kernel's mark, so this leaves the other mark in its place.
+// It waits on the mutex's futex, and never tries to take the mutex. When a thread ends during such
+// a try, the kernel marks the mutex if the holder has the same id, as it may in another PID
+// namespace.
 bool ExitWord::await(const std::filesystem::path& file) {
   const Result<Mapping> mapping = map_whole(file, sizeof(ExitRecord), IfMissing::kFail);
   if (!mapping) return false;
   auto& record = mapping->as<ExitRecord>();
   if (std::atomic_ref(record.has_stopped) != 0) return false;
-  const int outcome = ::pthread_mutex_lock(&record.mutex);
-  if (outcome != 0 && outcome != EOWNERDEAD) return false;
+  int& futex = record.mutex.__data.__lock;
+  const std::atomic_ref word(futex);
+  for (int seen = word; (seen & FUTEX_TID_MASK) != 0; seen = word) {
+    const int awaited = static_cast<int>(seen | FUTEX_WAITERS);
+    if (!word.compare_exchange_strong(seen, awaited)) continue;
+    const bool has_failed = ::syscall(SYS_futex, &futex, FUTEX_WAIT, awaited, nullptr) != 0;
+    if (has_failed && errno != EAGAIN && errno != EINTR) return false;
+  }
+  // The kernel wakes only one.
+  ::syscall(SYS_futex, &futex, FUTEX_WAKE, INT_MAX);
   std::atomic_ref(record.has_stopped).store(1);
-  ::pthread_mutex_unlock(&record.mutex);
   return true;
 }
 
