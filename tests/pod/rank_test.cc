@@ -33,7 +33,7 @@ class TurnTest : public testing::Test {
       Contender& any = ranked.emplace_back(Contender{.process = ServerId(id), .run = 1});
       any.is_outsider = id >= 8;
       any.is_stalled = is_stalled && id == holder;
-      if (id == holder) any.claim = consensus::make_ballot(1, any.process);
+      if (id == holder) any.claim = consensus::make_ballot(round, any.process);
     }
     turn.see(ranked, sync_time, /*has_waited=*/false, now);
     return turn.comes_at() == kNever ? Duration::max() : turn.comes_at() - now;
@@ -47,6 +47,7 @@ class TurnTest : public testing::Test {
   Instant now{1h};
   Turn turn{pace, ServerId(2), now};
   Duration sync_time{};
+  uint64_t round = 1;
 };
 
 TEST_F(TurnTest, NeverComesWhileAHigherRankKeepsTheGroupInOrder) {
@@ -61,6 +62,26 @@ TEST_F(TurnTest, WaitsOnlyForTheRanksOfThoseWhoArePresent) {
   now += 1ms;
   EXPECT_EQ(see({3, 2}, kNobody), pace.rank_step - 1ms);
   EXPECT_LE(see({2}, kNobody), 0ns);
+}
+
+TEST_F(TurnTest, ClaimsThatDoNotLastOnlyInterruptTheWait) {
+  for (int run = 0; run < 4; ++run, ++round) {
+    see({0, 2}, 0);
+    now += pace.timeout;
+    EXPECT_EQ(see({0, 2}, kNobody), pace.rank_step - pace.rank_step / 4 * run);
+    now += pace.rank_step / 4;
+  }
+  see({0, 2}, 0);
+  now += pace.timeout * 8;
+  EXPECT_EQ(see({0, 2}, kNobody), pace.rank_step);
+}
+
+TEST_F(TurnTest, TheWaitBeginsAnewIfTheHolderWasOnlyLateOrWasThisProcess) {
+  for (const uint32_t holder : {0, 0, 2}) {
+    see({0, 1, 2}, holder);
+    EXPECT_EQ(see({1, 2}, kNobody), pace.rank_step + pace.suspicion * (holder == 2));
+    now += pace.beat;
+  }
 }
 
 TEST_F(TurnTest, AStalledHolderHasNoRank) {

@@ -26,6 +26,7 @@ void Turn::see(std::span<const Contender> ranked, Duration sync_time, bool has_w
   const Contender* holder = holder_of(ranked);
 
   if (state_ == State::kInOrder && now >= since_ + pace_->calm) margin_ = 0ns;
+  count_vacancy(holder, now);
   State state = State::kInOrder;
   if (!holder) {
     state = State::kVacant;
@@ -46,7 +47,8 @@ void Turn::see(std::span<const Contender> ranked, Duration sync_time, bool has_w
       comes_at_ = kNever;
       break;
     case State::kVacant:
-      comes_at_ = has_waited ? now : since_ + margin_if_vacant + pace_->rank_step * rank_;
+      comes_at_ =
+          has_waited ? now : since_ - vacant_for_ + margin_if_vacant + pace_->rank_step * rank_;
       break;
     case State::kStalled:
       comes_at_ = since_ + margin_ + pace_->rank_step * rank_;
@@ -57,6 +59,18 @@ void Turn::see(std::span<const Contender> ranked, Duration sync_time, bool has_w
                   margin_ + pace_->handover * rank_;
       break;
   }
+}
+
+// A holder that is back with the same claim was only late. And one that has had its turn waits
+// anew, or ranks that have once risen together would do so at every vacancy.
+void Turn::count_vacancy(const Contender* holder, Instant now) {
+  if (state_ == State::kVacant && holder) {
+    const bool begins_anew = holder->claim == claim_ || holder->process == self_;
+    vacant_for_ = begins_anew ? 0ns : vacant_for_ + (now - since_);
+  } else if (state_ != State::kVacant && now >= since_ + pace_->probation) {
+    vacant_for_ = 0ns;
+  }
+  if (holder) claim_ = holder->claim;
 }
 
 void Turn::note_holder(std::span<const Contender> ranked, const Contender& holder, Instant now) {
@@ -80,6 +94,7 @@ void Turn::note_holder(std::span<const Contender> ranked, const Contender& holde
 
 void Turn::lose_sight() {
   state_ = State::kInOrder;
+  vacant_for_ = 0ns;
   comes_at_ = kNever;
 }
 

@@ -40,6 +40,9 @@ const Contender* holder_of(std::span<const Contender> contenders);
 // process. Whatever made a leader late may do the same to the next, and takeovers then only add to
 // the load. So each one that the former leader outlives doubles a margin, which every rank waits as
 // well.
+//
+// A mere claim only interrupts the wait for a vacant group. It ends that wait once it has lasted
+// for `Pace::probation`, so a process that dies after each takeover cannot keep the next rank out.
 class Turn {
  public:
   Turn(const Pace& pace, ServerId self, Instant now) : pace_(&pace), self_(self), began_(now) {}
@@ -65,6 +68,7 @@ class Turn {
   };
 
   static Run run_of(const Contender& any) { return {any.process, any.run}; }
+  void count_vacancy(const Contender* holder, Instant now);
   void note_holder(std::span<const Contender> ranked, const Contender& holder, Instant now);
 
   const Pace* pace_;
@@ -72,10 +76,12 @@ class Turn {
   Instant began_;
   State state_ = State::kInOrder;
   Instant since_ = kLongAgo;  // When the state or the holder last changed.
+  Duration vacant_for_{};     // Before that, in all, since a holder last had the time to decide.
   int rank_ = 0;
   Instant comes_at_ = kNever;
 
-  std::optional<Run> holder_;  // The last that was seen.
+  std::optional<Run> holder_;               // The last that was seen.
+  std::optional<consensus::Ballot> claim_;  // Likewise.
   bool holder_ranked_first_ = false;
   std::optional<Run> former_;  // Until it is known whether its replacement was needless.
   Instant replaced_at_ = kLongAgo;

@@ -174,14 +174,16 @@ bool Rescue::may_judge(ServerId process) const {
          heard <= context_.now() - context_.pace.hearsay(!is_cut_from_it);
 }
 
+// Routes may name one that has long given up, so only the cell's progress keeps this process away.
 bool Rescue::has_other_rescuer(CellId cell) {
+  if (context_.now() >= in_order_at(cell) + context_.pace.hearsay(true)) return false;
   const auto groups = context_.layout.groups_in(cell);
   return !groups.empty() && std::ranges::all_of(groups, [&](GroupId group) {
     const auto leader = routes_.leader_of(group);
     if (!leader || leader == context_.self || context_.layout.cell_of(*leader) == cell)
       return false;
     prober_.probe(*leader);
-    return membership_.health_of(*leader) == Health::kAlive && !prober_.ignores(*leader);
+    return membership_.health_of(*leader) == Health::kAlive && ring_.may_lead(*leader);
   });
 }
 

@@ -22,7 +22,9 @@ class Ring {
   // Its leader if that answers, or else another that does.
   std::optional<ServerId> contact_in(CellId cell) const;
   bool is_silent(CellId cell) const;
-  // Whether it has no process that answers and is fit to lead.
+  // Whether it answers, and is fit to lead.
+  bool may_lead(ServerId process) const;
+  // Whether it has no such process.
   bool needs_rescue(CellId cell) const;
   // The cell itself, unless it needs rescue.
   CellId successor_of(CellId cell) const;
@@ -32,7 +34,6 @@ class Ring {
  private:
   template <typename Condition>
   std::optional<ServerId> likeliest_in(CellId cell, Condition condition) const;
-  bool may_lead(ServerId process) const;
   CellId after(CellId cell, uint32_t distance) const {
     return CellId((cell.value + distance) % layout_.cells());
   }
