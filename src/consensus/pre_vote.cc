@@ -122,7 +122,9 @@ bool PreVote::promises_takeover_within(Duration limit) const {
   std::vector<const Finding*> prompt = heeded();
   std::erase_if(prompt, [&](const Finding* finding) {
     const memory::HostInfo& info = finding->info;
-    const Duration step = round_trips_[finding - findings_.data()] + info.disk.sync_time;
+    // The sync that is stalling the leader would stall its successor too.
+    const Duration sync = std::max(info.disk.sync_time, info.disk.latest_sync_time);
+    const Duration step = round_trips_[finding - findings_.data()] + sync;
     return info.disk_failing || info.disk_hangs || step > limit / kStepsOfTakeover;
   });
   const Verdict verdict = judge(settings_, prompt, trust_);

@@ -34,7 +34,10 @@ class RamStore final : public Store {
   Mark synced() const override { return written_ - unsynced_.size(); }
   void sync() override { sync_through_ = written_; }
   bool failing() const override { return health_ == Access::kFailed; }
-  DiskState disk() const override { return {.sync_time = sync_time_, .free_bytes = free_bytes_}; }
+  DiskState disk() const override {
+    return {
+        .sync_time = sync_time_, .free_bytes = free_bytes_, .latest_sync_time = latest_sync_time_};
+  }
 
   // Valid until the next change.
   ByteView view(Space space, Region region) const;
@@ -53,6 +56,7 @@ class RamStore final : public Store {
   void set_health(Access health) { health_ = health; }
   // Only what disk() says: it is the owner that finishes syncs.
   void set_sync_time(Duration time) { sync_time_ = time; }
+  void set_latest_sync_time(Duration time) { latest_sync_time_ = time; }
   // Likewise.
   void set_short_of_room(bool short_of_room) { short_of_room_ = short_of_room; }
   void set_free_bytes(uint64_t bytes) { free_bytes_ = bytes; }
@@ -101,6 +105,7 @@ class RamStore final : public Store {
   std::set<std::pair<Space, uint64_t>> bad_bytes_;
   std::set<std::pair<Space, uint64_t>> lost_bytes_;
   Duration sync_time_{};
+  Duration latest_sync_time_{};
   std::map<Space, Contents> spaces_;
   std::deque<Change> unsynced_;
   Mark written_;

@@ -206,7 +206,9 @@ struct DiskState {
   uint64_t growth_bytes_per_day = 0;  // Of what stays on its disk.
   uint64_t archived_bytes = 0;        // Of its history, before compression.
   ArchiveState archive{};
-  TENURE_FIELDS(sync_time, free_bytes, history_bytes, growth_bytes_per_day, archived_bytes, archive)
+  Duration latest_sync_time{};  // Of one that is under way, or has just ended.
+  TENURE_FIELDS(sync_time, free_bytes, history_bytes, growth_bytes_per_day, archived_bytes, archive,
+                latest_sync_time)
 };
 
 struct Buffer {

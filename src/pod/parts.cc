@@ -289,11 +289,11 @@ void Node::Parts::review() {
     rescue.review(is_heir || leads_own_cell(), is_heir || membership.has_recent_suspects(),
                   router.cells_to_visit());
   }
-  bool is_well = false;
+  Fitness best = Fitness::kUnfit;
   for_each_cell_state(
-      [&](CellState& cell_state) { is_well |= cell_state.board().fitness() == Fitness::kPrompt; });
+      [&](CellState& cell_state) { best = std::min(best, cell_state.board().fitness()); });
   for_each_cell_state([&](CellState& cell_state) {
-    CellState::Review review = cell_state.review(has_news, is_well);
+    CellState::Review review = cell_state.review(has_news, best);
     std::erase_if(review.findings, [&](const Monitor::Finding& finding) {
       return !rescue.may_judge(finding.process);
     });

@@ -44,6 +44,16 @@ class CampaignTest : public testing::Test {
   std::optional<Duration> worth;  // Set while another process holds the group.
 };
 
+TEST_F(CampaignTest, DeposesNobodyOnDisksThatHaveJustTurnedSlow) {
+  worth = 1s;
+  for (const uint32_t id : {0, 1, 2}) cell.store(id).set_latest_sync_time(300ms);
+  EXPECT_FALSE(campaign_for(1s, b.machine));
+  EXPECT_EQ(b.events.count(Event::kBallot), 0);
+
+  for (const uint32_t id : {1, 2}) cell.store(id).set_latest_sync_time(0ms);
+  EXPECT_TRUE(campaign_for(1s, b.machine));
+}
+
 TEST_F(CampaignTest, ALogThatIsDamagedEverywhereCostsOneBallot) {
   ASSERT_TRUE(a.append("first"));
   ASSERT_TRUE(a.append("second"));

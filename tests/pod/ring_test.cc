@@ -117,6 +117,15 @@ TEST_F(RingTest, OneThatIsUnfitAtHomeFindsThatNoLaterCellCanRescue) {
   EXPECT_EQ(beat(others).size(), others.size());
 }
 
+TEST_F(RingTest, ASingleProbeCountsAsIgnoredHoweverManyBeatsTheTimeoutHas) {
+  const Pace slow{Tuning{.heartbeat = 10ms, .timeout = 30s}};
+  Prober patient(layout, slow, clock, self);
+  patient.probe(ServerId(1));
+  pass(slow.reply_wait + slow.beat);
+  patient.advance();
+  EXPECT_TRUE(patient.ignores(ServerId(1)));
+}
+
 TEST(Prober, SendsNoMoreThanItsBudgetInABeat) {
   const Layout layout = Layout::make(shape_of(1000)).value();
   const Pace pace{Tuning()};

@@ -146,6 +146,7 @@ class WitnessedStore final : public FileStore {
     memory::DiskState disk = thread_.disk();
     disk.free_bytes = flusher_.room().free_bytes;
     disk.sync_time = site_.syncs->usual(clock_now());
+    disk.latest_sync_time = site_.syncs->latest(clock_now());
     if (archive_) disk.archive = archive_->state();
     return disk;
   }

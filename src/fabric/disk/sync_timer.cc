@@ -40,4 +40,9 @@ Duration SyncTimer::usual(Instant now) const {
   return now - ended_ < kForgottenAfter ? std::ranges::min(last_) : 0ns;
 }
 
+Duration SyncTimer::latest(Instant now) const {
+  const std::lock_guard lock(mutex_);
+  return std::max(now - std::min(began_, now), now < ended_ + last_.back() ? last_.back() : 0ns);
+}
+
 }  // namespace tenure::disk

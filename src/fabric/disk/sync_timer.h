@@ -21,6 +21,9 @@ class SyncTimer {
   // The shortest of the last few, since every disk has a slow one now and then; or how long the
   // present one has hung. 0 if there have been too few of late. Any thread may ask.
   Duration usual(Instant now) const;
+  // The longer of the present one so far and the last, which counts for as long again as it took.
+  // So it shows at once that a disk has turned slow, and soon forgets a single slow sync.
+  Duration latest(Instant now) const;
 
  private:
   const Delay delay_;

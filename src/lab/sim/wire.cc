@@ -45,6 +45,7 @@ bool Wire::afflicts(ServerId server) const {
 bool Wire::severed(Traffic traffic, ServerId from, ServerId to) const {
   return std::any_of(cuts_.begin(), cuts_.end(), [&](const Cut& cut) {
     if (cut.spares_signals && traffic == Traffic::kSignal) return false;
+    if (cut.spares_connections && traffic == Traffic::kMessage) return false;
     return (is_memory(traffic) ? cut.memory : cut.messages) &&
            (parts(cut, from, to) || (!cut.one_way && parts(cut, to, from)));
   });

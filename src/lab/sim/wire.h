@@ -19,6 +19,7 @@ struct Cut {
   bool one_way = false;             // Only what the picked ones send is lost.
   std::vector<ServerId> only_from;  // Not empty: they lose contact with these, and no others.
   bool spares_signals = false;      // Of the messages, only those over connections are lost.
+  bool spares_connections = false;  // Of the messages, only datagrams are lost.
 };
 
 // What happens to everything that one server sends or serves.

@@ -143,7 +143,7 @@ void Membership::take_finding(const Report& report) {
       report.sign.stamp > found.sign.stamp + pace_.timeout) {
     return record({report.server, report.sign, Health::kSuspect, report.judge});
   }
-  if (heard(report.server) >= clock_.now() - pace_.suspicion) return;
+  if (heard(report.server) >= clock_.now() - pace_.suspicion || was_cut_off(report.judge)) return;
   // The exit of an earlier run shows only that the judge has not seen this one.
   const Health health = report.health == Health::kExited ? Health::kSilent : report.health;
   if (health <= found.health) return;
@@ -152,6 +152,13 @@ void Membership::take_finding(const Report& report) {
   // The other cells vouch for their survivors by the judge's sign. They never had this later one.
   record(found,
          std::clamp(report.sign.stamp, found.sign.stamp - pace_.suspicion, found.sign.stamp));
+}
+
+// Whoever was silent to the others may have found them silent, and its rows say so until their
+// signs have reached it.
+bool Membership::was_cut_off(ServerId judge) const {
+  const bool is_silent = is_death(health_of(judge)) && health_of(judge) != Health::kExited;
+  return is_silent || clock_.now() < returned_at(judge) + pace_.hearsay(true);
 }
 
 void Membership::turn_back(ServerId server, WallTime time) {
@@ -183,6 +190,7 @@ void Membership::record(const Report& report, WallTime judged_by) {
   has_wrong_verdict_ |= proves_wrong(report, before);
   const uint32_t run = before.sign.incarnation;
   if (run != 0 && run != report.sign.incarnation) restarted_.push_back(report.server);
+  if (outlives_verdict(report, before)) entries_[report.server.value].returned_at = clock_.now();
   verdicts_.note(before, report, clock_.time(), entries_.size());
   cast_doubt(report, before, judged_by);
 }
@@ -212,13 +220,19 @@ void Membership::cast_doubt(const Report& report, const Report& before, WallTime
   doubt_those_before(suspected);
 }
 
+bool Membership::outlives_verdict(const Report& report, const Report& before) const {
+  return is_death(before.health) && !is_death(report.health) &&
+         report.sign.incarnation == before.sign.incarnation &&
+         report.sign.stamp - before.sign.stamp >= pace_.timeout;
+}
+
 // Stalls grow as a machine fills, so a cell-mate that was wrongly suspected is the warning that
 // comes before any shard has moved. A large pod always has such a suspect somewhere.
 bool Membership::proves_wrong(const Report& report, const Report& before) const {
   if (report.health != Health::kAlive || report.sign.incarnation != before.sign.incarnation)
     return false;
+  if (outlives_verdict(report, before)) return true;
   const Duration silence = report.sign.stamp - before.sign.stamp;
-  if (is_death(before.health)) return silence >= pace_.timeout;
   return before.health == Health::kSuspect && silence >= pace_.suspicion &&
          layout_.cell_of(report.server) == layout_.cell_of(self_);
 }

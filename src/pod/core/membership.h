@@ -20,7 +20,8 @@ using ownership::Life;
 // verdict is undone by its victim's next sign. Time alone changes no report.
 //
 // A judge may have missed the victim's very last sign, so its present finding also stands against
-// a later sign that is no longer recent. No stamp is kept that lies in the future.
+// a later sign that is no longer recent, unless the judge has just been cut off itself. No stamp is
+// kept that lies in the future.
 class Membership {
  public:
   Membership(const Layout& layout, const Pace& pace, const Clock& clock, ServerId self,
@@ -50,6 +51,8 @@ class Membership {
   Health health_of(ServerId server) const { return report_of(server).health; }
   uint32_t incarnation_of(ServerId server) const { return report_of(server).sign.incarnation; }
   Instant heard(ServerId server) const { return entries_[server.value].heard; }
+  // When this process last learnt that it had outlived a verdict.
+  Instant returned_at(ServerId server) const { return entries_[server.value].returned_at; }
   bool is_dead(ServerId server) const { return lives_[server.value] == Life::kDead; }
   // Whether there is any of which it has had neither a sign nor a verdict.
   bool has_unknown_servers() const;
@@ -92,13 +95,16 @@ class Membership {
     Report report;
     Instant heard = kLongAgo;
     Instant known_since = kLongAgo;  // When its first sign came.
-    WallTime undated;                // The highest stamp from the future that this run has shown.
-    WallTime echo;                   // The newest sign that was too old to undo a verdict.
+    Instant returned_at = kLongAgo;
+    WallTime undated;  // The highest stamp from the future that this run has shown.
+    WallTime echo;     // The newest sign that was too old to undo a verdict.
   };
 
   bool is_valid(const Report& report) const;
   Instant date(Sign& sign, const Sign& known, Instant not_before) const;
   bool is_echo(const Entry& entry, const Report& report) const;
+  bool was_cut_off(ServerId judge) const;
+  bool outlives_verdict(const Report& report, const Report& before) const;
   bool proves_wrong(const Report& report, const Report& before) const;
   // `judged_by`: the stamp of the last sign that the report's judge had.
   void record(const Report& report, WallTime judged_by);

@@ -64,14 +64,16 @@ struct Round {
     kGreeting,  // Makes nobody pass it on.
   };
   Kind kind{};
-  bool is_from_partner = false;  // Its sender wants the receiver's news in return.
-  Sign sign;                     // Of its sender.
+  bool is_from_partner = false;   // Its sender wants the receiver's news in return.
+  bool wants_connection = false;  // Its sender gets no datagram through, and expects none.
+  Sign sign;                      // Of its sender.
   WallTime surprised_at;  // See Membership. All must vouch for the latest that any waits for.
   uint64_t map_version = 0;
   uint32_t digest = 0;  // Of the sender's whole vector.
   Bytes hashes;         // With a check or a refresh: 4 bytes for each cell.
   std::vector<CellRow> rows;
-  TENURE_FIELDS(kind, is_from_partner, sign, surprised_at, map_version, digest, hashes, rows)
+  TENURE_FIELDS(kind, is_from_partner, wants_connection, sign, surprised_at, map_version, digest,
+                hashes, rows)
 };
 
 }  // namespace tenure::pod

@@ -82,13 +82,13 @@ void CellState::beat() {
   }
 }
 
-CellState::Review CellState::review(bool news, bool is_well) {
+CellState::Review CellState::review(bool news, Fitness best) {
   // A newcomer has its places one by one, and starts to warm up as soon as it has enough.
   news |= is_blind_ && board_.fitness() != Fitness::kUnfit;
   news |= context_.now() >= next_turn_;
   if (!board_.take_news() && !news && !monitor_.is_due()) return {};
   is_blind_ = board_.fitness() == Fitness::kUnfit;
-  return {.findings = monitor_.review(is_well), .claims = consider()};
+  return {.findings = monitor_.review(best), .claims = consider()};
 }
 
 Instant CellState::advance() {

@@ -32,8 +32,8 @@ class CellState {
   void rearrange();
   void beat();
   // Judges the cell's processes and decides what to campaign for, if there is `news` or the board
-  // has some. `is_well`: this process is prompt in some cell.
-  Review review(bool news, bool is_well);
+  // has some. `best`: this process's best fitness in any cell.
+  Review review(bool news, Fitness best);
   // Returns when to call again.
   Instant advance();
   // Tells the board what it leads now.

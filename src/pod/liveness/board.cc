@@ -406,6 +406,12 @@ Fitness Board::fitness() const {
   return answers_within(context_.pace.timeout) ? Fitness::kSlow : Fitness::kUnfit;
 }
 
+size_t Board::answering() const {
+  return std::ranges::count_if(views_, [&](const View& view) {
+    return memories_.answers_within(view.memory, context_.pace.timeout);
+  });
+}
+
 bool Board::is_in_reach() const {
   return is_majority([&](const View& view) { return memories_.is_in_reach(view.memory); });
 }

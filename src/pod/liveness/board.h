@@ -60,8 +60,10 @@ class Board {
   bool is_watched(ServerId process) const;
   // Whether the loop may leave this board to the Pulser.
   bool is_calm() const;
-  // By how quickly a majority answers.
+  // By how quickly enough memories answer to be a group's majority.
   Fitness fitness() const;
+  // How many memories answer within the timeout.
+  size_t answering() const;
   // Whether a majority answers at all, if only to say that it has no place for this process.
   bool is_in_reach() const;
   // Whether another outsider holds the spare places.

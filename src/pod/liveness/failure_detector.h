@@ -37,6 +37,8 @@ class FailureDetector {
   // `read_at`: when the last read of the board that was answered had been posted.
   void see(Sight sight, Instant read_at, Instant now);
 
+  // It has seen only a part of the board, and is about to see more.
+  void note_wider_sight(Instant now) { warm_up(pace_.timeout, now); }
   // This process has been kept from running. If that was its whole machine, so have the others.
   void note_pause(Duration length, Instant now);
   // Some process that was suspected, or found dead, had only stalled. While that keeps happening,

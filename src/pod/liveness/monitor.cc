@@ -12,16 +12,42 @@ Monitor::Monitor(const Context& context, const Membership& membership, Memories&
       board_(board),
       detector_(context.pace, context.now(), cell == context.home ? kLongAgo : context.now()) {}
 
-std::vector<Monitor::Finding> Monitor::review(bool is_well) {
+FailureDetector::Sight Monitor::look(Fitness best) {
   using Sight = FailureDetector::Sight;
-  Sight sight = Sight::kClear;
-  is_crowded_out_ = board_.is_crowded_out();
-  if (is_crowded_out_) {
-    sight = Sight::kBlind;
-  } else if (board_.fitness() == Fitness::kUnfit) {
-    sight = is_well && !board_.is_in_reach() ? Sight::kDark : Sight::kBlind;
+  const bool is_clear = board_.fitness() != Fitness::kUnfit;
+  if (is_clear || is_crowded_out_ || best == Fitness::kUnfit || board_.is_in_reach()) {
+    unreached_since_ = kNever;
+    return is_clear ? Sight::kClear : Sight::kBlind;
   }
+  unreached_since_ = std::min(unreached_since_, context_.now());
+  const bool may_be_slow =
+      best == Fitness::kSlow && context_.now() < unreached_since_ + context_.pace.slow_answers;
+  return may_be_slow ? Sight::kBlind : Sight::kDark;
+}
+
+// A few memories may be all that is left of a cell, so a process that reaches only those must
+// judge. If more answer again, it may have been cut off instead. It then takes no group, where it
+// would act on its verdicts, until the victims have had time to pulse. A memory that comes and goes
+// costs that time only once for each death.
+void Monitor::follow_minority() {
+  const Instant now = context_.now();
+  const bool is_attaching = now < began_ + context_.pace.suspicion;
+  if (is_rejoining() && !is_attaching && membership_.death_heard_at() > rejoined_at_) {
+    rejoined_at_ = now;
+    detector_.note_wider_sight(now);
+  }
+  const size_t answering = board_.answering();
+  const bool is_minority = answering * 2 <= context_.layout.servers_in(cell_).size() &&
+                           board_.fitness() != Fitness::kUnfit;
+  minority_ = is_minority ? std::optional(answering) : std::nullopt;
+}
+
+std::vector<Monitor::Finding> Monitor::review(Fitness best) {
+  using Sight = FailureDetector::Sight;
+  is_crowded_out_ = board_.is_crowded_out();
+  const Sight sight = look(best);
   detector_.see(sight, board_.read_at(), context_.now());
+  follow_minority();
 
   read_due_ = as_of() ? kNever : detector_.next_read(kLongAgo);
   for (const auto& [process, presence] : board_.presences()) {
@@ -34,7 +60,7 @@ std::vector<Monitor::Finding> Monitor::review(bool is_well) {
     if (member == context_.self || membership_.is_dead(member)) continue;
     const Health health = judge(member);
     if (health > membership_.health_of(member)) findings.push_back({member, health});
-    if (health == Health::kAlive || cell_ != context_.home) continue;
+    if (health == Health::kAlive) continue;
     Verdicts& given = verdicts_[member];
     if (given.first_suspicion <= heard_here(member)) given.first_suspicion = context_.now();
     if (health == Health::kSilent) given.before_last = std::exchange(given.last, context_.now());
@@ -54,7 +80,9 @@ Health Monitor::judge(ServerId process) {
     if (prober_.ignores(process)) memories_.refresh_info(process, context_.pace.timeout);
   }
 
-  const Instant heard = std::max(on_board, membership_.heard(process));
+  // The first signs that come when a cut heals are second-hand, and may be older than the timeout.
+  const Instant heard =
+      std::max({on_board, membership_.heard(process), membership_.returned_at(process)});
   read_due_ = std::min(read_due_, detector_.next_read(heard));
   const Health health =
       detector_.judge({.heard = heard, .ignores_probes = prober_.ignores(process)});

@@ -27,11 +27,11 @@ class Monitor {
   void begin_step() { detector_.note_pause(context_.clock.pause(), context_.now()); }
   void note_false_alarm() { detector_.note_false_alarm(context_.now()); }
   void note_restart() { detector_.note_restart(context_.now()); }
-  // After any news, and when advance() says. `is_well`: this process is prompt in some cell.
-  std::vector<Finding> review(bool is_well);
+  // After any news, and when advance() says. `best`: this process's best fitness in any cell.
+  std::vector<Finding> review(Fitness best);
   // Returns when to call again.
   Instant advance();
-  bool is_due() const { return context_.now() >= review_at_; }
+  bool is_due() const { return context_.now() >= review_at_ || is_rejoining(); }
 
   std::optional<Instant> as_of() const {
     return is_crowded_out_ ? std::nullopt : detector_.as_of();
@@ -43,13 +43,16 @@ class Monitor {
   bool is_left_alone() const;
 
  private:
-  // When this process found a cell-mate silent. A late or misdated last sign can undo one verdict.
+  // When this process found a member silent. A late or misdated last sign can undo one verdict.
   struct Verdicts {
     Instant last = kLongAgo;
     Instant before_last = kLongAgo;
     Instant first_suspicion = kLongAgo;  // Since this process last heard it.
   };
 
+  FailureDetector::Sight look(Fitness best);
+  bool is_rejoining() const { return minority_ && board_.answering() > *minority_; }
+  void follow_minority();
   Health judge(ServerId process);
   Instant heard_here(ServerId process) const;
   bool lives_behind_cut(ServerId process) const;
@@ -63,7 +66,11 @@ class Monitor {
   Board& board_;
   FailureDetector detector_;
   std::map<ServerId, Verdicts> verdicts_;
+  const Instant began_ = context_.now();
+  std::optional<size_t> minority_;  // How many memories it judges by, if that is half or fewer.
+  Instant rejoined_at_ = kLongAgo;
   bool is_crowded_out_ = false;
+  Instant unreached_since_ = kNever;  // This cell's memories, while those of another answered.
   Instant read_due_ = kNever;
   Instant review_at_ = kNever;
 };

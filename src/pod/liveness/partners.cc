@@ -22,6 +22,31 @@ std::vector<ServerId> Partners::choose() {
   return partners;
 }
 
+std::vector<ServerId> Partners::silent_neighbours() {
+  const uint32_t cells = context_.layout.cells();
+  std::vector<ServerId> neighbours;
+  for (const uint32_t step : {1U, cells - 1}) {
+    CellId cell = context_.home;
+    do {
+      cell = CellId((cell.value + step) % cells);
+    } while (cell != context_.home && !ring_.leader_of(cell));
+    if (cell == context_.home) break;
+    if (const auto contact = silent_contact_in(cell)) neighbours.push_back(*contact);
+  }
+  return neighbours;
+}
+
+// Nobody may be there to tell of its leader's death, so if that is not heard, all get a turn.
+std::optional<ServerId> Partners::silent_contact_in(CellId cell) {
+  const ServerId leader = *ring_.leader_of(cell);
+  const Instant long_ago = context_.now() - context_.pace.hearsay(true);
+  if (prober_.ignores_since(leader) > long_ago || !ring_.is_silent(cell)) return std::nullopt;
+  if (membership_.heard(leader) > long_ago) return leader;
+  const auto members = context_.layout.servers_in(cell);
+  return members[(long_ago - prober_.ignores_since(leader)) / context_.pace.refresh %
+                 members.size()];
+}
+
 // Cells that are passed over stay under watch, or two sides of a cut would never meet again. Each
 // makes it look one further, so a run of dead cells is passed in a few round trips.
 std::optional<ServerId> Partners::hub_among(uint32_t first, uint32_t end) {

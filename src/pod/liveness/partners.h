@@ -24,10 +24,14 @@ class Partners {
 
   // At least once a beat while any of them ignores probes. It probes the cells that are in doubt.
   std::vector<ServerId> choose();
+  // A process of the next cell on either side, if that has long ignored probes and is not found
+  // dead. Only datagrams may be blocked, and news then goes round the ring by connections.
+  std::vector<ServerId> silent_neighbours();
 
  private:
   std::optional<ServerId> hub_among(uint32_t first, uint32_t end);
   std::optional<ServerId> contact_in(CellId cell);
+  std::optional<ServerId> silent_contact_in(CellId cell);
 
   const Context& context_;
   const Membership& membership_;

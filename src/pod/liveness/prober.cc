@@ -92,9 +92,10 @@ bool Prober::answers(ServerId process) const {
   return process == self_ || (!peer.ignores && clock_.now() - peer.answered_at < pace_.suspicion);
 }
 
+// With a long timeout, a probe's deadline may be further off than a finding is remembered.
 bool Prober::ignores(ServerId process) const {
   const Peer& peer = peers_[process.value];
-  return peer.ignores && clock_.now() - peer.probed_at <=
+  return peer.ignores && clock_.now() - std::max(peer.probed_at, peer.deadline) <=
                              pace_.beat * static_cast<int>(back_off_beats_) * kBackOffsRemembered;
 }
 

@@ -123,6 +123,7 @@ void Rounds::take(ServerId from, Round round) {
 
   Link& link = link_to(from);
   link.probe_at = kNever;
+  link.other_wants_connection = round.wants_connection;
   if (round.is_from_partner) link.wanted_until = now + refresh_period(from) + context_.pace.refresh;
   for (const CellId cell : outdated) link.owed[cell] = true;
   if (round.kind == Kind::kCheck || round.kind == Kind::kRefresh) {
@@ -172,8 +173,11 @@ void Rounds::choose_partners() {
   // A leader whose messages are cut still leads, through the board. Another speaks for it.
   const bool is_leader_mute = prober_.ignores(leader);
   std::vector<ServerId> chosen;
-  if (leads_ || (is_leader_mute && ring_.first_to_answer_in(context_.home) == self))
+  std::vector<ServerId> silent;
+  if (leads_ || (is_leader_mute && ring_.first_to_answer_in(context_.home) == self)) {
     chosen = partners_.choose();
+    silent = partners_.silent_neighbours();
+  }
 
   // Processes often exit together. Whoever hears of an exit asks its own cell's hosts.
   if (has_finding_ && is_surprised() && last_greeting_ < context_.now() - context_.pace.timeout)
@@ -192,12 +196,16 @@ void Rounds::choose_partners() {
     if (prober_.ignores(mate)) prober_.probe(mate);
   }
   for (auto& [process, link] : links_) {
-    link.is_chosen = false;
+    link.is_chosen = link.wants_connection = false;
     // A suspect that lives opens the link again with its next round.
     if (membership_.is_dead(process) || membership_.health_of(process) != Health::kAlive)
       link.wanted_until = kLongAgo;
   }
   for (const ServerId partner : chosen) link_to(partner).is_chosen = true;
+  for (const ServerId partner : silent) {
+    Link& link = link_to(partner);
+    link.is_chosen = link.wants_connection = true;
+  }
 }
 
 // A follower writes no row, unless a process of another cell has turned to it.
@@ -382,9 +390,12 @@ void Rounds::send(ServerId process, Link& link, Kind kind, bool with_all_rows) {
     (follows ? last_round_to_followers_ : last_round_) = context_.now();
   Round round = head(kind);
   round.is_from_partner = link.is_chosen;
+  round.wants_connection = link.wants_connection;
   if (kind == Kind::kCheck || kind == Kind::kRefresh) round.hashes = vector_.hashes();
   // The closing of a connection within the cell will be the first hint of an exit at either end.
-  send(process, std::move(round), rows, is_mate(process) && (with_all_rows || is_newcomer));
+  const bool connects_to_mate = is_mate(process) && (with_all_rows || is_newcomer);
+  send(process, std::move(round), rows,
+       connects_to_mate || link.wants_connection || link.other_wants_connection);
 }
 
 // The question or the answer goes with the last piece.

@@ -48,6 +48,8 @@ class Rounds {
     Instant wanted_until = kLongAgo;  // By the other.
     uint32_t incarnation = 0;         // Of the other.
     bool is_by_mail = false;
+    bool wants_connection = false;        // This process does.
+    bool other_wants_connection = false;  // By its last round.
     Edition news_sent = 0;
     Instant news_since = kNever;  // Of what has yet to be sent.
     Edition rows_sent = 0;        // Including those that were only written again.
