@@ -19,7 +19,7 @@ def watch_early(pod, **fields):
 def test_a_quick_restart_brings_a_new_token_and_an_early_read_has_it(make_pod):
     pod = make_pod(heartbeat_ms=20, timeout_ms=5000)
     pod.move([SHARD], VICTIM)
-    stream = watch_early(pod, primary=VICTIM)
+    stream = watch_early(pod, primary=VICTIM, onlooker=True)
     _, before, _ = next(stream)
     # Otherwise they would see the exit, and not wait for the restart.
     others = [process for process in pod.processes if process is not pod.processes[VICTIM]]
