@@ -51,10 +51,10 @@ def test_pod_json_describes_what_runs(pod):
             assert not Path(program["command"][-1]).is_relative_to(program["dir"])
 
 
-def test_a_process_keeps_nothing_on_disk_while_the_map_is_the_first(pod):
+def test_a_process_keeps_only_its_watermarks_on_disk_while_the_map_is_the_first(pod):
     pod.move([0], 2)
     for server in pod.json["servers"]:
-        assert not list(Path(server["process"]["dir"]).iterdir())
+        assert {file.name for file in Path(server["process"]["dir"]).iterdir()} <= {"watermarks"}
         assert list(Path(server["memory"]["dir"]).iterdir())
 
 

@@ -10,15 +10,33 @@
 namespace tenure::server {
 namespace {
 
+// A stored pod map as far as the name of its pod. A memory host links no more of the map than this.
+struct MapHead {
+  static constexpr size_t kFirstFields = pod::PodMap::kFirstFields;
+
+  uint64_t version = 0;
+  uint32_t shards = 0;
+  std::vector<pod::PodMap::Server> servers;
+  std::vector<pod::PodMap::Group> groups;
+  std::vector<ServerId> map_replicas;
+  ownership::Lists old_lists;
+  uint32_t format = 1;
+  PodId owner;
+  TENURE_FIELDS(version, shards, servers, groups, map_replicas, old_lists, format, owner)
+};
+
 // The first server.toml names no map, and a playbook may copy it over a successor's. But a map
 // beside it may also have been left by another pod. Only format 1 wrote a successor's map without
 // the name of its pod. One that is damaged counts, so that the process complains of it.
 Path unnamed_map_of(const Config& config) {
   Path file = config.file.parent_path() / "map";
   if (std::error_code ignored; !std::filesystem::exists(file, ignored)) return {};
-  const auto map = decode<pod::PodMap>(read_file(file).value_or(""));
+  const std::string bytes = read_file(file).value_or("");
+  Reader in(bytes);
+  MapHead map;
+  get(in, map);
   const bool is_own =
-      !map || map->stamps.pod == config.pod.id || (map->format == 1 && config.pod.format == 1);
+      !in.ok() || map.owner == config.pod.id || (map.format == 1 && config.pod.format == 1);
   return is_own ? file : Path();
 }
 
