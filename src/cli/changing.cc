@@ -132,8 +132,9 @@ Result<Changing::Status> Changing::status() {
       [](const grpc::Status& error) { return error.error_message(); });
 }
 
-Result<Changing::Status> Changing::full_status() {
-  return cli::full_status(target.client, std::chrono::duration_cast<Duration>(flags_.wait_s * 1s))
+Result<Changing::Status> Changing::full_status(std::span<const uint32_t> shards) {
+  return cli::full_status(target.client, std::chrono::duration_cast<Duration>(flags_.wait_s * 1s),
+                          shards)
       .map_error(&grpc::Status::error_message);
 }
 

@@ -1,6 +1,8 @@
 // What the commands that change a pod have in common.
 #pragma once
 
+#include <span>
+
 #include "base/ids.h"
 #include "base/time.h"
 #include "cli/target.h"
@@ -41,7 +43,7 @@ class Changing {
   Result<> check_pod(PodId id, std::string_view files);
   Result<Status> status();
   // One in which every group's leader has answered, for a step that goes by what they report.
-  Result<Status> full_status();
+  Result<Status> full_status(std::span<const uint32_t> shards = {});
   // Waits until `lacking` is empty for a status in which this version of the map is in force.
   Result<Status> await(uint64_t version, const std::function<std::string(const Status&)>& lacking);
   // Waits until no server is joining or leaving, and no group is moving.

@@ -1,3 +1,5 @@
+#include <map>
+
 #include "cli/changing.h"
 #include "cli/remote/shard_numbers.h"
 #include "cli/shard_lists.h"
@@ -70,6 +72,25 @@ bool has_set(const v1::GetCandidatesResponse::Candidates& candidates) {
   return candidates.born() > 0 || (candidates.version() > 0 && !candidates.is_new());
 }
 
+// After a loss an operator repeats lists, which may be from before a replacement.
+Result<> check_none_is_blank(const std::map<uint32_t, uint32_t>& shards_gaining,
+                             client::Client& client) {
+  if (shards_gaining.empty()) return {};
+  const auto pod = client.describe();
+  if (!pod) return fail("{}", pod.error().error_message());
+  const auto map = decode<pod::PodMap>(pod->map());
+  if (!map) return fail("the pod's map is unreadable; use the release that the pod runs");
+  for (const auto& replaced : map->blank_machines) {
+    const auto gain = shards_gaining.find(replaced.server.value);
+    if (gain == shards_gaining.end()) continue;
+    return fail(
+        "nothing has changed: shard {} is in doubt after a loss, and server {} has been given a "
+        "blank machine. Leave it out, or add --force if it has a good copy by now",
+        gain->second, gain->first);
+  }
+  return {};
+}
+
 // For those of the shards whose primaries keep their candidates, where a list has no say.
 Result<> find_sets_of(Part& part, const v1::StatusResponse& pod, const Flags& flags,
                       client::Client& client) {
@@ -88,6 +109,7 @@ Result<> find_sets_of(Part& part, const v1::StatusResponse& pod, const Flags& fl
 
   v1::SetCandidatesRequest& overrule = part.overrule;
   overrule.set_force(true);
+  std::map<uint32_t, uint32_t> shards_gaining;  // By server, one that is in doubt.
   for (int i = 0; i < sets->candidates_size(); ++i) {
     const auto& set = sets->candidates(i);
     const bool is_deleted = set.vacant() && set.version() > 0;
@@ -102,6 +124,10 @@ Result<> find_sets_of(Part& part, const v1::StatusResponse& pod, const Flags& fl
           "create`",
           get.shards(i));
     }
+    for (const uint32_t server : choices[i]->servers()) {
+      if (set.in_doubt() && !force && !std::ranges::count(set.servers(), server))
+        shards_gaining.emplace(server, get.shards(i));
+    }
     // A loss may have taken the set itself.
     if (!has_set(set) && !(force && set.in_doubt())) continue;
     auto& entry = *overrule.add_entries();
@@ -114,7 +140,7 @@ Result<> find_sets_of(Part& part, const v1::StatusResponse& pod, const Flags& fl
       entry.set_lost_through(set.lost_through());
     }
   }
-  return {};
+  return check_none_is_blank(shards_gaining, client);
 }
 
 Result<> find_sets(std::vector<Part>& parts, const v1::StatusResponse& pod, const Flags& flags,
@@ -239,7 +265,8 @@ Result<std::string> run(const Flags& flags, Changing& changing) {
 
   const bool goes_beyond =
       flags.total > *present || (!lists->empty() && lists->keys.back() >= *present);
-  auto pod = goes_beyond ? changing.full_status() : v1::StatusResponse();
+  const auto concerned = flags.total > *present ? std::span<const uint32_t>() : lists->keys;
+  auto pod = goes_beyond ? changing.full_status(concerned) : v1::StatusResponse();
   if (!pod) return tl::unexpected(pod.error());
   pod->set_shards(*present);
 

@@ -172,3 +172,33 @@ def test_added_shards_overrule_a_created_ones_set_though_its_group_is_between_le
         words = "shards", "--total", total, f"{total - 10}-{total - 1}=3,4", "--force"
         eventually(lambda: pod.cli(*words, check=False).returncode == 0, "it succeeds")
         assert candidates(pod, total - 8).servers == [3, 4]
+
+
+def test_a_list_that_is_repeated_after_a_loss_names_no_blank_machine(make_pod, restore, tmp_path):
+    pod = make_pod(**SLOW_TO_SUSPECT)
+    pod.cli("shards", "0=4,3")
+    pod.becomes_whole()
+    tenure("server", "replace", "--dir", pod.dir, 4)
+    pod.attach()
+    pod.cli("backup", tmp_path / "backup")
+    restored, _ = restore(pod)
+    assert "server 4 has been given" in restored.cli("shards", "0=4,3", check=False).stderr
+    restored.cli("shards", "0=3", "--force")
+    restored.cli("resume", "--confirm", "--force")
+    assert restored.settles([0]) == [(3, 0)]
+
+
+def test_a_created_shard_is_forced_while_another_group_is_down(make_pod):
+    pod = make_pod(servers=8, racks=8, replicas=3, groups_per_cell=2, **SLOW_TO_SUSPECT)
+    tenure("shard", "create", "--dir", pod.dir, 200, "--candidates", "0,1")
+    up, down = (set(group.memories) for group in pod.status().groups)
+    of_map = eventually(lambda: pod.status().map_log.memories, "the map's log is reported")
+    for id in sorted(down - up, key=lambda id: id in of_map)[:2]:
+        pod.memories[id].kill()
+    pod.restart_processes()
+
+    def is_forced():
+        pod.cli("shards", "200=1", "--force", "--wait", 1, check=False)
+        return tenure("shard", "show", "--dir", pod.dir, 200, "--json", check=False).stdout
+
+    eventually(lambda: json.loads(is_forced() or "{}").get("set") == [1], "it has the new set")
