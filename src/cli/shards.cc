@@ -1,4 +1,5 @@
 #include <map>
+#include <set>
 
 #include "cli/changing.h"
 #include "cli/remote/shard_numbers.h"
@@ -28,9 +29,9 @@ struct Flags {
 struct Part {
   v1::ChangeRequest change;
   v1::SetCandidatesRequest overrule;
-  // The lists of created shards beyond the total. The pod map lacks those, so they are only
-  // checked.
-  v1::ChangeRequest beyond;
+  // The lists of shards that have sets, and so take none. They are only checked.
+  v1::ChangeRequest outranked;
+  std::set<uint32_t> with_sets;
   size_t passed_over = 0;
 };
 
@@ -128,6 +129,7 @@ Result<> find_sets_of(Part& part, const v1::StatusResponse& pod, const Flags& fl
       if (set.in_doubt() && !force && !std::ranges::count(set.servers(), server))
         shards_gaining.emplace(server, get.shards(i));
     }
+    if (has_set(set) && !is_added) part.with_sets.insert(get.shards(i));
     // A loss may have taken the set itself.
     if (!has_set(set) && !(force && set.in_doubt())) continue;
     auto& entry = *overrule.add_entries();
@@ -152,8 +154,9 @@ Result<> find_sets(std::vector<Part>& parts, const v1::StatusResponse& pod, cons
     for (auto& choice : std::exchange(*part.change.mutable_shards()->mutable_candidates(), {})) {
       const bool is_beyond = choice.shard() >= std::max(pod.shards(), flags.total) &&
                              std::ranges::binary_search(with_sets, choice.shard());
-      *(is_beyond ? part.beyond : part.change).mutable_shards()->add_candidates() =
-          std::move(choice);
+      *(is_beyond || part.with_sets.contains(choice.shard()) ? part.outranked : part.change)
+           .mutable_shards()
+           ->add_candidates() = std::move(choice);
     }
   }
   if (with_sets.empty() || flags.force) return {};
@@ -169,16 +172,17 @@ Result<> only_check(v1::ChangeRequest change, uint32_t shards_before, Changing& 
 }
 
 // The pod judges each change whole, so the first needs no check of its own.
-Result<> check_parts(std::vector<Part>& parts, Changing& changing) {
+Result<> check_parts(std::vector<Part>& parts, uint32_t present, Changing& changing) {
   Result<> sound;
   for (size_t number = 0; number < parts.size() && sound; ++number) {
     Part& part = parts[number];
     if (number > 0)
       sound = only_check(part.change, parts[number - 1].change.shards().total(), changing);
-    if (!sound || !part.beyond.has_shards()) continue;
-    const uint32_t end = part.beyond.shards().candidates().rbegin()->shard() + 1;
-    part.beyond.mutable_shards()->set_total(end);
-    sound = only_check(std::move(part.beyond), end, changing);
+    if (!sound || !part.outranked.has_shards()) continue;
+    const uint32_t end =
+        std::max(present, part.outranked.shards().candidates().rbegin()->shard() + 1);
+    if (end > present) part.outranked.mutable_shards()->set_total(end);
+    sound = only_check(std::move(part.outranked), end, changing);
   }
   return sound;
 }
@@ -275,7 +279,7 @@ Result<std::string> run(const Flags& flags, Changing& changing) {
     return tl::unexpected(found.error());
   size_t listed = lists->size();
   for (const Part& part : parts) listed -= part.passed_over;
-  return check_parts(parts, changing)
+  return check_parts(parts, *present, changing)
       .and_then([&] { return make(std::move(parts), changing); })
       .and_then(
           [&](uint64_t version) { return changing.await(version, [](const auto&) { return ""; }); })

@@ -66,7 +66,9 @@ LastCopies find_last_copies(const Table& table, std::span<const Life> lives,
     if (!is_sure(best)) (best == Life::kDead ? found.stranded : found.unsure).add({1, shard});
   }
   table.for_each_at_once(Epoch(UINT64_MAX), [&](Epoch, uint32_t index, Value value) {
-    if (goes(ServerId(value.primary))) found.promised = table.draw().shard_of(index);
+    if (!goes(ServerId(value.primary))) return;
+    found.promised = table.draw().shard_of(index);
+    if (table.candidates_of(index).size() > 1) found.promised_copy = found.promised;
   });
   return found;
 }
@@ -127,7 +129,8 @@ Result<> check_new_copies(const Roster& roster, std::span<const ServerId> server
   const auto is_in_service = [&](ServerId id) { return roster.is_in_service(id); };
   if (servers.empty() || std::ranges::any_of(servers, is_in_service)) return {};
   return fail(
-      "every candidate is drained, and may be stopped at any moment. Name one that serves, or "
+      "every candidate is drained or down, and may be stopped at any moment. Name one that serves, "
+      "or "
       "undrain server {}",
       servers.front());
 }

@@ -33,7 +33,8 @@ struct LastCopies {
   std::optional<uint32_t> in_doubt;
   // A value that was decided at once gives this shard to one of the servers in a coming epoch.
   std::optional<uint32_t> promised;
-  TENURE_FIELDS(stranded, unsure, in_doubt, promised)
+  std::optional<uint32_t> promised_copy;  // Likewise, of a shard that has other copies too.
+  TENURE_FIELDS(stranded, unsure, in_doubt, promised, promised_copy)
 
   // Those that might have no primary while the servers are stopped.
   Tally unserved() const;

@@ -110,6 +110,15 @@ TEST_F(RulingsTest, AListIsHeldToTheRulesOfASet) {
   EXPECT_THAT(table.candidates_of(0), ElementsAre(kY));
 }
 
+TEST_F(RulingsTest, AListThatASetOutranksIsNotDecided) {
+  const ServerId other(4);
+  give({kY});
+  EXPECT_EQ(list(1, {kY, other}), kRefused);
+  EXPECT_EQ(list(1, {kY}), kDecided);
+  const ListsRequest followed{{1, {{0, {kY, other}}}}, /*is_recorded=*/true};
+  EXPECT_EQ(settle([&] { return rulings.judge(followed); }), kDecided);
+}
+
 TEST_F(RulingsTest, AListGainsNoServerThatIsBeingReplaced) {
   await_swap_of_x();
   EXPECT_EQ(list(1, {kX, kY}), kRefused);

@@ -1144,8 +1144,38 @@ def asked_by_lists(ev):
             yield shard, version, listed.begin, listed.servers
 
 
+def evicted_from(ev, before, after):
+    """From when on replacements may have left just these of a shard's servers."""
+    gone = set(before) - set(after)
+    if not gone or not after or tuple(one for one in before if one not in gone) != after:
+        return inf
+    return max(
+        min((window.begin for window in ev.r.replaced if one in window.servers), default=inf)
+        for one in gone
+    )
+
+
+def asked_by_replace_of_lists(ev):
+    """A replacement takes its server out of lists and draws too. The record lacks the order of a draw."""
+    for _, shard, version, servers in ev.listings if ev.r.replaced else ():
+        drawn = ev.r.candidates.get(shard, frozenset())
+        if drawn >= set(servers):
+            yield shard, version, evicted_from(
+                ev, (*servers, *drawn - set(servers)), servers
+            ), servers
+        for listed in ev.lists.get(shard, ()):
+            yield shard, version, max(
+                listed.begin, evicted_from(ev, listed.servers, servers)
+            ), servers
+
+
 def asked_by_the_pod(ev):
-    return [*asked_by_lists(ev), *asked_by_replace(ev), *serve_rules.asked_by_out_of_sync(ev.r)]
+    return [
+        *asked_by_lists(ev),
+        *asked_by_replace_of_lists(ev),
+        *asked_by_replace(ev),
+        *serve_rules.asked_by_out_of_sync(ev.r),
+    ]
 
 
 @rule("D41")
@@ -1237,7 +1267,10 @@ def lists_bind(ev):
         for shard, row in zip(call.shards, call.rows or ()):
             if row and shard in ev.lists and ev.lists[shard][0].end < call.start:
                 ev.checked["lists_bind"] += 1
-                if row[1] not in ev.lists_between(shard, call.start, call.end):
+                if not any(
+                    row[1] == one or evicted_from(ev, one, row[1]) <= call.end
+                    for one in ev.lists_between(shard, call.start, call.end)
+                ):
                     yield f"shard {shard} has the list {row[1]} in {ev.name(call)}"
     epoch_after = read_after(ev)
     bounds = {

@@ -61,6 +61,28 @@ TEST_F(LastCopies, AServerThatKeepsItsDataStaysInItsSets) {
   EXPECT_EQ(ServerId(simulation_->auditor.values_in_force(GroupId(0))[0].primary), x_);
 }
 
+TEST_F(LastCopies, AReplacementThatAValueAheadWouldHoldUpChangesNothing) {
+  ASSERT_EQ(set({x_, y_}), SetVerdict::kDecided);
+  const Epoch ahead = harness().epoch() + 20;
+  simulation_->clients.propose(pod().processes[0], ahead, {kShard}, /*at_once=*/true, /*strays=*/0,
+                               x_);
+  ASSERT_TRUE(run_until([&] { return simulation_->auditor.is_decided_ahead(kShard); }));
+  EXPECT_EQ(decide(0, pod::Replace{x_}).verdict, kRefused);
+  EXPECT_FALSE(map().awaits_swap(x_));
+  harness().run_until(ahead + 1, 0ns);
+  EXPECT_EQ(decide(0, pod::Replace{x_}).verdict, kDecided);
+}
+
+TEST_F(LastCopies, NoListHasOnlyDrainedAndDeadServers) {
+  ASSERT_EQ(decide(0, checked_drain({x_})).verdict, kDecided);
+  pod().process(y_).crash();
+  run_for(1s);
+  const pod::Reshard both{0, {{kShard, {x_, y_}}}};
+  EXPECT_EQ(decide(0, both).verdict, kRefused);
+  ASSERT_EQ(decide(0, pod::Drain{{x_}, false}).verdict, kDecided);
+  EXPECT_EQ(decide(0, both).verdict, kDecided);
+}
+
 class DrawnCopies : public LastCopies {
  protected:
   void SetUp() override {

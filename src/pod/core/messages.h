@@ -77,6 +77,7 @@ struct OneShardRequest {
 // The lists of an operator's change that belong to one group. It is answered with a Ruling.
 struct ListsRequest {
   ownership::NewLists lists;
+  bool is_recorded = false;  // By the leader that holds it. It is not sent.
   TENURE_FIELDS(lists)
 };
 

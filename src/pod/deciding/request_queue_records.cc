@@ -204,14 +204,15 @@ bool RequestQueue::fail_over() {
 bool RequestQueue::rule() {
   while (!awaiting_ruling_.empty()) {
     Incoming incoming = awaiting_ruling_.pop();
-    const Request& request = incoming.query.request;
-    const auto* lists = std::get_if<ListsRequest>(&request);
+    Request& request = incoming.query.request;
+    auto* lists = std::get_if<ListsRequest>(&request);
     effort_ += lists ? weight_of(request) : table_.values().size();
     Judgement judgement =
         lists ? rulings_.judge(*lists)
               : rulings_.judge(std::get<DepartureRequest>(request), eligibility_.wary_lives());
     if (const auto* record = std::get_if<ownership::Change>(&judgement)) {
       append(*record);
+      if (lists) lists->is_recorded = true;
       in_record_.push_back(std::move(incoming));
       return true;
     }

@@ -30,7 +30,8 @@ std::vector<Life> lives_without(std::span<const Life> lives, std::span<const Ser
 
 }  // namespace
 
-// A shard that has a set or a later list is passed over, as if this list had come before that.
+// A shard that has a later list is passed over, as if this list had come before that. So is a
+// created or deleted number that a rising total passes, and a set that has followed this very list.
 Judgement Rulings::judge(const ListsRequest& request) const {
   const uint64_t ticket = request.lists.ticket;
   const ownership::Lists& lists = request.lists.lists;
@@ -38,8 +39,16 @@ Judgement Rulings::judge(const ListsRequest& request) const {
   ownership::NewLists record{.ticket = ticket, .binds_primaries = !planted(Bug::kListKeepsVersion)};
   for (size_t place = 0; place < lists.size(); ++place) {
     const uint32_t index = lists.keys[place];
-    if (!table_.chosen().takes_list(index, ticket)) continue;
     const uint32_t shard = layout_.shard_at(group_, index);
+    if (table_.chosen().has_set(index) && index < table_.announced() && !request.is_recorded &&
+        !std::ranges::equal(table_.chosen().servers_of(index), lists.at(place))) {
+      return refusal("shard {0} {1}", shard,
+                     table_.is_vacant(index)
+                         ? "has been deleted, and takes no list"
+                         : "has a set of copies in sync, which only `tenure shards --force` or a "
+                           "forced SetCandidates overrules");
+    }
+    if (!table_.chosen().takes_list(index, ticket)) continue;
     if (const auto fit = check_new_copies(table_.roster(), lists.at(place)); !fit)
       return refusal("the list of shard {} came too late ({})", shard, fit.error());
     // A value that was decided at once is final, so its server will be named whatever the list

@@ -150,7 +150,10 @@ bool Reconciler::awaits_better_status(PendingChange& pending) const {
         const ownership::LastCopies& last = group.last_copies;
         return group.has_unread_history || (last.unsure.count > 0 && last.stranded.count == 0);
       });
-  return context_.now() < pending.judge_by && (!are_all_led || awaits_news);
+  const bool awaits_epoch = replace && std::ranges::any_of(groups, [](const GroupStatus& group) {
+                              return group.last_copies.promised_copy.has_value();
+                            });
+  return context_.now() < pending.judge_by && (!are_all_led || awaits_news || awaits_epoch);
 }
 
 void Reconciler::begin(const Pending& pending) {
@@ -237,6 +240,8 @@ Result<PodMap> Reconciler::judge_lists(PendingChange& pending, const Layout& new
   pending.has_begun |= repeats_last_lists(map, change) && pending.call.made_on &&
                        is_overtaken(map, change, *pending.call.made_on);
   if (auto accepted = begin_change(newest, change, {}); !accepted) return accepted;
+  if (auto live = check_live_copies(map, std::get<Reshard>(change), membership_.lives()); !live)
+    return tl::unexpected(live.error());
   if (is_late(pending, map) && !repeats_last_lists(map, change)) {
     pending.hitch = kOvertaken;
     return fail("{}. An earlier try may have set some of the lists", kOvertakenReason);

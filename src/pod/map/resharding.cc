@@ -73,6 +73,20 @@ Result<> check_reshard(const Layout& layout, const Reshard& reshard) {
   return check_servers(map, lists);
 }
 
+Result<> check_live_copies(const PodMap& map, const Reshard& reshard,
+                           std::span<const ownership::Life> lives) {
+  if (!map.has(Standing::kDrained)) return {};
+  ownership::Lists live;
+  std::vector<ServerId> servers;
+  for (size_t place = 0; place < reshard.candidates.size(); ++place) {
+    servers.clear();
+    std::ranges::copy_if(reshard.candidates.at(place), std::back_inserter(servers),
+                         [&](ServerId id) { return life_of(lives, id) != ownership::Life::kDead; });
+    live.add(reshard.candidates.keys[place], servers);
+  }
+  return check_servers(map, live);
+}
+
 Result<> add_shards(PodMap& map, const Layout& layout, const Reshard& reshard) {
   if (reshard.shards <= map.shards) return {};
   map.shards = reshard.shards;

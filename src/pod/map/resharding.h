@@ -11,6 +11,10 @@ namespace tenure::pod {
 // Whether the whole input makes sense by this map.
 Result<> check_reshard(const Layout& layout, const Reshard& reshard);
 
+// A dead server makes up for no drained one. `lives` are by server.
+Result<> check_live_copies(const PodMap& map, const Reshard& reshard,
+                           std::span<const ownership::Life> lives);
+
 // Raises the number of shards in `map`, which is that of the layout, unless a new shard would have
 // no candidate that stays.
 Result<> add_shards(PodMap& map, const Layout& layout, const Reshard& reshard);

@@ -89,6 +89,19 @@ Result<> check_last_copies(const Withdrawal& taken, const PodStatus& status) {
   return {};
 }
 
+// Such a group could not take the server out of its sets, while all the others would.
+Result<> check_evictions(const Layout& layout, const Withdrawal& taken, const PodStatus& status) {
+  if (taken.kind != Withdrawal::Kind::kReplacement || !layout.shape().keeps_sets) return {};
+  for (const GroupStatus& group : status.groups) {
+    if (!group.last_copies.promised_copy) continue;
+    return fail(
+        "a value that was decided at once gives it shard {} in a coming epoch. Drain it, and try "
+        "again",
+        *group.last_copies.promised_copy);
+  }
+  return {};
+}
+
 // A checked drain has counted on every server that was up, unless that had such a drain itself.
 Result<> check_not_counted_on(const PodMap& map, const Withdrawal& taken, const PodStatus& status) {
   const auto drain = std::ranges::find_if(
@@ -189,6 +202,7 @@ Result<> check_spared(const Layout& layout, const PodMap& after, const Change& c
   if (spared) spared = check_majorities(layout, taken, status);
   if (spared && is_for_good) spared = check_not_counted_on(map, taken, status);
   if (spared && taken.gives_up_copies) spared = check_last_copies(taken, status);
+  if (spared && taken.gives_up_copies) spared = check_evictions(layout, taken, status);
   if (spared && stops_servers(map, change, status)) spared = check_stop(layout, taken, status);
   if (spared && changes_zones && !taken.force) spared = check_zones(layout, after, taken, status);
   if (spared && adds) spared = check_moves(layout, after, status);
