@@ -9,5 +9,6 @@
 **Fix.** `find_last_copies` reports them, and no group retires a server that one names. No new one can name a server that is leaving, so the wait ends.
 
 **Test.** `RulingsTest.ARemovalAndAListWaitForAValueThatNamesTheirServer`. A test of the simulator had demanded that the removal end before that epoch, and now demands the opposite: `LastCopies.AnOperatorEndsARemovalOnceADistantValueThatNamesTheServerHasPassed`.
+So did the random runs, as seed 2264 with `--changes` showed. They now give such a removal its usual time once that epoch has passed, and hold all else to the same limits as before.
 
 **Cost.** A removal may wait for up to 64 epochs.

@@ -189,11 +189,20 @@ void Simulation::examine() {
     for (const ServedDaemons& daemons : served_) {
       if (std::string complaint = daemons.complaint(); !complaint.empty()) return complaint;
     }
-    if (harness.plan.storm.changes > 0) return human.complaint();
+    if (harness.plan.storm.changes > 0) return human.complaint(!is_leaver_promised());
     if (pod.is_map_in_doubt) human.nudge();
     return std::string();
   });
   liveness_checker.examine();
+  // A removal must wait for such a value. It then has the usual time to finish.
+  if (is_leaver_promised() && !harness.failure()) {
+    harness.count("removals that waited for a value decided at once");
+    const Epoch last = harness.epoch() + pod::kMaxTicksAhead + 1;
+    while (is_leaver_promised() && harness.epoch() <= last && !harness.failure())
+      harness.scheduler.run_for(harness.plan.shape.epoch);
+    liveness_checker.expect([this] { return human.complaint(); });
+    liveness_checker.examine();
+  }
   if (harness.plan.storm.changes > 0 && !harness.failure()) examine_lone_survivor(liveness_checker);
   if (harness.plan.storm.changes > 0 && !harness.failure())
     examine_among_few_memories(liveness_checker);
@@ -202,6 +211,15 @@ void Simulation::examine() {
     liveness_checker.examine_under_cut();
   }
   harness.scheduler.halt();
+}
+
+bool Simulation::is_leaver_promised() const {
+  for (const ServerId id : harness.layout.map().leaving()) {
+    for (uint32_t shard = 0; shard < harness.most_shards; ++shard) {
+      if (auditor.is_promised(shard, id)) return true;
+    }
+  }
+  return false;
 }
 
 // It starts from its configuration, which is as old as the server.

@@ -46,6 +46,7 @@ class Simulation {
  private:
   void expect_move();
   void expect_change();
+  bool is_leaver_promised() const;
   void examine_lone_survivor(LivenessChecker& liveness_checker);
   void examine_among_few_memories(LivenessChecker& liveness_checker);
   void on_posting(ServerId process, ServerId memory, const memory::Verb& verb);
