@@ -62,6 +62,20 @@ TEST_F(Lists, WaitOnlyForTheirOwnGroupsAndAddNoShardWithoutThem) {
   EXPECT_EQ(decide(0, growth).verdict, kDecided);
 }
 
+TEST_F(Lists, ThatMayHaveBeenSetByAnEarlierTryAreNotRefused) {
+  const pod::ChangeCall repeat{.change = pod::Reshard{0, {{kShard, ids(6, 7)}}}, .made_on = 0};
+  ASSERT_EQ(decide(0, repeat.change).verdict, kDecided);
+  ASSERT_EQ(decide(0, pod::Reshard{0, {{kShard + 1, ids(1, 1)}}}).verdict, kDecided);
+  ASSERT_EQ(decide(0, pod::Remove{ids(7, 7)}).verdict, kDecided);
+  std::optional<pod::Changed::Verdict> verdict;
+  pod().processes[0].call([&](pod::Node& node) {
+    ASSERT_TRUE(
+        node.change(repeat, [&](const pod::Changed& changed) { verdict = changed.verdict; }));
+  });
+  run_until([&] { return verdict.has_value(); });
+  EXPECT_EQ(verdict, kUnavailable);
+}
+
 TEST_F(Lists, OfAFailedChangeLeaveNoLaterShardWithOnlyARemovedServer) {
   constexpr uint32_t kNewShard = 16;
   ask(kCaller, pod::Reshard{kNewShard + 1, {{kNewShard, ids(7, 7)}}});

@@ -237,8 +237,7 @@ Result<PodMap> Reconciler::judge_lists(PendingChange& pending, const Layout& new
     return add_shards(map, newest, std::get<Reshard>(change)).map([&] { return map; });
   }
   // An earlier try of this call may have set some of them.
-  pending.has_begun |= repeats_last_lists(map, change) && pending.call.made_on &&
-                       is_overtaken(map, change, *pending.call.made_on);
+  pending.has_begun |= pending.call.made_on && is_overtaken(map, change, *pending.call.made_on);
   if (auto accepted = begin_change(newest, change, {}); !accepted) return accepted;
   if (auto live = check_live_copies(map, std::get<Reshard>(change), membership_.lives()); !live)
     return tl::unexpected(live.error());
@@ -300,18 +299,24 @@ void Reconciler::finish(const Pending& pending, Changed changed) {
 
 void Reconciler::set_lists(const Pending& pending, uint64_t ticket) {
   pending->has_begun = true;
-  const auto ruled = [this, pending](const Ruling& ruling) {
+  const auto ruled = [this, pending, ticket](const Ruling& ruling) {
     pending->has_set_lists = ruling.verdict == Ruling::Verdict::kDecided;
     if (pending->has_set_lists) return begin(pending);
+    // A group may be changing its leader. The caller must still be told in time if it stays silent.
+    const Instant deadline = pending->call.deadline;
+    if (ruling.verdict == Ruling::Verdict::kUnanswered && deadline != kNever &&
+        context_.clock.monotonic() + context_.tuning.patience * 2 < deadline) {
+      return set_lists(pending, ticket);
+    }
     finish(pending,
            {Changed::Verdict::kUnavailable,
             fmt::format("{}, so only some of the lists may have been set", ruling.reason)});
   };
   const std::shared_ptr<const ownership::Lists> lists(
       pending, &std::get<Reshard>(pending->call.change).candidates);
-  if (is_abandoned(*pending)) return ruled({.reason = "its time was up"});
+  if (is_abandoned(*pending)) return ruled({Ruling::Verdict::kRefused, "its time was up"});
   if (auto accepted = splitter_.set_lists(call_ids_.next(), ticket, lists, ruled); !accepted) {
-    ruled({.reason = accepted.error().message});
+    ruled({Ruling::Verdict::kRefused, accepted.error().message});
   }
 }
 
