@@ -370,9 +370,9 @@ def test_without_their_archives_memories_serve_all_but_old_epochs(site, fault, t
 
 
 def test_while_the_archives_are_away_only_the_replacement_of_a_live_memory_waits(site, tmp_path):
-    def replace(id, out):
+    def replace(id, out, *flags):
         folders = "--like", site.machines[1].dir / "server.toml", "--out", tmp_path / out
-        return tenure("server", "replace", id, "--dir", site.dir, *folders, check=False)
+        return tenure("server", "replace", id, "--dir", site.dir, *folders, *flags, check=False)
 
     def go_back(id, out):
         """No blank machine is to come, so the old one takes its number."""
@@ -395,7 +395,9 @@ def test_while_the_archives_are_away_only_the_replacement_of_a_live_memory_waits
         dead = site.machines[2]
         dead.memory.kill()
         dead.memory.wait()
-        eventually(lambda: replace(2, "dead").returncode == 0, "a dead memory may be replaced")
+        # No other member can show that it has the old history, so this takes the operator's word.
+        eventually(lambda: "may have history" in replace(2, "unforced").stderr, "it is asked for")
+        eventually(lambda: not replace(2, "dead", "--force").returncode, "it may be replaced")
         go_back(2, "dead")
     site.becomes_whole()
     eventually(lambda: replace(0, "live").returncode == 0, "so may a live one now")

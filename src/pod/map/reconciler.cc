@@ -305,7 +305,7 @@ void Reconciler::set_lists(const Pending& pending, uint64_t ticket) {
     // A group may be changing its leader. The caller must still be told in time if it stays silent.
     const Instant deadline = pending->call.deadline;
     if (ruling.verdict == Ruling::Verdict::kUnanswered && deadline != kNever &&
-        context_.clock.monotonic() + context_.tuning.patience * 2 < deadline) {
+        context_.clock.monotonic() + context_.tuning.patience * 3 / 2 < deadline) {
       return set_lists(pending, ticket);
     }
     finish(pending,
