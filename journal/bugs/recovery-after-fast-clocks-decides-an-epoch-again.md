@@ -14,4 +14,4 @@
 
 **Test.** `test_epochs_that_fast_clocks_had_settled_are_given_up_after_every_process_has_ended`.
 
-**Cost.** Each process syncs a small file every 4 s, off its loop. A recovery within 5 s of a restart gives up as much more. After the loss of whole machines it needs the flag. Two fields in `WatermarkNews`, and one in `RecoverRequest`.
+**Cost.** Each process syncs a small file every 4 s, off its loop. Without the word, a recovery waits until 5 s after the processes stopped. The first version gave those epochs up instead, which its preview did not show. After the loss of whole machines it needs the flag. Two fields in `WatermarkNews`, and one in `RecoverRequest`.

@@ -68,8 +68,8 @@ uint64_t Watermarks::epochs_between_writes() const {
 Epoch Watermarks::may_have_reached(GroupId group) const {
   const auto recalled = recalled_.find(group);
   if (recalled == recalled_.end()) return {};
-  return Epoch(recalled->second.watermark.mark + epochs_between_writes() +
-               kLongestWrite / context_.layout.shape().epoch);
+  return Epoch(std::min(recalled->second.watermark.mark, highest(group).mark) +
+               epochs_between_writes() + kLongestWrite / context_.layout.shape().epoch);
 }
 
 Watermarks::Unaccounted Watermarks::unaccounted_for(GroupId group) const {

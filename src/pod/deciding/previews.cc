@@ -99,9 +99,13 @@ std::optional<Previews::Confirmation> Previews::advance(const consensus::PreVote
     if (asking_ && !call.answers_for_clocks) break;
     call.after_epoch = std::max(call.after_epoch, Epoch(environment_.watermark().mark));
     const Recovery recovery = weigh(call, refusal);
+    // A file's watermark is a few seconds old. Without the operator's word, the clocks must first
+    // pass whatever may have followed it, so that no more is given up than they show.
+    if (recovery.possible && !call.answers_for_clocks &&
+        context_.current_epoch() < services_.watermarks.may_have_reached(call.group)) {
+      break;
+    }
     if (recovery.possible && call.confirmed) {
-      call.after_epoch =
-          std::max(call.after_epoch, services_.watermarks.may_have_reached(call.group));
       Confirmation confirmation{std::move(incoming),
                                 {reading_->remains->preview, call.without_unreadable}};
       waiting_.clear();
