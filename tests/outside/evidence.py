@@ -196,6 +196,9 @@ class Evidence:
             for shard, answer in zip(call.shards, call.answers) if waits or call.epoch == 0 else ():
                 says_settled = call.epoch == 0 and not call.early
                 if answer.outcome == DECIDED:
+                    # A leader that cannot wait for the tick still tells what was decided at once.
+                    if waits and self.is_at_once(shard, answer.epoch):
+                        continue
                     if says_settled or not self.may_be_failover(shard, answer.epoch):
                         yield call.end, shard % groups, answer.epoch
         for watch in self.record.watches:

@@ -443,7 +443,9 @@ def refusal_has_cause(ev):
     ), defaultdict(list)
     for call, shard, (_, _, version, servers), _ in ev.sets:
         asked[shard].append((version + 1, call.start, servers))
-    for shard, *change in asked_by_the_pod(ev):
+    # No list is among these: one that was replaced long ago excuses no refusal.
+    evictions = *asked_by_replace_of_lists(ev), *asked_by_replace(ev)
+    for shard, *change in *evictions, *serve_rules.asked_by_out_of_sync(ev.r):
         asked[shard].append(change)
     for call in (call for call in ev.answered if call.method == "Propose"):
         for shard, (server, tag), row in zip(call.shards, call.asked, call.rows):

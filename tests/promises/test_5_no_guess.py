@@ -77,7 +77,13 @@ def test_a_majority_that_forgets_stops_the_pod_until_an_operator_gives_epochs_up
     for program in pod.programs():
         program.start()
     needs_recovery(pod)
-    assert pod.status().groups[0].trouble in pod.cli("status").stdout
+
+    def is_told_why():
+        """Processes that have just started may still pass the group to each other."""
+        group = pod.status().groups[0]
+        return group.needs_recovery and group.trouble in pod.cli("status").stdout
+
+    eventually(is_told_why, "the command gives the group's reason")
     assert "tenure recover" in pod.cli("doctor", check=False).stdout
 
     # The map's log lay on the same disks, so the pod may have grown while those two were down.

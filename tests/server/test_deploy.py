@@ -77,8 +77,7 @@ def test_init_never_formats_twice(tmp_path):
 def test_the_memory_host_links_nothing_of_the_protocol():
     def namespaces(name):
         symbols = subprocess.check_output(["nm", "-C", TENURE.with_name(name)], text=True)
-        # A memory host reads the map in its folder, which is only data.
-        return set(re.findall(r" [Tt] tenure::(consensus|ownership|pod)::(?!PodMap::~)", symbols))
+        return set(re.findall(r" [Tt] tenure::(consensus|ownership|pod)::", symbols))
 
     if "__sanitizer" in subprocess.check_output(["nm", TENURE], text=True):
         pytest.skip("in a sanitized program the linker keeps code that nothing calls")
