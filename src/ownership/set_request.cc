@@ -99,7 +99,7 @@ bool is_loss_after_growth(const Table& table, const SetRequest& request, bool is
   if (!chosen.has_grown(request.index) || request.servers.size() >= before.size()) return false;
   const auto is_missed = [&](ServerId id) {
     return !std::ranges::count(request.servers, id) && table.roster().stays(id) &&
-           life_of(lives, id) != Life::kAlive;
+           life_of(lives, static_cast<int32_t>(id.value)) != Life::kAlive;
   };
   return is_out_of_sync || request.servers.size() > chosen.full_size_of(request.index) ||
          std::ranges::any_of(before, is_missed);

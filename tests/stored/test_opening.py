@@ -121,7 +121,7 @@ def test_a_stored_pod_gives_every_answer_that_it_gave(release, kind, rebooted, u
     # A change rewrites the map, and a second start reads what this release has written.
     pod.cli("shards", "5=2,0")
     # A list raises the version wherever a storage daemon may have run.
-    record["candidates"][5] = [[2, 0], int(kind == "local")]
+    record["candidates"][5] = [[2, 0], int((release, kind) != ("0.1.0", "init"))]
     pod.stop()
     check_pod(pod, record)
 
