@@ -8,6 +8,7 @@
 #include "cli/command.h"
 #include "cli/local/interrupt.h"
 #include "cli/remote/text.h"
+#include "cli/remote/unstarted_restore.h"
 #include "lab/bench/faults/fault_clock.h"
 #include "lab/bench/pod/local_system.h"
 
@@ -134,7 +135,10 @@ Exit run_fault(const Flags& flags) {
     return complain(Exit::kBadInput,
                     "name one fault, as in `kill --pick random:3`, or a --scenario");
   }
-  auto pod = server::LocalPod::open(flags.dir);
+  // To undo a fault starts programs.
+  auto pod = allow_start(flags.dir, std::nullopt).and_then([&] {
+    return server::LocalPod::open(flags.dir);
+  });
   if (!pod) return complain(Exit::kBadInput, pod.error());
   auto scenario = flags.harm == "undo" ? scenario::Scenario{} : plan(flags, pod->options());
   if (!scenario) return complain(Exit::kBadInput, scenario.error());

@@ -525,6 +525,7 @@ def test_a_standby_does_not_start_once_another_restore_has_run(pod, restore, fil
         second.down()
         seen = second.epoch_now()
         assert "--after-epoch" in standby.cli("up", "--detach", check=False).stderr
+        assert "--after-epoch" in standby.cli("fault", "undo", check=False).stderr
         refused = standby.cli("up", "--detach", "--after-epoch", seen, check=False)
         assert "`tenure restore` anew" in refused.stderr
     finally:

@@ -71,7 +71,7 @@ def test_every_signal_that_the_runbook_names_is_given(pattern):
 
 
 def test_the_known_issues_are_those_that_have_a_proof():
-    issues = (ROOT / "docs/known-issues.md").read_text()
+    issues = (ROOT / "README.md").read_text().partition("## Known issues")[2]
     named = re.findall(r"`([a-z0-9]+(?:-[a-z0-9]+){2,})`", issues)
     proofs = [file.name for file in (ROOT / "tests/defects").iterdir() if not file.suffix]
     assert sorted(named) == sorted(proofs)

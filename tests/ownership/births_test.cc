@@ -217,6 +217,15 @@ TEST_F(Turnovers, WithholdARowThatHasYetToBeAddedAfterALoss) {
     ASSERT_TRUE(table.is_withheld(index));
 }
 
+TEST_F(Turnovers, GiveNoNumberThatThePodWasMadeWithToALostShard) {
+  table = Table::unrestored(8, {});
+  table.write_off(Epoch(80), true);
+  table.apply(Growth{10});
+  seal();
+  EXPECT_EQ(create(1, 2, Epoch(80)).kind, Said::kConflict);
+  EXPECT_EQ(create(2, 9, Epoch(80)).kind, Said::kDecided);
+}
+
 TEST(ABirth, WithThreeCandidatesTakes17Bytes) {
   const Birth birth{104'000, RequestId(UINT64_MAX), {ServerId(47), ServerId(1), ServerId(2)}, 47};
   EXPECT_EQ(encode(Change(Births{birth})).size(), 17);

@@ -206,10 +206,9 @@ std::string Previews::lack_of_word(const RecoverCall& call,
   if (!call.answers_for_clocks && !servers.empty() && may_have_run) {
     asks.push_back(
         fmt::format("process {} is silent or has lost its files, so only the clocks show how far "
-                    "the lost epochs "
-                    "went. Start it, or add --after-epoch EPOCH: the highest that any client has "
-                    "seen, or 0 if the "
-                    "clocks were never ahead. A false word can have an epoch decided twice",
+                    "the lost epochs went. Start it, or add --after-epoch EPOCH: the highest that "
+                    "any client has seen, or 0 if the clocks are right now and were never ahead. A "
+                    "false word can have an epoch decided twice",
                     fmt::join(servers, ", ")));
   }
   if (!call.none_may_begin && !reading_->has_settled) {
