@@ -201,10 +201,13 @@ class Rig(Testbed):
             self.links[server, other].works.clear()
             self.links[other, server].works.clear()
 
-    def mend(self):
-        """Undoes every fault, and waits until every copy is in sync."""
+    def mend_links(self):
         for link in self.links.values():
             link.works.set()
+
+    def mend(self):
+        """Undoes every fault, and waits until every copy is in sync."""
+        self.mend_links()
         for program in self.pod.processes + self.daemons:
             assert program.running() or not program.expected_up, f"{program.command} has crashed"
             program.resume() if program.expected_up else program.start()

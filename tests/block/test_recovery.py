@@ -4,7 +4,18 @@ import time
 
 import pytest
 from local_pod import eventually
-from rig import BUILD, DATA_START, DONE, TIMEOUT_MS, Register, Rig, WrongData, number_in
+from rig import (
+    BLOCK,
+    BUILD,
+    DATA_START,
+    DONE,
+    TIMEOUT_MS,
+    VERSION,
+    Register,
+    Rig,
+    WrongData,
+    number_in,
+)
 
 HOMES = DROPPED, *KEPT = [1, 2, 3]
 VOLUME = 0
@@ -40,7 +51,7 @@ def make_the_pod_forget(rig, dying_daemons):
     assert "modulo 5, is among 0-4" in said
 
 
-def drop_a_copy_and_make_the_pod_forget(rig, program=None):
+def drop_a_copy_and_make_the_pod_forget(rig, program=None, leaves_one_out=False):
     """Afterwards only the daemon of the copy that has missed a write runs, and it is the primary."""
     pod = rig.pod
     rig.start(program)
@@ -50,15 +61,31 @@ def drop_a_copy_and_make_the_pod_forget(rig, program=None):
     pod.becomes_whole()
     for memory in pod.memories[3:]:
         memory.kill()
+    if leaves_one_out:
+        rig.cut(KEPT[0], KEPT)
     rig.freeze(DROPPED)
     register.write()  # The gateway may send it to that daemon first.
     register.write()
-    assert DROPPED not in rig.candidates(VOLUME)
+    in_sync = rig.candidates(VOLUME)
+    assert DROPPED not in in_sync
+    for server in in_sync:
+        register.expect(number_in(rig.contents(server, VOLUME)[:BLOCK]))
     make_the_pod_forget(rig, KEPT)
+    rig.mend_links()
     rig.daemons[DROPPED].resume()
     pod.decided(pod.epoch_now() + 70, [VOLUME])  # The epochs that were given up have to pass.
     eventually(lambda: rig.primary(VOLUME) == DROPPED, "the copy that was dropped is the primary")
     return register
+
+
+def newest_kept_file(rig):
+    """A takeover leaves out a copy that is slow to answer, so one of them may be behind."""
+
+    def rank(file):
+        epoch, writes, set_version = VERSION.unpack_from(file)
+        return epoch, set_version, writes
+
+    return max((rig.file(server, VOLUME).read_bytes() for server in KEPT), key=rank)
 
 
 def check_what_is_answered(rig, register):
@@ -89,14 +116,26 @@ def test_a_daemon_that_has_no_doubt_serves_that_copy(rig):
         eventually(lambda: check_what_is_answered(rig, register), "it serves the old value")
 
 
-def test_equal_copies_in_doubt_are_served_though_one_disk_is_slow(rig):
-    register = drop_a_copy_and_make_the_pod_forget(rig)
-    rig.file(KEPT[0], VOLUME).write_bytes(rig.file(KEPT[1], VOLUME).read_bytes())
+@pytest.mark.parametrize("leaves_one_out", [False, True], ids=["plain", "one left out"])
+def test_equal_copies_in_doubt_are_served_though_one_disk_is_slow(rig, leaves_one_out):
+    register = drop_a_copy_and_make_the_pod_forget(rig, leaves_one_out=leaves_one_out)
+    newest = newest_kept_file(rig)
+    for server in KEPT:
+        rig.file(server, VOLUME).write_bytes(newest)
     rig.file(KEPT[0], VOLUME).with_suffix(".slow").write_text(str(2 * TIMEOUT_MS))
     rig.restart_on_a_bad_disk(KEPT[0])
     rig.daemons[KEPT[1]].start()
     register.check()
     assert "differ" not in rig.log()
+
+
+def test_a_copy_that_a_takeover_left_out_is_not_believed_either(rig):
+    register = drop_a_copy_and_make_the_pod_forget(rig, leaves_one_out=True)
+    (behind,) = (s for s in KEPT if rig.file(s, VOLUME).read_bytes() != newest_kept_file(rig))
+    rig.daemons[behind].start()
+    check_what_is_answered(rig, register)
+    rig.mend()
+    register.check()
 
 
 def test_copies_in_doubt_wait_for_members_whose_disks_are_not_mounted(rig):
@@ -158,7 +197,7 @@ def test_copies_in_doubt_wait_for_a_blank_home_that_the_set_lacks(rig, disk):
 def test_copies_in_doubt_that_have_one_version_and_differ_wait_for_an_operator(rig):
     register = drop_a_copy_and_make_the_pod_forget(rig)
     rig.daemons[DROPPED].kill()
-    version = rig.file(KEPT[0], VOLUME).read_bytes()[:DATA_START]
+    version = newest_kept_file(rig)[:DATA_START]
     rig.file(DROPPED, VOLUME).write_bytes(version + rig.contents(DROPPED, VOLUME))
     for server in HOMES:
         rig.daemons[server].start()
