@@ -63,6 +63,8 @@ def test_a_table_carries_on_after_a_recovery(pod, client):
                 request = pb.RecoverRequest(
                     group=group, confirmed=True, servers_in_newest_map=len(pod.servers)
                 )
+                # So young a pod may have nothing yet that shows either.
+                request.clocks_were_never_ahead = request.none_may_begin = True
                 pod.call("Recover", request)
             return set(pod.read().outcomes) == {pb.OUTCOME_DECIDED}
 

@@ -136,7 +136,7 @@ def test_a_recovery_calls_no_epoch_known_that_it_has_not_read(make_pod):
     needs_recovery(pod)
 
     def recover(*flags):
-        done = pod.cli("recover", 0, "--map-is-newest", 3, *flags, check=False)
+        done = pod.cli("recover", 0, "--map-is-newest", 3, "--after-epoch", 0, *flags, check=False)
         return done.stdout
 
     eventually(lambda: "have not been read and may be lost" in recover(), "it shows the loss")
@@ -201,10 +201,10 @@ def test_a_confirmation_that_is_not_answered_is_not_called_refused(make_pod):
         memory.wipe()
     pod.restart_dead()
     needs_recovery(pod)
-    look = "recover", 0, "--map-is-newest", 3
+    look = "recover", 0, "--map-is-newest", 3, "--after-epoch=0"
     eventually(lambda: "would be" in pod.cli(*look, check=False).stdout, "it is possible")
     keyboard, terminal = os.openpty()
-    command = [TENURE, "recover", "--dir", pod.dir, "0", "--map-is-newest", "3"]
+    command = [TENURE, "recover", "--dir", pod.dir, "0", "--map-is-newest", "3", "--after-epoch=0"]
     with subprocess.Popen(command, stdin=terminal, stdout=subprocess.PIPE, text=True) as recover:
         assert any("Refusals may be lost" in line for line in recover.stdout)
         for process in pod.processes:

@@ -150,7 +150,9 @@ def test_recover_acts_only_on_the_words_that_it_asks_for(make_pod):
         keyboard, terminal = os.openpty()
         os.write(keyboard, words + b"\n")
         try:
-            return pod.cli("recover", "--map-is-newest", 3, stdin=terminal, check=False)
+            return pod.cli(
+                "recover", "--map-is-newest", 3, "--after-epoch", 0, stdin=terminal, check=False
+            )
         finally:
             os.close(keyboard)
             os.close(terminal)

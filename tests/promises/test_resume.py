@@ -36,7 +36,15 @@ def recover_from_lost_disks(pod):
 
     def recovers():
         said.append(
-            pod.cli("recover", "--confirm", "--map-is-newest", len(pod.servers), check=False)
+            pod.cli(
+                "recover",
+                "--confirm",
+                "--after-epoch",
+                0,
+                "--map-is-newest",
+                len(pod.servers),
+                check=False,
+            )
         )
         return said[-1].returncode == 0
 

@@ -1,0 +1,32 @@
+# What the fixes of 0.5.0 cost
+
+## Time
+
+4e677a79 and d386668c took turns on one fresh virtual machine with 32 cores (AMD EPYC), with `tools/measure SCENARIO SEED -- --seconds 10` and the seeds 51001 to 51003.
+Each figure is a run's worst, in ms. No run had a violation or a needless failover.
+
+| Scenario | Failover before | After | Settle before | After | Missed epochs before | After |
+|---|---|---|---|---|---|---|
+| `majority-dies` | 67, 67, 65 | 68, 63, 65 | 73, 74, 74 | 78, 73, 75 | None | None |
+| `lone-survivor` | 96, 92, 82 | 91, 88, 85 | 106, 103, 87 | 128, 123, 111 | None | None |
+| `production` | 143, 89, 96 | 76, 81, 80 | 392, 129, 120 | 162, 159, 141 | 3, 0, 0 | None |
+| `dense` | 275, 120, 125 | 120, 100, 114 | 491, 137, 151 | 205, 179, 177 | 5, 0, 0 | 2, 0, 0 |
+
+The host withheld 94 s of CPU during the first series of 4e677a79, and under 4 s during each of the others.
+
+Failover is no slower. **The worst settle is 20 to 40 ms later in three scenarios, and `dense` missed two epochs in one run.** That is not traced.
+54c72496, which lies between the two commits, [lets seals wait for a failover's news](telling-before-sealing.md), and showed a like rise in `production`.
+
+## Formats and the protocol
+
+Format 4 and wire version 7, so the upgrade is a stop and a start. Each process syncs one small file every 4 s.
+
+## Availability
+
+More commands refuse, and [the changelog](../CHANGELOG.md) lists them. A shard whose live candidates are all drained has no primary. An operator's addition to a set costs a takeover.
+A recovery just after a restart waits up to 5 s longer. Each bug's entry has the rest.
+
+## What the first fixes broke
+
+Three separate attempts to break them found 41 more bugs, of which about ten were new with the fixes. Most came from guesses: who had written a block, whether a set's change was a move,
+and what a file's presence proved. Recording the fact mended those.
