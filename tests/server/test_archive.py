@@ -99,10 +99,14 @@ class Site:
         eventually(lambda: condition() or self.move_all(), what)
 
     def grow(self, to_mib):
-        def is_long():
-            return min((log.stat().st_size for log in self.logs()), default=0) >= to_mib * MIB
+        """It must keep growing, but a slow machine may take long for all of it."""
 
-        self.move_until(is_long, "history is long")
+        def shortest():
+            return min((log.stat().st_size for log in self.logs()), default=0)
+
+        while (size := shortest()) < to_mib * MIB:
+            goal = min(size + MIB, to_mib * MIB)
+            self.move_until(lambda: shortest() >= goal, "history has grown")
 
     def decides(self):
         """Returns an epoch that every group has just decided."""
