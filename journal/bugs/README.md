@@ -2,7 +2,7 @@
 
 ## Found or mended for 0.5.0
 
-[a-client-named-ca-destroys-the-pods-authority](a-client-named-ca-destroys-the-pods-authority.md) · [a-life-of-zero-gives-two-runs-one-epoch](a-life-of-zero-gives-two-runs-one-epoch.md) · [a-reader-fails-writes-before-an-orderly-disconnect](a-reader-fails-writes-before-an-orderly-disconnect.md) · [a-strangers-scrapes-make-epochs-late](a-strangers-scrapes-make-epochs-late.md) · [added-shard-is-called-vacant-and-refuses-its-candidate](added-shard-is-called-vacant-and-refuses-its-candidate.md) · [addition-is-answered-while-the-daemon-reconnects](addition-is-answered-while-the-daemon-reconnects.md) · [addition-moves-groups-onto-drained-servers](addition-moves-groups-onto-drained-servers.md) · [advice-of-recover-lists-a-blank-machine-again](advice-of-recover-lists-a-blank-machine-again.md) · [announced-restart-moves-shards-that-clients-placed](announced-restart-moves-shards-that-clients-placed.md) · [announced-restart-shrinks-sets-to-one-copy](announced-restart-shrinks-sets-to-one-copy.md) · [backup-check-miscounts-created-shards](backup-check-miscounts-created-shards.md) · [backup-replaces-the-end-of-a-whole-chain](backup-replaces-the-end-of-a-whole-chain.md) · [bare-watches-give-two-runs-one-epoch](bare-watches-give-two-runs-one-epoch.md) · [binary-secret-is-cut-at-its-first-zero](binary-secret-is-cut-at-its-first-zero.md) · [blank-replacement-lets-a-removal-take-the-last-copy](blank-replacement-lets-a-removal-take-the-last-copy.md) · [blind-rescuer-keeps-a-dead-cell-from-being-rescued](blind-rescuer-keeps-a-dead-cell-from-being-rescued.md) · [c-link-ends-for-good-at-another-pods-tls-process](c-link-ends-for-good-at-another-pods-tls-process.md) · [c-link-waits-for-ever-in-a-handshake](c-link-waits-for-ever-in-a-handshake.md) · [close-after-a-broken-stream-keeps-the-shards](close-after-a-broken-stream-keeps-the-shards.md) · [confirm-gives-up-a-group-that-was-never-shown](confirm-gives-up-a-group-that-was-never-shown.md) · [cpp-table-has-an-owner-for-shards-that-do-not-exist](cpp-table-has-an-owner-for-shards-that-do-not-exist.md) · [crash-loop-of-one-process-keeps-healthy-ones-from-leading](crash-loop-of-one-process-keeps-healthy-ones-from-leading.md) · [cut-leader-condemns-a-healthy-server-again-and-again](cut-leader-condemns-a-healthy-server-again-and-again.md) · [daemon-acknowledges-without-a-server-that-an-operator-added](daemon-acknowledges-without-a-server-that-an-operator-added.md) · [daemon-of-a-replaced-server-calls-the-old-address](daemon-of-a-replaced-server-calls-the-old-address.md) · [dead-cell-keeps-its-shards-on-a-slow-network](dead-cell-keeps-its-shards-on-a-slow-network.md) · [dead-client-takes-its-successors-write-for-its-own](dead-client-takes-its-successors-write-for-its-own.md) · [dead-clients-queue-shuts-out-its-successor](dead-clients-queue-shuts-out-its-successor.md) · [dead-clients-write-behind-reads-replaces-its-successors](dead-clients-write-behind-reads-replaces-its-successors.md) · [dead-clients-write-lands-after-its-successor-has-read](dead-clients-write-lands-after-its-successor-has-read.md) · [dead-clients-write-replaces-a-quick-successors](dead-clients-write-replaces-a-quick-successors.md) · [dead-clients-write-replaces-a-rewritten-block](dead-clients-write-replaces-a-rewritten-block.md) · [dead-primary-keeps-its-shards-while-datagrams-are-blocked](dead-primary-keeps-its-shards-while-datagrams-are-blocked.md) · [decided-list-is-ignored-after-a-replacement](decided-list-is-ignored-after-a-replacement.md) · [denied-call-has-taken-effect](denied-call-has-taken-effect.md) · [doctor-is-content-while-creations-are-refused](doctor-is-content-while-creations-are-refused.md) · [doctor-says-a-zones-loss-stops-nothing](doctor-says-a-zones-loss-stops-nothing.md) · [drain-gives-up-the-only-disk-with-history](drain-gives-up-the-only-disk-with-history.md) · [drain-succeeds-while-the-server-leads](drain-succeeds-while-the-server-leads.md) · [drained-server-gains-a-shard](drained-server-gains-a-shard.md) · [dropping-a-table-in-a-cut-pod-crashes-the-program](dropping-a-table-in-a-cut-pod-crashes-the-program.md) · [edited-keepalive-is-not-refused](edited-keepalive-is-not-refused.md) · [equal-copies-test-overwrote-the-only-good-file](equal-copies-test-overwrote-the-only-good-file.md) · [failed-replace-has-evicted-a-healthy-server](failed-replace-has-evicted-a-healthy-server.md) · [failed-shards-force-has-changed-other-sets](failed-shards-force-has-changed-other-sets.md) · [failover-stops-writes-while-two-copies-live](failover-stops-writes-while-two-copies-live.md) · [fault-undo-starts-a-stale-standby](fault-undo-starts-a-stale-standby.md) · [first-list-is-answered-before-the-primary-knows](first-list-is-answered-before-the-primary-knows.md) · [first-set-undoes-a-decided-list](first-set-undoes-a-decided-list.md) · [forced-replace-before-resume-leaves-the-blank-machine-in-sets](forced-replace-before-resume-leaves-the-blank-machine-in-sets.md) · [forced-replace-leaves-the-blank-machine-in-sets](forced-replace-leaves-the-blank-machine-in-sets.md) · [gateway-forgets-that-its-volume-went-back](gateway-forgets-that-its-volume-went-back.md) · [groups-of-a-cut-rescuer-never-get-a-leader](groups-of-a-cut-rescuer-never-get-a-leader.md) · [healed-cut-of-a-rack-takes-healthy-servers-shards](healed-cut-of-a-rack-takes-healthy-servers-shards.md) · [hung-python-daemon-keeps-its-shards](hung-python-daemon-keeps-its-shards.md) · [interrupted-change-of-lists-stays-half-done](interrupted-change-of-lists-stays-half-done.md) · [keepalive-call-moves-shards-in-a-pod-without-keepalive](keepalive-call-moves-shards-in-a-pod-without-keepalive.md) · [kept-watermark-stops-a-recovered-group](kept-watermark-stops-a-recovered-group.md) · [late-repeat-of-a-creation-makes-a-shard](late-repeat-of-a-creation-makes-a-shard.md) · [later-out-of-sync-overtakes-and-leaves-the-bad-copy](later-out-of-sync-overtakes-and-leaves-the-bad-copy.md) · [leaving-is-lost-over-tls](leaving-is-lost-over-tls.md) · [list-names-a-server-that-may-be-stopped](list-names-a-server-that-may-be-stopped.md) · [live-process-is-dead-for-good-in-containers](live-process-is-dead-for-good-in-containers.md) · [long-timeout-leaves-followers-of-a-cut-leader-without-news](long-timeout-leaves-followers-of-a-cut-leader-without-news.md) · [lost-created-shard-comes-back-as-a-plain-one](lost-created-shard-comes-back-as-a-plain-one.md) · [lost-shard-makes-its-healthy-group-unavailable](lost-shard-makes-its-healthy-group-unavailable.md) · [malformed-serve-request-takes-effect](malformed-serve-request-takes-effect.md) · [mistyped-lost-shard-replaces-a-real-one](mistyped-lost-shard-replaces-a-real-one.md) · [moved-copy-leaves-its-set-short-for-good](moved-copy-leaves-its-set-short-for-good.md) · [new-address-drops-the-last-live-copy](new-address-drops-the-last-live-copy.md) · [new-authority-by-the-manual-cuts-off-every-daemon](new-authority-by-the-manual-cuts-off-every-daemon.md) · [new-backup-of-an-old-pod-is-no-way-back](new-backup-of-an-old-pod-is-no-way-back.md) · [new-copies-count-on-a-dead-server](new-copies-count-on-a-dead-server.md) · [new-gateway-waits-in-silence-at-old-daemons](new-gateway-waits-in-silence-at-old-daemons.md) · [new-pod-takes-the-map-that-a-restore-left](new-pod-takes-the-map-that-a-restore-left.md) · [new-run-after-a-restore-passes-for-the-first](new-run-after-a-restore-passes-for-the-first.md) · [no-alarm-for-the-last-copy-of-a-list](no-alarm-for-the-last-copy-of-a-list.md) · [old-copies-and-false-words](old-copies-and-false-words.md) · [old-daemons-stream-answers-other-calls](old-daemons-stream-answers-other-calls.md) · [old-out-of-sync-drops-a-copy-that-has-rejoined](old-out-of-sync-drops-a-copy-that-has-rejoined.md) · [old-process-dir-lets-a-recovery-decide-an-epoch-again](old-process-dir-lets-a-recovery-decide-an-epoch-again.md) · [one-daemon-call-makes-a-process-spin-for-good](one-daemon-call-makes-a-process-spin-for-good.md) · [one-dead-group-bars-forcing-a-created-shard-of-another](one-dead-group-bars-forcing-a-created-shard-of-another.md) · [only-writer-gets-an-io-error-on-its-former-path](only-writer-gets-an-io-error-on-its-former-path.md) · [out-of-sync-never-drops-a-drawn-copy-in-a-large-group](out-of-sync-never-drops-a-drawn-copy-in-a-large-group.md) · [out-of-sync-of-a-new-run-leaves-only-its-blank-disk](out-of-sync-of-a-new-run-leaves-only-its-blank-disk.md) · [out-of-sync-of-an-old-daemon-is-ignored](out-of-sync-of-an-old-daemon-is-ignored.md) · [overlapping-backups-in-containers-destroy-the-backup](overlapping-backups-in-containers-destroy-the-backup.md) · [planned-move-sends-no-release-over-a-cut](planned-move-sends-no-release-over-a-cut.md) · [primary-with-a-dead-data-link-drops-both-good-copies](primary-with-a-dead-data-link-drops-both-good-copies.md) · [process-aborts-when-its-daemon-restarts-in-a-pause](process-aborts-when-its-daemon-restarts-in-a-pause.md) · [process-crashes-if-a-host-dies-while-a-hole-is-searched](process-crashes-if-a-host-dies-while-a-hole-is-searched.md) · [processes-abort-when-no-thread-can-start](processes-abort-when-no-thread-can-start.md) · [proposal-for-a-shard-that-is-being-added-crashes-a-restored-leader](proposal-for-a-shard-that-is-being-added-crashes-a-restored-leader.md) · [proposals-for-many-epochs-make-a-failover-too-large-to-write](proposals-for-many-epochs-make-a-failover-too-large-to-write.md) · [python-drops-an-out-of-sync-before-leaving](python-drops-an-out-of-sync-before-leaving.md) · [python-says-any-server-for-a-deleted-shard](python-says-any-server-for-a-deleted-shard.md) · [readers-starve-the-only-writer](readers-starve-the-only-writer.md) · [reads-wait-behind-a-write-that-waits-for-a-second-copy](reads-wait-behind-a-write-that-waits-for-a-second-copy.md) · [rebalance-in-a-restart-moves-shards-after-it-has-ended](rebalance-in-a-restart-moves-shards-after-it-has-ended.md) · [recover-confirm-gives-up-more-than-was-shown](recover-confirm-gives-up-more-than-was-shown.md) · [recovery-after-fast-clocks-decides-an-epoch-again](recovery-after-fast-clocks-decides-an-epoch-again.md) · [recovery-gives-added-shards-to-a-blank-machine](recovery-gives-added-shards-to-a-blank-machine.md) · [recovery-loses-lists-from-before-the-upgrade](recovery-loses-lists-from-before-the-upgrade.md) · [recovery-on-a-server-lets-the-pod-begin-again](recovery-on-a-server-lets-the-pod-begin-again.md) · [recovery-puts-a-blank-machine-back-in-a-set](recovery-puts-a-blank-machine-back-in-a-set.md) · [recovery-without-dir-lets-the-pod-begin-again](recovery-without-dir-lets-the-pod-begin-again.md) · [refused-proposal-is-later-told-that-it-has-won](refused-proposal-is-later-told-that-it-has-won.md) · [refused-proposal-is-later-told-that-it-won](refused-proposal-is-later-told-that-it-won.md) · [removal-takes-the-copy-that-a-drain-counts-on](removal-takes-the-copy-that-a-drain-counts-on.md) · [removed-server-in-a-list-blocks-out-of-sync](removed-server-in-a-list-blocks-out-of-sync.md) · [repeat-of-decided-lists-is-refused](repeat-of-decided-lists-is-refused.md) · [replace-counts-on-a-copy-that-died-before-the-command](replace-counts-on-a-copy-that-died-before-the-command.md) · [replace-erases-history-that-remove-protects](replace-erases-history-that-remove-protects.md) · [replace-takes-the-last-live-copy-of-a-list](replace-takes-the-last-live-copy-of-a-list.md) · [restart-end-succeeds-after-its-time-ran-out](restart-end-succeeds-after-its-time-ran-out.md) · [restore-forgets-drains-and-replacements](restore-forgets-drains-and-replacements.md) · [restore-that-starts-late-decides-epochs-again](restore-that-starts-late-decides-epochs-again.md) · [restored-pod-sends-daemons-to-the-wrong-server](restored-pod-sends-daemons-to-the-wrong-server.md) · [resume-after-begin-overlooks-created-shards](resume-after-begin-overlooks-created-shards.md) · [returning-copy-stops-a-volume-while-the-pod-is-away](returning-copy-stops-a-volume-while-the-pod-is-away.md) · [rolling-upgrade-cannot-read-a-map-with-a-drain](rolling-upgrade-cannot-read-a-map-with-a-drain.md) · [set-that-grew-loses-a-copy-without-an-alarm](set-that-grew-loses-a-copy-without-an-alarm.md) · [shard-created-during-a-replacement-lacks-a-copy](shard-created-during-a-replacement-lacks-a-copy.md) · [shard-goes-to-a-removed-server](shard-goes-to-a-removed-server.md) · [shard-goes-to-a-server-that-a-decided-list-dropped](shard-goes-to-a-server-that-a-decided-list-dropped.md) · [shards-added-after-resume-are-in-doubt](shards-added-after-resume-are-in-doubt.md) · [shards-reports-a-list-that-a-first-set-overtook](shards-reports-a-list-that-a-first-set-overtook.md) · [shards-total-reports-candidates-that-it-did-not-set](shards-total-reports-candidates-that-it-did-not-set.md) · [short-file-wipes-the-good-copies](short-file-wipes-the-good-copies.md) · [short-stall-kills-daemons-on-serve](short-stall-kills-daemons-on-serve.md) · [slow-disks-start-a-duel-of-leaders](slow-disks-start-a-duel-of-leaders.md) · [slow-restore-decides-epochs-again](slow-restore-decides-epochs-again.md) · [some-options-still-read-a-leading-zero-as-octal](some-options-still-read-a-leading-zero-as-octal.md) · [spared-file-is-wiped-once-the-volume-has-caught-up](spared-file-is-wiped-once-the-volume-has-caught-up.md) · [standby-that-has-begun-decides-epochs-again](standby-that-has-begun-decides-epochs-again.md) · [stuck-rescuer-keeps-its-groups](stuck-rescuer-keeps-its-groups.md) · [table-ends-at-a-passing-refusal-while-keep-alive-goes-on](table-ends-at-a-passing-refusal-while-keep-alive-goes-on.md) · [tests-take-each-others-ports](tests-take-each-others-ports.md) · [torn-write-gives-the-only-writer-io-errors](torn-write-gives-the-only-writer-io-errors.md) · [two-callers-without-a-shell-share-one-drain](two-callers-without-a-shell-share-one-drain.md) · [two-changes-in-c-share-one-id](two-changes-in-c-share-one-id.md) · [unread-watches-of-a-reader-cost-writers-their-calls](unread-watches-of-a-reader-cost-writers-their-calls.md) · [unread-watches-of-a-reader-take-two-gigabytes](unread-watches-of-a-reader-take-two-gigabytes.md) · [unreleased-shard-waits-longer-than-a-second](unreleased-shard-waits-longer-than-a-second.md) · [upgrade-cannot-read-a-group-that-deleted-a-shard](upgrade-cannot-read-a-group-that-deleted-a-shard.md) · [upgrade-makes-a-healthy-set-short-for-good](upgrade-makes-a-healthy-set-short-for-good.md) · [upgrade-shrinks-the-full-size-of-sets](upgrade-shrinks-the-full-size-of-sets.md) · [upgraded-pod-that-was-once-restored-drops-no-copy](upgraded-pod-that-was-once-restored-drops-no-copy.md) · [volume-goes-back-to-one-old-file](volume-goes-back-to-one-old-file.md) · [volume-ignores-an-operators-set-and-loses-a-write](volume-ignores-an-operators-set-and-loses-a-write.md) · [wait-in-sync-passes-over-a-set-that-grew](wait-in-sync-passes-over-a-set-that-grew.md) · [waiting-volumes-use-up-the-ports-of-a-healthy-one](waiting-volumes-use-up-the-ports-of-a-healthy-one.md) · [writes-before-an-orderly-disconnect-fail](writes-before-an-orderly-disconnect-fail.md) · [writes-of-a-host-that-lost-power-replace-its-successors](writes-of-a-host-that-lost-power-replace-its-successors.md) · [young-pod-asks-a-test-for-words](young-pod-asks-a-test-for-words.md)
+[a-client-named-ca-destroys-the-pods-authority](a-client-named-ca-destroys-the-pods-authority.md) · [a-life-of-zero-gives-two-runs-one-epoch](a-life-of-zero-gives-two-runs-one-epoch.md) · [a-reader-fails-writes-before-an-orderly-disconnect](a-reader-fails-writes-before-an-orderly-disconnect.md) · [a-strangers-scrapes-make-epochs-late](a-strangers-scrapes-make-epochs-late.md) · [added-shard-is-called-vacant-and-refuses-its-candidate](added-shard-is-called-vacant-and-refuses-its-candidate.md) · [addition-is-answered-while-the-daemon-reconnects](addition-is-answered-while-the-daemon-reconnects.md) · [addition-moves-groups-onto-drained-servers](addition-moves-groups-onto-drained-servers.md) · [advice-of-recover-lists-a-blank-machine-again](advice-of-recover-lists-a-blank-machine-again.md) · [announced-restart-moves-shards-that-clients-placed](announced-restart-moves-shards-that-clients-placed.md) · [announced-restart-shrinks-sets-to-one-copy](announced-restart-shrinks-sets-to-one-copy.md) · [backup-check-miscounts-created-shards](backup-check-miscounts-created-shards.md) · [backup-replaces-the-end-of-a-whole-chain](backup-replaces-the-end-of-a-whole-chain.md) · [bare-watches-give-two-runs-one-epoch](bare-watches-give-two-runs-one-epoch.md) · [binary-secret-is-cut-at-its-first-zero](binary-secret-is-cut-at-its-first-zero.md) · [blank-replacement-lets-a-removal-take-the-last-copy](blank-replacement-lets-a-removal-take-the-last-copy.md) · [blind-rescuer-keeps-a-dead-cell-from-being-rescued](blind-rescuer-keeps-a-dead-cell-from-being-rescued.md) · [c-link-ends-for-good-at-another-pods-tls-process](c-link-ends-for-good-at-another-pods-tls-process.md) · [c-link-waits-for-ever-in-a-handshake](c-link-waits-for-ever-in-a-handshake.md) · [close-after-a-broken-stream-keeps-the-shards](close-after-a-broken-stream-keeps-the-shards.md) · [confirm-gives-up-a-group-that-was-never-shown](confirm-gives-up-a-group-that-was-never-shown.md) · [cpp-table-has-an-owner-for-shards-that-do-not-exist](cpp-table-has-an-owner-for-shards-that-do-not-exist.md) · [crash-loop-of-one-process-keeps-healthy-ones-from-leading](crash-loop-of-one-process-keeps-healthy-ones-from-leading.md) · [cut-leader-condemns-a-healthy-server-again-and-again](cut-leader-condemns-a-healthy-server-again-and-again.md) · [daemon-acknowledges-without-a-server-that-an-operator-added](daemon-acknowledges-without-a-server-that-an-operator-added.md) · [daemon-of-a-replaced-server-calls-the-old-address](daemon-of-a-replaced-server-calls-the-old-address.md) · [dead-cell-keeps-its-shards-on-a-slow-network](dead-cell-keeps-its-shards-on-a-slow-network.md) · [dead-client-takes-its-successors-write-for-its-own](dead-client-takes-its-successors-write-for-its-own.md) · [dead-clients-queue-shuts-out-its-successor](dead-clients-queue-shuts-out-its-successor.md) · [dead-clients-write-behind-reads-replaces-its-successors](dead-clients-write-behind-reads-replaces-its-successors.md) · [dead-clients-write-lands-after-its-successor-has-read](dead-clients-write-lands-after-its-successor-has-read.md) · [dead-clients-write-replaces-a-quick-successors](dead-clients-write-replaces-a-quick-successors.md) · [dead-clients-write-replaces-a-rewritten-block](dead-clients-write-replaces-a-rewritten-block.md) · [dead-primary-keeps-its-shards-while-datagrams-are-blocked](dead-primary-keeps-its-shards-while-datagrams-are-blocked.md) · [decided-list-is-ignored-after-a-replacement](decided-list-is-ignored-after-a-replacement.md) · [denied-call-has-taken-effect](denied-call-has-taken-effect.md) · [doctor-is-content-while-creations-are-refused](doctor-is-content-while-creations-are-refused.md) · [doctor-says-a-zones-loss-stops-nothing](doctor-says-a-zones-loss-stops-nothing.md) · [drain-gives-up-the-only-disk-with-history](drain-gives-up-the-only-disk-with-history.md) · [drain-succeeds-while-the-server-leads](drain-succeeds-while-the-server-leads.md) · [drained-server-gains-a-shard](drained-server-gains-a-shard.md) · [dropping-a-table-in-a-cut-pod-crashes-the-program](dropping-a-table-in-a-cut-pod-crashes-the-program.md) · [edited-keepalive-is-not-refused](edited-keepalive-is-not-refused.md) · [equal-copies-test-overwrote-the-only-good-file](equal-copies-test-overwrote-the-only-good-file.md) · [failed-replace-has-evicted-a-healthy-server](failed-replace-has-evicted-a-healthy-server.md) · [failed-shards-force-has-changed-other-sets](failed-shards-force-has-changed-other-sets.md) · [failover-stops-writes-while-two-copies-live](failover-stops-writes-while-two-copies-live.md) · [fault-undo-starts-a-stale-standby](fault-undo-starts-a-stale-standby.md) · [first-list-is-answered-before-the-primary-knows](first-list-is-answered-before-the-primary-knows.md) · [first-set-undoes-a-decided-list](first-set-undoes-a-decided-list.md) · [forced-replace-before-resume-leaves-the-blank-machine-in-sets](forced-replace-before-resume-leaves-the-blank-machine-in-sets.md) · [forced-replace-leaves-the-blank-machine-in-sets](forced-replace-leaves-the-blank-machine-in-sets.md) · [gateway-forgets-that-its-volume-went-back](gateway-forgets-that-its-volume-went-back.md) · [groups-of-a-cut-rescuer-never-get-a-leader](groups-of-a-cut-rescuer-never-get-a-leader.md) · [healed-cut-of-a-rack-takes-healthy-servers-shards](healed-cut-of-a-rack-takes-healthy-servers-shards.md) · [hung-python-daemon-keeps-its-shards](hung-python-daemon-keeps-its-shards.md) · [interrupted-change-of-lists-stays-half-done](interrupted-change-of-lists-stays-half-done.md) · [keepalive-call-moves-shards-in-a-pod-without-keepalive](keepalive-call-moves-shards-in-a-pod-without-keepalive.md) · [kept-watermark-stops-a-recovered-group](kept-watermark-stops-a-recovered-group.md) · [late-repeat-of-a-creation-makes-a-shard](late-repeat-of-a-creation-makes-a-shard.md) · [later-out-of-sync-overtakes-and-leaves-the-bad-copy](later-out-of-sync-overtakes-and-leaves-the-bad-copy.md) · [leaving-is-lost-over-tls](leaving-is-lost-over-tls.md) · [list-names-a-server-that-may-be-stopped](list-names-a-server-that-may-be-stopped.md) · [live-process-is-dead-for-good-in-containers](live-process-is-dead-for-good-in-containers.md) · [long-timeout-leaves-followers-of-a-cut-leader-without-news](long-timeout-leaves-followers-of-a-cut-leader-without-news.md) · [lost-created-shard-comes-back-as-a-plain-one](lost-created-shard-comes-back-as-a-plain-one.md) · [lost-shard-makes-its-healthy-group-unavailable](lost-shard-makes-its-healthy-group-unavailable.md) · [malformed-serve-request-takes-effect](malformed-serve-request-takes-effect.md) · [mistyped-lost-shard-replaces-a-real-one](mistyped-lost-shard-replaces-a-real-one.md) · [moved-copy-leaves-its-set-short-for-good](moved-copy-leaves-its-set-short-for-good.md) · [new-address-drops-the-last-live-copy](new-address-drops-the-last-live-copy.md) · [new-authority-by-the-manual-cuts-off-every-daemon](new-authority-by-the-manual-cuts-off-every-daemon.md) · [new-backup-of-an-old-pod-is-no-way-back](new-backup-of-an-old-pod-is-no-way-back.md) · [new-copies-count-on-a-dead-server](new-copies-count-on-a-dead-server.md) · [new-gateway-waits-in-silence-at-old-daemons](new-gateway-waits-in-silence-at-old-daemons.md) · [new-pod-takes-the-map-that-a-restore-left](new-pod-takes-the-map-that-a-restore-left.md) · [new-run-after-a-restore-passes-for-the-first](new-run-after-a-restore-passes-for-the-first.md) · [no-alarm-for-the-last-copy-of-a-list](no-alarm-for-the-last-copy-of-a-list.md) · [old-copies-and-false-words](old-copies-and-false-words.md) · [old-daemons-stream-answers-other-calls](old-daemons-stream-answers-other-calls.md) · [old-out-of-sync-drops-a-copy-that-has-rejoined](old-out-of-sync-drops-a-copy-that-has-rejoined.md) · [old-process-dir-lets-a-recovery-decide-an-epoch-again](old-process-dir-lets-a-recovery-decide-an-epoch-again.md) · [one-daemon-call-makes-a-process-spin-for-good](one-daemon-call-makes-a-process-spin-for-good.md) · [one-dead-group-bars-forcing-a-created-shard-of-another](one-dead-group-bars-forcing-a-created-shard-of-another.md) · [only-writer-gets-an-io-error-on-its-former-path](only-writer-gets-an-io-error-on-its-former-path.md) · [out-of-sync-never-drops-a-drawn-copy-in-a-large-group](out-of-sync-never-drops-a-drawn-copy-in-a-large-group.md) · [out-of-sync-of-a-new-run-leaves-only-its-blank-disk](out-of-sync-of-a-new-run-leaves-only-its-blank-disk.md) · [out-of-sync-of-an-old-daemon-is-ignored](out-of-sync-of-an-old-daemon-is-ignored.md) · [overlapping-backups-in-containers-destroy-the-backup](overlapping-backups-in-containers-destroy-the-backup.md) · [planned-move-sends-no-release-over-a-cut](planned-move-sends-no-release-over-a-cut.md) · [primary-with-a-dead-data-link-drops-both-good-copies](primary-with-a-dead-data-link-drops-both-good-copies.md) · [process-aborts-when-its-daemon-restarts-in-a-pause](process-aborts-when-its-daemon-restarts-in-a-pause.md) · [process-crashes-if-a-host-dies-while-a-hole-is-searched](process-crashes-if-a-host-dies-while-a-hole-is-searched.md) · [processes-abort-when-no-thread-can-start](processes-abort-when-no-thread-can-start.md) · [proposal-for-a-shard-that-is-being-added-crashes-a-restored-leader](proposal-for-a-shard-that-is-being-added-crashes-a-restored-leader.md) · [proposals-for-many-epochs-make-a-failover-too-large-to-write](proposals-for-many-epochs-make-a-failover-too-large-to-write.md) · [python-drops-an-out-of-sync-before-leaving](python-drops-an-out-of-sync-before-leaving.md) · [python-says-any-server-for-a-deleted-shard](python-says-any-server-for-a-deleted-shard.md) · [readers-starve-the-only-writer](readers-starve-the-only-writer.md) · [reads-wait-behind-a-write-that-waits-for-a-second-copy](reads-wait-behind-a-write-that-waits-for-a-second-copy.md) · [rebalance-in-a-restart-moves-shards-after-it-has-ended](rebalance-in-a-restart-moves-shards-after-it-has-ended.md) · [recover-confirm-gives-up-more-than-was-shown](recover-confirm-gives-up-more-than-was-shown.md) · [recovery-after-fast-clocks-decides-an-epoch-again](recovery-after-fast-clocks-decides-an-epoch-again.md) · [recovery-gives-added-shards-to-a-blank-machine](recovery-gives-added-shards-to-a-blank-machine.md) · [recovery-loses-lists-from-before-the-upgrade](recovery-loses-lists-from-before-the-upgrade.md) · [recovery-on-a-server-lets-the-pod-begin-again](recovery-on-a-server-lets-the-pod-begin-again.md) · [recovery-puts-a-blank-machine-back-in-a-set](recovery-puts-a-blank-machine-back-in-a-set.md) · [recovery-without-dir-lets-the-pod-begin-again](recovery-without-dir-lets-the-pod-begin-again.md) · [refused-proposal-is-later-told-that-it-has-won](refused-proposal-is-later-told-that-it-has-won.md) · [refused-proposal-is-later-told-that-it-won](refused-proposal-is-later-told-that-it-won.md) · [removal-takes-the-copy-that-a-drain-counts-on](removal-takes-the-copy-that-a-drain-counts-on.md) · [removed-server-in-a-list-blocks-out-of-sync](removed-server-in-a-list-blocks-out-of-sync.md) · [repeat-of-decided-lists-is-refused](repeat-of-decided-lists-is-refused.md) · [replace-counts-on-a-copy-that-died-before-the-command](replace-counts-on-a-copy-that-died-before-the-command.md) · [replace-erases-history-that-remove-protects](replace-erases-history-that-remove-protects.md) · [replace-takes-the-last-live-copy-of-a-list](replace-takes-the-last-live-copy-of-a-list.md) · [restart-end-succeeds-after-its-time-ran-out](restart-end-succeeds-after-its-time-ran-out.md) · [restore-forgets-drains-and-replacements](restore-forgets-drains-and-replacements.md) · [restore-that-starts-late-decides-epochs-again](restore-that-starts-late-decides-epochs-again.md) · [restored-pod-sends-daemons-to-the-wrong-server](restored-pod-sends-daemons-to-the-wrong-server.md) · [resume-after-begin-overlooks-created-shards](resume-after-begin-overlooks-created-shards.md) · [returning-copy-stops-a-volume-while-the-pod-is-away](returning-copy-stops-a-volume-while-the-pod-is-away.md) · [rolling-upgrade-cannot-read-a-map-with-a-drain](rolling-upgrade-cannot-read-a-map-with-a-drain.md) · [set-that-grew-loses-a-copy-without-an-alarm](set-that-grew-loses-a-copy-without-an-alarm.md) · [shard-created-during-a-replacement-lacks-a-copy](shard-created-during-a-replacement-lacks-a-copy.md) · [shard-goes-to-a-removed-server](shard-goes-to-a-removed-server.md) · [shard-goes-to-a-server-that-a-decided-list-dropped](shard-goes-to-a-server-that-a-decided-list-dropped.md) · [shards-added-after-resume-are-in-doubt](shards-added-after-resume-are-in-doubt.md) · [shards-reports-a-list-that-a-first-set-overtook](shards-reports-a-list-that-a-first-set-overtook.md) · [shards-total-reports-candidates-that-it-did-not-set](shards-total-reports-candidates-that-it-did-not-set.md) · [short-file-wipes-the-good-copies](short-file-wipes-the-good-copies.md) · [short-stall-kills-daemons-on-serve](short-stall-kills-daemons-on-serve.md) · [slow-disks-start-a-duel-of-leaders](slow-disks-start-a-duel-of-leaders.md) · [slow-restore-decides-epochs-again](slow-restore-decides-epochs-again.md) · [some-options-still-read-a-leading-zero-as-octal](some-options-still-read-a-leading-zero-as-octal.md) · [spared-file-is-wiped-once-the-volume-has-caught-up](spared-file-is-wiped-once-the-volume-has-caught-up.md) · [standby-that-has-begun-decides-epochs-again](standby-that-has-begun-decides-epochs-again.md) · [stuck-rescuer-keeps-its-groups](stuck-rescuer-keeps-its-groups.md) · [table-ends-at-a-passing-refusal-while-keep-alive-goes-on](table-ends-at-a-passing-refusal-while-keep-alive-goes-on.md) · [tests-fail-while-the-host-stalls](tests-fail-while-the-host-stalls.md) · [tests-take-each-others-ports](tests-take-each-others-ports.md) · [torn-write-gives-the-only-writer-io-errors](torn-write-gives-the-only-writer-io-errors.md) · [two-callers-without-a-shell-share-one-drain](two-callers-without-a-shell-share-one-drain.md) · [two-changes-in-c-share-one-id](two-changes-in-c-share-one-id.md) · [unread-watches-of-a-reader-cost-writers-their-calls](unread-watches-of-a-reader-cost-writers-their-calls.md) · [unread-watches-of-a-reader-take-two-gigabytes](unread-watches-of-a-reader-take-two-gigabytes.md) · [unreleased-shard-waits-longer-than-a-second](unreleased-shard-waits-longer-than-a-second.md) · [upgrade-cannot-read-a-group-that-deleted-a-shard](upgrade-cannot-read-a-group-that-deleted-a-shard.md) · [upgrade-makes-a-healthy-set-short-for-good](upgrade-makes-a-healthy-set-short-for-good.md) · [upgrade-shrinks-the-full-size-of-sets](upgrade-shrinks-the-full-size-of-sets.md) · [upgraded-pod-that-was-once-restored-drops-no-copy](upgraded-pod-that-was-once-restored-drops-no-copy.md) · [volume-goes-back-to-one-old-file](volume-goes-back-to-one-old-file.md) · [volume-ignores-an-operators-set-and-loses-a-write](volume-ignores-an-operators-set-and-loses-a-write.md) · [wait-in-sync-passes-over-a-set-that-grew](wait-in-sync-passes-over-a-set-that-grew.md) · [waiting-volumes-use-up-the-ports-of-a-healthy-one](waiting-volumes-use-up-the-ports-of-a-healthy-one.md) · [writes-before-an-orderly-disconnect-fail](writes-before-an-orderly-disconnect-fail.md) · [writes-of-a-host-that-lost-power-replace-its-successors](writes-of-a-host-that-lost-power-replace-its-successors.md) · [young-pod-asks-a-test-for-words](young-pod-asks-a-test-for-words.md)
 
 ## Found or mended for 0.4.0
 
