@@ -12,6 +12,4 @@ On other days a build linked programs again under running tests, and tests on re
 `test_down_tells_of_a_stop_that_was_not_clean` then failed once on a crowded machine, with a clean stop. I first guessed that a young journal fits under the test's limit of 4,096 bytes, and gave it more to save, but it failed again.
 Listing the folder showed that the host makes the deleted reserve anew, with one page, which can hold all that it has left. The test now puts a broken link in its place.
 
-The archive's tests had one minute to write their history, which failed while the host withheld 73% of the CPU. They now wait for each MiB in turn.
-
 **Cost.** The phases no longer overlap, so `make test` takes some minutes longer.

@@ -41,17 +41,24 @@ def test_a_confirmation_is_held_to_the_last_preview(make_pod, monkeypatch, tmp_p
     survivor, *lost = pod.status().groups[0].memories
     replace_disks(pod, lost)
     word = "--after-epoch", 0
-    assert answer_with(pod, "less can be read", *word)["known_through"] >= epoch
+    shown = answer_with(pod, "less can be read", *word)["known_through"]
+    assert shown >= epoch
     pod.memories[survivor].kill()
     if who_remembers == "the pod":
         monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "second"))
     else:
         pod.restart_processes()
     for _ in range(2):
-        assert not answer_with(pod, "less can be read", "--confirm", *word)["possible"]
+        answer = answer_with(pod, "less can be read", "--confirm", *word)
+        # The last leader may have refilled a blank memory, which then has all that was shown.
+        assert not answer["possible"] or answer["known_through"] >= shown
+        if answer["done"]:
+            break
 
     pod.memories[survivor].start()
-    eventually(lambda: recover(pod, "--confirm", *word)["done"], "it is recovered")
+    eventually(
+        lambda: answer["done"] or recover(pod, "--confirm", *word)["done"], "it is recovered"
+    )
     assert pod.decided(epoch, [0]) == [value]
 
 

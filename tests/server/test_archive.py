@@ -99,14 +99,10 @@ class Site:
         eventually(lambda: condition() or self.move_all(), what)
 
     def grow(self, to_mib):
-        """It must keep growing, but a slow machine may take long for all of it."""
+        def is_long():
+            return min((log.stat().st_size for log in self.logs()), default=0) >= to_mib * MIB
 
-        def shortest():
-            return min((log.stat().st_size for log in self.logs()), default=0)
-
-        while (size := shortest()) < to_mib * MIB:
-            goal = min(size + MIB, to_mib * MIB)
-            self.move_until(lambda: shortest() >= goal, "history has grown")
+        self.move_until(is_long, "history is long")
 
     def decides(self):
         """Returns an epoch that every group has just decided."""
