@@ -17,4 +17,4 @@
 
 - `test_a_majority_that_forgets_stops_the_pod_until_an_operator_gives_epochs_up` asked `doctor` once, while its groups were between processes. It now waits for the advice.
 - `test_a_confirmation_is_held_to_the_last_preview` saw a confirmation succeed with the survivor dead. Both previews in its log kept the same bytes, so by reading, the last leader had refilled a blank memory.
-  It now takes a success only if all that was shown is kept, and still reads the value back.
+  It now takes a success only if all that was shown is kept, and still reads the value back. The test after it wipes the refilled memories again.

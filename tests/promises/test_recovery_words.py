@@ -67,7 +67,7 @@ def test_a_greater_loss_can_be_confirmed_once_it_has_been_shown(make_pod):
     pod.becomes_whole()
     replace_disks(pod, [1, 2])
     assert answer_with(pod, "less can be read")["known_through"] > 0
-    replace_disks(pod, [0])
+    replace_disks(pod, [0, 1, 2])  # The last leader may have refilled the other two.
     assert not answer_with(pod, "less can be read", "--confirm")["possible"]
     assert answer_with(pod, "less can be read")["known_through"] == 0
     eventually(lambda: recover(pod, "--confirm")["done"], "it is recovered")
