@@ -110,6 +110,51 @@ TEST_F(Disturbed, ALogThatIsMovedAwayIsALossAndCostsNoVoteOnceItIsMended) {
   EXPECT_TRUE(matches_model());
 }
 
+// No leader mends the log of a group that has left this memory.
+TEST_F(Disturbed, ALogThatNobodyMendsCostsNoVoteAndStaysALoss) {
+  open(Durability::kDisk);
+  const uint64_t end = store->size(kSpace, Region::kLog);
+  fs::remove(log());
+  ASSERT_TRUE(store->stop());
+  stop();
+  fs::remove(site.witness);
+  EXPECT_EQ(restart(), Origin::kUnwitnessed);
+  EXPECT_EQ(store->next_loss(kSpace, 0)->to, end);
+}
+
+TEST_F(Disturbed, WhatOnlyTheJournalHasOfADeletedLogOutlastsAPowerCut) {
+  open(Durability::kDisk);
+  const Address last{kSpace, Region::kLog, store->size(kSpace, Region::kLog)};
+  ASSERT_EQ(store->write(last, "last"), Access::kDone);
+  await_sync();
+  fs::remove(log());
+  ASSERT_TRUE(comes_true([&] { return after_power_cut().origin == Origin::kUnwitnessed; }));
+  EXPECT_EQ(restart(), Origin::kKept);
+  EXPECT_EQ(read(last, 4), "last");
+  EXPECT_EQ(store->next_loss(kSpace, 0)->to, last.offset);
+}
+
+TEST_F(Disturbed, AStopIsNotCleanIfTheJournalStillNamesALogThatIsGone) {
+  stop();
+  static std::atomic<bool> is_full;
+  is_full = false;
+  before_sync = [](const fs::path& path) { return !is_full || path.filename() != "journal.new"; };
+  open(Durability::kDisk);
+  is_full = true;
+  fs::remove(log());
+  EXPECT_FALSE(store->stop());
+}
+
+TEST_F(Disturbed, AHostThatCannotMakeALogAnewSaysSo) {
+  fs::create_directories(scratch / "in the way");
+  fs::create_symlink(scratch / "in the way", scratch / "link");
+  fs::rename(scratch / "link", log());
+  ASSERT_TRUE(comes_true([&] { return store->trouble().find("log-0") != Bytes::npos; }));
+  fs::remove(log());
+  write_synced("it has a log");
+  EXPECT_EQ(restart(), Origin::kKept);
+}
+
 TEST_F(Disturbed, ALogThatIsOverwrittenByAnOlderOfTheSameLengthIsALoss) {
   take_copy();
   open(Durability::kDisk);

@@ -43,16 +43,8 @@ Result<> Flusher::save() {
 Result<> Flusher::compact() {
   const bool can_free = must_free_ && clock_now() >= free_after_;
   if (!in_order_) return {};
-  if (journal_->head().end < compact_at_bytes_ && !can_free && !has_mended_logs()) return {};
+  if (journal_->head().end < compact_at_bytes_ && !can_free && !logs_->was_disturbed()) return {};
   return noting_failure(rewrite());
-}
-
-// A start would take such logs for damaged until the journal is new. While they still lack
-// something that is true, and the journal may have the only copy of it.
-bool Flusher::has_mended_logs() const {
-  return logs_->was_disturbed() && std::ranges::all_of(image_.spaces(), [&](const auto& space) {
-           return (truncations_.of(space.first) - space.second.archived).empty();
-         });
 }
 
 Result<> Flusher::stop() {
@@ -68,12 +60,17 @@ Result<> Flusher::complete() {
   TENURE_DISK_TRY(save());
   TENURE_DISK_TRY(save_all());
   logs_->look_for_disturbances();
-  if (has_mended_logs()) TENURE_DISK_TRY(rewrite());
+  if (logs_->was_disturbed()) TENURE_DISK_TRY(rewrite());
   return journal_->set_complete(true);
 }
 
 Result<> Flusher::stop_in_reserve() {
   TENURE_DISK_TRY(check_folder());
+  if (logs_) logs_->look_for_disturbances();
+  if (logs_ && logs_->was_disturbed()) {
+    return fail("a log in {} was deleted or changed, and the journal could not be written anew",
+                site_.dir.string());
+  }
   // Then nothing has been acknowledged that was not synced first.
   if (!witnessed_ || (durability_ == memory::Durability::kDisk && complete_)) return {};
   if (journal_ && journal_->has_failed_sync()) {
@@ -205,7 +202,9 @@ void Flusher::set_in_doubt(std::shared_ptr<const Writes> writes) {
 Result<> Flusher::rewrite() {
   TENURE_DISK_TRY(check_folder());
   // Whatever took the journal may have taken logs, and the new journal must describe what is there.
+  // The old one may have the only copy of their last writes.
   logs_->look_for_disturbances();
+  if (logs_->was_disturbed()) TENURE_DISK_TRY(replay_logs());
   TENURE_DISK_TRY(logs_->stamp());
   Result<Bytes> changes = logs_->sync();
   if (!changes) {

@@ -26,7 +26,8 @@ class Flusher {
   // failed. After an error all that is unsaved is still in the witness, and it can be called again.
   Result<> save();
   // Starts the journal again from a snapshot, if it has grown long, if room can be freed, if a log
-  // that was disturbed has been mended, or if the site's lasting space has unsynced changes.
+  // was disturbed, which a start would take for damage, or if the site's lasting space has unsynced
+  // changes.
   Result<> compact();
   // Saves and syncs everything, and says so in the files. A full disk does not prevent that.
   Result<> stop();

@@ -277,6 +277,10 @@ Result<> LogWriter::stamp() {
   TENURE_DISK_TRY(flush());
   for (auto& [part, log] : logs_) {
     if (log.synced) continue;
+    if (log.file.has_lost_its_name()) {
+      return fail("{} was deleted or replaced by another program, and has not been made anew",
+                  log.file.path().string());
+    }
     ++log.stamp;
     if (!can_be_journalled(part, log.file)) log.journalled = 0;
     TENURE_DISK_TRY(write_label(log));
