@@ -89,6 +89,8 @@ class Environment {
   virtual Instant now() const = 0;
   // now() may run slow in a process that is short of CPU, which heirs' waits must not.
   virtual Instant unslowed() const { return now(); }
+  // Unlike those two it goes on during a step. It only decides where a slice of work ends.
+  virtual Instant stopwatch() const { return now(); }
   // Calls back exactly once, in a later step, unless the caller is gone by then.
   virtual void post(ServerId memory, memory::Verb verb, Lifetime::Watch caller, OnAnswer done) = 0;
   // Likewise for a read of no log, by a way that is open even if the memory is stuck.

@@ -7,6 +7,7 @@ namespace {
 
 // The logs of dozens of groups may arrive in one step.
 constexpr size_t kBytesAtOnce = kBytesInSlice / 4;
+constexpr Duration kLongestAtOnce = kLongestSlice / 4;
 
 class Replay : public std::enable_shared_from_this<Replay> {
  public:
@@ -24,19 +25,22 @@ class Replay : public std::enable_shared_from_this<Replay> {
     for (const Run& run : beyond) bytes_left_ += run.entries.size();
   }
 
-  void start() { bytes_left_ <= kBytesAtOnce ? apply_slice() : await_step(); }
+  void start() { bytes_left_ <= kBytesAtOnce ? apply_slice(kLongestAtOnce) : await_step(); }
 
  private:
   void await_step() {
-    environment_.defer(caller_, [self = shared_from_this()] { self->apply_slice(); });
+    environment_.defer(caller_, [self = shared_from_this()] { self->apply_slice(kLongestSlice); });
   }
 
-  void apply_slice() {
+  void apply_slice(Duration longest) {
+    const Instant end = environment_.stopwatch() + longest;
     const uint64_t enough_work = machine_.work_in_bytes() + kBytesInSlice;
     for (const size_t before = bytes_left_; bytes_left_ > 0;) {
-      if (before - bytes_left_ >= kBytesInSlice || machine_.work_in_bytes() >= enough_work)
-        return await_step();
       if (!apply_entry()) return done_(false);
+      const bool is_enough = before - bytes_left_ >= kBytesInSlice ||
+                             machine_.work_in_bytes() >= enough_work ||
+                             environment_.stopwatch() >= end;
+      if (is_enough && bytes_left_ > 0) return await_step();
     }
     done_(true);
   }

@@ -8,6 +8,8 @@ namespace tenure::consensus {
 
 // So much of a log is applied in a few milliseconds.
 inline constexpr size_t kBytesInSlice = 256 << 10;
+// A slice ends after this long whatever was counted, so a miscount costs time and deposes nobody.
+inline constexpr Duration kLongestSlice = 5ms;
 
 // Gives sound entries to the machine, and keeps the index of the last checkpoint among them.
 // Returns false if they make no sense.

@@ -28,7 +28,8 @@ class ProcessDriver::Parts final : private pod::Observer {
         transport(*this->context),
         observer_(observer),
         posted_at_(layout.groups(), kNever),
-        node_(layout, tuning, self(), random_number(), read_clocks(), transport, *this) {}
+        node_(layout, tuning, self(), random_number(), read_clocks(), transport, *this, clock_now) {
+  }
 
   Result<> listen() {
     return transport.listen()

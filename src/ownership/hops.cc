@@ -13,8 +13,20 @@ std::optional<Value> Hops::value_in(Epoch epoch, uint32_t row) const {
   return std::nullopt;
 }
 
+std::vector<uint32_t> Hops::rows() const {
+  std::vector<uint32_t> rows;
+  for (uint32_t number = 0; number < epochs_.size(); ++number) {
+    for_each(number, [&](uint32_t row, Value) {
+      if (columns_[0][row].failover == number + 1) rows.push_back(row);
+    });
+  }
+  std::ranges::sort(rows);
+  return rows;
+}
+
 void Hops::overlay(uint32_t first, std::span<uint16_t> primaries) const {
-  for (const std::span<const Cell> column : columns_) {
+  for (size_t nth = 0; nth < kMostHops; ++nth) {
+    const std::span column = std::span(columns_[nth]).first(ends_[nth]);
     const size_t end = std::min(column.size(), first + primaries.size());
     for (size_t row = first; row < end; ++row) {
       // Which shards have moved is as good as random, so this has no branch on it.
@@ -27,7 +39,7 @@ void Hops::overlay(uint32_t first, std::span<uint16_t> primaries) const {
 bool Hops::begin(Epoch epoch) {
   if (epochs_.size() == kMostFailovers) return false;
   epochs_.push_back(epoch);
-  extents_.emplace_back();
+  blocks_.emplace_back();
   return true;
 }
 
@@ -37,11 +49,9 @@ void Hops::add(const Rows& settled, uint32_t row, Value value) {
   const auto failover = static_cast<uint16_t>(epochs_.size());
   const auto primary = static_cast<uint16_t>(value.primary);
   count_move(count == 0 ? settled.primaries()[row] : columns_[count - 1][row].primary, primary);
-  std::vector<Cell>& column = columns_[count == 0 ? 0 : 1];
-  column.resize(settled.size());
   ++count_;
-  extents_.back().take_in(row);
-  column[row] = {primary, failover, value.tag != 0};
+  note_block_of(row);
+  column_through(count == 0 ? 0 : 1, row, settled)[row] = {primary, failover, value.tag != 0};
   if (value.tag != 0) tags_[{row, failover}] = value.tag;
 }
 
@@ -49,36 +59,58 @@ void Hops::add_first(const Rows& settled, std::span<const uint32_t> rows,
                      std::span<const uint16_t> takers) {
   if (rows.empty()) return;
   count_ += rows.size();
-  extents_.back().take_in(rows.front());
-  extents_.back().take_in(rows.back());
-  columns_[0].resize(settled.size());
-  const std::span column(columns_[0]);
+  const std::span column = column_through(0, rows.back(), settled);
   const std::span primaries = settled.primaries();
   const auto failover = static_cast<uint16_t>(epochs_.size());
   for (size_t place = 0; place < rows.size(); ++place) {
+    if (place == 0 || rows[place] / kRowsInBlock != rows[place - 1] / kRowsInBlock)
+      note_block_of(rows[place]);
     column[rows[place]] = {takers[place], failover, false};
     count_move(primaries[rows[place]], takers[place]);
   }
 }
 
-void Hops::forget_through(Epoch epoch, const Rows& settled) {
-  Hops old = std::exchange(*this, {});
-  for (uint32_t number = 0; number < old.epochs_.size(); ++number) {
-    if (old.epochs_[number] <= epoch) continue;
-    begin(old.epochs_[number]);
-    old.for_each(number, [&](uint32_t row, Value value) { add(settled, row, value); });
-  }
-  stays_ready_ = old.stays_ready_;
-  if (!stays_ready_ || !columns_[0].empty()) return;
-  columns_[0].swap(old.columns_[0]);
-  columns_[0].clear();
+std::span<Hops::Cell> Hops::column_through(size_t nth, uint32_t row, const Rows& settled) {
+  columns_[nth].resize(settled.size());
+  ends_[nth] = std::max(ends_[nth], row + 1);
+  return columns_[nth];
 }
 
-void Hops::stay_ready(const Rows& settled) {
-  stays_ready_ = true;
-  if (!columns_[0].empty()) return;
-  columns_[0].resize(settled.size());
-  columns_[0].clear();
+void Hops::forget_through(Epoch epoch, const Rows& settled) {
+  std::vector<std::pair<Epoch, std::vector<Assignment>>> later;
+  for (uint32_t number = 0; number < epochs_.size(); ++number) {
+    if (epochs_[number] <= epoch) continue;
+    auto& hops = later.emplace_back(epochs_[number], std::vector<Assignment>()).second;
+    for_each(number, [&](uint32_t row, Value value) { hops.push_back({row, value}); });
+  }
+  clear();
+  for (const auto& [its_epoch, hops] : later) {
+    begin(its_epoch);
+    for (const auto& [row, value] : hops) add(settled, row, value);
+  }
+}
+
+void Hops::clear() {
+  for (size_t nth = 0; nth < kMostHops; ++nth) {
+    const uint32_t end = std::exchange(ends_[nth], 0);
+    for (const auto& blocks : blocks_) {
+      for (const uint32_t block : blocks) {
+        const uint32_t first = std::min(block * kRowsInBlock, end);
+        std::fill_n(columns_[nth].begin() + first, std::min(kRowsInBlock, end - first), Cell());
+      }
+    }
+  }
+  epochs_.clear();
+  blocks_.clear();
+  count_ = 0;
+  tags_.clear();
+  gains_.clear();
+}
+
+void Hops::shrink() {
+  for (size_t nth = 0; nth < kMostHops; ++nth) {
+    if (ends_[nth] == 0) columns_[nth] = std::vector<Cell>();
+  }
 }
 
 uint32_t Hops::tag_of(Cell cell, uint32_t row) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
@@ -13,8 +14,8 @@ namespace tenure::ownership {
 // A table's failovers that have yet to settle. A failover is the moves that one record made in one
 // epoch, and they are numbered in the order of the log. A hop is one shard's part in one.
 //
-// A shard's hops have rising epochs. Each takes four bytes of a column that exists only while some
-// shard has such a hop, so a mass failover touches little fresh memory.
+// A shard's hops have rising epochs. Each takes four bytes of a column that is made once, for the
+// first such hop. After that everything costs by the number of hops, however many rows there are.
 class Hops {
  public:
   static constexpr size_t kMostFailovers = INT16_MAX;
@@ -36,6 +37,8 @@ class Hops {
   // Calls visit(row, value) for each hop of that failover, with rows rising.
   template <typename Visit>
   void for_each(uint32_t number, Visit visit) const;
+  // Those that have any hop, rising.
+  std::vector<uint32_t> rows() const;
   // How many more shards the primary has in force than in the last settled epoch.
   int32_t gain_of(int32_t primary) const {
     const auto slot = static_cast<size_t>(primary) + 1;
@@ -53,9 +56,10 @@ class Hops {
                  std::span<const uint16_t> takers);
   // `settled` has taken in the hops through that epoch.
   void forget_through(Epoch epoch, const Rows& settled);
-  // From now on it keeps touched memory for a first hop of every row, since page faults would take
-  // half of a failover's time.
-  void stay_ready(const Rows& settled);
+  // Makes the column of first hops now, since page faults would take half of a failover's time.
+  void stay_ready(const Rows& settled) { columns_[0].resize(settled.size()); }
+  // Frees the columns that have no hop.
+  void shrink();
 
  private:
   struct Cell {
@@ -64,17 +68,17 @@ class Hops {
     uint16_t has_tag : 1;
   };
   static_assert(kMostHops == 2);
-  // The rows of one failover lie from the first up to the end. A birth's is one row, and there may
-  // be thousands of those in an epoch.
-  struct Extent {
-    uint32_t first = UINT32_MAX;
-    uint32_t end = 0;
-    void take_in(uint32_t row) { *this = {std::min(first, row), std::max(end, row + 1)}; }
-  };
+  static constexpr uint32_t kRowsInBlock = 64;
 
   bool has(size_t nth, uint32_t row) const {
-    return row < columns_[nth].size() && columns_[nth][row].failover != 0;
+    return row < ends_[nth] && columns_[nth][row].failover != 0;
   }
+  // Notes that the newest failover has this row.
+  void note_block_of(uint32_t row) {
+    blocks_.back().insert(blocks_.back().end(), row / kRowsInBlock);
+  }
+  std::span<Cell> column_through(size_t nth, uint32_t row, const Rows& settled);
+  void clear();
   Hop hop_at(size_t nth, uint32_t row) const {
     const Cell cell = columns_[nth][row];
     return {epochs_[cell.failover - 1], value_of(cell, row)};
@@ -92,10 +96,10 @@ class Hops {
   }
 
   std::vector<Epoch> epochs_;
-  std::vector<Extent> extents_;
+  std::vector<absl::btree_set<uint32_t>> blocks_;  // By failover: the blocks that have its rows.
   size_t count_ = 0;
   std::array<std::vector<Cell>, kMostHops> columns_;
-  bool stays_ready_ = false;
+  std::array<uint32_t, kMostHops> ends_{};  // No row from here on has a hop in that column.
   // Only a client's value has a tag. They are by row and Cell::failover.
   absl::flat_hash_map<std::pair<uint32_t, uint16_t>, uint32_t> tags_;
   std::vector<int32_t> gains_;  // By primary + 1.
@@ -103,13 +107,16 @@ class Hops {
 
 template <typename Visit>
 void Hops::for_each(uint32_t number, Visit visit) const {
-  const std::span first(columns_[0]);
-  const std::span second(columns_[1]);
-  for (auto [row, end] = extents_[number]; row < end; ++row) {
-    if (first[row].failover == number + 1) {
-      visit(row, value_of(first[row], row));
-    } else if (row < second.size() && second[row].failover == number + 1) {
-      visit(row, value_of(second[row], row));
+  const std::span first = std::span(columns_[0]).first(ends_[0]);
+  const std::span second = std::span(columns_[1]).first(ends_[1]);
+  for (const uint32_t block : blocks_[number]) {
+    const size_t end = std::min(first.size(), size_t{block + 1} * kRowsInBlock);
+    for (uint32_t row = block * kRowsInBlock; row < end; ++row) {
+      if (first[row].failover == number + 1) {
+        visit(row, value_of(first[row], row));
+      } else if (row < second.size() && second[row].failover == number + 1) {
+        visit(row, value_of(second[row], row));
+      }
     }
   }
 }

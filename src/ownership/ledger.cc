@@ -29,14 +29,13 @@ uint64_t effort_to_copy(const Table& table) {
 std::optional<uint64_t> apply_to(Table& table, ByteView bytes) {
   const std::optional<Change> change = table.parse(bytes);
   if (!change) return std::nullopt;
-  const uint64_t before = table.move_count();
+  const uint64_t moves_before = table.move_count();
   table.apply(*change);
-  const uint64_t moves = table.move_count() - before;
+  const uint64_t moves = table.move_count() - moves_before;
   const auto* seal = std::get_if<Seal>(&*change);
   const uint64_t named = seal ? std::min(moves, seal->changes.size()) : 0;
-  const bool sweeps = seal ? seal->view.has_value() : std::holds_alternative<View>(*change);
   return std::max(bytes.size(), named * kBytesPerValue) + (moves - named) * kBytesPerDerivedMove +
-         (sweeps ? table.size() * kBytesPerRowSwept : 0);
+         table.take_rows_visited() * kBytesPerRowSwept;
 }
 
 // Whatever came before it. A value that was proposed at once may have lost to an earlier one.
@@ -66,7 +65,8 @@ const Table* Ledger::find_early(Epoch epoch) const {
   return found == earlier_.end() ? nullptr : &*found;
 }
 
-bool Ledger::recall(ByteView entries, ByteView beyond, size_t slice) {
+bool Ledger::recall(ByteView entries, ByteView beyond, size_t slice,
+                    const std::function<bool()>& is_time_up) {
   std::optional<Recall> begun = std::exchange(recall_, std::nullopt);
   if (entries.empty()) return true;
   const uint64_t segment = consensus::checksum_in(entries);
@@ -83,7 +83,7 @@ bool Ledger::recall(ByteView entries, ByteView beyond, size_t slice) {
   }
   Table& table = begun->table;
   while (!entries.empty()) {
-    if (work >= slice) {
+    if (work >= slice || (work > 0 && is_time_up && is_time_up())) {
       recall_ = {segment, std::move(table), size - entries.size()};
       return false;
     }
@@ -134,6 +134,7 @@ bool Ledger::apply(ByteView change) {
 void Ledger::apply_after_hole(ByteView change) {
   if (table_.size() == 0) table_ = table_.blank();
   table_.apply_after_hole(change);
+  work_in_bytes_ += table_.take_rows_visited() * kBytesPerRowSwept;
 }
 
 Bytes Ledger::snapshot() const {
@@ -148,6 +149,7 @@ void Ledger::write_off() {
 void Ledger::keep(Table table) {
   if (!table.knows(table.settled()) && table.early_epochs().empty()) return;
   if (earlier_.size() == kEarlierTables) earlier_.pop_back();
+  table.shrink();
   earlier_.push_front(std::move(table));
   TENURE_CHECK(earlier_.size() <= kEarlierTables);
 }

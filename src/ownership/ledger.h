@@ -33,9 +33,10 @@ class Ledger : public consensus::Machine {
   // Keeps the table of these sound entries, which start with a checkpoint. It knows only the epochs
   // that they settle: history that is missing never passes for history in which nothing changed.
   // Of any entries `beyond` a hole it keeps the values that they prove, as if decided early.
-  // False if it has stopped after `slice` bytes, or their worth of work. It goes on if it is given
-  // the same entries next.
-  bool recall(ByteView entries, ByteView beyond = {}, size_t slice = SIZE_MAX);
+  // False if it has stopped after `slice` bytes, or their worth of work, or once time was up.
+  // It goes on if it is given the same entries next.
+  bool recall(ByteView entries, ByteView beyond = {}, size_t slice = SIZE_MAX,
+              const std::function<bool()>& is_time_up = {});
 
   // Its work since this was last asked, roughly in values.
   uint64_t take_effort() { return std::exchange(effort_, 0); }

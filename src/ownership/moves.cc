@@ -50,6 +50,13 @@ inline Assignment Moves::before(uint32_t number) const {
   return {page.indexes[place], {page.primaries[place], page.tags[place]}};
 }
 
+std::vector<uint32_t> Moves::indexes_after(Epoch epoch) const {
+  std::vector<uint32_t> indexes;
+  for (uint32_t number = first_after(epoch); number < count_; ++number)
+    indexes.push_back(before(number).index);
+  return indexes;
+}
+
 Value Moves::undo_from(uint32_t first, uint32_t index, const Rows& now) const {
   if (first == count_) return now[index];
   link_from(first, now.size());

@@ -1,7 +1,6 @@
 #include "ownership/out_of_sync.h"
 
 #include <algorithm>
-#include <array>
 
 #include "base/planted.h"
 #include "base/random.h"
@@ -9,29 +8,20 @@
 namespace tenure::ownership {
 namespace {
 
-// Calls visit(place, index, rest) for each shard whose set the entry at that place changes. All the
-// primaries that have lost a server speak at once, so one pass serves them all.
+// Calls visit(place, index, rest) for each shard whose set the entry at that place changes.
 void for_each_change(const Table& table, std::span<const OutOfSync> record, auto visit) {
-  constexpr uint16_t kNoPlace = UINT16_MAX;
-  std::array<uint16_t, kMaxServers + 1> places{};  // By primary + 1.
-  places.fill(kNoPlace);
-  CopyIndex::Servers is_named;
+  const std::vector<std::vector<uint32_t>> rows = table.rows_named_by(record);
   for (size_t place = 0; place < record.size(); ++place) {
-    places[record[place].primary.value + 1] = place;
-    for (const ServerId server : record[place].servers) is_named[server.value] = true;
-  }
-  for (const auto [index, primary] : table.rows_that_may_have(is_named)) {
-    const uint16_t place = places[primary + 1];
-    if (place == kNoPlace) continue;
     const OutOfSync& entry = record[place];
-    const Candidates::List before = table.candidates_of(index);
-    ServerList rest;
-    for (const ServerId server : before) {
-      if (!std::ranges::binary_search(entry.servers, server)) rest.push_back(server);
+    for (const uint32_t index : rows[place]) {
+      if (table.tenure_began(index) > entry.through && !planted(Bug::kOutOfSyncInOldTenure))
+        continue;
+      ServerList rest;
+      for (const ServerId server : table.candidates_of(index)) {
+        if (!std::ranges::binary_search(entry.servers, server)) rest.push_back(server);
+      }
+      if (!rest.empty()) visit(place, index, std::move(rest));
     }
-    if (rest.empty() || rest.size() == before.size()) continue;
-    if (table.tenure_began(index) <= entry.through || planted(Bug::kOutOfSyncInOldTenure))
-      visit(place, index, std::move(rest));
   }
 }
 

@@ -106,13 +106,19 @@ void Registry::note_death(uint32_t index, Epoch barred_through) {
   const Origin origin = origin_of(index);
   origins_.erase(index);
   set_vacant(index, true);
-  bars_[index] = std::max(this->barred_through(index), barred_through);
+  Epoch& bar = bars_[index];
+  bars_by_end_.erase({bar, index});
+  bar = std::max(bar, barred_through);
+  bars_by_end_.emplace(bar, index);
   if (planted(Bug::kDeathForgetsRequest)) return by_request_.reset();
   remember({origin.request, index, origin.born});
 }
 
 void Registry::lift_bars_through(Epoch settled) {
-  absl::erase_if(bars_, [&](const auto& bar) { return bar.second <= settled; });
+  while (!bars_by_end_.empty() && bars_by_end_.begin()->first <= settled) {
+    bars_.erase(bars_by_end_.begin()->second);
+    bars_by_end_.erase(bars_by_end_.begin());
+  }
 }
 
 void Registry::remember(Outcome outcome) {
@@ -153,6 +159,7 @@ std::optional<Registry> Registry::restored(ByteView bytes, uint32_t rows) {
   for (const uint32_t word : registry.vacant_) registry.vacancies_ += std::popcount(word);
   get_by_index(in, rows, registry.origins_);
   get_by_index(in, rows, registry.bars_);
+  for (const auto& [index, end] : registry.bars_) registry.bars_by_end_.emplace(end, index);
   std::vector<Outcome> past;
   tenure::get(in, past);
   get_numbers_elsewhere(in, past);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <deque>
@@ -81,6 +82,7 @@ class Registry {
   // A Bloom filter of the requests that have left past_. It holds only the words that are not 0.
   absl::btree_map<uint32_t, uint64_t> forgotten_;
   absl::btree_map<uint32_t, Epoch> bars_;
+  absl::btree_set<std::pair<Epoch, uint32_t>> bars_by_end_;  // The same, the other way round.
   // It is made at the first look-up, so neither a takeover nor a client's table pays for it.
   mutable std::optional<absl::flat_hash_map<uint64_t, Outcome>> by_request_;
 };

@@ -45,6 +45,15 @@ void Rows::give(Epoch epoch, std::span<const uint32_t> indexes,
   }
 }
 
+void Rows::renew(std::span<const ServerId> servers, Epoch epoch, std::vector<uint32_t> spared) {
+  for (const uint32_t index : spared) set_began(index, began(index));
+  spared_ = std::move(spared);
+  for (const ServerId server : servers) {
+    if (server.value >= renewed_.size()) renewed_.resize(server.value + 1);
+    renewed_[server.value] = epoch;
+  }
+}
+
 // Neighbours are counted in separate lanes, or a run of one primary would wait for each increment.
 bool Rows::count_held() {
   constexpr size_t kLanes = 4;
@@ -74,6 +83,13 @@ using ownership::put_column;
 using ownership::Rows;
 
 void Codec<Rows>::put(Bytes& out, const Rows& rows) {
+  if (!rows.renewed_.empty()) {
+    Rows plain = rows;
+    plain.renewed_.clear();
+    for (uint32_t index = 0; index < rows.size(); ++index)
+      plain.set_began(index, rows.began(index));
+    return put(out, plain);
+  }
   put_varint(out, rows.size());
   // One more than each, so that a row without a primary does not widen its block.
   ownership::put_packed(out, rows.size(), [column = rows.primaries()](size_t index) {

@@ -61,14 +61,22 @@ class Rows {
   }
 
   Epoch began(uint32_t index) const {
-    return Epoch(began_[index] | (began_high_.empty() ? 0 : uint64_t{began_high_[index]} << 32));
+    const Epoch own(began_[index] | (began_high_.empty() ? 0 : uint64_t{began_high_[index]} << 32));
+    if (renewed_.empty() || primaries_[index] >= renewed_.size()) return own;
+    const Epoch renewed = renewed_[primaries_[index]];
+    return renewed > own && !std::ranges::binary_search(spared_, index) ? renewed : own;
   }
+  // The epoch is no earlier than any renewal.
   void set_began(uint32_t index, Epoch epoch) {
     began_[index] = static_cast<uint32_t>(epoch.value);
     if (epoch.value >> 32 == 0 && began_high_.empty()) return;
     began_high_.resize(size());
     began_high_[index] = epoch.value >> 32;
   }
+
+  // Every tenure of these servers begins anew, at no cost for each. Only the `spared` rows, which
+  // rise, keep theirs. Each of those must be spared by every later call until its tenure has ended.
+  void renew(std::span<const ServerId> servers, Epoch epoch, std::vector<uint32_t> spared);
 
   bool is_untagged(uint32_t index) const {
     return (untagged_[index / kFlagsInWord] >> index % kFlagsInWord & 1) != 0;
@@ -96,6 +104,8 @@ class Rows {
   std::vector<uint32_t> began_high_;  // Empty until an epoch needs more than 32 bits.
   std::vector<uint32_t> untagged_;    // A bit for each row.
   std::vector<uint32_t> held_{0};     // By primary + 1.
+  std::vector<Epoch> renewed_;        // By primary. It outranks an earlier epoch in the column.
+  std::vector<uint32_t> spared_;
 };
 
 class Rows::Iterator {

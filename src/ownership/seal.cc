@@ -165,6 +165,8 @@ class Draft {
       std::ranges::sort(seal_.changes, {}, &Assignment::index);
     }
     if (loads_.has_orphans(servers_.lives)) seal_.view = view();
+    // Every reader of the log passes over the rows for a view, and an orphan may wait for days.
+    if (seal_.view && !table_.may_place_orphans(seal_)) seal_.view.reset();
     return std::move(seal_);
   }
 

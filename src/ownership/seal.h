@@ -15,10 +15,11 @@ struct SealInput {
 };
 
 // For each shard that is still open, it names the first proposal for a live primary; otherwise its
-// move home; otherwise a taker, if its primary is drained or no longer a candidate. If any shard is
-// then an orphan, it has a view. It records the runs of the servers that hold nothing yet.
+// move home; otherwise a taker, if its primary is drained or no longer a candidate. If an orphan
+// can then be moved, it has a view. It records the runs of the servers that hold nothing yet.
 //
-// It costs by what it names, unless a drained server or one that is no candidate holds a shard.
+// It costs by what it names, unless a shard is an orphan, or is held by a drained server or one
+// that is no candidate.
 Seal make_seal(const Table& table, const SealInput& input);
 
 // For an epoch that gets no seal of its own: each shard's first proposal that names a live primary.

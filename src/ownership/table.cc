@@ -12,7 +12,6 @@ namespace {
 
 // A seal's changes lie far apart, so the rows of later ones are fetched meanwhile.
 constexpr size_t kChangesAhead = 8;
-constexpr uint8_t kSeveralRuns = 2;
 
 bool are_of_servers(std::span<const ServerIncarnation> incarnations) {
   return std::ranges::all_of(incarnations,
@@ -36,12 +35,6 @@ std::vector<Move> Table::moves_in(Epoch epoch) const {
   return moves;
 }
 
-std::span<const uint32_t> Table::renewals_in(Epoch epoch) const {
-  TENURE_CHECK(knows(epoch));
-  const auto found = renewals_.find(epoch);
-  return found == renewals_.end() ? std::span<const uint32_t>() : found->second;
-}
-
 Epoch Table::first_news_from(Epoch epoch) const {
   TENURE_CHECK(knows(epoch));
   const auto renewal = renewals_.lower_bound(epoch);
@@ -55,6 +48,11 @@ void Table::forget_moves() {
   refused_.forget_before(settled_);
   set_news_.forget_through(settled_);
   restored_at_ = settled_;
+}
+
+void Table::shrink() {
+  hops_.shrink();
+  copy_index_.clear();
 }
 
 std::optional<Value> Table::early_value(Epoch epoch, uint32_t index) const {
@@ -110,12 +108,6 @@ bool Table::is_new_incarnation(ServerId server, std::span<const uint32_t> incarn
     return server.value < all.size() ? all[server.value] : 0;
   };
   return of(incarnations) != 0 && of(incarnations) != of(incarnations_);
-}
-
-uint8_t Table::daemon_runs_of(int32_t primary) const {
-  if (primary == kNoPrimary) return 0;
-  if (!daemon_runs_) return kSeveralRuns;
-  return std::cmp_less(primary, daemon_runs_->size()) ? (*daemon_runs_)[primary] : 0;
 }
 
 std::vector<Value> Table::values_ahead(uint32_t index) const {
@@ -214,11 +206,6 @@ std::optional<Change> Table::parse(ByteView bytes) const {
 }
 
 void Table::apply(const Change& change) {
-  if (std::holds_alternative<View>(change) || std::holds_alternative<Seal>(change)) {
-    copy_index_.forget_primaries();
-  } else if (!std::holds_alternative<std::vector<OutOfSync>>(change)) {
-    copy_index_ = {};
-  }
   std::visit(Overloaded{[&](const Seal& seal) { settle(seal); },
                         [&](const View& view) { take_view(view); },
                         [&](const std::vector<Early>& earlies) { decide_early(earlies); },
@@ -269,13 +256,13 @@ void Table::apply_after_hole(ByteView bytes) {
   }
   is_decision_ = false;
   restored_at_ = settled_;
+  renewals_.clear();
 }
 
-bool Table::has_shard_in_doubt() const {
-  for (uint32_t index = 0; last_loss_ && index < size(); ++index) {
-    if (is_in_doubt(index)) return true;
-  }
-  return false;
+uint32_t Table::first_in_doubt() const {
+  uint32_t index = beyond_doubt_;
+  while (last_loss_ && index < size() && !is_in_doubt(index)) ++index;
+  return index;
 }
 
 void Table::settle(const Seal& seal) {
@@ -293,11 +280,12 @@ void Table::settle(const Seal& seal) {
   for (const uint32_t index : seal.untagged) rows_.set_untagged(index, true);
   if (seal.view) place_orphans(seal);
   early_.erase(early_.begin(), early_.upper_bound(seal.epoch));
+  const bool has_marks = !ended_.empty() || !overruled_.empty();
+  const std::vector<uint32_t> hopped = has_marks ? hops_.rows() : std::vector<uint32_t>();
   hops_.forget_through(seal.epoch, rows_);
+  rows_visited_ += hops_.count();
   renew(seal);
-  const auto is_over = [&](const auto& mark) { return tenure_began(mark.first) != mark.second; };
-  absl::erase_if(ended_, is_over);
-  absl::erase_if(overruled_, is_over);
+  if (has_marks) forget_past_tenures(seal, hopped);
   settled_ = seal.epoch;
   is_decision_ = true;
   review_outsiders();
@@ -318,31 +306,18 @@ void Table::settle_early(Epoch epoch) {
   }
 }
 
-void Table::renew(const Seal& seal) {
-  const auto give_anew = [&](uint32_t index) {
-    if (tenure_began(index) >= seal.epoch) return;
-    rows_.set_began(index, seal.epoch);
-    renewals_[seal.epoch].push_back(index);
-  };
-  std::ranges::for_each(seal.renewed, give_anew);
-  for (const ServerId server : seal.new_runs) {
-    if (!daemon_runs_ || server.value >= kMaxServers) continue;
-    if (server.value >= daemon_runs_->size()) daemon_runs_->resize(server.value + 1);
-    if (uint8_t& runs = (*daemon_runs_)[server.value]; runs < kSeveralRuns) ++runs;
-  }
-  for (uint32_t index = 0; !seal.new_runs.empty() && index < size(); ++index) {
-    if (std::ranges::binary_search(seal.new_runs, ServerId(rows_[index].primary))) give_anew(index);
-  }
-  for (auto next = renewals_.upper_bound(settled_); next != renewals_.end(); ++next)
-    std::ranges::sort(next->second);
-}
-
 void Table::set(Epoch epoch, uint32_t index, Value value) {
   const Value from = rows_[index];
   if (from == value) return;
   if (from.primary != value.primary && rows_.began(index) < epoch) rows_.set_began(index, epoch);
   moves_.add(epoch, index, from);
   rows_.put(index, value);
+  if (from.primary != value.primary) copy_index_.note(index);
+}
+
+void Table::add_hop(uint32_t index, Value value) {
+  hops_.add(rows_, index, value);
+  copy_index_.note(index);
 }
 
 void Table::decide_early(const std::vector<Early>& earlies) {
@@ -362,7 +337,7 @@ void Table::fail_over(const Failovers& failovers) {
     TENURE_CHECK(epoch > settled_ && has_begun);
     for (const auto& [index, value] : moves) {
       if (in_force(index).epoch >= epoch) continue;
-      hops_.add(rows_, index, early_value(epoch, index).value_or(value));
+      add_hop(index, early_value(epoch, index).value_or(value));
     }
   }
   record(failovers.incarnations);
@@ -378,9 +353,11 @@ void Table::record(std::span<const ServerIncarnation> incarnations) {
 void Table::change_sets(const std::vector<NewSet>& sets, bool are_out_of_sync) {
   for (const auto& [index, servers] : sets) {
     chosen_.put_set(index, chosen_.version_of(index) + 1, servers, candidates_of(index));
-    may_name_outsiders_ |= names_outsider(index);
+    look_for_outsider(index);
     end_doubt(index);
-    if (!are_out_of_sync) note_set(index);
+    if (are_out_of_sync) continue;
+    note_set(index);
+    copy_index_.note(index);
   }
 }
 
@@ -417,6 +394,7 @@ void Table::end_doubts(const EndedDoubts& ended) {
     doubt_ended_[index] = true;
     note_set(index);
   }
+  beyond_doubt_ = first_in_doubt();
   // The operator has answered for the whole group, so shards that are added later are new.
   if (!has_shard_in_doubt()) withholds_all_ = false;
 }
@@ -431,11 +409,13 @@ void Table::change_lists(const NewLists& lists) {
     if (is_change) overrule_if_added(index, lists.lists.at(place));
     chosen_.put_list(index, lists.ticket, lists.lists.at(place), is_change);
     note_set(index);
-    may_name_outsiders_ |= names_outsider(index);
+    look_for_outsider(index);
+    if (index < size()) copy_index_.note(index);
   }
 }
 
 void Table::evict(ServerId server) {
+  rows_visited_ += chosen_.size();
   for (uint32_t index = 0; index < chosen_.size(); ++index) {
     if (would_evict(index, server)) evict(index, server);
   }
@@ -449,7 +429,7 @@ void Table::evict(uint32_t index, ServerId server) {
   if (rest.empty() || rest.size() == before.size()) return;
   chosen_.put_set(index, chosen_.version_of(index) + 1, rest, before);
   note_set(index);
-  may_name_outsiders_ |= names_outsider(index);
+  look_for_outsider(index);
 }
 
 void Table::write_off(Epoch through, bool withholds_all) {
@@ -466,10 +446,11 @@ void Table::write_off(Epoch through, bool withholds_all) {
   restored_at_ = settled_;
   early_.clear();
   hops_ = {};
-  copy_index_ = {};
+  copy_index_.clear();
   ended_.clear();
   overruled_.clear();
   doubt_ended_.clear();
+  beyond_doubt_ = 0;
 }
 
 bool Table::are_shards(std::span<const uint32_t> indexes) const {

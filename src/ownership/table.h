@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <algorithm>
 #include <map>
@@ -29,7 +30,7 @@ class Table {
   // With as many shards as the group was formatted with.
   explicit Table(uint32_t shards, GroupDraw draw = {})
       : first_shards_(shards), draw_(std::move(draw)) {
-    grow({shards});
+    rows_.grow(shards);
   }
 
   uint32_t first_shards() const { return first_shards_; }
@@ -68,12 +69,22 @@ class Table {
   // What all such look-ups have cost so far. Each undoes every later move of its shard.
   uint64_t moves_undone() const { return moves_.undone(); }
   // The shards that were given anew to the primary that they had in the epoch before, rising.
-  std::span<const uint32_t> renewals_in(Epoch epoch) const;
-  // The first from this one on that has a move, a renewal or news of sets, or has not settled.
+  std::vector<uint32_t> renewals_in(Epoch epoch) const;
+  // Whether some are due to a new run of a storage daemon. It then takes a pass to find them.
+  bool has_new_runs_in(Epoch epoch) const;
+  // The first from this one on that may have a move, a renewal or news of sets, or has not settled.
   Epoch first_news_from(Epoch epoch) const;
   // From now on it knows only the epochs that are still to settle.
   void forget_moves();
   void stay_ready_for_views() { hops_.stay_ready(rows_); }
+  // Frees what only serves to apply further changes.
+  void shrink();
+  // How many rows its changes have looked at since this was last asked, beside those that they name
+  // or move. Whatever a change does for more rows than those must be counted here, or a short log
+  // could take any time to replay. The test ReplayCost holds every kind of change to that.
+  uint64_t take_rows_visited() {
+    return std::exchange(rows_visited_, 0) + copy_index_.take_rows_visited();
+  }
 
   // Of an instance that has not settled: whatever was decided, whether or not it is in force.
   std::optional<Value> early_value(Epoch epoch, uint32_t index) const;
@@ -127,6 +138,8 @@ class Table {
   uint8_t daemon_runs_of(int32_t primary) const;
   // Whether the view, as the next record, would move any shard. It looks no further than the first.
   bool would_fail_over(const View& view) const;
+  // False only if the seal, as the next record, would do the same without its view.
+  bool may_place_orphans(const Seal& seal) const;
   // All that a Rule reads of a shard.
   Row row_at(uint32_t index) const;
   Shard shard_at(uint32_t index) const;
@@ -145,13 +158,13 @@ class Table {
   // unless the row is vacant.
   Candidates::List candidates_of(uint32_t index) const;
   bool allows(Assignment assignment) const;
-  // Among them are all whose candidates have one of these servers. Unlike any other look-up, it is
-  // only for the thread that applies changes.
-  std::span<const CopyIndex::Entry> rows_that_may_have(const CopyIndex::Servers& servers) const {
-    return copy_index_.rows_with(servers, *this);
+  // As CopyIndex::rows_of(). Unlike any other look-up, it is only for the thread that applies
+  // changes.
+  std::vector<std::vector<uint32_t>> rows_named_by(std::span<const OutOfSync> entries) const {
+    return copy_index_.rows_of(entries, *this);
   }
   // False if every value that is in force, or decided ahead, is known to name a candidate.
-  bool may_name_outsiders() const { return may_name_outsiders_; }
+  bool may_name_outsiders() const { return !with_outsiders_.empty(); }
   const CandidateStore& chosen() const { return chosen_; }
   // It leaves out what an OutOfSync does, since only a primary asks for that.
   const SetNews& set_news() const { return set_news_; }
@@ -172,7 +185,7 @@ class Table {
     return last_loss_ && (index >= doubt_ended_.size() || !doubt_ended_[index]) &&
            !is_vacant(index);
   }
-  bool has_shard_in_doubt() const;
+  bool has_shard_in_doubt() const { return last_loss_ && first_in_doubt() < size(); }
 
   // A loss leaves shards without primaries, since any of their candidates may have been dropped.
   // The pod gives such a shard none until a client that knows of the loss has proposed one, or the
@@ -212,10 +225,19 @@ class Table {
 
  private:
   class Pass;
+  // The renewals of one epoch. Those of a new run are worked out only for somebody who asks.
+  struct Renewals {
+    std::vector<uint32_t> indexes;
+    std::vector<ServerId> new_runs;  // Also every shard of these, but for the spared. Both rise.
+    std::vector<uint32_t> spared;
+  };
 
   InForce last_decided(Epoch epoch, uint32_t index) const;
   bool names_outsider(uint32_t index) const;
+  void look_for_outsider(uint32_t index);
   void review_outsiders();
+  uint32_t first_in_doubt() const;
+  void add_hop(uint32_t index, Value value);
   void grow(Growth growth);
   void take_births(const Births& births);
   void take_deaths(const Deaths& deaths);
@@ -230,6 +252,9 @@ class Table {
   void settle_early(Epoch epoch);
   void place_orphans(const Seal& seal);
   void renew(const Seal& seal);
+  void begin_runs(const Seal& seal);
+  // `hopped` are the rows that had hops before the seal.
+  void forget_past_tenures(const Seal& seal, std::span<const uint32_t> hopped);
   void decide_early(const std::vector<Early>& earlies);
   void fail_over(const Failovers& failovers);
   void take_view(const View& view);
@@ -262,9 +287,10 @@ class Table {
   std::optional<Loss> last_loss_;
   CandidateStore chosen_;
   mutable CopyIndex copy_index_;
-  bool may_name_outsiders_ = false;
+  absl::btree_set<uint32_t> with_outsiders_;  // Some of them may no longer name one.
   Roster roster_;
   std::vector<uint8_t> doubt_ended_;
+  uint32_t beyond_doubt_ = 0;  // No row before this one is in doubt.
   bool withholds_all_ = false;
   uint64_t old_map_version_ = 0;
   Refused refused_;
@@ -279,8 +305,9 @@ class Table {
 
   Epoch restored_at_;
   Moves moves_;
-  std::map<Epoch, std::vector<uint32_t>> renewals_;
+  std::map<Epoch, Renewals> renewals_;
   SetNews set_news_;
+  uint64_t rows_visited_ = 0;
 };
 
 template <typename Visit>

@@ -19,7 +19,10 @@ void Table::grow(Growth growth) {
   const uint32_t first = announced();
   for (uint32_t index = first; index < std::min(growth.shards, size()); ++index) {
     if (!chosen_.has_set(index)) registry_.set_vacant(index, false);
+    copy_index_.note(index);
   }
+  rows_visited_ += growth.shards - first;
+  beyond_doubt_ = std::min(beyond_doubt_, first);
   rows_.grow(std::max(growth.shards, size()));
   unannounced_ = size() - growth.shards;
   for (uint32_t index = first; growth.is_beyond_doubt && index < growth.shards; ++index)
@@ -43,7 +46,7 @@ bool Table::fits(const Deaths& deaths) const {
 void Table::take_births(const Births& births) {
   std::vector<Assignment> values;
   for (const auto& [index, request, servers, primary] : births) {
-    for (uint32_t gap = size(); gap <= index; ++gap, ++unannounced_)
+    for (uint32_t gap = size(); gap <= index; ++gap, ++unannounced_, ++rows_visited_)
       registry_.set_vacant(gap, gap < index);
     rows_.grow(std::max(size(), index + 1));
     begin_set(index, servers);
@@ -67,6 +70,7 @@ void Table::take_deaths(const Deaths& deaths) {
 // The version goes on rising, so no request for an earlier shard's candidates fits this one's.
 void Table::begin_set(uint32_t index, std::span<const ServerId> servers) {
   chosen_.begin_set(index, servers);
+  copy_index_.note(index);
   end_doubt(index);
 }
 
@@ -77,7 +81,7 @@ void Table::put_in_force(std::vector<Assignment> values) {
   for (const Assignment value : values) {
     const Epoch epoch = next_epoch(value);
     if (std::exchange(begun, epoch) != epoch && !hops_.begin(epoch)) return;
-    hops_.add(rows_, value.index, value.value);
+    add_hop(value.index, value.value);
     ended_.erase(value.index);
   }
 }

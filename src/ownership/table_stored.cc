@@ -90,7 +90,6 @@ bool Table::restore(Snapshot snapshot) {
     const auto& [version, servers] = snapshot.old_sets[index];
     if (version > 0) chosen_.put_set(index, version, servers, draw_.of(index));
   }
-  may_name_outsiders_ = !chosen_.empty();
   doubt_ended_ = std::move(snapshot.doubt_ended);
   withholds_all_ = snapshot.withholds_all;
   daemon_runs_ = std::move(snapshot.daemon_runs);
@@ -98,6 +97,7 @@ bool Table::restore(Snapshot snapshot) {
   fail_over(snapshot.failovers);
   for (const uint32_t index : snapshot.ended) ended_[index] = tenure_began(index);
   for (const uint32_t index : snapshot.overruled) overruled_[index] = tenure_began(index);
+  for (uint32_t index = 0; index < chosen_.size(); ++index) look_for_outsider(index);
   old_map_version_ = snapshot.old_map_version;
   roster_ = std::move(snapshot.roster);
   refused_.add(snapshot.refusals);

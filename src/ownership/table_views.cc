@@ -39,6 +39,19 @@ std::span<uint32_t> keep_if(std::span<uint32_t> rows, std::span<uint16_t> takers
   return rows.first(kept);
 }
 
+// The orphans to which a seal's view gives another primary, or none. It finds their takers too.
+std::span<uint32_t> those_that_move(const Table& table, const View& view, Sweep& sweep,
+                                    std::span<uint32_t> orphans, std::span<uint16_t> takers) {
+  if (view.fills_vacancies) {
+    sweep.find_takers(orphans, /*only_sure=*/false, takers);
+  } else {
+    std::ranges::fill(takers, Rows::kNone);
+  }
+  const std::span primaries = table.values().primaries();
+  return keep_if(orphans, takers,
+                 [&](uint32_t row, uint16_t taker) { return taker != primaries[row]; });
+}
+
 }  // namespace
 
 // One view's way through a table, which it does not change.
@@ -171,11 +184,15 @@ bool Table::names_outsider(uint32_t index) const {
          (!early_.empty() && std::ranges::any_of(values_ahead(index), is_outsider));
 }
 
+void Table::look_for_outsider(uint32_t index) {
+  if (names_outsider(index)) with_outsiders_.insert(index);
+}
+
+// It stops at the first that is left, since all that matters is whether there is one.
 void Table::review_outsiders() {
-  if (!std::exchange(may_name_outsiders_, false)) return;
-  for (uint32_t index = 0; index < chosen_.size() && !may_name_outsiders_; ++index) {
-    may_name_outsiders_ = names_outsider(index);
-  }
+  with_outsiders_.erase(with_outsiders_.begin(),
+                        std::find_if(with_outsiders_.begin(), with_outsiders_.end(),
+                                     [this](uint32_t index) { return names_outsider(index); }));
 }
 
 bool Table::has_ended_tenure(int32_t primary) const {
@@ -205,6 +222,7 @@ bool Table::would_fail_over(const View& view) const {
 // Its failovers are numbered by rising epoch. The usual orphans' epoch is the lowest there can be.
 void Table::take_view(const View& view) {
   Pass pass(*this, view);
+  rows_visited_ += size();
   std::optional<Epoch> newest;
   const auto begin = [&](Epoch epoch) {
     if (newest != epoch && hops_.begin(epoch)) newest = epoch;
@@ -215,12 +233,13 @@ void Table::take_view(const View& view) {
     const Pass::Block block = pass.block_at(first);
     if (!block.rows.empty() && begin(settled_ + 1))
       hops_.add_first(rows_, block.rows, block.takers);
+    copy_index_.note(block.rows);
     others.insert(others.end(), block.others.begin(), block.others.end());
   }
   std::ranges::stable_sort(others, {}, [](const auto& other) { return other.second.epoch; });
   for (const auto& [index, row] : others) {
     if (!row.is_ended && begin(row.epoch)) {
-      hops_.add(rows_, index, row.value);
+      add_hop(index, row.value);
       ended_.erase(index);
     } else if (!planted(Bug::kWaitingTenureGoesOn)) {
       ended_[index] = tenure_began(index);
@@ -229,8 +248,30 @@ void Table::take_view(const View& view) {
   for (const auto [server, run] : view.runs) record({{{server, run}}});
 }
 
+bool Table::may_place_orphans(const Seal& seal) const {
+  const View& view = *seal.view;
+  bool has_new_orphan = false;
+  for_each_early(seal.epoch - 1, [&](Epoch, uint32_t index, Value value) {
+    has_new_orphan |= view.of(value.primary).is_gone && !is_vacant(index);
+  });
+  if (has_new_orphan) return true;
+
+  Sweep sweep(view, chosen_, draw_);
+  std::array<uint16_t, Sweep::kRowsInBlock> takers{};
+  const auto is_open = [&](uint32_t row) {
+    return in_force(row).epoch < seal.epoch && !is_left_alone(*this, row);
+  };
+  for (uint32_t first = 0; first < size(); first += Sweep::kRowsInBlock) {
+    const std::span<uint32_t> rows = without_vacant(*this, sweep.concerned(rows_, nullptr, first));
+    if (std::ranges::any_of(those_that_move(*this, view, sweep, rows, takers), is_open))
+      return true;
+  }
+  return false;
+}
+
 // The rows hold all else that the seal decides.
 void Table::place_orphans(const Seal& seal) {
+  rows_visited_ += size();
   std::vector<bool> is_decided(size());
   for (const Assignment& change : seal.changes) is_decided[change.index] = true;
   const auto at_once = early_.find(seal.epoch);
@@ -251,14 +292,7 @@ void Table::place_orphans(const Seal& seal) {
     // of only those that would move: after a mass fault most rows have no primary, and get none.
     if (may_any_stay && sweep.may_deal())
       rows = {rows.begin(), std::remove_if(rows.begin(), rows.end(), stays)};
-    if (seal.view->fills_vacancies) {
-      sweep.find_takers(rows, /*only_sure=*/false, takers);
-    } else {
-      takers.fill(Rows::kNone);
-    }
-    const std::span primaries = rows_.primaries();
-    rows = keep_if(rows, takers,
-                   [&](uint32_t row, uint16_t taker) { return taker != primaries[row]; });
+    rows = those_that_move(*this, *seal.view, sweep, rows, takers);
     if (may_any_stay && !sweep.may_deal())
       rows = keep_if(rows, takers, [&](uint32_t row, uint16_t) { return !stays(row); });
     give(seal.epoch, rows, takers);
@@ -280,7 +314,7 @@ void Table::settle_failover(uint32_t number) {
       return;
     }
     // A tenure that begins with the same primary need not show in any value.
-    if (taker == primaries[index]) renewals_[epoch].push_back(index);
+    if (taker == primaries[index]) renewals_[epoch].indexes.push_back(index);
     if (!planted(Bug::kHopKeepsToken)) rows_.set_began(index, epoch);
     rows_.set_untagged(index, false);
     set(epoch, index, value);
@@ -292,6 +326,7 @@ void Table::give(Epoch epoch, std::span<const uint32_t> indexes,
                  std::span<const uint16_t> primaries) {
   moves_.add(epoch, indexes, rows_);
   rows_.give(epoch, indexes, primaries);
+  copy_index_.note(indexes);
 }
 
 }  // namespace tenure::ownership

@@ -7,13 +7,14 @@
 namespace tenure::pod {
 
 Node::Parts::Parts(const Layout& first_layout, const Tuning& given_tuning, ServerId self,
-                   uint64_t seed, Now now, Network& network, Observer& observer)
+                   uint64_t seed, Now now, Network& network, Observer& observer,
+                   Stopwatch stopwatch)
     : layout(first_layout),
       tuning(given_tuning),
       network(network),
       observer(observer),
       clock(Pace(tuning), host_clocks, consensus::majority_of(layout.shape().replicas), now),
-      context{layout, tuning, clock, self, seed} {}
+      context{layout, tuning, clock, self, seed, stopwatch} {}
 
 void Node::Parts::begin_step(Now now) {
   const Pulser::Outlook outlook = pulser.begin_step(now.instant);

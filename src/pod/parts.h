@@ -20,7 +20,7 @@ namespace tenure::pod {
 // turns in a step.
 struct Node::Parts {
   Parts(const Layout& layout, const Tuning& tuning, ServerId self, uint64_t seed, Now now,
-        Network& network, Observer& observer);
+        Network& network, Observer& observer, Stopwatch stopwatch);
 
   void begin_step(Now now);
   Instant end_step();

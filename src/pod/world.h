@@ -33,6 +33,11 @@ class Network {
   virtual void probe(ServerId /*process*/) {}
 };
 
+// Reads a clock in the middle of a step. It only decides where long work is cut into slices.
+using Stopwatch = Instant (*)();
+// In a simulation a step takes no time.
+inline Instant stopped_watch() { return {}; }
+
 using tenure::Event;
 
 // For logs, metrics and addresses. It has no effect on the protocol.

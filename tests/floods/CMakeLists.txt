@@ -12,3 +12,4 @@ target_link_libraries(tenure_counted PUBLIC tenure_sim)
 
 set(PARTS_floods 4)
 tenure_tests(floods tenure_allocator tenure_counted tenure_messages)
+target_link_options(floods_test PRIVATE LINKER:--wrap=memset,--wrap=memcpy,--wrap=memmove)

@@ -10,11 +10,6 @@
 
 namespace tenure::sim {
 
-uint64_t blocks_run = 0;
-
-// NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming)
-extern "C" void __sanitizer_cov_trace_pc() { ++blocks_run; }
-
 namespace {
 
 // As in docs/deploy.md.

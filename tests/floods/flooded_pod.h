@@ -4,12 +4,11 @@
 
 #include <gtest/gtest.h>
 
+#include "floods/steps.h"
 #include "lab/sim/pod.h"
 
 namespace tenure::sim {
 
-// Basic blocks that have run in src/pod and src/ownership. Each takes a nanosecond or so.
-extern uint64_t blocks_run;
 // A process is dead after 56 ms, at the shortest timeout that is shipped. The worst steps, which
 // are takeovers, take three quarters of this. Those about lists take half, at twice the time a
 // block.

@@ -154,6 +154,14 @@ TEST(Ledger, TakesALongSegmentASliceAtATime) {
   EXPECT_TRUE(ledger.find(Epoch(1000)));
 }
 
+TEST(Ledger, EndsASliceWhenTimeIsUpYetGetsOn) {
+  const Bytes log = log_of(Table(1), {Seal{Epoch(1)}, Seal{Epoch(2)}, Seal{Epoch(3)}});
+  Ledger ledger(1, {});
+  const auto recall_slice = [&] { return ledger.recall(log, {}, SIZE_MAX, [] { return true; }); };
+  EXPECT_FALSE(recall_slice() || recall_slice() || recall_slice());
+  EXPECT_TRUE(recall_slice() && ledger.find(Epoch(3)));
+}
+
 TEST(Ledger, ATakeoverKeepsOnlyRecentMovesAndRecallsTheRest) {
   constexpr uint32_t kShards = 100;
   Ledger ledger(kShards, {});

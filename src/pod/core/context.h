@@ -3,6 +3,7 @@
 #include "base/random.h"
 #include "pod/core/clock.h"
 #include "pod/layout.h"
+#include "pod/world.h"
 
 namespace tenure::pod {
 
@@ -21,6 +22,7 @@ struct Context {
   const Clock& clock;
   const ServerId self;
   const uint64_t seed;
+  const Stopwatch stopwatch = stopped_watch;
   const CellId home = layout.cell_of(self);
   const uint32_t incarnation = std::max<uint32_t>(mix(seed), 1);  // Of this run of the process.
   const Pace pace{tuning};

@@ -56,7 +56,9 @@ ownership::Seal Assigner::seal(Epoch epoch, Proposals proposals) {
   // Whoever waits for a drain takes a seal by its map for the end of it.
   if (!hand_overs_.holds_up_drain()) sealed_by_map_ = context_.layout.map().version;
   effort_ += context_.layout.servers() + seal.changes.size();
-  if (seal.view || table_.may_name_outsiders()) effort_ += table_.size();
+  const bool has_orphans =
+      seal.view || table_.held_in_force(ownership::kNoPrimary) > table_.registry().vacancies();
+  if (has_orphans || table_.may_name_outsiders()) effort_ += table_.size();
   return seal;
 }
 

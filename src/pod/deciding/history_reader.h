@@ -43,6 +43,7 @@ class HistoryReader {
   uint64_t& effort_;
   const Respond respond_;
   std::deque<Incoming> waiting_;
+  std::optional<Epoch> recalling_;  // The ledger has been given part of its segment.
   Instant reading_since_ = kNever;
   Instant put_off_until_ = kNever;
 };

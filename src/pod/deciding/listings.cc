@@ -11,8 +11,9 @@ namespace {
 // A shorter run of epochs without news is soon gone through one by one.
 constexpr uint64_t kLeastEpochsToSkip = 1024;
 constexpr size_t kEnoughEntriesInPage = 1 << 15;
+constexpr size_t kRowsSearchedPerEntry = 16;
 
-// Each of these three returns the number of shards that it has listed.
+// Each of these three returns its effort, which is about the number of shards that it has listed.
 size_t list_whole(const ownership::Table& table, Epoch epoch, PageWriter& page) {
   const uint32_t shards = table.values().size();
   const bool is_last = epoch == table.settled();
@@ -24,7 +25,7 @@ size_t list_whole(const ownership::Table& table, Epoch epoch, PageWriter& page) 
 }
 
 size_t list_changes(const ownership::Table& table, Epoch epoch, PageWriter& page) {
-  const std::span<const uint32_t> renewals = table.renewals_in(epoch);
+  const std::vector<uint32_t> renewals = table.renewals_in(epoch);
   const bool has_shares = page.has_shares();
   table.for_each_move_in(epoch, [&](uint32_t index, ownership::Value from, ownership::Value to) {
     if (from.primary == to.primary) {
@@ -39,7 +40,8 @@ size_t list_changes(const ownership::Table& table, Epoch epoch, PageWriter& page
     const ownership::Value value = table.value_in(epoch, index);
     page.add(value.primary, index, value, true);
   }
-  return table.move_count_in(epoch) + renewals.size();
+  const size_t searched = table.has_new_runs_in(epoch) ? table.size() / kRowsSearchedPerEntry : 0;
+  return table.move_count_in(epoch) + std::max(renewals.size(), searched);
 }
 
 // It concerns the primary of each of the shard's instances from the last settled one on.

@@ -103,6 +103,7 @@ class GroupState : public consensus::Environment {
   const consensus::Settings& settings() const override { return settings_; }
   Instant now() const override { return context_.now(); }
   Instant unslowed() const override { return context_.clock.unslowed(); }
+  Instant stopwatch() const override { return context_.stopwatch(); }
   void post(ServerId memory, memory::Verb verb, Lifetime::Watch caller, OnAnswer done) override;
   void peek(ServerId memory, memory::Read read, Lifetime::Watch caller, OnAnswer done) override;
   void defer(Lifetime::Watch caller, std::function<void()> work) override;
