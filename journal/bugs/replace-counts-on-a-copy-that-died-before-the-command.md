@@ -9,7 +9,7 @@
 **Fix.** A check begins with a roll call (`src/pod/map/roll_call.h`). Each cell reads its board afresh, and a process or a memory counts only once it has been heard later than that cell's first answer.
 
 No check can cover a copy that dies after it was heard. However long a command waits, and whatever it sees the other copy do, that copy can die in the moment between the last sign of it and the erasure of the disk.
-That is one more fault in a set that the operator has chosen to shorten. A removal looks again just before it ends, by the failure detector. A storage daemon that hangs on a live server still counts until its `ttl_ms` is over, but its disk is there.
+That is one more fault in a set that the operator has chosen to shorten. A removal looks again just before it ends, by the failure detector. Storage daemons [came later](replace-counts-on-a-daemon-that-hung-before-the-command.md).
 
 **Not chosen.** Probes are datagrams, which may be blocked. A leader's own news of other cells may be 21 timeouts old in a calm pod.
 

@@ -206,8 +206,8 @@ std::string_view advice_on(v1::SetCandidatesResponse::Verdict verdict) {
   return ": a value that was decided at once for a coming epoch names a server that the list "
          "leaves out. Such a value is final, so put that server on the list, or repeat this once "
          "the epoch has come, within 64 ticks. Or else the list is too long, adds a server that is "
-         "removed or awaits its swap, or has only servers that are leaving: see `tenure server "
-         "list`, and name others";
+         "removed or awaits its swap, or has only servers that are leaving or drained: see "
+         "`tenure server list`, and name others or undrain one";
 }
 
 // A shard in doubt that has no set has just taken the list, which may have raised its version.

@@ -116,7 +116,8 @@ Evictions find_evictions(const Table& table, ServerId server) {
   return found;
 }
 
-Result<> check_new_copies(const Roster& roster, std::span<const ServerId> servers) {
+Result<> check_new_copies(const Roster& roster, std::span<const ServerId> servers,
+                          std::span<const Life> lives) {
   for (const ServerId id : servers) {
     if (!roster.stays(id))
       return fail("server {} is leaving or removed. Name other candidates", id);
@@ -126,13 +127,19 @@ Result<> check_new_copies(const Roster& roster, std::span<const ServerId> server
         "candidates, or wait until that machine has started",
         id);
   }
-  const auto is_in_service = [&](ServerId id) { return roster.is_in_service(id); };
-  if (servers.empty() || std::ranges::any_of(servers, is_in_service)) return {};
+  std::optional<ServerId> drained;
+  for (const ServerId id : servers) {
+    if (!roster.is_in_service(id)) {
+      drained = drained.value_or(id);
+    } else if (lives.empty() || life_of(lives, id) != Life::kDead) {
+      return {};
+    }
+  }
+  if (!drained) return {};
   return fail(
-      "every candidate is drained or down, and may be stopped at any moment. Name one that serves, "
-      "or "
-      "undrain server {}",
-      servers.front());
+      "every candidate is drained or down, and may be stopped at any moment. Name one that "
+      "serves, or undrain server {}",
+      *drained);
 }
 
 }  // namespace tenure::ownership

@@ -62,7 +62,9 @@ Tally find_merged_zones(const Table& table, const Labels& before, const Labels& 
 // empty if none is needed.
 Evictions find_evictions(const Table& table, ServerId server);
 
-// Whether an operator may give a shard these servers as its only copies.
-Result<> check_new_copies(const Roster& roster, std::span<const ServerId> servers);
+// Whether an operator may give a shard these servers as its only copies. One that is dead by
+// `lives` does not make up for one that is drained.
+Result<> check_new_copies(const Roster& roster, std::span<const ServerId> servers,
+                          std::span<const Life> lives = {});
 
 }  // namespace tenure::ownership

@@ -27,6 +27,13 @@ std::optional<SetVerdict> verdict_by_roster(const Roster& roster, bool is_by_pri
     if (roster.is_removed(id) || (roster.of(id).awaits_swap && !planted(Bug::kSetGainsReplaced)))
       return SetVerdict::kRefused;
   }
+  const auto has_one_in_service = [&](const ServerList& set) {
+    return set.empty() ||
+           std::ranges::any_of(set, std::bind_front(&Roster::is_in_service, &roster));
+  };
+  // Another operator has been told that those may be stopped. A primary only reports what is so.
+  if (!is_by_primary && has_one_in_service(before) && !has_one_in_service(after))
+    return SetVerdict::kRefused;
   const auto has_one_that_stays = [&](const ServerList& set) {
     return set.empty() || std::ranges::any_of(set, std::bind_front(&Roster::stays, &roster));
   };

@@ -107,7 +107,8 @@ std::optional<ServerId> substitute_in(const ServerList& set, const Table& table,
 
 // The set that a shard would be born with in that row, or why it cannot be.
 tl::expected<ServerList, ShardVerdict> first_set(const Table& table, const ShardRequest& request,
-                                                 uint32_t index, const Labels* zones) {
+                                                 uint32_t index, const Labels* zones,
+                                                 std::span<const Life> lives) {
   const auto refuse = [&](std::string reason, Said kind = Said::kRefused) {
     return tl::unexpected(ShardVerdict{kind, request.index, std::move(reason)});
   };
@@ -147,7 +148,8 @@ tl::expected<ServerList, ShardVerdict> first_set(const Table& table, const Shard
                       zones->of(set.front()).zone));
     }
   }
-  if (auto fit = check_new_copies(table.roster(), set); !fit) return refuse(std::move(fit.error()));
+  if (auto fit = check_new_copies(table.roster(), set, lives); !fit)
+    return refuse(std::move(fit.error()));
   if (set.size() <= longest_list(index)) return set;
   return refuse(
       fmt::format("name at most {} candidates, since its group is so large", longest_list(index)));
@@ -155,7 +157,7 @@ tl::expected<ServerList, ShardVerdict> first_set(const Table& table, const Shard
 
 // Even a refusal is said only once the log holds it, since another try may be on its way.
 std::optional<ShardVerdict> verdict_on_creation(const Table& table, const ShardRequest& request,
-                                                const Labels* zones) {
+                                                const Labels* zones, std::span<const Life> lives) {
   const auto outcome = table.registry().outcome_of(request.id);
   if (!outcome) {
     if (!table.registry().may_have_forgotten(request.id)) return std::nullopt;
@@ -164,8 +166,8 @@ std::optional<ShardVerdict> verdict_on_creation(const Table& table, const ShardR
     return ShardVerdict{Said::kRefused, request.index, kForgottenReason};
   }
   if (outcome->born == Epoch() && !outcome->elsewhere) {
-    const auto set = first_set(table, request,
-                               request.index ? *request.index : first_free_from(table, 0), zones);
+    const auto set = first_set(
+        table, request, request.index ? *request.index : first_free_from(table, 0), zones, lives);
     if (!set && !request.elsewhere) return set.error();
     return ShardVerdict{Said::kRefused, request.index,
                         "an earlier try with this request id was refused. Use another id"};
@@ -213,11 +215,11 @@ bool ShardRequest::is_sound() const {
 }
 
 std::optional<ShardVerdict> verdict_on(const Table& table, const ShardRequest& request,
-                                       const Labels* zones) {
+                                       const Labels* zones, std::span<const Life> lives) {
   using enum ShardRequest::Kind;
   if (!table.is_decision())
     return ShardVerdict{.reason = "its group has yet to settle an epoch. Repeat this"};
-  if (request.kind == kCreate) return verdict_on_creation(table, request, zones);
+  if (request.kind == kCreate) return verdict_on_creation(table, request, zones, lives);
   if (request.kind == kDelete) return verdict_on_deletion(table, *request.index, request.born);
   return ShardVerdict{Said::kDecided, request.index};
 }
@@ -227,6 +229,7 @@ Turnover::Turnover(const Table& table, const Servers& servers, const Labels* zon
     : table_(table),
       view_(view_for_births(table, servers)),
       zones_(zones),
+      lives_(servers.lives),
       barred_through_(barred_through) {}
 
 bool Turnover::take(const ShardRequest& request) {
@@ -246,7 +249,7 @@ bool Turnover::take_creation(const ShardRequest& request) {
     while (births_.contains(free_from_ = first_free_from(table_, free_from_))) ++free_from_;
   }
   const uint32_t index = request.index.value_or(free_from_);
-  const auto set = first_set(table_, request, index, zones_);
+  const auto set = first_set(table_, request, index, zones_, lives_);
   if (!set) {
     refused_.emplace(request.id, std::nullopt);
     return true;

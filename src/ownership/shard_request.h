@@ -42,9 +42,9 @@ struct ShardVerdict {
 };
 
 // Empty if the request needs a record first, which a Turnover makes. `zones` is null unless the pod
-// has enough to bear the loss of one.
+// has enough to bear the loss of one. `lives` bear only on the reason that a refusal gives.
 std::optional<ShardVerdict> verdict_on(const Table& table, const ShardRequest& request,
-                                       const Labels* zones);
+                                       const Labels* zones, std::span<const Life> lives = {});
 
 // The next Births and the next Deaths in the making. Only one of them may be written, and then
 // every request is judged again. The table must not change meanwhile.
@@ -66,6 +66,7 @@ class Turnover {
   const View view_;
   Rule rule_{view_};
   const Labels* const zones_;
+  const std::vector<Life> lives_;
   const Epoch barred_through_;
   absl::btree_map<uint32_t, Birth> births_;
   absl::btree_set<RequestId> granted_;

@@ -79,36 +79,38 @@ CellState* Node::Parts::cell_state_in(CellId cell) {
 }
 
 void Node::Parts::deliver(const Path& from, Item item) {
-  std::visit(Overloaded{[&](Round& round) {
-                          map_cache.hear_of(round.map_version, from.to);
-                          rounds.take(from.to, std::move(round));
-                        },
-                        [&](Query& query) {
-                          take({from, std::move(query)});
-                        },
-                        [&](Response& response) {
-                          watermarks.take(response.watermark);
-                          router.on_response(from, std::move(response));
-                        },
-                        [&](WatermarkRequest& request) { watermarks.take(from.to, request); },
-                        [&](WatermarkNews& news) { watermarks.take(from.to, news); },
-                        [&](ReleaseAsk& ask) { releases.take(ask); },
-                        [&](Referral& referral) { router.on_referral(from, referral); },
-                        [&](Subscription& subscription) {
-                          fanout_cache.take(from, std::move(subscription));
-                        },
-                        [&](Delivery& delivery) {
-                          subscriptions.note_delivery(from.to, delivery.line);
-                          feeds.take(std::move(delivery));
-                        },
-                        [&](RelayedOp& relayed_op) { relays.take(from, std::move(relayed_op)); },
-                        [&](RelayedOpDone& done) { relays.take(std::move(done)); },
-                        [&](ProbeReply& reply) {
-                          if (!from.via) take(from.to, reply);
-                        },
-                        [&](MapStatus& seen) { reconciler.stand_in().take(std::move(seen)); },
-                        [&](MapNews& news) { map_cache.take(from, news); }, [](Forwarded&) {}},
-             item);
+  std::visit(
+      Overloaded{
+          [&](Round& round) {
+            map_cache.hear_of(round.map_version, from.to);
+            rounds.take(from.to, std::move(round));
+          },
+          [&](Query& query) {
+            take({from, std::move(query)});
+          },
+          [&](Response& response) {
+            watermarks.take(response.watermark);
+            router.on_response(from, std::move(response));
+          },
+          [&](WatermarkRequest& request) { watermarks.take(from.to, request); },
+          [&](WatermarkNews& news) { watermarks.take(from.to, news); },
+          [&](ReleaseAsk& ask) { releases.take(ask); },
+          [&](DaemonQuery& query) { answer(query, from, daemons.last_call(), context, batcher); },
+          [&](DaemonHearing& hearing) { reconciler.take(from.to, hearing); },
+          [&](Referral& referral) { router.on_referral(from, referral); },
+          [&](Subscription& subscription) { fanout_cache.take(from, std::move(subscription)); },
+          [&](Delivery& delivery) {
+            subscriptions.note_delivery(from.to, delivery.line);
+            feeds.take(std::move(delivery));
+          },
+          [&](RelayedOp& relayed_op) { relays.take(from, std::move(relayed_op)); },
+          [&](RelayedOpDone& done) { relays.take(std::move(done)); },
+          [&](ProbeReply& reply) {
+            if (!from.via) take(from.to, reply);
+          },
+          [&](MapStatus& seen) { reconciler.stand_in().take(std::move(seen)); },
+          [&](MapNews& news) { map_cache.take(from, news); }, [](Forwarded&) {}},
+      item);
 }
 
 void Node::Parts::take(ServerId from, const ProbeReply& reply) {

@@ -83,6 +83,14 @@ struct PodMap {
     friend bool operator==(const DrainOwner&, const DrainOwner&) = default;
     TENURE_FIELDS(server, name)
   };
+  // A checked drain that the groups have yet to confirm. Nobody has been told that it holds.
+  struct NewDrain {
+    ServerId server;
+    uint64_t since = 0;      // A version of the map.
+    bool is_forced = false;  // The server stays drained, whatever the groups say.
+    friend bool operator==(const NewDrain&, const NewDrain&) = default;
+    TENURE_FIELDS(server, since, is_forced)
+  };
 
   uint64_t version = 0;
   uint32_t shards = 0;  // As announced to callers. Each group's log grows to its share.
@@ -108,10 +116,11 @@ struct PodMap {
   std::vector<DrainOwner> drain_owners;
   // Each server's last machine that came without its copies of shards.
   std::vector<Machine> blank_machines;
+  std::vector<NewDrain> new_drains;
   friend bool operator==(const PodMap&, const PodMap&) = default;
   TENURE_FIELDS(version, shards, servers, groups, map_replicas, old_lists, format, stamps, swaps,
                 machines, unused, leaving_alive, moved_in, has_lists, drains, restart, labels,
-                drain_owners, blank_machines)
+                drain_owners, blank_machines, new_drains)
 
   bool may_belong_to(PodId pod) const { return stamps.pod == PodId() || stamps.pod == pod; }
   bool is_copying_old_lists() const { return !old_lists.empty() && !has_lists; }

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "ownership/shard_request.h"
 #include "pod/map_records.h"
 #include "pod/shapes.h"
 
@@ -117,6 +118,40 @@ TEST_F(RulingsTest, AListThatASetOutranksIsNotDecided) {
   EXPECT_EQ(list(1, {kY}), kDecided);
   const ListsRequest followed{{1, {{0, {kY, other}}}}, /*is_recorded=*/true};
   EXPECT_EQ(settle([&] { return rulings.judge(followed); }), kDecided);
+}
+
+TEST_F(RulingsTest, NoShardIsCreatedOnOnlyDrainedAndDeadServers) {
+  using enum ownership::ShardVerdict::Kind;
+  const auto create = [&](uint64_t id) {
+    const ownership::ShardRequest request{.kind = ownership::ShardRequest::Kind::kCreate,
+                                          .id = ownership::RequestId(id),
+                                          .servers = {kX, kY}};
+    ownership::Turnover turnover(table, {.lives = table.roster().apply_to(lives)}, nullptr, {});
+    EXPECT_TRUE(turnover.take(request));
+    apply(turnover.births() ? *turnover.births() : *turnover.deaths());
+    return ownership::verdict_on(table, request, nullptr, lives).value();
+  };
+  lives[kY.value] = Life::kDead;
+  stand({{kX, Standing::kDrained}});
+  const ownership::ShardVerdict refused = create(1);
+  EXPECT_EQ(refused.kind, kRefused);
+  EXPECT_THAT(refused.reason, testing::HasSubstr("undrain server 1"));
+  stand({});
+  EXPECT_EQ(create(2).kind, kDecided);
+}
+
+TEST_F(RulingsTest, AShardInDoubtGainsNoBlankMachineByAList) {
+  stand({});
+  ASSERT_EQ(list(1, {kY}), kDecided);
+  PodMap map = layout.map();
+  map.blank_machines = {{kX, 2}};
+  const Layout replaced = layout.with(map).value();
+  const auto judge = [&] {
+    return Rulings(replaced, GroupId(0), table).judge(ListsRequest{{2, {{0, {kX, kY}}}}});
+  };
+  EXPECT_TRUE(std::holds_alternative<ownership::Change>(judge()));
+  table.write_off(Epoch(100), true);
+  EXPECT_EQ(settle(judge), kRefused);
 }
 
 TEST_F(RulingsTest, AListGainsNoServerThatIsBeingReplaced) {

@@ -2,6 +2,7 @@
 
 import shutil
 import subprocess
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import tenure_pb2 as pb
 from local_pod import SLOW_TO_SUSPECT, TENURE, eventually, tenure
@@ -32,6 +33,28 @@ def test_a_drain_waits_for_no_candidate_whose_storage_daemon_is_gone(make_pod):
     keep(pod, 7, [3, 4])
     pod.move([7], primary=3)
     assert "1 shards stay" in server(pod, "drain", 3, "--force", "--wait", 30).stdout
+
+
+def test_a_check_waits_for_daemons_that_call_seldom(make_pod):
+    pod = make_pod(keepalive="true", **SLOW_TO_SUSPECT)
+
+    def call_as_daemons():
+        for id in pod.servers:
+            request = pb.KeepAliveRequest(server=id, life=1, ttl_ms=60_000)
+            next(pod.call("KeepAlive", iter([request]), via=id))
+
+    def may_stop(timeout):
+        return pod.call("Change", pb.ChangeRequest(ok_to_stop=dict(servers=[3])), timeout=timeout)
+
+    call_as_daemons()
+    pod.becomes_whole()
+    keep(pod, 7, [3, 4])
+    call_as_daemons()
+    with ThreadPoolExecutor() as pool:
+        answer = pool.submit(may_stop, 120)
+        assert not wait([answer], timeout=8).done, "no daemon has called since"
+        call_as_daemons()
+        assert answer.result().verdict == pb.ChangeResponse.DECIDED, answer.result().reason
 
 
 def test_a_replacement_takes_a_last_copy_only_by_force_and_leaves_the_other_sets(make_pod):

@@ -50,6 +50,53 @@ TEST_F(SlowDetector, NorOnAVoteThatDid) {
   expect_refusals({pod::Replace{members[2]}, checked_drain({members[2]})}, silence_two, "majority");
 }
 
+TEST_F(SlowDetector, NorOnACopyWhoseDaemonDid) {
+  plan_.tuning.keepalive = true;
+  const auto hang_y = [&] {
+    ASSERT_EQ(set({x_, y_}), SetVerdict::kDecided);
+    pod().daemon(y_).stop(Trouble::kDaemonsHang);
+    run_for(5ms);
+  };
+  expect_refusals({pod::Replace{x_}, pod::Remove{{x_}}, checked_drain({x_}), ok_to_stop({x_})},
+                  hang_y, "no copy in sync");
+  pod().daemon(y_).undo(Trouble::kDaemonsHang);
+  run_for(3s);
+  EXPECT_EQ(decide(0, pod::Replace{x_}).verdict, kDecided);
+}
+
+// The rival is tried at every moment of the drain.
+TEST_F(Drains, NoRivalLeavesAShardOnlyTheCopyThatIsBeingDrained) {
+  const auto reset = [&] {
+    ASSERT_EQ(decide(1, pod::Drain{{x_}, false}).verdict, kDecided);
+    ASSERT_EQ(decide(0, pod::Reshard{0, {{kShard, {y_, x_}}}}).verdict, kDecided);
+    harness().run_until(harness().epoch() + 3, 0ns);
+  };
+  std::map<pod::Changed::Verdict, int> drains;
+  for (Duration delay = 0ms; delay < 150ms; delay += 1ms) {
+    reset();
+    const auto drain = ask(1, checked_drain({x_}));
+    run_for(delay);
+    const pod::Changed list = decide(0, pod::Reshard{0, {{kShard, {x_}}}});
+    ASSERT_TRUE(run_until([&] { return drain->has_value(); }));
+    const bool is_drained = map().standing_of(x_) == pod::Standing::kDrained;
+    ASSERT_EQ(drain->value().verdict == kDecided, is_drained) << delay / 1ms;
+    ASSERT_NE(list.verdict == kDecided, is_drained) << delay / 1ms;
+    ASSERT_EQ(simulation_->auditor.sets.candidates_of(kShard).size(), is_drained ? 2 : 1);
+    ++drains[drain->value().verdict];
+  }
+  EXPECT_GT(drains[kDecided], 0);
+  EXPECT_GT(drains[kRefused], 0);
+}
+
+TEST_F(Drains, AForcedSetHasACopyThatIsNotDrained) {
+  ASSERT_EQ(set({y_, x_}), SetVerdict::kDecided);
+  ASSERT_EQ(decide(0, checked_drain({x_})).verdict, kDecided);
+  EXPECT_EQ(set({x_}), SetVerdict::kRefused);
+  ASSERT_EQ(decide(0, pod::Drain{{x_}, false}).verdict, kDecided);
+  run_for(1s);
+  EXPECT_EQ(set({x_}), SetVerdict::kDecided);
+}
+
 TEST_F(LastCopies, AServerThatKeepsItsDataStaysInItsSets) {
   ASSERT_EQ(set({x_, y_}), SetVerdict::kDecided);
   pod().process(y_).crash();

@@ -89,7 +89,8 @@ struct DepartureRequest {
   std::optional<ServerId> replaced;  // In place of `removed`.
   bool force = false;                // Even if the server that is replaced has a last copy.
   std::vector<ServerId> unheard;     // Since the operator asked, so their copies do not count.
-  TENURE_FIELDS(map_version, removed, replaced, force, unheard)
+  std::vector<ServerId> drained;     // In place of `removed`.
+  TENURE_FIELDS(map_version, removed, replaced, force, unheard, drained)
 };
 
 struct Ruling {
@@ -262,9 +263,24 @@ struct ProbeReply {
   TENURE_FIELDS(sign)
 };
 
+// Only a server's own process knows when its storage daemon last called. See RollCall.
+struct DaemonQuery {
+  uint64_t id = 0;
+  bool is_signal = false;  // The answer goes back the same way.
+  TENURE_FIELDS(id, is_signal)
+};
+
+struct DaemonHearing {
+  uint64_t id = 0;
+  uint32_t witness = 0;  // These three are as in ServerStatus::Hearing.
+  Duration now{};
+  Duration daemon{};
+  TENURE_FIELDS(id, witness, now, daemon)
+};
+
 using Item = std::variant<Round, Query, Response, Forwarded, Referral, RelayedOp, RelayedOpDone,
                           MapNews, Subscription, Delivery, MapStatus, WatermarkRequest,
-                          WatermarkNews, ProbeReply, ReleaseAsk>;
+                          WatermarkNews, ProbeReply, ReleaseAsk, DaemonQuery, DaemonHearing>;
 
 // How to reach a process.
 struct Path {

@@ -20,8 +20,9 @@ const Labels* zones_to_heed(const Layout& layout) {
 
 std::optional<ownership::ShardVerdict> shard_verdict(const Layout& layout,
                                                      const ownership::Table& table,
-                                                     const Incoming& incoming) {
-  return verdict_on(table, shard_request_in(incoming), zones_to_heed(layout));
+                                                     const Incoming& incoming,
+                                                     std::span<const Life> lives = {}) {
+  return verdict_on(table, shard_request_in(incoming), zones_to_heed(layout), lives);
 }
 
 }  // namespace
@@ -35,7 +36,7 @@ void RequestQueue::sort_shard_request(Incoming incoming) {
 }
 
 void RequestQueue::answer_shard_request(Incoming incoming) {
-  auto verdict = shard_verdict(context_.layout, table_, incoming);
+  auto verdict = shard_verdict(context_.layout, table_, incoming, eligibility_.view().lives);
   if (!verdict) return sort(std::move(incoming));
   ShardAnswer answer{*std::move(verdict), table_.size()};
   if (const std::optional<uint32_t> index = answer.verdict.index) {

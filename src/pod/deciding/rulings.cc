@@ -51,6 +51,12 @@ Judgement Rulings::judge(const ListsRequest& request) const {
     if (!table_.chosen().takes_list(index, ticket)) continue;
     if (const auto fit = check_new_copies(table_.roster(), lists.at(place)); !fit)
       return refusal("the list of shard {} came too late ({})", shard, fit.error());
+    if (const auto blank = blank_machine_among(lists.at(place), index)) {
+      return refusal(
+          "shard {} is in doubt after a loss, and server {} has been given a blank machine, which "
+          "only `tenure shards --force` or a forced SetCandidates adds",
+          shard, *blank);
+    }
     // A value that was decided at once is final, so its server will be named whatever the list
     // says.
     for (const auto [primary, tag] :
@@ -68,10 +74,31 @@ Judgement Rulings::judge(const ListsRequest& request) const {
   return record;
 }
 
+// After a loss an operator repeats lists, which may be from before a replacement.
+std::optional<ServerId> Rulings::blank_machine_among(std::span<const ServerId> list,
+                                                     uint32_t index) const {
+  if (!layout_.shape().keeps_sets || index >= table_.size() || !table_.is_in_doubt(index))
+    return std::nullopt;
+  for (const auto [server, machine] : layout_.map().blank_machines) {
+    if (std::ranges::count(list, server) &&
+        !std::ranges::count(table_.candidates_of(index), server))
+      return server;
+  }
+  return std::nullopt;
+}
+
 Judgement Rulings::judge(const DepartureRequest& request, std::span<const Life> lives) const {
   TENURE_CHECK(request.map_version <= table_.roster().map_version);
   const std::vector<Life> counted = lives_without(in_service(lives), request.unheard);
+  if (!request.drained.empty()) return judge_drain(request, counted);
   return request.replaced ? judge_replacement(request, counted) : judge_removal(request, counted);
+}
+
+// A copy that is only doubtful has answered the drain's roll call, and so it counts.
+Ruling Rulings::judge_drain(const DepartureRequest& request, std::span<const Life> lives) const {
+  const ownership::Tally stranded = find_last_copies(table_, lives, request.drained).stranded;
+  if (stranded.count == 0) return {Ruling::Verdict::kDecided};
+  return refusal("shard {} has just lost its other copies", stranded.first);
 }
 
 // The next roster ends a retirement, so one counts only for the very map that the request names.

@@ -10,6 +10,17 @@ namespace {
 constexpr ptrdiff_t kMostEndedDrains = 64;
 constexpr size_t kLongestOwner = 100;
 
+void forget_check(PodMap& map, ServerId server) {
+  const auto is_its = [&](const auto& entry) { return entry.server == server; };
+  std::erase_if(map.drain_owners, is_its);
+  std::erase_if(map.new_drains, is_its);
+  for (PodMap::Drain& drain : map.drains) drain.is_checked &= !is_its(drain);
+}
+
+auto find_new_drain(auto& map, ServerId server) {
+  return std::ranges::find(map.new_drains, server, &PodMap::NewDrain::server);
+}
+
 }  // namespace
 
 Result<> check_owner(const PodMap& map, const Drain& drain) {
@@ -32,8 +43,7 @@ Result<> check_owner(const PodMap& map, const Drain& drain) {
 void note_drain(PodMap& map, const Drain& drain, ServerId server) {
   using Entry = PodMap::Drain;
   const bool begins = drain.drained && map.standing_of(server) != Standing::kDrained;
-  if (!drain.drained)
-    std::erase_if(map.drain_owners, [&](const auto& owner) { return owner.server == server; });
+  if (!drain.drained) forget_check(map, server);
   if (begins || (drain.drained && drain.keep && !map.last_drain_of(server))) {
     std::erase_if(map.drains, [&](const Entry& entry) { return entry.server == server; });
     const auto is_over = [&](const Entry& entry) {
@@ -49,15 +59,54 @@ void note_drain(PodMap& map, const Drain& drain, ServerId server) {
   const WallTime until = drain.keep > 0ns ? drain.at + *drain.keep : WallTime();
   if (drain.drained) {
     if (drain.keep) entry->kept_until = until;
-    if (drain.check != Drain::Check::kFirst) return;
-    entry->is_checked = true;
+    const auto unconfirmed = find_new_drain(map, server);
+    if (drain.check != Drain::Check::kFirst) {
+      if (unconfirmed != map.new_drains.end()) unconfirmed->is_forced = true;
+      return;
+    }
+    if (!std::exchange(entry->is_checked, true))
+      map.new_drains.push_back({server, map.version + 1, !begins});
     if (!std::ranges::count(map.drain_owners, server, &PodMap::DrainOwner::server))
       map.drain_owners.push_back({server, drain.owner});
     return;
   }
   if (map.standing_of(server) == Standing::kDrained) entry->ended = drain.at;
-  entry->is_checked = false;
   entry->kept_until = std::min(entry->kept_until, until);
+}
+
+std::vector<ServerId> unconfirmed_in(const PodMap& map, const Drain& drain) {
+  if (drain.check != Drain::Check::kFirst) return {};
+  std::vector<ServerId> servers = drain.servers;
+  std::erase_if(servers,
+                [&](ServerId id) { return find_new_drain(map, id) == map.new_drains.end(); });
+  return servers;
+}
+
+Result<PodMap> with_drain_confirmed(PodMap map, std::span<const ServerId> servers,
+                                    uint64_t ruled_on) {
+  for (const ServerId id : servers) {
+    const auto drain = find_new_drain(map, id);
+    const bool is_new = drain != map.new_drains.end();
+    if (!map.has_checked_drain(id) || (is_new && drain->since > ruled_on))
+      return fail("another call has ended the drain of server {} meanwhile", id);
+    if (is_new) map.new_drains.erase(drain);
+  }
+  return map;
+}
+
+PodMap with_drain_called_off(PodMap map, std::span<const ServerId> servers, uint64_t ruled_on,
+                             WallTime now) {
+  for (const ServerId id : servers) {
+    const auto drain = find_new_drain(map, id);
+    if (drain == map.new_drains.end() || drain->since > ruled_on) continue;
+    if (drain->is_forced || map.standing_of(id) != Standing::kDrained) {
+      forget_check(map, id);
+    } else {
+      note_drain(map, {.drained = false, .at = now}, id);
+      map.servers[id.value].standing = Standing::kServing;
+    }
+  }
+  return map;
 }
 
 }  // namespace tenure::pod

@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "base/planted.h"
 #include "pod/map/changes.h"
+#include "pod/map/drains.h"
 #include "pod/map/goals.h"
 #include "pod/map/resharding.h"
 #include "pod/map/sparing.h"
@@ -54,6 +55,11 @@ const Relabel* checked_zones_in(const Change& change, const Layout& layout) {
 bool needs_status(const Change& change, const Layout& layout) {
   return !withdrawal_in(change).servers.empty() || std::holds_alternative<Add>(change) ||
          checked_zones_in(change, layout);
+}
+
+bool counts_on_copies(const Change& change) {
+  const auto* replace = std::get_if<Replace>(&change);
+  return !replace || !(replace->force || replace->keeps_data);
 }
 
 // Empty for a change that takes no server away.
@@ -108,7 +114,7 @@ void Reconciler::look_at(const Pending& pending) {
                         .calls_roll = !taken.empty()};
   if (const Relabel* relabel = checked_zones_in(change, context_.layout))
     request.labels = labels_after(context_.layout.map(), *relabel);
-  std::vector<ServerId> unheard = pending->roll_call.unheard_processes(context_.layout.servers());
+  std::vector<ServerId> unheard = pending->roll_call.unheard_copies(context_.layout.servers());
   if (pending->has_called_roll) {
     request.going = taken;
     std::ranges::set_union(pending->out_of_service, unheard, std::back_inserter(request.uncounted));
@@ -117,10 +123,13 @@ void Reconciler::look_at(const Pending& pending) {
     if (!taken.empty()) {
       RollCall& roll_call = pending->roll_call;
       roll_call.note(status);
+      if (context_.tuning.keepalive && counts_on_copies(pending->call.change))
+        await_daemons(*pending, status);
       const bool is_late = context_.now() >= pending->judge_by;
       const bool is_complete = is_late || !roll_call.awaits_any(status, membership_);
+      const std::vector<ServerId> unheard_now = roll_call.unheard_copies(status.servers.size());
       const bool has_news =
-          !is_late && unheard != roll_call.unheard_processes(status.servers.size());
+          is_late ? !std::ranges::includes(unheard, unheard_now) : unheard != unheard_now;
       if (!std::exchange(pending->has_called_roll, is_complete) || !is_complete || has_news)
         return to_look_at_.push_back(pending);
       for (GroupStatus& group : status.groups) roll_call.strike_unheard(group, taken);
@@ -129,6 +138,26 @@ void Reconciler::look_at(const Pending& pending) {
     awaits_better_status(*pending) ? to_look_at_.push_back(pending) : begin(pending);
   };
   if (!splitter_.status(call_ids_.next(), seen, request)) to_look_at_.push_back(pending);
+}
+
+// A daemon may call only a few times a minute, so that wait does not use up the time for judging.
+void Reconciler::await_daemons(PendingChange& pending, const PodStatus& status) {
+  std::vector<ServerId> uncounted = withdrawal_in(pending.call.change).servers;
+  std::ranges::copy(pending.out_of_service, std::back_inserter(uncounted));
+  pending.roll_call.ask_daemons(mix(context_.incarnation) + pending.id.value, status, uncounted,
+                                context_, batcher_);
+  const Instant now = context_.clock.monotonic();
+  const Duration waited = now - pending.call.arrival->at;
+  if (pending.roll_call.daemons_yet_to_call(status).empty() || pending.is_cancelled ||
+      waited > kMostTtl || now + context_.tuning.patience * 2 >= pending.call.deadline) {
+    return;
+  }
+  pending.judge_by = context_.now() + context_.tuning.patience;
+  pending.look_after = context_.now() + std::min(waited / 4, context_.pace.between_reviews());
+}
+
+void Reconciler::take(ServerId from, const DaemonHearing& hearing) {
+  for (const auto& [id, pending] : pending_) pending->roll_call.note(from, hearing);
 }
 
 // A group that is just changing its leader is no reason to refuse, so it is given a while. So is
@@ -286,10 +315,21 @@ void Reconciler::conclude(const Pending& pending, Changed changed) {
   if (std::holds_alternative<Replace>(change) && !pending->is_out_of_sets) {
     return evict(pending, std::move(changed));
   }
+  if (const auto* drain = std::get_if<Drain>(&change)) {
+    std::vector<ServerId> servers = unconfirmed_in(*decode<PodMap>(changed.map), *drain);
+    if (!servers.empty()) return confirm_drain(pending, changed.map_version, std::move(servers));
+  }
   finish(pending, std::move(changed));
 }
 
 void Reconciler::finish(const Pending& pending, Changed changed) {
+  const std::vector<ServerId> slow = pending->roll_call.daemons_yet_to_call(pending->status);
+  if (changed.verdict == Changed::Verdict::kRefused && !slow.empty()) {
+    changed.reason += fmt::format(
+        ". The storage daemon of server {} has not called since this was asked, so its copies do "
+        "not count. If it calls seldom, give a longer --timeout",
+        slow.front());
+  }
   if (changed.verdict == Changed::Verdict::kRefused && pending->has_begun) {
     changed.verdict = Changed::Verdict::kUnavailable;
   }
@@ -297,17 +337,20 @@ void Reconciler::finish(const Pending& pending, Changed changed) {
   pending->done(std::move(changed));
 }
 
+// A group may be changing its leader. The caller must still be told in time if it stays silent.
+bool Reconciler::is_worth_repeating(const Ruling& ruling, const PendingChange& pending) const {
+  const Instant deadline = pending.call.deadline;
+  return ruling.verdict == Ruling::Verdict::kUnanswered && deadline != kNever &&
+         !pending.is_cancelled &&
+         context_.clock.monotonic() + context_.tuning.patience * 3 / 2 < deadline;
+}
+
 void Reconciler::set_lists(const Pending& pending, uint64_t ticket) {
   pending->has_begun = true;
   const auto ruled = [this, pending, ticket](const Ruling& ruling) {
     pending->has_set_lists = ruling.verdict == Ruling::Verdict::kDecided;
     if (pending->has_set_lists) return begin(pending);
-    // A group may be changing its leader. The caller must still be told in time if it stays silent.
-    const Instant deadline = pending->call.deadline;
-    if (ruling.verdict == Ruling::Verdict::kUnanswered && deadline != kNever &&
-        context_.clock.monotonic() + context_.tuning.patience * 3 / 2 < deadline) {
-      return set_lists(pending, ticket);
-    }
+    if (is_worth_repeating(ruling, *pending)) return set_lists(pending, ticket);
     finish(pending,
            {Changed::Verdict::kUnavailable,
             fmt::format("{}, so only some of the lists may have been set", ruling.reason)});
@@ -328,7 +371,7 @@ void Reconciler::evict(const Pending& pending, Changed decided) {
                                  {},
                                  replace.server,
                                  replace.force,
-                                 pending->roll_call.unheard_processes(context_.layout.servers())};
+                                 pending->roll_call.unheard_copies(context_.layout.servers())};
   const auto ruled = [this, pending, force = replace.force,
                       decided = std::move(decided)](const Ruling& ruling) {
     using enum Ruling::Verdict;
@@ -349,6 +392,38 @@ void Reconciler::evict(const Pending& pending, Changed decided) {
   if (auto accepted = splitter_.let_go(call_ids_.next(), request, ruled); !accepted) {
     ruled({Ruling::Verdict::kRefused, accepted.error().message});
   }
+}
+
+// A list, a set or a new shard may have come to rest on the servers between the check and the
+// moment at which its group followed the drain. None can afterwards, so each group looks once more
+// then.
+void Reconciler::confirm_drain(const Pending& pending, uint64_t map_version,
+                               std::vector<ServerId> servers) {
+  pending->has_begun = true;
+  const auto ruled = [=, this](const Ruling& ruling) {
+    if (is_worth_repeating(ruling, *pending)) return confirm_drain(pending, map_version, servers);
+    const auto give_up = [=, this](std::string_view outcome) {
+      finish(pending, {Changed::Verdict::kUnavailable,
+                       fmt::format("{}, so stop no server: the drain {}", ruling.reason, outcome)});
+    };
+    if (ruling.verdict == Ruling::Verdict::kUnanswered) return give_up("is not confirmed");
+    const bool stands = ruling.verdict == Ruling::Verdict::kDecided;
+    const auto amend = [=, this](const Layout& newest, const consensus::Health&) -> Result<PodMap> {
+      if (stands) return with_drain_confirmed(newest.map(), servers, map_version);
+      return with_drain_called_off(newest.map(), servers, map_version, context_.clock.time());
+    };
+    log_.propose({amend, [=, this](Changed changed) {
+                    if (stands) return finish(pending, std::move(changed));
+                    const bool is_over = changed.verdict == Changed::Verdict::kDecided;
+                    give_up(is_over ? "has been called off" : "is not confirmed");
+                  }});
+  };
+  const DepartureRequest request{
+      .map_version = map_version,
+      .unheard = pending->roll_call.unheard_copies(context_.layout.servers()),
+      .drained = servers};
+  if (auto accepted = splitter_.let_go(call_ids_.next(), request, ruled); !accepted)
+    finish(pending, {Changed::Verdict::kUnavailable, accepted.error().message});
 }
 
 // What is read just after a stall may have lain in a socket for all of it.

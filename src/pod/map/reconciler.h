@@ -25,10 +25,12 @@ class Reconciler {
         ring_(ring),
         splitter_(splitter),
         log_(log),
+        batcher_(batcher),
         stand_in_(context, membership, ring, batcher) {}
 
   Accepted change(CallId id, ChangeCall call, std::function<void(Changed)> done);
   void cancel(CallId id);
+  void take(ServerId from, const DaemonHearing& hearing);
   void beat(bool leads_cell, const memory::HostInfo& own_memory);
   std::optional<MapStatus> map_status() const;  // Empty unless this process is the reconciler.
   MapReplicaWatch& map_replica_watch() { return map_replica_watch_; }
@@ -58,6 +60,7 @@ class Reconciler {
   using Pending = std::shared_ptr<PendingChange>;
 
   void look_at(const Pending& pending);
+  void await_daemons(PendingChange& pending, const PodStatus& status);
   bool awaits_better_status(PendingChange& pending) const;
   void begin(const Pending& pending);
   bool is_abandoned(const PendingChange& pending) const;
@@ -66,8 +69,10 @@ class Reconciler {
   bool is_late(const PendingChange& pending, const PodMap& newest) const;
   void conclude(const Pending& pending, Changed changed);
   Result<PodMap> judge_lists(PendingChange& pending, const Layout& newest) const;
+  bool is_worth_repeating(const Ruling& ruling, const PendingChange& pending) const;
   void set_lists(const Pending& pending, uint64_t ticket);
   void evict(const Pending& pending, Changed decided);
+  void confirm_drain(const Pending& pending, uint64_t map_version, std::vector<ServerId> servers);
   void finish(const Pending& pending, Changed changed);
   void note_stall();
   void announce_machine();
@@ -84,6 +89,7 @@ class Reconciler {
   const Ring& ring_;
   Splitter& splitter_;
   MapLog& log_;
+  Batcher& batcher_;
   StandIn stand_in_;
   bool is_first_ = false;
   std::map<CallId, Pending> pending_;

@@ -8,7 +8,8 @@
 namespace tenure::pod {
 namespace {
 
-Result<> check_servers(const PodMap& map, const ownership::Lists& lists) {
+Result<> check_servers(const PodMap& map, const ownership::Lists& lists,
+                       std::span<const ownership::Life> lives = {}) {
   for (const ServerId id : lists.servers) {
     if (id.value >= map.servers.size()) {
       return fail("there is no server {}: the last is {}", id, map.servers.size() - 1);
@@ -16,7 +17,7 @@ Result<> check_servers(const PodMap& map, const ownership::Lists& lists) {
   }
   const ownership::Roster roster = roster_of(map);
   for (size_t place = 0; place < lists.size() && !roster.exceptions.empty(); ++place) {
-    if (auto fit = check_new_copies(roster, lists.at(place)); !fit)
+    if (auto fit = check_new_copies(roster, lists.at(place), lives); !fit)
       return fail("for shard {}, {}", lists.keys[place], fit.error());
   }
   return {};
@@ -75,16 +76,7 @@ Result<> check_reshard(const Layout& layout, const Reshard& reshard) {
 
 Result<> check_live_copies(const PodMap& map, const Reshard& reshard,
                            std::span<const ownership::Life> lives) {
-  if (!map.has(Standing::kDrained)) return {};
-  ownership::Lists live;
-  std::vector<ServerId> servers;
-  for (size_t place = 0; place < reshard.candidates.size(); ++place) {
-    servers.clear();
-    std::ranges::copy_if(reshard.candidates.at(place), std::back_inserter(servers),
-                         [&](ServerId id) { return life_of(lives, id) != ownership::Life::kDead; });
-    live.add(reshard.candidates.keys[place], servers);
-  }
-  return check_servers(map, live);
+  return check_servers(map, reshard.candidates, lives);
 }
 
 Result<> add_shards(PodMap& map, const Layout& layout, const Reshard& reshard) {

@@ -3,15 +3,62 @@
 #include <algorithm>
 
 namespace tenure::pod {
+namespace {
+
+void send_or_signal(const Path& path, const Item& item, bool is_signal, Batcher& batcher) {
+  is_signal ? batcher.signal(path.to, encode(item)) : batcher.send(path, encode(item));
+}
+
+}  // namespace
+
+Duration RollCall::first_answer_of(uint32_t witness, Duration now) {
+  return first_answers_.try_emplace(witness, now).first->second;
+}
 
 void RollCall::note(const PodStatus& status) {
   for (const ServerStatus& server : status.servers) {
     const ServerStatus::Hearing& heard = server.heard;
     if (heard.witness == 0) continue;
-    const Duration since = first_answers_.try_emplace(heard.witness, heard.now).first->second;
+    const Duration since = first_answer_of(heard.witness, heard.now);
     if (heard.process > since) processes_.insert(server.id);
     if (heard.memory > since) memories_.insert(server.id);
   }
+}
+
+// Signals spare a large pod a connection to every process, but they may be blocked.
+void RollCall::ask_daemons(uint64_t id, const PodStatus& status,
+                           std::span<const ServerId> uncounted, const Context& context,
+                           Batcher& batcher) {
+  id_ = id;
+  for (const ServerStatus& server : status.servers) {
+    if (std::ranges::count(uncounted, server.id) > 0) continue;
+    Daemon& daemon = daemons_.try_emplace(server.id, Daemon{context.now()}).first->second;
+    if (daemon.is_heard || !server.daemon || !server.daemon->is_calling()) continue;
+    daemon.needs_connection |=
+        server.id == context.self ||
+        (!daemon.has_answer && context.now() > daemon.first_asked + context.pace.timeout);
+    const DaemonQuery query{id, !daemon.needs_connection};
+    send_or_signal({server.id}, query, query.is_signal, batcher);
+  }
+}
+
+void answer(const DaemonQuery& query, const Path& from, Instant last_call, const Context& context,
+            Batcher& batcher) {
+  const DaemonHearing hearing{query.id, context.incarnation, context.now().time_since_epoch(),
+                              last_call.time_since_epoch()};
+  send_or_signal(from, hearing, query.is_signal, batcher);
+}
+
+void RollCall::note(ServerId server, const DaemonHearing& hearing) {
+  const auto daemon = daemons_.find(server);
+  if (hearing.id != id_ || daemon == daemons_.end()) return;
+  daemon->second.has_answer = true;
+  daemon->second.is_heard |= hearing.daemon > first_answer_of(hearing.witness, hearing.now);
+}
+
+bool RollCall::lacks_daemon_of(ServerId server) const {
+  const auto daemon = daemons_.find(server);
+  return daemon != daemons_.end() && !daemon->second.is_heard;
 }
 
 bool RollCall::awaits_any(const PodStatus& status, const Membership& membership) const {
@@ -19,14 +66,26 @@ bool RollCall::awaits_any(const PodStatus& status, const Membership& membership)
     const bool may_run =
         server.heard.witness == 0 ? !membership.is_dead(server.id) : server.process_up;
     return (may_run && !processes_.contains(server.id)) ||
-           (server.memory_works() && !memories_.contains(server.id));
+           (server.memory_works() && !memories_.contains(server.id)) ||
+           (server.daemon && server.daemon->is_calling() && lacks_daemon_of(server.id));
   });
 }
 
-std::vector<ServerId> RollCall::unheard_processes(size_t servers) const {
+std::vector<ServerId> RollCall::daemons_yet_to_call(const PodStatus& status) const {
+  std::vector<ServerId> awaited;
+  for (const ServerStatus& server : status.servers) {
+    if (lacks_daemon_of(server.id) && daemons_.at(server.id).has_answer && server.daemon &&
+        server.daemon->state == DaemonSign::State::kOnTime) {
+      awaited.push_back(server.id);
+    }
+  }
+  return awaited;
+}
+
+std::vector<ServerId> RollCall::unheard_copies(size_t servers) const {
   std::vector<ServerId> unheard;
   for (ServerId id; id.value < servers; ++id) {
-    if (!processes_.contains(id)) unheard.push_back(id);
+    if (!processes_.contains(id) || lacks_daemon_of(id)) unheard.push_back(id);
   }
   return unheard;
 }

@@ -4,22 +4,30 @@
 #include <set>
 
 #include "pod/core/membership.h"
-#include "pod/status.h"
+#include "pod/delivery/batcher.h"
 
 namespace tenure::pod {
 
-// Which processes and memories have been heard since an operator's request came. A failure detector
-// takes a timeout to miss a server, so its word alone would count on one that died before the
-// request. A server is heard once a witness has had a sign of it that is later than that witness's
-// first answer, so no two clocks are compared.
+// Which processes, memories and storage daemons have been heard since an operator's request came. A
+// failure detector takes a timeout to miss a server, so its word alone would count on one that died
+// before the request. A server is heard once a witness has had a sign of it that is later than that
+// witness's first answer, so no two clocks are compared.
 class RollCall {
  public:
   // Every status must have been asked for after the request came.
   void note(const PodStatus& status);
+  // In a pod with `keepalive`, a copy lives by its daemon. This asks the processes whose daemons
+  // have yet to be heard, but for those that the request cannot count on anyway.
+  void ask_daemons(uint64_t id, const PodStatus& status, std::span<const ServerId> uncounted,
+                   const Context& context, Batcher& batcher);
+  void note(ServerId server, const DaemonHearing& hearing);
+
   // Whether any server seems to be up, and has yet to be heard.
   bool awaits_any(const PodStatus& status, const Membership& membership) const;
-  // Of the first so many servers.
-  std::vector<ServerId> unheard_processes(size_t servers) const;
+  // Those whose processes answer, and whose daemons' next calls are not overdue yet.
+  std::vector<ServerId> daemons_yet_to_call(const PodStatus& status) const;
+  // Of the first so many servers, those whose copies do not count.
+  std::vector<ServerId> unheard_copies(size_t servers) const;
   // Takes the memories that have not been heard out of a log's `voting` and `filled`. The subjects
   // of the request stay, since it is easier to take away one that is down.
   void strike_unheard(auto& log, std::span<const ServerId> subjects) const {
@@ -31,9 +39,25 @@ class RollCall {
   }
 
  private:
+  struct Daemon {
+    Instant first_asked;
+    bool has_answer = false;
+    bool is_heard = false;
+    bool needs_connection = false;
+  };
+
+  Duration first_answer_of(uint32_t witness, Duration now);
+  bool lacks_daemon_of(ServerId server) const;
+
   std::map<uint32_t, Duration> first_answers_;  // By witness.
   std::set<ServerId> processes_;
   std::set<ServerId> memories_;
+  std::map<ServerId, Daemon> daemons_;  // Those that must be heard.
+  uint64_t id_ = 0;
 };
+
+// For the process that is asked.
+void answer(const DaemonQuery& query, const Path& from, Instant last_call, const Context& context,
+            Batcher& batcher);
 
 }  // namespace tenure::pod
