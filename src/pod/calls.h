@@ -332,6 +332,8 @@ struct RecoverCall {
   // `after_epoch`, and no server can begin from its first folder any more.
   bool answers_for_clocks = false;
   bool none_may_begin = false;
+  // It does as the first of those, where a process can tell that the clocks are not behind now.
+  bool clocks_were_never_ahead = false;
   std::optional<WallTime> given_at;  // Set by the process that takes the call.
   // So are these: the map that it checked, and why that may be an old one.
   std::optional<uint64_t> map_version;
@@ -339,7 +341,8 @@ struct RecoverCall {
   Bytes last_shown;  // And the last preview that it passed on.
   TENURE_FIELDS(group, confirmed, without_vouch, after_epoch, clocks_are_right, preview,
                 without_unreadable, given_at, map_version, doubt_about_map, last_shown,
-                servers_in_newest_map, unseen, answers_for_clocks, none_may_begin)
+                servers_in_newest_map, unseen, answers_for_clocks, none_may_begin,
+                clocks_were_never_ahead)
 };
 
 // An operator's word that these memories hold all that they ever acknowledged.

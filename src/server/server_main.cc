@@ -103,6 +103,7 @@ class RunKeeper : public EventLog {
   void on_runs(const std::vector<pod::DaemonRun>& runs) override { runs_.keep(runs); }
   void on_waits(ByteView waits) override { waits_.keep(Bytes(waits)); }
   void on_watermarks(ByteView watermarks) override { watermarks_.keep(Bytes(watermarks)); }
+  bool is_writing_watermarks() override { return watermarks_.is_writing(); }
   void recall(fabric::ProcessDriver& driver) {
     // Ahead, as calls of KeepAlive are, of which none may come first.
     driver.submit_ahead([runs = runs_.recall(), waits = waits_.read(),

@@ -608,7 +608,7 @@ def test_a_volume_in_doubt_goes_on_from_a_home_that_was_removed(rig_without_3, m
         "--confirm",
         "--without-vouch",
         "--after-epoch",
-        0,
+        1,
         "--map-is-newest",
         len(processes),
     ]

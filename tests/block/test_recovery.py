@@ -46,7 +46,7 @@ def make_the_pod_forget(rig, dying_daemons):
     pod.restart_dead()
     eventually(lambda: all(g.needs_recovery for g in pod.status().groups), "every group refuses")
     said = pod.cli(
-        "recover", "--confirm", "--after-epoch", 0, "--map-is-newest", len(pod.servers)
+        "recover", "--confirm", "--after-epoch", 1, "--map-is-newest", len(pod.servers)
     ).stdout
     assert "modulo 5, is among 0-4" in said
 

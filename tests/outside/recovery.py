@@ -53,6 +53,7 @@ async def expect_no_primaries(s: Stage, groups: set[int]) -> None:
 
 async def recover(s: Stage, group: int) -> None:
     deadline, answer = s.clients.now() + PATIENCE_S, None
+    is_asked = False
     while s.clients.now() < deadline:
         try:
             answer = await s.clients.ask(
@@ -61,9 +62,13 @@ async def recover(s: Stage, group: int) -> None:
                 PATIENCE_S,
                 group=group,
                 clocks_were_never_ahead=True,
+                after_epoch=int(is_asked),
+                clocks_are_right=is_asked,
                 confirmed=True,
                 servers_in_newest_map=len(s.pod.servers),
             )
+            # The least epoch that is a word at all, so the clocks must still bound the loss.
+            is_asked |= "not behind" in answer.detail
             if answer.done:
                 s.record.recoveries.append(
                     Recovery(s.clients.now(), group, answer.known_through, answer.lost_through)

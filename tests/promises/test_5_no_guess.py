@@ -96,14 +96,14 @@ def test_a_majority_that_forgets_stops_the_pod_until_an_operator_gives_epochs_up
     eventually(lambda: pod.status().map_log.has_quorum, "the map's log is back")
 
     # No process has its files, so none knows how far the lost epochs went.
-    preview = pod.cli("recover", "--json", "--after-epoch", 0, check=False)
+    preview = pod.cli("recover", "--json", "--after-epoch", 1, check=False)
     assert preview.returncode == 1
     for plan in json.loads(preview.stdout):
         assert plan["possible"] and not plan["done"]
         assert kept <= plan["known_through"] < lost <= plan["lost_through"]
     needs_recovery(pod)
 
-    done = json.loads(pod.cli("recover", "--confirm", "--json", "--after-epoch", 0).stdout)
+    done = json.loads(pod.cli("recover", "--confirm", "--json", "--after-epoch", 1).stdout)
     assert [plan["done"] for plan in done] == [True] * len(pod.groups)
     resumed = max(plan["lost_through"] for plan in done) + 1
     pod.decided(resumed)
@@ -136,7 +136,7 @@ def test_a_recovery_calls_no_epoch_known_that_it_has_not_read(make_pod):
     needs_recovery(pod)
 
     def recover(*flags):
-        done = pod.cli("recover", 0, "--map-is-newest", 3, "--after-epoch", 0, *flags, check=False)
+        done = pod.cli("recover", 0, "--map-is-newest", 3, "--after-epoch", 1, *flags, check=False)
         return done.stdout
 
     eventually(lambda: "have not been read and may be lost" in recover(), "it shows the loss")
@@ -177,7 +177,7 @@ def test_old_images_are_recovered_only_once_the_refusals_have_been_followed(make
     needs_recovery(pod)
 
     def answers(words, *flags):
-        said = pod.cli("recover", "--confirm", "--after-epoch", 0, *flags, check=False).stdout
+        said = pod.cli("recover", "--confirm", "--after-epoch", 1, *flags, check=False).stdout
         assert "recovered. It is known" not in said
         return words in said
 
@@ -188,7 +188,7 @@ def test_old_images_are_recovered_only_once_the_refusals_have_been_followed(make
 
     pod.restart_dead()
     eventually(lambda: len(pod.status().servers) == 13, "the newer map gets round")
-    recover = "recover", "--confirm", "--map-is-newest", 13, "--after-epoch", 0
+    recover = "recover", "--confirm", "--map-is-newest", 13, "--after-epoch", 1
     eventually(lambda: pod.cli(*recover, check=False).returncode == 0, "the others are recovered")
     assert set(pod.decided(epoch, moved)) == {value}
     pod.becomes_whole()

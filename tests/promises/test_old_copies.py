@@ -113,7 +113,7 @@ def test_a_recovery_gives_no_reported_instance_a_second_value(make_pod, running_
         eventually(lambda: "tenure recover" in pod.cli(command, check=False).stdout, "it says so")
 
     done = json.loads(
-        pod.cli("recover", "--confirm", "--after-epoch", 0, "--map-is-newest", 5, "--json").stdout
+        pod.cli("recover", "--confirm", "--after-epoch", 1, "--map-is-newest", 5, "--json").stdout
     )
     assert [plan["done"] for plan in done] == [True] * len(pod.groups)
     pod.decided(max(plan["lost_through"] for plan in done) + 1)

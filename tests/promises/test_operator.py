@@ -119,7 +119,7 @@ def test_recovering_groups_and_the_pod_map(pod):
     doctor_says("--restart-map")
     eventually(lambda: all(g.needs_recovery for g in pod.status().groups), "every group refuses")
     word = "--map-is-newest", len(pod.servers)
-    succeeds(pod.cli, "recover", "--confirm", "--after-epoch", 0, *word)
+    succeeds(pod.cli, "recover", "--confirm", "--after-epoch", 1, *word)
     succeeds(tenure, "server", "undrain", "--dir", pod.dir, 0, "--restart-map", *word)
     doctor_says("`tenure resume`")
     succeeds(pod.cli, "resume", "--confirm")

@@ -110,6 +110,24 @@ def test_epochs_that_fast_clocks_had_settled_are_given_up_after_every_process_ha
     assert pod.decided(done["lost_through"] + 1, [0])
 
 
+@pytest.mark.parametrize("first_process", ["restarts", "runs on"])
+def test_clocks_that_nobody_has_timed_are_not_taken_for_right(make_pod, first_process):
+    pod = make_pod(**THREE)
+    pod.becomes_whole()
+    pod.await_kept_watermarks(0)
+    seen, _ = pod.move([0], primary=1)
+    lost = pod.memories[1:] + pod.processes[1:]
+    for program in lost + pod.processes[:1] * (first_process == "restarts"):
+        program.kill()
+    for program in lost:
+        program.wipe()
+    pod.restart_dead()
+    answer = answer_with(pod, "not behind", "--after-epoch", 0)
+    assert answer["possible"] == (first_process == "runs on")
+    eventually(lambda: recover(pod, "--confirm", "--after-epoch", seen)["done"], "it is recovered")
+    eventually(lambda: pod.status().groups[0].sealed, "it settles again")
+
+
 def test_a_process_forgets_a_created_shard_that_a_recovery_has_lost(make_pod):
     pod = make_pod(**THREE)
     tenure("shard", "create", "--dir", pod.dir, 200, "--candidates", "1,2")

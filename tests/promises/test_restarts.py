@@ -62,7 +62,7 @@ def test_after_a_power_cut_disks_that_were_written_behind_wait_for_an_operator(p
             "recover",
             "--confirm",
             "--after-epoch",
-            0,
+            1,
             "--map-is-newest",
             len(pod.servers),
             check=False,

@@ -40,7 +40,7 @@ def recover_from_lost_disks(pod):
                 "recover",
                 "--confirm",
                 "--after-epoch",
-                0,
+                1,
                 "--map-is-newest",
                 len(pod.servers),
                 check=False,

@@ -119,7 +119,7 @@ def test_machines_that_are_all_reinstalled_serve_nothing_until_a_recovery(playbo
     for id in SERVERS:
         shutil.rmtree(playbook.machine(id) / "memory/first")
     eventually(lambda: "refusing" in playbook.run("doctor").stdout, "the blank groups refuse")
-    for words in ("recover", "--confirm", "--after-epoch", 0, "--map-is-newest", 3), (
+    for words in ("recover", "--confirm", "--after-epoch", 1, "--map-is-newest", 3), (
         "resume",
         "--confirm",
     ):
@@ -201,7 +201,7 @@ def test_servers_that_started_blank_never_begin_once_the_pod_has_run_without_tha
     playbook.start(SERVERS)
     assert playbook.begin()["begun_now"] == [0]
     eventually(lambda: "refusing" in playbook.run("doctor").stdout, "the blank groups refuse")
-    for words in ("recover", "--confirm", "--after-epoch", 0, "--map-is-newest", 3), (
+    for words in ("recover", "--confirm", "--after-epoch", 1, "--map-is-newest", 3), (
         "resume",
         "--confirm",
     ):

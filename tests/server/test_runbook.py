@@ -58,7 +58,7 @@ def test_an_operator_who_cannot_vouch_gives_up_the_epochs_in_doubt(make_pod):
         "--without-vouch",
         "--confirm",
         "--after-epoch",
-        0,
+        1,
         "--map-is-newest",
         len(pod.servers),
     )

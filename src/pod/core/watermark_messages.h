@@ -21,13 +21,21 @@ struct WatermarkRequest {
 };
 
 struct WatermarkNews {
+  // The epoch that a group would have reached by now, by the sender's monotonic clock.
+  struct Timed {
+    GroupId group;
+    Epoch epoch;
+    TENURE_FIELDS(group, epoch)
+  };
+
   uint64_t answers = 0;  // The id of the request, if there was one.
   std::vector<GroupWatermark> watermarks;
   std::vector<GroupWatermark> recalled;  // From the file of an earlier run, so a little behind.
   // In an answer, those that the sender has followed. Otherwise, those in which it has just
   // decided.
   std::vector<GroupId> followed;
-  TENURE_FIELDS(answers, watermarks, recalled, followed)
+  std::vector<Timed> timed;  // In an answer.
+  TENURE_FIELDS(answers, watermarks, recalled, followed, timed)
 };
 
 }  // namespace tenure::pod

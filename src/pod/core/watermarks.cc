@@ -12,6 +12,8 @@ constexpr uint32_t kOthersAskedAtStart = 64;
 // A recovery that follows a restart gives up this much more, and each write costs a sync.
 constexpr Duration kKeepEvery = 4s;
 constexpr Duration kLongestWrite = 1s;
+// A recovery allows for so much anyway.
+constexpr uint64_t kTicksOfSkew = 2;
 
 // A group that has settled epochs on a later branch has given up whatever the earlier one had more,
 // on an operator's word. So a file from before that recovery must not stop it.
@@ -52,7 +54,9 @@ void Watermarks::raise(GroupId group, const consensus::Watermark& watermark) {
       group, (watermark.mark == 0 ? highest(group) : of(group).watermark).raised_to(watermark));
   // Only a decision brings a mark. An inquiry finds records, which may be old.
   untold_[group] |= watermark.mark != 0;
-  if (watermark.mark != 0 && group != kMapGroup) followed_.insert(group);
+  if (watermark.mark == 0 || group == kMapGroup) return;
+  followed_.insert(group);
+  time_from(group, Epoch(watermark.mark));
 }
 
 consensus::Watermark Watermarks::highest(GroupId group) const {
@@ -68,8 +72,37 @@ uint64_t Watermarks::epochs_between_writes() const {
 Epoch Watermarks::may_have_reached(GroupId group) const {
   const auto recalled = recalled_.find(group);
   if (recalled == recalled_.end()) return {};
-  return Epoch(std::min(recalled->second.watermark.mark, highest(group).mark) +
-               epochs_between_writes() + kLongestWrite / context_.layout.shape().epoch);
+  return Epoch(reach_of(std::min(recalled->second.watermark.mark, highest(group).mark)));
+}
+
+uint64_t Watermarks::reach_of(uint64_t kept_mark) const {
+  return kept_mark + epochs_between_writes() + kLongestWrite / context_.layout.shape().epoch;
+}
+
+bool Watermarks::prepare_to_decide(GroupId group, Epoch epoch) {
+  const auto would_hide_it = [&](const std::map<GroupId, uint64_t>& file) {
+    const auto kept = file.find(group);
+    return kept != file.end() && epoch.value > reach_of(kept->second);
+  };
+  furthest_[group] = std::max(furthest_[group], epoch);
+  if (would_hide_it(kept_marks_)) write_file();
+  return !would_hide_it(oldest_on_disk_) || !observer_.is_writing_watermarks() ||
+         context_.clock.monotonic() >= writing_since_ + kLongestWrite;
+}
+
+void Watermarks::time_from(GroupId group, Epoch epoch) {
+  timed_[group] = {epoch, context_.clock.monotonic()};
+}
+
+Epoch Watermarks::timed_epoch(GroupId group) const {
+  const auto timed = timed_.find(group);
+  if (timed == timed_.end()) return {};
+  const auto [epoch, seen_at] = timed->second;
+  return epoch + (context_.clock.monotonic() - seen_at) / context_.layout.shape().epoch;
+}
+
+bool Watermarks::has_kept_time(GroupId group) const {
+  return timed_.contains(group) && timed_epoch(group) <= context_.current_epoch() + kTicksOfSkew;
 }
 
 Watermarks::Unaccounted Watermarks::unaccounted_for(GroupId group) const {
@@ -95,19 +128,35 @@ void Watermarks::recall(ByteView kept) {
        decode<std::vector<GroupWatermark>>(kept).value_or(std::vector<GroupWatermark>())) {
     merge(recalled_, one);
     followed_.insert(one.group);
+    kept_marks_.emplace(one.group, one.watermark.mark);
   }
+}
+
+bool Watermarks::belongs_in_file(GroupId group) const {
+  const auto furthest = furthest_.find(group);
+  return furthest == furthest_.end() || furthest->second.value <= reach_of(highest(group).mark);
 }
 
 // It goes by epochs and not by time, so that a leap of the clocks is written at once.
 void Watermarks::keep() {
   const auto is_due = [&](GroupId group) {
     const auto kept = kept_marks_.find(group);
-    return kept == kept_marks_.end() ||
-           highest(group).mark >= kept->second + epochs_between_writes();
+    return kept == kept_marks_.end()
+               ? belongs_in_file(group)
+               : highest(group).mark >= kept->second + epochs_between_writes();
   };
-  if (std::ranges::none_of(followed_, is_due)) return;
+  if (std::ranges::any_of(followed_, is_due)) write_file();
+}
+
+void Watermarks::write_file() {
+  if (!observer_.is_writing_watermarks()) {
+    oldest_on_disk_.clear();
+    writing_since_ = context_.clock.monotonic();
+  }
+  oldest_on_disk_.merge(std::exchange(kept_marks_, {}));
   std::vector<GroupWatermark> all;
   for (const GroupId group : followed_) {
+    if (!belongs_in_file(group)) continue;
     all.push_back(with_checksum(group, highest(group)));
     kept_marks_[group] = all.back().watermark.mark;
   }
@@ -133,6 +182,7 @@ void Watermarks::take(ServerId from, const WatermarkRequest& request) {
     if (known_.contains(group)) answer.watermarks.push_back(of(group));
     if (recalled_.contains(group)) answer.recalled.push_back(recalled_.at(group));
     if (followed_.contains(group)) answer.followed.push_back(group);
+    if (timed_.contains(group)) answer.timed.push_back({group, timed_epoch(group)});
   }
   send(from, encode(Item(std::move(answer))));
 }
@@ -145,11 +195,16 @@ void Watermarks::take(ServerId from, const WatermarkNews& news) {
   };
   if (news.answers == 0) {
     for (const GroupId group : context_.layout.groups_in(context_.home)) {
-      if (is_followed(group)) followed_.insert(group);
+      if (!is_followed(group)) continue;
+      followed_.insert(group);
+      time_from(group, Epoch(of(group).watermark.mark));
     }
   }
   const auto round = rounds_.find(news.answers);
   if (round == rounds_.end()) return;
+  for (const auto [group, epoch] : news.timed) {
+    if (round->second.groups.contains(group) && epoch > timed_epoch(group)) time_from(group, epoch);
+  }
   for (const GroupId group : round->second.groups) answers_[group][from] = is_followed(group);
   round->second.unheard.erase(from);
   const auto is_unheard = [&](ServerId mate) { return round->second.unheard.contains(mate); };

@@ -40,6 +40,12 @@ class Watermarks {
   consensus::Watermark highest(GroupId group) const;
   // The highest epoch that an earlier run may have seen settled after it last wrote its file.
   Epoch may_have_reached(GroupId group) const;
+  // Whether this process may decide that epoch now. If it is further than the file would show after
+  // a crash, the group is first taken out of the file. No disk holds that up for over a second.
+  bool prepare_to_decide(GroupId group, Epoch epoch);
+  // Whether the pod's time has kept pace with a monotonic clock, since a process that still runs or
+  // its informant last saw the group decide.
+  bool has_kept_time(GroupId group) const;
   // By the answers since forget_answers().
   Unaccounted unaccounted_for(GroupId group) const;
   void forget_answers(GroupId group) { answers_.erase(group); }
@@ -73,7 +79,12 @@ class Watermarks {
   bool is_peer(ServerId server) const;
   void merge(std::map<GroupId, GroupWatermark>& into, const GroupWatermark& told) const;
   uint64_t epochs_between_writes() const;
+  uint64_t reach_of(uint64_t kept_mark) const;
+  bool belongs_in_file(GroupId group) const;
   void keep();
+  void write_file();
+  Epoch timed_epoch(GroupId group) const;
+  void time_from(GroupId group, Epoch epoch);
   void tell_peers();
   void begin_round();
   void ask(uint64_t id, Round& round);
@@ -87,6 +98,10 @@ class Watermarks {
   std::map<GroupId, GroupWatermark> recalled_;
   std::set<GroupId> followed_;
   std::map<GroupId, uint64_t> kept_marks_;
+  std::map<GroupId, uint64_t> oldest_on_disk_;  // Of those that a crash could leave in the file.
+  Instant writing_since_ = kLongAgo;
+  std::map<GroupId, Epoch> furthest_;                    // That this process has set out to decide.
+  std::map<GroupId, std::pair<Epoch, Instant>> timed_;   // On the monotonic clock.
   std::map<GroupId, std::map<ServerId, bool>> answers_;  // Whether each has followed the group.
   std::map<GroupId, bool> untold_;                       // Whether this process has decided there.
   uint64_t turn_ = context_.self.value;

@@ -30,11 +30,18 @@ void Previews::take(Incoming incoming, const consensus::PreVote& refusal) {
     reading_.reset();
     former_.look();
   }
-  if (!call_in(incoming).answers_for_clocks && !asking_) {
+  if (!answers_for_clocks(call_in(incoming)) && !asking_) {
     services_.watermarks.forget_answers(environment_.settings().group);
     ask_processes(context_.now() + context_.tuning.patience);
   }
   waiting_.push_back({std::move(incoming), context_.now()});
+}
+
+// Machines that have all just started may share a time that is behind, which an operator can hardly
+// see. That does the same harm as clocks that were ahead.
+bool Previews::answers_for_clocks(const RecoverCall& call) const {
+  return call.answers_for_clocks ||
+         (call.clocks_were_never_ahead && services_.watermarks.has_kept_time(call.group));
 }
 
 void Previews::ask_processes(Instant until) {
@@ -96,12 +103,12 @@ std::optional<Previews::Confirmation> Previews::advance(const consensus::PreVote
       continue;
     }
     RecoverCall& call = std::get<RecoverRequest>(incoming.query.request).call;
-    if (asking_ && !call.answers_for_clocks) break;
+    if (asking_ && !answers_for_clocks(call)) break;
     call.after_epoch = std::max(call.after_epoch, Epoch(environment_.watermark().mark));
     const Recovery recovery = weigh(call, refusal);
     // A file's watermark is a few seconds old. Without the operator's word, the clocks must first
     // pass whatever may have followed it, so that no more is given up than they show.
-    if (recovery.possible && !call.answers_for_clocks &&
+    if (recovery.possible && !answers_for_clocks(call) &&
         context_.current_epoch() < services_.watermarks.may_have_reached(call.group)) {
       break;
     }
@@ -203,13 +210,15 @@ std::string Previews::lack_of_word(const RecoverCall& call,
   auto [servers, forgetful, has_any_followed] = services_.watermarks.unaccounted_for(call.group);
   servers.merge(forgetful);
   const bool may_have_run = has_any_followed || reading_->has_settled || !refusal.newest();
-  if (!call.answers_for_clocks && !servers.empty() && may_have_run) {
+  if (!answers_for_clocks(call) && !servers.empty() && may_have_run) {
     asks.push_back(
         fmt::format("process {} is silent or has lost its files, so only the clocks show how far "
                     "the lost epochs went. Start it, or add --after-epoch EPOCH: the highest that "
-                    "any client has seen, or 0 if the clocks are right now and were never ahead. A "
-                    "false word can have an epoch decided twice",
-                    fmt::join(servers, ", ")));
+                    "any client has seen{}. A false word can have an epoch decided twice",
+                    fmt::join(servers, ", "),
+                    services_.watermarks.has_kept_time(call.group)
+                        ? ", or 0 if the clocks were never ahead"
+                        : ", and at least 1, since nothing shows that the clocks are not behind"));
   }
   if (!call.none_may_begin && !reading_->has_settled) {
     asks.emplace_back(

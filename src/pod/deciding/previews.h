@@ -51,6 +51,7 @@ class Previews {
     Lifetime lifetime;
   };
 
+  bool answers_for_clocks(const RecoverCall& call) const;
   void ask_processes(Instant until);
   void read(const consensus::PreVote& refusal);
   void replay(consensus::Remains remains);

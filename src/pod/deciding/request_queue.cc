@@ -63,6 +63,7 @@ RequestQueue::RequestQueue(const Context& context, const LeaderServices& service
       batcher_(services.batcher),
       eligibility_(services.eligibility),
       observer_(services.observer),
+      watermarks_(services.watermarks),
       seal_hold_(context, services.membership, services.admission),
       group_(group),
       leader_(leader),

@@ -114,6 +114,7 @@ class RequestQueue {
   Batcher& batcher_;
   Eligibility& eligibility_;
   Observer& observer_;
+  Watermarks& watermarks_;
   SealHold seal_hold_;
   GroupId group_;
   consensus::Leader& leader_;

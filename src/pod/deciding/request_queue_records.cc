@@ -26,6 +26,9 @@ constexpr double kBusyShareOfEpoch = 0.25;
 
 Instant RequestQueue::write_next_record() {
   if (const auto due = follow_map()) return *due;
+  if (ticks_.current() > table_.settled() &&
+      !watermarks_.prepare_to_decide(group_, ticks_.current()))
+    return context_.now() + context_.pace.retry;
   const Instant seals_from = seal_hold_.review(table_.settled() + 1);
   if (ticks_.current() > table_.settled() && context_.now() < seals_from) {
     // A dead primary's shards do not wait for a proposer that is late. After an outage they do, or

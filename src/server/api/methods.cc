@@ -241,8 +241,9 @@ void serve_recover(Api& api, Rpc& rpc) {
                                 request.without_unreadable(),
                                 request.servers_in_newest_map(),
                                 request.unseen(),
-                                request.clocks_are_right() || request.clocks_were_never_ahead(),
-                                request.none_may_begin()};
+                                request.clocks_are_right(),
+                                request.none_may_begin(),
+                                request.clocks_were_never_ahead()};
     ask<pod::Recovery>(api, rpc, call);
   });
 }

@@ -46,7 +46,7 @@ void KeptFile::keep(std::string contents) {
   if (stopping_) return;
   unwritten_ = std::move(contents);
   changed_.notify_one();
-  if (std::exchange(is_writing_, true)) return;
+  if (is_writing_.exchange(true)) return;
   if (writer_.joinable()) writer_.join();
   if (Result<std::thread> writer = start_thread([this] { write_all(); })) {
     writer_ = std::move(*writer);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <optional>
 #include <thread>
@@ -25,6 +26,7 @@ class KeptFile {
   // Returns at once. It is tried until it succeeds, or newer contents come. If no thread can be
   // started, the caller's tries once.
   void keep(std::string contents);
+  bool is_writing() const { return is_writing_; }
   // Returns when the file is gone. Nothing is kept afterwards.
   void discard();
 
@@ -41,7 +43,7 @@ class KeptFile {
   std::condition_variable changed_;
   std::optional<std::string> unwritten_;
   bool stopping_ = false;
-  bool is_writing_ = false;
+  std::atomic<bool> is_writing_ = false;
   std::thread writer_;  // It ends whenever all is written.
 };
 
