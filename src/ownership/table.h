@@ -26,6 +26,8 @@ namespace tenure::ownership {
 class Table {
  public:
   using InForce = Hops::Hop;
+  // What it was last restored from.
+  enum class Start : uint8_t { kNothing, kCheckpointBeforeFormat4, kCheckpoint };
 
   // With as many shards as the group was formatted with.
   explicit Table(uint32_t shards, GroupDraw draw = {})
@@ -39,6 +41,7 @@ class Table {
   Table blank() const { return Table(first_shards_, draw_); }
   // It has no rows until it is restored, so it costs nothing to make.
   static Table unrestored(uint32_t first_shards, GroupDraw draw);
+  Start start() const { return start_; }
   Epoch settled() const { return settled_; }
   // Whether values() is that epoch's decision. It is not before the first seal, or after a loss.
   bool is_decision() const { return is_decision_; }
@@ -279,6 +282,7 @@ class Table {
 
   uint32_t first_shards_;
   GroupDraw draw_;
+  Start start_ = Start::kNothing;
   Epoch settled_;
   bool is_decision_ = false;
   Rows rows_;

@@ -64,13 +64,25 @@ Bytes Table::snapshot() const {
 }
 
 bool Table::restore(ByteView bytes) {
-  if (auto snapshot = decode<Snapshot>(bytes)) return restore(*std::move(snapshot));
-  *this = blank();
-  return bytes.empty();
+  // Bytes that end before this field leave it as it is.
+  const std::vector<uint32_t> absent{UINT32_MAX};
+  Snapshot snapshot{.overruled = absent};
+  Reader in(bytes);
+  get(in, snapshot);
+  if (!in.ok() || !in.rest().empty()) {
+    *this = blank();
+    return bytes.empty();
+  }
+  const bool is_old = snapshot.overruled == absent;
+  if (is_old) snapshot.overruled.clear();
+  if (!restore(std::move(snapshot))) return false;
+  if (is_old) start_ = Start::kCheckpointBeforeFormat4;
+  return true;
 }
 
 bool Table::restore(Snapshot snapshot) {
   *this = unrestored(first_shards_, draw_);
+  start_ = Start::kCheckpoint;
   restored_at_ = settled_ = snapshot.settled;
   is_decision_ = snapshot.is_decision;
   if (!snapshot.rows) snapshot.rows = old_rows(snapshot);

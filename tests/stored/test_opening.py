@@ -91,6 +91,21 @@ def check_early_values(pod, record):
     assert answers.tags == early["tags"]
 
 
+def check_refusals(pod, record):
+    """These releases refused every loser that was no candidate, and logged nothing of it."""
+    lists = {shard: servers for shard, (servers, _) in enumerate(record["candidates"]) if servers}
+    epoch = record["history"][-1][0]
+    winners = dict(zip(lists, pod.read(epoch, lists).primaries))
+    serving = {id for id, standing in enumerate(record["standings"]) if standing == SERVING}
+    outsiders = {
+        shard: id for shard in lists for id in serving.difference(lists[shard], [winners[shard]])
+    }
+    request = pb.ProposeRequest(
+        epoch=epoch, shards=outsiders, primaries=outsiders.values(), tags=[7] * len(outsiders)
+    )
+    assert set(pod.call("Propose", request).outcomes) == {pb.OUTCOME_REFUSED}
+
+
 def check_pod(pod, record):
     pod.start()
     assert pod.settled() >= record["history"][-1][0]
@@ -124,6 +139,24 @@ def test_a_stored_pod_gives_every_answer_that_it_gave(release, kind, rebooted, u
     record["candidates"][5] = [[2, 0], int((release, kind) != ("0.1.0", "init"))]
     pod.stop()
     check_pod(pod, record)
+
+
+def test_what_the_last_release_refused_stays_refused(unpack, pod_in):
+    top = unpack("0.4.0-local")
+    pod, record = pod_in(top / "pod"), recorded(top, "pod")
+    pod.start()
+    check_standings(pod, record)
+    check_refusals(pod, record)
+
+    anywhere = [
+        dict(shard=s, version=v) for s, (_, v) in enumerate(pod.candidates(record["shards"]))
+    ]
+    answer = pod.call("SetCandidates", pb.SetCandidatesRequest(force=True, entries=anywhere))
+    assert answer.DECIDED in answer.verdicts
+    pod.stop()
+    pod.start()
+    check_history(pod, record)
+    check_refusals(pod, record)
 
 
 @pytest.mark.parametrize("release", RELEASES)

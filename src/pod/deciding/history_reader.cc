@@ -45,6 +45,12 @@ void HistoryReader::answer(Incoming incoming) {
   waiting_.insert(place, std::move(incoming));
 }
 
+bool HistoryReader::advance() {
+  // Answers that go by a segment's candidates are final only once that segment has ended.
+  if (may_lack_refusals(context_.layout, table_)) ledger_.ask_for_checkpoint();
+  return recall() && !waiting_.empty();
+}
+
 bool HistoryReader::is_held_up(const Incoming& incoming) const {
   if (reading_since_ >= context_.now() - context_.tuning.timeout) return false;
   const Epoch epoch = epoch_of(incoming.query.request);

@@ -23,7 +23,7 @@ class HistoryReader {
 
   void answer(Incoming incoming);
   // Returns whether it could do more at once.
-  bool advance() { return recall() && !waiting_.empty(); }
+  bool advance();
   // Whether that has to wait while the memories are slow to yield a segment, as archives can be.
   bool is_held_up(const Incoming& incoming) const;
 

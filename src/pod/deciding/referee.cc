@@ -102,18 +102,29 @@ bool Referee::is_outsider(const ProposeRequest& request, Assignment proposal) co
   return proposal.value.primary != ownership::kNoPrimary && !table_.allows(proposal);
 }
 
+// A restored pod has the newest format, whatever release began its logs.
+bool may_lack_refusals(const Layout& layout, const ownership::Table& table) {
+  using enum ownership::Table::Start;
+  const bool may_be_old = layout.shape().format < 4 || layout.shape().ancestor != PodId();
+  return table.start() == kCheckpointBeforeFormat4 || (table.start() == kNothing && may_be_old);
+}
+
 std::vector<uint32_t> refused_in(const Layout& layout, const ownership::Table& table,
                                  const ProposeRequest& request, const Values& answer) {
   if (never_ticks(layout, request.epoch)) return answer.undecided;
   std::vector<uint32_t> entries;
-  const bool is_hasty = planted(Bug::kRefuseWhilePending);
-  if (!table.refused().has_any_in(request.epoch) && !is_hasty) return entries;
+  const bool goes_by_candidates =
+      planted(Bug::kRefuseWhilePending) ||
+      (request.epoch <= table.settled() && may_lack_refusals(layout, table));
+  if (!table.refused().has_any_in(request.epoch) && !goes_by_candidates) return entries;
   for (uint32_t entry = 0; entry < request.proposals.size(); ++entry) {
     const Assignment proposal = request.proposals[entry];
     const bool has_won = answer.values[entry] == proposal.value &&
                          !std::ranges::binary_search(answer.undecided, entry);
-    if (!has_won &&
-        (is_hasty ? !table.allows(proposal) : table.refused().has(request.epoch, proposal)))
+    const bool is_outsider = goes_by_candidates &&
+                             proposal.value.primary != ownership::kNoPrimary &&
+                             !table.allows(proposal);
+    if (!has_won && (is_outsider || table.refused().has(request.epoch, proposal)))
       entries.push_back(entry);
   }
   return entries;
