@@ -6,6 +6,7 @@ set_source_files_properties(harness/player.cc PROPERTIES
   COMPILE_DEFINITIONS SCRIPTS_DIR="${CMAKE_CURRENT_SOURCE_DIR}/scripts")
 
 tenure_tests(pod pod_harness)
+target_sources(pod_test PRIVATE ../consensus/cell.cc)
 
 add_executable(pod_scripts scripts/main.cc)
 tenure_test_code(pod_scripts)

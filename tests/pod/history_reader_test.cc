@@ -1,0 +1,60 @@
+#include "pod/deciding/history_reader.h"
+
+#include <gtest/gtest.h>
+
+#include "consensus/cell.h"
+#include "consensus/replay.h"
+#include "pod/passing_time.h"
+
+namespace tenure::pod {
+namespace {
+
+using HistoryReaderTest = PassingTime;
+
+Instant racing_watch() {
+  static Instant time;
+  return time += consensus::kLongestSlice;
+}
+
+TEST_F(HistoryReaderTest, SlicesASegmentByTimeAndFinishesItThoughWatchesGoToTheFront) {
+  constexpr uint64_t kEpochs = 20;
+  consensus::Cell cell;
+  consensus::Process& process = cell.process(0);
+  ASSERT_TRUE(process.take_over());
+  ownership::Table newest(1);
+  for (Epoch epoch(1); epoch <= Epoch(2 * kEpochs); ++epoch) {
+    const Bytes seal = encode(ownership::Change(ownership::Seal{epoch}));
+    ASSERT_TRUE(newest.apply(seal) && process.append(seal));
+    if (epoch != Epoch(kEpochs)) continue;
+    // The ledger can make nothing of the segment after this, and so reads it for every watch.
+    ASSERT_TRUE(process.append(Bytes(process.settings().checkpoint_bytes, 'x')));
+    ASSERT_TRUE(process.leader->keep_house());
+    cell.run();
+  }
+  ownership::Ledger ledger(1, {});
+  ASSERT_TRUE(ledger.restore(newest.snapshot()));
+
+  const Tuning tuning{};
+  const Context context{layout, tuning, clock, self, 1, racing_watch};
+  const Admission admission(layout, tuning, clock);
+  uint64_t effort = 0;
+  Publisher publisher(context, {}, *process.leader, ledger.table(), effort);
+  bool is_read = false;
+  HistoryReader reader(context, admission, {}, *process.leader, ledger, publisher, effort,
+                       [&](const Incoming&, const Reply& reply) {
+                         is_read |= std::holds_alternative<Values>(reply);
+                       });
+  reader.answer({.query = {.request = ReadRequest{Epoch(3), {0}}}});
+  uint64_t steps = 0;
+  for (; !is_read && steps < 10 * kEpochs; ++steps) {
+    reader.advance();
+    cell.run();
+    if (steps % 10 == 9)
+      reader.answer({.query = {.request = WatchRequest{{}, Topic::changes(Epoch(kEpochs + 5))}}});
+  }
+  EXPECT_TRUE(is_read);
+  EXPECT_GE(steps, kEpochs);
+}
+
+}  // namespace
+}  // namespace tenure::pod
