@@ -13,8 +13,6 @@ namespace {
 // several times the work, and its moment is the worst of all.
 constexpr uint64_t kOverdueChanges = 2;
 constexpr uint64_t kOverdueWork = 32;
-// One write must hold it, and its record's head or the entries that a copy has fetched before it.
-constexpr uint64_t kMostCheckpointBytes = memory::kMaxOpBytes - (1 << 20) - kEntryHeaderBytes;
 
 // How many bytes of changes earn the next checkpoint. More save space, and cost time in a takeover
 // and in a read of an old epoch (journal/packed-columns.md). So a small state gets about eight
@@ -127,6 +125,8 @@ void Leader::ask_to_confirm() {
 
 void Leader::append(ByteView change) {
   TENURE_CHECK(idle());
+  if (change.size() > kMostPayloadBytes)
+    return end(fmt::format("it planned a record of {} bytes, which no write holds", change.size()));
   propose(EntryKind::kChange, change, members_);
 }
 
@@ -161,7 +161,7 @@ bool Leader::keep_house(bool bad_moment) {
   // A state is at its largest with much that has yet to settle, so it waits for the next mark.
   if (too_large_at_ == machine_.mark()) return false;
   const Bytes payload = next_checkpoint();
-  if (payload.size() > kMostCheckpointBytes) {
+  if (payload.size() > kMostPayloadBytes) {
     too_large_at_ = machine_.mark();
     return false;
   }

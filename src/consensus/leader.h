@@ -5,6 +5,9 @@
 
 namespace tenure::consensus {
 
+// One write must hold it, and its record's head or the entries that a copy has fetched before it.
+inline constexpr uint64_t kMostPayloadBytes = memory::kMaxOpBytes - (1 << 20) - kEntryHeaderBytes;
+
 // One ballot of one group: takes the permissions, finishes the past, then decides one record at a
 // time until it is deposed or loses its majority. Every decided record goes to the machine.
 class Leader {
@@ -67,7 +70,8 @@ class Leader {
 
   bool idle() const { return leading() && !in_flight_; }
   // Both need idle(). The second changes members or writes a checkpoint, if either is due. At a
-  // `bad_moment` a checkpoint is put off, unless it is long overdue.
+  // `bad_moment` a checkpoint is put off, unless it is long overdue. A change beyond
+  // kMostPayloadBytes is written nowhere, and ends the ballot with all that was held for it.
   void append(ByteView change);
   bool keep_house(bool bad_moment = false);
   // Whether a checkpoint is due that does not fit in one write. The state should then grow no more.

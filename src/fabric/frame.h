@@ -11,8 +11,9 @@ namespace tenure::fabric {
 // Programs that differ in this cannot talk. Any change of a message needs a new one.
 inline constexpr uint16_t kWireVersion = 7;
 
-// Both buffers of a group fit in one.
-inline constexpr size_t kMaxFrameBytes = 2 * memory::kMaxOpBytes + (1 << 20);
+// Both buffers of a group fit in one, and so does the largest page of tenures.
+inline constexpr size_t kMaxFrameBytes = 160 << 20;
+static_assert(kMaxFrameBytes > memory::kMaxReplyBytes + (1 << 20));
 // Room for this much saves most frames from growing piece by piece.
 inline constexpr size_t kUsualFrameBytes = 500;
 // By then the sender has long given up, and sent something newer.

@@ -23,5 +23,18 @@ TEST(LargeState, ACheckpointThatDoesNotFitInOneWriteWaitsUntilItDoes) {
   EXPECT_TRUE(a.append("after"));
 }
 
+TEST(LargeRecord, EndsTheBallotAndLeavesTheLogAsItWas) {
+  Cell cell;
+  Process& a = cell.process(0);
+  ASSERT_TRUE(a.take_over());
+  ASSERT_TRUE(a.append(Bytes(kMostPayloadBytes, 'x')));
+  const int writes = a.writes_posted;
+  EXPECT_FALSE(a.append(Bytes(memory::kMaxOpBytes, 'y')));
+  EXPECT_TRUE(a.leader->ending());
+  EXPECT_EQ(a.writes_posted, writes);
+  ASSERT_TRUE(a.take_over() && a.append("after"));
+  EXPECT_EQ(a.machine.words.size(), 2);
+}
+
 }  // namespace
 }  // namespace tenure::consensus

@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include "base/random.h"
+#include "consensus/leader.h"
 #include "ownership/candidates.h"
 #include "ownership/set_request.h"
 #include "ownership/table.h"
@@ -46,6 +48,59 @@ TEST(LargestSettledState, FitsInACheckpoint) {
   Table table(1);
   ASSERT_TRUE(table.restore(encode(snapshot)));
   EXPECT_LE(table.snapshot().size(), kMostCheckpointBytes);
+}
+
+// No column of these packs well.
+std::vector<Assignment> widest_values() {
+  std::vector<Assignment> values(kMaxShardsPerGroup);
+  for (uint32_t index = 0; index < values.size(); ++index) {
+    values[index] = {
+        index,
+        {static_cast<int32_t>(mix(index) % kMaxServers), static_cast<uint32_t>(mix(index) >> 32)}};
+  }
+  return values;
+}
+
+// The other kinds are cut off at a few thousand entries.
+TEST(LargestRecord, OfEachKindThatMayNameEveryShardFitsInAWrite) {
+  const Early all{Epoch(uint64_t{1} << 41), widest_values()};
+  View view{.servers = View::Servers(kMaxServers)};
+  std::vector<uint32_t> indexes;
+  Refusals refusals;
+  for (const auto& [index, value] : all.values) {
+    view.pins.push_back({index, all.epoch, value});
+    indexes.push_back(mix(index) % kMaxShardsPerGroup);
+    if (index < 1 << 16) refusals.proposals.push_back({all.epoch, {all.values.back()}});
+  }
+  const Seal seal{all.epoch, all.values, {}, indexes, {}, {}, refusals, indexes};
+  for (const Change& record :
+       std::vector<Change>{seal, view, std::vector{all}, HandOver{all}, Evictions{{}, indexes}})
+    EXPECT_LE(encode(record).size(), consensus::kMostPayloadBytes) << "kind " << record.index();
+}
+
+// A recovery cannot wait for a state to shrink, since nothing settles before its checkpoint.
+TEST(LargestSettledState, FitsInTheCheckpointOfARecoveryWithEveryCreationAndAFullFilter) {
+  Table table(kMaxShardsPerGroup);
+  const Epoch epoch(uint64_t{1} << 33);
+  table.apply(Seal{epoch});
+  Random random(1);
+  Births births;
+  std::vector<NewSet> sets;
+  for (uint32_t index = 0; index < kMaxShardsPerGroup; ++index) {
+    ServerList servers(longest_list(index));
+    for (ServerId& id : servers) id = ServerId(random.below(kMaxServers));
+    if (index < Registry::kMostCreated)
+      births.push_back({index, RequestId(random.next()), servers});
+    sets.push_back({index, servers});
+  }
+  Deaths refusals{.refused = std::vector<RefusedRequest>(1 << 20)};
+  for (RefusedRequest& refused : refusals.refused) refused.request = RequestId(random.next());
+  for (const Change& record :
+       std::vector<Change>{births, sets, refusals, Seal{epoch + 2, widest_values()}})
+    table.apply(record);
+  EXPECT_LE(table.snapshot().size(), consensus::kMostPayloadBytes);
+  table.write_off(epoch + 100, /*withholds_all=*/true);
+  EXPECT_LE(table.snapshot().size(), consensus::kMostPayloadBytes);
 }
 
 TEST(LargestSettledState, AListThatIsTooLongAlreadyMayShrink) {

@@ -77,6 +77,11 @@ Bytes tenures_in(Page& shares, std::span<const int32_t> primaries, Topic topic, 
     if (primaries.empty() || std::ranges::count(primaries, primary) > 0)
       changed[primary].indexes.push_back(index);
   });
+  // However often a set has changed, the page has only its last state.
+  for (auto& [primary, sets] : changed) {
+    std::ranges::sort(sets.indexes);
+    sets.indexes.erase(std::unique(sets.indexes.begin(), sets.indexes.end()), sets.indexes.end());
+  }
 
   const Epoch whole = topic.stage == Topic::Stage::kWhole ? topic.epoch : Epoch();
   Bytes page;
