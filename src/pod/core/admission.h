@@ -47,9 +47,6 @@ class Admission {
   Instant rushed_at() const { return rushed_at_; }
   // Reads take a third of the thread of a process that carries a whole pod, so they wait too.
   bool holds_reads() const;
-  // A group has yet to list a large failover for its watchers. Seals wait for that.
-  void note_listing() { listed_at_ = clock_.now(); }
-  Instant listed_at() const { return listed_at_; }
 
  private:
   struct Quota {
@@ -82,7 +79,6 @@ class Admission {
   Duration seals_were_late_{};  // In the epoch before.
   std::map<GroupId, Instant> deciding_;
   Instant rushed_at_ = kLongAgo;
-  Instant listed_at_ = kLongAgo;
 };
 
 }  // namespace tenure::pod

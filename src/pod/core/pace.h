@@ -42,8 +42,6 @@ struct Pace {
 
   // How long after its tick a seal may begin, and still be known everywhere before the next.
   static Duration seal_slack(Duration epoch) { return epoch * 3 / 4; }
-  // How much of that it may spend waiting for the news of a large failover to go out.
-  static Duration listing_slack(Duration epoch) { return epoch * 5 / 8; }
   // 50 ms. An answer is late, and the way to the leader is checked. There is time left to go round.
   Duration late_answer(Duration epoch) const { return std::clamp(epoch / 4, suspicion, timeout); }
   // 56 ms. Between two checks of a connection. A loop that is merely busy must not fail three, or

@@ -64,7 +64,7 @@ RequestQueue::RequestQueue(const Context& context, const LeaderServices& service
       eligibility_(services.eligibility),
       observer_(services.observer),
       watermarks_(services.watermarks),
-      seal_hold_(context, services.membership, services.admission),
+      seal_hold_(context, services.membership),
       group_(group),
       leader_(leader),
       table_(ledger.table()),
@@ -245,9 +245,7 @@ FairQueue& RequestQueue::queue_for_news(const WatchRequest& watch) {
   if (watch.channel.has_records()) return watchers_;
   if (epoch <= table_.settled())
     return table_.move_count_in(epoch) < kMovesInLongListing ? watchers_ : long_listings_;
-  if (table_.hop_count() < kMovesInLargeFailover) return watchers_;
-  admission_.note_listing();
-  return long_listings_;
+  return table_.hop_count() < kMovesInLargeFailover ? watchers_ : long_listings_;
 }
 
 // A table that follows the records has its answer as soon as the group has decided. A listing of
@@ -256,7 +254,6 @@ Instant RequestQueue::answer_long_listings() {
   const Instant now = context_.now();
   if (!long_listings_.empty()) {
     long_listings_since_ = std::min(long_listings_since_, now);
-    if (table_.hop_count() >= kMovesInLargeFailover) admission_.note_listing();
     if (admission_.is_any_deciding() &&
         now < long_listings_since_ + context_.layout.shape().epoch) {
       return now + context_.pace.retry;

@@ -5,18 +5,6 @@
 namespace tenure::pod {
 
 Instant SealHold::review(Epoch epoch) {
-  return std::max(until_proposed(epoch), until_listed(epoch));
-}
-
-Instant SealHold::until_listed(Epoch epoch) const {
-  const Instant delivered = admission_.listed_at() + context_.pace.beat;
-  if (delivered <= context_.now()) return delivered;
-  const Layout& layout = context_.layout;
-  const WallTime latest = layout.tick_of(epoch) + Pace::listing_slack(layout.shape().epoch);
-  return std::min(delivered, context_.clock.instant_of(latest));
-}
-
-Instant SealHold::until_proposed(Epoch epoch) {
   const Pace& pace = context_.pace;
   const Duration slack = Pace::seal_slack(context_.layout.shape().epoch);
   const Instant end = began_ + std::min(pace.timeout, slack);

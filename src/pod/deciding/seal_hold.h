@@ -1,23 +1,19 @@
 #pragma once
 
-#include "pod/core/admission.h"
 #include "pod/core/context.h"
 #include "pod/core/membership.h"
 
 namespace tenure::pod {
 
-// How long a leader holds a seal that is due.
+// How long a new leader holds a seal that is due.
 //
 // Proposals lie only in a leader's RAM, so their servers have to send them again to a new one. It
 // gives all of them a round trip for that. A server that is in doubt may be a late sender, so the
 // new leader also waits until none is, for the timeout at most.
-//
-// The seal after a large failover is as much work again, for the leader and for every client. So
-// any leader holds it until the news of the failover is out.
 class SealHold {
  public:
-  SealHold(const Context& context, const Membership& membership, const Admission& admission)
-      : context_(context), membership_(membership), admission_(admission) {}
+  SealHold(const Context& context, const Membership& membership)
+      : context_(context), membership_(membership) {}
 
   // At least once a beat. Returns from when that epoch may be sealed, by what is known now.
   Instant review(Epoch epoch);
@@ -29,12 +25,8 @@ class SealHold {
   }
 
  private:
-  Instant until_proposed(Epoch epoch);
-  Instant until_listed(Epoch epoch) const;
-
   const Context& context_;
   const Membership& membership_;
-  const Admission& admission_;
   const Instant began_ = context_.now();
   Instant all_sent_by_ = began_ + context_.pace.reply_wait;
 };
