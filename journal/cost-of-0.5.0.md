@@ -14,8 +14,7 @@ Each figure is a run's worst, in ms. No run had a violation or a needless failov
 
 The host withheld 94 s of CPU during the first series of 4e677a79, and under 4 s during each of the others.
 
-Failover is no slower. **The worst settle is 20 to 40 ms later in three scenarios, and `dense` missed two epochs in one run.** That is not traced.
-54c72496, which lies between the two commits, [lets seals wait for a failover's news](telling-before-sealing.md), and showed a like rise in `production`.
+Failover is no slower. **The worst settle is 20 to 40 ms later in three scenarios, and `dense` missed two epochs in one run.** [The cause](bugs/seals-wait-for-news-and-miss-epochs.md) has since been taken out.
 
 ## Formats and the protocol
 

@@ -35,6 +35,7 @@ Nor were two changes that every row has. By profiles, judging copies in the orde
 
 ## What was left out
 
+- **Seals that wait** were taken out again, since [they missed epochs](bugs/seals-wait-for-news-and-miss-epochs.md).
 - **[Gathering across a beat](alternatives/gather-across-a-beat.patch)** makes one view of victims whose last pulses lay a beat apart. It helped only `dense` at the servers, and holds up a death by 10 ms whenever another server is suspected just after it.
 - **Holding `OutOfSync` back** halved the records. But in two runs of three some shards were not writable until the victim returned. That was not traced.
 - **Letting a flood fill 60% of an epoch,** in place of 40%, took `flood` from 5.7/5.4/5.3 million values a second to 7.6/7.1/7.3, in runs of 6 s. One of them missed 2 epochs.

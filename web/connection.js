@@ -21,17 +21,19 @@ export class Connection {
     return `${this.#url(this.#address, "/")}#token=${encodeURIComponent(this.#token)}`;
   }
 
-  async get(path) {
-    const response = await fetch(this.#url(this.#address, path), {
+  async get(path, address = this.#address, timeoutMs = REQUEST_TIMEOUT_MS) {
+    // The browser would not send it, and no pod has such a token.
+    if (/[^ -~]/.test(this.#token)) throw new Unauthorized();
+    const response = await fetch(this.#url(address, path), {
       headers: { authorization: `Bearer ${this.#token}` },
-      signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+      signal: AbortSignal.timeout(timeoutMs),
     });
-    if (response.status === 401 && !this.#podId) throw new Unauthorized();
+    if (response.status === 401) throw new Unauthorized();
     if (!response.ok) throw new Error(await response.text());
     return response.json();
   }
 
-  // Throws if no server answers.
+  // Throws if no server answers, and Unauthorized if all that do refuse the token.
   async status() {
     try {
       return await this.#statusHere();
@@ -55,18 +57,22 @@ export class Connection {
     const order = this.#servers
       .map((server) => ({ address: server.http, rank: Math.random() - server.process_up }))
       .sort((a, b) => a.rank - b.rank);
+    let refusal;
     while (order.length > 0) {
       const probes = order.splice(0, PROBES_AT_ONCE).map(({ address }) => this.#probe(address));
-      const found = await Promise.any(probes).catch(() => null);
+      const found = await Promise.any(probes).catch(({ errors }) => {
+        refusal ??= errors.find((error) => error instanceof Unauthorized);
+      });
       if (found) return found;
     }
-    throw new Error("no server answers");
+    throw refusal ?? new Error("no server answers");
   }
 
   async #probe(address) {
     const signal = AbortSignal.timeout(PROBE_TIMEOUT_MS);
     const response = await fetch(this.#url(address, "/livez"), { signal });
     if (!response.ok) throw new Error("its process is not running");
+    await this.get("/api/servers", address, PROBE_TIMEOUT_MS);
     return address;
   }
 

@@ -40,14 +40,17 @@ function drawFailure(error, lastPod) {
     document.body.dataset.state = "lost";
     const time = new Date(lastPod.seenAt).toLocaleTimeString("en-GB");
     showVerdict("bad", `No server answers. This is the pod at ${time}; still trying`);
+  } else {
+    showVerdict("bad", `This server does not answer (${error.message.trim()}); still trying`);
   }
 }
 
 // A status costs the pod a query for each group, so a large pod is asked less often.
 const periodMsOf = (pod) => Math.max(LEAST_PERIOD_MS, pod.groups.length);
 
+// A token that is refused is tried again, since the servers may yet be given it.
 async function follow() {
-  for (let pod; document.body.dataset.state !== "locked";) {
+  for (let pod; token || document.body.dataset.state !== "locked";) {
     const status = await connection.status().catch((error) => drawFailure(error, pod));
     if (status) draw((pod = interpret(status)));
     await new Promise((resolve) => setTimeout(resolve, status ? periodMsOf(pod) : RETRY_MS));

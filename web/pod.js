@@ -14,10 +14,11 @@ export function groupBy(items, keyOf) {
 
 export const idsOf = (items) => items.map((item) => item.id);
 export const distinct = (ids) => [...new Set(ids)].sort((a, b) => a - b);
+const sumOf = (items, key) => items.reduce((sum, item) => sum + (item[key] ?? 0), 0);
 export const cellsOf = (groups) => distinct(groups.map((group) => group.cell));
 
 function stateOf(group, replicas) {
-  if (group.leader < 0 || group.voting.length <= replicas / 2) return "refusing";
+  if (!group.settling) return "refusing";
   return group.trouble || group.whole_memories < replicas ? "degraded" : "well";
 }
 
@@ -46,13 +47,15 @@ export function interpret(status) {
       ...server,
       hasDaemon: (server.daemon ?? "DAEMON_UNKNOWN") !== "DAEMON_UNKNOWN",
       daemonFault: DAEMON_FAULTS[server.daemon],
+      isDrained: server.standing === "STANDING_DRAINED",
       leads: [],
       rescues: [],
     }));
   const groups = status.groups.map((group) => ({
     ...group,
     state: stateOf(group, status.replicas),
-    epoch: Number(group.settled_epoch),
+    // A recovery writes epochs off before their ticks, and those are not settled.
+    epoch: group.sealed ? Number(group.settled_epoch) : 0,
     failedOver: Number(group.shards_failed_over ?? 0),
     settleMs: Number(group.settle_us) / 1000,
   }));
@@ -64,10 +67,14 @@ export function interpret(status) {
 
   const settling = groups.filter((group) => group.state !== "refusing");
   const times = settling.map((group) => group.settleMs).sort((a, b) => a - b);
+  const shards = sumOf(groups, "shards");
+  const withoutPrimary = sumOf(groups, "shards_without_primary");
+  const awaited = servers.filter((server) => server.awaited_in_restart);
   return {
     id: status.pod_id,
     answeredBy: status.answered_by,
-    shards: status.shards,
+    shards,
+    announced: status.shards,
     epochMs: status.epoch_ms,
     // The browser's clock, since that of the answering server changes with the server.
     seenAt: Date.now(),
@@ -76,11 +83,16 @@ export function interpret(status) {
     groups,
     verdicts: (status.verdicts ?? []).map((verdict) => verdictOf(verdict, status)),
     epoch: Math.max(0, ...groups.map((group) => group.epoch)),
-    withoutPrimary: groups.reduce((sum, group) => sum + (group.shards_without_primary ?? 0), 0),
+    withoutPrimary,
+    unanswered: Math.max(0, shards - withoutPrimary - sumOf(status.servers, "primaries")),
+    isRestarting: Number(status.restart_left_ms) > 0,
+    awaitingRestart: sumOf(awaited, "primaries"),
+    drained: servers.filter((server) => server.isDrained).length,
     refusing: groups.length - settling.length,
     degraded: settling.filter((group) => group.state === "degraded").length,
     processesDown: servers.filter((server) => !server.process_up).length,
     memoriesDown: servers.filter((server) => !server.memory_up).length,
+    memoriesHanging: servers.filter((server) => server.memory_up && server.memory_hangs).length,
     daemons: servers.filter((server) => server.hasDaemon).length,
     daemonsDown: servers.filter((server) => server.daemonFault).length,
     slowestMs: times.at(-1),

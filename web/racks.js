@@ -7,7 +7,7 @@ const MOST_SERVERS_WITH_WORDS = 96;
 const MOST_COLUMNS = 56;
 
 function processOf(server) {
-  if (!server.process_up) return ["down", "process down"];
+  if (!server.process_up) return ["down", server.awaited_in_restart ? "restarting" : "process down"];
   const rescued = cellsOf(server.rescues);
   if (rescued.length === 1) return ["rescues", `rescues cell ${rescued[0]}`];
   if (rescued.length > 1) return ["rescues", `rescues ${rescued.length} cells`];
@@ -17,13 +17,16 @@ function processOf(server) {
 
 function memoryOf(server) {
   if (!server.memory_up) return ["down", "memory down"];
+  if (server.memory_hangs) return ["down", "memory hangs"];
   const places = `${server.remote_accessors.length}/${MAX_ACCESSORS}`;
   return [server.disk_failing ? "failing" : "up", places];
 }
 
 function primariesOf(server) {
   if (server.daemonFault) return ["down", `daemon ${server.daemonFault}`];
-  return ["held", count(server.primaries, "shard")];
+  const shards = count(server.primaries, "shard");
+  if (server.isDrained) return ["held", server.primaries ? `drained, ${shards}` : "drained"];
+  return ["held", shards];
 }
 
 function describe(server) {
@@ -38,12 +41,14 @@ function describe(server) {
   const memory = [
     server.memory_up ? `has ${accessors.length} of ${MAX_ACCESSORS} accessors` : "is down",
     accessors.length > 0 && whose,
+    server.memory_up && server.memory_hangs && "and hangs",
     server.disk_failing && "and its disk is failing",
   ];
   const list = (parts) => parts.filter(Boolean).join(", ");
   return (
     `Server ${server.id}, in rack ${server.rack} and cell ${server.cell}, ` +
-    `is the primary of ${count(server.primaries, "shard")}. ` +
+    `is ${server.isDrained ? "drained, and " : ""}the primary of ` +
+    `${count(server.primaries, "shard")}. ` +
     `Its process ${list(process)}. Its memory ${list(memory)}.` +
     (server.hasDaemon ? ` Its storage daemon: ${server.daemonFault ?? "on time"}.` : "")
   );

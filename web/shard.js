@@ -3,8 +3,10 @@
 import { byId, html, number, show } from "./dom.js";
 
 const WINDOW_EPOCHS = 150;
+const NO_SHARD = Symbol();
 
 function tenureOf(primary) {
+  if (primary === NO_SHARD) return { text: "no shard", attributes: { class: "quiet" } };
   if (primary === undefined) return { text: "unavailable", attributes: { class: "quiet" } };
   if (primary < 0) return { text: "no primary", attributes: { class: "bad" } };
   // The golden ratio keeps the hues of near servers apart. Red is kept for trouble.
@@ -14,7 +16,10 @@ function tenureOf(primary) {
 export class ShardHistory {
   #connection;
   #pod;
+  // NaN while the field holds no shard's number.
   #shard = 0;
+  // False if its shard was deleted, or has yet to be created.
+  #exists = true;
   // By epoch. A decision never changes, so each is fetched once.
   #primaries = new Map();
   // Null while the window follows the newest epoch.
@@ -26,10 +31,11 @@ export class ShardHistory {
   constructor(connection) {
     this.#connection = connection;
     byId("shard").oninput = ({ target }) => {
-      if (target.value === "" || !target.checkValidity()) return;
-      this.#shard = target.valueAsNumber;
+      this.#shard = target.checkValidity() ? target.valueAsNumber : NaN;
+      this.#exists = true;
       this.#primaries = new Map();
       this.#failover = null;
+      this.#drawNothing("");
       this.update(this.#pod);
     };
     byId("older").onclick = () => this.#pin(Math.max(WINDOW_EPOCHS, this.#end - WINDOW_EPOCHS));
@@ -39,13 +45,18 @@ export class ShardHistory {
 
   async update(pod) {
     this.#pod = pod;
-    byId("shard").max = pod.shards - 1;
+    const shard = this.#shard;
+    if (Number.isNaN(shard)) return this.#drawNothing("Type a shard's number");
+    if (shard >= pod.announced && shard / pod.groups.length >= this.#group.numbers) {
+      const { id, numbers } = this.#group;
+      return this.#drawNothing(numbers ? "No shard has this number" : `Group ${id} does not answer`);
+    }
     if (this.#fetching) return;
     this.#fetching = true;
     // The next status finds another server, and this is tried again.
     await Promise.allSettled([this.#fetchMissing(), this.#fetchFailover()]);
     this.#fetching = false;
-    this.#draw();
+    if (shard === this.#shard) this.#draw();
   }
 
   get #group() {
@@ -91,9 +102,20 @@ export class ShardHistory {
     this.#failover = null;
     if (this.#pinnedEnd !== null || this.#group.state === "refusing") return;
     const current = await read(1);
+    const exists =
+      current.primary >= 0 ||
+      Number.isNaN(current.epoch) ||
+      !(await this.#connection.get(`/api/candidates?shard=${shard}`)).candidates[0].vacant;
+    if (shard === this.#shard) this.#exists = exists;
     // The status may lag, so only a read that comes after can say that the epoch has not settled.
     const isEarly = current.epoch > this.#end && current.epoch > (await read(0)).epoch;
-    if (isEarly && shard === this.#shard) this.#failover = current;
+    if (exists && isEarly && shard === this.#shard) this.#failover = current;
+  }
+
+  #drawNothing(why) {
+    show(byId("tenures"));
+    show(byId("shard-axis"));
+    show(byId("shard-now"), why);
   }
 
   #draw() {
@@ -104,12 +126,14 @@ export class ShardHistory {
       if (runs.length > 0 && runs.at(-1).primary === primary) runs.at(-1).to = epoch;
       else runs.push({ primary, from: epoch, to: epoch });
     }
+    if (!this.#exists && runs.at(-1)?.primary < 0) runs.at(-1).primary = NO_SHARD;
     show(byId("tenures"), ...runs.map(barOf), ...(this.#failover ? [earlyBarOf(this.#failover)] : []));
     const ends = epochs.length > 0 ? [epochs[0], epochs.at(-1)] : [];
     show(byId("shard-axis"), ...ends.map((epoch) => html("span", {}, `epoch ${number(epoch)}`)));
     const { id, memories, state } = this.#group;
     const warning = state === "well" ? "" : ` (${state})`;
-    show(byId("shard-now"), `in group ${id}${warning}, on memories ${memories.join(", ")}`);
+    const place = `in group ${id}${warning}, on memories ${memories.join(", ")}`;
+    show(byId("shard-now"), this.#exists ? place : "No shard has this number");
     byId("older").disabled = !(epochs[0] > 1);
     byId("newer").disabled = byId("newest").disabled = this.#pinnedEnd === null;
   }

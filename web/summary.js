@@ -13,13 +13,22 @@ function verdictOf(pod) {
   const faults = [
     pod.processesDown && `${number(pod.processesDown)} of ${all} processes down`,
     pod.memoriesDown && `${number(pod.memoriesDown)} of ${all} memories down`,
+    pod.memoriesHanging && `${count(pod.memoriesHanging, "memory", "memories")} hanging`,
     pod.daemonsDown && `${number(pod.daemonsDown)} of ${all} daemons down`,
     !pod.memoriesDown && pod.degraded && `${count(pod.degraded, "group")} degraded`,
+    pod.drained && `${count(pod.drained, "server")} drained`,
+    pod.isRestarting && !pod.awaitingRestart && "a restart announced",
   ].filter(Boolean);
   const despite = faults.length > 0 ? `, with ${faults.join(" and ")}` : "";
-  if (pod.refusing > 0) return ["bad", `${count(pod.refusing, "group")} refusing${despite}`];
+  if (pod.refusing > 0) {
+    const lost = pod.unanswered ? `. No leader answers for ${count(pod.unanswered, "shard")}` : "";
+    return ["bad", `${count(pod.refusing, "group")} refusing${despite}${lost}`];
+  }
   if (pod.withoutPrimary > 0) {
     return ["bad", `${count(pod.withoutPrimary, "shard")} without a primary${despite}`];
+  }
+  if (pod.awaitingRestart > 0) {
+    return ["bad", `${count(pod.awaitingRestart, "shard")} waiting for a restart${despite}`];
   }
   if (pod.slowestMs > pod.epochMs) return ["bad", `Settling late${despite}`];
   return [despite ? "warn" : "good", `Every group is settling${despite}`];
@@ -36,14 +45,15 @@ function figuresOf(pod) {
   const ofServers = `of ${number(servers)}`;
   const accessors = Math.max(...pod.servers.map((server) => server.remote_accessors.length));
   const groupsTone = pod.refusing ? "bad" : pod.degraded && "warn";
+  const unanswered = pod.unanswered ? `; ${number(pod.unanswered)} unknown` : "";
   return [
     figure("epoch", "Settled epoch", pod.epoch || "–", ""),
     figure(
       "without-primary",
       "Without a primary",
       pod.withoutPrimary,
-      `of ${number(pod.shards)}`,
-      pod.withoutPrimary && "bad",
+      `of ${number(pod.shards)}${unanswered}`,
+      (pod.withoutPrimary || pod.unanswered) && "bad",
     ),
     figure(
       "processes",
@@ -94,7 +104,7 @@ function troublesOf(pod) {
         "li",
         { class: state === "refusing" ? "bad" : "warn" },
         html("b", {}, `${named(idsOf(same), "Group")} ${state}`),
-        `: ${why || "a memory is not whole"}.`,
+        `: ${why || (state === "refusing" ? "no epoch settles" : "a memory is not whole")}.`,
         same[0].needs_recovery ? " It waits for an operator: run tenure recover." : "",
         same[0].awaiting_vouch?.length ? " Run tenure doctor for the command." : "",
       ),

@@ -60,6 +60,9 @@ class MadeUpPod(ThreadingHTTPServer):
             "voting": memories,
             "whole_memories": 5,
             "settled_epoch": "1000",
+            "sealed": True,
+            "settling": True,
+            "shards": 250,
             "settle_us": "20000",
             "trouble": self.trouble,
         }

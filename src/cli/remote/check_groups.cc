@@ -15,8 +15,6 @@ using Group = v1::StatusResponse::Group;
 using Server = v1::StatusResponse::Server;
 using Severity = Finding::Severity;
 
-constexpr uint64_t kStatusLagMs = 2000;
-
 enum class Ailment {
   kNeedsRecovery,
   kAwaitsVouch,
@@ -41,13 +39,6 @@ int64_t ms_ahead(const v1::StatusResponse& status, const Group& group) {
   // Epochs that a recovery has written off were sealed by no leader.
   const bool was_sealed = group.sealed();
   return std::max<int64_t>(group.ahead_ms(), was_sealed ? epochs * status.epoch_ms() : 0);
-}
-
-// By how much the time that its epochs tick by is behind that of most cells.
-int64_t ms_behind(const v1::StatusResponse& status, const Group& group) {
-  if (group.time_unix_ns() == 0) return group.behind_ms();
-  return std::max<int64_t>(group.behind_ms(),
-                           (status.memories_time_unix_ns() - group.time_unix_ns()) / 1'000'000);
 }
 
 // Nobody has counted its votes yet, and the hosts that are up would do.
@@ -246,10 +237,6 @@ void look_at_lost_numbers(std::vector<Finding>& findings, const v1::StatusRespon
 
 }  // namespace
 
-int memories_to_spare(const Group& group) {
-  return group.voting_size() - (group.memories_size() / 2 + 1);
-}
-
 int racks_to_spare(const v1::StatusResponse& status, const Group& group) {
   std::map<uint32_t, int> votes_by_rack;
   for (const uint32_t id : group.voting()) {
@@ -263,27 +250,8 @@ int racks_to_spare(const v1::StatusResponse& status, const Group& group) {
   return std::ranges::count_if(votes, [&](int lost) { return (spare -= lost) >= 0; });
 }
 
-uint64_t current_epoch(const v1::StatusResponse& status) {
-  const int64_t age_ms = (status.memories_time_unix_ns() - status.genesis_unix_ns()) / 1'000'000;
-  return std::max<int64_t>(age_ms, 0) / std::max(status.epoch_ms(), 1U);
-}
-
 uint64_t first_epoch_past_lag(const v1::StatusResponse& status) {
   return current_epoch(status) + 2 + 3 * status.timeout_us() / 1000 / status.epoch_ms();
-}
-
-bool is_stalled(const v1::StatusResponse& status, const Group& group) {
-  const uint64_t lag =
-      1 + (kStatusLagMs + ms_behind(status, group)) / std::max(status.epoch_ms(), 1U);
-  return group.settled_epoch() + lag < current_epoch(status);
-}
-
-bool awaits_lost_epochs(const v1::StatusResponse& status, const Group& group) {
-  return !group.sealed() && group.settled_epoch() > current_epoch(status);
-}
-
-bool is_deciding(const v1::StatusResponse& status, const Group& group) {
-  return group.leader() >= 0 && ailment_of(status, group) > Ailment::kStalled;
 }
 
 uint32_t shards_without_primary(const v1::StatusResponse& status) {

@@ -32,8 +32,6 @@ std::vector<uint32_t> servers_where(const v1::StatusResponse& status,
 void warn_of_servers(std::vector<Finding>& findings, const v1::StatusResponse& status,
                      const ServerCondition& condition, std::string_view what, std::string remedy);
 
-int full_disks_among(const v1::StatusResponse& status,
-                     const google::protobuf::RepeatedField<uint32_t>& memories);
 bool has_slow_disk(const v1::StatusResponse::Server& server);
 std::string slow_disk_remedy(const std::vector<uint32_t>& servers);
 // The servers to name in one `tenure vouch` that resumes every log that waits.

@@ -17,13 +17,6 @@ using Severity = Finding::Severity;
 
 }  // namespace
 
-int full_disks_among(const v1::StatusResponse& status,
-                     const google::protobuf::RepeatedField<uint32_t>& memories) {
-  return std::ranges::count_if(status.servers(), [&](const Server& server) {
-    return server.disk_failing() && std::ranges::count(memories, server.id()) > 0;
-  });
-}
-
 std::vector<uint32_t> servers_where(const v1::StatusResponse& status,
                                     const ServerCondition& condition) {
   std::vector<uint32_t> ids;

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "tenure.pb.h"
+#include "server/settling/settling.h"
 
 namespace tenure::cli {
 
@@ -17,22 +17,12 @@ struct Finding {
   std::string remedy;
 };
 
-// How many more of its memories the group can lose and still decide. Negative: it cannot now.
-int memories_to_spare(const v1::StatusResponse::Group& group);
 // How many whole racks it can lose, if they are the worst ones.
 int racks_to_spare(const v1::StatusResponse& status, const v1::StatusResponse::Group& group);
 
-// The newest epoch that has ticked, by the clocks of the memory hosts.
-uint64_t current_epoch(const v1::StatusResponse& status);
 // From then on, a status shows what has just happened to a memory.
 uint64_t first_epoch_past_lag(const v1::StatusResponse& status);
-// Whether the group has fallen further behind the ticks than a status can lag.
-bool is_stalled(const v1::StatusResponse& status, const v1::StatusResponse::Group& group);
-// Whether a recovery or a restore has written off epochs that have yet to tick.
-bool awaits_lost_epochs(const v1::StatusResponse& status, const v1::StatusResponse::Group& group);
 
-// Whether it has a leader and a majority, and keeps up.
-bool is_deciding(const v1::StatusResponse& status, const v1::StatusResponse::Group& group);
 // In the groups that have a leader.
 uint32_t shards_without_primary(const v1::StatusResponse& status);
 // Each is empty if there is nothing to tell.

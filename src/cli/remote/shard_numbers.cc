@@ -3,14 +3,6 @@
 #include <algorithm>
 
 namespace tenure::cli {
-namespace {
-
-uint32_t announced_in(const v1::StatusResponse& status, uint32_t group) {
-  const uint32_t groups = status.groups_size();
-  return (status.shards() + groups - 1 - group) / groups;
-}
-
-}  // namespace
 
 bool has_number(const v1::StatusResponse& status, uint32_t shard) {
   const uint32_t groups = status.groups_size();
@@ -27,17 +19,6 @@ std::vector<uint32_t> all_numbers(const v1::StatusResponse& status) {
     if (has_number(status, shard)) numbers.push_back(shard);
   }
   return numbers;
-}
-
-uint64_t shards_in(const v1::StatusResponse& status) {
-  uint64_t shards = status.shards();
-  for (const auto& group : status.groups())
-    shards = shards + shards_in(status, group) - announced_in(status, group.id());
-  return shards;
-}
-
-uint32_t shards_in(const v1::StatusResponse& status, const v1::StatusResponse::Group& group) {
-  return group.numbers() > 0 ? group.shards() : announced_in(status, group.id());
 }
 
 }  // namespace tenure::cli

@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "tenure.pb.h"
+#include "server/settling/settling.h"
 
 namespace tenure::cli {
 
@@ -11,8 +11,5 @@ namespace tenure::cli {
 bool has_number(const v1::StatusResponse& status, uint32_t shard);
 // All of those, rising.
 std::vector<uint32_t> all_numbers(const v1::StatusResponse& status);
-// How many shards exist. A group without a leader counts with its share of those announced.
-uint64_t shards_in(const v1::StatusResponse& status);
-uint32_t shards_in(const v1::StatusResponse& status, const v1::StatusResponse::Group& group);
 
 }  // namespace tenure::cli

@@ -34,7 +34,7 @@ void VerdictLog::note_process(const Report& before, const Report& after, WallTim
   // It restarted more quickly than anyone could miss it.
   if (is_new_run && !was_dead) {
     verdicts_.push_back({server, self_, Death::Cause::kExited, before.sign.incarnation,
-                         time_of(before.sign, now), now});
+                         time_of(before.sign, now), date_of(before.sign.stamp, now)});
   }
   // Silence after a much later sign means that this process has missed a return.
   const bool is_silent_again =
@@ -43,12 +43,17 @@ void VerdictLog::note_process(const Report& before, const Report& after, WallTim
   if (has_returned) close(server, false, sign.incarnation, time_of(sign, now));
   if (!is_death(health) || (was_dead && !has_returned)) return;
 
-  // A row does not say when a verdict was given. One that is older than this process is dated by
-  // its victim's last sign.
-  const WallTime due = sign.stamp + (health == Health::kExited ? 0ns : timeout_);
-  const bool is_old = judge != self_ && sign.incarnation != 0 && due < began_;
-  open({server, judge, cause_of(health), sign.incarnation, time_of(sign, now), is_old ? due : now});
+  // This process stamps an exit when it finds it, which may be at its start.
+  const bool is_found_late = judge == self_ && before.sign.stamp < began_;
+  const Sign& last = is_found_late ? before.sign : sign;
+  const WallTime due = last.stamp + (health == Health::kExited ? 0ns : timeout_);
+  open({server, judge, cause_of(health), sign.incarnation, time_of(last, now),
+        sign.incarnation == 0 ? now : date_of(due, now)});
 }
+
+// A row does not say when a verdict was given. A death that is older than this process is dated by
+// its victim's last sign, whoever found it.
+WallTime VerdictLog::date_of(WallTime due, WallTime now) const { return due < began_ ? due : now; }
 
 void VerdictLog::note_daemon(ServerId server, const Sign& before, const Sign& after, WallTime now) {
   using Cause = Death::Cause;

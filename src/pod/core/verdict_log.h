@@ -31,6 +31,7 @@ class VerdictLog {
  private:
   void note_process(const Report& before, const Report& after, WallTime now);
   void note_daemon(ServerId server, const Sign& before, const Sign& after, WallTime now);
+  WallTime date_of(WallTime due, WallTime now) const;
   void open(const Death& death);
   void close(ServerId server, bool is_daemon, uint32_t run, WallTime when);
   void tell(const Death& death);

@@ -7,6 +7,7 @@
 #include "server/api/messages.h"
 #include "server/config/version.h"
 #include "server/daemon/dismissal.h"
+#include "server/settling/settling.h"
 
 namespace tenure::server {
 namespace {
@@ -217,6 +218,10 @@ v1::StatusResponse to_message(const pod::PodStatus& status, const Backend& backe
   }
   out.set_pod_time_unix_ns(pod_time.time_since_epoch() / 1ns);
   out.set_memories_time_unix_ns(memories_time.time_since_epoch() / 1ns);
+  for (v1::StatusResponse::Group& group : *out.mutable_groups()) {
+    group.set_settling(is_deciding(out, group));
+    group.set_shards(shards_in(out, group));
+  }
   return out;
 }
 

@@ -188,12 +188,24 @@ void Routes::serve_api(const Request& request, Respond respond) {
   if (request.path == "/api/servers") return respond(addresses(backend_));
   if (request.path == "/api/read") return serve_epochs(request, "epoch", std::move(respond));
   if (request.path == "/api/history") return serve_epochs(request, "from", std::move(respond));
+  if (request.path == "/api/candidates") return serve_candidates(request, std::move(respond));
   if (request.path != "/api/status") return respond({404, "not found\n"});
   backend_.status({}, [this, respond](auto reply) {
     http_.post([this, respond, reply = std::move(reply)] {
       respond(reply ? as_json(to_message(**reply, backend_)) : as_error(reply.error()));
     });
   });
+}
+
+void Routes::serve_candidates(const Request& request, Respond respond) {
+  const auto shard = parameter(request.query, "shard", std::nullopt);
+  if (!shard || *shard > UINT32_MAX) return respond({400, "the query is shard=S\n"});
+  backend_.ask({}, pod::GetCandidatesCall{{static_cast<uint32_t>(*shard)}},
+               [this, respond](Backend::Reply<pod::CandidateSets> reply) {
+                 http_.post([respond, reply = std::move(reply)] {
+                   respond(reply ? as_json(to_message(*reply)) : as_error(reply.error()));
+                 });
+               });
 }
 
 void Routes::serve_epochs(const Request& request, const char* first_key, Respond respond) {

@@ -21,6 +21,7 @@ class Routes {
 
   void serve(const Request& request, Respond respond);
   void serve_api(const Request& request, Respond respond);
+  void serve_candidates(const Request& request, Respond respond);
   void serve_epochs(const Request& request, const char* first_key, Respond respond);
 
   // Anyone may ask for these pages, so all who wait for one share a single look at the Node.

@@ -1,0 +1,1 @@
+tenure_library(settling tenure_base tenure_messages)
