@@ -6,7 +6,7 @@
 
 **Cause.** Since 54c72496 a leader held a seal until a large failover had been listed, for up to five eighths of an epoch. Its eight groups' seals then took the rest, and more.
 
-**Fix.** No seal waits for a listing. The wait is deleted.
+**Fix.** No seal waits for a listing. The wait is deleted, with its two unit tests.
 
 **Test.** Only the benchmark shows it. e258ea16 and the same code without the wait took turns on a fresh virtual machine with 32 cores, with the seeds 52001 to 52003. Each figure is a run's worst, in ms.
 The host withheld 23 s of CPU from the first series with the wait, and under 6 s from each of the others.
