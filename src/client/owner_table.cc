@@ -17,7 +17,9 @@ void OwnerTable::for_each_entry(const Message& message, Visit visit) {
   const int size = std::min({message.shards_size(), message.primaries_size(), message.tags_size()});
   for (int place = 0; place < size; ++place) {
     const uint32_t shard = message.shards(place);
-    visit(shard, entries_[shard], Entry{message.primaries(place), message.tags(place)});
+    const bool is_vacant = std::ranges::binary_search(message.vacant(), shard);
+    visit(shard, entries_[shard],
+          Entry{is_vacant ? kVacant : message.primaries(place), message.tags(place)});
   }
 }
 
@@ -59,7 +61,8 @@ OwnerTable::Shards OwnerTable::apply(const v1::Failover& failover) {
 }
 
 bool OwnerTable::begin_tenure(Entry& entry, uint64_t epoch) const {
-  const uint64_t since = !primary_ || entry.primary == primary_ ? epoch : 0;
+  const bool is_kept = primary_ ? entry.primary == primary_ : entry.primary != kVacant;
+  const uint64_t since = is_kept ? epoch : 0;
   return std::exchange(entry.since, since) != since;
 }
 

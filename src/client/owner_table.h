@@ -34,6 +34,7 @@ class OwnerTable final : public GroupTable {
   void for_each(const VisitOwner& visit) const override;
 
  private:
+  static constexpr int32_t kVacant = -2;  // In place of a primary: no shard has the number.
   struct Entry {
     int32_t primary = -1;
     uint32_t tag = 0;

@@ -17,6 +17,10 @@ struct SetRequest {
 // Numbered as in the client API.
 enum class SetVerdict : uint8_t { kDecided = 1, kDeposed, kConflict, kRefused, kUnavailable };
 
+// In place of a primary: the request is an interim primary's, which is the first of its `servers`.
+// Its tenure is the time for which the shard has had no primary.
+inline constexpr ServerId kInterim{static_cast<uint32_t>(kNoPrimary)};
+
 // Of a set or a list, so that a checkpoint fits in one write however far the group grows.
 inline size_t longest_list(uint32_t index) {
   return index < kMaxShardsPerGroup / 4 ? kMaxCandidates : 3;
@@ -27,6 +31,10 @@ inline size_t longest_list(uint32_t index) {
 // `known_loss` is the end of the last loss that the primary has allowed for.
 std::optional<SetVerdict> verdict_on(const Table& table, std::optional<ServerId> primary,
                                      const SetRequest& request, Epoch known_loss = {});
+
+// Whether the change says that new copies are in sync with the present ones. That stays true only
+// if whoever writes to those hears of it.
+bool keeps_and_adds(const Table& table, const SetRequest& request);
 
 // Whether a set that has grown would lose a copy by this change, and is not just ending the move of
 // one. `lives` are those of Roster::apply_to().

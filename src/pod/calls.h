@@ -259,7 +259,8 @@ struct Settled {
   std::vector<GroupId> unchanged;
   // Those of `shards` that stay with their primary, in a new tenure. They rise.
   std::vector<uint32_t> renewed;
-  uint64_t skipped = 0;  // So many epochs just before this one have no change either.
+  uint64_t skipped = 0;          // So many epochs just before this one have no change either.
+  std::vector<uint32_t> vacant;  // Those of `shards` that are numbers without a shard. They rise.
 };
 
 // These shards' instances of `epoch` are decided and in force, ahead of its tick.
@@ -270,6 +271,7 @@ struct Failover {
   std::vector<uint32_t> shards;
   std::vector<int32_t> primaries;
   std::vector<uint32_t> tags;
+  std::vector<uint32_t> vacant;  // As in a Settled.
 };
 
 // Every watch that is to hear the same is handed the same one.

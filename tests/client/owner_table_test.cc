@@ -33,6 +33,17 @@ TEST(OwnerTable, ATenureKeepsItsTokenAsEpochsPassAndTagsChange) {
   EXPECT_EQ(table.owner(0), (Owner{.primary = kP, .tag = 9, .epoch = 5, .since = 3}));
 }
 
+TEST(OwnerTable, ANumberThatNoShardHasHasNoOwner) {
+  OwnerTable table;
+  table.apply(settled(3, kP));
+  v1::Failover death = failover(4, -1);
+  death.add_vacant(0);
+  EXPECT_THAT(table.apply(death), ElementsAre(0));
+  EXPECT_EQ(table.owner(0), std::nullopt);
+  EXPECT_THAT(table.apply(failover(5, -1)), ElementsAre(0));
+  EXPECT_EQ(table.owner(0), (Owner{.primary = -1, .epoch = 5, .since = 5}));
+}
+
 TEST(OwnerTable, ARenewalBeginsOneTenureWhetherOrNotItsFailoverCame) {
   for (const bool has_failover : {false, true}) {
     OwnerTable table(kP);

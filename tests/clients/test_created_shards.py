@@ -52,3 +52,25 @@ def test_a_creation_without_an_answer_tells_how_to_repeat_it(pod, client):
     pod.restart_dead()
     pod.settles([0])
     assert client.create_shard(number=500, request_id=unknown.value.request_id).number == 500
+
+
+@pytest.mark.parametrize("early", [False, True])
+def test_nor_has_it_an_owner_though_a_shard_without_a_primary_has(pod, client, early):
+    def primaries(table):
+        table.wait_for(client.coming_epoch(500) + 3, PATIENCE_S)
+        owners = map(table.last_known, (500, 500 - client.ping().groups))
+        return [owner and owner.primary for owner in owners]
+
+    def check(primary):
+        with tenure.Primaries(client, early=early) as newer:
+            assert primaries(older) == primaries(newer) == [primary, None]
+
+    pod.processes[4].kill()
+    eventually(lambda: not pod.status().servers[4].process_up, "it is found dead")
+    with tenure.Primaries(client, early=early) as older:
+        older.wait_for(timeout=PATIENCE_S)
+        for candidate, primary in (3, 3), (4, tenure.NO_PRIMARY):
+            born = client.create_shard([candidate], number=500).born
+            check(primary)
+            client.delete_shard(500, born)
+            check(None)

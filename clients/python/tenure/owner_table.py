@@ -4,7 +4,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from itertools import filterfalse
 
-from .values import Failover, Owner, Settled, Value
+from .values import VACANT, Failover, Owner, Settled, Value
 
 
 @dataclass
@@ -31,7 +31,7 @@ class OwnerTable:
         for epoch, moves in self._failovers.items():
             if epoch > since and shard in moves:
                 value, since = moves[shard], epoch
-        if value is None or self.primary not in (None, value.primary):
+        if value is None or value is VACANT or self.primary not in (None, value.primary):
             return None
         return Owner(*value, max(since, self.settled), since)
 
@@ -58,7 +58,12 @@ class OwnerTable:
         for shard in filterfalse(moved.__contains__, settled.values):
             value, old = settled.values[shard], self._values.get(shard)
             self._values[shard] = value
-            if old is None or old.primary != value.primary or after_gap or shard in settled.renewed:
+            is_same = (
+                old is not None
+                and old.primary == value.primary
+                and (old is VACANT) == (value is VACANT)
+            )
+            if not is_same or after_gap or shard in settled.renewed:
                 self._since[shard] = epoch
                 if self.primary in (None, value.primary, old.primary if old else None):
                     changed.append(shard)
@@ -85,9 +90,11 @@ class OwnerTable:
         return news
 
     def _held(self, values: dict[int, Value]) -> list[int]:
-        if self.primary is None:
-            return list(values)
-        return [shard for shard, value in values.items() if value.primary == self.primary]
+        return [
+            shard
+            for shard, value in values.items()
+            if value is not VACANT and self.primary in (None, value.primary)
+        ]
 
     def _without_failover_from(self, first: int, shards: Iterable[int]) -> list[int]:
         for epoch, moves in self._failovers.items():

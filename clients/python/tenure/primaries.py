@@ -11,7 +11,7 @@ from .life import drop_life, take_life
 from .owner_table import OwnerTable
 from .runs import Run, runs_of_program
 from .stay import as_limit
-from .values import Error, Failover, Owner, Settled, Stalled
+from .values import NO_PRIMARY, Error, Failover, Owner, Settled, Stalled
 from .watch import Watch
 
 _LEAST_BETWEEN_RESTARTS_S = 1.0  # Each fetches every shard again.
@@ -51,7 +51,8 @@ class Primaries:
 
         Without `early` a failover shows only once its epoch has settled. `on_tenure` runs on the
         table's thread when a shard's tenure begins, and so for every shard at first; and with None
-        when `primary` has lost one. It may close the table, and is then not called again.
+        when `primary` has lost one. In a table of all shards a deletion comes as an owner with
+        NO_PRIMARY. It may close the table, and is then not called again.
         """
         self._client = client
         self._pod = client.ping()
@@ -230,4 +231,7 @@ class Primaries:
             for shard in shards:
                 if self._failure:
                     return
-                self._on_tenure(shard, self._look_up(shard))
+                owner = self._look_up(shard)
+                if owner is None and self._primary is None:
+                    owner = Owner(NO_PRIMARY, 0, 0, 0)
+                self._on_tenure(shard, owner)

@@ -15,6 +15,11 @@ class Value(NamedTuple):
     tag: int = 0
 
 
+# In a watch's news, the value of a number that no shard has. Only `is` tells it from that of a
+# shard without a primary.
+VACANT = Value(NO_PRIMARY)
+
+
 class Outcome(enum.Enum):
     DECIDED = 1  # The value is final.
     UNDECIDED = 2  # Of a read: it was undecided at some moment during the call.

@@ -13,7 +13,7 @@ import grpc
 from . import tenure_pb2 as pb
 from .link import Link
 from .stay import TRANSPORT_ERRORS, Stay
-from .values import Error, Failover, Settled, Stalled, Value
+from .values import VACANT, Error, Failover, Settled, Stalled, Value
 
 # Empty responses let the watch look at the time while nothing settles.
 _KEEPALIVE_MS = 250
@@ -304,4 +304,6 @@ def _settled_of(news: pb.Settled) -> Settled:
 
 
 def _values_of(news: pb.Settled | pb.Failover) -> dict[int, Value]:
-    return dict(zip(news.shards, map(_shared_value, news.primaries, news.tags)))
+    values = dict(zip(news.shards, map(_shared_value, news.primaries, news.tags)))
+    values.update(dict.fromkeys(news.vacant, VACANT))
+    return values

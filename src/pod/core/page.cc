@@ -34,6 +34,10 @@ std::vector<uint32_t> read_entries(Reader& in, const Layout& layout, Listing& li
     rest.remove_prefix(kBytesOfPageEntry);
     shards[count] = first + (high >> 8) * stride;
     primaries[count] = static_cast<int32_t>((high & 0xff) << 5 | low >> 3) - 1;
+    if (primaries[count] == kVacantInPage) {
+      primaries[count] = ownership::kNoPrimary;
+      listing.vacant.push_back(shards[count]);
+    }
     if ((low & 2) != 0) renewed.push_back(shards[count]);
     if ((low & 4) == 0) continue;
     if (rest.size() < sizeof tags[count]) {
@@ -52,6 +56,7 @@ std::vector<uint32_t> read_entries(Reader& in, const Layout& layout, Listing& li
     listing.tags.shrink_to_fit();
   }
   std::ranges::sort(renewed);
+  std::ranges::sort(listing.vacant);
   return renewed;
 }
 

@@ -19,7 +19,9 @@ namespace tenure::pod {
 inline constexpr uint64_t kMostEpochsInPage = 64;
 
 inline constexpr size_t kBytesOfPageEntry = 5;
-static_assert(kMaxServers < 1 << 13 && ownership::kMaxShardsPerGroup <= 1 << 24);
+// Listed in place of a primary for a number that no shard has.
+inline constexpr int32_t kVacantInPage = kMaxServers;
+static_assert(kVacantInPage + 1 < 1 << 13 && ownership::kMaxShardsPerGroup <= 1 << 24);
 
 class PageWriter {
  public:

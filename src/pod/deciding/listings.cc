@@ -13,13 +13,21 @@ constexpr uint64_t kLeastEpochsToSkip = 1024;
 constexpr size_t kEnoughEntriesInPage = 1 << 15;
 constexpr size_t kRowsSearchedPerEntry = 16;
 
+// Every birth and death is listed, so a watcher that is told of a vacancy hears of its end.
+ownership::Value as_listed(const ownership::Table& table, Epoch epoch, uint32_t index,
+                           ownership::Value value) {
+  const bool is_vacant = value.primary == ownership::kNoPrimary &&
+                         (table.is_vacant(index) || table.born(index) > epoch);
+  return is_vacant ? ownership::Value{kVacantInPage, value.tag} : value;
+}
+
 // Each of these three returns its effort, which is about the number of shards that it has listed.
 size_t list_whole(const ownership::Table& table, Epoch epoch, PageWriter& page) {
   const uint32_t shards = table.values().size();
   const bool is_last = epoch == table.settled();
   for (uint32_t index = 0; index < shards; ++index) {
     const ownership::Value value = is_last ? table.values()[index] : table.value_in(epoch, index);
-    page.add(value.primary, index, value);
+    page.add(value.primary, index, as_listed(table, epoch, index, value));
   }
   return shards;
 }
@@ -28,17 +36,18 @@ size_t list_changes(const ownership::Table& table, Epoch epoch, PageWriter& page
   const std::vector<uint32_t> renewals = table.renewals_in(epoch);
   const bool has_shares = page.has_shares();
   table.for_each_move_in(epoch, [&](uint32_t index, ownership::Value from, ownership::Value to) {
+    const ownership::Value listed = as_listed(table, epoch, index, to);
     if (from.primary == to.primary) {
-      page.add(to.primary, index, to, std::ranges::binary_search(renewals, index));
+      page.add(to.primary, index, listed, std::ranges::binary_search(renewals, index));
     } else {
-      page.add(to.primary, index, to);
-      if (has_shares) page.add(from.primary, index, to);
+      page.add(to.primary, index, listed);
+      if (has_shares) page.add(from.primary, index, listed);
     }
   });
   for (const uint32_t index : renewals) {
     if (table.has_moved_in(epoch, index)) continue;
     const ownership::Value value = table.value_in(epoch, index);
-    page.add(value.primary, index, value, true);
+    page.add(value.primary, index, as_listed(table, epoch, index, value), true);
   }
   const size_t searched = table.has_new_runs_in(epoch) ? table.size() / kRowsSearchedPerEntry : 0;
   return table.move_count_in(epoch) + std::max(renewals.size(), searched);
@@ -52,13 +61,14 @@ size_t list_failover(const ownership::Table& table, uint32_t number, PageWriter&
   size_t moves = 0;
   table.for_each_in_failover(number, [&](uint32_t index, ownership::Value value) {
     ++moves;
-    page.add(value.primary, index, value);
+    const ownership::Value listed = as_listed(table, epoch, index, value);
+    page.add(value.primary, index, listed);
     if (!page.has_shares()) return;
-    page.add(table.values()[index].primary, index, value);
+    page.add(table.values()[index].primary, index, listed);
     for (Epoch between = first; between < epoch; ++between) {
       const auto passed = table.early_value(between, index);
       if (!passed) break;
-      page.add(passed->primary, index, value);
+      page.add(passed->primary, index, listed);
     }
   });
   return moves;

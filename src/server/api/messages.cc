@@ -181,6 +181,7 @@ void append(std::string& response, const pod::Settled& settled) {
   out.set_epoch(settled.epoch.value);
   fill_columns(out, settled);
   fill(out.mutable_renewed(), settled.renewed);
+  fill(out.mutable_vacant(), settled.vacant);
   out.set_skipped(settled.skipped);
   append_field(response, v1::WatchResponse::kSettledFieldNumber, out);
 }
@@ -190,6 +191,7 @@ void append(std::string& response, const pod::Failover& failover) {
   out.set_group(failover.group.value);
   out.set_epoch(failover.epoch.value);
   fill_columns(out, failover);
+  fill(out.mutable_vacant(), failover.vacant);
   append_field(response, v1::WatchResponse::kFailoversFieldNumber, out);
 }
 
@@ -283,8 +285,11 @@ v1::GetCandidatesResponse to_message(const pod::CandidateSets& sets) {
 
 pod::SetCandidatesCall to_call(const v1::SetCandidatesRequest& request) {
   pod::SetCandidatesCall call;
-  if (!request.force()) call.primary = ServerId(request.primary());
-  if (request.has_life()) call.life = request.life();
+  if (!request.force()) {
+    const uint32_t named = std::min(request.primary(), ownership::kInterim.value - 1);
+    call.primary = request.interim() ? ownership::kInterim : ServerId(named);
+  }
+  if (request.has_life() && !request.interim()) call.life = request.life();
   call.entries.reserve(request.entries_size());
   for (const auto& entry : request.entries()) {
     call.entries.push_back({entry.shard(),

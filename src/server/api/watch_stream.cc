@@ -39,6 +39,8 @@ pod::SharedFailover renewals_as_failover(const pod::Settled& settled) {
     failover.primaries.push_back(settled.primaries[i]);
     failover.tags.push_back(settled.tags[i]);
   }
+  std::ranges::set_intersection(settled.vacant, settled.renewed,
+                                std::back_inserter(failover.vacant));
   return std::make_shared<pod::Failover>(std::move(failover));
 }
 
