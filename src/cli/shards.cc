@@ -207,7 +207,10 @@ std::string_view advice_on(v1::SetCandidatesResponse::Verdict verdict) {
          "leaves out. Such a value is final, so put that server on the list, or repeat this once "
          "the epoch has come, within 64 ticks. Or else the list is too long, adds a server that is "
          "removed or awaits its swap, or has only servers that are leaving or drained: see "
-         "`tenure server list`, and name others or undrain one";
+         "`tenure server list`, and name others or undrain one. Or it adds to the copies of a "
+         "shard that has lost its primary, whose daemon may still be writing to them: start the "
+         "process and the daemon of one of them first, or, if all are gone for good, name only new "
+         "servers";
 }
 
 // A shard in doubt that has no set has just taken the list, which may have raised its version.

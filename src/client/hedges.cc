@@ -95,6 +95,7 @@ std::optional<Hedge<v1::SetCandidatesRequest>> hedge_for(const v1::SetCandidates
   v1::SetCandidatesRequest blank;
   blank.set_primary(request.primary());
   blank.set_force(request.force());
+  blank.set_interim(request.interim());
   return narrow(
       std::move(blank), request.entries_size(),
       [&](int place) { return first.verdicts(place) == v1::SetCandidatesResponse::UNAVAILABLE; },

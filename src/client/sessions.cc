@@ -57,8 +57,9 @@ std::optional<Run> Sessions::own_run(uint32_t server) {
 
 void Sessions::set_candidates(v1::SetCandidatesRequest request, std::optional<Duration> timeout,
                               Done<v1::SetCandidatesResponse> done) {
-  const std::optional<Run> own = request.force() ? std::nullopt : own_run(request.primary());
-  if (own || request.force() || request.has_life()) {
+  const bool needs_no_run = request.force() || request.interim();
+  const std::optional<Run> own = needs_no_run ? std::nullopt : own_run(request.primary());
+  if (own || needs_no_run || request.has_life()) {
     return send_as(own, std::move(request), timeout, std::move(done));
   }
   // Another client of this program may have begun the run. The ping tells which pod this one's is.

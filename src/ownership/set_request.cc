@@ -15,6 +15,24 @@ bool is_in_tenure(const Table& table, ServerId primary, const SetRequest& reques
          (request.epoch >= table.tenure_began(request.index) || planted(Bug::kSetInOldTenure));
 }
 
+// Whether the shard has lost its primary and found no other. Storage daemons may be serving it all
+// the same, and nothing that the pod decides is sure to reach them.
+bool is_orphan(const Table& table, uint32_t index, const ServerList& members) {
+  const auto has_had_daemon = [&](ServerId id) {
+    return table.daemon_runs_of(static_cast<int32_t>(id.value)) > 0;
+  };
+  return table.in_force(index).value.primary == kNoPrimary && !table.is_in_doubt(index) &&
+         table.tenure_began(index) > table.born(index) &&
+         std::ranges::any_of(members, has_had_daemon);
+}
+
+bool may_be_interim(const Table& table, const SetRequest& request, const ServerList& members) {
+  const bool is_since_loss = !table.last_loss() || request.epoch > table.last_loss()->lost_through;
+  return is_since_loss && is_orphan(table, request.index, members) && !request.servers.empty() &&
+         std::ranges::count(members, request.servers.front()) > 0 &&
+         table.roster().is_in_service(request.servers.front());
+}
+
 // A set never gains a server that is removed or awaits its swap, and never loses the last one that
 // stays. But a primary may keep only servers that are leaving, and so hold their removal up.
 std::optional<SetVerdict> verdict_by_roster(const Roster& roster, bool is_by_primary,
@@ -63,6 +81,8 @@ std::optional<SetVerdict> verdict_on(const Table& table, std::optional<ServerId>
   if (primary && !is_in_tenure(table, *primary, request)) return SetVerdict::kDeposed;
 
   const CandidateSet set = table.set_of(request.index);
+  if (primary == kInterim && !may_be_interim(table, request, set.servers))
+    return SetVerdict::kDeposed;
   if (request.unchanged) {
     if (set.version != request.version) return SetVerdict::kConflict;
     // Once no shard is in doubt, the first row stands for the numbers that seem to be free.
@@ -86,6 +106,10 @@ std::optional<SetVerdict> verdict_on(const Table& table, std::optional<ServerId>
       known_loss != table.last_loss()->lost_through) {
     return SetVerdict::kRefused;
   }
+  // Whoever serves an orphan would go on acknowledging writes without the added copy.
+  if (!primary && is_orphan(table, request.index, set.servers) && keeps_and_adds(table, request)) {
+    return SetVerdict::kRefused;
+  }
   // A draw or release 0.2.0 may have left a longer one, whose primary must be able to drop a copy.
   if (request.servers.size() > std::max(longest_list(request.index), set.servers.size())) {
     return SetVerdict::kRefused;
@@ -97,6 +121,15 @@ std::optional<SetVerdict> verdict_on(const Table& table, std::optional<ServerId>
     }
   }
   return verdict_by_roster(table.roster(), primary.has_value(), set.servers, request.servers);
+}
+
+bool keeps_and_adds(const Table& table, const SetRequest& request) {
+  const Candidates::List before = table.candidates_of(request.index);
+  if (request.unchanged || before.empty() || table.is_in_doubt(request.index)) return false;
+  const auto is_kept = [&](ServerId id) { return std::ranges::count(before, id) > 0; };
+  const ServerList& after = request.servers;
+  return after.empty() ||
+         (std::ranges::any_of(after, is_kept) && !std::ranges::all_of(after, is_kept));
 }
 
 bool is_loss_after_growth(const Table& table, const SetRequest& request, bool is_out_of_sync,

@@ -88,6 +88,67 @@ TEST_F(Sets, ATokenLastsAsLongAsItsTenure) {
   EXPECT_EQ(ask(0, 4, 0, list_of({0})), std::nullopt);
 }
 
+// Shard 0 has the set {0, 1}, whose daemons have begun, and from `since` on no primary.
+class Orphan : public Group {
+ protected:
+  Orphan() {
+    set(list_of({0, 1}));
+    Seal with_runs = make_seal(table, {table.settled() + 1, {}, {lives}});
+    with_runs.new_runs = {ServerId(0), ServerId(1)};
+    apply(with_runs);
+    lives[0] = lives[1] = Life::kDead;
+    seal();
+    since = table.in_force(0).epoch.value;
+  }
+  std::optional<SetVerdict> force(const ServerList& servers) {
+    return verdict_on(table, std::nullopt, {0, {}, 1, servers});
+  }
+
+  uint64_t since = 0;
+};
+
+TEST_F(Orphan, TakesASetFromOneOfItsMembersAtATime) {
+  EXPECT_EQ(ask(kInterim.value, since - 1, 1, list_of({1})), SetVerdict::kDeposed);
+  EXPECT_EQ(ask(kInterim.value, since + 1, 1, list_of({1})), SetVerdict::kDeposed);
+  EXPECT_EQ(ask(kInterim.value, since, 1, list_of({2, 1})), SetVerdict::kDeposed);
+  EXPECT_EQ(ask(kInterim.value, since, 1, list_of({1, 0})), std::nullopt);
+  set(list_of({1, 0}));
+  EXPECT_EQ(ask(kInterim.value, since, 1, list_of({1, 0})), SetVerdict::kDecided);
+  EXPECT_EQ(ask(kInterim.value, since, 1, list_of({0, 1})), SetVerdict::kConflict);
+}
+
+TEST_F(Orphan, KeepsItsInterimPrimaryUntilAnotherIsNamed) {
+  seal();
+  lives[2] = Life::kDead;
+  fail_over();
+  seal();
+  EXPECT_EQ(ask(kInterim.value, since, 1, list_of({1})), std::nullopt);
+  for (const Life life : {Life::kAlive, Life::kDead}) {
+    lives[0] = life;
+    seal();
+    EXPECT_EQ(ask(kInterim.value, since, 1, list_of({1})), SetVerdict::kDeposed);
+  }
+}
+
+TEST_F(Orphan, HasNoInterimPrimaryThatIsDrainedAndNoneInDoubt) {
+  apply(Roster{1, 4, {{ServerId(1), Standing::kDrained}}});
+  EXPECT_EQ(ask(kInterim.value, since, 1, list_of({1})), SetVerdict::kDeposed);
+  table.write_off(Epoch(9), /*withholds_all=*/false);
+  seal();
+  EXPECT_EQ(ask(kInterim.value, 10, 1, list_of({0}), Epoch(9)), SetVerdict::kDeposed);
+  EXPECT_EQ(force(list_of({0, 2})), std::nullopt);
+}
+
+TEST_F(Orphan, GainsNoCopyBesideItsOwnFromAnOperator) {
+  EXPECT_EQ(force(list_of({0, 1, 2})), SetVerdict::kRefused);
+  EXPECT_EQ(force({}), SetVerdict::kRefused);
+  EXPECT_EQ(force(list_of({1})), std::nullopt);
+  EXPECT_EQ(force(list_of({2, 3})), std::nullopt);
+  lives[0] = Life::kAlive;
+  fail_over();
+  EXPECT_EQ(force(list_of({0, 1, 2})), std::nullopt);
+}
+
 TEST_F(Sets, ARestartEndsATenureAndSoDoesALoss) {
   incarnations = {5};
   fail_over();

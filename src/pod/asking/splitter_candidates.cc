@@ -121,7 +121,8 @@ Accepted Splitter::get_candidates(CallId id, GetCandidatesCall call,
 Accepted Splitter::set_candidates(CallId id, SetCandidatesCall call,
                                   std::function<void(SetAnswers)> done) {
   const Layout& layout = context_.layout;
-  if (call.primary && call.primary->value >= layout.servers()) {
+  if (call.primary && call.primary != ownership::kInterim &&
+      call.primary->value >= layout.servers()) {
     return unknown_server(layout, call.primary->value);
   }
   if (!layout.shape().keeps_sets &&

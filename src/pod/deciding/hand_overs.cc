@@ -103,6 +103,14 @@ std::vector<uint32_t> HandOvers::overruled_and_due(std::span<const Life> lives) 
   return due;
 }
 
+bool HandOvers::may_be_deaf(uint32_t index, std::span<const Life> lives) const {
+  const int32_t primary = table_.in_force(index).value.primary;
+  const Life life = life_of(lives, primary);
+  return table_.daemon_runs_of(primary) > 0 &&
+         (!is_sure(life) || life == Life::kDead ||
+          stream_of_primary(index) == DaemonSign::Stream::kBroken);
+}
+
 std::multimap<ServerId, ReleaseAsk> HandOvers::asks() const {
   constexpr size_t kMostMovesInAsk = 1 << 13;
   std::multimap<ServerId, ReleaseAsk> asks;

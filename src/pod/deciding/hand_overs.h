@@ -33,6 +33,8 @@ class HandOvers {
   bool note_overruled();
   // The overruled tenures that a seal is to end, since no release is awaited.
   std::vector<uint32_t> overruled_and_due(std::span<const Life> lives);
+  // Whether the shard's primary has a daemon that may be serving, and would hear of no change now.
+  bool may_be_deaf(uint32_t index, std::span<const Life> lives) const;
   // By primary, for all the tenures whose releases are awaited.
   std::multimap<ServerId, ReleaseAsk> asks() const;
 

@@ -236,6 +236,15 @@ bool RequestQueue::change_sets() {
   while (!changing_sets_.empty() && effort_ < end) {
     Incoming incoming = changing_sets_.pop();
     const auto& change = std::get<ChangeSetsRequest>(incoming.query.request);
+    const auto would_go_unheard = [&](const ownership::SetRequest& request) {
+      return !verdict_on(table_, std::nullopt, request) && keeps_and_adds(table_, request) &&
+             assigner_.hand_overs().may_be_deaf(request.index, lives);
+    };
+    // The request will be sent again, and by then that primary is back or has lost the shard.
+    if (!change.primary && std::ranges::any_of(change.requests, would_go_unheard)) {
+      effort_ += effort_to_judge(table_, change);
+      continue;
+    }
     auto& own = change.primary ? sets.of_primaries : sets.of_operators;
     const size_t before = taken.size();
     bool has_any_open = false;

@@ -191,7 +191,8 @@ void serve_set_candidates(Api& api, Rpc& rpc) {
         return rpc.finish(grpc::PERMISSION_DENIED, "`force` needs the pod's admin token");
       }
       log_call(rpc, request.for_log);
-    } else if (!request.call.life && !request.call.entries.empty()) {
+    } else if (!request.call.life && request.call.primary != ownership::kInterim &&
+               !request.call.entries.empty()) {
       return rpc.finish(
           grpc::INVALID_ARGUMENT,
           "only the present run of a primary changes its sets, and this call names no run. With a "
