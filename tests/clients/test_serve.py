@@ -1,5 +1,8 @@
 """Storage daemons on the Serve stream, with the libraries for Python and for C, on real pods."""
 
+import contextlib
+import sys
+import threading
 import time
 
 import c_link
@@ -7,7 +10,7 @@ import grpc
 import pytest
 import tenure
 import tenure_pb2 as pb
-from local_pod import SLOW_TO_SUSPECT, LocalPod, eventually
+from local_pod import PATIENCE_S, SLOW_TO_SUSPECT, LocalPod, eventually
 from relay import Relay
 from tenure import ServeEvent
 
@@ -169,6 +172,91 @@ def test_a_second_daemon_ends_the_first_even_across_a_restart_of_the_process(pod
         if e.kind == ServeEvent.GAINED
     ]
     assert len(set(tokens)) == len(tokens)
+
+
+@pytest.mark.parametrize("start", ["c"], indirect=True)
+@pytest.mark.parametrize("first_back", ["old", "new"])
+def test_after_a_reboot_an_old_daemon_gives_way_to_its_successors_table(pod, start, first_back):
+    address = pod.json["servers"][1]["grpc"]
+    with Relay(address) as to_old, Relay(address) as to_new, contextlib.ExitStack() as stack:
+        old = await_tenures(pod, start(pod, 1, address=to_old.address), 1)
+        cuts = {run: stack.enter_context(contextlib.ExitStack()) for run in ("old", "new")}
+        cuts["old"].enter_context(to_old.cut())
+        client = tenure.Client([to_new.address], token=pod.json["token"], learn_servers=False)
+        table = stack.enter_context(tenure.Primaries(stack.enter_context(client), primary=1))
+        table.wait_for(timeout=PATIENCE_S)
+        alive = client.keep_alive(1, ttl=1, address=to_new.address)
+        stack.callback(alive.leave)
+        eventually(lambda: not alive.error, "it is heard")
+        cuts["new"].enter_context(to_new.cut())
+        pod.processes[1].kill()
+        (pod.ram_dir() / "process-1.runs").unlink()
+        pod.processes[1].start()
+
+        cuts.pop(first_back).close()
+        if first_back == "old":
+            eventually(lambda: old.told(ServeEvent.LOST_ALL), "it has begun again")
+        else:
+            table.wait_for(pod.epoch_now() + 2, PATIENCE_S)
+        cuts.popitem()[1].close()
+        old.await_end("a newer run")
+        table.wait_for(pod.epoch_now() + 2, PATIENCE_S)
+        eventually(lambda: not alive.error, "it is heard again")
+
+
+@pytest.mark.parametrize("start", ["python"], indirect=True)
+def test_a_signals_handler_may_leave_in_the_midst_of_a_request(pod, start):
+    link = await_tenures(pod, start(pod, 1), 1).link
+
+    def interrupt(frame, event, _):
+        if event == "call" and frame.f_code.co_name == "_send_unsent":
+            sys.setprofile(None)
+            link.leave()
+
+    def ask():
+        sys.setprofile(interrupt)
+        link.out_of_sync(2)
+
+    asker = threading.Thread(target=ask, daemon=True)
+    asker.start()
+    asker.join(PATIENCE_S)
+    link.leave = lambda: None  # Or the fixture would hang too.
+    assert not asker.is_alive()
+    with pytest.raises(tenure.Error, match="has left"):
+        link.next_event(0)
+
+
+@pytest.mark.parametrize("start", ["c"], indirect=True)
+def test_an_operator_adds_no_copy_while_the_primary_cannot_hear(pod, start):
+    def force(timeout):
+        entry = {"shard": held.shard, "version": held.version, "servers": pod.servers}
+        request = pb.SetCandidatesRequest(force=True, entries=[entry])
+        with contextlib.suppress(grpc.RpcError):
+            return pod.call("SetCandidates", request, timeout=timeout).verdicts[0]
+
+    daemon = await_tenures(pod, start(pod, 1), 1)
+    held = next(iter(daemon.held.values()))
+    pod.cli("restart", "begin")
+    pod.processes[1].kill()
+    eventually(lambda: not pod.status().servers[1].process_up, "it is found dead")
+    assert force(2) != pb.SetCandidatesResponse.DECIDED
+    found = pod.call("GetCandidates", pb.GetCandidatesRequest(shards=[held.shard]))
+    assert list(found.candidates[0].servers) == list(held.servers)
+    pod.processes[1].start()
+    eventually(lambda: daemon.read() and force(5) == pb.SetCandidatesResponse.DECIDED, "it is made")
+
+
+def test_a_drop_that_the_pod_refuses_is_reported(pod, start):
+    daemon = await_tenures(pod, start(pod, 1), 1)
+    held = next(iter(daemon.held.values()))
+    other = next(server for server in held.servers if server != 1)
+    with tenure.Client.for_dir(pod.dir) as client:
+        epoch = client.coming_epoch(held.shard) + 50
+        client.propose(epoch, {held.shard: tenure.Value(other, 1)}, at_once=True)
+    daemon.link.taken_over(held.shard, held.token)
+    daemon.link.out_of_sync(other)
+    (skipped,) = eventually(lambda: daemon.told(ServeEvent.SKIPPED), "it is told")
+    assert skipped.shard == held.shard and "decided at once" in skipped.reason
 
 
 @pytest.mark.parametrize("start", ["c"], indirect=True)  # gRPC sends no call to a silent server.

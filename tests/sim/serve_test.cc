@@ -226,6 +226,29 @@ TEST_P(Served, ACopyLeavesOnlyTheSetsOfTenuresThatWereTakenOverBefore) {
   EXPECT_EQ(copies_after({.out_of_sync = {other}}), 0);
 }
 
+TEST_P(Served, ADropIsSkippedThoughTheTakeoverComesWhileItWaits) {
+  runs_[kOwn.value] = &own().start_run();
+  run().takes_over = false;
+  let_epochs_pass(3);
+  seen_[kOwn.value] = run().events.size();
+  const ServerId other = backup();
+  const auto [shard, held] = *run().held.begin();
+  const auto& [busy,
+               changed] = *std::ranges::find_if(run().held, [&, shard = shard](const auto& one) {
+    const pod::Layout& layout = pod_.process(kOwn).node().layout();
+    return one.first != shard && layout.group_of_shard(one.first) == layout.group_of_shard(shard);
+  });
+  own().send(run(), {.changes = {{busy, changed.token, changed.set.version, changed.set.servers}}});
+  own().send(run(), {.out_of_sync = {other}});
+  own().send(run(), {.taken_over = {{shard, held.token}}});
+  let_epochs_pass(3);
+  EXPECT_EQ(std::ranges::count_if(run().events,
+                                  [shard = shard](const pod::ServeEvent& event) {
+                                    return event.kind == kSkipped && event.shard == shard;
+                                  }),
+            1);
+}
+
 TEST_P(Served, ADrainThatFollowsOneThatWasCalledOffAsksAgain) {
   const size_t held = run().held.size();
   run().releases = false;

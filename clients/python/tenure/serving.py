@@ -53,7 +53,7 @@ class Serving:
         self._leaving = threading.Event()
         self._owes_farewell = False
         self._ended: Error | None = None
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()  # A signal's handler may call leave().
         self._call: Any = None
         self._requests: queue.SimpleQueue[pb.ServeRequest | None] = queue.SimpleQueue()
         self._unsent: list[pb.ServeRequest] = []  # Until the present call has been answered.
@@ -134,8 +134,8 @@ class Serving:
 
     def _ask(self, request: pb.ServeRequest) -> int:
         with self._lock:
+            request.id = self._hello.last_id + len(self._unsent) + 1
             self._unsent.append(request)
-            request.id = self._hello.last_id + len(self._unsent)
             self._send_unsent()
         return request.id
 
@@ -151,10 +151,10 @@ class Serving:
     def _send_unsent(self) -> None:
         if self.error or not (self._is_asked_for_events() or self._leaving.is_set()):
             return
-        for request in self._unsent:
+        unsent, self._unsent = self._unsent, []
+        for request in unsent:
             self._requests.put(request)
-        self._hello.last_id += len(self._unsent)
-        self._unsent.clear()
+        self._hello.last_id += len(unsent)
 
     def _run(self, link: Link, address: str) -> None:
         while not self._ended:

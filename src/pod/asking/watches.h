@@ -30,6 +30,10 @@ class Watches {
   Accepted begin(CallId id, const FollowCall& call, WatchSink sink);
   void resume(CallId id);
   void cancel(CallId id);
+  // Says that the run has watched through that epoch, though its next watch will begin anew.
+  void meet_again(uint64_t life, Epoch last) {
+    runs_.meet_again({DaemonRun::Call::kWatch, life}, last.value);
+  }
   // Ends the present run's watches if another run's KeepAlive has replaced it.
   void end_run_if_replaced();
   // Only the present run may change this server's sets. A replaced run's entries are

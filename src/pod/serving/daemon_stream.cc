@@ -10,13 +10,18 @@ namespace tenure::pod {
 Accepted DaemonStream::open(CallId id, const ServeCall& call, ServeSink sink) {
   const bool is_new = call.resume.empty();
   const uint64_t new_life = mix(call.nonce != 0 ? call.nonce : mix(context_.seed) + id.value);
-  const std::optional<Place> place = is_new ? Place{new_life} : decode<Place>(call.resume);
+  std::optional<Place> place = is_new ? Place{new_life} : decode<Place>(call.resume);
+  // A daemon outlasts an upgrade, and release 0.4.0 gave it no `settled`.
+  if (!place) place = decode<Place>(call.resume + encode(Epoch()));
   // No run comes near so many events, and their numbers must never wrap round.
   if (!place || place->events > uint64_t{INT64_MAX}) {
     return invalid("`resume` must be empty, or the last that a response has brought");
   }
   const KeepAliveCall well{call.ttl, call.server, place->life, false, place->first_stamp};
   if (Accepted taken = daemons_.take(well); !taken) return taken;
+  // Its watch never resumes, and would pass for that of the newest run if their order has been
+  // lost.
+  if (place->settled != Epoch()) services_.watches.meet_again(place->life, place->settled);
 
   const bool has_missed_nothing =
       planted(Bug::kServeResumesPastGap) ? place->life == place_.life : *place == place_;
@@ -31,7 +36,8 @@ Accepted DaemonStream::open(CallId id, const ServeCall& call, ServeSink sink) {
     const uint64_t stamp = context_.clock.time().time_since_epoch() / 1us;
     // Numbers go on rising, so that no earlier place can pass for a later one.
     const uint64_t events = std::max(place->events, place_.events) + 1;
-    place_ = {place->life, is_new ? stamp : place->first_stamp, mix(~context_.seed), events};
+    place_ = {place->life, is_new ? stamp : place->first_stamp, mix(~context_.seed), events,
+              place->settled};
     last_id_ = call.last_id;
     has_old_tenures_ = !is_new;
     told_dead_.assign(is_new ? 0 : context_.layout.servers(), std::nullopt);
@@ -115,7 +121,9 @@ void DaemonStream::tell() {
   }
   tell_of_servers(events);
   run_->tell(events, place_.events);
-  if (std::exchange(stream_->is_answered, true) && events.empty()) return;
+  const bool begins = run_->has_begun() && place_.settled == Epoch();
+  if (std::exchange(stream_->is_answered, true) && events.empty() && !begins) return;
+  if (run_->has_begun()) place_.settled = std::max(place_.settled, run_->settled());
   stream_->has_room = false;
   stream_->sink.news({std::move(events), encode(place_)});
 }

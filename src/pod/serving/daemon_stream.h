@@ -32,8 +32,9 @@ class DaemonStream {
     uint64_t first_stamp = 0;
     uint64_t process = 0;  // It differs with each start of the process.
     uint64_t events = 0;   // That have been sent to the run.
+    Epoch settled;         // The newest epoch that the run has had of any group.
     friend bool operator==(const Place&, const Place&) = default;
-    TENURE_FIELDS(life, first_stamp, process, events)
+    TENURE_FIELDS(life, first_stamp, process, events, settled)
   };
   struct Stream {
     CallId id;

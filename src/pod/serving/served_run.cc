@@ -40,7 +40,7 @@ ServedRun::Group& ServedRun::stir(GroupId group) {
 }
 
 void ServedRun::take(GroupId group, ByteView share, Epoch unsettled) {
-  has_begun_ = true;
+  unsettled_ = std::max(unsettled_, unsettled);
   if (auto page = decode<std::vector<TenureNews>>(share)) {
     for (const TenureNews& news : *page) {
       for (const TenureNews::Gain& gain : news.gained)

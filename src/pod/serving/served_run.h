@@ -34,7 +34,9 @@ class ServedRun {
   void tell(std::vector<ServeEvent>& events, uint64_t& numbers);
 
   // Whether some group has ended the tenures of before this beginning.
-  bool has_begun() const { return has_begun_; }
+  bool has_begun() const { return unsettled_ != Epoch(); }
+  // The newest epoch of any group, once it has begun.
+  Epoch settled() const { return unsettled_ - 1; }
   // Its watch has reached epochs that were given up, so it must begin again.
   bool has_met_loss() const { return has_met_loss_; }
   // Why the run must stop, if it must.
@@ -63,7 +65,7 @@ class ServedRun {
   std::set<GroupId> telling_;   // and these news to tell.
   GroupId next_to_tell_;        // So that no group's news waits for ever behind another's.
   size_t effort_in_step_ = 0;
-  bool has_begun_ = false;
+  Epoch unsettled_;
   bool takes_shards_over_ = false;
   bool has_met_loss_ = false;
   std::optional<Rejection> failure_;

@@ -102,9 +102,13 @@ Accepted SetChanges::drop_copies(size_t& effort) {
   if (entries.empty()) return {};
   std::vector<ServerId> servers;
   for (const auto& [server, seen] : copies) servers.push_back(server);
-  const auto judged = [this, copies](const Entry&, SetVerdict verdict) {
+  const auto judged = [this, copies](const Entry& entry, SetVerdict verdict) {
     if (verdict == SetVerdict::kDecided || verdict == SetVerdict::kDeposed) return;
-    verdict == SetVerdict::kRefused ? put_off(copies) : merge_copies(out_of_sync_, copies);
+    if (verdict != SetVerdict::kRefused) return merge_copies(out_of_sync_, copies);
+    put_off(copies);
+    if (tenures_.find(entry.shard, entry.epoch))
+      tenures_.note_skipped(entry.shard, /*is_refused=*/true);
+    rest();  // The daemon may answer that by asking again at once.
   };
   Accepted accepted = send(std::move(entries), std::move(servers), judged);
   if (!call_) merge_copies(out_of_sync_, copies);
@@ -140,6 +144,13 @@ std::vector<SetChanges::Entry> SetChanges::sets_without(const Copies& copies) {
       tenures_.note_skipped(shard);
       continue;
     }
+    // The takeover may have come while a request waited for its turn.
+    const auto came_too_soon = [&](ServerId server) {
+      const auto said = copies.find(server);
+      const uint64_t id = said == copies.end() ? Tenures::kNoRequest : *said->second.rbegin();
+      return tenure.skipped_by < id && id < tenure.taken_over_in;
+    };
+    if (std::ranges::any_of(tenure.set.servers, came_too_soon)) tenures_.note_skipped(shard);
     // Of several requests, only the one that would leave no server is passed over.
     const uint64_t last = dropped_in(std::ranges::max(tenure.set.servers, {}, dropped_in));
     const auto leaves = [&](ServerId server) { return dropped_in(server) < last; };

@@ -12,6 +12,15 @@ constexpr size_t kMostEventsOfShard = 3;
 constexpr char kNotTakenOver[] = "take the shard over, and then call the server out of sync again";
 constexpr char kInDoubt[] =
     "the set is in doubt: compare every copy, and change it with lost_through";
+constexpr char kDropRefused[] =
+    "a value that was decided at once names that server, or only removed servers would be left. "
+    "The "
+    "drop is repeated: wait for that epoch, or add a copy on a server that stays";
+
+std::string_view reason_for_skip(const Tenures::Tenure& tenure) {
+  if (tenure.set.in_doubt) return kInDoubt;
+  return tenure.is_drop_refused ? kDropRefused : kNotTakenOver;
+}
 
 }  // namespace
 
@@ -114,10 +123,11 @@ bool Tenures::awaits_takeover(ServerId server) {
   });
 }
 
-void Tenures::note_skipped(uint32_t shard) {
+void Tenures::note_skipped(uint32_t shard, bool is_refused) {
   Tenure& tenure = tenures_.at(shard);
   if (std::exchange(tenure.skipped_by, last_out_of_sync_) == last_out_of_sync_) return;
   tenure.has_new_skip = true;
+  tenure.is_drop_refused = is_refused;
   untold_.insert(shard);
 }
 
@@ -125,7 +135,7 @@ void Tenures::note_takeover(uint32_t shard, Epoch token, uint64_t request) {
   if (!find(shard, token)) return;
   Tenure& tenure = tenures_.at(shard);
   tenure.needs_no_takeover = false;
-  if (tenure.checked_in == kNoRequest) tenure.checked_in = request;
+  if (tenure.checked_in == kNoRequest) tenure.checked_in = tenure.taken_over_in = request;
 }
 
 void Tenures::note_change(uint32_t shard, Epoch token, uint64_t request, uint64_t version) {
@@ -211,9 +221,7 @@ void Tenures::tell_of(uint32_t shard, std::vector<ServeEvent>& events, uint64_t&
   }
   tenure.has_new_set = false;
   if (std::exchange(tenure.has_new_skip, false) && tenure.is_held)
-    add({.kind = kSkipped,
-         .id = tenure.skipped_by,
-         .reason = tenure.set.in_doubt ? kInDoubt : kNotTakenOver});
+    add({.kind = kSkipped, .id = tenure.skipped_by, .reason = reason_for_skip(tenure)});
   const auto ask = asks_.find(shard);
   if (ask == asks_.end() || std::exchange(ask->second.is_told, true)) return;
   const Duration left = std::max<Duration>(ask->second.deadline - now, 0ns);

@@ -23,10 +23,12 @@ class Tenures {
     // No OutOfSync of an earlier request applies to the set. It is the request that took the shard
     // over or last changed its set, or else the first to come after the set gained a server.
     uint64_t checked_in = kNoRequest;
-    uint64_t skipped_by = kNoRequest;  // The last OutOfSync that came before its takeover.
+    uint64_t taken_over_in = kNoRequest;  // Unless a change has done that.
+    uint64_t skipped_by = kNoRequest;     // The last OutOfSync that has left the set alone.
     bool is_held = false;
     bool needs_no_takeover = false;  // It has had none, and `checked_in` rests on the pod's word.
     bool has_new_skip = false;
+    bool is_drop_refused = false;  // That is why it was skipped.
     bool has_new_set = false;
 
     bool is_known_to_daemon() const { return is_held && told == since; }
@@ -50,7 +52,7 @@ class Tenures {
   // Whether the daemon has yet to take over a shard that it knows to have a copy on that server.
   bool awaits_takeover(ServerId server);
   // Has the daemon told that the last OutOfSync has skipped the shard, unless it knows that.
-  void note_skipped(uint32_t shard);
+  void note_skipped(uint32_t shard, bool is_refused = false);
 
   // These four do nothing for a tenure that is over.
   void note_takeover(uint32_t shard, Epoch token, uint64_t request);

@@ -61,7 +61,7 @@ enum tenure_kind {
   TENURE_RELEASE = 7,
   TENURE_DEAD = 8,   // The process or the daemon of `server` is dead. This may be wrong.
   TENURE_ALIVE = 9,  // It is not. Every server is alive until you are told otherwise.
-  // tenure_out_of_sync has left the set of `shard` alone. Take the shard over, and call it again.
+  // tenure_out_of_sync has left the set of `shard` alone. Mend the `reason`, and call it again.
   TENURE_SKIPPED = 10
 };
 
