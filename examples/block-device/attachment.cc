@@ -28,6 +28,8 @@ constexpr Clock::duration kLongestRetryPause = 50ms;
 // Before it tries a new connection to a primary that stays silent and is not replaced.
 constexpr auto kLongestSilence = 5s;
 constexpr auto kLongestLook = 1s;  // For a reply that the client can do without.
+// How long the writes of a client that has left wait for their volume.
+constexpr auto kLongestOutage = 30s;
 constexpr auto kNever = Clock::time_point::max();
 constexpr char kReplaced[] =
     "was written by another client while this one had requests waiting. Let one client write at a "
@@ -76,11 +78,12 @@ bool Attachment::write(uint64_t offset, const std::string& data) {
 // what others wrote in that moment.
 bool Attachment::begin_request() {
   const auto now = Clock::now();
-  const auto idle = now - idle_since_;
+  const auto came = std::max(idle_since_, export_.stalls.unread_since(now));
+  const auto idle = came - idle_since_;
   const auto backlog = idle_since_ - alive_at_;
   const bool is_new = idle >= std::min<Clock::duration>(backlog, is_current_ ? kBlur : kPause);
-  alive_at_ = is_new ? now : now - (backlog - idle);
-  return idle >= kPause;
+  alive_at_ = is_new ? came : came - (backlog - idle);
+  return now - idle_since_ >= kPause;
 }
 
 void Attachment::end_request(bool is_current) {
@@ -128,6 +131,9 @@ bool Attachment::write_in_turn(uint64_t offset, const std::string& data) {
       follow(found);
       if (is_done) return true;
     } else if (has_risen ? !stays : !may_renew) {
+      // A reply that was held up makes the ticket seem newer than it is.
+      const bool may_be_older = !has_risen && has_lived_since(ago(found.ticket_age_ms, tried_at_));
+      if (may_be_older && ++doubts < kMostDoubts) continue;
       fail("may have had another client since this one left");
       return false;
     } else if (has_risen && has_replaced(found.last_writer)) {
@@ -147,15 +153,15 @@ bool Attachment::write_in_turn(uint64_t offset, const std::string& data) {
   return false;
 }
 
-// A client that has left gets one try, since it may have left in good order.
 std::optional<Message> Attachment::call(const Message& request, Clock::time_point deadline) {
   const auto began = Clock::now();
   std::unique_lock lock(export_.mutex);
   const Version seen = export_.newest;
   lock.unlock();
   std::optional<Message> reply;
+  const bool is_write = request.header.kind == Kind::kClientWrite;
   while (true) {
-    if (request.header.kind == Kind::kClientWrite && is_replaced()) return fail(kReplaced);
+    if (is_write && is_replaced()) return fail(kReplaced);
     tried_at_ = Clock::now();
     reply = route_.try_once(request, std::min(deadline, tried_at_ + kLongestSilence));
     if (reply) break;
@@ -166,7 +172,7 @@ std::optional<Message> Attachment::call(const Message& request, Clock::time_poin
     if (deadline != kNever) {
       std::this_thread::sleep_for(
           pause);  // nbdkit's own sleep fails until the client has attached.
-    } else if (!stays_for(pause)) {
+    } else if (!stays_for(pause) && !(is_write && sits_out_outage())) {
       return fail("does not answer, and its client has left");
     }
   }
@@ -186,6 +192,18 @@ std::optional<Message> Attachment::call(const Message& request, Clock::time_poin
   lock.lock();
   export_.newest = std::max(export_.newest, version);
   return reply;
+}
+
+// For a client that has left, perhaps in good order. Returns true a while after the volume takes
+// writes again, so that any successor that has been waiting goes first.
+bool Attachment::sits_out_outage() {
+  give_up_at_ = std::min(give_up_at_, Clock::now() + kLongestOutage);
+  const Message never_written{{.kind = Kind::kClientWrite, .version = {.writes = UINT64_MAX}}};
+  for (bool is_back = false; !is_back; std::this_thread::sleep_for(kPause)) {
+    if (Clock::now() >= give_up_at_ || export_.stalls.is_stopping()) return false;
+    is_back = route_.try_once(never_written, Clock::now() + kLongestSilence).has_value();
+  }
+  return true;
 }
 
 // Sleeps, unless the client has closed its side of the socket or nbdkit is stopping.

@@ -7,12 +7,14 @@
 #include <string>
 
 #include "route.h"
+#include "stalls.h"
 
 namespace block {
 
 // What a gateway's clients of one volume have in common.
 struct Export {
   const Volume& volume;
+  const Stalls& stalls;
   std::atomic<bool> has_gone_back = false;
   std::mutex mutex;  // It guards the rest.
   Version newest;    // That a primary has told of.
@@ -49,6 +51,7 @@ class Attachment {
   bool has_lived_since(Clock::time_point then) const;
   bool write_in_turn(uint64_t offset, const std::string& data);
   std::optional<Message> call(const Message& request, Clock::time_point deadline);
+  bool sits_out_outage();
   bool stays_for(Clock::duration time);
   void ask_for_turn();
   bool is_replaced() const;
@@ -66,6 +69,7 @@ class Attachment {
   bool is_successor_ = false;   // The last of those writes was another client's.
   bool is_current_ = true;      // Its last request found that count.
   bool has_left_ = false;
+  Clock::time_point give_up_at_ = Clock::time_point::max();  // On a client that has left.
 };
 
 }  // namespace block

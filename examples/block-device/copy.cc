@@ -3,20 +3,23 @@
 #include <fcntl.h>
 #include <openssl/sha.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 #include <sys/xattr.h>
 #include <unistd.h>
 
 #include <chrono>
 #include <cstdio>
 #include <filesystem>
+#include <utility>
 
 namespace block {
 namespace {
 
 using Clock = std::chrono::steady_clock;
+using WallClock = std::chrono::system_clock;
 
 constexpr uint64_t kDataStart = 4096;  // In the file. The version lies before it.
-// An attribute, so that equal copies have equal files. Without it, the daemon's start stands in.
+// An attribute, so that equal copies have equal files. Without it, the file's own time stands in.
 constexpr char kWrittenBy[] = "user.written-by";
 // For an earlier request. Behind a disk that hangs, callers would pile up until the daemon is full.
 constexpr std::chrono::seconds kLongestQueueing{1};
@@ -26,6 +29,23 @@ struct Label {
   Version version;
   uint64_t writer = 0;
 };
+
+struct Stamp {
+  Clock::time_point steady = Clock::now();
+  WallClock::time_point wall = WallClock::now();
+};
+
+// The wall clock may be set at any time, so it counts only for a write from before the last boot.
+Clock::time_point time_of_last_write(int file) {
+  const Stamp now;
+  Stamp then{.steady = Clock::time_point::max()};
+  if (struct stat status{}; fstat(file, &status) == 0) {
+    then.wall = WallClock::from_time_t(status.st_mtime + 1);
+  }
+  fgetxattr(file, kWrittenBy, &then, sizeof then);
+  const Clock::time_point by_wall = now.steady - (now.wall - std::min(then.wall, now.wall));
+  return then.steady > now.steady || by_wall < Clock::time_point() ? by_wall : then.steady;
+}
 
 std::string digest_of(const std::string& data) {
   std::string digest(SHA256_DIGEST_LENGTH, '\0');
@@ -40,8 +60,7 @@ Copy::Copy(const Volume& volume, std::string path)
     : path_(std::move(path)), file_(open(path_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600)) {
   check(file_ >= 0 && flock(file_, LOCK_EX | LOCK_NB) == 0);
   check(pread(file_, &version_, sizeof version_, 0) >= 0);
-  fgetxattr(file_, kWrittenBy, &written_by_, sizeof written_by_);
-  if (written_by_ == Clock::time_point{} || written_by_ > Clock::now()) written_by_ = Clock::now();
+  written_by_ = time_of_last_write(file_);
   const off_t size = kDataStart + volume.bytes;
   is_short_ = version_ != Version{} && lseek(file_, 0, SEEK_END) < size;
   if (is_short_) {
@@ -82,10 +101,17 @@ Message Copy::serve(const Message& request, uint64_t connection) {
     sync_folder();
   }
 
+  if (asked.kind == Kind::kRead && std::exchange(ticket_, asked.ticket) != asked.ticket)
+    ticket_since_ = Clock::now();
   Message reply{{.kind = Kind::kDone}};
   if (asked.kind == Kind::kRead) reply.data = read(asked.offset, asked.length);
   if (asked.kind == Kind::kDigest) reply.data = digest_of(read(asked.offset, asked.length));
-  if (asked.kind == Kind::kWrite) write(asked, request.data);
+  if (asked.kind == Kind::kWrite) {
+    write(asked, request.data);
+    reply.header.ticket = ticket_;
+    reply.header.ticket_age_ms = ms_since(ticket_since_);
+  }
+  used_at_ = Clock::now();
   return reply;
 }
 
@@ -143,8 +169,9 @@ void Copy::write(const Header& asked, const std::string& data) {
     last_length_ = restarted_ ? 0 : data.size();
   }
   if (!restarted_ && (version.writes != version_.writes || asked.writer != writer_)) {
-    written_by_ = Clock::now();
-    if (fsetxattr(file_, kWrittenBy, &written_by_, sizeof written_by_, 0) < 0) {
+    const Stamp now;
+    written_by_ = now.steady;
+    if (fsetxattr(file_, kWrittenBy, &now, sizeof now, 0) < 0) {
       fremovexattr(file_, kWrittenBy);
     }
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <mutex>
 #include <string>
@@ -26,6 +27,8 @@ class Copy {
 
   // `connection` is not 0, and is never used for another connection.
   Message serve(const Message& request, uint64_t connection);
+  // When a primary last had it read or write, as one that is in charge does all the time.
+  std::chrono::steady_clock::time_point used_at() const { return used_at_; }
 
  private:
   Message fence(uint64_t epoch, uint64_t connection);
@@ -39,14 +42,17 @@ class Copy {
 
   const std::string path_;
   const int file_;
+  std::atomic<std::chrono::steady_clock::time_point> used_at_ = std::chrono::steady_clock::now();
 
   std::timed_mutex mutex_;
   Version version_;
   uint32_t writer_ = 0;       // The client whose write the version counts last.
   uint64_t last_offset_ = 0;  // Of the last write that the version counts.
   uint32_t last_length_ = 0;  // 0: unknown.
-  // When that write had been done. The file has it too. A reboot only makes it seem later.
+  // When that write had been done. The file has it too.
   std::chrono::steady_clock::time_point written_by_;
+  uint32_t ticket_ = 0;  // It keeps this for the next primary.
+  std::chrono::steady_clock::time_point ticket_since_;
   bool restarted_ = true;
   bool is_vouched_for_ = false;
   bool is_short_ = false;  // Its file has a version, and lacks a part of the volume.

@@ -15,6 +15,7 @@
 
 #include "config.h"
 #include "copy.h"
+#include "interim.h"
 #include "primary.h"
 
 namespace block {
@@ -23,7 +24,6 @@ namespace {
 using namespace std::chrono_literals;
 using tenure::client::Client;
 
-constexpr auto kTendPause = 100ms;
 // Each connection has a thread. A failover may bring those of a volume's primary and of all its
 // gateways to any one of its homes.
 constexpr int kConnectionsPerCopy = 64;
@@ -59,13 +59,23 @@ int bind_to(const sockaddr_in& address) {
   return listener;
 }
 
-// A server is no primary while its process is away, so the daemon has no use for the others.
-std::unique_ptr<Client> open_own_process(tenure::client::Options options, uint32_t server) {
-  options.servers = {options.servers.at(server)};
-  options.learn_servers = false;
+std::unique_ptr<Client> open_client(const tenure::client::Options& options) {
   auto client = Client::open(options);
   if (!client) throw std::runtime_error(client.error());
   return std::move(*client);
+}
+
+std::unique_ptr<Client> open_own_process(tenure::client::Options options, uint32_t server) {
+  options.servers = {options.servers.at(server)};
+  options.learn_servers = false;
+  return open_client(options);
+}
+
+// It is seldom used, and every daemon has one, so it keeps few connections.
+std::unique_ptr<Client> open_any_process(tenure::client::Options options, uint32_t server) {
+  options.preferred = server;
+  options.standbys = 2;
+  return open_client(options);
 }
 
 class Daemon {
@@ -74,11 +84,13 @@ class Daemon {
       : config_(config),
         server_(server),
         listener_(bind_to(config.daemons.at(server))),
-        pod_(open_own_process(config.pod, server)) {
+        own_process_(open_own_process(config.pod, server)),
+        any_process_(open_any_process(config.pod, server)) {
     for (const Volume& volume : config.volumes) {
       if (!volume.has_home(server)) continue;
       copies_.try_emplace(volume.id, volume, folder / volume.file_name());
-      primaries_.try_emplace(volume.id, config, volume, server, *pod_, tenures_);
+      primaries_.try_emplace(volume.id, config, volume, server, *own_process_, *any_process_,
+                             tenures_);
       room_.release(kConnectionsPerCopy);
     }
   }
@@ -88,9 +100,12 @@ class Daemon {
     std::thread(&Daemon::accept_connections, this).detach();
     for (auto& entry : primaries_) {
       std::thread([this, &entry] {
-        for (;; tenures_.await_news(entry.first, kTendPause)) entry.second.tend();
+        for (;; tenures_.await_news(entry.first, Primary::kTendPause)) entry.second.tend();
       }).detach();
     }
+    std::thread([this] {
+      Interim(config_, server_, *any_process_, tenures_, copies_).run();
+    }).detach();
     // Only now that it can serve does it ask to be a primary.
     exit_with("the pod has ended its run: " + tenures_.run());
   }
@@ -109,7 +124,7 @@ class Daemon {
           spdlog::warn("cannot take a connection: {}. Allow more files and threads", error.what());
           complain_at = now + kComplaintPause;
         }
-        std::this_thread::sleep_for(kTendPause);
+        std::this_thread::sleep_for(Primary::kTendPause);
       }
     }
   }
@@ -156,7 +171,8 @@ class Daemon {
   const Config& config_;
   const uint32_t server_;
   const int listener_;  // A second start fails on this, and so does not end the first's run.
-  const std::unique_ptr<Client> pod_;
+  const std::unique_ptr<Client> own_process_;
+  const std::unique_ptr<Client> any_process_;
   Tenures tenures_{config_, server_};
   std::map<uint32_t, Copy> copies_;
   std::map<uint32_t, Primary> primaries_;

@@ -23,6 +23,7 @@ struct Gateway {
   Config config;
   std::unique_ptr<Client> pod;
   std::unique_ptr<Primaries> table;
+  std::optional<Stalls> stalls;
   std::map<std::string, Export> exports;
 };
 std::optional<Gateway> gateway;
@@ -48,8 +49,9 @@ int after_fork() {
   auto table = Primaries::follow(*gateway->pod);
   if (!table) return complain("cannot reach the pod: " + table.error().error_message());
   gateway->table = std::move(*table);
+  const Stalls& stalls = gateway->stalls.emplace();
   for (const Volume& volume : gateway->config.volumes) {
-    gateway->exports.try_emplace(std::to_string(volume.id), volume);
+    gateway->exports.try_emplace(std::to_string(volume.id), volume, stalls);
   }
   return 0;
 }

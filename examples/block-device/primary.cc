@@ -4,10 +4,12 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <future>
 #include <random>
 #include <utility>
 
 #include "proposals.h"
+#include "sets.h"
 
 namespace block {
 namespace {
@@ -37,14 +39,8 @@ constexpr auto kLongestQueueing = 1s;
 // For a gateway to repeat a write with the ticket that it was given.
 constexpr auto kLongestRepeat = 1s;
 
-uint32_t ms_since(Clock::time_point then) {
-  return std::min<int64_t>((Clock::now() - then) / 1ms, UINT32_MAX);
-}
-
-tenure_set with_servers(tenure_set set, const auto& servers) {
-  set.count = std::min<size_t>(servers.size(), TENURE_MAX_SERVERS);
-  std::copy_n(servers.begin(), set.count, set.servers);
-  return set;
+std::vector<uint32_t> servers_of(const tenure_set& set) {
+  return {set.servers, set.servers + set.count};
 }
 
 std::string ask_for_files(uint32_t shard, uint32_t best_server) {
@@ -84,7 +80,7 @@ Message Primary::serve(const Message& request) {
   }
   asked_lately_ = true;
   if (!in_charge()) return {{.kind = Kind::kRefused}};
-  if (is_arrival) change_ticket(ticket_ + 1);
+  if (is_arrival) change_ticket();
   // Even a repeat, since a gateway that finds its bytes in place acknowledges the write.
   const bool is_write = asked.kind == Kind::kClientWrite;
   if (is_write && !has_enough_copies()) return {{.kind = Kind::kRefused}};
@@ -117,12 +113,25 @@ Message Primary::answer(Kind kind, std::string data) const {
           std::move(data)};
 }
 
-void Primary::change_ticket(uint32_t ticket) {
-  ticket_ = ticket | 1;
+void Primary::change_ticket() {
+  ticket_ = std::random_device()() | 1;
   ticket_since_ = Clock::now();
 }
 
+// No client hears of a ticket before every copy in sync has it. A copy that restarts forgets it.
+void Primary::inherit_ticket() {
+  const Peer& first = copies_.front();
+  const auto agrees = [&](const Peer& copy) {
+    return copy.reply.header.ticket == first.reply.header.ticket;
+  };
+  if (first.reply.header.ticket == 0 || !std::ranges::all_of(copies_, agrees))
+    return change_ticket();
+  ticket_ = first.reply.header.ticket;
+  ticket_since_ = first.heard - std::chrono::milliseconds(first.reply.header.ticket_age_ms);
+}
+
 void Primary::tend() {
+  end_lapsed_tenure();
   learn_who_is_barred();
   std::unique_lock lock(mutex_);
   // A volume in use finds dead copies by itself, and its writes should not wait behind this too.
@@ -131,14 +140,15 @@ void Primary::tend() {
     if (!is_idle || read(0, 0)) bring_copies_back(lock);
     return;
   }
-  if (Clock::now() < propose_at_) return;
+  if (is_interim_ || Clock::now() < propose_at_) return;
   propose_at_ = Clock::now() + kLookPause;
   // It goes round in the order of the ids, so that each member gets its turn.
   std::vector<uint32_t> unreached = unreached_;
   std::ranges::sort(unreached, {}, [&](uint32_t id) { return std::pair(id < server_, id); });
   lock.unlock();
-  if (tenures_.of(volume_.id).token == 0) return offer_to_compare(pod_, volume_.id, server_);
-  if (unreached.empty() || !pass_on(pod_, volume_.id, unreached)) return;
+  if (tenures_.of(volume_.id).token == 0)
+    return offer_to_compare(own_process_, volume_.id, server_);
+  if (unreached.empty() || !pass_on(own_process_, volume_.id, unreached)) return;
   has_client_ = false;
   has_passed_on_ = true;
 }
@@ -154,12 +164,13 @@ bool Primary::has_enough_copies() {
 
 bool Primary::in_charge() {
   Tenures::Tenure tenure = tenures_.of(volume_.id);
-  if (tenure.is_wanted_back) {
+  if (tenure.is_wanted_back || (tenure.has_lapsed && (copies_.empty() || tenure.token != token_))) {
     // No request is under way, so every copy in sync has the same writes.
     tenures_.release(volume_.id, std::exchange(tenure.token, 0));
   }
   const bool is_new = std::exchange(token_, tenure.token) != tenure.token;
   if (is_new) {
+    is_interim_ = tenure.is_interim;
     copies_.clear();
     unreached_.clear();
     inherited_ = UINT64_MAX;
@@ -168,6 +179,7 @@ bool Primary::in_charge() {
   if (!copies_.empty()) follow(tenure);
   if (!copies_.empty()) return true;
   if (token_ == 0) return false;
+  if (is_interim_) return take_over(tenure.set, retry_patience_);
   if (is_new) return take_over(tenure.set, config_.copy_timeout / kHaste);
   if (Clock::now() < retry_at_) return false;
   const std::optional<tenure_set> listed = read_candidates();
@@ -181,8 +193,7 @@ void Primary::follow(const Tenures::Tenure& tenure) {
     if (addition_ == 0 || tenure.refused != addition_) return;
     was_refused_ = true;
     give_up(kUnconfirmed);
-  } else if (set.lost_through == lost_through_ &&
-             std::vector(set.servers, set.servers + set.count) == in_sync()) {
+  } else if (set.lost_through == lost_through_ && servers_of(set) == servers_of(wanted_set())) {
     candidates_version_ = set.version;
     note_set();
   } else {
@@ -193,35 +204,36 @@ void Primary::follow(const Tenures::Tenure& tenure) {
 // Gives up if the pod does not say.
 std::optional<tenure_set> Primary::read_candidates() {
   const auto began = Clock::now();
-  const auto set = present_set(longest_wait_);
+  const auto set = present_set(token_, longest_wait_);
   allow_for(Clock::now() - began);
   if (!set) give_up("the pod does not say which copies are in sync");
   return set;
 }
 
-// The stream may be behind, and this is not.
-std::optional<tenure_set> Primary::present_set(Clock::duration patience) const {
+// The stream may be behind, and this is not. It stops waiting when that tenure ends.
+std::optional<tenure_set> Primary::present_set(uint64_t token, Clock::duration patience) const {
   v1::GetCandidatesRequest request;
   request.add_shards(volume_.id);
   request.set_partial(true);
-  const auto answer = pod_.candidates(request, patience);
+  const auto promise =
+      std::make_shared<std::promise<tenure::client::Reply<v1::GetCandidatesResponse>>>();
+  auto future = promise->get_future();
+  pod().candidates(
+      request, [promise](auto reply) { promise->set_value(std::move(reply)); }, patience);
+  while (future.wait_for(kRetryPause) != std::future_status::ready) {
+    if (tenures_.of(volume_.id).token != token) return std::nullopt;
+  }
+  const auto answer = future.get();
   if (!answer || answer->candidates(0).unavailable()) return std::nullopt;
-  const auto& found = answer->candidates(0);
-  return with_servers({.version = found.version(),
-                       .lost_through = found.lost_through(),
-                       .born = found.born(),
-                       .is_new = found.is_new(),
-                       .in_doubt = found.in_doubt()},
-                      found.servers());
+  return to_set(answer->candidates(0));
 }
 
 bool Primary::take_over(const tenure_set& listed, Clock::duration patience) {
   ++takeovers_;
-  // Clients may have come to other primaries meanwhile, so no earlier ticket may hold.
-  change_ticket(std::random_device()());
+  ticket_ = 0;  // Clients may have come to other primaries meanwhile.
   addition_ = 0;
   if (listed.born != volume_.born) return give_up(ask_for_birth(volume_, listed.born));
-  members_.assign(listed.servers, listed.servers + listed.count);
+  members_ = servers_of(listed);
   if (members_.empty()) return give_up("its shard has no candidates: set them to its homes");
   candidates_version_ = listed.version;
   lost_through_ = listed.lost_through;
@@ -277,6 +289,7 @@ bool Primary::take_over(const tenure_set& listed, Clock::duration patience) {
   for (Peer& copy : copies_) {
     copy.in_sync = copy.server == chosen || rank(copy) == std::pair(true, newest);
   }
+  if (!is_sure) change_ticket();  // A copy that was dropped has an old one.
   go_on_from(*best);
   return end_takeover(members_);
 }
@@ -390,6 +403,7 @@ bool Primary::take_over_in_doubt() {
     return give_up("the pod may have forgotten which copies are in sync: waiting for all of them");
   }
   if (!sees_every_disk()) return false;  // Any home may have gone on alone.
+  change_ticket();
   const auto rank = [](const Peer& copy) {
     return std::pair(copy.reply.header.version, !copy.reply.header.restarted);
   };
@@ -432,8 +446,10 @@ std::optional<std::string> Primary::read(uint64_t offset, uint32_t length) {
     const std::vector<uint32_t> servers = in_sync();
     const uint32_t source = contains(servers, server_) ? server_ : servers.front();
     const auto request_for = [&](const Peer& copy) -> Message {
-      return {
-          {.kind = Kind::kRead, .offset = offset, .length = copy.server == source ? length : 0}};
+      return {{.kind = Kind::kRead,
+               .offset = offset,
+               .length = copy.server == source ? length : 0,
+               .ticket = ticket_}};
     };
     if (!ask(request_for)) return std::nullopt;
     if (in_sync() != servers) continue;
@@ -455,19 +471,26 @@ bool Primary::write(uint64_t offset, const std::string& data) {
   });
 }
 
+// A group that cannot answer can name no other primary, and give this one no new token.
+void Primary::end_lapsed_tenure() {
+  const Tenures::Tenure tenure = tenures_.of(volume_.id);
+  if (tenure.has_lapsed && present_set(tenure.token, kFirstLongestWait))
+    tenures_.release(volume_.id, tenure.token);
+}
+
 // It asks once the pod has refused a set, and then until no home is barred.
 void Primary::learn_who_is_barred() {
   std::unique_lock lock(mutex_);
   if ((!was_refused_ && barred_.empty()) || Clock::now() < status_at_ || token_ == 0) return;
   const Clock::duration patience = longest_wait_;
   lock.unlock();
-  const auto pod = pod_.status(patience);
+  const auto status = pod().status(patience);
   lock.lock();
   status_at_ = Clock::now() + kLookPause;
-  if (!pod) return allow_for(patience);
+  if (!status) return allow_for(patience);
   was_refused_ = false;
   barred_.clear();
-  for (const auto& server : pod->servers()) {
+  for (const auto& server : status->servers()) {
     const bool is_barred = server.standing() == v1::STANDING_REMOVED || server.awaits_swap();
     if (is_barred && contains(volume_.homes, server.id())) barred_.push_back(server.id());
   }
@@ -505,18 +528,25 @@ bool Primary::may_go_without_the_silent() {
   if (unreached_.empty()) return true;
   // By then they have answered, if they were merely slow, or the pod has found them dead.
   if (is_news) propose_at_ = Clock::now() + config_.keepalive_ttl + config_.copy_timeout;
-  if (!is_news) grow(retry_patience_);
+  if (!is_news || is_interim_) grow(retry_patience_);
+  // An interim primary passes the volume on just by giving up.
+  if (is_interim_ && !has_passed_on_.exchange(true)) has_client_ = false;
   return give_up(fmt::format(
       "servers {} live and do not answer: check the network between the daemons, and their disks",
       unreached_));
 }
 
 tenure_set Primary::wanted_set() const {
-  return with_servers({.version = candidates_version_, .lost_through = lost_through_}, in_sync());
+  std::vector<uint32_t> servers = in_sync();
+  // So two that act at once never ask for the same, which the pod would take for a repeat.
+  if (is_interim_)
+    std::ranges::stable_partition(servers, [&](uint32_t id) { return id == server_; });
+  return with_servers({.version = candidates_version_, .lost_through = lost_through_}, servers);
 }
 
 // The pod refuses a primary that it has replaced.
 Tenures::Verdict Primary::set_candidates() {
+  if (is_interim_ && !contains(in_sync(), server_)) return Tenures::Verdict::kUnknown;
   const auto began = Clock::now();
   const Tenures::Verdict verdict =
       tenures_.change_set(volume_.id, token_, wanted_set(), longest_wait_);
@@ -544,7 +574,9 @@ bool Primary::note_set() {
   // file of their own.
   version_.epoch = token_;
   version_.set = candidates_version_;
-  return write(0, "");
+  if (!write(0, "")) return false;
+  if (ticket_ == 0) inherit_ticket();
+  return true;
 }
 
 void Primary::grow(Clock::duration& patience) {
@@ -563,6 +595,7 @@ void Primary::warn(const std::string& why) {
 
 bool Primary::give_up(const std::string& why) {
   warn(why);
+  if (is_interim_) tenures_.release(volume_.id, token_);
   copies_.clear();
   retry_at_ = Clock::now() + kRetryPause;
   return false;

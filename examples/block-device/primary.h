@@ -30,14 +30,22 @@ namespace block {
 // can say that the volume does not need what that disk had.
 class Primary {
  public:
-  Primary(const Config& config, const Volume& volume, uint32_t server, tenure::client::Client& pod,
+  static constexpr std::chrono::milliseconds kTendPause{100};
+
+  Primary(const Config& config, const Volume& volume, uint32_t server,
+          tenure::client::Client& own_process, tenure::client::Client& any_process,
           Tenures& tenures)
-      : config_(config), volume_(volume), server_(server), pod_(pod), tenures_(tenures) {}
+      : config_(config),
+        volume_(volume),
+        server_(server),
+        own_process_(own_process),
+        any_process_(any_process),
+        tenures_(tenures) {}
 
   // Answers a gateway.
   Message serve(const Message& request);
-  // To be called now and then, by one thread. It notices dead copies while the volume is idle, and
-  // brings back those that have returned, which takes as long as reading the volume.
+  // To be called after each kTendPause, by one thread. It notices dead copies while the volume is
+  // idle, and brings back those that have returned, which takes as long as reading the volume.
   void tend();
 
  private:
@@ -67,12 +75,15 @@ class Primary {
   static constexpr char kUnconfirmed[] = "the pod did not confirm which copies are in sync";
 
   Message answer(Kind kind, std::string data = {}) const;
-  void change_ticket(uint32_t ticket);
+  void change_ticket();
+  void inherit_ticket();
   bool in_charge();
   void follow(const Tenures::Tenure& tenure);
   bool has_enough_copies();
   std::optional<tenure_set> read_candidates();
-  std::optional<tenure_set> present_set(Clock::duration patience) const;
+  std::optional<tenure_set> present_set(uint64_t token, Clock::duration patience) const;
+  // Without its process a primary may have been replaced unawares, and must not trouble the others.
+  tenure::client::Client& pod() const { return is_interim_ ? any_process_ : own_process_; }
   bool take_over(const tenure_set& listed, Clock::duration patience);
   void go_on_from(const Peer& copy);
   bool end_takeover(const std::vector<uint32_t>& may_be_refilled);
@@ -85,6 +96,7 @@ class Primary {
   bool compare_copies();
   std::optional<std::string> read(uint64_t offset, uint32_t length);
   bool write(uint64_t offset, const std::string& data);
+  void end_lapsed_tenure();
   void learn_who_is_barred();
   void bring_copies_back(std::unique_lock<std::timed_mutex>& lock);
   void spare_those_ahead(std::vector<Peer>& returned);
@@ -110,11 +122,13 @@ class Primary {
   const Config& config_;
   const Volume& volume_;
   const uint32_t server_;
-  tenure::client::Client& pod_;
+  tenure::client::Client& own_process_;
+  tenure::client::Client& any_process_;
   Tenures& tenures_;
 
   std::timed_mutex mutex_;
   uint64_t token_ = 0;  // 0: it is not the primary, as far as it knows.
+  std::atomic<bool> is_interim_ = false;
   uint64_t takeovers_ = 0;
   std::vector<Peer> copies_;  // In sync, or being refilled. Empty: it is not in charge.
   Version version_;
@@ -122,7 +136,7 @@ class Primary {
   // of writes that the volume has lost.
   uint64_t inherited_ = 0;
   LastWrite last_write_;
-  uint32_t ticket_ = 0;  // It changes whenever a new client may have come.
+  uint32_t ticket_ = 0;  // It changes whenever a new client may have come. 0: in a takeover.
   Clock::time_point ticket_since_;
   Clock::time_point repeat_due_by_;  // Of a write that lacked only the present ticket.
   std::condition_variable_any written_;

@@ -12,6 +12,7 @@ namespace v1 = tenure::v1;
 using tenure::client::Client;
 
 constexpr auto kLongestCall = 1s;
+constexpr auto kLongestStatus = 5s;
 constexpr auto kLongestEpoch = 60s;
 
 std::optional<v1::ProposeRequest> proposal(Client& pod, uint32_t shard, uint32_t server) {
@@ -44,7 +45,7 @@ void offer_to_compare(Client& pod, uint32_t shard, uint32_t server) {
 }
 
 bool pass_on(Client& pod, uint32_t shard, const std::vector<uint32_t>& servers) {
-  const auto status = pod.status();
+  const auto status = pod.status(kLongestStatus);
   if (!status) return false;
   const auto next = std::ranges::find_if(servers, [&](uint32_t id) {
     return std::ranges::any_of(status->servers(), [&](const auto& server) {

@@ -33,7 +33,7 @@ void Primary::bring_copies_back(std::unique_lock<std::timed_mutex>& lock) {
   if (returned.empty()) return;
   // They may have forgotten a later primary's fence, but its takeover would have changed the set.
   const auto began = Clock::now();
-  const auto set = present_set(patience);
+  const auto set = present_set(token, patience);
   lock.lock();
   if (!set) return allow_for(Clock::now() - began);
   if (!goes_on() || set->version != candidates_version_ || set->lost_through != lost_through_)
@@ -58,7 +58,7 @@ void Primary::bring_copies_back(std::unique_lock<std::timed_mutex>& lock) {
     lock.lock();
     if (!goes_on() || !refill(offset, std::min<uint64_t>(kMostBytes, end - offset))) return;
   }
-  if (!refilling()) return;
+  if (!refilling() || !read(0, 0) || !refilling()) return;  // The read gives them the ticket.
   // Only now may the pod name them. They get every write, however long its answer takes.
   for (Peer& copy : copies_) copy.in_sync = true;
   if (write(0, "")) addition_ = tenures_.ask_for_set(volume_.id, token_, wanted_set());

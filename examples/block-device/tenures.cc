@@ -42,11 +42,14 @@ void Tenures::take(const tenure_event& event) {
     deaths_.erase(event.server);
   } else if (event.kind == TENURE_LOST_ALL) {
     for (State& volume : volumes_) {
-      volume.tenure = {};
+      volume.tenure.has_lapsed = volume.tenure.token != 0;
+      volume.has_news = true;
       volume.changed.notify_all();
     }
   } else if (event.shard < volumes_.size() && config_.volumes[event.shard].has_home(server_)) {
     State& volume = volumes_[event.shard];
+    // A process that was paused may tell of a tenure from before an interim one.
+    if (event.token < volume.interim_token) return;
     if (event.kind == TENURE_GAINED) volume.tenure = {event.token, event.set};
     if (event.kind == TENURE_LOST) volume.tenure = {};
     if (event.kind == TENURE_RELEASE) volume.tenure.is_wanted_back = true;
@@ -75,16 +78,53 @@ void Tenures::await_news(uint32_t volume, Clock::duration at_most) {
 
 uint64_t Tenures::ask_for_set(uint32_t volume, uint64_t token, const tenure_set& set) {
   const std::lock_guard lock(mutex_);
-  return tenure_change_set(link_, volume, token, &set);
+  return send_change(volume, token, set);
+}
+
+uint64_t Tenures::send_change(uint32_t volume, uint64_t token, const tenure_set& set) {
+  if (token != volumes_[volume].interim_token) return tenure_change_set(link_, volume, token, &set);
+  interim_changes_[volume] = {.kind = TENURE_DECIDED,
+                              .shard = volume,
+                              .token = token,
+                              .set = set,
+                              .id = ++last_interim_id_};
+  ++interim_changes_[volume].set.version;
+  has_interim_change_.notify_one();
+  return last_interim_id_;
+}
+
+std::vector<tenure_event> Tenures::await_interim_changes(Clock::duration at_most) {
+  std::unique_lock lock(mutex_);
+  has_interim_change_.wait_for(lock, at_most, [&] { return !interim_changes_.empty(); });
+  std::erase_if(interim_changes_, [&](const auto& entry) {
+    const State& state = volumes_[entry.first];
+    return state.answer.id == entry.second.id || state.tenure.token != entry.second.token;
+  });
+  std::vector<tenure_event> changes;
+  for (const auto& [volume, change] : interim_changes_) changes.push_back(change);
+  return changes;
+}
+
+void Tenures::take_interim(const tenure_event& event) {
+  const std::lock_guard lock(mutex_);
+  State& state = volumes_[event.shard];
+  if (event.kind != TENURE_GAINED) {
+    if (event.token == state.tenure.token) take(event);
+  } else if (event.token > std::max(state.interim_token, state.tenure.token)) {
+    take(event);
+    state.interim_token = event.token;
+    state.tenure.is_interim = true;
+  }
 }
 
 Tenures::Verdict Tenures::change_set(uint32_t volume, uint64_t token, const tenure_set& set,
                                      Clock::duration patience) {
   std::unique_lock lock(mutex_);
   State& state = volumes_[volume];
-  const uint64_t id = tenure_change_set(link_, volume, token, &set);
-  state.changed.wait_for(lock, patience,
-                         [&] { return state.answer.id == id || state.tenure.token != token; });
+  const uint64_t id = send_change(volume, token, set);
+  state.changed.wait_for(lock, patience, [&] {
+    return state.answer.id == id || state.tenure.token != token || state.tenure.has_lapsed;
+  });
   if (state.answer.id != id) return Verdict::kUnknown;
   if (state.answer.kind == TENURE_DECIDED) return Verdict::kDecided;
   // Otherwise the primary has gone by an old set, and must begin again from the present one.
@@ -94,7 +134,7 @@ Tenures::Verdict Tenures::change_set(uint32_t volume, uint64_t token, const tenu
 void Tenures::release(uint32_t volume, uint64_t token) {
   const std::lock_guard lock(mutex_);
   if (volumes_[volume].tenure.token == token) volumes_[volume].tenure = {};
-  tenure_release(link_, volume, token);
+  if (token != volumes_[volume].interim_token) tenure_release(link_, volume, token);
 }
 
 bool Tenures::has_died_since(uint32_t server, Clock::time_point time) {

@@ -22,6 +22,9 @@ class Tenures {
     tenure_set set{};      // The last that the pod has told of.
     uint64_t refused = 0;  // The id of the last change that it has refused.
     bool is_wanted_back = false;
+    // The stream has let it go. It serves only while all its copies obey, and the pod is silent.
+    bool has_lapsed = false;
+    bool is_interim = false;  // It does not come from the stream. See interim.h.
   };
   // After kUnknown the change may yet happen, or never.
   enum class Verdict { kDecided, kRefused, kUnknown };
@@ -43,22 +46,32 @@ class Tenures {
   // Whether the pod has found the server dead since then. Its copies may be well all the same.
   bool has_died_since(uint32_t server, Clock::time_point time);
 
+  // These two stand in for the stream in interim tenures. A change is given as the event that would
+  // say that it is decided, and again at each call until it has been answered.
+  std::vector<tenure_event> await_interim_changes(Clock::duration at_most);
+  void take_interim(const tenure_event& event);
+
  private:
   struct State {
     Tenure tenure;
+    uint64_t interim_token = 0;  // The last.
     bool has_news = false;
     tenure_event answer{};  // To the last change that has had one.
     std::condition_variable changed;
   };
 
   void take(const tenure_event& event);
+  uint64_t send_change(uint32_t volume, uint64_t token, const tenure_set& set);
 
   const Config& config_;
   const uint32_t server_;
   std::mutex mutex_;
   tenure_link* link_ = nullptr;  // It lasts until the daemon exits.
   std::vector<State> volumes_;
-  std::map<uint32_t, Clock::time_point> deaths_;  // By server.
+  std::map<uint32_t, Clock::time_point> deaths_;      // By server.
+  std::map<uint32_t, tenure_event> interim_changes_;  // By volume.
+  uint64_t last_interim_id_ = UINT64_MAX / 2;         // Beyond those of the stream.
+  std::condition_variable has_interim_change_;
 };
 
 }  // namespace block

@@ -4,6 +4,8 @@
 
 #include <netinet/in.h>
 
+#include <algorithm>
+#include <chrono>
 #include <compare>
 #include <cstdint>
 #include <functional>
@@ -80,9 +82,11 @@ struct Header {
   };
   union {
     uint32_t restarted = 0;  // In the reply to kFence: 1 if its files may be old. See copy.h.
-    uint32_t ticket;         // In a primary's reply, and in a write that depends on it. It is odd.
-    uint32_t is_arrival;     // In kClientRead: 1 to change the ticket, as a successor must.
-    uint32_t writer;         // In kWrite: as `last_writer`.
+    // In a primary's reply, and in a write that depends on it. It is odd. A copy is given it in
+    // kRead, and gives it back with its age in the reply to kWrite.
+    uint32_t ticket;
+    uint32_t is_arrival;  // In kClientRead: 1 to change the ticket, as a successor must.
+    uint32_t writer;      // In kWrite: as `last_writer`.
   };
   Version version;
   union {
@@ -90,6 +94,12 @@ struct Header {
     uint64_t quiet_ms;  // In a reply with a version: its last write is at least this old.
   };
 };
+
+// An age, as a header has it.
+inline uint32_t ms_since(std::chrono::steady_clock::time_point then) {
+  return std::min<int64_t>((std::chrono::steady_clock::now() - then) / std::chrono::milliseconds(1),
+                           UINT32_MAX);
+}
 
 struct Message {
   Header header;

@@ -21,4 +21,4 @@ The first after a pause takes one more round trip. Attaching takes up to a secon
 
 **Left.** nbdkit shows a plugin no request until it has read it, and NBD's requests have no time. So one that was held up before the gateway read it, on the network or in a paused gateway, looks like that of a live client whose turn has come.
 A client that attached while its gateway could not reach the volume takes the first count that it hears. And a successor that only reads cannot be told from a reader beside a live writer. Each needs a dead client whose socket stays open.
-`test_nor_does_one_that_its_gateway_had_yet_to_read` shows the first, and is expected to fail.
+The case of [a paused gateway](paused-gateway-writes-for-a-dead-client.md) has been mended since.

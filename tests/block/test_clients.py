@@ -8,7 +8,7 @@ from pathlib import Path
 import nbd
 import pytest
 from local_pod import PATIENCE_S, SLOW_TO_SUSPECT, eventually
-from rig import BLOCK, PORT, REFUSED, Disk, Register, Rig, WrongData
+from rig import BLOCK, PORT, REFUSED, Disk, Register, Rig
 from rig import block_of, number_in
 from test_one_volume import HOMES, VOLUME, gateway_behind_traps, kill_at_once, primary_and_others
 
@@ -76,9 +76,6 @@ def test_queued_writes_of_a_silent_client_do_not_replace_its_successors(rig, gat
     assert successor.read() == 99
 
 
-@pytest.mark.xfail(
-    raises=WrongData, reason="it looks like that of a live client whose turn has come"
-)
 def test_nor_does_one_that_its_gateway_had_yet_to_read(rig):
     silent, successor = Disk(rig.other_uris[VOLUME]), Register(rig, VOLUME)
     silent.write(98)
@@ -158,6 +155,45 @@ def test_writes_before_an_orderly_disconnection_are_done(rig, has_written):
     client.shutdown()
     assert errors == 32 * [0]
     assert attach(rig.other_uris[VOLUME]).pread(32 * BLOCK, 0) == 32 * block_of(2)
+
+
+@pytest.mark.parametrize("fault", ["failover", "stall"])
+def test_so_are_those_that_meet_a_takeover(rig, fault):
+    client, errors = attach(rig.uris[VOLUME]), []
+    client.pwrite(block_of(1), 0)
+    Disk(rig.other_uris[VOLUME]).read()
+    time.sleep(PAUSE_S)
+    primary, *_ = primary_and_others(rig)
+    for server in HOMES if fault == "stall" else [primary]:
+        rig.freeze(server)
+    for block in range(8):
+        client.aio_pwrite(block_of(2), block * BLOCK, lambda error: errors.append(error.value) or 1)
+    with ThreadPoolExecutor() as pool:
+        leaving = pool.submit(client.shutdown)
+        eventually(lambda: rig.primary(VOLUME) != primary, "the primary is late")
+        for server in HOMES:
+            rig.daemons[server].resume()
+        leaving.result()
+    assert errors == 8 * [0]
+    assert attach(rig.other_uris[VOLUME]).pread(8 * BLOCK, 0) == 8 * block_of(2)
+
+
+@pytest.mark.parametrize("act", ["writes", "reads"])
+def test_a_killed_clients_waiting_write_gives_way_to_its_successor(rig, act):
+    dead = attach(rig.uris[VOLUME])
+    dead.pwrite(block_of(1), 0)
+    leave_one_copy(rig)
+    dead.aio_pwrite(block_of(77), 0)
+    eventually(lambda: "writes wait until" in rig.log(), "its write waits")
+    del dead
+    time.sleep(PAUSE_S)
+    successor = Disk(rig.other_uris[VOLUME])
+    write = successor.begin_write(2) if act == "writes" else None
+    rig.mend()
+    if write:
+        successor.finish(write)
+    time.sleep(PAUSE_S)
+    assert successor.read() == (2 if write else 1)
 
 
 def test_a_waiting_write_holds_up_no_other_connection(rig):

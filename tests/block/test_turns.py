@@ -1,6 +1,8 @@
 """A gateway tells whose write was the last, and whether its own client has lived since."""
 
 import contextlib
+import os
+import struct
 import threading
 import time
 
@@ -171,6 +173,27 @@ def test_a_write_whose_bytes_a_power_cut_took_is_repeated(rig):
     rig.mend()
     disk.finish(write)
     assert disk.read() == 77
+
+
+@pytest.mark.parametrize("files", ["kept", "copied"])
+def test_a_write_from_before_a_reboot_is_not_taken_for_a_rivals(rig, files):
+    Disk(rig.other_uris[VOLUME]).write(1)
+    kill_at_once(rig, HOMES)
+    for server in HOMES:
+        file, name = rig.file(server, VOLUME), "user.written-by"
+        if name not in os.listxattr(file):
+            continue
+        uptime_ns = struct.pack("q", time.monotonic_ns() + 10**15)
+        os.setxattr(file, name, uptime_ns + os.getxattr(file, name)[len(uptime_ns) :])
+        if files == "copied":
+            os.removexattr(file, name)
+    time.sleep(PAUSE_S)
+    disk = Disk(rig.uris[VOLUME])
+    write = disk.begin_write(2)
+    time.sleep(PAUSE_S)
+    rig.mend()
+    disk.finish(write)
+    assert disk.read() == 2
 
 
 def test_readers_do_not_starve_the_writer(rig):

@@ -1,0 +1,159 @@
+"""The processes of a volume's homes die, and the pod names no primary."""
+
+import itertools
+
+import pytest
+import tenure_pb2 as pb
+from local_pod import SLOW_TO_SUSPECT, eventually
+from rig import TIMEOUT_MS, Register, Rig
+from test_one_volume import HOMES, VOLUME, kill_at_once, primary_and_others
+
+
+@pytest.fixture
+def rig(make_pod, tmp_path):
+    pod = make_pod(keepalive=True, timeout_ms=TIMEOUT_MS, failback_after_ms=0)
+    rig = Rig(pod, tmp_path, [HOMES], least_copies=None)
+    try:
+        rig.start()
+        rig.mend()
+        yield rig
+    finally:
+        rig.stop()
+
+
+@pytest.fixture
+def register(rig):
+    register = Register(rig, VOLUME)
+    register.write()
+    return register
+
+
+def strike_processes(rig, servers=HOMES, acts=("pause", "kill")):
+    for act in acts:
+        for server in servers:
+            getattr(rig.pod.processes[server], act)()
+    eventually(lambda: rig.primary(VOLUME) == -1, "the volume has no primary")
+
+
+def await_set(rig, servers):
+    eventually(lambda: set(rig.candidates(VOLUME)) == set(servers), f"the set is {servers}")
+
+
+@pytest.mark.parametrize("acts", [("pause",), ("pause", "kill")])
+def test_each_daemon_in_turn_dies_and_returns(rig, register, acts):
+    primary, second, third = primary_and_others(rig)
+    strike_processes(rig, acts=acts)
+    for victim in third, primary, second:
+        rig.daemons[victim].kill()
+        register.write()
+        register.check()
+        rig.daemons[victim].start()
+        await_set(rig, HOMES)
+    rig.mend()
+    register.check()
+    register.write()
+    assert len({rig.contents(server, VOLUME) for server in HOMES}) == 1
+
+
+def test_the_last_copy_is_read_and_one_that_is_behind_is_not(rig, register):
+    primary, second, last = primary_and_others(rig)
+    strike_processes(rig)
+    rig.freeze(second)
+    await_set(rig, [primary, last])
+    register.write()
+    rig.daemons[primary].kill()
+    register.check()
+    rig.freeze(last)
+    rig.daemons[second].resume()
+    rig.daemons[primary].start()
+    rig.pod.decided(rig.pod.epoch_now() + 25)
+    assert rig.candidates(VOLUME) == [last]
+    rig.daemons[last].resume()
+    register.check()
+    await_set(rig, HOMES)
+
+
+def test_daemons_that_have_all_restarted_go_on(rig, register):
+    strike_processes(rig)
+    kill_at_once(rig, HOMES)
+    for server in HOMES:
+        rig.daemons[server].start()
+    register.check()
+    register.write()
+
+
+def test_an_interim_primary_is_replaced_once_a_process_returns(rig, register):
+    primary, *others = primary_and_others(rig)
+    strike_processes(rig)
+    rig.daemons[primary].kill()
+    register.write()
+    rig.daemons[primary].start()
+    await_set(rig, HOMES)
+    interim, heir, _ = rig.candidates(VOLUME)
+    rig.freeze(interim)
+    rig.pod.processes[heir].start()
+    eventually(lambda: rig.primary(VOLUME) == heir, "the pod names a primary")
+    register.write()
+    rig.daemons[interim].resume()
+    await_set(rig, HOMES)
+    register.check()
+
+
+def test_an_operator_adds_no_copy_that_its_last_primary_cannot_hear_of(rig, register):
+    *members, added = HOMES
+    rig.freeze(added)
+    await_set(rig, members)
+    register.write()
+    strike_processes(rig, members)
+    force = "shards", f"{VOLUME}={','.join(map(str, HOMES))}", "--force"
+    refusal = rig.pod.cli(*force, check=False)
+    assert refusal.returncode == 1 and "start the process and the daemon" in refusal.stderr
+    register.write()
+    kill_at_once(rig, members)
+    rig.daemons[added].resume()
+    eventually(lambda: rig.pod.status().servers[added].daemon == pb.DAEMON_ON_TIME, "it calls")
+    assert rig.primary(VOLUME) == -1
+
+    for server in members:
+        rig.daemons[server].start()
+    rig.pod.processes[members[0]].start()
+    await_set(rig, HOMES)
+    eventually(lambda: rig.pod.cli(*force, check=False).returncode == 0, "the command succeeds")
+    register.check()
+
+
+def test_a_restart_of_its_process_stops_no_volume_whose_group_has_no_majority(make_pod, tmp_path):
+    pod = make_pod(
+        servers=6, racks=6, replicas=3, groups_per_cell=6, keepalive=True, **SLOW_TO_SUSPECT
+    )
+    rig = Rig(pod, tmp_path, [HOMES], least_copies=None)
+    rig.config |= {"keepalive_ttl_ms": 60_000, "copy_timeout_ms": 60_000}
+    try:
+        rig.start()
+        rig.mend()
+        register = Register(rig, VOLUME)
+        register.write()
+        primary, *_ = primary_and_others(rig)
+        groups = [set(group.memories) for group in pod.status().groups]
+        victims, spared = next(
+            (pair, shard)
+            for pair in itertools.combinations(groups[VOLUME], 2)
+            for shard, members in enumerate(groups)
+            if len(members - set(pair)) >= 2
+        )
+        for victim in victims:
+            pod.memories[victim].kill()
+        pod.processes[primary].kill()
+        pod.processes[primary].start()
+        for _ in range(10):
+            pod.settles([spared], primary)
+            register.write()
+        register.check()
+        for victim in victims:
+            pod.memories[victim].start()
+        rig.daemons[primary].kill()
+        rig.daemons[primary].start()
+        register.write()
+        register.check()
+    finally:
+        rig.stop()
