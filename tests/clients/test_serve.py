@@ -11,6 +11,7 @@ import pytest
 import tenure
 import tenure_pb2 as pb
 from local_pod import PATIENCE_S, SLOW_TO_SUSPECT, LocalPod, eventually
+from local_pod import tenure as run_tenure
 from relay import Relay
 from tenure import ServeEvent
 
@@ -236,7 +237,7 @@ def test_an_operator_adds_no_copy_while_the_primary_cannot_hear(pod, start):
 
     daemon = await_tenures(pod, start(pod, 1), 1)
     held = next(iter(daemon.held.values()))
-    pod.cli("restart", "begin")
+    run_tenure("restart", "begin", "--dir", pod.dir)
     pod.processes[1].kill()
     eventually(lambda: not pod.status().servers[1].process_up, "it is found dead")
     assert force(2) != pb.SetCandidatesResponse.DECIDED
