@@ -96,7 +96,7 @@ class Client {
   // After a recovery it is beyond the epochs that were given up, and waits until that is in reach.
   Reply<uint64_t> coming_epoch(uint32_t shard, Timeout timeout = {});
   // That of most cells, or of the log that is furthest ahead. A group that is over 64 ticks behind
-  // that refuses it.
+  // that answers UNAVAILABLE.
   Reply<uint64_t> coming_epoch(Timeout timeout = {});
   // The time by the clocks that make epochs tick, which may not be this machine's. It costs no
   // call. Empty until a server has told it. One that is not ready tells its best guess.

@@ -21,7 +21,8 @@ struct tenure_link;
 struct tenure_options {
   const char* address;  // "host:port" of the server's own process.
   uint32_t server;
-  // If tenure_next is not called for this long, the shards fail over. From 10 to 60,000.
+  // In a pod with `keepalive`, the shards fail over if tenure_next is not called for this long.
+  // From 10 to 60,000.
   uint32_t ttl_ms;
   const char* token;        // The pod's write token, if it has tokens.
   const char* pod_id;       // A process of any other pod then counts as away.
