@@ -14,10 +14,14 @@ namespace {
 
 using Response = v1::ShardResponse;
 
+// So many more are drawn if a group takes a new id for one that it has forgotten.
+constexpr int kMostNewIds = 4;
+
 struct Flags {
   std::optional<uint32_t> shard;
   std::string servers;
   std::optional<std::string> request_id;
+  uint64_t not_before = 0;
   uint64_t lost_through = 0;
   std::optional<uint64_t> born;
   bool confirmed = false;
@@ -72,14 +76,23 @@ Exit create(const Flags& flags, const Target& target) {
     if (!servers) return complain(Exit::kBadInput, "--candidates: " + servers.error());
     request.mutable_servers()->Add(servers->begin(), servers->end());
   }
-  const std::string id = flags.request_id.value_or(fmt::format("{:x}", client::new_request_id()));
-  if (id.empty()) return complain(Exit::kBadInput, "--request-id must not be empty");
-  request.set_request_id(std::max<uint64_t>(checksum(id, 0), 1));
+  if (flags.request_id == "") return complain(Exit::kBadInput, "--request-id must not be empty");
 
-  const auto answer = target.client.create_shard(request);
+  std::string id;
+  const auto ask = [&](uint64_t not_before) {
+    id = flags.request_id.value_or(fmt::format("{:x}", client::new_request_id()));
+    request.set_request_id(std::max<uint64_t>(checksum(id, 0), 1));
+    request.set_not_before(not_before);
+    return target.client.create_shard(request);
+  };
+  auto answer = ask(flags.not_before);
+  for (int left = flags.request_id ? 0 : kMostNewIds;
+       left > 0 && answer && answer->not_before() != 0; --left)
+    answer = ask(answer->not_before());
   if (answer && target.json) {
     Json json = json_of(*answer);
     json["request_id"] = id;
+    if (answer->not_before() != 0) json["not_before"] = answer->not_before();
     print_json(json);
   } else if (answer && answer->verdict() == Response::DECIDED) {
     print(*answer);
@@ -140,6 +153,10 @@ Command::Run define_create(CLI::App& command, const std::shared_ptr<Flags>& flag
   command.add_flag("--one-zone", flags->one_zone, "Even if all of its candidates share a zone");
   command.add_option("--request-id", flags->request_id,
                      "Any unique text, such as a volume's UUID. A repeat yields the same shard");
+  command
+      .add_option("--not-before", flags->not_before, "If the refusal of your last id asks for it")
+      ->type_name("EPOCH")
+      ->needs("--request-id");
   command
       .add_option("--lost-through", flags->lost_through,
                   "For a shard that a recovery or a restore has lost")

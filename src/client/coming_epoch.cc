@@ -58,7 +58,8 @@ uint64_t coming_epoch_in(const v1::StatusResponse& pod, std::optional<uint32_t> 
   uint64_t epoch = std::max(age + margin, Duration::zero()) / epoch_length + (is_ahead ? 2 : 1);
   for (int group = 0; group < pod.groups_size(); ++group) {
     if (shard && !concerns(pod, group, {&*shard, 1})) continue;
-    epoch = std::max(epoch, given_up_through(pod.groups(group)) + 1);
+    epoch = std::max(
+        {epoch, given_up_through(pod.groups(group)) + 1, pod.groups(group).last_birth() + 1});
   }
   return epoch;
 }

@@ -11,6 +11,7 @@ std::optional<ownership::Candidates> candidates_by(const v1::Draw& draw) {
   const std::vector<RackId> racks(draw.racks().begin(), draw.racks().end());
   const size_t distinct = std::set(racks.begin(), racks.end()).size();
   if (racks.size() > kMaxServers || draw.zones_size() != draw.weights_size() ||
+      draw.rule() > ownership::Candidates::kNewestRule ||
       draw.candidates() > std::min<size_t>(distinct, ownership::kMaxCandidates)) {
     return std::nullopt;
   }
@@ -19,7 +20,8 @@ std::optional<ownership::Candidates> candidates_by(const v1::Draw& draw) {
     labels.listed.push_back({ZoneId(draw.zones(id)), draw.weights(id)});
     if (!labels.listed.back().is_sound()) return std::nullopt;
   }
-  return ownership::Candidates(racks, draw.candidates(), draw.seed(), std::move(labels));
+  return ownership::Candidates(racks, draw.candidates(), draw.seed(), std::move(labels),
+                               draw.rule());
 }
 
 Folding::Verdict FoldedTable::take(const ownership::Records& records) {

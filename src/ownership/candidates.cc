@@ -8,8 +8,13 @@
 
 namespace tenure::ownership {
 
-Candidates::Candidates(std::span<const RackId> racks, uint32_t count, uint64_t seed, Labels labels)
-    : racks_(racks.begin(), racks.end()), count_(count), seed_(seed), labels_(std::move(labels)) {
+Candidates::Candidates(std::span<const RackId> racks, uint32_t count, uint64_t seed, Labels labels,
+                       uint32_t rule)
+    : racks_(racks.begin(), racks.end()),
+      count_(count),
+      seed_(seed),
+      labels_(std::move(labels)),
+      rule_(rule) {
   TENURE_CHECK(count <= kMaxCandidates && count <= racks.size());
   if (count == 0) labels_ = {};
   if (labels_.listed.empty()) return;
@@ -23,6 +28,35 @@ Candidates::Candidates(std::span<const RackId> racks, uint32_t count, uint64_t s
   // It is half of them, or else the least with which the zones have enough servers.
   std::ranges::sort(depths);
   most_in_zone_ = std::max(count / 2, depths[count - 1]);
+  List flawless;
+  for (std::vector<ZoneId> full; flawless.size() < count && lengthen(flawless, {}, full);)
+    full.clear();
+  most_flawless_ = flawless.size();
+}
+
+// Adds a server to a flawless list, if need be by exchanging others. A list is a matching of racks
+// to zones, and this seeks an augmenting path. So it fails only if no longer list is flawless.
+bool Candidates::lengthen(List& list, ServerId first, std::vector<ZoneId>& full_zones) const {
+  const auto rack_of = [this](ServerId id) { return racks_[id.value]; };
+  const auto zone_of = [this](ServerId id) { return labels_.of(id).zone; };
+  for (size_t step = 0; step < racks_.size(); ++step) {
+    ServerId server((first.value + step) % racks_.size());
+    const ZoneId zone = zone_of(server);
+    if (std::ranges::count(full_zones, zone) || std::ranges::count(list, rack_of(server), rack_of))
+      continue;
+    if (std::cmp_less(std::ranges::count(list, zone, zone_of), most_in_zone_)) {
+      list.push_back(server);
+      return true;
+    }
+    full_zones.push_back(zone);
+    for (size_t place = list.size(); place-- > 0;) {
+      if (zone_of(list[place]) != zone) continue;
+      std::swap(list[place], server);
+      if (lengthen(list, first, full_zones)) return true;
+      std::swap(list[place], server);
+    }
+  }
+  return false;
 }
 
 // A small or light zone may be all that is left to draw from. So weights count only in the first
@@ -61,7 +95,10 @@ Candidates::List Candidates::draw_by_labels(uint32_t shard) const {
         best = server;
       }
     }
-    list.push_back(best);
+    std::vector<ZoneId> full_zones;
+    const bool may_do_better = least > 0 && rule_ >= 2 && list.size() < most_flawless_;
+    if (!may_do_better || !lengthen(list, ServerId(random.below(servers)), full_zones))
+      list.push_back(best);
   }
   return list;
 }

@@ -102,7 +102,7 @@ void Hops::clear() {
   }
   epochs_.clear();
   blocks_.clear();
-  count_ = 0;
+  count_ = between_servers_ = 0;
   tags_.clear();
   gains_.clear();
 }

@@ -70,7 +70,8 @@ std::optional<Registry::Outcome> Registry::outcome_of(RequestId request) const {
   return found == by_request_->end() ? std::nullopt : std::optional(found->second);
 }
 
-bool Registry::may_have_forgotten(RequestId request) const {
+bool Registry::may_have_forgotten(RequestId request, Epoch not_before) const {
+  if (not_before >= first_remembered()) return false;
   return std::ranges::all_of(marks_of(request), [&](const auto& mark) {
     const auto word = forgotten_.find(mark.first);
     return word != forgotten_.end() && (word->second & mark.second) != 0;
@@ -99,6 +100,7 @@ void Registry::set_vacant(uint32_t index, bool is) {
 void Registry::note_birth(uint32_t index, Origin origin) {
   set_vacant(index, false);
   origins_[index] = origin;
+  last_birth_ = std::max(last_birth_, origin.born);
   add_to_index({origin.request, index, origin.born});
 }
 
@@ -114,7 +116,8 @@ void Registry::note_death(uint32_t index, Epoch barred_through) {
   remember({origin.request, index, origin.born});
 }
 
-void Registry::lift_bars_through(Epoch settled) {
+void Registry::note_seal(Epoch settled) {
+  settled_ = settled;
   while (!bars_by_end_.empty() && bars_by_end_.begin()->first <= settled) {
     bars_.erase(bars_by_end_.begin()->second);
     bars_by_end_.erase(bars_by_end_.begin());
@@ -126,8 +129,10 @@ void Registry::remember(Outcome outcome) {
     const RequestId oldest = past_.front().request;
     if (by_request_) by_request_->erase(oldest.value);
     for (const auto& [word, bit] : marks_of(oldest)) forgotten_[word] |= bit;
+    forgotten_through_ = past_.front().noted_by;
     past_.pop_front();
   }
+  outcome.noted_by = settled_ + 1;
   past_.push_back(outcome);
   add_to_index(outcome);
 }
@@ -151,8 +156,9 @@ Bytes Registry::stored() const {
   return out;
 }
 
-std::optional<Registry> Registry::restored(ByteView bytes, uint32_t rows) {
+std::optional<Registry> Registry::restored(ByteView bytes, uint32_t rows, Epoch settled) {
   Registry registry;
+  registry.settled_ = settled;
   if (bytes.empty()) return registry;
   Reader in(bytes);
   registry.vacant_ = get_column<uint32_t>(in, get_packed_count(in));
@@ -168,6 +174,10 @@ std::optional<Registry> Registry::restored(ByteView bytes, uint32_t rows) {
       registry.first_vacant_from(rows)) {
     return std::nullopt;
   }
+  for (Outcome& outcome : past) outcome.noted_by = settled + 1;
+  if (!registry.forgotten_.empty()) registry.forgotten_through_ = settled + 1;
+  for (const auto& [index, origin] : registry.origins_)
+    registry.last_birth_ = std::max(registry.last_birth_, origin.born);
   registry.past_.assign(past.begin(), past.end());
   return registry;
 }

@@ -34,6 +34,7 @@ class Registry {
     uint32_t index = 0;
     Epoch born;
     std::optional<uint32_t> elsewhere;  // As in its RefusedRequest.
+    Epoch noted_by;                     // The epoch that was next to settle then, or a later one.
     TENURE_FIELDS(request, index, born)
   };
 
@@ -48,8 +49,12 @@ class Registry {
   Origin origin_of(uint32_t index) const;
   // It knows every request whose shard exists, and the last kMostRemembered others.
   std::optional<Outcome> outcome_of(RequestId request) const;
-  // True of every request whose outcome it has dropped, and by chance of a few others.
-  bool may_have_forgotten(RequestId request) const;
+  // True of every request whose outcome it has dropped, and by chance of ever more others. It is
+  // false of any that cannot have had an outcome before first_remembered().
+  bool may_have_forgotten(RequestId request, Epoch not_before) const;
+  Epoch first_remembered() const { return forgotten_through_ + 1; }
+  // No shard that exists was born later.
+  Epoch last_birth() const { return last_birth_; }
   bool remembers_death(uint32_t index, Epoch born) const;
   // Up to this epoch, a proposal for the row may have been meant for a shard that is deleted. It is
   // 0 once that epoch has settled.
@@ -62,12 +67,12 @@ class Registry {
   void note_refusal(RefusedRequest refusal) {
     remember({.request = refusal.request, .elsewhere = refusal.elsewhere});
   }
-  void lift_bars_through(Epoch settled);
+  void note_seal(Epoch settled);
 
   // No bytes stand for one that has never been changed.
   Bytes stored() const;
-  // Empty unless the bytes are those of a table with so many rows.
-  static std::optional<Registry> restored(ByteView bytes, uint32_t rows);
+  // Empty unless the bytes are those of a table with so many rows, which has settled that epoch.
+  static std::optional<Registry> restored(ByteView bytes, uint32_t rows, Epoch settled);
 
  private:
   static constexpr uint32_t kBits = 32;
@@ -81,6 +86,9 @@ class Registry {
   std::deque<Outcome> past_;  // The oldest first.
   // A Bloom filter of the requests that have left past_. It holds only the words that are not 0.
   absl::btree_map<uint32_t, uint64_t> forgotten_;
+  Epoch forgotten_through_;  // The highest `noted_by` among those.
+  Epoch settled_;
+  Epoch last_birth_;
   absl::btree_map<uint32_t, Epoch> bars_;
   absl::btree_set<std::pair<Epoch, uint32_t>> bars_by_end_;  // The same, the other way round.
   // It is made at the first look-up, so neither a takeover nor a client's table pays for it.

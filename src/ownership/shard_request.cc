@@ -22,8 +22,25 @@ constexpr size_t kMostFailoversBeforeTurnover = Hops::kMostFailovers / 8;
 // Draws go by the plan, so there may be none that has a server of another zone.
 constexpr uint32_t kMostDrawsForZone = 64;
 
-constexpr char kForgottenReason[] =
-    "this request id may have been used long ago. For a new shard, use another id";
+// A creation waits so long for its group to reach its `not_before`, which another group has given.
+constexpr uint64_t kMostEpochsToCatchUp = 8;
+
+bool may_be_forgotten(const Table& table, const ShardRequest& request) {
+  return request.may_be_forgotten ||
+         table.registry().may_have_forgotten(request.id, request.not_before);
+}
+
+// The next id may belong to another group, which may remember less. So the epoch rises each time.
+ShardVerdict refusal_of_forgotten(const Table& table, const ShardRequest& request) {
+  const Epoch fresh =
+      std::max({table.settled() + 1, table.registry().first_remembered(), request.not_before + 1});
+  return {.kind = Said::kRefused,
+          .index = request.index,
+          .reason = fmt::format("this request id may have been used long ago. For a new shard, use "
+                                "another id, with not_before {}",
+                                fresh),
+          .not_before = fresh};
+}
 
 // A row that has a list awaits a change that adds shards. One that is barred is left alone too, so
 // that every proposal for the new shard counts.
@@ -112,7 +129,7 @@ tl::expected<ServerList, ShardVerdict> first_set(const Table& table, const Shard
   const auto refuse = [&](std::string reason, Said kind = Said::kRefused) {
     return tl::unexpected(ShardVerdict{kind, request.index, std::move(reason)});
   };
-  if (request.may_be_forgotten) return refuse(kForgottenReason);
+  if (may_be_forgotten(table, request)) return tl::unexpected(refusal_of_forgotten(table, request));
   if (table.has_shard(index) && !yields_to_lost_shard(table, request) &&
       !planted(Bug::kBothRivalsCreate))
     return refuse("another shard has that number", Said::kConflict);
@@ -159,13 +176,14 @@ tl::expected<ServerList, ShardVerdict> first_set(const Table& table, const Shard
 std::optional<ShardVerdict> verdict_on_creation(const Table& table, const ShardRequest& request,
                                                 const Labels* zones, std::span<const Life> lives) {
   const auto outcome = table.registry().outcome_of(request.id);
+  const bool was_refused = outcome && outcome->born == Epoch() && !outcome->elsewhere;
+  if ((!outcome || was_refused) && request.elsewhere && may_be_forgotten(table, request))
+    return ShardVerdict{.elsewhere = request.elsewhere, .may_be_forgotten = true};
   if (!outcome) {
-    if (!table.registry().may_have_forgotten(request.id)) return std::nullopt;
-    if (request.elsewhere)
-      return ShardVerdict{.elsewhere = request.elsewhere, .may_be_forgotten = true};
-    return ShardVerdict{Said::kRefused, request.index, kForgottenReason};
+    if (request.not_before <= table.settled() + kMostEpochsToCatchUp) return std::nullopt;
+    return ShardVerdict{.reason = "its group has yet to reach the epoch `not_before`. Repeat this"};
   }
-  if (outcome->born == Epoch() && !outcome->elsewhere) {
+  if (was_refused) {
     const auto set = first_set(
         table, request, request.index ? *request.index : first_free_from(table, 0), zones, lives);
     if (!set && !request.elsewhere) return set.error();
@@ -241,6 +259,7 @@ bool Turnover::take(const ShardRequest& request) {
 
 // A rival, or a second try, is left out, and is judged by the record that the first goes into.
 bool Turnover::take_creation(const ShardRequest& request) {
+  if (request.not_before > table_.settled() + 1) return false;
   if (request.elsewhere) {
     refused_.emplace(request.id, request.elsewhere);
     return true;

@@ -23,8 +23,11 @@ struct ShardRequest {
   // The group of its id may have forgotten it. It hears any outcome that it had, and creates
   // nothing.
   bool may_be_forgotten = false;
+  // Of a creation, and the same in every try. It has no outcome until this epoch is the next to
+  // settle.
+  Epoch not_before;
   TENURE_FIELDS(kind, index, id, servers, known_loss, born, elsewhere, allows_one_zone,
-                may_be_forgotten)
+                may_be_forgotten, not_before)
 
   bool is_sound() const;
 };
@@ -38,7 +41,8 @@ struct ShardVerdict {
   std::string reason;                 // Empty if it is decided.
   std::optional<uint32_t> elsewhere;  // If set, the verdict is up to the group of this number.
   bool may_be_forgotten = false;      // For the request to that group.
-  TENURE_FIELDS(kind, index, reason, elsewhere, may_be_forgotten)
+  Epoch not_before;  // Not 0: the id may have been forgotten. A new one should name this.
+  TENURE_FIELDS(kind, index, reason, elsewhere, may_be_forgotten, not_before)
 };
 
 // Empty if the request needs a record first, which a Turnover makes. `zones` is null unless the pod

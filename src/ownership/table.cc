@@ -289,7 +289,7 @@ void Table::settle(const Seal& seal) {
   settled_ = seal.epoch;
   is_decision_ = true;
   review_outsiders();
-  registry_.lift_bars_through(settled_);
+  registry_.note_seal(settled_);
   refused_.add(seal.refusals);
   TENURE_CHECK(early_.empty() || early_.begin()->first > settled_);
 }

@@ -88,7 +88,7 @@ bool Table::restore(Snapshot snapshot) {
   if (!snapshot.rows) snapshot.rows = old_rows(snapshot);
   if (snapshot.rows) rows_ = std::move(*snapshot.rows);
   last_loss_ = snapshot.last_loss;
-  std::optional<Registry> registry = Registry::restored(snapshot.registry, size());
+  std::optional<Registry> registry = Registry::restored(snapshot.registry, size(), settled_);
   if (!snapshot.rows || !registry || size() < uint64_t{first_shards_} + snapshot.unannounced ||
       !fits(snapshot.earlies) || !fits(snapshot.failovers) || !are_shards(snapshot.ended) ||
       !are_shards(snapshot.overruled) || !snapshot.roster.is_sound()) {

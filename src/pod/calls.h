@@ -183,6 +183,7 @@ struct ShardCall {
   bool allows_one_zone = false;
   Instant deadline = kNever;
   Modesty modesty = Modesty::kNone;
+  Epoch not_before;
 };
 
 struct ShardAnswer {
@@ -205,7 +206,8 @@ struct ShardCounts {
   uint64_t deleted = 0;
   Epoch
       numbers_lost_through;  // Not 0: that loss may have taken shards, so it gives no free number.
-  TENURE_FIELDS(rows, shards, created, deleted, numbers_lost_through)
+  Epoch last_birth;
+  TENURE_FIELDS(rows, shards, created, deleted, numbers_lost_through, last_birth)
 };
 
 struct RebalanceCall {

@@ -110,6 +110,8 @@ Result<Layout> Layout::make(Shape shape) {
 
 Result<Layout> Layout::make_new(Shape shape) {
   shape.cells.clear();
+  if (shape.candidates > 0 && !shape.labels.listed.empty())
+    shape.draw_rule = ownership::Candidates::kNewestRule;
   Result<Layout> striped = make(shape);
   if (!striped) return striped;
   std::vector<consensus::Site> sites;
@@ -186,7 +188,8 @@ Layout::Layout(Shape shape)
     : shape_(std::move(shape)),
       first_servers_(servers()),
       first_shards_(shape_.shards),
-      candidates_(shape_.racks, shape_.candidates, candidate_seed_of(shape_), shape_.labels) {
+      candidates_(shape_.racks, shape_.candidates, candidate_seed_of(shape_), shape_.labels,
+                  shape_.draw_rule) {
   form_cells();
   place_groups();
 

@@ -31,6 +31,7 @@ struct Shape {
   WallTime genesis;
   Duration epoch = 200ms;
   uint32_t format = kNewestFormat;  // That of the release which formatted the pod.
+  uint32_t draw_rule = 1;           // See ownership::Candidates.
 };
 
 // How a pod paces itself. Only `rollbacks` and the two versions of the map bear on safety.

@@ -1,9 +1,14 @@
 """The Python library creates and deletes shards, and a server's table follows them."""
 
+import concurrent.futures
+import json
+
 import grpc
 import pytest
 import tenure
+import tenure_pb2 as pb
 from local_pod import PATIENCE_S, SLOW_TO_SUSPECT, eventually
+from local_pod import tenure as run_tenure
 
 
 @pytest.fixture
@@ -74,3 +79,40 @@ def test_nor_has_it_an_owner_though_a_shard_without_a_primary_has(pod, client, e
             check(primary)
             client.delete_shard(500, born)
             check(None)
+
+
+def test_a_proposal_just_after_a_creation_is_for_an_epoch_after_the_birth(make_pod):
+    pod = make_pod(epoch_ms=3000, **SLOW_TO_SUSPECT)
+    with tenure.Client.for_dir(pod.dir) as client:
+        pod.settles([0])
+        for _ in range(20):
+            shard = client.create_shard([1, 2])
+            assert client.coming_epoch(shard.number) > shard.born
+        shard = client.create_shard([1, 2])
+    words = ["propose", shard.number, 2, "--born", shard.born, "--at-once", "--json"]
+    [answer] = json.loads(run_tenure(*words, "--dir", pod.dir, check=False).stdout)
+    assert answer["epoch"] > shard.born
+
+
+def test_the_library_draws_another_id_if_a_group_takes_its_first_for_a_forgotten_one(
+    make_pod, monkeypatch
+):
+    pod = make_pod(groups_per_cell=1, **SLOW_TO_SUSPECT)
+    pod.settles([0])
+
+    def refuse(id):
+        request = pb.CreateShardRequest(request_id=id, shard=0)
+        eventually(
+            lambda: pod.call("CreateShard", request).verdict == pb.ShardResponse.CONFLICT,
+            "it is refused",
+        )
+
+    refuse(1)
+    refuse(2)
+    with concurrent.futures.ThreadPoolExecutor(32) as pool:
+        list(pool.map(refuse, range(3, 3 + 16384)))
+    # To the group, the second is like a new id that its filter has by chance.
+    monkeypatch.setattr(tenure.client, "new_request_id", iter([1, 2, 3, 4, 5]).__next__)
+    with tenure.Client.for_dir(pod.dir) as client:
+        assert client.create_shard([3]).primary == 3
+        assert code_of(client.create_shard, request_id=1) == grpc.StatusCode.FAILED_PRECONDITION

@@ -187,6 +187,44 @@ TEST_F(Turnovers, RememberEveryLivingShardAndRefuseAnIdWhoseOutcomeIsForgotten) 
   for (uint64_t id = 100'000; id < 100'020; ++id) EXPECT_EQ(create(id).kind, Said::kDecided);
 }
 
+TEST_F(Turnovers, StillCreateOnceTheirFilterIsFullAndNeverTwiceForOneId) {
+  uint64_t last_id = 1000;
+  const auto refuse = [&](size_t count) {
+    Deaths refusals;
+    while (refusals.refused.size() < count) refusals.refused.push_back({RequestId(++last_id)});
+    table.apply(refusals);
+  };
+  const auto ask = [&](uint64_t id, Epoch not_before) {
+    return ask_all({{.kind = Kind::kCreate, .id = RequestId(id), .not_before = not_before}})[0];
+  };
+  const auto new_id_in_filter = [&] {
+    while (!table.registry().may_have_forgotten(RequestId(++last_id), {})) continue;
+    return last_id;
+  };
+  refuse(1'000'000);
+  const ShardVerdict refusal = ask(new_id_in_filter(), {});
+  ASSERT_EQ(refusal.kind, Said::kRefused);
+  EXPECT_EQ(ask(last_id, refusal.not_before).kind, Said::kRefused) << "a refusal is final";
+
+  for (const uint64_t epochs_ahead : {0, 5}) {
+    const Epoch not_before = ask(new_id_in_filter(), {}).not_before + epochs_ahead;
+    const uint64_t id = new_id_in_filter();
+    while (table.settled() + 1 < not_before) {
+      EXPECT_FALSE(
+          Turnover(table, {lives}, nullptr, {})
+              .take({.kind = Kind::kCreate, .id = RequestId(id), .not_before = not_before}));
+      table.apply(Seal{table.settled() + 1});
+    }
+    const ShardVerdict made = ask(id, not_before);
+    ASSERT_EQ(made.kind, Said::kDecided);
+    EXPECT_EQ(ask(id, {}).index, made.index);
+    remove(*made.index, table.born(*made.index));
+    refuse(Registry::kMostRemembered);
+    EXPECT_EQ(ask(id, not_before).kind, Said::kRefused) << "a late try";
+  }
+  EXPECT_EQ(ask(7, Epoch(UINT64_MAX)).kind, Said::kUnavailable);
+}
+
 TEST_F(Turnovers, CreateNothingForAnIdThatItsOwnGroupHasForgotten) {
   const auto repeat = [&](uint64_t id, uint32_t index) {
     return ask_all({{.kind = Kind::kCreate,

@@ -186,6 +186,59 @@ TEST(Zones, TheDrawOfAStoredPodNeverChanges) {
   EXPECT_EQ(digest_of(weighted), 66308597558141550U);
 }
 
+// Racks span zones here, so the first candidates can use up the racks of the zone that is left.
+Shape shape_with_shared_racks(uint64_t seed) {
+  Random random(seed);
+  Shape shape{
+      .replicas = 3, .candidates = 3 + static_cast<uint32_t>(random.below(3)), .candidate_seed = 7};
+  for (ServerId id; id.value < 9; ++id) {
+    shape.racks.emplace_back(id.value < 5 ? id.value : random.below(5));
+    shape.labels.set(id, {ZoneId(random.below(4))});
+  }
+  return shape;
+}
+
+TEST(Zones, CandidatesShareARackOnlyIfTheyMust) {
+  Shape tie_breaker{.racks = {RackId(0), RackId(0), RackId(1), RackId(1), RackId(2), RackId(2),
+                              RackId(3), RackId(0)},
+                    .candidates = 3};
+  for (ServerId id; id.value < 8; ++id)
+    tie_breaker.labels.set(id, {ZoneId(id.value < 7 ? id.value % 2 : 2)});
+  const auto flawless_of_200 = [](const Layout& layout) {
+    int count = 0;
+    for (uint32_t shard = 0; shard < 200; ++shard) {
+      const auto drawn = layout.candidates().of(shard);
+      std::set<RackId> racks;
+      for (const ServerId id : drawn) racks.insert(layout.shape().racks[id.value]);
+      count += racks.size() == drawn.size() && most_in_a_zone(layout, drawn) <= drawn.size() / 2;
+    }
+    return count;
+  };
+  EXPECT_EQ(flawless_of_200(Layout::make_new(tie_breaker).value()), 200);
+  for (uint64_t seed = 0; seed < 300; ++seed) {
+    Shape shape = shape_with_shared_racks(seed);
+    if (flawless_of_200(Layout::make(shape).value()) == 0) continue;
+    shape.draw_rule = 2;
+    EXPECT_EQ(flawless_of_200(Layout::make(shape).value()), 200) << "seed " << seed;
+  }
+}
+
+// Never edit these numbers either.
+TEST(Zones, NeitherRuleOfTheDrawChangesWhereRacksSpanZones) {
+  const auto digest_by = [](uint32_t rule) {
+    uint64_t digest = 0;
+    for (uint32_t seed = 0; seed < 3000; ++seed) {
+      Shape shape = shape_with_shared_racks(seed);
+      shape.draw_rule = rule;
+      for (const ServerId id : Layout::make(shape).value().candidates().of(seed))
+        digest = digest * 53 + id.value;
+    }
+    return digest;
+  };
+  EXPECT_EQ(digest_by(1), 10588813341163860206U);
+  EXPECT_EQ(digest_by(2), 13396184813078374667U);
+}
+
 class ZonedChanges : public testing::Test {
  protected:
   PodStatus all_well() const {

@@ -19,7 +19,7 @@ from .link import Link
 from .runs import Run, runs_of_program
 from .servers import Servers
 from .serving import Serving
-from .shards import CHANGES_NOTHING, candidates_of, new_request_id, shard_of
+from .shards import CHANGES_NOTHING, MOST_NEW_IDS, candidates_of, new_request_id, shard_of
 from .values import (
     Answer,
     Candidates,
@@ -214,12 +214,14 @@ class Client:
         request_id: int | None = None,
         lost_through: int = 0,
         one_zone: bool = False,
+        not_before: int = 0,
     ) -> Shard:
         """Creates a shard with that first set, by default with a free number. Needs an admin token.
 
         A repeat with the same `request_id`, of 64 random bits, returns the same shard. It raises
         ALREADY_EXISTS if another shard has the number, NOT_FOUND if the shard of an earlier try has
         been deleted, and FAILED_PRECONDITION if it is refused. After OutcomeUnknown, repeat it.
+        `not_before` is for a `request_id` of your own, if the refusal of your last one asks for it.
         """
         request = pb.CreateShardRequest(
             request_id=new_request_id() if request_id is None else request_id,
@@ -227,14 +229,23 @@ class Client:
             servers=servers,
             lost_through=lost_through,
             one_zone=one_zone,
+            not_before=not_before,
         )
+        answer = self._ask_to_create(request)
+        for _ in range(MOST_NEW_IDS if request_id is None else 0):
+            if not answer.not_before:
+                break
+            request.request_id, request.not_before = new_request_id(), answer.not_before
+            answer = self._ask_to_create(request)
+        return shard_of(answer)
+
+    def _ask_to_create(self, request: pb.CreateShardRequest) -> pb.ShardResponse:
         try:
-            answer = self._ask_about_shard("CreateShard", request)
+            return self._ask_about_shard("CreateShard", request)
         except Error as error:
             if error.code in CHANGES_NOTHING:
                 raise
             raise OutcomeUnknown(error.code, error.message, request.request_id) from None
-        return shard_of(answer)
 
     def delete_shard(self, number: int, born: int) -> None:
         """Returns once that shard does not exist, and touches no other. Needs an admin token.

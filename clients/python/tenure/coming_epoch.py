@@ -18,7 +18,10 @@ def coming_epoch_in(pod: pb.StatusResponse, shard: int | None) -> int:
     margin_ns = min(_TIME_TO_PROPOSE_NS, _MOST_EPOCHS_TO_PROPOSE * epoch_ns)
     # The time of a log that is ahead moves in steps, and the next may come at any moment.
     by_time = max(age_ns + margin_ns, 0) // epoch_ns + (2 if is_ahead else 1)
-    return max([by_time, *(_given_up_through(pod, group) + 1 for group in _groups(pod, shard))])
+    taken = (
+        max(_given_up_through(pod, id), pod.groups[id].last_birth) for id in _groups(pod, shard)
+    )
+    return int(max([by_time, *(epoch + 1 for epoch in taken)]))
 
 
 def is_too_soon_to_propose(pod: pb.StatusResponse, shard: int | None) -> bool:

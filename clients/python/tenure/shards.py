@@ -14,6 +14,8 @@ CHANGES_NOTHING = (
     grpc.StatusCode.UNAUTHENTICATED,
     grpc.StatusCode.UNIMPLEMENTED,
 )
+# So many more are drawn if a group takes a new id for one that it has forgotten.
+MOST_NEW_IDS = 4
 _CODES = {
     pb.ShardResponse.CONFLICT: grpc.StatusCode.ALREADY_EXISTS,
     pb.ShardResponse.DELETED: grpc.StatusCode.NOT_FOUND,

@@ -70,6 +70,7 @@ void Splitter::ask_about_shard(CallId id, GroupId group, ShardCall call,
       layout.map().version};
   request.shard.allows_one_zone = call.allows_one_zone;
   request.shard.may_be_forgotten = may_be_forgotten;
+  request.shard.not_before = call.not_before;
   if (call.shard && layout.group_of_shard(*call.shard) == group) {
     request.shard.index = layout.index_of_shard(*call.shard);
   } else {

@@ -195,6 +195,7 @@ std::optional<SetAnswers> verdicts_on(const ownership::Table& table,
 }
 
 void count_primaries(const Layout& layout, const ownership::Table& table, GroupStatus& status) {
+  status.counts.last_birth = table.registry().last_birth();
   if (!table.is_decision()) return;
   status.shards_without_primary =
       table.held_in_force(ownership::kNoPrimary) - table.registry().vacancies();

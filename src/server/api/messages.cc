@@ -209,6 +209,7 @@ void append(std::string& response, const ownership::Candidates& drawn) {
   }
   out.set_candidates(drawn.count());
   out.set_seed(drawn.seed());
+  out.set_rule(drawn.rule());
   append_field(response, v1::WatchResponse::kDrawFieldNumber, out);
 }
 

@@ -9,6 +9,7 @@ pod::ShardCall to_call(const v1::CreateShardRequest& request) {
                       .request = ownership::RequestId(request.request_id()),
                       .lost_through = Epoch(request.lost_through()),
                       .allows_one_zone = request.one_zone()};
+  call.not_before = Epoch(request.not_before());
   if (request.has_shard()) call.shard = request.shard();
   for (const uint32_t server : request.servers()) call.servers.emplace_back(server);
   return call;
@@ -29,6 +30,7 @@ v1::ShardResponse to_message(const pod::ShardAnswer& answer) {
   v1::ShardResponse out;
   out.set_verdict(static_cast<v1::ShardResponse::Verdict>(answer.verdict.kind));
   out.set_reason(answer.verdict.reason);
+  out.set_not_before(answer.verdict.not_before.value);
   out.set_primary(answer.value.primary);
   if (!answer.verdict.index) return out;
   out.set_shard(answer.shard);

@@ -112,6 +112,7 @@ void describe(v1::StatusResponse::Group& out, const pod::GroupStatus& group,
   out.set_shards_failed_over(group.shards_failed_over);
   out.set_shards(group.counts.shards);
   out.set_numbers(group.counts.rows);
+  out.set_last_birth(group.counts.last_birth.value);
   out.set_numbers_lost_through(group.counts.numbers_lost_through.value);
   out.set_short_sets(group.short_sets.all.count);
   out.set_sets_with_one_copy(group.short_sets.with_one_copy);

@@ -53,6 +53,7 @@ std::string fingerprint(const PodFile& pod) {
   if (!labels.listed.empty()) put(bytes, labels);
   if (!pod.cells.empty()) put(bytes, pod.cells);
   if (pod.format > 3) put(bytes, options.keepalive);
+  if (pod.draw_rule > 1) put(bytes, pod.draw_rule);
   return fmt::format("{:016x}", checksum(bytes, pod.id.value));
 }
 
@@ -179,6 +180,7 @@ void read_formatted(Section& root, PodFile& pod) {
   std::vector<uint32_t> cells;
   section.get("cells", cells);
   pod.cells = std::vector<CellId>(cells.begin(), cells.end());
+  section.get("draw_rule", pod.draw_rule, 1, ownership::Candidates::kNewestRule);
   section.get("fingerprint", written_fingerprint);
   section.reject_the_rest();
   if (written_fingerprint != fingerprint(pod)) {
@@ -267,6 +269,7 @@ std::string PodFile::to_toml() const {
   text += "\n[formatted]\n" + birth_to_toml(id, genesis);
   if (format > 1) text += fmt::format("format = {}\n", format);
   if (!cells.empty()) text += fmt::format("cells = [{}]\n", fmt::join(cells, ", "));
+  if (draw_rule > 1) text += fmt::format("draw_rule = {}\n", draw_rule);
   return text + fmt::format("fingerprint = \"{}\"\n", fingerprint(*this));
 }
 
@@ -297,7 +300,8 @@ pod::Shape PodFile::shape() const {
           .ancestor = lineage ? lineage->pod : PodId(),
           .genesis = genesis,
           .epoch = std::chrono::milliseconds(options.epoch_ms),
-          .format = format};
+          .format = format,
+          .draw_rule = draw_rule};
 }
 
 Result<> check_same(const PodFile& wanted, const PodFile& actual) {

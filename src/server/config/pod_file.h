@@ -40,6 +40,7 @@ struct PodFile {
   WallTime genesis;
   uint32_t format = pod::kNewestFormat;  // Of records, when the pod was formatted.
   std::vector<CellId> cells;             // As in pod::Shape.
+  uint32_t draw_rule = 1;                // Likewise.
   std::optional<Lineage> lineage;
 
   static Result<PodFile> read_plan(const Path& file);

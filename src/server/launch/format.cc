@@ -114,6 +114,7 @@ Result<pod::Layout> settle_plan(PodFile& pod, const Past* past) {
   return (past ? pod::Layout::make(pod.shape()) : pod::Layout::make_new(pod.shape()))
       .and_then([&](const pod::Layout& layout) -> Result<pod::Layout> {
         pod.cells = layout.shape().cells;
+        pod.draw_rule = layout.shape().draw_rule;
         const pod::Tuning tuning = pod.tuning();
         pod.options.heartbeat_ms = std::max<int64_t>(tuning.heartbeat / 1ms, 1);
         pod.options.timeout_ms =
