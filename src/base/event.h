@@ -19,6 +19,7 @@ enum class Event : uint8_t {
   kHistoryMended,   // The scrub found damage, and wrote over it.
   kHistoryLost,     // No memory has some of the history.
   kResumedOnTrust,  // Heirs went on without a member. The detail says what that takes on trust.
+  kMemoryWentBack,  // A memory lacks records that this ballot gave it, and gets them again.
 };
 
 }  // namespace tenure

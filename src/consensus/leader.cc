@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/planted.h"
 #include "base/random.h"
+#include "consensus/waits.h"
 
 namespace tenure::consensus {
 namespace {
@@ -13,6 +14,7 @@ namespace {
 // several times the work, and its moment is the worst of all.
 constexpr uint64_t kOverdueChanges = 2;
 constexpr uint64_t kOverdueWork = 32;
+constexpr int kNotesOfWait = 4;
 
 // How many bytes of changes earn the next checkpoint. More save space, and cost time in a takeover
 // and in a read of an old epoch (journal/packed-columns.md). So a small state gets about eight
@@ -135,12 +137,11 @@ bool Leader::keep_house(bool bad_moment) {
   const Settings& settings = environment_.settings();
   if (environment_.now() >= plan_after_) {
     plan_after_ = environment_.now() + settings.retry_after;
-    tracker_.note_waits();
     log_.gone = tracker_.gone();
     log_.departing = departing();
     move_ = mover_.plan(environment_, tracker_, members_);
     track_members();
-    if (Members next = admit(tracker_, members_, move_); next != members_) {
+    if (Members next = admit(tracker_, members_, move_); next != members_ || has_waits_to_note()) {
       const Bytes payload = make_members(next, log_.id.forks);
       propose(EntryKind::kMembers, payload, std::move(next));
       return true;
@@ -170,6 +171,15 @@ bool Leader::keep_house(bool bad_moment) {
   return true;
 }
 
+// Most groups write often enough as it is.
+bool Leader::has_waits_to_note() const {
+  const Duration whole = environment_.settings().replace_after;
+  return std::ranges::any_of(tracker_.waited(), [&](const Wait& wait) {
+    return wait.length < whole &&
+           wait.length - length_of(log_.waited, wait.memory) > whole / kNotesOfWait;
+  });
+}
+
 void Leader::propose(EntryKind kind, ByteView payload, Members after) {
   // A record shows that the one before it was decided, so there is one at a time.
   TENURE_CHECK(!in_flight_);
@@ -186,6 +196,7 @@ void Leader::propose(EntryKind kind, ByteView payload, Members after) {
                  .follows = log_.newest.end() == position ? checksum_in(log_.newest.entry) : 0,
                  .mark_is_written_off = machine_.mark_is_written_off()};
   log_.ballots.note(ballot(), position);
+  log_.waited = tracker_.waited();
   in_flight_ = true;
   environment_.note(Event::kRecordPosted, {});
 }

@@ -138,6 +138,7 @@ class Leader {
   std::optional<Bytes> rest_shown_by(Findings findings) const;
   Reachability reachability() const;
 
+  bool has_waits_to_note() const;
   void propose(EntryKind kind, ByteView payload, Members after);
   Bytes next_checkpoint() const;
   template <typename Holds>

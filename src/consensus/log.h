@@ -23,6 +23,7 @@ struct Log {
   Bytes tail;                  // The last checkpoint, and every decided entry after it.
   Index index;                 // That checkpoint's.
   std::vector<ServerId> gone;  // Members that have been of no use for so long that they must go.
+  Waited waited;               // Its next record says so.
   BallotProgress ballots;      // This leader's own, and those that its takeover found.
   // No members, about to be given up, and not away for long. Each may have been a member once.
   std::vector<ServerId> departing;

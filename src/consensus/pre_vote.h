@@ -27,6 +27,8 @@ struct TakeoverPlan {
   // It has the record that the newest one names. No log may have that, and it may be no member.
   std::optional<Finding> lagging;
   std::optional<Starvation> starvation;  // Of an earlier ballot.
+  // From one who has watched a log that has no standing leader, and so knows more than its records.
+  std::optional<Waited> waited;
 };
 
 // A restart of the log gives decisions up, so it is refused where a vouch could keep them, unless

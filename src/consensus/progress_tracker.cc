@@ -7,15 +7,18 @@ namespace tenure::consensus {
 namespace {
 
 constexpr int kRetriesToAnswer = 16;
+constexpr int kRetriesWorthNoting = 4;
 
-// The memory may have mended since, so a ballot gives it time to answer. And once every process of
-// the cell could have had a whole wait of its own, an old one is no longer needed.
-Duration waited_before(Environment& environment, ServerId memory) {
-  const Settings& settings = environment.settings();
-  const auto [length, as_of] = environment.waits().useless_for[memory];
-  if (environment.now() - as_of > settings.replace_after * std::ssize(settings.cell)) return 0ns;
-  const Duration time_to_answer = settings.retry_after * kRetriesToAnswer;
-  return std::min(length, std::max(settings.replace_after - time_to_answer, 0ns));
+// The refill that follows leaves no other trace, and may be why a group on old copies goes on.
+void note_if_gone_back(Environment& environment, ReplicaProgress& progress) {
+  const Finding* finding = progress.replica->finding();
+  if (!finding || !progress.accepted_before) return;
+  const Position had = *std::exchange(progress.accepted_before, std::nullopt);
+  const Position has = finding->newest ? finding->newest->record.position : Position(0);
+  if (has >= had) return;
+  environment.note(Event::kMemoryWentBack,
+                   fmt::format("memory {} has gone back from byte {} to {}, and is refilled",
+                               progress.memory, had, has));
 }
 
 }  // namespace
@@ -42,8 +45,7 @@ std::vector<const Finding*> ProgressTracker::findings() const {
 std::vector<ServerId> ProgressTracker::gone() const {
   std::vector<ServerId> memories;
   for (const ReplicaProgress& progress : progress_) {
-    const Instant since = std::min(progress.useful_at, progress.stuck_since);
-    if (environment_.now() - since > environment_.settings().replace_after &&
+    if (environment_.now() - progress.useless_since() > environment_.settings().replace_after &&
         !environment_.is_kept(progress.memory)) {
       memories.push_back(progress.memory);
     }
@@ -55,24 +57,36 @@ void ProgressTracker::add(ServerId memory) {
   if (find(memory) || !std::ranges::count(environment_.settings().cell, memory, &Site::memory)) {
     return;
   }
-  const Duration before = waited_before(environment_, memory);
-  progress_.push_back({.memory = memory, .useful_at = environment_.ailing_since(memory) - before});
+  progress_.push_back({.memory = memory, .useful_at = environment_.ailing_since(memory)});
 }
 
 void ProgressTracker::keep_only(std::span<const ServerId> memories) {
   std::erase_if(progress_, [&](const ReplicaProgress& progress) {
     return !std::ranges::count(memories, progress.memory);
   });
-  std::erase_if(environment_.waits().useless_for,
-                [&](const auto& entry) { return !std::ranges::count(memories, entry.first); });
 }
 
-void ProgressTracker::note_waits() {
-  for (const ReplicaProgress& progress : progress_) {
-    environment_.waits().useless_for[progress.memory] = {
-        std::max(environment_.ailing_since(progress.memory) - progress.useful_at, 0ns),
-        environment_.now()};
+void ProgressTracker::go_on_from(const Waited& waited, bool is_fresh) {
+  const Settings& settings = environment_.settings();
+  const Duration time_to_answer = is_fresh ? 0ns : settings.retry_after * kRetriesToAnswer;
+  const Duration most = std::max(settings.replace_after - time_to_answer, 0ns);
+  for (ReplicaProgress& progress : progress_) {
+    const Duration length = length_of(waited, progress.memory);
+    if (length == 0ns) continue;
+    progress.useful_at =
+        std::clamp(environment_.now() - length, progress.useful_at - most, progress.useful_at);
   }
+}
+
+Waited ProgressTracker::waited() const {
+  Waited waited;
+  for (const ReplicaProgress& progress : progress_) {
+    const Duration length = environment_.now() - progress.useless_since();
+    if (length >= environment_.settings().retry_after * kRetriesWorthNoting) {
+      waited.push_back({progress.memory, length});
+    }
+  }
+  return waited;
 }
 
 std::optional<Ballot> ProgressTracker::tend(bool won) {
@@ -95,10 +109,12 @@ std::optional<Ballot> ProgressTracker::tend(bool won) {
       const bool disk_failed = failure.status == memory::Status::kDiskFailed;
       progress.take_after = now + environment_.settings().retry_after * (disk_failed ? 16 : 1);
       is_due = progress.replica->was_flushed() && progress.replica->incarnation() == incarnation;
+      progress.accepted_before = std::max(progress.accepted_before, progress.replica->accepted());
       progress.scrub.reset();
       progress.replica.reset();
     }
     if (progress.replica) {
+      note_if_gone_back(environment_, progress);
       if (progress.replica->accepted()) progress.useful_at = progress.replica->kept_up_until();
     } else if (is_due && environment_.contact(progress.memory) != Contact::kSilent) {
       TENURE_CHECK(!progress.scrub);

@@ -17,6 +17,9 @@ struct ReplicaProgress {
   Instant take_after = kLongAgo;
   Instant useful_at;  // When it last kept up, having accepted a record under a sound grant.
   Instant stuck_since = kNever;  // It may keep up all the same, but the next leader would miss it.
+  std::optional<Position> accepted_before;  // Under an earlier grant, until the next has been read.
+
+  Instant useless_since() const { return std::min(useful_at, stuck_since); }
 };
 
 // The memories of one ballot, and whose votes they carry.
@@ -37,8 +40,10 @@ class ProgressTracker {
   // Memories outside the cell are ignored.
   void add(ServerId memory);
   void keep_only(std::span<const ServerId> memories);
-  // So that this process's next ballot goes on counting where this one has left off.
-  void note_waits();
+  // For the next ballot, which goes on counting where this one has left off.
+  Waited waited() const;
+  // Unless this process has just seen them for itself, each memory still gets time to answer it.
+  void go_on_from(const Waited& waited, bool is_fresh);
 
   // Drops broken grants and asks for new ones. Returns a ballot that outbids this one, if any does.
   // Until the ballot has been `won`, each memory is asked just once: an earlier life of this

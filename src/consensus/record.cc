@@ -159,7 +159,8 @@ bool outranks(const Accepted& a, const Accepted& b) {
 }
 
 Bytes make_buffer(const LogId& log, Ballot ballot, const Record& record, Incarnation written_for,
-                  Range gap, ScrubProgress scrubbed, const std::vector<Reach>& earlier) {
+                  Range gap, ScrubProgress scrubbed, const std::vector<Reach>& earlier,
+                  const NotedWaits& waits) {
   constexpr size_t kUsualHeadBytes = 256;
   Bytes buffer = begin_frame(kUsualHeadBytes + record.entry.size());
   put(buffer, ballot);
@@ -170,10 +171,12 @@ Bytes make_buffer(const LogId& log, Ballot ballot, const Record& record, Incarna
   // Binds the head to this entry: the old contents may hold a rival's for the same position.
   put_fixed(buffer, checksum_in(record.entry));
   // The rest is left off the end while it says nothing.
-  const bool goes_on = !earlier.empty() || record.mark_is_written_off;
+  const bool has_waits = !waits.waited.empty();
+  const bool goes_on = !earlier.empty() || record.mark_is_written_off || has_waits;
   if (goes_on || scrubbed != ScrubProgress()) put(buffer, scrubbed);
   if (goes_on) put(buffer, earlier);
-  if (record.mark_is_written_off) put(buffer, record.mark_is_written_off);
+  if (record.mark_is_written_off || has_waits) put(buffer, record.mark_is_written_off);
+  if (has_waits) put(buffer, waits);
   end_frame(buffer, seed_of(log.pod, log.group));
   buffer.append(record.entry);
   return buffer;
@@ -194,6 +197,7 @@ std::optional<BufferHead> parse_buffer_head(PodId pod, GroupId group, ByteView b
   if (!in.rest().empty()) get(in, head.accepted.scrubbed);
   if (!in.rest().empty()) get(in, head.accepted.earlier);
   if (!in.rest().empty()) get(in, head.accepted.record.mark_is_written_off);
+  if (!in.rest().empty()) get(in, head.accepted.waits);
   if (!in.ok() || !is_plausible(head)) return std::nullopt;
   return head;
 }

@@ -139,6 +139,22 @@ struct Reach {
   TENURE_FIELDS(ballot, position)
 };
 
+// For how long leaders have seen a memory to be of no use. Each leaves that in its records for the
+// next, so that no restart makes the wait for the memory begin again.
+struct Wait {
+  ServerId memory;
+  Duration length{};
+  friend bool operator==(const Wait&, const Wait&) = default;
+  TENURE_FIELDS(memory, length)
+};
+using Waited = std::vector<Wait>;
+
+struct NotedWaits {
+  Waited waited;
+  WallTime as_of;  // By the clock of the memory that holds them.
+  TENURE_FIELDS(waited, as_of)
+};
+
 // A record as one memory accepted it.
 struct Accepted {
   Ballot ballot;
@@ -148,6 +164,7 @@ struct Accepted {
   Range gap;
   ScrubProgress scrubbed;
   std::vector<Reach> earlier;  // Ballots under which a member that lags may hold a record.
+  NotedWaits waits;
 };
 
 // How far the log before this record is that log too.
@@ -157,7 +174,8 @@ Position end_on_branch(const Record& record, const LogId& log);
 bool outranks(const Accepted& a, const Accepted& b);
 
 Bytes make_buffer(const LogId& log, Ballot ballot, const Record& record, Incarnation written_for,
-                  Range gap, ScrubProgress scrubbed = {}, const std::vector<Reach>& earlier = {});
+                  Range gap, ScrubProgress scrubbed = {}, const std::vector<Reach>& earlier = {},
+                  const NotedWaits& waits = {});
 
 // The start of a buffer, which says what the whole must be.
 struct BufferHead {

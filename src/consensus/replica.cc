@@ -49,6 +49,7 @@ Replica::Replica(Environment& environment, ServerId memory, Incarnation incarnat
   };
   inspect(environment.settings(), memory, read, [this](std::optional<Finding> finding) {
     finding_ = std::move(finding);
+    found_at_ = environment_.now();
     if (finding_ && finding_->torn) environment_.note(Event::kTornRecord, {});
   });
 }
@@ -182,8 +183,15 @@ void Replica::write_record(const Log& log) {
   write(
       environment_.settings().address(planted(Bug::kOverwriteOnlyCopy) ? Region::kBuffer0 : buffer),
       make_buffer(log.id, ballot_, log.newest, incarnation(), lacking, scrubbed,
-                  log.ballots.to_pass_on(ballot_)),
+                  log.ballots.to_pass_on(ballot_), {log.waited, its_time()}),
       [this, position] { accepted_ = std::max(accepted_.value_or(position), position); });
+}
+
+// The host's last info may be a second old, but it shows whether its clock has been set since.
+WallTime Replica::its_time() const {
+  const WallTime told = environment_.last_info(finding_->memory).time;
+  return std::clamp(finding_->info.time + (environment_.now() - found_at_), told,
+                    told + environment_.settings().takeover_limit);
 }
 
 void Replica::write_log(Position position, Bytes entries, std::function<void()> done) {

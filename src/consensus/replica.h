@@ -75,12 +75,14 @@ class Replica {
   void save_own_entry(const Log& log);
   void fetch_missing(const Log& log, bool may_skip);
   void write_record(const Log& log);
+  WallTime its_time() const;
   void write(memory::Address to, Bytes data, std::function<void()> done);
 
   Environment& environment_;
   Ballot ballot_;
   Grant grant_;
   std::optional<Finding> finding_;
+  Instant found_at_;
 
   std::optional<Position> log_end_;  // Like the next two, once all that is posted has landed.
   std::optional<Position> posted_;

@@ -6,6 +6,7 @@
 #include "base/planted.h"
 #include "consensus/leader.h"
 #include "consensus/tail.h"
+#include "consensus/waits.h"
 
 namespace tenure::consensus {
 namespace {
@@ -133,7 +134,9 @@ void Leader::rewrite() {
   phase_ = Phase::kRewriting;
   in_flight_ = true;
   members_ = log_.newest.before;
+  log_.waited = plan_.waited.value_or(waited_by(environment_.settings(), tracker_.findings()));
   track_members();
+  tracker_.go_on_from(log_.waited, /*is_fresh=*/plan_.waited.has_value());
   environment_.note(Event::kRecordPosted, {});
   if (planted(Bug::kReportFromNeighbour)) decide();
 }

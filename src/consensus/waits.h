@@ -12,13 +12,6 @@ namespace tenure::consensus {
 struct Waits {
   Absences absences;
   Members vouched;  // At most one for each memory.
-  // For how long its ballots have had no use of a memory, beyond Environment::ailing_since. A disk
-  // that hangs shows only to whoever writes to it.
-  struct Wait {
-    Duration length{};
-    Instant as_of;
-  };
-  std::map<ServerId, Wait> useless_for;
   // The machine's newest mark that it has led with, and since when.
   uint64_t mark = 0;
   Instant mark_since;
@@ -27,5 +20,9 @@ struct Waits {
     if (std::exchange(mark, reached) != reached) mark_since = now;
   }
 };
+
+// What the newest of these records says that the group's leaders have waited for.
+Waited waited_by(const Settings& settings, Findings findings);
+Duration length_of(const Waited& waited, ServerId memory);
 
 }  // namespace tenure::consensus

@@ -181,13 +181,7 @@ void Node::Parts::beat() {
   tend_notices();
   map_check.beat();
   reconciler.beat(leads_own_cell(), memories.last_info(context.self));
-  if (wait_keeper.is_due()) keep_waits();
-}
-
-void Node::Parts::keep_waits() {
-  std::vector<CellId> cells;
-  for_each_cell_state([&](const CellState& cell_state) { cells.push_back(cell_state.cell()); });
-  wait_keeper.keep(cells);
+  wait_keeper.beat();
 }
 
 void Node::Parts::clear_stale_routes() {

@@ -106,8 +106,7 @@ struct Node::Parts {
   MapCheck map_check{context, map_log};
   Reconciler reconciler{context, membership, call_ids, ring, splitter, map_log, batcher};
   RecoveryGate recovery_gate{context, call_ids, splitter, map_check, map_cache};
-  WaitKeeper wait_keeper{context, memories, observer,
-                         waits,   map_log,  reconciler.map_replica_watch()};
+  WaitKeeper wait_keeper{context, observer, waits, map_log};
 
  private:
   void deliver(const Path& from, Item item);
@@ -118,7 +117,6 @@ struct Node::Parts {
   Instant plan_next_beat();
   void clear_stale_routes();
   void tend_notices();
-  void keep_waits();
   void follow_map();
   Instant advance();
   Instant advance(CellState& cell_state);

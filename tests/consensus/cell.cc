@@ -149,7 +149,9 @@ void Cell::run() {
 
 void Cell::restart(uint32_t id) {
   Memory& memory = memories_[id];
-  memory.host.emplace(memory::HostSettings{.owner = ServerId(id)}, memory.identity, memory.store,
+  const auto clock = [this] { return WallTime(now_.time_since_epoch()); };
+  memory.host.emplace(memory::HostSettings{.owner = ServerId(id), .wall_clock = clock},
+                      memory.identity, memory.store,
                       [this](memory::Sender, memory::Reply reply) { reply_ = std::move(reply); });
   memory.info = memory.host->info();
 }

@@ -177,6 +177,16 @@ TEST_F(LeaderTest, TheScrubMendsOldHistory) {
   EXPECT_EQ(a.events.count(Event::kHistoryMended), 1);
 }
 
+TEST_F(LeaderTest, SaysThatItRefillsAMemoryOnlyIfThatHasGoneBack) {
+  for (const bool loses_all : {false, true}) {
+    ASSERT_TRUE(a.append("before"));
+    loses_all ? cell.wipe(2) : cell.restart(2);
+    ASSERT_TRUE(a.append("after"));
+    a.keep_house();
+    EXPECT_EQ(a.events.count(Event::kMemoryWentBack), loses_all);
+  }
+}
+
 TEST_F(LeaderTest, TheScrubMendsManyEntriesOfTheTailInOneWrite) {
   for (int i = 0; i < 300; ++i) ASSERT_TRUE(a.append("word"));
   const Position damaged = a.leader->log().tail_start + 100;

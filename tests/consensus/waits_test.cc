@@ -47,6 +47,15 @@ TEST_F(OldWait, CountsForABallotThatFollowsSoon) {
   EXPECT_FALSE(stays_though_late_for(wait / 5));
 }
 
+TEST_F(OldWait, CountsForAProcessThatHasSeenNoneOfIt) {
+  Process& b = cell.process(1);
+  b.delayed_from_first_write = {2};
+  ASSERT_TRUE(b.take_over());
+  cell.pass(wait / 5);
+  b.keep_house();
+  EXPECT_THAT(b.leader->health().memories, testing::Not(Contains(ServerId(2))));
+}
+
 TEST_F(OldWait, Expires) {
   cell.pass(wait * 10);
   EXPECT_TRUE(stays_though_late_for(wait / 5));
@@ -54,7 +63,15 @@ TEST_F(OldWait, Expires) {
 
 // As when there was no spare, or the map's memory came back before it could be replaced.
 TEST_F(OldWait, ThatWasOverLeavesTheMemoryTimeToAnswer) {
-  a.waits().useless_for[ServerId(2)].length = wait * 2;
+  a.delayed_from_first_write = {2};
+  ASSERT_TRUE(a.take_over());
+  cell.pass(wait * 2);
+  a.leader->append("it notes the wait");
+  cell.run();
+  ASSERT_GE(a.leader->log().waited.at(0).length, wait * 2);
+  a.leader.reset();
+  a.delayed = {};
+  cell.run();
   EXPECT_TRUE(stays_though_late_for(0s));
 }
 

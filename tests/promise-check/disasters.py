@@ -203,6 +203,7 @@ def leaders_among_old_copies(s):
     """Leaders wake among the copies, often with one copy of each cell ahead of the rest. A leader that refills that one from its own
     log goes on. No loss is recorded for such a group, so `kept` and `one_value` ask for all that it ever reported.
     """
+    began = now()
     loss = put_back_old_copies(s, lambda paused: None)
     late = [
         server
@@ -224,6 +225,15 @@ def leaders_among_old_copies(s):
     if not s.wait("recovery_keeps", undecided, "these neither go on nor ask for a recovery: "):
         raise Stuck
     print(f"{'':12}groups [{ids(s.all_groups - hit)}] go on", flush=True)
+
+    def without_refill():
+        return [
+            group
+            for group in s.all_groups - hit
+            if max(s.pod.logged(f"event=memory_went_back group={group} "), default=0) < began
+        ]
+
+    s.wait("recovery_keeps", without_refill, "these go on though no leader refilled a copy: ")
     s.record.starved.append(Window(s.label, woken, frozenset(hit), end=now()))
     recover_groups(s, hit, *loss, s.pod.servers, ["nothing"])
 

@@ -157,6 +157,9 @@ def test_a_leader_that_wakes_among_old_copies_refuses_or_loses_nothing(make_pod,
     for group in filter(refuses, groups):
         own = pod.shards[group.id :: len(groups)]
         assert outcomes_of(pod.read(lost, own)) == {pb.OUTCOME_UNAVAILABLE}
+    logs = "".join(log.read_text() for log in pod.dir.rglob("*.log"))
+    for group in groups:
+        assert refuses(group) or f"event=memory_went_back group={group.id} " in logs
     if served := [shard for shard in pod.shards if not refuses(groups[shard % len(groups)])]:
         pod.restart_processes()
         for epoch in pod.ledger.decided():

@@ -87,9 +87,9 @@ TEST_F(EveryProcessRestarts, AndNeitherTimeUnwatchedNorAnEarlierPowerCutShortens
   EXPECT_LE(simulation_->auditor.settled(GroupId(0)), cut);
 }
 
-class DISABLED_EveryProcessForgets : public Limits {};
+class EveryProcessForgets : public Limits {};
 
-TEST_F(DISABLED_EveryProcessForgets, AndADeadMemoryIsReplaced) {
+TEST_F(EveryProcessForgets, AndADeadMemoryIsReplaced) {
   start(plan_for(8));
   pod().memories[4].die(Death::kKilled);
   for (int turn = 0; turn < 8; ++turn) {
@@ -99,11 +99,12 @@ TEST_F(DISABLED_EveryProcessForgets, AndADeadMemoryIsReplaced) {
     run_for(kWait / 2);
   }
   EXPECT_FALSE(has(simulation_->auditor.log_oracle(GroupId(0)), ServerId(4)));
+  EXPECT_FALSE(has(simulation_->map_auditor.log_oracle(), ServerId(4)));
 }
 
-class DISABLED_EveryRunIsShort : public Limits {};
+class EveryRunIsShort : public Limits {};
 
-TEST_F(DISABLED_EveryRunIsShort, AndTheMapReplacesADeadMemory) {
+TEST_F(EveryRunIsShort, AndTheMapReplacesADeadMemory) {
   start(plan_for(8));
   pod().memories[4].die(Death::kKilled);
   for (int turn = 0; turn < 40; ++turn) {
@@ -113,6 +114,32 @@ TEST_F(DISABLED_EveryRunIsShort, AndTheMapReplacesADeadMemory) {
   }
   EXPECT_FALSE(has(simulation_->auditor.log_oracle(GroupId(0)), ServerId(4)));
   EXPECT_FALSE(has(simulation_->map_auditor.log_oracle(), ServerId(4)));
+}
+
+TEST_F(EveryRunIsShort, AndForgetsAllYetADeadMemoryIsReportedAndReplacedAfterItsWait) {
+  for (const Duration run : {340ms, 500ms, 700ms, 1100ms}) {
+    SCOPED_TRACE(run / 1ms);
+    start(plan_for(8));
+    pod().memories[4].die(Death::kKilled);
+    const auto reboot = [&] {
+      for (Process& process : pod().processes) process.crash();
+      for (Process& process : pod().processes) process.empty_disk();
+      for (Process& process : pod().processes) process.start();
+    };
+    const auto logs_with_it_after = [&](Duration length) {
+      for (; length >= run; length -= run) {
+        reboot();
+        run_for(run);
+      }
+      return std::pair(has(simulation_->auditor.log_oracle(GroupId(0)), ServerId(4)),
+                       has(simulation_->map_auditor.log_oracle(), ServerId(4)));
+    };
+    EXPECT_EQ(logs_with_it_after(kWait - 500ms), std::pair(true, true));
+    EXPECT_EQ(status_of(*simulation_, 100ms).map.value_or(pod::MapStatus{}).trouble,
+              "memory 4 does not answer");
+    EXPECT_EQ(logs_with_it_after(kWait * 2), std::pair(false, false));
+    TearDown();
+  }
 }
 
 class MapOnBadDisks : public Limits {};

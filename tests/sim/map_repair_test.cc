@@ -164,7 +164,7 @@ TEST_F(RestartingReconcilers, AndADeadMemberIsReportedAndReplaced) {
   start(replacing_after(4s, 8));
   const ServerId victim = members().back();
   pod().memory(victim).die(Death::kKilled);
-  keep_restarting(6s);
+  keep_restarting(3s);
   EXPECT_EQ(status_of(*simulation_, 300ms).map.value_or(pod::MapStatus{}).trouble,
             fmt::format("memory {} does not answer", victim));
   keep_restarting(6s);

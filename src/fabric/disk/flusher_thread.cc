@@ -12,6 +12,13 @@ namespace {
 constexpr Duration kSavePause = 250ms;
 constexpr Duration kMeasurePause = 1s;
 
+// A leader answers a commit with its next record, which would just miss the next commit and have to
+// sit through two. So after a slow commit the next one waits for a small share of that time.
+Duration time_to_gather(Duration last_commit) {
+  const Duration share = std::min<Duration>(last_commit / 32, 100ms);
+  return share < 2ms ? 0ns : share;
+}
+
 }  // namespace
 
 FlusherThread::FlusherThread(Flusher& flusher, const Witness& witness,
@@ -64,6 +71,7 @@ void FlusherThread::run() {
       measure_at = clock_now() + kMeasurePause;
     }
     const memory::Mark goal = witness_.written();
+    const Instant began = clock_now();
     do {
       const memory::Mark before = flusher_.synced();
       const bool changed = note(flusher_.save());
@@ -71,6 +79,9 @@ void FlusherThread::run() {
       if (changed || synced) wake_();
       if (!failing() && note(flusher_.compact())) wake_();
     } while (!failing() && witness_.saved() < goal);
+    if (durability_ == memory::Durability::kDisk) {
+      std::this_thread::sleep_for(time_to_gather(clock_now() - began));
+    }
   }
 }
 

@@ -147,6 +147,7 @@ void MapLog::campaign() {
   }
   if (!plan) return;
   plan->last_resort = true;
+  plan->waited = proposals_.front().first.waited;
   leader_ = std::make_unique<consensus::Leader>(static_cast<Environment&>(*this),
                                                 static_cast<Machine&>(*this), *std::move(plan));
 }

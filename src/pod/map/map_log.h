@@ -26,6 +26,7 @@ class MapLog : consensus::Environment, consensus::Machine {
     std::optional<uint32_t> word_for_restart;
     // Optional. Once this is true, the proposal is given up as unavailable.
     std::function<bool()> is_abandoned;
+    std::optional<consensus::Waited> waited;  // As in TakeoverPlan.
   };
 
   MapLog(const Context& context, Relays& relays, MapCache& map_cache, Watermarks& watermarks);
@@ -34,10 +35,6 @@ class MapLog : consensus::Environment, consensus::Machine {
   void propose(MapProposal proposal);
   void vouch_for(const consensus::Members& heirs);
   const std::vector<ServerId>& awaiting_vouch() const { return campaign_.awaiting_vouch(); }
-  // So that its next leader need not wait for that memory again.
-  void note_useless(ServerId memory, Duration length) {
-    waits_.useless_for[memory] = {length, now()};
-  }
   consensus::Absences& absences() { return waits_.absences; }
   // Counts the heirs' wait as a campaign would. Returns whether it is over.
   bool note_wait(const consensus::Missing& missing);

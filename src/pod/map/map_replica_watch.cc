@@ -21,6 +21,10 @@ const Finding* finding_in(const PreVote& pre_vote, ServerId memory) {
   return found == findings.end() ? nullptr : *found;
 }
 
+consensus::Waited waits_in(const PreVote& pre_vote) {
+  return consensus::waited_by(pre_vote.environment().settings(), pre_vote.findings());
+}
+
 }  // namespace
 
 void MapReplicaWatch::beat(bool is_on_duty, const memory::HostInfo& own_memory) {
@@ -59,10 +63,15 @@ void MapReplicaWatch::look() {
 
 void MapReplicaWatch::judge(const PreVote& pre_vote) {
   MapStatus status = assess(pre_vote);
-  const bool has_work = needs_leader(pre_vote, status);
+  const bool needs_mending = needs_leader(pre_vote, status);
   // Most of what seems wrong at first sight is a change in progress, or a server that is starting.
-  const bool is_troubled = has_work || !status.trouble.empty();
-  const bool is_in_doubt = !std::exchange(was_troubled_, is_troubled) && is_troubled;
+  const bool is_troubled = needs_mending || !status.trouble.empty();
+  const consensus::Waited noted = waits_in(pre_vote);
+  const bool is_in_doubt =
+      !std::exchange(was_troubled_, is_troubled) && is_troubled && noted.empty();
+  // A process that saw the wait begin will most likely see it end too, and leaves the log alone.
+  has_seen_all_well_ |= useless_since_.empty();
+  has_work_ = status.has_quorum && waited() != noted && !(noted.empty() && has_seen_all_well_);
   pre_vote_at_ =
       context_.now() + (is_in_doubt ? context_.tuning.timeout : context_.tuning.patience);
   if (is_in_doubt) return;
@@ -73,12 +82,14 @@ void MapReplicaWatch::judge(const PreVote& pre_vote) {
       lost_spares_.push_back(id);
     }
   }
-  if (status != status_ || !has_work) {
+  has_work_ |= needs_mending;
+  if (std::exchange(needed_mending_, needs_mending) != needs_mending || status != status_ ||
+      !has_work_) {
     doublings_ = 0;
     lead_after_ = kLongAgo;
   }
   status_ = std::move(status);
-  has_work_ = has_work || is_due_for_trial(*status_);
+  has_work_ |= is_due_for_trial(*status_);
 }
 
 void MapReplicaWatch::note_ballot(const PreVote& pre_vote) {
@@ -103,7 +114,19 @@ void MapReplicaWatch::note_absences(const PreVote& pre_vote, Instant called_sinc
     if (why_useless(pre_vote, id).empty()) continue;
     useless[id] = useless_since_.contains(id) ? useless_since_[id] : called_since;
   }
+  for (const auto& [id, length] : waits_in(pre_vote)) {
+    if (useless.contains(id)) useless[id] = std::min(useless[id], context_.now() - length);
+  }
   useless_since_ = std::move(useless);
+}
+
+// A wait that is over grows no more, so that there is nothing new to note.
+consensus::Waited MapReplicaWatch::waited() const {
+  consensus::Waited waited;
+  for (const auto& [id, since] : useless_since_) {
+    waited.push_back({id, std::min(context_.now() - since, context_.tuning.replace_after)});
+  }
+  return waited;
 }
 
 void MapReplicaWatch::note_heirs(const PreVote& pre_vote) {
@@ -209,10 +232,9 @@ bool MapReplicaWatch::needs_leader(const PreVote& pre_vote, const MapStatus& sta
 // With nothing to decide, a leader finishes the past, and refills and replaces memories.
 void MapReplicaWatch::lead() {
   if (context_.now() < lead_after_ || log_.is_busy()) return;
-  for (const auto& [id, since] : useless_since_) {
-    if (is_lost(id)) log_.note_useless(id, context_.now() - since);
-  }
-  log_.propose({[](const Layout& layout, auto) { return layout.map(); }, [](const Changed&) {}});
+  log_.propose({.amend = [](const Layout& layout, auto) { return layout.map(); },
+                .done = [](const Changed&) {},
+                .waited = waited()});
   lead_after_ = context_.now() + context_.tuning.patience * (1 << doublings_);
   doublings_ = std::min(doublings_ + 1, kMostDoublings);
 }

@@ -7,7 +7,8 @@ namespace tenure::pod {
 // Nobody leads the map's log between changes, so nobody would notice that one of its memories has
 // died or lost its vote, or holds a map of which all who knew have died. So now and then the
 // reconciler holds a pre-vote among the map replicas, which takes no permission, and has the log
-// led when there is work for a leader.
+// led when there is work for a leader. To note in the log how long a memory has been waited for is
+// such work, since this process may not last until the wait ends.
 //
 // A disk that hangs shows only to whoever writes to it, and some hold no group. So a log that
 // seems well is led too, if nobody has done so for long.
@@ -27,18 +28,13 @@ class MapReplicaWatch {
   // long.
   std::vector<ServerId> take_lost_spares() { return std::exchange(lost_spares_, {}); }
 
-  const std::map<ServerId, Instant>& useless_since() const { return useless_since_; }
-  // As the last run of this process had seen it. That counts only if the first look agrees.
-  void recall_useless(ServerId map_replica, Duration length) {
-    useless_since_[map_replica] = context_.now() - length;
-  }
-
  private:
   void look();
   void judge(const consensus::PreVote& pre_vote);
   std::string_view why_useless(const consensus::PreVote& pre_vote, ServerId map_replica) const;
   void note_absences(const consensus::PreVote& pre_vote, Instant called_since);
   void note_heirs(const consensus::PreVote& pre_vote);
+  consensus::Waited waited() const;
   bool is_lost(ServerId map_replica) const;
   MapStatus assess(const consensus::PreVote& pre_vote) const;
   bool needs_leader(const consensus::PreVote& pre_vote, const MapStatus& status) const;
@@ -49,14 +45,16 @@ class MapReplicaWatch {
   const Context& context_;
   MapLog& log_;
   bool is_on_duty_ = false;
-  Instant pre_vote_at_ = context_.now() + context_.tuning.patience;
+  Instant pre_vote_at_ = context_.now() + context_.tuning.timeout;
   std::optional<Instant> calling_since_;  // Ways to the map replicas are being opened.
   std::unique_ptr<consensus::PreVote> pre_vote_;
 
   std::map<ServerId, Instant> useless_since_;  // Those that are absent.
   Incarnation own_incarnation_;                // Of this server's memory.
   enum class Heirs { kNone, kWait, kHaveWaited } heirs_{};
+  bool has_seen_all_well_ = false;
   bool was_troubled_ = false;
+  bool needed_mending_ = false;
   std::optional<MapStatus> status_;
   bool has_work_ = false;  // For a leader, by the last pre-vote.
   std::vector<ServerId> lost_spares_;

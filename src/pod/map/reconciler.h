@@ -33,7 +33,6 @@ class Reconciler {
   void take(ServerId from, const DaemonHearing& hearing);
   void beat(bool leads_cell, const memory::HostInfo& own_memory);
   std::optional<MapStatus> map_status() const;  // Empty unless this process is the reconciler.
-  MapReplicaWatch& map_replica_watch() { return map_replica_watch_; }
   StandIn& stand_in() { return stand_in_; }
 
  private:

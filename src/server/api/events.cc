@@ -25,6 +25,7 @@ spdlog::level::level_enum level_of(pod::Event event) {
     case kRefusing:
     case kHistoryMended:
     case kResumedOnTrust:
+    case kMemoryWentBack:
       return spdlog::level::warn;
     case kHistoryLost:
       break;

@@ -9,10 +9,10 @@
 namespace tenure::server {
 
 // As they appear in logs and metrics, in the order of pod::Event.
-inline constexpr std::array<std::string_view, 13> kEventNames = {
-    "ballot",         "leading",      "deposed",         "refusing",        "record_posted",
-    "record_decided", "sealed",       "torn_record",     "members_changed", "memory_whole",
-    "history_mended", "history_lost", "resumed_on_trust"};
+inline constexpr std::array<std::string_view, 14> kEventNames = {
+    "ballot",         "leading",      "deposed",          "refusing",        "record_posted",
+    "record_decided", "sealed",       "torn_record",      "members_changed", "memory_whole",
+    "history_mended", "history_lost", "resumed_on_trust", "memory_went_back"};
 
 // Logs what an operator would want to know of, and nothing while all is well.
 class EventLog : public pod::Observer {
