@@ -13,6 +13,7 @@ constexpr Duration kGuessedPodTimeout = 60ms;
 constexpr Duration kReconnectEvery = 200ms;
 // Connecting to all standbys at once would hold the client's thread for tens of milliseconds.
 constexpr Duration kBetweenGreetings = 2ms;
+constexpr Duration kBetweenPingsOfCarrier = 500ms;
 
 // The one by which `ahead` and `behind_ms` were measured.
 Duration time_in(const v1::PingResponse& pod) {
@@ -112,6 +113,28 @@ void Servers::note_ahead(size_t server, const v1::PingResponse& pod, Instant tol
   }
 }
 
+void Servers::note_carrier(uint32_t group, size_t server, Instant now) {
+  carriers_[group] = {server, now + kPingTimeout};
+  Peer& carrier = peers_[server];
+  if (carrier.asking_time || now < carrier.pinged_at + kBetweenPingsOfCarrier) return;
+  carrier.asking_time = ping(server, [&carrier](const auto&) { carrier.asking_time.reset(); });
+}
+
+// The lead is fixed as of this ping, so that a later leap of all clocks excuses nothing.
+void Servers::note_carried(size_t server, const v1::PingResponse& pod, Instant told_at) {
+  if (server == timekeeper_ || pod.memories_time_unix_ns() == 0 || !pod_time()) return;
+  Duration lead = pod_time_ahead_.load() - (time_in(pod) - told_at.time_since_epoch());
+  if (lead <= pod.epoch_ms() * 1ms && !knows_of_skew_) return;
+  const std::lock_guard lock(ahead_mutex_);
+  for (const auto& [group, carrier] : carriers_) {
+    if (carrier.server != server || told_at >= carrier.lapses) continue;
+    const auto own = pod.behind_ms().find(group);
+    const int64_t own_ms = own == pod.behind_ms().end() ? 0 : own->second;
+    behind_[group] = {lead + own_ms * 1ms, told_at + kPingTimeout, pod_time_ahead_};
+    knows_of_skew_ = true;
+  }
+}
+
 Duration Servers::pod_timeout() const {
   if (!pod_ || pod_->timeout_ms() == 0) return kGuessedPodTimeout;
   return std::chrono::milliseconds(pod_->timeout_ms());
@@ -142,7 +165,7 @@ void Servers::greet(size_t server) {
 }
 
 void Servers::rest() {
-  for (Peer& peer : peers_) peer.greeting.reset();
+  for (Peer& peer : peers_) peer.greeting = peer.asking_time = nullptr;
 }
 
 void Servers::hurry(size_t server) { channel(server).hurry(); }
@@ -173,7 +196,7 @@ bool Servers::all_reject() const {
 
 Attempt Servers::ping(size_t server, Done<v1::PingResponse> done, Unconnected unconnected,
                       Duration timeout) {
-  const Instant now = clock_now();
+  const Instant now = peers_[server].pinged_at = clock_now();
   Done<v1::PingResponse> on_reply = [this, server, now, done = std::move(done)](auto reply) {
     done(judge(server, std::move(reply), now));
   };
@@ -197,7 +220,9 @@ Reply<v1::PingResponse> Servers::judge(size_t server, Reply<v1::PingResponse> re
   peers_[server].rejects = false;
   rejection_ = grpc::Status::OK;
   if (!pod_) pod_ = *reply;
-  note_ahead(server, *reply, note_time(server, *reply, asked_at));
+  const Instant told_at = note_time(server, *reply, asked_at);
+  note_ahead(server, *reply, told_at);
+  note_carried(server, *reply, told_at);
   learn_servers(*reply);
   return reply;
 }

@@ -57,6 +57,9 @@ class Servers {
   bool all_reject() const;
   // Cells may differ on the time, so only one server's is taken.
   void take_time_from(size_t server) { timekeeper_ = server; }
+  // But a group that comes by way of another server is late only if it is late by that server's
+  // time. This must be said again every second or so, and pings that server meanwhile.
+  void note_carrier(uint32_t group, size_t server, Instant now);
   // These three from any thread.
   std::optional<WallTime> pod_time(Instant now = clock_now()) const;
   uint64_t epoch_ahead(uint32_t group) const;
@@ -103,6 +106,12 @@ class Servers {
     Attempt greeting;
     bool is_greeted = true;  // Unless the last greeting ran out of time.
     bool rejects = false;
+    Instant pinged_at = kLongAgo;
+    Attempt asking_time;
+  };
+  struct Carrier {
+    size_t server = 0;
+    Instant lapses;
   };
   // How far a group's log was ahead of time, when that was last heard to rise.
   struct Ahead {
@@ -122,6 +131,7 @@ class Servers {
   // Returns when the server spoke.
   Instant note_time(size_t server, const v1::PingResponse& pod, Instant asked_at);
   void note_ahead(size_t server, const v1::PingResponse& pod, Instant told_at);
+  void note_carried(size_t server, const v1::PingResponse& pod, Instant told_at);
   void learn_servers(const v1::PingResponse& pod);
   Channel& channel(size_t server);
   void greet(size_t server);
@@ -144,6 +154,7 @@ class Servers {
   uint64_t next_map_version_ = 0;
   std::map<uint32_t, Instant> started_at_;  // Of each server's process, by id.
   std::optional<size_t> timekeeper_;
+  std::map<uint32_t, Carrier> carriers_;        // By group.
   std::atomic<Duration> pod_time_ahead_{};      // Of the monotonic clock. 0: not known.
   Duration sure_time_ahead_ = Duration::min();  // Likewise, by the last time that was no guess.
   std::atomic<Instant> time_told_at_;

@@ -11,6 +11,7 @@ namespace tenure::client {
 namespace {
 
 constexpr int kReviewsPerMargin = 8;
+constexpr Duration kMostBetweenReviews = 500ms;
 constexpr Duration kMostSparePatience = 3s;
 // In a mass fault most groups are overdue for a moment, and handshakes would only add to it.
 constexpr Duration kSparePatienceToScout = 1s;
@@ -122,7 +123,7 @@ Duration Subscription::margin() const {
 
 // While all is well it sleeps until some group could be overdue.
 Instant Subscription::next_review(Instant now) const {
-  const Instant soon = now + margin() / kReviewsPerMargin;
+  const Instant soon = now + std::min(margin() / kReviewsPerMargin, kMostBetweenReviews);
   if (!has_every_group() || needs_spare() || stall_ != grpc::OK) return soon;
   return std::max(soon, progress_->first_due() + std::min(margin(), options_.stale_after));
 }
@@ -136,6 +137,7 @@ void Subscription::review_detour(Instant now) {
   std::erase_if(carriers_, [&](const auto& carried) {
     return !former_main_ && !std::ranges::binary_search(overdue.groups, carried.first);
   });
+  for (const auto& [group, leg] : carriers_) links_.servers.note_carrier(group, leg->server, now);
   if (detour_->groups.empty() || overdue.unhelped.empty()) {
     spare_patience_ = margin() / 2 + kStartUpPerGroup * overdue.groups.size();
     next_spare_at_ = now + spare_patience_;
@@ -192,7 +194,7 @@ Instant Subscription::reopen_if_due(Leg& leg, Instant now) {
 
 void Subscription::reopen(Leg& leg) {
   if (stopped_ || !progress_) return;
-  const size_t server = *leg.link.server();
+  const size_t server = leg.server = *leg.link.server();
   leg.streams.clear();
   for (v1::WatchRequest& request : progress_->requests(leg.groups)) {
     if (folding_) ask_for_records(request);

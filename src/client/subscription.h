@@ -43,6 +43,7 @@ class Subscription {
     explicit Leg(Link& link) : link(link) {}
 
     Link& link;
+    size_t server = 0;  // Of its streams. The link may have moved on.
     std::vector<uint32_t> groups;
     std::vector<Attempt> streams;
     Instant reopen_at = kLongAgo;

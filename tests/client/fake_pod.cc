@@ -34,7 +34,8 @@ class FakePod::Service final : public v1::Tenure::Service {
     response->mutable_rescued_groups()->Add(me_.rescued_groups.begin(), me_.rescued_groups.end());
     const Instant now = clock_now();
     const auto genesis = pod_.state_.genesis;
-    response->set_memories_time_unix_ns((genesis ? now - *genesis : pod_.state_.time).count());
+    response->set_memories_time_unix_ns(
+        ((genesis ? now - *genesis : pod_.state_.time) + me_.lead).count());
     if (me_.guessed_time) {
       response->clear_memories_time_unix_ns();
       response->set_guessed_time_unix_ns(me_.guessed_time->count());

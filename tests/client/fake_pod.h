@@ -26,6 +26,7 @@ class FakePod {
     bool silent = false;
     bool ready = true;
     std::optional<Duration> guessed_time;  // It tells this in place of the pod's.
+    Duration lead{};                       // Of its cell's clocks.
     std::map<uint32_t, uint64_t> behind_ms;
     bool overloaded = false;   // It refuses proposals, and pushes back for a second.
     bool skips = false;        // Its watches leap to the newest epoch.

@@ -152,6 +152,23 @@ TEST_F(PrimariesTest, LetsNoGuessSetTheTimeBack) {
   EXPECT_EQ(code(), grpc::UNAVAILABLE);
 }
 
+TEST_F(PrimariesTest, JudgesAGroupOnADetourByTheTimeOfTheServerThatBringsIt) {
+  pod_.change([](State& state) {
+    state.time = 1ms;
+    state.servers[0].lead = 2h;
+  });
+  follow();
+  pod_.change([](State& state) {
+    state.servers[0].cut_off_from = {1};
+    state.servers[1].cut_off_from = {0, 2, 3};
+    state.epoch = 5;
+  });
+  ASSERT_TRUE(table_->wait_for(5, 60s));
+  EXPECT_TRUE(comes_to(grpc::OK, 1));
+  change_every_server([](auto& server) { server.lead = 2h; });
+  EXPECT_TRUE(comes_to(grpc::UNAVAILABLE, 1));
+}
+
 TEST_F(PrimariesTest, KnowsOfALogThatIsAheadByLessThanItsPingsAreLate) {
   pod_.change([](State& state) {
     state.genesis = clock_now();

@@ -207,6 +207,8 @@ class Link:
                 standbys = self.servers.standbys
                 self.servers.ping(standbys[next(turns) % len(standbys)])
                 self._check_on_another()
+                for carrier in set(self.servers.clock.carriers().values()):
+                    self.servers.ping(carrier)
                 patrol_at = time.monotonic() + _PATROL_EVERY_S
                 for _ in self._unsurveyed[:_FIRST_WAVE]:
                     self.servers.ping(self._unsurveyed.pop(), waits_to_connect=True)

@@ -1,6 +1,7 @@
 """What pings have told of the pod's time, carried forward by the monotonic clock."""
 
 import time
+from collections.abc import Iterable
 from typing import NamedTuple
 
 from . import tenure_pb2 as pb
@@ -36,8 +37,19 @@ class PodClock:
         self._started_at: dict[int, float] = {}  # Of each server's process, by id.
         self._ahead: dict[int, _Ahead] = {}  # By group.
         self._lags: dict[int, _Lag] = {}  # Likewise.
+        self._carriers: dict[int, tuple[str, float]] = {}  # Likewise, with when each lapses.
 
-    def note(self, pod: pb.PingResponse, asked_at: float, is_in_use: bool = True) -> None:
+    def note_carrier(self, address: str, groups: Iterable[int]) -> None:
+        """They come by way of that server, and so are late only if they are late by its time."""
+        self._carriers.update(dict.fromkeys(groups, (address, time.monotonic() + _LAG_LASTS_S)))
+
+    def carriers(self) -> dict[int, str]:
+        now = time.monotonic()
+        return {group: at for group, (at, end) in self._carriers.copy().items() if now < end}
+
+    def note(
+        self, pod: pb.PingResponse, asked_at: float, is_in_use: bool = True, address: str = ""
+    ) -> None:
         """Cells may differ on the time, so only that of the server in use is taken."""
         told_at = self._note_time(pod, asked_at, is_in_use)
         time_s = _time_in(pod)
@@ -53,6 +65,13 @@ class PodClock:
         self._ahead = ahead
         for group, lag_ms in pod.behind_ms.items():
             self._lags[group] = _Lag(lag_ms / 1000, told_at + _LAG_LASTS_S, time_s - told_at)
+        if is_in_use or not pod.memories_time_unix_ns or self._offset_s is None:
+            return
+        # The lead is fixed as of this ping, so that a later leap of all clocks excuses nothing.
+        lead_s = self._offset_s - (time_s - told_at)
+        for group in (group for group, at in self.carriers().items() if at == address):
+            lag_s = lead_s + pod.behind_ms.get(group, 0) / 1000
+            self._lags[group] = _Lag(lag_s, told_at + _LAG_LASTS_S, self._offset_s)
 
     def now(self) -> float | None:
         return None if self._offset_s is None else time.monotonic() + self._offset_s

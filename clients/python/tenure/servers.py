@@ -173,7 +173,7 @@ class Servers:
             self.pod = self.pod or pod
             with self.changed:
                 self._note_ping(address, pod)
-            self.clock.note(pod, self.pinged_at[address], address == self.in_use)
+            self.clock.note(pod, self.pinged_at[address], address == self.in_use, address)
             self._learn(pod)
             yield address
 

@@ -163,6 +163,9 @@ class _Follower:
                 if isinstance(response, pb.WatchResponse):
                     # Once it is let in, a denial may pass: the pod's keys may be being changed.
                     self._worth_a_pause.add(grpc.StatusCode.PERMISSION_DENIED)
+                    if address:
+                        carried = [group for group, at in detours.items() if at == address]
+                        self._link.servers.clock.note_carrier(address, carried)
                     yield from self._take(response, address, detours)
                     yield from self._complain(None)
                     if self._tries_another(stay, opened_at, stall_s):
