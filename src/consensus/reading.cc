@@ -1,8 +1,8 @@
 // How a Leader serves history when full disks let it decide nothing.
 //
 // It needs no permission for that: a sound entry in any log is decided, and so is all before the
-// newest record that the pre-vote found. That record itself counts only if the memories show that
-// it won. A backup, which must lack nothing, asks them afresh.
+// newest record that the pre-vote found. That record itself counts only if the memories or a
+// watermark show that it won. A backup, which must lack nothing, asks them afresh.
 
 #include <deque>
 
@@ -142,7 +142,11 @@ void Leader::find_rest(std::function<void(std::optional<Bytes>)> done) {
   const auto round = std::make_shared<Round>();
   const auto take = [this, round, done = std::move(done)](std::optional<Finding> finding) {
     if (finding) round->findings.push_back(&round->kept.emplace_back(*std::move(finding)));
-    if (--round->awaited == 0) done(rest_shown_by(round->findings));
+    if (--round->awaited > 0) return;
+    if (auto rest = rest_shown_by(round->findings)) return done(std::move(rest));
+    // Whoever has reported a record knows that it won, though some of its majority may be down.
+    environment_.ask_peers(lifetime_.watch(),
+                           [this, round, done] { done(rest_shown_by(round->findings)); });
   };
   for (const Site& site : environment_.settings().cell) {
     if (environment_.contact(site.memory) >= Contact::kStuck) continue;
@@ -182,6 +186,7 @@ std::optional<Bytes> Leader::rest_shown_by(Findings findings) const {
     }
     return std::nullopt;
   }
+  if (environment_.watermark().names(newest)) return newest.entry;
   if (newest.starts_branch() && !is_held_by_all(*verdict.newest, findings)) return std::nullopt;
   if (is_shown_decided(newest, findings)) return newest.entry;
 

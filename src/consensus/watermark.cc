@@ -21,6 +21,11 @@ Watermark Watermark::raised_to(const Watermark& other) const {
   return higher;
 }
 
+bool Watermark::names(const Record& record) const {
+  const Watermark found = at(record.forks, record.position, record.entry);
+  return checksum != 0 && place_of(found) == place_of(*this) && found.checksum == checksum;
+}
+
 bool Watermark::is_above(const Record& newest, uint64_t mark_after) const {
   const Watermark found = at(newest.forks, newest.position, newest.entry);
   // A record in the very place of the decided one may be a rival that lost to it.

@@ -26,6 +26,8 @@ struct Watermark {
   // The higher of each part. A recovery forks above the watermark that it knows, so whoever still
   // knows only the old branch changes nothing.
   Watermark raised_to(const Watermark& other) const;
+  // Whether this is the very record that it knows to be decided.
+  bool names(const Record& record) const;
   // Whether a log that ends with this record lacks a decision. `mark_after` includes its entry.
   bool is_above(const Record& newest, uint64_t mark_after) const;
 };

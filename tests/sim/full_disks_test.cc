@@ -161,6 +161,32 @@ TEST_P(FullDisks, LetABackupHaveAllThatWasReportedAndNothingThatMayLose) {
   }
 }
 
+// The four memories that answer look just as they would if the seal had lost.
+TEST_P(FullDisks, LeaveTheLastSealReadableThoughOneOfItsBareMajorityIsDown) {
+  Plan slow = calm_plan(1, 5, 5, 1);
+  slow.sync_writes = GetParam();
+  Simulation bare(slow);
+  auto& memories = bare.pod.memories;
+  Harness& harness = bare.harness;
+  harness.scheduler.run_for(1s);
+  for (Memory& memory : memories | std::views::drop(3)) memory.set_disk(Access::kFailed);
+  harness.run_until(harness.epoch() + 3, 100ms);
+  const Epoch reported = bare.auditor.settled(GroupId(0));
+  for (Memory& memory : memories) memory.set_disk(Access::kFailed);
+  memories[0].die(Death::kKilled);
+  bare.pod.processes.front().crash();
+  harness.scheduler.run_for(2s);
+
+  std::optional<Outcome> outcome;
+  bare.pod.processes.back().call([&](pod::Node& node) {
+    ASSERT_TRUE(node.read({.epoch = reported, .shards = {0}},
+                          [&](const pod::Answers& answers) { outcome = answers.outcomes[0]; }));
+  });
+  harness.scheduler.run_for(2s);
+  EXPECT_EQ(outcome, Outcome::kDecided);
+  EXPECT_EQ(last_seal_in(exported_log(bare).value_or("")), reported);
+}
+
 // The last memory of the seal's majority is killed before it answers. That write counts like any
 // other, unless the pod promises a sync, which it never had.
 TEST_P(FullDisks, LeaveASealReadableThatLandedUnansweredUnlessItNeedsASync) {
