@@ -44,15 +44,17 @@ void Codec<Seal>::put(Bytes& out, const Seal& seal) {
   tenure::put(out, Epoch(0));
   tenure::put(out, seal.epoch);
   put_assignments(out, seal.changes);
+  const bool goes_on = !seal.renewed.empty() || !seal.earlies.empty();
   if (seal.untagged.empty() && seal.incarnations.empty() && seal.new_runs.empty() && !seal.view &&
-      seal.refusals.proposals.empty() && seal.renewed.empty())
+      seal.refusals.proposals.empty() && !goes_on)
     return;
   ownership::put_index_list(out, seal.untagged);
   tenure::put(out, seal.incarnations);
   tenure::put(out, seal.new_runs);
   tenure::put(out, seal.view);
-  if (!seal.refusals.proposals.empty() || !seal.renewed.empty()) tenure::put(out, seal.refusals);
-  if (!seal.renewed.empty()) ownership::put_index_list(out, seal.renewed);
+  if (!seal.refusals.proposals.empty() || goes_on) tenure::put(out, seal.refusals);
+  if (goes_on) ownership::put_index_list(out, seal.renewed);
+  if (!seal.earlies.empty()) tenure::put(out, seal.earlies);
 }
 
 void Codec<Seal>::get(Reader& in, Seal& seal) {
@@ -68,6 +70,7 @@ void Codec<Seal>::get(Reader& in, Seal& seal) {
   tenure::get(in, seal.view);
   if (!in.rest().empty()) tenure::get(in, seal.refusals);
   if (!in.rest().empty()) seal.renewed = ownership::get_index_list(in);
+  if (!in.rest().empty()) tenure::get(in, seal.earlies);
 }
 
 }  // namespace tenure

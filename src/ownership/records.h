@@ -47,6 +47,7 @@ struct Seal {
   std::optional<View> view;
   Refusals refusals;              // Of proposals that have waited for this seal.
   std::vector<uint32_t> renewed;  // These shards are given anew to their primaries in this epoch.
+  std::vector<Early> earlies;     // Decided first, as if by a record of their own.
 };
 
 // A group's checkpoint must fit in one write.

@@ -160,7 +160,8 @@ bool Table::can_follow(const Change& change) const {
       [&](const Seal& seal) {
         return fits(seal.epoch, seal.changes) && are_of_servers(seal.incarnations) &&
                are_shards(seal.untagged) && fits(seal.refusals.proposals) &&
-               are_shards(seal.renewed) && std::ranges::is_sorted(seal.new_runs) &&
+               are_shards(seal.renewed) && fits(seal.earlies) &&
+               std::ranges::is_sorted(seal.new_runs) &&
                (!seal.view || (fits(*seal.view) && seal.view->runs.empty()));
       },
       [&](const View& view) { return fits(view); },
@@ -248,7 +249,8 @@ void Table::apply_after_hole(ByteView bytes) {
   if (is_decision_ || !last_loss_) last_loss_ = {settled_, settled_};
   if (std::optional<Change> change = parse(bytes)) {
     // These may have lost to values in the hole. Their epochs are still to be written off.
-    if (auto* earlies = std::get_if<std::vector<Early>>(&*change)) {
+    auto* seal = std::get_if<Seal>(&*change);
+    if (auto* earlies = seal ? &seal->earlies : std::get_if<std::vector<Early>>(&*change)) {
       for (Early& early : *earlies) early.values.clear();
     }
     // What an OutOfSync does depends on primaries and sets that the hole may have changed.
@@ -268,6 +270,7 @@ uint32_t Table::first_in_doubt() const {
 void Table::settle(const Seal& seal) {
   // An epoch settles once.
   TENURE_CHECK(seal.epoch > settled_);
+  decide_early(seal.earlies);
   for (const Epoch epoch : early_epochs()) {
     if (epoch <= seal.epoch) settle_early(epoch);
   }

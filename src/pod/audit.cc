@@ -35,11 +35,14 @@ class Auditor {
 
   void visit(const ownership::Change& change) {
     if (const auto* seal = std::get_if<ownership::Seal>(&change)) {
+      visit(seal->earlies);
+      ownership::Seal rest = *seal;
+      rest.earlies.clear();
       while (table_.settled() + 1 < seal->epoch) {
         table_.apply(ownership::Seal{table_.settled() + 1});
         visit_settled();
       }
-      table_.apply(change);
+      table_.apply(rest);
       return visit_settled();
     }
     uint32_t number = table_.failovers().size();

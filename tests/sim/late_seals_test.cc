@@ -84,6 +84,41 @@ TEST(LateSeal, KeepsUpAndLosesNoProposalWhereARecordTakesLongerThanAnEpoch) {
   EXPECT_LE(worst_lag, 3 * 2 + 1);
 }
 
+// The primary keeps returning to one that the shard had before the seal.
+TEST(LateSeal, IsOneRecordOldOnSlowDisksThoughEveryEpochHasProposalsOfEachKind) {
+  constexpr Duration kRecord = 1s;
+  Plan plan = calm_plan(1, 5, 5, 10);
+  plan.sync_writes = true;
+  Simulation simulation(plan);
+  Harness& harness = simulation.harness;
+  harness.scheduler.run_for(1s);
+  for (Memory& memory : simulation.pod.memories) memory.slow_disk(kRecord / 2);
+
+  const uint32_t other = harness.layout.shard_at(GroupId(0), 1);
+  int won = 0;
+  Duration oldest{};
+  for (int32_t turn = 0; turn < 100; ++turn) {
+    for (const uint32_t shard : {0U, other}) {
+      const pod::ProposeCall call{harness.epoch() + 2, {shard}, {turn % 2}, {0}, shard == other};
+      simulation.clients.answer_checker().proposed({call.epoch, shard}, {turn % 2}, call.at_once);
+      simulation.pod.processes.front().call([call, &won](pod::Node& node) {
+        ASSERT_TRUE(node.propose(call, [call, &won](const pod::Answers& answers) {
+          won +=
+              answers.outcomes[0] == pod::Outcome::kDecided && answers.primaries == call.primaries;
+        }));
+      });
+    }
+    harness.scheduler.run_for(plan.shape.epoch);
+    const Epoch settled = simulation.auditor.settled(GroupId(0));
+    oldest = std::max(oldest, harness.wall() - harness.layout.tick_of(settled));
+  }
+  harness.scheduler.run_for(kRecord * 5);
+  EXPECT_EQ(won, 200);
+  // That is just before the next seal is decided, and is as much as a table allows.
+  EXPECT_LE(oldest, kRecord * 2 + plan.shape.epoch * 2);
+  EXPECT_FALSE(harness.failure());
+}
+
 // A record takes longer than an epoch, so a seal is always due.
 TEST(LateSeal, LeavesARefusalItsTurnBesideAStreamOfSets) {
   Plan plan = calm_plan(1, 5, 3, 10'000);  // So that the stream leaves some without a set.

@@ -98,6 +98,8 @@ void Auditor::interpret(GroupId group, const ownership::Change& change, const Pr
     return take_deaths(group, *deaths, decided);
   }
   if (const auto* seal = std::get_if<ownership::Seal>(&change)) {
+    if (!seal->earlies.empty()) harness_.count("seals that carry early values");
+    interpret(group, seal->earlies, decided);
     return settle(group, *seal, decided);
   }
   if (const auto* changed = std::get_if<std::vector<ownership::NewSet>>(&change)) {

@@ -107,10 +107,11 @@ std::string_view name(pod::Changed::Verdict verdict) {
 }
 
 std::string_view name(Event event) {
-  return look_up<Event, 14>({"new ballot", "leading", "deposed", "refusing", "record posted",
-                             "record decided", "sealed", "torn record seen", "members changed",
-                             "memory whole", "history mended", "history lost", "resumed on trust", "memory went back"},
-                            event);
+  return look_up<Event, 14>(
+      {"new ballot", "leading", "deposed", "refusing", "record posted", "record decided", "sealed",
+       "torn record seen", "members changed", "memory whole", "history mended", "history lost",
+       "resumed on trust", "memory went back"},
+      event);
 }
 
 std::string_view name(pod::Outcome outcome) {

@@ -88,8 +88,9 @@ class RequestQueue {
   void move_towards(Epoch epoch);
   // The first epoch from this one on for which it holds a proposal.
   Epoch first_proposed(Epoch from, Epoch at_most) const;
-  void decide_early(Epoch next_seal);
-  void seal(Epoch epoch);
+  std::vector<ownership::Early> take_earlies(Epoch next_seal);
+  bool may_go_into_seal(const std::vector<ownership::Early>& earlies, Epoch epoch) const;
+  void seal(Epoch epoch, std::vector<ownership::Early> earlies = {});
   std::vector<ServerId> begin_runs(Epoch epoch);
   // These return whether there was need of a record.
   // Empty once the log has all that this process's map asks of it. Otherwise, when to look again.
@@ -98,6 +99,7 @@ class RequestQueue {
   bool rule();
   bool change_sets();
   bool refuse();
+  ownership::Refusals take_refusals();
   ownership::Refusals refusals_through(Epoch epoch) const;
   Assigner::Proposals proposals_for(Epoch epoch);
 
@@ -142,7 +144,6 @@ class RequestQueue {
   Instant long_listings_since_ = kNever;
   Instant reads_held_until_ = kNever;
   uint64_t seals_in_a_row_ = 0;
-  bool sealed_last_ = false;
   bool ruled_last_ = false;
   bool turned_over_last_ = false;
   bool created_last_ = false;

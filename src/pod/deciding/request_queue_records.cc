@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/planted.h"
+#include "ownership/late_seal.h"
 #include "pod/deciding/answers.h"
 #include "pod/deciding/request_queue.h"
 #include "pod/map_records.h"
@@ -39,10 +40,7 @@ Instant RequestQueue::write_next_record() {
     return leader_.idle() ? std::min(seals_from, context_.now() + context_.pace.retry) : kNever;
   }
   const Epoch epoch = due_epoch();
-  const bool follows_seal = std::exchange(sealed_last_, false);
   if (epoch > table_.settled()) {
-    // Their callers wait, as do those of proposals at once, which get a record before each seal.
-    if (follows_seal && refuse()) return kNever;
     // Where a record takes longer than an epoch a seal is always due, yet members must change too,
     // and only a failover deals with a restart.
     const bool gives_way = ++seals_in_a_row_ % kSealsPerHousekeeping == 0;
@@ -67,7 +65,7 @@ void RequestQueue::write_for_clients() {
   changed_sets_last_ = !(changed_sets_last_ && others_wait) && change_sets();
   if (changed_sets_last_) return;
   refused_last_ = (at_once_.empty() || !refused_last_) && refuse();
-  if (!refused_last_ && !at_once_.empty()) decide_early(table_.settled());
+  if (!refused_last_ && !at_once_.empty()) append(take_earlies(table_.settled()));
   if (leader_.idle()) ruled_last_ = rule();
   if (leader_.idle()) turned_over_last_ = turn_over();
 }
@@ -102,7 +100,8 @@ Epoch RequestQueue::due_epoch() const {
 }
 
 // Proposals at once go before a seal, and so do those for epochs that it would pass over. They get
-// one record between them, so that no stream of either can starve the seal (journal/late-seals.md).
+// one record between them, so that no stream of either can starve the seal. A late seal is that
+// record itself, if it can be (journal/late-seals.md).
 void RequestQueue::move_towards(Epoch epoch) {
   if (const auto waited = std::exchange(seal_waiting_, std::nullopt)) {
     seal(first_proposed(*waited, epoch));
@@ -110,8 +109,20 @@ void RequestQueue::move_towards(Epoch epoch) {
     seal(epoch);
   } else {
     seal_waiting_ = epoch;
-    decide_early(epoch);
+    std::vector<ownership::Early> earlies = take_earlies(epoch);
+    if (!may_go_into_seal(earlies, epoch)) return append(std::move(earlies));
+    seal_waiting_.reset();
+    seal(epoch, std::move(earlies));
   }
+}
+
+bool RequestQueue::may_go_into_seal(const std::vector<ownership::Early>& earlies,
+                                    Epoch epoch) const {
+  size_t count = 0;
+  for (const ownership::Early& early : earlies) count += early.values.size();
+  return epoch > table_.settled() + 1 && seal_waiting_ == epoch &&
+         count <= kEnoughProposalsInRecord && assigner_.next_seal(epoch) == epoch &&
+         can_carry(table_, assigner_.servers().lives, earlies);
 }
 
 Epoch RequestQueue::first_proposed(Epoch from, Epoch at_most) const {
@@ -128,7 +139,7 @@ bool RequestQueue::is_bad_moment() const {
          context_.layout.shape().epoch * kBusyShareOfEpoch;
 }
 
-void RequestQueue::decide_early(Epoch next_seal) {
+std::vector<ownership::Early> RequestQueue::take_earlies(Epoch next_seal) {
   std::vector<ownership::Early> earlies;
   size_t count = table_.early_count();
   for (const uint64_t end = effort_ + kEnoughProposalsInRecord;
@@ -161,19 +172,21 @@ void RequestQueue::decide_early(Epoch next_seal) {
     effort_ += early.values.size();
     earlies.push_back(std::move(early));
   }
-  append(std::move(earlies));
+  return earlies;
 }
 
-void RequestQueue::seal(Epoch epoch) {
+void RequestQueue::seal(Epoch epoch, std::vector<ownership::Early> earlies) {
   epoch = assigner_.next_seal(epoch);
   TENURE_CHECK(epoch <= ticks_.current());
   ownership::Seal seal = assigner_.seal(epoch, proposals_for(epoch));
   seal.new_runs = begin_runs(epoch);
   seal.refusals = refusals_through(epoch);
+  std::ranges::move(take_refusals().proposals, std::back_inserter(seal.refusals.proposals));
+  if (!earlies.empty())
+    carry(seal, table_, std::move(earlies), assigner_.winners(epoch, proposals_for(epoch)));
   admission_.note_deciding(group_);
   append(std::move(seal));
   ask_for_releases();
-  sealed_last_ = true;
 }
 
 // A run begins with the seal that ends the tenures of the last, so the two never act together.
@@ -279,8 +292,15 @@ bool RequestQueue::change_sets() {
   return true;
 }
 
-// All are sorted again once no record is in flight, and by then the log has judged them.
 bool RequestQueue::refuse() {
+  ownership::Refusals record = take_refusals();
+  if (record.proposals.empty()) return false;
+  append(std::move(record));
+  return true;
+}
+
+// All are sorted again once no record is in flight, and by then the log has judged them.
+ownership::Refusals RequestQueue::take_refusals() {
   ownership::Refusals record;
   size_t count = 0;
   for (const uint64_t end = effort_ + kEnoughRefusalsInRecord;
@@ -296,8 +316,7 @@ bool RequestQueue::refuse() {
     }
     in_record_.push_back(std::move(incoming));
   }
-  if (count > 0) append(std::move(record));
-  return count > 0;
+  return record;
 }
 
 // Those for which a seal has no room are told what was decided, as any loser is.
