@@ -52,6 +52,7 @@ void Watermarks::raise(GroupId group, const consensus::Watermark& watermark) {
   // A recovery's first record has no mark, and carries on those that it has counted from.
   known_[group] = with_checksum(
       group, (watermark.mark == 0 ? highest(group) : of(group).watermark).raised_to(watermark));
+  has_news_ = true;
   // Only a decision brings a mark. An inquiry finds records, which may be old.
   untold_[group] |= watermark.mark != 0;
   if (watermark.mark == 0 || group == kMapGroup) return;
@@ -145,10 +146,16 @@ void Watermarks::keep() {
                ? belongs_in_file(group)
                : highest(group).mark >= kept->second + epochs_between_writes();
   };
-  if (std::ranges::any_of(followed_, is_due)) write_file();
+  // On full disks, a watermark may be all that shows a stopped group's last record to have won.
+  const bool is_overdue =
+      has_news_ && !followed_.empty() &&
+      context_.clock.monotonic() > writing_since_ + kKeepEvery + kLongestWrite &&
+      !observer_.is_writing_watermarks();
+  if (is_overdue || std::ranges::any_of(followed_, is_due)) write_file();
 }
 
 void Watermarks::write_file() {
+  has_news_ = false;
   if (!observer_.is_writing_watermarks()) {
     oldest_on_disk_.clear();
     writing_since_ = context_.clock.monotonic();
@@ -174,7 +181,10 @@ void Watermarks::merge(std::map<GroupId, GroupWatermark>& into, const GroupWater
   into[told.group] = with_checksum(told.group, raised);
 }
 
-void Watermarks::take(const GroupWatermark& told) { merge(known_, told); }
+void Watermarks::take(const GroupWatermark& told) {
+  merge(known_, told);
+  has_news_ = true;
+}
 
 void Watermarks::take(ServerId from, const WatermarkRequest& request) {
   WatermarkNews answer{request.id};

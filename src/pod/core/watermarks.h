@@ -97,6 +97,7 @@ class Watermarks {
   std::map<GroupId, GroupWatermark> known_;
   std::map<GroupId, GroupWatermark> recalled_;
   std::set<GroupId> followed_;
+  bool has_news_ = false;  // The file may lack something.
   std::map<GroupId, uint64_t> kept_marks_;
   std::map<GroupId, uint64_t> oldest_on_disk_;  // Of those that a crash could leave in the file.
   Instant writing_since_ = kLongAgo;

@@ -45,7 +45,10 @@ class MapReplicaWatch {
   const Context& context_;
   MapLog& log_;
   bool is_on_duty_ = false;
-  Instant pre_vote_at_ = context_.now() + context_.tuning.timeout;
+  // The servers of a new pod are given time to start.
+  Instant pre_vote_at_ =
+      context_.now() +
+      (context_.current_epoch() == Epoch(0) ? context_.tuning.patience : context_.tuning.timeout);
   std::optional<Instant> calling_since_;  // Ways to the map replicas are being opened.
   std::unique_ptr<consensus::PreVote> pre_vote_;
 
