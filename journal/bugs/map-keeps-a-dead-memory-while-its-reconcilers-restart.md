@@ -13,7 +13,7 @@ To have them always look would need no such rule, but they would duel for the lo
 
 **Test.** `RestartingReconcilers.*`.
 
-**Still open.** Some process must last: `map-keeps-a-dead-memory-while-every-run-is-short`. A look at a dead memory takes three timeouts, since its cell may have to be rescued first, and that cannot be handed from run to run.
+**Left open, and [mended later](map-keeps-a-dead-memory-while-every-run-is-short.md).** Some process had to last. A look at a dead memory takes three timeouts, since its cell may have to be rescued first, and that cannot be handed from run to run.
 
 **Tried.** Each run pauses for a second before its first look. With [a patch](../alternatives/no-pause-after-a-short-run.patch) on 2a923567, a run that leaves a look or a wait unfinished has the next one skip that pause.
 In the simulator, runs of 700 ms then replaced the memory, and runs of 200 to 600 ms still did not, though the groups did. It also replaced the memory before `RestartingReconcilers` reads the report of it, so that test would have had to change.

@@ -8,7 +8,12 @@
 
 **Fix.** `status` and `doctor` now name the wait, and `doctor` says how long it lasts.
 
-**Open:** the wait itself. A recovery hears the same from one clock that is 30 s ahead as from seven that a power cut has set back by 30 s, if the survivors' records are that old.
+The wait itself was left open at first. A recovery hears the same from one clock that is 30 s ahead as from seven that a power cut has set back by 30 s, if the survivors' records are that old.
 To pass that clock over would then decide lost epochs again. To refuse until it is set right would stop the group for longer than the wait does.
 
-**Test.** `Diagnosis.TellsALogThatIsAheadFromOneThatWasRecovered`, and `tests/defects/one-fast-clock-prolongs-a-recovery`, which is expected to fail.
+But a process that has seen the group decide, and has run on since, can tell the two apart by its monotonic clock. If it shows that the pod's time has not gone back, the recovery now passes over as many fast clocks
+as could not have made an epoch tick, counting every silent memory among them. Where no process has run on, nothing can tell, and the latest clock counts as before.
+
+**Test.** `Loss.IsNoLongerForOneFastClockIfTheOthersHaveKeptTime`, `Loss.IsCountedFromTheOneClockThatHasNotBeenSetBack` and `Diagnosis.TellsALogThatIsAheadFromOneThatWasRecovered`.
+
+**Cost.** None.

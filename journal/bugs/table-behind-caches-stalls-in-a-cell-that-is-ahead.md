@@ -14,7 +14,7 @@ A delay can only lessen that, and the cache's own time plays no part.
 **Cost.** Trailing fields in three messages, which 0.2.0 passes over. A cell's cache is sent about 7 more bytes for each group and epoch.
 A cache keeps a leader's time as long as its answer, so for a second or two after a leap of all clocks a table may allow for lateness that has not been shown.
 
-**Still open.** `table-on-a-detour-stalls-in-a-cell-that-is-ahead`. A table judges all groups by its first server's time, also those that it gets through a second, of whose leaders the first hears nothing.
+**Left open, and [mended later](table-on-a-detour-stalls-in-a-cell-that-is-ahead.md).** A table judges all groups by its first server's time, also those that it gets through a second, of whose leaders the first hears nothing.
 The libraries would have to ping every server that carries a group, and keep a time for each. To go by a standby's last ping would let an old table pass for current after a leap.
 
 [The time also swung](time-swings-in-a-cell-that-is-ahead.md) in such a cell.

@@ -13,7 +13,7 @@ The heirs' wait bears on safety. A power cut takes the file, and besides, what i
 
 **Test.** `EveryProcessRestarts.*`.
 
-**Still open.** `waits-begin-again-when-every-machine-reboots`. The group's log could keep the wait, at the price of a new kind of record, and of [a time that all leaders agree on](../separate-review.md#where-the-wait-for-a-dead-memory-is-kept). That was not tried.
+**Left open, and [mended later](waits-begin-again-when-every-machine-reboots.md).** The group's log could keep the wait, at the price of a new kind of record, and of [a time that all leaders agree on](../separate-review.md#where-the-wait-for-a-dead-memory-is-kept). That was not tried.
 Two smaller ways were weighed, and neither was built. A copy in `process_dir` helps only while machines reboot in turn, since a reboot of all must begin the heirs' wait again, and without that no member is replaced.
 It would also have a process write to its disk just when that disk hangs, and a process that is stuck in such a write cannot be restarted.
 Beats could carry the wait, but they already drop fields to fit their slots, and a run overwrites its last beat before it reads the board.

@@ -37,6 +37,27 @@ def test_a_host_whose_disk_hangs_ends_when_told_to_and_loses_nothing(make_pod):
     pod.read_back()
 
 
+def test_a_last_record_on_full_disks_outlasts_one_of_its_bare_majority_and_every_process(make_pod):
+    def fill(ids):
+        for id in ids:
+            resource.prlimit(pod.memories[id].pid, resource.RLIMIT_FSIZE, (4096, resource.RLIM_INFINITY))
+        eventually(lambda: all(pod.status().servers[id].disk_failing for id in ids), "they are full")
+
+    pod = make_pod(durability="disk")
+    pod.settles()
+    fill([3, 4])
+    pod.settles()
+    fill([0, 1, 2])
+    reported = {group.id: group.settled_epoch for group in pod.status().groups}
+    kept = pod.processes[0].dir / "watermarks"
+    written = kept.stat().st_mtime_ns
+    eventually(lambda: pod.status() and kept.stat().st_mtime_ns > written, "the file is written")
+    pod.memories[0].kill()
+    pod.restart_processes()
+    for group, epoch in reported.items():
+        pod.decided(epoch, [group])
+
+
 @pytest.mark.parametrize("durability", ["memory", "disk"])
 def test_full_disks_are_read_backed_up_and_replaced_in_turn(make_pod, tmp_path, durability):
     pod = make_pod(durability=durability)

@@ -123,6 +123,7 @@ void MapReplicaWatch::note_absences(const PreVote& pre_vote, Instant called_sinc
 // A wait that is over grows no more, so that there is nothing new to note.
 consensus::Waited MapReplicaWatch::waited() const {
   consensus::Waited waited;
+  if (planted(Bug::kMapKeepsItsDead)) return waited;
   for (const auto& [id, since] : useless_since_) {
     waited.push_back({id, std::min(context_.now() - since, context_.tuning.replace_after)});
   }
