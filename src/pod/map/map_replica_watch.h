@@ -45,17 +45,16 @@ class MapReplicaWatch {
   const Context& context_;
   MapLog& log_;
   bool is_on_duty_ = false;
-  // The servers of a new pod are given time to start.
+  // In a new pod no wait can have begun, and the servers are given time to start.
+  bool has_seen_all_well_ = context_.current_epoch() == Epoch(0);
   Instant pre_vote_at_ =
-      context_.now() +
-      (context_.current_epoch() == Epoch(0) ? context_.tuning.patience : context_.tuning.timeout);
+      context_.now() + (has_seen_all_well_ ? context_.tuning.patience : context_.tuning.timeout);
   std::optional<Instant> calling_since_;  // Ways to the map replicas are being opened.
   std::unique_ptr<consensus::PreVote> pre_vote_;
 
   std::map<ServerId, Instant> useless_since_;  // Those that are absent.
   Incarnation own_incarnation_;                // Of this server's memory.
   enum class Heirs { kNone, kWait, kHaveWaited } heirs_{};
-  bool has_seen_all_well_ = false;
   bool was_troubled_ = false;
   bool needed_mending_ = false;
   std::optional<MapStatus> status_;
