@@ -40,8 +40,12 @@ def test_a_host_whose_disk_hangs_ends_when_told_to_and_loses_nothing(make_pod):
 def test_a_last_record_on_full_disks_outlasts_one_of_its_bare_majority_and_every_process(make_pod):
     def fill(ids):
         for id in ids:
-            resource.prlimit(pod.memories[id].pid, resource.RLIMIT_FSIZE, (4096, resource.RLIM_INFINITY))
-        eventually(lambda: all(pod.status().servers[id].disk_failing for id in ids), "they are full")
+            resource.prlimit(
+                pod.memories[id].pid, resource.RLIMIT_FSIZE, (4096, resource.RLIM_INFINITY)
+            )
+        eventually(
+            lambda: all(pod.status().servers[id].disk_failing for id in ids), "they are full"
+        )
 
     pod = make_pod(durability="disk")
     pod.settles()
