@@ -325,6 +325,19 @@ def test_a_denial_of_a_repeated_creation_leaves_its_outcome_open(fakes):
         client.create_shard()
 
 
+@pytest.mark.parametrize("code", ["PERMISSION_DENIED", "UNAUTHENTICATED"])
+def test_so_does_one_that_follows_the_verdict_unavailable(fakes, code):
+    [server] = fakes(1)
+
+    def leave_open(request, context):
+        server.turns_away_with = grpc.StatusCode[code]
+        return pb.ShardResponse(verdict=pb.ShardResponse.UNAVAILABLE)
+
+    server.CreateShard = leave_open
+    with client_at_first([server]) as client, pytest.raises(tenure.OutcomeUnknown):
+        client.create_shard()
+
+
 def test_a_watch_that_has_been_let_in_outlives_a_denial(fakes):
     [server] = fakes(1)
 

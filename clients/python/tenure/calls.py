@@ -60,8 +60,7 @@ class Calls:
                 elif error.code() in TRANSPORT_ERRORS:
                     is_repeat = True
                 elif is_repeat and error.code() in _OF_ONE_TRY:
-                    why = f"an earlier try may have been taken; the last got: {error.details()}"
-                    raise Error(grpc.StatusCode.UNAVAILABLE, why) from None
+                    raise after_earlier_try(error.details()) from None
                 elif error.code() != grpc.StatusCode.UNAUTHENTICATED:
                     raise Error(error.code(), error.details()) from None
                 stay.end()
@@ -80,6 +79,11 @@ class Calls:
                     raise Error(rejection.code, rejection.message) from None
                 if time.monotonic() >= deadline:
                     raise
+
+
+def after_earlier_try(denial: str) -> Error:
+    why = f"an earlier try may have been taken; the last got: {denial}"
+    return Error(grpc.StatusCode.UNAVAILABLE, why)
 
 
 def _withdraw_refusals(answers: pb.Answers) -> None:

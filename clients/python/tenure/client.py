@@ -12,7 +12,7 @@ from typing import Any
 import grpc
 
 from . import tenure_pb2 as pb
-from .calls import Calls
+from .calls import Calls, after_earlier_try
 from .coming_epoch import coming_epoch_in, is_too_soon_to_propose, patience_for_leader_s
 from .keep_alive import KeepAlive
 from .link import Link
@@ -447,8 +447,14 @@ class Client:
 
     def _ask_about_shard(self, name: str, request: Any) -> pb.ShardResponse:
         deadline = time.monotonic() + self._timeout
+        answer = None
         while True:
-            answer = self._call(name, request, pb.ShardResponse, deadline)
+            try:
+                answer = self._call(name, request, pb.ShardResponse, deadline)
+            except Error as error:
+                if answer is None or error.code not in CHANGES_NOTHING:
+                    raise
+                raise after_earlier_try(error.message) from None
             if answer.verdict != answer.UNAVAILABLE:
                 return answer
             if time.monotonic() + _REPEAT_PAUSE_S >= deadline:
