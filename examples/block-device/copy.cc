@@ -116,7 +116,8 @@ Message Copy::serve(const Message& request, uint64_t connection) {
 }
 
 Message Copy::fence(uint64_t epoch, uint64_t connection) {
-  if (epoch < highest_epoch_) return {{.kind = Kind::kRefused}};
+  if (epoch < highest_epoch_)
+    return {{.kind = Kind::kRefused, .version = {.epoch = highest_epoch_}}};
   highest_epoch_ = epoch;
   obeyed_ = connection;
   if (take_word_of_loss()) is_lost_ = true;

@@ -28,8 +28,9 @@ void Interim::run() {
 // in their order.
 bool Interim::takes_turn(uint32_t volume) {
   const Tenures::Tenure tenure = tenures_.of(volume);
-  if (tenure.is_interim) return false;
   Turn& turn = turns_[volume];
+  turn.is_asked_for = tenures_.take_ask_for_interim(volume);
+  if (turn.is_asked_for || tenure.is_interim) return turn.is_asked_for;
   const Clock::time_point used_at = copies_.at(volume).used_at();
   if (used_at > turn.taken_at) {
     turn.pause = config_.keepalive_ttl + config_.copy_timeout + 2 * Primary::kTendPause;
@@ -39,7 +40,8 @@ bool Interim::takes_turn(uint32_t volume) {
   const auto wait =
       turn.pause * (tenure.token == 0 ? 2 : 1) + turn.pause * place / std::ssize(homes);
   if (Clock::now() < std::max(used_at, turn.taken_at) + wait) return false;
-  turn = {Clock::now(), std::max(turn.pause, std::min(2 * turn.pause, kLongestPause))};
+  turn = {.taken_at = Clock::now(),
+          .pause = std::max(turn.pause, std::min(2 * turn.pause, kLongestPause))};
   return true;
 }
 
@@ -67,7 +69,8 @@ void Interim::adopt_orphans() {
     const auto& set = sets->candidates(i);
     if (set.in_doubt() || std::ranges::count(set.servers(), server_) == 0) continue;
     // Another may have taken over during these calls.
-    if (copies_.at(get.shards(i)).used_at() > turns_[get.shards(i)].taken_at) continue;
+    const Turn& turn = turns_[get.shards(i)];
+    if (!turn.is_asked_for && copies_.at(get.shards(i)).used_at() > turn.taken_at) continue;
     tenures_.take_interim(
         {.kind = TENURE_GAINED, .shard = get.shards(i), .token = tokens[i], .set = to_set(set)});
   }

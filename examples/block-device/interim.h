@@ -30,7 +30,8 @@ class Interim {
   using Clock = std::chrono::steady_clock;
   struct Turn {
     Clock::time_point taken_at;
-    Clock::duration pause{};  // It grows while turns come to nothing.
+    bool is_asked_for = false;  // By this daemon's own primary, which is in charge.
+    Clock::duration pause{};    // It grows while turns come to nothing.
   };
 
   bool takes_turn(uint32_t volume);

@@ -656,6 +656,12 @@ void Primary::exchange(uint64_t token, std::vector<Peer>& peers, const RequestFo
     for (Peer* peer : waiting) connections.push_back(&peer->connection);
     Connection::wait(connections, 1);
   }
+  // A daemon that tried in vain to be the interim primary has left a higher fence on its own copy.
+  const auto is_fenced_off = [&](const Peer& peer) {
+    return peer.reply.header.kind == Kind::kRefused && peer.reply.header.version.epoch > token;
+  };
+  if (!any_in_sync && std::ranges::any_of(peers, is_fenced_off))
+    tenures_.ask_for_interim(volume_.id, token);
   std::erase_if(peers, [](const Peer& peer) { return peer.reply.header.kind != Kind::kDone; });
 }
 

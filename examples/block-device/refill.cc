@@ -21,6 +21,7 @@ void Primary::bring_copies_back(std::unique_lock<std::timed_mutex>& lock) {
     return contains(in_sync(), server) || contains(barred_, server);
   });
   if (missing.empty()) rejoin_patience_ = config_.copy_timeout;
+  if (addition_ != 0 && !is_interim_) tenures_.ask_for_interim(volume_.id, token_);
   if (missing.empty() || addition_ != 0) return;
   const uint64_t token = token_;
   const uint64_t takeovers = takeovers_;
@@ -35,7 +36,10 @@ void Primary::bring_copies_back(std::unique_lock<std::timed_mutex>& lock) {
   const auto began = Clock::now();
   const auto set = present_set(token, patience);
   lock.lock();
-  if (!set) return allow_for(Clock::now() - began);
+  if (!set) {
+    if (!is_interim_) tenures_.ask_for_interim(volume_.id, token);
+    return allow_for(Clock::now() - began);
+  }
   if (!goes_on() || set->version != candidates_version_ || set->lost_through != lost_through_)
     return;
   spare_those_ahead(returned);

@@ -93,6 +93,17 @@ uint64_t Tenures::send_change(uint32_t volume, uint64_t token, const tenure_set&
   return last_interim_id_;
 }
 
+void Tenures::ask_for_interim(uint32_t volume, uint64_t token) {
+  const std::lock_guard lock(mutex_);
+  volumes_[volume].asked_under = token;
+}
+
+bool Tenures::take_ask_for_interim(uint32_t volume) {
+  const std::lock_guard lock(mutex_);
+  const uint64_t token = std::exchange(volumes_[volume].asked_under, 0);
+  return token != 0 && token == volumes_[volume].tenure.token;
+}
+
 std::vector<tenure_event> Tenures::await_interim_changes(Clock::duration at_most) {
   std::unique_lock lock(mutex_);
   has_interim_change_.wait_for(lock, at_most, [&] { return !interim_changes_.empty(); });

@@ -46,6 +46,10 @@ class Tenures {
   // Whether the pod has found the server dead since then. Its copies may be well all the same.
   bool has_died_since(uint32_t server, Clock::time_point time);
 
+  // For a primary that is in charge, but cannot bring a copy back in this tenure.
+  void ask_for_interim(uint32_t volume, uint64_t token);
+  // Whether the present primary has asked since the last call.
+  bool take_ask_for_interim(uint32_t volume);
   // These two stand in for the stream in interim tenures. A change is given as the event that would
   // say that it is decided, and again at each call until it has been answered.
   std::vector<tenure_event> await_interim_changes(Clock::duration at_most);
@@ -55,6 +59,7 @@ class Tenures {
   struct State {
     Tenure tenure;
     uint64_t interim_token = 0;  // The last.
+    uint64_t asked_under = 0;    // For an interim tenure.
     bool has_news = false;
     tenure_event answer{};  // To the last change that has had one.
     std::condition_variable changed;

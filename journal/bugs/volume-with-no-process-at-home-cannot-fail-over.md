@@ -17,6 +17,9 @@ Each puts itself first, or the pod would take the second's request for a repeat 
 | `KeepAlive` and a run's watch through another server's process | It needs signs of life for daemons apart from their processes', and an order of runs that all processes share. It would mend other data paths with no work of theirs, which this fix does not |
 | The daemon proposes itself, to get a token of its own | A proposal of a dead server never wins |
 
+The first version hung under random faults, in three runs of six. A daemon that had tried and lost left a higher fence on its own copy, which the winner could then never bring back.
+Nor could a last primary that was still in charge add a copy. Both now take a new interim tenure at once.
+
 **Test.** `tests/block/test_without_processes.py`, and `Orphan.*`.
 
 **Cost.** One field of the API, and no change to the log. Each block daemon has a second client, with up to three connections. The loss of a daemon stops such a volume for one to three times `keepalive_ttl_ms` + `copy_timeout_ms` + 200 ms.

@@ -1,12 +1,15 @@
 """The processes of a volume's homes die, and the pod names no primary."""
 
 import itertools
+import random
+import time
 
 import pytest
 import tenure_pb2 as pb
+import test_faults
 from local_pod import SLOW_TO_SUSPECT, eventually
-from rig import TIMEOUT_MS, Register, Rig
-from test_one_volume import HOMES, VOLUME, kill_at_once, primary_and_others
+from rig import FRAME, TIMEOUT_MS, Register, Rig
+from test_one_volume import FENCE, HOMES, VOLUME, kill_at_once, primary_and_others
 
 
 @pytest.fixture
@@ -71,6 +74,34 @@ def test_the_last_copy_is_read_and_one_that_is_behind_is_not(rig, register):
     rig.daemons[last].resume()
     register.check()
     await_set(rig, HOMES)
+
+
+def test_a_primary_that_was_left_with_one_copy_brings_the_others_back(rig, register):
+    last, *others = primary_and_others(rig)
+    kill_at_once(rig, others)
+    await_set(rig, [last])
+    register.check()
+    strike_processes(rig)
+    for server in others:
+        rig.daemons[server].start()
+    register.write()
+
+
+def test_a_copy_returns_though_a_rival_has_left_its_fence_there(rig, register):
+    *_, victim = primary_and_others(rig)
+    strike_processes(rig)
+    rig.freeze(victim)
+    await_set(rig, set(HOMES) - {victim})
+    rig.cut(victim)
+    rig.daemons[victim].resume()
+    token = rig.pod.epoch_now() + 2
+    rig.pod.decided(token)
+    with rig.dial(victim) as rival:
+        rival.sendall(FRAME.pack(FENCE, VOLUME, 0, 0, 0, token, 0, 0, 0))
+        assert rival.recv(1)
+    rig.mend_links()
+    await_set(rig, HOMES)
+    register.check()
 
 
 def test_daemons_that_have_all_restarted_go_on(rig, register):
@@ -155,5 +186,44 @@ def test_a_restart_of_its_process_stops_no_volume_whose_group_has_no_majority(ma
         rig.daemons[primary].start()
         register.write()
         register.check()
+    finally:
+        rig.stop()
+
+
+@pytest.mark.parametrize("least_copies", [1, 2])
+def test_interim_primaries_lose_no_write_under_load(make_pod, tmp_path, least_copies):
+    pod = make_pod(keepalive=True, timeout_ms=TIMEOUT_MS, failback_after_ms=0)
+    homes = [list(order) for order in itertools.permutations(HOMES)]
+    rig = Rig(pod, tmp_path, homes, least_copies=least_copies)
+    dice = random.Random(test_faults.SEED)
+
+    def deal_faults():
+        for server in dice.sample(HOMES, dice.randint(1, 3)):
+            daemon = rig.daemons[server]
+            dice.choice([daemon.kill, daemon.pause, lambda: rig.cut(server)])()
+            time.sleep(dice.uniform(0, 3))
+        if dice.random() < 0.3:
+            visitor = pod.processes[dice.choice(HOMES)]
+            visitor.start()
+            time.sleep(dice.uniform(0, 1))
+            visitor.kill()
+
+    try:
+        rig.start()
+        rig.mend()
+        register = Register(rig, VOLUME)
+        with test_faults.clients(rig):
+            strike_processes(rig)
+            for _ in range(test_faults.ROUNDS):
+                deal_faults()
+                rig.mend_links()
+                for daemon in rig.daemons:
+                    daemon.resume() if daemon.expected_up else daemon.start()
+                register.check()
+                register.write()
+                await_set(rig, HOMES)
+        rig.mend()
+        for volume in range(len(homes)):
+            assert len({rig.contents(server, volume) for server in HOMES}) == 1
     finally:
         rig.stop()
