@@ -36,7 +36,9 @@ Result<bench::Report> run_on_fresh_pod(const scenario::Scenario& scenario, const
       flags.dir, options,
       flags.dir.empty() ? LocalPod::Lifetime::kTemporary : LocalPod::Lifetime::kAttached);
   if (!pod) return tl::unexpected(pod.error());
-  const std::string_view daemon = scenario.keep_sets ? "serve --keep-sets" : "serve";
+  std::string_view daemon = scenario.keep_sets ? "serve --keep-sets" : "serve";
+  // The bench then acts as the primaries itself, which would end a daemon that holds the tenures.
+  if (scenario.reshard && scenario.reshard->drop_candidates > 0) daemon = "keepalive";
   return (options.keepalive ? pod->use_stand_ins(scenario.daemon_ttl, daemon) : Result<>())
       .and_then([&] { return pod->start_all(); })
       .and_then([&] { return pod->await_epoch(kFirstEpochPatience, flags.run.interrupted); })

@@ -11,10 +11,10 @@ SCENARIOS = Path(__file__).parent / "scenarios"
 
 @pytest.fixture(params=["auto", "tcp"])
 def run(request, tmp_path):
-    def run_scenario(name):
+    def run_scenario(name, *flags):
         out = tmp_path / "report.json"
         transport = f"--set=fabric.transport={request.param}"
-        print(tenure("bench", SCENARIOS / f"{name}.toml", transport, "--json", out).stdout)
+        print(tenure("bench", SCENARIOS / f"{name}.toml", transport, *flags, "--json", out).stdout)
         report = json.loads(out.read_text())
         assert report["violations"] == 0 and not report["errors"]
         assert report["unfinished"] == 0, "an epoch, a failover or a repair never finished"
@@ -82,6 +82,10 @@ def test_primaries_drop_candidates_while_processes_die_and_shards_go_home(run):
     report = run("in-sync")
     assert report["reshard_ms"] > 0
     assert report["shards_gone_home"] > 500
+
+
+def test_primaries_drop_candidates_beside_storage_daemons(run):
+    assert run("in-sync", "--set=pod.keepalive=true")["reshard_ms"] > 0
 
 
 def test_memories_forget_tear_and_stop(run):

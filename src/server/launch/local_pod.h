@@ -107,6 +107,7 @@ class LocalPod {
   // daemon, and is started and stopped with the pod. A `ttl` of 0 is the pod's timeout.
   Result<> use_stand_ins(Duration ttl, std::string_view command = "keepalive");
   bool has_stand_ins() const;
+  bool stand_ins_serve() const;
   std::map<ServerId, pid_t> find_stand_ins() const;
   Result<pid_t> start_stand_in(ServerId server);
   // Those that are not running, if the pod has any.

@@ -34,6 +34,11 @@ Result<> LocalPod::use_stand_ins(Duration ttl, std::string_view command) {
 
 bool LocalPod::has_stand_ins() const { return read_file(dir() / kStandInsFile).has_value(); }
 
+bool LocalPod::stand_ins_serve() const {
+  const std::vector<std::string> words = stand_in_words(dir());
+  return !words.empty() && words[1] == "serve";
+}
+
 std::map<ServerId, pid_t> LocalPod::find_stand_ins() const {
   std::map<ServerId, pid_t> found;
   const std::vector<std::string> own = stand_in_words(dir());

@@ -30,7 +30,7 @@ Geometry geometry_of(const server::LocalPod& pod) {
                     .failback_after = pod.options().failback_after_ms * 1ms,
                     .candidates_per_shard = shape.candidates,
                     .has_table = true,
-                    .has_hand_overs = pod.has_stand_ins()};
+                    .has_hand_overs = pod.stand_ins_serve()};
   geometry.candidates.reserve(size_t{shape.shards} * shape.candidates);
   for (uint32_t shard = 0; shard < shape.shards; ++shard) {
     for (const ServerId id : layout.candidates().of(shard)) geometry.candidates.push_back(id.value);
