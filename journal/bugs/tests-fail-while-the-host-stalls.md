@@ -5,7 +5,7 @@
 - `test_a_recovery_without_the_folder_asks_whether_servers_may_yet_begin` and `test_servers_that_no_command_has_seen_never_begin_after_a_recovery`. Both have `recover` wait for silent processes, which may have used up its time. That is a guess.
 - `test_a_reader_fails_no_writes_before_an_orderly_disconnection`. Only the first of eight queued writes was done. The gateway dates such a queue by time, so this may be the product's fault.
 - The setup of the archive's tests, which has a minute to write its history. A wait for each MiB in turn was undone, since a second reading found it weaker.
-- `fabric` under TSan, whose rig gave up on a reply (`rig.cc:181`).
+- `fabric` under TSan, whose rig gave up on a reply (`rig.cc:181`). That was [traced later](fabric-rig-waits-for-a-stale-request.md).
 - The README's run of the bench, `test_each_of_a_crowd_of_connections_gets_every_epoch_while_others_leave`, `test_no_error_no_history_copied_and_everything_back_in_its_place`
   and `test_a_pod_under_load_rolls_one_server_at_a_time_and_misses_no_epoch`.
 
