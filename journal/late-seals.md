@@ -23,6 +23,8 @@ thought, and it passes the test of a stall. But where a record takes longer than
 **Chosen: the third.** However long the stall, it costs one record more, and only if proposals wait. It needs no new format, since values decided at once
 already lie ahead of a seal. Beyond a million early values in a group, the rest [wait for a further record](bugs/late-leader-passes-over-a-million-proposals.md).
 
+Since 0.5.0 [the seal itself carries those values](bugs/tables-stall-on-slow-disks-under-load.md), unless they are very many.
+
 **Under a flood,** dropping proposals had shed load, and an early value is dearer than a sealed one: 45,000 proposals for a group of 150,000 shards took 7.0 ms
 that way and 3.1 ms by a seal, with the next seal in both. So we also tried a seal for each epoch while no more than four behind. These are missed epochs, with needless failovers in brackets. The runs took turns
 on 8 cores of a 32-core Xeon 2.6 GHz VM that was busy, at a load average of 16 to 60:

@@ -21,6 +21,6 @@ A real pod of five servers with syncs of 500 ms, and proposals of both kinds for
 
 The two changes were not measured apart. A change of sets or a failover still takes a record, during which such a table says that it has stalled. So it does for good once a sync takes over 1.1 s: its group is then truly 2.4 s behind.
 
-**Test.** `LateSeal.IsOneRecordOldOnSlowDisksThoughEveryEpochHasProposalsOfEachKind`. The promise check holds with seed 930032.
+**Test.** `LateSeal.IsOneRecordOldOnSlowDisksThoughEveryEpochHasProposalsOfEachKind`, in which the epoch got 4 s old before. The promise check holds with seed 930032.
 
 **Cost.** A field at the end of a seal. Old seals decide what they did. A write that follows a commit of 64 ms or more waits up to 3% of that, and at most 100 ms.

@@ -24,6 +24,7 @@ class PrimariesTest : public testing::Test {
   void follow(Duration stale_after = 1h, TableOptions table_options = {}) {
     Options options = pod_.options();
     options.stale_after = stale_after;
+    if (never_moves_) options.silence = 1h;
     client_ = Client::open(options).value();
     table_ = Primaries::follow(*client_, std::move(table_options)).value();
     ASSERT_TRUE(table_->wait_for(1, 60s));
@@ -44,6 +45,7 @@ class PrimariesTest : public testing::Test {
   }
 
   FakePod pod_{2};
+  bool never_moves_ = false;
   std::atomic<uint64_t> told_since_ = 0;
   std::unique_ptr<Client> client_;
   std::unique_ptr<Primaries> table_;
@@ -157,6 +159,7 @@ TEST_F(PrimariesTest, JudgesAGroupOnADetourByTheTimeOfTheServerThatBringsIt) {
     state.time = 1ms;
     state.servers[0].lead = 2h;
   });
+  never_moves_ = true;
   follow();
   pod_.change([](State& state) {
     state.servers[0].cut_off_from = {1};
@@ -165,6 +168,7 @@ TEST_F(PrimariesTest, JudgesAGroupOnADetourByTheTimeOfTheServerThatBringsIt) {
   });
   ASSERT_TRUE(table_->wait_for(5, 60s));
   EXPECT_TRUE(comes_to(grpc::OK, 1));
+  EXPECT_EQ(code(0), grpc::UNAVAILABLE);
   change_every_server([](auto& server) { server.lead = 2h; });
   EXPECT_TRUE(comes_to(grpc::UNAVAILABLE, 1));
 }

@@ -92,7 +92,7 @@ TEST(LateSeal, IsOneRecordOldOnSlowDisksThoughEveryEpochHasProposalsOfEachKind) 
   Simulation simulation(plan);
   Harness& harness = simulation.harness;
   harness.scheduler.run_for(1s);
-  for (Memory& memory : simulation.pod.memories) memory.slow_disk(kRecord / 2);
+  for (Memory& memory : simulation.pod.memories) memory.slow_disk(kRecord);
 
   const uint32_t other = harness.layout.shard_at(GroupId(0), 1);
   int won = 0;
