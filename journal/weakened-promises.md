@@ -15,6 +15,8 @@ So the choice is only of the margin. It is a timeout, which is the longest stall
 since the full margin would turn that answer into `UNAVAILABLE` in every such call, and not only in a stall. Either way the caller must repeat the call, so nothing is lost but time.
 
 Seed 931004 of the promise check fits this: a call of 0.5 s, on a machine on which the recorder itself woke 0.33 s late.
+It came again with `--seed 950101 --servers 24 --nemesis clocks grow`, on a crowded machine: three calls of 37,694, all in one second in which the recorder lagged by 0.56 s, with a timeout of 0.3.
+That run was also a try at the unavailable proposals of [seed 840205](reviews/0.4.0-promise-check.md). Its 4 additions and 13 steps of clocks brought none.
 
 ## Any live server answers for any shard
 

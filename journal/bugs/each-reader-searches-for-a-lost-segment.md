@@ -9,6 +9,7 @@ requests for one epoch. So the leader asked all eight memories again for each ep
 
 **Fix.** A search that finds a segment lost answers all who wait for any of its epochs. To cache the loss would also do that, but would hide history that has returned.
 
-**What is left.** A segment that is only unavailable is still searched for once for each epoch, since the next search may fare better.
+A segment that is only unavailable was at first still searched for once for each epoch, since the next search might fare better. Staged with its only copy on a dead memory, that took 294 reads of the hole, against 3 for a lone reader.
+It now follows the same rule, at the price that one failed search makes all of those readers ask again.
 
 **Test.** `LostSegment.IsSearchedForOnceForAllWhoWaitForItsEpochs`: 348 reads of the hole before, against 14 for a lone reader.

@@ -22,5 +22,7 @@ And a leader that was cut off noticed only a timeout later that a follower had m
 The last mends no watch that goes through a cache, and costs 17 probes where this costs one.
 
 **What is left.** A leader that answers datagrams and loses only its connections is still found by the checks that begin after the next tick.
+Staged, its watch hears after 290 ms: `watch-behind-leaders-without-connections-is-late`. No fix was built. Only a leader's main loop can answer on a connection, and in a mass fault that is busy for longer than the 50 ms that are left.
+So a check that is quick enough would send every watch of a busy leader by mail as well, at the worst moment.
 
 **Tests.** `WatchBehindCutLeaders.HearsOfAFailoverInTime`, and `FanoutCaches.ThatLoseTheirMessagesAsAServerDiesDelayNoFailover`.

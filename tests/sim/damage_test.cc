@@ -61,14 +61,19 @@ TEST(DeadMemory, IsReplacedThoughItAloneHasSomeOldHistory) {
   EXPECT_TRUE(simulation.auditor.recoverability(kGroup).is_whole(simulation.pod.memories[3]));
 }
 
+// The parameter says whether a memory that is away still has it.
+using LostSegment = testing::TestWithParam<bool>;
+INSTANTIATE_TEST_SUITE_P(, LostSegment, testing::Bool());
+
 // The segment after it is whole, and the readers of that one must still get their values.
-TEST(LostSegment, IsSearchedForOnceForAllWhoWaitForItsEpochs) {
+TEST_P(LostSegment, IsSearchedForOnceForAllWhoWaitForItsEpochs) {
   Plan plan = small_plan(1, 3);
   plan.tuning.checkpoint_bytes = 2000;
   Simulation simulation(plan);
   Scheduler& scheduler = simulation.harness.scheduler;
   scheduler.run_for(5005ms);
-  rot(simulation, {0, 1, 2}, 100);
+  rot(simulation, {0, 1}, 100);
+  GetParam() ? simulation.pod.memories[2].die(Death::kKilled) : rot(simulation, {2}, 100);
   simulation.pod.processes.front().crash();
   scheduler.run_for(1s);
 

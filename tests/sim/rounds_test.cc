@@ -33,8 +33,10 @@ class Hubs : public testing::Test {
       if (Process& victim = pod.process(member(cell, place)); victim.running()) victim.crash();
     }
   }
-  void cut_the_leaders_of_hubs() {
-    Cut cut{.picked = std::vector<bool>(harness.layout.servers()), .memory = false};
+  void cut_the_leaders_of_hubs(bool spares_signals = false) {
+    Cut cut{.picked = std::vector<bool>(harness.layout.servers()),
+            .memory = false,
+            .spares_signals = spares_signals};
     for (uint32_t cell = 0; cell < harness.layout.cells(); cell += 3)
       cut.picked[member(cell, 0).value] = true;
     pod.wire.cut(cut);
@@ -71,6 +73,13 @@ using WatchBehindCutLeaders = Hubs;
 
 TEST_F(WatchBehindCutLeaders, HearsOfAFailoverInTime) {
   cut_the_leaders_of_hubs();
+  crash_in_every_cell(7);
+}
+
+using DISABLED_WatchBehindLeadersWithoutConnections = Hubs;
+
+TEST_F(DISABLED_WatchBehindLeadersWithoutConnections, HearsOfAFailoverInTime) {
+  cut_the_leaders_of_hubs(/*spares_signals=*/true);
   crash_in_every_cell(7);
 }
 

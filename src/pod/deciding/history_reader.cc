@@ -118,11 +118,11 @@ bool HistoryReader::recall() {
     if (found && effort_ >= end) return false;
     if (answer_at_hand(incoming)) return true;
     const Request& request = incoming.query.request;
-    // A lost segment is not cached, and each search for it asks every memory.
+    // A missing segment is not cached, and each search for it asks every memory.
     const Epoch asked = epoch_of(request);
-    const bool is_lost_too =
-        segment.state == Archive::State::kLost && segment.marks.contains(asked.value);
-    if (asked != epoch && !is_lost_too) return false;
+    const bool is_missing_too =
+        segment.state != Archive::State::kFound && segment.marks.contains(asked.value);
+    if (asked != epoch && !is_missing_too) return false;
     const ownership::Table* before = ledger_.find_early(asked);
     respond_(incoming, Unavailable{.for_ever = segment.state != Archive::State::kUnavailable,
                                    .early = before ? early_values(*before, request) : Values()});
