@@ -350,6 +350,7 @@ void Table::record(std::span<const ServerIncarnation> incarnations) {
   for (const auto& [server, incarnation] : incarnations) {
     if (server.value >= incarnations_.size()) incarnations_.resize(server.value + 1);
     incarnations_[server.value] = incarnation;
+    if (settled_ != Epoch()) started_late_.insert(server);
   }
 }
 

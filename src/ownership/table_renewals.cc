@@ -18,6 +18,11 @@ uint8_t Table::daemon_runs_of(int32_t primary) const {
   return std::cmp_less(primary, daemon_runs_->size()) ? (*daemon_runs_)[primary] : 0;
 }
 
+uint32_t Table::only_incarnation_of(ServerId server) const {
+  if (server.value >= incarnations_.size() || started_late_.contains(server)) return 0;
+  return incarnations_[server.value];
+}
+
 std::vector<uint32_t> Table::renewals_in(Epoch epoch) const {
   TENURE_CHECK(knows(epoch));
   const auto found = renewals_.find(epoch);

@@ -51,6 +51,7 @@ Bytes Table::snapshot() const {
   snapshot.rows = rows_;
   snapshot.overruled = overruled();
   snapshot.daemon_runs = daemon_runs_;
+  snapshot.started_late.assign(started_late_.begin(), started_late_.end());
   if (!planted(Bug::kForgetSets)) snapshot.chosen = chosen_;
   snapshot.unannounced = unannounced_;
   snapshot.registry = registry_.stored();
@@ -107,6 +108,7 @@ bool Table::restore(Snapshot snapshot) {
   daemon_runs_ = std::move(snapshot.daemon_runs);
   decide_early(snapshot.earlies);
   fail_over(snapshot.failovers);
+  started_late_ = {snapshot.started_late.begin(), snapshot.started_late.end()};
   for (const uint32_t index : snapshot.ended) ended_[index] = tenure_began(index);
   for (const uint32_t index : snapshot.overruled) overruled_[index] = tenure_began(index);
   for (uint32_t index = 0; index < chosen_.size(); ++index) look_for_outsider(index);

@@ -24,14 +24,14 @@ class Served : public testing::TestWithParam<uint32_t> {
     return plan;
   }
 
-  explicit Served(const Plan& given = plan()) : simulation_(given) {
+  explicit Served(const Plan& given = plan(), bool starts_own = true) : simulation_(given) {
     for (const ServerId id : pod_.servers()) {
       pod_.daemon(id).stop(Trouble::kDaemonsHang);
       auto& own = daemons_.emplace_back(pod_, simulation_.auditor, simulation_.clients, id);
-      runs_.push_back(&own.start_run());
+      runs_.push_back(starts_own || id != kOwn ? &own.start_run() : nullptr);
     }
     let_epochs_pass(10);
-    for (DaemonRun* run : runs_) seen_.push_back(run->events.size());
+    for (DaemonRun* run : runs_) seen_.push_back(run ? run->events.size() : 0);
   }
   void TearDown() override {
     let_epochs_pass(3);
@@ -406,6 +406,50 @@ TEST_P(Served, AFirstRunNeedsATakeoverOnlyWhereTheCandidatesHaveChanged) {
     let_epochs_pass(1);
   }
 }
+
+// No log hears of kOwn's first run, which may have taken writes all the same.
+class UnloggedRun : public Served {
+ protected:
+  UnloggedRun() : Served(plan(), /*starts_own=*/false) {}
+
+  void expect_second_run_to_need_takeovers(const std::function<void()>& between_runs) {
+    harness_.scheduler.run_for(harness_.plan.tuning.cold_start * 2);
+    for (const ServerId id : pod_.servers()) pod_.memory(id).die(Death::kKilled);
+    DaemonRun& first = own().start_run();
+    harness_.scheduler.run_for(1s);
+    first.has_stopped = true;
+    between_runs();
+    DaemonRun& second = own().start_run();
+    second.takes_over = false;
+    harness_.scheduler.run_for(1s);
+    for (const ServerId id : pod_.servers()) pod_.memory(id).start(Back::kIntact);
+    let_epochs_pass(30);
+
+    uint32_t shard = 0;
+    while (harness_.layout.candidates().of(shard).back() != kOwn) ++shard;
+    move(shard, kOwn);
+    const ServerId other = harness_.layout.candidates().of(shard).front();
+    const int64_t copies = copies_on(other, second);
+    ASSERT_GT(copies, 0);
+    own().send(second, {.out_of_sync = {other}});
+    let_epochs_pass(2);
+    EXPECT_EQ(copies_on(other, second), copies);
+  }
+};
+
+TEST_P(UnloggedRun, IsRememberedByItsProcess) {
+  expect_second_run_to_need_takeovers([] {});
+}
+
+TEST_P(UnloggedRun, IsAllowedForByAProcessThatHasLostItsList) {
+  expect_second_run_to_need_takeovers([&] {
+    ASSERT_FALSE(pod_.process(kOwn).keeps_runs());
+    pod_.process(kOwn).crash();
+    pod_.process(kOwn).start();
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(OneCell, UnloggedRun, testing::Values(8));
 
 TEST_P(Served, AnOldDaemonThatTakesNothingOverIsEndedAndNotLeftWaiting) {
   DaemonRun& second = own().start_run();

@@ -45,6 +45,7 @@ class Watches {
   Instant deliver();
   // Each watch has a backlog of its own, but thousands of those together would fill the machine.
   bool are_sinks_behind() const;
+  const DaemonRuns& runs() const { return runs_; }
 
  private:
   // Each of its groups is far, idle or wanted by the reader.

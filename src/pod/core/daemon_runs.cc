@@ -53,6 +53,10 @@ DaemonRuns::Age DaemonRuns::age_on_list(DaemonRun run) const {
   return age_in_call({Call::kKeepAlive, run.life}) == Age::kOld ? Age::kOld : age_in_call(run);
 }
 
+bool DaemonRuns::has_only_one() const {
+  return std::ranges::adjacent_find(runs_, std::not_equal_to(), &DaemonRun::life) == runs_.end();
+}
+
 DaemonRuns::Age DaemonRuns::age_in_call(DaemonRun run) const {
   Age age = Age::kCurrent;
   for (auto listed = runs_.rbegin(); listed != runs_.rend(); ++listed) {

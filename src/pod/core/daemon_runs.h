@@ -30,6 +30,7 @@ class DaemonRuns {
   // It meets nobody, so kNew says that the run has not made that call here. A newer run's KeepAlive
   // replaces the last run's watch too, since it brings the server new tokens.
   Age age_on_list(DaemonRun run) const;
+  bool has_only_one() const;
 
  private:
   Age age_of(DaemonRun run) const;

@@ -29,7 +29,10 @@ struct TenureNews {
   std::vector<Gain> gained;    // The server holds each of these in this epoch.
   std::vector<uint32_t> lost;  // Each has another primary in it, or none.
   std::vector<Set> sets;       // Somebody has changed these, perhaps an operator.
-  TENURE_FIELDS(epoch, gained, lost, sets)
+  // The log misses runs that end between two seals, so `is_own_copy_whole` counts only if the
+  // server's process has met no other run either. This incarnation of it would have. 0: none.
+  uint32_t witness = 0;
+  TENURE_FIELDS(witness, epoch, gained, lost, sets)
 };
 
 }  // namespace tenure::pod

@@ -1,5 +1,7 @@
 #include "pod/serving/served_run.h"
 
+#include "base/planted.h"
+
 #include <algorithm>
 
 namespace tenure::pod {
@@ -42,9 +44,14 @@ ServedRun::Group& ServedRun::stir(GroupId group) {
 void ServedRun::take(GroupId group, ByteView share, Epoch unsettled) {
   unsettled_ = std::max(unsettled_, unsettled);
   if (auto page = decode<std::vector<TenureNews>>(share)) {
-    for (const TenureNews& news : *page) {
-      for (const TenureNews::Gain& gain : news.gained)
+    for (TenureNews& news : *page) {
+      const bool is_first_run =
+          (news.witness == context_.incarnation && services_.watches.runs().has_only_one()) ||
+          planted(Bug::kServeDropsUnseen);
+      for (TenureNews::Gain& gain : news.gained) {
         services_.of_sets.splitter.note_shard(gain.shard);
+        gain.is_own_copy_whole &= is_first_run;
+      }
     }
     stir(group).tenures.take(*std::move(page), unsettled);
   }
