@@ -30,8 +30,9 @@ struct Shape {
   PodId ancestor;  // If it was restored: the first pod of its lineage, whose candidates it keeps.
   WallTime genesis;
   Duration epoch = 200ms;
-  uint32_t format = kNewestFormat;  // That of the release which formatted the pod.
-  uint32_t draw_rule = 1;           // See ownership::Candidates.
+  uint32_t format = kNewestFormat;            // That of the release which formatted the pod.
+  uint32_t draw_rule = 1;                     // See ownership::Candidates.
+  uint32_t ancestors_format = kNewestFormat;  // That of the first pod of its lineage. 0: unknown.
 };
 
 // How a pod paces itself. Only `rollbacks` and the two versions of the map bear on safety.

@@ -596,3 +596,15 @@ def test_a_restore_that_another_has_overtaken_does_not_start(pod, restore, file,
         finally:
             child.send_signal(signal.SIGCONT)
     assert "another restore has been started" in slow.cli("begin", check=False).stderr
+
+
+def test_a_loser_is_told_the_same_after_a_restore(make_pod, restore, file):
+    pod = make_pod(**SLOW_TO_SUSPECT)
+    pod.settles([0])
+    epoch = min(pod.read().epochs)
+    assert outcomes_of(pod.propose(epoch, {0: (4, 7)})) == {pb.OUTCOME_DECIDED}
+    pod.cli("shards", "0=0,1")
+    pod.cli("backup", file)
+    again = restore(pod)
+    again.decided(epoch, [0])
+    assert outcomes_of(again.propose(epoch, {0: (4, 7)})) == {pb.OUTCOME_DECIDED}

@@ -102,10 +102,9 @@ bool Referee::is_outsider(const ProposeRequest& request, Assignment proposal) co
   return proposal.value.primary != ownership::kNoPrimary && !table_.allows(proposal);
 }
 
-// A restored pod has the newest format, whatever release began its logs.
 bool may_lack_refusals(const Layout& layout, const ownership::Table& table) {
   using enum ownership::Table::Start;
-  const bool may_be_old = layout.shape().format < 4 || layout.shape().ancestor != PodId();
+  const bool may_be_old = layout.shape().ancestors_format < 4;
   return table.start() == kCheckpointBeforeFormat4 || (table.start() == kNothing && may_be_old);
 }
 

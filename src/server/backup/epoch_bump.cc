@@ -34,6 +34,7 @@ Result<EpochBump> plan_epoch_bump(const server::PodFile& original, WallTime take
         "--after-epoch and this machine's clock",
         kMostAge / kYear);
   }
+  if (!original.lineage) lineage.format = original.format;
   ++lineage.restores;
   const Duration since_genesis =
       std::max(age, epoch * static_cast<int64_t>(highest.value)) + kYear + kClockError;

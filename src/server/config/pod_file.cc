@@ -42,9 +42,10 @@ std::string fingerprint(const PodFile& pod) {
       std::tie(racks, options.shards, options.replicas, options.candidates, options.candidate_seed,
                groups_per_server, pod.genesis, epoch, options.durability));
   if (pod.lineage) {
-    const auto& [first, genesis, servers, restores] = *pod.lineage;
+    const auto& [first, genesis, servers, restores, format] = *pod.lineage;
     std::apply([&](const auto&... field) { (put(bytes, field), ...); },
                std::tie(first, genesis, servers, restores));
+    if (format != 0) put(bytes, format);
   }
   if (pod.format > 1) put(bytes, pod.format);
   // The files of older pods do not mention sets, and those pods keep them.
@@ -165,6 +166,7 @@ void read_lineage(Section& root, PodFile& pod) {
   read_birth(section, lineage.pod, lineage.genesis);
   section.get("servers", lineage.servers, 0, kMaxServers);
   section.get("restores", lineage.restores, 1, INT32_MAX);
+  section.get("format", lineage.format, 1, INT32_MAX);
   section.reject_the_rest();
 }
 
@@ -265,6 +267,7 @@ std::string PodFile::to_toml() const {
     text += fmt::format("\n[lineage]\n{}servers = {}\nrestores = {}\n",
                         birth_to_toml(lineage->pod, lineage->genesis), lineage->servers,
                         lineage->restores);
+    if (lineage->format != 0) text += fmt::format("format = {}\n", lineage->format);
   }
   text += "\n[formatted]\n" + birth_to_toml(id, genesis);
   if (format > 1) text += fmt::format("format = {}\n", format);
@@ -301,7 +304,8 @@ pod::Shape PodFile::shape() const {
           .genesis = genesis,
           .epoch = std::chrono::milliseconds(options.epoch_ms),
           .format = format,
-          .draw_rule = draw_rule};
+          .draw_rule = draw_rule,
+          .ancestors_format = lineage ? lineage->format : format};
 }
 
 Result<> check_same(const PodFile& wanted, const PodFile& actual) {

@@ -21,6 +21,7 @@ struct Lineage {
   WallTime genesis;
   uint32_t servers = 0;  // Those after them were added later.
   uint32_t restores = 0;
+  uint32_t format = 0;  // The first pod's. 0: the release that first restored it did not say.
 };
 
 struct PodFile {
