@@ -349,8 +349,12 @@ void Table::fail_over(const Failovers& failovers) {
 void Table::record(std::span<const ServerIncarnation> incarnations) {
   for (const auto& [server, incarnation] : incarnations) {
     if (server.value >= incarnations_.size()) incarnations_.resize(server.value + 1);
-    incarnations_[server.value] = incarnation;
-    if (settled_ != Epoch()) started_late_.insert(server);
+    // A daemon's run adds 1 to it, and a new process draws another.
+    const bool is_same_process =
+        incarnation - std::exchange(incarnations_[server.value], incarnation) <= 1;
+    has_first_process_.resize(incarnations_.size());
+    has_first_process_[server.value] =
+        settled_ == Epoch() || (has_first_process_[server.value] && is_same_process);
   }
 }
 

@@ -140,8 +140,8 @@ class Table {
   // How many runs the server's storage daemon has begun, up to 2. It is 2 where a checkpoint of an
   // earlier format leaves that unknown, and 0 for kNoPrimary.
   uint8_t daemon_runs_of(int32_t primary) const;
-  // That of the server's process, if it has had no other since the first seal. Otherwise 0.
-  uint32_t only_incarnation_of(ServerId server) const;
+  // The one on record, if the server's process has run since the first seal. Otherwise 0.
+  uint32_t incarnation_of_first_process(ServerId server) const;
   // Whether the view, as the next record, would move any shard. It looks no further than the first.
   bool would_fail_over(const View& view) const;
   // False only if the seal, as the next record, would do the same without its view.
@@ -306,7 +306,7 @@ class Table {
   Hops hops_;
   std::vector<uint32_t> incarnations_;                              // By server. 0: none.
   std::optional<std::vector<uint8_t>> daemon_runs_{std::in_place};  // By server.
-  absl::btree_set<ServerId> started_late_;
+  std::vector<uint8_t> has_first_process_;                          // By server.
   // By index, when each tenure began that a restart has ended, and whose shard has had to wait.
   absl::btree_map<uint32_t, Epoch> ended_;
   absl::btree_map<uint32_t, Epoch> overruled_;  // The same for tenures that are overruled.

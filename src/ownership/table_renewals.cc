@@ -18,8 +18,8 @@ uint8_t Table::daemon_runs_of(int32_t primary) const {
   return std::cmp_less(primary, daemon_runs_->size()) ? (*daemon_runs_)[primary] : 0;
 }
 
-uint32_t Table::only_incarnation_of(ServerId server) const {
-  if (server.value >= incarnations_.size() || started_late_.contains(server)) return 0;
+uint32_t Table::incarnation_of_first_process(ServerId server) const {
+  if (server.value >= incarnations_.size() || !has_first_process_[server.value]) return 0;
   return incarnations_[server.value];
 }
 

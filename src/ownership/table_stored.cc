@@ -51,7 +51,7 @@ Bytes Table::snapshot() const {
   snapshot.rows = rows_;
   snapshot.overruled = overruled();
   snapshot.daemon_runs = daemon_runs_;
-  snapshot.started_late.assign(started_late_.begin(), started_late_.end());
+  snapshot.has_first_process = has_first_process_;
   if (!planted(Bug::kForgetSets)) snapshot.chosen = chosen_;
   snapshot.unannounced = unannounced_;
   snapshot.registry = registry_.stored();
@@ -108,7 +108,8 @@ bool Table::restore(Snapshot snapshot) {
   daemon_runs_ = std::move(snapshot.daemon_runs);
   decide_early(snapshot.earlies);
   fail_over(snapshot.failovers);
-  started_late_ = {snapshot.started_late.begin(), snapshot.started_late.end()};
+  has_first_process_ = std::move(snapshot.has_first_process);
+  has_first_process_.resize(incarnations_.size());
   for (const uint32_t index : snapshot.ended) ended_[index] = tenure_began(index);
   for (const uint32_t index : snapshot.overruled) overruled_[index] = tenure_began(index);
   for (uint32_t index = 0; index < chosen_.size(); ++index) look_for_outsider(index);

@@ -17,7 +17,8 @@ bool renews(const Failover&, uint32_t) { return !planted(Bug::kServeHidesRenewal
 
 TenureNews tenures_listed(int32_t server, const auto& listing, Epoch whole, const Layout& layout,
                           const ownership::Table& table) {
-  TenureNews news{.epoch = listing.epoch, .witness = table.only_incarnation_of(ServerId(server))};
+  TenureNews news{.epoch = listing.epoch,
+                  .witness = table.incarnation_of_first_process(ServerId(server))};
   GetSetsRequest gained;
   for (size_t entry = 0; entry < listing.shards.size(); ++entry) {
     const uint32_t index = layout.index_of_shard(listing.shards[entry]);

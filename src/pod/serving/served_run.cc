@@ -45,9 +45,10 @@ void ServedRun::take(GroupId group, ByteView share, Epoch unsettled) {
   unsettled_ = std::max(unsettled_, unsettled);
   if (auto page = decode<std::vector<TenureNews>>(share)) {
     for (TenureNews& news : *page) {
-      const bool is_first_run =
-          (news.witness == context_.incarnation && services_.watches.runs().has_only_one()) ||
-          planted(Bug::kServeDropsUnseen);
+      // The log's incarnation is the process's, and 1 more for each run that it knows of.
+      const bool is_first_run = (news.witness != 0 && news.witness - context_.incarnation <= 1 &&
+                                 services_.watches.runs().has_only_one()) ||
+                                planted(Bug::kServeDropsUnseen);
       for (TenureNews::Gain& gain : news.gained) {
         services_.of_sets.splitter.note_shard(gain.shard);
         gain.is_own_copy_whole &= is_first_run;
