@@ -26,5 +26,7 @@ It now also holds back once others have heard the process half a second after it
 
 **Cost.** If such a process then dies, that judge finds it after up to 21 timeouts. Each judge's first two verdicts after the cut may still be wrong, and move shards.
 
+[A simpler rule](shard-keeps-a-dead-primary-after-wrong-clocks.md) and [indirect probes](cut-between-two-cells-takes-healthy-servers-shards-in-a-third.md) have since replaced both rules.
+
 **Tests.** `PartialCut.*`, `LaterPartialCut.*`.
 They run only in the simulator: a cut of the lab's real pods parts the servers into two sides, and cannot leave a way round.

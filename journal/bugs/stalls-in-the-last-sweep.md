@@ -1,6 +1,6 @@
 # Stalls in the last sweep of 0.4.0
 
-**Open.** Of the stalls, only the first six were replayed. The seed 960450135 of `shards` failed a check of agreement.
+Of the stalls, only the first six were replayed. The seed 960450135 of `shards` failed a check of agreement.
 It passes since da1bf99f, which changed only the simulator's checkers and came after the sweep's build.
 
 ```
@@ -19,7 +19,5 @@ zones, seed 960503158 failed: stall: through p5, epoch 1 of group 2 reads as una
 races, seed 960608866 failed: stall: group 0 asks for no recovery: a process is about to take it over
 ```
 
-**Reads of history.** The four that were replayed pass at 4e677a79. The likely cause is 290e5add, by which a rescuer holds a read for up to 0.3 of the caller's patience,
-and one of history again each time that it finds no slack. With epochs of a few milliseconds it never finds any. That is inferred from the code, and not shown.
-
-**The others** were not traced. The seed 960167377 of `clocks` fails at 4e677a79 too, and 960153145 of `zones` does not.
+Four seeds were traced, to three causes: [reads of history](rescuer-holds-a-read-of-history-too-long.md), [the dead primary](shard-keeps-a-dead-primary-after-wrong-clocks.md)
+and [the move](group-does-not-finish-its-move.md). The seeds 960412651 and 960608866 complain of something else, and were not traced.

@@ -1,11 +1,17 @@
-# The verdict on a cell of one server comes late
+# The verdict on a cell of one server came late
 
-**Open.** It is a delay, and no wrong answer. No test stages it yet.
+**Showed.** `races` seed 941311221 at 4e677a79 and 54c72496: "shard 0 in epoch 195 has no live primary, but 8". The verdict came after 23 timeouts.
 
-**Showed.** `--kind races`, seed 941311221 at 4e677a79 and at d737b2ed: "shard 0 in epoch 195 has no live primary, but 8".
+**Found by** a sweep of the simulator.
 
-**What happens.** Server 8 of nine is alone in its cell. It dies whole, along with every process but 6, just after a cut of memory links. Process 6 finds its seven cell-mates silent within 39 ms.
-It goes to the other cell again and again, and leaves without a finding. If the run is made to go on, it calls server 8 unreachable 937 ms after the death, at a timeout of 40 ms.
-Here the shard had no live candidate, so only its value was late.
+**Cause.** The size of the cell did not matter. The last sign of server 8 was dated 14 ms after the first probe that it had ignored. `Rescue::may_judge` took that for life behind a cut, and waited for news that may take 21 timeouts.
 
-**Cause.** Not proven. `Rescue::may_judge` holds a mere visitor's findings back for `Pace::hearsay`, which would fit. Why the last process did not rank first for that cell is not known.
+**Fix.** A sign shows a cut only if it is a whole timeout later than both that probe and the last pulse that the rescuer read itself.
+
+**Tried.** The first guess was that the last process was a mere visitor. It ranked first.
+
+**Test.** `CellThatGoesDark.*`.
+
+**Cost.** None.
+
+**Left.** A cell that has really lived behind a cut from its judge, and then goes dark, is found by that judge after 21 timeouts, or sooner by the next rank.

@@ -96,23 +96,28 @@ enum class Bug {
   kFollowAcrossFork,  // A follower of records goes on across a recovery with the rows that it has.
   kAnswerAllAtOnce,   // A leader answers all that it can in one step.
   kResumeOnMajority,  // Heirs count as if no disk could have been rolled back,
-  kTakeOverOnMajority,     // or do so only in a takeover,
-  kDecideOnMajority,       // in deciding,
-  kConfirmOnMajority,      // or in confirming.
-  kCountUnreadHeirs,       // A leader counts heirs that its takeover did not read.
-  kNoWaitForAbsent,        // Heirs are trusted as `rollbacks` says without waiting for the absent.
-  kVouchIsInherited,       // A vouch holds for every later incarnation of the memory.
-  kForkOnQuorum,           // A restart of the log is decided or adopted without all its members.
-  kForkOnMembersOnly,      // It is kept from the memories that answered and were not chosen.
-  kVoteAcrossBranches,     // A memory that holds a fork still votes for the branch before it.
-  kForkKeepsLoser,         // A recovery keeps the newest record, though it may have lost.
-  kWaitForAllHeirs,        // Heirs count only all together, however long one stays away.
-  kAnyMapIsNewest,         // Without a quorum of its log, a pod map counts as the newest unasked.
-  kMapKeepsItsDead,        // The pod map's log never replaces a memory that is gone.
-  kSkipEmptyCells,         // A process looks for no groups in a cell that it knows to have none.
-  kIgnoreKeptMap,          // A process starts from its first files, whatever map it has kept.
-  kReadNewestRecord,       // Over full disks, the newest record that is found counts as decided.
-  kIgnoreWatermark,        // A takeover adopts less than its process knows to be decided.
+  kTakeOverOnMajority,   // or do so only in a takeover,
+  kDecideOnMajority,     // in deciding,
+  kConfirmOnMajority,    // or in confirming.
+  kCountUnreadHeirs,     // A leader counts heirs that its takeover did not read.
+  kNoWaitForAbsent,      // Heirs are trusted as `rollbacks` says without waiting for the absent.
+  kVouchIsInherited,     // A vouch holds for every later incarnation of the memory.
+  kForkOnQuorum,         // A restart of the log is decided or adopted without all its members.
+  kForkOnMembersOnly,    // It is kept from the memories that answered and were not chosen.
+  kVoteAcrossBranches,   // A memory that holds a fork still votes for the branch before it.
+  kForkKeepsLoser,       // A recovery keeps the newest record, though it may have lost.
+  kWaitForAllHeirs,      // Heirs count only all together, however long one stays away.
+  kAnyMapIsNewest,       // Without a quorum of its log, a pod map counts as the newest unasked.
+  kMapKeepsItsDead,      // The pod map's log never replaces a memory that is gone.
+  kSkipEmptyCells,       // A process looks for no groups in a cell that it knows to have none.
+  kAnyRescuerKeepsCell,  // The first rank stays away while the routes name a rescuer that answers.
+  kAnyClaimIsProgress,   // The ranks count from a group's last claim, and not its last decision.
+  kOnlookerKeepsPlace,   // An outsider that leads nothing never yields the spare place.
+  kSlowJudgeIsBlind,     // A judge whose own memories are slow gives no verdict on a dark cell.
+  kVerdictOutlastsCut,   // What a judge found behind a cut still counts when that has healed.
+  kIgnoreKeptMap,        // A process starts from its first files, whatever map it has kept.
+  kReadNewestRecord,     // Over full disks, the newest record that is found counts as decided.
+  kIgnoreWatermark,      // A takeover adopts less than its process knows to be decided.
   kIgnorePeersWatermarks,  // A process believes only what it has seen decided itself.
   kConfirmPastRecord,  // A leader confirms while a change that it posted before is still uncounted.
   kNoInquiry,          // Heirs resume with no question to the other processes or the logs.

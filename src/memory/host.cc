@@ -52,7 +52,8 @@ HostInfo Host::info() const {
           .program_version = program_version_,
           .inventory = store_.inventory(),
           .short_of_room = store_.short_of_room(),
-          .disk_hangs = sync_watch_.hangs()};
+          .disk_hangs = sync_watch_.hangs(),
+          .turned_away = places_.turned_away()};
 }
 
 void Host::receive(Sender from, Request request, Instant now) {
@@ -92,7 +93,10 @@ void Host::route(Job job, Instant now) {
 // a crowd of rescuers cannot make the line longer than the places.
 std::optional<Place> Host::admit(const Job& job, Instant now) {
   const std::optional<Place> place = places_.choose(job.from.server, now);
-  if (!place) return std::nullopt;
+  if (!place) {
+    places_.turn_away(job.from.server, now);
+    return std::nullopt;
+  }
   if (places_.taken(*place)) evict(*place);
   const Instant opens_at = wait_in_line(attach_cost_, now);
   places_.take(*place, job.from.server, opens_at);

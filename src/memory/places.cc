@@ -64,6 +64,11 @@ void Places::vacate(Place place) {
 
 void Places::hear(Place place, Instant at) {
   accessors_[place]->heard = std::max(accessors_[place]->heard, at);
+  if (turned_away_ && at > turned_away_->heard + timeout_) turned_away_.reset();
+}
+
+std::optional<ServerId> Places::turned_away() const {
+  return turned_away_ ? std::optional(turned_away_->server) : std::nullopt;
 }
 
 bool Places::is_outsider(ServerId server) const {

@@ -30,6 +30,9 @@ class Places {
   void hear(Place place, Instant at);
   // A leader is silent between its records, and would lose its grants with its place.
   void note_grant(Place place, Instant at) { accessors_[place]->granted = at; }
+  void turn_away(ServerId newcomer, Instant now) { turned_away_ = Accessor{newcomer, now}; }
+  // The last such, unless an accessor has been heard over a timeout later.
+  std::optional<ServerId> turned_away() const;
 
  private:
   struct Accessor {
@@ -43,6 +46,7 @@ class Places {
   std::vector<ServerId> residents_;
   Duration timeout_;
   std::array<std::optional<Accessor>, kPlaces> accessors_;
+  std::optional<Accessor> turned_away_;
 };
 
 }  // namespace tenure::memory

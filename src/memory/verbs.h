@@ -246,9 +246,11 @@ struct HostInfo {
   bool short_of_room = false;
   // Replies have been waiting for a sync for seconds, and for far longer than they lately did.
   bool disk_hangs = false;
+  // A process that it has just had to refuse a place.
+  std::optional<ServerId> turned_away;
   TENURE_FIELDS(incarnation, forebears, origin, disk_failing, remote_accessors, time, disk,
                 oldest_unanswered, exited_process, program_version, unsynced, log_bytes, inventory,
-                short_of_room, disk_hangs)
+                short_of_room, disk_hangs, turned_away)
 };
 
 // Zeros may follow the encoding.

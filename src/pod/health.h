@@ -14,7 +14,8 @@ namespace tenure::pod {
 enum class Fitness : uint8_t {
   kPrompt,
   kSlow,   // It could lead, but a prompt one should.
-  kUnfit,  // It reaches no majority within the timeout, or its loop is stuck.
+  kUnfit,  // It reaches no majority within the timeout.
+  kStuck,  // Its loop does not step, whatever it reaches.
 };
 
 // What a process says of its server's storage daemon, in a pod with `keepalive`.

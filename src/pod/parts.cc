@@ -259,7 +259,7 @@ Instant Node::Parts::advance(CellState& cell_state) {
 Instant Node::Parts::spread_news() {
   std::vector<Rounds::Post> posts;
   const auto add = [&](CellState& cell_state, bool is_in_charge) {
-    if (!cell_state.monitor().as_of()) return;
+    if (!cell_state.monitor().has_view()) return;
     posts.push_back(
         {.cell = cell_state.cell(),
          .has_sight = !cell_state.is_blind() && cell_state.board().fitness() == Fitness::kPrompt,

@@ -93,6 +93,21 @@ TEST_F(MembershipTest, OneWhoHeardTheVictimAfterItsJudgeDidWaitsForNoLaterVouch)
   EXPECT_EQ(life_of(q), Life::kAlive);
 }
 
+TEST_F(MembershipTest, AJudgeThatKeepsBeingCutOffIsBelievedOnceEveryOtherSignIsOld) {
+  Report verdict = found(alive(p), Health::kSilent);
+  verdict.judge = q;
+  pass(pace.beat);
+  membership.take(alive(p));
+  for (Duration silence{}; silence < pace.oldest_row() * 2;) {
+    membership.take(found(alive(q), Health::kSilent));
+    pass(pace.timeout * 2);
+    silence += pace.timeout * 2;
+    membership.take(alive(q));
+    membership.take_finding(verdict);
+    EXPECT_EQ(life_of(p) == Life::kDead, silence > pace.oldest_row());
+  }
+}
+
 TEST_F(MembershipTest, AVerdictIsUndoneByTheNextBeatButAnExitOnlyByANewRun) {
   membership.take(found(alive(p), Health::kSilent));
   membership.take(found(alive(q), Health::kExited));

@@ -30,10 +30,11 @@ class TurnTest : public testing::Test {
   Duration see(std::initializer_list<uint32_t> present, uint32_t holder, bool is_stalled = false) {
     std::vector<Contender> ranked;
     for (const uint32_t id : present) {
-      Contender& any = ranked.emplace_back(Contender{.process = ServerId(id), .run = 1});
+      Contender& any = ranked.emplace_back(Contender{.process = ServerId(id), .run = run});
       any.is_outsider = id >= 8;
+      any.is_unproven = is_unproven && id == holder;
       any.is_stalled = is_stalled && id == holder;
-      if (id == holder) any.claim = consensus::make_ballot(round, any.process);
+      if (id == holder) any.claim = consensus::make_ballot(run, any.process);
     }
     turn.see(ranked, sync_time, /*has_waited=*/false, now);
     return turn.comes_at() == kNever ? Duration::max() : turn.comes_at() - now;
@@ -47,7 +48,8 @@ class TurnTest : public testing::Test {
   Instant now{1h};
   Turn turn{pace, ServerId(2), now};
   Duration sync_time{};
-  uint64_t round = 1;
+  uint32_t run = 1;
+  bool is_unproven = false;
 };
 
 TEST_F(TurnTest, NeverComesWhileAHigherRankKeepsTheGroupInOrder) {
@@ -64,16 +66,20 @@ TEST_F(TurnTest, WaitsOnlyForTheRanksOfThoseWhoArePresent) {
   EXPECT_LE(see({2}, kNobody), 0ns);
 }
 
-TEST_F(TurnTest, ClaimsThatDoNotLastOnlyInterruptTheWait) {
-  for (int run = 0; run < 4; ++run, ++round) {
-    see({0, 2}, 0);
-    now += pace.timeout;
-    EXPECT_EQ(see({0, 2}, kNobody), pace.rank_step - pace.rank_step / 4 * run);
-    now += pace.rank_step / 4;
+TEST_F(TurnTest, HoldersThatDecideNothingMoveTheRanksUpHoweverLongTheyLast) {
+  for (const Duration life : {pace.beat, pace.timeout, pace.timeout * 100}) {
+    is_unproven = true;
+    for (const int rank : {2, 1, 0, 2, 1}) {
+      ++run;
+      see({0, 1, 2}, 0);
+      now += life;
+      EXPECT_EQ(see({0, 1, 2}, 0), Duration::max());
+      EXPECT_EQ(see({0, 1, 2}, kNobody), pace.rank_step * rank);
+    }
+    is_unproven = false;
+    see({0, 1, 2}, 0);
+    EXPECT_EQ(see({0, 1, 2}, kNobody), pace.rank_step * 2);
   }
-  see({0, 2}, 0);
-  now += pace.timeout * 8;
-  EXPECT_EQ(see({0, 2}, kNobody), pace.rank_step);
 }
 
 TEST_F(TurnTest, TheWaitBeginsAnewIfTheHolderWasOnlyLateOrWasThisProcess) {

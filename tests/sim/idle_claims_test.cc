@@ -41,5 +41,18 @@ TEST_P(FailingRescuer, LosesItsGroupsWhenStuck) {
   EXPECT_TRUE(leads_all(kHealthy));
 }
 
+class LateMemories : public CellsOfEight {
+ protected:
+  LateMemories() : CellsOfEight(2) {}
+};
+
+TEST_F(LateMemories, GiveTheNextRankTimeToRescueTheirCell) {
+  const Duration timeout = harness.plan.tuning.timeout;
+  for (const ServerId id : pod.servers()) pod.wire.slow(id, timeout * 11 / 20);
+  crash(cell(0));
+  pod.wire.cut(around({cell(1).front()}, {.messages = false}));
+  expect_rescue_of_first_cell();
+}
+
 }  // namespace
 }  // namespace tenure::sim

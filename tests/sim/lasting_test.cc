@@ -16,6 +16,11 @@ TEST(FaultsThatPileUp, LeaveThePodAtRest) {
   expect_no_failure(options, sweep(options));
 }
 
+TEST(FaultsThatPileUp, AndMisleadLeaveThePodAtRest) {
+  const SweepOptions options{.first_seed = 1, .last_seed = 40, .kind = Kind::kStandoffs};
+  expect_no_failure(options, sweep(options));
+}
+
 TEST(WildClocks, KeepThePromisesInAThousandStorms) {
   const SweepOptions options{.first_seed = 1, .last_seed = 1000, .kind = Kind::kClocks};
   const Summary summary = sweep(options);

@@ -21,7 +21,7 @@ class OneAtATime : public LastCopies {
     const ServerId newcomer(harness().layout.servers());
     const auto added = ask(0, newcomers(1));
     while (pod().processes.size() <= newcomer.value || !pod().process(newcomer).running())
-      run_for(100us);
+      run_for(1us);
     pod().process(newcomer).crash();
     run_for(2s);
     EXPECT_EQ(map().standing_of(newcomer), pod::Standing::kJoining);

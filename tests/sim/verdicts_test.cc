@@ -100,17 +100,93 @@ TEST_P(BlockedDatagrams, KeepNoVerdictFromAnyCellIfAllLeadersDie) {
 }
 
 // A board has too few places for the leaders of all other cells, and nothing else tells them.
-class DISABLED_NoMessageBetweenCells : public Judgements {
+class NoMessageBetweenCells : public Judgements, public testing::WithParamInterface<uint32_t> {
  protected:
-  DISABLED_NoMessageBetweenCells() : Judgements(4) {}
+  NoMessageBetweenCells() : Judgements(GetParam()) {}
 };
+INSTANTIATE_TEST_SUITE_P(OfCells, NoMessageBetweenCells, testing::Values(4, 7, 12));
 
-TEST_F(DISABLED_NoMessageBetweenCells, KeepsNoVerdictFromAnyCell) {
-  for (uint32_t id = 0; id < 4; ++id) pod.wire.cut(around(cell(id), {.memory = false}));
-  run_for(1s);
+TEST_P(NoMessageBetweenCells, KeepsNoVerdictFromAnyCell) {
+  for (uint32_t id = 0; id < GetParam(); ++id) pod.wire.cut(around(cell(id), {.memory = false}));
+  EXPECT_THAT(losers_within(1s), testing::IsEmpty());
   crash({cell(0).back()});
-  run_for(10s);
-  for (uint32_t id = 0; id < 4; ++id) EXPECT_FALSE(has_dead_primary(id)) << "cell " << id;
+  EXPECT_THAT(losers_within(10s), testing::ElementsAre(cell(0).back().value));
+  for (uint32_t id = 0; id < GetParam(); ++id) EXPECT_FALSE(has_dead_primary(id)) << "cell " << id;
+}
+
+TEST_F(Judgements, ComeThoughEveryMemoryAnswersLaterThanTheTimeout) {
+  for (const ServerId id : pod.servers()) pod.wire.slow(id, harness.plan.tuning.timeout * 5 / 4);
+  EXPECT_THAT(losers_within(5s), testing::IsEmpty());
+  crash({cell(0).back()});
+  EXPECT_THAT(losers_within(5s), testing::ElementsAre(cell(0).back().value));
+  for (uint32_t id = 0; id < 3; ++id) EXPECT_FALSE(has_dead_primary(id)) << "cell " << id;
+}
+
+// Its only judge goes on hearing it after the first probe that it has ignored.
+class CellThatGoesDark : public Judgements, public testing::WithParamInterface<int> {
+ protected:
+  CellThatGoesDark() : Judgements(2) {}
+};
+INSTANTIATE_TEST_SUITE_P(MsAfterItsProbesAreLost, CellThatGoesDark, testing::Values(40, 60, 300));
+
+TEST_P(CellThatGoesDark, LosesItsShardsWithinAFewTimeouts) {
+  pod.wire.cut(around(cell(1), {.memory = false, .one_way = true}));
+  run_for(1ms * GetParam());
+  for (const ServerId id : cell(0)) pod.memory(id).die(Death::kKilled);
+  crash(cell(0));
+  run_for(harness.plan.tuning.timeout * 4);
+  EXPECT_FALSE(has_dead_primary(1));
+}
+
+// Nothing passes between the first cell and the last, and the second reaches both.
+class CutBetweenTwoCells : public Judgements, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(AtMs, CutBetweenTwoCells, testing::Range(0, 170, 21));
+
+TEST_P(CutBetweenTwoCells, CostsNoHealthyServerAShardThoughALeaderStops) {
+  run_for(1ms * GetParam());
+  pod.wire.cut(around(cell(0), {.only_from = cell(2)}));
+  EXPECT_THAT(losers_within(2s + 1ms * GetParam()), testing::IsEmpty());
+  pod.process(cell(0).front()).pause();
+  EXPECT_THAT(losers_within(2s), testing::ElementsAre(cell(0).front().value));
+}
+
+TEST_F(Judgements, OfARescuerWaitForTheOnlyMemoryOnWhichAServerPulses) {
+  Servers mates = cell(1);
+  const ServerId lonely = mates.back();
+  mates.pop_back();
+  pod.wire.cut(around({lonely}, {.messages = false, .only_from = mates}));
+  pod.wire.slow(lonely, 3ms);
+  run_for(1s);
+  for (int visit = 0; visit < 10; ++visit) {
+    const auto cut = pod.wire.cut(around(cell(1), {.memory = false, .spares_connections = true}));
+    EXPECT_THAT(losers_within(200ms), testing::IsEmpty());
+    pod.wire.heal(cut);
+    run_for(517ms);
+  }
+}
+
+TEST_F(Judgements, GiveAStuckProcessNoShard) {
+  const ServerId stuck = cell(1).back();
+  const auto shards = [&] { return std::ranges::count(primaries(), int32_t(stuck.value)); };
+  const auto before = shards();
+  pod.process(stuck).hang();
+  run_for(200ms);
+  const Servers victims = cell(0);
+  crash({victims.begin() + 1, victims.end()});
+  EXPECT_EQ(losers_within(400ms).size(), victims.size() - 1);
+  EXPECT_EQ(shards(), before);
+}
+
+TEST_F(Judgements, SpareAServerThatOnlyOtherCellsHear) {
+  Servers mates = cell(1);
+  const ServerId cut_off = mates.back();
+  mates.pop_back();
+  pod.wire.cut(around({cut_off}, {.only_from = mates}));
+  EXPECT_THAT(losers_within(5s), testing::IsEmpty());
+  EXPECT_EQ(status_of(simulation, 2s).verdicts.size(), 0);
+  crash({cut_off});
+  run_for(harness.plan.tuning.timeout * 5);
+  for (uint32_t id = 0; id < 3; ++id) EXPECT_FALSE(has_dead_primary(id)) << "cell " << id;
 }
 
 }  // namespace

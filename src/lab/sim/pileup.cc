@@ -36,6 +36,7 @@ void Pileup::go_through() {
 
 void Pileup::deal(Burden burden) {
   if (burden == Burden::kPodGrows) return grow();
+  if (burden >= Burden::kCrashLoop) return standoffs_.deal(burden);
   if (burden >= Burden::kMessagesCut) return cut(burden);
   const Duration slowness = harness_.rng.across(1ms, harness_.plan.tuning.timeout / 2);
   for (const ServerId id : some_servers(burden == Burden::kProcessesDie)) {
@@ -132,7 +133,8 @@ void Pileup::await_rest() {
       if (complaint.empty() && !own.empty()) complaint = fmt::format("group {} {}", group, own);
     }
     // A group that cannot resume may go on trying.
-    if (std::exchange(ballots, pod_.ballots) != ballots && all_must_settle && complaint.empty()) {
+    if (std::exchange(ballots, pod_.ballots) != ballots && all_must_settle && complaint.empty() &&
+        !standoffs_.has_just_looped()) {
       complaint = "leadership does not come to rest";
     }
     if (complaint.empty()) continue;
@@ -144,9 +146,11 @@ void Pileup::await_rest() {
 }
 
 std::string Pileup::complain_of(GroupId group) {
-  const Duration allowed = kTimeToReturn + kSyncsToSettle * slowest_sync_;
+  const Duration allowed =
+      kTimeToReturn + kSyncsToSettle * (slowest_sync_ + standoffs_.round_trip());
   const uint64_t ballots = pod_.ballots_in[group];
-  if (std::exchange(last_ballots_[group], ballots) != ballots && must_settle(group))
+  if (std::exchange(last_ballots_[group], ballots) != ballots && must_settle(group) &&
+      !standoffs_.has_just_looped())
     return "keeps changing its leader";
   if (auditor_.settled(group) < harness_.layout.epoch_at(harness_.wall() - allowed)) {
     return must_settle(group) ? "does not settle, though a process reaches its majority" : "";
@@ -156,9 +160,10 @@ std::string Pileup::complain_of(GroupId group) {
   for (const ownership::Value value : values) {
     if (value.primary == ownership::kNoPrimary) continue;
     const ServerId primary(value.primary);
-    if (!pod_.process(primary).running()) return fmt::format("keeps dead primary {}", primary);
+    if (!pod_.process(primary).live() && !standoffs_.is_looping(primary))
+      return fmt::format("keeps dead primary {}", primary);
   }
-  return has_moved ? "moves shards for no new reason" : "";
+  return has_moved && !standoffs_.has_just_looped() ? "moves shards for no new reason" : "";
 }
 
 bool Pileup::must_settle(GroupId group) const {
@@ -169,8 +174,8 @@ bool Pileup::must_settle(GroupId group) const {
       return memory.running() && memory.incarnation() == member.incarnation &&
              !useless_.contains(member.memory) && !pod_.wire.is_parted(process, member.memory);
     };
-    return pod_.process(process).running() && consensus::majority(last.before, serves) &&
-           consensus::majority(last.after, serves) &&
+    return pod_.process(process).live() && !standoffs_.is_looping(process) &&
+           consensus::majority(last.before, serves) && consensus::majority(last.after, serves) &&
            auditor_.recoverability(group).can_resume(process);
   });
 }

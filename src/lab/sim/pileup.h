@@ -4,6 +4,7 @@
 
 #include "lab/sim/clients.h"
 #include "lab/sim/operator.h"
+#include "lab/sim/standoffs.h"
 
 namespace tenure::sim {
 
@@ -35,6 +36,7 @@ class Pileup {
   const Auditor& auditor_;
   Clients& clients_;
   Operator& human_;
+  Standoffs standoffs_{pod_, auditor_};
   std::set<ServerId> useless_;  // Memories that run, and do not work.
   Duration slowest_sync_{};
   std::map<GroupId, std::vector<ownership::Value>> last_values_;

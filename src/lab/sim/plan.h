@@ -97,6 +97,15 @@ enum class Burden : uint8_t {
   kMemoriesCut,
   kAllCut,
   kPairsCut,
+  // The rest leave a process that seems fit and is not, or a judge that is misled.
+  kCrashLoop,  // Processes die in each takeover before they seal, and are back in a moment.
+  kLoopsStick,
+  kRescuerFails,      // A cell's processes die, and whoever comes for them then loses the memories.
+  kDatagramsBlocked,  // Between all cells.
+  kCellsParted,       // Likewise all messages.
+  kNetworkSlow,
+  kCellGoesDark,
+  kRackReturns,  // A third of the servers are cut off, and this one is undone.
 };
 
 enum class Victims : uint8_t {
@@ -122,12 +131,14 @@ enum class Kind : uint8_t {
   kRollbacks,  // A tiny pod whose memories are all put back from old copies. Likewise.
   kZones,      // A storm in a pod with zones and weights, half of them with changes. Likewise.
   kShards,     // A storm of any of those kinds, while shards are created and deleted. Likewise.
+  kStandoffs,  // A pileup in up to five cells, of the faults that mislead. Likewise.
 };
 
-inline constexpr Kind kKinds[] = {Kind::kRaces,   Kind::kClocks, Kind::kShipped, Kind::kLasting,
-                                  Kind::kDaemons, Kind::kForks,  Kind::kPileups, Kind::kRollbacks,
-                                  Kind::kZones,   Kind::kShards};
-inline constexpr size_t kKindsOfBurden = static_cast<size_t>(Burden::kPairsCut) + 1;
+inline constexpr Kind kKinds[] = {Kind::kRaces,   Kind::kClocks, Kind::kShipped,  Kind::kLasting,
+                                  Kind::kDaemons, Kind::kForks,  Kind::kPileups,  Kind::kRollbacks,
+                                  Kind::kZones,   Kind::kShards, Kind::kStandoffs};
+inline constexpr size_t kKindsOfBurden = static_cast<size_t>(Burden::kRackReturns) + 1;
+inline constexpr size_t kPlainBurdens = static_cast<size_t>(Burden::kCrashLoop);
 inline constexpr size_t kKindsOfTrouble = static_cast<size_t>(Trouble::kDaemonsLeave) + 1;
 inline constexpr size_t kKindsOfFault = static_cast<size_t>(Fault::kRecovery) + 1;
 inline constexpr size_t kKindsOfCue = static_cast<size_t>(Cue::kRescue) + 1;
@@ -247,6 +258,8 @@ Plan lasting_plan(uint64_t seed, uint32_t servers);
 Plan draw_lasting_plan(uint64_t seed, std::optional<uint32_t> servers = {});
 // Two to four faults that stay, often in a pod with a history that takes a while to copy.
 Plan draw_pileup_plan(uint64_t seed, std::optional<uint32_t> servers = {});
+// One to three faults that stay, most of which mislead. No client moves a shard.
+Plan draw_standoff_plan(uint64_t seed, std::optional<uint32_t> servers = {});
 // As such a pod with `keepalive`, in which the daemons' incidents mingle with the others.
 Plan draw_timed_daemons_plan(uint64_t seed, std::optional<uint32_t> servers = {});
 

@@ -41,6 +41,8 @@ Plan SweepOptions::plan_for(uint64_t seed) const {
       return with_disasters(draw_plan(seed, servers));
     case Kind::kPileups:
       return draw_pileup_plan(seed, servers);
+    case Kind::kStandoffs:
+      return draw_standoff_plan(seed, servers);
     case Kind::kShards:
       return with_turnover(draw_plan(seed, servers));
     case Kind::kRollbacks:

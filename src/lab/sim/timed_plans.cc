@@ -176,7 +176,24 @@ Plan draw_pileup_plan(uint64_t seed, std::optional<uint32_t> servers) {
     plan.conditions.piece_delay = 50us;
   }
   for (uint32_t count = rng.between(2, 4); count > 0; --count) {
-    plan.burdens.push_back(static_cast<Burden>(rng.below(kKindsOfBurden)));
+    plan.burdens.push_back(static_cast<Burden>(rng.below(kPlainBurdens)));
+  }
+  return plan;
+}
+
+Plan draw_standoff_plan(uint64_t seed, std::optional<uint32_t> servers) {
+  Rng rng(mix(seed));
+  const uint32_t drawn = rng.among({5, 9, 16, 16, 24, 32, 40});
+  Plan plan = lasting_plan(seed, servers.value_or(drawn));
+  plan.kind = Kind::kStandoffs;
+  plan.sync_writes = rng.chance(0.7);
+  plan.shape.candidates = rng.among({0, 3});
+  plan.shape.shards *= 4;
+  plan.tuning.replace_after = rng.between(1s, 4s);
+  plan.load = {};
+  for (uint32_t count = rng.between(1, 3); count > 0; --count) {
+    const size_t first = rng.chance(0.75) ? kPlainBurdens : 0;
+    plan.burdens.push_back(static_cast<Burden>(first + rng.below(kKindsOfBurden - first)));
   }
   return plan;
 }

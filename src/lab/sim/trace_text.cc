@@ -85,16 +85,19 @@ std::string_view name(Trouble trouble) {
 
 std::string_view name(Burden burden) {
   return look_up<Burden, kKindsOfBurden>(
-      {"processes die", "servers die", "memories die", "disks emptied", "hosts hang", "disks fill",
-       "disks hang", "disks unreadable", "disks slow", "links slow", "pod grows", "messages cut",
-       "memories cut", "all links cut", "pairs cut"},
+      {"processes die", "servers die",    "memories die",     "disks emptied",     "hosts hang",
+       "disks fill",    "disks hang",     "disks unreadable", "disks slow",        "links slow",
+       "pod grows",     "messages cut",   "memories cut",     "all links cut",     "pairs cut",
+       "crash loop",    "loops stick",    "rescuer fails",    "datagrams blocked", "cells parted",
+       "network slow",  "cell goes dark", "rack returns"},
       burden);
 }
 
 std::string_view name(Kind kind) {
-  return look_up<Kind, std::size(kKinds)>({"races", "clocks", "shipped", "lasting", "daemons",
-                                           "forks", "pileups", "rollbacks", "zones", "shards"},
-                                          kind);
+  return look_up<Kind, std::size(kKinds)>(
+      {"races", "clocks", "shipped", "lasting", "daemons", "forks", "pileups", "rollbacks", "zones",
+       "shards", "standoffs"},
+      kind);
 }
 
 std::string_view name(const pod::Change& change) {

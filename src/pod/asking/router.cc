@@ -345,7 +345,7 @@ std::optional<Path> Router::connection_to(ServerId process) {
   bool has_any_failed = false;
   for (const ServerId mate : context_.layout.servers_in(cell)) {
     if (mate == process || membership_.is_dead(mate) ||
-        membership_.report_of(mate).sign.fitness == Fitness::kUnfit) {
+        membership_.report_of(mate).sign.fitness >= Fitness::kUnfit) {
       continue;
     }
     connections_.check(mate);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/planted.h"
 #include "pod/core/round_messages.h"
 
 namespace tenure::pod {
@@ -74,7 +75,7 @@ void Membership::issue(Fitness fitness, bool leads, DaemonSign daemon) {
 
 bool Membership::is_valid(const Report& report) const {
   return std::max(report.server, report.judge).value < entries_.size() && report.server != self_ &&
-         report.health <= Health::kExited && report.sign.fitness <= Fitness::kUnfit &&
+         report.health <= Health::kExited && report.sign.fitness <= Fitness::kStuck &&
          report.sign.daemon.state <= DaemonSign::State::kLeft;
 }
 
@@ -143,7 +144,8 @@ void Membership::take_finding(const Report& report) {
       report.sign.stamp > found.sign.stamp + pace_.timeout) {
     return record({report.server, report.sign, Health::kSuspect, report.judge});
   }
-  if (heard(report.server) >= clock_.now() - pace_.suspicion || was_cut_off(report.judge)) return;
+  const Duration recent = was_cut_off(report.judge) ? pace_.oldest_row() : pace_.suspicion;
+  if (heard(report.server) >= clock_.now() - recent) return;
   // The exit of an earlier run shows only that the judge has not seen this one.
   const Health health = report.health == Health::kExited ? Health::kSilent : report.health;
   if (health <= found.health) return;
@@ -157,6 +159,7 @@ void Membership::take_finding(const Report& report) {
 // Whoever was silent to the others may have found them silent, and its rows say so until their
 // signs have reached it.
 bool Membership::was_cut_off(ServerId judge) const {
+  if (planted(Bug::kVerdictOutlastsCut)) return false;
   const bool is_silent = is_death(health_of(judge)) && health_of(judge) != Health::kExited;
   return is_silent || clock_.now() < returned_at(judge) + pace_.hearsay(true);
 }
@@ -265,7 +268,8 @@ void Membership::doubt_those_before(WallTime stamp) {
 void Membership::review(ServerId server) {
   const Report& report = report_of(server);
   const bool is_doubtful = report.health == Health::kSuspect || report.sign.incarnation == 0 ||
-                           report.sign.stamp < doubt_before_;
+                           report.sign.stamp < doubt_before_ ||
+                           report.sign.fitness == Fitness::kStuck;
   Life life = is_doubtful && server != self_ ? Life::kDoubtful : Life::kAlive;
   if (is_death(report.health) || layout_.is_removed(server)) life = Life::kDead;
   const Life before = std::exchange(lives_[server.value], life);

@@ -20,8 +20,8 @@ using ownership::Life;
 // verdict is undone by its victim's next sign. Time alone changes no report.
 //
 // A judge may have missed the victim's very last sign, so its present finding also stands against
-// a later sign that is no longer recent, unless the judge has just been cut off itself. No stamp is
-// kept that lies in the future.
+// a later sign that is no longer recent, which takes longer if the judge has just been cut off. No
+// stamp is kept that lies in the future.
 class Membership {
  public:
   Membership(const Layout& layout, const Pace& pace, const Clock& clock, ServerId self,
@@ -60,8 +60,8 @@ class Membership {
   // shown a newer one, or its cell has had time to suspect it.
   bool may_be_long_gone(ServerId server) const;
 
-  // By server. One that is unknown or suspected is doubtful. So, for a while after a death, is one
-  // that has shown no life since the victim was suspected: it may have died with it.
+  // By server. One that is unknown, stuck or suspected is doubtful. So, for a while after a death,
+  // is one that has shown no life since the victim was suspected: it may have died with it.
   const std::vector<Life>& lives() const { return lives_; }
   // When the newest victim or suspect was suspected. Rows vouch for their survivors as of then, so
   // that no doubt is left when the verdict comes.

@@ -113,6 +113,10 @@ struct Pace {
   // 112 ms. If all memories that answer a judge are slow, silent ones may only be slower for so
   // long.
   const Duration slow_answers = timeout * 2;
+  // 112 ms. A suspicion is news for followers too, since only one of them may reach the suspect.
+  const Duration lasting_suspicion = timeout * 2;
+  // 224 ms. By then a suspect that lives behind a cut has heard of that, and its answer is back.
+  const Duration sign_round_cut = lasting_suspicion * 2;
   // 448 ms. In this time a judge forgets most of its false alarms, and of its own lateness.
   const Duration forgiving = timeout * 8;
   // 42 ms. A process that leads nothing and waits for nothing sleeps so long between two beats. A
@@ -171,8 +175,6 @@ struct Pace {
   //
   // 100 ms. A leader that has decided nothing for this long, though it tried, is stalled.
   const Duration stall;
-  // 181 ms. By now a new leader has decided what was due, or is seen to be stalled or gone.
-  const Duration probation = timeout + stall + suspicion;
   // 16 s. The most that needless takeovers add to the wait for a live leader.
   const Duration longest_margin;
   // 224 ms. The most that they and slow disks add if it is gone, since that delays a real failover.

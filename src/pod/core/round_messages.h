@@ -69,11 +69,12 @@ struct Round {
   Sign sign;                      // Of its sender.
   WallTime surprised_at;  // See Membership. All must vouch for the latest that any waits for.
   uint64_t map_version = 0;
-  uint32_t digest = 0;  // Of the sender's whole vector.
-  Bytes hashes;         // With a check or a refresh: 4 bytes for each cell.
+  uint32_t digest = 0;               // Of the sender's whole vector.
+  Bytes hashes;                      // With a check or a refresh: 4 bytes for each cell.
+  std::optional<Report> refutation;  // One whom the receiver suspects has answered the sender.
   std::vector<CellRow> rows;
   TENURE_FIELDS(kind, is_from_partner, wants_connection, sign, surprised_at, map_version, digest,
-                hashes, rows)
+                hashes, refutation, rows)
 };
 
 }  // namespace tenure::pod

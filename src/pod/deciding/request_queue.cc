@@ -97,7 +97,11 @@ void RequestQueue::take(Incoming incoming) {
 void RequestQueue::release_reads() {
   if (reads_.empty()) return;
   reads_held_until_ = std::min(reads_held_until_, context_.now() + context_.pace.reads_give_way);
-  if (admission_.holds_reads() && context_.now() < reads_held_until_) return;
+  if (admission_.holds_reads()) {
+    if (context_.now() < reads_held_until_) return;
+    // The next leader may hold them again, and their callers would run out of patience.
+    for (const Incoming& read : reads_) batcher_.respond(read, Delayed{});
+  }
   std::ranges::move(std::exchange(reads_, {}), std::back_inserter(unsorted_));
   reads_held_until_ = kNever;
 }

@@ -106,12 +106,14 @@ Instant CellState::advance() {
 
 void CellState::note_claims() {
   TENURE_CHECK(rounds_.size() == group_states_.size() && turns_.size() == group_states_.size());
-  stalled_ = 0;
+  uint64_t stalled = 0;
+  uint64_t unproven = 0;
   for (size_t slot = 0; slot < group_states_.size(); ++slot) {
     rounds_[slot] = consensus::round_of(group_states_[slot]->claim().value_or(Ballot()));
-    if (group_states_[slot]->stalls_at() <= context_.now()) stalled_ |= Beat::bit_of(slot);
+    if (group_states_[slot]->stalls_at() <= context_.now()) stalled |= Beat::bit_of(slot);
+    if (group_states_[slot]->is_unproven()) unproven |= Beat::bit_of(slot);
   }
-  board_.note_claims(rounds_, stalled_, is_blind_);
+  board_.note_claims(rounds_, stalled, unproven, is_blind_);
 }
 
 Instant CellState::advance_group_states() {
@@ -139,7 +141,9 @@ std::vector<CellState::Claim> CellState::consider() {
     for (Contender& any : ranked) {
       const uint64_t round = rounds_of(any.process)[slot];
       any.claim = round ? std::optional(consensus::make_ballot(round, any.process)) : std::nullopt;
-      any.is_stalled = round && (stalled_of(any.process) & Beat::bit_of(slot));
+      const Beat& beat = board_.beat_of(any.process);
+      any.is_stalled = round && (beat.stalled & Beat::bit_of(slot));
+      any.is_unproven = round && (beat.unproven & Beat::bit_of(slot));
     }
     if (const auto claim = consider(slot, ranked, sync_time))
       claims.push_back({group_states_[slot]->group(), *claim});
@@ -156,7 +160,7 @@ std::optional<Ballot> CellState::consider(size_t slot, std::span<const Contender
   Turn& turn = turns_[slot];
   const Instant now = context_.now();
   const Contender* holder = holder_of(ranked);
-  has_overdue_group_ |= !holder || holder->is_stalled;
+  has_overdue_group_ |= !holder || holder->is_stalled || holder->is_unproven;
   // A newcomer cannot tell yet who is absent. Nor can one that has just got sight of the board
   // again, so a campaign that it began while blind ends.
   if (!monitor_.as_of() || (is_blind_ && has_holder_by_route(group_state.group())) ||
@@ -248,18 +252,15 @@ std::span<const uint64_t> CellState::rounds_of(ServerId process) const {
   return rounds;
 }
 
-uint64_t CellState::stalled_of(ServerId process) const {
-  return process == context_.self ? stalled_ : board_.presences().at(process).beat.stalled;
-}
-
 bool CellState::is_in_order() const {
   if (group_states_.empty()) return !is_blind_ && (leads_cell_ || cell_ != context_.home);
   return !has_overdue_group_ && std::ranges::any_of(group_states_, &GroupState::is_leading);
 }
 
 bool CellState::is_trying() const {
-  return !is_blind_ &&
-         (!monitor_.as_of() || std::ranges::any_of(group_states_, &GroupState::is_trying));
+  // Memories that answer late have missed the first pre-vote.
+  if (is_blind_) return board_.is_in_reach() && campaigns();
+  return !monitor_.as_of() || std::ranges::any_of(group_states_, &GroupState::is_trying);
 }
 
 bool CellState::hears_any_memory() const {

@@ -38,7 +38,7 @@ class CellState {
   Instant advance();
   // Tells the board what it leads now.
   void note_claims();
-  // It has waited for its rank off the board, so a group without a holder is tried at once.
+  // It has waited for its rank off the board, so it does not wait for that again.
   void set_has_waited(bool has_waited) { has_waited_ = has_waited; }
   // Whether a pre-vote has yet to show if it can lead some group.
   bool is_trying() const;
@@ -73,7 +73,6 @@ class CellState {
   // This process and the others that are present, by rank.
   std::vector<Contender> contenders() const;
   std::span<const uint64_t> rounds_of(ServerId process) const;
-  uint64_t stalled_of(ServerId process) const;
   bool is_mid_epoch() const;
 
   const Context& context_;
@@ -88,7 +87,6 @@ class CellState {
   size_t next_slot_ = 0;
   uint64_t effort_left_ = 0;  // In this step.
   uint64_t membership_seen_ = 0;
-  uint64_t stalled_ = 0;  // As in Beat.
   Instant next_turn_ = kNever;
   bool is_blind_ = true;
   bool leads_cell_ = false;

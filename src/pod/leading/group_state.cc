@@ -241,6 +241,8 @@ void GroupState::serve() {
     term()->log_exporter.advance();
   }
   leader.flush();
+  term()->is_proven |= leader.leading() && leader.idle() &&
+                       term()->ledger.table().settled() >= context_.current_epoch();
   term()->stalls_at =
       leader.idle() ? kNever : std::min(term()->stalls_at, now() + context_.pace.stall);
   services_.memories.flush_if_heavy();
@@ -397,6 +399,7 @@ consensus::Ballots GroupState::ballots_of_fork(ByteView state) const {
 
 void GroupState::note(Event event, std::string_view detail) {
   if (event == Event::kRecordDecided && term()) term()->stalls_at = kNever;
+  if (event == Event::kSealed && term()) term()->is_proven = true;
   if (event == Event::kResumedOnTrust) trust_alarm_until_ = now() + kTrustAlarmLasts;
   if (event == Event::kHistoryLost && !former_.is_active()) former_.look();
   services_.observer.on_event(event, group(), detail);

@@ -28,6 +28,8 @@ class GroupState : public consensus::Environment {
   GroupStatus status(bool counts_primaries = false) const;
   // When it will have tried for too long to decide something. Never, unless it is trying now.
   Instant stalls_at() const { return term() ? term()->stalls_at : kNever; }
+  // Whether it has a ballot, and under that has neither sealed an epoch nor found that none is due.
+  bool is_unproven() const { return term() && !term()->is_proven; }
 
   // The version of the pod map that its log names. 0 unless it has a ballot.
   uint64_t logged_map() const { return term() ? term()->ledger.table().map_version() : 0; }
@@ -63,6 +65,7 @@ class GroupState : public consensus::Environment {
     std::optional<consensus::Preview> confirmed;  // If it began with a recovery.
     std::optional<Incoming> recoverer;            // Waits for the takeover to end.
     Instant stalls_at = kNever;
+    bool is_proven = false;
   };
 
   struct Follower {};

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/planted.h"
 
 namespace tenure::pod {
 
@@ -26,7 +27,6 @@ void Turn::see(std::span<const Contender> ranked, Duration sync_time, bool has_w
   const Contender* holder = holder_of(ranked);
 
   if (state_ == State::kInOrder && now >= since_ + pace_->calm) margin_ = 0ns;
-  count_vacancy(holder, now);
   State state = State::kInOrder;
   if (!holder) {
     state = State::kVacant;
@@ -39,6 +39,10 @@ void Turn::see(std::span<const Contender> ranked, Duration sync_time, bool has_w
   if (holder) note_holder(ranked, *holder, now);
 
   rank_ = has_waited ? 0 : static_cast<int>(found - ranked.begin()) - (holder && holder < self);
+  const auto able = static_cast<int>(std::ranges::count_if(
+      ranked, [&](const Contender& any) { return &any != holder && !any.is_blind; }));
+  if (unproven_holders_ > 1 && rank_ < able && !has_waited && state != State::kOutranked)
+    rank_ = (rank_ + able - (unproven_holders_ - 1) % able) % able;
   // A takeover takes a few syncs, so on slow disks not even the first is cheap.
   const Duration margin_if_vacant =
       std::min(std::max(margin_, sync_time - pace_->suspicion), pace_->longest_vacancy);
@@ -47,8 +51,10 @@ void Turn::see(std::span<const Contender> ranked, Duration sync_time, bool has_w
       comes_at_ = kNever;
       break;
     case State::kVacant:
-      comes_at_ =
-          has_waited ? now : since_ - vacant_for_ + margin_if_vacant + pace_->rank_step * rank_;
+      comes_at_ = since_ + margin_if_vacant + pace_->rank_step * rank_;
+      // Those above it may only just have got their memories back, so they have one try.
+      if (has_waited)
+        comes_at_ = since_ + (found == ranked.begin() || holder_ ? 0ns : pace_->rank_step);
       break;
     case State::kStalled:
       comes_at_ = since_ + margin_ + pace_->rank_step * rank_;
@@ -61,18 +67,6 @@ void Turn::see(std::span<const Contender> ranked, Duration sync_time, bool has_w
   }
 }
 
-// A holder that is back with the same claim was only late. And one that has had its turn waits
-// anew, or ranks that have once risen together would do so at every vacancy.
-void Turn::count_vacancy(const Contender* holder, Instant now) {
-  if (state_ == State::kVacant && holder) {
-    const bool begins_anew = holder->claim == claim_ || holder->process == self_;
-    vacant_for_ = begins_anew ? 0ns : vacant_for_ + (now - since_);
-  } else if (state_ != State::kVacant && now >= since_ + pace_->probation) {
-    vacant_for_ = 0ns;
-  }
-  if (holder) claim_ = holder->claim;
-}
-
 void Turn::note_holder(std::span<const Contender> ranked, const Contender& holder, Instant now) {
   if (holder_ != run_of(holder)) {
     // One that was only standing in is meant to be replaced while it lives.
@@ -80,7 +74,9 @@ void Turn::note_holder(std::span<const Contender> ranked, const Contender& holde
     holder_ = run_of(holder);
     since_ = replaced_at_ = now;
     holder_ranked_first_ = false;
+    ++unproven_holders_;
   }
+  if (!holder.is_unproven || planted(Bug::kAnyClaimIsProgress)) unproven_holders_ = 0;
   holder_ranked_first_ = !holder.is_outsider && holder.standing == Standing() &&
                          (holder_ranked_first_ || holder.is_stalled || &holder == &ranked.front());
   const auto is_back = [&](const Contender& any) {
@@ -94,7 +90,6 @@ void Turn::note_holder(std::span<const Contender> ranked, const Contender& holde
 
 void Turn::lose_sight() {
   state_ = State::kInOrder;
-  vacant_for_ = 0ns;
   comes_at_ = kNever;
 }
 

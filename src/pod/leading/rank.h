@@ -24,7 +24,8 @@ struct Contender {
 
   // Of the group in question.
   std::optional<consensus::Ballot> claim;
-  bool is_stalled = false;  // It has tried to decide something for `Pace::stall`, in vain.
+  bool is_unproven = false;  // Under that claim it has yet to decide what was due.
+  bool is_stalled = false;   // It has tried to decide something for `Pace::stall`, in vain.
 };
 
 // Those who reach the memories come first, then members before outsiders, the serving before the
@@ -41,8 +42,9 @@ const Contender* holder_of(std::span<const Contender> contenders);
 // the load. So each one that the former leader outlives doubles a margin, which every rank waits as
 // well.
 //
-// A mere claim only interrupts the wait for a vacant group. It ends that wait once it has lasted
-// for `Pace::probation`, so a process that dies after each takeover cannot keep the next rank out.
+// The ranks count from the group's last decision: each holder that has come and gone without one
+// moves all of them up by a place, and the first to the end. So processes that die or stall after
+// each takeover keep nobody out, however long their claims last.
 class Turn {
  public:
   Turn(const Pace& pace, ServerId self, Instant now) : pace_(&pace), self_(self), began_(now) {}
@@ -68,7 +70,6 @@ class Turn {
   };
 
   static Run run_of(const Contender& any) { return {any.process, any.run}; }
-  void count_vacancy(const Contender* holder, Instant now);
   void note_holder(std::span<const Contender> ranked, const Contender& holder, Instant now);
 
   const Pace* pace_;
@@ -76,12 +77,11 @@ class Turn {
   Instant began_;
   State state_ = State::kInOrder;
   Instant since_ = kLongAgo;  // When the state or the holder last changed.
-  Duration vacant_for_{};     // Before that, in all, since a holder last had the time to decide.
   int rank_ = 0;
   Instant comes_at_ = kNever;
 
-  std::optional<Run> holder_;               // The last that was seen.
-  std::optional<consensus::Ballot> claim_;  // Likewise.
+  std::optional<Run> holder_;  // The last that was seen.
+  int unproven_holders_ = 0;   // Since the last decision, and including that one.
   bool holder_ranked_first_ = false;
   std::optional<Run> former_;  // Until it is known whether its replacement was needless.
   Instant replaced_at_ = kLongAgo;

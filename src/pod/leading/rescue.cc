@@ -41,9 +41,8 @@ void Rescue::review(bool leads_cell, bool in_trouble, std::vector<CellId> proxie
   std::erase_if(backs_off_until_,
                 [&](const auto& entry) { return !std::ranges::count(turns.first, entry.first); });
   for (auto entry = rescued_cells_.begin(); entry != rescued_cells_.end();) {
-    const bool is_first = std::ranges::count(turns.first, entry->first) > 0;
-    entry = stays(entry->first, entry->second, is_first) ? std::next(entry)
-                                                         : rescued_cells_.erase(entry);
+    entry =
+        stays(entry->first, entry->second, turns) ? std::next(entry) : rescued_cells_.erase(entry);
   }
   set_out(turns);
 }
@@ -97,19 +96,26 @@ bool Rescue::has_waited(CellId cell, int rank, bool leads_cell) {
                     pace.visit * rank;
 }
 
-bool Rescue::stays(CellId cell, RescuedCell& rescued_cell, bool is_first) {
+bool Rescue::stays(CellId cell, RescuedCell& rescued_cell, const Turns& turns) {
+  const bool is_first = std::ranges::count(turns.first, cell) > 0;
   const Pace& pace = context_.pace;
   const Instant now = context_.now();
-  auto& [cell_state, came_at, useful_at, turn_ends, is_visit] = rescued_cell;
+  auto& [cell_state, came_at, useful_at, blind_at, turn_ends, is_visit] = rescued_cell;
   const bool leads = cell_state->leads_any_group();
   if (leads || !cell_state->is_blind()) useful_at = now;
+  if (cell_state->is_blind()) blind_at = now;
   if (now < turn_ends && in_order_at(cell) > came_at) turn_ends = now;
   if (now < turn_ends && cell_state->is_trying())
     turn_ends = std::min(now + pace.visit, came_at + pace.longest_visit);
   cell_state->set_has_waited(now < turn_ends);
   is_visit = !is_first && !leads;
   if (leads || now < turn_ends) return true;
-  if (is_first) {
+  const bool has_had_turn = now >= blind_at + pace.visit && !cell_state->campaigns() &&
+                            !planted(Bug::kOnlookerKeepsPlace);
+  if (is_first && has_had_turn && is_awaited_across_cut(cell_state->board())) {
+    // The leader of each cell that it cannot hear may have no other way to learn who lives here.
+    backs_off_until_[cell] = now + pace.visit * static_cast<int>(turns.first.size());
+  } else if (is_first) {
     // Two that cannot hear each other both rank first. Each may hold a few places, and neither
     // enough.
     if (now - useful_at <= context_.tuning.patience) return true;
@@ -124,6 +130,15 @@ bool Rescue::stays(CellId cell, RescuedCell& rescued_cell, bool is_first) {
   unanswered_at_[cell.value] =
       cell_state->hears_any_memory() || now < came_at + pace.timeout ? kLongAgo : now;
   return false;
+}
+
+// Any cell that this process hears gets its rows, and can ask it to carry mail.
+bool Rescue::is_awaited_across_cut(const Board& board) {
+  return std::ranges::any_of(board.turned_away(), [&](ServerId process) {
+    const CellId cell = context_.layout.cell_of(process);
+    ring_.watch(cell);
+    return ring_.is_silent(cell);
+  });
 }
 
 ptrdiff_t Rescue::room_for_more() const {
@@ -156,7 +171,7 @@ void Rescue::set_out(const Turns& turns) {
   for (const auto& [cell, has_waited] : goals) {
     if (rescued_cells_.contains(cell)) continue;
     rescued_cells_.emplace(
-        cell, RescuedCell{make_cell_state_(cell), now, now,
+        cell, RescuedCell{make_cell_state_(cell), now, now, now,
                           has_waited ? now + context_.pace.visit : kLongAgo, has_waited});
     if (--room == 0) return;
   }
@@ -166,24 +181,30 @@ bool Rescue::may_judge(ServerId process) const {
   const auto entry = rescued_cells_.find(context_.layout.cell_of(process));
   if (entry == rescued_cells_.end()) return true;
   // Without the board it has only its probes, which prove nothing against one that has outlived
-  // them. News from across such a cut may come as seldom as a follower's.
+  // them for a timeout: a last sign may come late. News from across such a cut may come as seldom
+  // as a follower's.
   const Instant heard = membership_.heard(process);
-  const bool is_cut_from_it =
-      entry->second.cell_state->is_blind() && heard > prober_.ignores_since(process);
+  CellState& cell_state = *entry->second.cell_state;
+  const Instant lost_at =
+      std::max(prober_.ignores_since(process), cell_state.board().heard(process));
+  const bool is_cut_from_it = cell_state.is_blind() && heard - context_.pace.timeout > lost_at;
   return !(entry->second.is_visit || is_cut_from_it) ||
          heard <= context_.now() - context_.pace.hearsay(!is_cut_from_it);
 }
 
 // Routes may name one that has long given up, so only the cell's progress keeps this process away.
 bool Rescue::has_other_rescuer(CellId cell) {
-  if (context_.now() >= in_order_at(cell) + context_.pace.hearsay(true)) return false;
+  const bool is_trusting = planted(Bug::kAnyRescuerKeepsCell);
+  if (!is_trusting && context_.now() >= in_order_at(cell) + context_.pace.hearsay(true))
+    return false;
   const auto groups = context_.layout.groups_in(cell);
   return !groups.empty() && std::ranges::all_of(groups, [&](GroupId group) {
     const auto leader = routes_.leader_of(group);
     if (!leader || leader == context_.self || context_.layout.cell_of(*leader) == cell)
       return false;
     prober_.probe(*leader);
-    return membership_.health_of(*leader) == Health::kAlive && ring_.may_lead(*leader);
+    return membership_.health_of(*leader) == Health::kAlive &&
+           (is_trusting ? !prober_.ignores(*leader) : ring_.may_lead(*leader));
   });
 }
 

@@ -12,13 +12,14 @@ namespace tenure::pod {
 // It sets out once a cell has been overdue for the time of its rank there. That is on mere hearsay,
 // since it reads the board before it takes a group or judges anyone. It stays while it leads a
 // group there or ranks first. Otherwise it leaves the place to the next, and waits for a whole
-// round.
+// round. Where cuts make several rank first, those that only look on take turns at the place.
 class Rescue {
  public:
   struct RescuedCell {
     std::unique_ptr<CellState> cell_state;
     Instant came_at;
     Instant useful_at;             // When it last could read the board.
+    Instant blind_at;              // When it last could not.
     Instant turn_ends = kLongAgo;  // Unless it came without a wait.
     bool is_visit = false;         // Others rank above it, and it leads nothing here.
   };
@@ -57,7 +58,8 @@ class Rescue {
   Turns walk_ring(const RingWalk& walk);
   void note_vacancy(CellId cell);
   bool has_waited(CellId cell, int rank, bool leads_cell);
-  bool stays(CellId cell, RescuedCell& rescued_cell, bool is_first);
+  bool stays(CellId cell, RescuedCell& rescued_cell, const Turns& turns);
+  bool is_awaited_across_cut(const Board& board);
   ptrdiff_t room_for_more() const;
   void set_out(const Turns& turns);
   bool has_other_rescuer(CellId cell);

@@ -18,9 +18,10 @@ struct Beat {
   bool is_real_time = false;     // Whether its pulse thread has that priority.
   uint64_t map_version = 0;
   std::string program_version;
-  uint64_t stalled = 0;  // A bit for each of those groups in which it has long decided nothing.
+  uint64_t stalled = 0;   // A bit for each of those groups in which it has long decided nothing.
+  uint64_t unproven = 0;  // Likewise, where it has yet to decide what was due when it took over.
   TENURE_FIELDS(process, sign, is_blind, skew, rounds, is_real_time, map_version, program_version,
-                stalled)
+                stalled, unproven)
 
   static uint64_t bit_of(size_t slot) { return uint64_t{1} << slot % 64; }
 };

@@ -154,8 +154,22 @@ bool Board::has_place(const View& view) const {
   return memories_.contact(view.memory) != Contact::kSilent;
 }
 
+bool Board::is_onlooker() const {
+  return !is_home() && std::ranges::none_of(own_.rounds, std::identity());
+}
+
+std::vector<ServerId> Board::turned_away() const {
+  std::vector<ServerId> processes;
+  for (const View& view : views_) {
+    const std::optional<ServerId> process = memories_.last_info(view.memory).turned_away;
+    if (process && process->value < context_.layout.servers() && has_place(view))
+      processes.push_back(*process);
+  }
+  return processes;
+}
+
 bool Board::is_crowded_out() const {
-  if (is_home() || std::ranges::any_of(own_.rounds, std::identity())) return false;
+  if (!is_onlooker()) return false;
   int refusals = 0;
   for (const View& view : views_) {
     if (has_place(view)) return false;
@@ -170,6 +184,7 @@ void Board::tend_places() {
   for (const View& view : views_) {
     if (waits && has_place(view)) memories_.leave(view.memory);
     if (!waits || memories_.is_in_reach(view.memory)) memories_.tend(view.memory);
+    if (is_onlooker()) memories_.refresh_info(view.memory, context_.pace.visit);
   }
 }
 
@@ -194,10 +209,11 @@ void Board::follow_places() {
   mail_.set_carriers(std::move(places));
 }
 
-void Board::note_claims(const std::vector<uint64_t>& rounds, uint64_t stalled, bool is_blind) {
-  auto said = std::tie(own_.rounds, own_.stalled, own_.is_blind);
-  if (said == std::tie(rounds, stalled, is_blind)) return;
-  said = std::tie(rounds, stalled, is_blind);
+void Board::note_claims(const std::vector<uint64_t>& rounds, uint64_t stalled, uint64_t unproven,
+                        bool is_blind) {
+  auto said = std::tie(own_.rounds, own_.stalled, own_.unproven, own_.is_blind);
+  if (said == std::tie(rounds, stalled, unproven, is_blind)) return;
+  said = std::tie(rounds, stalled, unproven, is_blind);
   has_changed_ = true;
 }
 
@@ -323,7 +339,7 @@ void Board::take(View& view, uint32_t place, const Slot& slot, Instant not_befor
   const ServerId process = beat->process;
   const WallTime stamp = beat->sign.stamp = slot.pulse.stamp;
   const bool is_stuck = slot.pulse.loop_late >= stuck_after_;
-  if (is_stuck) beat->sign.fitness = Fitness::kUnfit;
+  if (is_stuck) beat->sign.fitness = Fitness::kStuck;
   const bool is_new_pulse = view.slots[place].stamp != stamp;
   news_ |= view.slots[place].beat_checksum != slot.beat_checksum;
   view.slots[place] = {stamp, slot.beat_checksum, slot.mail, process};
@@ -366,6 +382,7 @@ void Board::take(Presence seen) {
   if (beat.map_version != own_.map_version) {
     beat.rounds = presence.beat.rounds;
     beat.stalled = presence.beat.stalled;
+    beat.unproven = presence.beat.unproven;
   }
   beat.rounds.resize(own_.rounds.size());
   if (is_same_run && beat.program_version.empty())

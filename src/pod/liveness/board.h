@@ -42,7 +42,8 @@ class Board {
   void take(const Pulser::Outlook& outlook);
   void beat();
   // What its beat is to say.
-  void note_claims(const std::vector<uint64_t>& rounds, uint64_t stalled, bool is_blind);
+  void note_claims(const std::vector<uint64_t>& rounds, uint64_t stalled, uint64_t unproven,
+                   bool is_blind);
   // Writes a beat that has changed, and makes sure that read_at() reaches `read_due`. Returns when
   // to call again.
   Instant advance(Instant read_due);
@@ -56,6 +57,8 @@ class Board {
   bool take_news() { return std::exchange(news_, false); }
   // When all memories were last asked, if a majority has answered and the rest have had time to.
   Instant read_at() const { return read_at_; }
+  // Whether every memory has been read at least once.
+  bool has_read_all() const { return !std::ranges::count(views_, kLongAgo, &View::read_at); }
   // Whether the Pulser sees that process pulsing, and will wake the loop when it stops.
   bool is_watched(ServerId process) const;
   // Whether the loop may leave this board to the Pulser.
@@ -68,8 +71,14 @@ class Board {
   bool is_in_reach() const;
   // Whether another outsider holds the spare places.
   bool is_crowded_out() const;
+  // Those who are waiting for them. It is up to date only for an outsider without claims.
+  std::vector<ServerId> turned_away() const;
   // The others that have been seen here.
   const std::map<ServerId, Presence>& presences() const { return presences_; }
+  // Of this process, or of one of those.
+  const Beat& beat_of(ServerId process) const {
+    return process == context_.self ? own_ : presences_.at(process).beat;
+  }
   Instant heard(ServerId process) const;
   // When it counts as gone from here, unless it is heard again.
   Instant absent_at(const Presence& presence) const;
@@ -94,6 +103,7 @@ class Board {
   };
 
   bool is_home() const { return cell_ == context_.home; }
+  bool is_onlooker() const;
   bool has_place(const View& view) const;
   bool lacks_member(bool counts_dead) const;
   bool is_wanted(const View& view, bool has_turn) const;

@@ -83,6 +83,10 @@ Health FailureDetector::judge(const Evidence& evidence) const {
   if (sight_ == Sight::kDark) {
     return by_silence(std::max(evidence.heard, since_), now_, true, Health::kUnreachable);
   }
+  if (sight_ == Sight::kLate) {
+    const bool is_timed_out = next_read(evidence.heard) == kNever;
+    return is_timed_out && evidence.ignores_probes ? Health::kSilent : Health::kAlive;
+  }
   if (sight_ == Sight::kBlind || read_at_ < may_suspect_at_) return Health::kAlive;
   return by_silence(evidence.heard, read_at_, read_at_ >= may_condemn_at_, Health::kSilent);
 }
@@ -98,6 +102,10 @@ std::optional<Instant> FailureDetector::as_of() const {
 }
 
 Instant FailureDetector::next_read(Instant heard) const {
+  if (sight_ == Sight::kLate) {
+    const Instant due = std::max({heard, since_, woke_at_}) + pace_.hung;
+    return due > read_at_ ? due : kNever;
+  }
   const bool is_clear = sight_ == Sight::kClear;
   const Instant from = is_clear ? heard : std::max(heard, since_);
   const auto when = [&](Duration silence, Duration time_to_wake, Instant warm_at) {

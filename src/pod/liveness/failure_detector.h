@@ -15,12 +15,13 @@ namespace tenure::pod {
 // nothing against anyone. The exception is a cell whose memories are gone too, which would
 // otherwise keep its shards for ever. Either way the accused must also have ignored a probe, so a
 // death takes silence on two separate paths. Or it takes no silence at all: a kernel's word will
-// do.
+// do. Where every answer is late, so is every sign of life, and a verdict takes `Pace::hung`.
 class FailureDetector {
  public:
   enum class Sight {
     kBlind,  // It reaches too few of the cell's memories, and the fault may be its own.
     kDark,   // They do not answer, though others do, and promptly.
+    kLate,   // They have long been answering, but later than the timeout.
     kClear,
   };
 

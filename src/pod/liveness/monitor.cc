@@ -1,5 +1,7 @@
 #include "pod/liveness/monitor.h"
 
+#include "base/planted.h"
+
 namespace tenure::pod {
 
 Monitor::Monitor(const Context& context, const Membership& membership, Memories& memories,
@@ -15,8 +17,13 @@ Monitor::Monitor(const Context& context, const Membership& membership, Memories&
 FailureDetector::Sight Monitor::look(Fitness best) {
   using Sight = FailureDetector::Sight;
   const bool is_clear = board_.fitness() != Fitness::kUnfit;
-  if (is_clear || is_crowded_out_ || best == Fitness::kUnfit || board_.is_in_reach()) {
+  const bool is_late = !is_clear && !is_crowded_out_ && board_.is_in_reach();
+  if (!is_late) prompt_or_unreached_at_ = context_.now();
+  const bool is_unwell =
+      best >= (planted(Bug::kSlowJudgeIsBlind) ? Fitness::kSlow : Fitness::kUnfit);
+  if (is_clear || is_crowded_out_ || is_late || is_unwell) {
     unreached_since_ = kNever;
+    if (context_.now() >= prompt_or_unreached_at_ + context_.pace.hung) return Sight::kLate;
     return is_clear ? Sight::kClear : Sight::kBlind;
   }
   unreached_since_ = std::min(unreached_since_, context_.now());
@@ -31,8 +38,7 @@ FailureDetector::Sight Monitor::look(Fitness best) {
 // costs that time only once for each death.
 void Monitor::follow_minority() {
   const Instant now = context_.now();
-  const bool is_attaching = now < began_ + context_.pace.suspicion;
-  if (is_rejoining() && !is_attaching && membership_.death_heard_at() > rejoined_at_) {
+  if (is_rejoining() && !is_attaching() && membership_.death_heard_at() > rejoined_at_) {
     rejoined_at_ = now;
     detector_.note_wider_sight(now);
   }
@@ -47,7 +53,7 @@ std::vector<Monitor::Finding> Monitor::review(Fitness best) {
   is_crowded_out_ = board_.is_crowded_out();
   const Sight sight = look(best);
   detector_.see(sight, board_.read_at(), context_.now());
-  follow_minority();
+  if (!planted(Bug::kVerdictOutlastsCut)) follow_minority();
 
   read_due_ = as_of() ? kNever : detector_.next_read(kLongAgo);
   for (const auto& [process, presence] : board_.presences()) {
@@ -61,12 +67,11 @@ std::vector<Monitor::Finding> Monitor::review(Fitness best) {
     const Health health = judge(member);
     if (health > membership_.health_of(member)) findings.push_back({member, health});
     if (health == Health::kAlive) continue;
-    Verdicts& given = verdicts_[member];
-    if (given.first_suspicion <= heard_here(member)) given.first_suspicion = context_.now();
-    if (health == Health::kSilent) given.before_last = std::exchange(given.last, context_.now());
+    Instant& first = first_suspicions_.try_emplace(member, kLongAgo).first->second;
+    if (first <= heard_here(member)) first = context_.now();
   }
   // With no board to read, only time passes.
-  review_at_ = sight == Sight::kClear ? kNever : read_due_;
+  review_at_ = sight >= Sight::kLate ? kNever : read_due_;
   return findings;
 }
 
@@ -86,19 +91,21 @@ Health Monitor::judge(ServerId process) {
   read_due_ = std::min(read_due_, detector_.next_read(heard));
   const Health health =
       detector_.judge({.heard = heard, .ignores_probes = prober_.ignores(process)});
-  return health == Health::kSilent && lives_behind_cut(process) ? Health::kSuspect : health;
+  // A rescuer has no warm-up, and the process may pulse only on a memory that it has yet to read.
+  const bool is_hasty = is_attaching() && !board_.has_read_all();
+  return health == Health::kSilent && (is_hasty || lives_behind_cut(process)) ? Health::kSuspect
+                                                                              : health;
 }
 
-// Its silence here proves nothing, since others keep hearing it. The suspicion draws its next sign,
-// which may be as slow as any row.
+// Its silence here proves nothing, since others have heard it well after that began. The suspicion
+// draws its next sign, which for a follower may be as slow as any row.
 bool Monitor::lives_behind_cut(ServerId process) const {
-  const auto found = verdicts_.find(process);
+  const auto found = first_suspicions_.find(process);
   const Instant heard = membership_.heard(process);
-  if (found == verdicts_.end() || heard <= context_.now() - context_.pace.oldest_row())
-    return false;
-  const auto& [last, before_last, first_suspicion] = found->second;
-  const bool has_outlived_suspicion = heard > first_suspicion + context_.pace.hearsay(true);
-  return (has_outlived_suspicion ? first_suspicion : before_last) > heard_here(process);
+  const bool writes_row = cell_ != context_.home || membership_.own().leads;
+  const Duration wait = writes_row ? context_.pace.sign_round_cut : context_.pace.oldest_row();
+  return found != first_suspicions_.end() && found->second > heard_here(process) &&
+         heard > std::max(found->second + context_.pace.suspicion, context_.now() - wait);
 }
 
 Instant Monitor::heard_here(ServerId process) const {

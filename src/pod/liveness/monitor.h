@@ -36,6 +36,11 @@ class Monitor {
   std::optional<Instant> as_of() const {
     return is_crowded_out_ ? std::nullopt : detector_.as_of();
   }
+  // Whether its findings are worth a row. A suspicion in the dark must go out at once, so that
+  // others can refute it before the verdict.
+  bool has_view() const {
+    return as_of() || unreached_since_ <= context_.now() - context_.pace.suspicion;
+  }
   // Whether it is on the board, and is not suspected there, stuck, or known to have exited.
   bool is_present(const Board::Presence& presence) const;
   // Whether this process's pulse was the only one in the last heartbeat, so that it is about to
@@ -43,14 +48,8 @@ class Monitor {
   bool is_left_alone() const;
 
  private:
-  // When this process found a member silent. A late or misdated last sign can undo one verdict.
-  struct Verdicts {
-    Instant last = kLongAgo;
-    Instant before_last = kLongAgo;
-    Instant first_suspicion = kLongAgo;  // Since this process last heard it.
-  };
-
   FailureDetector::Sight look(Fitness best);
+  bool is_attaching() const { return context_.now() < began_ + context_.pace.suspicion; }
   bool is_rejoining() const { return minority_ && board_.answering() > *minority_; }
   void follow_minority();
   Health judge(ServerId process);
@@ -65,12 +64,13 @@ class Monitor {
   const CellId cell_;
   Board& board_;
   FailureDetector detector_;
-  std::map<ServerId, Verdicts> verdicts_;
+  std::map<ServerId, Instant> first_suspicions_;  // Since this process last heard each.
   const Instant began_ = context_.now();
   std::optional<size_t> minority_;  // How many memories it judges by, if that is half or fewer.
   Instant rejoined_at_ = kLongAgo;
   bool is_crowded_out_ = false;
   Instant unreached_since_ = kNever;  // This cell's memories, while those of another answered.
+  Instant prompt_or_unreached_at_ = began_;
   Instant read_due_ = kNever;
   Instant review_at_ = kNever;
 };

@@ -96,7 +96,7 @@ std::optional<Bytes> Pulser::answer_probe(Instant now) {
   Sign sign = sign_;
   sign.stamp = next_stamp();
   // Other cells do not read this board. They must come to the rescue if every loop here is stuck.
-  if (loop_late() >= unfit_after_) sign.fitness = Fitness::kUnfit;
+  if (loop_late() >= unfit_after_) sign.fitness = Fitness::kStuck;
   return encode(Item(ProbeReply{sign}));
 }
 

@@ -17,7 +17,7 @@ std::optional<ServerId> Ring::likeliest_in(CellId cell, Condition condition) con
   const auto rank = [&](ServerId member) {
     const Report& report = membership_.report_of(member);
     const Fitness fitness = report.sign.fitness;
-    return std::tuple(report.health, fitness == Fitness::kUnfit, !report.sign.leads, fitness);
+    return std::tuple(report.health, fitness >= Fitness::kUnfit, !report.sign.leads, fitness);
   };
   std::optional<ServerId> best;
   for (const ServerId member : layout_.servers_in(cell)) {
@@ -46,7 +46,7 @@ std::optional<ServerId> Ring::first_to_answer_in(CellId cell) const {
 
 bool Ring::may_lead(ServerId process) const {
   return !membership_.is_dead(process) && !prober_.ignores(process) &&
-         membership_.report_of(process).sign.fitness != Fitness::kUnfit;
+         membership_.report_of(process).sign.fitness < Fitness::kUnfit;
 }
 
 bool Ring::is_silent(CellId cell) const {

@@ -107,11 +107,14 @@ void Rounds::take(ServerId from, Round round) {
   // Mail may have lain in a memory since long before its sender died.
   if (round.sign.stamp >= context_.clock.time() - context_.pace.timeout)
     membership_.take({from, round.sign});
+  if (round.refutation) membership_.take(*round.refutation);
   membership_.note_surprise(round.surprised_at);
   std::vector<CellId> outdated;
   bool lacks_rows = false;
   for (CellRow& row : round.rows) {
     const CellId cell = row.cell;
+    if (indirect_probes_.is_asked_by(row, from, leads_))
+      indirect_probes_.begin(vector_.suspects_in(row));
     // The leader has had the same greeting.
     const bool is_known = round.kind == Kind::kGreeting && !leads_;
     const ServerId source = is_known ? ring_.leader_of(context_.home).value_or(from) : from;
@@ -160,6 +163,7 @@ Instant Rounds::advance(std::vector<Post> posts, bool leads) {
   write_rows();
   vector_.review();
   call_suspects();
+  report_refutations();
   const Instant roll_due = call_roll();
   const Instant links_due = tend_links();
   greet();
@@ -329,6 +333,19 @@ void Rounds::call_suspects() {
     Round check = head(Kind::kCheck);
     check.hashes = vector_.hashes();
     network_.signal(mate, encode_round(check, {}));
+  }
+}
+
+// Every member judges its own cell, though only one writes the row.
+void Rounds::report_refutations() {
+  for (const Report& suspicion : indirect_probes_.take_refuted()) {
+    Round round = head(Kind::kGreeting);
+    round.refutation = membership_.report_of(suspicion.server);
+    const auto mates = context_.layout.servers_in(context_.layout.cell_of(suspicion.server));
+    const bool is_by_mate = std::ranges::count(mates, suspicion.judge) > 0;
+    for (const ServerId judge : is_by_mate ? mates : std::span(&suspicion.judge, 1)) {
+      if (judge != suspicion.server && !membership_.is_dead(judge)) send(judge, round, {}, false);
+    }
   }
 }
 

@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 
+#include "pod/liveness/indirect_probes.h"
 #include "pod/liveness/partners.h"
 #include "pod/liveness/vector.h"
 #include "pod/world.h"
@@ -76,6 +77,7 @@ class Rounds {
   void choose_partners();
   void write_rows();
   void call_suspects();
+  void report_refutations();
   Instant call_roll();
   Instant tend_links();
   void tend(ServerId process, Link& link, bool has_turn);
@@ -93,6 +95,7 @@ class Rounds {
   const Mailer mailer_;
   LivenessVector vector_{context_, membership_, routes_};
   Partners partners_;
+  IndirectProbes indirect_probes_{context_, membership_, prober_};
   std::vector<Post> posts_;
   std::map<ServerId, Link> links_;
   std::map<ServerId, WallTime> called_;  // Cell-mates, by the sign after which they were suspected.

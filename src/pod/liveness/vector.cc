@@ -33,7 +33,7 @@ Report report_in(const CellRow& row, size_t slot, uint64_t time) {
 // A suspicion that lasts stands for a verdict that is being held back. It is news for everybody,
 // since only a follower may reach the accused.
 uint32_t hash_of(const CellRow& row, const Pace& pace, bool with_suspicion) {
-  const uint64_t lasting_age = pace.hearsay(true) / Jiffies(1);
+  const uint64_t lasting_age = pace.lasting_suspicion / Jiffies(1);
   uint64_t hash = mix(uint64_t{row.digest} << 32 | row.cell.value);
   for (const auto [state, age] : row.members) {
     const bool is_suspect = health_in(state) == Health::kSuspect;
@@ -249,6 +249,21 @@ void LivenessVector::review(Entry& entry) {
 bool LivenessVector::is_awaited(CellId cell) const {
   return entries_[cell.value].vouched_for < membership_.suspected_at() &&
          membership_.has_recent_suspects();
+}
+
+std::vector<Report> LivenessVector::suspects_in(const CellRow& row) const {
+  if (!is_valid(row)) return {};
+  const auto members = context_.layout.servers_in(row.cell);
+  std::vector<Report> suspects;
+  for (size_t slot = 0; slot < std::min(row.members.size(), members.size()); ++slot) {
+    const auto [state, age] = row.members[slot];
+    if (health_in(state) != Health::kSuspect) continue;
+    suspects.push_back({members[slot],
+                        {time_of(row.time - std::min(age, row.time))},
+                        Health::kSuspect,
+                        row.judge});
+  }
+  return suspects;
 }
 
 Bytes LivenessVector::hashes() const {

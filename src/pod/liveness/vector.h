@@ -61,6 +61,8 @@ class LivenessVector {
 
   // Whether a failover may be waiting for a newer row of the cell.
   bool is_awaited(CellId cell) const;
+  // Those whom the row suspects, each with its judge's last sign. Any bytes may have been decoded.
+  std::vector<Report> suspects_in(const CellRow& row) const;
   std::span<const Entry> entries() const { return entries_; }
   const Editions& editions() const { return editions_; }
   // Equal for two vectors that differ only in their times.
