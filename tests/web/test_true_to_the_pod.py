@@ -75,6 +75,7 @@ def test_shows_an_announced_restart_and_no_failover(page, make_pod):
     open_page(page, pod)
     tenure("restart", "begin", "--dir", pod.dir)
     shows(page, "#verdict", "with a restart announced")
+    failed_over = sum(group.shards_failed_over for group in pod.status().groups)
     pod.processes[victim].kill()
     shows(page, "#verdict", f"^{held} shards waiting for a restart")
     assert page.text(f"#server-{victim} .process") == "restarting"
@@ -83,6 +84,8 @@ def test_shows_an_announced_restart_and_no_failover(page, make_pod):
     tenure("restart", "end", "--dir", pod.dir)
     pod.settles()
     assert list(pod.read().primaries).count(victim) == held
+    assert sum(group.shards_failed_over for group in pod.status().groups) <= failed_over
+    assert "failed over" not in page.text("#timeline")
 
 
 def test_shows_a_drained_server_and_a_memory_that_hangs(page, make_pod):

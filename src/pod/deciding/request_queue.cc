@@ -141,8 +141,8 @@ Instant RequestQueue::advance() {
   note_roster();
   if (leader_.idle()) {
     admission_.note_decided(group_);
-    if (const auto before = std::exchange(hops_before_view_, std::nullopt)) {
-      shards_failed_over_ += table_.hop_count() - *before;
+    if (const auto before = std::exchange(moves_before_view_, std::nullopt)) {
+      shards_failed_over_ += table_.moves_by_hops() - *before;
     }
     for (Incoming& incoming : std::exchange(in_record_, {})) unjudged_.push(std::move(incoming));
     answer_primaries();
