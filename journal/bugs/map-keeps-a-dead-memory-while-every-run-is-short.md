@@ -11,6 +11,8 @@ The next one takes the note for its first look, so it reports the memory at once
 
 A run must still last about six timeouts, since it takes that long to become the reconciler and to find a memory silent. In the simulator, with a timeout of 56 ms, runs of 300 ms replace the memory and runs of 250 ms do not.
 
+The first version stuck at 4 s on a real pod of 24 servers. A run that only took the log's note over saw nothing new to note, and no more than 4 s count between two notes. The tests' own wait of 4 s had hidden that.
+
 **Test.** `EveryRunIsShort.*`. `RestartingReconcilers.AndADeadMemberIsReportedAndReplaced` now asks for the report after 3 s and for the replacement after 9, where it allowed 6 and 12: by then the memory is gone.
 
 **Cost.** A reconciler that takes over during such a wait leads the map's log about ten times in a minute.

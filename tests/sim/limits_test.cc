@@ -142,6 +142,24 @@ TEST_F(EveryRunIsShort, AndForgetsAllYetADeadMemoryIsReportedAndReplacedAfterIts
   }
 }
 
+TEST_F(EveryRunIsShort, AndTheMapReplacesADeadMemoryOfAnotherCell) {
+  Plan plan = plan_for(24);
+  plan.tuning = pod::tuning_for(24, plan.shape.epoch, 0ms, 200ms);
+  plan.tuning.replace_after = kWait * 3;
+  start(plan);
+  run_for(4s);
+  const LogOracle& log = simulation_->map_auditor.log_oracle();
+  const ServerId victim = log.last_decided().record.after.back().memory;
+  ASSERT_NE(harness().layout.cell_of(victim), CellId(0));
+  pod().memory(victim).die(Death::kKilled);
+  for (int turn = 0; turn < 10; ++turn) {
+    for (Process& process : pod().processes) process.exit();
+    for (Process& process : pod().processes) process.start();
+    run_for(1600ms);
+  }
+  EXPECT_FALSE(has(log, victim));
+}
+
 class MapOnBadDisks : public Limits {};
 
 TEST_F(MapOnBadDisks, ReplacesAMemberThatHangsThoughNoGroupWritesToIt) {

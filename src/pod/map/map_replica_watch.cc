@@ -71,7 +71,11 @@ void MapReplicaWatch::judge(const PreVote& pre_vote) {
       !std::exchange(was_troubled_, is_troubled) && is_troubled && noted.empty();
   // A process that saw the wait begin will most likely see it end too, and leaves the log alone.
   has_seen_all_well_ |= useless_since_.empty();
-  has_work_ = status.has_quorum && waited() != noted && !(noted.empty() && has_seen_all_well_);
+  const auto still_grows = [&](const consensus::Wait& wait) {
+    return wait.length < context_.tuning.replace_after;
+  };
+  const bool has_news = waited() != noted || std::ranges::any_of(noted, still_grows);
+  has_work_ = status.has_quorum && has_news && !(noted.empty() && has_seen_all_well_);
   pre_vote_at_ =
       context_.now() + (is_in_doubt ? context_.tuning.timeout : context_.tuning.patience);
   if (is_in_doubt) return;
