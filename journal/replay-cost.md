@@ -33,3 +33,16 @@ So it does not rest on the table's own count. Against the code before the fix, 1
 
 **`StoredMeaning`** folds random logs of all 19 kinds, with holes, losses and checkpoints, into one digest, which was taken from the code before the fix.
 A longer run of it, with 12,000 logs of 400 records, also compared the bytes of the checkpoints between the old code and the new. All were equal.
+
+## The other leads of those tests
+
+| Lead | Outcome |
+|---|---|
+| `is_withheld` reads beyond the rows | [Mended before](bugs/proposal-for-a-shard-that-is-being-added-crashes-a-restored-leader.md) |
+| A search beyond a hole recurses, and says nothing of silent memories | [Mended before](bugs/process-crashes-if-a-host-dies-while-a-hole-is-searched.md) |
+| A hand-over leaves a mark on an ended tenure | It still cannot arise: `HandOvers::has_open_instance` leaves out every marked row. Erasing the mark anyway would change what such a record means, so it stays |
+| Old reads fail late in an epoch of over 20 s | [Mended with its sibling](bugs/old-epochs-of-large-groups-are-never-read.md) |
+| Lagging watches restart a reader's replay | True, and mended. `HistoryReaderTest` holds it |
+| Ended doubts and ended tenures are not counted | True, and mended, as above |
+| A page of tenures has no bound | [True, and mended](bugs/page-of-tenures-has-no-bound.md) |
+| A lone survivor may run out of RAM | Not at the size that was feared. The last of eight processes told its daemon of 5 million shards, with a peak of 1.3 GB under the unit's 2 GB. That is 260 bytes a shard, so near 8 million the limit must be raised, as the guide now says |

@@ -10,7 +10,6 @@
 A leader ends such a segment with a checkpoint as soon as it can. The segment's candidates then never change, so neither do its answers.
 
 **Left aside.** Nothing can show which proposals 0.4.0 was given. If the server became a candidate later in the same segment, 0.4.0 had already taken its refusal back, and that stays so.
-The first seal of the new release may come before the checkpoint. A late proposal of a non-candidate for that epoch is told the decision until the next seal, and is refused after it.
 
 **Test.** `test_what_the_last_release_refused_stays_refused` asks a stored pod, makes every server a candidate, restarts it and asks again.
 

@@ -56,5 +56,33 @@ TEST_F(HistoryReaderTest, SlicesASegmentByTimeAndFinishesItThoughWatchesGoToTheF
   EXPECT_GE(steps, kEpochs);
 }
 
+TEST_F(HistoryReaderTest, KeepsAnOldReleasesRefusalInTheLastEpochBeforeACheckpoint) {
+  Shape shape = layout.shape();
+  shape.ancestors_format = 3;
+  const Layout upgraded = Layout::make(shape).value();
+  ownership::Ledger ledger(1, {});
+  ASSERT_TRUE(ledger.restore({}));
+  ASSERT_TRUE(
+      ledger.apply(encode(ownership::Change(ownership::NewLists{1, {{0, {ServerId(1)}}}}))));
+  ASSERT_TRUE(ledger.apply(encode(ownership::Change(ownership::Seal{Epoch(1), {{0, {1}}}}))));
+  ASSERT_TRUE(ledger.restore(ledger.snapshot()));
+
+  consensus::Cell cell;
+  consensus::Process& process = cell.process(0);
+  ASSERT_TRUE(process.take_over());
+  const Tuning tuning{};
+  const Context context{upgraded, tuning, clock, self, 1};
+  const Admission admission(upgraded, tuning, clock);
+  uint64_t effort = 0;
+  Publisher publisher(context, {}, *process.leader, ledger.table(), effort);
+  std::vector<uint32_t> refused;
+  HistoryReader reader(
+      context, admission, {}, *process.leader, ledger, publisher, effort,
+      [&](const Incoming&, const Reply& reply) { refused = std::get<Values>(reply).refused; });
+  reader.answer(
+      {.query = {.request = ProposeRequest{.epoch = Epoch(1), .proposals = {{0, {2, 7}}}}}});
+  EXPECT_EQ(refused, std::vector{0U});
+}
+
 }  // namespace
 }  // namespace tenure::pod

@@ -158,6 +158,32 @@ TEST_F(Refusals, NeitherARefusalNorALossChangesWithLaterCandidatesOrLeaders) {
   }
 }
 
+TEST_F(Outsider, IsLoggedOnceHoweverOftenItComesAndSoLeavesRoomForOthers) {
+  constexpr size_t kCopies = 40'000;
+  const ownership::Value flooded{outsider_.primary, 0};
+  const Epoch epoch = harness().epoch() + 20;
+  set_candidates({ServerId(candidate_.primary)});
+  const auto bytes_of_log = [&] {
+    const memory::Space space(harness().layout.group_of_shard(kShard).value);
+    return pod().memory(ServerId(0)).store().size(space, memory::Region::kLog);
+  };
+  const uint64_t before = bytes_of_log();
+  int refused = 0;
+  for (const uint32_t via : {1, 2}) {
+    pod().processes[via].call([&](pod::Node& node) {
+      ASSERT_TRUE(node.propose(
+          {epoch, std::vector(kCopies, kShard), std::vector(kCopies, flooded.primary),
+           std::vector(kCopies, flooded.tag)},
+          [&](const pod::Answers& got) { refused += got.outcomes.back() == Outcome::kRefused; }));
+    });
+  }
+  run_for(100ms);
+  EXPECT_EQ(await(propose(3, epoch, false, outsider_)), Outcome::kRefused);
+  run_for(1s);
+  EXPECT_EQ(refused, 2);
+  EXPECT_LT(bytes_of_log() - before, kCopies);
+}
+
 TEST_F(Outsider, IsRefusedOnlyForEpochsThatARecoveryWritesOff) {
   const Epoch furthest = harness().epoch() + pod::kMaxTicksAhead;
   ASSERT_EQ(propose_and_lose_every_trace(furthest, outsider_), Outcome::kRefused);

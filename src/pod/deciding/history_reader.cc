@@ -62,7 +62,10 @@ bool HistoryReader::answer_at_hand(const Incoming& incoming) {
   const Epoch epoch = epoch_of(request);
   const auto* watch = std::get_if<WatchRequest>(&request);
   // Just after a checkpoint the table has the last epoch's values, though not its moves.
-  const bool is_last = epoch == table_.settled() && table_.is_decision() &&
+  // Nor does it know whether an earlier release began the segment in which that epoch settled.
+  const bool needs_segment =
+      std::holds_alternative<ProposeRequest>(request) && is_older_than_refusals(context_.layout);
+  const bool is_last = epoch == table_.settled() && table_.is_decision() && !needs_segment &&
                        (!watch || watch->topic.stage == Topic::Stage::kWhole);
   const ownership::Table* table = is_last ? &table_ : ledger_.find(epoch);
   if (!table) return false;

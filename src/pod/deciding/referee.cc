@@ -104,8 +104,8 @@ bool Referee::is_outsider(const ProposeRequest& request, Assignment proposal) co
 
 bool may_lack_refusals(const Layout& layout, const ownership::Table& table) {
   using enum ownership::Table::Start;
-  const bool may_be_old = layout.shape().ancestors_format < 4;
-  return table.start() == kCheckpointBeforeFormat4 || (table.start() == kNothing && may_be_old);
+  return table.start() == kCheckpointBeforeFormat4 ||
+         (table.start() == kNothing && is_older_than_refusals(layout));
 }
 
 std::vector<uint32_t> refused_in(const Layout& layout, const ownership::Table& table,

@@ -53,6 +53,9 @@ class Referee {
 // Before format 4 a seal listed no refusals, and a loser was refused if its server was no
 // candidate. That rule still holds in a segment which such a release has begun.
 bool may_lack_refusals(const Layout& layout, const ownership::Table& table);
+inline bool is_older_than_refusals(const Layout& layout) {
+  return layout.shape().ancestors_format < 4;
+}
 // The entries of an answer that are refused, rising. The table is the one that gave the answer.
 std::vector<uint32_t> refused_in(const Layout& layout, const ownership::Table& table,
                                  const ProposeRequest& request, const Values& answer);

@@ -324,10 +324,16 @@ ownership::Refusals RequestQueue::refusals_through(Epoch epoch) const {
   ownership::Refusals refusals;
   size_t room = Referee::kMostRefusals;
   for (auto held = awaiting_seal_.begin(); held != awaiting_seal_.upper_bound(epoch); ++held) {
+    absl::flat_hash_set<std::tuple<uint32_t, int32_t, uint32_t>> listed;
+    const auto is_repeat = [&](ownership::Assignment one) {
+      return table_.refused().has(held->first, one) ||
+             !listed.emplace(one.index, one.value.primary, one.value.tag).second;
+    };
     for (const Incoming& incoming : held->second) {
       const auto* propose = std::get_if<ProposeRequest>(&incoming.query.request);
-      if (!propose) continue;
+      if (!propose || room == 0) continue;
       auto refused = referee_.refusals_at_seal(*propose);
+      std::erase_if(refused, is_repeat);
       refused.resize(std::min(refused.size(), room));
       room -= refused.size();
       if (!refused.empty()) refusals.proposals.push_back({held->first, std::move(refused)});
