@@ -198,12 +198,13 @@ std::optional<Message> Attachment::call(const Message& request, Clock::time_poin
 // writes again, so that any successor that has been waiting goes first.
 bool Attachment::sits_out_outage() {
   give_up_at_ = std::min(give_up_at_, Clock::now() + kLongestOutage);
-  const Message never_written{{.kind = Kind::kClientWrite, .version = {.writes = UINT64_MAX}}};
+  const Message never_written{{.kind = Kind::kClientWrite, .version = {.writes = kNoCount}}};
   for (bool is_back = false; !is_back; std::this_thread::sleep_for(kPause)) {
     if (Clock::now() >= give_up_at_ || export_.stalls.is_stopping()) return false;
     is_back = route_.try_once(never_written, Clock::now() + kLongestSilence).has_value();
   }
-  return true;
+  // While the pod names nobody, a successor may be waiting at a home that is silent.
+  return route_.primary() >= 0;
 }
 
 // Sleeps, unless the client has closed its side of the socket or nbdkit is stopping.

@@ -13,6 +13,7 @@ using namespace std::chrono_literals;
 namespace v1 = tenure::v1;
 
 constexpr auto kLongestCall = 2s;
+constexpr auto kFollowPause = 500ms;
 constexpr std::chrono::steady_clock::duration kLongestPause = 2s;
 
 }  // namespace
@@ -21,7 +22,27 @@ void Interim::run() {
   while (true) {
     send(tenures_.await_interim_changes(Primary::kTendPause));
     adopt_orphans();
+    follow_sets();
   }
+}
+
+// An operator may change a set or delete its shard, and no stream says so.
+void Interim::follow_sets() {
+  if (Clock::now() < follow_at_) return;
+  v1::GetCandidatesRequest get;
+  get.set_partial(true);
+  for (const auto& [volume, copy] : copies_) {
+    if (tenures_.of(volume).is_interim) get.add_shards(volume);
+  }
+  if (get.shards().empty()) return;
+  const auto sets = pod_.candidates(get, kLongestCall);
+  for (int i = 0; sets && i < get.shards_size(); ++i) {
+    const Tenures::Tenure tenure = tenures_.of(get.shards(i));
+    const tenure_set set = to_set(sets->candidates(i));
+    if (!tenure.is_interim || set.version <= tenure.set.version) continue;
+    tenures_.take_interim({.kind = TENURE_CHANGED, .shard = get.shards(i), .token = tenure.token, .set = set});
+  }
+  follow_at_ = Clock::now() + kFollowPause;
 }
 
 // The last primary goes first, since the others may merely be cut off from it. Then come the homes,

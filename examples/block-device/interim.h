@@ -36,6 +36,7 @@ class Interim {
 
   bool takes_turn(uint32_t volume);
   void adopt_orphans();
+  void follow_sets();
   bool is_without_process() const;
   void send(const std::vector<tenure_event>& changes);
 
@@ -45,6 +46,7 @@ class Interim {
   Tenures& tenures_;
   const std::map<uint32_t, Copy>& copies_;
   std::map<uint32_t, Turn> turns_;  // By volume.
+  Clock::time_point follow_at_;
 };
 
 }  // namespace block

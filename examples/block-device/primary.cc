@@ -80,7 +80,8 @@ Message Primary::serve(const Message& request) {
   }
   asked_lately_ = true;
   if (!in_charge()) return {{.kind = Kind::kRefused}};
-  if (is_arrival) change_ticket();
+  if (asked.kind == Kind::kClientRead && (std::exchange(may_have_straggler_, false) || is_arrival)) change_ticket();
+  may_have_straggler_ |= asked.version.writes == kNoCount;
   // Even a repeat, since a gateway that finds its bytes in place acknowledges the write.
   const bool is_write = asked.kind == Kind::kClientWrite;
   if (is_write && !has_enough_copies()) return {{.kind = Kind::kRefused}};
@@ -230,6 +231,7 @@ std::optional<tenure_set> Primary::present_set(uint64_t token, Clock::duration p
 
 bool Primary::take_over(const tenure_set& listed, Clock::duration patience) {
   ++takeovers_;
+  may_have_straggler_ = true;
   ticket_ = 0;  // Clients may have come to other primaries meanwhile.
   addition_ = 0;
   if (listed.born != volume_.born) return give_up(ask_for_birth(volume_, listed.born));

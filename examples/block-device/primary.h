@@ -138,6 +138,7 @@ class Primary {
   LastWrite last_write_;
   uint32_t ticket_ = 0;  // It changes whenever a new client may have come. 0: in a takeover.
   Clock::time_point ticket_since_;
+  bool may_have_straggler_ = false;  // A write whose client has left. Any read shuts that out.
   Clock::time_point repeat_due_by_;  // Of a write that lacked only the present ticket.
   std::condition_variable_any written_;
   std::vector<uint32_t> members_;  // Of the pod's set.

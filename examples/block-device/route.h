@@ -19,10 +19,9 @@ class Route {
 
   // Empty: there was a refusal or no answer. A write may have been done, or may yet be.
   std::optional<Message> try_once(Message request, std::chrono::steady_clock::time_point deadline);
-
- private:
   int32_t primary() const;
 
+ private:
   const Config& config_;
   const Volume& volume_;
   const tenure::client::Primaries& table_;

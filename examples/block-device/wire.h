@@ -19,6 +19,10 @@ namespace block {
 
 inline constexpr uint32_t kMostBytes = 256 << 10;  // In one read or write.
 
+// A write that is to follow this count is never done. With it a gateway asks, for a client that has
+// left, whether the volume takes writes again.
+inline constexpr uint64_t kNoCount = UINT64_MAX;
+
 // How far a copy has come. Every copy begins at zero. It lies in the copy's file as it does here.
 struct Version {
   uint64_t epoch = 0;   // The token of the last primary that changed it or took it over.

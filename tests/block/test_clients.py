@@ -1,6 +1,7 @@
 """Clients of one volume die, leave and take turns."""
 
 import contextlib
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -194,6 +195,32 @@ def test_a_killed_clients_waiting_write_gives_way_to_its_successor(rig, act):
         successor.finish(write)
     time.sleep(PAUSE_S)
     assert successor.read() == (2 if write else 1)
+
+
+def test_and_to_a_reader_that_never_pauses(rig):
+    dead, reader = attach(rig.uris[VOLUME]), Disk(rig.other_uris[VOLUME])
+    dead.pwrite(block_of(1), 0)
+    leave_one_copy(rig)
+    seen, done = {reader.read()}, threading.Event()
+
+    def read_on():
+        while not done.wait(0.01):
+            seen.add(reader.read())
+
+    with ThreadPoolExecutor() as pool:
+        reading = pool.submit(read_on)
+        try:
+            dead.aio_pwrite(block_of(77), 0)
+            eventually(lambda: "writes wait until" in rig.log(), "its write waits")
+            del dead
+            eventually(lambda: "aborting sleep" in (rig.folder / "gateway-0.log").read_text(), "its gateway has noticed")
+            time.sleep(PAUSE_S)
+            rig.mend()
+            time.sleep(PAUSE_S)
+        finally:
+            done.set()
+        reading.result()
+    assert seen == {1}
 
 
 def test_a_waiting_write_holds_up_no_other_connection(rig):

@@ -104,6 +104,38 @@ def test_a_copy_returns_though_a_rival_has_left_its_fence_there(rig, register):
     register.check()
 
 
+def await_interim(rig, register):
+    primary, *_ = primary_and_others(rig)
+    strike_processes(rig)
+    rig.daemons[primary].kill()
+    register.write()
+    rig.daemons[primary].start()
+    return eventually(lambda: len(now := rig.candidates(VOLUME)) == 3 and now, "all are in sync")
+
+
+def test_an_interim_primary_follows_an_operators_set(rig, register):
+    *_, kept = await_interim(rig, register)
+    rig.pod.cli("shards", f"{VOLUME}={kept}", "--force")
+    await_set(rig, HOMES)
+    register.check()
+
+
+def test_a_killed_clients_write_does_not_pass_a_successor_at_a_silent_home(rig, register):
+    primary, *_ = primary_and_others(rig)
+    dead, successor = Disk(rig.uris[VOLUME]), Disk(rig.other_uris[VOLUME])
+    dead.write(76)
+    successor.read()
+    strike_processes(rig)
+    time.sleep(1)
+    dead.write(76)
+    rig.freeze(primary)
+    dead.begin_write(77)
+    del dead
+    time.sleep(3)
+    successor.write(2)
+    assert successor.read() == 2
+
+
 def test_daemons_that_have_all_restarted_go_on(rig, register):
     strike_processes(rig)
     kill_at_once(rig, HOMES)
@@ -114,13 +146,7 @@ def test_daemons_that_have_all_restarted_go_on(rig, register):
 
 
 def test_an_interim_primary_is_replaced_once_a_process_returns(rig, register):
-    primary, *others = primary_and_others(rig)
-    strike_processes(rig)
-    rig.daemons[primary].kill()
-    register.write()
-    rig.daemons[primary].start()
-    await_set(rig, HOMES)
-    interim, heir, _ = rig.candidates(VOLUME)
+    interim, heir, _ = await_interim(rig, register)
     rig.freeze(interim)
     rig.pod.processes[heir].start()
     eventually(lambda: rig.primary(VOLUME) == heir, "the pod names a primary")
