@@ -46,6 +46,7 @@ Attachment::Attachment(const Config& config, Export& shared, const tenure::clien
     : export_(shared), route_(config, shared.volume, table), id_(std::random_device()() | 1) {
   const auto reply =
       call({{.kind = Kind::kClientRead, .is_arrival = 1}}, Clock::now() + kLongestLook);
+  attached_at_ = Clock::now();
   if (!reply) return;
   ticket_ = reply->header.ticket;
   follow(reply->header);
@@ -78,7 +79,7 @@ bool Attachment::write(uint64_t offset, const std::string& data) {
 // what others wrote in that moment.
 bool Attachment::begin_request() {
   const auto now = Clock::now();
-  const auto came = std::max(idle_since_, export_.stalls.unread_since(now));
+  const auto came = std::max({attached_at_, idle_since_, export_.stalls.unread_since(now)});
   const auto idle = came - idle_since_;
   const auto backlog = idle_since_ - alive_at_;
   const bool is_new = idle >= std::min<Clock::duration>(backlog, is_current_ ? kBlur : kPause);
@@ -215,7 +216,7 @@ bool Attachment::stays_for(Clock::duration time) {
 
 void Attachment::ask_for_turn() {
   const std::lock_guard lock(export_.mutex);
-  if (alive_at_ < export_.writer_alive_at) return;
+  if (alive_at_ <= export_.writer_alive_at) return;
   if (export_.writer != id_ && export_.writer != 0) export_.former_writer = export_.writer;
   export_.writer = id_;
   export_.writer_alive_at = alive_at_;

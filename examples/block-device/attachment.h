@@ -61,6 +61,7 @@ class Attachment {
   Export& export_;
   Route route_;
   const uint32_t id_;
+  Clock::time_point attached_at_;
   Clock::time_point idle_since_;
   Clock::time_point alive_at_;  // The request in hand is taken to have been sent then.
   Clock::time_point tried_at_;  // When the last try left.

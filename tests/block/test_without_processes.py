@@ -8,7 +8,7 @@ import pytest
 import tenure_pb2 as pb
 import test_faults
 from local_pod import SLOW_TO_SUSPECT, eventually
-from rig import FRAME, TIMEOUT_MS, Register, Rig
+from rig import FRAME, TIMEOUT_MS, Disk, Register, Rig
 from test_one_volume import FENCE, HOMES, VOLUME, kill_at_once, primary_and_others
 
 
