@@ -30,8 +30,6 @@ class Hops {
   std::span<const Epoch> epochs() const { return epochs_; }
   bool empty() const { return epochs_.empty(); }
   size_t count() const { return count_; }
-  // How many of them lead from one server to another, unlike one that only renews a token.
-  size_t moves() const { return moves_; }
   // Those that take a shard from one server to another.
   size_t count_between_servers() const { return between_servers_; }
   uint8_t count_of(uint32_t row) const { return has(0, row) ? 1 + int{has(1, row)} : 0; }
@@ -97,14 +95,12 @@ class Hops {
     if (std::max(loser, taker) >= gains_.size()) gains_.resize(std::max(loser, taker) + 1);
     --gains_[loser];
     ++gains_[taker];
-    moves_ += loser != taker && loser != 0 && taker != 0;
     between_servers_ += size_t{loser != taker && loser != 0 && taker != 0};
   }
 
   std::vector<Epoch> epochs_;
   std::vector<absl::btree_set<uint32_t>> blocks_;  // By failover: the blocks that have its rows.
   size_t count_ = 0;
-  size_t moves_ = 0;
   size_t between_servers_ = 0;
   std::array<std::vector<Cell>, kMostHops> columns_;
   std::array<uint32_t, kMostHops> ends_{};  // No row from here on has a hop in that column.

@@ -119,7 +119,6 @@ class Table {
   Early failover(uint32_t number) const;
   // How many moves they all have.
   size_t hop_count() const { return hops_.count(); }
-  size_t moves_by_hops() const { return hops_.moves(); }
   size_t hops_between_servers() const { return hops_.count_between_servers(); }
   // A shard's last failover, or else its value in the last settled epoch.
   InForce in_force(uint32_t index) const {

@@ -142,7 +142,7 @@ Instant RequestQueue::advance() {
   if (leader_.idle()) {
     admission_.note_decided(group_);
     if (const auto before = std::exchange(moves_before_view_, std::nullopt)) {
-      shards_failed_over_ += table_.moves_by_hops() - *before;
+      shards_failed_over_ += table_.hops_between_servers() - *before;
     }
     for (Incoming& incoming : std::exchange(in_record_, {})) unjudged_.push(std::move(incoming));
     answer_primaries();

@@ -209,7 +209,7 @@ bool RequestQueue::fail_over() {
   auto view =
       assigner_.failover(std::bind_front(&RequestQueue::proposals_for, this), ticks_.furthest());
   if (!view) return hand_over();
-  moves_before_view_ = table_.moves_by_hops();
+  moves_before_view_ = table_.hops_between_servers();
   admission_.note_deciding(group_);
   append(*std::move(view));
   return true;
