@@ -247,7 +247,8 @@ Exit run(const Flags& flags, Target target) {
     done = backup.copy_log(group);
   }
   const auto kept = done.and_then([&] { return backup.copy_map(pod->pod_id()); }).and_then([&] {
-    return (*writer)->finish();
+    return (*writer)->finish(
+        std::chrono::duration_cast<Duration>(std::max(flags.wait_s, 1.0) * 1s));
   });
   if (!kept) return complain(Exit::kFailed, "no backup was made: " + kept.error());
 

@@ -133,6 +133,12 @@ std::string tell_daemons(const std::string& dir, const pod::PodMap& map, const I
                      (folder_of(dir) / "pod.json").string());
 }
 
+std::string_view note_on_daemon_hosts(const Ids& ids, const Folders& folders) {
+  const auto like = server::ServerFile::read(folders.like);
+  if (!like || like->daemon_hosts.empty() || ids == Ids{like->id.value}) return "";
+  return "Another server's daemon_hosts are not copied: add its own to each new server.toml.\n";
+}
+
 Result<std::string> write_folders(const std::string& dir, const pod::PodMap& map, const Ids& ids,
                                   const Folders& folders,
                                   const std::optional<Authority>& authority) {
@@ -144,12 +150,12 @@ Result<std::string> write_folders(const std::string& dir, const pod::PodMap& map
   }
   return fmt::format(
       "The files of {} are in {}. Move each folder to its machine, and start both daemons.\n"
-      "{}{}The pod does the rest: see `tenure server list`.",
+      "{}{}{}The pod does the rest: see `tenure server list`.",
       name_all("server", ids), folders.out,
       authority ? ""
                 : "If the pod uses TLS, first add tls.pem and tls.key: see `tenure certificate "
                   "server --help`.\n",
-      tell_daemons(dir, map, ids, folders));
+      note_on_daemon_hosts(ids, folders), tell_daemons(dir, map, ids, folders));
 }
 
 Ids joining_in(const pod::PodMap& map) {

@@ -115,7 +115,7 @@ Result<> find_sets_of(Part& part, const v1::StatusResponse& pod, const Flags& fl
     const auto& set = sets->candidates(i);
     const bool is_deleted = set.vacant() && set.version() > 0;
     const bool is_added = get.shards(i) >= pod.shards() && get.shards(i) < flags.total;
-    if (is_added && is_deleted) {
+    if (is_added && (is_deleted || (force && set.born() > 0))) {
       ++part.passed_over;
       continue;
     }

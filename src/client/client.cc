@@ -7,6 +7,7 @@
 #include "base/clock.h"
 #include "client/coming_epoch.h"
 #include "client/sessions.h"
+#include "pod/record_format.h"
 
 namespace tenure::client {
 namespace {
@@ -135,14 +136,15 @@ Reply<v1::VouchResponse> Client::vouch(const v1::VouchRequest& request, Timeout 
 }
 
 Reply<v1::ChangeResponse> Client::change(const v1::ChangeRequest& request, Timeout timeout) {
+  v1::ChangeRequest dated = request;
+  if (request.has_add() || request.has_replace()) dated.set_reads_format(pod::kNewestFormat);
   if (request.has_made_on_map())
-    return call_and_wait(sessions_->main(), method::kChange, request, timeout);
+    return call_and_wait(sessions_->main(), method::kChange, dated, timeout);
   const Instant deadline = clock_now() + timeout.value_or(options().call_timeout);
   v1::PingRequest which_map;
   which_map.set_servers_from_map(0);
   const auto pod = call_and_wait(sessions_->main(), method::kPing, which_map, timeout);
   if (!pod) return tl::unexpected(pod.error());
-  v1::ChangeRequest dated = request;
   for (dated.set_made_on_map(pod->map_version());;) {
     auto reply = call_and_wait(sessions_->main(), method::kChange, dated, deadline - clock_now());
     if (!reply || !reply->overtaken()) return reply;

@@ -246,6 +246,7 @@ bool Table::apply(ByteView bytes) {
 }
 
 void Table::apply_after_hole(ByteView bytes) {
+  if (!map_before_hole_) map_before_hole_ = map_version();
   if (is_decision_ || !last_loss_) last_loss_ = {settled_, settled_};
   if (std::optional<Change> change = parse(bytes)) {
     // These may have lost to values in the hole. Their epochs are still to be written off.
@@ -441,6 +442,7 @@ void Table::evict(uint32_t index, ServerId server) {
 }
 
 void Table::write_off(Epoch through, bool withholds_all) {
+  map_before_hole_.reset();
   const Epoch known = last_loss_ && !is_decision_ ? last_loss_->known_through : settled_;
   settled_ = std::max(settled_, through);
   for (const Epoch epoch : early_epochs()) settled_ = std::max(settled_, epoch);

@@ -10,7 +10,7 @@
 
 namespace tenure::pod {
 
-// The record that a restored group goes on from, without members.
+// The last record in the log of a restored group, without members.
 using LastRecord = std::function<consensus::Record(const consensus::LogId&)>;
 
 // What must be written into one blank memory to format it for a new pod, given the incarnation of

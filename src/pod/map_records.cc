@@ -117,7 +117,7 @@ bool has_lost_old_lists(const Layout& layout, const ownership::Table& table) {
 
 void write_off(const Layout& layout, GroupId group, ownership::Table& table, Epoch through) {
   const PodMap& map = layout.map();
-  const uint64_t followed = table.map_version();
+  const uint64_t followed = table.map_before_hole().value_or(table.map_version());
   std::optional<ownership::Change> change;
   while ((change = next_record_from(layout, group, table)) &&
          !std::holds_alternative<ownership::Growth>(*change))

@@ -477,6 +477,20 @@ def test_no_backup_goes_on_from_history_that_a_recovery_took_back(pod, restore, 
     assert {epoch: again.decided(epoch) for epoch in history} == history
 
 
+def test_a_backup_heeds_no_lock_on_its_folder_and_clears_up_after_killed_ones(pod, file):
+    for memory in pod.memories[:3]:
+        memory.pause()
+    with subprocess.Popen([TENURE, "backup", file.with_name("killed"), "--dir", pod.dir]) as killed:
+        drafts = lambda: [draft for draft in file.parent.glob("*.partial") if draft.stat().st_size]
+        eventually(drafts, "it has begun")
+        killed.kill()
+    for memory in pod.memories[:3]:
+        memory.resume()
+    command = ["flock", "--no-fork", file.parent, TENURE, "backup", file, "--dir", pod.dir]
+    subprocess.run(command, check=True, timeout=120)
+    assert file.exists() and not drafts()
+
+
 def test_a_backup_that_fails_leaves_the_last_one_alone(pod, file):
     pod.cli("backup", file)
     kept = file.read_bytes()

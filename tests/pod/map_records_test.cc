@@ -174,6 +174,16 @@ TEST_F(MapRecords, AShardThatALossAddsAgainHasNoMachineThatWasReplacedSince) {
   EXPECT_THAT(table.candidates_of(added), ElementsAre(ServerId(4)));
 }
 
+TEST_F(MapRecords, AnEvictionThatLayInAHoleIsMadeAgain) {
+  change_map([](PodMap&) {});
+  follow(layout);
+  table.apply(ownership::Change(ownership::NewLists{1, {{0, {ServerId(3), ServerId(4)}}}}));
+  change_map([](PodMap& map) { map.blank_machines = {{ServerId(3), map.version + 2}}; });
+  table.apply_after_hole(encode(ownership::Change(roster_of(layout.map()))));
+  write_off(layout, kGroup, table, Epoch(70));
+  EXPECT_THAT(table.candidates_of(0), ElementsAre(ServerId(4)));
+}
+
 TEST_F(MapRecords, WithoutSetsALossWithholdsShardsOnlyOnceThePodHasLists) {
   Shape shape = shape_of(8);
   shape.keeps_sets = false;

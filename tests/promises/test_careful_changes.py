@@ -4,6 +4,8 @@ import shutil
 import subprocess
 from concurrent.futures import ThreadPoolExecutor, wait
 
+import grpc
+import pytest
 import tenure_pb2 as pb
 from local_pod import SLOW_TO_SUSPECT, TENURE, eventually, tenure
 from test_changes import follow_programs, server
@@ -55,6 +57,20 @@ def test_a_check_waits_for_daemons_that_call_seldom(make_pod):
         assert not wait([answer], timeout=8).done, "no daemon has called since"
         call_as_daemons()
         assert answer.result().verdict == pb.ChangeResponse.DECIDED, answer.result().reason
+
+
+def test_a_caller_that_could_not_read_the_map_replaces_nobody(make_pod):
+    pod = make_pod(**SLOW_TO_SUSPECT)
+    request = pb.ChangeRequest(replace=dict(server=3), made_on_map=pod.status().map_version)
+    as_release_3 = [("grpc.primary_user_agent", "grpc-c++/1.51.1")]
+    with grpc.insecure_channel(pod.json["servers"][0]["grpc"], as_release_3) as channel:
+        change = channel.unary_unary("/tenure.v1.Tenure/Change")
+        token = [("authorization", f"Bearer {pod.json['token']}")]
+        with pytest.raises(grpc.RpcError, match="the release that the pod runs"):
+            change(request.SerializeToString(), metadata=token)
+    assert not pod.status().servers[3].awaits_swap
+    eventually(lambda: not server(pod, "replace", 3, check=False).returncode, "this release can")
+    follow_programs(pod)
 
 
 def test_a_replacement_takes_a_last_copy_only_by_force_and_leaves_the_other_sets(make_pod):

@@ -141,7 +141,11 @@ def test_a_process_forgets_a_created_shard_that_a_recovery_has_lost(make_pod):
         pod.read(shards=[0, 200])
 
 
-def test_a_confirmation_covers_no_group_that_the_preview_left_out(make_pod):
+@pytest.mark.parametrize("was_shown_long_ago", [False, True])
+def test_a_confirmation_covers_no_group_that_the_preview_left_out(
+    make_pod, monkeypatch, tmp_path, was_shown_long_ago
+):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
     pod = make_pod(**THREE | {"servers": 6, "racks": 6, "groups_per_cell": 2})
     pod.becomes_whole()
     first, second = (set(group.memories) for group in pod.status().groups)
@@ -154,6 +158,11 @@ def test_a_confirmation_covers_no_group_that_the_preview_left_out(make_pod):
         return {row["group"] for row in rows if row["possible"]}
 
     assert eventually(recover_all, "a loss is shown") == {0}
+    if was_shown_long_ago:
+        (notes,) = (tmp_path / "state").rglob("shown-*")
+        shutil.copy(notes / "0", notes / "1")
+        assert eventually(recover_all, "it is shown again") == {0}
+        assert not (notes / "1").read_bytes()
     replace_disks(pod, second - first)
     eventually(lambda: pod.status().groups[1].needs_recovery, "the other refuses too")
     assert eventually(lambda: recover_all("--confirm"), "one is recovered") == {0}

@@ -337,3 +337,23 @@ def test_a_restored_pods_servers_do_not_begin_one_at_a_time(playbook, decided, t
     playbook.reinstall([1, 2])
     eventually(lambda: playbook.run(*begin).returncode == 0, "all have begun")
     assert playbook.run("resume", "--confirm").returncode == 0
+
+
+def test_a_restored_pod_begins_with_most_of_the_servers_that_it_still_has(
+    playbook, decided, tmp_path
+):
+    playbook.run("backup", tmp_path / "backup")
+    playbook.reboot(SERVERS)
+    playbook.dir = tmp_path / "standby"
+    tenure("restore", tmp_path / "backup", "--after-epoch", 0, "--out", playbook.dir)
+    listed = json.loads((playbook.dir / "pod.json").read_text())
+    listed["servers"].append(listed["servers"][2] | {"id": 3, "removed": True})
+    (playbook.dir / "pod.json").write_text(json.dumps(listed))
+    playbook.reinstall([0])
+    eventually(lambda: "waits to begin" in playbook.run("doctor").stdout, "the first waits")
+    begin = "begin", "--after-epoch", 0, "--timeout", 1
+    assert "most of its servers" in playbook.run(*begin).stdout and not playbook.has_votes(0)
+    playbook.reinstall([1])
+    eventually(lambda: playbook.run(*begin) and all(map(playbook.has_votes, (0, 1))), "two begin")
+    assert playbook.run("resume", "--confirm").returncode == 0
+    playbook.decide()

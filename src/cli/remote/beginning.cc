@@ -60,6 +60,7 @@ Result<Addresses> read_addresses(const std::filesystem::path& file) {
       const auto pod = nlohmann::json::parse(text);
       Addresses addresses;
       for (const auto& server : pod.at("servers")) {
+        if (server.value("removed", false)) continue;
         addresses[ServerId(server.at("id").get<uint32_t>())] = server.at("grpc");
       }
       return addresses;

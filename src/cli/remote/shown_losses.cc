@@ -22,7 +22,6 @@ bool ShownLosses::was_left_out(uint32_t group) const {
 Result<> ShownLosses::note(const std::map<uint32_t, std::string>& previews) {
   if (std::ranges::all_of(previews, [](const auto& one) { return one.second.empty(); })) return {};
   for (const auto& [group, preview] : previews) {
-    if (preview.empty() && server::read_file(file_of(group))) continue;
     if (auto written = server::write_file(file_of(group), preview); !written) return written;
   }
   return {};

@@ -78,7 +78,8 @@ void Previews::replay(consensus::Remains remains) {
       }
     }
     if (made_sense) {
-      reading_->has_settled = reading_->ledger.table().is_decision();
+      const ownership::Table& table = reading_->ledger.table();
+      reading_->has_settled = table.is_decision() || table.map_before_hole().has_value();
       reading_->lacks_lists = has_lost_old_lists(context_.layout, reading_->ledger.table());
       reading_->ledger.write_off();
       reading_->known_through = reading_->ledger.table().last_loss()->known_through;

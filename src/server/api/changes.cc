@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "pod/record_format.h"
+
 namespace tenure::server {
 namespace {
 
@@ -155,6 +157,18 @@ int longest_list_in(const Request& request) {
 }
 
 }  // namespace
+
+// Earlier releases do not say what they read. Other callers only pass the map on.
+Result<> check_reads_map(const Request& request, bool may_be_cpp) {
+  const bool is_too_old = request.reads_format() == 0 ? may_be_cpp && request.has_made_on_map()
+                                                      : request.reads_format() < pod::kNewestFormat;
+  if (!is_too_old || !(request.has_add() || request.has_replace())) return {};
+  return fail(
+      "nothing has changed: this program could not read the pod map that a new machine starts "
+      "from. Use the `tenure` or the library of the release that the pod runs, or set "
+      "reads_format to {}",
+      pod::kNewestFormat);
+}
 
 Result<pod::ChangeCall> to_call(const Request& request, const Backend& backend) {
   // The servers of a removal are sent to every group's leader.

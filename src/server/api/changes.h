@@ -6,6 +6,8 @@
 
 namespace tenure::server {
 
+// Fails if the caller could not finish the addition or the replacement that it asks for.
+Result<> check_reads_map(const v1::ChangeRequest& request, bool may_be_cpp);
 Result<pod::ChangeCall> to_call(const v1::ChangeRequest& request, const Backend& backend);
 v1::ChangeResponse to_message(const pod::Changed& changed);
 

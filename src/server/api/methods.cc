@@ -125,6 +125,7 @@ std::string change_for_log(v1::ChangeRequest request) {
   const std::string made_on =
       request.has_made_on_map() ? fmt::format(" made_on_map={}", request.made_on_map()) : "";
   request.clear_made_on_map();
+  request.clear_reads_format();
   return for_log(request) + made_on;
 }
 
@@ -258,10 +259,12 @@ void serve_vouch(Api& api, Rpc& rpc) {
 
 void serve_change(Api& api, Rpc& rpc) {
   using Change = Converted<Result<pod::ChangeCall>>;
-  const auto convert = [&backend = api.backend](v1::ChangeRequest& request) {
+  const auto convert = [&backend = api.backend,
+                        may_be_cpp = rpc.may_be_cpp()](v1::ChangeRequest& request) {
     // Before the log, which may keep the loop waiting while the map goes on.
     const pod::ChangeCall::Arrival arrival{clock_now(), backend.layout()->map().version};
-    auto call = to_call(request, backend);
+    auto call =
+        check_reads_map(request, may_be_cpp).and_then([&] { return to_call(request, backend); });
     if (call) call->arrival = arrival;
     return Change{std::move(call), change_for_log(std::move(request))};
   };

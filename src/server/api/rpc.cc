@@ -74,6 +74,7 @@ bool Rpc::take_header(std::string_view name, std::string_view value) {
   if (name == ":path") method_ = value.substr(0, kMaxPathBytes);
   if (name == "authorization") authorization_ = value;
   if (name == "tenure-pod") pod_meant_ = value;
+  if (name == "user-agent") may_be_cpp_ = value.starts_with("grpc-c++/");
   if (name == "grpc-timeout") deadline_ = deadline_in(value);
   if (name == "content-type") is_grpc_ = value.starts_with("application/grpc");
   return true;

@@ -57,6 +57,8 @@ class Rpc : public std::enable_shared_from_this<Rpc> {
   std::string_view authorization() const { return authorization_; }
   // The id of the pod that the caller means, or empty.
   const std::string& pod_meant() const { return pod_meant_; }
+  // Its user agent is that of some release of the C++ library: gRPC's own, or none.
+  bool may_be_cpp() const { return may_be_cpp_; }
   // When the client will give up, or kNever.
   Instant deadline() const { return deadline_; }
   // Until the call has ended.
@@ -198,6 +200,7 @@ class Rpc : public std::enable_shared_from_this<Rpc> {
   Instant deadline_ = kNever;
   size_t header_bytes_ = 0;
   bool is_grpc_ = false;
+  bool may_be_cpp_ = true;
   std::optional<Role> role_;
 
   std::string incoming_;

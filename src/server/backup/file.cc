@@ -1,11 +1,11 @@
 #include "server/backup/file.h"
 
-#include <sys/file.h>
 #include <unistd.h>
 
 #include <deque>
 
 #include "fabric/disk/label.h"
+#include "server/backup/locks.h"
 #include "server/config/pod_file.h"
 #include "server/config/secrets.h"
 
@@ -246,10 +246,7 @@ Result<std::unique_ptr<Writer>> Writer::open(server::Path path, Inventory of_bas
   if (exists(path, ignored) && !is_regular_file(path, ignored)) {
     return fail("{} is not a plain file; name the file to write", path.string());
   }
-  // Two runs in containers may have the same process id.
-  auto file =
-      disk::File::open(fmt::format("{}.{:016x}.partial", path.string(), server::random_id()),
-                       O_WRONLY | O_CREAT | O_EXCL);
+  auto file = open_draft(path);
   if (!file) return tl::unexpected(file.error());
   std::unique_ptr<Writer> writer(new Writer(std::move(path), *std::move(file)));
   writer->bytes_ = kHeadBytes;
@@ -274,12 +271,12 @@ Result<> Writer::append(const Part& part) {
   return file_.write(std::exchange(bytes_, bytes_ + frame.size()), frame);
 }
 
-Result<std::optional<server::Path>> Writer::finish() {
+Result<std::optional<server::Path>> Writer::finish(Duration patience) {
   TENURE_DISK_TRY(file_.sync_data());
   // So that of two backups at once, each judges the file that it does replace.
-  const Result<disk::File> folder = disk::File::open(path_.parent_path(), O_RDONLY | O_DIRECTORY);
-  if (!folder) return tl::unexpected(folder.error());
-  ::flock(folder->descriptor().get(), LOCK_EX);
+  const server::Path folder = path_.parent_path();
+  const auto lock = FolderLock::take(folder, patience);
+  if (!lock) return tl::unexpected(lock.error());
   if (has_base_) {
     const Result<> chain = read_parts(file_.path(), [](Part&) { return Result<>(); });
     if (!chain) return fail("its base has changed meanwhile; repeat this. {}", chain.error());
@@ -290,10 +287,10 @@ Result<std::optional<server::Path>> Writer::finish() {
     if (::rename(path_.c_str(), kept->c_str()) != 0) {
       return fail("cannot rename {}, which must be kept: {}", path_.string(), last_error());
     }
-    TENURE_DISK_TRY(disk::sync_directory(folder->path()));
+    TENURE_DISK_TRY(disk::sync_directory(folder));
   }
   TENURE_DISK_TRY(file_.rename(path_));
-  return disk::sync_directory(folder->path()).map([&] { return kept; });
+  return disk::sync_directory(folder).map([&] { return kept; });
 }
 
 Result<> read_parts(const server::Path& path, const std::function<Result<>(Part&)>& visit) {

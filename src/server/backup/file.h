@@ -82,8 +82,9 @@ class Writer {
   Result<> append(const Part& part);
   // A file that has its name is replaced only if this backup is known to hold all that it does, and
   // all that those do which go on from it. Otherwise that file gets another name, which is yielded.
-  // It fails if its own base has been replaced since it was opened.
-  Result<std::optional<server::Path>> finish();
+  // It fails if its own base has been replaced since it was opened, or if another backup in its
+  // folder takes longer than `patience` to finish.
+  Result<std::optional<server::Path>> finish(Duration patience = 30s);
   // With its bases.
   const Inventory& inventory() const { return inventory_; }
   uint64_t bytes() const { return bytes_; }

@@ -49,32 +49,24 @@ Bytes rebind(const Stretch& stretch, PodId pod) {
 // Writes one group's log after another into its members' files.
 class LogCopier {
  public:
-  LogCopier(const Contents& contents, const pod::Layout& layout, std::span<const disk::Site> sites)
-      : contents_(contents), layout_(layout) {
+  LogCopier(const Contents& contents, const pod::Layout& layout, std::span<const disk::Site> sites,
+            const pod::LastRecord& last_record)
+      : contents_(contents), layout_(layout), last_record_(last_record) {
     for (const disk::Site& site : sites) memories_.emplace_back(site);
   }
 
   Result<> operator()(const Opening&) { return {}; }
   Result<> operator()(const Base&) { return changed(); }
-  Result<> operator()(const Closing&) { return end_group(); }
+  Result<> operator()(const Closing&) { return end_groups_before(GroupId(layout_.groups())); }
 
   Result<> operator()(const Stretch& stretch) {
     const LogId old{contents_.pod.id, stretch.group, stretch.forks};
-    if (stretch.group.value >= layout_.groups() ||
+    if (stretch.group.value >= layout_.groups() || stretch.group < group_ ||
         sound_prefix(old, stretch.position, stretch.entries) != stretch.entries.size()) {
       return changed();
     }
-    if (stretch.group != group_) {
-      TENURE_DISK_TRY(end_group());
-      group_ = stretch.group;
-    }
-    const Bytes entries = rebind(stretch, layout_.shape().pod);
-    const disk::LogOffset to{memory::Space(stretch.group.value), stretch.position.value};
-    for (const ServerId memory : layout_.first_memories(stretch.group)) {
-      TENURE_DISK_TRY(memories_[memory.value].write(to, entries));
-    }
-    end_ = stretch.position + entries.size();
-    return {};
+    TENURE_DISK_TRY(end_groups_before(stretch.group));
+    return write(stretch.position, rebind(stretch, layout_.shape().pod));
   }
 
   // By server.
@@ -85,12 +77,24 @@ class LogCopier {
   }
 
  private:
-  Result<> end_group() {
-    if (!group_) return {};
-    if (end_ != contents_.groups[group_->value].end) return changed();
-    const auto members = layout_.first_memories(*group_);
-    for (const ServerId memory : members) TENURE_DISK_TRY(memories_[memory.value].end_log());
-    for (const ServerId memory : members) TENURE_DISK_TRY(memories_[memory.value].sync());
+  Result<> write(consensus::Position position, ByteView entries) {
+    const disk::LogOffset to{memory::Space(group_.value), position.value};
+    for (const ServerId memory : layout_.first_memories(group_))
+      TENURE_DISK_TRY(memories_[memory.value].write(to, entries));
+    end_ = position + entries.size();
+    return {};
+  }
+
+  Result<> end_groups_before(GroupId next) {
+    for (; group_ < next; ++group_, end_ = {}) {
+      if (end_ != consensus::Position() && end_ != contents_.groups[group_.value].end)
+        return changed();
+      const consensus::Record last = last_record_({layout_.shape().pod, group_});
+      TENURE_DISK_TRY(write(last.position, last.entry));
+      const auto members = layout_.first_memories(group_);
+      for (const ServerId memory : members) TENURE_DISK_TRY(memories_[memory.value].end_log());
+      for (const ServerId memory : members) TENURE_DISK_TRY(memories_[memory.value].sync());
+    }
     return {};
   }
 
@@ -100,8 +104,9 @@ class LogCopier {
 
   const Contents& contents_;
   const pod::Layout& layout_;
+  const pod::LastRecord& last_record_;
   std::vector<disk::LogLoader> memories_;  // By server.
-  std::optional<GroupId> group_;
+  GroupId group_;
   consensus::Position end_;
 };
 
@@ -149,9 +154,9 @@ Result<Restoration> prepare_restore(const Contents& contents, Epoch after) {
                                   through = epoch_bump->lost_through](const LogId& log) {
     return record_of_loss(log, contents.groups[log.group.value], through, layout.value());
   };
-  restoration.past.write_logs = [&contents](const pod::Layout& layout,
-                                            std::span<const disk::Site> sites) {
-    LogCopier copier(contents, layout, sites);
+  restoration.past.write_logs = [&contents, last_record = restoration.past.last_record](
+                                    const pod::Layout& layout, std::span<const disk::Site> sites) {
+    LogCopier copier(contents, layout, sites, last_record);
     return read_parts(contents.path, [&](Part& part) { return std::visit(copier, part); }).map([&] {
       return copier.synced_logs();
     });

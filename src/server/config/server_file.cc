@@ -101,6 +101,8 @@ std::string ServerFile::to_toml() const {
   add("pod", pod_file);
   add("secrets", secrets_file);
   add("listen", listen);
+  if (!daemon_hosts.empty())
+    text += fmt::format("daemon_hosts = [\"{}\"]\n", fmt::join(daemon_hosts, "\", \""));
   if (allow_plaintext) text += "allow_plaintext = true\n";
   add("tls_certificate", tls_certificate);
   add("tls_key", tls_key);

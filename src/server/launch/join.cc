@@ -35,7 +35,8 @@ Result<> write_joining_server(const Path& pattern, const pod::PodMap& map, Serve
   const Path own_folder = fs::absolute(pattern).lexically_normal().parent_path();
 
   ServerFile server = config->server;
-  server.id = id;
+  // Another server's daemon must not be able to pass for this one's.
+  if (std::exchange(server.id, id) != id) server.daemon_hosts.clear();
   server.address = map.servers[id.value].address;
   server.listen.clear();
   server.memory_dir = kMemoryDir;
