@@ -12,6 +12,6 @@
 
 **What is left.** After a second loss before the repair, the plain shard must be deleted first.
 
-**Test.** `MapRecords.ALostShardIsCreatedAgainInARowThatWasAddedAfterTheKeptLog`.
+**Test.** `LostGrowth.ALostShardIsCreatedAgainInARowThatWasAddedAfterTheKeptLog`.
 
 **Cost.** None. No stored form changes.

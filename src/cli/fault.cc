@@ -140,7 +140,9 @@ Exit run_fault(const Flags& flags) {
     return server::LocalPod::open(flags.dir);
   });
   if (!pod) return complain(Exit::kBadInput, pod.error());
-  auto scenario = flags.harm == "undo" ? scenario::Scenario{} : plan(flags, pod->options());
+  server::PodOptions grown = pod->options();
+  grown.servers = pod->servers().size();
+  auto scenario = flags.harm == "undo" ? scenario::Scenario{} : plan(flags, grown);
   if (!scenario) return complain(Exit::kBadInput, scenario.error());
   if (std::ranges::any_of(scenario->faults, &scenario::Fault::hits_daemon) &&
       !pod->has_stand_ins()) {

@@ -136,8 +136,10 @@ std::string still_out_of_sync(const Status& status, const Ids& ids) {
     if (!can_be_primary(server))
       return fmt::format("server {} or its storage daemon does not serve", id);
     if (server.missing_from_sets() == 0) continue;
-    return fmt::format("{} sets of copies in sync lack server {}. Only their primaries can add it",
-                       server.missing_from_sets(), id);
+    return fmt::format(
+        "{} sets of copies in sync lack server {}. If your storage adds no copies back, do so with "
+        "`tenure shards SHARD=SERVERS --force`",
+        server.missing_from_sets(), id);
   }
   return {};
 }

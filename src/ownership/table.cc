@@ -246,7 +246,7 @@ bool Table::apply(ByteView bytes) {
 }
 
 void Table::apply_after_hole(ByteView bytes) {
-  if (!map_before_hole_) map_before_hole_ = map_version();
+  if (!before_hole_) before_hole_ = {map_version(), announced()};
   if (is_decision_ || !last_loss_) last_loss_ = {settled_, settled_};
   if (std::optional<Change> change = parse(bytes)) {
     // These may have lost to values in the hole. Their epochs are still to be written off.
@@ -442,7 +442,8 @@ void Table::evict(uint32_t index, ServerId server) {
 }
 
 void Table::write_off(Epoch through, bool withholds_all) {
-  map_before_hole_.reset();
+  const uint32_t rows_before_hole = before_hole_ ? before_hole_->announced : size();
+  before_hole_.reset();
   const Epoch known = last_loss_ && !is_decision_ ? last_loss_->known_through : settled_;
   settled_ = std::max(settled_, through);
   for (const Epoch epoch : early_epochs()) settled_ = std::max(settled_, epoch);
@@ -450,7 +451,10 @@ void Table::write_off(Epoch through, bool withholds_all) {
   is_decision_ = false;
   withholds_all_ = withholds_all && !planted(Bug::kLossNamesShardsWithoutSets);
   for (uint32_t index = 0; index < size(); ++index) {
-    rows_.set_began(index, settled_ + 1);
+    // The hole may have created a shard there, which can take the place only of a row never held.
+    const bool may_hide_shard =
+        withholds_all_ && index >= rows_before_hole && !chosen_.has_set(index);
+    rows_.set_began(index, may_hide_shard ? Epoch() : settled_ + 1);
     if (withholds_all_ || chosen_.has_set(index)) rows_.put(index, {});
   }
   restored_at_ = settled_;

@@ -218,7 +218,9 @@ class Table {
   // Takes what a change says outright, though some before it are lost. No epoch is known from it.
   void apply_after_hole(ByteView bytes);
   // The version of the map that it had followed at the first hole, until that is written off.
-  std::optional<uint64_t> map_before_hole() const { return map_before_hole_; }
+  std::optional<uint64_t> map_before_hole() const {
+    return before_hole_ ? std::optional(before_hole_->map_version) : std::nullopt;
+  }
   // Gives up on every epoch through this one. Shards that have sets are withheld. So are all others
   // if `withholds_all`, as they must be wherever the lost records may have held a first set.
   void write_off(Epoch through, bool withholds_all);
@@ -302,7 +304,11 @@ class Table {
   uint32_t beyond_doubt_ = 0;  // No row before this one is in doubt.
   bool withholds_all_ = false;
   uint64_t old_map_version_ = 0;
-  std::optional<uint64_t> map_before_hole_;
+  struct BeforeHole {
+    uint64_t map_version;
+    uint32_t announced;
+  };
+  std::optional<BeforeHole> before_hole_;
   Refused refused_;
 
   std::map<Epoch, absl::btree_map<uint32_t, Value>> early_;

@@ -114,7 +114,7 @@ bool Table::restore(Snapshot snapshot) {
   for (const uint32_t index : snapshot.overruled) overruled_[index] = tenure_began(index);
   for (uint32_t index = 0; index < chosen_.size(); ++index) look_for_outsider(index);
   old_map_version_ = snapshot.old_map_version;
-  map_before_hole_.reset();
+  before_hole_.reset();
   roster_ = std::move(snapshot.roster);
   refused_.add(snapshot.refusals);
   if (snapshot.has_set_news) set_news_.add_all(settled_ + 1, size());

@@ -149,8 +149,9 @@ struct SetCandidatesCall {
     Epoch epoch;
     uint64_t version = 0;
     ownership::ServerList servers;
-    Epoch lost_through;      // As in the CandidatesAnswer that the primary has acted on.
-    bool unchanged = false;  // As in ownership::SetRequest.
+    Epoch lost_through;              // As in the CandidatesAnswer that the primary has acted on.
+    bool unchanged = false;          // As in ownership::SetRequest.
+    uint64_t asked_on = UINT64_MAX;  // The version of the map when it came, if it has waited.
   };
 
   std::optional<ServerId> primary;  // Empty: an operator overrules the primaries.

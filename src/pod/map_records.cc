@@ -61,9 +61,7 @@ std::optional<ownership::Evictions> missing_evictions(const Layout& layout,
                                                       const ownership::Table& table,
                                                       uint64_t followed) {
   if (!layout.shape().keeps_sets) return std::nullopt;
-  for (const auto [server, machine] : layout.map().blank_machines) {
-    // The map that first named a machine has the version before its number.
-    if (machine <= followed + 1) continue;
+  for (const ServerId server : layout.map().blank_since(followed)) {
     ownership::Evictions evictions = find_evictions(table, server);
     if (!evictions.indexes.empty()) return evictions;
   }

@@ -32,6 +32,15 @@ uint64_t PodMap::machine_of(ServerId server) const {
   return machine == machines.end() ? 0 : machine->number;
 }
 
+std::vector<ServerId> PodMap::blank_since(uint64_t earlier) const {
+  std::vector<ServerId> blank;
+  for (const auto [server, number] : blank_machines) {
+    // The map that first named a machine has the version before its number.
+    if (number > earlier + 1) blank.push_back(server);
+  }
+  return blank;
+}
+
 void PodMap::set_machine(ServerId server, uint64_t number) {
   std::erase_if(machines, [&](const Machine& any) { return any.server == server; });
   machines.push_back({server, number});

@@ -133,6 +133,8 @@ struct PodMap {
   bool keeps_memory_of(ServerId server, WallTime now) const;
   Duration restart_left_at(WallTime now) const { return restart ? restart->left_at(now) : 0ns; }
   uint64_t machine_of(ServerId server) const;
+  // The servers that a later map than that has given a blank machine.
+  std::vector<ServerId> blank_since(uint64_t earlier) const;
   void set_machine(ServerId server, uint64_t number);
   bool has(Standing standing) const;
   std::vector<ServerId> leaving() const;

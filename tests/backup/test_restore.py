@@ -491,6 +491,15 @@ def test_a_backup_heeds_no_lock_on_its_folder_and_clears_up_after_killed_ones(po
     assert file.exists() and not drafts()
 
 
+def test_a_backup_that_goes_on_from_a_link_outlives_it(pod, file):
+    pod.cli("backup", file)
+    latest, second = file.with_name("latest"), file.with_name("second")
+    latest.symlink_to(file.name)
+    pod.cli("backup", second, "--since", latest)
+    latest.unlink()
+    subprocess.run([TENURE, "restore", second], check=True)
+
+
 def test_a_backup_that_fails_leaves_the_last_one_alone(pod, file):
     pod.cli("backup", file)
     kept = file.read_bytes()

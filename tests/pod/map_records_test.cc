@@ -139,9 +139,16 @@ TEST_F(MapRecords, ALogOfFormat2HasLostTheListsThatTheMapHasDropped) {
   EXPECT_TRUE(has_lost_old_lists(layout, table));
 }
 
-TEST_F(MapRecords, ALostShardIsCreatedAgainInARowThatWasAddedAfterTheKeptLog) {
+// Whether the record that adds the row is kept beyond a hole.
+class LostGrowth : public MapRecords, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(MapRecords, LostGrowth, testing::Bool());
+
+TEST_P(LostGrowth, ALostShardIsCreatedAgainInARowThatWasAddedAfterTheKeptLog) {
   const uint32_t added = table.size();
   change_map([](PodMap& map) { map.shards += 800; });
+  if (GetParam())
+    table.apply_after_hole(encode(ownership::Change(ownership::Growth{layout.shards_in(kGroup)})));
   write_off(layout, kGroup, table, Epoch(70));
   ASSERT_TRUE(table.restore(table.snapshot()));
   table.apply(ownership::Change(ownership::Seal{Epoch(71)}));

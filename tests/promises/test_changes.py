@@ -279,3 +279,12 @@ def test_shards_are_added_and_their_candidates_set(make_pod, tmp_path):
     pod.read_back()
     assert pod.cli("shards", "--total", 10, check=False).returncode == 1
     assert pod.cli("shards", "7=x", check=False).returncode == 2
+
+
+def test_a_fault_picks_added_servers_and_no_removed_one(make_pod):
+    pod = make_pod(**SLOW_TO_SUSPECT)
+    pod.becomes_whole()
+    server(pod, "add", "--count", 1)
+    eventually(lambda: not server(pod, "remove", 4, check=False).returncode, "it is removed")
+    for pick, hit in ("all", "servers 0-3,5"), ("ids:5", "server 5"):
+        assert hit in pod.cli("fault", "slow", "--pick", pick, "--by-ms=1", "--for-ms=1").stdout

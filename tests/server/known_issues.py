@@ -1,13 +1,12 @@
 """The scripts of tests/defects run these. Each ends in `xfail` while its bug is there."""
 
-import shutil
 import time
 
 import pytest
-from local_pod import PATIENCE_S, eventually
+from local_pod import eventually
 from ram import give_own_ram
 from test_clones import doctor
-from test_old_machines import await_health, operate, power_off, with_folder
+from test_old_machines import await_health, operate, power_off
 
 # Many times what a restarted server needs to be seen.
 SETTLING_S = 15
@@ -19,39 +18,6 @@ def site(formatted):
         machine.start_both()
     await_health(formatted)
     return formatted
-
-
-def comes_true(condition):
-    give_up = time.monotonic() + SETTLING_S
-    while not (holds := condition()) and time.monotonic() < give_up:
-        time.sleep(0.2)
-    return holds
-
-
-def test_an_earlier_folder_over_a_successor(site, tmp_path):
-    added = with_folder(site, "add", f"127.0.0.9:{site.ports[3]}@3")
-    earlier = shutil.copytree(added.dir, tmp_path / "earlier")
-    added.start_both()
-    await_health(site)
-    successor = with_folder(site, "replace", 3)
-    later = shutil.copytree(successor.dir, tmp_path / "later")
-    assert added.process.wait(PATIENCE_S) == 0
-    power_off(added)
-    successor.start_both()
-    await_health(site)
-
-    def deploy(folder):
-        power_off(successor)
-        shutil.copytree(folder, successor.dir, dirs_exist_ok=True)
-        give_own_ram(successor.dir / "server.toml")
-        successor.start_both()
-
-    deploy(earlier)
-    was_dismissed = comes_true(lambda: successor.events("retired"))
-    deploy(later)
-    await_health(site)
-    if was_dismissed:
-        pytest.xfail(f"the successor was dismissed: {was_dismissed[0]}")
 
 
 def test_an_edited_address(site):

@@ -146,6 +146,12 @@ def test_both_daemons_wait_for_the_clock_but_not_for_ever():
     assert all(os.access(program, os.X_OK) for program in programs)
 
 
+def test_the_units_let_both_daemons_have_a_real_time_thread():
+    for half in "memory", "server":
+        text = (ROOT / f"deploy/systemd/tenure-{half}.service").read_text()
+        assert "\nLimitRTPRIO=1\n" in text and "\nRestrictRealtime" not in text
+
+
 def test_the_units_are_hardened():
     units = list((ROOT / "deploy/systemd").iterdir())
     judge = ["systemd-analyze", "security", "--offline=true", "--threshold=20", *units]

@@ -6,6 +6,7 @@ import signal
 
 import pytest
 from local_pod import PATIENCE_S, eventually, tenure
+from ram import give_own_ram
 
 BOOTS = 8
 
@@ -216,3 +217,39 @@ def test_a_successor_is_not_dismissed_while_its_address_is_edited_one_server_at_
         operate(site, "server", "undrain", id)
     await_health(site)
     assert not any(machine.events("retired") for machine in machines)
+
+
+def test_an_earlier_folder_over_a_successor_dismisses_nobody(formatted, tmp_path):
+    site = formatted
+    for machine in site:
+        machine.start_both()
+    await_health(site)
+    added = with_folder(site, "add", f"127.0.0.9:{site.ports[3]}@3")
+    earlier = shutil.copytree(added.dir, tmp_path / "earlier")
+    added.start_both()
+    await_health(site)
+    successor = with_folder(site, "replace", 3)
+    assert added.process.wait(PATIENCE_S) == 0
+    power_off(added)
+    successor.start_both()
+    await_health(site)
+    power_off(successor)
+    shutil.copytree(earlier, successor.dir, dirs_exist_ok=True)
+    give_own_ram(successor.dir / "server.toml")
+    successor.start_both()
+    eventually(lambda: len(successor.events("started")) == 2, "it runs again")
+    await_health(site)
+    assert not successor.events("retired") and successor.process.poll() is None
+
+
+def test_a_successor_has_the_daemon_hosts_of_its_own_server_only(formatted, tmp_path):
+    for machine in formatted:
+        machine.edit("server.toml", "memory_dir =", 'daemon_hosts = ["127.0.0.99"]\nmemory_dir =')
+        machine.start_both()
+    await_health(formatted)
+    for like in 0, 2:
+        out = tmp_path / f"like-{like}"
+        files = "--like", formatted[like].dir / "server.toml", "--out", out
+        said = operate(formatted, "server", "replace", 2, "--force", *files).stdout
+        assert ("127.0.0.99" in (out / "server-2/server.toml").read_text()) == (like == 2)
+        assert ("daemon_hosts" in said) == (like != 2)

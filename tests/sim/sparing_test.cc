@@ -97,6 +97,26 @@ TEST_F(Drains, AForcedSetHasACopyThatIsNotDrained) {
   EXPECT_EQ(set({x_}), SetVerdict::kDecided);
 }
 
+TEST_F(LastCopies, AChangeOfASetThatOutlastsAReplacementAddsNoBlankMachine) {
+  plan_.tuning.patience = 20s;
+  LastCopies::SetUp();
+  ASSERT_EQ(set({y_}), SetVerdict::kDecided);
+  const auto verdict = std::make_shared<std::optional<SetVerdict>>();
+  Cut alone{.picked = std::vector(16, false)};
+  alone.picked[z_.value] = true;
+  const auto cut = pod().wire.cut(alone);
+  simulation_->primaries.set(pod().process(z_), std::nullopt, {kShard, Epoch(0), 1, {y_, x_}},
+                             [verdict](pod::SetAnswer answer) { *verdict = answer.verdict; });
+  ASSERT_EQ(decide(0, pod::Replace{x_}).verdict, kDecided);
+  ASSERT_TRUE(run_until([&] { return map().machine_of(x_) > 0 && !map().awaits_swap(x_); }));
+  run_for(500ms);
+  ASSERT_FALSE(verdict->has_value());
+  pod().wire.heal(cut);
+  run_for(15s);
+  EXPECT_EQ(*verdict, SetVerdict::kRefused);
+  EXPECT_EQ(set({y_, x_}), SetVerdict::kDecided);
+}
+
 TEST_F(LastCopies, AServerThatKeepsItsDataStaysInItsSets) {
   ASSERT_EQ(set({x_, y_}), SetVerdict::kDecided);
   pod().process(y_).crash();

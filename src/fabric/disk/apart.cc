@@ -48,8 +48,11 @@ void run_apart(const std::function<void()>& work) {
                             CLONE_VM | CLONE_VFORK | CLONE_FILES, &child);
   if (pid < 0) return work();
   ::waitpid(pid, nullptr, __WALL);
+  if (child.has_finished) return;
   // It was killed, and may have held any of this program's mutexes.
-  if (!child.has_finished) ::kill(child.parent, SIGKILL);
+  ::kill(child.parent, SIGKILL);
+  // The kernel ignores that signal for process 1 of a container.
+  ::_exit(128 + SIGKILL);
 }
 
 }  // namespace tenure::disk

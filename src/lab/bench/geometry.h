@@ -20,6 +20,7 @@ struct Reshard {
 struct Geometry {
   std::vector<RackId> racks;  // Of each server, by id.
   Labels labels;
+  std::vector<ServerId> removed;  // No fault picks these.
   uint32_t shards = 0;
   uint32_t groups = 0;  // Shard s is in group s % groups, where its index is s / groups.
   Instant genesis;      // On the bench's own clock: see instant_of() in base/clock.h.

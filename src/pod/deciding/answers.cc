@@ -170,7 +170,14 @@ std::optional<ownership::SetVerdict> verdict_on(const ownership::Table& table,
                                                 const ChangeSetsRequest& change, size_t place) {
   const ownership::SetRequest& request = change.requests[place];
   const auto verdict = verdict_on(table, change.primary, request, change.known_loss(place));
-  if (verdict || change.out_of_sync.empty()) return verdict;
+  if (verdict) return verdict;
+  // Its caller has compared a copy on the old machine.
+  const auto is_gained = [&](ServerId id) {
+    return std::ranges::count(request.servers, id) > 0 &&
+           std::ranges::count(table.candidates_of(request.index), id) == 0;
+  };
+  if (std::ranges::any_of(change.blank_since, is_gained)) return ownership::SetVerdict::kRefused;
+  if (change.out_of_sync.empty()) return std::nullopt;
   // Several lists may have had version 0, and a drop that was meant for one must not undo the next.
   ownership::ServerList rest;
   for (const ServerId id : table.candidates_of(request.index)) {

@@ -84,6 +84,8 @@ void RequestQueue::take(Incoming incoming) {
     return;
   }
   shards_ = std::max(shards_, context_.layout.shards_in(group_));
+  if (auto* change = std::get_if<ChangeSetsRequest>(&incoming.query.request))
+    change->blank_since = context_.layout.map().blank_since(change->asked_on);
   if (!held_.insert(key_of(incoming)).second) {
     if (history_.is_held_up(incoming)) batcher_.respond(incoming, Delayed{});
     return;

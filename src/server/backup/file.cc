@@ -297,11 +297,14 @@ Result<> read_parts(const server::Path& path, const std::function<Result<>(Part&
   return open_chain(path).and_then([&](Chain chain) { return visit_chain(chain, visit); });
 }
 
-Result<std::pair<Base, Inventory>> read_base(const server::Path& base, const server::Path& path,
+Result<std::pair<Base, Inventory>> read_base(const server::Path& named, const server::Path& path,
                                              PodId pod) {
+  // A link such as `latest` will soon lead to another file.
+  std::error_code ignored;
+  const server::Path target = named.parent_path() / canonical(named, ignored).filename();
+  const server::Path& base = equivalent(named, target, ignored) ? target : named;
   Result<Chain> chain = open_chain(base);
   if (!chain) return tl::unexpected(chain.error());
-  std::error_code ignored;
   if (!equivalent(absolute(base).parent_path(), absolute(path, ignored).parent_path(), ignored)) {
     return fail("an incremental backup must lie in the same folder as {}", base.string());
   }

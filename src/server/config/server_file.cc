@@ -40,7 +40,34 @@ Path unnamed_map_of(const Config& config) {
   return is_own ? file : Path();
 }
 
+uint64_t version_of_map(const Path& file) {
+  // A map begins with its version. Only a process needs the rest, and says if that is damaged.
+  const std::string map = read_file(file).value_or("");
+  return Reader(map).varint();
+}
+
+std::string stem_of_lasting_maps(PodId pod, ServerId id) {
+  return fmt::format("map-{}-{}", to_text(pod), id);
+}
+
+Path newest_map_of(const Config& config) {
+  Path newest = config.server.map_file.empty() ? unnamed_map_of(config) : config.server.map_file;
+  std::error_code ignored;
+  for (const auto& entry :
+       std::filesystem::directory_iterator(config.file.parent_path(), ignored)) {
+    if (entry.path().stem() == stem_of_lasting_maps(config.pod.id, config.server.id) &&
+        !newest.empty() && version_of_map(entry) > version_of_map(newest)) {
+      newest = entry;
+    }
+  }
+  return newest;
+}
+
 }  // namespace
+
+Path lasting_name_of_map(PodId pod, ServerId id, uint64_t version) {
+  return fmt::format("{}.{}", stem_of_lasting_maps(pod, id), version);
+}
 
 Result<ServerFile> ServerFile::read(const Path& file) {
   ServerFile server;
@@ -136,12 +163,8 @@ Result<Config> Config::load(const Path& server_file) {
   }
   Config config{*std::move(server), *std::move(pod), *std::move(secrets),
                 std::filesystem::absolute(server_file)};
-  if (config.server.map_file.empty()) config.server.map_file = unnamed_map_of(config);
-  if (!config.server.map_file.empty()) {
-    // A map begins with its version. Only a process needs the rest, and says if that is damaged.
-    const std::string map = read_file(config.server.map_file).value_or("");
-    config.machine = Reader(map).varint() + 1;
-  }
+  config.server.map_file = newest_map_of(config);
+  if (!config.server.map_file.empty()) config.machine = version_of_map(config.server.map_file) + 1;
   const Address listen = config.listen_address();
   if (!listen.is_loopback() && !config.pod.options.tls && !config.server.allow_plaintext) {
     return fail(

@@ -75,4 +75,8 @@ struct Config {
   Address listen_address() const;
 };
 
+// A new machine's folder has its map under this name too, which no earlier folder of that server
+// can overwrite.
+Path lasting_name_of_map(PodId pod, ServerId id, uint64_t version);
+
 }  // namespace tenure::server

@@ -75,6 +75,11 @@ Result<> write_joining_server(const Path& pattern, const pod::PodMap& map, Serve
   }
   return make_folder(folder / server.memory_dir)
       .and_then([&] { return write_file(folder / server.map_file, encode(map)); })
+      .and_then([&]() -> Result<> {
+        if (!map.awaits_new_machine(id)) return {};
+        return write_file(folder / lasting_name_of_map(config->pod.id, id, map.version),
+                          encode(map));
+      })
       .and_then([&] { return write_file(folder / "server.toml", server.to_toml()); });
 }
 

@@ -34,6 +34,7 @@ std::vector<ServerId> pick_servers(const scenario::Pick& pick, const Geometry& g
   std::ranges::stable_partition(servers, [&](ServerId server) { return up[server.value]; });
   const auto keep_if = [&](auto wanted) { std::erase_if(servers, std::not_fn(wanted)); };
   const auto keep_first = [&](size_t count) { servers.resize(std::min(count, servers.size())); };
+  keep_if([&](ServerId server) { return !has(geometry.removed, server); });
 
   using enum scenario::Pick::Kind;
   switch (pick.kind) {
@@ -53,7 +54,8 @@ std::vector<ServerId> pick_servers(const scenario::Pick& pick, const Geometry& g
     case kAll:
       break;
     case kAllBut:
-      servers.erase(servers.begin(), servers.begin() + numbers[0]);
+      servers.erase(servers.begin(),
+                    servers.begin() + std::min<ptrdiff_t>(numbers[0], std::ssize(servers)));
       break;
     case kLeader:
       keep_if([leader = placement.leader(group())](ServerId server) { return server == leader; });

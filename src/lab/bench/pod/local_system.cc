@@ -31,6 +31,10 @@ Geometry geometry_of(const server::LocalPod& pod) {
                     .candidates_per_shard = shape.candidates,
                     .has_table = true,
                     .has_hand_overs = pod.stand_ins_serve()};
+  for (const server::LocalServer& server : pod.servers()) {
+    if (server.id.value == geometry.servers()) geometry.racks.push_back(server.rack);
+    if (server.removed) geometry.removed.push_back(server.id);
+  }
   geometry.candidates.reserve(size_t{shape.shards} * shape.candidates);
   for (uint32_t shard = 0; shard < shape.shards; ++shard) {
     for (const ServerId id : layout.candidates().of(shard)) geometry.candidates.push_back(id.value);
