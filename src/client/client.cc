@@ -7,7 +7,7 @@
 #include "base/clock.h"
 #include "client/coming_epoch.h"
 #include "client/sessions.h"
-#include "pod/record_format.h"
+#include "ownership/follower.h"
 
 namespace tenure::client {
 namespace {
@@ -137,7 +137,7 @@ Reply<v1::VouchResponse> Client::vouch(const v1::VouchRequest& request, Timeout 
 
 Reply<v1::ChangeResponse> Client::change(const v1::ChangeRequest& request, Timeout timeout) {
   v1::ChangeRequest dated = request;
-  if (request.has_add() || request.has_replace()) dated.set_reads_format(pod::kNewestFormat);
+  if (request.has_add() || request.has_replace()) dated.set_reads_format(ownership::kRecordsFormat);
   if (request.has_made_on_map())
     return call_and_wait(sessions_->main(), method::kChange, dated, timeout);
   const Instant deadline = clock_now() + timeout.value_or(options().call_timeout);

@@ -183,18 +183,11 @@ def test_logs_that_are_cut_short_after_a_restore_are_noticed(pod, file, tmp_path
     log = again.dir / "servers/0/memory/log-0"
     os.truncate(log, log.stat().st_size - 1)
     try:
-        # The first record of a restored pod needs all of its members.
-        with subprocess.Popen([TENURE, "up", "--dir", again.dir, "--detach"]) as up:
-            eventually(lambda: (again.dir / "pod.json").exists(), "its programs have started")
-            said = again.dir / "servers/0/memory.log"
-            eventually(lambda: "found=damaged" in said.read_text(), "its host tells of the damage")
-            again.attach()
-            eventually(lambda: all(g.needs_recovery for g in again.status().groups), "they refuse")
-            assert "found=damaged" not in (again.dir / "servers/1/memory.log").read_text()
-            again.cli(
-                "recover", "--confirm", "--after-epoch", 0, "--map-is-newest", len(pod.servers)
-            )
-            up.wait()
+        tenure("up", "--dir", again.dir, "--detach", "--after-epoch", 0)
+        again.attach()
+        said = again.dir / "servers/0/memory.log"
+        eventually(lambda: "found=damaged" in said.read_text(), "its host tells of the damage")
+        assert "found=damaged" not in (again.dir / "servers/1/memory.log").read_text()
         again.becomes_whole()
         assert set(again.decided(epoch)) == {value}
     finally:

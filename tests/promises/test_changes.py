@@ -286,5 +286,6 @@ def test_a_fault_picks_added_servers_and_no_removed_one(make_pod):
     pod.becomes_whole()
     server(pod, "add", "--count", 1)
     eventually(lambda: not server(pod, "remove", 4, check=False).returncode, "it is removed")
+    follow_programs(pod)
     for pick, hit in ("all", "servers 0-3,5"), ("ids:5", "server 5"):
         assert hit in pod.cli("fault", "slow", "--pick", pick, "--by-ms=1", "--for-ms=1").stdout

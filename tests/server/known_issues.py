@@ -4,7 +4,6 @@ import time
 
 import pytest
 from local_pod import eventually
-from ram import give_own_ram
 from test_clones import doctor
 from test_old_machines import await_health, operate, power_off
 

@@ -97,7 +97,7 @@ Judgement Rulings::judge(const DepartureRequest& request, std::span<const Life> 
 // A copy that is only doubtful has answered the drain's roll call, and so it counts.
 Ruling Rulings::judge_drain(const DepartureRequest& request, std::span<const Life> lives) const {
   const ownership::Tally stranded = find_last_copies(table_, lives, request.drained).stranded;
-  if (stranded.count == 0) return {Ruling::Verdict::kDecided};
+  if (stranded.count == 0 || planted(Bug::kDrainByStaleStatus)) return {Ruling::Verdict::kDecided};
   return refusal("shard {} has just lost its other copies", stranded.first);
 }
 
