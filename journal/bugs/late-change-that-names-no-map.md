@@ -24,3 +24,5 @@ since they drive the Node, whose check real servers no longer used. Now both che
 **Behind a proxy, no fix keeps such calls working.** Take two runs. In one, a proxy holds a drain, whose caller gives up and undrains, and the proxy then delivers the drain. In the other, the caller undrains and then asks for a drain.
 The server gets the same bytes at the same times in both, and the proxy answers its ping in both. It must obey the second and must not obey the first. So the only fix is to refuse every call that names no map and whose subject has ever been changed.
 That would break each program that drains and undrains without a library, for a fault that one field in its request already prevents.
+
+That was weighed again for 0.5.0, and left: every script that drains by bare gRPC would stop working, with or without a proxy.

@@ -1,13 +1,15 @@
-# `shards --total --force` overwrote a created shard
+# `shards --total --force` overwrote a created shard, and said that it had not
 
 **Found by** a model's test of the operator's tools at e258ea16.
 
-**Showed.** A list for a range of new numbers replaced the set of a shard that had been created among them. The command said that such shards stay as they were.
+**Showed.** A list for a range of new numbers was refused, with advice to force it. That replaced the set of a shard which had been created among them, and the command said that such shards stay as they were.
 
-**Cause.** It passed over the deleted numbers among those that it added, but not the created ones.
+**Cause.** Neither message knew that the list covered a created shard.
 
-**Fix.** It passes over both.
+**Fix.** The refusal names the shard, and says to leave it out. With `--force` the command says whose set it has replaced.
 
-**Test.** `tests/promises/test_shards.py`, where shards are added past a created one.
+**Tried.** To pass over such a shard. But then [a forced list that names it succeeds and does nothing](shards-total-reports-candidates-that-it-did-not-set.md).
 
-**Cost.** To overrule such a shard takes a second command.
+**Test.** `test_added_shards_say_that_they_replace_a_created_ones_set`.
+
+**Cost.** None.

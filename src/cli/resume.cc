@@ -169,7 +169,8 @@ Exit resume(const Flags& flags, const Target& target) {
   if (survey->with_set && !survey->in_doubt.empty() && !flags.force) {
     return complain(
         Exit::kFailed,
-        fmt::format("nothing has changed: shard {} has a set, so storage drops copies here, and a "
+        fmt::format("nothing has changed: shard {} has a set, from its storage, a replacement or "
+                    "`tenure shards --force`. If storage drops copies here, a "
                     "copy that was dropped may be a candidate again. Let the storage daemons "
                     "compare their copies, or name the good ones with `tenure shards "
                     "SHARD=SERVERS --force`. For shards that never had sets, run `tenure resume "

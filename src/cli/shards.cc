@@ -3,6 +3,7 @@
 
 #include "cli/changing.h"
 #include "cli/remote/shard_numbers.h"
+#include "cli/remote/text.h"
 #include "cli/shard_lists.h"
 #include "pod/pod_map.h"
 #include "server/api/request_size.h"
@@ -33,6 +34,7 @@ struct Part {
   v1::ChangeRequest outranked;
   std::set<uint32_t> with_sets;
   size_t passed_over = 0;
+  std::vector<uint32_t> created;  // Listed shards that exist already among the new numbers.
 };
 
 // Each part adds the shards up to its last, so that every new shard is born with its list.
@@ -115,7 +117,7 @@ Result<> find_sets_of(Part& part, const v1::StatusResponse& pod, const Flags& fl
     const auto& set = sets->candidates(i);
     const bool is_deleted = set.vacant() && set.version() > 0;
     const bool is_added = get.shards(i) >= pod.shards() && get.shards(i) < flags.total;
-    if (is_added && (is_deleted || (force && set.born() > 0))) {
+    if (is_added && is_deleted) {
       ++part.passed_over;
       continue;
     }
@@ -129,6 +131,7 @@ Result<> find_sets_of(Part& part, const v1::StatusResponse& pod, const Flags& fl
       if (set.in_doubt() && !force && !std::ranges::count(set.servers(), server))
         shards_gaining.emplace(server, get.shards(i));
     }
+    if (is_added && set.born() > 0) part.created.push_back(get.shards(i));
     if (has_set(set) && !is_added) part.with_sets.insert(get.shards(i));
     // A loss may have taken the set itself.
     if (!has_set(set) && !(force && set.in_doubt())) continue;
@@ -143,6 +146,13 @@ Result<> find_sets_of(Part& part, const v1::StatusResponse& pod, const Flags& fl
     }
   }
   return check_none_is_blank(shards_gaining, client);
+}
+
+// Empty if there are none.
+std::string name_created(const std::vector<Part>& parts) {
+  std::vector<uint32_t> created;
+  for (const Part& part : parts) std::ranges::copy(part.created, std::back_inserter(created));
+  return created.empty() ? "" : name_all("shard", created);
 }
 
 Result<> find_sets(std::vector<Part>& parts, const v1::StatusResponse& pod, const Flags& flags,
@@ -160,6 +170,12 @@ Result<> find_sets(std::vector<Part>& parts, const v1::StatusResponse& pod, cons
     }
   }
   if (with_sets.empty() || flags.force) return {};
+  if (const std::string created = name_created(parts); !created.empty()) {
+    return fail(
+        "nothing has changed: `tenure shard create` has made {} already. Leave that out of the "
+        "lists. With --force they replace its set, and a server without its data may take over",
+        created);
+  }
   return fail(
       "nothing has changed: the candidates of {} of those shards, such as {}, are the copies that "
       "their primaries know to be in sync. With --force a copy that is out of date may take over",
@@ -280,6 +296,7 @@ Result<std::string> run(const Flags& flags, Changing& changing) {
   std::vector<Part> parts = split(*lists, flags.total, *present);
   if (auto found = find_sets(parts, *pod, flags, changing.target.client); !found)
     return tl::unexpected(found.error());
+  const std::string created = name_created(parts);
   size_t listed = lists->size();
   for (const Part& part : parts) listed -= part.passed_over;
   return check_parts(parts, *present, changing)
@@ -287,11 +304,17 @@ Result<std::string> run(const Flags& flags, Changing& changing) {
       .and_then(
           [&](uint64_t version) { return changing.await(version, [](const auto&) { return ""; }); })
       .map([&](const v1::StatusResponse& status) {
-        const bool may_overlap = may_any_be_taken(*present, flags.total, changing.target.client);
+        std::string overlap;
+        if (!created.empty()) {
+          overlap = fmt::format(
+              "\nThat has replaced the set of {}, which `tenure shard create` had made.", created);
+        } else if (may_any_be_taken(*present, flags.total, changing.target.client)) {
+          overlap = kCreatedNote;
+        }
         const bool are_any_withheld =
             std::ranges::any_of(status.groups(), &v1::StatusResponse::Group::has_withheld_shard);
         return fmt::format("The pod has {} shards. Candidates were set for {}.{}{}",
-                           shards_in(status), listed, may_overlap ? kCreatedNote : "",
+                           shards_in(status), listed, overlap,
                            are_any_withheld ? kWithheldNote : "");
       });
 }

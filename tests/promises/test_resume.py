@@ -182,6 +182,15 @@ def test_added_shards_overrule_a_created_ones_set_though_its_group_is_between_le
         assert candidates(pod, total - 8).servers == [3, 4]
 
 
+def test_added_shards_say_that_they_replace_a_created_ones_set(make_pod):
+    pod = make_pod(shards=10, **SLOW_TO_SUSPECT)
+    tenure("shard", "create", "--dir", pod.dir, 12, "--candidates", "0,1")
+    words = "shards", "--total", 20, "10-19=3,4"
+    assert "Leave that out" in pod.cli(*words, check=False).stderr
+    said = pod.cli(*words, "--force").stdout
+    assert "replaced the set of shard 12" in said and "stay as they were" not in said
+
+
 def test_a_list_that_is_repeated_after_a_loss_names_no_blank_machine(make_pod, restore, tmp_path):
     pod = make_pod(**SLOW_TO_SUSPECT)
     pod.cli("shards", "0=4,3")

@@ -320,6 +320,10 @@ def test_a_recovery_without_the_folder_asks_whether_servers_may_yet_begin(playbo
         return "--unbegun-is-gone" in said
 
     eventually(is_asked, "it asks about the file")
+    shutil.copytree(
+        playbook.dir, keys, ignore=shutil.ignore_patterns("unbegun"), dirs_exist_ok=True
+    )
+    eventually(is_asked, "a whole copy without the file is no better")
     (playbook.dir / "unbegun").unlink()
     for words in (*recover, "--unbegun-is-gone"), ("resume", "--confirm"):
         eventually(lambda words=words: playbook.run(*words, dir=keys).returncode == 0, words[0])

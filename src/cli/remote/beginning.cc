@@ -218,12 +218,8 @@ Result<Beginning> begin_servers(const std::filesystem::path& dir, const client::
 
 bool is_original_folder(const std::filesystem::path& dir) {
   std::error_code ignored;
-  const auto has_folder = [&](const auto& server) {
-    return exists(dir / fmt::format("server-{}", server.first), ignored);
-  };
-  const Result<Addresses> addresses = read_addresses(dir / "pod.json");
-  return exists(Unbegun::file_in(dir), ignored) || exists(dir / "servers", ignored) ||
-         (addresses && std::ranges::all_of(*addresses, has_folder));
+  return exists(Unbegun::file_in(dir), ignored) || exists(Unbegun::mark_of_end_in(dir), ignored) ||
+         exists(dir / "servers", ignored);
 }
 
 Result<> end_beginning(const std::filesystem::path& dir) {

@@ -47,9 +47,11 @@ Result<> Unbegun::write(const Path& dir) const {
   std::string text(kUnbegunHeading);
   for (const auto& [id, ticket] : servers) text += fmt::format("{} {}\n", id, ticket);
   // Written even if it is empty, since a power cut may undo the deletion.
-  return write_file(file_in(dir), text, Readers::kOwner).map([&] {
+  return write_file(file_in(dir), text, Readers::kOwner).and_then([&]() -> Result<> {
+    if (!servers.empty()) return {};
     std::error_code ignored;
-    if (servers.empty()) std::filesystem::remove(file_in(dir), ignored);
+    std::filesystem::remove(file_in(dir), ignored);
+    return write_file(mark_of_end_in(dir), "# This folder lets no more servers begin.\n");
   });
 }
 

@@ -21,6 +21,8 @@ struct Unbegun {
   std::map<ServerId, Ticket> servers;
 
   static Path file_in(const Path& dir) { return dir / "unbegun"; }
+  // It tells a folder whose file is used up from a copy that was made without that file.
+  static Path mark_of_end_in(const Path& dir) { return dir / "begun"; }
   static Result<Unbegun> read(const Path& dir);
   // It is on the disk when this returns. Without servers, the file is deleted.
   Result<> write(const Path& dir) const;
