@@ -76,22 +76,15 @@ bool has_set(const v1::GetCandidatesResponse::Candidates& candidates) {
 }
 
 // After a loss an operator repeats lists, which may be from before a replacement.
-Result<> check_none_is_blank(const std::map<uint32_t, uint32_t>& shards_gaining,
-                             client::Client& client) {
-  if (shards_gaining.empty()) return {};
+Result<std::vector<ServerId>> blank_machines_if_in_doubt(const v1::GetCandidatesResponse& sets,
+                                                         client::Client& client) {
+  if (std::ranges::none_of(sets.candidates(), &v1::GetCandidatesResponse::Candidates::in_doubt))
+    return {};
   const auto pod = client.describe();
   if (!pod) return fail("{}", pod.error().error_message());
   const auto map = decode<pod::PodMap>(pod->map());
   if (!map) return fail("the pod's map is unreadable; use the release that the pod runs");
-  for (const auto& replaced : map->blank_machines) {
-    const auto gain = shards_gaining.find(replaced.server.value);
-    if (gain == shards_gaining.end()) continue;
-    return fail(
-        "nothing has changed: shard {} is in doubt after a loss, and server {} has been given a "
-        "blank machine. Leave it out, or add --force if it has a good copy by now",
-        gain->second, gain->first);
-  }
-  return {};
+  return map->blank_since(0);
 }
 
 // For those of the shards whose primaries keep their candidates, where a list has no say.
@@ -112,7 +105,8 @@ Result<> find_sets_of(Part& part, const v1::StatusResponse& pod, const Flags& fl
 
   v1::SetCandidatesRequest& overrule = part.overrule;
   overrule.set_force(true);
-  std::map<uint32_t, uint32_t> shards_gaining;  // By server, one that is in doubt.
+  const auto blank = blank_machines_if_in_doubt(*sets, client);
+  if (!blank) return tl::unexpected(blank.error());
   for (int i = 0; i < sets->candidates_size(); ++i) {
     const auto& set = sets->candidates(i);
     const bool is_deleted = set.vacant() && set.version() > 0;
@@ -127,9 +121,20 @@ Result<> find_sets_of(Part& part, const v1::StatusResponse& pod, const Flags& fl
           "create`",
           get.shards(i));
     }
-    for (const uint32_t server : choices[i]->servers()) {
-      if (set.in_doubt() && !force && !std::ranges::count(set.servers(), server))
-        shards_gaining.emplace(server, get.shards(i));
+    const auto gained = std::ranges::find_if(*blank, [&](ServerId id) {
+      return std::ranges::count(choices[i]->servers(), id.value) > 0 &&
+             std::ranges::count(set.servers(), id.value) == 0;
+    });
+    if (set.in_doubt() && gained != blank->end()) {
+      if (!force) {
+        return fail(
+            "nothing has changed: shard {} is in doubt after a loss, and server {} has been given "
+            "a "
+            "blank machine. Leave it out, or add --force if it has a good copy by now",
+            get.shards(i), *gained);
+      }
+      // Its group would refuse the list, so it gets only the set.
+      if (*makes_sets) part.with_sets.insert(get.shards(i));
     }
     if (is_added && set.born() > 0) part.created.push_back(get.shards(i));
     if (has_set(set) && !is_added) part.with_sets.insert(get.shards(i));
@@ -145,7 +150,7 @@ Result<> find_sets_of(Part& part, const v1::StatusResponse& pod, const Flags& fl
       entry.set_lost_through(set.lost_through());
     }
   }
-  return check_none_is_blank(shards_gaining, client);
+  return {};
 }
 
 // Empty if there are none.

@@ -40,7 +40,7 @@ def test_a_confirmation_is_held_to_the_last_preview(make_pod, monkeypatch, tmp_p
     pod.becomes_whole()
     survivor, *lost = pod.status().groups[0].memories
     replace_disks(pod, lost)
-    word = "--after-epoch", 0
+    word = "--after-epoch", 1
     shown = answer_with(pod, "less can be read", *word)["known_through"]
     assert shown >= epoch
     pod.memories[survivor].kill()
@@ -196,7 +196,7 @@ def test_a_file_from_before_a_recovery_does_not_stop_the_recovered_group(make_po
         if program is not pod.processes[1]:
             program.wipe()
             program.start()
-    eventually(lambda: recover(pod, "--confirm", "--after-epoch", 0)["done"], "it is recovered")
+    eventually(lambda: recover(pod, "--confirm", "--after-epoch", 1)["done"], "it is recovered")
     eventually(lambda: pod.status().groups[0].sealed, "it settles again")
     pod.restart_dead()
     pod.settles([0], via=1)

@@ -193,7 +193,7 @@ def test_added_shards_say_that_they_replace_a_created_ones_set(make_pod):
 
 def test_a_list_that_is_repeated_after_a_loss_names_no_blank_machine(make_pod, restore, tmp_path):
     pod = make_pod(**SLOW_TO_SUSPECT)
-    pod.cli("shards", "0=4,3")
+    pod.cli("shards", "0-1=4,3")
     pod.becomes_whole()
     tenure("server", "replace", "--dir", pod.dir, 4)
     pod.attach()
@@ -201,6 +201,8 @@ def test_a_list_that_is_repeated_after_a_loss_names_no_blank_machine(make_pod, r
     restored, _ = restore(pod)
     assert "server 4 has been given" in restored.cli("shards", "0=4,3", check=False).stderr
     restored.cli("shards", "0=3", "--force")
+    restored.cli("shards", "1-2=3,4", "--force")
+    assert [candidates(restored, shard).servers for shard in (1, 2)] == [[3, 4]] * 2
     restored.cli("resume", "--confirm", "--force")
     assert restored.settles([0]) == [(3, 0)]
 
