@@ -8,6 +8,6 @@
 
 **Fix.** One rule replaces the counting: a process lives behind a cut if others have heard it a suspicion time after the judge first suspected it. A suspicion is news for followers after two timeouts, not nine, so a leader need only wait for four.
 
-**Test.** `Judgements.SpareAServerThatOnlyOtherCellsHear` ends with the death of such a server. `PartialCut.*` and `LaterPartialCut.*` are unchanged.
+**Test.** `Judgements.SpareAServerThatOnlyOtherCellsHear` ends with the death of such a server. `PartialCut.*` and `LaterPartialCut.*` are unchanged. The four seeds pass with only the new rule added to e258ea16.
 
 **Cost.** More rounds to followers while a suspicion lasts. A follower, whose verdict is in no row, still waits 21 timeouts.

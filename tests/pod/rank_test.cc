@@ -36,7 +36,7 @@ class TurnTest : public testing::Test {
       any.is_stalled = is_stalled && id == holder;
       if (id == holder) any.claim = consensus::make_ballot(run, any.process);
     }
-    turn.see(ranked, sync_time, /*has_waited=*/false, now);
+    turn.see(ranked, sync_time, has_waited, now);
     return turn.comes_at() == kNever ? Duration::max() : turn.comes_at() - now;
   }
   void take_over_needlessly(int times) {
@@ -50,6 +50,7 @@ class TurnTest : public testing::Test {
   Duration sync_time{};
   uint32_t run = 1;
   bool is_unproven = false;
+  bool has_waited = false;
 };
 
 TEST_F(TurnTest, NeverComesWhileAHigherRankKeepsTheGroupInOrder) {
@@ -88,6 +89,13 @@ TEST_F(TurnTest, TheWaitBeginsAnewIfTheHolderWasOnlyLateOrWasThisProcess) {
     EXPECT_EQ(see({1, 2}, kNobody), pace.rank_step + pace.suspicion * (holder == 2));
     now += pace.beat;
   }
+}
+
+TEST_F(TurnTest, AVisitorDoesNotGoByItsFirstSightOfAVacancy) {
+  has_waited = true;
+  EXPECT_EQ(see({1, 3, 2}, kNobody), pace.rank_step);
+  now += pace.beat;
+  EXPECT_EQ(see({0, 1, 3, 2}, 0), Duration::max());
 }
 
 TEST_F(TurnTest, AStalledHolderHasNoRank) {
