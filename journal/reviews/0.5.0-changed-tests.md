@@ -33,3 +33,16 @@ It built nothing, and ran only the promise check's rules on doctored records. No
 | A denial stalls a watch; a deleted shard has no owner; a process keeps its watermarks; old lists stay in the map | Wanted, and each is asserted |
 | A list's record has 13 bytes, not 12; a checkpoint may end after its rows; the wire's digest | They follow from format 4 and wire version 7 |
 | Hand-overs count one request to release in each epoch | Wanted: a request may now come by several ways |
+
+## 7ca22a1d and e258ea16
+
+Another model, which wrote neither commit, read these two.
+
+| Change | As strict? | Why |
+|---|---|---|
+| The archive's tests have one minute for all their history | Yes | That is the old limit again |
+| `test_a_greater_loss_can_be_confirmed…` wipes all three memories | Yes | No assertion changed, and the loss is now certain |
+| `test_a_confirmation_is_held_to_the_last_preview` takes a success that keeps all that was shown | **No** | It allows no wrong outcome. But a run with a chance refill passed without meeting the refusal that the test is for. The old assertions are back, and the test wipes the refilled memories, as its neighbour does |
+| `test_a_majority_that_forgets…` waits for `doctor`'s advice | **Not quite** | The wait is right, since Status may lag. But `doctor` could call the stopped pod well meanwhile, which the old line caught. Each try must now exit with 1 |
+
+The reader made those two mendings, and nobody else has read them.

@@ -83,8 +83,13 @@ def test_a_majority_that_forgets_stops_the_pod_until_an_operator_gives_epochs_up
         group = pod.status().groups[0]
         return group.needs_recovery and group.trouble in pod.cli("status").stdout
 
+    def is_advised():
+        doctor = pod.cli("doctor", check=False)
+        assert doctor.returncode == 1
+        return "tenure recover" in doctor.stdout
+
     eventually(is_told_why, "the command gives the group's reason")
-    eventually(lambda: "tenure recover" in pod.cli("doctor", check=False).stdout, "so does doctor")
+    eventually(is_advised, "so does doctor")
 
     # The map's log lay on the same disks, so the pod may have grown while those two were down.
     assert "--map-is-newest SERVERS" in pod.cli("recover", "--confirm", check=False).stdout

@@ -44,21 +44,16 @@ def test_a_confirmation_is_held_to_the_last_preview(make_pod, monkeypatch, tmp_p
     shown = answer_with(pod, "less can be read", *word)["known_through"]
     assert shown >= epoch
     pod.memories[survivor].kill()
+    replace_disks(pod, lost)  # The last leader may have refilled them.
     if who_remembers == "the pod":
         monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "second"))
     else:
         pod.restart_processes()
     for _ in range(2):
-        answer = answer_with(pod, "less can be read", "--confirm", *word)
-        # The last leader may have refilled a blank memory, which then has all that was shown.
-        assert not answer["possible"] or answer["known_through"] >= shown
-        if answer["done"]:
-            break
+        assert not answer_with(pod, "less can be read", "--confirm", *word)["possible"]
 
     pod.memories[survivor].start()
-    eventually(
-        lambda: answer["done"] or recover(pod, "--confirm", *word)["done"], "it is recovered"
-    )
+    eventually(lambda: recover(pod, "--confirm", *word)["done"], "it is recovered")
     assert pod.decided(epoch, [0]) == [value]
 
 
