@@ -11,6 +11,7 @@ from record import DECIDED, NO_PRIMARY, REFUSED, Call, Record, Value, Watch
 
 MOST_HOPS = 2  # Failovers of one shard whose epochs have not settled.
 HARM_LINGERS_S = 1
+VERDICT_TRAVELS_S = 1  # A seal may not yet know of a verdict that is this old.
 
 
 class Sighting(NamedTuple):
@@ -117,7 +118,21 @@ class Evidence:
             and other % self.shape.groups == shard % self.shape.groups
             and (self.value(other, epoch - 1) or (None,))[0] == before[0]
         ]
-        return min(times, default=None)
+        return min([*times, *self._verdicts_behind(shard, epoch)], default=None)
+
+    def _verdicts_behind(self, shard: int, epoch: int) -> Iterator[float]:
+        """A group may also fall before any watcher has heard. A verdict then dates the failover,
+        if it is on the shard's primary, no older than the last seal, and this epoch was in reach.
+        """
+        group, primary = shard % self.shape.groups, self.first[shard, epoch - 1].value[0]
+        for recovery in self._recoveries.get(group, ()):
+            last = recovery.known_through
+            hops = sum(not self.is_at_once(shard, e) for e in range(last + 1, epoch + 1))
+            if 0 < hops <= MOST_HOPS:
+                sealed = min(self.shape.tick(last), self.seals.get((group, last), float("inf")))
+                for server, at in self.record.verdicts:
+                    if server == primary and sealed - VERDICT_TRAVELS_S < at < recovery.at:
+                        yield at
 
     def may_be_failover(self, shard: int, epoch: int) -> bool:
         """No watcher need have heard of one, so any sign that its last primary was dead will do."""

@@ -27,6 +27,8 @@ async def too_much_lost(s: Stage) -> None:
             "asking for recovery", lambda group: group.needs_recovery == (group.id in groups)
         )
         await asyncio.sleep(1)
+    # Only their verdicts show a failover of which no watcher was told.
+    await asyncio.gather(*map(s.clients.status, s.pod.servers))
     for group in sorted(groups):
         await recover(s, group)
     await expect_no_primaries(s, groups)

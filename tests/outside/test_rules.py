@@ -425,6 +425,28 @@ def test_a_recovery_keeps_a_failover_that_was_told_only_in_part(
 
 
 @pytest.mark.parametrize(
+    "verdicts, primaries, is_kept",
+    [
+        ({(1, 3.5)}, [0], True),
+        ({(1, 3.5), (0, 3.6)}, [0, 2], True),
+        (set(), [0], False),
+        ({(2, 3.5)}, [0], False),  # On another server.
+        ({(1, 1.5)}, [0], False),  # A later seal kept that primary.
+        ({(1, 8.5)}, [0], False),  # After the recovery.
+        ({(1, 3.5)}, [1], False),  # It has not moved.
+        ({(1, 3.5)}, [0, 0], False),  # Only a seal carries a value on.
+        ({(1, 3.5), (0, 3.6), (2, 3.7)}, [0, 2, 1], False),  # A third hop needs a seal.
+    ],
+)
+def test_a_recovery_keeps_a_failover_that_no_watcher_heard_of(verdicts, primaries, is_kept):
+    record = Record(honest().shape, verdicts=verdicts)
+    record.calls.append(call(3.2, 3, (DECIDED, 3, (1, 0))))
+    record.calls += [call(9, e, (DECIDED, e, (p, 0))) for e, p in enumerate(primaries, 4)]
+    record.recoveries.append(Recovery(8, 0, 3, 70))
+    assert ("losses_are_owned" not in check(record)) == is_kept
+
+
+@pytest.mark.parametrize(
     "harmed, settled_at, broken", [(1, 9.5, set()), (2, 9.5, {"proposed"}), (1, 8.5, {"proposed"})]
 )
 def test_a_group_that_is_behind_renews_a_restarted_server_in_an_epoch_long_due(
