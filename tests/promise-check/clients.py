@@ -253,6 +253,8 @@ class Clients:
                 for shard, listed in zip(call.shards, getattr(rpc.result(), "candidates", ())):
                     group = shard % self.record.groups
                     self.doubts[group] = max(self.doubts.get(group, 0), listed.lost_through)
+                    if listed.is_new:
+                        self.record.called_new[shard, listed.version] = end
             else:
                 call.error = rpc.code().name
             call.pushback = "grpc-retry-pushback-ms" in dict(rpc.trailing_metadata() or ())

@@ -2,24 +2,55 @@
 from contextlib import contextmanager
 from time import monotonic as now, sleep
 from changes import leaders_restart, set_as_primary
-from nemeses import act
-from record import DECIDED, NARROWED, NOBODY, Wait, Window
+from nemeses import Stuck, act
+from record import DECIDED, NARROWED, NOBODY, Drains, Wait, Window
 
 
 @contextmanager
-def wide_sets(s):
-    """Sets that are narrowed at random give nearly every server a last copy, and no drain would pass."""
+def wide_sets(s, rivals):
+    """Sets that are narrowed at random give nearly every server a last copy, and no drain would pass.
+    So each gets two or three. A rival shares its shards with another rival, so that only one of the two may go.
+    """
     keeps_sets, s.clients.keeps_sets = s.clients.keeps_sets, False
-    shards = s.clients.of_kind[NARROWED][:12]
+    shards = s.clients.of_kind[NARROWED]
     rows = s.clients.ask("Read", s.clients.server(), shards, 0, True) if keeps_sets else []
     for shard, (outcome, _, (primary, _)) in zip(shards, rows):
         if outcome == DECIDED and primary != NOBODY:
-            others = [server for server in s.clients.founders if server != primary]
-            set_as_primary(s, primary, shard, [primary, *s.rng.sample(others, s.rng.randint(1, 2))])
+            others = sorted(set(rivals if primary in rivals else s.clients.founders) - {primary})
+            servers = [primary, *s.rng.sample(others, s.rng.randint(1, 2))]
+            if s.args.serve:
+                s.clients.daemons[primary].set(shard, servers)
+            elif not s.args.examples:
+                set_as_primary(s, primary, shard, servers)
     try:
         yield
     finally:
         s.clients.keeps_sets = keeps_sets
+
+
+def candidates(s):
+    """By shard, of those that not every server may serve."""
+    shards, rows = range(s.record.shards), []
+
+    def lack():
+        rows[:] = s.clients.ask("GetCandidates", s.rng.choice(s.pod.live()), shards)
+        return not (rows and all(rows)) and "the candidates cannot be read"
+
+    if not s.wait("progress", lack):
+        raise Stuck
+    return {shard: frozenset(servers) for shard, (_, servers) in zip(shards, rows) if servers}
+
+
+def drain_one(s, rivals):
+    """Every rival may be refused while leaders die. In a pod that is well, one without a last copy must pass."""
+    s.command("server undrain", *rivals)
+    s.recover()
+    sets = set(candidates(s).values())
+    spare = [server for server in rivals if frozenset([server]) not in sets][:1]
+    if spare:
+        s.harm("drain", "server", spare)
+        s.command("server drain", *spare)
+    return set(spare)
 
 
 @act()
@@ -28,13 +59,18 @@ def rival_drains(s):
     rivals = list(s.group().memories)
     before = {group.id: set(group.memories) for group in s.status.groups}
     s.harm("drain", "server", rivals)
-    with wide_sets(s):
+    with wide_sets(s, rivals):
         with leaders_restart(s):
             children = [s.pod.spawn("server drain", server, "--wait=20") for server in rivals]
         for child in children:
             print(f"{'':12}{child.communicate()[0].splitlines()[-1][:160]}", flush=True)
-    stopped = {server for server, child in zip(rivals, children) if not child.returncode}
+        stopped = {server for server, child in zip(rivals, children) if not child.returncode}
+        stopped = stopped or drain_one(s, rivals)
+        s.record.drains.append(Drains(now(), frozenset(rivals), frozenset(stopped), candidates(s)))
     if stopped:
+        # A drain whose command gave up waiting may be in force all the same.
+        s.command("server undrain", *(set(rivals) - stopped))
+        s.record.drained.append(window := Window(s.label, now(), s.all_groups, frozenset(stopped)))
         s.strike("kill", "server", sorted(stopped))
         begin, settles = now(), s.demand()
         lack = None if settles else f"epochs or shards stopped with the drained {sorted(stopped)}"
@@ -44,6 +80,7 @@ def rival_drains(s):
         moved = [g.id for g in s.status.groups if before[g.id] & stopped - set(g.memories)]
         lack = f"groups {moved} replaced some of {sorted(stopped)}" if moved else None
         s.record.waits.append(Wait("drained_keep_places", s.label, begin, now(), lack))
+        window.end = now()
     s.harm("drain", "server", rivals)
     s.command("server undrain", *rivals)
 

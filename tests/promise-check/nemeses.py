@@ -45,6 +45,11 @@ class Stage:
                 self.pod.give_archive(server)
             self.strike("kill", "memory", self.pod.servers)
             self.recover()
+        if self.args.serve:  # Only later runs call copies out of sync: see `Daemon.drop`.
+            self.harm("restart", "daemon", self.pod.servers)
+            for server in self.pod.servers:
+                self.clients.new_daemon(server)
+            self.recover()
         names = [name for name in names if ACTS[name][1](self)]
         deadline = now() + self.args.seconds
         while names and now() < deadline:
@@ -230,6 +235,7 @@ class Stage:
                 frozenset(clients.serving()),
                 dict.fromkeys(shards),
                 is_split=self.is_split,
+                drained=frozenset(s for w in record.drained if w.end > now() for s in w.servers),
             )
         )
         deadlines = itertools.cycle(

@@ -145,6 +145,16 @@ class Listed:
 
 
 @dataclass(slots=True)
+class Drains:
+    """Unforced drains of `rivals` were asked for, and those of `passed` had exited with 0 by `time`."""
+
+    time: float
+    rivals: frozenset
+    passed: frozenset
+    candidates: dict  # By shard, as they were read afterwards.
+
+
+@dataclass(slots=True)
 class Demand:
     """Each shard of `seen` had to settle an epoch above `floor`, with a live primary if it had a live candidate."""
 
@@ -158,11 +168,12 @@ class Demand:
     chosen: set = field(
         default_factory=set
     )  # Shards whose values a client had decided at once. Those stand, dead or alive.
+    drained: frozenset = frozenset()  # These may gain no shard: see `drained_gain_nothing`.
 
     def is_met(self, shard, groups):
         epoch, primary, candidates = self.seen[shard] or (0, NOBODY, ())
         orphan = primary == NOBODY and (
-            self.is_split or not self.alive.intersection(candidates or self.alive)
+            self.is_split or self.alive.intersection(candidates or self.alive) <= self.drained
         )
         return epoch > self.floor[shard % groups] and (
             primary in self.alive or orphan or shard in self.chosen
@@ -236,6 +247,9 @@ class Record:
     starved: list = field(default_factory=list)  # Windows in which `groups` had no memory majority.
     drained: list = field(default_factory=list)  # Windows in which `servers` were drained.
     handing_over: list = field(default_factory=list)  # Windows of a drain with no other fault.
+    drains: list = field(default_factory=list)
+    asked_twice: list = field(default_factory=list)  # Windows by whose end daemons are owed sets.
+    called_new: dict = field(default_factory=dict)  # When each (shard, version) last had `is_new`.
     restarts: list = field(default_factory=list)  # Windows in which a restart was announced.
     replaced: list = field(
         default_factory=list

@@ -37,7 +37,7 @@ TIMED = set(
     """deadline_brings_answers answered calls_return has_its_turn progress heals changes_finish failover_reaches watch_keeps_up
     names_the_living healthy_keep_shards home_by_64ths library_is_served bad_disks_hide_nothing backups_succeed
     daemons_hold_tenures named_after_a_loss drained_can_stop clones_are_dismissed good_paths_pass hand_overs_ask_first
-    daemons_hear_of_lists""".split()
+    late_releases_move_nothing releases_end_the_wait later_requests_count daemons_hear_of_lists""".split()
 )
 
 
@@ -807,6 +807,9 @@ rule("D171")(serve_rules.served_sets_are_true)
 rule("D172")(serve_rules.copies_that_rejoined_stay)
 rule("D175")(serve_rules.drops_need_a_takeover)
 rule("D173")(serve_rules.hand_overs_ask_first)
+rule("D173")(serve_rules.late_releases_move_nothing)
+rule("D173")(serve_rules.releases_end_the_wait)
+rule("D174")(serve_rules.later_requests_count)
 
 
 @rule("D174")
@@ -1051,7 +1054,7 @@ def home_by_64ths(ev):
 
 @rule("D82")
 def drained_gain_nothing(ev):
-    """But for a shard that has no other candidate, or a value that was proposed before."""
+    """Not even as the last resort. Only a value that was proposed before may name one."""
     for window in ev.r.drained:
         for (group, epoch), shards in list(ev.changes.items()):
             for shard in (
@@ -1065,8 +1068,6 @@ def drained_gain_nothing(ev):
                 if (
                     value[0] in window.servers
                     and value[0] != ev.primary(shard, epoch - 1)
-                    and ev.r.kind(shard) != NARROWED
-                    and len(ev.r.candidates.get(shard, ())) != 1
                     and all(
                         c.start > window.begin for c in ev.proposals.get((shard, epoch, value), ())
                     )
@@ -1079,6 +1080,16 @@ def drained_can_stop(ev):
     return ev.failed_waits("drained_can_stop")
 
 
+@rule("D150")
+def drains_spare_a_copy(ev):
+    """`drained_can_stop` cannot show this, since the pod owes no primary to a shard whose candidates are all dead."""
+    for drains in ev.r.drains:
+        at_stake = (item for item in drains.candidates.items() if item[1] <= drains.rivals)
+        for shard, servers in ev.each("drains_spare_a_copy", at_stake):
+            if servers <= drains.passed:
+                yield f"the drains of {sorted(drains.passed)} had passed at {ev.at(drains.time)}, though shard {shard} has only {sorted(servers)}"
+
+
 @rule("D151")
 def drained_keep_places(ev):
     return ev.failed_waits("drained_keep_places")
@@ -1086,7 +1097,7 @@ def drained_keep_places(ev):
 
 @rule("D152")
 def restart_moves_nothing(ev):
-    """Of the shards that no client proposes for, and whose candidates nobody changes."""
+    """Of the shards that no client proposes for meanwhile, and whose candidates nobody changes. Their tags stay too."""
     for window in ev.r.restarts:
         for (group, epoch), shards in list(ev.changes.items()):
             if (
@@ -1097,6 +1108,10 @@ def restart_moves_nothing(ev):
                     old, new = ev.primary(shard, epoch - 1), ev.primary(shard, epoch)
                     if ev.r.kind(shard) == UNTOUCHED and old not in (new, NOBODY):
                         yield f"shard {shard} went from {old} to {new} in epoch {epoch}, in an announced restart"
+                    elif ev.r.kind(shard) == TAGGED and old != NOBODY:
+                        before, value = ev.value[shard, epoch - 1], ev.value[shard, epoch]
+                        if value != before and not value[1]:
+                            yield f"shard {shard} went from {before} to {value} in epoch {epoch}, in an announced restart"
 
 
 @rule("D81")
@@ -1120,6 +1135,22 @@ def decided_sets(ev):
         for c, shard, entry, row in ev.sets
         if row[0] == SET_DECIDED
     ]
+
+
+@rule("D245")
+def set_shards_are_not_new(ev):
+    """A data path may take a new shard for blank. So once a primary has set one, only a loss makes it new again."""
+    called_new = defaultdict(list)
+    for (shard, version), time in ev.r.called_new.items():
+        called_new[shard].append((version, time))
+    decided = (item for item in ev.sets if item[3][0] == SET_DECIDED)
+    for call, shard, entry, _ in ev.each("set_shards_are_not_new", decided):
+        for version, time in called_new[shard]:
+            if version > entry[2] and not any(
+                loss.group == shard % ev.r.groups and call.start < loss.end and loss.begin < time
+                for loss in ev.r.losses
+            ):
+                yield f"shard {shard} is new in version {version} at {ev.at(time)}, though its primary set version {entry[2] + 1}"
 
 
 def asked_by_replace(ev):

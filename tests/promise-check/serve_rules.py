@@ -9,11 +9,13 @@ WITH_A_SET = "GAINED", "CHANGED", "DECIDED", "REFUSED"
 DELIVERY_S = 0.3  # How much of a RELEASE's time may have passed when the daemon reads it.
 
 
-def tenures(record):
-    """(server, what was said in one tenure), from its GAINED on."""
+def tenures(record, held_at=None):
+    """(server, what was said in one tenure), from its GAINED on. With a time, only those that were held then, and only that far."""
     for run in record.served:
         held, begun = {}, []
         for said in run.talk:
+            if held_at and said.time > held_at:
+                break
             if said.kind == "GAINED":
                 held[said.shard] = []
                 begun.append(held[said.shard])
@@ -26,7 +28,7 @@ def tenures(record):
                     talk.append(said)
             elif said.shard in held:
                 held[said.shard].append(said)
-        yield from ((run.server, talk) for talk in begun)
+        yield from ((run.server, talk) for talk in (held.values() if held_at else begun))
 
 
 def asked_by_out_of_sync(record):
@@ -130,24 +132,86 @@ def drops_need_a_takeover(ev):
                 last, out = said, out & set(said.servers)
 
 
-def hand_overs_ask_first(ev):
-    """A drain asks the daemon for each shard that no client moves. Nobody gains it before the release, or else the deadline."""
+def hand_overs(ev, window):
+    """(what was said in a drained server's tenure, the next GAINED, both in words), of the shards that no client moves."""
     gains = defaultdict(list)
-    for server, talk in tenures(ev.r):
+    for server, talk in tenures(ev.r) if not ev.harmed(None, window.begin, window.end) else ():
         if ev.r.kind(talk[0].shard) == UNTOUCHED:
             gains[talk[0].shard].append((talk[0].token, server, talk))
-    for window in (w for w in ev.r.handing_over if not ev.harmed(None, w.begin, w.end)):
-        for shard, each in gains.items():
-            for (_, server, talk), (_, heir, (gain, *_)) in pairwise(
-                sorted(each, key=itemgetter(0))
-            ):
-                if server not in window.servers or not window.begin < gain.time < window.end:
-                    continue
-                ev.checked["hand_overs_ask_first"] += 1
-                free_at = [
-                    said.time + (said.kind == "RELEASE") * (said.within_s - DELIVERY_S)
-                    for said in talk
-                    if said.kind in ("RELEASE", "release")
-                ]
-                if gain.time < min(free_at, default=inf):
-                    yield f"server {heir} gained shard {shard} at {ev.at(gain.time)}, while the talk of server {server} ended with {talk[-3:]}"
+    for shard, each in gains.items():
+        for (_, server, talk), (_, heir, (gain, *_)) in pairwise(sorted(each, key=itemgetter(0))):
+            if server in window.servers and window.begin < gain.time < window.end:
+                words = f"server {heir} gained shard {shard} at {ev.at(gain.time)}, while the talk of server {server} ended with {talk[-3:]}"
+                yield talk, gain, words
+
+
+def first(talk, kind):
+    return min((said.time for said in talk if said.kind == kind), default=inf)
+
+
+def deadline(talk):
+    """The soonest that the pod may move a shard which is not released."""
+    asked = (said for said in talk if said.kind == "RELEASE")
+    return min((said.time + said.within_s - DELIVERY_S for said in asked), default=inf)
+
+
+def moved_too_soon(ev, name, after_a_late_release):
+    for window in ev.r.handing_over:
+        for talk, gain, words in hand_overs(ev, window):
+            if (first(talk, "late_release") < gain.time) == after_a_late_release:
+                ev.checked[name] += 1
+                if gain.time < min(first(talk, "release"), deadline(talk)):
+                    yield words
+
+
+def hand_overs_ask_first(ev):
+    """A drain asks the daemon for each shard. Nobody gains it before the release, or else the deadline."""
+    return moved_too_soon(ev, "hand_overs_ask_first", False)
+
+
+def late_releases_move_nothing(ev):
+    """Nor if the daemon answers with the token of an earlier tenure."""
+    return moved_too_soon(ev, "late_releases_move_nothing", True)
+
+
+def releases_end_the_wait(ev):
+    """Shards that are released in good time do not wait for their deadlines. The recorder may read some gains late, but not most."""
+    for window in ev.r.handing_over:
+        prompt = [
+            (gain.time < deadline(talk), words)
+            for talk, gain, words in hand_overs(ev, window)
+            if first(talk, "release") + 2 * DELIVERY_S < deadline(talk)
+        ]
+        late = [words for is_soon, words in ev.each("releases_end_the_wait", prompt) if not is_soon]
+        if 2 * len(late) > len(prompt):
+            yield f"{len(late)} of {len(prompt)} released shards waited for their deadlines, as when {late[0]}"
+
+
+def unheeded(record, window):
+    """For each tenure that lasts through the window, and each server that it both asked for and called out of sync in it:
+    what is wrong with the set at the end, or None."""
+    for server, talk in tenures(record, window.end):
+        changes = [s for s in talk if s.kind == "change" and s.time > window.begin]
+        if not changes:
+            continue
+        change, since = changes[-1], [said for said in talk if said.time > window.begin]
+        present = [said for said in talk if said.kind in WITH_A_SET][-1].servers
+        answers = {said.kind for said in since if said.time > change.time}
+        for drop in (
+            s for s in since if s.kind == "out_of_sync" and s.servers[0] in change.servers
+        ):
+            (copy,) = drop.servers
+            if not answers & {"DECIDED", "REFUSED"}:
+                is_right = False
+            elif drop.time < change.time:
+                is_right = copy in present or "REFUSED" in answers
+            else:
+                is_right = copy not in present or present == (copy,) or "SKIPPED" in answers
+            wrong = f"server {server} has {present} for shard {change.shard}, after {since}"
+            yield None if is_right else wrong
+
+
+def later_requests_count(ev):
+    """Of a change that names a copy and an OutOfSync of it, the later one counts, unless the daemon is told that it does not."""
+    for window in ev.r.asked_twice:
+        yield from filter(None, ev.each("later_requests_count", unheeded(ev.r, window)))

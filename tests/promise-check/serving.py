@@ -6,7 +6,9 @@ import grpc
 from changes import leaders_restart
 from clients import pb
 from nemeses import act
+from pod import until
 from record import NARROWED, SET_DECIDED, Call, Harm, Said, Served, Window
+from serve_rules import unheeded
 
 
 class Daemon:
@@ -18,6 +20,7 @@ class Daemon:
         self.released = []  # Tenures that are over, for which it now and then speaks again.
         self.resume, self.last_id, self.error = b"", 0, None
         self.lock, self.outbox, self.rpc = threading.Lock(), queue.SimpleQueue(), None
+        self.is_first = all(run.server != server for run in clients.record.served)
         self.served = Served(server, "Python")
         clients.record.served.append(self.served)
         for pause, step in (0.02, self.call), (0.1, self.speak):
@@ -71,7 +74,7 @@ class Daemon:
     def take(self, event):
         kind, shard = pb.ServeEvent.Kind.Name(event.kind), event.shard
         if kind in ("DEAD", "ALIVE"):
-            return kind == "DEAD" and self.drop(event.server)
+            return kind == "DEAD" and self.clients.keeps_sets and self.drop(event.server)
         said = Said(now(), kind, shard, event.token, event.version, tuple(event.servers))
         said.within_s = event.within_ms / 1000
         self.served.talk.append(said)
@@ -84,6 +87,8 @@ class Daemon:
                 self.served.released.add((shard, event.token))
                 self.served.talk.append(Said(now(), "release", shard, event.token))
                 self.ask(releases=[dict(shard=shard, token=event.token)])
+            elif shard in self.held and self.rng.random() < 0.7:
+                self.release_late(said)
         elif kind == "GAINED":
             self.served.tokens.append((shard, event.token))
             self.held[shard] = said
@@ -97,27 +102,50 @@ class Daemon:
                 [(SET_DECIDED, event.version)] * (kind == "DECIDED") or None,
             )
 
+    def release_late(self, asked):
+        """Answers a RELEASE with its last token of that shard, or else with the epoch before this tenure."""
+        tokens = (t for shard, t in self.served.tokens if shard == asked.shard and t < asked.token)
+        if token := max(tokens, default=asked.token - 1):
+            self.served.talk.append(Said(now(), "late_release", asked.shard, token))
+            self.ask(releases=[dict(shard=asked.shard, token=token)])
+
     def speak(self):
         if not self.is_awake():
             return
         with self.lock:
             self.send()
-            kept = self.kept()
+            kept = self.kept() if self.clients.keeps_sets else []
             if (choice := self.rng.random()) < 0.4 and kept:
-                self.change(self.rng.choice(kept))
+                self.change(self.rng.choice(kept), self.any_set())
             elif choice < 0.5 and kept:
                 self.drop(self.rng.choice(self.rng.choice(kept).servers or [self.server]))
             elif choice > 0.9 and self.released:
                 old = self.rng.choice(self.released)
                 self.ask(releases=[dict(shard=old.shard, token=old.token)])
 
-    def change(self, tenure):
-        clients, shard = self.clients, tenure.shard
-        if not clients.keeps_sets:
-            return
-        servers = clients.some(clients.founders, 4)
-        if self.rng.random() < 0.9 and self.server in set(clients.founders) - set(servers):
+    def any_set(self):
+        servers = self.clients.some(self.clients.founders, 4)
+        if self.rng.random() < 0.9 and self.server in set(self.clients.founders) - set(servers):
             servers.append(self.server)
+        return servers
+
+    def set(self, shard, servers):
+        with self.lock:
+            if shard in self.held:
+                self.change(self.held[shard], servers)
+
+    def ask_twice(self, copy, drops_first):
+        """Puts a copy in every set and calls it out of sync, with no wait for an answer in between."""
+        with self.lock:
+            if drops_first:
+                self.drop(copy)
+            for tenure in self.kept():
+                self.change(tenure, [self.server, copy])
+            if not drops_first:
+                self.drop(copy)
+
+    def change(self, tenure, servers):
+        clients, shard = self.clients, tenure.shard
         entry = self.server, tenure.token, tenure.version, tuple(servers)
         lost = clients.doubts.get(shard % clients.record.groups, 0)
         # The rules for sets judge it as they do a call of the library.
@@ -130,11 +158,14 @@ class Daemon:
         self.asked[shard] = self.last_id, call
 
     def drop(self, server):
-        """It takes over only the NARROWED shards, so the lists of the others must stay as they are."""
-        if self.clients.keeps_sets:
-            self.served.talk.append(Said(now(), "out_of_sync", servers=(server,)))
-            kept = [dict(shard=s.shard, token=s.token) for s in self.kept()]
-            self.ask(taken_over=kept, out_of_sync=[dict(server=server)])
+        """It takes over only the NARROWED shards, so the lists of the others must stay as they are.
+        A server's very first run needs no takeover, and so drops nothing.
+        """
+        if self.is_first:
+            return
+        self.served.talk.append(Said(now(), "out_of_sync", servers=(server,)))
+        kept = [dict(shard=s.shard, token=s.token) for s in self.kept()]
+        self.ask(taken_over=kept, out_of_sync=[dict(server=server)])
 
     def kept(self):
         return [s for s in self.held.values() if self.clients.record.kind(s.shard) == NARROWED]
@@ -189,4 +220,25 @@ def lists_reach_daemons(s):
         with leaders_restart(s, servers):
             s.command("shards", f"{shard}={','.join(map(str, servers))}")
         s.wait("daemons_hear_of_lists", lack)
+    s.clients.keeps_sets = keeps_sets
+
+
+@act(lambda s: s.args.serve)
+def requests_in_order(s):
+    """Every daemon asks for a copy and drops it, in either order. Then it is silent: see `later_requests_count`."""
+    keeps_sets, s.clients.keeps_sets = s.clients.keeps_sets, False
+    for _ in range(4):
+        s.linger(0.5, 1)
+        window = Window(s.label, now(), s.all_groups)
+        for server in s.clients.founders:
+            copy = s.rng.choice([other for other in s.clients.founders if other != server])
+            s.clients.daemons[server].ask_twice(copy, s.rng.random() < 0.5)
+        s.linger(0.5, 1)  # A set that is right for a moment has time to go wrong.
+
+        def lack():
+            window.end = now()
+            return any(unheeded(s.record, window))
+
+        until(lack, s.args.patience, 0.5)
+        s.record.asked_twice.append(window)
     s.clients.keeps_sets = keeps_sets
