@@ -10,4 +10,4 @@
 
 **Test.** `test_an_undrain_is_not_misled_by_a_status_that_lags`.
 
-**Cost.** `undrain` takes three timeouts and two epochs at least.
+**Cost.** `undrain` takes four timeouts and two epochs at least. With three, the test failed on a crowded machine, where the memory showed as down just after the command had ended. A process that is later still can mislead it yet.

@@ -251,7 +251,8 @@ int racks_to_spare(const v1::StatusResponse& status, const Group& group) {
 }
 
 uint64_t first_epoch_past_lag(const v1::StatusResponse& status) {
-  return current_epoch(status) + 2 + 3 * status.timeout_us() / 1000 / status.epoch_ms();
+  // A memory is missed after three timeouts, and a busy process stretches those.
+  return current_epoch(status) + 2 + 4 * status.timeout_us() / 1000 / status.epoch_ms();
 }
 
 uint32_t shards_without_primary(const v1::StatusResponse& status) {
