@@ -8,12 +8,10 @@
 
 **Fix.** `status` and `doctor` now name the wait, and `doctor` says how long it lasts.
 
-The wait itself was left open at first. A recovery hears the same from one clock that is 30 s ahead as from seven that a power cut has set back by 30 s, if the survivors' records are that old.
+**Open:** the wait itself. A recovery hears the same from one clock that is 30 s ahead as from seven that a power cut has set back by 30 s, if the survivors' records are that old.
 To pass that clock over would then decide lost epochs again. To refuse until it is set right would stop the group for longer than the wait does.
 
-But a process that has seen the group decide, and has run on since, can tell the two apart by its monotonic clock. If it shows that the pod's time has not gone back, the recovery now passes over as many fast clocks
-as could not have made an epoch tick, counting every silent memory among them. Where no process has run on, nothing can tell, and the latest clock counts as before.
+**Tried.** [A patch](../alternatives/pass-over-fast-clocks.patch) passed a minority of fast clocks over, if some process had run on and seen no clock go back. The group then answered after 14 s.
+But it [let an instance be decided twice](recovery-passes-over-the-last-fast-clock.md), and was undone.
 
-**Test.** `Loss.IsNoLongerForOneFastClockIfTheOthersHaveKeptTime`, `Loss.IsCountedFromTheOneClockThatHasNotBeenSetBack` and `Diagnosis.TellsALogThatIsAheadFromOneThatWasRecovered`.
-
-**Cost.** None.
+**Test.** `Diagnosis.TellsALogThatIsAheadFromOneThatWasRecovered`, and `tests/defects/one-fast-clock-prolongs-a-recovery`, which is expected to fail.

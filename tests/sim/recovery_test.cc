@@ -63,33 +63,20 @@ TEST_F(SecondLoss, IsRecoveredThoughACheckpointFollowedTheFirst) {
   EXPECT_TRUE(second.done) << second.detail;
 }
 
-TEST_F(Loss, IsNoLongerForOneFastClockIfTheOthersHaveKeptTime) {
+// Others may have been as far ahead, under a leader that nobody here has heard.
+TEST_F(Loss, IsCountedFromOneFastClockThoughNoProcessHasSeenALeap) {
   pod.memories[2].skew(30s);
   scheduler.run_for(1s);
   wipe({0, 1});
+  const Epoch by_that_clock = harness.layout.epoch_at(harness.wall() + 30s);
   const pod::Recovery recovery = recover();
   ASSERT_TRUE(recovery.done) << recovery.detail;
-  EXPECT_LE(recovery.lost_through, harness.epoch() + pod::kMaxTicksAhead + 4);
-  expect_it_to_settle_within(15s);
-}
-
-TEST_F(Loss, IsCountedFromTheOneClockThatHasNotBeenSetBack) {
-  scheduler.run_for(30s);
-  wipe({0, 1});
-  scheduler.run_for(20s);
-  for (const uint32_t id : {0, 1}) pod.memories[id].skew(-15s);
-  scheduler.run_for(2s);
-  const Epoch now = harness.epoch();
-  EXPECT_GT(recover().lost_through, now + pod::kMaxTicksAhead);
+  EXPECT_GT(recovery.lost_through, by_that_clock + pod::kMaxTicksAhead);
 }
 
 TEST_F(Loss, IsRecoveredAgainThoughAFastClockGaveTheFirstForkTheHigherBallot) {
   pod.memories[0].skew(20s);
-  // A process that ran on would know that clock to be wrong.
-  for (Process& process : pod.processes) process.crash();
   wipe({0, 1, 2});
-  for (Process& process : pod.processes) process.start();
-  scheduler.run_for(2s);
   ASSERT_TRUE(recover().done);
   const consensus::Ballot first = last_decided().forks.at(0).ballot;
   pod.memories[0].copy_disk();

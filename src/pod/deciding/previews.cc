@@ -136,8 +136,7 @@ Recovery Previews::weigh(const RecoverCall& call, const consensus::PreVote& refu
   // The logs may show that more has settled than any record does.
   RecoverCall informed = call;
   informed.after_epoch = std::max(call.after_epoch, *reading_->known_through);
-  Recovery recovery =
-      weigh_recovery(context_, refusal, informed, services_.watermarks.has_kept_time(call.group));
+  Recovery recovery = weigh_recovery(context_, refusal, informed);
   recovery.known_through = *reading_->known_through;
   recovery.also_lost = remains.preview.also_lost;
   recovery.unread_through = Epoch(remains.preview.unread_through);

@@ -123,18 +123,11 @@ consensus::Ballots ballots_that_wrote_off(const Layout& layout, ByteView table) 
           static_cast<uint64_t>(latest / 1ms), layout.servers()};
 }
 
-Epoch latest_sign(const Context& context, const consensus::PreVote& pre_vote, Epoch after_epoch,
-                  bool has_kept_time) {
-  std::vector<WallTime> times;
-  for (const consensus::Finding* finding : pre_vote.findings()) times.push_back(finding->info.time);
-  std::ranges::sort(times, std::greater());
-  // So many clocks cannot have made an epoch tick, even if all that are silent were with them.
-  const consensus::Settings& settings = pre_vote.environment().settings();
-  const size_t minority = consensus::majority_of(settings.replicas) - 1;
-  const size_t silent = settings.cell.size() - times.size();
-  const size_t passed_over = has_kept_time ? minority - std::min(minority, silent) : 0;
+Epoch latest_sign(const Context& context, const consensus::PreVote& pre_vote, Epoch after_epoch) {
   WallTime latest = context.clock.time();
-  if (passed_over < times.size()) latest = std::max(latest, times[passed_over]);
+  for (const consensus::Finding* finding : pre_vote.findings()) {
+    latest = std::max(latest, finding->info.time);
+  }
   return std::max(context.layout.epoch_at(latest),
                   newest_settled(context, pre_vote.findings(), after_epoch));
 }
@@ -149,13 +142,12 @@ bool was_ahead_of_time(const Layout& layout, const ownership::Loss& loss, WallTi
 }
 
 Recovery weigh_recovery(const Context& context, const consensus::PreVote& refusal,
-                        const RecoverCall& call, bool has_kept_time) {
+                        const RecoverCall& call) {
   const std::string bar = bar_to_recovery(context, refusal, call);
   const consensus::Record* newest = refusal.newest();
   return {.possible = bar.empty(),
           .known_through = Epoch(newest ? newest->mark : 0),
-          .lost_through =
-              horizon(context, latest_sign(context, refusal, call.after_epoch, has_kept_time)),
+          .lost_through = horizon(context, latest_sign(context, refusal, call.after_epoch)),
           .detail = bar.empty() ? refusal.trouble() : bar + " (" + refusal.trouble() + ")",
           .awaiting_vouch = refusal.awaiting_vouch()};
 }

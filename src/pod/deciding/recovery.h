@@ -26,10 +26,8 @@ Epoch newest_settled(const ownership::Table& table);
 
 // The newest epoch that has ticked by any clock that the pre-vote heard, or has settled by any
 // record that it found, or by the caller's word. A recovery hears several machines, so one clock
-// that is behind does no harm. If the group `has_kept_time`, as in Watermarks, the clocks have not
-// been set back, so a minority that is ahead is simply wrong.
-Epoch latest_sign(const Context& context, const consensus::PreVote& pre_vote, Epoch after_epoch,
-                  bool has_kept_time);
+// that is behind does no harm.
+Epoch latest_sign(const Context& context, const consensus::PreVote& pre_vote, Epoch after_epoch);
 // The last epoch that lost records may have decided, if this table is all that is left.
 Epoch last_epoch_at_risk(const Context& context, const ownership::Table& table, Epoch ticked);
 // Whether the loss was counted from an epoch that had settled before its tick, and not from a
@@ -41,7 +39,7 @@ inline consensus::Vouch vouch_in(const RecoverCall& call) {
 }
 // Whether a group that refuses may be recovered, and at what cost.
 Recovery weigh_recovery(const Context& context, const consensus::PreVote& refusal,
-                        const RecoverCall& call, bool has_kept_time = false);
+                        const RecoverCall& call);
 // For a group that has a leader. A confirmation may come again, and to a later leader than the one
 // that acted on it. No log says what was lost earlier, so that is as the preview showed it.
 Recovery recall_recovery(const Context& context, const ownership::Table& table,

@@ -32,8 +32,7 @@ GroupState::Term::Term(GroupState& group_state, consensus::TakeoverPlan plan)
     : ledger(
           group_state.context_.layout.first_shards_in(group_state.group()),
           [&context = group_state.context_, &campaign = group_state.campaign_, this] {
-            const Epoch ticked =
-                newest_settled(context, campaign.last_pre_vote()->findings(), recover_after);
+            const Epoch ticked = latest_sign(context, *campaign.last_pre_vote(), recover_after);
             return last_epoch_at_risk(context, ledger.table(), ticked);
           },
           [&layout = group_state.context_.layout, group = group_state.group()](
@@ -364,13 +363,12 @@ void GroupState::recover(Incoming incoming) {
 
 void GroupState::begin_recovery(Previews::Confirmation confirmation) {
   const RecoverCall& call = std::get<RecoverRequest>(confirmation.incoming.query.request).call;
-  const Epoch ticked = latest_sign(context_, *campaign_.refusal(), call.after_epoch,
-                                   services_.watermarks.has_kept_time(group()));
+  const Epoch ticked = latest_sign(context_, *campaign_.refusal(), call.after_epoch);
   consensus::TakeoverPlan plan =
       campaign_.begin_recovery(ballot_above_all(context_, ticked), vouch_in(call));
   plan.consent = confirmation.consent;
   begin_term(std::move(plan));
-  term()->recover_after = ticked;
+  term()->recover_after = call.after_epoch;
   term()->confirmed = std::move(confirmation.consent.shown);
   term()->recoverer = std::move(confirmation.incoming);
 }
