@@ -13,12 +13,15 @@ All had disk durability, on 32 shared cores.
 | 951002 | 7 servers, Serve, 3 candidates | 13 | 44,849 | **Five rules, from one cause** |
 | 951002, with the mended check and two more kinds of act | The same | 12 | 52,905 | Held |
 | 951001, with the mended check and chosen acts | 5 servers, archives | 8 | 39,514 | Held, also under both acts with old copies |
+| 951005 | 16 servers, Serve, TLS, 3 candidates | 18 | 58,652 | **`recovery_keeps`, `drops_need_a_takeover`** |
 
 | Breach | At fault |
 |---|---|
 | One memory's clock was 30 s ahead, and recovered groups waited for over 30 s | **The system.** It is [a known bug](../bugs/one-fast-clock-prolongs-a-recovery.md), whose fix in 3d507ab7 these programs lack. The run was not repeated with that fix |
 | A shard whose only candidate was drained had no primary, twice | The rule. A drained server now gains no shard, even as the last resort |
 | Daemons dropped copies of shards that they had not taken over | The load. A server's very first run may now do that at version 0 |
+| In 951005, an operator's list dropped a copy that the daemon had also called out of sync | The rule. The record holds under its replacement |
+| In `leaders_among_old_copies`, four groups went on, and no process logged `memory_went_back` | **Probably the system. Open, and seen once.** They were just the groups on the copy that started first, and all their history read back. That fits a refill, which the manual says is logged |
 
 ## Changes to the check
 
@@ -26,6 +29,7 @@ All had disk durability, on 32 shared cores.
 |---|---|---|
 | `progress` | It asks for no primary if every live candidate has a drain that exited with 0 | What it no longer demands, `drained_gain_nothing` now forbids. That rule had excused shards with sets or one candidate |
 | `--serve` | Every daemon starts a second run before the first act, and first runs drop nothing | No rule changed. But no record tests the first run's exception |
+| `drops_need_a_takeover` | A set that equals the operator's newest list is no drop | Yes. An older list excuses nothing |
 | `restart_moves_nothing` | Clients' tags must stay too | Stricter |
 | `rival_drains` | Every set is widened, and rivals share shards. If none passes, one without a last copy must pass alone. Failed drains are taken back before the others are stopped | Stricter. With `--examples` no set is widened, since none is narrowed |
 | `drains_spare_a_copy` | New. `drained_can_stop` owed nothing to a shard whose copies had all been stopped | |
@@ -34,7 +38,7 @@ All had disk durability, on 32 shared cores.
 | `set_shards_are_not_new` | New, for `is_new` | |
 
 `copies_that_rejoined_stay`, the window of `restart_moves_nothing` and the race of `old_copies` had [already been replaced, and read by another](0.4.0-release-changed-rules.md).
-`make test` now runs the self-test, which has 143 doctored records. [The audit's false alarm](../bugs/audit-misses-a-failover-told-in-part.md) is mended too.
+`make test` now runs the self-test, which has 144 doctored records. [The audit's false alarm](../bugs/audit-misses-a-failover-told-in-part.md) is mended too.
 
 ## Planted breaches
 

@@ -117,6 +117,11 @@ def copies_that_rejoined_stay(ev):
                 rejoined = {copy: since for copy, since in rejoined.items() if copy in present}
 
 
+def is_newest_list(record, said):
+    lists = [l.servers for l in record.lists if l.shard == said.shard and l.begin < said.time]
+    return lists[-1:] == [said.servers]
+
+
 def drops_need_a_takeover(ev):
     """The daemons take over only the NARROWED shards, so no other loses a copy to an OutOfSync."""
     for server, talk in tenures(ev.r):
@@ -127,7 +132,8 @@ def drops_need_a_takeover(ev):
                 out.add(said.servers[0])
             elif said.kind in WITH_A_SET:
                 replaced = {s for w in ev.r.replaced if w.begin < said.time for s in w.servers}
-                if said.version > last.version and (gone := out - set(said.servers) - replaced):
+                gone = out - set(said.servers) - replaced
+                if gone and said.version > last.version and not is_newest_list(ev.r, said):
                     yield f"server {server} heard {said} at {ev.at(said.time)}, without {sorted(gone)}, though it had not taken that over"
                 last, out = said, out & set(said.servers)
 
