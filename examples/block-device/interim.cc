@@ -40,7 +40,8 @@ void Interim::follow_sets() {
     const Tenures::Tenure tenure = tenures_.of(get.shards(i));
     const tenure_set set = to_set(sets->candidates(i));
     if (!tenure.is_interim || set.version <= tenure.set.version) continue;
-    tenures_.take_interim({.kind = TENURE_CHANGED, .shard = get.shards(i), .token = tenure.token, .set = set});
+    tenures_.take_interim(
+        {.kind = TENURE_CHANGED, .shard = get.shards(i), .token = tenure.token, .set = set});
   }
   follow_at_ = Clock::now() + kFollowPause;
 }

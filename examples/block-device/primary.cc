@@ -80,7 +80,8 @@ Message Primary::serve(const Message& request) {
   }
   asked_lately_ = true;
   if (!in_charge()) return {{.kind = Kind::kRefused}};
-  if (asked.kind == Kind::kClientRead && (std::exchange(may_have_straggler_, false) || is_arrival)) change_ticket();
+  if (asked.kind == Kind::kClientRead && (std::exchange(may_have_straggler_, false) || is_arrival))
+    change_ticket();
   may_have_straggler_ |= asked.version.writes == kNoCount;
   // Even a repeat, since a gateway that finds its bytes in place acknowledges the write.
   const bool is_write = asked.kind == Kind::kClientWrite;

@@ -47,6 +47,7 @@ void Table::forget_moves() {
   renewals_.clear();
   refused_.forget_before(settled_);
   set_news_.forget_through(settled_);
+  additions_.erase(additions_.begin(), additions_.upper_bound(settled_));
   restored_at_ = settled_;
 }
 

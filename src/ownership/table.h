@@ -73,6 +73,11 @@ class Table {
   uint64_t moves_undone() const { return moves_.undone(); }
   // The shards that were given anew to the primary that they had in the epoch before, rising.
   std::vector<uint32_t> renewals_in(Epoch epoch) const;
+  // The first and the end of the indexes by which the group grew just before that epoch.
+  std::pair<uint32_t, uint32_t> additions_in(Epoch epoch) const {
+    const auto found = additions_.find(epoch);
+    return found == additions_.end() ? std::pair(0U, 0U) : found->second;
+  }
   // Whether some are due to a new run of a storage daemon. It then takes a pass to find them.
   bool has_new_runs_in(Epoch epoch) const;
   // The first from this one on that may have a move, a renewal or news of sets, or has not settled.
@@ -323,6 +328,7 @@ class Table {
   Epoch restored_at_;
   Moves moves_;
   std::map<Epoch, Renewals> renewals_;
+  std::map<Epoch, std::pair<uint32_t, uint32_t>> additions_;
   SetNews set_news_;
   uint64_t rows_visited_ = 0;
 };

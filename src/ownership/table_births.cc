@@ -25,6 +25,8 @@ void Table::grow(Growth growth) {
   beyond_doubt_ = std::min(beyond_doubt_, first);
   rows_.grow(std::max(growth.shards, size()));
   unannounced_ = size() - growth.shards;
+  if (is_decision_)
+    additions_.try_emplace(settled_ + 1, first, first).first->second.second = growth.shards;
   for (uint32_t index = first; growth.is_beyond_doubt && index < growth.shards; ++index)
     end_doubt(index);
 }

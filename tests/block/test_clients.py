@@ -213,7 +213,10 @@ def test_and_to_a_reader_that_never_pauses(rig):
             dead.aio_pwrite(block_of(77), 0)
             eventually(lambda: "writes wait until" in rig.log(), "its write waits")
             del dead
-            eventually(lambda: "aborting sleep" in (rig.folder / "gateway-0.log").read_text(), "its gateway has noticed")
+            eventually(
+                lambda: "aborting sleep" in (rig.folder / "gateway-0.log").read_text(),
+                "its gateway has noticed",
+            )
             time.sleep(PAUSE_S)
             rig.mend()
             time.sleep(PAUSE_S)

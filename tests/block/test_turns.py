@@ -137,28 +137,27 @@ def test_a_silent_clients_queue_does_not_shut_out_its_successor(rig):
 
 
 def test_a_newcomer_after_a_stall_does_not_let_a_silent_clients_queue_in(rig):
-    uri = gateway_through(rig, lambda data: time.sleep(0.002) or data)
-    silent = attach(uri)
-    silent.pwrite(block_of(1), 0)
-    rig.gateways[-1].pause()
-    time.sleep(PAUSE_S)
-    for _ in range(100):
-        silent.aio_pwrite(block_of(2)[:8], 0)
-    time.sleep(PAUSE_S)
-    successor = Disk(rig.other_uris[VOLUME])
-    successor.write(99)
-
     def come():
         with contextlib.suppress(nbd.Error):
-            attach(uri).pwrite(block_of(3), BLOCK)
+            attach(rig.uris[VOLUME]).pwrite(block_of(3), BLOCK)
 
-    newcomer = threading.Thread(target=come, daemon=True)
-    newcomer.start()
-    time.sleep(PAUSE_S)
-    rig.gateways[-1].resume()
-    newcomer.join(PATIENCE_S)
-    time.sleep(PAUSE_S)
-    assert successor.read() == 99
+    for _ in range(5):
+        silent = attach(rig.uris[VOLUME])
+        silent.pwrite(block_of(1), 0)
+        time.sleep(PAUSE_S / 2)
+        rig.gateways[0].pause()
+        os.waitid(os.P_PID, rig.gateways[0].pid, os.WSTOPPED)
+        for _ in range(64):
+            silent.aio_pwrite(block_of(2)[:512], 0)
+        time.sleep(PAUSE_S / 2)
+        Disk(rig.other_uris[VOLUME]).write(99)
+        newcomer = threading.Thread(target=come, daemon=True)
+        newcomer.start()
+        time.sleep(PAUSE_S / 2)
+        rig.gateways[0].resume()
+        newcomer.join(PATIENCE_S)
+        drain(silent)
+        assert Disk(rig.other_uris[VOLUME]).read() == 99
 
 
 def test_nor_does_its_try_that_was_on_its_way(rig):

@@ -116,3 +116,14 @@ def test_the_library_draws_another_id_if_a_group_takes_its_first_for_a_forgotten
     with tenure.Client.for_dir(pod.dir) as client:
         assert client.create_shard([3]).primary == 3
         assert code_of(client.create_shard, request_id=1) == grpc.StatusCode.FAILED_PRECONDITION
+
+
+def test_a_table_hears_of_added_shards_that_have_no_primary(make_pod):
+    pod = make_pod(keepalive=True, **SLOW_TO_SUSPECT)
+    total = len(pod.shards) + 50
+    with tenure.Client.for_dir(pod.dir) as client:
+        client.create_shard([3], number=500)
+        with tenure.Primaries(client) as table:
+            table.wait_for(timeout=PATIENCE_S)
+            pod.cli("shards", "--total", total)
+            eventually(lambda: all(map(table.last_known, range(total))), "it has them all")

@@ -49,8 +49,16 @@ size_t list_changes(const ownership::Table& table, Epoch epoch, PageWriter& page
     const ownership::Value value = table.value_in(epoch, index);
     page.add(value.primary, index, as_listed(table, epoch, index, value), true);
   }
+  // Or a watcher would hear of an added shard only once it has a primary.
+  const auto [first, end] = table.additions_in(epoch);
+  for (uint32_t index = first; index < std::min(end, table.size()); ++index) {
+    if (table.has_moved_in(epoch, index) || std::ranges::binary_search(renewals, index)) continue;
+    const ownership::Value value = table.value_in(epoch, index);
+    if (value.primary == ownership::kNoPrimary)
+      page.add(value.primary, index, as_listed(table, epoch, index, value));
+  }
   const size_t searched = table.has_new_runs_in(epoch) ? table.size() / kRowsSearchedPerEntry : 0;
-  return table.move_count_in(epoch) + std::max(renewals.size(), searched);
+  return table.move_count_in(epoch) + (end - first) + std::max(renewals.size(), searched);
 }
 
 // It concerns the primary of each of the shard's instances from the last settled one on.
