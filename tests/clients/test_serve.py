@@ -247,6 +247,26 @@ def test_an_operator_adds_no_copy_while_the_primary_cannot_hear(pod, start):
     eventually(lambda: daemon.read() and force(5) == pb.SetCandidatesResponse.DECIDED, "it is made")
 
 
+@pytest.mark.parametrize("start", ["c"], indirect=True)
+def test_after_a_reboot_a_run_that_never_had_a_token_gives_way(make_pod, start):
+    pod = make_pod(candidates=3, epoch_ms=1000, **SLOW_TO_SUSPECT)
+    address = pod.json["servers"][1]["grpc"]
+    with Relay(address) as to_old, Relay(address) as to_new, contextlib.ExitStack() as old_cut:
+        old = start(pod, 1, address=to_old.address)
+        eventually(lambda: not old.read().link.error, "it is answered")
+        old_cut.enter_context(to_old.cut())
+        new = await_tenures(pod, start(pod, 1, address=to_new.address), 1)
+        with to_new.cut():
+            pod.processes[1].kill()
+            (pod.ram_dir() / "process-1.runs").unlink()
+            pod.processes[1].start()
+            eventually(lambda: old.read().link.error, "it has noticed")
+            old_cut.close()
+            eventually(lambda: not old.read().link.error, "it is back")
+        eventually(lambda: new.told(ServeEvent.LOST_ALL), "its successor has begun again")
+        old.await_end("a newer run")
+
+
 def test_a_drop_that_the_pod_refuses_is_reported(pod, start):
     daemon = await_tenures(pod, start(pod, 1), 1)
     held = next(iter(daemon.held.values()))

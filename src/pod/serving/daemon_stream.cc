@@ -19,9 +19,7 @@ Accepted DaemonStream::open(CallId id, const ServeCall& call, ServeSink sink) {
   }
   const KeepAliveCall well{call.ttl, call.server, place->life, false, place->first_stamp};
   if (Accepted taken = daemons_.take(well); !taken) return taken;
-  // Its watch never resumes, and would pass for that of the newest run if their order has been
-  // lost.
-  if (place->settled != Epoch()) services_.watches.meet_again(place->life, place->settled);
+  if (!is_new) place_among_watches(*place);
 
   const bool has_missed_nothing =
       planted(Bug::kServeResumesPastGap) ? place->life == place_.life : *place == place_;
@@ -49,6 +47,16 @@ Accepted DaemonStream::open(CallId id, const ServeCall& call, ServeSink sink) {
   ttl_ = call.ttl;
   abandon_at_ = kNever;
   return {};
+}
+
+// A run's watch never resumes, and would pass for the newest if the order of runs has been lost.
+// The run is no older than any that has called here, or its hello would have been refused.
+void DaemonStream::place_among_watches(const Place& place) {
+  const uint64_t now_us = context_.clock.time().time_since_epoch() / 1us;
+  const WallTime began(std::chrono::microseconds(std::min(place.first_stamp, now_us)));
+  const Epoch own = place.settled != Epoch() ? place.settled : context_.layout.epoch_at(began);
+  last_mark_ = std::max(last_mark_, own);
+  services_.watches.meet_again(place.life, last_mark_);
 }
 
 Accepted DaemonStream::begin_run() {

@@ -44,6 +44,7 @@ class DaemonStream {
   };
 
   bool is_open(CallId id) const { return stream_ && stream_->id == id; }
+  void place_among_watches(const Place& place);
   Accepted begin_run();
   void end(std::optional<Rejection> why);
   void tell();
@@ -60,6 +61,7 @@ class DaemonStream {
   std::optional<Stream> stream_;
   std::optional<ServedRun> run_;
   Place place_;
+  Epoch last_mark_;
   Duration ttl_{};
   uint64_t last_id_ = 0;
   Instant abandon_at_ = kNever;   // Of a run that has no stream.
