@@ -363,22 +363,12 @@ def test_each_of_a_crowd_of_connections_gets_every_epoch_while_others_leave(tmp_
     apart = [("grpc.use_local_subchannel_pool", 1)]
     channels = [channel_to(address, ca_file, apart) for _ in range(400)]
     request, metadata = pb.WatchRequest(from_epoch=1, groups=[0]), bearer(pod["token"])
-    watches = [tenure_pb2_grpc.TenureStub(c).Watch(request, None, metadata) for c in channels]
+    watches = [tenure_pb2_grpc.TenureStub(c).Watch(request, PATIENCE_S, metadata) for c in channels]
     epochs = [(settled.epoch for response in w for settled in response.settled) for w in watches]
-
-    def expect(epoch):
-        """A deadline of the calls would be one for the whole test, and not for each wait."""
-        impatience = threading.Timer(PATIENCE_S, lambda: [watch.cancel() for watch in watches])
-        impatience.start()
-        try:
-            assert [next(one) for one in epochs] == [epoch] * len(epochs)
-        finally:
-            impatience.cancel()
-
-    expect(1)
+    assert [next(one) for one in epochs] == [1] * len(epochs)
     last = tenure_pb2_grpc.TenureStub(channels[0]).Read(pb.ReadRequest(shards=[0]), 5, metadata)
     for epoch in range(2, last.epochs[0] + 10):
-        expect(epoch)
+        assert [next(one) for one in epochs] == [epoch] * len(epochs)
         if epoch > last.epochs[0]:
             epochs.pop()
             channels.pop().close()
