@@ -34,6 +34,23 @@ So it does not rest on the table's own count. Against the code before the fix, 1
 **`StoredMeaning`** folds random logs of all 19 kinds, with holes, losses and checkpoints, into one digest, which was taken from the code before the fix.
 A longer run of it, with 12,000 logs of 400 records, also compared the bytes of the checkpoints between the old code and the new. All were equal.
 
+## An aged pod
+
+`tests/aged/real-pod build/bin 180000` ran six servers with 250,000 shards and an epoch of 10 ms, on a crowded machine. One process was dead, so a shard of each group had no primary.
+There were 87,800 creations, nearly as many deletions, 85,261 moves by sets, 87,399 flaps of a copy and 79,373 runs of a daemon. No group lost its leader meanwhile.
+
+| Epochs, in thousands | 19 | 37 | 55 | 73 | 91 | 109 | 127 | 145 | 163 | 181 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| The largest process, in MB | 73 | 76 | 77 | 82 | 87 | 90 | 96 | 102 | 104 | 104 |
+| A memory's growth, in bytes an epoch | 258 | 356 | 343 | 343 | 401 | 447 | 381 | 498 | 608 | 530 |
+
+Five takeovers took 14 to 41 ms when the pod was new, and 53 to 123 ms afterwards. All of 300 reads of old epochs were right, with a median of 0.47 s and at worst 1.2 s. With so short an epoch each first gives way for 300 ms.
+
+**Neither figure is flat over the whole run.** In a first run of 40,000 epochs the RAM was, at 67 to 72 MB, and the growth varied from 270 to 510 bytes. Under this load the state itself keeps growing, as ever more shards have sets and
+each group remembers up to 16,384 ids. We take that for the cause, and did not run on until those limits were reached.
+
+In another run the script's daemon reported no takeovers, and the growth reached 927 bytes. Its OutOfSync then passes over ever more copies that it must skip, which count as work.
+
 ## The other leads of those tests
 
 | Lead | Outcome |

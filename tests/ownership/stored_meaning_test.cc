@@ -19,6 +19,8 @@ class RandomLog {
         EXPECT_TRUE(table_.restore(table_.snapshot()));
       } else if (one_in(150)) {
         while (!one_in(3)) table_.apply_after_hole(encode(any_change()));
+        // What else a recovery makes of a hole may change, since its checkpoint stores the result.
+        EXPECT_TRUE(table_.restore(table_.snapshot()));
         table_.write_off(soon(), one_in(2));
         EXPECT_TRUE(table_.restore(table_.snapshot()));
       } else {
