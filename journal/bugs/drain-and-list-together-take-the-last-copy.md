@@ -13,6 +13,6 @@ If a shard is stranded, the drain is called off, and is `UNAVAILABLE`. The map n
 
 **What is left.** A forced set may name a drained server beside a dead one that is in service. The same follows if that one dies a moment later, and a verdict on a set must be the same for every leader.
 
-**Test.** `Drains.NoRivalLeavesAShardOnlyTheCopyThatIsBeingDrained`, which tries every millisecond of the race, `Drains.AForcedSetHasACopyThatIsNotDrained` and `RulingsTest.NoShardIsCreatedOnOnlyDrainedAndDeadServers`.
+**Test.** `Drains.OneThatASetHasOvertakenIsCalledOff` searches for the window, and demands a drain that is called off. Its twin with a list misses the window in simulated time, and passes without the fix too. Also `Drains.AForcedSetHasACopyThatIsNotDrained` and `RulingsTest.NoShardIsCreatedOnOnlyDrainedAndDeadServers`.
 
 **Cost.** A checked drain takes two maps, and one more pass of each leader over its shards. The map has the field `new_drains`, which is empty at rest.

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "ownership/shard_request.h"
+#include "pod/deciding/answers.h"
 #include "pod/map_records.h"
 #include "pod/shapes.h"
 
@@ -152,6 +153,16 @@ TEST_F(RulingsTest, AShardInDoubtGainsNoBlankMachineByAList) {
   EXPECT_TRUE(std::holds_alternative<ownership::Change>(judge()));
   table.write_off(Epoch(100), true);
   EXPECT_EQ(settle(judge), kRefused);
+}
+
+TEST_F(RulingsTest, AChangeThatItsLeaderHasHeldIsJudgedByThePresentMap) {
+  stand({});
+  give({kY});
+  PodMap map = layout.map();
+  const ChangeSetsRequest held{.requests = {{0, Epoch(1), 1, {kY, kX}}}, .asked_on = 1};
+  EXPECT_EQ(pod::verdict_on(map, table, held, 0), std::nullopt);
+  map.blank_machines = {{kX, 3}};
+  EXPECT_EQ(pod::verdict_on(map, table, held, 0), SetVerdict::kRefused);
 }
 
 TEST_F(RulingsTest, AListGainsNoServerThatIsBeingReplaced) {

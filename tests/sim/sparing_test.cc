@@ -88,6 +88,25 @@ TEST_F(Drains, NoRivalLeavesAShardOnlyTheCopyThatIsBeingDrained) {
   EXPECT_GT(drains[kRefused], 0);
 }
 
+// It bisects for the last moment of a drain at which a set is still taken.
+TEST_F(Drains, OneThatASetHasOvertakenIsCalledOff) {
+  int called_off = 0;
+  for (Duration early = 0ms, late = 1s; late - early > 10us; TearDown()) {
+    SetUp();
+    ASSERT_EQ(set({y_, x_}), SetVerdict::kDecided);
+    const auto drain = ask(1, checked_drain({x_}));
+    const Duration delay = (early + late) / 2;
+    run_for(delay);
+    const bool is_set = set({x_}) == SetVerdict::kDecided;
+    (is_set ? early : late) = delay;
+    ASSERT_TRUE(run_until([&] { return drain->has_value(); }));
+    ASSERT_NE(drain->value().verdict == kDecided, is_set) << delay / 1us;
+    ASSERT_NE(map().standing_of(x_) == pod::Standing::kDrained, is_set) << delay / 1us;
+    called_off += is_set && map().last_drain_of(x_) != nullptr;
+  }
+  EXPECT_GT(called_off, 0);
+}
+
 TEST_F(Drains, AForcedSetHasACopyThatIsNotDrained) {
   ASSERT_EQ(set({y_, x_}), SetVerdict::kDecided);
   ASSERT_EQ(decide(0, checked_drain({x_})).verdict, kDecided);

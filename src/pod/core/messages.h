@@ -60,7 +60,6 @@ struct ChangeSetsRequest {
   std::vector<ServerId> out_of_sync;  // If given, each request may only drop these.
   uint32_t announced = 0;             // As in a ProposeRequest.
   uint64_t asked_on = 0;  // The version of the map when its oldest request reached a process.
-  std::vector<ServerId> blank_since;  // Replaced since then, by the leader's map. It is not sent.
   Epoch known_loss(size_t place) const {
     return place < known_losses.size() ? known_losses[place] : Epoch();
   }

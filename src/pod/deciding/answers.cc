@@ -166,7 +166,7 @@ CandidateSets sets_of(const Layout& layout, const ownership::Table& table,
   return sets;
 }
 
-std::optional<ownership::SetVerdict> verdict_on(const ownership::Table& table,
+std::optional<ownership::SetVerdict> verdict_on(const PodMap& map, const ownership::Table& table,
                                                 const ChangeSetsRequest& change, size_t place) {
   const ownership::SetRequest& request = change.requests[place];
   const auto verdict = verdict_on(table, change.primary, request, change.known_loss(place));
@@ -176,7 +176,8 @@ std::optional<ownership::SetVerdict> verdict_on(const ownership::Table& table,
     return std::ranges::count(request.servers, id) > 0 &&
            std::ranges::count(table.candidates_of(request.index), id) == 0;
   };
-  if (std::ranges::any_of(change.blank_since, is_gained)) return ownership::SetVerdict::kRefused;
+  if (std::ranges::any_of(map.blank_since(change.asked_on), is_gained))
+    return ownership::SetVerdict::kRefused;
   if (change.out_of_sync.empty()) return std::nullopt;
   // Several lists may have had version 0, and a drop that was meant for one must not undo the next.
   ownership::ServerList rest;
@@ -189,12 +190,12 @@ std::optional<ownership::SetVerdict> verdict_on(const ownership::Table& table,
   return std::nullopt;
 }
 
-std::optional<SetAnswers> verdicts_on(const ownership::Table& table,
+std::optional<SetAnswers> verdicts_on(const PodMap& map, const ownership::Table& table,
                                       const ChangeSetsRequest& change) {
   SetAnswers answers;
   answers.reserve(change.requests.size());
   for (const ownership::SetRequest& request : change.requests) {
-    const auto verdict = verdict_on(table, change, answers.size());
+    const auto verdict = verdict_on(map, table, change, answers.size());
     if (!verdict) return std::nullopt;
     answers.push_back({*verdict, table.chosen().version_of(request.index)});
   }

@@ -42,10 +42,10 @@ Values values_in_force(const ownership::Table& table, const ReadRequest& read);
 CandidateSets sets_of(const Layout& layout, const ownership::Table& table,
                       const GetSetsRequest& get);
 // On one of its requests.
-std::optional<ownership::SetVerdict> verdict_on(const ownership::Table& table,
+std::optional<ownership::SetVerdict> verdict_on(const PodMap& map, const ownership::Table& table,
                                                 const ChangeSetsRequest& change, size_t place);
 // Empty while some request could go into a record.
-std::optional<SetAnswers> verdicts_on(const ownership::Table& table,
+std::optional<SetAnswers> verdicts_on(const PodMap& map, const ownership::Table& table,
                                       const ChangeSetsRequest& change);
 
 // Fills in its holdings, and its shards without a primary.

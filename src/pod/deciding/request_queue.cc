@@ -84,8 +84,6 @@ void RequestQueue::take(Incoming incoming) {
     return;
   }
   shards_ = std::max(shards_, context_.layout.shards_in(group_));
-  if (auto* change = std::get_if<ChangeSetsRequest>(&incoming.query.request))
-    change->blank_since = context_.layout.map().blank_since(change->asked_on);
   if (!held_.insert(key_of(incoming)).second) {
     if (history_.is_held_up(incoming)) batcher_.respond(incoming, Delayed{});
     return;
@@ -302,8 +300,8 @@ void RequestQueue::judge_some() {
       continue;
     }
     effort_ += effort_to_judge(table_, *change);
-    verdicts_on(table_, *change) ? await_confirmation(std::move(incoming))
-                                 : changing_sets_.push(std::move(incoming));
+    verdicts_on(context_.layout.map(), table_, *change) ? await_confirmation(std::move(incoming))
+                                                        : changing_sets_.push(std::move(incoming));
   }
 }
 
@@ -407,7 +405,7 @@ void RequestQueue::answer_confirmed(Incoming incoming) {
     respond(incoming, sets_of(context_.layout, table_, *get));
   } else if (const auto* change = std::get_if<ChangeSetsRequest>(&request)) {
     effort_ += effort_to_judge(table_, *change);
-    auto verdicts = verdicts_on(table_, *change);
+    auto verdicts = verdicts_on(context_.layout.map(), table_, *change);
     verdicts ? respond(incoming, *std::move(verdicts)) : sort(std::move(incoming));
   } else if (epoch > table_.settled() || table_.settled() == Epoch(0)) {
     respond(incoming, early_values(table_, request));

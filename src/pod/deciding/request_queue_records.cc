@@ -264,7 +264,7 @@ bool RequestQueue::change_sets() {
     for (size_t place = 0; place < change.requests.size(); ++place) {
       const ownership::SetRequest& request = change.requests[place];
       if (taken.size() == before + kEnoughSetsInRecord) break;
-      if (verdict_on(table_, change, place)) continue;
+      if (verdict_on(context_.layout.map(), table_, change, place)) continue;
       has_any_open = true;
       if (!taken.insert(request.index).second) continue;
       if (!request.unchanged &&
