@@ -12,6 +12,6 @@
 
 **What is left.** The leader waits for at most a second, since promise 4 lets no decision depend on a `process_dir`. So the window stays open on a disk that hangs or fails just then.
 
-**Test.** `KeptWatermarks.*`.
+**Test.** `test_a_crash_just_after_a_leap_hides_no_epoch` and `KeptWatermarks.*`.
 
 **Cost.** A group's first seal after an outage of more than a second may wait for one sync of a small file.

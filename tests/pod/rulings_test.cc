@@ -155,6 +155,14 @@ TEST_F(RulingsTest, AShardInDoubtGainsNoBlankMachineByAList) {
   EXPECT_EQ(settle(judge), kRefused);
 }
 
+TEST_F(RulingsTest, AListThatIsOlderThanABlankMachineDoesNotAddIt) {
+  PodMap map = layout.map();
+  map.blank_machines = {{kY, 3}};
+  const Layout replaced = layout.with(map).value();
+  const ListsRequest held{{1, {{0, {kY}}}}};
+  EXPECT_EQ(settle([&] { return Rulings(replaced, GroupId(0), table).judge(held); }), kRefused);
+}
+
 TEST_F(RulingsTest, AChangeThatItsLeaderHasHeldIsJudgedByThePresentMap) {
   stand({});
   give({kY});

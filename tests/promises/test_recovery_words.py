@@ -105,6 +105,27 @@ def test_epochs_that_fast_clocks_had_settled_are_given_up_after_every_process_ha
     assert pod.decided(done["lost_through"] + 1, [0])
 
 
+def test_a_crash_just_after_a_leap_hides_no_epoch(make_pod):
+    # Watermarks are written at a beat, so long beats widen the window.
+    pod = make_pod(**THREE | {"heartbeat_ms": 400, "timeout_ms": 2000})
+    pod.becomes_whole()
+    for id in pod.servers:
+        pod.await_kept_watermarks(id)
+    pod.memories[0].kill()
+    far = pod.epoch_now() + HOUR_MS // pod.shape.epoch_ms
+    pod.cli("fault", "skew", "--what=memory", "--pick=ids:1,2", f"--by-ms={HOUR_MS}")
+    eventually(lambda: pod.read(shards=[0]).epochs[0] >= far, "the hour has been sealed")
+    for program in pod.processes:
+        program.pause()
+    for program in pod.processes + pod.memories[1:]:
+        program.kill()
+    for memory in pod.memories[1:]:
+        memory.wipe()
+    pod.cli("fault", "undo")
+    pod.attach()
+    assert not answer_with(pod, "--after-epoch")["possible"]
+
+
 @pytest.mark.parametrize("first_process", ["restarts", "runs on"])
 def test_clocks_that_nobody_has_timed_are_not_taken_for_right(make_pod, first_process):
     pod = make_pod(**THREE)

@@ -51,10 +51,10 @@ Judgement Rulings::judge(const ListsRequest& request) const {
     if (!table_.chosen().takes_list(index, ticket)) continue;
     if (const auto fit = check_new_copies(table_.roster(), lists.at(place)); !fit)
       return refusal("the list of shard {} came too late ({})", shard, fit.error());
-    if (const auto blank = blank_machine_among(lists.at(place), index)) {
+    if (const auto blank = blank_machine_among(lists.at(place), index, ticket)) {
       return refusal(
-          "shard {} is in doubt after a loss, and server {} has been given a blank machine, which "
-          "only `tenure shards --force` or a forced SetCandidates adds",
+          "the list of shard {} may be from before server {} was given a blank machine. Leave it "
+          "out. If it has a good copy by now, use `tenure shards --force`",
           shard, *blank);
     }
     // A value that was decided at once is final, so its server will be named whatever the list
@@ -74,12 +74,11 @@ Judgement Rulings::judge(const ListsRequest& request) const {
   return record;
 }
 
-// After a loss an operator repeats lists, which may be from before a replacement.
-std::optional<ServerId> Rulings::blank_machine_among(std::span<const ServerId> list,
-                                                     uint32_t index) const {
-  if (!layout_.shape().keeps_sets || index >= table_.size() || !table_.is_in_doubt(index))
-    return std::nullopt;
-  for (const auto [server, machine] : layout_.map().blank_machines) {
+// A list may have waited through a replacement. And after a loss an operator repeats old ones.
+std::optional<ServerId> Rulings::blank_machine_among(std::span<const ServerId> list, uint32_t index,
+                                                     uint64_t ticket) const {
+  if (!layout_.shape().keeps_sets || index >= table_.size()) return std::nullopt;
+  for (const ServerId server : layout_.map().blank_since(table_.is_in_doubt(index) ? 0 : ticket)) {
     if (std::ranges::count(list, server) &&
         !std::ranges::count(table_.candidates_of(index), server))
       return server;

@@ -26,7 +26,8 @@ class Rulings {
   void count_copies(std::span<const Life> lives, GroupStatus& status) const;
 
  private:
-  std::optional<ServerId> blank_machine_among(std::span<const ServerId> list, uint32_t index) const;
+  std::optional<ServerId> blank_machine_among(std::span<const ServerId> list, uint32_t index,
+                                              uint64_t ticket) const;
   Ruling judge_drain(const DepartureRequest& request, std::span<const Life> lives) const;
   Judgement judge_removal(const DepartureRequest& request, std::span<const Life> lives) const;
   Judgement judge_replacement(const DepartureRequest& request, std::span<const Life> lives) const;
