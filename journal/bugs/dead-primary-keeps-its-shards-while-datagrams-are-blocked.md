@@ -7,7 +7,7 @@
 **Cause.** Rows crossed cells only by datagram. Each leader had to read every board itself, and a board has too few places for that.
 
 **Fix.** Once the next cell on either side has ignored probes for `Pace::hearsay` and is not found dead, it becomes a partner by connection, so news goes round the ring. The tests are `BlockedDatagrams.*`.
-If connections between all cells are cut as well, and only the memories are in reach, a leader without a place on the victim's board still learns nothing. That is open, and `DISABLED_NoMessageBetweenCells` shows it.
+If connections between all cells are cut as well, and only the memories are in reach, a leader without a place on the victim's board learnt nothing, until [they took turns](dead-primary-keeps-its-shards-while-no-message-crosses-cells.md).
 
 **Tried.** By reasoning only: a connection to every silent cell would feed the congestion of a large pod. Taking turns at the spare place would interrupt a proxy's mail, and a leader that had left would not see the victim come back.
 

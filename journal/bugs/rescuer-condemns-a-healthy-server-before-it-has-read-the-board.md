@@ -6,8 +6,10 @@
 
 **Cause.** A rescuer has no warm-up, and judged as soon as three memories had answered.
 
-**Fix.** It only suspects until it has read every memory, or has been there for the suspicion time.
+**Fix.** It only suspects until it has read every memory, or has been there for a timeout less one and a half beats.
+
+**Tried.** With the suspicion time in its place, real programs on a crowded machine still showed it in one round of 45. A whole timeout made true verdicts late, in `Pulses.ARescuerJudgesOnTimeWhicheverMemoriesAreDown`.
 
 **Test.** `Judgements.OfARescuerWaitForTheOnlyMemoryOnWhichAServerPulses`.
 
-**Cost.** If a memory is down, a rescuer that comes late gives its first verdicts up to one suspicion time later.
+**Cost.** If a memory is down, a rescuer that comes late gives its first verdicts up to one timeout later.

@@ -155,9 +155,9 @@ TEST_F(Judgements, OfARescuerWaitForTheOnlyMemoryOnWhichAServerPulses) {
   const ServerId lonely = mates.back();
   mates.pop_back();
   pod.wire.cut(around({lonely}, {.messages = false, .only_from = mates}));
-  pod.wire.slow(lonely, 3ms);
   run_for(1s);
-  for (int visit = 0; visit < 10; ++visit) {
+  for (Duration delay = 3ms; delay < 20ms; delay += 1ms) {
+    pod.wire.slow(lonely, delay);
     const auto cut = pod.wire.cut(around(cell(1), {.memory = false, .spares_connections = true}));
     EXPECT_THAT(losers_within(200ms), testing::IsEmpty());
     pod.wire.heal(cut);

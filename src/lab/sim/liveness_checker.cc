@@ -8,8 +8,6 @@ namespace tenure::sim {
 namespace {
 
 constexpr int kTimeoutsToRest = 60;
-// Groups move one at a time, and each of up to seven members takes two or three beats.
-constexpr int kBeatsToMove = 21;
 constexpr size_t kMostLeadersAfterLoss = 8;
 
 }  // namespace
@@ -86,16 +84,9 @@ bool LivenessChecker::await_rest(absl::FunctionRef<Complaint()> look) {
   Instant quiet_since = harness_.now();
   uint64_t ballots = pod_.ballots;
   uint64_t map = harness_.layout.map().version;
-  std::map<GroupId, CellId> unmoved;
-  for (GroupId group; group.value < harness_.layout.groups(); ++group)
-    unmoved[group] = harness_.layout.cell_of(group);
   Complaint last;
   while (harness_.now() - quiet_since < rest && !harness_.failure()) {
     harness_.scheduler.run_for(tuning.heartbeat);
-    const auto arrived = static_cast<int>(std::erase_if(unmoved, [&](const auto& entry) {
-      return harness_.layout.cell_of(entry.first) != entry.second;
-    }));
-    deadline_ += tuning.heartbeat * kBeatsToMove * arrived;
     Complaint complaint = look();
     if (std::exchange(ballots, pod_.ballots) != ballots && complaint.empty()) {
       complaint = "leadership does not come to rest";

@@ -92,7 +92,9 @@ Health Monitor::judge(ServerId process) {
   const Health health =
       detector_.judge({.heard = heard, .ignores_probes = prober_.ignores(process)});
   // A rescuer has no warm-up, and the process may pulse only on a memory that it has yet to read.
-  const bool is_hasty = is_attaching() && !board_.has_read_all();
+  // The cell was overdue when the rescuer set out, so this wait makes no true verdict late.
+  const bool is_hasty = context_.now() < began_ + context_.pace.timeout - context_.pace.overdue &&
+                        !board_.has_read_all();
   return health == Health::kSilent && (is_hasty || lives_behind_cut(process)) ? Health::kSuspect
                                                                               : health;
 }
