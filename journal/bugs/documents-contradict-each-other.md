@@ -6,6 +6,8 @@
 
 **Fix.** Where behaviour was in question, the code now follows the safer statement: drained servers, request ids, rival drains and tokens each have an entry here.
 Most of the other sentences went when the manual's pages were merged. The rest now name their condition: which calls any server takes, when a ttl moves shards,
-what a far proposal hears, which verdicts a pulse undoes, how large a call an idle pod takes, and how a pod is upgraded.
+what a far proposal hears, which verdicts a pulse undoes, and how a pod is upgraded.
 
 **Test.** None judges what a sentence means. `documents` checks commands, flags and links.
+
+**Left.** The `.proto` says that a request of 65,536 entries is always accepted, and the manual that an idle pod takes one. A busy pod may refuse it.

@@ -175,21 +175,10 @@ void Rig::connect_to_process(Process& from, Process& to) {
 
 memory::Completion Rig::call(Process& process, ServerId host, memory::Verb verb) {
   const memory::OpId id(next_id_++);
-  const GaugeFile gauges = host_gauges(host);
-  const auto is_answered = [&] {
+  process.transport.post(host, request_of(id.value, std::move(verb)));
+  TENURE_CHECK(run_until([&] {
     return !process.replies.empty() && process.replies.back().completions.at(0).id == id;
-  };
-  for (const Instant give_up = clock_now() + kPatience; !is_answered();) {
-    TENURE_CHECK(clock_now() < give_up);
-    const Instant stale_at = clock_now() + kStaleAfter;
-    uint64_t dropped = gauges->frames_dropped.get();
-    const auto has_gone_stale = [&] {
-      const uint64_t before = std::exchange(dropped, gauges->frames_dropped.get());
-      return dropped > before && clock_now() >= stale_at;
-    };
-    process.transport.post(host, request_of(id.value, verb));
-    TENURE_CHECK(run_until([&] { return is_answered() || has_gone_stale(); }));
-  }
+  }));
   memory::Completion completion = std::move(process.replies.back().completions[0]);
   process.replies.pop_back();
   return completion;

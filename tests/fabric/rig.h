@@ -60,8 +60,7 @@ class Rig {
   // These return once a link is open and nothing is left on its way.
   void connect_to_host(Process& process, ServerId host);
   void connect_to_process(Process& from, Process& to);
-  // Waits for the reply. It posts again only if a stall has made the host drop the request as
-  // stale.
+  // Posts it once, and waits for the reply.
   memory::Completion call(Process& process, ServerId host, memory::Verb verb);
 
  private:

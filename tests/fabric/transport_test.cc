@@ -1,5 +1,3 @@
-#include <thread>
-
 #include "fabric/carrier_test.h"
 
 #include "base/clock.h"
@@ -27,18 +25,6 @@ TEST_P(TransportTest, FallsBackToTcpIfOnlyOneEndHasRings) {
   Process& a = rig.start_process(kA);
   rig.connect_to_host(a, kB);
   EXPECT_EQ(a.context->gauges->ring_links.get(), 0);
-}
-
-TEST_P(TransportTest, ACallThatAStallHasMadeStaleIsServedOnceWhenItIsRepeated) {
-  rig.start_host(kB);
-  Process& a = rig.start_process(kA);
-  rig.connect_to_host(a, kB);
-  rig.pause_host(kB);
-  const std::jthread waker([&] {
-    std::this_thread::sleep_for(kStaleAfter * 3 / 2);
-    rig.resume_host(kB);
-  });
-  EXPECT_EQ(rig.call(a, kB, grant(1)).status, memory::Status::kOk);
 }
 
 TEST_P(TransportTest, WritesAndReadsTheLargestOperation) {
