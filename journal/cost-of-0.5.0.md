@@ -16,9 +16,20 @@ The host withheld 94 s of CPU during the first series of 4e677a79, and under 4 s
 
 Failover is no slower. **The worst settle is 20 to 40 ms later in three scenarios, and `dense` missed two epochs in one run.** [The cause](bugs/seals-wait-for-news-and-miss-epochs.md) has since been taken out.
 
+9977b0ae then took turns with 4e677a79 in the same way, with the seeds 53001 to 53003. Again no run had a violation or a needless failover.
+
+| Scenario | Failover before | After | Settle before | After | Missed epochs before | After |
+|---|---|---|---|---|---|---|
+| `majority-dies` | 77, 70, 78 | 65, 65, 96 | 79, 76, 74 | 74, 76, 97 | None | None |
+| `lone-survivor` | 111, 85, 96 | 81, 97, 153 | 122, 103, 104 | 96, 113, 98 | None | None |
+| `production` | 126, 96, 107 | 117, 89, 82 | 280, 100, 131 | 129, 143, 88 | 1, 0, 0 | None |
+| `dense` | 164, 112, 127 | 143, 146, 126 | 414, 139, 150 | 184, 207, 151 | 3, 0, 0 | 0, 1, 0 |
+
+The host withheld 45, 3 and 5 s from the series of 4e677a79, and 10, 7 and 3 s from the others. **`dense` still missed one epoch, by 7 ms.** Neither that nor the failovers of 96 and 153 ms are traced.
+
 ## Formats and the protocol
 
-Format 4 and wire version 7, so the upgrade is a stop and a start. Each process syncs one small file every 4 s.
+Format 4 and wire version 7, so the upgrade is a stop and a start. Seals, checkpoints and buffers have fields that e258ea16 cannot read, so there is no way back to it. Each process syncs one small file every 4 s.
 
 ## Availability
 

@@ -3,7 +3,7 @@
 **Showed.** In one run of CI at 6d565a32, the machine's host withheld up to 73% of its CPU, and a memory operation took up to 7 s. These failed, and had passed half an hour before:
 
 - `test_a_recovery_without_the_folder_asks_whether_servers_may_yet_begin` and `test_servers_that_no_command_has_seen_never_begin_after_a_recovery`. Both have `recover` wait for silent processes, which may have used up its time. That is a guess.
-- `test_a_reader_fails_no_writes_before_an_orderly_disconnection`. Only the first of eight queued writes was done. The gateway dates such a queue by time, so this may be the product's fault.
+- `test_a_reader_fails_no_writes_before_an_orderly_disconnection`. Only the first of eight queued writes was done. That was [the product's fault](writes-before-a-disconnection-fail-in-a-takeover.md).
 - The setup of the archive's tests, which has a minute to write its history. A wait for each MiB in turn was undone, since a second reading found it weaker.
 - `fabric` under TSan, whose rig gave up on a reply (`rig.cc:181`). That was [traced later](fabric-rig-waits-for-a-stale-request.md).
 - The README's run of the bench, `test_each_of_a_crowd_of_connections_gets_every_epoch_while_others_leave`, `test_no_error_no_history_copied_and_everything_back_in_its_place`
@@ -11,9 +11,9 @@
 
 **Found by** CI.
 
-**Open.** None of those was traced, and none was changed.
+**Open.** The crowd's test fails when its one minute runs out, and a limit for each epoch was undone as weaker. The rest are not traced, and no test was changed.
 
-**Two more were races in the tests,** whose changes have had no second reading.
+**Two more were races in the tests,** whose changes a second reading has since tightened.
 
 - `test_a_majority_that_forgets_stops_the_pod_until_an_operator_gives_epochs_up` asked `doctor` once, while its groups were between processes. It now waits for the advice.
 - `test_a_confirmation_is_held_to_the_last_preview` saw a confirmation succeed with the survivor dead. Both previews in its log kept the same bytes, so by reading, the last leader had refilled a blank memory.

@@ -101,7 +101,9 @@ Row Rule::next_row(Row row, const Shard& shard) {
       return hop(epoch, *value);
     }
     const bool is_ranked = shard.candidates.is_chosen && !shard.candidates.empty();
-    if (is_kept && view_.rule >= 2) return hop(epoch, row.value);
+    // After another value, the old tag would be one that nobody has proposed.
+    const bool keeps_tag = view_.rule == 2 || (view_.rule > 2 && epoch == row.epoch + 1);
+    if (is_kept && keeps_tag) return hop(epoch, row.value);
     const bool stays = is_kept || is_renewed || (!is_ranked && is_eligible(row.value));
     return hop(epoch, {stays ? row.value.primary : taker(shard.candidates), 0});
   }

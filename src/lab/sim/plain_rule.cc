@@ -70,7 +70,9 @@ class PlainRule {
       }
     }
     const bool has_order = shard.is_chosen && !shard.candidates.empty();
-    if (must_stay && view_.rule > 1) return {{epoch, shard.value}};
+    const bool follows_itself = epoch == shard.epoch + 1;
+    if (must_stay && view_.rule > 1 && (view_.rule == 2 || follows_itself))
+      return {{epoch, shard.value}};
     if (must_stay || (is_eligible(shard.value) && (!has_order || own == Life::kDead)))
       return {{epoch, {shard.value.primary, 0}}};
     return {{epoch, {taker_of(shard), 0}}};
