@@ -113,7 +113,14 @@ def test_it_changes_the_pod_and_its_table_follows(pod, client):
         more = {"total": 201, "candidates": [{"shard": 200, "servers": [3]}]}
         assert client.change(tenure.ChangeRequest(shards=more)).verdict == ChangeResponse.DECIDED
         eventually(lambda: (owner := table.owner(200)) and owner.primary == 3, "it has a primary")
-    refused = client.change(tenure.ChangeRequest(remove={"servers": [4]}))
+
+    def final_answer():
+        """If the library has sent a second try, it cannot call a refusal final."""
+        answer = client.change(tenure.ChangeRequest(remove={"servers": [4]}))
+        assert "majority" in answer.reason
+        return answer.verdict != ChangeResponse.UNAVAILABLE and answer
+
+    refused = eventually(final_answer, "one try has been enough")
     assert refused.verdict == ChangeResponse.REFUSED and "majority" in refused.reason
     assert not client.recover(0).possible
 

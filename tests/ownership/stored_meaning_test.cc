@@ -21,7 +21,9 @@ class RandomLog {
         while (!one_in(3)) table_.apply_after_hole(encode(any_change()));
         // What else a recovery makes of a hole may change, since its checkpoint stores the result.
         EXPECT_TRUE(table_.restore(table_.snapshot()));
-        table_.write_off(soon(), one_in(2));
+        // Compilers differ in the order in which they work out arguments.
+        const bool coin = one_in(2);
+        table_.write_off(soon(), coin);
         EXPECT_TRUE(table_.restore(table_.snapshot()));
       } else {
         add(table_.apply(encode(any_change())));

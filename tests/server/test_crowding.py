@@ -7,6 +7,7 @@ import resource
 import signal
 import threading
 import time
+from pathlib import Path
 
 import pytest
 import tenure_pb2 as pb
@@ -232,6 +233,11 @@ def test_a_small_call_does_not_wait_while_large_ones_are_parsed(make_pod, calls,
         eventually(lambda: ended(pod, "SetCandidates", "INVALID_ARGUMENT") == calls, "they end")
 
 
+def has_stopped(pid):
+    threads = Path(f"/proc/{pid}/task").glob("*/status")
+    return all("State:\tT" in thread.read_text() for thread in threads)
+
+
 def test_connections_take_turns_at_having_their_requests_parsed(make_pod):
     """The last bytes of all are there when the process wakes, and its log has the order."""
     pod = make_pod(**SLOW_TO_SUSPECT)
@@ -247,6 +253,7 @@ def test_connections_take_turns_at_having_their_requests_parsed(make_pod):
                 await_frame(link, PING)
         os.kill(process.pid, signal.SIGSTOP)
         try:
+            eventually(lambda: has_stopped(process.pid), "every thread has stopped")
             for link, calls in (greedy, many), (modest, one):
                 link.sendall(b"".join(end for _, end in calls))
         finally:
