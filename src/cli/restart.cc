@@ -1,5 +1,8 @@
+#include <numeric>
+
 #include "cli/changing.h"
 #include "cli/remote/diagnosis.h"
+#include "cli/remote/status_lag.h"
 #include "cli/remote/text.h"
 #include "pod/calls.h"
 #include "pod/change_calls.h"
@@ -32,11 +35,12 @@ Result<std::string> begin(Changing& changing, uint64_t length_ms) {
 }
 
 Result<std::string> end(Changing& changing) {
-  std::optional<uint64_t> since;
+  StatusLag lag;
   std::vector<uint32_t> awaited;
   const auto lacking = [&](const Status& status) -> std::string {
-    if (!since) since = first_epoch_past_lag(status);
-    if (current_epoch(status) < *since) return "a process that has just stopped would not show yet";
+    std::vector<uint32_t> all(status.servers_size());
+    std::iota(all.begin(), all.end(), 0);
+    if (!lag.is_past(status, all)) return "a process that has just stopped would not show yet";
     if (status.restart_left_ms() == 0) return {};
     awaited.clear();
     for (const Status::Server& server : status.servers()) {

@@ -5,6 +5,7 @@
 #include "cli/remote/diagnosis.h"
 #include "cli/remote/output.h"
 #include "cli/remote/shard_numbers.h"
+#include "cli/remote/status_lag.h"
 #include "cli/remote/text.h"
 #include "cli/server.h"
 #include "server/config/secrets.h"
@@ -239,11 +240,11 @@ Result<std::string> drain(Changing& changing, const Ids& ids, DrainFlags flags) 
 Result<std::string> undrain_and_await(Changing& changing, const Ids& ids, const Ids& awaited) {
   v1::ChangeRequest request;
   request.mutable_undrain()->mutable_servers()->Add(ids.begin(), ids.end());
-  std::optional<uint64_t> since;
+  StatusLag lag;
   const auto lacking = [&](const Status& status) -> std::string {
-    if (!since) since = first_epoch_past_lag(status);
+    const bool is_fresh = lag.is_past(status, awaited);
     if (std::string why = still_away(status, awaited); !why.empty()) return why;
-    if (awaited.empty() || current_epoch(status) >= *since) return {};
+    if (awaited.empty() || is_fresh) return {};
     return "a memory that has just stopped would not show yet";
   };
   return changing.decide(request)

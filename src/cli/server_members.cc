@@ -5,6 +5,7 @@
 
 #include "cli/remote/diagnosis.h"
 #include "cli/remote/key_survey.h"
+#include "cli/remote/status_lag.h"
 #include "cli/remote/text.h"
 #include "cli/server.h"
 #include "server/launch/join.h"
@@ -251,15 +252,16 @@ Result<std::string> replace_locally(Changing& changing, const Replacement& wante
   if (!map) return tl::unexpected(map.error());
   const bool serving = map->standing_of(ServerId(id)) == pod::Standing::kServing;
 
-  std::optional<uint64_t> since;
+  StatusLag lag;
   const auto lacking = [&](const Status& status) -> std::string {
     // A status may lag, so only that of a leader who has sealed well after the swap counts.
-    if (!since) since = first_epoch_past_lag(status);
+    const std::optional<uint64_t> since = lag.first_epoch_past(status, {&id, 1});
     if (!status.servers(id).memory_up()) return fmt::format("memory {} is down", id);
     if (status.servers(id).awaits_swap()) return fmt::format("process {} has yet to start", id);
     for (const Status::Group& group : status.groups()) {
       if (!std::ranges::count(group.memories(), id)) continue;
-      if (group.settled_epoch() >= since && std::ranges::count(group.filled(), id)) continue;
+      if (since && group.settled_epoch() >= *since && std::ranges::count(group.filled(), id))
+        continue;
       return fmt::format("memory {} lacks some of group {}", id, group.id());
     }
     return {};

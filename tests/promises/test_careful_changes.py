@@ -205,3 +205,19 @@ def test_an_undrain_is_not_misled_by_a_status_that_lags(make_pod):
     server(pod, "drain", 2)
     pod.memories[2].stop()
     assert server(pod, "undrain", 2, "--wait", 10, check=False).returncode == 1
+
+
+def test_nor_if_the_processes_stall_and_so_miss_the_memory_late(make_pod):
+    pod = make_pod(**SLOW_TO_SUSPECT)
+    server(pod, "drain", 2)
+    pod.memories[2].pause()
+    with ThreadPoolExecutor() as pool:
+        undrain = pool.submit(server, pod, "undrain", 2, "--wait", 20, check=False)
+        eventually(lambda: pod.status().servers[2].standing == pb.STANDING_SERVING, "it is decided")
+        wait([undrain], timeout=1)
+        for process in pod.processes:
+            process.pause()
+        wait([undrain], timeout=7)
+        for process in pod.processes:
+            process.resume()
+    assert undrain.result().returncode == 1 and "memory 2" in undrain.result().stderr

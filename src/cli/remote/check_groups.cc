@@ -250,11 +250,6 @@ int racks_to_spare(const v1::StatusResponse& status, const Group& group) {
   return std::ranges::count_if(votes, [&](int lost) { return (spare -= lost) >= 0; });
 }
 
-uint64_t first_epoch_past_lag(const v1::StatusResponse& status) {
-  // A memory is missed after three timeouts, and a busy process stretches those.
-  return current_epoch(status) + 2 + 4 * status.timeout_us() / 1000 / status.epoch_ms();
-}
-
 uint32_t shards_without_primary(const v1::StatusResponse& status) {
   uint32_t shards = 0;
   for (const Group& group : status.groups()) shards += group.shards_without_primary();

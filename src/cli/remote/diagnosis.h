@@ -20,9 +20,6 @@ struct Finding {
 // How many whole racks it can lose, if they are the worst ones.
 int racks_to_spare(const v1::StatusResponse& status, const v1::StatusResponse::Group& group);
 
-// From then on, a status shows what has just happened to a memory.
-uint64_t first_epoch_past_lag(const v1::StatusResponse& status);
-
 // In the groups that have a leader.
 uint32_t shards_without_primary(const v1::StatusResponse& status);
 // Each is empty if there is nothing to tell.

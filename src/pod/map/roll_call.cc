@@ -11,17 +11,12 @@ void send_or_signal(const Path& path, const Item& item, bool is_signal, Batcher&
 
 }  // namespace
 
-Duration RollCall::first_answer_of(uint32_t witness, Duration now) {
-  return first_answers_.try_emplace(witness, now).first->second;
-}
-
 void RollCall::note(const PodStatus& status) {
   for (const ServerStatus& server : status.servers) {
     const ServerStatus::Hearing& heard = server.heard;
     if (heard.witness == 0) continue;
-    const Duration since = first_answer_of(heard.witness, heard.now);
-    if (heard.process > since) processes_.insert(server.id);
-    if (heard.memory > since) memories_.insert(server.id);
+    if (witnesses_.is_fresh(heard.witness, heard.now, heard.process)) processes_.insert(server.id);
+    if (witnesses_.is_fresh(heard.witness, heard.now, heard.memory)) memories_.insert(server.id);
   }
 }
 
@@ -53,7 +48,7 @@ void RollCall::note(ServerId server, const DaemonHearing& hearing) {
   const auto daemon = daemons_.find(server);
   if (hearing.id != id_ || daemon == daemons_.end()) return;
   daemon->second.has_answer = true;
-  daemon->second.is_heard |= hearing.daemon > first_answer_of(hearing.witness, hearing.now);
+  daemon->second.is_heard |= witnesses_.is_fresh(hearing.witness, hearing.now, hearing.daemon);
 }
 
 bool RollCall::lacks_daemon_of(ServerId server) const {

@@ -5,13 +5,13 @@
 
 #include "pod/core/membership.h"
 #include "pod/delivery/batcher.h"
+#include "pod/witnesses.h"
 
 namespace tenure::pod {
 
 // Which processes, memories and storage daemons have been heard since an operator's request came. A
 // failure detector takes a timeout to miss a server, so its word alone would count on one that died
-// before the request. A server is heard once a witness has had a sign of it that is later than that
-// witness's first answer, so no two clocks are compared.
+// before the request.
 class RollCall {
  public:
   // Every status must have been asked for after the request came.
@@ -46,10 +46,9 @@ class RollCall {
     bool needs_connection = false;
   };
 
-  Duration first_answer_of(uint32_t witness, Duration now);
   bool lacks_daemon_of(ServerId server) const;
 
-  std::map<uint32_t, Duration> first_answers_;  // By witness.
+  Witnesses witnesses_;
   std::set<ServerId> processes_;
   std::set<ServerId> memories_;
   std::map<ServerId, Daemon> daemons_;  // Those that must be heard.

@@ -34,6 +34,11 @@ void describe(v1::StatusResponse::Server& out, const pod::ServerStatus& server,
   out.set_incarnation(server.incarnation.value);
   if (server.daemon) out.set_daemon(state_of(*server.daemon));
   out.set_memory_up(server.memory_up);
+  v1::StatusResponse::Hearing& heard = *out.mutable_heard();
+  heard.set_witness(server.heard.witness);
+  heard.set_now_ns(server.heard.now / 1ns);
+  heard.set_process_ns(server.heard.process / 1ns);
+  heard.set_memory_ns(server.heard.memory / 1ns);
   out.set_process_skew_ms(server.process_skew / 1ms);
   out.set_memory_skew_ms(server.memory_skew / 1ms);
   out.set_memory_hangs(server.memory_hangs);
