@@ -19,31 +19,33 @@ constexpr std::chrono::steady_clock::duration kLongestPause = 2s;
 }  // namespace
 
 void Interim::run() {
+  // It has a thread of its own, since one group that is down holds each of its calls up.
+  std::thread([this] {
+    for (;; std::this_thread::sleep_for(kFollowPause)) follow_sets();
+  }).detach();
   while (true) {
     send(tenures_.await_interim_changes(Primary::kTendPause));
     adopt_orphans();
-    follow_sets();
   }
 }
 
-// An operator may change a set or delete its shard, and no stream says so.
-void Interim::follow_sets() {
-  if (Clock::now() < follow_at_) return;
+// No stream tells an interim primary that an operator has changed its set. Nor does one whose process
+// is dead or hangs tell of a deletion, after which no successor comes to fence the copies.
+void Interim::follow_sets() const {
   v1::GetCandidatesRequest get;
   get.set_partial(true);
   for (const auto& [volume, copy] : copies_) {
-    if (tenures_.of(volume).is_interim) get.add_shards(volume);
+    if (tenures_.of(volume).token != 0) get.add_shards(volume);
   }
   if (get.shards().empty()) return;
   const auto sets = pod_.candidates(get, kLongestCall);
   for (int i = 0; sets && i < get.shards_size(); ++i) {
     const Tenures::Tenure tenure = tenures_.of(get.shards(i));
     const tenure_set set = to_set(sets->candidates(i));
-    if (!tenure.is_interim || set.version <= tenure.set.version) continue;
-    tenures_.take_interim(
-        {.kind = TENURE_CHANGED, .shard = get.shards(i), .token = tenure.token, .set = set});
+    const bool is_deleted = sets->candidates(i).vacant() || set.born != tenure.set.born;
+    if (set.version <= tenure.set.version || !(is_deleted || tenure.is_interim)) continue;
+    tenures_.take_interim({.kind = is_deleted ? TENURE_LOST : TENURE_CHANGED, .shard = get.shards(i), .token = tenure.token, .set = set});
   }
-  follow_at_ = Clock::now() + kFollowPause;
 }
 
 // The last primary goes first, since the others may merely be cut off from it. Then come the homes,
@@ -87,15 +89,35 @@ void Interim::adopt_orphans() {
   }
   if (tokens.empty() || !is_without_process()) return;
   const auto sets = pod_.candidates(get, kLongestCall);
+  v1::SetCandidatesRequest claims = empty_request();
+  std::vector<tenure_event> gains;
   for (int i = 0; sets && i < get.shards_size(); ++i) {
     const auto& set = sets->candidates(i);
     if (set.in_doubt() || std::ranges::count(set.servers(), server_) == 0) continue;
     // Another may have taken over during these calls.
     const Turn& turn = turns_[get.shards(i)];
     if (!turn.is_asked_for && copies_.at(get.shards(i)).used_at() > turn.taken_at) continue;
-    tenures_.take_interim(
+    auto& claim = *claims.add_entries();
+    claim.set_shard(get.shards(i));
+    claim.set_epoch(tokens[i]);
+    claim.set_version(set.version());
+    claim.set_unchanged(true);
+    gains.push_back(
         {.kind = TENURE_GAINED, .shard = get.shards(i), .token = tokens[i], .set = to_set(set)});
   }
+  if (gains.empty()) return;
+  const auto granted = pod_.set_candidates(claims, kLongestCall);
+  for (int i = 0; granted && i < claims.entries_size(); ++i) {
+    if (granted->verdicts(i) == v1::SetCandidatesResponse::DECIDED) tenures_.take_interim(gains[i]);
+  }
+}
+
+v1::SetCandidatesRequest Interim::empty_request() const {
+  v1::SetCandidatesRequest request;
+  request.set_interim(true);
+  request.set_primary(server_);
+  request.set_life(life_);
+  return request;
 }
 
 // A machine that has been replaced has no process either, but the pod has another address for it.
@@ -110,8 +132,7 @@ bool Interim::is_without_process() const {
 
 void Interim::send(const std::vector<tenure_event>& changes) {
   if (changes.empty()) return;
-  v1::SetCandidatesRequest request;
-  request.set_interim(true);
+  v1::SetCandidatesRequest request = empty_request();
   for (const tenure_event& change : changes) {
     auto& entry = *request.add_entries();
     entry.set_shard(change.shard);

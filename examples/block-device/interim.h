@@ -4,6 +4,7 @@
 
 #include <chrono>
 #include <map>
+#include <random>
 #include <vector>
 
 #include "config.h"
@@ -16,8 +17,8 @@ namespace block {
 // and nobody is in charge of it, this makes the daemon its interim primary, and carries its changes
 // of the set through any other process. docs/data-path.md has the rules.
 //
-// Several daemons may try at once, even with one token. The pod decides only one's change of the
-// set, and the others give up. So the waits here only keep them out of each other's way.
+// Each claim that the pod grants has a token of its own, and ends the tenure before it. So the waits
+// here only keep the daemons out of each other's way.
 class Interim {
  public:
   Interim(const Config& config, uint32_t server, tenure::client::Client& pod, Tenures& tenures,
@@ -36,8 +37,9 @@ class Interim {
 
   bool takes_turn(uint32_t volume);
   void adopt_orphans();
-  void follow_sets();
+  void follow_sets() const;
   bool is_without_process() const;
+  tenure::v1::SetCandidatesRequest empty_request() const;
   void send(const std::vector<tenure_event>& changes);
 
   const Config& config_;
@@ -45,8 +47,8 @@ class Interim {
   tenure::client::Client& pod_;
   Tenures& tenures_;
   const std::map<uint32_t, Copy>& copies_;
+  const uint64_t life_ = uint64_t{std::random_device()()} << 32 | std::random_device()();
   std::map<uint32_t, Turn> turns_;  // By volume.
-  Clock::time_point follow_at_;
 };
 
 }  // namespace block

@@ -540,11 +540,7 @@ bool Primary::may_go_without_the_silent() {
 }
 
 tenure_set Primary::wanted_set() const {
-  std::vector<uint32_t> servers = in_sync();
-  // So two that act at once never ask for the same, which the pod would take for a repeat.
-  if (is_interim_)
-    std::ranges::stable_partition(servers, [&](uint32_t id) { return id == server_; });
-  return with_servers({.version = candidates_version_, .lost_through = lost_through_}, servers);
+  return with_servers({.version = candidates_version_, .lost_through = lost_through_}, in_sync());
 }
 
 // The pod refuses a primary that it has replaced.

@@ -10,4 +10,4 @@
 
 **Test.** `test_an_interim_primary_follows_an_operators_set`.
 
-**Cost.** That call. A last primary that has lost its process, and has had no cause to become an interim one, still hears nothing.
+**Cost.** That call. A last primary that has lost its process, and has had no cause to become an interim one, heard nothing until [a later fix](last-primary-serves-a-deleted-shard.md).

@@ -91,8 +91,10 @@ std::optional<Hedge<v1::GetCandidatesRequest>> hedge_for(const v1::GetCandidates
 
 std::optional<Hedge<v1::SetCandidatesRequest>> hedge_for(const v1::SetCandidatesRequest& request,
                                                          const v1::SetCandidatesResponse& first) {
-  if (request.has_life()) return std::nullopt;  // No second server knows the run.
+  // No second server knows the run.
+  if (request.has_life() && !request.interim()) return std::nullopt;
   v1::SetCandidatesRequest blank;
+  if (request.has_life()) blank.set_life(request.life());
   blank.set_primary(request.primary());
   blank.set_force(request.force());
   blank.set_interim(request.interim());

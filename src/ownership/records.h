@@ -7,6 +7,7 @@
 
 #include "ownership/births.h"
 #include "ownership/candidate_set.h"
+#include "ownership/interims.h"
 #include "ownership/old_records.h"
 #include "ownership/roster.h"
 #include "ownership/view.h"
@@ -145,7 +146,7 @@ struct Evictions {
 using Change =
     std::variant<Seal, std::vector<Early>, Growth, Failovers, std::vector<NewSet>, OldMapRecord,
                  Refusals, EndedDoubts, Roster, NewLists, Retirement, Eviction, View,
-                 std::vector<OutOfSync>, HandOver, Births, Deaths, ForcedSets, Evictions>;
+                 std::vector<OutOfSync>, HandOver, Births, Deaths, ForcedSets, Evictions, std::vector<Claim>>;
 
 }  // namespace tenure::ownership
 

@@ -26,11 +26,15 @@ bool is_orphan(const Table& table, uint32_t index, const ServerList& members) {
          std::ranges::any_of(members, has_had_daemon);
 }
 
-bool may_be_interim(const Table& table, const SetRequest& request, const ServerList& members) {
-  const bool is_since_loss = !table.last_loss() || request.epoch > table.last_loss()->lost_through;
-  return is_since_loss && is_orphan(table, request.index, members) && !request.servers.empty() &&
-         std::ranges::count(members, request.servers.front()) > 0 &&
-         table.roster().is_in_service(request.servers.front());
+// Whether the run has the interim tenure that it names, or may have the one that it claims.
+bool is_in_interim_tenure(const Table& table, ServerId server, const SetRequest& request) {
+  const Claim claim = request.claim_of(server);
+  const ServerList members = table.set_of(claim.index).servers;
+  const bool is_since_loss = !table.last_loss() || claim.token > table.last_loss()->lost_through;
+  return is_orphan(table, claim.index, members) && is_since_loss &&
+         claim.token >= table.tenure_began(claim.index) && claim.token <= table.settled() &&
+         std::ranges::count(members, server) > 0 && table.roster().is_in_service(server) &&
+         (table.interims().holds(claim) || (request.unchanged && table.interims().is_newest(claim)));
 }
 
 // A set never gains a server that is removed or awaits its swap, and never loses the last one that
@@ -78,11 +82,16 @@ std::optional<SetVerdict> verdict_on(const Table& table, std::optional<ServerId>
   if (!table.is_decision() || request.index >= table.values().size()) {
     return SetVerdict::kUnavailable;
   }
-  if (primary && !is_in_tenure(table, *primary, request)) return SetVerdict::kDeposed;
+  const auto has_tenure = request.interim_life ? is_in_interim_tenure : is_in_tenure;
+  if (primary && !has_tenure(table, *primary, request)) return SetVerdict::kDeposed;
 
   const CandidateSet set = table.set_of(request.index);
-  if (primary == kInterim && !may_be_interim(table, request, set.servers))
-    return SetVerdict::kDeposed;
+  if (primary && request.interim_life && request.unchanged) {
+    if (table.interims().holds(request.claim_of(*primary))) return SetVerdict::kDecided;
+    if (set.version != request.version) return SetVerdict::kConflict;
+    if (!table.interims().has_room_for(request.index)) return SetVerdict::kUnavailable;
+    return std::nullopt;
+  }
   if (request.unchanged) {
     if (set.version != request.version) return SetVerdict::kConflict;
     // Once no shard is in doubt, the first row stands for the numbers that seem to be free.

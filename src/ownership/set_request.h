@@ -10,16 +10,17 @@ struct SetRequest {
   Epoch epoch;           // One of the primary's tenure.
   uint64_t version = 0;  // Of the set that is to be replaced.
   ServerList servers;
-  bool unchanged = false;  // An operator ends the shard's doubt, and `servers` is not looked at.
-  TENURE_FIELDS(index, epoch, version, servers, unchanged)
+  // An operator ends the shard's doubt, or a daemon claims an interim tenure. `servers` is not
+  // looked at.
+  bool unchanged = false;
+  std::optional<uint64_t> interim_life;  // Of the run, if the tenure is an interim one.
+  TENURE_FIELDS(index, epoch, version, servers, unchanged, interim_life)
+
+  Claim claim_of(ServerId server) const { return {index, epoch, server, interim_life.value()}; }
 };
 
 // Numbered as in the client API.
 enum class SetVerdict : uint8_t { kDecided = 1, kDeposed, kConflict, kRefused, kUnavailable };
-
-// In place of a primary: the request is an interim primary's, which is the first of its `servers`.
-// Its tenure is the time for which the shard has had no primary.
-inline constexpr ServerId kInterim{static_cast<uint32_t>(kNoPrimary)};
 
 // Of a set or a list, so that a checkpoint fits in one write however far the group grows.
 inline size_t longest_list(uint32_t index) {

@@ -42,10 +42,11 @@ struct Snapshot {
   std::vector<uint32_t> overruled;  // The shards whose tenures an operator has overruled.
   std::optional<std::vector<uint8_t>> daemon_runs;  // By server, unless they are unknown.
   std::vector<uint8_t> has_first_process;  // By server: its process has run since the first seal.
+  Interims::Stored interims;
   TENURE_FIELDS(settled, is_decision, old_values, earlies, last_loss, failovers, old_tenures_began,
                 old_untagged, old_sets, doubt_ended, old_map_version, refusals, old_extract,
                 withholds_all, chosen, roster, ended, has_set_news, unannounced, registry, rows,
-                overruled, daemon_runs, has_first_process)
+                overruled, daemon_runs, has_first_process, interims)
 };
 
 }  // namespace tenure::ownership

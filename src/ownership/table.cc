@@ -186,6 +186,11 @@ bool Table::can_follow(const Change& change) const {
         });
       },
       [](Eviction) { return true; },
+      [&](const std::vector<Claim>& claims) {
+        return std::ranges::all_of(claims, [&](const Claim& claim) {
+          return claim.index < size() && claim.server.value < kMaxServers;
+        });
+      },
       [&](const Evictions& evictions) { return are_shards(evictions.indexes); },
       [](const std::vector<OutOfSync>& entries) {
         return std::ranges::all_of(entries, &OutOfSync::is_sound) &&
@@ -236,6 +241,9 @@ void Table::apply(const Change& change) {
                         [&](const EndedDoubts& ended) { end_doubts(ended); },
                         [&](const Births& births) { take_births(births); },
                         [&](const Deaths& deaths) { take_deaths(deaths); },
+                        [&](const std::vector<Claim>& claims) {
+                          for (const Claim& claim : claims) interims_.take(claim, settled_);
+                        },
                         [&](Growth growth) { grow(growth); }},
              change);
 }
@@ -285,7 +293,7 @@ void Table::settle(const Seal& seal) {
   for (const uint32_t index : seal.untagged) rows_.set_untagged(index, true);
   if (seal.view) place_orphans(seal);
   early_.erase(early_.begin(), early_.upper_bound(seal.epoch));
-  const bool has_marks = !ended_.empty() || !overruled_.empty();
+  const bool has_marks = !ended_.empty() || !overruled_.empty() || !interims_.empty();
   const std::vector<uint32_t> hopped = has_marks ? hops_.rows() : std::vector<uint32_t>();
   hops_.forget_through(seal.epoch, rows_);
   rows_visited_ += hops_.count();
@@ -464,6 +472,7 @@ void Table::write_off(Epoch through, bool withholds_all) {
   copy_index_.clear();
   ended_.clear();
   overruled_.clear();
+  interims_.end_all();
   doubt_ended_.clear();
   beyond_doubt_ = 0;
 }

@@ -186,6 +186,8 @@ class Table {
   // acknowledging writes without that server, so the tenure has to end.
   bool is_overruled(uint32_t index) const;
   std::vector<uint32_t> overruled() const;  // Rising.
+  // It keeps a tenure that a failover has ended until the next seal.
+  const Interims& interims() const { return interims_; }
   // Whether the shard's set has the server, and another that stays. A set that is in doubt is left
   // alone, since a change would end the doubt.
   bool would_evict(uint32_t index, ServerId server) const;
@@ -324,6 +326,7 @@ class Table {
   // By index, when each tenure began that a restart has ended, and whose shard has had to wait.
   absl::btree_map<uint32_t, Epoch> ended_;
   absl::btree_map<uint32_t, Epoch> overruled_;  // The same for tenures that are overruled.
+  Interims interims_;
 
   Epoch restored_at_;
   Moves moves_;

@@ -94,6 +94,7 @@ void Table::forget_past_tenures(const Seal& seal, std::span<const uint32_t> hopp
   std::vector<uint32_t> changed = moves_.indexes_after(settled_);
   changed.insert(changed.end(), hopped.begin(), hopped.end());
   changed.insert(changed.end(), seal.renewed.begin(), seal.renewed.end());
+  for (const uint32_t index : changed) interims_.end_before(index, tenure_began(index));
   for (auto* marks : {&ended_, &overruled_}) {
     if (has_new_runs_in(seal.epoch)) {
       rows_visited_ += marks->size();

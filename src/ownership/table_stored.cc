@@ -50,6 +50,7 @@ Bytes Table::snapshot() const {
   }
   snapshot.rows = rows_;
   snapshot.overruled = overruled();
+  snapshot.interims = interims_.stored();
   snapshot.daemon_runs = daemon_runs_;
   snapshot.has_first_process = has_first_process_;
   if (!planted(Bug::kForgetSets)) snapshot.chosen = chosen_;
@@ -105,6 +106,7 @@ bool Table::restore(Snapshot snapshot) {
   }
   doubt_ended_ = std::move(snapshot.doubt_ended);
   withholds_all_ = snapshot.withholds_all;
+  interims_ = Interims(snapshot.interims);
   daemon_runs_ = std::move(snapshot.daemon_runs);
   decide_early(snapshot.earlies);
   fail_over(snapshot.failovers);

@@ -163,6 +163,7 @@ struct SetCandidatesCall {
   // If given, the entries drop just these servers, from all of the primary's sets that have others.
   // A group then needs only one small request and record. An entry that does more is refused.
   std::vector<ServerId> out_of_sync;
+  bool is_interim = false;  // The primary has no process, so its run is judged by each group's log.
 };
 
 struct SetAnswer {

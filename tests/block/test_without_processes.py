@@ -7,8 +7,8 @@ import time
 import pytest
 import tenure_pb2 as pb
 import test_faults
-from local_pod import SLOW_TO_SUSPECT, eventually
-from rig import FRAME, TIMEOUT_MS, Disk, Register, Rig
+from local_pod import SLOW_TO_SUSPECT, eventually, tenure
+from rig import DONE, FRAME, TIMEOUT_MS, Disk, Register, Rig
 from test_one_volume import FENCE, HOMES, VOLUME, kill_at_once, primary_and_others
 
 
@@ -104,13 +104,19 @@ def test_a_copy_returns_though_a_rival_has_left_its_fence_there(rig, register):
     register.check()
 
 
+def serving(rig):
+    return [server for server in HOMES if rig.ask(server, VOLUME)[0] == DONE]
+
+
 def await_interim(rig, register):
     primary, *_ = primary_and_others(rig)
     strike_processes(rig)
     rig.daemons[primary].kill()
     register.write()
     rig.daemons[primary].start()
-    return eventually(lambda: len(now := rig.candidates(VOLUME)) == 3 and now, "all are in sync")
+    await_set(rig, HOMES)
+    (interim, *_) = eventually(lambda: serving(rig), "a daemon serves")
+    return interim, *(server for server in HOMES if server != interim)
 
 
 def test_an_interim_primary_follows_an_operators_set(rig, register):
@@ -118,6 +124,17 @@ def test_an_interim_primary_follows_an_operators_set(rig, register):
     rig.pod.cli("shards", f"{VOLUME}={kept}", "--force")
     await_set(rig, HOMES)
     register.check()
+
+
+@pytest.mark.parametrize("acts", [("pause",), ("pause", "kill")])
+def test_the_last_primary_hears_that_its_shard_was_deleted(rig, register, acts):
+    primary, *others = primary_and_others(rig)
+    for server in others:
+        rig.pod.processes[server].kill()
+    strike_processes(rig, [primary], acts)
+    register.write()
+    tenure("shard", "delete", VOLUME, "--born", 0, "--dir", rig.pod.dir)
+    eventually(lambda: not serving(rig), "no daemon serves it")
 
 
 def test_a_killed_clients_write_does_not_pass_a_successor_at_a_silent_home(rig, register):

@@ -132,3 +132,37 @@ def test_a_replaced_run_stays_deposed_when_its_process_has_restarted(pod):
 
     eventually(lambda: verdict(lives[1]) == Verdict.DECIDED, "the present run changes the set")
     assert verdict(lives[0]) == Verdict.DEPOSED
+
+
+def test_interim_primaries_share_no_token_and_only_the_present_one_changes_the_set(pod):
+    def ask(server, life, epoch, servers=()):
+        [listed] = pod.call("GetCandidates", pb.GetCandidatesRequest(shards=[SHARD])).candidates
+        request = pb.SetCandidatesRequest(interim=True, primary=server, life=life)
+        request.entries.add(
+            shard=SHARD, epoch=epoch, version=listed.version, servers=servers, unchanged=not servers
+        )
+        return Verdict(pod.call("SetCandidates", request).verdicts[0])
+
+    def new_epoch():
+        eventually(lambda: pod.settles([SHARD])[0][0] == -1, "the shard has no primary")
+        return pod.read(shards=[SHARD]).epochs[0]
+
+    rival = SERVER + 1
+    assert pod.set_as_primary(SHARD, [SERVER, rival]) == Verdict.DECIDED.value
+    for server in SERVER, rival:
+        pod.processes[server].kill()
+    token = new_epoch()
+    assert ask(SERVER, 1, token, [SERVER]) == Verdict.DEPOSED
+    with pytest.raises(grpc.RpcError, match="`life`"):
+        ask(SERVER, None, token)
+    eventually(lambda: ask(SERVER, 0, token) == Verdict.DECIDED, "its claim is granted")
+    for stranger in (rival, 0), (SERVER, 2):
+        assert ask(*stranger, token) == ask(*stranger, token, [rival]) == Verdict.DEPOSED
+    assert ask(SERVER, None, token, [SERVER]) == Verdict.DEPOSED
+    assert ask(SERVER, 0, token, [rival, SERVER]) == Verdict.DECIDED
+
+    later = new_epoch()
+    assert ask(SERVER, 2, later) == Verdict.DECIDED
+    assert ask(SERVER, 0, token, [SERVER]) == ask(SERVER, 0, new_epoch()) == Verdict.DEPOSED
+    eventually(lambda: ask(rival, 1, new_epoch()) == Verdict.DECIDED, "so is its rival's")
+    assert ask(SERVER, 2, later, [SERVER]) == Verdict.DEPOSED

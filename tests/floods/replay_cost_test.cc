@@ -254,6 +254,13 @@ Stories stories_of<Evictions>() {
 }
 
 template <>
+Stories stories_of<std::vector<Claim>>() {
+  return {{"a shard is claimed by ever another run", [](Group& group) {
+             group.apply_and_seal(std::vector{Claim{0, group.table().settled(), kA, group.round}});
+           }}};
+}
+
+template <>
 Stories stories_of<View>() {
   return {{"a server with one shard dies",
            [](Group& group) {

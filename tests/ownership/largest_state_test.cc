@@ -98,6 +98,11 @@ TEST(LargestSettledState, FitsInTheCheckpointOfARecoveryWithEveryCreationAndAFul
   for (const Change& record :
        std::vector<Change>{births, sets, refusals, Seal{epoch + 2, widest_values()}})
     table.apply(record);
+  for (uint32_t count = 0; count < Interims::kMostTenures; ++count) {
+    table.apply(std::vector{Claim{kMaxShardsPerGroup - 1 - count, epoch + 3,
+                                  ServerId(count % kMaxServers), random.next()}});
+  }
+  EXPECT_FALSE(table.interims().has_room_for(0));
   EXPECT_LE(table.snapshot().size(), consensus::kMostPayloadBytes);
   table.write_off(epoch + 100, /*withholds_all=*/true);
   EXPECT_LE(table.snapshot().size(), consensus::kMostPayloadBytes);

@@ -103,39 +103,90 @@ class Orphan : public Group {
   std::optional<SetVerdict> force(const ServerList& servers) {
     return verdict_on(table, std::nullopt, {0, {}, 1, servers});
   }
+  std::optional<SetVerdict> change(uint32_t server, uint64_t token, uint64_t life = 7) {
+    return verdict_on(table, ServerId(server), {0, Epoch(token), 1, list_of({server}), false, life});
+  }
+  // As a leader would, it writes the record if there is need, and then judges the claim again.
+  std::optional<SetVerdict> claim(uint32_t server, uint64_t token, uint64_t life = 7) {
+    const SetRequest request{0, Epoch(token), 1, {}, true, life};
+    if (!verdict_on(table, ServerId(server), request))
+      apply(std::vector{request.claim_of(ServerId(server))});
+    return verdict_on(table, ServerId(server), request);
+  }
 
   uint64_t since = 0;
 };
 
-TEST_F(Orphan, TakesASetFromOneOfItsMembersAtATime) {
-  EXPECT_EQ(ask(kInterim.value, since - 1, 1, list_of({1})), SetVerdict::kDeposed);
-  EXPECT_EQ(ask(kInterim.value, since + 1, 1, list_of({1})), SetVerdict::kDeposed);
-  EXPECT_EQ(ask(kInterim.value, since, 1, list_of({2, 1})), SetVerdict::kDeposed);
-  EXPECT_EQ(ask(kInterim.value, since, 1, list_of({1, 0})), std::nullopt);
+TEST_F(Orphan, IsClaimedByAMemberForASettledEpochWithoutAPrimary) {
+  EXPECT_EQ(change(1, since), SetVerdict::kDeposed);
+  EXPECT_EQ(claim(1, since - 1), SetVerdict::kDeposed);
+  EXPECT_EQ(claim(1, since + 1), SetVerdict::kDeposed);
+  EXPECT_EQ(claim(2, since), SetVerdict::kDeposed);
+  EXPECT_EQ(claim(1, since), SetVerdict::kDecided);
+  EXPECT_EQ(change(1, since), std::nullopt);
   set(list_of({1, 0}));
-  EXPECT_EQ(ask(kInterim.value, since, 1, list_of({1, 0})), SetVerdict::kDecided);
-  EXPECT_EQ(ask(kInterim.value, since, 1, list_of({0, 1})), SetVerdict::kConflict);
+  EXPECT_EQ(claim(1, since), SetVerdict::kDecided) << "a repeat";
+  seal();
+  EXPECT_EQ(claim(0, since + 1), SetVerdict::kConflict);
+}
+
+TEST_F(Orphan, GivesEachTokenOnceAndHasOneTenureAtATime) {
+  ASSERT_EQ(claim(1, since), SetVerdict::kDecided);
+  seal();
+  for (const auto& [server, life] : {std::pair(0, 7), std::pair(1, 8)}) {
+    EXPECT_EQ(claim(server, since, life), SetVerdict::kDeposed);
+    EXPECT_EQ(change(server, since, life), SetVerdict::kDeposed);
+  }
+  EXPECT_EQ(claim(0, since + 1), SetVerdict::kDecided);
+  EXPECT_EQ(claim(1, since), SetVerdict::kDeposed);
+  EXPECT_EQ(change(1, since), SetVerdict::kDeposed);
+  EXPECT_EQ(change(1, since + 1), SetVerdict::kDeposed);
+}
+
+TEST_F(Orphan, TakesNothingFromARunOnceANewerHasClaimedAnyShard) {
+  ASSERT_EQ(claim(1, since), SetVerdict::kDecided);
+  seal();
+  apply(std::vector{Claim{5, Epoch(since + 1), ServerId(1), 8}});
+  seal();
+  EXPECT_EQ(change(1, since), SetVerdict::kDeposed);
+  EXPECT_EQ(claim(1, since + 2), SetVerdict::kDeposed);
+  EXPECT_EQ(claim(1, since + 2, 8), SetVerdict::kDecided);
+}
+
+TEST_F(Orphan, DoesNotTakeADeadRunsLateClaimForANewRuns) {
+  const Claim late{5, Epoch(since), ServerId(1), 6};
+  apply(std::vector{Claim{0, Epoch(since), ServerId(1), 7}, late});
+  seal();
+  apply(std::vector{late});
+  EXPECT_EQ(change(1, since), std::nullopt);
 }
 
 TEST_F(Orphan, KeepsItsInterimPrimaryUntilAnotherIsNamed) {
+  ASSERT_EQ(claim(1, since), SetVerdict::kDecided);
   seal();
   lives[2] = Life::kDead;
   fail_over();
   seal();
-  EXPECT_EQ(ask(kInterim.value, since, 1, list_of({1})), std::nullopt);
+  EXPECT_EQ(change(1, since), std::nullopt);
   for (const Life life : {Life::kAlive, Life::kDead}) {
     lives[0] = life;
+    fail_over();
+    EXPECT_EQ(change(1, since), SetVerdict::kDeposed);
     seal();
-    EXPECT_EQ(ask(kInterim.value, since, 1, list_of({1})), SetVerdict::kDeposed);
+    EXPECT_EQ(claim(1, since), SetVerdict::kDeposed);
+    EXPECT_TRUE(table.interims().empty());
   }
 }
 
 TEST_F(Orphan, HasNoInterimPrimaryThatIsDrainedAndNoneInDoubt) {
+  ASSERT_EQ(claim(1, since), SetVerdict::kDecided);
   apply(Roster{1, 4, {{ServerId(1), Standing::kDrained}}});
-  EXPECT_EQ(ask(kInterim.value, since, 1, list_of({1})), SetVerdict::kDeposed);
+  seal();
+  EXPECT_EQ(change(1, since), SetVerdict::kDeposed);
+  EXPECT_EQ(claim(1, since + 1), SetVerdict::kDeposed);
   table.write_off(Epoch(9), /*withholds_all=*/false);
   seal();
-  EXPECT_EQ(ask(kInterim.value, 10, 1, list_of({0}), Epoch(9)), SetVerdict::kDeposed);
+  EXPECT_EQ(claim(0, 10), SetVerdict::kDeposed);
   EXPECT_EQ(force(list_of({0, 2})), std::nullopt);
 }
 

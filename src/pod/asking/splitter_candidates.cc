@@ -24,6 +24,7 @@ ChangeSetsRequest long_form(const Layout& layout, const SetCandidatesCall& call,
   for (const uint32_t entry : entries) {
     change.asked_on = std::min(change.asked_on, call.entries[entry].asked_on);
     change.requests.push_back(request_of(layout, call.entries[entry]));
+    if (call.is_interim) change.requests.back().interim_life = call.life.value_or(0);
     change.known_losses.push_back(call.entries[entry].lost_through);
   }
   return change;
@@ -123,8 +124,7 @@ Accepted Splitter::get_candidates(CallId id, GetCandidatesCall call,
 Accepted Splitter::set_candidates(CallId id, SetCandidatesCall call,
                                   std::function<void(SetAnswers)> done) {
   const Layout& layout = context_.layout;
-  if (call.primary && call.primary != ownership::kInterim &&
-      call.primary->value >= layout.servers()) {
+  if (call.primary && call.primary->value >= layout.servers()) {
     return unknown_server(layout, call.primary->value);
   }
   if (!layout.shape().keeps_sets &&
@@ -136,11 +136,19 @@ Accepted Splitter::set_candidates(CallId id, SetCandidatesCall call,
   std::vector<uint32_t> shards;
   shards.reserve(call.entries.size());
   for (const SetCandidatesCall::Entry& entry : call.entries) {
-    if (Accepted sound = check_list(layout.servers(), entry, !call.primary); !sound) return sound;
-    if (entry.unchanged && (call.primary || !entry.servers.empty())) {
-      return invalid("shard {} is `unchanged`, which needs `force` and no servers", entry.shard);
+    if (!entry.unchanged) {
+      if (Accepted sound = check_list(layout.servers(), entry, !call.primary); !sound) return sound;
+    } else if (!entry.servers.empty() || (call.primary && !(call.is_interim && call.life))) {
+      return invalid(
+          "shard {} is `unchanged`, which needs `force` and no servers. A claim has `interim` and a `life` in place of `force`",
+          entry.shard);
     }
     shards.push_back(entry.shard);
+  }
+  // While a server's process lives, only that knows which run is the present one. No tenure has
+  // epoch 0, so each leader answers kDeposed.
+  if (call.is_interim && (!call.life || membership_.lives()[call.primary.value().value] == Life::kAlive)) {
+    for (SetCandidatesCall::Entry& entry : call.entries) entry.epoch = Epoch();
   }
   std::ranges::sort(call.out_of_sync);
   const auto kept = std::make_shared<const SetCandidatesCall>(std::move(call));

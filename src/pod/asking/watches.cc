@@ -130,7 +130,7 @@ Accepted Watches::admit_run(const WatchCall& call, Needs& first) {
 }
 
 Accepted Watches::admit_change(SetCandidatesCall& call) const {
-  if (!call.primary || !call.life) return {};
+  if (!call.primary || !call.life || call.is_interim) return {};
   if (*call.primary != context_.self) {
     return invalid(
         "this is the process of server {}; send the changes of server {} to its own process, which "

@@ -244,6 +244,7 @@ bool RequestQueue::change_sets() {
   const std::vector<Life> lives = table_.roster().apply_to(eligibility_.view().lives);
   ownership::ForcedSets sets;
   ownership::EndedDoubts ended;
+  std::vector<ownership::Claim> claims;
   absl::flat_hash_set<uint32_t> taken;
   const uint64_t end = effort_ + kEnoughSetsInRecord * kWeightOfList;
   while (!changing_sets_.empty() && effort_ < end) {
@@ -271,8 +272,13 @@ bool RequestQueue::change_sets() {
           is_loss_after_growth(table_, request, !change.out_of_sync.empty(), lives)) {
         sets.losing.push_back(request.index);
       }
-      request.unchanged ? ended.indexes.push_back(request.index)
-                        : own.push_back({request.index, request.servers});
+      if (!request.unchanged) {
+        own.push_back({request.index, request.servers});
+      } else if (change.primary && request.interim_life) {
+        claims.push_back(request.claim_of(*change.primary));
+      } else {
+        ended.indexes.push_back(request.index);
+      }
     }
     effort_ += effort_to_judge(table_, change);
     has_any_open ? in_record_.push_back(std::move(incoming))
@@ -284,7 +290,9 @@ bool RequestQueue::change_sets() {
     return false;
   }
   // A record is of one kind. Requests of the other kind are judged again after it.
-  if (!sets.of_operators.empty() || !sets.losing.empty()) {
+  if (!claims.empty()) {
+    append(std::move(claims));
+  } else if (!sets.of_operators.empty() || !sets.losing.empty()) {
     append(std::move(sets));
   } else {
     sets.of_primaries.empty() ? append(std::move(ended)) : append(std::move(sets.of_primaries));

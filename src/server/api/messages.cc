@@ -286,11 +286,9 @@ v1::GetCandidatesResponse to_message(const pod::CandidateSets& sets) {
 
 pod::SetCandidatesCall to_call(const v1::SetCandidatesRequest& request) {
   pod::SetCandidatesCall call;
-  if (!request.force()) {
-    const uint32_t named = std::min(request.primary(), ownership::kInterim.value - 1);
-    call.primary = request.interim() ? ownership::kInterim : ServerId(named);
-  }
-  if (request.has_life() && !request.interim()) call.life = request.life();
+  if (!request.force()) call.primary = ServerId(request.primary());
+  call.is_interim = request.interim() && !request.force();
+  if (request.has_life()) call.life = request.life();
   call.entries.reserve(request.entries_size());
   for (const auto& entry : request.entries()) {
     call.entries.push_back({entry.shard(),

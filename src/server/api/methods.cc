@@ -192,8 +192,7 @@ void serve_set_candidates(Api& api, Rpc& rpc) {
         return rpc.finish(grpc::PERMISSION_DENIED, "`force` needs the pod's admin token");
       }
       log_call(rpc, request.for_log);
-    } else if (!request.call.life && request.call.primary != ownership::kInterim &&
-               !request.call.entries.empty()) {
+    } else if (!request.call.life && !request.call.is_interim && !request.call.entries.empty()) {
       return rpc.finish(
           grpc::INVALID_ARGUMENT,
           "only the present run of a primary changes its sets, and this call names no run. With a "
@@ -201,7 +200,7 @@ void serve_set_candidates(Api& api, Rpc& rpc) {
           "and "
           "a random `life` at that server's own process, take the tokens from it, and send this "
           "call there with the same `life`");
-    } else if (request.call.life && refuse_foreign_daemon(api.backend, rpc)) {
+    } else if (request.call.life && !request.call.is_interim && refuse_foreign_daemon(api.backend, rpc)) {
       return;  // A clone of a running machine knows the present run's life.
     }
     const size_t weight = api.backend.weight_of(request.call.entries.size(), pod::kWeightOfList);

@@ -162,7 +162,7 @@ void Reporter::report(GroupId group, const ownership::Change& change) {
           [&](const Retirement&) {
             transcript_.list("record: retirement in group(s) {}", group.value);
           },
-          [](Eviction) {},
+          [](Eviction) {}, [](const std::vector<ownership::Claim>&) {},
           [&](const ownership::Evictions&) {
             transcript_.list("record: eviction in group(s) {}", group.value);
           },
