@@ -29,8 +29,8 @@ void Interim::run() {
   }
 }
 
-// No stream tells an interim primary that an operator has changed its set. Nor does one whose process
-// is dead or hangs tell of a deletion, after which no successor comes to fence the copies.
+// No stream tells an interim primary that an operator has changed its set. Nor does one whose
+// process is dead or hangs tell of a deletion, after which no successor comes to fence the copies.
 void Interim::follow_sets() const {
   v1::GetCandidatesRequest get;
   get.set_partial(true);
@@ -44,7 +44,10 @@ void Interim::follow_sets() const {
     const tenure_set set = to_set(sets->candidates(i));
     const bool is_deleted = sets->candidates(i).vacant() || set.born != tenure.set.born;
     if (set.version <= tenure.set.version || !(is_deleted || tenure.is_interim)) continue;
-    tenures_.take_interim({.kind = is_deleted ? TENURE_LOST : TENURE_CHANGED, .shard = get.shards(i), .token = tenure.token, .set = set});
+    tenures_.take_interim({.kind = is_deleted ? TENURE_LOST : TENURE_CHANGED,
+                           .shard = get.shards(i),
+                           .token = tenure.token,
+                           .set = set});
   }
 }
 

@@ -17,8 +17,8 @@ namespace block {
 // and nobody is in charge of it, this makes the daemon its interim primary, and carries its changes
 // of the set through any other process. docs/data-path.md has the rules.
 //
-// Each claim that the pod grants has a token of its own, and ends the tenure before it. So the waits
-// here only keep the daemons out of each other's way.
+// Each claim that the pod grants has a token of its own, and ends the tenure before it. So the
+// waits here only keep the daemons out of each other's way.
 class Interim {
  public:
   Interim(const Config& config, uint32_t server, tenure::client::Client& pod, Tenures& tenures,

@@ -10,4 +10,4 @@
 
 **Test.** `test_a_table_hears_of_added_shards_that_have_no_primary`.
 
-**Cost.** A longer listing of that epoch. No checkpoint holds an addition, so a leader that starts from one between it and the next seal still leaves them unlisted.
+**Cost.** A longer listing of that epoch. It left [two cases](table-misses-shards-added-before-a-takeover.md).

@@ -143,10 +143,10 @@ struct Evictions {
 };
 
 // What one record of a group's log says.
-using Change =
-    std::variant<Seal, std::vector<Early>, Growth, Failovers, std::vector<NewSet>, OldMapRecord,
-                 Refusals, EndedDoubts, Roster, NewLists, Retirement, Eviction, View,
-                 std::vector<OutOfSync>, HandOver, Births, Deaths, ForcedSets, Evictions, std::vector<Claim>>;
+using Change = std::variant<Seal, std::vector<Early>, Growth, Failovers, std::vector<NewSet>,
+                            OldMapRecord, Refusals, EndedDoubts, Roster, NewLists, Retirement,
+                            Eviction, View, std::vector<OutOfSync>, HandOver, Births, Deaths,
+                            ForcedSets, Evictions, std::vector<Claim>>;
 
 }  // namespace tenure::ownership
 

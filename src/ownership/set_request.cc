@@ -34,7 +34,8 @@ bool is_in_interim_tenure(const Table& table, ServerId server, const SetRequest&
   return is_orphan(table, claim.index, members) && is_since_loss &&
          claim.token >= table.tenure_began(claim.index) && claim.token <= table.settled() &&
          std::ranges::count(members, server) > 0 && table.roster().is_in_service(server) &&
-         (table.interims().holds(claim) || (request.unchanged && table.interims().is_newest(claim)));
+         (table.interims().holds(claim) ||
+          (request.unchanged && table.interims().is_newest(claim)));
 }
 
 // A set never gains a server that is removed or awaits its swap, and never loses the last one that

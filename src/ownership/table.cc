@@ -37,9 +37,12 @@ std::vector<Move> Table::moves_in(Epoch epoch) const {
 
 Epoch Table::first_news_from(Epoch epoch) const {
   TENURE_CHECK(knows(epoch));
-  const auto renewal = renewals_.lower_bound(epoch);
+  const auto first_in = [&](const auto& by_epoch) {
+    const auto found = by_epoch.lower_bound(epoch);
+    return found == by_epoch.end() ? settled_ + 1 : found->first;
+  };
   return std::min({moves_.first_from(epoch).value_or(settled_ + 1), set_news_.first_from(epoch),
-                   renewal == renewals_.end() ? settled_ + 1 : renewal->first});
+                   first_in(renewals_), first_in(additions_)});
 }
 
 void Table::forget_moves() {

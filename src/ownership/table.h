@@ -80,7 +80,8 @@ class Table {
   }
   // Whether some are due to a new run of a storage daemon. It then takes a pass to find them.
   bool has_new_runs_in(Epoch epoch) const;
-  // The first from this one on that may have a move, a renewal or news of sets, or has not settled.
+  // The first from this one on that may have a move, a renewal, an addition or news of sets, or has
+  // not settled.
   Epoch first_news_from(Epoch epoch) const;
   // From now on it knows only the epochs that are still to settle.
   void forget_moves();

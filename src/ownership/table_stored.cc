@@ -62,6 +62,7 @@ Bytes Table::snapshot() const {
   snapshot.roster = roster_;
   snapshot.refusals = refused_.from(settled_);
   snapshot.has_set_news = set_news_.first_from(settled_ + 1) == settled_ + 1;
+  if (additions_.contains(settled_ + 1)) snapshot.first_added = additions_in(settled_ + 1).first;
   return encode(snapshot);
 }
 
@@ -120,6 +121,8 @@ bool Table::restore(Snapshot snapshot) {
   roster_ = std::move(snapshot.roster);
   refused_.add(snapshot.refusals);
   if (snapshot.has_set_news) set_news_.add_all(settled_ + 1, size());
+  if (snapshot.first_added)
+    additions_[settled_ + 1] = {std::min(*snapshot.first_added, announced()), announced()};
   return true;
 }
 

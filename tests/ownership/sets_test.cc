@@ -104,7 +104,8 @@ class Orphan : public Group {
     return verdict_on(table, std::nullopt, {0, {}, 1, servers});
   }
   std::optional<SetVerdict> change(uint32_t server, uint64_t token, uint64_t life = 7) {
-    return verdict_on(table, ServerId(server), {0, Epoch(token), 1, list_of({server}), false, life});
+    return verdict_on(table, ServerId(server),
+                      {0, Epoch(token), 1, list_of({server}), false, life});
   }
   // As a leader would, it writes the record if there is need, and then judges the claim again.
   std::optional<SetVerdict> claim(uint32_t server, uint64_t token, uint64_t life = 7) {
@@ -273,6 +274,21 @@ TEST_F(Sets, AShardThatIsAddedAfterALossIsWithheldUntilAnOperatorHasAnsweredForA
   for (uint32_t index = 0; index <= added; ++index) table.apply(EndedDoubts{{index}});
   table.apply(Growth{added + 2});
   EXPECT_FALSE(table.is_withheld(added + 1));
+}
+
+// A watch lists an added shard that has no primary only because it is among these.
+TEST_F(Sets, AddedShardsAreNewsThoughACheckpointComesBeforeTheirSeal) {
+  const uint32_t first = table.size();
+  apply(Growth{first + 1});
+  apply(Growth{first + 3});
+  const Epoch epoch = table.settled() + 1;
+  table.apply(Seal{epoch});
+  EXPECT_EQ(table.additions_in(epoch), std::pair(first, first + 3));
+
+  table.apply(Seal{epoch + 5000});
+  table.apply(Growth{first + 4});
+  table.apply(Seal{epoch + 9000});
+  EXPECT_EQ(table.first_news_from(epoch + 1), epoch + 5001) << "a watch must not skip it";
 }
 
 TEST_F(Sets, AfterALossAShardThatAClientHasGivenAPrimaryFailsOverAgain) {

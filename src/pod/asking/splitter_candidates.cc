@@ -140,14 +140,16 @@ Accepted Splitter::set_candidates(CallId id, SetCandidatesCall call,
       if (Accepted sound = check_list(layout.servers(), entry, !call.primary); !sound) return sound;
     } else if (!entry.servers.empty() || (call.primary && !(call.is_interim && call.life))) {
       return invalid(
-          "shard {} is `unchanged`, which needs `force` and no servers. A claim has `interim` and a `life` in place of `force`",
+          "shard {} is `unchanged`, which needs `force` and no servers. A claim has `interim` and "
+          "a `life` in place of `force`",
           entry.shard);
     }
     shards.push_back(entry.shard);
   }
   // While a server's process lives, only that knows which run is the present one. No tenure has
   // epoch 0, so each leader answers kDeposed.
-  if (call.is_interim && (!call.life || membership_.lives()[call.primary.value().value] == Life::kAlive)) {
+  if (call.is_interim &&
+      (!call.life || membership_.lives()[call.primary.value().value] == Life::kAlive)) {
     for (SetCandidatesCall::Entry& entry : call.entries) entry.epoch = Epoch();
   }
   std::ranges::sort(call.out_of_sync);

@@ -157,12 +157,15 @@ void Reporter::report(GroupId group, const ownership::Change& change) {
           },
           [&](const Failovers& failovers) { report_all("failover into", failovers.moves); },
           [&](const std::vector<Early>& earlies) { report_all("decided ahead for", earlies); },
-          [](const View&) {}, [](const OldMapRecord&) {}, [](const Roster&) {},
+          [](const View&) {},
+          [](const OldMapRecord&) {},
+          [](const Roster&) {},
           [&](const NewLists&) { transcript_.list("record: lists in group(s) {}", group.value); },
           [&](const Retirement&) {
             transcript_.list("record: retirement in group(s) {}", group.value);
           },
-          [](Eviction) {}, [](const std::vector<ownership::Claim>&) {},
+          [](Eviction) {},
+          [](const std::vector<ownership::Claim>&) {},
           [&](const ownership::Evictions&) {
             transcript_.list("record: eviction in group(s) {}", group.value);
           },
