@@ -143,7 +143,7 @@ std::map<uint64_t, client::Reply<v1::Answers>> propose_all(const Requests& reque
 }
 
 Exit run(const Flags& flags, Target target) {
-  const auto shards = parse_ranges(flags.shards, pod::kMaxCallEntries);
+  const auto shards = parse_shards(flags.shards, pod::kMaxCallEntries);
   if (!shards) return complain(Exit::kBadInput, shards.error());
   const auto pod =
       flags.epoch != 0 ? v1::StatusResponse() : client::await_coming_epochs(target.client, *shards);

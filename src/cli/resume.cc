@@ -142,7 +142,7 @@ Exit report(const Target& target, size_t resumed, size_t left) {
 
 Exit resume(const Flags& flags, const Target& target) {
   Result<std::vector<uint32_t>> shards;
-  if (!flags.shards.empty()) shards = parse_ranges(flags.shards, kMostShardsNamed);
+  if (!flags.shards.empty()) shards = parse_shards(flags.shards, kMostShardsNamed);
   if (!shards) return complain(Exit::kBadInput, shards.error());
   const auto patience = std::chrono::duration_cast<Duration>(flags.wait_s * 1s);
   const auto full = full_status(target.client, patience, *shards);

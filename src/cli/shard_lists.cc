@@ -24,7 +24,7 @@ Result<> add_line(Lists& lists, const std::string& text) {
   const size_t equals = text.find('=');
   if (equals == text.npos) return fail("write {:?} as SHARDS=SERVERS, such as 0-99=3,7,11", text);
   const std::string list = trim(text.substr(equals + 1));
-  const auto shards = parse_ranges(trim(text.substr(0, equals)), kMostListsInCommand);
+  const auto shards = parse_shards(trim(text.substr(0, equals)), kMostListsInCommand);
   const auto servers =
       list == "any" ? std::vector<uint32_t>() : parse_ranges(list, ownership::kMaxCandidates);
   if (!shards || !servers) return tl::unexpected(shards ? servers.error() : shards.error());

@@ -125,6 +125,10 @@ def test_bad_input_gets_a_clear_error_and_changes_nothing(pod):
         "propose 7 3 --tag -1": "not a whole number",
         "shards --total -1": "not a whole number",
         "shards 1=3,3,3": "names a server twice",
+        "shards 1,017=1,2": "comma within a number",
+        "shards 150,100-159,199=1,2": "comma within a number",
+        "propose 1,017 3": "comma within a number",
+        "resume 1,017": "comma within a number",
         "history --from 3": "requires SHARD",
         "status --all": "excludes",
     }.items():

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <charconv>
 #include <optional>
+#include <regex>
 
 namespace tenure::cli {
 namespace {
@@ -73,6 +74,22 @@ Result<std::vector<uint32_t>> parse_ranges(std::string_view text, size_t most) {
     begin += range.size() + 1;
   }
   return numbers;
+}
+
+Result<std::vector<uint32_t>> parse_shards(std::string_view text, size_t most) {
+  static const std::regex padded(R"(\b[1-9]\d{0,2},0\d\d\b)");
+  static const std::regex grouped(R"(\b[1-9]\d{0,2},\d{3}\b)");
+  const auto has = [&](const std::regex& part) {
+    return std::regex_search(text.begin(), text.end(), part);
+  };
+  auto shards = parse_ranges(text, most);
+  const bool rises =
+      shards && std::ranges::adjacent_find(*shards, std::greater_equal()) == shards->end();
+  if (text.find(',') == text.npos || !has(rises ? padded : grouped)) return shards;
+  return fail(
+      "'{}' seems to have a comma within a number. Write 250000 for 250,000, and list shards in "
+      "rising order, with no leading zeros",
+      text);
 }
 
 std::string name_all(std::string_view noun, const std::vector<uint32_t>& numbers) {
