@@ -8,6 +8,6 @@
 
 **Fix.** Function 3 of the views gives tag 0 there. Stored views name function 2, and decide what they did. The simulator's plain copy of the rule has the same change, which a second reading accepted. 400 random logs did not reach this case. 12,000 reached it 183 times, and passed.
 
-**Test.** `AnnouncedRestart.BringsNoTagBackAfterAnotherValue`.
+**Test.** `AnnouncedRestart.UndoesNoMoveAndBringsNoTagBackAfterAnotherValue`.
 
 **Cost.** A C++ table of an earlier build cannot follow such a view, and falls back to listings.

@@ -95,6 +95,10 @@ Row Rule::next_row(Row row, const Shard& shard) {
     const auto at_once = std::ranges::find(shard.at_once, epoch, &Shard::AtOnce::epoch);
     if (at_once != shard.at_once.end()) {
       if (is_eligible(at_once->value)) return hop(epoch, at_once->value);
+      // A move that is decided waits for its server too, and takes effect at its tick.
+      const int32_t next = at_once->value.primary;
+      if (view_.rule >= 4 && is_kept && !view_.of(next).is_gone && is_among(shard.candidates, next))
+        return row;
       continue;
     }
     if (const auto value = pin(shard.index, epoch); value && is_eligible(*value)) {

@@ -11,7 +11,7 @@ namespace tenure::ownership {
 inline constexpr uint8_t kMostHops = 2;
 
 struct View {
-  static constexpr uint32_t kRule = 3;
+  static constexpr uint32_t kRule = 4;
 
   struct Server {
     Life life = Life::kDead;  // As one that may gain shards.

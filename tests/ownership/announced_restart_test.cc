@@ -31,13 +31,18 @@ TEST(AnnouncedRestart, RenewsATenureThoughTheDaemonsRunBeginsWhileItsServerIsDou
   EXPECT_EQ(table.tenure_began(1), Epoch(3));
 }
 
-TEST(AnnouncedRestart, BringsNoTagBackAfterAnotherValue) {
+TEST(AnnouncedRestart, UndoesNoMoveAndBringsNoTagBackAfterAnotherValue) {
   View view{.furthest = Epoch(64), .fills_vacancies = true, .keeps_primaries = true};
   view.servers = {{.life = Life::kAlive, .is_gone = false},
                   {.life = Life::kDoubtful, .is_gone = false}};
   const Row ended{.epoch = Epoch(1), .value = {0, 33}, .is_ended = true};
   const Shard moved{.at_once = {{Epoch(2), {1, 44}}}};
+  const Shard moved_to_the_dead{.at_once = {{Epoch(2), {2, 44}}}};
   EXPECT_EQ(Rule(view).next_row(ended, {}), (Row{Epoch(2), {0, 33}, 1}));
+  EXPECT_EQ(Rule(view).next_row(ended, moved), ended);
+  EXPECT_EQ(Rule(view).next_row(ended, moved_to_the_dead), (Row{Epoch(3), {0, 0}, 1}));
+
+  view.rule = 3;
   EXPECT_EQ(Rule(view).next_row(ended, moved), (Row{Epoch(3), {0, 0}, 1}));
 
   view.rule = 2;

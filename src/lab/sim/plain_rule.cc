@@ -48,12 +48,14 @@ class PlainRule {
       return std::ranges::count(eligible, value.primary) > 0;
     };
     const Life life = eligible.empty() ? Life::kDead : view_.of(eligible.front()).life;
-    const bool may_stay = shard.candidates.empty() ||
-                          std::ranges::count(shard.candidates, ServerId(shard.value.primary)) > 0;
-    const bool must_stay = view_.keeps_primaries && may_stay && !is_gone(shard);
+    const auto may_hold = [&](int32_t server) {
+      return !view_.of(server).is_gone &&
+             (shard.candidates.empty() || std::ranges::count(shard.candidates, ServerId(server)));
+    };
+    const bool may_stay = may_hold(shard.value.primary);
+    const bool must_stay = view_.keeps_primaries && may_stay;
     const Life own = view_.of(shard.value.primary).life;
-    if (view_.rule > 1 && own == Life::kDead && !is_gone(shard) && may_stay &&
-        (must_stay || eligible.empty())) {
+    if (view_.rule > 1 && own == Life::kDead && may_stay && (must_stay || eligible.empty())) {
       eligible = {shard.value.primary};
     } else if ((life != Life::kAlive && life != Life::kDrained) ||
                (must_stay && own != Life::kAlive && own != Life::kDrained)) {
@@ -61,7 +63,10 @@ class PlainRule {
     }
 
     Epoch epoch = shard.epoch + 1;
-    while (shard.at_once.contains(epoch) && !is_eligible(shard.at_once.at(epoch))) ++epoch;
+    for (; shard.at_once.contains(epoch) && !is_eligible(shard.at_once.at(epoch)); ++epoch) {
+      if (view_.rule > 3 && must_stay && may_hold(shard.at_once.at(epoch).primary))
+        return std::nullopt;
+    }
     if (epoch > view_.furthest) return std::nullopt;
     if (shard.at_once.contains(epoch)) return {{epoch, shard.at_once.at(epoch)}};
     for (const ownership::View::Pin& pin : view_.pins) {
