@@ -59,6 +59,37 @@ def test_a_shard_is_not_vacant_once_its_addition_is_decided(make_pod):
             assert pb.OUTCOME_REFUSED not in pod.call("Propose", request, via=via).outcomes
 
 
+def test_nor_is_it_at_a_server_that_has_yet_to_get_the_new_map(make_pod):
+    pod = make_pod(**SLOW_TO_SUSPECT)
+    for number in range(1000, 1005):
+        ask(pod, "CreateShard", request_id=number, shard=number)
+    for shard in range(200, 300):
+        change = pb.ChangeRequest(shards={"total": shard + 1})
+        eventually(
+            lambda: pod.call("Change", change, via=shard % 5).verdict == pb.ChangeResponse.DECIDED,
+            "it is added",
+        )
+        for via in range(shard + 1, shard + 5):
+            assert not candidates(pod, [shard], via % 5)[0].vacant
+
+
+def test_a_total_is_not_decided_while_a_group_cannot_add_its_shards(make_pod):
+    pod = make_pod(servers=16, replicas=3, **SLOW_TO_SUSPECT)
+    pod.becomes_whole()
+    status = eventually(lambda: (now := pod.status()).map_log.memories and now, "the map shows")
+    of_map = set(status.map_log.memories)
+    spare = max((sorted(set(group.memories) - of_map) for group in status.groups), key=len)[:2]
+    for id in spare:
+        pod.memories[id].stop()
+    change = pb.ChangeRequest(shards={"total": status.shards + 100})
+    answer = pod.call("Change", change, timeout=15)
+    assert answer.verdict == pb.ChangeResponse.UNAVAILABLE
+    for id in spare:
+        pod.memories[id].start()
+    eventually(lambda: pod.call("Change", change).verdict == answer.DECIDED, "a repeat is decided")
+    assert not any(one.vacant for one in candidates(pod, range(status.shards + 100)))
+
+
 def test_a_mistake_for_a_created_shard_changes_no_other_set(make_pod):
     pod = make_pod(servers=6, racks=6, replicas=3, **SLOW_TO_SUSPECT)
     server(pod, "remove", 5)

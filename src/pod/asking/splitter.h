@@ -38,7 +38,7 @@ class Splitter {
   // In splitter_rulings.cc. Each yields kDecided only if every group that it concerns has decided.
   Accepted set_lists(CallId id, uint64_t ticket, std::shared_ptr<const ownership::Lists> lists,
                      std::function<void(Ruling)> done);
-  Accepted let_go(CallId id, DepartureRequest request, std::function<void(Ruling)> done);
+  Accepted ask_every_group(CallId id, Request request, std::function<void(Ruling)> done);
 
   Accepted rebalance(CallId id, RebalanceCall call, std::function<void(Imbalance)> done);
   Accepted status(CallId id, std::function<void(PodStatus)> done,

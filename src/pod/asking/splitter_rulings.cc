@@ -53,7 +53,7 @@ Accepted Splitter::set_lists(CallId id, uint64_t ticket,
   return ask_for_rulings(id, std::move(ask_more), std::move(done));
 }
 
-Accepted Splitter::let_go(CallId id, DepartureRequest request, std::function<void(Ruling)> done) {
+Accepted Splitter::ask_every_group(CallId id, Request request, std::function<void(Ruling)> done) {
   const auto ask_all = [this, request = std::move(request)](const AskGroup& ask_group) {
     for (GroupId group; group.value < context_.layout.groups(); ++group) ask_group(group, request);
     return false;

@@ -319,6 +319,9 @@ void Reconciler::conclude(const Pending& pending, Changed changed) {
     std::vector<ServerId> servers = unconfirmed_in(*decode<PodMap>(changed.map), *drain);
     if (!servers.empty()) return confirm_drain(pending, changed.map_version, std::move(servers));
   }
+  const auto* reshard = std::get_if<Reshard>(&change);
+  if (reshard && reshard->shards > 0 && !reshard->only_check_from)
+    return await_growth(pending, std::move(changed));
   finish(pending, std::move(changed));
 }
 
@@ -363,6 +366,22 @@ void Reconciler::set_lists(const Pending& pending, uint64_t ticket) {
   }
 }
 
+// Until a group has added the shards, it calls them vacant if a process with an older map asks. A
+// leader rules on lists, even on none, only once it has followed the map of their ticket.
+void Reconciler::await_growth(const Pending& pending, Changed decided) {
+  const ListsRequest none{{decided.map_version}};
+  const auto ruled = [this, pending, decided = std::move(decided)](const Ruling& ruling) {
+    if (ruling.verdict == Ruling::Verdict::kDecided) return finish(pending, decided);
+    if (is_worth_repeating(ruling, *pending)) return await_growth(pending, decided);
+    finish(pending, {Changed::Verdict::kUnavailable,
+                     fmt::format("the total is decided, but {}, and so may lack its new shards. "
+                                 "Repeat this once every group has a leader",
+                                 ruling.reason)});
+  };
+  if (auto accepted = splitter_.ask_every_group(call_ids_.next(), none, ruled); !accepted)
+    ruled({Ruling::Verdict::kRefused, "some group could not be asked"});
+}
+
 // A blank machine must not pass for a copy in sync, so a replacement is not decided before this.
 void Reconciler::evict(const Pending& pending, Changed decided) {
   pending->has_begun = true;
@@ -389,7 +408,7 @@ void Reconciler::evict(const Pending& pending, Changed decided) {
   };
   if (is_abandoned(*pending)) return ruled({Ruling::Verdict::kRefused, "its time was up"});
   if (replace.keeps_data) return ruled({Ruling::Verdict::kDecided});
-  if (auto accepted = splitter_.let_go(call_ids_.next(), request, ruled); !accepted) {
+  if (auto accepted = splitter_.ask_every_group(call_ids_.next(), request, ruled); !accepted) {
     ruled({Ruling::Verdict::kRefused, accepted.error().message});
   }
 }
@@ -422,7 +441,7 @@ void Reconciler::confirm_drain(const Pending& pending, uint64_t map_version,
       .map_version = map_version,
       .unheard = pending->roll_call.unheard_copies(context_.layout.servers()),
       .drained = servers};
-  if (auto accepted = splitter_.let_go(call_ids_.next(), request, ruled); !accepted)
+  if (auto accepted = splitter_.ask_every_group(call_ids_.next(), request, ruled); !accepted)
     finish(pending, {Changed::Verdict::kUnavailable, accepted.error().message});
 }
 
@@ -549,7 +568,9 @@ void Reconciler::retire(std::vector<ServerId> servers, uint64_t map_version) {
     if (ruling.verdict != Ruling::Verdict::kDecided) return rest();
     log_.propose({remove, [this](const Changed&) { rest(); }});
   };
-  if (!splitter_.let_go(call_ids_.next(), {map_version, std::move(servers)}, ruled)) rest();
+  if (!splitter_.ask_every_group(call_ids_.next(),
+                                 DepartureRequest{map_version, std::move(servers)}, ruled))
+    rest();
 }
 
 void Reconciler::rest() {
