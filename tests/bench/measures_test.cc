@@ -276,6 +276,64 @@ TEST_P(WithHandOvers, OneIsFoundWhereverItsEpochListsIt) {
   EXPECT_EQ(finish().needless_failovers, 0);
 }
 
+// Server 2 holds shard 2, whose home it is, and shard 0, whose home is server 0.
+class AwayFromHome : public Measures {
+ protected:
+  static Geometry pod() {
+    Geometry geometry = with_hand_overs(true);
+    geometry.candidates[1] = 2;
+    return geometry;
+  }
+  explicit AwayFromHome(Geometry given = pod()) : Measures(std::move(given)) {
+    meter.set_window(Window::of(geometry, Epoch(2), 10s));
+    at(300).kill({0});
+    at(401).settle(2, {{0, {geometry.candidates[1], 0}}});
+    at(410).revive({0});
+    settle_on_time(3, 9);
+  }
+  void expect_counts(uint64_t called_off, uint64_t needless) {
+    const Report report = finish();
+    EXPECT_EQ(report.moves_home_called_off, called_off);
+    EXPECT_EQ(report.needless_failovers, needless);
+  }
+};
+
+TEST_F(AwayFromHome, AShardThatIsReleasedInVainHasNotFailedOver) {
+  at(1900).fail_over(10, 0, {2, 0});
+  at(2001).settle(10, {{0, {2, 0}}});
+  expect_counts(1, 0);
+}
+
+TEST_F(AwayFromHome, NewTokensForAllThatAHealthyServerHoldsAreNeedless) {
+  at(1900).fail_over(10, 0, {2, 0});
+  fail_over(10, 2, {2, 0});
+  at(2001).settle(10, {{0, {2, 0}}, {2, {2, 0}}});
+  expect_counts(0, 2);
+}
+
+TEST_F(AwayFromHome, AClientThatNamesThePrimaryCallsOffOneMoveOnly) {
+  at(2001).settle(10, {{0, {2, 7}}});
+  for (const uint64_t epoch : {11, 12}) {
+    fail_over(epoch, 0, {2, 7});
+    settle_on_time(epoch, epoch);
+  }
+  expect_counts(1, 1);
+}
+
+class OnlyShardAwayFromHome : public AwayFromHome {
+ protected:
+  OnlyShardAwayFromHome() : AwayFromHome(with_hand_overs(true)) {}
+};
+
+TEST_F(OnlyShardAwayFromHome, GetsANewTokenRightlyOnlyIfItsHomeHasDied) {
+  at(1900).fail_over(10, 0, {1, 0});
+  settle_on_time(10, 10);
+  at(2050).kill({0});
+  at(2100).fail_over(11, 0, {1, 0});
+  settle_on_time(11, 11);
+  expect_counts(1, 1);
+}
+
 TEST_F(Measures, AFaultLongAgoExcusesNoFailover) {
   meter.set_window(Window::of(geometry, Epoch(2), 10s));
   at(300).kill({0});

@@ -1,5 +1,7 @@
 #include "lab/bench/measure/meter.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <set>
 
@@ -11,6 +13,7 @@ Meter::Group::Group(uint32_t id, GroupTally& tally, const Geometry& geometry)
     : id(id),
       tally(tally),
       tags(geometry.all_shards_in(id)),
+      placed_by_client(tags.size()),
       at_tick{tally.stranded_at_tick, std::vector(tags.size(), ownership::kNoPrimary)},
       early{tally.stranded, at_tick.primaries},
       table{tally.stranded_in_table},
@@ -126,16 +129,20 @@ void Meter::on_settled(const pod::Settled& settled, Instant at) {
     group->resumed_at = at;
   }
   if (window_.has(settled.epoch)) count_changes(*group, settled, receipt);
-  group->failovers.erase(settled.epoch);
 
   for (size_t i = 0; i < settled.shards.size(); ++i) {
     const uint32_t shard = settled.shards[i];
     const uint32_t index = shard / geometry_.groups;
     group->tags[index] = settled.tags[i];
+    if (settled.tags[i] == 0 || settled.primaries[i] != group->at_tick.primaries[index])
+      group->placed_by_client[index] = settled.tags[i] != 0;
     learn(group->at_tick, shard, settled.primaries[i]);
     if (settled.epoch < group->failed_over_to[index]) continue;
     learn(group->early, shard, settled.primaries[i]);
   }
+  for (const uint32_t index : group->failovers[settled.epoch])
+    group->placed_by_client[index] = group->tags[index] != 0;
+  group->failovers.erase(settled.epoch);
   for (View* view : {&group->at_tick, &group->early}) view->mark(at);
   receipt.without_primary = count_without_primary(*group, settled.epoch);
 }
@@ -197,12 +204,13 @@ void Meter::count_changes(Group& group, const pod::Settled& settled, GroupTally:
   }
   group.tally.moves += std::ranges::count(causes, Cause::kMove);
   group.tally.shards_gone_home += std::ranges::count(causes, Cause::kGoingHome);
+  group.tally.moves_home_called_off += std::ranges::count(causes, Cause::kCalledOff);
   receipt.failovers = std::ranges::count(causes, Cause::kFailover);
   judge_moves(group, settled.epoch, causes);
 }
 
 // By index. To a watch a hand-over looks like a failover. It takes a shard home, unless a proposal
-// wins.
+// wins, or the move was called off after the release. The shard then stays, with a new token.
 std::vector<Meter::Cause> Meter::hand_overs_in(const Group& group, const pod::Settled& settled,
                                                std::span<const uint32_t> moved_early) const {
   std::vector causes(group.tags.size(), Cause::kNothingNew);
@@ -211,30 +219,39 @@ std::vector<Meter::Cause> Meter::hand_overs_in(const Group& group, const pod::Se
   std::vector<int32_t> kept_by = group.at_tick.primaries;
   for (const uint32_t index : moved_early) kept_by[index] = ownership::kNoPrimary;
   const std::set<int32_t> keepers(kept_by.begin(), kept_by.end());
-  for (size_t i = 0; i < settled.shards.size(); ++i) {
-    const uint32_t shard = settled.shards[i];
-    const uint32_t index = shard / geometry_.groups;
+  absl::flat_hash_map<uint32_t, ownership::Value> listed;
+  for (size_t i = 0; i < settled.shards.size(); ++i)
+    listed[settled.shards[i]] = {settled.primaries[i], settled.tags[i]};
+  for (const uint32_t index : moved_early) {
+    const uint32_t shard = index * geometry_.groups + group.id;
     const int32_t from = group.at_tick.primaries[index];
-    if (kept_by[index] == from || group.tags[index] != 0 || is_drawn_home(shard, from) ||
+    if (group.placed_by_client[index] || drawn_home_of(shard) == from ||
         exemptions_.cover(from, settled.epoch)) {
       continue;
     }
     // Without candidates, hand-overs even out the load, so they never take all that a server has.
     if (geometry_.candidates_per_shard == 0 && !keepers.contains(from)) continue;
-    if (settled.tags[i] != 0) {
+    const ownership::Value before{from, group.tags[index]};
+    const ownership::Value value = listed.contains(shard) ? listed.at(shard) : before;
+    if (value == before) {
+      // A verdict, or a new run, ends all of a server's tenures in the group.
+      const std::optional<int32_t> home = drawn_home_of(shard);
+      if (keepers.contains(from) || (home && exemptions_.cover(*home, settled.epoch)))
+        causes[index] = Cause::kCalledOff;
+    } else if (value.tag != 0) {
       causes[index] = Cause::kMove;
-    } else if (goes_home(group, shard, settled.primaries[i], settled.epoch)) {
+    } else if (goes_home(group, shard, value.primary, settled.epoch)) {
       causes[index] = Cause::kGoingHome;
     }
   }
   return causes;
 }
 
-bool Meter::is_drawn_home(uint32_t shard, int32_t server) const {
+std::optional<int32_t> Meter::drawn_home_of(uint32_t shard) const {
   const bool is_relisted = resharding_.asked && geometry_.reshard.candidates.contains(shard);
-  if (is_relisted || shard >= geometry_.shards) return false;
+  if (is_relisted || shard >= geometry_.shards) return std::nullopt;
   const auto candidates = geometry_.candidates_of(shard);
-  return !candidates.empty() && candidates.front() == server;
+  return candidates.empty() ? std::nullopt : std::optional<int32_t>(candidates.front());
 }
 
 // Shards that are being added count once every group has them.
@@ -322,7 +339,8 @@ void Meter::judge_moves(Group& group, Epoch epoch, std::span<const Cause> causes
   if (!moves) return;
   std::vector<bool> counted(causes.size());
   for (const Move& move : moves.mapped()) {
-    group.tally.moves_preempted += causes[move.index] == Cause::kFailover;
+    group.tally.moves_preempted +=
+        causes[move.index] == Cause::kFailover || causes[move.index] == Cause::kCalledOff;
     if (move.due + kTimelyMove > geometry_.tick_of(epoch)) continue;
     if (live_since_[move.primary] > move.due || counted[move.index]) continue;
     counted[move.index] = true;

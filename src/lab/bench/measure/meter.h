@@ -31,6 +31,7 @@ struct GroupTally {
   uint64_t timely_moves_won = 0;
   uint64_t moves_preempted = 0;  // Proposals whose instances decided a failover's value.
   uint64_t shards_gone_home = 0;
+  uint64_t moves_home_called_off = 0;
   uint64_t most_epochs_ahead = 0;
   uint64_t needless_failovers = 0;
   std::string first_needless_failover;
@@ -57,7 +58,7 @@ class Meter {
     Instant due;
   };
   // What decided an instance.
-  enum class Cause : uint8_t { kNothingNew, kMove, kFailover, kGoingHome };
+  enum class Cause : uint8_t { kNothingNew, kMove, kFailover, kGoingHome, kCalledOff };
   // The primaries that one kind of client knows.
   struct View {
     Intervals& stranded;
@@ -73,6 +74,9 @@ class Meter {
     uint32_t id;
     GroupTally& tally;
     std::vector<uint32_t> tags;  // By index, in the last settled epoch.
+    // By index: a client's value began the tenure. One that only names the primary again may come
+    // after that has been asked to release the shard.
+    std::vector<bool> placed_by_client;
     View at_tick;
     View early;
     View table;  // These two have no shards unless the geometry has such clients.
@@ -101,7 +105,7 @@ class Meter {
   void count_stranded(Instant at);
   std::vector<Cause> hand_overs_in(const Group& group, const pod::Settled& settled,
                                    std::span<const uint32_t> moved_early) const;
-  bool is_drawn_home(uint32_t shard, int32_t server) const;
+  std::optional<int32_t> drawn_home_of(uint32_t shard) const;
   bool goes_home(const Group& group, uint32_t shard, int32_t to, Epoch epoch) const;
   void judge_failover(Group& group, uint32_t index, Epoch epoch, Epoch due_in);
   void judge_moves(Group& group, Epoch epoch, std::span<const Cause> causes);

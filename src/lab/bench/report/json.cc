@@ -70,6 +70,7 @@ Json promised_keys(const Report& report) {
       {"shards_failed_over", report.shards_failed_over()},
       {"moves_preempted", report.moves_preempted},
       {"shards_gone_home", report.shards_gone_home},
+      {"moves_home_called_off", report.moves_home_called_off},
       {"most_epochs_ahead", report.most_epochs_ahead},
       {"shards_without_primary", report.shards_without_primary()},
       {"shards_left_out", given_faults(report.shards_left_out())},

@@ -147,6 +147,7 @@ void add_measures(Report& report, const Geometry& geometry, const Window& window
     sum.moves += tally.moves;
     report.moves_preempted += tally.moves_preempted;
     report.shards_gone_home += tally.shards_gone_home;
+    report.moves_home_called_off += tally.moves_home_called_off;
     report.most_epochs_ahead = std::max(report.most_epochs_ahead, tally.most_epochs_ahead);
     sum.timely_moves += tally.timely_moves;
     sum.timely_moves_won += tally.timely_moves_won;

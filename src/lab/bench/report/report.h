@@ -51,6 +51,7 @@ struct Report {
   std::string first_needless_failover;
   uint64_t moves_preempted = 0;
   uint64_t shards_gone_home = 0;
+  uint64_t moves_home_called_off = 0;
   uint64_t most_epochs_ahead = 0;
   double instances_per_second = 0;
   double moves_per_second = 0;

@@ -68,6 +68,8 @@ SummaryPart main_job(const Report& report) {
     rows.add_count("moves preempted", report.moves_preempted);
   }
   if (report.shards_gone_home > 0) rows.add_count("shards gone home", report.shards_gone_home);
+  if (report.moves_home_called_off > 0)
+    rows.add_count("moves home called off", report.moves_home_called_off);
   rows.add_count("shards without primary", report.shards_without_primary());
   if (!report.knows_faults) return rows.titled("Epochs");
   rows.add_count("shards left out", report.shards_left_out());
