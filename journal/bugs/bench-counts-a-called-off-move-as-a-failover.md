@@ -11,8 +11,10 @@ A small pod records its releases within a few milliseconds, and seldom meets thi
 **Fix.** The bench counts these as `moves_home_called_off`. A new token is still needless if the shard is at home, or if a client placed it.
 So it is if the home is well and the server keeps no tenure in the group, which is what a wrong verdict or a needless new run looks like.
 
+The next run left 224. They were moves home that reached the bench only after the home had died and returned once more, and so seemed to come too soon. The bench now remembers that earlier life.
+
 **Not chosen.** A new leader could send a released shard home without having planned that. But the primary may have prepared another successor, for a drain that has since ended.
 
-**Test.** `AwayFromHome.*` and `OnlyShardAwayFromHome.*`.
+**Test.** `WithFailback.AMoveHomeMayArriveAfterTheHomeHasRestartedAgain`, `AwayFromHome.*` and `OnlyShardAwayFromHome.*`.
 
 **Cost.** None in the pod. The report has one more key.

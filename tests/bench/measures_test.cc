@@ -238,6 +238,20 @@ TEST_F(WithFailback, GoingHomeIsCountedApartIfItKeepsTheRules) {
   EXPECT_EQ(report.needless_failovers, 3);
 }
 
+TEST_F(WithFailback, AMoveHomeMayArriveAfterTheHomeHasRestartedAgain) {
+  meter.set_window(Window::of(geometry, Epoch(2), 10s));
+  at(300).kill({0});
+  at(401).settle(2, {{0, {1, 0}}});
+  at(410).revive({0});
+  settle_on_time(3, 9);
+  at(2010).kill({0});
+  at(2100).revive({0});
+  at(2150).settle(10, {{0, {0, 0}}});
+  const Report report = finish();
+  EXPECT_EQ(report.shards_gone_home, 1);
+  EXPECT_EQ(report.needless_failovers, 0);
+}
+
 Geometry with_hand_overs(bool has_candidates) {
   Geometry geometry = with_failback(tiny_pod());
   geometry.has_hand_overs = true;

@@ -34,6 +34,7 @@ Meter::Meter(const Geometry& geometry, std::span<GroupTally> tallies, Share shar
     : geometry_(geometry),
       groups_(geometry.groups),
       live_since_(geometry.servers(), kLongAgo),
+      last_lives_(geometry.servers(), {kLongAgo, kLongAgo}),
       exemptions_(geometry) {
   for (uint32_t id = 0; id < geometry.groups; ++id) {
     if (!share.has(id)) continue;
@@ -267,6 +268,7 @@ void Meter::on_conditions(const Conditions& conditions, Instant at) {
   bool liveness_changed = false;
   for (uint32_t server = 0; server < geometry_.servers(); ++server) {
     if (conditions.live[server] == (live_since_[server] != kNever)) continue;
+    if (!conditions.live[server]) last_lives_[server] = {live_since_[server], at};
     live_since_[server] = conditions.live[server] ? at : kNever;
     liveness_changed = true;
   }
@@ -314,9 +316,13 @@ bool Meter::goes_home(const Group& group, uint32_t shard, int32_t to, Epoch epoc
       live_since_[from] == kNever) {
     return false;
   }
-  // The seal may be up to an epoch late. If the server has died since, that is timed as a failover.
-  const Instant live_by = geometry_.tick_of(epoch + 1) - geometry_.failback_after;
-  if (live_since_[to] > live_by && live_since_[to] != kNever) return false;
+  // The seal may be late. If the server has died since, that is timed as a failover, and it may
+  // even be back before the seal arrives.
+  const Instant live_by = std::max(geometry_.tick_of(epoch + 1), group.tally.received.back().at) -
+                          geometry_.failback_after;
+  const bool was_due =
+      last_lives_[to].from <= live_by && last_lives_[to].until >= geometry_.tick_of(epoch - 1);
+  if (live_since_[to] > live_by && live_since_[to] != kNever && !was_due) return false;
   const auto& chosen = geometry_.reshard.candidates;
   if (resharding_.asked && chosen.contains(shard) && chosen.at(shard).front() == to) return true;
   if (shard >= geometry_.shards) return false;

@@ -114,6 +114,7 @@ class Meter {
   Window window_;
   std::vector<std::unique_ptr<Group>> groups_;  // Null outside the share.
   std::vector<Instant> live_since_;             // By server. kNever while it is not live.
+  std::vector<Interval> last_lives_;            // By server: the last that has ended.
   bool any_live_ = true;
   Exemptions exemptions_;
   Resharding resharding_;
