@@ -129,6 +129,22 @@ TEST_F(TurnTest, TheMarginGrowsFurtherForALiveLeaderThanForOneThatIsGone) {
   EXPECT_EQ(see({0, 2}, 0, true), pace.longest_margin);
 }
 
+TEST_F(TurnTest, AVerdictEndsTheMarginAndKeepsTheRanksApart) {
+  take_over_needlessly(40);
+  see({1, 2}, kNobody);
+  now += pace.timeout * 2;
+  turn.note_deaths([](ServerId id) { return id == ServerId(0); }, now);
+  EXPECT_EQ(see({1, 2}, kNobody), pace.rank_step);
+}
+
+TEST_F(TurnTest, ReplacingOneThatIsFoundDeadIsNotNeedlessThoughItReturns) {
+  see({0, 1, 2}, 0);
+  see({1, 2}, 1);
+  turn.note_deaths([](ServerId id) { return id == ServerId(0); }, now);
+  see({1, 0, 2}, 1);
+  EXPECT_EQ(see({2}, kNobody), 0ns);
+}
+
 TEST_F(TurnTest, OnSlowDisksALeaderMayBeLateByOneSync) {
   sync_time = 100ms;
   EXPECT_EQ(see({2}, kNobody), sync_time - pace.suspicion);

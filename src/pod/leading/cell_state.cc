@@ -169,6 +169,7 @@ std::optional<Ballot> CellState::consider(size_t slot, std::span<const Contender
     group_state.set_campaigning(false);
     return std::nullopt;
   }
+  turn.note_deaths([&](ServerId process) { return services_.membership.is_dead(process); }, now);
   turn.see(ranked, sync_time, has_waited_, now);
   const bool has_come = turn.comes_at() <= now;
   if (!has_come) next_turn_ = std::min(next_turn_, turn.comes_at());

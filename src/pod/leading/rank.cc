@@ -43,9 +43,10 @@ void Turn::see(std::span<const Contender> ranked, Duration sync_time, bool has_w
       ranked, [&](const Contender& any) { return &any != holder && !any.is_blind; }));
   if (unproven_holders_ > 1 && rank_ < able && !has_waited && state != State::kOutranked)
     rank_ = (rank_ + able - (unproven_holders_ - 1) % able) % able;
+  const Duration for_return = std::clamp(holder_found_dead_at_, since_, since_ + margin_) - since_;
   // A takeover takes a few syncs, so on slow disks not even the first is cheap.
   const Duration margin_if_vacant =
-      std::min(std::max(margin_, sync_time - pace_->suspicion), pace_->longest_vacancy);
+      std::min(std::max(for_return, sync_time - pace_->suspicion), pace_->longest_vacancy);
   switch (state) {
     case State::kInOrder:
       comes_at_ = kNever;
@@ -85,6 +86,16 @@ void Turn::note_holder(std::span<const Contender> ranked, const Contender& holde
   if (now < replaced_at_ + pace_->handover && std::ranges::any_of(ranked, is_back)) {
     former_.reset();
     margin_ = std::min(margin_ * 2 + pace_->suspicion, pace_->longest_margin);
+  }
+}
+
+void Turn::note_deaths(absl::FunctionRef<bool(ServerId)> is_dead, Instant now) {
+  if (former_ && is_dead(former_->process)) former_.reset();
+  if (holder_ && is_dead(holder_->process)) {
+    holder_found_dead_at_ = std::min(holder_found_dead_at_, now);
+    holder_ranked_first_ = false;
+  } else {
+    holder_found_dead_at_ = kNever;
   }
 }
 

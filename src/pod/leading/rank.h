@@ -3,6 +3,8 @@
 // Rescue carries the ranks on round the ring, for those who have no place on the board.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <optional>
 #include <span>
 
@@ -52,6 +54,9 @@ class Turn {
   // After each look at the board. `ranked` includes this process. `sync_time`: what the group's
   // majority may need for one sync. `has_waited`: for its rank, before it came to the board.
   void see(std::span<const Contender> ranked, Duration sync_time, bool has_waited, Instant now);
+  // Before each look. No margin waits for a holder that is found dead, since its shards and its
+  // seals would wait too. Nor was its replacement needless, even if it comes back.
+  void note_deaths(absl::FunctionRef<bool(ServerId)> is_dead, Instant now);
   // This process cannot tell who is there, so the wait begins again when it can.
   void lose_sight();
 
@@ -83,6 +88,7 @@ class Turn {
   std::optional<Run> holder_;  // The last that was seen.
   int unproven_holders_ = 0;   // Since the last decision, and including that one.
   bool holder_ranked_first_ = false;
+  Instant holder_found_dead_at_ = kNever;
   std::optional<Run> former_;  // Until it is known whether its replacement was needless.
   Instant replaced_at_ = kLongAgo;
   Duration margin_{};
