@@ -90,7 +90,8 @@ TEST_F(Files, KeepTheChangesThatAreUnderWay) {
       .machines = {{ServerId(1), 5}},
       .leaving_alive = {ServerId(0)},
       .drains = {{.server = ServerId(2), .kept_until = WallTime(2h), .is_checked = true}},
-      .drain_owners = {{ServerId(2), "night shift"}}};
+      .drain_owners = {{ServerId(2), "night shift"}},
+      .new_drains = {{ServerId(2), 3}}};
   ASSERT_TRUE(write("full", map)->finish());
   Part last;
   ASSERT_TRUE(read_parts(path_of("full"), [&](Part& part) {
