@@ -1,3 +1,4 @@
+#include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
 
 #include "base/random.h"
@@ -160,6 +161,29 @@ TEST_F(ConfigTest, ABackupWithMoreRollbacksThanCanBeHonouredIsStillRead) {
   const auto saved = PodFile::parse(pod->to_toml(), "backup");
   ASSERT_TRUE(saved) << saved.error();
   EXPECT_EQ(saved->options.rollbacks, 1);
+}
+
+TEST_F(ConfigTest, TheRollbacksThatAnEarlierReleaseWroteUnaskedAreRaised) {
+  std::string servers;
+  for (int id = 1; id <= 5; ++id) servers += fmt::format("{{address = 'm{0}', rack = {0}}},", id);
+  auto pod = plan("servers = [" + servers + "]").and_then([&](PodFile planned) {
+    return init_pod(planned, dir_ / "out");
+  });
+  ASSERT_TRUE(pod) << pod.error();
+  pod->options.rollbacks = 1;
+  const auto rollbacks_read = [&](bool is_chosen) {
+    const std::string text =
+        absl::StrReplaceAll(pod->to_toml(), {{"rollbacks_is_chosen = true", ""}});
+    return PodFile::parse(is_chosen ? pod->to_toml() : text, "pod").value().tuning().rollbacks;
+  };
+  EXPECT_EQ(rollbacks_read(false), 1);
+  pod->format = 2;
+  EXPECT_EQ(rollbacks_read(false), 2);
+  EXPECT_EQ(rollbacks_read(true), 1);
+  pod->format = 3;
+  pod->lineage = Lineage{.pod = PodId(1), .servers = 5, .restores = 1};
+  EXPECT_EQ(rollbacks_read(false), 2);
+  EXPECT_EQ(rollbacks_read(true), 1);
 }
 
 TEST_F(ConfigTest, ThePaceMayBeEditedButNotTheShape) {

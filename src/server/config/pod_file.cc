@@ -193,13 +193,23 @@ void read_formatted(Section& root, PodFile& pod) {
   }
 }
 
+// Before format 3, every pod was given `rollbacks = 1`, so that line shows no choice of anybody's.
+bool has_former_default_of_rollbacks(const PodFile& pod) {
+  return (pod.lineage ? pod.lineage->format : pod.format) < 3 && pod.options.rollbacks == 1 &&
+         most_rollbacks(pod.options) > 1;
+}
+
 Result<PodFile> parse_formatted(std::string_view text, const Path& file, bool is_editable) {
   PodFile pod;
   const auto read = [&](Section& root) {
     Section section = root.table("pod");
+    bool is_chosen = false;
+    section.get("rollbacks_is_chosen", is_chosen);
     read_settings(root, section, pod, is_editable);
     read_lineage(root, pod);
     read_formatted(root, pod);
+    if (has_former_default_of_rollbacks(pod) && !is_chosen)
+      pod.options.rollbacks = most_rollbacks(pod.options);
     // The memory host needs it, and cannot choose.
     if (pod.options.timeout_ms == 0)
       section.reject("timeout_ms", "must be given in a formatted pod");
@@ -252,6 +262,7 @@ std::string PodFile::to_toml() const {
     text += fmt::format(" }},  # {}\n", i);
   }
   text += "]\n\n[pod]\n";
+  if (has_former_default_of_rollbacks(*this)) text += "rollbacks_is_chosen = true\n";
   PodOptions stated = options;
   stated.groups_per_server = groups_per_server_of(options);
   stated.rollbacks = rollbacks_of(options);
