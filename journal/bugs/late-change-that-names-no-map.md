@@ -25,4 +25,7 @@ since they drive the Node, whose check real servers no longer used. Now both che
 The server gets the same bytes at the same times in both, and the proxy answers its ping in both. It must obey the second and must not obey the first. So the only fix is to refuse every call that names no map and whose subject has ever been changed.
 That would break each program that drains and undrains without a library, for a fault that one field in its request already prevents.
 
-That was weighed again for 0.5.0, and left: every script that drains by bare gRPC would stop working, with or without a proxy.
+**So 0.5.0 refuses them wherever a proxy may be.** gRPC's core library announces an HTTP/2 setting of its own, 0xfe03, and settings do not pass a proxy. On such a connection the ping reaches the caller, and nothing changes.
+On any other, a change that could undo another and names no map is `INVALID_ARGUMENT`. To look for headers such as `via` was rejected, since a proxy need add none.
+This breaks bare callers on gRPC for Go or Java even without a proxy, until they set the field. A forwarder that is itself built on the core library still counts as the caller.
+The test is `test_a_try_that_a_proxy_delivers_late_undoes_nothing`.

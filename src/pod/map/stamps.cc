@@ -78,6 +78,11 @@ bool repeats_last_lists(const PodMap& newest, const Change& change) {
   return numbers.size() > kStamps && numbers[kStamps] == digest_of(change);
 }
 
+bool can_undo_another(const Change& change) {
+  const auto* drain = std::get_if<Drain>(&change);
+  return Subjects(change).stamps.any() && !(drain && drain->check == Drain::Check::kOnly);
+}
+
 bool is_overtaken(const PodMap& newest, const Change& change, uint64_t made_on) {
   const Subjects subjects(change);
   for (size_t i = 0; i < kStamps; ++i) {

@@ -16,6 +16,9 @@ void stamp_change(PodMap& map, PodId pod, const Change& change, WallTime now);
 // finishes what a try that was cut short has left.
 bool repeats_last_lists(const PodMap& newest, const Change& change);
 
+// False for a mere question, and for more shards without lists.
+bool can_undo_another(const Change& change);
+
 // Whether a subject of the change has been changed since this version. Subjects share their stamps,
 // and a map may have none, so it errs towards yes.
 bool is_overtaken(const PodMap& newest, const Change& change, uint64_t made_on);

@@ -66,6 +66,13 @@ struct Http2Session::Callbacks {
 
   static int on_frame(nghttp2_session* session, const nghttp2_frame* frame, void* user) {
     self(user).greeted_ = true;
+    if (frame->hd.type == NGHTTP2_SETTINGS) {
+      constexpr int32_t kGrpcAllowTrueBinaryMetadata = 0xfe03;
+      self(user).is_grpc_core_ |=
+          std::ranges::count(std::span(frame->settings.iv, frame->settings.niv),
+                             kGrpcAllowTrueBinaryMetadata,
+                             &nghttp2_settings_entry::settings_id) > 0;
+    }
     if (frame->hd.type == NGHTTP2_SETTINGS || frame->hd.type == NGHTTP2_GOAWAY) {
       return self(user).pay_for_sweep() ? 0 : NGHTTP2_ERR_CALLBACK_FAILURE;
     }

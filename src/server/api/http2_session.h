@@ -50,6 +50,9 @@ class Http2Session {
   bool has_calls_to_run() const { return !stirred_.empty(); }
   bool is_over() const;
   bool is_greeted() const { return greeted_; }
+  // Whether the other end is gRPC's core library, which announces a setting of its own. Any other
+  // may be a proxy.
+  bool is_grpc_core() const { return is_grpc_core_; }
   // Those that are not data, and so are bounded by no window.
   size_t queued_frames() const;
   // Of requests and responses. It visits every call.
@@ -85,6 +88,7 @@ class Http2Session {
   std::set<int32_t> put_off_;  // Streams.
   IdleFrames idle_frames_;
   bool greeted_ = false;
+  bool is_grpc_core_ = false;
   uint32_t pings_ = 0;
   size_t fruitless_calls_ = 0;
   size_t most_calls_ = 0;  // At one time. nghttp2's table never shrinks.

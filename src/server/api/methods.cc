@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/clock.h"
+#include "pod/map/stamps.h"
 #include "server/api/changes.h"
 #include "server/api/messages.h"
 
@@ -273,6 +274,12 @@ void serve_change(Api& api, Rpc& rpc) {
     if (!change.call) return rpc.finish(grpc::INVALID_ARGUMENT, change.call.error());
     change.call->deadline = node_deadline(rpc);
     if (change.call->made_on) return ask<pod::Changed>(api, rpc, *std::move(change.call));
+    if (rpc.may_be_proxied() && pod::can_undo_another(change.call->change)) {
+      return rpc.finish(grpc::INVALID_ARGUMENT,
+                        "nothing has changed: give `made_on_map`, the `map_version` of a Ping from "
+                        "before the first try. A proxy may have held this call up, and it could "
+                        "then undo a later change");
+    }
     // A call that names no map counts from its arrival. The network may have held it until its
     // caller had given it up, so it goes on only if that caller still waits.
     rpc.confirm_caller([&api, &rpc, call = *std::move(change.call)]() mutable {

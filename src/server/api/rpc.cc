@@ -116,6 +116,8 @@ void Rpc::take_turn(const Handler& handler) {
 
 // A client that has given a call up has reset its stream, and the reset comes before its answer to
 // any later ping on that connection.
+bool Rpc::may_be_proxied() const { return session_ == nullptr || !session_->is_grpc_core(); }
+
 void Rpc::confirm_caller(RpcLoop::Task then) {
   if (session_ == nullptr) return;
   on_confirmed_ = std::move(then);

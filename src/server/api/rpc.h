@@ -102,6 +102,8 @@ class Rpc : public std::enable_shared_from_this<Rpc> {
   // Runs `then` once the caller has shown that it still waited for this call at some moment after
   // now. One at a time.
   void confirm_caller(RpcLoop::Task then);
+  // A proxy would confirm in its caller's place.
+  bool may_be_proxied() const;
 
   // Before the call is ended: asks the client to send no more like it for this long.
   void push_back(Duration length) { push_back_ = length; }
