@@ -70,14 +70,15 @@ Result<std::map<ServerId, server::Address>> new_addresses(const Flags& flags,
   return addresses;
 }
 
-Result<PodId> format(const Flags& flags, Restoration& restoration) {
+Result<pod::Layout> format(const Flags& flags, Restoration& restoration) {
   if (flags.out.empty()) {
     return server::LocalPod::restore(flags.dir, restoration.plan, restoration.past)
-        .map([](const server::LocalPod& pod) { return pod.layout().shape().pod; });
+        .map([](const server::LocalPod& pod) { return pod.layout(); });
   }
   restoration.plan.allow_plaintext = flags.allow_plaintext;
   return server::init_pod(restoration.plan, flags.out, &restoration.past)
-      .map([](const server::PodFile& pod) { return pod.id; });
+      .and_then([](const server::PodFile& pod) { return pod::Layout::make(pod.shape()); })
+      .and_then([&](const pod::Layout& first) { return first.with(restoration.past.map); });
 }
 
 Result<> ask_for_epoch(const Contents& contents) {
@@ -87,7 +88,8 @@ Result<> ask_for_epoch(const Contents& contents) {
       "- If such a pod still runs, `tenure status` shows its epoch.\n"
       "- If all are gone, take the highest epoch or token that any storage server or client has.\n"
       "- If that is gone too, take the epoch at which the last restore went on, and add {} for "
-      "each day since.\n"
+      "each day since. A restore counts once it has been told to begin, even if it has decided "
+      "nothing.\n"
       "- If storage has never followed a restore of this pod, and the pod's clocks were never "
       "ahead, give 0. The time since the backup is then counted by this machine's clock.\n"
       "When in doubt, go higher. That costs only epoch numbers, and too low an epoch can have one "
@@ -104,14 +106,18 @@ Result<> restore(const Flags& flags, const Contents& contents) {
   for (const auto& [id, address] : *addresses)
     restoration->plan.servers[id.value].address = address;
 
-  const auto note = [&](PodId id) {
+  const auto note = [&](const pod::Layout& layout) {
+    const PodId id = layout.shape().pod;
     const server::PodFile& plan = restoration->plan;
-    const UnstartedRestore unstarted{.pod = id,
-                                     .first_pod = plan.lineage->pod,
-                                     .genesis = plan.genesis,
-                                     .epoch = plan.options.epoch_ms * 1ms,
-                                     .lost_through = restoration->lost_through,
-                                     .word_given_at = flags.given_at};
+    UnstartedRestore unstarted{.pod = id,
+                               .first_pod = plan.lineage->pod,
+                               .genesis = plan.genesis,
+                               .epoch = plan.options.epoch_ms * 1ms,
+                               .lost_through = restoration->lost_through,
+                               .word_given_at = flags.given_at};
+    for (GroupId group; group.value < layout.groups(); ++group) {
+      unstarted.members.push_back(layout.first_memories(group));
+    }
     return unstarted.write(flags.out.empty() ? flags.dir : flags.out).map([&] { return id; });
   };
   return format(flags, *restoration).and_then(note).map([&](PodId id) {

@@ -17,12 +17,12 @@ SERVERS = range(3)
 class Playbook:
     """Unlike Machines, it copies the folders, and so can do that again."""
 
-    def __init__(self, top, ports, spawn):
+    def __init__(self, top, ports, spawn, servers=SERVERS, settings=""):
         self.top, self.dir, self.spawn, self.daemons = top, top / "pod", spawn, {}
-        addresses = [f"127.0.0.{2 + id}:{ports[id]}" for id in SERVERS]
-        (top / "plan.toml").write_text(plan_for(addresses, "timeout_ms = 1500"))
+        addresses = [f"127.0.0.{2 + id}:{ports[id]}" for id in servers]
+        (top / "plan.toml").write_text(plan_for(addresses, f"timeout_ms = 1500\n{settings}"))
         tenure("init", top / "plan.toml", "--out", self.dir)
-        self.reboot(SERVERS)
+        self.reboot(servers)
 
     def machine(self, id):
         return self.top / f"machine-{id}"
@@ -361,3 +361,30 @@ def test_a_restored_pod_begins_with_most_of_the_servers_that_it_still_has(
     eventually(lambda: playbook.run(*begin) and all(map(playbook.has_votes, (0, 1))), "two begin")
     assert playbook.run("resume", "--confirm").returncode == 0
     playbook.decide()
+
+
+def test_a_restored_pod_begins_only_with_most_of_a_groups_memories(pod, spawn, tmp_path):
+    pod.down()
+    ports = [split_address(server["grpc"])[1] for server in pod.json["servers"]]
+    five = range(5)
+    (tmp_path / "site").mkdir()
+    playbook = Playbook(tmp_path / "site", ports, spawn, five, "groups_per_cell = 1")
+    playbook.deploy(five)
+    playbook.becomes_well()
+    late = json.loads(playbook.run("status", "--json").stdout)["groups"][0]["memories"][:2]
+    assert playbook.run("backup", tmp_path / "backup").returncode == 0
+    playbook.reboot(five)
+    playbook.dir = tmp_path / "standby"
+    tenure("restore", tmp_path / "backup", "--after-epoch", 0, "--out", playbook.dir)
+    first = [id for id in five if id not in late]
+    playbook.reinstall(first)
+    eventually(lambda: "waits to begin" in playbook.run("doctor").stdout, "they wait")
+    begin = "begin", "--after-epoch", 0, "--timeout", 5
+    assert "most of one group's" in playbook.run(*begin).stdout
+    assert not any(map(playbook.has_votes, first))
+
+    playbook.reinstall(late[:1])
+    eventually(lambda: "any later restore" in playbook.run(*begin).stderr, "it is let begin")
+    eventually(lambda: playbook.run("resume", "--confirm").returncode == 0, "it resumes")
+    playbook.reinstall(late[1:])
+    playbook.becomes_well()

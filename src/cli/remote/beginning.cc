@@ -129,17 +129,22 @@ bool take_in(const Starts& starts, Unbegun& unbegun, Beginning& beginning) {
   return is_under_way;
 }
 
-// Servers that have begun need no command to start. If a restored pod's began one at a time, it
-// might decide nothing until long after its operator's word, when another restore has its epochs.
-bool awaits_more_servers(const std::filesystem::path& dir, size_t servers, const Unbegun& unbegun,
-                         const Starts& starts) {
-  std::error_code ignored;
+bool has_let_none_begin(const Unbegun& unbegun, size_t servers) {
   const auto has_ticket = [](const auto& server) { return server.second != kNoTicket; };
-  const size_t up = std::ranges::count_if(starts, [](const auto& start) {
-    return start.second && (start.second->waits() || start.second->has_started());
-  });
-  return exists(UnstartedRestore::file_in(dir), ignored) && unbegun.servers.size() == servers &&
-         std::ranges::none_of(unbegun.servers, has_ticket) && 2 * up <= servers;
+  return unbegun.servers.size() == servers && std::ranges::none_of(unbegun.servers, has_ticket);
+}
+
+// Servers that have begun need no command to start. If the first of a restored pod's were too few
+// to decide, it might do so only long after its operator's word, when another restore has its
+// epochs.
+bool are_enough(const Starts& starts, size_t servers, const UnstartedRestore& restore) {
+  std::set<ServerId> waiting;
+  size_t blank = 0;
+  for (const auto& [id, start] : starts) {
+    if (start && start->waits()) waiting.insert(id);
+    blank += start && start->has_started();
+  }
+  return 2 * (waiting.size() + blank) > servers && restore.would_decide_with(waiting);
 }
 
 Result<bool> run_round(const std::filesystem::path& dir, Addresses addresses,
@@ -159,13 +164,24 @@ Result<bool> run_round(const std::filesystem::path& dir, Addresses addresses,
     beginning.was_old_copy = true;
     unbegun = {};
   }
-  if (awaits_more_servers(dir, servers, unbegun, starts)) {
-    beginning = {.why_outstanding = "a restored pod begins only when most of its servers run"};
+  const auto restore =
+      has_let_none_begin(unbegun, servers) ? UnstartedRestore::read(dir) : std::nullopt;
+  if (restore && !are_enough(starts, servers, *restore)) {
+    beginning = {.why_outstanding =
+                     "a restored pod begins only when most of its servers run at once, and most of "
+                     "one group's have their restored folders"};
     for (const auto& [id, ticket] : unbegun.servers) beginning.outstanding.push_back(id.value);
     return false;
   }
   const bool is_under_way = take_in(starts, unbegun, beginning);
   if (unbegun == *on_disk) return is_under_way;
+  // Its machines may be switched off before its first decision, so this is said beforehand.
+  if (restore) {
+    fmt::print(stderr,
+               "From now on this pod decides whenever it runs, from epoch {}. Give any later "
+               "restore at least that as --after-epoch, or an epoch can be decided twice.\n",
+               restore->lost_through + 1);
+  }
   return unbegun.write(dir).map([&] {
     if (unbegun.servers.empty()) note_started(dir);
     return is_under_way;

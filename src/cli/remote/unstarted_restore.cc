@@ -47,6 +47,18 @@ Result<> check_lead(const UnstartedRestore& restore, Epoch rivals, WallTime now)
 
 }  // namespace
 
+std::optional<UnstartedRestore> UnstartedRestore::read(const std::filesystem::path& dir) {
+  return decode<UnstartedRestore>(server::read_file(file_in(dir)).value_or(""));
+}
+
+bool UnstartedRestore::would_decide_with(const std::set<ServerId>& memories) const {
+  const auto has_majority = [&](const std::vector<ServerId>& group) {
+    return 2 * std::ranges::count_if(group, [&](ServerId id) { return memories.contains(id); }) >
+           std::ssize(group);
+  };
+  return members.empty() || std::ranges::any_of(members, has_majority);
+}
+
 Result<> UnstartedRestore::write(const std::filesystem::path& dir) const {
   return server::write_file(file_in(dir), encode(*this));
 }
@@ -54,7 +66,7 @@ Result<> UnstartedRestore::write(const std::filesystem::path& dir) const {
 Result<> allow_start(const std::filesystem::path& dir, std::optional<uint64_t> after_epoch) {
   const std::filesystem::path file = UnstartedRestore::file_in(dir);
   if (std::error_code error; !exists(file, error) && !error) return {};
-  auto restore = decode<UnstartedRestore>(server::read_file(file).value_or(""));
+  auto restore = UnstartedRestore::read(dir);
   if (!restore || restore->epoch <= 0ns) {
     return fail("{} cannot be read; run `tenure restore` anew", file.string());
   }

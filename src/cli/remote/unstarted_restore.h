@@ -5,6 +5,7 @@
 
 #include <filesystem>
 #include <optional>
+#include <set>
 
 #include "base/codec.h"
 #include "base/result.h"
@@ -12,18 +13,24 @@
 namespace tenure::cli {
 
 struct UnstartedRestore {
+  static constexpr size_t kFirstFields = 6;
+
   PodId pod;
   PodId first_pod;  // Of its lineage.
   WallTime genesis;
   Duration epoch{};
   Epoch lost_through;
   WallTime word_given_at;
-  TENURE_FIELDS(pod, first_pod, genesis, epoch, lost_through, word_given_at)
+  std::vector<std::vector<ServerId>> members;  // By group.
+  TENURE_FIELDS(pod, first_pod, genesis, epoch, lost_through, word_given_at, members)
 
   static std::filesystem::path file_in(const std::filesystem::path& dir) {
     return dir / "unstarted";
   }
+  static std::optional<UnstartedRestore> read(const std::filesystem::path& dir);
   Result<> write(const std::filesystem::path& dir) const;
+  // Whether these are most of some group's memories. A note that names none does not object.
+  bool would_decide_with(const std::set<ServerId>& memories) const;
 };
 
 // Fails if the folder has such a note, and the word is needed again or rules the start out.
