@@ -44,4 +44,4 @@ That costs 250 ms only where no process knows the group and a cell-mate is down,
 An inquiry in every takeover without a watermark would delay rescuers and changes of the map whenever any process is dead. To wait for every server at a start delayed a cell that was cut off, which `unknown_servers.txt` showed.
 In a pod of over 64 servers it asks only its cell-mates and the next 64: asking all would send a million datagrams when 501 of 1,000 restart, by count and not by measurement.
 A process that starts before the pod's first tick does not ask. The first version did, which changed every seed's random choices, and `CellWithoutConnections.IsReachedThoughTheNextCannotReachItsMemoriesAndItsLeaderFlaps` then lost one read of 40. That is [a bug of its own](bugs/two-tests-hold-only-for-some-seeds.md).
-Copies that have their witnesses still pass if only another cell knows better and answers after the cell-mates, or if a machine is put back with its RAM and so with its leader. `OldCopiesWithWitnesses.*` and `test_one_process_exposes_copies_that_have_their_witnesses` stage the rest.
+It [now waits for the other cells too](bugs/old-copies-pass-before-another-cell-answers.md). Copies that have their witnesses still pass if whoever knows better is silent throughout, or if a machine is put back with its RAM and so with its leader. `OldCopiesWithWitnesses.*` and `test_one_process_exposes_copies_that_have_their_witnesses` stage the rest.

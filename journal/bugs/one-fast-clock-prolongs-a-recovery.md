@@ -7,11 +7,16 @@
 **Cause.** A recovery writes epochs off by the latest clock that answers, up to a minute ahead, so that it decides none again. Nothing showed a group that waits those epochs out.
 
 **Fix.** `status` and `doctor` now name the wait, and `doctor` says how long it lasts.
+The recovery passes over the memories' own clocks if every process of the pod answers, and has run since it last saw the group decide. Whoever led the lost epochs is then among them, and says how far it went.
 
-**Open:** the wait itself. A recovery hears the same from one clock that is 30 s ahead as from seven that a power cut has set back by 30 s, if the survivors' records are that old.
+**No fix** exists while a process is silent or has restarted. A recovery then hears the same from one clock that is 30 s ahead as from seven that a power cut has set back by 30 s, if the survivors' records are that old.
 To pass that clock over would then decide lost epochs again. To refuse until it is set right would stop the group for longer than the wait does.
 
 **Tried.** [A patch](../alternatives/pass-over-fast-clocks.patch) passed a minority of fast clocks over, if some process had run on and seen no clock go back. The group then answered after 14 s.
-But it [let an instance be decided twice](recovery-passes-over-the-last-fast-clock.md), and was undone.
+That proved nothing about other leaders, so it [let an instance be decided twice](recovery-passes-over-the-last-fast-clock.md), and was undone.
 
-**Test.** `Diagnosis.TellsALogThatIsAheadFromOneThatWasRecovered`, and `tests/defects/one-fast-clock-prolongs-a-recovery`, which is expected to fail.
+**Rejected.** To let `--after-epoch` overrule the clocks. An operator who gives a guess would lose the one sign that makes up for it, to save at most a minute.
+
+**Test.** `Diagnosis.TellsALogThatIsAheadFromOneThatWasRecovered` and `LossBesideAFastClock.*`.
+
+**Cost.** With a clock that is ahead and a silent process, each call of a recovery takes a second longer.

@@ -13,3 +13,5 @@ The refill itself stays. It gives the copy every decision, so nothing is decided
 **Test.** `LeaderTest.SaysThatItRefillsAMemoryOnlyIfThatHasGoneBack`, `test_a_leader_that_wakes_among_old_copies_refuses_or_loses_nothing`, and the act `leaders_among_old_copies`.
 
 **Cost.** A line in the log for each group of a memory that comes back old or empty.
+
+**A false sighting.** In seed 951005 of the promise check, four groups went on without that line. The logs of that run show programs built from d52a506d, which did not have the event yet: it appears nowhere in them, even for disks that came back empty.

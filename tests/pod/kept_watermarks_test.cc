@@ -65,6 +65,38 @@ TEST_F(KeptWatermarks, NoOrdinaryEpochWaitsForTheDisk) {
   }
 }
 
+TEST_F(KeptWatermarks, ARescuerWaitsForNoDiskAndStillHidesNoEpoch) {
+  decide_and_keep(Epoch(10));
+  watermarks.raise(layout.groups_in(context.home).back(), {.mark = 1000});
+  watermarks.beat();
+  sync();
+  decide(Epoch(1001));
+  EXPECT_GE(bound_after_a_crash(), Epoch(1001));
+}
+
+TEST_F(KeptWatermarks, ProcessesOfEveryCellMustAnswerAndRemember) {
+  decide(Epoch(10));
+  const Lifetime caller;
+  watermarks.ask_peers(kGroup, caller.watch(), [] {});
+  watermarks.beat();
+  const ServerId silent = layout.servers_in(CellId(1)).front();
+  const ServerId forgetful = layout.servers_in(CellId(2)).front();
+  for (ServerId id(1); id.value < layout.servers(); ++id) {
+    WatermarkNews answer{(uint64_t{context.incarnation} << 32) + 1};
+    if (id != forgetful) answer.accounts = {{kGroup}};
+    if (id != silent) watermarks.take(id, answer);
+  }
+  EXPECT_EQ(watermarks.unaccounted_for(kGroup).silent, std::set{silent});
+  EXPECT_EQ(watermarks.unaccounted_for(kGroup).forgetful, std::set{forgetful});
+}
+
+TEST_F(KeptWatermarks, NewsThatLayUnreadDoesNotPassASlowTimeForRight) {
+  decide(context.current_epoch() + 150);
+  pass(1min);
+  watermarks.take(ServerId(1), WatermarkNews{.decided = {kGroup}});
+  EXPECT_FALSE(watermarks.has_kept_time(kGroup));
+}
+
 TEST_F(KeptWatermarks, ADiskThatHangsHoldsUpOneLeapForASecond) {
   decide_and_keep(Epoch(10));
   EXPECT_FALSE(watermarks.prepare_to_decide(kGroup, Epoch(1000)));

@@ -1,6 +1,7 @@
 """A recovery gives up only what was shown, and asks for what the pod cannot know."""
 
 import json
+import resource
 import shutil
 
 import grpc
@@ -30,6 +31,13 @@ def replace_disks(pod, ids):
     for step in "kill", "wipe", "start":
         for id in ids:
             getattr(pod.memories[id], step)()
+
+
+def leap_an_hour(pod, memories, via):
+    far = pod.epoch_now() + HOUR_MS // pod.shape.epoch_ms
+    ids = ",".join(map(str, memories))
+    pod.cli("fault", "skew", "--what=memory", f"--pick=ids:{ids}", f"--by-ms={HOUR_MS}")
+    eventually(lambda: pod.read(shards=[0], via=via).epochs[0] >= far, "the hour has been sealed")
 
 
 @pytest.mark.parametrize("who_remembers", ["the pod", "the operator's machine"])
@@ -124,6 +132,57 @@ def test_a_crash_just_after_a_leap_hides_no_epoch(make_pod):
     pod.cli("fault", "undo")
     pod.attach()
     assert not answer_with(pod, "--after-epoch")["possible"]
+
+
+def test_a_process_that_cannot_write_its_file_hides_no_leap(make_pod):
+    pod = make_pod(**THREE)
+    pod.becomes_whole()
+    for id in pod.servers:
+        pod.await_kept_watermarks(id)
+    for process in pod.processes:
+        resource.prlimit(process.pid, resource.RLIMIT_FSIZE, (0, 0))
+    pod.memories[0].kill()
+    leap_an_hour(pod, [1, 2], via=0)
+    for program in pod.processes + pod.memories[1:]:
+        program.kill()
+    for memory in pod.memories[1:]:
+        memory.wipe()
+    pod.cli("fault", "undo")
+    pod.attach()
+    assert not answer_with(pod, "--after-epoch")["possible"]
+
+
+@pytest.mark.parametrize("rescuers", ["stay away", "lose their files"])
+def test_the_epochs_of_a_rescuer_from_another_cell_are_asked_for(make_pod, rescuers):
+    pod = make_pod(**THREE | {"servers": 11})
+    pod.becomes_whole()
+    status = pod.status()
+    home = [server.id for server in status.servers if server.cell == status.groups[0].cell]
+    away, lost = sorted(set(pod.servers) - set(home)), status.groups[0].memories[:2]
+    pod.await_kept_watermarks(home[0])
+    for id in home:
+        pod.processes[id].kill()
+    for id in set(home) - set(lost):
+        pod.memories[id].kill()
+    leap_an_hour(pod, lost, via=away[0])
+    for id in lost:
+        pod.memories[id].kill()
+        pod.memories[id].wipe()
+    seen = pod.epoch_now() + HOUR_MS // pod.shape.epoch_ms + 1
+    for id in away:
+        pod.processes[id].kill()
+    for id in away:
+        pod.processes[id].wipe()
+    pod.cli("fault", "undo")
+    pod.attach()
+    for id in away * (rescuers == "stay away"):
+        pod.processes[id].kill()
+
+    assert not answer_with(pod, "is silent or has lost its files", "--confirm")["possible"]
+    word = "--confirm", "--after-epoch", seen
+    done = eventually(lambda: (answer := recover(pod, *word))["done"] and answer, "it is recovered")
+    assert done["lost_through"] > seen + 64
+    eventually(lambda: pod.status(home[0]).groups[0].sealed, "it settles again")
 
 
 @pytest.mark.parametrize("first_process", ["restarts", "runs on"])

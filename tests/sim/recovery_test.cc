@@ -17,13 +17,13 @@ class Loss : public LossScript {
     for (const ServerId id : pod.servers()) pod.skew(id, error);
     scheduler.run_for(3s);
   }
-  pod::Recovery recover(pod::RecoverCall call = {.confirmed = true}) {
+  pod::Recovery recover(pod::RecoverCall call = {.confirmed = true}, Duration within = 500ms) {
     pod::Recovery recovery;
     pod.processes.back().call([&](pod::Node& node) {
       std::ignore =
           node.recover(pod.with_word(call, node), [&](auto answer) { recovery = answer; });
     });
-    scheduler.run_for(500ms);
+    scheduler.run_for(within);
     return recovery;
   }
   Epoch settled() { return simulation.auditor.settled(GroupId(0)); }
@@ -63,15 +63,43 @@ TEST_F(SecondLoss, IsRecoveredThoughACheckpointFollowedTheFirst) {
   EXPECT_TRUE(second.done) << second.detail;
 }
 
+class LossBesideAFastClock : public Loss {
+ protected:
+  LossBesideAFastClock() : Loss(calm_plan(1, 11, 3, 6)) {
+    const std::vector<ServerId> members = harness.layout.first_memories(GroupId(0));
+    pod.memory(members[2]).skew(30s);
+    scheduler.run_for(5s);
+    wipe({members[0].value, members[1].value});
+    by_that_clock = harness.layout.epoch_at(harness.wall() + 30s);
+  }
+
+  Process& of_another_cell() { return pod.process(harness.layout.servers_in(CellId(1)).front()); }
+  Epoch lost_through() {
+    const pod::Recovery recovery = recover({.confirmed = true}, 2s);
+    EXPECT_TRUE(recovery.done) << recovery.detail;
+    return recovery.lost_through;
+  }
+
+  Epoch by_that_clock;
+};
+
+TEST_F(LossBesideAFastClock, IsNoLongerIfEveryProcessHasRunOn) {
+  const Epoch through = lost_through();
+  EXPECT_LE(through, harness.epoch() + pod::kMaxTicksAhead + 4);
+  expect_it_to_settle_within(15s);
+}
+
 // Others may have been as far ahead, under a leader that nobody here has heard.
-TEST_F(Loss, IsCountedFromOneFastClockThoughNoProcessHasSeenALeap) {
-  pod.memories[2].skew(30s);
+TEST_F(LossBesideAFastClock, IsCountedFromThatClockIfAProcessIsSilent) {
+  of_another_cell().crash();
+  EXPECT_GT(lost_through(), by_that_clock + pod::kMaxTicksAhead);
+}
+
+TEST_F(LossBesideAFastClock, IsCountedFromThatClockIfAProcessHasRestarted) {
+  of_another_cell().crash();
+  of_another_cell().start();
   scheduler.run_for(1s);
-  wipe({0, 1});
-  const Epoch by_that_clock = harness.layout.epoch_at(harness.wall() + 30s);
-  const pod::Recovery recovery = recover();
-  ASSERT_TRUE(recovery.done) << recovery.detail;
-  EXPECT_GT(recovery.lost_through, by_that_clock + pod::kMaxTicksAhead);
+  EXPECT_GT(lost_through(), by_that_clock + pod::kMaxTicksAhead);
 }
 
 TEST_F(Loss, IsRecoveredAgainThoughAFastClockGaveTheFirstForkTheHigherBallot) {

@@ -180,6 +180,23 @@ TEST_P(OldCopiesWithWitnesses, AreRefusedIfOneProcessHasRunOn) {
   expect_recovery();
 }
 
+TEST_P(OldCopiesWithWitnesses, AreRefusedIfOnlyAnotherCellHasRunOn) {
+  start_and_copy(16);
+  run_for(3s);
+  const auto mates = harness().layout.servers_in(CellId(0));
+  const std::vector<ServerId> home(mates.begin(), mates.end());
+  for (const ServerId id : harness().layout.servers_in(CellId(1))) pod().process(id).pause();
+  for (const ServerId id : home) {
+    pod().memory(id).die(Death::kShutDown);
+    pod().memory(id).put_back_copy_with_witness();
+  }
+  start_memories(home, Back::kIntact);
+  restart_processes(home);
+  run_for(GetParam());
+  for (const ServerId id : harness().layout.servers_in(CellId(1))) pod().process(id).resume();
+  expect_recovery();
+}
+
 INSTANTIATE_TEST_SUITE_P(Stalls, OldCopiesWithWitnesses, testing::Values(0ms, 200ms));
 
 TEST_F(OldCopies, AreRefusedIfOnlyTheLogsShowMore) {

@@ -224,6 +224,7 @@ TEST(Recovery, IsRefusedByACellThatHearsNoOtherAndSoMayHaveAnOldMap) {
     pod.processes.front().call([&](pod::Node& node) {
       const pod::RecoverCall call{.confirmed = true,
                                   .servers_in_newest_map = servers_in_newest_map,
+                                  .answers_for_clocks = true,
                                   .none_may_begin = true};
       std::ignore = node.recover(call, [&](auto answer) { recovery = answer; });
     });

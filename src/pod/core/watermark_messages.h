@@ -28,14 +28,22 @@ struct WatermarkNews {
     TENURE_FIELDS(group, epoch)
   };
 
+  // The sender has followed the group, and has decided nothing there beyond its watermark and
+  // `reach`.
+  struct Account {
+    GroupId group;
+    Epoch reach;
+    bool is_first_hand = false;  // It does not rest on a file.
+    TENURE_FIELDS(group, reach, is_first_hand)
+  };
+
   uint64_t answers = 0;  // The id of the request, if there was one.
   std::vector<GroupWatermark> watermarks;
   std::vector<GroupWatermark> recalled;  // From the file of an earlier run, so a little behind.
-  // In an answer, those that the sender has followed. Otherwise, those in which it has just
-  // decided.
-  std::vector<GroupId> followed;
-  std::vector<Timed> timed;  // In an answer.
-  TENURE_FIELDS(answers, watermarks, recalled, followed, timed)
+  std::vector<GroupId> decided;          // The sender has just decided there. An answer has none.
+  std::vector<Timed> timed;              // In an answer.
+  std::vector<Account> accounts;         // Likewise.
+  TENURE_FIELDS(answers, watermarks, recalled, decided, timed, accounts)
 };
 
 }  // namespace tenure::pod

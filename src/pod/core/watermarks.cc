@@ -55,9 +55,23 @@ void Watermarks::raise(GroupId group, const consensus::Watermark& watermark) {
   has_news_ = true;
   // Only a decision brings a mark. An inquiry finds records, which may be old.
   untold_[group] |= watermark.mark != 0;
-  if (watermark.mark == 0 || group == kMapGroup) return;
+  if (watermark.mark != 0) follow(group);
+}
+
+// The file falls due by epochs and not by time, so that a leap of the clocks is written at once.
+// The groups of other cells are heard of one by one, and are not worth a write each.
+void Watermarks::follow(GroupId group) {
+  const Layout& layout = context_.layout;
+  if (group.value >= layout.groups() || !known_.contains(group)) return;
   followed_.insert(group);
-  time_from(group, Epoch(watermark.mark));
+  seen_.insert(group);
+  time_from(group, Epoch(of(group).watermark.mark));
+  const uint64_t mark = highest(group).mark;
+  if (const auto kept = kept_marks_.find(group); kept != kept_marks_.end()) {
+    is_file_due_ |= mark >= kept->second + epochs_between_writes();
+  } else if (layout.cell_of(group) == context_.home || followed_.size() >= layout.groups()) {
+    is_file_due_ |= is_covered_by(group, mark);
+  }
 }
 
 consensus::Watermark Watermarks::highest(GroupId group) const {
@@ -68,12 +82,6 @@ consensus::Watermark Watermarks::highest(GroupId group) const {
 
 uint64_t Watermarks::epochs_between_writes() const {
   return std::max<uint64_t>(kKeepEvery / context_.layout.shape().epoch, 1);
-}
-
-Epoch Watermarks::may_have_reached(GroupId group) const {
-  const auto recalled = recalled_.find(group);
-  if (recalled == recalled_.end()) return {};
-  return Epoch(reach_of(std::min(recalled->second.watermark.mark, highest(group).mark)));
 }
 
 uint64_t Watermarks::reach_of(uint64_t kept_mark) const {
@@ -92,7 +100,8 @@ bool Watermarks::prepare_to_decide(GroupId group, Epoch epoch) {
 }
 
 void Watermarks::time_from(GroupId group, Epoch epoch) {
-  timed_[group] = {epoch, context_.clock.monotonic()};
+  // News may have lain unread while this process was paused.
+  if (epoch > timed_epoch(group)) timed_[group] = {epoch, context_.clock.monotonic()};
 }
 
 Epoch Watermarks::timed_epoch(GroupId group) const {
@@ -106,66 +115,102 @@ bool Watermarks::has_kept_time(GroupId group) const {
   return timed_.contains(group) && timed_epoch(group) <= context_.current_epoch() + kTicksOfSkew;
 }
 
+Watermarks::Account Watermarks::account_of(GroupId group) const {
+  const bool is_first_hand = seen_.contains(group);
+  const auto furthest = furthest_.find(group);
+  return {group,
+          std::max(is_first_hand ? Epoch() : recalled_reach_,
+                   furthest == furthest_.end() ? Epoch() : furthest->second),
+          is_first_hand};
+}
+
+// A recovery waits for the clocks to pass each reach, so one that is far ahead counts for nothing.
+auto Watermarks::accounts_of(GroupId group) const -> std::map<ServerId, std::optional<Account>> {
+  std::map<ServerId, std::optional<Account>> accounts;
+  if (const auto found = answers_.find(group); found != answers_.end()) accounts = found->second;
+  accounts[context_.self] =
+      followed_.contains(group) ? std::optional(account_of(group)) : std::nullopt;
+  const Epoch soon(reach_of(context_.current_epoch().value) + kTicksOfSkew);
+  for (auto& [server, account] : accounts) {
+    if (account && account->reach > soon) account.reset();
+  }
+  return accounts;
+}
+
 Watermarks::Unaccounted Watermarks::unaccounted_for(GroupId group) const {
-  std::map<ServerId, bool> answers;
-  if (const auto found = answers_.find(group); found != answers_.end()) answers = found->second;
-  answers[context_.self] = followed_.contains(group);
+  const auto accounts = accounts_of(group);
   Unaccounted unaccounted;
-  for (const auto& [server, has_followed] : answers) unaccounted.has_any_followed |= has_followed;
-  const Layout& layout = context_.layout;
-  for (const ServerId id : layout.servers_in(layout.cell_of(group))) {
-    if (layout.is_removed(id)) continue;
-    if (!answers.contains(id)) {
+  for (ServerId id; id.value < context_.layout.servers(); ++id) {
+    if (context_.layout.is_removed(id)) continue;
+    if (!accounts.contains(id)) {
       unaccounted.silent.insert(id);
-    } else if (!answers[id]) {
+    } else if (!accounts.at(id)) {
       unaccounted.forgetful.insert(id);
     }
   }
   return unaccounted;
 }
 
+Epoch Watermarks::may_have_reached(GroupId group) const {
+  Epoch reach;
+  for (const auto& [server, account] : accounts_of(group)) {
+    if (account) reach = std::max(reach, account->reach);
+  }
+  return reach;
+}
+
+bool Watermarks::is_known_first_hand(GroupId group) const {
+  const auto is_first_hand = [&](const auto& answer) {
+    return answer.second && answer.second->is_first_hand &&
+           answer.second->reach <= context_.current_epoch() + kTicksOfSkew;
+  };
+  return unaccounted_for(group).silent.empty() &&
+         std::ranges::all_of(accounts_of(group), is_first_hand);
+}
+
 void Watermarks::recall(ByteView kept) {
-  for (const GroupWatermark& one :
-       decode<std::vector<GroupWatermark>>(kept).value_or(std::vector<GroupWatermark>())) {
+  const auto all =
+      decode<std::vector<GroupWatermark>>(kept).value_or(std::vector<GroupWatermark>());
+  uint64_t newest = 0;
+  for (const GroupWatermark& one : all) newest = std::max(newest, one.watermark.mark);
+  for (const GroupWatermark& one : all) {
     merge(recalled_, one);
     followed_.insert(one.group);
-    kept_marks_.emplace(one.group, one.watermark.mark);
+    kept_marks_.emplace(one.group, newest);
   }
+  recalled_reach_ = Epoch(reach_of(newest));
 }
 
-bool Watermarks::belongs_in_file(GroupId group) const {
-  const auto furthest = furthest_.find(group);
-  return furthest == furthest_.end() || furthest->second.value <= reach_of(highest(group).mark);
+bool Watermarks::is_covered_by(GroupId group, uint64_t mark) const {
+  return account_of(group).reach.value <= reach_of(mark);
 }
 
-// It goes by epochs and not by time, so that a leap of the clocks is written at once.
 void Watermarks::keep() {
-  const auto is_due = [&](GroupId group) {
-    const auto kept = kept_marks_.find(group);
-    return kept == kept_marks_.end()
-               ? belongs_in_file(group)
-               : highest(group).mark >= kept->second + epochs_between_writes();
-  };
   // On full disks, a watermark may be all that shows a stopped group's last record to have won.
   const bool is_overdue =
       has_news_ && !followed_.empty() &&
       context_.clock.monotonic() > writing_since_ + kKeepEvery + kLongestWrite &&
       !observer_.is_writing_watermarks();
-  if (is_overdue || std::ranges::any_of(followed_, is_due)) write_file();
+  if (is_overdue || is_file_due_) write_file();
 }
 
 void Watermarks::write_file() {
-  has_news_ = false;
+  has_news_ = is_file_due_ = false;
   if (!observer_.is_writing_watermarks()) {
     oldest_on_disk_.clear();
     writing_since_ = context_.clock.monotonic();
   }
   oldest_on_disk_.merge(std::exchange(kept_marks_, {}));
+  uint64_t newest = 0;
+  for (const GroupId group : followed_) {
+    const uint64_t mark = highest(group).mark;
+    if (is_covered_by(group, mark)) newest = std::max(newest, mark);
+  }
   std::vector<GroupWatermark> all;
   for (const GroupId group : followed_) {
-    if (!belongs_in_file(group)) continue;
+    if (!is_covered_by(group, newest)) continue;
     all.push_back(with_checksum(group, highest(group)));
-    kept_marks_[group] = all.back().watermark.mark;
+    kept_marks_[group] = newest;
   }
   observer_.on_watermarks(encode(all));
 }
@@ -191,7 +236,7 @@ void Watermarks::take(ServerId from, const WatermarkRequest& request) {
   for (const GroupId group : std::set(request.groups.begin(), request.groups.end())) {
     if (known_.contains(group)) answer.watermarks.push_back(of(group));
     if (recalled_.contains(group)) answer.recalled.push_back(recalled_.at(group));
-    if (followed_.contains(group)) answer.followed.push_back(group);
+    if (followed_.contains(group)) answer.accounts.push_back(account_of(group));
     if (timed_.contains(group)) answer.timed.push_back({group, timed_epoch(group)});
   }
   send(from, encode(Item(std::move(answer))));
@@ -200,28 +245,17 @@ void Watermarks::take(ServerId from, const WatermarkRequest& request) {
 void Watermarks::take(ServerId from, const WatermarkNews& news) {
   for (const GroupWatermark& told : news.watermarks) take(told);
   for (const GroupWatermark& told : news.recalled) merge(recalled_, told);
-  const auto is_followed = [&](GroupId group) {
-    return std::ranges::count(news.followed, group) > 0;
-  };
-  if (news.answers == 0) {
-    for (const GroupId group : context_.layout.groups_in(context_.home)) {
-      if (!is_followed(group)) continue;
-      followed_.insert(group);
-      time_from(group, Epoch(of(group).watermark.mark));
-    }
-  }
+  for (const GroupId group : news.decided) follow(group);
   const auto round = rounds_.find(news.answers);
   if (round == rounds_.end()) return;
   for (const auto [group, epoch] : news.timed) {
-    if (round->second.groups.contains(group) && epoch > timed_epoch(group)) time_from(group, epoch);
+    if (round->second.groups.contains(group)) time_from(group, epoch);
   }
-  for (const GroupId group : round->second.groups) answers_[group][from] = is_followed(group);
+  for (const GroupId group : round->second.groups) answers_[group][from].reset();
+  for (const Account& account : news.accounts) {
+    if (round->second.groups.contains(account.group)) answers_[account.group][from] = account;
+  }
   round->second.unheard.erase(from);
-  const auto is_unheard = [&](ServerId mate) { return round->second.unheard.contains(mate); };
-  if (news.answers == first_id_ &&
-      std::ranges::none_of(context_.layout.servers_in(context_.home), is_unheard)) {
-    first_asked_.clear();
-  }
   if (round->second.unheard.empty()) end_round(news.answers);
 }
 
@@ -252,7 +286,7 @@ void Watermarks::tell_peers() {
   WatermarkNews news;
   for (const auto& [group, has_decided] : std::exchange(untold_, {})) {
     news.watermarks.push_back(of(group));
-    if (has_decided) news.followed.push_back(group);
+    if (has_decided) news.decided.push_back(group);
   }
   const Bytes message = encode(Item(std::move(news)));
   const Layout& layout = context_.layout;

@@ -20,16 +20,16 @@ namespace tenure::pod {
 // here depends on who is thought to be alive or to lead.
 //
 // A process has *followed* a group once it has seen that decide. Its watermark is then above all
-// that its server ever decided there. It keeps those watermarks in a file, so that a restart
-// forgets only the last seconds. Without the file it works as well, but a recovery must ask the
+// that its server ever decided there. Any process may rescue any group, so it follows them all. It
+// keeps those watermarks in a file, and decides nothing in their groups that is more than a few
+// seconds beyond the newest of them. Without the file it works as well, but a recovery must ask the
 // operator.
 class Watermarks {
  public:
-  // The processes of a group's cell that may have led it further than is known.
+  // The processes that may have led a group further than is known.
   struct Unaccounted {
     std::set<ServerId> silent;
     std::set<ServerId> forgetful;
-    bool has_any_followed = false;
   };
 
   Watermarks(const Context& context, Network& network, Observer& observer);
@@ -38,16 +38,19 @@ class Watermarks {
   GroupWatermark of(GroupId group) const;
   // By their earlier runs too.
   consensus::Watermark highest(GroupId group) const;
-  // The highest epoch that an earlier run may have seen settled after it last wrote its file.
-  Epoch may_have_reached(GroupId group) const;
   // Whether this process may decide that epoch now. If it is further than the file would show after
   // a crash, the group is first taken out of the file. No disk holds that up for over a second.
   bool prepare_to_decide(GroupId group, Epoch epoch);
   // Whether the pod's time has kept pace with a monotonic clock, since a process that still runs or
   // its informant last saw the group decide.
   bool has_kept_time(GroupId group) const;
-  // By the answers since forget_answers().
+  // These three go by the answers since forget_answers().
   Unaccounted unaccounted_for(GroupId group) const;
+  // The highest epoch that the others may have settled, though no watermark shows it.
+  Epoch may_have_reached(GroupId group) const;
+  // Whether every process has run since it last saw the group decide, and none has set out beyond
+  // the pod's time. No clock can then show more than the watermarks do.
+  bool is_known_first_hand(GroupId group) const;
   void forget_answers(GroupId group) { answers_.erase(group); }
   // What the observer of this server's last process was last told.
   void recall(ByteView kept);
@@ -56,7 +59,7 @@ class Watermarks {
   // Calls back in a later step, once all servers have answered or Pace::inquiry has passed.
   void ask_peers(GroupId group, Lifetime::Watch caller, std::function<void()> done);
   // A process that has just started takes no group of its cell over before it knows as much as one
-  // that has run on, or its cell-mates have had time to answer. Old copies that have their
+  // that has run on, or all that it has asked have had time to answer. Old copies that have their
   // witnesses get no Inquiry.
   bool awaits_first_news(GroupId group) const;
 
@@ -66,6 +69,8 @@ class Watermarks {
   void beat();
 
  private:
+  using Account = WatermarkNews::Account;
+
   // The groups that ask within one beat share a round.
   struct Round {
     std::set<GroupId> groups;
@@ -80,7 +85,10 @@ class Watermarks {
   void merge(std::map<GroupId, GroupWatermark>& into, const GroupWatermark& told) const;
   uint64_t epochs_between_writes() const;
   uint64_t reach_of(uint64_t kept_mark) const;
-  bool belongs_in_file(GroupId group) const;
+  Account account_of(GroupId group) const;
+  std::map<ServerId, std::optional<Account>> accounts_of(GroupId group) const;
+  bool is_covered_by(GroupId group, uint64_t mark) const;
+  void follow(GroupId group);
   void keep();
   void write_file();
   Epoch timed_epoch(GroupId group) const;
@@ -97,16 +105,19 @@ class Watermarks {
   std::map<GroupId, GroupWatermark> known_;
   std::map<GroupId, GroupWatermark> recalled_;
   std::set<GroupId> followed_;
-  bool has_news_ = false;  // The file may lack something.
-  std::map<GroupId, uint64_t> kept_marks_;
+  std::set<GroupId> seen_;  // Those of them that this run has seen decide.
+  Epoch recalled_reach_;    // Of the earlier runs, in the others.
+  bool has_news_ = false;   // The file may lack something.
+  bool is_file_due_ = false;
+  std::map<GroupId, uint64_t> kept_marks_;      // For each group in the file, the file's newest.
   std::map<GroupId, uint64_t> oldest_on_disk_;  // Of those that a crash could leave in the file.
   Instant writing_since_ = kLongAgo;
-  std::map<GroupId, Epoch> furthest_;                    // That this process has set out to decide.
-  std::map<GroupId, std::pair<Epoch, Instant>> timed_;   // On the monotonic clock.
-  std::map<GroupId, std::map<ServerId, bool>> answers_;  // Whether each has followed the group.
-  std::map<GroupId, bool> untold_;                       // Whether this process has decided there.
+  std::map<GroupId, Epoch> furthest_;                   // That this process has set out to decide.
+  std::map<GroupId, std::pair<Epoch, Instant>> timed_;  // On the monotonic clock.
+  std::map<GroupId, std::map<ServerId, std::optional<Account>>> answers_;
+  std::map<GroupId, bool> untold_;  // Whether this process has decided there.
   uint64_t turn_ = context_.self.value;
-  std::set<GroupId> first_asked_;  // Until its cell-mates have answered, or that round ends.
+  std::set<GroupId> first_asked_;  // Until that round ends.
   Round next_round_;
   std::map<uint64_t, Round> rounds_;
   // An answer to an earlier run of this process must not pass for one to this run.

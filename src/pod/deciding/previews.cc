@@ -2,13 +2,13 @@
 
 #include <fmt/format.h>
 
-#include "pod/deciding/recovery.h"
 #include "pod/map_records.h"
 
 namespace tenure::pod {
 namespace {
 
 constexpr size_t kMostWaitingForPreview = 64;
+constexpr ptrdiff_t kMostNamed = 16;
 // A reading that outlasts a call must serve the next ones, or none would ever get an answer.
 constexpr Duration kSlowReadingLasts = 10min;
 
@@ -19,7 +19,8 @@ const RecoverCall& call_in(const Incoming& incoming) {
 }  // namespace
 
 void Previews::take(Incoming incoming, const consensus::PreVote& refusal) {
-  const Recovery recovery = weigh_recovery(context_, refusal, call_in(incoming));
+  const Recovery recovery =
+      weigh_recovery(context_, refusal, call_in(incoming), Clocks::kOfEveryMemory);
   if (!recovery.possible) return services_.batcher.respond(incoming, recovery);
   const auto is_same = [&](const Waiting& old) {
     return old.incoming.query.id == incoming.query.id;
@@ -30,7 +31,7 @@ void Previews::take(Incoming incoming, const consensus::PreVote& refusal) {
     reading_.reset();
     former_.look();
   }
-  if (!answers_for_clocks(call_in(incoming)) && !asking_) {
+  if (!asking_) {
     services_.watermarks.forget_answers(environment_.settings().group);
     ask_processes(context_.now() + context_.tuning.patience);
   }
@@ -42,6 +43,20 @@ void Previews::take(Incoming incoming, const consensus::PreVote& refusal) {
 bool Previews::answers_for_clocks(const RecoverCall& call) const {
   return call.answers_for_clocks ||
          (call.clocks_were_never_ahead && services_.watermarks.has_kept_time(call.group));
+}
+
+Clocks Previews::clocks() const {
+  return services_.watermarks.is_known_first_hand(environment_.settings().group)
+             ? Clocks::kOfThePod
+             : Clocks::kOfEveryMemory;
+}
+
+// With the operator's word, they can only show that a clock which is ahead need not be waited for.
+bool Previews::needs_answers(const RecoverCall& call, const consensus::PreVote& refusal) const {
+  const auto is_ahead = [&](const consensus::Finding* finding) {
+    return finding->info.time - context_.clock.time() > context_.tuning.patience;
+  };
+  return !answers_for_clocks(call) || std::ranges::any_of(refusal.findings(), is_ahead);
 }
 
 void Previews::ask_processes(Instant until) {
@@ -104,7 +119,7 @@ std::optional<Previews::Confirmation> Previews::advance(const consensus::PreVote
       continue;
     }
     RecoverCall& call = std::get<RecoverRequest>(incoming.query.request).call;
-    if (asking_ && !answers_for_clocks(call)) break;
+    if (asking_ && needs_answers(call, refusal)) break;
     call.after_epoch = std::max(call.after_epoch, Epoch(environment_.watermark().mark));
     const Recovery recovery = weigh(call, refusal);
     // A file's watermark is a few seconds old. Without the operator's word, the clocks must first
@@ -114,8 +129,8 @@ std::optional<Previews::Confirmation> Previews::advance(const consensus::PreVote
       break;
     }
     if (recovery.possible && call.confirmed) {
-      Confirmation confirmation{std::move(incoming),
-                                {reading_->remains->preview, call.without_unreadable}};
+      Confirmation confirmation{
+          std::move(incoming), {reading_->remains->preview, call.without_unreadable}, clocks()};
       waiting_.clear();
       reading_.reset();
       return confirmation;
@@ -136,7 +151,7 @@ Recovery Previews::weigh(const RecoverCall& call, const consensus::PreVote& refu
   // The logs may show that more has settled than any record does.
   RecoverCall informed = call;
   informed.after_epoch = std::max(call.after_epoch, *reading_->known_through);
-  Recovery recovery = weigh_recovery(context_, refusal, informed);
+  Recovery recovery = weigh_recovery(context_, refusal, informed, clocks());
   recovery.known_through = *reading_->known_through;
   recovery.also_lost = remains.preview.also_lost;
   recovery.unread_through = Epoch(remains.preview.unread_through);
@@ -206,20 +221,23 @@ std::string Previews::bar_by_what_was_shown(const RecoverCall& call) const {
 std::string Previews::lack_of_word(const RecoverCall& call,
                                    const consensus::PreVote& refusal) const {
   std::vector<std::string> asks;
-  // Whoever led the lost epochs knew how far they went. A group that has a record, and that
-  // nobody has seen decide, has never got going.
-  auto [servers, forgetful, has_any_followed] = services_.watermarks.unaccounted_for(call.group);
+  // Whoever led the lost epochs, from whichever cell, knew how far they went. A group that has a
+  // record, and that nobody has seen decide, has never got going.
+  auto [servers, forgetful] = services_.watermarks.unaccounted_for(call.group);
   servers.merge(forgetful);
-  const bool may_have_run = has_any_followed || reading_->has_settled || !refusal.newest();
+  const bool may_have_run =
+      environment_.watermark().mark != 0 || reading_->has_settled || !refusal.newest();
   if (!answers_for_clocks(call) && !servers.empty() && may_have_run) {
-    asks.push_back(
-        fmt::format("process {} is silent or has lost its files, so only the clocks show how far "
-                    "the lost epochs went. Start it, or add --after-epoch EPOCH: the highest that "
-                    "any client has seen{}. A false word can have an epoch decided twice",
-                    fmt::join(servers, ", "),
-                    services_.watermarks.has_kept_time(call.group)
-                        ? ", or 0 if the clocks were never ahead"
-                        : ", and at least 1, since nothing shows that the clocks are not behind"));
+    const ptrdiff_t named = std::min(std::ssize(servers), kMostNamed);
+    asks.push_back(fmt::format(
+        "process {}{} is silent or has lost its files, so only the clocks show how far "
+        "the lost epochs went. Start it, or add --after-epoch EPOCH: the highest that "
+        "any client has seen{}. A false word can have an epoch decided twice",
+        fmt::join(servers.begin(), std::next(servers.begin(), named), ", "),
+        named < std::ssize(servers) ? fmt::format(" and {} more", std::ssize(servers) - named) : "",
+        services_.watermarks.has_kept_time(call.group)
+            ? ", or 0 if the clocks were never ahead"
+            : ", and at least 1, since nothing shows that the clocks are not behind"));
   }
   if (!call.none_may_begin && !reading_->has_settled) {
     asks.emplace_back(

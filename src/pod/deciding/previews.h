@@ -6,6 +6,7 @@
 #include "ownership/ledger.h"
 #include "pod/core/context.h"
 #include "pod/deciding/former_memories.h"
+#include "pod/deciding/recovery.h"
 #include "pod/deciding/services.h"
 
 namespace tenure::pod {
@@ -17,6 +18,7 @@ class Previews {
   struct Confirmation {
     Incoming incoming;
     consensus::Consent consent;
+    Clocks clocks;
   };
 
   Previews(const Context& context, const LeaderServices& services,
@@ -52,6 +54,8 @@ class Previews {
   };
 
   bool answers_for_clocks(const RecoverCall& call) const;
+  Clocks clocks() const;
+  bool needs_answers(const RecoverCall& call, const consensus::PreVote& refusal) const;
   void ask_processes(Instant until);
   void read(const consensus::PreVote& refusal);
   void replay(consensus::Remains remains);

@@ -123,10 +123,11 @@ consensus::Ballots ballots_that_wrote_off(const Layout& layout, ByteView table) 
           static_cast<uint64_t>(latest / 1ms), layout.servers()};
 }
 
-Epoch latest_sign(const Context& context, const consensus::PreVote& pre_vote, Epoch after_epoch) {
+Epoch latest_sign(const Context& context, const consensus::PreVote& pre_vote, Epoch after_epoch,
+                  Clocks clocks) {
   WallTime latest = context.clock.time();
   for (const consensus::Finding* finding : pre_vote.findings()) {
-    latest = std::max(latest, finding->info.time);
+    if (clocks == Clocks::kOfEveryMemory) latest = std::max(latest, finding->info.time);
   }
   return std::max(context.layout.epoch_at(latest),
                   newest_settled(context, pre_vote.findings(), after_epoch));
@@ -142,12 +143,12 @@ bool was_ahead_of_time(const Layout& layout, const ownership::Loss& loss, WallTi
 }
 
 Recovery weigh_recovery(const Context& context, const consensus::PreVote& refusal,
-                        const RecoverCall& call) {
+                        const RecoverCall& call, Clocks clocks) {
   const std::string bar = bar_to_recovery(context, refusal, call);
   const consensus::Record* newest = refusal.newest();
   return {.possible = bar.empty(),
           .known_through = Epoch(newest ? newest->mark : 0),
-          .lost_through = horizon(context, latest_sign(context, refusal, call.after_epoch)),
+          .lost_through = horizon(context, latest_sign(context, refusal, call.after_epoch, clocks)),
           .detail = bar.empty() ? refusal.trouble() : bar + " (" + refusal.trouble() + ")",
           .awaiting_vouch = refusal.awaiting_vouch()};
 }

@@ -24,10 +24,14 @@ consensus::Ballots ballots_that_wrote_off(const Layout& layout, ByteView table);
 Epoch newest_settled(const Context& context, consensus::Findings findings, Epoch after_epoch = {});
 Epoch newest_settled(const ownership::Table& table);
 
-// The newest epoch that has ticked by any clock that the pre-vote heard, or has settled by any
-// record that it found, or by the caller's word. A recovery hears several machines, so one clock
-// that is behind does no harm.
-Epoch latest_sign(const Context& context, const consensus::PreVote& pre_vote, Epoch after_epoch);
+// Only clocks show how far the lost records went, unless every process can tell at first hand.
+enum class Clocks { kOfEveryMemory, kOfThePod };
+
+// The newest epoch that has ticked by any of those clocks, or has settled by any
+// record that the pre-vote found, or by the caller's word. A recovery hears several machines, so
+// one clock that is behind does no harm.
+Epoch latest_sign(const Context& context, const consensus::PreVote& pre_vote, Epoch after_epoch,
+                  Clocks clocks);
 // The last epoch that lost records may have decided, if this table is all that is left.
 Epoch last_epoch_at_risk(const Context& context, const ownership::Table& table, Epoch ticked);
 // Whether the loss was counted from an epoch that had settled before its tick, and not from a
@@ -39,7 +43,7 @@ inline consensus::Vouch vouch_in(const RecoverCall& call) {
 }
 // Whether a group that refuses may be recovered, and at what cost.
 Recovery weigh_recovery(const Context& context, const consensus::PreVote& refusal,
-                        const RecoverCall& call);
+                        const RecoverCall& call, Clocks clocks);
 // For a group that has a leader. A confirmation may come again, and to a later leader than the one
 // that acted on it. No log says what was lost earlier, so that is as the preview showed it.
 Recovery recall_recovery(const Context& context, const ownership::Table& table,

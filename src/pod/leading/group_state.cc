@@ -32,7 +32,8 @@ GroupState::Term::Term(GroupState& group_state, consensus::TakeoverPlan plan)
     : ledger(
           group_state.context_.layout.first_shards_in(group_state.group()),
           [&context = group_state.context_, &campaign = group_state.campaign_, this] {
-            const Epoch ticked = latest_sign(context, *campaign.last_pre_vote(), recover_after);
+            const Epoch ticked =
+                latest_sign(context, *campaign.last_pre_vote(), recover_after, recover_by);
             return last_epoch_at_risk(context, ledger.table(), ticked);
           },
           [&layout = group_state.context_.layout, group = group_state.group()](
@@ -363,23 +364,27 @@ void GroupState::recover(Incoming incoming) {
 
 void GroupState::begin_recovery(Previews::Confirmation confirmation) {
   const RecoverCall& call = std::get<RecoverRequest>(confirmation.incoming.query.request).call;
-  const Epoch ticked = latest_sign(context_, *campaign_.refusal(), call.after_epoch);
+  const Epoch ticked =
+      latest_sign(context_, *campaign_.refusal(), call.after_epoch, Clocks::kOfEveryMemory);
   consensus::TakeoverPlan plan =
       campaign_.begin_recovery(ballot_above_all(context_, ticked), vouch_in(call));
   plan.consent = confirmation.consent;
   begin_term(std::move(plan));
   term()->recover_after = call.after_epoch;
+  term()->recover_by = confirmation.clocks;
   term()->confirmed = std::move(confirmation.consent.shown);
   term()->recoverer = std::move(confirmation.incoming);
 }
 
 void GroupState::fork_again(consensus::TakeoverPlan plan) {
   const Epoch recover_after = term()->recover_after;
+  const Clocks recover_by = term()->recover_by;
   std::optional<consensus::Preview> confirmed = std::move(term()->confirmed);
   std::optional<Incoming> recoverer = std::move(term()->recoverer);
   resign("its recovery goes on without the disks that have failed");
   begin_term(std::move(plan));
   term()->recover_after = recover_after;
+  term()->recover_by = recover_by;
   term()->confirmed = std::move(confirmed);
   term()->recoverer = std::move(recoverer);
 }

@@ -61,6 +61,7 @@ class GroupState : public consensus::Environment {
     Assigner assigner;
     RequestQueue request_queue;
     LogExporter log_exporter;
+    Clocks recover_by = Clocks::kOfEveryMemory;
     Epoch recover_after;                          // As in RecoverCall.
     std::optional<consensus::Preview> confirmed;  // If it began with a recovery.
     std::optional<Incoming> recoverer;            // Waits for the takeover to end.

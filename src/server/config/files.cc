@@ -82,7 +82,9 @@ Result<> overwrite_file(const Path& file, std::string_view text) {
       ::ftruncate(out.get(), std::ssize(text)) == 0 && ::fdatasync(out.get()) == 0) {
     return is_new ? sync_name_of(file) : Result<>();
   }
-  return fail("cannot write {}: {}", file.string(), last_error());
+  const std::string why = last_error();
+  if (::unlink(file.c_str()) == 0) std::ignore = sync_name_of(file);
+  return fail("cannot write {}: {}", file.string(), why);
 }
 
 Result<> make_folder(const Path& folder) {

@@ -25,7 +25,8 @@ Result<std::string> as_text(std::string_view bytes, const Path& file);
 Result<> write_file(const Path& file, std::string_view text, Readers readers = Readers::kAnyone);
 
 // The same in place, for a file that is written often and has a checksum. It needs one sync of data
-// and leaves no draft for a copy of the folder to stumble on, but a power cut may tear it.
+// and leaves no draft for a copy of the folder to stumble on, but a power cut may tear it. If it
+// fails, it deletes the file, so that the old contents do not pass for the newest.
 Result<> overwrite_file(const Path& file, std::string_view text);
 
 // Makes the folder and those above it, if need be, so that they outlast a power cut.

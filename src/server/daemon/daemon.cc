@@ -33,6 +33,7 @@ sigset_t only_hangup() {
 int run_daemon(int argc, char** argv, const char* name, const char* summary, Step serve,
                Step check) {
   std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);  // A file that may not grow fails its write instead.
   const sigset_t blocked = only_hangup();
   pthread_sigmask(SIG_BLOCK, &blocked, nullptr);
 

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include "base/bytes.h"
 #include "base/thread.h"
@@ -37,7 +38,8 @@ std::optional<std::string> KeptFile::read() const {
 // A write sets both times alike. A program that puts a file back can set only one of them.
 bool KeptFile::may_be_old_copy() const {
   struct stat status {};
-  return ::stat(file_.c_str(), &status) != 0 || status.st_mtim.tv_sec != status.st_ctim.tv_sec ||
+  return ::access(file_.c_str(), W_OK) != 0 || ::stat(file_.c_str(), &status) != 0 ||
+         status.st_mtim.tv_sec != status.st_ctim.tv_sec ||
          status.st_mtim.tv_nsec != status.st_ctim.tv_nsec;
 }
 

@@ -21,7 +21,8 @@ class KeptFile {
 
   // Nothing if it is absent or damaged.
   std::optional<std::string> read() const;
-  // Whether it has been put back from a backup, or otherwise touched since it was written.
+  // Whether it has been put back from a backup, or otherwise touched since it was written, or
+  // cannot be written.
   bool may_be_old_copy() const;
   // Returns at once. It is tried until it succeeds, or newer contents come. If no thread can be
   // started, the caller's tries once.

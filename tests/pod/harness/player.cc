@@ -27,6 +27,7 @@ std::unique_ptr<ScriptedPod> make_pod(Command& command) {
   if (command.flag("fanout_caches")) tuning.most_cells_without_fanout_cache = 0;
   tuning.replace_after = command.duration("replace_after", tuning.replace_after);
   tuning.failback_after = command.duration("failback_after", tuning.failback_after);
+  tuning.patience = command.duration("patience", tuning.patience);
   tuning.cold_start = command.duration("cold_start", tuning.cold_start);
   tuning.checkpoint_bytes = command.number("checkpoint_bytes", tuning.checkpoint_bytes);
   const Reporter::Shown shown{command.flag("show_mail"), command.flag("show_places")};
