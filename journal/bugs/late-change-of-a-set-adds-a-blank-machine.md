@@ -8,7 +8,7 @@
 
 **Fix.** A request carries the version of the map at which it reached a process. The leader refuses a gain of any server that a later map has given a blank machine.
 
-**What is left.** A request that its caller sends or repeats only after the new machine has started. It has the same bytes as one for a copy that has been refilled, so the primary must notice that its peer is new.
+**Later.** That missed repeats, and [one rule](repeated-change-adds-a-blank-machine.md) has taken its place.
 
 **Test.** `LastCopies.AChangeOfASetThatOutlastsAReplacementAddsNoBlankMachine`.
 

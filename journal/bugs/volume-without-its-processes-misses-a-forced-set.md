@@ -16,5 +16,4 @@ A check in the block device was weighed: to trust only a copy with a note of the
 
 **Cost.** That refusal.
 
-**Open.** The set is written before the primary has let go. So the loss remains if the primary's process hangs just then, before anyone suspects it, and no other member has one (`forced-set-passes-a-primary-whose-process-has-just-hung`).
-A list for a shard that never had a set goes by the pod map, and is not refused.
+**Later.** The set was still written before the primary had let go, and lists were not refused. [Both have been mended](forced-set-passes-a-primary-whose-process-has-just-hung.md).

@@ -5,6 +5,7 @@
 #include "cli/remote/shard_numbers.h"
 #include "cli/remote/text.h"
 #include "cli/shard_lists.h"
+#include "ownership/last_copies.h"
 #include "pod/pod_map.h"
 #include "server/api/request_size.h"
 #include "server/config/pod_file.h"
@@ -55,12 +56,12 @@ std::vector<Part> split(const ownership::Lists& lists, uint32_t total, uint32_t 
 }
 
 // A Ping may tell of an old map, and the shards that this lacks may have sets by now.
-Result<uint32_t> count_shards(Changing& changing) {
+Result<pod::PodMap> newest_map(Changing& changing) {
   v1::ChangeRequest no_change;
   no_change.mutable_shards();
   const auto newest = changing.decide(std::move(no_change));
   if (!newest) return tl::unexpected(newest.error());
-  if (const auto map = decode<pod::PodMap>(newest->map())) return map->shards;
+  if (auto map = decode<pod::PodMap>(newest->map())) return *std::move(map);
   return fail("the pod's map is unreadable; use the release that the pod runs");
 }
 
@@ -75,21 +76,13 @@ bool has_set(const v1::GetCandidatesResponse::Candidates& candidates) {
   return candidates.born() > 0 || (candidates.version() > 0 && !candidates.is_new());
 }
 
-// After a loss an operator repeats lists, which may be from before a replacement.
-Result<std::vector<ServerId>> blank_machines_if_in_doubt(const v1::GetCandidatesResponse& sets,
-                                                         client::Client& client) {
-  if (std::ranges::none_of(sets.candidates(), &v1::GetCandidatesResponse::Candidates::in_doubt))
-    return {};
-  const auto pod = client.describe();
-  if (!pod) return fail("{}", pod.error().error_message());
-  const auto map = decode<pod::PodMap>(pod->map());
-  if (!map) return fail("the pod's map is unreadable; use the release that the pod runs");
-  return map->blank_since(0);
+std::vector<ServerId> ids_of(const google::protobuf::RepeatedField<uint32_t>& servers) {
+  return {servers.begin(), servers.end()};
 }
 
 // For those of the shards whose primaries keep their candidates, where a list has no say.
-Result<> find_sets_of(Part& part, const v1::StatusResponse& pod, const Flags& flags,
-                      client::Client& client) {
+Result<> find_sets_of(Part& part, const v1::StatusResponse& pod, const pod::PodMap& map,
+                      const Flags& flags, client::Client& client) {
   const bool force = flags.force;
   v1::GetCandidatesRequest get;
   std::vector<const v1::ChangeRequest::Choice*> choices;
@@ -105,8 +98,8 @@ Result<> find_sets_of(Part& part, const v1::StatusResponse& pod, const Flags& fl
 
   v1::SetCandidatesRequest& overrule = part.overrule;
   overrule.set_force(true);
-  const auto blank = blank_machines_if_in_doubt(*sets, client);
-  if (!blank) return tl::unexpected(blank.error());
+  // After a loss an operator repeats lists, which may be from before a replacement.
+  const std::vector<ServerId> blank = map.blank_since(0);
   for (int i = 0; i < sets->candidates_size(); ++i) {
     const auto& set = sets->candidates(i);
     const bool is_deleted = set.vacant() && set.version() > 0;
@@ -121,11 +114,10 @@ Result<> find_sets_of(Part& part, const v1::StatusResponse& pod, const Flags& fl
           "create`",
           get.shards(i));
     }
-    const auto gained = std::ranges::find_if(*blank, [&](ServerId id) {
-      return std::ranges::count(choices[i]->servers(), id.value) > 0 &&
-             std::ranges::count(set.servers(), id.value) == 0;
+    const auto gained = std::ranges::find_if(blank, [&](ServerId id) {
+      return ownership::vouches_for(id, ids_of(set.servers()), ids_of(choices[i]->servers()));
     });
-    if (set.in_doubt() && gained != blank->end()) {
+    if (set.in_doubt() && gained != blank.end()) {
       if (!force) {
         return fail(
             "nothing has changed: shard {} is in doubt after a loss, and server {} has been given "
@@ -160,11 +152,11 @@ std::string name_created(const std::vector<Part>& parts) {
   return created.empty() ? "" : name_all("shard", created);
 }
 
-Result<> find_sets(std::vector<Part>& parts, const v1::StatusResponse& pod, const Flags& flags,
-                   client::Client& client) {
+Result<> find_sets(std::vector<Part>& parts, const v1::StatusResponse& pod, const pod::PodMap& map,
+                   const Flags& flags, client::Client& client) {
   std::vector<uint32_t> with_sets;
   for (Part& part : parts) {
-    if (auto found = find_sets_of(part, pod, flags, client); !found) return found;
+    if (auto found = find_sets_of(part, pod, map, flags, client); !found) return found;
     for (const auto& entry : part.overrule.entries()) with_sets.push_back(entry.shard());
     for (auto& choice : std::exchange(*part.change.mutable_shards()->mutable_candidates(), {})) {
       const bool is_beyond = choice.shard() >= std::max(pod.shards(), flags.total) &&
@@ -223,38 +215,75 @@ bool may_any_be_taken(uint32_t first, uint32_t end, client::Client& client) {
 
 // A verdict comes without its reason, so this gives all that can apply to an operator's list.
 std::string_view advice_on(v1::SetCandidatesResponse::Verdict verdict) {
+  if (verdict == v1::SetCandidatesResponse::UNAVAILABLE) {
+    return ": its group has no leader, or the list adds a copy and the primary has not let go of "
+           "the shard. `tenure doctor` shows whether its process and its storage daemon answer";
+  }
   if (verdict != v1::SetCandidatesResponse::REFUSED) return "";
   return ": a value that was decided at once for a coming epoch names a server that the list "
          "leaves out. Such a value is final, so put that server on the list, or repeat this once "
          "the epoch has come, within 64 ticks. Or else the list is too long, adds a server that is "
-         "removed or awaits its swap, or has only servers that are leaving or drained: see "
+         "removed or awaits its swap, or has only servers that are leaving, drained or down: see "
          "`tenure server list`, and name others or undrain one. Or it adds to the copies of a "
          "shard that has lost its primary, whose daemon may still be writing to them: start the "
          "process and the daemon of one of them first, or, if all are gone for good, name only new "
          "servers";
 }
 
-// A shard in doubt that has no set has just taken the list, which may have raised its version.
-Result<> follow_lists(v1::SetCandidatesRequest& overrule, client::Client& client) {
+Result<v1::GetCandidatesResponse> sets_named_in(const v1::SetCandidatesRequest& overrule,
+                                                client::Client& client) {
   v1::GetCandidatesRequest get;
   for (const auto& entry : overrule.entries()) get.add_shards(entry.shard());
-  const auto sets = client.candidates(get);
+  auto sets = client.candidates(get);
   if (!sets) return fail("{}", sets.error().error_message());
-  for (int i = 0; i < sets->candidates_size(); ++i) {
-    const auto& set = sets->candidates(i);
-    if (!has_set(set)) overrule.mutable_entries(i)->set_version(set.version());
-  }
-  return {};
+  return *std::move(sets);
 }
 
-Result<> overrule_primaries(v1::SetCandidatesRequest overrule, client::Client& client) {
+// The pod voids a change that adds a replaced server to a version from before the replacement, by
+// raising that version. This command knows its own age, and asks again if it began afterwards.
+Result<v1::SetCandidatesResponse> force_sets(v1::SetCandidatesRequest overrule, uint64_t first_map,
+                                             Changing& changing) {
+  client::Client& client = changing.target.client;
+  const auto before = sets_named_in(overrule, client);
+  if (!before) return tl::unexpected(before.error());
+  // A shard in doubt that has no set has just taken the list, which may have raised its version.
+  for (int i = 0; i < before->candidates_size(); ++i) {
+    const auto& set = before->candidates(i);
+    if (!has_set(set)) overrule.mutable_entries(i)->set_version(set.version());
+  }
+  auto answers = client.set_candidates(overrule);
+  if (answers && std::ranges::count(answers->verdicts(), v1::SetCandidatesResponse::CONFLICT) > 0) {
+    const auto after = sets_named_in(overrule, client);
+    const auto map = after.and_then([&](const auto&) { return newest_map(changing); });
+    if (!map) return tl::unexpected(map.error());
+    if (!map->blank_since(first_map).empty()) return *answers;
+    for (int i = 0; i < after->candidates_size(); ++i) {
+      const auto& set = after->candidates(i);
+      if (answers->verdicts(i) == v1::SetCandidatesResponse::CONFLICT &&
+          before->candidates(i).version() == overrule.entries(i).version() &&
+          set.version() == overrule.entries(i).version() + 1 &&
+          std::ranges::equal(set.servers(), before->candidates(i).servers())) {
+        overrule.mutable_entries(i)->set_version(set.version());
+      }
+    }
+    const auto first = std::exchange(answers, client.set_candidates(overrule));
+    // A primary may have changed such a set again since.
+    for (int i = 0; answers && i < first->verdicts_size(); ++i) {
+      if (first->verdicts(i) == v1::SetCandidatesResponse::DECIDED)
+        answers->set_verdicts(i, first->verdicts(i));
+    }
+  }
+  if (!answers) return fail("{}", answers.error().error_message());
+  return *answers;
+}
+
+Result<> overrule_primaries(const v1::SetCandidatesRequest& overrule, uint64_t first_map,
+                            Changing& changing) {
   if (overrule.entries().empty()) return {};
   constexpr std::string_view kPartly =
       "Lists have changed, and other sets may have. It is safe to repeat";
-  if (const Result<> followed = follow_lists(overrule, client); !followed)
-    return fail("{}. {}", followed.error(), kPartly);
-  const auto answers = client.set_candidates(overrule);
-  if (!answers) return fail("{}. {}", answers.error().error_message(), kPartly);
+  const auto answers = force_sets(overrule, first_map, changing);
+  if (!answers) return fail("{}. {}", answers.error(), kPartly);
   for (int i = 0; i < answers->verdicts_size(); ++i) {
     if (answers->verdicts(i) == v1::SetCandidatesResponse::DECIDED) continue;
     return fail("shard {} was answered {}{}. {}", overrule.entries(i).shard(),
@@ -265,7 +294,7 @@ Result<> overrule_primaries(v1::SetCandidatesRequest overrule, client::Client& c
 }
 
 // Yields the version of the last map. No set is touched before the pod has accepted all the lists.
-Result<uint64_t> make(std::vector<Part> parts, Changing& changing) {
+Result<uint64_t> make(std::vector<Part> parts, uint64_t first_map, Changing& changing) {
   uint64_t version = 0;
   for (Part& part : parts) {
     const auto decided = changing.decide(std::move(part.change));
@@ -277,7 +306,7 @@ Result<uint64_t> make(std::vector<Part> parts, Changing& changing) {
     version = decided->map_version();
   }
   for (const Part& part : parts) {
-    auto overruled = overrule_primaries(part.overrule, changing.target.client);
+    auto overruled = overrule_primaries(part.overrule, first_map, changing);
     if (!overruled) return tl::unexpected(overruled.error());
   }
   return version;
@@ -288,24 +317,25 @@ Result<std::string> run(const Flags& flags, Changing& changing) {
   changing.bad_input = !lists || (lists->empty() && flags.total == 0);
   if (!lists) return tl::unexpected(lists.error());
   if (changing.bad_input) return fail("give --total, --file, or some SHARDS=SERVERS");
-  const Result<uint32_t> present = count_shards(changing);
-  if (!present) return tl::unexpected(present.error());
+  const Result<pod::PodMap> map = newest_map(changing);
+  if (!map) return tl::unexpected(map.error());
+  const uint32_t present = map->shards;
 
   const bool goes_beyond =
-      flags.total > *present || (!lists->empty() && lists->keys.back() >= *present);
-  const auto concerned = flags.total > *present ? std::span<const uint32_t>() : lists->keys;
+      flags.total > present || (!lists->empty() && lists->keys.back() >= present);
+  const auto concerned = flags.total > present ? std::span<const uint32_t>() : lists->keys;
   auto pod = goes_beyond ? changing.full_status(concerned) : v1::StatusResponse();
   if (!pod) return tl::unexpected(pod.error());
-  pod->set_shards(*present);
+  pod->set_shards(present);
 
-  std::vector<Part> parts = split(*lists, flags.total, *present);
-  if (auto found = find_sets(parts, *pod, flags, changing.target.client); !found)
+  std::vector<Part> parts = split(*lists, flags.total, present);
+  if (auto found = find_sets(parts, *pod, *map, flags, changing.target.client); !found)
     return tl::unexpected(found.error());
   const std::string created = name_created(parts);
   size_t listed = lists->size();
   for (const Part& part : parts) listed -= part.passed_over;
-  return check_parts(parts, *present, changing)
-      .and_then([&] { return make(std::move(parts), changing); })
+  return check_parts(parts, present, changing)
+      .and_then([&] { return make(std::move(parts), map->version, changing); })
       .and_then(
           [&](uint64_t version) { return changing.await(version, [](const auto&) { return ""; }); })
       .map([&](const v1::StatusResponse& status) {
@@ -313,7 +343,7 @@ Result<std::string> run(const Flags& flags, Changing& changing) {
         if (!created.empty()) {
           overlap = fmt::format(
               "\nThat has replaced the set of {}, which `tenure shard create` had made.", created);
-        } else if (may_any_be_taken(*present, flags.total, changing.target.client)) {
+        } else if (may_any_be_taken(present, flags.total, changing.target.client)) {
           overlap = kCreatedNote;
         }
         const bool are_any_withheld =

@@ -12,6 +12,21 @@ namespace {
 
 // In a checkpoint this is added to the source of each row that has a note.
 constexpr uint8_t kHasNote = 4;
+// And this to the first row's, if the versions of the map follow.
+constexpr uint8_t kHasMapVersions = 8;
+
+void put_wide_column(Bytes& out, size_t size, auto number_at) {
+  put_packed(out, size, [&](size_t index) { return number_at(index); });
+  put_packed(out, size, [&](size_t index) { return number_at(index) >> 32; });
+}
+
+std::vector<uint64_t> get_wide_column(Reader& in, size_t size) {
+  std::vector<uint64_t> column(size);
+  const std::span numbers(column);
+  get_packed(in, size, [=](size_t index, uint64_t low) { numbers[index] = low; });
+  get_packed(in, size, [=](size_t index, uint64_t high) { numbers[index] |= high << 32; });
+  return column;
+}
 
 // It may fall short of that size, since an old list may name a server twice.
 ServerList padded(std::span<const ServerId> servers, std::span<const ServerId> others,
@@ -27,6 +42,7 @@ ServerList padded(std::span<const ServerId> servers, std::span<const ServerId> o
 
 bool CandidateStore::takes_list(uint32_t index, uint64_t ticket) const {
   const Source source = source_of(index);
+  if (source == Source::kLeft) return ticket > map_version_of(index);
   if (source != Source::kList) return source == Source::kDrawn;
   return planted(Bug::kLateListWins) ? ticket != numbers_[index] : ticket > numbers_[index];
 }
@@ -48,6 +64,13 @@ void CandidateStore::put_list(uint32_t index, uint64_t ticket, std::span<const S
   const uint64_t version = version_of(index) + uint64_t{raises_version};
   put(index, Source::kList, ticket, servers);
   notes_[index] = version;
+  if (raises_version) date_version(index);
+}
+
+void CandidateStore::date_version(uint32_t index) {
+  if (map_version_ == 0) return;
+  map_versions_.resize(size());
+  map_versions_[index] = map_version_;
 }
 
 void CandidateStore::put_set(uint32_t index, uint64_t version, std::span<const ServerId> servers,
@@ -60,6 +83,14 @@ void CandidateStore::put_set(uint32_t index, uint64_t version, std::span<const S
   put_extent(index, version, servers.size(), padded(servers, before, full_size));
   full_sizes_[index] = std::min<size_t>(full_sizes_[index], full_size);
   notes_[index] = note;
+  date_version(index);
+}
+
+void CandidateStore::put_what_is_left(uint32_t index, std::span<const ServerId> servers,
+                                      std::span<const ServerId> drawn) {
+  const bool was_set = source_of(index) == Source::kSet;
+  put_set(index, version_of(index) + 1, servers, drawn);
+  if (!was_set) sources_[index] = Source::kLeft;
 }
 
 void CandidateStore::raise_full_size(uint32_t index) {
@@ -78,6 +109,7 @@ void CandidateStore::reset_full_size(uint32_t index) {
 
 void CandidateStore::begin_set(uint32_t index, std::span<const ServerId> servers) {
   put_extent(index, version_of(index) + 1, servers.size(), servers);
+  date_version(index);
 }
 
 void CandidateStore::put_extent(uint32_t index, uint64_t version, size_t length,
@@ -140,12 +172,12 @@ void Codec<CandidateStore>::put(Bytes& out, const CandidateStore& store) {
   put_varint(out, size);
   put_packed(out, size, [&](size_t index) {
     return static_cast<uint32_t>(store.sources_[index]) +
-           (store.notes_[index] == 0 ? 0 : ownership::kHasNote);
+           (store.notes_[index] == 0 ? 0 : ownership::kHasNote) +
+           (index > 0 || store.map_versions_.empty() ? 0 : ownership::kHasMapVersions);
   });
   ownership::put_column(out, store.lengths_);
   ownership::put_column(out, store.full_sizes_);
-  put_packed(out, size, [&](size_t index) { return store.numbers_[index]; });
-  put_packed(out, size, [&](size_t index) { return store.numbers_[index] >> 32; });
+  ownership::put_wide_column(out, size, [&](size_t index) { return store.numbers_[index]; });
   uint32_t next = 0;
   std::span<const ServerId> rest;
   put_packed(out, store.in_use_, [&](size_t) {
@@ -154,6 +186,9 @@ void Codec<CandidateStore>::put(Bytes& out, const CandidateStore& store) {
   });
   if (std::ranges::any_of(store.notes_, [](uint32_t note) { return note != 0; }))
     ownership::put_column(out, store.notes_);
+  if (!store.map_versions_.empty())
+    ownership::put_wide_column(out, size,
+                               [&](size_t index) { return store.map_version_of(index); });
 }
 
 void Codec<CandidateStore>::get(Reader& in, CandidateStore& store) {
@@ -165,19 +200,23 @@ void Codec<CandidateStore>::get(Reader& in, CandidateStore& store) {
   store.lengths_ = ownership::get_column<uint8_t>(in, size);
   store.full_sizes_ = ownership::get_column<uint8_t>(in, size);
   store.resize(size);
+  store.numbers_ = ownership::get_wide_column(in, size);
   const std::span numbers(store.numbers_);
-  get_packed(in, size, [=](size_t index, uint64_t low) { numbers[index] = low; });
-  get_packed(in, size, [=](size_t index, uint64_t high) { numbers[index] |= high << 32; });
+  const auto take_flag = [](CandidateStore::Source& source, uint8_t flag) {
+    const auto stored = static_cast<uint8_t>(source);
+    source = static_cast<CandidateStore::Source>(stored & ~flag);
+    return (stored & flag) != 0;
+  };
+  const bool has_map_versions =
+      size > 0 && take_flag(store.sources_[0], ownership::kHasMapVersions);
   size_t in_use = 0;
   bool has_notes = false;
   for (size_t index = 0; index < size; ++index) {
     CandidateStore::Source& source = store.sources_[index];
-    has_notes |= (static_cast<uint8_t>(source) & ownership::kHasNote) != 0;
-    source =
-        static_cast<CandidateStore::Source>(static_cast<uint8_t>(source) & ~ownership::kHasNote);
+    has_notes |= take_flag(source, ownership::kHasNote);
     const size_t longest = source == kDrawn ? 0 : ownership::kMaxCandidates;
     const size_t extent = std::max(store.lengths_[index], store.full_sizes_[index]);
-    if (source > kSet || extent > longest || (source == kDrawn) != (numbers[index] == 0)) {
+    if (source > kLeft || extent > longest || (source == kDrawn) != (numbers[index] == 0)) {
       return in.fail();
     }
     store.starts_[index] = std::exchange(in_use, in_use + extent);
@@ -186,6 +225,7 @@ void Codec<CandidateStore>::get(Reader& in, CandidateStore& store) {
   const std::span servers(store.servers_);
   get_packed(in, in_use, [=](size_t place, uint32_t id) { servers[place] = ServerId(id); });
   if (has_notes) store.notes_ = ownership::get_column<uint32_t>(in, size);
+  if (has_map_versions) store.map_versions_ = ownership::get_wide_column(in, size);
 }
 
 }  // namespace tenure

@@ -9,13 +9,14 @@ namespace tenure::ownership {
 // The candidates that somebody has chosen for one group's shards, by index: operators' lists and
 // primaries' sets alike. All servers lie in one column, so a change costs by its own length.
 //
-// A shard's source and its version only rise, and so does its ticket while it has a list.
+// A shard's version only rises, and so does its ticket while it has a list.
 class CandidateStore {
  public:
   enum class Source : uint8_t {
     kDrawn,  // Nobody has chosen any, so they follow from the pod's seed.
     kList,   // An operator's. The number is the ticket of the change.
     kSet,    // The copies that are in sync. The number is the set's version.
+    kLeft,   // A set too: what a replacement has left of the first two. A later list replaces it.
   };
 
   // Every index from this one on is kDrawn.
@@ -29,11 +30,16 @@ class CandidateStore {
     if (index >= size()) return {};
     return std::span(servers_).subspan(starts_[index], lengths_[index]);
   }
-  bool has_set(uint32_t index) const { return source_of(index) == Source::kSet; }
+  bool has_set(uint32_t index) const { return source_of(index) >= Source::kSet; }
   // It counts the changes of the shard's candidates, by lists and by sets alike.
   uint64_t version_of(uint32_t index) const {
     if (index >= size()) return 0;
     return has_set(index) ? numbers_[index] : notes_[index];
+  }
+  // Of the pod map that the log had followed when that version was made, or 0 if that is unknown.
+  // So no request that names the version is older than this map.
+  uint64_t map_version_of(uint32_t index) const {
+    return index < map_versions_.size() ? map_versions_[index] : 0;
   }
   // 0 unless the shard goes by a list.
   uint64_t ticket_of(uint32_t index) const {
@@ -54,17 +60,22 @@ class CandidateStore {
     if (index >= size()) return {};
     return extent_of(index).subspan(lengths_[index]);
   }
-  // A set outranks every list, and a list outranks those with earlier tickets.
+  // A primary's or a forced set outranks every list. Other candidates outrank earlier lists.
   bool takes_list(uint32_t index, uint64_t ticket) const;
   // Whether the shard has a set that should be as long as this list, and does not know it.
   bool is_narrower_than(uint32_t index, std::span<const ServerId> list) const;
 
+  // For the versions that are made from now on.
+  void follow_map(uint64_t version) { map_version_ = version; }
   // It changes no candidates unless takes_list(), but raises the full size of a narrower set.
   void put_list(uint32_t index, uint64_t ticket, std::span<const ServerId> servers,
                 bool raises_version = false);
   // `drawn` are the shard's candidates if its source is still kDrawn.
   void put_set(uint32_t index, uint64_t version, std::span<const ServerId> servers,
                std::span<const ServerId> drawn = {});
+  // The same for the next version, as a replacement makes it.
+  void put_what_is_left(uint32_t index, std::span<const ServerId> servers,
+                        std::span<const ServerId> drawn);
   // To the set's present size, if it has grown.
   void raise_full_size(uint32_t index);
   void reset_full_size(uint32_t index);
@@ -82,6 +93,7 @@ class CandidateStore {
   }
   void put_extent(uint32_t index, uint64_t version, size_t length,
                   std::span<const ServerId> extent);
+  void date_version(uint32_t index);
   void resize(size_t shards);
   void compact();
 
@@ -89,6 +101,8 @@ class CandidateStore {
   std::vector<uint64_t> numbers_;
   // A list's version, or the first full size of a set that has a higher one now. Otherwise 0.
   std::vector<uint32_t> notes_;
+  std::vector<uint64_t> map_versions_;  // It may end early, and is empty until the map has changed.
+  uint64_t map_version_ = 0;
   std::vector<uint32_t> starts_;
   std::vector<uint8_t> lengths_;
   std::vector<uint8_t> full_sizes_;

@@ -105,7 +105,7 @@ Tally find_merged_zones(const Table& table, const Labels& before, const Labels& 
 
 // A copy that is leaving is enough to keep, and then holds its removal up.
 Evictions find_evictions(const Table& table, ServerId server) {
-  Evictions found{server};
+  Evictions found{server, {}, Evictions::Kind::kLeave};
   const auto is_other = [&](ServerId id) { return id != server && !table.roster().is_removed(id); };
   for (uint32_t index = 0; index < table.size() && found.indexes.size() < kMostEvictionsInRecord;
        ++index) {
@@ -114,6 +114,25 @@ Evictions find_evictions(const Table& table, ServerId server) {
       found.indexes.push_back(index);
   }
   return found;
+}
+
+bool vouches_for(ServerId server, std::span<const ServerId> before,
+                 std::span<const ServerId> after) {
+  if (std::ranges::count(after, server) == 0) return false;
+  return std::ranges::count(before, server) == 0 || (before.size() == 1 && after.size() > 1);
+}
+
+std::optional<ServerId> drained_last_copy(const Roster& roster, std::span<const ServerId> servers,
+                                          std::span<const Life> lives) {
+  std::optional<ServerId> drained;
+  for (const ServerId id : servers) {
+    if (!roster.is_in_service(id)) {
+      drained = drained.value_or(id);
+    } else if (lives.empty() || life_of(lives, id) != Life::kDead) {
+      return std::nullopt;
+    }
+  }
+  return drained;
 }
 
 Result<> check_new_copies(const Roster& roster, std::span<const ServerId> servers,
@@ -127,14 +146,7 @@ Result<> check_new_copies(const Roster& roster, std::span<const ServerId> server
         "candidates, or wait until that machine has started",
         id);
   }
-  std::optional<ServerId> drained;
-  for (const ServerId id : servers) {
-    if (!roster.is_in_service(id)) {
-      drained = drained.value_or(id);
-    } else if (lives.empty() || life_of(lives, id) != Life::kDead) {
-      return {};
-    }
-  }
+  const std::optional<ServerId> drained = drained_last_copy(roster, servers, lives);
   if (!drained) return {};
   return fail(
       "every candidate is drained or down, and may be stopped at any moment. Name one that "

@@ -62,8 +62,16 @@ Tally find_merged_zones(const Table& table, const Labels& before, const Labels& 
 // empty if none is needed.
 Evictions find_evictions(const Table& table, ServerId server);
 
-// Whether an operator may give a shard these servers as its only copies. One that is dead by
-// `lives` does not make up for one that is drained.
+// Whether a change of candidates says that the server's copy is as good as the others. A shard's
+// only candidate cannot be evicted, so its being one says nothing.
+bool vouches_for(ServerId server, std::span<const ServerId> before,
+                 std::span<const ServerId> after);
+
+// One of these that is out of service, if all the others are so too, or are dead by `lives`.
+std::optional<ServerId> drained_last_copy(const Roster& roster, std::span<const ServerId> servers,
+                                          std::span<const Life> lives);
+
+// Whether an operator may give a shard these servers as its only copies.
 Result<> check_new_copies(const Roster& roster, std::span<const ServerId> servers,
                           std::span<const Life> lives = {});
 

@@ -137,9 +137,20 @@ struct ForcedSets {
 // A blank machine takes the server's place, so it leaves the candidates of these shards, which have
 // sets from then on. Unlike any other change of a set, that ends no doubt.
 struct Evictions {
+  static constexpr size_t kFirstFields = 2;
+
+  enum class Kind : uint8_t {
+    kAsPrimary,  // What is left passes for a primary's set. No leader writes this any more.
+    kLeave,      // Candidates that no primary had set remain so.
+    // Likewise, but the server is no candidate, and only the versions rise. That voids every change
+    // which may have been formed while its old machine ran.
+    kKeepOut,
+  };
+
   ServerId server;
   std::vector<uint32_t> indexes;
-  TENURE_FIELDS(server, indexes)
+  Kind kind = Kind::kAsPrimary;
+  TENURE_FIELDS(server, indexes, kind)
 };
 
 // What one record of a group's log says.

@@ -104,6 +104,12 @@ void Registry::note_birth(uint32_t index, Origin origin) {
   add_to_index({origin.request, index, origin.born});
 }
 
+void Registry::note_eviction(uint32_t index, uint64_t version) {
+  const auto found = origins_.find(index);
+  if (found != origins_.end() && found->second.first_version == version)
+    ++found->second.first_version;
+}
+
 void Registry::note_death(uint32_t index, Epoch barred_through) {
   const Origin origin = origin_of(index);
   origins_.erase(index);

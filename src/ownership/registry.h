@@ -25,7 +25,7 @@ class Registry {
   struct Origin {
     RequestId request;
     Epoch born;
-    uint64_t first_version = 0;  // Of its set.
+    uint64_t first_version = 0;  // Of its set, as long as only the pod has changed that.
     TENURE_FIELDS(request, born, first_version)
   };
   // A request that was refused has `born` 0, and so does a deleted shard that no request made.
@@ -63,6 +63,8 @@ class Registry {
 
   void set_vacant(uint32_t index, bool is);
   void note_birth(uint32_t index, Origin origin);
+  // The pod itself has replaced this version of the shard's set by the next.
+  void note_eviction(uint32_t index, uint64_t version);
   void note_death(uint32_t index, Epoch barred_through);
   void note_refusal(RefusedRequest refusal) {
     remember({.request = refusal.request, .elsewhere = refusal.elsewhere});

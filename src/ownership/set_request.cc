@@ -15,23 +15,12 @@ bool is_in_tenure(const Table& table, ServerId primary, const SetRequest& reques
          (request.epoch >= table.tenure_began(request.index) || planted(Bug::kSetInOldTenure));
 }
 
-// Whether the shard has lost its primary and found no other. Storage daemons may be serving it all
-// the same, and nothing that the pod decides is sure to reach them.
-bool is_orphan(const Table& table, uint32_t index, const ServerList& members) {
-  const auto has_had_daemon = [&](ServerId id) {
-    return table.daemon_runs_of(static_cast<int32_t>(id.value)) > 0;
-  };
-  return table.in_force(index).value.primary == kNoPrimary && !table.is_in_doubt(index) &&
-         table.tenure_began(index) > table.born(index) &&
-         std::ranges::any_of(members, has_had_daemon);
-}
-
 // Whether the run has the interim tenure that it names, or may have the one that it claims.
 bool is_in_interim_tenure(const Table& table, ServerId server, const SetRequest& request) {
   const Claim claim = request.claim_of(server);
   const ServerList members = table.set_of(claim.index).servers;
   const bool is_since_loss = !table.last_loss() || claim.token > table.last_loss()->lost_through;
-  return is_orphan(table, claim.index, members) && is_since_loss &&
+  return is_orphan(table, claim.index) && is_since_loss &&
          claim.token >= table.tenure_began(claim.index) && claim.token <= table.settled() &&
          std::ranges::count(members, server) > 0 && table.roster().is_in_service(server) &&
          (table.interims().holds(claim) ||
@@ -117,7 +106,8 @@ std::optional<SetVerdict> verdict_on(const Table& table, std::optional<ServerId>
     return SetVerdict::kRefused;
   }
   // Whoever serves an orphan would go on acknowledging writes without the added copy.
-  if (!primary && is_orphan(table, request.index, set.servers) && keeps_and_adds(table, request)) {
+  if (!primary && is_orphan(table, request.index) &&
+      keeps_and_adds(table, request.index, request.servers)) {
     return SetVerdict::kRefused;
   }
   // A draw or release 0.2.0 may have left a longer one, whose primary must be able to drop a copy.
@@ -133,11 +123,19 @@ std::optional<SetVerdict> verdict_on(const Table& table, std::optional<ServerId>
   return verdict_by_roster(table.roster(), primary.has_value(), set.servers, request.servers);
 }
 
-bool keeps_and_adds(const Table& table, const SetRequest& request) {
-  const Candidates::List before = table.candidates_of(request.index);
-  if (request.unchanged || before.empty() || table.is_in_doubt(request.index)) return false;
+bool is_orphan(const Table& table, uint32_t index) {
+  const auto has_had_daemon = [&](ServerId id) {
+    return table.daemon_runs_of(static_cast<int32_t>(id.value)) > 0;
+  };
+  return table.in_force(index).value.primary == kNoPrimary && !table.is_in_doubt(index) &&
+         table.tenure_began(index) > table.born(index) &&
+         std::ranges::any_of(table.candidates_of(index), has_had_daemon);
+}
+
+bool keeps_and_adds(const Table& table, uint32_t index, std::span<const ServerId> after) {
+  const Candidates::List before = table.candidates_of(index);
+  if (before.empty() || table.is_in_doubt(index)) return false;
   const auto is_kept = [&](ServerId id) { return std::ranges::count(before, id) > 0; };
-  const ServerList& after = request.servers;
   return after.empty() ||
          (std::ranges::any_of(after, is_kept) && !std::ranges::all_of(after, is_kept));
 }

@@ -35,7 +35,11 @@ std::optional<SetVerdict> verdict_on(const Table& table, std::optional<ServerId>
 
 // Whether the change says that new copies are in sync with the present ones. That stays true only
 // if whoever writes to those hears of it.
-bool keeps_and_adds(const Table& table, const SetRequest& request);
+bool keeps_and_adds(const Table& table, uint32_t index, std::span<const ServerId> after);
+
+// Whether the shard has lost its primary and found no other. Storage daemons may be serving it all
+// the same, and nothing that the pod decides is sure to reach them.
+bool is_orphan(const Table& table, uint32_t index);
 
 // Whether a set that has grown would lose a copy by this change, and is not just ending the move of
 // one. `lives` are those of Roster::apply_to().

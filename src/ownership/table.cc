@@ -194,7 +194,9 @@ bool Table::can_follow(const Change& change) const {
           return claim.index < size() && claim.server.value < kMaxServers;
         });
       },
-      [&](const Evictions& evictions) { return are_shards(evictions.indexes); },
+      [&](const Evictions& evictions) {
+        return are_shards(evictions.indexes) && evictions.kind <= Evictions::Kind::kKeepOut;
+      },
       [](const std::vector<OutOfSync>& entries) {
         return std::ranges::all_of(entries, &OutOfSync::is_sound) &&
                std::ranges::adjacent_find(entries, std::ranges::greater_equal(),
@@ -225,17 +227,13 @@ void Table::apply(const Change& change) {
                         [&](const OldMapRecord& map) { old_map_version_ = map.version; },
                         [&](const Roster& roster) {
                           roster_ = roster;
+                          chosen_.follow_map(roster.map_version);
                           old_map_version_ = 0;
                         },
                         [&](const NewLists& lists) { change_lists(lists); },
                         [&](const Retirement& retirement) { roster_.retire(retirement.servers); },
                         [&](Eviction eviction) { evict(eviction.server); },
-                        [&](const Evictions& evictions) {
-                          for (const uint32_t index : evictions.indexes) {
-                            chosen_.raise_full_size(index);
-                            evict(index, evictions.server);
-                          }
-                        },
+                        [&](const Evictions& evictions) { evict(evictions); },
                         [&](const std::vector<OutOfSync>& entries) {
                           change_sets(sets_without(*this, entries), /*are_out_of_sync=*/true);
                         },
@@ -424,9 +422,9 @@ void Table::change_lists(const NewLists& lists) {
   for (size_t place = 0; place < lists.lists.size(); ++place) {
     const uint32_t index = lists.lists.keys[place];
     // Until a storage daemon has begun, nobody can have built a request on the candidates.
-    const bool is_change = lists.binds_primaries && has_shard(index) &&
-                           chosen_.takes_list(index, lists.ticket) &&
-                           (!daemon_runs_ || !daemon_runs_->empty());
+    const bool is_change =
+        lists.binds_primaries && has_shard(index) && chosen_.takes_list(index, lists.ticket) &&
+        (!daemon_runs_ || !daemon_runs_->empty() || chosen_.version_of(index) > 0);
     if (is_change) overrule_if_added(index, lists.lists.at(place));
     chosen_.put_list(index, lists.ticket, lists.lists.at(place), is_change);
     note_set(index);
@@ -438,17 +436,31 @@ void Table::change_lists(const NewLists& lists) {
 void Table::evict(ServerId server) {
   rows_visited_ += chosen_.size();
   for (uint32_t index = 0; index < chosen_.size(); ++index) {
-    if (would_evict(index, server)) evict(index, server);
+    if (would_evict(index, server)) evict(index, server, Evictions::Kind::kAsPrimary);
   }
 }
 
-void Table::evict(uint32_t index, ServerId server) {
+void Table::evict(const Evictions& evictions) {
+  for (const uint32_t index : evictions.indexes) {
+    if (evictions.kind != Evictions::Kind::kKeepOut) chosen_.raise_full_size(index);
+    evict(index, evictions.server, evictions.kind);
+  }
+}
+
+void Table::evict(uint32_t index, ServerId server, Evictions::Kind kind) {
   const Candidates::List before = candidates_of(index);
-  ServerList rest;
-  std::ranges::remove_copy(before, std::back_inserter(rest), server);
-  // Beyond a hole in the log, the shard may have other candidates than its leader saw.
-  if (rest.empty() || rest.size() == before.size()) return;
-  chosen_.put_set(index, chosen_.version_of(index) + 1, rest, before);
+  ServerList rest(before.begin(), before.end());
+  if (kind != Evictions::Kind::kKeepOut) {
+    rest.erase(std::remove(rest.begin(), rest.end(), server), rest.end());
+    // Beyond a hole in the log, the shard may have other candidates than its leader saw.
+    if (rest.empty() || rest.size() == before.size()) return;
+  }
+  if (kind == Evictions::Kind::kAsPrimary) {
+    chosen_.put_set(index, chosen_.version_of(index) + 1, rest, before);
+  } else {
+    registry_.note_eviction(index, chosen_.version_of(index));
+    chosen_.put_what_is_left(index, rest, before);
+  }
   note_set(index);
   look_for_outsider(index);
 }

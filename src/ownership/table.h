@@ -286,7 +286,8 @@ class Table {
   void end_doubts(const EndedDoubts& ended);
   void change_lists(const NewLists& lists);
   void evict(ServerId server);
-  void evict(uint32_t index, ServerId server);
+  void evict(const Evictions& evictions);
+  void evict(uint32_t index, ServerId server, Evictions::Kind kind);
   bool are_shards(std::span<const uint32_t> indexes) const;
   bool fits(const Failovers& failovers) const;
   bool fits(const View& view) const;

@@ -119,6 +119,7 @@ bool Table::restore(Snapshot snapshot) {
   old_map_version_ = snapshot.old_map_version;
   before_hole_.reset();
   roster_ = std::move(snapshot.roster);
+  chosen_.follow_map(roster_.map_version);
   refused_.add(snapshot.refusals);
   if (snapshot.has_set_news) set_news_.add_all(settled_ + 1, size());
   if (snapshot.first_added)

@@ -149,9 +149,8 @@ struct SetCandidatesCall {
     Epoch epoch;
     uint64_t version = 0;
     ownership::ServerList servers;
-    Epoch lost_through;              // As in the CandidatesAnswer that the primary has acted on.
-    bool unchanged = false;          // As in ownership::SetRequest.
-    uint64_t asked_on = UINT64_MAX;  // The version of the map when it came, if it has waited.
+    Epoch lost_through;      // As in the CandidatesAnswer that the primary has acted on.
+    bool unchanged = false;  // As in ownership::SetRequest.
   };
 
   std::optional<ServerId> primary;  // Empty: an operator overrules the primaries.

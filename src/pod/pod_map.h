@@ -114,7 +114,8 @@ struct PodMap {
   std::optional<ownership::RestartWindow> restart;  // It may be over.
   Labels labels;
   std::vector<DrainOwner> drain_owners;
-  // Each server's last machine that came without its copies of shards.
+  // Each server's last machine that came without its copies of shards. Once it has started, it is
+  // numbered here as if the map that says so had first named it.
   std::vector<Machine> blank_machines;
   std::vector<NewDrain> new_drains;
   friend bool operator==(const PodMap&, const PodMap&) = default;

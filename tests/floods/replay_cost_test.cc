@@ -250,7 +250,10 @@ Stories stories_of<Eviction>() {
 
 template <>
 Stories stories_of<Evictions>() {
-  return {{"a server leaves a named set", evict_spare_by(Evictions{kSpare, {0}})}};
+  return {{"a server leaves a named set", evict_spare_by(Evictions{kSpare, {0}})},
+          {"a server is kept out of a set", [](Group& group) {
+             group.apply_and_seal(Evictions{kSpare, {0}, Evictions::Kind::kKeepOut});
+           }}};
 }
 
 template <>

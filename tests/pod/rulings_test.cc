@@ -117,7 +117,7 @@ TEST_F(RulingsTest, AListThatASetOutranksIsNotDecided) {
   give({kY});
   EXPECT_EQ(list(1, {kY, other}), kRefused);
   EXPECT_EQ(list(1, {kY}), kDecided);
-  const ListsRequest followed{{1, {{0, {kY, other}}}}, /*is_recorded=*/true};
+  const ListsRequest followed{{1, {{0, {kY, other}}}}, /*recorded=*/{0}};
   EXPECT_EQ(settle([&] { return rulings.judge(followed); }), kDecided);
 }
 
@@ -167,10 +167,76 @@ TEST_F(RulingsTest, AChangeThatItsLeaderHasHeldIsJudgedByThePresentMap) {
   stand({});
   give({kY});
   PodMap map = layout.map();
-  const ChangeSetsRequest held{.requests = {{0, Epoch(1), 1, {kY, kX}}}, .asked_on = 1};
-  EXPECT_EQ(pod::verdict_on(map, table, held, 0), std::nullopt);
-  map.blank_machines = {{kX, 3}};
-  EXPECT_EQ(pod::verdict_on(map, table, held, 0), SetVerdict::kRefused);
+  const auto blank = [&] {
+    return blank_machine_in(map, table, 0, std::array{kY, kX}, table.chosen().map_version_of(0));
+  };
+  EXPECT_EQ(blank(), std::nullopt);
+  map.blank_machines = {{kX, version() + 2}};
+  stand({});
+  EXPECT_EQ(blank(), kX);
+  apply(ownership::Evictions{kX, {0}, ownership::Evictions::Kind::kKeepOut});
+  EXPECT_EQ(table.set_of(0), (ownership::CandidateSet{2, {kY}}));
+  EXPECT_EQ(blank(), std::nullopt);
+}
+
+TEST_F(RulingsTest, ALeaderWithAnOldMapAddsNoCopyToAnOlderVersion) {
+  give({kY});
+  stand({});
+  const ChangeSetsRequest change{.requests = {{0, Epoch(1), 1, {kY, kX}}}};
+  EXPECT_EQ(pod::verdict_on(layout.map(), table, change, 0, lives), SetVerdict::kUnavailable);
+}
+
+TEST_F(RulingsTest, AListThatIsRepeatedAfterALossKeepsNoBlankMachineThatWasTheOnlyCopy) {
+  stand({});
+  ASSERT_EQ(list(1, {kX}), kDecided);
+  table.write_off(Epoch(100), true);
+  PodMap map = layout.map();
+  map.blank_machines = {{kX, 2}};
+  const Layout replaced = layout.with(map).value();
+  const ListsRequest repeated{{2, {{0, {kX, kY}}}}};
+  EXPECT_EQ(settle([&] { return Rulings(replaced, GroupId(0), table).judge(repeated); }), kRefused);
+}
+
+TEST_F(RulingsTest, WhatAReplacementLeavesOfAListIsNoPrimarysSet) {
+  stand({});
+  ASSERT_EQ(list(1, {kY, kX}), kDecided);
+  await_swap_of_x();
+  ASSERT_EQ(replace_x(), kDecided);
+  EXPECT_TRUE(sets_of(layout, table, {{0}}).at(0)->is_new);
+  stand({});
+  EXPECT_EQ(list(2, {kY, kZ}), kRefused) << "it is from before the replacement";
+  EXPECT_EQ(list(version(), {kY, kX}), kDecided);
+  EXPECT_EQ(table.set_of(0), (ownership::CandidateSet{2, {kY, kX}}));
+}
+
+TEST_F(RulingsTest, WhatAReplacementLeavesOfASetTakesNoList) {
+  give({kY, kX});
+  await_swap_of_x();
+  ASSERT_EQ(replace_x(), kDecided);
+  EXPECT_FALSE(sets_of(layout, table, {{0}}).at(0)->is_new);
+  stand({});
+  EXPECT_EQ(list(version(), {kY, kX}), kRefused);
+}
+
+TEST_F(RulingsTest, NoOperatorRestsAShardOnADrainedServerAndADeadOne) {
+  stand({{kX, Standing::kDrained}});
+  lives[kZ.value] = Life::kDead;
+  const ListsRequest listed{{1, {{0, {kX, kZ}}}}};
+  EXPECT_EQ(settle([&] { return rulings.judge(listed, lives); }), kRefused);
+  give({kX, kY, kZ});
+  const ChangeSetsRequest forced{.requests = {{0, Epoch(1), 1, {kX, kZ}}}};
+  EXPECT_EQ(pod::verdict_on(layout.map(), table, forced, 0, lives), SetVerdict::kRefused);
+  lives[kZ.value] = Life::kAlive;
+  EXPECT_EQ(pod::verdict_on(layout.map(), table, forced, 0, lives), std::nullopt);
+}
+
+TEST_F(RulingsTest, AListAddsNoCopyToAShardThatHasLostItsPrimary) {
+  stand({});
+  ASSERT_EQ(list(1, {kY}), kDecided);
+  apply(ownership::Seal{.epoch = Epoch(2), .new_runs = {kY}});
+  apply(ownership::Seal{Epoch(3), {{0, {}}}});
+  EXPECT_EQ(list(2, {kY, kX}), kRefused);
+  EXPECT_EQ(list(2, {kX}), kDecided);
 }
 
 TEST_F(RulingsTest, AListGainsNoServerThatIsBeingReplaced) {

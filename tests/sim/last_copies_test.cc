@@ -142,6 +142,7 @@ TEST_F(ReplacedServer, IsInNoSetOnceItsMachineIsBlank) {
   pod().replace(x_);
   run_for(2s);
   EXPECT_THAT(simulation_->auditor.sets.set_of(kShard).servers, testing::ElementsAre(y_));
+  EXPECT_EQ(set({y_, x_}, y_), SetVerdict::kConflict) << "it may be a repeat of the refused one";
   EXPECT_EQ(set({y_, x_}, y_), SetVerdict::kDecided) << "the new machine may be added";
 }
 
@@ -224,6 +225,7 @@ class ReplacedUnseen : public ReplacedServer {
     EXPECT_EQ(set({y_, x_}, y_), SetVerdict::kRefused);
     pod().replace(x_);
     run_for(2s);
+    EXPECT_EQ(set({y_, x_}, y_), SetVerdict::kConflict);
     EXPECT_EQ(set({y_, x_}, y_), SetVerdict::kDecided);
   }
 };

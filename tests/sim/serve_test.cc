@@ -480,6 +480,123 @@ TEST_P(Served, AnAdditionIsNotAnsweredWhileThePrimarysStreamIsBroken) {
   own().start_run();
 }
 
+// An operator adds a copy to one of kOwn's shards by force, and to another by a list.
+class AddedCopy : public Served {
+ protected:
+  explicit AddedCopy(const Plan& given = plan()) : Served(given) {}
+
+  void add_copies() {
+    simulation_.primaries.set(pod_.process(ServerId(0)), std::nullopt, {forced_, {}, 0, set_},
+                              [this](pod::SetAnswer answer) { verdict_ = answer.verdict; });
+    list(listed_, list_);
+  }
+  void expect_versions(uint64_t version) {
+    EXPECT_EQ(simulation_.auditor.sets.set_of(forced_).version, version);
+    EXPECT_EQ(simulation_.auditor.sets.set_of(listed_).version, version);
+    EXPECT_EQ(verdict_ == ownership::SetVerdict::kDecided, version > 0);
+  }
+  void add_while_the_daemon_is_deaf_and_again_afterwards() {
+    pod::CallId stream;
+    const pod::ServeSink deaf{[](const auto&) {}, [](const auto&) {}};
+    pod_.process(kOwn).call([&](pod::Node& node) {
+      stream = node.serve({kOwn, 60s}, deaf).value();
+    });
+    let_epochs_pass(3);
+    add_copies();
+    for (int turn = 0; turn < 300; ++turn) {
+      pod_.process(kOwn).call([&](pod::Node& node) { node.resume(stream); });
+      harness_.scheduler.run_for(10ms);
+    }
+    expect_versions(0);
+    const DaemonRun& next = own().start_run();
+    let_epochs_pass(3);
+    add_copies();
+    let_epochs_pass(5);
+    expect_versions(1);
+    EXPECT_EQ(next.held.at(forced_).set.servers, set_);
+  }
+
+  const uint32_t forced_ = run().held.begin()->first;
+  const uint32_t listed_ = run().held.rbegin()->first;
+  const ownership::ServerList set_ = grown_set(forced_);
+  const ownership::ServerList list_ = grown_set(listed_);
+  std::optional<ownership::SetVerdict> verdict_;
+};
+
+TEST_P(AddedCopy, IsNotWrittenIfThePrimarysProcessHasJustDied) {
+  pod_.process(kOwn).crash();
+  run().held.clear();
+  add_copies();
+  harness_.scheduler.run_for(harness_.plan.tuning.timeout / 2);
+  expect_versions(0);
+}
+
+TEST_P(AddedCopy, IsNotWrittenWhileTheDaemonsLinkIsSilent) {
+  add_while_the_daemon_is_deaf_and_again_afterwards();
+}
+
+TEST_P(AddedCopy, ThatWaitsInVainHoldsUpNoOtherEntryOfItsCall) {
+  const pod::ServeSink deaf{[](const auto&) {}, [](const auto&) {}};
+  pod::CallId stream;
+  pod_.process(kOwn).call([&](pod::Node& node) { stream = node.serve({kOwn, 60s}, deaf).value(); });
+  let_epochs_pass(3);
+  pod_.process(kOwn).call([&](pod::Node& node) { node.cancel(stream); });
+  let_epochs_pass(1);
+  const uint32_t other = forced_ + harness_.layout.groups();
+  const ServerId kept = simulation_.auditor.sets.candidates_of(other).front();
+  pod::SetAnswers answers;
+  simulation_.primaries.send(pod_.process(ServerId(0)),
+                             {.entries = {{forced_, {}, 0, set_}, {other, {}, 0, {kept}}}},
+                             [&](const pod::SetAnswers& given) { answers = given; });
+  let_epochs_pass(10);
+  EXPECT_EQ(answers.at(0).verdict, ownership::SetVerdict::kUnavailable);
+  EXPECT_EQ(answers.at(1).verdict, ownership::SetVerdict::kDecided);
+  own().start_run();
+}
+
+class AddedCopyWithoutEarlyFailover : public AddedCopy {
+ protected:
+  static Plan plan_with_ticks() {
+    Plan given = plan();
+    given.tuning.fails_over_early = false;
+    return given;
+  }
+  AddedCopyWithoutEarlyFailover() : AddedCopy(plan_with_ticks()) {}
+};
+
+TEST_P(AddedCopyWithoutEarlyFailover, WaitsForTheReleaseToo) {
+  add_while_the_daemon_is_deaf_and_again_afterwards();
+}
+
+class AddedCopyWithoutKeepAlive : public AddedCopy {
+ protected:
+  static Plan plan_without_keepalive() {
+    Plan given = plan();
+    given.tuning.keepalive = false;
+    return given;
+  }
+  AddedCopyWithoutKeepAlive() : AddedCopy(plan_without_keepalive()) {}
+};
+
+TEST_P(AddedCopyWithoutKeepAlive, IsNotWrittenHoweverLongTheStreamHasBeenBroken) {
+  const pod::ServeSink deaf{[](const auto&) {}, [](const auto&) {}};
+  pod_.process(kOwn).call(
+      [&](pod::Node& node) { node.cancel(node.serve({kOwn, 1s}, deaf).value()); });
+  harness_.scheduler.run_for(5s);
+  add_copies();
+  let_epochs_pass(15);
+  expect_versions(0);
+  own().start_run();
+  let_epochs_pass(3);
+  add_copies();
+  let_epochs_pass(5);
+  expect_versions(1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Pods, AddedCopyWithoutKeepAlive, testing::Values(8));
+INSTANTIATE_TEST_SUITE_P(Pods, AddedCopy, testing::Values(8, 40));
+INSTANTIATE_TEST_SUITE_P(Pods, AddedCopyWithoutEarlyFailover, testing::Values(8));
+
 TEST_P(Served, ADrainAsksADaemonWhoseProcessIsCutOffFromMessages) {
   std::vector<bool> picked(pod_.servers().size());
   picked[kOwn.value] = true;

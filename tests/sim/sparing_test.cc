@@ -132,7 +132,23 @@ TEST_F(LastCopies, AChangeOfASetThatOutlastsAReplacementAddsNoBlankMachine) {
   ASSERT_FALSE(verdict->has_value());
   pod().wire.heal(cut);
   run_for(15s);
-  EXPECT_EQ(*verdict, SetVerdict::kRefused);
+  EXPECT_EQ(*verdict, SetVerdict::kConflict);
+  EXPECT_THAT(simulation_->auditor.sets.candidates_of(kShard), testing::ElementsAre(y_));
+  EXPECT_EQ(set({y_, x_}), SetVerdict::kDecided);
+}
+
+TEST_F(LastCopies, AChangeOfASetThatIsRepeatedAfterAReplacementAddsNoBlankMachine) {
+  ASSERT_EQ(set({y_}), SetVerdict::kDecided);
+  ASSERT_EQ(decide(0, pod::Replace{x_}).verdict, kDecided);
+  ASSERT_TRUE(run_until([&] { return map().machine_of(x_) > 0 && !map().awaits_swap(x_); }));
+  EXPECT_THAT(map().blank_since(map().machine_of(x_) - 1), testing::ElementsAre(x_))
+      << "the old machine may run until the new one starts";
+  for (const ServerId via : {y_, z_, y_}) {
+    run_for(1s);
+    simulation_->primaries.set(pod().process(via), std::nullopt, {kShard, Epoch(0), 1, {y_, x_}});
+  }
+  run_for(1s);
+  EXPECT_EQ(simulation_->auditor.sets.set_of(kShard), (ownership::CandidateSet{2, {y_}}));
   EXPECT_EQ(set({y_, x_}), SetVerdict::kDecided);
 }
 

@@ -79,9 +79,10 @@ void Auditor::take_lists(GroupId group, const ownership::NewLists& lists, const 
       std::ranges::any_of(audit.daemon_runs, [](const auto& runs) { return runs.second > 0; });
   for (const uint32_t shard : sets.lists.decided(group, lists)) {
     const uint32_t index = harness_.layout.index_of_shard(shard);
-    if (index >= audit.values.size() || sets.has_set(shard)) continue;
+    if (index >= audit.values.size() || !sets.takes_lists(shard)) continue;
     note_whole_copy(group, index);
-    if (has_had_daemon && !sets.shards.is_vacant(shard)) sets.put_list(shard, by);
+    if ((has_had_daemon || sets.set_of(shard).version > 0) && !sets.shards.is_vacant(shard))
+      sets.put_list(shard, by);
   }
 }
 

@@ -54,7 +54,7 @@ void ListOracle::check(uint32_t shard, const ownership::Table& checkpoint, bool 
   const uint32_t index = harness_.layout.index_of_shard(shard);
   announced(harness_.layout.group_of_shard(shard), checkpoint.announced());
   const Source source = checkpoint.chosen().source_of(index);
-  if (source == Source::kSet) return;
+  if (checkpoint.chosen().has_set(index)) return;
   std::optional<List> kept;
   if (source == Source::kList) kept = as_list(checkpoint.chosen().servers_of(index));
   if (!kept && !shards_.contains(shard)) return;

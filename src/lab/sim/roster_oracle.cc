@@ -126,6 +126,15 @@ bool RosterOracle::has_new_machine(const pod::Layout& layout, ServerId server) c
 }
 
 void RosterOracle::evict(const ownership::Evictions& evictions, const Proposal& by) {
+  if (evictions.kind == ownership::Evictions::Kind::kKeepOut) {
+    harness_.count("versions that a replacement outdated", evictions.indexes.size());
+    for (const uint32_t index : evictions.indexes) {
+      const uint32_t shard = harness_.layout.shard_at(group_, index);
+      const auto same = sets_.candidates_of(shard);
+      sets_.put_what_is_left(shard, {same.begin(), same.end()}, by);
+    }
+    return;
+  }
   harness_.count("evictions");
   const ServerId server = evictions.server;
   const auto names_new_machine = [&](const pod::Layout& layout) {

@@ -56,13 +56,22 @@ void SetOracle::put(uint32_t shard, const ownership::ServerList& servers, const 
   Shard& known = shards_[shard];
   known.set = {known.set.version + 1, servers};
   known.has_set = known.has_had_set = true;
+  known.is_left = false;
   known.history.emplace_back(known.set, &by);
   harness_.note("  shard {} has {} from version {}", shard, fmt::join(servers, ","),
                 known.set.version);
 }
 
+void SetOracle::put_what_is_left(uint32_t shard, const ownership::ServerList& servers,
+                                 const Proposal& by) {
+  const bool is_left = takes_lists(shard);
+  put(shard, servers, by);
+  shards_[shard].is_left = is_left;
+}
+
 void SetOracle::put_list(uint32_t shard, const Proposal& by) {
   Shard& known = shards_[shard];
+  known.has_set = known.is_left = false;
   const ListOracle::List& list = *lists.list_of(shard);
   known.set = {known.set.version + 1, {list.begin(), list.end()}};
   known.history.emplace_back(known.set, &by);
@@ -103,6 +112,10 @@ void SetOracle::go_back(uint32_t shard, const ownership::Table& checkpoint,
       harness_.fail("recovery", "shard {} resumes with candidates that it never had", shard);
     shards_[shard].history.emplace_back(set, &recovery);
     shards_[shard].has_had_set = true;
+  }
+  if (set.version > 0) {
+    shards_[shard].is_left =
+        checkpoint.chosen().source_of(index) == ownership::CandidateStore::Source::kLeft;
   }
   if (agrees_with(checkpoint, shard)) return;
   shards_[shard].set = set;

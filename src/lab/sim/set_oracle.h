@@ -46,6 +46,8 @@ class SetOracle {
                const IsInTenure& is_in_tenure);
   // The next version, which needs no such request if it is a birth's or a death's.
   void put(uint32_t shard, const ownership::ServerList& servers, const Proposal& by);
+  // The same for a replacement's, which gives way to a list unless the last was a real set.
+  void put_what_is_left(uint32_t shard, const ownership::ServerList& servers, const Proposal& by);
   // The shard's list, which it has just taken, is the next version.
   void put_list(uint32_t shard, const Proposal& by);
   // A recovery may go back to any that the shard has had. Its version falls short by no more than
@@ -57,6 +59,7 @@ class SetOracle {
   bool has_set(uint32_t shard) const {
     return shards_.contains(shard) && shards_.at(shard).has_set;
   }
+  bool takes_lists(uint32_t shard) const { return !has_set(shard) || shards_.at(shard).is_left; }
   bool has_had_set(uint32_t shard) const {
     return shards_.contains(shard) && shards_.at(shard).has_had_set;
   }
@@ -76,6 +79,7 @@ class SetOracle {
   struct Shard {
     ownership::CandidateSet set;
     bool has_set = false;  // Otherwise that is its list.
+    bool is_left = false;
     bool has_had_set = false;
     std::vector<std::pair<std::optional<ServerId>, Entry>> requests;
     std::vector<Drop> drops;

@@ -9,17 +9,23 @@ void Releases::listen(Listener listener) {
   daemons_.set_stream(listener_ ? DaemonSign::Stream::kOpen : DaemonSign::Stream::kNone);
 }
 
-void Releases::take(const ReleaseAsk& ask) const {
-  if (listener_) listener_(ask);
+// Only Serve can ask a daemon. Of any other, all that is known is that it calls on time.
+void Releases::take(const ReleaseAsk& ask) {
+  if (listener_) return listener_(ask);
+  if (!ask.needs_answer || daemons_.may_be_cut_off()) return;
+  std::vector<Tenure> tenures;
+  tenures.reserve(ask.moves.size());
+  for (const ReleaseAsk::Move& move : ask.moves) tenures.push_back({move.shard, move.epoch});
+  answer_for_daemon(tenures);
 }
 
-void Releases::release(std::span<const Tenure> tenures) {
+void Releases::send(std::span<const Tenure> tenures, bool is_by_process) {
   constexpr size_t kMostTenuresInQuery = 1 << 13;
   std::map<GroupId, std::vector<HandOverRequest>> by_group;
   for (const auto& [shard, token] : tenures) {
     std::vector<HandOverRequest>& requests = by_group[context_.layout.group_of_shard(shard)];
     if (requests.empty() || requests.back().tenures.size() == kMostTenuresInQuery)
-      requests.push_back({context_.self});
+      requests.push_back({context_.self, {}, is_by_process});
     requests.back().tenures.push_back({context_.layout.index_of_shard(shard), token});
   }
   // Nobody serves these shards meanwhile, so each request is repeated until a leader has answered.

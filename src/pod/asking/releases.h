@@ -20,12 +20,16 @@ class Releases {
 
   // With an empty listener, planned moves wait for nothing.
   void listen(Listener listener);
-  void take(const ReleaseAsk& ask) const;
+  void take(const ReleaseAsk& ask);
   // The daemon no longer acts in these tenures. Each will end, as a failover's does: if its move
   // has been called off, this server is given the shard anew.
-  void release(std::span<const Tenure> tenures);
+  void release(std::span<const Tenure> tenures) { send(tenures, /*is_by_process=*/false); }
+  // The daemon has not released these, but it hears what this process tells it.
+  void answer_for_daemon(std::span<const Tenure> tenures) { send(tenures, /*is_by_process=*/true); }
 
  private:
+  void send(std::span<const Tenure> tenures, bool is_by_process);
+
   const Context& context_;
   Router& router_;
   DaemonMonitor& daemons_;

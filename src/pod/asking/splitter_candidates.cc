@@ -20,9 +20,7 @@ ChangeSetsRequest long_form(const Layout& layout, const SetCandidatesCall& call,
   ChangeSetsRequest change{call.primary};
   change.out_of_sync = call.out_of_sync;
   change.requests.reserve(entries.size());
-  change.asked_on = layout.map().version;
   for (const uint32_t entry : entries) {
-    change.asked_on = std::min(change.asked_on, call.entries[entry].asked_on);
     change.requests.push_back(request_of(layout, call.entries[entry]));
     if (call.is_interim) change.requests.back().interim_life = call.life.value_or(0);
     change.known_losses.push_back(call.entries[entry].lost_through);

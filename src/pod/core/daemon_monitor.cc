@@ -130,6 +130,12 @@ Life DaemonMonitor::life_of(ServerId server) const {
   return is_suspect ? Life::kDoubtful : Life::kAlive;
 }
 
+bool DaemonMonitor::may_be_cut_off() const {
+  if (tuning_.keepalive) return life_of(self_) != Life::kAlive;
+  return runs_.has_any_made(DaemonRun::Call::kKeepAlive) && own_.state != State::kLeft &&
+         clock_.now() >= heard_ + ttl_;
+}
+
 uint32_t DaemonMonitor::incarnation_of(ServerId server) const {
   const Sign& sign = membership_.report_of(server).sign;
   return sign.incarnation == 0 ? 0 : std::max(sign.incarnation + sign.daemon.runs, 1U);

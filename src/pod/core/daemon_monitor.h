@@ -43,6 +43,8 @@ class DaemonMonitor {
   Life life_of(ServerId server) const;
   // Changes when its process or its daemon restarts. 0: unknown.
   uint32_t incarnation_of(ServerId server) const;
+  // Whether this server's daemon has fallen silent without leaving, and so may be serving unheard.
+  bool may_be_cut_off() const;
   Instant last_call() const { return heard_; }
   bool is_cold() const { return tuning_.keepalive && warm_since_ == kNever; }
   bool is_in_outage() const { return outage_.is_on(); }

@@ -31,6 +31,7 @@ class DaemonRuns {
   // replaces the last run's watch too, since it brings the server new tokens.
   Age age_on_list(DaemonRun run) const;
   bool has_only_one() const;
+  bool has_any_made(DaemonRun::Call call) const;
 
  private:
   Age age_of(DaemonRun run) const;

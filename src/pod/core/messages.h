@@ -59,11 +59,13 @@ struct ChangeSetsRequest {
   std::vector<Epoch> known_losses;    // Beside the requests.
   std::vector<ServerId> out_of_sync;  // If given, each request may only drop these.
   uint32_t announced = 0;             // As in a ProposeRequest.
-  uint64_t asked_on = 0;  // The version of the map when its oldest request reached a process.
+  // These two are the leader's, for a change that waits for primaries. They are not sent.
+  Instant waits_until = kNever;
+  bool is_given_up = false;
   Epoch known_loss(size_t place) const {
     return place < known_losses.size() ? known_losses[place] : Epoch();
   }
-  TENURE_FIELDS(primary, requests, known_losses, out_of_sync, announced, asked_on)
+  TENURE_FIELDS(primary, requests, known_losses, out_of_sync, announced)
 };
 
 // It is answered with a ShardAnswer.
@@ -78,7 +80,9 @@ struct OneShardRequest {
 // The lists of an operator's change that belong to one group. It is answered with a Ruling.
 struct ListsRequest {
   ownership::NewLists lists;
-  bool is_recorded = false;  // By the leader that holds it. It is not sent.
+  // These two are the leader's, and are not sent.
+  std::vector<uint32_t> recorded;  // The indexes that it has written, rising.
+  Instant waits_until = kNever;    // For primaries to let go.
   TENURE_FIELDS(lists)
 };
 
@@ -95,7 +99,7 @@ struct DepartureRequest {
 };
 
 struct Ruling {
-  // No leader says kUnanswered. That is for whoever adds the groups' rulings up.
+  // kUnanswered: a group is silent, or a primary that it waits for. It is worth repeating.
   enum class Verdict : uint8_t { kUnanswered, kDecided, kRefused };
   Verdict verdict{};
   std::string reason;

@@ -166,6 +166,10 @@ struct Pace {
   const Duration release = patience;
   // 250 ms. The same where an operator's call waits too, and must not run out of patience.
   const Duration release_for_operator = std::min(release, patience / 4);
+  // 125 ms. While an operator's change waits for a primary to let go, that is asked so often.
+  const Duration between_asks_for_operator = release_for_operator / 2;
+  // 750 ms. After that the change is answered as one that has not been made.
+  const Duration operator_waits_for_primary = release_for_operator * 3;
   // 15 ms. A release has not come, and is asked for again by the ways round a cut.
   const Duration late_release = std::min(overdue, release_for_operator / 8);
   // 1 ms. Between a group's records of hand-overs, for each failover that it has unsettled.

@@ -26,7 +26,8 @@ struct ReleaseAsk {
 
   Duration within{};  // After that the first of them may move, released or not.
   std::vector<Move> moves;
-  TENURE_FIELDS(within, moves)
+  bool needs_answer = false;  // An operator's change waits for it, however long it takes.
+  TENURE_FIELDS(within, moves, needs_answer)
 };
 
 // The primary no longer acts in these tenures. It is answered with a Ruling once all are over.
@@ -39,7 +40,9 @@ struct HandOverRequest {
 
   ServerId primary;
   std::vector<Tenure> tenures;
-  TENURE_FIELDS(primary, tenures)
+  // The process answers for a daemon that sends no releases. That ends no tenure.
+  bool is_by_process = false;
+  TENURE_FIELDS(primary, tenures, is_by_process)
 };
 
 }  // namespace tenure::pod

@@ -159,25 +159,44 @@ CandidateSets sets_of(const Layout& layout, const ownership::Table& table,
         table.set_of(index), lost_through,
         (layout.shape().keeps_sets || table.withholds_all()) && table.is_in_doubt(index),
         origin.born,
-        table.chosen().has_set(index) ? origin.born != Epoch() && origin.first_version == version
-                                      : version > 0,
+        table.chosen().source_of(index) == ownership::CandidateStore::Source::kSet
+            ? origin.born != Epoch() && origin.first_version == version
+            : version > 0,
         table.is_vacant(index)});
   }
   return sets;
 }
 
+std::optional<ServerId> blank_machine_in(const PodMap& map, const ownership::Table& table,
+                                         uint32_t index, std::span<const ServerId> servers,
+                                         uint64_t formed_on) {
+  for (const ServerId server : map.blank_since(formed_on)) {
+    if (ownership::vouches_for(server, table.candidates_of(index), servers)) return server;
+  }
+  return std::nullopt;
+}
+
 std::optional<ownership::SetVerdict> verdict_on(const PodMap& map, const ownership::Table& table,
-                                                const ChangeSetsRequest& change, size_t place) {
+                                                const ChangeSetsRequest& change, size_t place,
+                                                std::span<const Life> lives) {
   const ownership::SetRequest& request = change.requests[place];
   const auto verdict = verdict_on(table, change.primary, request, change.known_loss(place));
   if (verdict) return verdict;
-  // Its caller has compared a copy on the old machine.
-  const auto is_gained = [&](ServerId id) {
-    return std::ranges::count(request.servers, id) > 0 &&
-           std::ranges::count(table.candidates_of(request.index), id) == 0;
+  const ownership::Candidates::List before = table.candidates_of(request.index);
+  const auto is_vouched_for = [&](ServerId id) {
+    return ownership::vouches_for(id, before, request.servers);
   };
-  if (std::ranges::any_of(map.blank_since(change.asked_on), is_gained))
+  // A map that this leader has yet to get may tell of a blank machine.
+  if (std::max(map.version, table.chosen().map_version_of(request.index)) <
+          table.roster().map_version &&
+      std::ranges::any_of(request.servers, is_vouched_for)) {
+    return ownership::SetVerdict::kUnavailable;
+  }
+  // Another operator has been told that those may be stopped. A primary only reports what is so.
+  if (!change.primary && drained_last_copy(table.roster(), request.servers, lives) &&
+      !drained_last_copy(table.roster(), before, lives)) {
     return ownership::SetVerdict::kRefused;
+  }
   if (change.out_of_sync.empty()) return std::nullopt;
   // Several lists may have had version 0, and a drop that was meant for one must not undo the next.
   ownership::ServerList rest;
@@ -191,13 +210,15 @@ std::optional<ownership::SetVerdict> verdict_on(const PodMap& map, const ownersh
 }
 
 std::optional<SetAnswers> verdicts_on(const PodMap& map, const ownership::Table& table,
-                                      const ChangeSetsRequest& change) {
+                                      const ChangeSetsRequest& change,
+                                      std::span<const Life> lives) {
   SetAnswers answers;
   answers.reserve(change.requests.size());
   for (const ownership::SetRequest& request : change.requests) {
-    const auto verdict = verdict_on(map, table, change, answers.size());
-    if (!verdict) return std::nullopt;
-    answers.push_back({*verdict, table.chosen().version_of(request.index)});
+    const auto verdict = verdict_on(map, table, change, answers.size(), lives);
+    if (!verdict && !change.is_given_up) return std::nullopt;
+    answers.push_back({verdict.value_or(ownership::SetVerdict::kUnavailable),
+                       table.chosen().version_of(request.index)});
   }
   return answers;
 }

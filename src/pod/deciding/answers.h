@@ -41,12 +41,18 @@ Values settled_values(const ownership::Table& table, Epoch epoch, const Request&
 Values values_in_force(const ownership::Table& table, const ReadRequest& read);
 CandidateSets sets_of(const Layout& layout, const ownership::Table& table,
                       const GetSetsRequest& get);
-// On one of its requests.
+// A word about a server holds only for the machine that it had when the word was formed. This finds
+// a server for which the shard's new candidates vouch, and which a later map has made blank.
+std::optional<ServerId> blank_machine_in(const PodMap& map, const ownership::Table& table,
+                                         uint32_t index, std::span<const ServerId> servers,
+                                         uint64_t formed_on);
+// On one of its requests. `lives` are by server.
 std::optional<ownership::SetVerdict> verdict_on(const PodMap& map, const ownership::Table& table,
-                                                const ChangeSetsRequest& change, size_t place);
+                                                const ChangeSetsRequest& change, size_t place,
+                                                std::span<const Life> lives);
 // Empty while some request could go into a record.
 std::optional<SetAnswers> verdicts_on(const PodMap& map, const ownership::Table& table,
-                                      const ChangeSetsRequest& change);
+                                      const ChangeSetsRequest& change, std::span<const Life> lives);
 
 // Fills in its holdings, and its shards without a primary.
 void count_primaries(const Layout& layout, const ownership::Table& table, GroupStatus& status);

@@ -72,7 +72,7 @@ bool HandOvers::note_overruled() {
   const Moves before = std::exchange(overruled_, {});
   bool has_new = false;
   for (const uint32_t index : table_.overruled()) {
-    if (!wants_to_be_asked(index)) continue;
+    if (!wants_to_be_asked(index) || additions_.has_let_go(index)) continue;
     const int32_t primary = table_.in_force(index).value.primary;
     const ownership::Candidates::List candidates = table_.candidates_of(index);
     Waiting waiting{table_.tenure_began(index), primary, deadline};
@@ -103,31 +103,33 @@ std::vector<uint32_t> HandOvers::overruled_and_due(std::span<const Life> lives) 
   return due;
 }
 
-bool HandOvers::may_be_deaf(uint32_t index, std::span<const Life> lives) const {
-  const int32_t primary = table_.in_force(index).value.primary;
-  const Life life = life_of(lives, primary);
-  return table_.daemon_runs_of(primary) > 0 &&
-         (!is_sure(life) || life == Life::kDead ||
-          stream_of_primary(index) == DaemonSign::Stream::kBroken);
+void HandOvers::note_release(const HandOverRequest& released) {
+  for (const uint32_t index : lasting_in(released)) additions_.note_let_go(index);
 }
 
 std::multimap<ServerId, ReleaseAsk> HandOvers::asks() const {
   constexpr size_t kMostMovesInAsk = 1 << 13;
   std::multimap<ServerId, ReleaseAsk> asks;
   std::map<ServerId, ReleaseAsk*> newest;
-  const auto add = [&](const Moves::value_type& entry) {
-    const auto& [index, move] = entry;
-    if (move.began != table_.tenure_began(index) || move.deadline <= context_.now()) return;
+  const auto add = [&](uint32_t index, const Waiting& move, bool needs_answer) {
+    const Duration left = std::max<Duration>(move.deadline - context_.now(), 0ns);
+    if (move.began != table_.tenure_began(index) || (left == 0ns && !needs_answer)) return;
     const ServerId primary(table_.in_force(index).value.primary);
     ReleaseAsk*& ask = newest[primary];
     if (!ask || ask->moves.size() == kMostMovesInAsk)
-      ask = &asks.emplace(primary, ReleaseAsk{context_.pace.release})->second;
-    ask->within = std::min(ask->within, move.deadline - context_.now());
+      ask = &asks.emplace(primary, ReleaseAsk{context_.pace.release, {}, needs_answer})->second;
+    ask->within = std::min(ask->within, left);
     ask->moves.push_back({context_.layout.shard_at(group_, index), table_.in_force(index).epoch,
                           ServerId(move.next)});
   };
-  std::ranges::for_each(waiting_, add);
-  std::ranges::for_each(overruled_, add);
+  for (const Moves* moves : {&waiting_, &overruled_}) {
+    for (const auto& [index, move] : *moves) add(index, move, /*needs_answer=*/false);
+  }
+  newest.clear();
+  for (const auto& [index, wait] : additions_.waits()) {
+    const Waiting anew{wait.began, table_.in_force(index).value.primary, wait.deadline};
+    if (!wait.has_let_go) add(index, anew, /*needs_answer=*/true);
+  }
   return asks;
 }
 
@@ -142,9 +144,15 @@ bool HandOvers::is_over(ServerId primary, HandOverRequest::Tenure tenure) const 
          (tenure.token < table_.tenure_began(tenure.index) && !planted(Bug::kReleaseOfOldTenure));
 }
 
+std::vector<uint32_t> HandOvers::lasting_in(const HandOverRequest& released) const {
+  std::vector<uint32_t> indexes;
+  for (const HandOverRequest::Tenure tenure : released.tenures) {
+    if (is_known(tenure) && !is_over(released.primary, tenure)) indexes.push_back(tenure.index);
+  }
+  return indexes;
+}
+
 bool HandOvers::are_over(const HandOverRequest& released) const {
-  // Only a leader that fails shards over early asks, so this one's settings differ from its.
-  if (!context_.tuning.fails_over_early) return true;
   return std::ranges::all_of(released.tenures, [&](HandOverRequest::Tenure tenure) {
     return is_known(tenure) && is_over(released.primary, tenure);
   });
@@ -166,9 +174,8 @@ std::vector<Assignment> HandOvers::moves_for(std::span<const HandOverRequest* co
         table_.is_new_incarnation(request->primary, servers.incarnations)) {
       continue;
     }
-    for (const HandOverRequest::Tenure tenure : request->tenures) {
-      if (is_known(tenure) && !is_over(request->primary, tenure) && has_open_instance(tenure.index))
-        indexes.push_back(tenure.index);
+    for (const uint32_t index : lasting_in(*request)) {
+      if (has_open_instance(index) && !additions_.holds_back(index)) indexes.push_back(index);
     }
   }
   std::ranges::sort(indexes);

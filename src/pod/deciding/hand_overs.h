@@ -8,6 +8,7 @@
 #include "pod/core/context.h"
 #include "pod/core/membership.h"
 #include "pod/core/tenure_messages.h"
+#include "pod/deciding/additions.h"
 
 namespace tenure::pod {
 
@@ -33,11 +34,13 @@ class HandOvers {
   bool note_overruled();
   // The overruled tenures that a seal is to end, since no release is awaited.
   std::vector<uint32_t> overruled_and_due(std::span<const Life> lives);
-  // Whether the shard's primary has a daemon that may be serving, and would hear of no change now.
-  bool may_be_deaf(uint32_t index, std::span<const Life> lives) const;
+  Additions& additions() { return additions_; }
+  void note_release(const HandOverRequest& released);
   // By primary, for all the tenures whose releases are awaited.
   std::multimap<ServerId, ReleaseAsk> asks() const;
 
+  // The indexes of those of its tenures that the log has, and that are not over.
+  std::vector<uint32_t> lasting_in(const HandOverRequest& released) const;
   // Whether the log shows that all of these tenures are over.
   bool are_over(const HandOverRequest& released) const;
   // The next values of those released shards that can move now. `winners` are the proposals that
@@ -74,6 +77,7 @@ class HandOvers {
   Moves waiting_;
   Moves waited_;  // At the seal before the last.
   Moves overruled_;
+  Additions additions_{context_, table_};
   bool holds_up_drain_ = false;
   uint64_t shards_handed_over_ = 0;
   uint64_t releases_overdue_ = 0;

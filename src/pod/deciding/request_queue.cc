@@ -147,6 +147,7 @@ Instant RequestQueue::advance() {
     for (Incoming& incoming : std::exchange(in_record_, {})) unjudged_.push(std::move(incoming));
     answer_primaries();
   }
+  review_additions();
   ask_by_detours();
   release_reads();
   for (Incoming& incoming : std::exchange(unsorted_, {})) {
@@ -162,7 +163,7 @@ Instant RequestQueue::advance() {
   }
   if (leader_.idle()) answer_operators();
   Instant due = leader_.idle() ? write_next_record() : kNever;
-  due = std::min(due, detours_at_);
+  due = std::min({due, detours_at_, assigner_.hand_overs().additions().due()});
   if (!released_.empty() && next_hand_over_at_ > context_.now())
     due = std::min(due, next_hand_over_at_);
   publisher_.note_proposal();
@@ -300,8 +301,9 @@ void RequestQueue::judge_some() {
       continue;
     }
     effort_ += effort_to_judge(table_, *change);
-    verdicts_on(context_.layout.map(), table_, *change) ? await_confirmation(std::move(incoming))
-                                                        : changing_sets_.push(std::move(incoming));
+    verdicts_on(context_.layout.map(), table_, *change, eligibility_.view().lives)
+        ? await_confirmation(std::move(incoming))
+        : changing_sets_.push(std::move(incoming));
   }
 }
 
@@ -325,7 +327,7 @@ void RequestQueue::sort(Incoming incoming) {
   } else if (std::holds_alternative<OutOfSyncRequest>(request)) {
     dropping_.push_back(std::move(incoming));
   } else if (std::holds_alternative<HandOverRequest>(request)) {
-    released_.push_back(std::move(incoming));
+    take_release(std::move(incoming));
   } else if (std::holds_alternative<OneShardRequest>(request)) {
     sort_shard_request(std::move(incoming));
   } else if (map_of_ruling(request)) {
@@ -405,7 +407,7 @@ void RequestQueue::answer_confirmed(Incoming incoming) {
     respond(incoming, sets_of(context_.layout, table_, *get));
   } else if (const auto* change = std::get_if<ChangeSetsRequest>(&request)) {
     effort_ += effort_to_judge(table_, *change);
-    auto verdicts = verdicts_on(context_.layout.map(), table_, *change);
+    auto verdicts = verdicts_on(context_.layout.map(), table_, *change, eligibility_.view().lives);
     verdicts ? respond(incoming, *std::move(verdicts)) : sort(std::move(incoming));
   } else if (epoch > table_.settled() || table_.settled() == Epoch(0)) {
     respond(incoming, early_values(table_, request));

@@ -82,6 +82,7 @@ class RequestQueue {
   Instant write_next_record();
   // When a seal that is due may be written, as far as can be told now.
   void write_for_clients();
+  bool write_between_seals();
   void append(const ownership::Change& change);
   Epoch due_epoch() const;
   bool is_bad_moment() const;
@@ -110,6 +111,11 @@ class RequestQueue {
   void ask_for_releases();
   void ask_by_detours();
   void answer_operators();
+  void take_release(Incoming incoming);
+  void renew_released(ownership::Seal& seal);
+  // As Additions::admits(), for a request that waits until then. The first call sets that time.
+  bool admits_copy(uint32_t index, Instant& waits_until);
+  void review_additions();
 
   const Context& context_;
   Admission& admission_;
@@ -144,6 +150,7 @@ class RequestQueue {
   Instant long_listings_since_ = kNever;
   Instant reads_held_until_ = kNever;
   uint64_t seals_in_a_row_ = 0;
+  uint64_t turns_between_seals_ = 0;
   bool ruled_last_ = false;
   bool turned_over_last_ = false;
   bool created_last_ = false;
@@ -180,6 +187,7 @@ class RequestQueue {
   std::vector<Incoming> dropping_;
   std::vector<Incoming> dropping_in_record_;
   std::vector<Incoming> released_;
+  std::vector<Incoming> adding_;                        // Until their primaries have let go.
   std::vector<std::pair<Incoming, Reply>> overruling_;  // Until the tenures have ended.
   std::deque<std::pair<uint64_t, Incoming>> awaiting_confirmation_;
   FairQueue confirmed_;

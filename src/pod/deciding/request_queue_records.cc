@@ -44,8 +44,7 @@ Instant RequestQueue::write_next_record() {
     // Where a record takes longer than an epoch a seal is always due, yet members must change too,
     // and only a failover deals with a restart.
     const bool gives_way = ++seals_in_a_row_ % kSealsPerHousekeeping == 0;
-    if (!gives_way ||
-        !(leader_.keep_house(true) || fail_over() || rule() || change_sets() || turn_over()))
+    if (!gives_way || !(leader_.keep_house(true) || fail_over() || write_between_seals()))
       move_towards(epoch);
   } else {
     seals_in_a_row_ = 0;
@@ -53,6 +52,16 @@ Instant RequestQueue::write_next_record() {
   }
   if (!leader_.idle()) return kNever;
   return epoch < ticks_.current() ? kNever : ticks_.next();
+}
+
+// The kind that had the last such gap comes last.
+bool RequestQueue::write_between_seals() {
+  constexpr std::array kKinds{&RequestQueue::rule, &RequestQueue::change_sets,
+                              &RequestQueue::turn_over};
+  for (size_t tried = 0; tried < kKinds.size(); ++tried) {
+    if ((this->*kKinds[turns_between_seals_++ % kKinds.size()])()) return true;
+  }
+  return false;
 }
 
 // These take turns, so that no stream of one starves another.
@@ -179,6 +188,7 @@ void RequestQueue::seal(Epoch epoch, std::vector<ownership::Early> earlies) {
   epoch = assigner_.next_seal(epoch);
   TENURE_CHECK(epoch <= ticks_.current());
   ownership::Seal seal = assigner_.seal(epoch, proposals_for(epoch));
+  renew_released(seal);
   seal.new_runs = begin_runs(epoch);
   seal.refusals = refusals_through(epoch);
   std::ranges::move(take_refusals().proposals, std::back_inserter(seal.refusals.proposals));
@@ -223,16 +233,27 @@ bool RequestQueue::rule() {
     Request& request = incoming.query.request;
     auto* lists = std::get_if<ListsRequest>(&request);
     effort_ += lists ? weight_of(request) : table_.values().size();
+    const auto admits = [&](uint32_t index) { return admits_copy(index, lists->waits_until); };
     Judgement judgement =
-        lists ? rulings_.judge(*lists)
+        lists ? rulings_.judge(*lists, eligibility_.view().lives, admits)
               : rulings_.judge(std::get<DepartureRequest>(request), eligibility_.wary_lives());
     if (const auto* record = std::get_if<ownership::Change>(&judgement)) {
       append(*record);
-      if (lists) lists->is_recorded = true;
+      if (lists) {
+        std::ranges::copy(std::get<ownership::NewLists>(*record).lists.keys,
+                          std::back_inserter(lists->recorded));
+        std::ranges::sort(lists->recorded);
+      }
       in_record_.push_back(std::move(incoming));
       return true;
     }
-    respond(incoming, std::get<Ruling>(std::move(judgement)));
+    Ruling ruling = std::get<Ruling>(std::move(judgement));
+    if (lists && ruling.verdict == Ruling::Verdict::kUnanswered &&
+        context_.now() < lists->waits_until) {
+      adding_.push_back(std::move(incoming));
+    } else {
+      respond(incoming, std::move(ruling));
+    }
   }
   return false;
 }
@@ -245,27 +266,35 @@ bool RequestQueue::change_sets() {
   ownership::ForcedSets sets;
   ownership::EndedDoubts ended;
   std::vector<ownership::Claim> claims;
+  ownership::Evictions outdated{.kind = ownership::Evictions::Kind::kKeepOut};
   absl::flat_hash_set<uint32_t> taken;
   const uint64_t end = effort_ + kEnoughSetsInRecord * kWeightOfList;
   while (!changing_sets_.empty() && effort_ < end) {
     Incoming incoming = changing_sets_.pop();
-    const auto& change = std::get<ChangeSetsRequest>(incoming.query.request);
-    const auto would_go_unheard = [&](const ownership::SetRequest& request) {
-      return !verdict_on(table_, std::nullopt, request) && keeps_and_adds(table_, request) &&
-             assigner_.hand_overs().may_be_deaf(request.index, lives);
-    };
-    // The request will be sent again, and by then that primary is back or has lost the shard.
-    if (!change.primary && std::ranges::any_of(change.requests, would_go_unheard)) {
-      effort_ += effort_to_judge(table_, change);
-      continue;
-    }
+    auto& change = std::get<ChangeSetsRequest>(incoming.query.request);
     auto& own = change.primary ? sets.of_primaries : sets.of_operators;
     const size_t before = taken.size();
     bool has_any_open = false;
+    bool awaits_primary = false;
     for (size_t place = 0; place < change.requests.size(); ++place) {
       const ownership::SetRequest& request = change.requests[place];
       if (taken.size() == before + kEnoughSetsInRecord) break;
-      if (verdict_on(context_.layout.map(), table_, change, place)) continue;
+      if (verdict_on(context_.layout.map(), table_, change, place, lives)) continue;
+      // A request may be as old as the version that it names, however late it is sent or repeated.
+      if (const auto blank =
+              blank_machine_in(context_.layout.map(), table_, request.index, request.servers,
+                               table_.chosen().map_version_of(request.index))) {
+        has_any_open = true;
+        outdated.server = *blank;
+        if (taken.insert(request.index).second) outdated.indexes.push_back(request.index);
+        continue;
+      }
+      if (!change.primary && !request.unchanged &&
+          keeps_and_adds(table_, request.index, request.servers) &&
+          !admits_copy(request.index, change.waits_until)) {
+        awaits_primary = true;
+        continue;
+      }
       has_any_open = true;
       if (!taken.insert(request.index).second) continue;
       if (!request.unchanged &&
@@ -281,8 +310,14 @@ bool RequestQueue::change_sets() {
       }
     }
     effort_ += effort_to_judge(table_, change);
-    has_any_open ? in_record_.push_back(std::move(incoming))
-                 : await_confirmation(std::move(incoming));
+    if (has_any_open) {
+      in_record_.push_back(std::move(incoming));
+    } else if (awaits_primary && context_.now() < change.waits_until) {
+      adding_.push_back(std::move(incoming));
+    } else {
+      change.is_given_up = awaits_primary;
+      await_confirmation(std::move(incoming));
+    }
   }
   if (taken.empty()) {
     // No record will end, and bring the rest their turn.
@@ -292,6 +327,8 @@ bool RequestQueue::change_sets() {
   // A record is of one kind. Requests of the other kind are judged again after it.
   if (!claims.empty()) {
     append(std::move(claims));
+  } else if (!outdated.indexes.empty()) {
+    append(std::move(outdated));
   } else if (!sets.of_operators.empty() || !sets.losing.empty()) {
     append(std::move(sets));
   } else {

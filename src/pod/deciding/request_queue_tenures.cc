@@ -60,8 +60,43 @@ bool RequestQueue::drop_copies() {
   return true;
 }
 
+void RequestQueue::take_release(Incoming incoming) {
+  const auto& released = std::get<HandOverRequest>(incoming.query.request);
+  assigner_.hand_overs().note_release(released);
+  if (released.is_by_process) return respond(incoming, Ruling{Ruling::Verdict::kDecided});
+  released_.push_back(std::move(incoming));
+}
+
+// A pod that fails over only at its ticks has no hand-overs.
+void RequestQueue::renew_released(ownership::Seal& seal) {
+  if (context_.tuning.fails_over_early) return;
+  HandOvers& hand_overs = assigner_.hand_overs();
+  for (const Incoming& incoming : released_) {
+    const auto& released = std::get<HandOverRequest>(incoming.query.request);
+    for (const uint32_t index : hand_overs.lasting_in(released)) {
+      if (!hand_overs.additions().holds_back(index)) seal.renewed.push_back(index);
+    }
+  }
+  std::ranges::sort(seal.renewed);
+  seal.renewed.erase(std::unique(seal.renewed.begin(), seal.renewed.end()), seal.renewed.end());
+}
+
+bool RequestQueue::admits_copy(uint32_t index, Instant& waits_until) {
+  waits_until = std::min(waits_until, context_.now() + context_.pace.operator_waits_for_primary);
+  return assigner_.hand_overs().additions().admits(index, waits_until);
+}
+
+void RequestQueue::review_additions() {
+  Additions& additions = assigner_.hand_overs().additions();
+  const bool asks = additions.is_time_to_ask();
+  if (asks) ask_for_releases();
+  if (additions.take_news() || asks)
+    std::ranges::move(std::exchange(adding_, {}), std::back_inserter(unsorted_));
+}
+
 bool RequestQueue::hand_over() {
-  if (released_.empty() || context_.now() < next_hand_over_at_) return false;
+  if (released_.empty() || context_.now() < next_hand_over_at_ || !context_.tuning.fails_over_early)
+    return false;
   // Each record is one more failover for watchers to be sent, and for the seal to settle. So the
   // gap grows in each epoch, and a daemon that releases shards one by one cannot cause thousands.
   next_hand_over_at_ = context_.now() + context_.pace.between_hand_overs *

@@ -32,16 +32,21 @@ std::vector<Life> lives_without(std::span<const Life> lives, std::span<const Ser
 
 // A shard that has a later list is passed over, as if this list had come before that. So is a
 // created or deleted number that a rising total passes, and a set that has followed this very list.
-Judgement Rulings::judge(const ListsRequest& request) const {
+Judgement Rulings::judge(const ListsRequest& request, std::span<const Life> lives,
+                         const std::function<bool(uint32_t)>& admits) const {
   const uint64_t ticket = request.lists.ticket;
   const ownership::Lists& lists = request.lists.lists;
   TENURE_CHECK(ticket <= table_.roster().map_version);
   ownership::NewLists record{.ticket = ticket, .binds_primaries = !planted(Bug::kListKeepsVersion)};
+  std::optional<uint32_t> awaited;
   for (size_t place = 0; place < lists.size(); ++place) {
     const uint32_t index = lists.keys[place];
     const uint32_t shard = layout_.shard_at(group_, index);
-    if (table_.chosen().has_set(index) && index < table_.announced() && !request.is_recorded &&
+    if (table_.chosen().has_set(index) && !table_.chosen().takes_list(index, ticket) &&
+        index < table_.announced() && !std::ranges::binary_search(request.recorded, index) &&
         !std::ranges::equal(table_.chosen().servers_of(index), lists.at(place))) {
+      if (table_.chosen().source_of(index) == ownership::CandidateStore::Source::kLeft)
+        return refusal("a replacement has changed the candidates of shard {} meanwhile", shard);
       return refusal("shard {0} {1}", shard,
                      table_.is_vacant(index)
                          ? "has been deleted, and takes no list"
@@ -49,9 +54,13 @@ Judgement Rulings::judge(const ListsRequest& request) const {
                            "forced SetCandidates overrules");
     }
     if (!table_.chosen().takes_list(index, ticket)) continue;
-    if (const auto fit = check_new_copies(table_.roster(), lists.at(place)); !fit)
+    if (const auto fit = check_new_copies(table_.roster(), lists.at(place), lives); !fit)
       return refusal("the list of shard {} came too late ({})", shard, fit.error());
-    if (const auto blank = blank_machine_among(lists.at(place), index, ticket)) {
+    // After a loss an operator repeats old lists.
+    if (const auto blank = layout_.shape().keeps_sets && index < table_.size()
+                               ? blank_machine_in(layout_.map(), table_, index, lists.at(place),
+                                                  table_.is_in_doubt(index) ? 0 : ticket)
+                               : std::nullopt) {
       return refusal(
           "the list of shard {} may be from before server {} was given a blank machine. Leave it "
           "out. If it has a good copy by now, use `tenure shards --force`",
@@ -68,22 +77,28 @@ Judgement Rulings::judge(const ListsRequest& request) const {
           "once gives it to server {}",
           shard, primary);
     }
+    if (table_.has_shard(index) && keeps_and_adds(table_, index, lists.at(place))) {
+      if (is_orphan(table_, index)) {
+        return refusal(
+            "shard {} has lost its primary, whose daemon may still be writing without the added "
+            "copy. First start the process and the daemon of one of its servers, or, if all are "
+            "gone for good, name only new servers",
+            shard);
+      }
+      if (admits && !admits(index)) {
+        awaited = index;
+        continue;
+      }
+    }
     record.lists.add(index, lists.at(place));
   }
-  if (record.lists.empty()) return Ruling{Ruling::Verdict::kDecided};
-  return record;
-}
-
-// A list may have waited through a replacement. And after a loss an operator repeats old ones.
-std::optional<ServerId> Rulings::blank_machine_among(std::span<const ServerId> list, uint32_t index,
-                                                     uint64_t ticket) const {
-  if (!layout_.shape().keeps_sets || index >= table_.size()) return std::nullopt;
-  for (const ServerId server : layout_.map().blank_since(table_.is_in_doubt(index) ? 0 : ticket)) {
-    if (std::ranges::count(list, server) &&
-        !std::ranges::count(table_.candidates_of(index), server))
-      return server;
-  }
-  return std::nullopt;
+  if (!record.lists.empty()) return record;
+  if (!awaited) return Ruling{Ruling::Verdict::kDecided};
+  return Ruling{
+      Ruling::Verdict::kUnanswered,
+      fmt::format("server {} has not let go of shard {}, which is to gain a copy (repeat this once "
+                  "its process and its storage daemon answer, or the shard has failed over)",
+                  table_.in_force(*awaited).value.primary, layout_.shard_at(group_, *awaited))};
 }
 
 Judgement Rulings::judge(const DepartureRequest& request, std::span<const Life> lives) const {

@@ -17,7 +17,9 @@ class Rulings {
       : layout_(layout), group_(group), table_(table) {}
 
   // For both, the log must have followed the map that the request names. `lives` are by server.
-  Judgement judge(const ListsRequest& request) const;
+  // `admits` is asked about each shard that would keep some of its copies and gain others.
+  Judgement judge(const ListsRequest& request, std::span<const Life> lives = {},
+                  const std::function<bool(uint32_t index)>& admits = {}) const;
   Judgement judge(const DepartureRequest& request, std::span<const Life> lives) const;
 
   // Tells what would stand in the way of a change of servers, before it begins or ends.
@@ -26,8 +28,6 @@ class Rulings {
   void count_copies(std::span<const Life> lives, GroupStatus& status) const;
 
  private:
-  std::optional<ServerId> blank_machine_among(std::span<const ServerId> list, uint32_t index,
-                                              uint64_t ticket) const;
   Ruling judge_drain(const DepartureRequest& request, std::span<const Life> lives) const;
   Judgement judge_removal(const DepartureRequest& request, std::span<const Life> lives) const;
   Judgement judge_replacement(const DepartureRequest& request, std::span<const Life> lives) const;

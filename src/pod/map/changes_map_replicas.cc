@@ -14,7 +14,13 @@ void forget_swap(PodMap& map, ServerId id) {
 
 PodMap with_machine_started(PodMap map, ServerId id, uint64_t machine, std::string_view address) {
   if (machine < map.machine_of(id) || map.servers[id.value].address != address) return map;
-  if (map.awaits_new_machine(id)) forget_swap(map, id);
+  if (map.awaits_new_machine(id)) {
+    forget_swap(map, id);
+    // Until now, whoever compared a copy on this server may have reached the old machine.
+    for (PodMap::Machine& blank : map.blank_machines) {
+      if (blank == PodMap::Machine{id, map.machine_of(id)}) blank.number = map.version + 2;
+    }
+  }
   if (machine > map.machine_of(id)) map.set_machine(id, machine);
   return map;
 }

@@ -268,8 +268,9 @@ Result<PodMap> Reconciler::judge_lists(PendingChange& pending, const Layout& new
   // An earlier try of this call may have set some of them.
   pending.has_begun |= pending.call.made_on && is_overtaken(map, change, *pending.call.made_on);
   if (auto accepted = begin_change(newest, change, {}); !accepted) return accepted;
-  if (auto live = check_live_copies(map, std::get<Reshard>(change), membership_.lives()); !live)
-    return tl::unexpected(live.error());
+  const uint64_t formed_on = pending.call.made_on.value_or(pending.call.arrival->map_version);
+  if (auto fit = check_copies(map, std::get<Reshard>(change), membership_.lives(), formed_on); !fit)
+    return tl::unexpected(fit.error());
   if (is_late(pending, map) && !repeats_last_lists(map, change)) {
     pending.hitch = kOvertaken;
     return fail("{}. An earlier try may have set some of the lists", kOvertakenReason);

@@ -74,8 +74,15 @@ Result<> check_reshard(const Layout& layout, const Reshard& reshard) {
   return check_servers(map, lists);
 }
 
-Result<> check_live_copies(const PodMap& map, const Reshard& reshard,
-                           std::span<const ownership::Life> lives) {
+Result<> check_copies(const PodMap& map, const Reshard& reshard,
+                      std::span<const ownership::Life> lives, uint64_t formed_on) {
+  for (const ServerId id : map.blank_since(formed_on)) {
+    if (map.awaits_swap(id) || std::ranges::count(reshard.candidates.servers, id) == 0) continue;
+    return fail(
+        "server {} has been given a blank machine since this was asked. Leave it out, or ask anew "
+        "once it has good copies",
+        id);
+  }
   return check_servers(map, reshard.candidates, lives);
 }
 

@@ -12,8 +12,9 @@ namespace tenure::pod {
 Result<> check_reshard(const Layout& layout, const Reshard& reshard);
 
 // A dead server makes up for no drained one. `lives` are by server.
-Result<> check_live_copies(const PodMap& map, const Reshard& reshard,
-                           std::span<const ownership::Life> lives);
+// It also refuses a server that has had a blank machine since the map on which the call was formed.
+Result<> check_copies(const PodMap& map, const Reshard& reshard,
+                      std::span<const ownership::Life> lives, uint64_t formed_on);
 
 // Raises the number of shards in `map`, which is that of the layout, unless a new shard would have
 // no candidate that stays.

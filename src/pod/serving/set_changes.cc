@@ -37,7 +37,6 @@ void SetChanges::add(uint64_t id, Entry entry) {
   const bool names_stranger = std::ranges::any_of(entry.servers, [&](ServerId server) {
     return server.value >= services_.context.layout.servers();
   });
-  entry.asked_on = services_.context.layout.map().version;
   changes_[shard] = {id, std::move(entry)};
   if (!services_.context.layout.shape().keeps_sets) {
     conclude(shard, ServeEvent::Kind::kRefused, kKeepsNoSets);

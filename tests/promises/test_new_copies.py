@@ -1,0 +1,68 @@
+"""Which servers a shard may gain as copies, after a replacement and during a drain."""
+
+import tenure_pb2 as pb
+from local_pod import SLOW_TO_SUSPECT, eventually, tenure
+from test_resume import candidates, recover_from_lost_disks
+
+DECIDED, CONFLICT = pb.SetCandidatesResponse.DECIDED, pb.SetCandidatesResponse.CONFLICT
+
+
+def force(pod, shard, version, servers):
+    entry = {"shard": shard, "version": version, "servers": servers}
+    request = pb.SetCandidatesRequest(force=True, entries=[entry])
+    return pod.call("SetCandidates", request).verdicts[0]
+
+
+def replace(pod, server):
+    tenure("server", "replace", "--dir", pod.dir, server)
+    pod.attach()
+
+
+def test_a_change_that_is_repeated_after_a_replacement_adds_no_blank_machine(make_pod):
+    pod = make_pod(**SLOW_TO_SUSPECT)
+    pod.settles()
+    assert [force(pod, shard, 0, [1]) for shard in (0, 1)] == [DECIDED, DECIDED]
+    replace(pod, 3)
+    assert [force(pod, 0, 1, [1, 3]) for _ in range(2)] == [CONFLICT, CONFLICT]
+    now = candidates(pod, 0)
+    assert now.servers == [1] and force(pod, 0, now.version, [1, 3]) == DECIDED
+    pod.cli("shards", "1=1,3", "--force")
+    assert candidates(pod, 1).servers == [1, 3]
+
+
+def test_a_list_from_before_a_replacement_adds_no_blank_machine(make_pod):
+    def ask(made_on):
+        lists = {"candidates": [{"shard": 0, "servers": [1, 3]}]}
+        return pod.call("Change", pb.ChangeRequest(shards=lists, made_on_map=made_on))
+
+    pod = make_pod(**SLOW_TO_SUSPECT)
+    pod.cli("shards", "0=1")
+    before = pod.call("Change", pb.ChangeRequest(shards={})).map_version
+    replace(pod, 3)
+    assert "blank machine" in ask(before).reason and candidates(pod, 0).servers == [1]
+    pod.cli("shards", "0=1,3")
+
+
+def test_storage_that_keeps_no_sets_needs_no_force_after_a_replacement(make_pod):
+    pod = make_pod(**SLOW_TO_SUSPECT)
+    pod.cli("shards", "0-11=1,2,3")
+    tenure("shard", "create", "--dir", pod.dir, "--candidates", "1,3")
+    replace(pod, 3)
+    pod.cli("shards", "0-5=1,2,3")
+    assert [candidates(pod, shard).servers for shard in (5, 6)] == [[1, 2, 3], [1, 2]]
+    pod.becomes_whole()
+    recover_from_lost_disks(pod)
+    pod.cli("resume", "--confirm")
+
+
+def test_no_forced_set_rests_on_a_drained_server_and_a_dead_one(make_pod):
+    pod = make_pod(**SLOW_TO_SUSPECT)
+    pod.settles()
+    assert force(pod, 0, 0, [1, 2, 3]) == DECIDED
+    pod.processes[2].kill()
+    eventually(lambda: not pod.status().servers[2].process_up, "it is found dead")
+    tenure("server", "drain", "--dir", pod.dir, 1)
+    refusal = pod.cli("shards", "0=1,2", "--force", check=False)
+    assert refusal.returncode == 1 and "undrain" in refusal.stderr
+    tenure("server", "undrain", "--dir", pod.dir, 1)
+    pod.cli("shards", "0=1,2", "--force")
