@@ -7,13 +7,13 @@
 #include "cli/remote/output.h"
 #include "cli/remote/text.h"
 #include "cli/target.h"
+#include "pod/settings.h"
 
 namespace tenure::cli::rebalance_command {
 namespace {
 
 constexpr Duration kLookEvery = 200ms;
 constexpr uint64_t kBarWidth = 40;
-// With no gain in so many epochs, clients' moves undo as much as the pod does.
 constexpr uint64_t kEpochsWithoutGain = 16;
 
 struct Flags {
@@ -55,6 +55,15 @@ std::optional<uint64_t> settled_epoch(const client::Reply<v1::StatusResponse>& s
       .settled_epoch();
 }
 
+// With no gain in so many, clients' moves undo as much as the pod does. A move may first wait for
+// its primary to release the shard.
+uint64_t most_epochs_without_gain(const v1::StatusResponse& status) {
+  const Duration epoch = status.epoch_ms() * 1ms;
+  const pod::Tuning tuning =
+      pod::tuning_for(status.servers_size(), epoch, {}, status.timeout_us() * 1us);
+  return kEpochsWithoutGain + tuning.patience / epoch;
+}
+
 // A process that takes a group over knows nothing of the request, so it is repeated.
 Exit carry_out(uint64_t total, const Flags& flags, Target target) {
   v1::RebalanceRequest request;
@@ -77,7 +86,8 @@ Exit carry_out(uint64_t total, const Flags& flags, Target target) {
     const auto epoch = settled_epoch(status);
     if (left < fewest_left || !all_heard || !gained_in) gained_in = epoch;
     fewest_left = all_heard ? std::min(fewest_left, left) : UINT64_MAX;
-    const bool is_in_vain = gained_in && epoch > *gained_in + kEpochsWithoutGain;
+    const bool is_in_vain =
+        gained_in && epoch && *epoch > *gained_in + most_epochs_without_gain(*status);
     const bool is_done = all_heard && (left == 0 || is_in_vain);
     const bool is_last = is_done || clock_now() >= give_up;
     show_progress(left, total, is_last);

@@ -406,6 +406,16 @@ def test_a_drain_asks_the_daemon_to_release_its_shards(pod, client, start):
     assert released
 
 
+def test_a_rebalance_waits_for_a_daemon_that_is_slow_to_release(make_pod, start):
+    pod = make_pod(servers=3, replicas=3, shards=1, groups_per_cell=1, **SLOW_TO_SUSPECT)
+    pod.cli("shards", "0=1")
+    daemon = start(pod, 1)
+    eventually(lambda: daemon.read().held, "it holds the shard")
+    pod.cli("shards", "0=2,1")
+    assert "Moved 1 shards" in pod.cli("rebalance", "--confirm").stdout
+    assert daemon.told(ServeEvent.RELEASE)
+
+
 def test_a_daemon_that_can_never_serve_is_told_why(pod, start):
     start(pod, 1, token="read_token").await_end("needs the pod's write token")
     start(pod, 1, address=pod.json["servers"][2]["grpc"]).await_end("process of server 2")
