@@ -135,11 +135,13 @@ class Draft {
     }
   }
 
-  // The first seal after a loss notes every run, so it does what a failover would have done.
+  // The first seal after a loss notes every run, so it does what a failover would have done. A
+  // value that was decided after the loss began its tenure in the new run.
   void renew_restarted() {
     for (uint32_t index = 0; index < table_.size(); ++index) {
-      const int32_t primary = table_.carried_into(epoch_, index).value.primary;
-      if (life_of(servers_.lives, primary) != Life::kDead &&
+      const auto [decided_in, value] = table_.carried_into(epoch_, index);
+      const int32_t primary = value.primary;
+      if (decided_in <= table_.settled() && life_of(servers_.lives, primary) != Life::kDead &&
           table_.is_new_incarnation(ServerId(primary), servers_.incarnations)) {
         plan({index, {primary}});
       }

@@ -104,6 +104,15 @@ TEST_F(SealTest, AServerThatRestartedDuringALossKeepsNoTagAndIsRenewedOnce) {
   EXPECT_FALSE(table.is_new_incarnation(ServerId(1), incarnations));
 }
 
+TEST_F(SealTest, ButAValueFromAfterTheLossKeepsItsTagThoughTheFirstSealIsLate) {
+  seal({{0, {2, 10}}});
+  table.write_off(Epoch(5), /*withholds_all=*/false);
+  incarnations[1] = 2;
+  table.apply(std::vector<Early>{{Epoch(6), {{0, {1, 42}}}}});
+  seal({}, 7);
+  EXPECT_EQ(table.values()[0], (Value{1, 42}));
+}
+
 TEST(Candidates, StandInDifferentRacks) {
   std::vector<RackId> racks;
   for (uint32_t server = 0; server < 12; ++server) racks.emplace_back(server % 3);
