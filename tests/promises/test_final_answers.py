@@ -73,6 +73,24 @@ def test_nor_is_it_at_a_server_that_has_yet_to_get_the_new_map(make_pod):
             assert not candidates(pod, [shard], via % 5)[0].vacant
 
 
+def test_nor_is_its_deletion_there_confirmed_and_lost(make_pod):
+    pod = make_pod(**SLOW_TO_SUSPECT)
+    for shard in range(200, 240):
+        change = pb.ChangeRequest(shards={"total": shard + 1})
+        eventually(
+            lambda: pod.call("Change", change, via=shard % 5).verdict == pb.ChangeResponse.DECIDED,
+            "it is added",
+        )
+        deletion = pb.DeleteShardRequest(shard=shard, born=0)
+        eventually(
+            lambda: pod.call("DeleteShard", deletion, (shard + 2) % 5).verdict
+            == pb.ShardResponse.DECIDED,
+            "it is deleted",
+        )
+    pod.settles()
+    assert all(one.vacant for one in candidates(pod, range(200, 240)))
+
+
 def test_a_total_is_not_decided_while_a_group_cannot_add_its_shards(make_pod):
     pod = make_pod(servers=16, replicas=3, **SLOW_TO_SUSPECT)
     pod.becomes_whole()
