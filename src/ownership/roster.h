@@ -48,6 +48,9 @@ struct Roster {
   TENURE_FIELDS(map_version, servers, exceptions, restart)
 
   bool is_sound() const;
+  bool says_the_same_as(const Roster& other) const {
+    return servers == other.servers && exceptions == other.exceptions && restart == other.restart;
+  }
   // A server beyond the roster is as good as removed.
   Entry of(ServerId server) const;
   bool serves(ServerId server) const { return of(server).standing == Standing::kServing; }

@@ -64,5 +64,21 @@ INSTANTIATE_TEST_SUITE_P(
                      [](const pod::Layout& layout) { return layout.shape().shards == 200; }}),
     [](const auto& info) { return info.param.name; });
 
+TEST_F(PodMap, ListsThatComeBackToBackStopNoEpochOfAGroupOnSlowerDisks) {
+  Plan plan = calm_plan(1, 64, 5, 640);
+  plan.sync_writes = true;
+  start(plan);
+  const pod::Layout& layout = harness().layout;
+  for (const ServerId id : layout.servers_in(CellId(7))) pod().memories[id.value].slow_disk(100ms);
+  const GroupId slow = layout.groups_in(CellId(7)).front();
+  const uint32_t shard = layout.shard_at(layout.groups_in(CellId(0)).front(), 0);
+
+  const Instant end = harness().now() + 3s;
+  for (uint32_t turn = 0; harness().now() < end; ++turn) {
+    ASSERT_EQ(decide(0, pod::Reshard{0, {{shard, ids(turn % 2, 3)}}}).verdict, kDecided);
+    ASSERT_GE(simulation_->auditor.settled(slow) + 5, harness().epoch());
+  }
+}
+
 }  // namespace
 }  // namespace tenure::sim

@@ -95,7 +95,8 @@ class RequestQueue {
   std::vector<ServerId> begin_runs(Epoch epoch);
   // These return whether there was need of a record.
   // Empty once the log has all that this process's map asks of it. Otherwise, when to look again.
-  std::optional<Instant> follow_map();
+  std::optional<Instant> follow_map(bool gives_way);
+  Instant write_by_roster();
   bool fail_over();
   bool rule();
   bool change_sets();
@@ -151,6 +152,7 @@ class RequestQueue {
   Instant reads_held_until_ = kNever;
   uint64_t seals_in_a_row_ = 0;
   uint64_t turns_between_seals_ = 0;
+  bool followed_last_ = false;
   bool ruled_last_ = false;
   bool turned_over_last_ = false;
   bool created_last_ = false;

@@ -25,8 +25,14 @@ constexpr double kBusyShareOfEpoch = 0.25;
 
 }  // namespace
 
+// Lists for other groups may raise the map's version faster than this group writes records.
 Instant RequestQueue::write_next_record() {
-  if (const auto due = follow_map()) return *due;
+  if (const auto due = follow_map(/*gives_way=*/std::exchange(followed_last_, false))) return *due;
+  const Instant due = write_by_roster();
+  return leader_.idle() ? follow_map(/*gives_way=*/false).value_or(due) : due;
+}
+
+Instant RequestQueue::write_by_roster() {
   if (ticks_.current() > table_.settled() &&
       !watermarks_.prepare_to_decide(group_, ticks_.current()))
     return context_.now() + context_.pace.retry;
@@ -80,8 +86,13 @@ void RequestQueue::write_for_clients() {
 }
 
 // A log of format 2 may rest on lists that only a newer map has. Nothing is decided without them.
-std::optional<Instant> RequestQueue::follow_map() {
+std::optional<Instant> RequestQueue::follow_map(bool gives_way) {
   if (const auto change = next_record_from(context_.layout, group_, table_)) {
+    const auto* roster = std::get_if<ownership::Roster>(&*change);
+    if (gives_way && roster && roster->says_the_same_as(table_.roster()) &&
+        table_.announced() >= shards_ && !lacks_old_lists(context_.layout, table_))
+      return std::nullopt;
+    followed_last_ = true;
     append(*change);
   } else if (lacks_old_lists(context_.layout, table_)) {
     return context_.now() + context_.pace.beat;
