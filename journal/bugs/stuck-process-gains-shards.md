@@ -11,3 +11,8 @@
 **Test.** `Judgements.GiveAStuckProcessNoShard`.
 
 **Cost.** A new value in signs and rows, in wire version 7.
+
+## As the last resort
+
+A seal still gave a doubtful server the shards that had no better candidate. For gaining shards a stuck process now counts as dead, so such a shard has no primary until the loop steps again, and a proposal that names it loses.
+The test is `StuckProcess.GainsNoShardAsItsLastCandidateUntilItStepsAgain`.

@@ -54,5 +54,64 @@ TEST_F(LateMemories, GiveTheNextRankTimeToRescueTheirCell) {
   expect_rescue_of_first_cell();
 }
 
+// Every process is blind. The parameters are the cells, and a round trip in percent of the timeout.
+class LeaderAmongLateMemories : public CellsOfEight,
+                                public testing::WithParamInterface<std::tuple<int, int>> {
+ protected:
+  static constexpr ServerId kLeader{0};
+
+  LeaderAmongLateMemories() : CellsOfEight(std::get<0>(GetParam())) {
+    for (const ServerId id : pod.servers()) pod.wire.slow(id, round_trip / 2);
+    run_for(1s);
+  }
+
+  void expect_lasting_successor() {
+    run_for(6s);
+    EXPECT_TRUE(settles(0));
+    const uint64_t ballots = pod.ballots;
+    run_for(3s);
+    EXPECT_EQ(pod.ballots, ballots);
+  }
+
+  const Duration round_trip = harness.plan.tuning.timeout * std::get<1>(GetParam()) / 100;
+};
+INSTANTIATE_TEST_SUITE_P(Of, LeaderAmongLateMemories,
+                         testing::Combine(testing::Values(1, 2), testing::Values(110, 135, 250)));
+
+TEST_P(LeaderAmongLateMemories, StaysWhileItDecides) {
+  run_for(2s);
+  const uint64_t ballots = pod.ballots;
+  expect_lasting_successor();
+  EXPECT_EQ(pod.ballots, ballots);
+}
+
+TEST_P(LeaderAmongLateMemories, KeepsNobodyOutIfItDiesInEveryTakeover) {
+  Process& leader = pod.process(kLeader);
+  const auto restart = [&leader, this] {
+    leader.crash();
+    harness.scheduler.at(harness.now() + 100us, [&leader] { leader.start(); });
+  };
+  pod.hooks.event = [=, this, &leader, checks = pod.hooks.event](ServerId id, Event event,
+                                                                 GroupId group) {
+    checks(id, event, group);
+    if (id != kLeader || event != Event::kBallot) return;
+    harness.scheduler.at(harness.now() + round_trip * 5 / 2, [=, &leader, life = leader.life()] {
+      if (leader.life() == life && leader.live()) restart();
+    });
+  };
+  restart();
+  expect_lasting_successor();
+}
+
+TEST_P(LeaderAmongLateMemories, KeepsNobodyOutIfItIsCutFromThem) {
+  pod.wire.cut(around({kLeader}, {.messages = false}));
+  expect_lasting_successor();
+}
+
+TEST_P(LeaderAmongLateMemories, KeepsNobodyOutIfItIsStuck) {
+  pod.process(kLeader).hang();
+  expect_lasting_successor();
+}
+
 }  // namespace
 }  // namespace tenure::sim

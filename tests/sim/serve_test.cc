@@ -580,8 +580,9 @@ class AddedCopyWithoutKeepAlive : public AddedCopy {
 
 TEST_P(AddedCopyWithoutKeepAlive, IsNotWrittenHoweverLongTheStreamHasBeenBroken) {
   const pod::ServeSink deaf{[](const auto&) {}, [](const auto&) {}};
-  pod_.process(kOwn).call(
-      [&](pod::Node& node) { node.cancel(node.serve({kOwn, 1s}, deaf).value()); });
+  pod_.process(kOwn).call([&](pod::Node& node) {
+    node.cancel(node.serve({kOwn, 1s}, deaf).value());
+  });
   harness_.scheduler.run_for(5s);
   add_copies();
   let_epochs_pass(15);

@@ -29,6 +29,12 @@ class Judgements : public CellsOfEight {
     }
     return losers;
   }
+  int verdicts_within(Duration length) {
+    const auto count = std::make_shared<int>();
+    pod.hooks.verdict = [count](const pod::Report&) { ++*count; };
+    run_for(length);
+    return *count;
+  }
 };
 
 // Every third server, from the first parameter on, is cut off for so many milliseconds. They reach
@@ -177,6 +183,34 @@ TEST_F(Judgements, GiveAStuckProcessNoShard) {
   EXPECT_EQ(shards(), before);
 }
 
+TEST(StuckProcess, GainsNoShardAsItsLastCandidateUntilItStepsAgain) {
+  Plan plan = calm_plan(1, 8, 5, 64);
+  plan.shape.candidates = 2;
+  plan.load = {};
+  Simulation simulation(plan);
+  Scheduler& scheduler = simulation.harness.scheduler;
+  const ServerId stuck(7);
+  const auto shards = [&] {
+    ptrdiff_t count = 0;
+    for (GroupId group; group.value < simulation.harness.layout.groups(); ++group) {
+      count += std::ranges::count(simulation.auditor.values_in_force(group), int32_t(stuck.value),
+                                  &ownership::Value::primary);
+    }
+    return count;
+  };
+  scheduler.run_for(1s);
+  const ptrdiff_t before = shards();
+  simulation.pod.process(stuck).hang();
+  scheduler.run_for(200ms);
+  for (ServerId id(1); id < stuck; ++id) simulation.pod.process(id).crash();
+  scheduler.run_for(600ms);
+  EXPECT_EQ(shards(), before);
+  simulation.pod.process(stuck).unhang();
+  scheduler.run_for(100ms);
+  EXPECT_GT(shards(), before);
+  EXPECT_FALSE(simulation.harness.failure());
+}
+
 TEST_F(Judgements, SpareAServerThatOnlyOtherCellsHear) {
   Servers mates = cell(1);
   const ServerId cut_off = mates.back();
@@ -187,6 +221,55 @@ TEST_F(Judgements, SpareAServerThatOnlyOtherCellsHear) {
   crash({cut_off});
   run_for(harness.plan.tuning.timeout * 5);
   for (uint32_t id = 0; id < 3; ++id) EXPECT_FALSE(has_dead_primary(id)) << "cell " << id;
+}
+
+// So many servers of the second cell hear only each other, though what they send arrives. The
+// second parameter says whether datagrams between cells are blocked too.
+class DeafServers : public Judgements, public testing::WithParamInterface<std::tuple<int, bool>> {};
+INSTANTIATE_TEST_SUITE_P(Of, DeafServers,
+                         testing::Combine(testing::Values(1, 2, 3, 8), testing::Bool()));
+
+TEST_P(DeafServers, AreNotCondemnedAgainAndAgain) {
+  const auto [count, blocks_datagrams] = GetParam();
+  for (uint32_t id = 0; blocks_datagrams && id < 3; ++id)
+    pod.wire.cut(around(cell(id), {.memory = false, .spares_connections = true}));
+  Servers others = pod.servers();
+  const auto end = others.begin() + ptrdiff_t{2} * kServersInCell;
+  others.erase(end - count, end);
+  const auto cut = pod.wire.cut(around(others, {.one_way = true}));
+  run_for(4s);
+  EXPECT_EQ(verdicts_within(6s), 0);
+
+  pod.wire.heal(cut);
+  run_for(3s);
+  for (const pod::Death& verdict : status_of(simulation, 2s).verdicts)
+    EXPECT_TRUE(verdict.was_undone) << verdict.server.value;
+}
+
+class CutFromSome : public Judgements, public testing::WithParamInterface<int> {
+ protected:
+  CutFromSome() : Judgements(4) { run_for(1ms * GetParam()); }
+};
+INSTANTIATE_TEST_SUITE_P(AtMs, CutFromSome, testing::Range(0, 170, 43));
+
+TEST_P(CutFromSome, SparesAServerThatNeitherItsCellNorTheNextHears) {
+  Servers others = cell(1);
+  const ServerId hidden = others.back();
+  others.pop_back();
+  std::ranges::copy(cell(2), std::back_inserter(others));
+  pod.wire.cut(around({hidden}, {.only_from = others}));
+  EXPECT_EQ(verdicts_within(3s), 0);
+}
+
+using DISABLED_CellBehindACut = Judgements;
+
+TEST_F(DISABLED_CellBehindACut, LosesItsShardsWithinAFewTimeoutsOfGoingDark) {
+  pod.wire.cut(around(cell(0), {.only_from = cell(1)}));
+  EXPECT_EQ(verdicts_within(2s), 0);
+  for (const ServerId id : cell(0)) pod.memory(id).die(Death::kKilled);
+  crash(cell(0));
+  run_for(harness.plan.tuning.timeout * 6);
+  for (uint32_t id = 1; id < 3; ++id) EXPECT_FALSE(has_dead_primary(id)) << "cell " << id;
 }
 
 }  // namespace

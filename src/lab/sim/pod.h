@@ -23,6 +23,7 @@ struct Hooks {
       [](auto&&...) {};
   std::function<void(ServerId process, Event, GroupId)> event = [](auto&&...) {};
   std::function<void(ServerId process, const pod::PodMap&)> adopting = [](auto&&...) {};
+  std::function<void(const pod::Report&)> verdict = [](auto&&...) {};
 };
 
 // The servers of one run, formatted and started, and the wire between them.

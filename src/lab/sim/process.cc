@@ -319,6 +319,7 @@ void Process::carry(Traffic traffic, ServerId to, Bytes message) {
 
 void Process::on_verdict(const pod::Report& verdict) {
   harness_.note("p{} finds p{} {}", id_, verdict.server, name(verdict.health));
+  pod_.hooks.verdict(verdict);
 }
 
 bool Process::keeps_runs() const { return mix(harness_.plan.seed) % 2 == 0; }

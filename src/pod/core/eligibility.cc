@@ -42,7 +42,8 @@ void Eligibility::review(ServerId server) {
   const Life before = std::exchange(view_.lives[server.value], life);
   const uint32_t incarnation = daemons_.incarnation_of(server);
   const bool is_unknown = !is_sure(life) && membership_.incarnation_of(server) == 0;
-  view_.lives_to_gain[server.value] = is_unknown ? Life::kDead : life;
+  const bool is_stuck = membership_.report_of(server).sign.fitness == Fitness::kStuck;
+  view_.lives_to_gain[server.value] = is_unknown || is_stuck ? Life::kDead : life;
   Run& run = runs_[server.value];
   if (incarnation != 0 && incarnation != run.incarnation) run = {kNever, incarnation};
   if (life == Life::kDead || !layout_.is_serving(server)) run.since = kNever;

@@ -11,7 +11,7 @@ class Eligibility {
  public:
   struct View {
     std::vector<Life> lives;  // By server.
-    // Likewise, for gaining shards: a server that this process has never heard of counts as dead.
+    // Likewise, for gaining shards: a server that is stuck, or was never heard of, counts as dead.
     std::vector<Life> lives_to_gain;
     // Likewise. Only a failover acts on a restart, so a pod that has none records none.
     std::vector<uint32_t> incarnations;

@@ -163,8 +163,7 @@ std::optional<Ballot> CellState::consider(size_t slot, std::span<const Contender
   has_overdue_group_ |= !holder || holder->is_stalled || holder->is_unproven;
   // A newcomer cannot tell yet who is absent. Nor can one that has just got sight of the board
   // again, so a campaign that it began while blind ends.
-  if (!monitor_.as_of() || (is_blind_ && has_holder_by_route(group_state.group())) ||
-      (!holder && awaits_first_member())) {
+  if (!monitor_.as_of() || is_led_out_of_sight(slot) || (!holder && awaits_first_member())) {
     turn.lose_sight();
     group_state.set_campaigning(false);
     return std::nullopt;
@@ -184,7 +183,9 @@ std::optional<Ballot> CellState::consider(size_t slot, std::span<const Contender
   if (group_state.claim() && group_state.claim() < holder->claim)
     group_state.resign(fmt::format("process {} has a higher ballot", holder->process));
   // A working leader is deposed only where that disturbs no seal.
-  if (has_come && !is_blind_ && (holder->is_stalled || holder->is_blind || is_mid_epoch())) {
+  const bool may_depose = is_blind_ ? holder->is_stalled && board_.is_in_reach()
+                                    : holder->is_stalled || holder->is_blind || is_mid_epoch();
+  if (has_come && may_depose) {
     group_state.set_campaigning(true, turn.worth(now));
   } else {
     group_state.set_campaigning(false);
@@ -195,10 +196,18 @@ std::optional<Ballot> CellState::consider(size_t slot, std::span<const Contender
   return may_be_old ? std::nullopt : holder->claim;
 }
 
-// A moving group can be led through relays, by processes that cannot read its board.
-bool CellState::has_holder_by_route(GroupId group) {
+// A moving group can be led through relays, by processes that cannot read its board. But the routes
+// may name one that never gets to lead, so only news of decisions keeps a blind process away.
+bool CellState::is_led_out_of_sight(size_t slot) {
+  const GroupId group = group_states_[slot]->group();
+  turns_[slot].note_settled(Epoch(services_.watermarks.highest(group).mark), context_.now());
   const std::optional<ServerId> leader = services_.routes.leader_of(group);
-  if (!leader || leader == context_.self) return false;
+  const Instant decided_at =
+      std::max(turns_[slot].settled_at(), services_.routes.advanced_at(cell_));
+  if (!is_blind_ || !leader || leader == context_.self ||
+      context_.now() >= decided_at + context_.pace.hearsay(false)) {
+    return false;
+  }
   prober_.probe(*leader);
   return !prober_.ignores(*leader);
 }

@@ -67,7 +67,7 @@ class CellState {
   // Returns the claim that stands on the group, if any.
   std::optional<Ballot> consider(size_t slot, std::span<const Contender> ranked,
                                  Duration sync_time);
-  bool has_holder_by_route(GroupId group);
+  bool is_led_out_of_sight(size_t slot);
   bool awaits_first_member() const;
   Duration sync_time() const;
   // This process and the others that are present, by rank.

@@ -30,7 +30,7 @@ void Turn::see(std::span<const Contender> ranked, Duration sync_time, bool has_w
   State state = State::kInOrder;
   if (!holder) {
     state = State::kVacant;
-  } else if (holder != self && (holder->is_stalled || holder->is_blind)) {
+  } else if (holder != self && (holder->is_stalled || (holder->is_blind && !self->is_blind))) {
     state = State::kStalled;
   } else if (self < holder) {
     state = State::kOutranked;
@@ -39,8 +39,10 @@ void Turn::see(std::span<const Contender> ranked, Duration sync_time, bool has_w
   if (holder) note_holder(ranked, *holder, now);
 
   rank_ = has_waited ? 0 : static_cast<int>(found - ranked.begin()) - (holder && holder < self);
-  const auto able = static_cast<int>(std::ranges::count_if(
-      ranked, [&](const Contender& any) { return &any != holder && !any.is_blind; }));
+  // Where every memory answers late, all are blind, and any of them may be able to lead.
+  const auto able = static_cast<int>(std::ranges::count_if(ranked, [&](const Contender& any) {
+    return &any != holder && any.is_blind == ranked.front().is_blind;
+  }));
   if (unproven_holders_ > 1 && rank_ < able && !has_waited && state != State::kOutranked)
     rank_ = (rank_ + able - (unproven_holders_ - 1) % able) % able;
   const Duration for_return = std::clamp(holder_found_dead_at_, since_, since_ + margin_) - since_;

@@ -59,6 +59,11 @@ class Turn {
   void note_deaths(absl::FunctionRef<bool(ServerId)> is_dead, Instant now);
   // This process cannot tell who is there, so the wait begins again when it can.
   void lose_sight();
+  void note_settled(Epoch epoch, Instant now) {
+    if (std::exchange(settled_, epoch) != epoch) settled_at_ = now;
+  }
+  // When this process last heard of a new seal, or began to listen.
+  Instant settled_at() const { return settled_at_; }
 
   // Never, unless the group is overdue.
   Instant comes_at() const { return comes_at_; }
@@ -80,6 +85,8 @@ class Turn {
   const Pace* pace_;
   ServerId self_;
   Instant began_;
+  Epoch settled_;
+  Instant settled_at_ = began_;
   State state_ = State::kInOrder;
   Instant since_ = kLongAgo;  // When the state or the holder last changed.
   int rank_ = 0;

@@ -6,7 +6,9 @@ bool IndirectProbes::is_asked_by(const CellRow& row, ServerId from, bool leads) 
   const Layout& layout = context_.layout;
   if (row.cell == context_.home || row.judge == context_.self) return false;
   if (leads && (row.cell.value + 1) % layout.cells() == context_.home.value) return true;
-  return row.judge == from && !row.has_sight && layout.cell_of(from) != row.cell;
+  if (row.judge != from) return false;
+  return (leads && open_.size() < kCellSize) ||
+         (!row.has_sight && layout.cell_of(from) != row.cell);
 }
 
 void IndirectProbes::begin(std::span<const Report> suspicions) {

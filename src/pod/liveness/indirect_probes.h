@@ -17,8 +17,8 @@ class IndirectProbes {
   IndirectProbes(const Context& context, const Membership& membership, Prober& prober)
       : context_(context), membership_(membership), prober_(prober) {}
 
-  // A judge that reads the board asks the leader of the next cell, who watches that one anyway. An
-  // outsider that has nothing but its own probes asks all its partners.
+  // A judge asks its partners, and the leader of the next cell, who watches that one anyway. In a
+  // mass fault a partner helps only an outsider that has nothing but its own probes.
   bool is_asked_by(const CellRow& row, ServerId from, bool leads) const;
   void begin(std::span<const Report> suspicions);
   // At least once a beat. Yields the suspicions whose victims have shown life since.

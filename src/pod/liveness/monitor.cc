@@ -123,7 +123,12 @@ bool Monitor::has_exited(ServerId process, uint32_t incarnation) const {
 
 bool Monitor::is_present(const Board::Presence& presence) const {
   const ServerId process = presence.beat.process;
-  return (board_.is_watched(process) || as_of() < board_.absent_at(presence)) &&
+  const Instant absent_at = board_.absent_at(presence);
+  // Memories that answer late still show who is there, and contenders must see each other's claims.
+  const auto was_in_last_read = [&] {
+    return board_.read_at() < absent_at && !prober_.ignores(process) && board_.is_in_reach();
+  };
+  return (board_.is_watched(process) || as_of() < absent_at || was_in_last_read()) &&
          !presence.is_stuck && !has_exited(process, presence.beat.sign.incarnation);
 }
 

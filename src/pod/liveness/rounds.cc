@@ -104,9 +104,16 @@ void Rounds::expect_check(ServerId process, Link& link) const {
 void Rounds::take(ServerId from, Round round) {
   if (from == context_.self) return;
   const Instant now = context_.now();
-  // Mail may have lain in a memory since long before its sender died.
-  if (round.sign.stamp >= context_.clock.time() - context_.pace.timeout)
+  // One that hears nobody speaks now and then, and would be found dead again after each word. So
+  // only an answer undoes a verdict.
+  if (is_death(membership_.health_of(from)) && round.kind != Kind::kAnswer &&
+      !prober_.answers(from) && round.sign.incarnation == membership_.incarnation_of(from)) {
+    round.rows.clear();
+    call_condemned(from, round.wants_connection);
+  } else if (round.sign.stamp >= context_.clock.time() - context_.pace.timeout) {
+    // Mail may have lain in a memory since long before its sender died.
     membership_.take({from, round.sign});
+  }
   if (round.refutation) membership_.take(*round.refutation);
   membership_.note_surprise(round.surprised_at);
   std::vector<CellId> outdated;
@@ -330,10 +337,15 @@ void Rounds::call_suspects() {
         std::exchange(called_[mate], report.sign.stamp) == report.sign.stamp) {
       continue;
     }
-    Round check = head(Kind::kCheck);
-    check.hashes = vector_.hashes();
-    network_.signal(mate, encode_round(check, {}));
+    network_.signal(mate, encode_round(head(Kind::kCheck), {}));
   }
+}
+
+void Rounds::call_condemned(ServerId process, bool by_connection) {
+  Instant& called_at = condemned_called_at_.try_emplace(process, kLongAgo).first->second;
+  if (called_at > context_.now() - context_.pace.suspicion) return;
+  called_at = context_.now();
+  send(process, head(Kind::kCheck), {}, by_connection);
 }
 
 // Every member judges its own cell, though only one writes the row.
@@ -370,6 +382,7 @@ Round Rounds::head(Kind kind) const {
               .map_version = context_.layout.map().version,
               .digest = vector_.digest()};
   round.sign.stamp = context_.clock.time();
+  if (kind == Kind::kCheck || kind == Kind::kRefresh) round.hashes = vector_.hashes();
   return round;
 }
 
@@ -408,7 +421,6 @@ void Rounds::send(ServerId process, Link& link, Kind kind, bool with_all_rows) {
   Round round = head(kind);
   round.is_from_partner = link.is_chosen;
   round.wants_connection = link.wants_connection;
-  if (kind == Kind::kCheck || kind == Kind::kRefresh) round.hashes = vector_.hashes();
   // The closing of a connection within the cell will be the first hint of an exit at either end.
   const bool connects_to_mate = is_mate(process) && (with_all_rows || is_newcomer);
   send(process, std::move(round), rows,

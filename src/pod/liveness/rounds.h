@@ -77,6 +77,7 @@ class Rounds {
   void choose_partners();
   void write_rows();
   void call_suspects();
+  void call_condemned(ServerId process, bool by_connection);
   void report_refutations();
   Instant call_roll();
   Instant tend_links();
@@ -99,6 +100,7 @@ class Rounds {
   std::vector<Post> posts_;
   std::map<ServerId, Link> links_;
   std::map<ServerId, WallTime> called_;  // Cell-mates, by the sign after which they were suspected.
+  std::map<ServerId, Instant> condemned_called_at_;
   std::vector<CellId> greeted_;
   std::vector<CellId> to_greet_;
   uint64_t chosen_under_ = 0;   // A sum of versions.
