@@ -114,10 +114,10 @@ void Rpc::take_turn(const Handler& handler) {
   deliver_request();
 }
 
-// A client that has given a call up has reset its stream, and the reset comes before its answer to
-// any later ping on that connection.
 bool Rpc::may_be_proxied() const { return session_ == nullptr || !session_->is_grpc_core(); }
 
+// A client that has given a call up has reset its stream, and the reset comes before its answer to
+// any later ping on that connection.
 void Rpc::confirm_caller(RpcLoop::Task then) {
   if (session_ == nullptr) return;
   on_confirmed_ = std::move(then);
