@@ -94,6 +94,7 @@ def test_nor_is_its_deletion_there_confirmed_and_lost(make_pod):
 def test_a_total_is_not_decided_while_a_group_cannot_add_its_shards(make_pod):
     pod = make_pod(servers=16, replicas=3, **SLOW_TO_SUSPECT)
     pod.becomes_whole()
+    pod.cli("shards", "--total", pod.shape.shards)
     status = eventually(lambda: (now := pod.status()).map_log.memories and now, "the map shows")
     of_map = set(status.map_log.memories)
     spare = max((sorted(set(group.memories) - of_map) for group in status.groups), key=len)[:2]

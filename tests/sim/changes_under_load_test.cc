@@ -68,6 +68,7 @@ TEST_F(PodMap, ListsThatComeBackToBackStopNoEpochOfAGroupOnSlowerDisks) {
   Plan plan = calm_plan(1, 64, 5, 640);
   plan.sync_writes = true;
   start(plan);
+  for (Memory& memory : pod().memories) memory.slow_disk(5ms);
   const pod::Layout& layout = harness().layout;
   for (const ServerId id : layout.servers_in(CellId(7))) pod().memories[id.value].slow_disk(100ms);
   const GroupId slow = layout.groups_in(CellId(7)).front();
@@ -77,6 +78,21 @@ TEST_F(PodMap, ListsThatComeBackToBackStopNoEpochOfAGroupOnSlowerDisks) {
   for (uint32_t turn = 0; harness().now() < end; ++turn) {
     ASSERT_EQ(decide(0, pod::Reshard{0, {{shard, ids(turn % 2, 3)}}}).verdict, kDecided);
     ASSERT_GE(simulation_->auditor.settled(slow) + 5, harness().epoch());
+  }
+}
+
+TEST_F(PodMap, ListsThatComeBackToBackLetARemovalFinish) {
+  Plan plan = calm_plan(1, 8, 5, 16);
+  plan.sync_writes = true;
+  start(plan);
+  for (Memory& memory : pod().memories) memory.slow_disk(5ms);
+  ASSERT_EQ(decide(0, pod::Remove{ids(7, 7)}).verdict, kDecided);
+  const Instant end = harness().now() + 10s;
+  for (uint32_t turn = 0; !harness().layout.is_removed(ServerId(7)); ++turn) {
+    ASSERT_LT(harness().now(), end);
+    const auto answer = ask(1, pod::Reshard{0, {{0, ids(turn % 2, 3)}}});
+    while (!*answer && !harness().failure()) run_for(10us);
+    ASSERT_EQ(answer->value_or(pod::Changed{}).verdict, kDecided);
   }
 }
 

@@ -13,6 +13,7 @@ namespace tenure::pod {
 namespace {
 
 constexpr size_t kMostChangesWaiting = 64;
+constexpr uint64_t kListsBetweenPauses = 16;
 
 constexpr char kOvertakenReason[] =
     "what it changes has been changed by another call since this one was made, or by an earlier "
@@ -281,9 +282,25 @@ Result<PodMap> Reconciler::judge_lists(PendingChange& pending, const Layout& new
         "the groups are still copying the lists of an earlier release. Try again once each has a "
         "leader; `tenure doctor` names any that has none");
   }
+  if (gives_way(pending, newest)) {
+    pending.hitch = kTooSoon;
+    return fail("a change of servers is under way. Try again");
+  }
   map.has_lists = true;
   stamp_change(map, newest.shape().pod, change, context_.clock.time());
   return map;
+}
+
+// A change of servers takes a step only if the map has stayed as it was seen. So now and then, all
+// lists that have the time leave it a pause.
+bool Reconciler::gives_way(PendingChange& pending, const Layout& newest) const {
+  const Duration patience = context_.tuning.patience;
+  const Instant until = pending.judge_by - patience / 2;
+  if (!newest.is_in_flux() || (newest.map().version / 2 + 1) % kListsBetweenPauses != 0 ||
+      context_.now() >= until || context_.clock.monotonic() + patience >= pending.call.deadline)
+    return false;
+  pending.look_after = until;
+  return true;
 }
 
 // A process may lack the map of a change that its caller has just made elsewhere. So for a short
@@ -321,7 +338,8 @@ void Reconciler::conclude(const Pending& pending, Changed changed) {
     if (!servers.empty()) return confirm_drain(pending, changed.map_version, std::move(servers));
   }
   const auto* reshard = std::get_if<Reshard>(&change);
-  if (reshard && reshard->shards > 0 && !reshard->only_check_from)
+  // The groups were formatted with the shards of map 0.
+  if (reshard && reshard->shards > 0 && !reshard->only_check_from && changed.map_version > 0)
     return await_growth(pending, std::move(changed));
   finish(pending, std::move(changed));
 }
