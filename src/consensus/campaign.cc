@@ -15,6 +15,7 @@ std::optional<TakeoverPlan> Campaign::advance(std::optional<Duration> worth) {
   const Instant rests_until = worth ? std::max(pre_vote_after_, challenge_after_) : pre_vote_after_;
   if (!pre_vote_ && environment_.now() < rests_until) return std::nullopt;
   if (gate_.is_inquiring()) return std::nullopt;
+  past_failures_.failed_to_load = environment_.waits().failed_to_load;
   if (!pre_vote_) pre_vote_ = std::make_unique<PreVote>(environment_, past_failures_);
   Missing missing = missing_from(pre_vote_->findings());
   // A pre-vote only reads, so it may hear members that the last ballot found to be of no use.
@@ -114,6 +115,7 @@ void Campaign::note_success() {
   gate_.forget();
   trouble_.clear();
   past_failures_ = {};
+  environment_.waits().failed_to_load = {};
   if (!holdup_) environment_.waits().absences = {};
   has_excluded_ = false;
   rest_if_unreadable_ = 0s;
@@ -125,7 +127,8 @@ void Campaign::note_ending(const Leader::Ending& ending) {
   has_excluded_ |= !past_failures_.excluded.empty();
   past_failures_.excluded = ending.exclude;
   if (!ending.exclude.empty()) past_failures_.starvation.reset();
-  if (ending.log == Leader::Ending::Log::kNotLoaded) past_failures_.failed_to_load = ending.ballot;
+  if (ending.log == Leader::Ending::Log::kNotLoaded)
+    environment_.waits().failed_to_load = ending.ballot;
   // Whoever won needs time to be seen. But if nobody won, and only this process knows what to try
   // next, a rest would let each of the others learn that in turn.
   if (ending.exclude.empty()) rest(2 + spread_ * random_.fraction());

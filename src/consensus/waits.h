@@ -15,6 +15,8 @@ struct Waits {
   // The machine's newest mark that it has led with, and since when.
   uint64_t mark = 0;
   Instant mark_since;
+  // As in PastFailures. A rescuer has a new campaign at each visit.
+  Ballot failed_to_load;
 
   void note_mark(uint64_t reached, Instant now) {
     if (std::exchange(mark, reached) != reached) mark_since = now;

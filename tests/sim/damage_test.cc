@@ -61,6 +61,21 @@ TEST(DeadMemory, IsReplacedThoughItAloneHasSomeOldHistory) {
   EXPECT_TRUE(simulation.auditor.recoverability(kGroup).is_whole(simulation.pod.memories[3]));
 }
 
+// The group is overdue for good, so the processes of the other cell keep coming in turn.
+TEST(LostTail, IsNotTakenOverAgainAtEachVisitOfARescuer) {
+  Simulation simulation(small_plan(1, 10));
+  Scheduler& scheduler = simulation.harness.scheduler;
+  scheduler.run_for(205ms);
+  for (const ServerId id : simulation.harness.layout.first_memories(kGroup))
+    rot(simulation, {id.value}, 100);
+  simulation.pod.processes.front().crash();
+  scheduler.run_for(10s);
+  const uint64_t ballots = simulation.pod.ballots;
+  scheduler.run_for(10s);
+  EXPECT_EQ(simulation.pod.ballots, ballots);
+  EXPECT_TRUE(status_of(simulation, 100ms).groups.at(0).needs_recovery);
+}
+
 // The parameter says whether a memory that is away still has it.
 using LostSegment = testing::TestWithParam<bool>;
 INSTANTIATE_TEST_SUITE_P(, LostSegment, testing::Bool());
