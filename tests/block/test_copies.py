@@ -7,7 +7,7 @@ import nbd
 import pytest
 import tenure_pb2 as pb
 from local_pod import SLOW_TO_SUSPECT, eventually
-from rig import BLOCK, DATA_START, DONE, Disk, Register, Rig, block_of, in_background, number_in
+from rig import BLOCK, DATA_START, DONE, Disk, block_of, in_background, number_in
 from test_one_volume import HOMES, PIECE, VOLUME, kill_at_once, primary_and_others, version_of
 
 PIECES = 64
@@ -15,23 +15,10 @@ TIMEOUT_S = 3
 
 
 @pytest.fixture
-def rig(make_pod, tmp_path):
+def rig(make_pod, make_rig):
     pod = make_pod(keepalive=True, **SLOW_TO_SUSPECT)
-    rig = Rig(pod, tmp_path, [HOMES], PIECES * PIECE, least_copies=None)
-    rig.config |= {"keepalive_ttl_ms": 1000 * TIMEOUT_S, "copy_timeout_ms": 1000 * TIMEOUT_S}
-    try:
-        rig.start()
-        rig.mend()
-        yield rig
-    finally:
-        rig.stop()
-
-
-@pytest.fixture
-def register(rig):
-    register = Register(rig, VOLUME)
-    register.write()
-    return register
+    settings = {"keepalive_ttl_ms": 1000 * TIMEOUT_S, "copy_timeout_ms": 1000 * TIMEOUT_S}
+    return make_rig(pod, [HOMES], settings, volume_bytes=PIECES * PIECE, least_copies=None)
 
 
 def drop(rig, server):

@@ -32,22 +32,9 @@ def pace():
 
 
 @pytest.fixture
-def rig(make_pod, tmp_path, pace):
+def rig(make_pod, make_rig, pace):
     pod = make_pod(**{"keepalive": True, "timeout_ms": TIMEOUT_MS, "failback_after_ms": 0} | pace)
-    rig = Rig(pod, tmp_path, [HOMES])
-    try:
-        rig.start()
-        rig.mend()
-        yield rig
-    finally:
-        rig.stop()
-
-
-@pytest.fixture
-def register(rig):
-    register = Register(rig, VOLUME)
-    register.write()
-    return register
+    return make_rig(pod, [HOMES])
 
 
 def primary_and_others(rig):

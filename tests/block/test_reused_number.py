@@ -6,7 +6,7 @@ import re
 import nbd
 import pytest
 from local_pod import eventually, tenure
-from rig import DONE, TIMEOUT_MS, Disk, Rig
+from rig import DONE, TIMEOUT_MS, Disk
 
 HOMES = [1, 2, 3]
 VOLUME = 0
@@ -14,15 +14,10 @@ OLD, NEW = 41, 42
 
 
 @pytest.fixture
-def rig(make_pod, tmp_path):
-    rig = Rig(make_pod(keepalive=True, timeout_ms=TIMEOUT_MS), tmp_path, [HOMES])
-    try:
-        rig.start()
-        rig.mend()
-        Disk(rig.uris[VOLUME]).write(OLD)
-        yield rig
-    finally:
-        rig.stop()
+def rig(make_pod, make_rig):
+    rig = make_rig(make_pod(keepalive=True, timeout_ms=TIMEOUT_MS), [HOMES])
+    Disk(rig.uris[VOLUME]).write(OLD)
+    return rig
 
 
 def create_again(rig):

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from local_pod import eventually
-from rig import BLOCK, BUILD, TIMEOUT_MS, Disk, Register, Rig, number_in
+from rig import BLOCK, BUILD, TIMEOUT_MS, Disk, Register, number_in
 
 HOMES = [1, 2, 3]
 VOLUME = 0
@@ -23,15 +23,9 @@ def background():
 
 
 @pytest.fixture
-def rig(make_pod, tmp_path):
+def rig(make_pod, make_rig):
     pod = make_pod(keepalive=True, timeout_ms=TIMEOUT_MS)
-    rig = Rig(pod, tmp_path, [HOMES], least_copies=None)
-    try:
-        rig.start()
-        rig.mend()
-        yield rig
-    finally:
-        rig.stop()
+    return make_rig(pod, [HOMES], least_copies=None)
 
 
 def numbers_on_disk(rig):

@@ -13,22 +13,9 @@ from test_one_volume import FENCE, HOMES, VOLUME, kill_at_once, primary_and_othe
 
 
 @pytest.fixture
-def rig(make_pod, tmp_path):
+def rig(make_pod, make_rig):
     pod = make_pod(keepalive=True, timeout_ms=TIMEOUT_MS, failback_after_ms=0)
-    rig = Rig(pod, tmp_path, [HOMES], least_copies=None)
-    try:
-        rig.start()
-        rig.mend()
-        yield rig
-    finally:
-        rig.stop()
-
-
-@pytest.fixture
-def register(rig):
-    register = Register(rig, VOLUME)
-    register.write()
-    return register
+    return make_rig(pod, [HOMES], least_copies=None)
 
 
 def strike_processes(rig, servers=HOMES, acts=("pause", "kill")):
