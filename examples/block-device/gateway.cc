@@ -49,7 +49,7 @@ int after_fork() {
   auto table = Primaries::follow(*gateway->pod);
   if (!table) return complain("cannot reach the pod: " + table.error().error_message());
   gateway->table = std::move(*table);
-  const Stalls& stalls = gateway->stalls.emplace();
+  Stalls& stalls = gateway->stalls.emplace();
   for (const Volume& volume : gateway->config.volumes) {
     gateway->exports.try_emplace(std::to_string(volume.id), volume, stalls);
   }

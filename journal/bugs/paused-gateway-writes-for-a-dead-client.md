@@ -13,6 +13,6 @@ With that allowed, no rule is complete. A gateway sees the same bytes at the sam
 
 **Test.** `test_nor_does_one_that_its_gateway_had_yet_to_read`.
 
-**Cost.** A thread that wakes 50 times a second. A client whose turn comes just as a stall ends gets an I/O error, if another wrote during the stall. A later test met that under random faults. It stays, since the other choice loses a write.
+**Cost.** A thread that wakes 50 times a second. A client whose turn comes just as a stall ends gets an I/O error, if another wrote during the stall. A later test met that under random faults. It [has been mended](turn-after-a-gateway-stall-gets-eio.md).
 
-**Left.** A write that the network holds, and one within 10 ms and a trip of its successor's. Both are among [the limits](../../docs/known-issues.md).
+**Left.** A write that the network holds, and one within 10 ms and a trip of its successor's. Both were [narrowed later](held-write-replaces-an-attached-successors.md), and the rest is among [the limits](../../docs/known-issues.md).
