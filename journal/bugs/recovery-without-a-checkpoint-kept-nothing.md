@@ -8,7 +8,7 @@ without their sets and primaries, and its last known epoch could be too low. A s
 if there are none. `Ledger.KeepsWhatLiesBeyondAHoleThatTookItsOnlyCheckpoint` failed before.
 
 **Also mended.** The C++ library remembered which rows a seal had touched, even once new rows had replaced its table. If those were fewer,
-it wrote beyond the end of a vector. `FoldedTable.TellsOfNoShardThatNewRowsLack` failed before.
+it wrote beyond the end of a vector. `FoldedTable.TellsOnceOfAShardThatNewRowsLack` failed before.
 
 **Wrong guesses.** `tests/ownership/copies_test.cc` ran once with 10,000 seeds of 99 records each, and found none of these:
 

@@ -99,6 +99,9 @@ class Printer {
       part.add_primaries(settled.primaries(entry));
       part.add_tags(settled.tags(entry));
     }
+    for (const uint32_t shard : settled.vacant()) {
+      if (shards_.contains(shard)) part.add_vacant(shard);
+    }
     if constexpr (std::is_same_v<News, v1::Settled>) {
       part.set_skipped(settled.skipped());
       for (const uint32_t shard : settled.renewed()) {

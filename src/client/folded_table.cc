@@ -77,6 +77,8 @@ std::vector<uint32_t> FoldedTable::take_new_tenures() {
       shards.push_back(table().draw().shard_of(index));
   };
   const uint32_t first_unknown = std::exchange(may_be_any_, false) ? 0 : told_.size();
+  // A recovery may have taken the last rows.
+  for (uint32_t index = table().size(); index < told_.size(); ++index) look_at(index);
   told_.resize(table().size());
   std::ranges::for_each(std::exchange(touched_, {}), look_at);
   for (uint32_t index = first_unknown; index < told_.size(); ++index) look_at(index);

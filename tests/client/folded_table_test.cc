@@ -151,7 +151,7 @@ TEST(FoldedTable, GivesTheOwnersAndTenuresThatAPlainWatchDoes) {
 }
 
 // A recovery that also restarts the pod map may lose shards that were added.
-TEST(FoldedTable, TellsOfNoShardThatNewRowsLack) {
+TEST(FoldedTable, TellsOnceOfAShardThatNewRowsLack) {
   const auto rows_of = [](uint32_t shards, Epoch epoch) {
     ownership::Table table(shards);
     table.apply(ownership::Seal{epoch, {{shards - 1, {0}}}});
@@ -163,7 +163,9 @@ TEST(FoldedTable, TellsOfNoShardThatNewRowsLack) {
   const Bytes move = encode(ownership::Change(ownership::Seal{Epoch(6), {{1, {3}}}}));
   folded.take({.from = folded.cursor(), .to = {Epoch(7), 1}, .records = {{0, move}}});
   folded.take(rows_of(1, Epoch(80)));
-  EXPECT_THAT(folded.take_new_tenures(), testing::ElementsAre(0));
+  EXPECT_THAT(folded.take_new_tenures(), testing::UnorderedElementsAre(0, 1));
+  EXPECT_FALSE(folded.owner(1));
+  EXPECT_THAT(folded.take_new_tenures(), testing::IsEmpty());
 }
 
 TEST(FoldedTable, RefusesADrawThatWouldNeverEnd) {

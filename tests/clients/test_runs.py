@@ -71,6 +71,9 @@ def test_a_command_that_watches_some_shards_shows_their_new_tenures(pod, start_r
             eventually(renewed, "the watch has begun")
             start_run()
             eventually(lambda: [shard] in renewed(), "it shows the new tenure")
+            delete = [TENURE, "shard", "delete", str(shard), "--born", "0", "--dir", pod.dir]
+            subprocess.run(delete, check=True)
+            eventually(lambda: f'"vacant":[{shard}]' in out.read_text(), "and the deletion")
         finally:
             watch.kill()
 

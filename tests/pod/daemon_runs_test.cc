@@ -53,6 +53,24 @@ TEST(DaemonRuns, ARunThatHungBetweenItsTwoCallsIsOldInBoth) {
   }
 }
 
+// The old run's watch has no mark, and its KeepAlive has one that shows its age.
+TEST(DaemonRuns, WithoutTheListOneOfTwoRunsGoesOnInBothCalls) {
+  for (const bool watches_first : {false, true}) {
+    DaemonRuns runs;
+    const auto come_back = [&](DaemonRun run, uint64_t mark) {
+      runs.meet_again(run, mark);
+      runs.meet(run);
+    };
+    come_back(calling(2), 2000);
+    come_back(watching(2), 20);
+    if (watches_first) runs.meet(watching(1));
+    come_back(calling(1), 1000);
+    runs.meet(watching(1));
+    EXPECT_EQ(runs.meet(watching(watches_first ? 1 : 2)), Age::kCurrent);
+    EXPECT_EQ(runs.meet(calling(watches_first ? 1 : 2)), Age::kCurrent);
+  }
+}
+
 TEST(DaemonRuns, AListThatHasOnlyTheNewerOfTwoRunsDoesNotMakeTheOlderNew) {
   DaemonRuns runs;
   runs.recall({watching(2)});

@@ -49,8 +49,25 @@ DaemonRuns::Age DaemonRuns::age_of(DaemonRun run) const {
   if (const Age age = age_on_list(run); age != Age::kNew) return age;
   // It hung between its two calls, and was replaced.
   if (age_in_call({Call::kWatch, run.life}) == Age::kOld) return Age::kOld;
+  // The marks of the two calls may disagree, so the first that is judged speaks for the run.
+  // Otherwise two runs could end each other.
+  if (has_displaced_keep_alive(run.life)) return Age::kNew;
+  const DaemonRun calling{Call::kKeepAlive, run.life};
+  const bool is_refused = has_old_mark(calling) && age_in_call(calling) == Age::kNew;
+  return has_old_mark(run) || is_refused ? Age::kOld : Age::kNew;
+}
+
+bool DaemonRuns::has_old_mark(DaemonRun run) const {
   const auto mark = marks_.find(run);
-  return mark != marks_.end() && mark->second < latest_.at(run.call) ? Age::kOld : Age::kNew;
+  return mark != marks_.end() && mark->second < latest_.at(run.call);
+}
+
+// Whether the run's watch has ended that of the run whose KeepAlive is the current one.
+bool DaemonRuns::has_displaced_keep_alive(uint64_t life) const {
+  const auto last =
+      std::ranges::find(runs_.rbegin(), runs_.rend(), Call::kKeepAlive, &DaemonRun::call);
+  return last != runs_.rend() && age_in_call({Call::kWatch, last->life}) == Age::kOld &&
+         age_in_call({Call::kWatch, life}) == Age::kCurrent;
 }
 
 DaemonRuns::Age DaemonRuns::age_on_list(DaemonRun run) const {

@@ -36,6 +36,8 @@ class DaemonRuns {
  private:
   Age age_of(DaemonRun run) const;
   Age age_in_call(DaemonRun run) const;
+  bool has_old_mark(DaemonRun run) const;
+  bool has_displaced_keep_alive(uint64_t life) const;
 
   Keep keep_;
   std::vector<DaemonRun> runs_;                 // The newest last.
