@@ -90,7 +90,7 @@ TEST_F(PodMap, ListsThatComeBackToBackLetARemovalFinish) {
   const Instant end = harness().now() + 10s;
   for (uint32_t turn = 0; !harness().layout.is_removed(ServerId(7)); ++turn) {
     ASSERT_LT(harness().now(), end);
-    const auto answer = ask(1, pod::Reshard{0, {{0, ids(turn % 2, 3)}}});
+    const auto answer = ask(0, pod::Reshard{0, {{0, ids(turn % 2, 3)}}});
     while (!*answer && !harness().failure()) run_for(10us);
     ASSERT_EQ(answer->value_or(pod::Changed{}).verdict, kDecided);
   }
