@@ -46,8 +46,12 @@ There were 87,800 creations, nearly as many deletions, 85,261 moves by sets, 87,
 
 Five takeovers took 14 to 41 ms when the pod was new, and 53 to 123 ms afterwards. All of 300 reads of old epochs were right, with a median of 0.47 s and at worst 1.2 s. With so short an epoch each first gives way for 300 ms.
 
-**Neither figure is flat over the whole run.** In a first run of 40,000 epochs the RAM was, at 67 to 72 MB, and the growth varied from 270 to 510 bytes. Under this load the state itself keeps growing, as ever more shards have sets and
-each group remembers up to 16,384 ids. We take that for the cause, and did not run on until those limits were reached.
+**Neither figure is flat over the whole run.** In a first run of 40,000 epochs the RAM was, at 67 to 72 MB, and the growth varied from 270 to 510 bytes. A run of 450,000 epochs, with 147,000 of each change, ended at 131 MB and 732 bytes, and took over in 73 to 133 ms.
+
+**What grows is the leader's tables, and they have a bound.** In that run the processes that neither led nor had a daemon stayed at about 20 MB. A table gains a set for each shard, 16,384 remembered ids, and then a filter of forgotten ones.
+That filter holds only the words in use, and has all 262,144 only after about 600,000 deletions in one group. At this load that would take 30 hours. So `AgedTable` drives one table there and as far again:
+its heap stays at 6.2 MB, and its checkpoint ends at 2.9 MB. A leader keeps up to three earlier tables beside it. A checkpoint is earned only by changes or work of at least three quarters of its size, so checkpoints add a bounded share to the disks.
+No real pod has been run to that bound.
 
 In another run the script's daemon reported no takeovers, and the growth reached 927 bytes. Its OutOfSync then passes over ever more copies that it must skip, which count as work.
 

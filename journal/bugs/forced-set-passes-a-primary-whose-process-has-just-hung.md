@@ -13,4 +13,4 @@ We weighed writing the set at once, and letting the added copy count only later.
 
 **Test.** `AddedCopy.*` and `RulingsTest.AListAddsNoCopyToAShardThatHasLostItsPrimary`.
 
-**Cost.** A shard is not served for one more record. A daemon on `Serve` that neither releases nor calls again keeps an operator from adding a copy. Pods that fail over at ticks now ask for these releases too. Two messages have one more field.
+**Cost.** A shard is not served for one more record. A daemon on `Serve` that ignores `RELEASE` keeps an operator from adding a copy. Pods that fail over at ticks now ask for these releases too. Two messages have one more field.

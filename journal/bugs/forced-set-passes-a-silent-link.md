@@ -6,7 +6,7 @@
 
 **Cause.** A release that did not come in time was taken for given.
 
-**Fix.** [The change waits for the release](forced-set-passes-a-primary-whose-process-has-just-hung.md). For a daemon that ignores `RELEASE`, a call after the deadline shows that its link works.
+**Fix.** [The change waits for the release](forced-set-passes-a-primary-whose-process-has-just-hung.md).
 In a pod without `keepalive`, a stream that had been broken for long passed for no daemon at all. Now the process answers for no daemon that has fallen silent without leaving.
 
 **Test.** `AddedCopy.IsNotWrittenWhileTheDaemonsLinkIsSilent`, `AddedCopyWithoutKeepAlive.*` and `AddedCopyWithoutEarlyFailover.WaitsForTheReleaseToo`.

@@ -7,7 +7,8 @@
 **Cause.** Only a server that a list gained was checked, and a shard's only candidate is never evicted.
 
 **Fix.** A change that gives an only candidate company vouches for it too (`vouches_for`). Lists, sets and the command share that function.
+That alone left the blank machine as the only candidate, so `tenure resume` now refuses such a shard too.
 
-**Test.** `RulingsTest.AListThatIsRepeatedAfterALossKeepsNoBlankMachineThatWasTheOnlyCopy`.
+**Test.** `RulingsTest.AListThatIsRepeatedAfterALossKeepsNoBlankMachineThatWasTheOnlyCopy` and `test_resume_gives_no_shard_to_a_replaced_only_candidate_without_force`.
 
-**Cost.** None.
+**Cost.** Both commands also ask about a server that was replaced long ago.

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include <map>
 #include <thread>
 
 #include "base/clock.h"
@@ -8,6 +9,7 @@
 #include "cli/remote/shard_numbers.h"
 #include "cli/remote/text.h"
 #include "cli/target.h"
+#include "pod/pod_map.h"
 
 namespace tenure::cli::resume_command {
 namespace {
@@ -28,6 +30,7 @@ struct Flags {
 struct Survey {
   std::vector<Entry> in_doubt;  // Each would end its shard's doubt.
   std::optional<uint32_t> with_set;
+  std::map<ServerId, uint32_t> only_copies;  // A shard in doubt that has no other candidate.
   size_t unavailable = 0;
 };
 
@@ -52,6 +55,8 @@ tl::expected<Survey, grpc::Status> look_at(const std::vector<uint32_t>& shards,
       if (candidates.version() > 0 && !candidates.vacant() && !candidates.is_new())
         survey.with_set = request.shards(i);
       if (!candidates.in_doubt()) continue;
+      if (candidates.servers_size() == 1)
+        survey.only_copies[ServerId(candidates.servers(0))] = request.shards(i);
       Entry& entry = survey.in_doubt.emplace_back();
       entry.set_shard(request.shards(i));
       entry.set_version(candidates.version());
@@ -93,6 +98,24 @@ tl::expected<size_t, grpc::Status> end_doubts(std::vector<Entry> entries, Instan
     if (unavailable.empty() || clock_now() >= deadline) return ended;
     entries = std::move(unavailable);
   }
+}
+
+// No replacement takes a shard's only candidate out, and the loss may have taken its other copies.
+Result<> check_only_copies(const Survey& survey, client::Client& client) {
+  if (survey.only_copies.empty()) return {};
+  const auto pod = client.describe();
+  if (!pod) return fail("{}", pod.error().error_message());
+  const auto map = decode<pod::PodMap>(pod->map());
+  if (!map) return fail("the pod's map is unreadable; use the release that the pod runs");
+  for (const ServerId server : map->blank_since(0)) {
+    if (!survey.only_copies.contains(server)) continue;
+    return fail(
+        "nothing has changed: server {0} is the only candidate of shard {1}, and has been given a "
+        "blank machine. Name the good copies with `tenure shards {1}=SERVERS --force`, or add "
+        "--force here if that server has the data by now",
+        server, survey.only_copies.at(server));
+  }
+  return {};
 }
 
 bool withholds_numbers(const v1::StatusResponse::Group& group) {
@@ -177,6 +200,8 @@ Exit resume(const Flags& flags, const Target& target) {
                     "SHARDS`. With --force a copy that is out of date may take over",
                     *survey->with_set));
   }
+  if (auto sound = flags.force ? Result<>() : check_only_copies(*survey, target.client); !sound)
+    return complain(Exit::kFailed, sound.error());
   if (!target.json) {
     fmt::print(
         "{} shards are in doubt. This is your word that storage changed the candidates of none of\n"

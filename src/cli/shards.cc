@@ -217,7 +217,8 @@ bool may_any_be_taken(uint32_t first, uint32_t end, client::Client& client) {
 std::string_view advice_on(v1::SetCandidatesResponse::Verdict verdict) {
   if (verdict == v1::SetCandidatesResponse::UNAVAILABLE) {
     return ": its group has no leader, or the list adds a copy and the primary has not let go of "
-           "the shard. `tenure doctor` shows whether its process and its storage daemon answer";
+           "the shard. Its storage daemon must answer RELEASE, and `tenure doctor` shows if that "
+           "is down";
   }
   if (verdict != v1::SetCandidatesResponse::REFUSED) return "";
   return ": a value that was decided at once for a coming epoch names a server that the list "

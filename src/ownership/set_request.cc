@@ -95,7 +95,8 @@ std::optional<SetVerdict> verdict_on(const Table& table, std::optional<ServerId>
   if (table.is_vacant(request.index))
     return set.version == request.version ? SetVerdict::kRefused : SetVerdict::kConflict;
   if (set.version > request.version && set.version - 1 == request.version &&
-      set.servers == request.servers && table.chosen().has_set(request.index)) {
+      set.servers == request.servers &&
+      table.chosen().source_of(request.index) == CandidateStore::Source::kSet) {
     return SetVerdict::kDecided;
   }
   if (set.version != request.version && !planted(Bug::kSetAnyVersion)) return SetVerdict::kConflict;

@@ -203,6 +203,8 @@ TEST_F(RulingsTest, WhatAReplacementLeavesOfAListIsNoPrimarysSet) {
   await_swap_of_x();
   ASSERT_EQ(replace_x(), kDecided);
   EXPECT_TRUE(sets_of(layout, table, {{0}}).at(0)->is_new);
+  EXPECT_EQ(ownership::verdict_on(table, kY, {0, Epoch(1), 0, {kY}}), SetVerdict::kConflict)
+      << "its primary's first set has the same servers, and must not pass for a repeat";
   stand({});
   EXPECT_EQ(list(2, {kY, kZ}), kRefused) << "it is from before the replacement";
   EXPECT_EQ(list(version(), {kY, kX}), kDecided);

@@ -13,8 +13,12 @@ def force(pod, shard, version, servers):
     return pod.call("SetCandidates", request).verdicts[0]
 
 
-def replace(pod, server):
-    tenure("server", "replace", "--dir", pod.dir, server)
+def restarting_map(pod):
+    return "--restart-map", "--map-is-newest", len(pod.servers)
+
+
+def replace(pod, server, *flags):
+    tenure("server", "replace", "--dir", pod.dir, server, *flags)
     pod.attach()
 
 
@@ -53,6 +57,39 @@ def test_storage_that_keeps_no_sets_needs_no_force_after_a_replacement(make_pod)
     pod.becomes_whole()
     recover_from_lost_disks(pod)
     pod.cli("resume", "--confirm")
+
+
+def test_resume_gives_no_shard_to_a_replaced_only_candidate_without_force(make_pod):
+    pod = make_pod(**SLOW_TO_SUSPECT)
+    pod.cli("shards", "0=3")
+    replace(pod, 3, "--force")
+    pod.becomes_whole()
+    recover_from_lost_disks(pod)
+    refusal = pod.cli("resume", "--confirm", check=False)
+    assert refusal.returncode == 1 and "`tenure shards 0=SERVERS --force`" in refusal.stderr
+    pod.cli("resume", "--confirm", "1-199")
+    pod.cli("shards", "0=1", "--force", *restarting_map(pod))
+    eventually(lambda: pod.settles([0]) == [(1, 0)], "the good copy is the primary")
+
+
+def test_the_wait_for_copies_that_no_storage_adds_back_names_the_step_that_ends_it(make_pod):
+    pod = make_pod(**SLOW_TO_SUSPECT)
+    tenure("shard", "create", "--dir", pod.dir, 500, "--candidates", "1,3")
+    replace(pod, 3)
+    undrain = "server", "undrain", "--dir", pod.dir, 3, "--wait-in-sync"
+    said = lambda: tenure(*undrain, "--wait", 5, check=False).stderr
+    eventually(lambda: "SHARD=SERVERS --force" in said(), "it gives up, and names the step")
+    pod.cli("shards", "500=1,3", "--force")
+    tenure(*undrain)
+
+
+def test_shards_that_are_added_after_a_loss_name_the_step_that_gives_them_primaries(pod):
+    pod.settles()
+    recover_from_lost_disks(pod)
+    assert "`tenure resume`" in pod.cli("shards", "--total", 210, *restarting_map(pod)).stdout
+    pod.cli("resume", "--confirm")
+    pod.cli("shards", "--total", 220)
+    eventually(lambda: min(pod.settles([205, 215]))[0] >= 0, "both additions have primaries")
 
 
 def test_no_forced_set_rests_on_a_drained_server_and_a_dead_one(make_pod):

@@ -321,7 +321,7 @@ TEST_P(Served, AnOperatorWhoAddsACopyIsAnsweredOnceThePrimaryHasReleasedTheShard
   EXPECT_EQ(run().held.at(shard).set.servers, forced);
 }
 
-TEST_P(Served, ASealEndsTheTenureOfAPrimaryThatDoesNotReleaseAShardWithANewCopy) {
+TEST_P(Served, AShardGainsNoCopyUntilItsPrimaryHasReleasedIt) {
   const auto [shard, tenure] = *run().held.begin();
   run().releases = false;
   std::optional<ownership::SetVerdict> verdict;
@@ -331,6 +331,9 @@ TEST_P(Served, ASealEndsTheTenureOfAPrimaryThatDoesNotReleaseAShardWithANewCopy)
   harness_.scheduler.run_for(60ms);
   EXPECT_FALSE(verdict);
   let_epochs_pass(3);
+  EXPECT_EQ(simulation_.auditor.sets.set_of(shard).version, 0) << "it may still be writing";
+  own().send(run(), {.releases = {{shard, tenure.token}}});
+  harness_.scheduler.run_for(60ms);
   EXPECT_EQ(verdict, ownership::SetVerdict::kDecided);
   EXPECT_GT(run().held.at(shard).token, tenure.token);
 }

@@ -50,6 +50,25 @@ TEST_P(SlowDisks, CostNoGrantAndNoBallot) {
   EXPECT_EQ(simulation.pod.memories[0].store().highest_key({}), key);
 }
 
+TEST(SlowDisksWithASealAlwaysDue, LetNoStreamOfSetsStarveACreation) {
+  Simulation simulation(syncing_plan(5));
+  simulation.harness.scheduler.run_for(1s);
+  for (Memory& memory : simulation.pod.memories) memory.slow_disk(250ms);
+  Process& via = simulation.pod.processes.front();
+  for (int turn = 0; turn < 200; ++turn) {
+    const uint64_t version = simulation.auditor.sets.set_of(0).version;
+    simulation.primaries.set(via, std::nullopt, {0, {}, version, {ServerId(0)}});
+    if (turn % 10 == 9) {
+      simulation.provisioner.ask(
+          via, {ownership::ShardRequest::Kind::kCreate, 1000, ownership::RequestId(1)},
+          [](const auto&) {});
+    }
+    simulation.harness.scheduler.run_for(100ms);
+  }
+  EXPECT_GT(simulation.auditor.sets.set_of(0).version, 5);
+  EXPECT_GT(simulation.auditor.sets.shards.born_of(1000), Epoch());
+}
+
 TEST_P(SlowDisks, LetATakeoverFinishAtItsFirstBallot) {
   run_for(sync);
   const uint64_t ballots = simulation.pod.ballots;

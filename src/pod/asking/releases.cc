@@ -16,7 +16,7 @@ void Releases::take(const ReleaseAsk& ask) {
   std::vector<Tenure> tenures;
   tenures.reserve(ask.moves.size());
   for (const ReleaseAsk::Move& move : ask.moves) tenures.push_back({move.shard, move.epoch});
-  answer_for_daemon(tenures);
+  send(tenures, /*is_by_process=*/true);
 }
 
 void Releases::send(std::span<const Tenure> tenures, bool is_by_process) {

@@ -24,8 +24,6 @@ class Releases {
   // The daemon no longer acts in these tenures. Each will end, as a failover's does: if its move
   // has been called off, this server is given the shard anew.
   void release(std::span<const Tenure> tenures) { send(tenures, /*is_by_process=*/false); }
-  // The daemon has not released these, but it hears what this process tells it.
-  void answer_for_daemon(std::span<const Tenure> tenures) { send(tenures, /*is_by_process=*/true); }
 
  private:
   void send(std::span<const Tenure> tenures, bool is_by_process);

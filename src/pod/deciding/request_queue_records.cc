@@ -294,7 +294,8 @@ bool RequestQueue::change_sets() {
       // A request may be as old as the version that it names, however late it is sent or repeated.
       if (const auto blank =
               blank_machine_in(context_.layout.map(), table_, request.index, request.servers,
-                               table_.chosen().map_version_of(request.index))) {
+                               table_.chosen().map_version_of(request.index));
+          blank && !planted(Bug::kSetGainsReplaced)) {
         has_any_open = true;
         outdated.server = *blank;
         if (taken.insert(request.index).second) outdated.indexes.push_back(request.index);

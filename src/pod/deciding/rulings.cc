@@ -97,7 +97,7 @@ Judgement Rulings::judge(const ListsRequest& request, std::span<const Life> live
   return Ruling{
       Ruling::Verdict::kUnanswered,
       fmt::format("server {} has not let go of shard {}, which is to gain a copy (repeat this once "
-                  "its process and its storage daemon answer, or the shard has failed over)",
+                  "its storage daemon answers RELEASE, or the shard has failed over)",
                   table_.in_force(*awaited).value.primary, layout_.shard_at(group_, *awaited))};
 }
 

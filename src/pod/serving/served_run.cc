@@ -59,19 +59,15 @@ void ServedRun::take(GroupId group, ByteView share, Epoch unsettled) {
 }
 
 void ServedRun::take(const ReleaseAsk& ask) {
-  std::vector<Releases::Tenure> told;
   for (const auto& [shard, epoch, next] : ask.moves) {
     Tenures& tenures = stir_group_of(shard).tenures;
-    const Instant due = ask.needs_answer ? tenures.release_due(shard) : kNever;
-    if (due == kNever) tenures.ask_to_release(shard, epoch, next, context_.now(), ask.within);
-    // A daemon calls by asking for events, so one that has called since then has had this one.
-    if (last_call_ > due) told.push_back({shard, tenures.at(shard).since});
+    // It may be working through thousands, and the question stands however late it is.
+    if (!ask.needs_answer || !tenures.is_asked_to_release(shard))
+      tenures.ask_to_release(shard, epoch, next, context_.now(), ask.within);
   }
-  services_.releases.answer_for_daemon(told);
 }
 
 void ServedRun::take(ServeRequest request) {
-  last_call_ = context_.now() - request.age;
   for (SetCandidatesCall::Entry& change : request.changes) {
     SetChanges& changes = stir_group_of(change.shard).changes;
     changes.add(request.id, std::move(change));

@@ -66,7 +66,6 @@ class ServedRun {
   GroupId next_to_tell_;        // So that no group's news waits for ever behind another's.
   size_t effort_in_step_ = 0;
   Epoch unsettled_;
-  Instant last_call_ = kLongAgo;
   bool takes_shards_over_ = false;
   bool has_met_loss_ = false;
   std::optional<Rejection> failure_;

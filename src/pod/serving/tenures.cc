@@ -185,11 +185,6 @@ void Tenures::ask_to_release(uint32_t shard, Epoch epoch, ServerId next, Instant
   untold_.insert(shard);
 }
 
-Instant Tenures::release_due(uint32_t shard) const {
-  const auto ask = asks_.find(shard);
-  return ask != asks_.end() && ask->second.is_told ? ask->second.deadline : kNever;
-}
-
 bool Tenures::take_release(uint32_t shard, Epoch token) {
   const auto ask = asks_.find(shard);
   return ask != asks_.end() && find(shard, token) && !std::exchange(ask->second.is_answered, true);
@@ -229,8 +224,8 @@ void Tenures::tell_of(uint32_t shard, std::vector<ServeEvent>& events, uint64_t&
     add({.kind = kSkipped, .id = tenure.skipped_by, .reason = reason_for_skip(tenure)});
   const auto ask = asks_.find(shard);
   if (ask == asks_.end() || std::exchange(ask->second.is_told, true)) return;
-  ask->second.deadline = std::max(ask->second.deadline, now);
-  add({.kind = kRelease, .server = ask->second.next, .within = ask->second.deadline - now});
+  const Duration left = std::max<Duration>(ask->second.deadline - now, 0ns);
+  add({.kind = kRelease, .server = ask->second.next, .within = left});
 }
 
 }  // namespace tenure::pod

@@ -65,8 +65,7 @@ class Tenures {
   // Does nothing unless the shard has been held since this epoch. It asks again only after the
   // deadline, since that move has then been called off.
   void ask_to_release(uint32_t shard, Epoch epoch, ServerId next, Instant now, Duration within);
-  // When the daemon should have answered that. Never, unless it has been told.
-  Instant release_due(uint32_t shard) const;
+  bool is_asked_to_release(uint32_t shard) const { return asks_.contains(shard); }
   // Whether it is the first answer to that.
   bool take_release(uint32_t shard, Epoch token);
 
