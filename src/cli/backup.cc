@@ -73,7 +73,14 @@ class Backup {
   std::vector<std::string> flaws() const {
     std::vector<std::string> flaws;
     // The base may hold what an older figure was given for, and that must excuse no later loss.
-    if (has_lost_since_base_ ? lost_bytes != flags_.accept_lost : lost_bytes > flags_.accept_lost) {
+    if (may_be_elsewhere_ && lost_bytes != flags_.accept_lost) {
+      flaws.push_back(
+          fmt::format("It lacks {} bytes of history, of which a memory that does not answer may "
+                      "have some. Keep "
+                      "the older backups, bring back the memories that are down, and run it again.",
+                      lost_bytes));
+    } else if (has_lost_since_base_ ? lost_bytes != flags_.accept_lost
+                                    : lost_bytes > flags_.accept_lost) {
       flaws.push_back(fmt::format(
           "The pod lacks {0} bytes of its history. Keep the older backups, and see `tenure "
           "doctor`. If that history is gone for good, add --accept-lost {0} from now on.",
@@ -130,6 +137,7 @@ class Backup {
     const Position position = std::exchange(from, std::min(piece->next, limit));
     if (piece->entries.empty()) {
       lost_bytes += from - position;
+      may_be_elsewhere_ |= piece->may_be_elsewhere;
       return {};
     }
     piece->entries.resize(from - position);
@@ -191,13 +199,17 @@ class Backup {
     v1::ReadLogRequest request;
     request.set_group(group.value);
     request.set_position(from.value);
-    const auto give_up = clock_now() + flags_.wait_s * 1s;
+    const Instant give_up = clock_now() + std::chrono::duration_cast<Duration>(flags_.wait_s * 1s);
     for (; !interrupt_.came(); std::this_thread::sleep_for(kRetryEvery)) {
       const auto response = client_.read_log(request, kCallPatience);
       if (response && response->available()) {
         auto piece = decode<pod::LogPiece>(response->piece());
-        if (piece) return *std::move(piece);
-        return fail("the pod's log is unreadable; use the release that the pod runs");
+        if (!piece) return fail("the pod's log is unreadable; use the release that the pod runs");
+        if (!piece->may_be_elsewhere) return *std::move(piece);
+        // A memory that is down is waited for once, and not at every hole.
+        silent_awaited_until_ = std::min(silent_awaited_until_, give_up);
+        if (clock_now() >= silent_awaited_until_) return *std::move(piece);
+        continue;
       }
       if (clock_now() < give_up) continue;
       return fail("group {} is unavailable ({}); see `tenure doctor`", group,
@@ -212,6 +224,8 @@ class Backup {
   const Interrupt& interrupt_;
   Log log_;
   bool has_lost_since_base_ = false;
+  bool may_be_elsewhere_ = false;
+  Instant silent_awaited_until_ = kNever;
 };
 
 Exit run(const Flags& flags, Target target) {

@@ -383,7 +383,9 @@ struct LogPiece {
   std::vector<consensus::Fork> forks;
   // Full disks kept its leader from making sure of `end`. It tries harder when asked from there.
   bool may_end_early = false;
-  TENURE_FIELDS(entries, next, end, forks, may_end_early)
+  // Most members lack that history, but one that does not answer may have it.
+  bool may_be_elsewhere = false;
+  TENURE_FIELDS(entries, next, end, forks, may_end_early, may_be_elsewhere)
 };
 
 }  // namespace tenure::pod

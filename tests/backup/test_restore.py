@@ -301,6 +301,21 @@ def test_history_that_the_pod_had_lost_stays_lost_and_the_rest_is_kept(make_pod,
     again.cli("backup", file.with_name("of-the-restored"), "--accept-lost", lost_bytes)
 
 
+def test_an_old_hole_and_a_memory_that_is_down_stop_no_backup(make_pod, restore, file):
+    pod = make_pod(shards=10000)
+    churn(pod, 12)
+    pod.rot_everywhere(group=0, position=40_000)
+    full = file.with_name("full")
+    lost_bytes = json.loads(pod.cli("backup", full, "--json", check=False).stdout)["lost_bytes"]
+    assert lost_bytes > 0
+    pod.memories[4].kill()
+    epoch, value = pod.move([0], primary=1)
+    unsure = pod.cli("backup", file, "--accept-lost", lost_bytes + 1, "--wait", 10, check=False)
+    assert unsure.returncode == 1 and "does not answer may have some" in unsure.stderr
+    pod.cli("backup", file, "--since", full, "--accept-lost", lost_bytes, "--wait", 10)
+    assert restore(pod).decided(epoch, [0]) == [value]
+
+
 def test_history_that_is_lost_after_a_restore_is_not_taken_for_given_up(make_pod, restore, file):
     pod = make_pod(shards=10000)
     churn(pod, 12)

@@ -79,7 +79,12 @@ std::optional<Reply> LogExporter::copy_from_memories(Job& job, LogPiece piece) {
     piece.next = from + piece.entries.size();
     return piece;
   }
-  if (!log.is_lost(*job.fetched)) return Unavailable{};
+  const auto is_heard = [&](const consensus::Member& member) {
+    return job.fetched->heard_all({member.memory});
+  };
+  const consensus::Members& members = leader_.members();
+  if (2 * std::ranges::count_if(members, is_heard) <= std::ssize(members)) return Unavailable{};
+  piece.may_be_elsewhere = !log.is_lost(*job.fetched);
   return pass_hole(job, std::move(piece));
 }
 
