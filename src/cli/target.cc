@@ -206,7 +206,7 @@ Result<std::unique_ptr<client::Client>> open(const Context& context, const Flags
 void name_pod(client::Client& client, const Flags& flags, const Context& context) {
   const auto pod = client.ping(std::min(kPatienceForName, client.options().call_timeout));
   fmt::print(stderr, "Pod {}{}, {}\n", flags.name.empty() ? "" : flags.name + " ",
-             pod ? fmt::format("({}, {} shards)", pod->pod_id(), pod->shards()) : "(no answer yet)",
+             pod ? fmt::format("({})", pod->pod_id()) : "(no answer yet)",
              flags.given.servers.empty() && !context.dir.empty() ? "in " + context.dir
                                                                  : "at " + context.servers.front());
 }
@@ -267,6 +267,9 @@ Exit ask_all(const Flags& flags, const Manner& manner) {
   return manner.run_on_all(pods, flags.json);
 }
 
+// The call that ended the command. Its code tells a silent pod from one that refuses.
+std::optional<grpc::StatusCode> failed_call;
+
 Command::Run aim(CLI::App& command, std::function<Exit(Target)> run, const Manner& manner) {
   const auto flags = std::make_shared<Flags>();
   command.add_flag("--json", flags->json, "Print JSON");
@@ -297,7 +300,12 @@ Command::Run aim(CLI::App& command, std::function<Exit(Target)> run, const Manne
       let_servers_begin(folder_of(context->dir), (*client)->options().call_timeout);
     }
     if (manner.names_pod) name_pod(**client, *flags, *context);
-    return run({**client, flags->json, context->dir});
+    const Exit exit = run({**client, flags->json, context->dir});
+    // Scripts take whatever is on standard output for the answer.
+    if (flags->json && failed_call) {
+      fmt::print(stderr, "{{\"grpc_code\":{}}}\n", static_cast<int>(*failed_call));
+    }
+    return exit;
   };
 }
 
@@ -333,6 +341,7 @@ bool operator_types(std::string_view words) {
 }
 
 Exit complain(const grpc::Status& status) {
+  failed_call = status.error_code();
   switch (status.error_code()) {
     case grpc::INVALID_ARGUMENT:
       return complain(Exit::kBadInput, status.error_message());

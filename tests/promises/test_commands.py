@@ -181,3 +181,14 @@ def test_a_file_whose_keys_nest_without_end_is_bad_input(tmp_path):
     (tmp_path / "deep.toml").write_text(".".join("a" * 200_000) + " = 1")
     for command in ["init", "--out", tmp_path / "pod"], ["bench"]:
         assert tenure(*command, tmp_path / "deep.toml", check=False).returncode == 2
+
+
+def test_a_script_can_tell_a_silent_pod_from_a_refusal(pod):
+    def code_of(*words):
+        done = pod.cli(*words, "--json", check=False)
+        assert done.returncode == 1 and not done.stdout
+        return json.loads(done.stderr.splitlines()[-1])["grpc_code"]
+
+    assert code_of("status", "--token", "wrong") == 16
+    pod.down()
+    assert code_of("status", "--timeout", 1) in (4, 14)

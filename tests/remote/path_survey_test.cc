@@ -21,13 +21,19 @@ TEST(PathSurvey, TriesEveryPairOfASmallPod) {
                                                               testing::_, testing::SizeIs(128)))));
 }
 
+TEST(PathSurvey, TriesEveryPairOfALargePodSoonerOrLater) {
+  std::set<uint32_t> ends;
+  for (int run = 0; run < 100; ++run) ends.merge(paths_among(200)[0]);
+  EXPECT_EQ(ends.size(), 200);
+}
+
 TEST(PathSurvey, TriesEveryServerOfALargePodFromItsCellAndFromOthers) {
   std::vector<int> from_cell(1000), from_others(1000);
   for (const auto& [from, ends] : paths_among(1000)) {
     for (const uint32_t to : ends) ++(from / 8 == to / 8 ? from_cell : from_others)[to];
   }
   EXPECT_THAT(from_cell, testing::Each(8));
-  EXPECT_THAT(from_others, testing::Each(15));
+  EXPECT_THAT(from_others, testing::Each(testing::AnyOf(15, 16)));
 }
 
 }  // namespace

@@ -9,6 +9,7 @@
 #include "cli/remote/ping.h"
 #include "cli/remote/text.h"
 #include "client/methods.h"
+#include "server/config/secrets.h"
 
 namespace tenure::cli {
 namespace {
@@ -138,6 +139,7 @@ Finding describe_paths(Broken::Kind kind, const Failures& failures) {
 
 Paths paths_to_try(const v1::StatusResponse& status, const std::vector<uint32_t>& running) {
   const size_t count = running.size();
+  const uint64_t shift = server::random_id();
   Paths paths;
   for (size_t place = 0; place < count; ++place) {
     std::set<uint32_t>& to = paths[running[place]];
@@ -145,7 +147,8 @@ Paths paths_to_try(const v1::StatusResponse& status, const std::vector<uint32_t>
       if (status.servers(other).cell() == status.servers(running[place]).cell()) to.insert(other);
     }
     const size_t each = std::min(count, kMostPaths / count);
-    for (size_t i = 1; i < each; ++i) to.insert(running[(place + i * count / each) % count]);
+    for (size_t i = 0; i < each; ++i)
+      to.insert(running[(place + shift % count + i * count / each) % count]);
   }
   return paths;
 }

@@ -17,6 +17,7 @@ std::vector<Finding> survey_paths(const v1::StatusResponse& status, const client
 // The servers to try, by the server that tries them.
 using Paths = std::map<uint32_t, std::set<uint32_t>>;
 // Every pair of up to 128 servers. Of more, each tries its cell, and others all over the pod.
+// Those are drawn anew each time, so no bad path stays hidden for good.
 Paths paths_to_try(const v1::StatusResponse& status, const std::vector<uint32_t>& running);
 
 }  // namespace tenure::cli
