@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "consensus/quorum.h"
+
 namespace tenure::consensus {
 namespace {
 
@@ -60,7 +62,7 @@ class Options {
     };
     const Spare* best = nullptr;
     for (const Spare& spare : spares_) {
-      if ((spare.leaving && !may_be_leaving) ||
+      if ((spare.leaving && !may_be_leaving) || breaks_drains(from, spare) ||
           breaks_zones(settings_.cell, members_, settings_.replicas, from, spare)) {
         continue;
       }
@@ -90,6 +92,13 @@ class Options {
   struct Spare : Site {
     bool is_too_small = false;
   };
+
+  // Servers whose drains were checked may all be stopped together, so the others keep a majority.
+  bool breaks_drains(ServerId from, const Site& to) const {
+    const size_t spared = std::ranges::count_if(
+        members_, [&](const Site& member) { return member.is_spared && member.memory != from; });
+    return to.is_spared && spared + 1 + majority_of(settings_.replicas) > settings_.replicas;
+  }
 
   const Environment& environment_;
   const Settings& settings_;

@@ -14,10 +14,11 @@ struct Site {
   ServerId memory;
   RackId rack;
   ZoneId zone;
-  CellId cell;           // The same for all, unless the log is to be spread over cells.
-  bool leaving = false;  // It is to be replaced as soon as can be.
-  bool drained = false;  // It may be stopped at any moment.
-  bool planned = false;  // The cell's history is even if every group has its planned memories.
+  CellId cell;             // The same for all, unless the log is to be spread over cells.
+  bool leaving = false;    // It is to be replaced as soon as can be.
+  bool drained = false;    // It may be stopped at any moment.
+  bool planned = false;    // The cell's history is even if every group has its planned memories.
+  bool is_spared = false;  // Its drain was checked, so its operator counts on the others.
 };
 using Sites = std::span<const Site>;
 

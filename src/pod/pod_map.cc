@@ -79,7 +79,8 @@ consensus::Site PodMap::site_of(ServerId server) const {
           .rack = servers[server.value].rack,
           .zone = labels.of(server).zone,
           .leaving = !stays(server),
-          .drained = standing_of(server) == Standing::kDrained};
+          .drained = standing_of(server) == Standing::kDrained,
+          .is_spared = has_checked_drain(server)};
 }
 
 consensus::Site PodMap::site_for_map(ServerId server) const {

@@ -107,6 +107,44 @@ TEST_F(Drains, OneThatASetHasOvertakenIsCalledOff) {
   EXPECT_GT(called_off, 0);
 }
 
+TEST_F(LastCopies, AReplacementThatKeepsTheDataDoesNotPassForABlankOne) {
+  ASSERT_EQ(set({y_, x_}), SetVerdict::kDecided);
+  simulation_->auditor.sets.asked_to_replace(x_);
+  const auto replace = [&, made_on = map().version](bool keeps_data) {
+    const pod::ChangeCall call{.change = pod::Replace{.server = x_, .keeps_data = keeps_data},
+                               .made_on = made_on};
+    const auto answer = std::make_shared<std::optional<pod::Changed>>();
+    pod().process(y_).call([&](pod::Node& node) {
+      std::ignore = node.change(call, [answer](pod::Changed changed) { *answer = changed; });
+    });
+    EXPECT_TRUE(run_until([&] { return answer->has_value(); }));
+    return answer->value_or(pod::Changed{}).verdict;
+  };
+  ASSERT_EQ(replace(/*keeps_data=*/true), kDecided);
+  EXPECT_NE(replace(/*keeps_data=*/false), kDecided);
+}
+
+using DrainedSpare = PodMap;
+
+TEST_F(DrainedSpare, TakesNoPlaceThatWouldGiveTheDrainedAMajority) {
+  Plan plan = calm_plan(1, 4, 3, 1);
+  plan.tuning.replace_after = 1s;
+  start(plan);
+  const auto members = [&] { return status_of(*simulation_, 1s).groups.at(0).memories; };
+  const std::vector<ServerId> first = members();
+  ServerId spare;
+  while (std::ranges::count(first, spare)) ++spare;
+  ASSERT_EQ(
+      decide(0, checked_drain({std::min(first[0], spare), std::max(first[0], spare)})).verdict,
+      kDecided);
+  pod().memory(first[1]).die(Death::kKilled);
+  run_for(5s);
+  EXPECT_EQ(members(), first);
+  ASSERT_EQ(decide(0, pod::Drain{{first[0]}, false}).verdict, kDecided);
+  run_for(5s);
+  EXPECT_THAT(members(), testing::Contains(spare));
+}
+
 TEST_F(Drains, AForcedSetHasACopyThatIsNotDrained) {
   ASSERT_EQ(set({y_, x_}), SetVerdict::kDecided);
   ASSERT_EQ(decide(0, checked_drain({x_})).verdict, kDecided);

@@ -27,6 +27,9 @@ bool sets_lists(const Change& change) {
 // As when the first try was made by the very process that it has dismissed.
 bool is_done_by_another_try(const ChangeCall& call, const PodMap& newest) {
   const Replace& replace = std::get<Replace>(call.change);
+  const PodMap::Machine named{replace.server, newest.machine_of(replace.server)};
+  // One that keeps the data has taken the server out of no set.
+  if (!replace.keeps_data && !std::ranges::count(newest.blank_machines, named)) return false;
   return !replace.only_prepares && newest.awaits_new_machine(replace.server) &&
          newest.machine_of(replace.server) > call.made_on.value_or(call.arrival->map_version) + 1 &&
          (replace.address.empty() ||
