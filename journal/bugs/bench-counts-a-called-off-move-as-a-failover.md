@@ -13,6 +13,8 @@ So it is if the home is well and the server keeps no tenure in the group, which 
 
 The next run left 224. They were moves home that reached the bench only after the home had died and returned once more, and so seemed to come too soon. The bench now remembers that earlier life.
 
+On an idle VM, with 80 servers and two racks killed every 2.4 s, d9f2a862 counted 2,342, 0 and 313 needless failovers. The fix counted none with the same seeds.
+
 **Not chosen.** A new leader could send a released shard home without having planned that. But the primary may have prepared another successor, for a drain that has since ended.
 
 **Test.** `WithFailback.AMoveHomeMayArriveAfterTheHomeHasRestartedAgain`, `AwayFromHome.*` and `OnlyShardAwayFromHome.*`.

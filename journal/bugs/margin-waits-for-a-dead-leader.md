@@ -7,7 +7,11 @@
 **Cause.** A frozen leader comes back, so its replacement counted as needless, and doubled the margin that all ranks wait: 25, 75, 175 and then 224 ms.
 The margin went on after the verdict, when the leader's shards were already failing over in every other cell. It was waited even for a leader that had exited.
 
-**Fix.** A verdict on the leader ends the margin. To replace a leader that is found dead is not needless. None of the 200 epochs is missed now, and the worst takes 193 ms.
+**Fix.** A verdict on the leader ends the margin. To replace a leader that is found dead is not needless. With that alone none of the 200 epochs was missed, and the worst took 193 ms.
+With this release's other changes one takes 216 ms. It comes after 16 freezes of 300 ms within 3 s, when the cell is judging more slowly.
+
+On real processes, d9f2a862 and the fix took turns on an idle 32-core VM, with the seeds 61001 to 61003. The leader was held for 300 ms in every 800, under 20,000 moves an epoch and torn writes.
+Of 35 epochs, d9f2a862 missed 5, 6 and 5, and the fix none. The worst failovers fell from 278, 408 and 278 ms to 184, 183 and 194.
 
 **Test.** `FrozenLeaders.MissNoEpoch`, `TurnTest.AVerdictEndsTheMarginAndKeepsTheRanksApart` and `TurnTest.ReplacingOneThatIsFoundDeadIsNotNeedlessThoughItReturns`.
 

@@ -100,3 +100,23 @@ The two series ran on two VMs, with the logging compiled in. Those six runs had 
 - A fault of 501 misses one to five epochs on a quiet host, since suspicion alone takes 130 ms at this size.
 - A restart begins with the killing of 501 stopped processes, before anyone has heard of a new run. No brake is on yet. In seed 22 that restart cost 328 ballots, and epochs until 1.4 s after it began, and two more near its end.
 - Nothing warns of a host that takes the CPUs away. In seed 23 healthy servers were first buried 2 s into the run, long before any fault. That the host was the cause is inferred from its waiting time.
+
+## In 0.5.0
+
+Three more things that fed overload are mended: [the wait for a dead leader](margin-waits-for-a-dead-leader.md), and [lost attaches and the traffic under congestion](large-pod-keeps-its-network-congested.md).
+d9f2a862 took turns with a commit that had these, among other fixes, on an idle 32-core VM. The seeds were 61001 to 61003. No run had a violation or a needless failover.
+
+| Scenario | | Missed epochs | Worst settle, ms | Worst failover, ms | By a watch | Ballots | Stolen, s |
+|---|---|---|---|---|---|---|---|
+| `thousand`, 19 s | Before | 1, 1, 2 | 383, 370, 378 | 456, 352, 502 | 387, 386, 426 | 136, 118, 140 | 2.9, 0.6, 5.9 |
+| | After | 1, 1, 0 | 248, 250, 198 | 443, 380, 350 | 395, 379, 351 | 136, 118, 140 | 0.9, 1.6, 2.4 |
+| `dense`, 10 s | Before | 0, 0, 0 | 168, 147, 168 | 136, 126, 127 | 172, 151, 173 | 72, 104, 56 | 0.3, 0.2, 0.5 |
+| | After | 0, **1**, 0 | 162, 232, 148 | 128, 143, 122 | 167, 236, 152 | 72, 104, 56 | 0.7, 3.9, 0.4 |
+
+In `thousand` only the epochs at the fault are missed, and none in the restart of 501.
+
+`dense` missed the epoch that ticks 5 ms after its first fault, in the one run from which the host took 3.9 s. That run had as many ballots as its twin, so there was no duel, and no verdict was wrong.
+In every run the worst settle ends within 5 ms of the plain watches' failover, which has to list 2.6 million moves. We take it for slowness, with 30 to 50 ms to spare on a quiet machine. We did not trace its steps.
+
+**Not done.** Nothing new keeps healthy servers' shards when the host takes the CPUs away, and the script was not run again. Three sightings have no new evidence: a successor that sealed nothing for 3 s at a load of 110,
+`daemon_late` among 48 daemons in one program, and the collapse of `flood` on a busy machine. We saw one `daemon_late`, undone after 32 ms, in a run from which the host took 236 s.

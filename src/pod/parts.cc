@@ -163,6 +163,7 @@ void Node::Parts::beat() {
     observer.on_death_news(verdict);
   }
   eligibility.beat(clock.now());
+  heed_congestion();
   prober.beat();
   rounds.beat();
   watermarks.beat();
@@ -180,8 +181,25 @@ void Node::Parts::beat() {
   if (!home.leads_any_group() && rescue.rescued_cells().empty()) relays.borrow_clocks();
   tend_notices();
   map_check.beat();
-  reconciler.beat(leads_own_cell(), memories.last_info(context.self));
+  // In a congested pod, everyone takes itself for the last, and would tend the map.
+  const bool holds_back = congestion.is_likely() && !home.leads_any_group();
+  reconciler.beat(leads_own_cell() && !holds_back, memories.last_info(context.self));
   wait_keeper.beat();
+}
+
+// Verdicts wait longer too, since a wrong one is more news and more failovers.
+void Node::Parts::heed_congestion() {
+  for_each_cell_state([&](CellState& cell_state) { congestion.look_at(cell_state.cell()); });
+  congestion.conclude();
+  const bool is_congested = congestion.is_likely();
+  for_each_cell_state(
+      [&](CellState& cell_state) { cell_state.board().note_congestion(is_congested); });
+  memories.note_congestion(is_congested);
+  prober.note_congestion(is_congested);
+  rounds.note_congestion(is_congested);
+  rescue.note_congestion(is_congested);
+  reconciler.note_congestion(is_congested);
+  if (is_congested) home.monitor().note_false_alarm();
 }
 
 void Node::Parts::clear_stale_routes() {

@@ -6,6 +6,7 @@
 #include "pod/asking/splitter.h"
 #include "pod/asking/watches.h"
 #include "pod/leading/rescue.h"
+#include "pod/liveness/congestion.h"
 #include "pod/liveness/rounds.h"
 #include "pod/map/map_check.h"
 #include "pod/map/reconciler.h"
@@ -101,6 +102,8 @@ struct Node::Parts {
   DaemonStream daemon_stream{
       {{context, call_ids, splitter}, watches, releases}, membership, daemons};
 
+  Congestion congestion{context, memories, prober};
+
   MapCache map_cache{context, memories, observer, batcher};
   MapLog map_log{context, relays, map_cache, watermarks};
   MapCheck map_check{context, map_log};
@@ -114,6 +117,7 @@ struct Node::Parts {
   void take(const CellState::Review& review);
   void take(ServerId from, const ProbeReply& reply);
   void beat();
+  void heed_congestion();
   Instant plan_next_beat();
   void clear_stale_routes();
   void tend_notices();

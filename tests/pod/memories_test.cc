@@ -29,5 +29,53 @@ TEST(Memories, OperationsTimeOutWhenTheirPlaceIsGivenUp) {
   EXPECT_EQ(timed_out, 1);
 }
 
+// One host, which answers at once unless the request is to be lost.
+class Attaches : public testing::Test, DeafNetwork {
+ protected:
+  void post(ServerId, memory::Request request) override { posted.push_back(std::move(request)); }
+
+  // Returns how many attaches were sent. The host loses those for which `loses` holds, by number.
+  int run_for(Duration length, const std::function<bool(int)>& loses) {
+    int attaches = 0;
+    for (const Instant end = now.instant + length; now.instant < end;) {
+      now = {now.instant + tuning.heartbeat, now.wall + tuning.heartbeat};
+      clock.begin_step(now);
+      memories.tend(ServerId(0));
+      memories.flush();
+      for (const memory::Request& request : std::exchange(posted, {})) {
+        const memory::Op& op = request.ops.front();
+        if (std::holds_alternative<memory::Attach>(op.verb) && loses(++attaches)) continue;
+        memory::Reply reply;
+        memory::Completion& completion = reply.completions.emplace_back();
+        completion.id = op.id;
+        completion.status = memory::Status::kOk;
+        completion.data = encode(memory::HostInfo{});
+        memories.on_reply(ServerId(0), std::move(reply));
+      }
+    }
+    return attaches;
+  }
+
+  const Tuning tuning;
+  Now now{Instant(1h), WallTime(2h)};
+  HostClocks hosts{1s};
+  Clock clock{Pace(tuning), hosts, 3, now};
+  Memories memories{tuning, clock, hosts, *this, 1};
+  std::vector<memory::Request> posted;
+};
+
+TEST_F(Attaches, OneThatIsLostCostsOneMore) {
+  const int calm = run_for(10s, [](int) { return false; });
+  ASSERT_EQ(memories.contact(ServerId(0)), Contact::kPrompt);
+  EXPECT_LE(run_for(10s, [](int number) { return number % 2 == 1; }), 2 * calm);
+}
+
+TEST_F(Attaches, ASilentMemoryGetsOneInATimeoutWhileTheNetworkIsCongested) {
+  memories.note_congestion(true);
+  const auto all = [](int) { return true; };
+  run_for(1s, all);
+  EXPECT_EQ(run_for(tuning.timeout * 20, all), 20);
+}
+
 }  // namespace
 }  // namespace tenure::pod

@@ -62,12 +62,20 @@ void Memories::tend(ServerId memory) {
       std::max(pace_.operation, std::min(link.slowest * 3, pace_.longest_operation));
   if (link.unanswered_since < now - wait) link.attached = false;
   expire(link, now - wait);
-  // The answer to an attach says whether what is overdue is slow or lost.
-  const bool overdue =
-      !link.pending.empty() && now - posted_at(link.pending.begin()->first) > pace_.beat;
-  const Duration pause = link.attached && !overdue ? pace_.between_infos : pace_.overdue;
-  if (now - link.attach_asked >= pause) attach(memory, link);
+  if (now - link.attach_asked >= between_attaches(link)) attach(memory, link);
   if (link.attached && now >= link.probe_after) probe(memory, link);
+}
+
+// The answer to an attach says whether what is overdue is slow or lost. What a later answer on the
+// board's lane has overtaken is known to be lost, or each lost attach would bring a dozen more.
+Duration Memories::between_attaches(const Link& link) const {
+  const Instant now = clock_.now();
+  const auto oldest = std::ranges::find_if(link.pending, [&](const auto& entry) {
+    return entry.second.lane != kBoardLane || entry.first > link.newest_answered_on_board;
+  });
+  const bool overdue = oldest != link.pending.end() && now - posted_at(oldest->first) > pace_.beat;
+  if (link.attached && !overdue) return pace_.between_infos;
+  return is_congested_ ? pace_.timeout : pace_.overdue;
 }
 
 void Memories::refresh_info(ServerId memory, Duration within) {
@@ -248,7 +256,10 @@ void Memories::complete(ServerId memory, Link& link, const memory::Reply& reply,
       return link.deferred.push_back(std::move(pending));
     }
   }
-  if (node.mapped().lane == kBoardLane) link.board_latency = clock_.now() - posted_at(node.key());
+  if (node.mapped().lane == kBoardLane) {
+    link.board_latency = clock_.now() - posted_at(node.key());
+    link.newest_answered_on_board = std::max(link.newest_answered_on_board, node.key());
+  }
   // A grant is written to the disk, so it is newer word of that than the host's last info.
   if (node.mapped().is_grant && completion.status == memory::Status::kOk)
     link.info.disk_failing = link.info.disk_hangs = false;

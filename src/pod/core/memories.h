@@ -35,6 +35,8 @@ class Memories {
 
   // Once a beat for each memory in use: asks for a place there if it has none, and times out.
   void tend(ServerId memory);
+  // While it holds, a memory that does not answer is asked less often.
+  void note_congestion(bool is_congested) { is_congested_ = is_congested; }
   // Gives the place up. Operations in flight time out at the next beat.
   void leave(ServerId memory);
 
@@ -93,6 +95,7 @@ class Memories {
     Instant unanswered_since = kNever;
     Instant failing_since = kNever;
     Instant answered_at = kLongAgo;
+    memory::OpId newest_answered_on_board;
     Duration board_latency{};
     Duration slowest{};  // Lately, even of replies that came too late to be used.
     std::array<memory::OpId, memory::kLanes> reconnected;  // The last request for that.
@@ -109,6 +112,7 @@ class Memories {
   };
 
   void post(ServerId memory, memory::Verb verb, Pending pending);
+  Duration between_attaches(const Link& link) const;
   void attach(ServerId memory, Link& link);
   void probe(ServerId memory, Link& link);
   void close_requests(ServerId memory, Lane lane);
@@ -132,6 +136,7 @@ class Memories {
   memory::OpId last_id_;
   absl::node_hash_map<ServerId, Link> links_;
   uint64_t exits_heard_ = 0;
+  bool is_congested_ = false;
   std::vector<Outgoing> outgoing_;
   std::vector<Pending> orphans_;  // Of places that were given up.
   // Freed at the next flush, since counting the votes should not wait for that.

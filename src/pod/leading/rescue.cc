@@ -146,6 +146,7 @@ ptrdiff_t Rescue::room_for_more() const {
   const ptrdiff_t in_vain =
       std::ranges::count_if(unanswered_at_, [&](Instant left) { return left > lately; });
   ptrdiff_t room = std::clamp(2 * kMostUnproven - in_vain, kLeastUnproven, kMostUnproven);
+  if (is_congested_) room = kLeastUnproven;
   for (const auto& [cell, rescued_cell] : rescued_cells_) {
     CellState& cell_state = *rescued_cell.cell_state;
     room -= !cell_state.monitor().as_of() || !cell_state.hears_any_memory();

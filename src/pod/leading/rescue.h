@@ -37,6 +37,8 @@ class Rescue {
   // After any news, and at each beat. `leads_cell`: its own. `in_trouble`: others have just died.
   // `proxied`: the cells whose mail it has to carry.
   void review(bool leads_cell, bool in_trouble, std::vector<CellId> proxied);
+  // While it holds, it tries as few cells at a time as after many failures.
+  void note_congestion(bool is_congested) { is_congested_ = is_congested; }
   const std::map<CellId, RescuedCell>& rescued_cells() const { return rescued_cells_; }
   // On a mere visit, or across a cut, it judges only those whom nobody else seems to judge.
   bool may_judge(ServerId process) const;
@@ -78,6 +80,7 @@ class Rescue {
   std::map<CellId, Instant> backs_off_until_;
   Instant began_ = context_.now();
   Instant whole_walk_at_ = began_;
+  bool is_congested_ = false;
 };
 
 }  // namespace tenure::pod

@@ -115,6 +115,7 @@ void Board::beat() {
 // for members who are missing and outsiders that hold a place, or to learn that a late memory is
 // prompt.
 bool Board::is_wanted(const View& view, bool has_turn) const {
+  if (is_congested_ && !has_turn) return false;
   const auto is_followed_here = [&](const auto& entry) {
     const auto& [process, presence] = entry;
     return presence.seen_on == view.memory && read_at_ < absent_at(presence) &&
@@ -252,6 +253,7 @@ Instant Board::advance(Instant read_due) {
   // Reads may be lost, so they are posted again after a beat.
   const auto ask_at = [&] {
     if (read_due <= read_at_) return kNever;
+    if (is_congested_) return std::max(read_due, all_asked_at_ + context_.pace.timeout);
     return all_asked_at_ < read_due ? read_due : all_asked_at_ + context_.pace.beat;
   };
   const bool asks_all = ask_at() <= now;

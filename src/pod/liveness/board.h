@@ -41,6 +41,8 @@ class Board {
   // At the start of each step, in its own cell.
   void take(const Pulser::Outlook& outlook);
   void beat();
+  // While it holds, the memories are read together at most once in a timeout.
+  void note_congestion(bool is_congested) { is_congested_ = is_congested; }
   // What its beat is to say.
   void note_claims(const std::vector<uint64_t>& rounds, uint64_t stalled, uint64_t unproven,
                    bool is_blind);
@@ -144,6 +146,7 @@ class Board {
   Instant majority_read_at_ = kLongAgo;
   Instant read_at_ = kLongAgo;
   bool news_ = false;
+  bool is_congested_ = false;
   std::pair<uint64_t, ServerId> newest_map_;
   Lifetime lifetime_;
 };

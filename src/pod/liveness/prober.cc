@@ -12,6 +12,7 @@ constexpr uint64_t kBackOffBeats = 8;
 // If that came to more probes in a beat than this, they are further apart. When a whole pod seems
 // silent the network may be congested, and a thousand processes would keep it so.
 constexpr uint64_t kMostProbesOfLongSilent = 8;
+constexpr uint64_t kMostProbesOfLongSilentIfCongested = 2;
 // Any that is silent backs off once a beat has had so many, or those not yet probed would get none.
 constexpr uint32_t kProbesBeforeBackOff = kMostProbesInBeat / 4;
 // After so many turns without a probe, what was found is forgotten.
@@ -34,8 +35,10 @@ void Prober::beat() {
   ++beat_;
   slowest_round_trip_ -= slowest_round_trip_ / kBeatsToForgetRoundTrip;
   sent_in_beat_ = 0;
-  back_off_beats_ = std::max({kBackOffBeats, back_off_beats_ - 1,
-                              std::exchange(long_silent_in_beat_, 0) / kMostProbesOfLongSilent});
+  const uint64_t most =
+      is_congested_ ? kMostProbesOfLongSilentIfCongested : kMostProbesOfLongSilent;
+  back_off_beats_ =
+      std::max({kBackOffBeats, back_off_beats_ - 1, std::exchange(long_silent_in_beat_, 0) / most});
 }
 
 void Prober::probe(ServerId process) {
@@ -45,10 +48,12 @@ void Prober::probe(ServerId process) {
   peer.wanted_in = beat_;
   const Instant now = clock_.now();
   if (!ignores(process) && peer.ignores) forgive(process);
-  const bool backs_off = peer.ignores && (now - peer.deadline > pace_.timeout ||
-                                          sent_in_beat_ >= kProbesBeforeBackOff);
-  long_silent_in_beat_ += peer.ignores && now - peer.deadline > pace_.timeout;
+  const bool is_long_silent =
+      peer.ignores && (is_congested_ || now - peer.deadline > pace_.timeout);
+  const bool backs_off = is_long_silent || (peer.ignores && sent_in_beat_ >= kProbesBeforeBackOff);
+  long_silent_in_beat_ += is_long_silent;
   if (backs_off && (beat_ + mix(process.value)) % back_off_beats_ != 0) return;
+  if (is_congested_ && now - peer.answered_at < pace_.suspicion - pace_.overdue) return;
 
   peer.probed_at = now;
   ++sent_in_beat_;
@@ -62,8 +67,12 @@ void Prober::probe(ServerId process) {
 }
 
 void Prober::on_reply(ServerId from) {
-  version_ += !answers(from);
   Peer& peer = peers_[from.value];
+  if (!answers(from)) {
+    ++version_;
+    peer.answers_since = clock_.now();
+  }
+  if (clock_.now() >= peer.answers_since + pace_.forgiving) steady_at_ = clock_.now();
   // A reply from one that was paused must not put off a verdict, so it counts only up to a limit.
   if (peer.deadline != kNever) {
     slowest_round_trip_ =

@@ -21,6 +21,8 @@ class Prober {
   // Follows the layout.
   void rearrange() { peers_.resize(layout_.servers()); }
   void beat();
+  // While it holds, everyone gets fewer probes, and whoever ignores one far fewer.
+  void note_congestion(bool is_congested) { is_congested_ = is_congested; }
 
   void probe(ServerId process);
   // Those who are to be sent a probe now.
@@ -37,7 +39,9 @@ class Prober {
   Instant answered_at(ServerId process) const { return peers_[process.value].answered_at; }
   // Of one that ignores probes: since when.
   Instant ignores_since(ServerId process) const { return peers_[process.value].deadline; }
-  // Rises whenever a process begins to do either.
+  // When any process had last been answering without a gap for `Pace::forgiving`.
+  Instant steady_at() const { return steady_at_; }
+  // Rises whenever a process begins to answer or to ignore.
   uint64_t version() const { return version_; }
 
  private:
@@ -46,6 +50,7 @@ class Prober {
     Instant asked_at = kLongAgo;  // The first time since its last answer.
     Instant probed_at = kLongAgo;
     Instant answered_at = kLongAgo;
+    Instant answers_since = kLongAgo;
     Instant deadline = kNever;  // For an answer, if one is owed.
     bool ignores = false;
   };
@@ -63,6 +68,8 @@ class Prober {
   uint64_t long_silent_in_beat_ = 0;  // Of those that it has been asked to probe.
   uint64_t back_off_beats_;           // From one probe of such a process to the next.
   uint64_t version_ = 0;
+  Instant steady_at_ = kLongAgo;
+  bool is_congested_ = false;
 };
 
 }  // namespace tenure::pod

@@ -172,8 +172,12 @@ Instant Rounds::advance(std::vector<Post> posts, bool leads) {
   call_suspects();
   report_refutations();
   const Instant roll_due = call_roll();
-  const Instant links_due = tend_links();
-  greet();
+  Instant links_due = last_tended_ + context_.pace.timeout;
+  if (!is_congested_ || context_.now() >= links_due) {
+    last_tended_ = context_.now();
+    links_due = tend_links();
+  }
+  is_congested_ ? to_greet_.clear() : greet();
   has_beaten_ = has_finding_ = false;
   return std::min(roll_due, links_due);
 }

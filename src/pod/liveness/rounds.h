@@ -32,6 +32,8 @@ class Rounds {
   // Follows the layout.
   void rearrange();
   void beat() { has_beaten_ = true; }
+  // While it holds, all that is due goes out together, once in a timeout.
+  void note_congestion(bool is_congested) { is_congested_ = is_congested; }
   // Any bytes may have been decoded into it.
   void take(ServerId from, Round round);
   // To one that has asked this process about a group which another leads.
@@ -109,7 +111,9 @@ class Rounds {
   Instant last_round_to_followers_ = kLongAgo;
   Instant last_roll_call_ = kLongAgo;
   Instant last_greeting_ = kLongAgo;
+  Instant last_tended_ = kLongAgo;
   WallTime roll_called_for_;
+  bool is_congested_ = false;
   bool leads_ = false;
   bool has_beaten_ = false;
   bool has_finding_ = false;
