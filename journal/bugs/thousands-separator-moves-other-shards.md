@@ -6,9 +6,11 @@
 
 **Cause.** A comma also separates the shards of a list.
 
-**Fix.** Every command that takes shards refuses a comma between up to three digits and three more, if those begin with 0 or the list does not rise (`parse_shards`).
-`250,317` is still two shards: it is just what the manual tells people to write for those.
+**Fix.** `shards`, `propose` and `resume` refuse a comma before three digits that begin with 0. They also refuse a list that does not rise, and that could be one number or range (`parse_shards`).
+`250,317` and `0-1,999` are still lists: they are just what the manual tells people to write for those shards.
 
-**Test.** `test_bad_input_gets_a_clear_error_and_changes_nothing`.
+**What failed.** The first version refused any unsorted list with such a comma, even for a read. A model's attempt to break it showed that this stopped plain commands such as `tenure read 17,523,88`.
+
+**Test.** `test_bad_input_gets_a_clear_error_and_changes_nothing` and `ListOfShards.*`.
 
 **Cost.** A list such as `300,120` must now be sorted.

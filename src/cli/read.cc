@@ -15,7 +15,7 @@ struct Flags {
 };
 
 Exit run(const Flags& flags, Target target) {
-  const auto shards = parse_shards(flags.shards, pod::kMaxCallEntries);
+  const auto shards = parse_ranges(flags.shards, pod::kMaxCallEntries);
   if (!shards) return complain(Exit::kBadInput, shards.error());
   v1::ReadRequest request;
   request.set_epoch(flags.epoch);

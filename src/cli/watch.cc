@@ -138,7 +138,7 @@ class Printer {
 
 Result<std::set<uint32_t>> parse_set(const std::string& text, const char* noun, uint32_t count) {
   if (text.empty()) return std::set<uint32_t>();
-  const auto numbers = parse_shards(text, pod::kMaxCallEntries);
+  const auto numbers = parse_ranges(text, pod::kMaxCallEntries);
   if (!numbers) return tl::unexpected(numbers.error());
   std::set set(numbers->begin(), numbers->end());
   if (*set.rbegin() < count) return set;

@@ -26,5 +26,12 @@ TEST(Table, AlignsColumnsAndLeavesNoTrailingSpace) {
   EXPECT_EQ(table({{"A", "BB"}, {"long", "x"}}), "A     BB\nlong  x\n");
 }
 
+TEST(ListOfShards, IsRefusedOnlyIfItSeemsToHaveCommasWithinNumbers) {
+  for (const char* text : {"250,017", "250,000-259,999", "250,100-259,999", "12,7,250,017"})
+    EXPECT_FALSE(parse_shards(text, 1000)) << text;
+  for (const char* text : {"17,523,88", "100-199,150-250", "100,200", "007,010", "9,3"})
+    EXPECT_TRUE(parse_shards(text, 1000)) << text;
+}
+
 }  // namespace
 }  // namespace tenure::cli

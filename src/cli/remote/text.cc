@@ -78,14 +78,14 @@ Result<std::vector<uint32_t>> parse_ranges(std::string_view text, size_t most) {
 
 Result<std::vector<uint32_t>> parse_shards(std::string_view text, size_t most) {
   static const std::regex padded(R"(\b[1-9]\d{0,2},0\d\d\b)");
-  static const std::regex grouped(R"(\b[1-9]\d{0,2},\d{3}\b)");
-  const auto has = [&](const std::regex& part) {
-    return std::regex_search(text.begin(), text.end(), part);
-  };
+  static const std::regex grouped(R"(\d{1,3}(,\d{3}){0,3}(-\d{1,3}(,\d{3}){0,3})?)");
   auto shards = parse_ranges(text, most);
+  if (text.find(',') == text.npos) return shards;
   const bool rises =
       shards && std::ranges::adjacent_find(*shards, std::greater_equal()) == shards->end();
-  if (text.find(',') == text.npos || !has(rises ? padded : grouped)) return shards;
+  if (!std::regex_search(text.begin(), text.end(), padded) &&
+      (rises || !std::regex_match(text.begin(), text.end(), grouped)))
+    return shards;
   return fail(
       "'{}' seems to have a comma within a number. Write 250000 for 250,000, and list shards in "
       "rising order, with no leading zeros",

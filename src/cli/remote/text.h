@@ -21,7 +21,7 @@ void drop_default_labels(std::vector<Row>& rows);
 std::string ranges(std::vector<uint32_t> numbers);
 // The numbers in such a list, in its order.
 Result<std::vector<uint32_t>> parse_ranges(std::string_view text, size_t most);
-// Likewise, but it refuses what looks like "250,017" or "250,100-259,999".
+// For shards that are to change. It refuses what looks like "250,017" or "250,100-259,999".
 Result<std::vector<uint32_t>> parse_shards(std::string_view text, size_t most);
 
 // As "group 3" or "groups 3-5".
