@@ -14,3 +14,4 @@ Models that tested 4e677a79 and e258ea16 left these leads.
 | A large pod keeps its network congested | Open, and nothing was tried. Its test needs a fortieth of the traffic in the dark, and a slow start after it |
 | `races` seed 960412651 at 54c72496: a group "does not settle on time" | The group sealed on time. The checker's own watch waited for an old epoch that had rotted on every running memory, while two were dead. The checker excuses only its other watchers for that, and is unchanged |
 | `pileups` seed 7100099: rescuers depose a slow leader | [Mended](bugs/visitors-depose-a-slow-leader.md) |
+| `shards` seed 772000206, shortly after d9f2a862: "the number 3 was given twice" | By the trace and by reading, a false alarm. After a recovery, a row that the map added and nobody has held yields to a creation (`yields_to_lost_shard`). `ShardOracle::born` lacks that rule, and is unchanged |

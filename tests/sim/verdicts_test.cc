@@ -128,6 +128,18 @@ TEST_F(Judgements, ComeThoughEveryMemoryAnswersLaterThanTheTimeout) {
   for (uint32_t id = 0; id < 3; ++id) EXPECT_FALSE(has_dead_primary(id)) << "cell " << id;
 }
 
+using DISABLED_DarkCellAmongLateMemories = Judgements;
+
+TEST_F(DISABLED_DarkCellAmongLateMemories, LosesItsShards) {
+  for (const ServerId id : pod.servers()) pod.wire.slow(id, harness.plan.tuning.timeout * 2 / 3);
+  EXPECT_EQ(verdicts_within(2s), 0);
+  for (const ServerId id : cell(0)) pod.memory(id).die(Death::kKilled);
+  crash(cell(0));
+  EXPECT_EQ(losers_within(4s).size(), kServersInCell);
+  EXPECT_FALSE(has_dead_primary(1));
+  EXPECT_FALSE(has_dead_primary(2));
+}
+
 // Its only judge goes on hearing it after the first probe that it has ignored.
 class CellThatGoesDark : public Judgements, public testing::WithParamInterface<int> {
  protected:
