@@ -101,6 +101,7 @@ class Clients:
             {},
             set(),
         )
+        self.heard_sets = {}  # By shard, the last that a daemon on Serve was told.
         self.doubts, self.keeps_sets = (
             {},
             True,
@@ -299,7 +300,7 @@ class Clients:
                 rng.choice(
                     sorted(
                         (sure or rng.random() < 0.9)
-                        and live & (self.record.candidates[s] or live)
+                        and live & (self.heard_sets.get(s) or self.record.candidates[s] or live)
                         or self.founders
                     )
                 ),

@@ -45,9 +45,10 @@ class Stage:
                 self.pod.give_archive(server)
             self.strike("kill", "memory", self.pod.servers)
             self.recover()
-        if self.args.serve:  # Only later runs call copies out of sync: see `Daemon.drop`.
-            self.harm("restart", "daemon", self.pod.servers)
-            for server in self.pod.servers:
+        if self.args.serve:  # The acts meet both first runs and later ones.
+            restarted = list(self.pod.servers)[::2]
+            self.harm("restart", "daemon", restarted)
+            for server in restarted:
                 self.clients.new_daemon(server)
             self.recover()
         names = [name for name in names if ACTS[name][1](self)]

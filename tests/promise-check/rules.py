@@ -547,6 +547,11 @@ def calls_return(ev):
 @rule("D10")
 def has_its_turn(ev):
     """A proposal for a live candidate that is sent half a second before the tick, in a steady time, is not passed over for the old value."""
+    narrowed = defaultdict(list)
+    heard = {(s.shard, s.version, s.servers) for run in ev.r.served for s in run.talk}
+    for shard, version, time, servers in serve_rules.asked_by_out_of_sync(ev.r):
+        if (shard, version, servers) in heard:
+            narrowed[shard].append((time, servers))
     for call in ev.answered:
         if (
             call.method == "Propose"
@@ -569,6 +574,7 @@ def has_its_turn(ev):
                             value == ev.value.get((shard, call.epoch - 1))
                             and (shard, call.epoch, value) not in ev.proposals
                             and server in (ev.r.candidates.get(shard) or {server})
+                            and all(server in one for t, one in narrowed[shard] if t < call.end)
                             and call.epoch not in ev.failovers[shard]
                         ):
                             fell = any(

@@ -7,6 +7,7 @@ from record import NARROWED, UNTOUCHED
 
 WITH_A_SET = "GAINED", "CHANGED", "DECIDED", "REFUSED"
 DELIVERY_S = 0.3  # How much of a RELEASE's time may have passed when the daemon reads it.
+CROSSING_S = 1  # How long a request and an event may be on their ways past each other.
 
 
 def tenures(record, held_at=None):
@@ -31,10 +32,54 @@ def tenures(record, held_at=None):
         yield from ((run.server, talk) for talk in (held.values() if held_at else begun))
 
 
+def needs_no_takeover(record, server, gain, drop):
+    """The one exception of docs/data-path.md, for this GAINED and this OutOfSync. Every condition comes from the record."""
+    first_run = next(run for run in record.served if run.server == server)
+    return (
+        gain.version == 0
+        and record.early_failover
+        and server < record.servers
+        and (gain.shard, gain.token) in first_run.tokens
+        and not any(
+            loss.group == gain.shard % record.groups and loss.lost_through < gain.token
+            for loss in record.losses
+        )
+        and not any(
+            harm.how in ("kill", "power")
+            and harm.what in ("process", "server")
+            and server in harm.servers
+            and harm.undone < drop.time
+            for harm in record.harms
+        )
+    )
+
+
+def may_drop(record, server, gain, drop):
+    """The daemons take over only the NARROWED shards."""
+    return record.kind(gain.shard) == NARROWED or needs_no_takeover(record, server, gain, drop)
+
+
+def crossing(record, server, gain):
+    """A first run's last OutOfSync before it read this GAINED, if the process may have had the shard when that arrived."""
+    if not needs_no_takeover(record, server, gain, gain):
+        return []
+    held_up = [
+        harm.begin
+        for harm in record.harms
+        if harm.how == "stall" or (harm.how in ("pause", "hang") and server in harm.servers)
+        if harm.what != "memory" and gain.time < harm.undone + CROSSING_S
+    ]
+    since = min([gain.time, *held_up]) - CROSSING_S
+    talk = next(run.talk for run in record.served if run.server == server)
+    return [s for s in talk if s.kind == "out_of_sync" and since < s.time < gain.time][-1:]
+
+
 def asked_by_out_of_sync(record):
     """(shard, version, time, servers) for each set that the process may have asked for in a daemon's name."""
-    for talk in (talk for _, talk in tenures(record) if record.kind(talk[0].shard) == NARROWED):
-        out = {s.servers[0]: s.time for s in reversed(talk) if s.kind == "out_of_sync"}
+    for primary, talk in tenures(record):
+        drops = [said for said in reversed(talk) if said.kind == "out_of_sync"]
+        drops += crossing(record, primary, talk[0])
+        out = {s.servers[0]: s.time for s in drops if may_drop(record, primary, talk[0], s)}
         sets = {(s.version + (s.kind == "change"), s.servers) for s in talk if s.token}
         for version, servers in sets:
             leavers = out.keys() & set(servers)
@@ -123,13 +168,14 @@ def is_newest_list(record, said):
 
 
 def drops_need_a_takeover(ev):
-    """The daemons take over only the NARROWED shards, so no other loses a copy to an OutOfSync."""
+    """No shard loses a copy to an OutOfSync before its takeover, unless it needs none."""
     for server, talk in tenures(ev.r):
         last, out = talk[0], set()
         for said in talk if ev.r.kind(last.shard) != NARROWED else ():
             if said.kind == "out_of_sync" and said.servers[0] in last.servers:
-                ev.checked["drops_need_a_takeover"] += 1
-                out.add(said.servers[0])
+                if not needs_no_takeover(ev.r, server, talk[0], said):
+                    ev.checked["drops_need_a_takeover"] += 1
+                    out.add(said.servers[0])
             elif said.kind in WITH_A_SET:
                 replaced = {s for w in ev.r.replaced if w.begin < said.time for s in w.servers}
                 gone = out - set(said.servers) - replaced

@@ -20,7 +20,11 @@ class Daemon:
         self.released = []  # Tenures that are over, for which it now and then speaks again.
         self.resume, self.last_id, self.error = b"", 0, None
         self.lock, self.outbox, self.rpc = threading.Lock(), queue.SimpleQueue(), None
-        self.is_first = all(run.server != server for run in clients.record.served)
+        # A first run drops copies from every shard. It keeps to one server's, so that the shards
+        # can still fail over, and some stay at version 0 for the runs that must leave them alone.
+        self.only_drops = None
+        if all(run.server != server for run in clients.record.served):
+            self.only_drops = self.rng.choice([one for one in clients.founders if one != server])
         self.served = Served(server, "Python")
         clients.record.served.append(self.served)
         for pause, step in (0.02, self.call), (0.1, self.speak):
@@ -78,6 +82,8 @@ class Daemon:
         said = Said(now(), kind, shard, event.token, event.version, tuple(event.servers))
         said.within_s = event.within_ms / 1000
         self.served.talk.append(said)
+        if kind in ("GAINED", "CHANGED") and self.clients.record.kind(shard) != NARROWED:
+            self.clients.heard_sets[shard] = set(said.servers)
         if kind == "LOST_ALL":
             self.held.clear()
         elif kind == "LOST":
@@ -136,6 +142,7 @@ class Daemon:
 
     def ask_twice(self, copy, drops_first):
         """Puts a copy in every set and calls it out of sync, with no wait for an answer in between."""
+        copy = copy if self.only_drops is None else self.only_drops
         with self.lock:
             if drops_first:
                 self.drop(copy)
@@ -158,10 +165,8 @@ class Daemon:
         self.asked[shard] = self.last_id, call
 
     def drop(self, server):
-        """It takes over only the NARROWED shards, so the lists of the others must stay as they are.
-        A server's very first run needs no takeover, and so drops nothing.
-        """
-        if self.is_first:
+        """It takes over only the NARROWED shards, so the others must stay as they are: but see `needs_no_takeover`."""
+        if self.only_drops not in (None, server):
             return
         self.served.talk.append(Said(now(), "out_of_sync", servers=(server,)))
         kept = [dict(shard=s.shard, token=s.token) for s in self.kept()]
