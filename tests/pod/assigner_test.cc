@@ -44,6 +44,24 @@ TEST_F(AssignerTest, ALateSealPassesOverNoEpochOfAPrimaryThatAListHasDropped) {
   EXPECT_EQ(assigner.next_seal(Epoch(9)), Epoch(9));
 }
 
+// A removal now waits for such a value, but a log of 0.4.0 can hold both records.
+TEST_F(AssignerTest, ALateSealPassesOverNoEpochOfARemovedPrimary) {
+  seal(Epoch(1));
+  const int32_t removed = table.values()[0].primary;
+  apply(std::vector<ownership::Early>{{Epoch(4), {{0, {removed, 7}}}}});
+  apply(
+      ownership::Roster{1, layout.servers(), {{ServerId(removed), ownership::Standing::kRemoved}}});
+  EXPECT_EQ(assigner.next_seal(Epoch(9)), Epoch(2));
+  seal(Epoch(2));
+  EXPECT_EQ(assigner.next_seal(Epoch(9)), Epoch(5));
+  seal(Epoch(4));
+  EXPECT_EQ(table.values()[0].primary, removed);
+  EXPECT_EQ(assigner.next_seal(Epoch(9)), Epoch(5));
+  seal(Epoch(5));
+  EXPECT_NE(table.values()[0].primary, removed);
+  EXPECT_EQ(assigner.next_seal(Epoch(9)), Epoch(9));
+}
+
 // An earlier leader had a newer map. It drained server 3, gave shard 0 a list, added two shards and
 // gave the first of those to server 5.
 class AssignerWithAnOldMap : public AssignerTest {
