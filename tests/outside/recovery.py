@@ -55,7 +55,7 @@ async def expect_no_primaries(s: Stage, groups: set[int]) -> None:
 
 async def recover(s: Stage, group: int) -> None:
     deadline, answer = s.clients.now() + PATIENCE_S, None
-    is_asked = False
+    needs_word = is_asked = False  # It begins as the default does, with no word for the clocks.
     while s.clients.now() < deadline:
         try:
             answer = await s.clients.ask(
@@ -63,12 +63,13 @@ async def recover(s: Stage, group: int) -> None:
                 "Recover",
                 PATIENCE_S,
                 group=group,
-                clocks_were_never_ahead=True,
+                clocks_were_never_ahead=needs_word,
                 after_epoch=int(is_asked),
                 clocks_are_right=is_asked,
                 confirmed=True,
                 servers_in_newest_map=len(s.pod.servers),
             )
+            needs_word |= "or add --after-epoch" in answer.detail
             # The least epoch that is a word at all, so the clocks must still bound the loss.
             is_asked |= "not behind" in answer.detail
             if answer.done:

@@ -73,6 +73,8 @@ constexpr Planting kPlantings[] = {
     {"HopKeepsToken", Bug::kHopKeepsToken},
     {"WaitingTenureGoesOn", Bug::kWaitingTenureGoesOn, Kind::kClocks},
     {"ForgetEndedTenures", Bug::kForgetEndedTenures, Kind::kClocks},
+    {"WaitingTenureGoesOnInRaces", Bug::kWaitingTenureGoesOn, Kind::kRaces, 1088},
+    {"ForgetEndedTenuresInRaces", Bug::kForgetEndedTenures, Kind::kRaces, 1088},
     {"SetWithoutTenure", Bug::kSetWithoutTenure},
     {"SetInOldTenure", Bug::kSetInOldTenure},
     {"SetAnyVersion", Bug::kSetAnyVersion},

@@ -53,6 +53,8 @@ TEST(Simulator, ThousandsOfSeedsKeepThePromisesAndMeetEveryFault) {
                                        "memory whole",
                                        "history mended",
                                        "recovered by an operator",
+                                       "recovered by default",
+                                       "recovery asked for a word",
                                        "vouched for by an operator",
                                        "resumed on trust",
                                        "memory back: one of several old copies",

@@ -50,7 +50,7 @@ void Disasters::recover(GroupId group, int tries) {
   harness_.scheduler.after(harness_.plan.tuning.timeout * 2, [=, this] {
     if (!is_under_way_) return;
     if (tries == 0) return switch_on();
-    pod_.recover(group);
+    pod_.recover(group, /*without_vouch=*/false, pod_.first_words());
     recover(group, tries - 1);
   });
 }

@@ -80,7 +80,8 @@ void FaultInjector::strike(Fault fault, Aim aim) {
 // The choice draws no random number, so that it leaves the rest of the seed's storm as it is.
 void FaultInjector::intervene(GroupId group) {
   const uint64_t choice = mix(harness_.plan.seed + ++interventions_) % 4;
-  choice == 0 ? pod_.vouch() : pod_.recover(group, /*without_vouch=*/choice > 1);
+  choice == 0 ? pod_.vouch()
+              : pod_.recover(group, /*without_vouch=*/choice > 1, pod_.first_words());
 }
 
 void FaultInjector::undo_later(Undo undo) {

@@ -349,7 +349,9 @@ LivenessChecker::Complaint LivenessChecker::complain_of_refusing(GroupId group) 
   // An operator knows no better than the pod. After the vouch it must find the damage, and say so.
   if (waits_unaware) return vouch();
   if (!status->needs_recovery) return fmt::format("asks for no recovery: {}", status->trouble);
-  if (is_time_to_act()) pod_.recover(group, /*without_vouch=*/!status->awaiting_vouch.empty());
+  if (is_time_to_act()) {
+    pod_.recover(group, /*without_vouch=*/!status->awaiting_vouch.empty(), pod_.first_words());
+  }
   return "needs recovery";
 }
 

@@ -60,23 +60,39 @@ pod::RecoverCall Pod::with_word(pod::RecoverCall call, const pod::Node& via) con
   return call;
 }
 
-void Pod::recover(GroupId group, bool without_vouch) {
+Pod::Words Pod::first_words() const {
+  const bool is_forward = mix(harness.plan.seed) % 2 == 0;
+  return {is_forward, is_forward};
+}
+
+void Pod::recover(GroupId group, bool without_vouch, Words words) {
   if (without_vouch) suspicion.note_declined(group);
-  any_process().call([this, group, without_vouch](pod::Node& node) {
-    std::ignore = node.recover(
-        with_word({group, true, without_vouch}, node), [=, this](const pod::Recovery& recovery) {
-          harness.note("recovery of g{}: {}: {}", group, recovery.done ? "done" : "not done",
-                       recovery.detail);
-          is_map_in_doubt = recovery.detail.find("Start every server") != std::string::npos;
-          if (recovery.done) harness.count("recovered by an operator");
-          if (recovery.detail.find("Look at the loss again") == std::string::npos) return;
-          harness.scheduler.after(0ns, [=, this] {
-            any_process().call([=, this](pod::Node& other) {
-              std::ignore =
-                  other.recover(with_word({group, false, without_vouch}, other), [](auto) {});
-            });
-          });
+  any_process().call([=, this](pod::Node& node) {
+    pod::RecoverCall call = with_word({group, true, without_vouch}, node);
+    call.answers_for_clocks = words.answers_for_clocks;
+    call.none_may_begin = words.none_may_begin;
+    std::ignore = node.recover(call, [=, this](const pod::Recovery& recovery) {
+      const auto says = [&](const char* text) {
+        return recovery.detail.find(text) != std::string::npos;
+      };
+      harness.note("recovery of g{}: {}: {}", group, recovery.done ? "done" : "not done",
+                   recovery.detail);
+      is_map_in_doubt = says("Start every server");
+      if (recovery.done) harness.count("recovered by an operator");
+      if (recovery.done && words == Words{}) harness.count("recovered by default");
+      const Words asked{words.answers_for_clocks || says("or add --after-epoch"),
+                        words.none_may_begin || says("add --unbegun-is-gone")};
+      if (asked != words) {
+        harness.count("recovery asked for a word");
+        return harness.scheduler.after(0ns, [=, this] { recover(group, without_vouch, asked); });
+      }
+      if (!says("Look at the loss again")) return;
+      harness.scheduler.after(0ns, [=, this] {
+        any_process().call([=, this](pod::Node& other) {
+          std::ignore = other.recover(with_word({group, false, without_vouch}, other), [](auto) {});
         });
+      });
+    });
   });
 }
 

@@ -63,8 +63,16 @@ class Pod {
   // The call with an operator's word about the map, if the newest that any process has had is that
   // node's. The operator is truthful, and restarts the map where that word would be false.
   pod::RecoverCall with_word(pod::RecoverCall call, const pod::Node& via) const;
-  // What an operator does with `tenure recover`.
-  void recover(GroupId group, bool without_vouch = false);
+  // The operator's words for the clocks and for first folders, which no recovery has by default.
+  struct Words {
+    bool answers_for_clocks;
+    bool none_may_begin;
+    bool operator==(const Words&) const = default;
+  };
+  // What an operator does with `tenure recover`, who adds a word if a refusal asks for it.
+  void recover(GroupId group, bool without_vouch = false, Words words = {true, true});
+  // Half of the random seeds begin each recovery with none. This draws no random number.
+  Words first_words() const;
   // And with `tenure vouch`, for every running memory that is no old copy.
   void vouch();
   // Puts a blank machine in the server's place.

@@ -35,14 +35,31 @@ void RosterOracle::decided(const ownership::Change& change, uint32_t shards, con
                         },
                         [&](const ownership::EndedDoubts& ended) {
                           beyond_doubt_.insert(ended.indexes.begin(), ended.indexes.end());
+                          is_answered_for_ |= !has_doubt_among(shards);
                         },
-                        [&](ownership::Growth growth) {
-                          for (; announced_ < growth.shards; ++announced_) {
-                            if (growth.is_beyond_doubt) beyond_doubt_.insert(announced_);
-                          }
-                        },
+                        [&](ownership::Growth growth) { grow(growth, shards); },
                         [](const auto&) {}};
   std::visit(take, change);
+}
+
+bool RosterOracle::has_doubt_among(uint32_t shards) const {
+  for (uint32_t index = 0; index < shards; ++index) {
+    if (is_in_doubt(index)) return true;
+  }
+  return false;
+}
+
+// The lost records may have added these very shards, and changed their sets. So a growth is beyond
+// doubt only once an operator has answered for the whole group.
+void RosterOracle::grow(ownership::Growth growth, uint32_t shards) {
+  const bool needs_word = harness_.layout.shape().keeps_sets && !is_answered_for_;
+  if (growth.is_beyond_doubt && has_had_loss_ && (needs_word || has_doubt_among(shards))) {
+    harness_.fail("recovery", "group {} grew beyond doubt, though nobody has answered for its loss",
+                  group_);
+  }
+  for (; announced_ < growth.shards; ++announced_) {
+    if (growth.is_beyond_doubt) beyond_doubt_.insert(announced_);
+  }
 }
 
 // The other checks go by the roster, so it must say what operators have decided.
@@ -180,6 +197,7 @@ void RosterOracle::check(const ownership::Table& checkpoint, bool restarts_log) 
   shards_at_loss_ = checkpoint.values().size();
   announced_ = checkpoint.announced();
   has_had_loss_ = true;
+  is_answered_for_ = false;
   beyond_doubt_.clear();
 }
 

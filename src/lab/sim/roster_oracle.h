@@ -26,6 +26,8 @@ class RosterOracle {
 
  private:
   void check_against_map(const ownership::Roster& roster);
+  bool has_doubt_among(uint32_t shards) const;
+  void grow(ownership::Growth growth, uint32_t shards);
   void check_doubts();
   void check_removals(const ownership::Roster& next, uint32_t shards);
   void check_gains(const ownership::NewSet& set);
@@ -39,6 +41,7 @@ class RosterOracle {
   GroupId group_;
   ownership::Roster roster_;
   bool has_had_loss_ = false;
+  bool is_answered_for_ = false;  // An operator's word has ended the last doubt of that loss.
   uint32_t shards_at_loss_ = 0;
   uint32_t announced_ = 0;
   std::set<uint32_t> beyond_doubt_;  // By index.

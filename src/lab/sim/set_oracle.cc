@@ -89,8 +89,6 @@ void SetOracle::go_back(uint32_t shard, const ownership::Table& checkpoint,
   const uint32_t index = harness_.layout.index_of_shard(shard);
   const CandidateSet set = numbered_set(checkpoint, index);
   const bool is_set = checkpoint.chosen().has_set(index);
-  // The ListOracle holds a list to those that the shard has had.
-  if (set.version > 0 && !is_set) shards_[shard].history.emplace_back(set, &recovery);
   if (set.version > 0 && !record_of(shard, set)) {
     auto& history = shards_[shard].history;
     uint64_t uncounted = 0;
