@@ -5,13 +5,15 @@ It built nothing, and ran only the promise check's rules on doctored records. No
 
 ## Not accepted
 
-| Change | Why | At d386668c |
+| Change | Why | State |
 |---|---|---|
 | Promise check: `asked_by_lists` | It also fed `refusal_has_cause`, so any past list excused a refusal. A doctored record that the old rules caught passed | Mended in a3e7c280. The self-test has that record |
-| `DroppedPrimary.IsRemovedOnlyAfter…` | It is right for the new rule, but no server is removed by its late seal any more. So it no longer tests the fix of [its bug](../bugs/late-seal-keeps-a-removed-server.md), which a log of 0.4.0 can still need | Open |
-| The planted `WaitingTenureGoesOn` and `ForgetEndedTenures` search clocks, not races | The workload was changed after races stopped catching them, and the cause is unproved. The guards are still tested, but races may have lost a state | Open |
-| The simulator and the audit always answer for the clocks in a recovery | That also skips the new asking of the processes, so no random seed tries a default recovery. No assertion is weaker | Open |
-| The set oracle after a recovery; the roster oracle at a growth | They take a list's version, and `is_beyond_doubt`, from the code that they check | Open |
+| `DroppedPrimary.IsRemovedOnlyAfter…` | It is right for the new rule, but no server is removed by its late seal any more. So it no longer tests the fix of [its bug](../bugs/late-seal-keeps-a-removed-server.md), which a log of 0.4.0 can still need | Mended: `AssignerTest.ALateSealPassesOverNoEpochOfARemovedPrimary` stages such a log. It fails if either half of the fix is taken out, which `DroppedPrimary.*` does not |
+| The planted `WaitingTenureGoesOn` and `ForgetEndedTenures` search clocks, not races | The workload was changed after races stopped catching them, and the cause is unproved. The guards are still tested, but races may have lost a state | Mended: both are searched among races again, and still among clocks. Seed 1088 catches them, so races reach that state. Why they once missed it was not traced |
+| The simulator and the audit always answer for the clocks in a recovery | That also skips the new asking of the processes, so no random seed tries a default recovery. No assertion is weaker | Mended: half of the seeds, and the audit, give a word only when a refusal asks for it. 3,000 seeds had 209 default recoveries. A planted default that waits for ever fails seed 10 of `forks` |
+| The set oracle after a recovery; the roster oracle at a growth | They take a list's version, and `is_beyond_doubt`, from the code that they check | Mended: a list must resume in a version that the log gave it, and a growth may be beyond doubt only after an operator's word. `OraclesAfterALoss.*` has doctored records. A growth that is in doubt for no reason still passes |
+
+Another model made the last four mendings, and nobody else has read them.
 
 ## Accepted
 

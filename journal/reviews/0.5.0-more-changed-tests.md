@@ -6,13 +6,13 @@ It built nothing, and ran only the rules of the audit and of the promise check o
 
 ## Not accepted
 
-| Change | Why | In place of a fix? | At 9977b0ae |
+| Change | Why | In place of a fix? | State |
 |---|---|---|---|
 | `test_each_of_a_crowd_of_connections…` has 60 s for each epoch, not for all | A looser limit, set after it failed on a stalled machine | Yes | Undone in 7cf8c7a2 |
 | `LivenessChecker` adds 21 beats for each group that moves, and `group-does-not-finish-its-move` is deleted | A looser limit, set to pass two seeds. Every other complaint got that time too, and no test took the script's place | Yes | Undone in 87e297b6. The script is back |
 | The fabric's `Rig::call` posts a stale request again | It cannot tell a stalled machine from a fabric that holds a frame for a second | Yes | Undone in 9977b0ae |
 | `crash-just-after-a-leap-decides-an-epoch-again` is deleted for `KeptWatermarks.*` | Those tests call the guard themselves, so they would pass if no leader did | No | Mended: `test_a_crash_just_after_a_leap_hides_no_epoch` stages it on a real pod. It tries the race once, with longer beats, where the script tried ten times |
-| Promise check with `--serve`: a daemon's first run drops no copy | The load was changed after five rules broke. A first run may rightly drop at version 0 before any loss, and the rules should excuse just that. Now no record can show that exception going too far, though `Served.*` tests it | In place of mending the rules | **Open** |
+| Promise check with `--serve`: a daemon's first run drops no copy | The load was changed after five rules broke. A first run may rightly drop at version 0 before any loss, and the rules should excuse just that. Now no record can show that exception going too far, though `Served.*` tests it | In place of mending the rules | [Mended](0.5.0-promise-check.md#first-runs): first runs drop copies, and only that exception is excused |
 
 ## Accepted
 

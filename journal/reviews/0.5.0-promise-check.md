@@ -28,7 +28,7 @@ All had disk durability, on 32 shared cores.
 | Rule or act | Change | Is it as strict? |
 |---|---|---|
 | `progress` | It asks for no primary if every live candidate has a drain that exited with 0 | What it no longer demands, `drained_gain_nothing` now forbids. That rule had excused shards with sets or one candidate |
-| `--serve` | Every daemon starts a second run before the first act, and first runs drop nothing | No rule changed. But no record tests the first run's exception |
+| `--serve` | Every daemon starts a second run before the first act, and first runs drop nothing | No rule changed. But no record tested the first run's exception, so [this was replaced](#first-runs) |
 | `drops_need_a_takeover` | A set that equals the operator's newest list is no drop | Yes. An older list excuses nothing |
 | `restart_moves_nothing` | Clients' tags must stay too | Stricter |
 | `rival_drains` | Every set is widened, and rivals share shards. If none passes, one without a last copy must pass alone. Failed drains are taken back before the others are stopped | Stricter. With `--examples` no set is widened, since none is narrowed |
@@ -55,10 +55,47 @@ Seed 951003 ran on a real pod, with a copy of the check whose clients sent one t
 
 Nothing was planted for `old_copies`.
 
+## First runs
+
+Another model let first runs drop copies again. Nobody else has read that change.
+Half of the daemons begin the acts in their first run. Each of those drops one server's copies, since otherwise no shard would be left with a candidate to fail over to.
+
+`needs_no_takeover` excuses a drop only if all of the guide's conditions hold. Six doctored records each break one: a second run, version 1, a loss, a restarted process, an added server, and failover at the tick.
+`has_its_turn` owes nothing to a server that such a drop was seen to take out.
+
+| Seed, with 7 servers and 3 candidates | Calls | Faults | Result |
+|---|---|---|---|
+| 951002 | 31,985 | 109 | **`sets_in_order`** |
+| 951006, which played no act by a slip | 866 | 10 | **`sets_in_order`** |
+| 951002, with proposals that follow the sets | 40,550 | 118 | Held |
+| 951006, with a recovery, drains, hand-overs and lists | 27,329 | 48 | Held, under the final rules |
+
+The new rule caused both breaches. In the first, an `OutOfSync` was sent 79 ms before its daemon read a `GAINED`, and covered that shard, as the exception allows.
+Such a crossing is now excused for a second, or while the process or daemon stood still, and only within the exception. Both records hold when judged again. Doctored ones, with an older request or a second run, fail.
+
+## What is left of 0.4.0's weak checks
+
+| Row | Weakness | Done | Left |
+|---|---|---|---|
+| F3 | Half of the promise check's runs did not pass | Each breach above has a cause, but for one | The missing `memory_went_back`. A run on the final programs |
+| F4 | Three false alarms | [Replaced, and read by another](0.4.0-release-changed-rules.md). Two have caught planted breaches | Nothing was planted for `old_copies` |
+| F6 | The block device's random faults needed an operator | [The test gives the documented word](../bugs/random-block-faults-can-need-an-operator.md), another stages that state, and a second reader accepted it | Nothing. The wait itself is by design |
+| F9 | Promises with no check from outside | D173, D174 and drains have rules, which caught planted breaches. First runs drop drawn candidates | This check has no upgrade, no pod without sets or of over 48 servers, and judges no speed. No run above had memory durability |
+| F11 | The audit's false alarm at an unheard failover | [Mended](../bugs/audit-misses-a-failover-told-in-part.md), and accepted by a second reader | Only doctored records have shown that case |
+| F13 | Fixes with unproved causes | [A daemon's states](../bugs/daemons-former-state-returns.md) are ordered by a count, with two unit tests. That replaced the code of ec197559 | Neither failure kept a trace, so neither cause can be proved. No lasting test was found for [the kept detours](../bugs/move-in-a-cut-pod-drops-every-detour.md), or for a hedge's third server |
+
 ## A tester's rule for `is_new`
 
 A checker outside the project had the rule `births_rise`: no later version of a shard is new. Lists now raise versions, so its author let any version be new if `born` is 0.
 That is **too wide**, since it also passes a shard that is new again after its primary has set it. A data path may take such a shard for blank. `set_shards_are_not_new` checks that.
+
+Its author then changed three rules. These verdicts come from reading them.
+
+| Rule | As strict? |
+|---|---|
+| `births_rise`: a later version may be new only if it is an operator's list, and follows a new one or version 0 | Stricter than the wide rule |
+| `lists_are_linearizable` is added | Stricter, since nothing had ordered lists that raise versions. It passes over every group that ever has a loss |
+| `tables_keep_up` passes over a group whose first shard is deleted | **No.** The old rule was wrong there, but a table may now stall in that group unseen. It should look at a shard that exists |
 
 ## The promises, beside those of 0.4.0
 
