@@ -409,6 +409,7 @@ def test_a_drain_asks_the_daemon_to_release_its_shards(pod, client, start):
 def test_a_rebalance_waits_for_a_daemon_that_is_slow_to_release(make_pod, start):
     pod = make_pod(servers=3, replicas=3, shards=1, groups_per_cell=1, **SLOW_TO_SUSPECT)
     pod.cli("shards", "0=1")
+    pod.cli("shards", "0=1,2")
     daemon = start(pod, 1)
     eventually(lambda: daemon.read().held, "it holds the shard")
     pod.cli("shards", "0=2,1")
