@@ -93,8 +93,25 @@ TEST_F(KeptWatermarks, ProcessesOfEveryCellMustAnswerAndRemember) {
 TEST_F(KeptWatermarks, NewsThatLayUnreadDoesNotPassASlowTimeForRight) {
   decide(context.current_epoch() + 150);
   pass(1min);
-  watermarks.take(ServerId(1), WatermarkNews{.decided = {kGroup}});
+  watermarks.take(ServerId(1),
+                  WatermarkNews{.watermarks = {watermarks.of(kGroup)}, .decided = {kGroup}});
   EXPECT_FALSE(watermarks.has_kept_time(kGroup));
+}
+
+TEST_F(KeptWatermarks, TheOldNewsOfAWokenLeaderAnswersForNoEarlierRun) {
+  Watermarks leader(context, *this, *this);
+  const auto is_forgetful_after = [&](uint32_t from, uint64_t position) {
+    leader.raise(kGroup, {.position = consensus::Position(position), .checksum = 1, .mark = 10});
+    watermarks.take(ServerId(from),
+                    WatermarkNews{.watermarks = {leader.of(kGroup)}, .decided = {kGroup}});
+    return watermarks.unaccounted_for(kGroup).forgetful.contains(self);
+  };
+  EXPECT_TRUE(is_forgetful_after(1, 100));
+  EXPECT_TRUE(is_forgetful_after(1, 200));
+  EXPECT_TRUE(is_forgetful_after(1, 200));
+  EXPECT_TRUE(is_forgetful_after(2, 300));
+  EXPECT_TRUE(is_forgetful_after(2, 400));
+  EXPECT_FALSE(is_forgetful_after(2, 500));
 }
 
 TEST_F(KeptWatermarks, ADiskThatHangsHoldsUpOneLeapForASecond) {

@@ -58,6 +58,20 @@ void Watermarks::raise(GroupId group, const consensus::Watermark& watermark) {
   if (watermark.mark != 0) follow(group);
 }
 
+// Only a record that was written since this run began is sure to lie above all that earlier runs
+// decided. A leader that wakes from a pause tells of an old decision, and then of the record that
+// it had in flight. It writes one at a time, so the third followed its first news.
+bool Watermarks::is_fresh(ServerId leader, const GroupWatermark& decided) {
+  constexpr int kFirstFresh = 3;
+  if (seen_.contains(decided.group)) return true;
+  if (decided.group.value >= context_.layout.groups()) return false;
+  Streak& streak = streaks_[decided.group];
+  const consensus::Position position = decided.watermark.position;
+  if (streak.leader != leader || position < streak.last) streak = {leader};
+  streak.length += std::exchange(streak.last, position) < position;
+  return streak.length >= kFirstFresh;
+}
+
 // The file falls due by epochs and not by time, so that a leap of the clocks is written at once.
 // The groups of other cells are heard of one by one, and are not worth a write each.
 void Watermarks::follow(GroupId group) {
@@ -116,12 +130,10 @@ bool Watermarks::has_kept_time(GroupId group) const {
 }
 
 Watermarks::Account Watermarks::account_of(GroupId group) const {
-  const bool is_first_hand = seen_.contains(group);
   const auto furthest = furthest_.find(group);
   return {group,
-          std::max(is_first_hand ? Epoch() : recalled_reach_,
-                   furthest == furthest_.end() ? Epoch() : furthest->second),
-          is_first_hand};
+          std::max(recalled_reach_, furthest == furthest_.end() ? Epoch() : furthest->second),
+          seen_.contains(group)};
 }
 
 // A recovery waits for the clocks to pass each reach, so one that is far ahead counts for nothing.
@@ -245,7 +257,9 @@ void Watermarks::take(ServerId from, const WatermarkRequest& request) {
 void Watermarks::take(ServerId from, const WatermarkNews& news) {
   for (const GroupWatermark& told : news.watermarks) take(told);
   for (const GroupWatermark& told : news.recalled) merge(recalled_, told);
-  for (const GroupId group : news.decided) follow(group);
+  for (const GroupWatermark& told : news.watermarks) {
+    if (std::ranges::count(news.decided, told.group) && is_fresh(from, told)) follow(told.group);
+  }
   const auto round = rounds_.find(news.answers);
   if (round == rounds_.end()) return;
   for (const auto [group, epoch] : news.timed) {

@@ -80,6 +80,13 @@ class Watermarks {
     Instant ends_at = kNever;
   };
 
+  // The decisions that one leader has told of in a row.
+  struct Streak {
+    ServerId leader;
+    consensus::Position last;
+    int length = 0;
+  };
+
   GroupWatermark with_checksum(GroupId group, const consensus::Watermark& watermark) const;
   bool is_peer(ServerId server) const;
   void merge(std::map<GroupId, GroupWatermark>& into, const GroupWatermark& told) const;
@@ -89,6 +96,7 @@ class Watermarks {
   std::map<ServerId, std::optional<Account>> accounts_of(GroupId group) const;
   bool is_covered_by(GroupId group, uint64_t mark) const;
   void follow(GroupId group);
+  bool is_fresh(ServerId leader, const GroupWatermark& decided);
   void keep();
   void write_file();
   Epoch timed_epoch(GroupId group) const;
@@ -106,9 +114,10 @@ class Watermarks {
   std::map<GroupId, GroupWatermark> recalled_;
   std::set<GroupId> followed_;
   std::set<GroupId> seen_;  // Those of them that this run has seen decide.
-  Epoch recalled_reach_;    // Of the earlier runs, in the others.
+  Epoch recalled_reach_;    // Of the earlier runs.
   bool has_news_ = false;   // The file may lack something.
   bool is_file_due_ = false;
+  std::map<GroupId, Streak> streaks_;
   std::map<GroupId, uint64_t> kept_marks_;      // For each group in the file, the file's newest.
   std::map<GroupId, uint64_t> oldest_on_disk_;  // Of those that a crash could leave in the file.
   Instant writing_since_ = kLongAgo;
