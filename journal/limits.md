@@ -90,3 +90,13 @@ or [an open bug](../docs/known-issues.md) with a test, or has no fix. The last i
 One limit that a fix added has been mended: [a lost map passed proposals over](bugs/lost-map-passes-proposals-over.md).
 
 Old images and restores at sites that share nothing had such proofs too, and [now take an operator's word](operators-word.md). One limit that stood here [had a fix after all](bugs/leap-hides-a-queue-from-a-table.md).
+
+## Read again for 0.5.0
+
+| Limit | Verdict |
+|---|---|
+| A pod begins twice | [Mended](bugs/recovery-without-dir-lets-the-pod-begin-again.md) for a recovery. A copy of `unbegun` that is put back, beside machines that were all reinstalled, is byte for byte a new pod |
+| A recovery after wrong clocks | [Mended](bugs/recovery-misses-the-epochs-of-a-silent-rescuer.md) but for the cases named there. Those do have a fix, which is to ask for `--after-epoch` in every recovery that follows a restart. It was not built |
+| A removal takes the last copy | The race has no fix: a copy can be lost just after any check. The command erases no real machine's disks |
+| A dropped copy serves again after `tenure resume` | Only the lost records knew whether a set had changed. Every shard waits, and `resume` refuses once any surviving record shows a set. To take no word at all would stop storage without sets for ever |
+| A recovery misses a fork of 0.2.0 | [The ballot is stored nowhere](bugs/recovery-misses-a-fork-of-the-last-release.md), and the preview shows the loss |
