@@ -597,6 +597,26 @@ TEST_P(AddedCopyWithoutKeepAlive, IsNotWrittenHoweverLongTheStreamHasBeenBroken)
   expect_versions(1);
 }
 
+class AddedCopyOnSlowDisks : public AddedCopy {
+ protected:
+  static Plan syncing(Plan given) {
+    given.sync_writes = true;
+    return given;
+  }
+  AddedCopyOnSlowDisks() : AddedCopy(syncing(plan())) {}
+};
+
+TEST_P(AddedCopyOnSlowDisks, IsWrittenAtItsNextTurn) {
+  for (Memory& memory : pod_.memories) memory.slow_disk(300ms);
+  harness_.scheduler.run_for(5s);
+  add_copies();
+  harness_.scheduler.run_for(20s);
+  EXPECT_EQ(simulation_.auditor.sets.set_of(forced_).servers, set_);
+  for (Memory& memory : pod_.memories) memory.slow_disk(0ns);
+  let_epochs_pass(10);
+}
+
+INSTANTIATE_TEST_SUITE_P(Pods, AddedCopyOnSlowDisks, testing::Values(8));
 INSTANTIATE_TEST_SUITE_P(Pods, AddedCopyWithoutKeepAlive, testing::Values(8));
 INSTANTIATE_TEST_SUITE_P(Pods, AddedCopy, testing::Values(8, 40));
 INSTANTIATE_TEST_SUITE_P(Pods, AddedCopyWithoutEarlyFailover, testing::Values(8));

@@ -82,7 +82,12 @@ void RequestQueue::renew_released(ownership::Seal& seal) {
 }
 
 bool RequestQueue::admits_copy(uint32_t index, Instant& waits_until) {
-  waits_until = std::min(waits_until, context_.now() + context_.pace.operator_waits_for_primary);
+  // On slow disks a seal is always due, and so many records may pass before the change's next turn.
+  constexpr int kMostRecordsBetweenTurns = 16;
+  const Duration next_turn =
+      std::min(settle_time_, context_.tuning.patience) * kMostRecordsBetweenTurns;
+  waits_until =
+      std::min(waits_until, context_.now() + context_.pace.operator_waits_for_primary + next_turn);
   return assigner_.hand_overs().additions().admits(index, waits_until);
 }
 

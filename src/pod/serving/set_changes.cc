@@ -8,7 +8,8 @@ namespace {
 
 using ownership::SetVerdict;
 
-constexpr char kOtherVersion[] = "the set has another version; ask again from this one";
+constexpr char kOtherVersion[] =
+    "the set has another version; ask again from this one, after comparing anew any copy to add";
 constexpr char kNoSuchServer[] = "the set names a server that this process does not know of";
 constexpr char kKeepsNoSets[] =
     "this pod was made with `sets = false`, so only `tenure shards` can change candidates";
