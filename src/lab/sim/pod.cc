@@ -61,7 +61,8 @@ pod::RecoverCall Pod::with_word(pod::RecoverCall call, const pod::Node& via) con
 }
 
 Pod::Words Pod::first_words() const {
-  const bool is_forward = mix(harness.plan.seed) % 2 == 0;
+  const bool has_storm = harness.plan.storm.length > 0ns;
+  const bool is_forward = !has_storm || mix(harness.plan.seed) % 2 == 0;
   return {is_forward, is_forward};
 }
 

@@ -71,7 +71,7 @@ class Pod {
   };
   // What an operator does with `tenure recover`, who adds a word if a refusal asks for it.
   void recover(GroupId group, bool without_vouch = false, Words words = {true, true});
-  // Half of the random seeds begin each recovery with none. This draws no random number.
+  // Half of the random storms begin each recovery with none. This draws no random number.
   Words first_words() const;
   // And with `tenure vouch`, for every running memory that is no old copy.
   void vouch();
