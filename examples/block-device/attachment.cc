@@ -61,6 +61,7 @@ Attachment::Attachment(const Config& config, Export& shared, const tenure::clien
   attached_at_ = Clock::now();
   if (!reply) return;
   ticket_ = reply->header.ticket;
+  writes_at_start_ = reply->header.version.writes;
   follow(reply->header);
 }
 
@@ -114,7 +115,7 @@ void Attachment::end_request(bool is_current) {
 }
 
 void Attachment::follow(const Header& reply) {
-  if (!presence_.has_written() && ago(reply.quiet_ms, tried_at_) <= attached_at_)
+  if (!presence_.has_written() && ago(reply.quiet_ms) <= attached_at_)
     writes_at_start_ = reply.version.writes;
   if (reply.version.writes == writes_) return;
   is_successor_ = reply.last_writer != id_;
@@ -148,7 +149,7 @@ bool Attachment::write_in_turn(uint64_t offset, const std::string& data) {
     if (is_own) {
       // A power cut may have kept the version of a try that had no answer, and not its bytes.
       const bool is_done = !is_successor_ && (found.kind == Kind::kDone || reply->data == data);
-      presence_.note_write(found.version.writes);
+      if (is_done) presence_.note_write(found.version.writes);
       // If the last writer lives and awaits its turn, it will then have paused.
       if (is_successor_) stays_for(kPause);
       follow(found);
@@ -263,8 +264,13 @@ bool Attachment::stays_for(Clock::duration time) {
 void Attachment::ask_for_turn(bool may_take_back) {
   const std::lock_guard lock(export_.mutex);
   const bool is_behind = presence_.has_written() || attached_at_ < export_.writer_attached_at;
-  if (export_.writer != id_ && is_behind && !may_take_back) return;
   if (alive_at_ <= export_.writer_alive_at) return;
+  if (export_.writer != id_ && is_behind && !may_take_back) {
+    // This write is newer than the request of the client that has the turn, which must not follow
+    // it.
+    if (export_.former_writer == id_) export_.former_writer.reset();
+    return;
+  }
   if (export_.writer != id_ && export_.writer != 0) export_.former_writer = export_.writer;
   export_.writer = id_;
   export_.writer_attached_at = attached_at_;

@@ -8,7 +8,7 @@
 
 namespace block {
 
-// Tells a volume's primary that a client is still attached, from its first write until it leaves.
+// Tells a volume's primary that a client is still attached, once it has had a write acknowledged.
 class Presence {
  public:
   using Clock = std::chrono::steady_clock;

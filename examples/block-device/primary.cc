@@ -67,9 +67,12 @@ std::string ask_for_birth(const Volume& volume, uint64_t born) {
 }  // namespace
 
 Message Primary::serve(const Message& request) {
-  has_client_ = true;
   const Header& asked = request.header;
-  if (asked.kind == Kind::kAttached) writers_.note(asked);
+  if (asked.kind == Kind::kAttached) {
+    writers_.note(asked);
+  } else {
+    has_client_ = true;  // One that asks for nothing is no reason to go on alone.
+  }
   std::unique_lock lock(mutex_, kLongestQueueing);
   if (!lock) return {{.kind = Kind::kRefused}};
   if (asked.kind == Kind::kAttached)

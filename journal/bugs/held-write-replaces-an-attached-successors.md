@@ -15,6 +15,9 @@ Gateways report their attached writers to the primary, which keeps nothing on di
 | No second writer while the first is attached | A machine that lost power stays attached, and would keep its successor out |
 | The primary goes by its own open connections | A dead gateway's may stay open, and a new primary has none |
 
+The first version reported a client before any write of its own was acknowledged, so one whose first write hung shut out the writer before it. Its reports also passed for requests, so a primary that was cut off went on alone.
+Three existing tests showed those. It had [two losses](dead-clients-write-waits-out-a-later-one.md) [as well](held-first-write-passes-a-slow-primary.md).
+
 **Test.** `test_a_write_that_the_network_held_does_not_replace_a_successors`. `test_attached_clients_take_turns` had clients write again while their successors were attached, which is this very loss. They now do so after those have left.
 
 **Cost.** One writer can no longer go to and fro between two open connections. A standby that attached before a writer, whose socket stays open, must attach anew: it looks just like a dead client whose first write was held.

@@ -85,11 +85,13 @@ def attach_through(uri, gate):
     return client
 
 
-@pytest.mark.parametrize("case", ["same gateway", "standby", "first write", "failover"])
+@pytest.mark.parametrize(
+    "case", ["same gateway", "standby", "first write", "slow primary", "failover"]
+)
 def test_a_write_that_the_network_held_does_not_replace_a_successors(rig, case):
     gate = Gate()
     dead, standby = attach_through(rig.uris[VOLUME], gate), Disk(rig.other_uris[VOLUME])
-    if case != "first write":
+    if case not in ("first write", "slow primary"):
         dead.pwrite(block_of(1), 0)
     gate.opened.clear()
     dead.aio_pwrite(block_of(2), 0)
@@ -100,6 +102,10 @@ def test_a_write_that_the_network_held_does_not_replace_a_successors(rig, case):
     time.sleep(PAUSE_S)
     if case == "failover":
         rig.daemons[rig.primary(VOLUME)].kill()
+    if case == "slow primary":
+        primary = rig.primary(VOLUME)
+        rig.freeze(primary)
+        threading.Timer(2 * PAUSE_S, rig.daemons[primary].resume).start()
     gate.opened.set()
     drain(dead)
     assert successor.read() == 99
@@ -108,6 +114,17 @@ def test_a_write_that_the_network_held_does_not_replace_a_successors(rig, case):
     assert "anew" in (rig.folder / "gateway-0.log").read_text()
     Disk(rig.uris[VOLUME]).write(3)
     assert successor.read() == 3
+
+
+def test_a_write_that_waits_for_its_turn_does_not_replace_a_later_one(rig):
+    writer, silent = Disk(rig.uris[VOLUME]), attach(rig.uris[VOLUME])
+    writer.write(1)
+    time.sleep(PAUSE_S)
+    silent.aio_pwrite(block_of(2), 0)
+    time.sleep(0.7)
+    is_acknowledged = is_written(writer, 99)  # On a crowded machine the other may get in first.
+    drain(silent)
+    assert writer.read() == 99 or not is_acknowledged
 
 
 def test_a_turn_that_comes_just_after_a_stall_of_its_gateway_is_taken(rig):
