@@ -60,20 +60,22 @@ client::Reply<Status> await_report_on_map(client::Client& client) {
 }
 
 Waiting waiting_in(const Status& status, const std::vector<uint32_t>& servers,
-                   bool map_was_waiting = false) {
+                   const Waiting& before = {}) {
   Waiting waiting;
   const auto is_named = [&](uint32_t id) { return std::ranges::count(servers, id) > 0; };
   for (const Status::Group& group : status.groups()) {
     if (group.led()) continue;
     waiting.leaderless.push_back(group.id());
-    if (group.leader() >= 0 || std::ranges::any_of(group.awaiting_vouch(), is_named)) {
+    // Between two processes' tries, a group shows neither a leader nor the need for a vouch.
+    if (group.leader() >= 0 || std::ranges::count(before.for_these, group.id()) > 0 ||
+        std::ranges::any_of(group.awaiting_vouch(), is_named)) {
       waiting.for_these.push_back(group.id());
     }
   }
   // Only a quorum ends its wait. It also stops asking for a vouch while a memory is late to answer.
   const Status::MapLog& log = status.map_log();
   waiting.map =
-      !log.has_quorum() && (map_was_waiting || std::ranges::any_of(log.awaiting_vouch(), is_named));
+      !log.has_quorum() && (before.map || std::ranges::any_of(log.awaiting_vouch(), is_named));
   return waiting;
 }
 
@@ -90,7 +92,7 @@ bool operator_vouches(const std::vector<uint32_t>& servers) {
 // repeated.
 Exit give(const v1::VouchRequest& request, const std::vector<uint32_t>& servers,
           const Waiting& before, Target target) {
-  Waiting waiting{.map = before.map};
+  Waiting waiting{.for_these = before.for_these, .map = before.map};
   for (int looks = 1; looks <= kMostLooks; ++looks) {
     const auto reply = target.client.vouch(request);
     if (!reply) return complain(reply.error());
@@ -98,7 +100,7 @@ Exit give(const v1::VouchRequest& request, const std::vector<uint32_t>& servers,
     const auto status = target.client.status();
     if (!status) return complain(status.error());
     const bool as_before =
-        std::exchange(waiting, waiting_in(*status, servers, waiting.map)).leaderless ==
+        std::exchange(waiting, waiting_in(*status, servers, waiting)).leaderless ==
         waiting.leaderless;
     if (waiting.for_these.empty() && !waiting.map && reply->unheard_groups().empty() && as_before)
       break;

@@ -79,7 +79,14 @@ def test_so_does_one_bad_disk_and_doctor_gives_the_command(make_pod, disk):
     pod.restart_dead()
     refuses_beyond_the_wait(pod, heirs[0], sorted(heirs))
     eventually(lambda: pod.status().map_log.awaiting_vouch, "the pod map asks for one too")
-    [advised] = re.findall(r"`tenure vouch ([-,\d]+)`", pod.cli("doctor", check=False).stdout)
+
+    def advice():
+        """Between two processes' tries there is none, but the pod is never called well."""
+        done = pod.cli("doctor", check=False)
+        assert done.returncode == 1
+        return re.findall(r"`tenure vouch ([-,\d]+)`", done.stdout)
+
+    [advised] = eventually(advice, "doctor gives the command")
     # Server 0 reports on the pod map's log, and must see that another has resumed it.
     last = "--server", pod.json["servers"][-1]["grpc"], "--token", pod.json["token"]
     tenure("vouch", advised, "--confirm", *last)
