@@ -6,7 +6,8 @@
 
 **Cause.** A gateway dates a request by when it comes.
 
-**Fix.** A rule that needs no age of the request: a connection does not write while a successor is attached, and once refused it never writes again. A successor has written since that connection last did, or, if it never has, is a writer that attached later.
+**Fix.** **Undone,** and kept with its tests as [a patch](../alternatives/attached-successors.patch). It forbade turns between attached clients, and its first version had four faults.
+It was a rule that needs no age of the request: a connection does not write while a successor is attached, and once refused it never writes again. A successor has written since that connection last did, or, if it never has, is a writer that attached later.
 Gateways report their attached writers to the primary, which keeps nothing on disk. The message says to attach anew, since a handshake shows life.
 
 | Other ways | Why not |
