@@ -4,6 +4,7 @@ import contextlib
 import sys
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import c_link
 import grpc
@@ -413,8 +414,10 @@ def test_a_rebalance_waits_for_a_daemon_that_is_slow_to_release(make_pod, start)
     daemon = start(pod, 1)
     eventually(lambda: daemon.read().held, "it holds the shard")
     pod.cli("shards", "0=2,1")
-    assert "Moved 1 shards" in pod.cli("rebalance", "--confirm").stdout
-    assert daemon.told(ServeEvent.RELEASE)
+    with ThreadPoolExecutor() as pool:
+        command = pool.submit(pod.cli, "rebalance", "--confirm")
+        eventually(lambda: daemon.told(ServeEvent.RELEASE), "it is asked to release the shard")
+    assert "Moved 1 shards" in command.result().stdout
 
 
 def test_a_daemon_that_can_never_serve_is_told_why(pod, start):
