@@ -245,7 +245,19 @@ def test_an_operator_adds_no_copy_while_the_primary_cannot_hear(pod, start):
     found = pod.call("GetCandidates", pb.GetCandidatesRequest(shards=[held.shard]))
     assert list(found.candidates[0].servers) == list(held.servers)
     pod.processes[1].start()
-    eventually(lambda: daemon.read() and force(5) == pb.SetCandidatesResponse.DECIDED, "it is made")
+    released = set()
+
+    def releases_until(call):
+        for tenure in {(e.shard, e.token) for e in daemon.told(ServeEvent.RELEASE)} - released:
+            daemon.link.release(*tenure)
+            released.add(tenure)
+        return call.done()
+
+    with ThreadPoolExecutor() as pool:
+        is_made = lambda: force(5) == pb.SetCandidatesResponse.DECIDED
+        call = pool.submit(eventually, is_made, "it is made")
+        eventually(lambda: releases_until(call), "the operator is answered")
+        call.result()
 
 
 @pytest.mark.parametrize("start", ["c"], indirect=True)
