@@ -27,9 +27,23 @@ Failover is no slower. **The worst settle is 20 to 40 ms later in three scenario
 
 The host withheld 45, 3 and 5 s from the series of 4e677a79, and 10, 7 and 3 s from the others. **`dense` still missed one epoch, by 7 ms.** Neither that nor the failovers of 96 and 153 ms are traced.
 
+d0daef9c took turns with 4e677a79 with the seeds 54001 to 54003, on a calm host. No run had a violation or a needless failover.
+
+| Scenario | Failover before | After | Settle before | After | Missed epochs before | After |
+|---|---|---|---|---|---|---|
+| `majority-dies` | 66, 71, 66 | 64, 65, 75 | 76, 79, 73 | 78, 75, 73 | None | None |
+| `lone-survivor` | 101, 86, 92 | 100, 99, 99 | 111, 95, 106 | 107, 113, 116 | None | None |
+| `production` | 91, 87, 97 | 86, 91, 89 | 102, 94, 96 | 100, 103, 105 | None | None |
+| `dense` | 118, 127, 125 | 107, 120, 124 | 155, 137, 149 | 201, 168, 173 | None | 1, 0, 0 |
+| `crash` | Not run | 36, 29, 30 | | 35, 26, 32 | | None |
+| `thousand` | Not run | 376, 377, 379 | | 26, 29, 59 | | None |
+
+**New primaries get their own lists later than in 4e677a79.** In `dense` that took 207, 174 and 181 ms, against 158, 145 and 155. In `production` it took 107, 103 and 113 ms, against 93, 102 and 92.
+`dense` missed an epoch by 1 ms while the host withheld only 0.3 s, so stalls do not explain that miss. The cause is not traced.
+
 ## Formats and the protocol
 
-Format 4 and wire version 7, so the upgrade is a stop and a start. Seals, checkpoints and buffers have fields that e258ea16 cannot read, so there is no way back to it. Each process syncs one small file every 4 s.
+Format 4 and wire version 7, so the upgrade is a stop and a start. Seals, checkpoints and buffers have fields that e258ea16 and d9f2a862 cannot read, so there is no way back to either. Each process syncs one small file every 4 s.
 
 ## Availability
 

@@ -19,6 +19,11 @@ def narrow(clients: Clients, seed: int) -> list:
     return [keep_narrowing(clients, rng, shard) for shard in [*clients.shape.narrowed] * RIVALS]
 
 
+def is_twin(one: Listing, other: Listing) -> bool:
+    fields = "shard", "version", "servers", "tenure"
+    return all(getattr(one, field) == getattr(other, field) for field in fields)
+
+
 async def keep_narrowing(clients: Clients, rng: random.Random, shard: int) -> None:
     everyone, tenures = sorted(clients.shape.candidates[shard]), []
 
@@ -37,4 +42,6 @@ async def keep_narrowing(clients: Clients, rng: random.Random, shard: int) -> No
             tenure = rng.choice(tenures[-OLD_TENURES:]) if rng.random() < 0.2 else tenures[-1]
             servers = tuple(rng.sample(everyone, rng.randint(1, min(len(everyone), 4))))
             listing = Listing(shard, clients.now(), last.version + 1, servers, tenure)
-            await clients.set_candidates(listing)
+            # The pod would rightly take a rival's twin for a repeat, and decide both.
+            if not any(is_twin(listing, other) for other in clients.record.listings):
+                await clients.set_candidates(listing)

@@ -215,7 +215,7 @@ class History {
 };
 
 TEST(Views, ATableDoesWhatThePlainRuleDoes) {
-  for (uint64_t seed = 0; seed < 600; ++seed) {
+  for (uint64_t seed = 0; seed < 800; ++seed) {
     History history(seed, 1 + seed / 32 % View::kRule);
     if (seed >= 320) history.allow_announced_restarts();
     for (int step = 0; step < 25; ++step) {
