@@ -248,9 +248,9 @@ def test_an_operator_adds_no_copy_while_the_primary_cannot_hear(pod, start):
     released = set()
 
     def releases_until(call):
-        for tenure in {(e.shard, e.token) for e in daemon.told(ServeEvent.RELEASE)} - released:
-            daemon.link.release(*tenure)
-            released.add(tenure)
+        for held in {(e.shard, e.token) for e in daemon.told(ServeEvent.RELEASE)} - released:
+            daemon.link.release(*held)
+            released.add(held)
         return call.done()
 
     with ThreadPoolExecutor() as pool:
