@@ -51,7 +51,7 @@ bool CandidateStore::is_narrower_than(uint32_t index, std::span<const ServerId> 
   const auto is_unknown = [&](ServerId server) {
     return !std::ranges::count(extent_of(index), server);
   };
-  return has_set(index) && full_size_of(index) < list.size() &&
+  return source_of(index) == Source::kSet && full_size_of(index) < list.size() &&
          std::ranges::any_of(list, is_unknown);
 }
 

@@ -211,6 +211,16 @@ TEST_F(RulingsTest, WhatAReplacementLeavesOfAListIsNoPrimarysSet) {
   EXPECT_EQ(table.set_of(0), (ownership::CandidateSet{2, {kY, kX}}));
 }
 
+TEST_F(RulingsTest, WhatAReplacementLeavesOfAListTakesALongerOne) {
+  stand({});
+  ASSERT_EQ(list(1, {kX, kY}), kDecided);
+  await_swap_of_x();
+  ASSERT_EQ(replace_x(), kDecided);
+  stand({});
+  EXPECT_EQ(list(version(), {kY, kX, kZ}), kDecided);
+  EXPECT_EQ(table.set_of(0), (ownership::CandidateSet{2, {kY, kX, kZ}}));
+}
+
 TEST_F(RulingsTest, WhatAReplacementLeavesOfASetTakesNoList) {
   give({kY, kX});
   await_swap_of_x();

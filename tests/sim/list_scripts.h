@@ -70,8 +70,10 @@ class LostList : public Lists {
     for (const ServerId id : kept) pod().memory(id).start(Back::kIntact);
     run_for(3s);
     pod::Recovery recovery;
+    // The other cell's processes have yet to hear enough of this group to answer for it.
+    const pod::RecoverCall call{.confirmed = true, .clocks_were_never_ahead = true};
     pod().processes[2].call([&](pod::Node& node) {
-      ASSERT_TRUE(node.recover({GroupId(0), true}, [&](auto given) { recovery = given; }));
+      ASSERT_TRUE(node.recover(call, [&](auto given) { recovery = given; }));
     });
     if (!run_until([&] { return recovery.done; })) return;
     lost_through_ = recovery.lost_through;
