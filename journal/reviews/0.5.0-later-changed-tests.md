@@ -88,6 +88,11 @@ No row of `tests/promises.md` has narrower words. Three are no longer marked bro
 | `tenure.proto` | `is_new` also holds after a replacement |
 | `README.md` | Newly listed bugs: two in which a dark cell keeps its shards, leaders that freeze often, and a removal that waits for lists on very slow disks. A dead client's held write was a limit, and is now a bug |
 
+## Later changes
+
+Another model accepted the audit's load without [twin requests](../bugs/audit-takes-a-twin-request-for-a-late-one.md), though it would rather mend the rule, and the 800 logs of `views_test.cc`.
+Nobody else has read one change: `LostList` now says in its recovery that the clocks were never ahead. Its assertions and its planted bug are the same.
+
 ## New tests that may fail by chance
 
 | Test | When |

@@ -2,11 +2,13 @@
 
 namespace tenure::pod {
 
+bool Additions::is_current(uint32_t index, const Wait& wait) const {
+  return wait.began == table_.tenure_began(index) && context_.now() < wait.until;
+}
+
 const Additions::Wait* Additions::wait_of(uint32_t index) const {
   const auto found = waits_.find(index);
-  if (found == waits_.end()) return nullptr;
-  const Wait& wait = found->second;
-  return wait.began == table_.tenure_began(index) && context_.now() < wait.until ? &wait : nullptr;
+  return found != waits_.end() && is_current(index, found->second) ? &found->second : nullptr;
 }
 
 bool Additions::admits(uint32_t index, Instant until) {
@@ -43,7 +45,8 @@ bool Additions::take_news() {
 
 bool Additions::is_time_to_ask() {
   if (context_.now() < ask_at_) return false;
-  absl::erase_if(waits_, [this](const auto& entry) { return !wait_of(entry.first); });
+  absl::erase_if(waits_,
+                 [this](const auto& entry) { return !is_current(entry.first, entry.second); });
   ask_at_ = waits_.empty() ? kNever : context_.now() + context_.pace.between_asks_for_operator;
   return true;
 }

@@ -40,6 +40,7 @@ class Additions {
   const absl::btree_map<uint32_t, Wait>& waits() const { return waits_; }
 
  private:
+  bool is_current(uint32_t index, const Wait& wait) const;
   // Null if there is none, or it is over.
   const Wait* wait_of(uint32_t index) const;
 
