@@ -304,13 +304,17 @@ void Node::Parts::review() {
     rescue.review(is_heir || leads_own_cell(), is_heir || membership.has_recent_suspects(),
                   router.cells_to_visit());
   }
-  Fitness best = Fitness::kUnfit;
-  for_each_cell_state(
-      [&](CellState& cell_state) { best = std::min(best, cell_state.board().fitness()); });
+  Monitor::Reach best;
+  for_each_cell_state([&](CellState& cell_state) {
+    best.fitness = std::min(best.fitness, cell_state.board().fitness());
+  });
+  best.is_late = best.fitness == Fitness::kUnfit && home.board().is_in_reach();
   for_each_cell_state([&](CellState& cell_state) {
     CellState::Review review = cell_state.review(has_news, best);
+    for (auto& [process, health] : review.findings)
+      health = std::min(health, rescue.gravest_finding(process));
     std::erase_if(review.findings, [&](const Monitor::Finding& finding) {
-      return !rescue.may_judge(finding.process);
+      return finding.health <= membership.health_of(finding.process);
     });
     take(review);
   });

@@ -49,5 +49,17 @@ TEST_P(FrozenLeaders, MissNoEpoch) {
   EXPECT_FALSE(harness.failure()) << harness.failure()->detail;
 }
 
+using DISABLED_LeadersFrozenInEveryEpoch = FrozenLeaders;
+INSTANTIATE_TEST_SUITE_P(, DISABLED_LeadersFrozenInEveryEpoch, testing::Values(100, 150, 300));
+
+TEST_P(DISABLED_LeadersFrozenInEveryEpoch, MissNone) {
+  harness.run_until(harness.epoch() + 2, 199ms);
+  for (int turn = 0; turn < 32; ++turn) {
+    to_freeze = 2;
+    harness.scheduler.run_for(harness.plan.shape.epoch);
+    EXPECT_GE(simulation.auditor.settled(GroupId(0)), harness.epoch()) << "turn " << turn;
+  }
+}
+
 }  // namespace
 }  // namespace tenure::sim

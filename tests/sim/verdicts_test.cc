@@ -128,9 +128,9 @@ TEST_F(Judgements, ComeThoughEveryMemoryAnswersLaterThanTheTimeout) {
   for (uint32_t id = 0; id < 3; ++id) EXPECT_FALSE(has_dead_primary(id)) << "cell " << id;
 }
 
-using DISABLED_DarkCellAmongLateMemories = Judgements;
+using DarkCellAmongLateMemories = Judgements;
 
-TEST_F(DISABLED_DarkCellAmongLateMemories, LosesItsShards) {
+TEST_F(DarkCellAmongLateMemories, LosesItsShards) {
   for (const ServerId id : pod.servers()) pod.wire.slow(id, harness.plan.tuning.timeout * 2 / 3);
   EXPECT_EQ(verdicts_within(2s), 0);
   for (const ServerId id : cell(0)) pod.memory(id).die(Death::kKilled);
@@ -138,6 +138,13 @@ TEST_F(DISABLED_DarkCellAmongLateMemories, LosesItsShards) {
   EXPECT_EQ(losers_within(4s).size(), kServersInCell);
   EXPECT_FALSE(has_dead_primary(1));
   EXPECT_FALSE(has_dead_primary(2));
+}
+
+TEST_F(DarkCellAmongLateMemories, IsToldFromOneThatIsOnlyCutFromItsJudge) {
+  for (const ServerId id : pod.servers()) pod.wire.slow(id, harness.plan.tuning.timeout * 2 / 3);
+  run_for(2s);
+  pod.wire.cut(around(cell(0), {.only_from = cell(1)}));
+  EXPECT_EQ(verdicts_within(8s), 0);
 }
 
 // Its only judge goes on hearing it after the first probe that it has ignored.
@@ -273,11 +280,44 @@ TEST_P(CutFromSome, SparesAServerThatNeitherItsCellNorTheNextHears) {
   EXPECT_EQ(verdicts_within(3s), 0);
 }
 
-using DISABLED_CellBehindACut = Judgements;
+// In arcs of three cells, the hub of the second is the first.
+class HiddenServer : public Judgements {
+ protected:
+  HiddenServer() : Judgements(17) {}
+};
+using DISABLED_ServerHiddenFromItsHub = HiddenServer;
 
-TEST_F(DISABLED_CellBehindACut, LosesItsShardsWithinAFewTimeoutsOfGoingDark) {
-  pod.wire.cut(around(cell(0), {.only_from = cell(1)}));
-  EXPECT_EQ(verdicts_within(2s), 0);
+TEST_F(DISABLED_ServerHiddenFromItsHub, IsSpared) {
+  Servers others = cell(1);
+  const ServerId hidden = others.back();
+  others.pop_back();
+  for (const uint32_t id : {0, 2}) std::ranges::copy(cell(id), std::back_inserter(others));
+  pod.wire.cut(around({hidden}, {.only_from = others}));
+  EXPECT_EQ(verdicts_within(3s), 0);
+}
+
+class CellBehindACut : public Judgements, public testing::WithParamInterface<int> {
+ protected:
+  CellBehindACut() {
+    pod.wire.cut(around(cell(0), {.only_from = cell(1)}));
+    EXPECT_EQ(verdicts_within(2s + 1ms * GetParam()), 0);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(AtMs, CellBehindACut, testing::Range(0, 1200, 97));
+
+TEST_P(CellBehindACut, KeepsItsShardsThoughTheLeaderThatHearsItStops) {
+  pod.process(cell(2).front()).pause();
+  EXPECT_THAT(losers_within(2s), testing::ElementsAre(cell(2).front().value));
+}
+
+TEST_P(CellBehindACut, KeepsItsShardsThoughItsJudgeStandsStill) {
+  pod.process(cell(1).front()).pause();
+  run_for(harness.plan.tuning.timeout * 4);
+  pod.process(cell(1).front()).resume();
+  for (const int32_t loser : losers_within(2s)) EXPECT_GE(loser, kServersInCell);
+}
+
+TEST_P(CellBehindACut, LosesItsShardsWithinAFewTimeoutsOfGoingDark) {
   for (const ServerId id : cell(0)) pod.memory(id).die(Death::kKilled);
   crash(cell(0));
   run_for(harness.plan.tuning.timeout * 6);

@@ -184,6 +184,23 @@ TEST_F(Placement, GroupsThatOneRackCouldStopMoveOneAtATimeAndThenStay) {
   run_on_time(1s);
 }
 
+using DISABLED_MovesWithASlowBeat = Placement;
+
+// The limit is the one that the simulator gives any pod to come to rest.
+TEST_F(DISABLED_MovesWithASlowBeat, EndWithinSixtyTimeouts) {
+  Plan plan = calm_plan(1, 16, 5, 16);
+  for (uint32_t id = 0; id < 16; ++id) plan.shape.racks[id] = RackId(id / 7);
+  plan.shape.groups_per_cell = 8;
+  plan.tuning = pod::tuning_for(16, plan.shape.epoch, 50ms, 80ms);
+  start(plan);
+  const auto is_moving = [](pod::PodMap::Group group) { return group.home != group.goal; };
+  ASSERT_TRUE(run_until([&] { return std::ranges::any_of(map().groups, is_moving); }));
+  const auto groups_left = [&] { return harness().layout.groups_in(CellId(1)).size(); };
+  run_for(plan.tuning.timeout * 60 + plan.shape.epoch * 10);
+  EXPECT_EQ(groups_left(), 0);
+  EXPECT_TRUE(run_until([&] { return groups_left() == 0; }));
+}
+
 TEST_F(Placement, APodWithoutZonesIsGivenSomeWhileItRuns) {
   start_without_zones(8, 8);
   pod::Relabel relabel;

@@ -125,6 +125,11 @@ void Membership::take(Report report, Instant not_before) {
   record(report);
 }
 
+void Membership::take_refutation(const Report& report) {
+  take(report);
+  if (is_valid(report)) entries_[report.server.value].refuted_at = clock_.now();
+}
+
 // One who was cut off with the victim may still hold its last sign. A live process shows a second.
 bool Membership::is_echo(const Entry& entry, const Report& report) const {
   const Report& known = entry.report;
@@ -190,6 +195,10 @@ void Membership::record(const Report& report, WallTime judged_by) {
   if (report.health == Health::kAlive && gist(report) == gist(before)) return;
 
   version_ += gist(report) != gist(before);
+  if (order(report) != order(before)) {
+    entries_[report.server.value].suspect_since =
+        report.health == Health::kSuspect ? clock_.now() : kNever;
+  }
   has_wrong_verdict_ |= proves_wrong(report, before);
   const uint32_t run = before.sign.incarnation;
   if (run != 0 && run != report.sign.incarnation) restarted_.push_back(report.server);

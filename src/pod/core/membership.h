@@ -42,6 +42,8 @@ class Membership {
   void take(Report report, Instant not_before = kLongAgo);
   // Likewise, from the newest row of a judge that is watching the server.
   void take_finding(const Report& report);
+  // A suspect has answered another process, which probed it for this one.
+  void take_refutation(const Report& report);
   // The clock that dates the server's signs has been set back to that time.
   void turn_back(ServerId server, WallTime time);
   // This process's own finding on the newest sign. It must be graver than what is on record.
@@ -53,6 +55,9 @@ class Membership {
   Instant heard(ServerId server) const { return entries_[server.value].heard; }
   // When this process last learnt that it had outlived a verdict.
   Instant returned_at(ServerId server) const { return entries_[server.value].returned_at; }
+  Instant refuted_at(ServerId server) const { return entries_[server.value].refuted_at; }
+  // Since when it has been a suspect, with no newer sign. Never, if it is none.
+  Instant suspect_since(ServerId server) const { return entries_[server.value].suspect_since; }
   bool is_dead(ServerId server) const { return lives_[server.value] == Life::kDead; }
   // Whether there is any of which it has had neither a sign nor a verdict.
   bool has_unknown_servers() const;
@@ -96,6 +101,8 @@ class Membership {
     Instant heard = kLongAgo;
     Instant known_since = kLongAgo;  // When its first sign came.
     Instant returned_at = kLongAgo;
+    Instant refuted_at = kLongAgo;
+    Instant suspect_since = kNever;
     WallTime undated;  // The highest stamp from the future that this run has shown.
     WallTime echo;     // The newest sign that was too old to undo a verdict.
   };

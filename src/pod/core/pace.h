@@ -49,6 +49,8 @@ struct Pace {
   Duration between_checks() const { return std::max(timeout, patience / 20); }
   // 1.2 s. In a calm pod, no process has an older row of any cell.
   Duration oldest_row() const { return refresh * 3 + refresh_in_cell; }
+  // 1.2 s. While all answers are late, a process of a dark cell that is silent so long is dead.
+  Duration late_silence() const { return std::max(hung, oldest_row()); }
   // 168 ms. A proxy has had time to attach to a cell's memories, and to find its members' beats.
   Duration boarding() const { return between_checks() * 3; }
   // 3.6 s. For so long after its last use, a way round a failed connection is kept.
@@ -113,6 +115,8 @@ struct Pace {
   // 112 ms. If all memories that answer a judge are slow, silent ones may only be slower for so
   // long.
   const Duration slow_answers = timeout * 2;
+  // 500 ms. The same if they are all later than the timeout. A blind rescuer stays twice as long.
+  const Duration late_answers = std::max(slow_answers, patience / 2);
   // 112 ms. A suspicion is news for followers too, since only one of them may reach the suspect.
   const Duration lasting_suspicion = timeout * 2;
   // 224 ms. By then a suspect that lives behind a cut has heard of that, and its answer is back.

@@ -82,7 +82,7 @@ void CellState::beat() {
   }
 }
 
-CellState::Review CellState::review(bool news, Fitness best) {
+CellState::Review CellState::review(bool news, Monitor::Reach best) {
   // A newcomer has its places one by one, and starts to warm up as soon as it has enough.
   news |= is_blind_ && board_.fitness() != Fitness::kUnfit;
   news |= context_.now() >= next_turn_;

@@ -32,8 +32,8 @@ class CellState {
   void rearrange();
   void beat();
   // Judges the cell's processes and decides what to campaign for, if there is `news` or the board
-  // has some. `best`: this process's best fitness in any cell.
-  Review review(bool news, Fitness best);
+  // has some.
+  Review review(bool news, Monitor::Reach best);
   // Returns when to call again.
   Instant advance();
   // Tells the board what it leads now.

@@ -119,8 +119,10 @@ bool Rescue::stays(CellId cell, RescuedCell& rescued_cell, const Turns& turns) {
     // Two that cannot hear each other both rank first. Each may hold a few places, and neither
     // enough.
     if (now - useful_at <= context_.tuning.patience) return true;
-    backs_off_until_[cell] =
-        now + std::chrono::duration_cast<Duration>(pace.visit * random_.fraction());
+    if (!only_listens(*cell_state)) {
+      backs_off_until_[cell] =
+          now + std::chrono::duration_cast<Duration>(pace.visit * random_.fraction());
+    }
   } else if (turn_ends != kLongAgo) {
     const auto ranks =
         std::ranges::count_if(membership_.lives(), [](Life life) { return life != Life::kDead; });
@@ -178,9 +180,9 @@ void Rescue::set_out(const Turns& turns) {
   }
 }
 
-bool Rescue::may_judge(ServerId process) const {
+Health Rescue::gravest_finding(ServerId process) const {
   const auto entry = rescued_cells_.find(context_.layout.cell_of(process));
-  if (entry == rescued_cells_.end()) return true;
+  if (entry == rescued_cells_.end()) return Health::kExited;
   // Without the board it has only its probes, which prove nothing against one that has outlived
   // them for a timeout: a last sign may come late. News from across such a cut may come as seldom
   // as a follower's.
@@ -189,8 +191,35 @@ bool Rescue::may_judge(ServerId process) const {
   const Instant lost_at =
       std::max(prober_.ignores_since(process), cell_state.board().heard(process));
   const bool is_cut_from_it = cell_state.is_blind() && heard - context_.pace.timeout > lost_at;
-  return !(entry->second.is_visit || is_cut_from_it) ||
-         heard <= context_.now() - context_.pace.hearsay(!is_cut_from_it);
+  const bool is_visit = entry->second.is_visit;
+  if (!(is_visit || is_cut_from_it) ||
+      heard <= context_.now() - context_.pace.hearsay(!is_cut_from_it)) {
+    return Health::kExited;
+  }
+  // A lasting suspicion has its partners and its followers probe for it. Where that has lately
+  // drawn an answer, it need not wait for hearsay. It suspects sooner to renew that proof.
+  const Pace& pace = context_.pace;
+  const Instant now = context_.now();
+  const bool has_fresh_proof = membership_.refuted_at(process) > now - pace.sign_round_cut;
+  if (is_visit || heard > now - (has_fresh_proof ? pace.lasting_suspicion : pace.timeout))
+    return Health::kAlive;
+  const bool stands = would_be_refuted(process) && heard <= now - pace.sign_round_cut &&
+                      membership_.suspect_since(process) <= now - pace.lasting_suspicion;
+  return stands ? Health::kExited : Health::kSuspect;
+}
+
+bool Rescue::would_be_refuted(ServerId suspect) const {
+  const Instant refuted_at = membership_.refuted_at(suspect);
+  return refuted_at != kLongAgo &&
+         membership_.heard(suspect) < refuted_at + context_.pace.hearsay(true);
+}
+
+// It vies for no place there, and a pause would only put off its next suspicion.
+bool Rescue::only_listens(CellState& cell_state) const {
+  return !cell_state.hears_any_memory() && !cell_state.board().is_crowded_out() &&
+         std::ranges::any_of(context_.layout.servers_in(cell_state.cell()), [&](ServerId id) {
+           return !membership_.is_dead(id) && would_be_refuted(id);
+         });
 }
 
 // Routes may name one that has long given up, so only the cell's progress keeps this process away.

@@ -41,7 +41,7 @@ class Rescue {
   void note_congestion(bool is_congested) { is_congested_ = is_congested; }
   const std::map<CellId, RescuedCell>& rescued_cells() const { return rescued_cells_; }
   // On a mere visit, or across a cut, it judges only those whom nobody else seems to judge.
-  bool may_judge(ServerId process) const;
+  Health gravest_finding(ServerId process) const;
 
  private:
   // Where it is this process's turn, nearest first.
@@ -62,6 +62,8 @@ class Rescue {
   bool has_waited(CellId cell, int rank, bool leads_cell);
   bool stays(CellId cell, RescuedCell& rescued_cell, const Turns& turns);
   bool is_awaited_across_cut(const Board& board);
+  bool would_be_refuted(ServerId suspect) const;
+  bool only_listens(CellState& cell_state) const;
   ptrdiff_t room_for_more() const;
   void set_out(const Turns& turns);
   bool has_other_rescuer(CellId cell);

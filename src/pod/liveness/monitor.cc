@@ -14,21 +14,23 @@ Monitor::Monitor(const Context& context, const Membership& membership, Memories&
       board_(board),
       detector_(context.pace, context.now(), cell == context.home ? kLongAgo : context.now()) {}
 
-FailureDetector::Sight Monitor::look(Fitness best) {
+FailureDetector::Sight Monitor::look(Reach best) {
   using Sight = FailureDetector::Sight;
   const bool is_clear = board_.fitness() != Fitness::kUnfit;
   const bool is_late = !is_clear && !is_crowded_out_ && board_.is_in_reach();
   if (!is_late) prompt_or_unreached_at_ = context_.now();
   const bool is_unwell =
-      best >= (planted(Bug::kSlowJudgeIsBlind) ? Fitness::kSlow : Fitness::kUnfit);
+      !best.is_late &&
+      best.fitness >= (planted(Bug::kSlowJudgeIsBlind) ? Fitness::kSlow : Fitness::kUnfit);
   if (is_clear || is_crowded_out_ || is_late || is_unwell) {
     unreached_since_ = kNever;
     if (context_.now() >= prompt_or_unreached_at_ + context_.pace.hung) return Sight::kLate;
     return is_clear ? Sight::kClear : Sight::kBlind;
   }
   unreached_since_ = std::min(unreached_since_, context_.now());
+  const Duration wait = best.is_late ? context_.pace.late_answers : context_.pace.slow_answers;
   const bool may_be_slow =
-      best == Fitness::kSlow && context_.now() < unreached_since_ + context_.pace.slow_answers;
+      best.fitness != Fitness::kPrompt && context_.now() < unreached_since_ + wait;
   return may_be_slow ? Sight::kBlind : Sight::kDark;
 }
 
@@ -48,10 +50,11 @@ void Monitor::follow_minority() {
   minority_ = is_minority ? std::optional(answering) : std::nullopt;
 }
 
-std::vector<Monitor::Finding> Monitor::review(Fitness best) {
+std::vector<Monitor::Finding> Monitor::review(Reach best) {
   using Sight = FailureDetector::Sight;
   is_crowded_out_ = board_.is_crowded_out();
   const Sight sight = look(best);
+  is_dark_among_late_ = sight == Sight::kDark && best.is_late;
   detector_.see(sight, board_.read_at(), context_.now());
   if (!planted(Bug::kVerdictOutlastsCut)) follow_minority();
 
@@ -89,6 +92,9 @@ Health Monitor::judge(ServerId process) {
   const Instant heard =
       std::max({on_board, membership_.heard(process), membership_.returned_at(process)});
   read_due_ = std::min(read_due_, detector_.next_read(heard));
+  // No refutation would come in time, so the silence must outlast the slowest hearsay.
+  if (is_dark_among_late_ && context_.now() < heard + context_.pace.late_silence())
+    return Health::kAlive;
   const Health health =
       detector_.judge({.heard = heard, .ignores_probes = prober_.ignores(process)});
   // A rescuer has no warm-up, and the process may pulse only on a memory that it has yet to read.

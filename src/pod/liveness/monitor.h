@@ -21,14 +21,20 @@ class Monitor {
     Health health;
   };
 
+  // The best that this process has of any cell's memories.
+  struct Reach {
+    Fitness fitness = Fitness::kUnfit;
+    bool is_late = false;  // It is fit nowhere, but a majority of its own cell's keep answering.
+  };
+
   Monitor(const Context& context, const Membership& membership, Memories& memories, Prober& prober,
           CellId cell, Board& board);
 
   void begin_step() { detector_.note_pause(context_.clock.pause(), context_.now()); }
   void note_false_alarm() { detector_.note_false_alarm(context_.now()); }
   void note_restart() { detector_.note_restart(context_.now()); }
-  // After any news, and when advance() says. `best`: this process's best fitness in any cell.
-  std::vector<Finding> review(Fitness best);
+  // After any news, and when advance() says.
+  std::vector<Finding> review(Reach best);
   // Returns when to call again.
   Instant advance();
   bool is_due() const { return context_.now() >= review_at_ || is_rejoining(); }
@@ -48,7 +54,7 @@ class Monitor {
   bool is_left_alone() const;
 
  private:
-  FailureDetector::Sight look(Fitness best);
+  FailureDetector::Sight look(Reach best);
   bool is_attaching() const { return context_.now() < began_ + context_.pace.suspicion; }
   bool is_rejoining() const { return minority_ && board_.answering() > *minority_; }
   void follow_minority();
@@ -69,6 +75,7 @@ class Monitor {
   std::optional<size_t> minority_;  // How many memories it judges by, if that is half or fewer.
   Instant rejoined_at_ = kLongAgo;
   bool is_crowded_out_ = false;
+  bool is_dark_among_late_ = false;
   Instant unreached_since_ = kNever;  // This cell's memories, while those of another answered.
   Instant prompt_or_unreached_at_ = began_;
   Instant read_due_ = kNever;

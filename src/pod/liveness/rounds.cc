@@ -114,7 +114,7 @@ void Rounds::take(ServerId from, Round round) {
     // Mail may have lain in a memory since long before its sender died.
     membership_.take({from, round.sign});
   }
-  if (round.refutation) membership_.take(*round.refutation);
+  if (round.refutation) membership_.take_refutation(*round.refutation);
   membership_.note_surprise(round.surprised_at);
   std::vector<CellId> outdated;
   bool lacks_rows = false;
