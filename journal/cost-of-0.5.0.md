@@ -41,6 +41,15 @@ d0daef9c took turns with 4e677a79 with the seeds 54001 to 54003, on a calm host.
 **New primaries get their own lists later than in 4e677a79.** In `dense` that took 207, 174 and 181 ms, against 158, 145 and 155. In `production` it took 107, 103 and 113 ms, against 93, 102 and 92.
 `dense` missed an epoch by 1 ms while the host withheld only 0.3 s, so stalls do not explain that miss. The cause is not traced.
 
+One profile of `dense` each, on a crowded machine with the seed 56001, shows no more work in all: the servers' main threads had 17,400 samples at 4e677a79 and 16,011 at 6b0a3bfc. A reading gives four suspects, of which none has been timed:
+
+| Suspect | Why |
+|---|---|
+| Huge pages begin at a heap of 77 MiB, and not 11 (`heap.cc`) | [That was expected](real-machines-redesign.md) to cost a large heap about 25 ms where pages are cheap |
+| A fan-out cache with subscribers has a leader's priority (`Node::is_waited_for`) | Leaders then have less of the cores while they list and seal |
+| Each listed shard is checked for a vacancy (`as_listed`) | It had 85 samples, or 170 ms of CPU, over all leaders and two mass failovers |
+| A seal looks for orphans before it places them (`may_place_orphans`) | It is a second pass, though it ends at the first orphan that moves |
+
 ## Formats and the protocol
 
 Format 4 and wire version 7, so the upgrade is a stop and a start. Seals, checkpoints and buffers have fields that e258ea16 and d9f2a862 cannot read, so there is no way back to either. Each process syncs one small file every 4 s.
