@@ -8,7 +8,7 @@ It built nothing and ran nothing. So it saw no test pass, or fail without its fi
 
 | Change | Why | In place of a fix? | State |
 |---|---|---|---|
-| `meter.cc` counts some new tokens as `moves_home_called_off` | The old rule was wrong, but this one is too wide. If the server keeps another tenure, a shard away from home may get any number of new tokens, with no dead home, client's value or change of leader. Nothing bounds the new count. No target sets failback | No | **Open** |
+| `meter.cc` counts some new tokens as `moves_home_called_off` | The old rule was wrong, but this one is too wide. If the server keeps another tenure, a shard away from home may get any number of new tokens, with no dead home, client's value or change of leader. Nothing bounds the new count. No target sets failback | No | [Narrowed since](../bugs/bench-excuses-needless-new-tokens.md) |
 | `views_test.cc` has 600 random logs for four functions | That undoes d9f2a862. Functions 2 and 3 each have 64 logs with announced restarts, not 96 | No | It has 800 since |
 | `serve_test.cc`: `ASealEndsTheTenure…` became `AShardGainsNoCopy…` | It is right for the new rule. But the protocol still says that a seal gives the shard anew without a release, and no scripted test demands that now | No | **Open** |
 | `new-copies-rest-on-a-drained-and-a-dead-server` is deleted | No test stages its list with a server whose storage daemon alone is dead. `RulingsTest.NoOperatorRests…` supplies the lives itself, and the wrong lives were the bug | No | **Open** |

@@ -312,7 +312,32 @@ class AwayFromHome : public Measures {
   }
 };
 
+TEST_F(AwayFromHome, ANewTokenWithoutAnyCauseIsNeedless) {
+  at(1900).fail_over(10, 0, {2, 0});
+  at(2001).settle(10, {{0, {2, 0}}});
+  expect_counts(0, 1);
+}
+
+TEST_F(AwayFromHome, ADeathOfTheHomeCallsOffOneMoveOnly) {
+  at(1850).kill({0});
+  for (const uint64_t epoch : {10, 11, 12}) {
+    fail_over(epoch, 0, {2, 0});
+    settle_on_time(epoch, epoch);
+  }
+  expect_counts(1, 2);
+}
+
+TEST_F(AwayFromHome, NoMoveIsCalledOffWhileTheHomeIsLongDead) {
+  at(1850).kill({0});
+  settle_on_time(10, 19);
+  at(3850).kill({3});
+  fail_over(20, 0, {2, 0});
+  settle_on_time(20, 20);
+  expect_counts(0, 1);
+}
+
 TEST_F(AwayFromHome, AShardThatIsReleasedInVainHasNotFailedOver) {
+  at(1850).kill({3});  // It may have led the group.
   at(1900).fail_over(10, 0, {2, 0});
   at(2001).settle(10, {{0, {2, 0}}});
   expect_counts(1, 0);

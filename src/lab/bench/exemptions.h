@@ -22,8 +22,10 @@ class Exemptions {
 
   // Whether this epoch may rightly take a shard from that primary, which may be none.
   bool cover(int32_t primary, Epoch epoch) const {
-    return primary < 0 || touched_until_[primary] >= geometry_.tick_of(epoch - 1) - kTouchLingers;
+    return primary < 0 || touched_until_[primary] >= reach_back_to(epoch);
   }
+  // Nothing that was over before then excuses anything in this epoch.
+  Instant reach_back_to(Epoch epoch) const { return geometry_.tick_of(epoch - 1) - kTouchLingers; }
 
  private:
   const Geometry& geometry_;

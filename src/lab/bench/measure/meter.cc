@@ -212,7 +212,7 @@ void Meter::count_changes(Group& group, const pod::Settled& settled, GroupTally:
 
 // By index. To a watch a hand-over looks like a failover. It takes a shard home, unless a proposal
 // wins, or the move was called off after the release. The shard then stays, with a new token.
-std::vector<Meter::Cause> Meter::hand_overs_in(const Group& group, const pod::Settled& settled,
+std::vector<Meter::Cause> Meter::hand_overs_in(Group& group, const pod::Settled& settled,
                                                std::span<const uint32_t> moved_early) const {
   std::vector causes(group.tags.size(), Cause::kNothingNew);
   if (!geometry_.has_hand_overs || geometry_.failback_after == 0ns || moved_early.empty())
@@ -237,7 +237,9 @@ std::vector<Meter::Cause> Meter::hand_overs_in(const Group& group, const pod::Se
     if (value == before) {
       // A verdict, or a new run, ends all of a server's tenures in the group.
       const std::optional<int32_t> home = drawn_home_of(shard);
-      if (keepers.contains(from) || (home && exemptions_.cover(*home, settled.epoch)))
+      if (!keepers.contains(from) && !(home && exemptions_.cover(*home, settled.epoch))) continue;
+      if (home && !may_have_been_due(group, *home, settled.epoch)) continue;
+      if (before.tag != 0 || spend_fault(group, index, settled.epoch))
         causes[index] = Cause::kCalledOff;
     } else if (value.tag != 0) {
       causes[index] = Cause::kMove;
@@ -246,6 +248,25 @@ std::vector<Meter::Cause> Meter::hand_overs_in(const Group& group, const pod::Se
     }
   }
   return causes;
+}
+
+// Whether that home has lately lived through the wait, so that a release may have been asked for.
+bool Meter::may_have_been_due(const Group& group, int32_t home, Epoch epoch) const {
+  const Instant live_by = group.tally.received.back().at - geometry_.failback_after;
+  const Interval& last = last_lives_[home];
+  return live_since_[home] <= live_by ||
+         (last.from <= live_by && last.until >= exemptions_.reach_back_to(epoch));
+}
+
+// A fault's beginning or end may put a home in doubt, or change a leader. So each excuses one new
+// token of a shard. Returns whether a recent one was left.
+bool Meter::spend_fault(Group& group, uint32_t index, Epoch epoch) const {
+  Instant& spent = group.faults_spent_through.try_emplace(index, kLongAgo).first->second;
+  const auto next =
+      faults_changed_at_.upper_bound(std::max(spent, exemptions_.reach_back_to(epoch)));
+  if (next == faults_changed_at_.end()) return false;
+  spent = *next;
+  return true;
 }
 
 std::optional<int32_t> Meter::drawn_home_of(uint32_t shard) const {
@@ -265,6 +286,7 @@ uint32_t Meter::count_without_primary(const Group& group, Epoch epoch) const {
 
 void Meter::on_conditions(const Conditions& conditions, Instant at) {
   exemptions_.on_conditions(conditions, at);
+  faults_changed_at_.insert(at);
   bool liveness_changed = false;
   for (uint32_t server = 0; server < geometry_.servers(); ++server) {
     if (conditions.live[server] == (live_since_[server] != kNever)) continue;

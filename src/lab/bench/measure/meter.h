@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 
 #include "lab/bench/exemptions.h"
@@ -77,6 +78,7 @@ class Meter {
     // By index: a client's value began the tenure. One that only names the primary again may come
     // after that has been asked to release the shard.
     std::vector<bool> placed_by_client;
+    std::map<uint32_t, Instant> faults_spent_through;  // By index, on moves that were called off.
     View at_tick;
     View early;
     View table;  // These two have no shards unless the geometry has such clients.
@@ -103,8 +105,10 @@ class Meter {
   bool stranded(uint32_t shard, int32_t primary) const;
   void learn(View& view, uint32_t shard, int32_t primary) const;
   void count_stranded(Instant at);
-  std::vector<Cause> hand_overs_in(const Group& group, const pod::Settled& settled,
+  std::vector<Cause> hand_overs_in(Group& group, const pod::Settled& settled,
                                    std::span<const uint32_t> moved_early) const;
+  bool may_have_been_due(const Group& group, int32_t home, Epoch epoch) const;
+  bool spend_fault(Group& group, uint32_t index, Epoch epoch) const;
   std::optional<int32_t> drawn_home_of(uint32_t shard) const;
   bool goes_home(const Group& group, uint32_t shard, int32_t to, Epoch epoch) const;
   void judge_failover(Group& group, uint32_t index, Epoch epoch, Epoch due_in);
@@ -115,6 +119,7 @@ class Meter {
   std::vector<std::unique_ptr<Group>> groups_;  // Null outside the share.
   std::vector<Instant> live_since_;             // By server. kNever while it is not live.
   std::vector<Interval> last_lives_;            // By server: the last that has ended.
+  std::set<Instant> faults_changed_at_;
   bool any_live_ = true;
   Exemptions exemptions_;
   Resharding resharding_;
