@@ -51,8 +51,16 @@ Five takeovers took 14 to 41 ms when the pod was new, and 53 to 123 ms afterward
 **What grows is the leader's tables, and they have a bound.** In that run the processes that neither led nor had a daemon stayed at about 20 MB. A table gains a set for each shard, 16,384 remembered ids, and then a filter of forgotten ones.
 That filter holds only the words in use, and has all 262,144 only after about 600,000 deletions in one group. At this load that would take 30 hours. So `AgedTable` drives one table there and as far again:
 its heap stays at 6.2 MB, and its checkpoint ends at 2.9 MB. A leader keeps up to three earlier tables beside it. A checkpoint is earned only by changes or work of at least three quarters of its size, so checkpoints add a bounded share to the disks.
-No real pod has been run to that bound. One with a single group of 3,000 shards had 48 MB and 193 bytes after 56,000 creations, and 56 MB and 205 bytes after 127,000.
-One of its 300 old reads failed or differed, and the script does not say which. The slowest took 1.5 s, which is that pod's patience, on a very crowded machine.
+
+**A real pod's RAM levels off there too.** `tests/aged/real-pod build/bin 200000 500 --groups-per-cell 1` made 2.5 million creations and as many deletions in one group at 6b0a3bfc, which is four times that bound.
+
+| Creations, in thousands | 231 | 450 | 700 | 892 | 1,046 | 1,261 | 1,520 | 1,810 | 2,169 | 2,503 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| The largest process, in MB | 100 | 118 | 123 | 108 | 108 | 114 | 133 | 123 | 121 | 130 |
+| A memory's growth, in bytes an epoch | 1,254 | 1,326 | 1,281 | 1,426 | 1,772 | 1,493 | 1,382 | 1,636 | 1,935 | 1,920 |
+
+The load ran faster towards the end. For each creation the growth was 108 bytes in the first tenth and 115 in the last. Takeovers then took 45 to 131 ms.
+None of 300 old reads differed. One was [`UNAVAILABLE` after 1.5 s](bugs/old-read-is-given-up-during-its-replay.md).
 
 In another run the script's daemon reported no takeovers, and the growth reached 927 bytes. Its OutOfSync then passes over ever more copies that it must skip, which count as work.
 
