@@ -44,9 +44,13 @@ TEST_F(HistoryReaderTest, SlicesASegmentByTimeAndFinishesItThoughWatchesGoToTheF
                        [&](const Incoming&, const Reply& reply) {
                          is_read |= std::holds_alternative<Values>(reply);
                        });
-  reader.answer({.query = {.request = ReadRequest{Epoch(3), {0}}}});
+  const Incoming read{.query = {.request = ReadRequest{Epoch(3), {0}}}};
+  reader.answer(read);
   uint64_t steps = 0;
+  bool is_told_to_wait = false;
   for (; !is_read && steps < 10 * kEpochs; ++steps) {
+    pass(tuning.timeout);
+    is_told_to_wait = reader.is_held_up(read);
     reader.advance();
     cell.run();
     if (steps % 10 == 9)
@@ -54,6 +58,8 @@ TEST_F(HistoryReaderTest, SlicesASegmentByTimeAndFinishesItThoughWatchesGoToTheF
   }
   EXPECT_TRUE(is_read);
   EXPECT_GE(steps, kEpochs);
+  EXPECT_TRUE(is_told_to_wait) << "its caller would give up before the last slice";
+  EXPECT_FALSE(reader.is_held_up(read));
 }
 
 TEST_F(HistoryReaderTest, KeepsAnOldReleasesRefusalInTheLastEpochBeforeACheckpoint) {

@@ -105,9 +105,8 @@ bool HistoryReader::recall() {
   // Whoever has gone to the front meanwhile must not make the segment begin again.
   const Epoch epoch = recalling_.value_or(epoch_of(waiting_.front().query.request));
   const Archive::Segment segment = leader_.archive().segment_reaching(epoch.value);
-  const bool is_pending = segment.state == Archive::State::kPending;
-  reading_since_ = is_pending ? std::min(reading_since_, context_.now()) : kNever;
-  if (is_pending) return false;
+  reading_since_ = std::min(reading_since_, context_.now());
+  if (segment.state == Archive::State::kPending) return false;
 
   const auto is_time_up = [&, until = context_.stopwatch() + consensus::kLongestSlice] {
     return context_.stopwatch() >= until;
@@ -116,6 +115,7 @@ bool HistoryReader::recall() {
   if (!ledger_.recall(segment.entries, segment.beyond, consensus::kBytesInSlice, is_time_up))
     return true;
   recalling_.reset();
+  reading_since_ = kNever;
   const bool found = ledger_.find(epoch) != nullptr;
   std::erase_if(waiting_, [&, end = end_of_slice(effort_)](const Incoming& incoming) {
     if (found && effort_ >= end) return false;

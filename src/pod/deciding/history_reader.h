@@ -24,7 +24,7 @@ class HistoryReader {
   void answer(Incoming incoming);
   // Returns whether it could do more at once.
   bool advance();
-  // Whether that has to wait while the memories are slow to yield a segment, as archives can be.
+  // Whether that has to wait for a segment that is slow to be read or replayed.
   bool is_held_up(const Incoming& incoming) const;
 
  private:
