@@ -9,6 +9,7 @@
 #include "cli/remote/shard_numbers.h"
 #include "cli/remote/text.h"
 #include "cli/target.h"
+#include "ownership/last_copies.h"
 #include "pod/pod_map.h"
 
 namespace tenure::cli::resume_command {
@@ -30,7 +31,7 @@ struct Flags {
 struct Survey {
   std::vector<Entry> in_doubt;  // Each would end its shard's doubt.
   std::optional<uint32_t> with_set;
-  std::map<ServerId, uint32_t> only_copies;  // A shard in doubt that has no other candidate.
+  std::map<std::vector<ServerId>, uint32_t> lists;  // A shard in doubt that has those candidates.
   size_t unavailable = 0;
 };
 
@@ -55,8 +56,7 @@ tl::expected<Survey, grpc::Status> look_at(const std::vector<uint32_t>& shards,
       if (candidates.version() > 0 && !candidates.vacant() && !candidates.is_new())
         survey.with_set = request.shards(i);
       if (!candidates.in_doubt()) continue;
-      if (candidates.servers_size() == 1)
-        survey.only_copies[ServerId(candidates.servers(0))] = request.shards(i);
+      survey.lists[{candidates.servers().begin(), candidates.servers().end()}] = request.shards(i);
       Entry& entry = survey.in_doubt.emplace_back();
       entry.set_shard(request.shards(i));
       entry.set_version(candidates.version());
@@ -102,18 +102,22 @@ tl::expected<size_t, grpc::Status> end_doubts(std::vector<Entry> entries, Instan
 
 // No replacement takes a shard's only candidate out, and the loss may have taken its other copies.
 Result<> check_only_copies(const Survey& survey, client::Client& client) {
-  if (survey.only_copies.empty()) return {};
+  if (survey.lists.empty()) return {};
   const auto pod = client.describe();
   if (!pod) return fail("{}", pod.error().error_message());
   const auto map = decode<pod::PodMap>(pod->map());
   if (!map) return fail("the pod's map is unreadable; use the release that the pod runs");
   for (const ServerId server : map->blank_since(0)) {
-    if (!survey.only_copies.contains(server)) continue;
+    const auto found = std::ranges::find_if(survey.lists, [&](const auto& list) {
+      return ownership::is_only_copy(server, list.first,
+                                     [&](ServerId id) { return map->is_removed(id); });
+    });
+    if (found == survey.lists.end()) continue;
     return fail(
         "nothing has changed: server {0} is the only candidate of shard {1}, and has been given a "
         "blank machine. Name the good copies with `tenure shards {1}=SERVERS --force`, or add "
         "--force here if that server has the data by now",
-        server, survey.only_copies.at(server));
+        server, found->second);
   }
   return {};
 }

@@ -115,7 +115,8 @@ Result<> find_sets_of(Part& part, const v1::StatusResponse& pod, const pod::PodM
           get.shards(i));
     }
     const auto gained = std::ranges::find_if(blank, [&](ServerId id) {
-      return ownership::vouches_for(id, ids_of(set.servers()), ids_of(choices[i]->servers()));
+      return ownership::vouches_for(id, ids_of(set.servers()), ids_of(choices[i]->servers()),
+                                    [&](ServerId other) { return map.is_removed(other); });
     });
     if (set.in_doubt() && gained != blank.end()) {
       if (!force) {

@@ -103,23 +103,30 @@ Tally find_merged_zones(const Table& table, const Labels& before, const Labels& 
   return merged;
 }
 
+bool is_only_copy(ServerId server, std::span<const ServerId> candidates, IsRemoved is_removed) {
+  return std::ranges::count(candidates, server) > 0 &&
+         std::ranges::all_of(candidates,
+                             [&](ServerId id) { return id == server || is_removed(id); });
+}
+
 // A copy that is leaving is enough to keep, and then holds its removal up.
 Evictions find_evictions(const Table& table, ServerId server) {
   Evictions found{server, {}, Evictions::Kind::kLeave};
-  const auto is_other = [&](ServerId id) { return id != server && !table.roster().is_removed(id); };
+  const auto is_removed = [&](ServerId id) { return table.roster().is_removed(id); };
   for (uint32_t index = 0; index < table.size() && found.indexes.size() < kMostEvictionsInRecord;
        ++index) {
     const Candidates::List copies = table.candidates_of(index);
-    if (std::ranges::count(copies, server) > 0 && std::ranges::any_of(copies, is_other))
+    if (std::ranges::count(copies, server) > 0 && !is_only_copy(server, copies, is_removed))
       found.indexes.push_back(index);
   }
   return found;
 }
 
-bool vouches_for(ServerId server, std::span<const ServerId> before,
-                 std::span<const ServerId> after) {
+bool vouches_for(ServerId server, std::span<const ServerId> before, std::span<const ServerId> after,
+                 IsRemoved is_removed) {
   if (std::ranges::count(after, server) == 0) return false;
-  return std::ranges::count(before, server) == 0 || (before.size() == 1 && after.size() > 1);
+  return std::ranges::count(before, server) == 0 ||
+         (is_only_copy(server, before, is_removed) && !is_only_copy(server, after, is_removed));
 }
 
 std::optional<ServerId> drained_last_copy(const Roster& roster, std::span<const ServerId> servers,

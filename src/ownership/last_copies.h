@@ -2,6 +2,8 @@
 // they were drawn, listed or set. See docs/maintenance.md.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "base/result.h"
 #include "ownership/roster.h"
 
@@ -58,14 +60,19 @@ std::vector<ZoneTally> find_last_zones(const Table& table, std::span<const Life>
 // The shards whose copies lie in several zones, and would come to lie in one.
 Tally find_merged_zones(const Table& table, const Labels& before, const Labels& after);
 
+using IsRemoved = absl::FunctionRef<bool(ServerId)>;
+
+// A removed server stays in lists, and is no copy.
+bool is_only_copy(ServerId server, std::span<const ServerId> candidates, IsRemoved is_removed);
+
 // The next record that takes the server out of the shards that have another copy. Its indexes are
 // empty if none is needed.
 Evictions find_evictions(const Table& table, ServerId server);
 
 // Whether a change of candidates says that the server's copy is as good as the others. A shard's
-// only candidate cannot be evicted, so its being one says nothing.
-bool vouches_for(ServerId server, std::span<const ServerId> before,
-                 std::span<const ServerId> after);
+// only copy cannot be evicted, so its being one says nothing.
+bool vouches_for(ServerId server, std::span<const ServerId> before, std::span<const ServerId> after,
+                 IsRemoved is_removed);
 
 // One of these that is out of service, if all the others are so too, or are dead by `lives`.
 std::optional<ServerId> drained_last_copy(const Roster& roster, std::span<const ServerId> servers,

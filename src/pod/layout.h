@@ -31,7 +31,7 @@ class Layout {
   uint32_t groups() const { return static_cast<uint32_t>(cell_of_group_.size()); }
   uint32_t zones() const { return zones_; }  // That have a server which stays.
   bool is_serving(ServerId server) const { return map_->standing_of(server) == Standing::kServing; }
-  bool is_removed(ServerId server) const { return map_->standing_of(server) == Standing::kRemoved; }
+  bool is_removed(ServerId server) const { return map_->is_removed(server); }
   RackId rack_of(ServerId server) const { return shape_.racks[server.value]; }
   ZoneId zone_of(ServerId server) const { return shape_.labels.of(server).zone; }
 

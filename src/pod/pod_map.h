@@ -136,6 +136,9 @@ struct PodMap {
   uint64_t machine_of(ServerId server) const;
   // The servers that a later map than that has given a blank machine.
   std::vector<ServerId> blank_since(uint64_t earlier) const;
+  bool is_removed(ServerId id) const {
+    return id.value >= servers.size() || standing_of(id) == Standing::kRemoved;
+  }
   void set_machine(ServerId server, uint64_t number);
   bool has(Standing standing) const;
   std::vector<ServerId> leaving() const;

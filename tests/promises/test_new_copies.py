@@ -72,6 +72,24 @@ def test_resume_gives_no_shard_to_a_replaced_only_candidate_without_force(make_p
     eventually(lambda: pod.settles([0]) == [(1, 0)], "the good copy is the primary")
 
 
+def test_a_removed_server_in_its_list_does_not_hide_that_a_blank_machine_is_the_only_copy(make_pod):
+    pod = make_pod(**SLOW_TO_SUSPECT | dict(servers=6))
+    pod.cli("shards", "0=3,5")
+    tenure("server", "remove", "--dir", pod.dir, 5)
+    replace(pod, 3, "--force")
+    del pod.processes[5], pod.memories[5]
+    pod.servers = range(5)
+    pod.becomes_whole()
+    recover_from_lost_disks(pod)
+    refusal = pod.cli("shards", "0=3,1", *restarting_map(pod), check=False)
+    assert refusal.returncode != 0 and "blank machine" in refusal.stderr
+    refusal = pod.cli("resume", "--confirm", check=False)
+    assert refusal.returncode == 1 and "`tenure shards 0=SERVERS --force`" in refusal.stderr
+    pod.cli("resume", "--confirm", "1-199")
+    pod.cli("shards", "0=1", "--force", *restarting_map(pod))
+    eventually(lambda: pod.settles([0]) == [(1, 0)], "the good copy is the primary")
+
+
 def test_the_wait_for_copies_that_no_storage_adds_back_names_the_step_that_ends_it(make_pod):
     pod = make_pod(**SLOW_TO_SUSPECT)
     tenure("shard", "create", "--dir", pod.dir, 500, "--candidates", "1,3")

@@ -170,8 +170,10 @@ CandidateSets sets_of(const Layout& layout, const ownership::Table& table,
 std::optional<ServerId> blank_machine_in(const PodMap& map, const ownership::Table& table,
                                          uint32_t index, std::span<const ServerId> servers,
                                          uint64_t formed_on) {
+  const auto is_removed = [&](ServerId id) { return table.roster().is_removed(id); };
   for (const ServerId server : map.blank_since(formed_on)) {
-    if (ownership::vouches_for(server, table.candidates_of(index), servers)) return server;
+    if (ownership::vouches_for(server, table.candidates_of(index), servers, is_removed))
+      return server;
   }
   return std::nullopt;
 }
@@ -183,8 +185,9 @@ std::optional<ownership::SetVerdict> verdict_on(const PodMap& map, const ownersh
   const auto verdict = verdict_on(table, change.primary, request, change.known_loss(place));
   if (verdict) return verdict;
   const ownership::Candidates::List before = table.candidates_of(request.index);
+  const auto is_removed = [&](ServerId id) { return table.roster().is_removed(id); };
   const auto is_vouched_for = [&](ServerId id) {
-    return ownership::vouches_for(id, before, request.servers);
+    return ownership::vouches_for(id, before, request.servers, is_removed);
   };
   // A map that this leader has yet to get may tell of a blank machine.
   if (std::max(map.version, table.chosen().map_version_of(request.index)) <
