@@ -9,4 +9,7 @@
 **Open.** To refuse every such change would leave storage that keeps no sets with no way to add a copy.
 Untried: give the shard anew first, and hold reads of its set. Then end the watch, and write the change once it has resumed after the new token.
 
+[A patch](../alternatives/release-by-the-daemon-itself.patch) adds a copy only once the daemon has itself released the shard or left. Its test fails without it, and the simulator's tests and 16 suites pass with it.
+It is not applied, since the promise check, the planted bugs and most block suites have not run with it. A daemon whose `KeepAlive` leaves while its table serves on may still be passed.
+
 **Test.** `tests/defects/added-copy-passes-a-daemon-without-serve`, which is expected to fail.
