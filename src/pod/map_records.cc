@@ -25,6 +25,8 @@ ownership::NewLists missing_old_lists(const Layout& layout, GroupId group,
   for (size_t place = 0; place < old.size() && missing.lists.size() < kMostListsFromMap; ++place) {
     if (layout.group_of_shard(old.keys[place]) != group) continue;
     const uint32_t index = layout.index_of_shard(old.keys[place]);
+    // What a replacement has left is newer than the old list, whatever the ticket.
+    if (chosen.source_of(index) == Source::kLeft) continue;
     const bool has_it = chosen.source_of(index) == Source::kList &&
                         std::ranges::equal(chosen.servers_of(index), old.at(place));
     // A checkpoint of format 2 does not say how many copies a set should have.

@@ -130,6 +130,19 @@ TEST_F(MapRecords, OldListsThatHaveBeenCopiedGoOnlyToALogFromBeforeThat) {
   EXPECT_THAT(table.chosen().servers_of(2), ElementsAre(ServerId(3)));
 }
 
+TEST_F(MapRecords, AnOldListDoesNotUndoAnEviction) {
+  list_in_map(ServerId(3));
+  follow(layout);
+  const uint64_t ticket = layout.map().version + 1;
+  table.apply(ownership::Change(ownership::NewLists{ticket, {{2, {ServerId(3), ServerId(5)}}}}));
+  table.apply(ownership::Change(
+      ownership::Evictions{ServerId(3), {2}, ownership::Evictions::Kind::kLeave}));
+  ASSERT_THAT(table.chosen().servers_of(2), ElementsAre(ServerId(5)));
+  for (int maps = 0; maps < 3; ++maps) change_map([](PodMap&) {});
+  follow(layout);
+  EXPECT_THAT(table.chosen().servers_of(2), ElementsAre(ServerId(5)));
+}
+
 TEST_F(MapRecords, ALogOfFormat2HasLostTheListsThatTheMapHasDropped) {
   list_in_map(ServerId(3));
   table.apply(ownership::Change(ownership::OldMapRecord{1}));
