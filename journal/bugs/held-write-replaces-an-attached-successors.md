@@ -25,3 +25,6 @@ Three existing tests showed those. It had [two losses](dead-clients-write-waits-
 The first write of a client that was attached while another wrote takes 1.25 to 2.25 s more. Each writer costs a thread, a connection and four small requests a second.
 
 **Left.** The write still lands if the successor has detached or its gateway is silent, or if it is the first of a client that attached after its successor. In each case every gateway sees just what it sees when a live standby takes over.
+
+**The patch** is made against 99079c27. Its five new cases fail without it, and all 11 block suites passed with it at 6b0a3bfc.
+It is not applied, since `outside-volumes` has not run with it, nobody has tried to break it, and its narrower `test_attached_clients_take_turns` has had no second reading.
