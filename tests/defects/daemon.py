@@ -1,6 +1,10 @@
 """A storage daemon on Serve that only notes its events."""
-import queue, random, threading, time
-from log_common import *
+import queue
+import random
+import threading
+import time
+
+from log_common import Api, grpc, pb
 
 K = pb.ServeEvent.Kind
 
