@@ -211,6 +211,25 @@ def test_witnesses_outlast_a_copy_that_is_destroyed_and_a_move(pod, make_pod, tm
         moved.rename(pod.dir)
 
 
+def test_a_process_makes_its_own_folder_again_but_not_that_of_a_pod_that_moved(pod, tmp_path):
+    moved, kept = tmp_path / "moved", pod.dir / "servers/0/process/watermarks"
+    eventually(kept.exists, "the watermarks are kept")
+    kept.parent.rename(tmp_path / "process")
+    eventually(kept.exists, "the watermarks are kept")
+
+    def complaints(folder):
+        return (folder / "servers/0/process.log").read_text().count("event=file_not_kept")
+
+    before = complaints(pod.dir)
+    pod.dir.rename(moved)
+    try:
+        eventually(lambda: pod.dir.exists() or complaints(moved) > before, "they are written again")
+        assert not pod.dir.exists()
+    finally:
+        shutil.rmtree(pod.dir, ignore_errors=True)
+        moved.rename(pod.dir)
+
+
 def test_witnesses_of_killed_hosts_outlast_a_move_for_a_day(pod, make_pod, tmp_path):
     ram_dir, moved = ram_dir_of(pod.dir), tmp_path / "moved"
     if shutil.disk_usage(ram_dir).free < 0.75 * shutil.disk_usage(ram_dir).total:

@@ -58,6 +58,10 @@ Result<std::string> as_text(std::string_view bytes, const Path& file) {
 
 Result<> write_file(const Path& file, std::string_view text, Readers readers) {
   if (auto made = make_folder(file.parent_path()); !made) return made;
+  return replace_file(file, text, readers);
+}
+
+Result<> replace_file(const Path& file, std::string_view text, Readers readers) {
   std::string draft = file.string() + ".XXXXXX";
   const Descriptor out(::mkostemp(draft.data(), O_CLOEXEC));
   bool ok = out && (readers == Readers::kOwner || ::fchmod(out.get(), 0644) == 0);
@@ -76,7 +80,6 @@ Result<> write_file(const Path& file, std::string_view text, Readers readers) {
 Result<> overwrite_file(const Path& file, std::string_view text) {
   std::error_code ignored;
   const bool is_new = !std::filesystem::exists(file, ignored);
-  if (auto made = make_folder(file.parent_path()); !made) return made;
   const Descriptor out(::open(file.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644));
   if (out && ::write(out.get(), text.data(), text.size()) == std::ssize(text) &&
       ::ftruncate(out.get(), std::ssize(text)) == 0 && ::fdatasync(out.get()) == 0) {
@@ -90,7 +93,12 @@ Result<> overwrite_file(const Path& file, std::string_view text) {
 Result<> make_folder(const Path& folder) {
   std::error_code error;
   if (!folder.has_relative_path() || std::filesystem::is_directory(folder, error)) return {};
-  if (auto made = make_folder(folder.parent_path()); !made) return made;
+  return make_folder(folder.parent_path()).and_then([&] { return make_one_folder(folder); });
+}
+
+Result<> make_one_folder(const Path& folder) {
+  std::error_code error;
+  if (std::filesystem::is_directory(folder, error)) return {};
   std::filesystem::create_directory(folder, error);
   if (error) return fail("cannot make {}: {}", folder.string(), error.message());
   return sync_name_of(folder);

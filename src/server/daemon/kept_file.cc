@@ -16,7 +16,9 @@ constexpr Duration kPauseAfterFailedWrite = 10s;
 }  // namespace
 
 KeptFile::KeptFile(Path file, uint64_t seed, Writing writing)
-    : file_(std::move(file)), seed_(seed), writing_(writing) {}
+    : file_(std::move(file)), seed_(seed), writing_(writing) {
+  std::ignore = make_folder(file_.parent_path());  // The first write reports what is wrong.
+}
 
 KeptFile::~KeptFile() { stop(); }
 
@@ -60,8 +62,11 @@ void KeptFile::keep(std::string contents) {
 
 bool KeptFile::write(const std::string& contents) const {
   const std::string sealed = seal_of(contents) + contents;
-  const Result<> written =
-      writing_ == Writing::kInPlace ? overwrite_file(file_, sealed) : write_file(file_, sealed);
+  // The folder may have been deleted. If the one above it is gone too, it was moved or unmounted.
+  const Result<> written = make_one_folder(file_.parent_path()).and_then([&] {
+    return writing_ == Writing::kInPlace ? overwrite_file(file_, sealed)
+                                         : replace_file(file_, sealed);
+  });
   if (!written) spdlog::warn("event=file_not_kept detail=\"{}\"", written.error());
   return written.has_value();
 }
