@@ -17,10 +17,11 @@ add_library(block-common STATIC config.cc wire.cc)
 target_link_libraries(block-common PUBLIC Tenure::client tenure_serve
                       PRIVATE nlohmann_json::nlohmann_json OpenSSL::Crypto)
 
-add_executable(block-daemon copy.cc daemon.cc interim.cc primary.cc proposals.cc refill.cc tenures.cc)
+add_executable(block-daemon copy.cc daemon.cc interim.cc primary.cc proposals.cc refill.cc tenures.cc
+                            writers.cc)
 target_link_libraries(block-daemon PRIVATE block-common OpenSSL::Crypto spdlog::spdlog)
 
-add_library(block-gateway MODULE attachment.cc gateway.cc route.cc stalls.cc)
+add_library(block-gateway MODULE attachment.cc gateway.cc presence.cc route.cc stalls.cc)
 target_link_libraries(block-gateway PRIVATE block-common)
 set_target_properties(block-gateway PROPERTIES PREFIX "")
 # gRPC's threads outlive the plugin, so its code must stay when nbdkit unloads it.

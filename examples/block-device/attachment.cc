@@ -34,6 +34,14 @@ constexpr auto kNever = Clock::time_point::max();
 constexpr char kReplaced[] =
     "was written by another client while this one had requests waiting. Let one client write at a "
     "time, over one connection. Attach this one anew if it is to write again";
+constexpr char kShutOut[] =
+    "has a later writer that is still attached, so this connection writes no more. Attach it anew. "
+    "Clients that take turns must each detach before the one before them writes again";
+// A client that asks for its turn asks after each kReportPause. So many answers in a row that name
+// no successor show that there is none, even to a primary that has just stalled or taken over.
+constexpr int kAnswersToTakeTurn = 6;
+// One that has just detached is named in a few.
+constexpr int kAnswersToShutOut = 12;
 
 Clock::time_point ago(uint64_t age_ms, Clock::time_point from = Clock::now()) {
   return from - std::chrono::milliseconds(age_ms);
@@ -43,13 +51,17 @@ Clock::time_point ago(uint64_t age_ms, Clock::time_point from = Clock::now()) {
 
 // What it learns now is from before any request, so it holds even if the client leaves at once.
 Attachment::Attachment(const Config& config, Export& shared, const tenure::client::Primaries& table)
-    : export_(shared), route_(config, shared.volume, table), id_(std::random_device()() | 1) {
+    : export_(shared),
+      route_(config, shared.volume, table),
+      id_(std::random_device()() | 1),
+      presence_({config, shared.volume, table}, id_) {
   export_.stalls.attach();
   const auto reply =
       call({{.kind = Kind::kClientRead, .is_arrival = 1}}, Clock::now() + kLongestLook);
   attached_at_ = Clock::now();
   if (!reply) return;
   ticket_ = reply->header.ticket;
+  writes_at_start_ = reply->header.version.writes;
   follow(reply->header);
 }
 
@@ -68,8 +80,12 @@ std::optional<Message> Attachment::read(uint64_t offset, uint32_t length) {
 
 bool Attachment::write(uint64_t offset, const std::string& data) {
   begin_request();
-  if (stays_for(0s)) ask_for_turn();
-  const bool is_done = write_in_turn(offset, data);
+  if (is_shut_out_) {
+    fail(kShutOut);
+  } else if (stays_for(0s)) {
+    ask_for_turn(/*may_take_back=*/false);
+  }
+  const bool is_done = !is_shut_out_ && write_in_turn(offset, data);
   end_request(is_done);
   return is_done;
 }
@@ -99,6 +115,8 @@ void Attachment::end_request(bool is_current) {
 }
 
 void Attachment::follow(const Header& reply) {
+  if (!presence_.has_written() && ago(reply.quiet_ms) <= attached_at_)
+    writes_at_start_ = reply.version.writes;
   if (reply.version.writes == writes_) return;
   is_successor_ = reply.last_writer != id_;
   writes_ = reply.version.writes;
@@ -107,7 +125,11 @@ void Attachment::follow(const Header& reply) {
 bool Attachment::has_lived_since(Clock::time_point then) const { return then < alive_at_ + kBlur; }
 
 bool Attachment::write_in_turn(uint64_t offset, const std::string& data) {
+  std::optional<uint64_t> asked_after;  // The count of writes when it last asked for its turn.
   for (int doubts = 0; doubts < kMostDoubts;) {
+    const bool may_be_followed = is_successor_ && writes_ != writes_at_start_;
+    if (may_be_followed && std::exchange(asked_after, writes_) != writes_ && !has_no_successor())
+      return false;
     // A successor first writes no bytes, which stops the last writer's queue.
     Message request{{.kind = Kind::kClientWrite,
                      .offset = offset,
@@ -128,6 +150,7 @@ bool Attachment::write_in_turn(uint64_t offset, const std::string& data) {
     if (is_own) {
       // A power cut may have kept the version of a try that had no answer, and not its bytes.
       const bool is_done = !is_successor_ && (found.kind == Kind::kDone || reply->data == data);
+      if (is_done) presence_.note_write(found.version.writes);
       // If the last writer lives and awaits its turn, it will then have paused.
       if (is_successor_) stays_for(kPause);
       follow(found);
@@ -196,6 +219,28 @@ std::optional<Message> Attachment::call(const Message& request, Clock::time_poin
   return reply;
 }
 
+// A successor whose gateway is dead does not count, so that the client before it can take over.
+bool Attachment::has_no_successor() {
+  uint64_t epoch = 0;
+  for (int named = 0, unnamed = 0; named < kAnswersToShutOut;
+       std::this_thread::sleep_for(kReportPause)) {
+    const auto reply = call(presence_.request(Kind::kAskForTurn, attached_at_), kNever);
+    if (!reply) return false;
+    const Header& found = reply->header;
+    if (std::exchange(epoch, found.version.epoch) != found.version.epoch) unnamed = 0;
+    if (found.kind != Kind::kDone) {
+      ++named;
+      unnamed = 0;
+    } else if (++unnamed == kAnswersToTakeTurn) {
+      if (stays_for(0s)) ask_for_turn(/*may_take_back=*/true);
+      return true;
+    }
+  }
+  is_shut_out_ = true;
+  fail(kShutOut);
+  return false;
+}
+
 // For a client that has left, perhaps in good order. Returns true a while after the volume takes
 // writes again, so that any successor that has been waiting goes first.
 bool Attachment::sits_out_outage() {
@@ -212,14 +257,23 @@ bool Attachment::sits_out_outage() {
 // Sleeps, unless the client has closed its side of the socket or nbdkit is stopping.
 bool Attachment::stays_for(Clock::duration time) {
   has_left_ = has_left_ || nbdkit_nanosleep(0, std::chrono::nanoseconds(time).count()) < 0;
+  if (has_left_) presence_.end();
   return !has_left_;
 }
 
-void Attachment::ask_for_turn() {
+// A request that the network has held looks new, and must not fail those of a successor.
+void Attachment::ask_for_turn(bool may_take_back) {
   const std::lock_guard lock(export_.mutex);
+  const bool is_behind = presence_.has_written() || attached_at_ < export_.writer_attached_at;
   if (alive_at_ <= export_.writer_alive_at) return;
+  if (export_.writer != id_ && is_behind && !may_take_back) {
+    // The client that has the turn must not follow this write, which is newer than its own.
+    if (export_.former_writer == id_) export_.former_writer.reset();
+    return;
+  }
   if (export_.writer != id_ && export_.writer != 0) export_.former_writer = export_.writer;
   export_.writer = id_;
+  export_.writer_attached_at = attached_at_;
   export_.writer_alive_at = alive_at_;
 }
 

@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 
+#include "presence.h"
 #include "route.h"
 #include "stalls.h"
 
@@ -20,6 +21,7 @@ struct Export {
   Version newest;    // That a primary has told of.
   // Of the clients that have asked to write, the last to show life, and the one that it replaced.
   uint32_t writer = 0;
+  std::chrono::steady_clock::time_point writer_attached_at;
   std::chrono::steady_clock::time_point writer_alive_at;
   std::optional<uint32_t> former_writer;
 };
@@ -29,7 +31,8 @@ struct Export {
 //
 // An open socket does not show that a client lives, and a request may have lain in it behind
 // earlier ones. So a write is done only if the volume's last write is this client's own, or is from
-// before the client last showed life.
+// before the client last showed life. The network too may have held a request, for any length of
+// time. So a client writes nothing while a successor is attached.
 class Attachment {
  public:
   // Waits for up to a second, if the volume does not answer.
@@ -53,9 +56,10 @@ class Attachment {
   bool has_lived_since(Clock::time_point then) const;
   bool write_in_turn(uint64_t offset, const std::string& data);
   std::optional<Message> call(const Message& request, Clock::time_point deadline);
+  bool has_no_successor();
   bool sits_out_outage();
   bool stays_for(Clock::duration time);
-  void ask_for_turn();
+  void ask_for_turn(bool may_take_back);
   bool is_replaced() const;
   bool has_replaced(uint32_t writer) const;
   std::nullopt_t fail(const char* why) const;
@@ -63,15 +67,18 @@ class Attachment {
   Export& export_;
   Route route_;
   const uint32_t id_;
+  Presence presence_;
   Clock::time_point attached_at_;
   Clock::time_point idle_since_;
-  Clock::time_point alive_at_;  // The request in hand is taken to have been sent then.
-  Clock::time_point tried_at_;  // When the last try left.
-  uint64_t writes_ = 0;         // The count that its next write is to follow.
-  uint32_t ticket_ = 2;         // No primary has this one.
-  bool is_successor_ = false;   // The last of those writes was another client's.
-  bool is_current_ = true;      // Its last request found that count.
+  Clock::time_point alive_at_;    // The request in hand is taken to have been sent then.
+  Clock::time_point tried_at_;    // When the last try left.
+  uint64_t writes_ = 0;           // The count that its next write is to follow.
+  uint64_t writes_at_start_ = 0;  // The volume had had so many when it attached.
+  uint32_t ticket_ = 2;           // No primary has this one.
+  bool is_successor_ = false;     // The last of those writes was another client's.
+  bool is_current_ = true;        // Its last request found that count.
   bool has_left_ = false;
+  bool is_shut_out_ = false;  // For good, or its queue would land once the successor had left.
   Clock::time_point give_up_at_ = Clock::time_point::max();  // On a client that has left.
 };
 

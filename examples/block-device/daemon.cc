@@ -162,7 +162,8 @@ class Daemon {
     if (length > kMostBytes || asked.offset > bytes || length > bytes - asked.offset) {
       return {{.kind = Kind::kRefused}};
     }
-    if (asked.kind == Kind::kClientRead || asked.kind == Kind::kClientWrite) {
+    if (asked.kind == Kind::kClientRead || asked.kind == Kind::kClientWrite ||
+        asked.kind == Kind::kAttached || asked.kind == Kind::kAskForTurn) {
       return primaries_.at(asked.volume).serve(request);
     }
     return copies_.at(asked.volume).serve(request, connection);

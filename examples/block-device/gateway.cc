@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <cstring>
 #include <map>
+#include <system_error>
 #include <utility>
 
 #include "attachment.h"
@@ -77,13 +78,15 @@ int read_bytes(void* handle, void* buffer, uint32_t count, uint64_t offset, uint
 }
 
 int write_bytes(void* handle, const void* buffer, uint32_t count, uint64_t offset,
-                uint32_t /*flags*/) {
+                uint32_t /*flags*/) try {
   const std::string_view bytes(static_cast<const char*>(buffer), count);
   for (uint64_t done = 0; done < count; done += kMostBytes) {
     const std::string data(bytes.substr(done, kMostBytes));
     if (!static_cast<Attachment*>(handle)->write(offset + done, data)) return -1;
   }
   return 0;
+} catch (const std::system_error& error) {
+  return complain(std::string("each writer needs a thread, so allow more: ") + error.what());
 }
 
 nbdkit_plugin describe() {

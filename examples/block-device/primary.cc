@@ -67,10 +67,18 @@ std::string ask_for_birth(const Volume& volume, uint64_t born) {
 }  // namespace
 
 Message Primary::serve(const Message& request) {
-  has_client_ = true;
+  const Header& asked = request.header;
+  if (asked.kind == Kind::kAttached) {
+    writers_.note(asked);
+  } else {
+    has_client_ = true;  // One that asks for nothing is no reason to go on alone.
+  }
+  // Before any wait, which would make the asker seem to have attached later than it did.
+  const bool is_followed = asked.kind == Kind::kAskForTurn && writers_.has_successor_of(asked);
   std::unique_lock lock(mutex_, kLongestQueueing);
   if (!lock) return {{.kind = Kind::kRefused}};
-  const Header& asked = request.header;
+  if (asked.kind == Kind::kAttached)
+    return {{.kind = copies_.empty() ? Kind::kRefused : Kind::kDone}};
   const bool is_arrival = asked.kind == Kind::kClientRead && asked.is_arrival;
   if (is_arrival) {
     // Readers would otherwise outdate each ticket before the writer could use it.
@@ -80,11 +88,10 @@ Message Primary::serve(const Message& request) {
   }
   asked_lately_ = true;
   if (!in_charge()) return {{.kind = Kind::kRefused}};
-  if (asked.kind == Kind::kClientRead && (std::exchange(may_have_straggler_, false) || is_arrival))
-    change_ticket();
+  const bool is_write = asked.kind == Kind::kClientWrite;
+  if (!is_write && (std::exchange(may_have_straggler_, false) || is_arrival)) change_ticket();
   may_have_straggler_ |= asked.version.writes == kNoCount;
   // Even a repeat, since a gateway that finds its bytes in place acknowledges the write.
-  const bool is_write = asked.kind == Kind::kClientWrite;
   if (is_write && !has_enough_copies()) return {{.kind = Kind::kRefused}};
 
   // A try that its gateway gave up may turn up after later writes, or under a later client.
@@ -101,7 +108,7 @@ Message Primary::serve(const Message& request) {
   auto data = read(asked.offset, asked.length);
   if (!data || (is_write && !has_enough_copies())) return {{.kind = Kind::kRefused}};
   if (is_next) repeat_due_by_ = Clock::now() + kLongestRepeat;
-  return answer(is_write ? Kind::kOtherVersion : Kind::kDone, std::move(*data));
+  return answer(is_write || is_followed ? Kind::kOtherVersion : Kind::kDone, std::move(*data));
 }
 
 Message Primary::answer(Kind kind, std::string data) const {

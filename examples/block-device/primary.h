@@ -15,6 +15,7 @@
 #include "config.h"
 #include "tenures.h"
 #include "wire.h"
+#include "writers.h"
 
 namespace block {
 
@@ -125,6 +126,7 @@ class Primary {
   tenure::client::Client& own_process_;
   tenure::client::Client& any_process_;
   Tenures& tenures_;
+  Writers writers_;
 
   std::timed_mutex mutex_;
   uint64_t token_ = 0;  // 0: it is not the primary, as far as it knows.

@@ -23,6 +23,8 @@ inline constexpr uint32_t kMostBytes = 256 << 10;  // In one read or write.
 // left, whether the volume takes writes again.
 inline constexpr uint64_t kNoCount = UINT64_MAX;
 
+inline constexpr std::chrono::milliseconds kReportPause{250};  // Between two of kAttached.
+
 // How far a copy has come. Every copy begins at zero. It lies in the copy's file as it does here.
 struct Version {
   uint64_t epoch = 0;   // The token of the last primary that changed it or took it over.
@@ -67,6 +69,10 @@ enum class Kind : uint32_t {
   kDeleted,
   // From a primary to a copy: mark its file as one that must not be refilled.
   kSpare,
+  // From a gateway to a primary, about the client `writer`. `version.writes` is the count of its
+  // last write, or 0, and `version.epoch` the microseconds since it attached.
+  kAttached,
+  kAskForTurn,  // Gets kOtherVersion if a successor of that client is attached.
 };
 
 // It travels as it lies in memory, so all machines must have one byte order.

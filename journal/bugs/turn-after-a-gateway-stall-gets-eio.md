@@ -15,3 +15,4 @@
 **Cost.** None outside those 100 ms.
 
 **Left.** A request that comes before the first look cannot be told from one that lay there. Where the gateway may not read that file, as after `nbdkit --user`, or NBD runs over TLS, the window is still 100 ms. Both err towards an I/O error.
+`turn-at-the-end-of-a-gateway-stall-gets-eio` shows the first. To date such a request later would let a dead client's write replace that of a successor that has detached.

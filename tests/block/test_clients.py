@@ -118,15 +118,22 @@ def test_a_dead_clients_late_try_is_not_written_under_its_successor(rig, act, ga
 
 def test_attached_clients_take_turns(rig):
     def take_turns():
-        disks = [Disk(uris[VOLUME]) for uris in (rig.uris, rig.uris, rig.other_uris)]
-        for number, disk in enumerate(2 * disks, 1):
+        uris = [each[VOLUME] for each in (rig.uris, rig.uris, rig.other_uris)]
+        disks = list(map(Disk, 2 * uris))
+        for number, disk in enumerate(disks, 1):
             if not is_written(disk, number):  # A crowded machine may have made it wait.
                 return False
-            assert [each.read() for each in disks] == 3 * [number]
+            assert [each.read() for each in disks] == 6 * [number]
             disk.write(number)  # The next has not seen this one.
+        del disk
+        while len(disks) > 1:
+            disks.pop()
+            if not is_written(disks[-1], len(disks)):
+                return False
+            assert {each.read() for each in disks} == {len(disks)}
         return True
 
-    eventually(take_turns, "each has had two turns")
+    eventually(take_turns, "each has had a turn, and another once its successors have left")
 
 
 def test_a_client_takes_its_turn_during_a_failover(rig):

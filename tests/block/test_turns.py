@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import socket
 import struct
 import threading
 import time
@@ -10,7 +11,7 @@ import nbd
 import pytest
 import test_clients
 from local_pod import PATIENCE_S, eventually
-from rig import BLOCK, DATA_START, DONE, FRAME, Disk, Link, block_of
+from rig import BLOCK, DATA_START, DONE, FRAME, Disk, Link, block_of, in_background
 from test_clients import PAUSE_S, attach, is_written, leave_one_copy
 from test_one_volume import HOMES, VOLUME, gateway_behind_traps, kill_at_once, version_of
 
@@ -63,6 +64,56 @@ def test_a_silent_clients_write_behind_reads_does_not_replace_its_successors(rig
     eventually(lambda: is_written(Disk(rig.uris[VOLUME]), 99), "its successor writes")
     drain(silent)
     assert Disk(rig.uris[VOLUME]).read() == 99
+
+
+def attach_through(uri, gate):
+    """The gate holds what the client sends, as a network between it and its gateway may."""
+
+    def carry(source, sink, through):
+        with contextlib.suppress(OSError):
+            while data := source.recv(1 << 18):
+                sink.sendall(through(data))
+
+    own, near = socket.socketpair()
+    far = socket.socket(socket.AF_UNIX)
+    far.connect(uri.split("socket=")[1])
+    in_background(carry, near, far, gate)
+    in_background(carry, far, near, bytes)
+    client = nbd.NBD()
+    client.set_export_name(str(VOLUME))
+    client.connect_socket(own.detach())
+    return client
+
+
+@pytest.mark.parametrize(
+    "case", ["same gateway", "standby", "first write", "slow primary", "failover"]
+)
+def test_a_write_that_the_network_held_does_not_replace_a_successors(rig, case):
+    gate = Gate()
+    dead, standby = attach_through(rig.uris[VOLUME], gate), Disk(rig.other_uris[VOLUME])
+    if case not in ("first write", "slow primary"):
+        dead.pwrite(block_of(1), 0)
+    gate.opened.clear()
+    dead.aio_pwrite(block_of(2), 0)
+    assert gate.holds.acquire(timeout=PATIENCE_S)
+    uri = (rig.uris if case == "same gateway" else rig.other_uris)[VOLUME]
+    successor = standby if case == "standby" else Disk(uri)
+    successor.write(99)
+    time.sleep(PAUSE_S)
+    if case == "failover":
+        rig.daemons[rig.primary(VOLUME)].kill()
+    if case == "slow primary":
+        primary = rig.primary(VOLUME)
+        rig.freeze(primary)
+        threading.Timer(2 * PAUSE_S, rig.daemons[primary].resume).start()
+    gate.opened.set()
+    drain(dead)
+    assert successor.read() == 99
+    successor.write(100)
+
+    assert "anew" in (rig.folder / "gateway-0.log").read_text()
+    Disk(rig.uris[VOLUME]).write(3)
+    assert successor.read() == 3
 
 
 def test_a_write_that_waits_for_its_turn_does_not_replace_a_later_one(rig):
