@@ -2,6 +2,7 @@
 
 #define NBDKIT_API_VERSION 2
 #include <nbdkit-plugin.h>
+#include <pthread.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -58,6 +59,7 @@ Stalls::Clock::time_point Stalls::stalled_since(Clock::time_point now) const {
 }
 
 void Stalls::watch(const std::stop_token& stop) {
+  pthread_setname_np(pthread_self(), "stalls");
   while (!stop.stop_requested() && nbdkit_nanosleep(0, 0) == 0) {
     std::unique_lock lock(mutex_);
     const Clock::time_point now = Clock::now();

@@ -11,6 +11,7 @@
 **Tried or weighed.** A shorter window would lose a write on a crowded machine, where a thread may be slow to read. The first version looked for `recvfrom`, and nbdkit 1.32 calls `read`.
 
 **Test.** `test_a_turn_that_comes_just_after_a_stall_of_its_gateway_is_taken`. `test_a_first_write_that_lay_in_a_stalled_gateway_does_not_replace_a_later_one` holds the other side.
+The first test once passed over I/O errors. It now sends one write, which must be done, and stages the stall again only if the gateway has not run within 30 ms of the signal.
 
 **Cost.** None outside those 100 ms.
 

@@ -6,6 +6,7 @@ import socket
 import struct
 import threading
 import time
+from pathlib import Path
 
 import nbd
 import pytest
@@ -127,26 +128,40 @@ def test_a_write_that_waits_for_its_turn_does_not_replace_a_later_one(rig):
     assert writer.read() == 99 or not is_acknowledged
 
 
+def status_of(thread, field):
+    return (thread / "status").read_text().split(f"\n{field}:")[1].split()[0]
+
+
 def test_a_turn_that_comes_just_after_a_stall_of_its_gateway_is_taken(rig):
-    def is_taken():
-        idle = Disk(rig.other_uris[VOLUME])
-        time.sleep(PAUSE_S / 2)
-        rig.gateways[1].pause()
-        os.waitid(os.P_PID, rig.gateways[1].pid, os.WSTOPPED)
+    gateway = rig.gateways[1]
+    threads = Path(f"/proc/{gateway.pid}/task")
+    idle = Disk(rig.other_uris[VOLUME])
+
+    def stall_ends_at_once():
+        """On a crowded machine it may go on after the signal. No write is sent then."""
+        time.sleep(PAUSE_S / 4)
+        gateway.pause()
+        os.waitid(os.P_PID, gateway.pid, os.WSTOPPED)
+        names = {thread: (thread / "comm").read_text().strip() for thread in threads.iterdir()}
+        [watcher] = [thread for thread in names if names[thread] == "stalls"]
+        waking = [thread for thread in names if names[thread] == "nbdkit"]
         Disk(rig.uris[VOLUME]).write(1)
         time.sleep(PAUSE_S / 2)
-        began = time.monotonic()
-        rig.gateways[1].resume()
-        time.sleep(0.03)
-        write = idle.begin_write(2)
-        is_soon = time.monotonic() - began < 0.05
-        # On a crowded machine the stall may go on after the signal.
-        with contextlib.suppress(nbd.Error):
-            idle.finish(write)
-            assert idle.read() == 2
-            return is_soon
+        deadline = time.monotonic() + 0.03
+        gateway.resume()
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # A thread has ended.
+            while waking and time.monotonic() < deadline:
+                waking = [thread for thread in waking if status_of(thread, "State") != "S"]
+                time.sleep(0.001)
+        sleeps = at_first = int(status_of(watcher, "voluntary_ctxt_switches"))
+        while sleeps < at_first + 3 and time.monotonic() < deadline:
+            time.sleep(0.001)
+            sleeps = int(status_of(watcher, "voluntary_ctxt_switches"))
+        return not waking and time.monotonic() < deadline
 
-    eventually(is_taken, "the write is done")
+    eventually(stall_ends_at_once, "the gateway runs again within 30 ms")
+    idle.write(2)
+    assert idle.read() == 2
 
 
 def test_a_first_write_that_lay_in_a_stalled_gateway_does_not_replace_a_later_one(rig):

@@ -135,17 +135,29 @@ def test_a_replaced_run_stays_deposed_when_its_process_has_restarted(pod):
 
 
 def test_interim_primaries_share_no_token_and_only_the_present_one_changes_the_set(pod):
+    def answered(call, is_answer):
+        """While its leader changes, a group may give none."""
+        return eventually(lambda: is_answer(reply := call()) and [reply], "the group answers")[0]
+
     def ask(server, life, epoch, servers=()):
-        [listed] = pod.call("GetCandidates", pb.GetCandidatesRequest(shards=[SHARD])).candidates
+        get = pb.GetCandidatesRequest(shards=[SHARD], partial=True)
+        listed = answered(
+            lambda: pod.call("GetCandidates", get).candidates[0], lambda got: not got.unavailable
+        )
         request = pb.SetCandidatesRequest(interim=True, primary=server, life=life)
         request.entries.add(
             shard=SHARD, epoch=epoch, version=listed.version, servers=servers, unchanged=not servers
         )
-        return Verdict(pod.call("SetCandidates", request).verdicts[0])
+        return answered(
+            lambda: Verdict(pod.call("SetCandidates", request).verdicts[0]),
+            lambda verdict: verdict != Verdict.UNAVAILABLE,
+        )
 
     def new_epoch():
         eventually(lambda: pod.settles([SHARD])[0][0] == -1, "the shard has no primary")
-        return pod.read(shards=[SHARD]).epochs[0]
+        return answered(
+            lambda: pod.read(shards=[SHARD]), lambda read: read.outcomes[0] == pb.OUTCOME_DECIDED
+        ).epochs[0]
 
     rival = SERVER + 1
     assert pod.set_as_primary(SHARD, [SERVER, rival]) == Verdict.DECIDED.value
