@@ -16,4 +16,4 @@ The first test once passed over I/O errors. It now sends one write, which must b
 **Cost.** None outside those 100 ms.
 
 **Left.** A request that comes before the first look cannot be told from one that lay there. Where the gateway may not read that file, as after `nbdkit --user`, or NBD runs over TLS, the window is still 100 ms. Both err towards an I/O error.
-`turn-at-the-end-of-a-gateway-stall-gets-eio` shows the first. To date such a request later would let a dead client's write replace that of a successor that has detached.
+The first is [still open](turn-at-a-stalled-gateway-fails.md).
