@@ -2,6 +2,7 @@
 
 #define NBDKIT_API_VERSION 2
 #include <nbdkit-plugin.h>
+#include <sys/socket.h>
 
 #include <algorithm>
 #include <cerrno>
@@ -35,16 +36,23 @@ constexpr char kReplaced[] =
     "was written by another client while this one had requests waiting. Let one client write at a "
     "time, over one connection. Attach this one anew if it is to write again";
 constexpr char kShutOut[] =
-    "has a later writer that is still attached, so this connection writes no more. Attach it anew. "
-    "Clients that take turns must each detach before the one before them writes again";
+    "has had another writer since this connection last wrote or attached, so it writes no more. "
+    "Attach it anew. Clients that take turns should each attach for their turn";
 // A client that asks for its turn asks after each kReportPause. So many answers in a row that name
 // no successor show that there is none, even to a primary that has just stalled or taken over.
 constexpr int kAnswersToTakeTurn = 6;
-// One that has just detached is named in a few.
+// One whose gateway has just died is named in a few.
 constexpr int kAnswersToShutOut = 12;
 
 Clock::time_point ago(uint64_t age_ms, Clock::time_point from = Clock::now()) {
   return from - std::chrono::milliseconds(age_ms);
+}
+
+// Whether a network lies between the client and this gateway.
+bool is_client_remote() {
+  sockaddr address{};
+  socklen_t length = sizeof address;
+  return nbdkit_peer_name(&address, &length) < 0 || address.sa_family != AF_UNIX;
 }
 
 }  // namespace
@@ -54,14 +62,15 @@ Attachment::Attachment(const Config& config, Export& shared, const tenure::clien
     : export_(shared),
       route_(config, shared.volume, table),
       id_(std::random_device()() | 1),
-      presence_({config, shared.volume, table}, id_) {
+      is_remote_(is_client_remote()),
+      presence_({config, shared.volume, table}, shared.stalls, id_) {
   export_.stalls.attach();
   const auto reply =
       call({{.kind = Kind::kClientRead, .is_arrival = 1}}, Clock::now() + kLongestLook);
   attached_at_ = Clock::now();
   if (!reply) return;
   ticket_ = reply->header.ticket;
-  writes_at_start_ = reply->header.version.writes;
+  predecessor_ = reply->header.last_writer;
   follow(reply->header);
 }
 
@@ -115,8 +124,8 @@ void Attachment::end_request(bool is_current) {
 }
 
 void Attachment::follow(const Header& reply) {
-  if (!presence_.has_written() && ago(reply.quiet_ms) <= attached_at_)
-    writes_at_start_ = reply.version.writes;
+  const bool is_earlier = reply.last_writer == predecessor_ || ago(reply.quiet_ms) <= attached_at_;
+  if (is_earlier && !presence_.has_written()) writes_at_start_ = reply.version.writes;
   if (reply.version.writes == writes_) return;
   is_successor_ = reply.last_writer != id_;
   writes_ = reply.version.writes;
@@ -219,14 +228,19 @@ std::optional<Message> Attachment::call(const Message& request, Clock::time_poin
   return reply;
 }
 
-// A successor whose gateway is dead does not count, so that the client before it can take over.
+// A local client may take the volume back from a successor whose gateway has died under it.
 bool Attachment::has_no_successor() {
+  const uint64_t known = std::max(writes_at_start_, presence_.last_write());
   uint64_t epoch = 0;
   for (int named = 0, unnamed = 0; named < kAnswersToShutOut;
        std::this_thread::sleep_for(kReportPause)) {
-    const auto reply = call(presence_.request(Kind::kAskForTurn, attached_at_), kNever);
+    Message request = presence_.request(Kind::kAskForTurn, attached_at_);
+    request.header.version.set = is_remote_;
+    const auto reply = call(request, kNever);
     if (!reply) return false;
     const Header& found = reply->header;
+    // A primary cannot speak for those who wrote before its tenure.
+    if (found.inherited > known) break;
     if (std::exchange(epoch, found.version.epoch) != found.version.epoch) unnamed = 0;
     if (found.kind != Kind::kDone) {
       ++named;
@@ -257,7 +271,6 @@ bool Attachment::sits_out_outage() {
 // Sleeps, unless the client has closed its side of the socket or nbdkit is stopping.
 bool Attachment::stays_for(Clock::duration time) {
   has_left_ = has_left_ || nbdkit_nanosleep(0, std::chrono::nanoseconds(time).count()) < 0;
-  if (has_left_) presence_.end();
   return !has_left_;
 }
 

@@ -32,7 +32,7 @@ struct Export {
 // An open socket does not show that a client lives, and a request may have lain in it behind
 // earlier ones. So a write is done only if the volume's last write is this client's own, or is from
 // before the client last showed life. The network too may have held a request, for any length of
-// time. So a client writes nothing while a successor is attached.
+// time. So a client that has had a successor writes no more.
 class Attachment {
  public:
   // Waits for up to a second, if the volume does not answer.
@@ -67,18 +67,20 @@ class Attachment {
   Export& export_;
   Route route_;
   const uint32_t id_;
+  const bool is_remote_;
   Presence presence_;
+  std::optional<uint32_t> predecessor_;  // The volume's last writer when this client attached.
   Clock::time_point attached_at_;
   Clock::time_point idle_since_;
   Clock::time_point alive_at_;    // The request in hand is taken to have been sent then.
   Clock::time_point tried_at_;    // When the last try left.
   uint64_t writes_ = 0;           // The count that its next write is to follow.
-  uint64_t writes_at_start_ = 0;  // The volume had had so many when it attached.
+  uint64_t writes_at_start_ = 0;  // So many came before it attached, or from its predecessor.
   uint32_t ticket_ = 2;           // No primary has this one.
   bool is_successor_ = false;     // The last of those writes was another client's.
   bool is_current_ = true;        // Its last request found that count.
   bool has_left_ = false;
-  bool is_shut_out_ = false;  // For good, or its queue would land once the successor had left.
+  bool is_shut_out_ = false;  // For good, or its queue would land if a gateway died.
   Clock::time_point give_up_at_ = Clock::time_point::max();  // On a client that has left.
 };
 

@@ -163,7 +163,7 @@ class Daemon {
       return {{.kind = Kind::kRefused}};
     }
     if (asked.kind == Kind::kClientRead || asked.kind == Kind::kClientWrite ||
-        asked.kind == Kind::kAttached || asked.kind == Kind::kAskForTurn) {
+        asked.kind == Kind::kAskForTurn || is_report(asked.kind)) {
       return primaries_.at(asked.volume).serve(request);
     }
     return copies_.at(asked.volume).serve(request, connection);

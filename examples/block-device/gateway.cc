@@ -8,6 +8,8 @@
 #include <algorithm>
 #include <cstring>
 #include <map>
+#include <memory>
+#include <mutex>
 #include <system_error>
 #include <utility>
 
@@ -26,6 +28,9 @@ struct Gateway {
   std::unique_ptr<Primaries> table;
   std::optional<Stalls> stalls;
   std::map<std::string, Export> exports;
+  // nbdkit closes no handle once it is stopping, and their threads use all of the above.
+  std::mutex attachments_mutex;
+  std::map<void*, std::unique_ptr<Attachment>> attachments;
 };
 std::optional<Gateway> gateway;
 
@@ -64,7 +69,17 @@ void* open_export(int /*readonly*/) {
     complain("an export's name must be the number of a volume");
     return nullptr;
   }
-  return new Attachment(gateway->config, found->second, *gateway->table);
+  auto attachment = std::make_unique<Attachment>(gateway->config, found->second, *gateway->table);
+  void* const handle = attachment.get();
+  const std::lock_guard lock(gateway->attachments_mutex);
+  gateway->attachments.emplace(handle, std::move(attachment));
+  return handle;
+}
+
+void close_export(void* handle) {
+  std::unique_lock lock(gateway->attachments_mutex);
+  const auto closed = gateway->attachments.extract(handle);
+  lock.unlock();  // Its farewell may wait for the primary.
 }
 
 int read_bytes(void* handle, void* buffer, uint32_t count, uint64_t offset, uint32_t /*flags*/) {
@@ -99,7 +114,7 @@ nbdkit_plugin describe() {
   plugin.after_fork = after_fork;
   plugin.cleanup = [] { gateway.reset(); };
   plugin.open = open_export;
-  plugin.close = [](void* handle) { delete static_cast<Attachment*>(handle); };
+  plugin.close = close_export;
   plugin.get_size = [](void* handle) -> int64_t {
     return static_cast<Attachment*>(handle)->bytes();
   };

@@ -68,7 +68,7 @@ std::string ask_for_birth(const Volume& volume, uint64_t born) {
 
 Message Primary::serve(const Message& request) {
   const Header& asked = request.header;
-  if (asked.kind == Kind::kAttached) {
+  if (is_report(asked.kind)) {
     writers_.note(asked);
   } else {
     has_client_ = true;  // One that asks for nothing is no reason to go on alone.
@@ -77,8 +77,7 @@ Message Primary::serve(const Message& request) {
   const bool is_followed = asked.kind == Kind::kAskForTurn && writers_.has_successor_of(asked);
   std::unique_lock lock(mutex_, kLongestQueueing);
   if (!lock) return {{.kind = Kind::kRefused}};
-  if (asked.kind == Kind::kAttached)
-    return {{.kind = copies_.empty() ? Kind::kRefused : Kind::kDone}};
+  if (is_report(asked.kind)) return {{.kind = copies_.empty() ? Kind::kRefused : Kind::kDone}};
   const bool is_arrival = asked.kind == Kind::kClientRead && asked.is_arrival;
   if (is_arrival) {
     // Readers would otherwise outdate each ticket before the writer could use it.
@@ -100,6 +99,7 @@ Message Primary::serve(const Message& request) {
     last_write_ = {asked.offset, static_cast<uint32_t>(request.data.size()), {version_}};
     last_write_.writer = asked.version.set;
     ++version_.writes;
+    if (!request.data.empty()) writers_.note_write(last_write_.writer, version_.writes);
     repeat_due_by_ = {};
     written_.notify_all();
     const bool done = write(asked.offset, request.data) && has_enough_copies();

@@ -72,8 +72,12 @@ enum class Kind : uint32_t {
   // From a gateway to a primary, about the client `writer`. `version.writes` is the count of its
   // last write, or 0, and `version.epoch` the microseconds since it attached.
   kAttached,
-  kAskForTurn,  // Gets kOtherVersion if a successor of that client is attached.
+  // Gets kOtherVersion if that client has a successor. `version.set` is 1 if it is remote.
+  kAskForTurn,
+  kDetached,
 };
+
+inline bool is_report(Kind kind) { return kind == Kind::kAttached || kind == Kind::kDetached; }
 
 // It travels as it lies in memory, so all machines must have one byte order.
 struct Header {

@@ -27,4 +27,4 @@ The primary judges before it waits for its copies, since that wait made the aske
 The first write of a client that was attached while another wrote takes 1.25 to 2.25 s more. Each writer costs a thread, a connection and four small requests a second.
 
 **Left.** The write still lands if the successor has detached or its gateway is silent, or if it is the first of a client that attached after its successor. In each case every gateway sees just what it sees when a live standby takes over.
-`held-write-replaces-a-detached-successors` shows the first case.
+The first case was [mended next](held-write-replaces-a-detached-successors.md), and the others were [narrowed](held-write-passes-for-a-turn.md).

@@ -6,6 +6,13 @@
 
 **Cause.** The gateway dates the request at the start of its stall, since it might be a dead client's.
 
-**Open.** A fix needs the time at which the kernel received the request. None was tried.
+**Open.** Take a client that sent its write early in the stall and died, before the other wrote. The gateway wakes to the same bytes in the same socket, so to admit the one write is to lose the other. Only the time of arrival tells them apart.
+
+| Way to learn it | Why not |
+|---|---|
+| The kernel's time stamps | A Unix stream socket has none, and nbdkit does the reading. A machine that was paused stamps its packets when it wakes, which would let the dead client's write in |
+| A second process that watches the sockets | It stalls with the gateway, unless the stall is a signal to that one process |
+
+So the gateway errs towards the I/O error, and the client's write succeeds once it has attached anew.
 
 **Test.** `tests/defects/turn-at-a-stalled-gateway-fails`, which is expected to fail.

@@ -164,6 +164,19 @@ class Rig(Testbed):
         for uri in self.other_uris:
             Disk(uri).read()
 
+    def start_gateway_on_tcp(self):
+        name, host, port = f"gateway-{len(self.gateways)}", self.hosts[0], PORT + 1
+        plugin = BUILD / "examples/block-device/block-gateway.so"
+        command = ["nbdkit", "--exit-with-parent", f"--ipaddr={host}", f"--port={port}", plugin]
+        self.gateways.append(self._start(name, [*command, self._write_config(name)]))
+
+        def listens():
+            with socket.socket() as probe:
+                return probe.connect_ex((host, port)) == 0
+
+        eventually(listens, "the gateway listens")
+        return [f"nbd://{host}:{port}/{volume}" for volume in range(len(self.homes))]
+
     def restart_on_a_bad_disk(self, server):
         """bad_disk.cc has the faults that `self.file(server, volume).with_suffix(...)` then deal."""
         daemon = self.daemons[server]

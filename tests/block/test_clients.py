@@ -127,20 +127,22 @@ def test_attached_clients_take_turns(rig):
             disk.write(number)  # The next has not seen this one.
         del disk
         while len(disks) > 1:
-            disks.pop()
-            if not is_written(disks[-1], len(disks)):
-                return False
+            last = disks.pop().read()
+            assert not is_written(disks[-1], 77) and disks[-1].read() == last
+            Disk((2 * uris)[len(disks) - 1]).write(len(disks))
             assert {each.read() for each in disks} == {len(disks)}
         return True
 
-    eventually(take_turns, "each has had a turn, and another once its successors have left")
+    eventually(take_turns, "each has had a turn, and another only on a new connection")
 
 
 def test_a_client_takes_its_turn_during_a_failover(rig):
+    writer = Disk(rig.uris[VOLUME])
+    writer.write(7)
     standby = Disk(rig.other_uris[VOLUME])
-    standby.write(7)
     for number in 8, 9:
-        Disk(rig.uris[VOLUME]).write(number)
+        writer.write(number)
+    del writer
     time.sleep(3 * PAUSE_S)
     primary, *_ = primary_and_others(rig)
     rig.freeze(primary)

@@ -2,11 +2,13 @@
 
 import contextlib
 import os
+import signal
 import socket
 import struct
 import threading
 import time
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import nbd
 import pytest
@@ -76,8 +78,11 @@ def attach_through(uri, gate):
                 sink.sendall(through(data))
 
     own, near = socket.socketpair()
-    far = socket.socket(socket.AF_UNIX)
-    far.connect(uri.split("socket=")[1])
+    if uri.startswith("nbd+unix"):
+        far = socket.socket(socket.AF_UNIX)
+        far.connect(uri.split("socket=")[1])
+    else:
+        far = socket.create_connection((urlsplit(uri).hostname, urlsplit(uri).port))
     in_background(carry, near, far, gate)
     in_background(carry, far, near, bytes)
     client = nbd.NBD()
@@ -117,6 +122,72 @@ def test_a_write_that_the_network_held_does_not_replace_a_successors(rig, case):
     assert successor.read() == 3
 
 
+def hold_a_write(uri, has_written):
+    """Returns what lets it through, and waits for its answer."""
+    gate = Gate()
+    dead = attach_through(uri, gate)
+    if has_written:
+        dead.pwrite(block_of(1), 0)
+    gate.opened.clear()
+    dead.aio_pwrite(block_of(2), 0)
+    assert gate.holds.acquire(timeout=PATIENCE_S)
+
+    def let_through():
+        time.sleep(2 * PAUSE_S)
+        gate.opened.set()
+        drain(dead)
+
+    return let_through
+
+
+@pytest.mark.parametrize("has_written", [True, False])
+@pytest.mark.parametrize("then", ["nothing", "failover", "its gateway stops"])
+def test_nor_that_of_a_successor_that_has_left(rig, has_written, then):
+    let_through = hold_a_write(rig.uris[VOLUME], has_written)
+    successor = attach(rig.other_uris[VOLUME])
+    successor.pwrite(block_of(99), 0)
+    if then == "its gateway stops":
+        rig.gateways[1].expected_up = False
+        os.kill(rig.gateways[1].pid, signal.SIGTERM)
+    del successor
+    if then == "its gateway stops":
+        assert os.waitid(os.P_PID, rig.gateways[1].pid, os.WEXITED | os.WNOWAIT).si_status == 0
+    if then == "failover":
+        time.sleep(PAUSE_S)
+        rig.daemons[rig.primary(VOLUME)].kill()
+    let_through()
+    assert Disk(rig.uris[VOLUME]).read() == 99
+
+    assert "anew" in (rig.folder / "gateway-0.log").read_text()
+    Disk(rig.uris[VOLUME]).write(3)
+    assert Disk(rig.uris[VOLUME]).read() == 3
+
+
+@pytest.mark.parametrize("has_written", [True, False])
+def test_nor_over_tcp_that_of_one_whose_gateway_has_died(rig, has_written):
+    uri = rig.start_gateway_on_tcp()[VOLUME]
+    let_through = hold_a_write(uri, has_written)
+    successor = Disk(rig.other_uris[VOLUME])
+    successor.write(99)
+    rig.gateways[1].kill()
+    let_through()
+    assert Disk(uri).read() == 99
+
+    Disk(uri).write(3)
+    assert Disk(uri).read() == 3
+
+
+def test_a_local_client_takes_the_volume_back_from_one_whose_gateway_has_died(rig):
+    first, second = Disk(rig.uris[VOLUME]), Disk(rig.other_uris[VOLUME])
+    first.write(1)
+    time.sleep(PAUSE_S)
+    second.write(2)
+    rig.gateways[1].kill()
+    time.sleep(PAUSE_S)
+    first.write(3)
+    assert Disk(rig.uris[VOLUME]).read() == 3
+
+
 def test_a_write_that_waits_for_its_turn_does_not_replace_a_later_one(rig):
     writer, silent = Disk(rig.uris[VOLUME]), attach(rig.uris[VOLUME])
     writer.write(1)
@@ -135,6 +206,8 @@ def status_of(thread, field):
 def test_a_turn_that_comes_just_after_a_stall_of_its_gateway_is_taken(rig):
     gateway = rig.gateways[1]
     threads = Path(f"/proc/{gateway.pid}/task")
+    writer = Disk(rig.uris[VOLUME])
+    writer.write(1)
     idle = Disk(rig.other_uris[VOLUME])
 
     def stall_ends_at_once():
@@ -145,7 +218,7 @@ def test_a_turn_that_comes_just_after_a_stall_of_its_gateway_is_taken(rig):
         names = {thread: (thread / "comm").read_text().strip() for thread in threads.iterdir()}
         [watcher] = [thread for thread in names if names[thread] == "stalls"]
         waking = [thread for thread in names if names[thread] == "nbdkit"]
-        Disk(rig.uris[VOLUME]).write(1)
+        writer.write(1)
         time.sleep(PAUSE_S / 2)
         deadline = time.monotonic() + 0.03
         gateway.resume()

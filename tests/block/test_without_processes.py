@@ -106,6 +106,26 @@ def await_interim(rig, register):
     return interim, *(server for server in HOMES if server != interim)
 
 
+def test_a_write_does_not_wait_out_a_silent_home(rig, register):
+    longest_silence_s = 5  # As in attachment.cc.
+    strike_processes(rig)
+
+    def is_passed_over():
+        """On a crowded machine the next interim primary may itself take that long."""
+        await_set(rig, HOMES)
+        register.write()
+        (silent, *_) = eventually(lambda: serving(rig), "a daemon serves")
+        rig.freeze(silent)
+        began = time.monotonic()
+        register.write()
+        took_s = time.monotonic() - began
+        rig.daemons[silent].resume()
+        register.check()
+        return took_s < longest_silence_s
+
+    eventually(is_passed_over, "the gateway tries another home before that")
+
+
 def test_an_interim_primary_follows_an_operators_set(rig, register):
     *_, kept = await_interim(rig, register)
     rig.pod.cli("shards", f"{VOLUME}={kept}", "--force")
@@ -126,8 +146,9 @@ def test_the_last_primary_hears_that_its_shard_was_deleted(rig, register, acts):
 
 def test_a_killed_clients_write_does_not_pass_a_successor_at_a_silent_home(rig, register):
     primary, *_ = primary_and_others(rig)
-    dead, successor = Disk(rig.uris[VOLUME]), Disk(rig.other_uris[VOLUME])
+    dead = Disk(rig.uris[VOLUME])
     dead.write(76)
+    successor = Disk(rig.other_uris[VOLUME])
     successor.read()
     strike_processes(rig)
     time.sleep(1)
