@@ -67,11 +67,13 @@ void SetOracle::put_what_is_left(uint32_t shard, const ownership::ServerList& se
   const bool is_left = takes_lists(shard);
   put(shard, servers, by);
   shards_[shard].is_left = is_left;
+  if (is_left) shards_[shard].left_by.insert(&by);
 }
 
 void SetOracle::put_list(uint32_t shard, const Proposal& by) {
   Shard& known = shards_[shard];
   known.has_set = known.is_left = false;
+  known.listed_by.insert(&by);
   const ListOracle::List& list = *lists.list_of(shard);
   known.set = {known.set.version + 1, {list.begin(), list.end()}};
   known.history.emplace_back(known.set, &by);
@@ -105,22 +107,22 @@ void SetOracle::go_back(uint32_t shard, const ownership::Table& checkpoint,
       uncounted += !is_read || !has_row;
     }
   }
+  const bool is_left = set.version > 0 && checkpoint.chosen().source_of(index) ==
+                                              ownership::CandidateStore::Source::kLeft;
+  if (set.version > 0 && !may_resume_with(shard, set, is_left))
+    harness_.fail("recovery", "shard {} resumes with candidates that it never had", shard);
   if (set.version > 0 && !record_of(shard, set)) {
-    if (!follows_by_evictions(shard, set))
-      harness_.fail("recovery", "shard {} resumes with candidates that it never had", shard);
+    if (is_left) shards_[shard].left_by.insert(&recovery);
     shards_[shard].history.emplace_back(set, &recovery);
     shards_[shard].has_had_set = true;
   }
-  if (set.version > 0) {
-    shards_[shard].is_left =
-        checkpoint.chosen().source_of(index) == ownership::CandidateStore::Source::kLeft;
-  }
+  if (set.version > 0) shards_[shard].is_left = is_left;
   if (agrees_with(checkpoint, shard)) return;
   shards_[shard].set = set;
   shards_[shard].has_set = is_set;
 }
 
-bool SetOracle::follows_by_evictions(uint32_t shard, const CandidateSet& set) const {
+bool SetOracle::may_resume_with(uint32_t shard, const CandidateSet& set, bool is_left) const {
   const auto leads_to_it = [&](std::span<const ServerId> had, uint64_t version) {
     ownership::ServerList rest;
     std::ranges::copy_if(had, std::back_inserter(rest), [&](ServerId id) {
@@ -129,12 +131,18 @@ bool SetOracle::follows_by_evictions(uint32_t shard, const CandidateSet& set) co
     return rest == set.servers && rest.size() < had.size() &&
            set.version <= version + had.size() - rest.size();
   };
-  return leads_to_it(harness_.layout.candidates().of(shard), 0) ||
-         std::ranges::any_of(lists.all_of(shard),
-                             [&](const auto& list) { return leads_to_it(list, 0); }) ||
-         std::ranges::any_of(shards_.at(shard).history, [&](const auto& past) {
-           return leads_to_it(past.first.servers, past.first.version);
-         });
+  const Shard& known = shards_.at(shard);
+  const auto is_source = [&](const auto& past) {
+    const auto& [had, by] = past;
+    const bool was_left = known.left_by.contains(by);
+    if (had == set) return was_left == is_left;
+    return (was_left || known.listed_by.contains(by)) == is_left &&
+           leads_to_it(had.servers, had.version);
+  };
+  if (std::ranges::any_of(known.history, is_source)) return true;
+  return is_left && (leads_to_it(harness_.layout.candidates().of(shard), 0) ||
+                     std::ranges::any_of(lists.all_of(shard),
+                                         [&](const auto& list) { return leads_to_it(list, 0); }));
 }
 
 CandidateSet SetOracle::set_of(uint32_t shard) const {

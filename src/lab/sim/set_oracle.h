@@ -73,13 +73,16 @@ class SetOracle {
   bool allows(uint32_t shard, ServerId server) const;
 
  private:
-  // Whether it is one that the shard has had, after an eviction of each of some replaced servers.
-  bool follows_by_evictions(uint32_t shard, const ownership::CandidateSet& set) const;
+  // Whether it is one that the shard has had, or that evictions of replaced servers leave of one.
+  // What comes from a set never gives way to a list, and what is left of any other does.
+  bool may_resume_with(uint32_t shard, const ownership::CandidateSet& set, bool is_left) const;
 
   struct Shard {
     ownership::CandidateSet set;
     bool has_set = false;  // Otherwise that is its list.
     bool is_left = false;
+    std::set<const Proposal*> left_by;  // The records that have made `is_left` true.
+    std::set<const Proposal*> listed_by;
     bool has_had_set = false;
     std::vector<std::pair<std::optional<ServerId>, Entry>> requests;
     std::vector<Drop> drops;
