@@ -1,11 +1,14 @@
 #include <map>
 #include <set>
+#include <thread>
 
+#include "base/clock.h"
 #include "cli/changing.h"
 #include "cli/remote/shard_numbers.h"
 #include "cli/remote/text.h"
 #include "cli/shard_lists.h"
 #include "ownership/last_copies.h"
+#include "ownership/set_request.h"
 #include "pod/pod_map.h"
 #include "server/api/request_size.h"
 #include "server/config/pod_file.h"
@@ -19,6 +22,8 @@ constexpr char kWithheldNote[] =
 
 constexpr char kCreatedNote[] =
     "\nSome of those numbers may have been taken by `tenure shard create`. They stay as they were.";
+
+constexpr Duration kPauseBetweenTries = 10ms;
 
 struct Flags {
   uint32_t total = 0;
@@ -215,11 +220,12 @@ bool may_any_be_taken(uint32_t first, uint32_t end, client::Client& client) {
 }
 
 // A verdict comes without its reason, so this gives all that can apply to an operator's list.
-std::string_view advice_on(v1::SetCandidatesResponse::Verdict verdict) {
+std::string advice_on(v1::SetCandidatesResponse::Verdict verdict) {
   if (verdict == v1::SetCandidatesResponse::UNAVAILABLE) {
-    return ": its group has no leader, or the list adds a copy and the primary has not let go of "
-           "the shard. Its storage daemon must answer RELEASE, and `tenure doctor` shows if that "
-           "is down";
+    return fmt::format(
+        ": its group has no leader, or the list adds a copy and the primary has not let go of "
+        "the shard ({})",
+        ownership::kHowToLetGo);
   }
   if (verdict != v1::SetCandidatesResponse::REFUSED) return "";
   return ": a value that was decided at once for a coming epoch names a server that the list "
@@ -241,6 +247,18 @@ Result<v1::GetCandidatesResponse> sets_named_in(const v1::SetCandidatesRequest& 
   return *std::move(sets);
 }
 
+// A leader waits only briefly for a release. This goes on asking for as long as a list would.
+client::Reply<v1::SetCandidatesResponse> set_patiently(const v1::SetCandidatesRequest& overrule,
+                                                       client::Client& client) {
+  const auto give_up = clock_now() + client.options().call_timeout;
+  for (;; std::this_thread::sleep_for(kPauseBetweenTries)) {
+    auto answers = client.set_candidates(overrule);
+    if (!answers || clock_now() >= give_up ||
+        std::ranges::count(answers->verdicts(), v1::SetCandidatesResponse::UNAVAILABLE) == 0)
+      return answers;
+  }
+}
+
 // The pod voids a change that adds a replaced server to a version from before the replacement, by
 // raising that version. This command knows its own age, and asks again if it began afterwards.
 Result<v1::SetCandidatesResponse> force_sets(v1::SetCandidatesRequest overrule, uint64_t first_map,
@@ -253,7 +271,7 @@ Result<v1::SetCandidatesResponse> force_sets(v1::SetCandidatesRequest overrule, 
     const auto& set = before->candidates(i);
     if (!has_set(set)) overrule.mutable_entries(i)->set_version(set.version());
   }
-  auto answers = client.set_candidates(overrule);
+  auto answers = set_patiently(overrule, client);
   if (answers && std::ranges::count(answers->verdicts(), v1::SetCandidatesResponse::CONFLICT) > 0) {
     const auto after = sets_named_in(overrule, client);
     const auto map = after.and_then([&](const auto&) { return newest_map(changing); });
@@ -268,7 +286,7 @@ Result<v1::SetCandidatesResponse> force_sets(v1::SetCandidatesRequest overrule, 
         overrule.mutable_entries(i)->set_version(set.version());
       }
     }
-    const auto first = std::exchange(answers, client.set_candidates(overrule));
+    const auto first = std::exchange(answers, set_patiently(overrule, client));
     // A primary may have changed such a set again since.
     for (int i = 0; answers && i < first->verdicts_size(); ++i) {
       if (first->verdicts(i) == v1::SetCandidatesResponse::DECIDED)

@@ -135,7 +135,7 @@ bool is_orphan(const Table& table, uint32_t index) {
 
 bool keeps_and_adds(const Table& table, uint32_t index, std::span<const ServerId> after) {
   const Candidates::List before = table.candidates_of(index);
-  if (before.empty() || table.is_in_doubt(index)) return false;
+  if (before.empty()) return false;
   const auto is_kept = [&](ServerId id) { return std::ranges::count(before, id) > 0; };
   return after.empty() ||
          (std::ranges::any_of(after, is_kept) && !std::ranges::all_of(after, is_kept));

@@ -43,21 +43,36 @@ def propose(s, shards, servers):
     ]
 
 
+def ways_to(s, had, wanted):
+    """Two lists in a row that need no release, since neither keeps some servers and adds others."""
+    if set(wanted) <= set(had) or not set(wanted) & set(had):
+        return wanted, wanted
+    if dropped := [server for server in had if server not in wanted]:
+        return (dropped[0],), wanted
+    others = [server for server in s.clients.founders if server not in wanted]
+    return ((others[0],), wanted) if others else (had, had)
+
+
 @act()
 def relist(s):
     """Shards of many groups get other lists again and again, and clients propose servers that were just left out."""
     clients, everyone = s.clients, s.clients.founders[:16]
-    s.relisted = shards = s.relisted or s.add_shards(min(24, 2 * s.record.groups), everyone)
-    for is_last in False, False, False, True:
+    shards = s.relisted or s.add_shards(min(24, 2 * s.record.groups), everyone)
+    rounds = [[tuple(clients.some(everyone, 3)) for _ in shards] for _ in range(3)]
+    if s.args.serve or s.args.examples:
+        s.relisted = shards
+        rounds.append([tuple(everyone)] * len(shards))
+    else:  # No operator can add a copy under a daemon that does not use Serve.
+        targets, rounds = rounds[1:], rounds[:1]
+        for wanted in targets:
+            rounds += zip(*(ways_to(s, *pair) for pair in zip(rounds[-1], wanted)))
+    for chosen in rounds:
         # A change that is only checked must leave no trace, so the record does not have it.
         trial = [dict(shard=shard, servers=clients.some(everyone, 3)) for shard in shards]
         request = pb.ChangeRequest(shards=dict(candidates=trial, only_check_from=clients.total))
         clients.unrecorded("Change", clients.server(), request)
         clients.ask("GetCandidates", clients.server(), shards)
-        lists = [
-            Listed(shard, tuple(everyone if is_last else clients.some(everyone, 3)), now())
-            for shard in shards
-        ]
+        lists = [Listed(shard, servers, now()) for shard, servers in zip(shards, chosen)]
         s.record.lists += lists
         calls = propose(s, shards, everyone)
         with leaders_restart(s):

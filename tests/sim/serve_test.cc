@@ -338,6 +338,24 @@ TEST_P(Served, AShardGainsNoCopyUntilItsPrimaryHasReleasedIt) {
   EXPECT_GT(run().held.at(shard).token, tenure.token);
 }
 
+TEST_P(Served, ASealGivesAnOverruledShardAnewThoughItIsNotReleased) {
+  const auto [shard, tenure] = *run().held.begin();
+  list(shard, {});
+  let_epochs_pass(5);
+  const ServedDaemons::Tenure open = run().held.at(shard);
+  ASSERT_TRUE(open.set.servers.empty()) << "so the next change keeps no copy";
+  run().releases = false;
+  std::optional<ownership::SetVerdict> verdict;
+  simulation_.primaries.set(pod_.process(ServerId(0)), std::nullopt,
+                            {shard, {}, open.set.version, tenure.set.servers},
+                            [&](pod::SetAnswer answer) { verdict = answer.verdict; });
+  harness_.scheduler.run_for(60ms);
+  EXPECT_FALSE(verdict);
+  let_epochs_pass(3);
+  EXPECT_EQ(verdict, ownership::SetVerdict::kDecided);
+  EXPECT_GT(run().held.at(shard).token, open.token);
+}
+
 TEST_P(Served, AnOutOfSyncThatIsRepeatedSparesACopyThatAReplacedChangeHasAdded) {
   std::map<GroupId, std::vector<uint32_t>> by_group;
   for (const auto& [shard, tenure] : run().held)
@@ -536,6 +554,17 @@ TEST_P(AddedCopy, IsNotWrittenIfThePrimarysProcessHasJustDied) {
 
 TEST_P(AddedCopy, IsNotWrittenWhileTheDaemonsLinkIsSilent) {
   add_while_the_daemon_is_deaf_and_again_afterwards();
+}
+
+TEST_P(AddedCopy, ThatIsRepeatedAsksAgainADaemonThatIgnoredTheFirstRequest) {
+  run().releases = false;
+  add_copies();
+  let_epochs_pass(15);
+  expect_versions(0);
+  run().releases = true;
+  add_copies();
+  let_epochs_pass(5);
+  expect_versions(1);
 }
 
 TEST_P(AddedCopy, ThatWaitsInVainHoldsUpNoOtherEntryOfItsCall) {

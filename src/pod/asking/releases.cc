@@ -9,10 +9,10 @@ void Releases::listen(Listener listener) {
   daemons_.set_stream(listener_ ? DaemonSign::Stream::kOpen : DaemonSign::Stream::kNone);
 }
 
-// Only Serve can ask a daemon. Of any other, all that is known is that it calls on time.
+// Only its own word shows that a daemon has let go. Without Serve, that is its word that it leaves.
 void Releases::take(const ReleaseAsk& ask) {
   if (listener_) return listener_(ask);
-  if (!ask.needs_answer || daemons_.may_be_cut_off()) return;
+  if (!ask.needs_answer || !daemons_.has_left()) return;
   std::vector<Tenure> tenures;
   tenures.reserve(ask.moves.size());
   for (const ReleaseAsk::Move& move : ask.moves) tenures.push_back({move.shard, move.epoch});

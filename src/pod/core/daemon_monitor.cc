@@ -38,6 +38,7 @@ tl::expected<void, Rejection> DaemonMonitor::take(const KeepAliveCall& call) {
   // is given longer, or it would be suspected between any two calls.
   const Instant arrival = std::max(heard_, clock_.instant_of_past(clock_.time() - call.age));
   const Duration gap = own_.is_calling() ? arrival - heard_ : 0ns;
+  last_life_ = call.life;
   heard_ = arrival;
   ttl_ = call.ttl;
   suspect_at_ = heard_ + std::max(ttl_ / 2, gap * 5 / 4);
@@ -128,12 +129,6 @@ Life DaemonMonitor::life_of(ServerId server) const {
   const bool is_suspect =
       sign.daemon.state == State::kSuspect && !planted(Bug::kTrustSuspectDaemon);
   return is_suspect ? Life::kDoubtful : Life::kAlive;
-}
-
-bool DaemonMonitor::may_be_cut_off() const {
-  if (tuning_.keepalive) return life_of(self_) != Life::kAlive;
-  return runs_.has_any_made(DaemonRun::Call::kKeepAlive) && own_.state != State::kLeft &&
-         clock_.now() >= heard_ + ttl_;
 }
 
 uint32_t DaemonMonitor::incarnation_of(ServerId server) const {

@@ -36,10 +36,6 @@ DaemonRuns::Age DaemonRuns::meet_again(DaemonRun run, uint64_t mark) {
   return age_of(run);
 }
 
-bool DaemonRuns::has_any_made(DaemonRun::Call call) const {
-  return std::ranges::count(runs_, call, &DaemonRun::call) > 0;
-}
-
 bool DaemonRuns::would_displace(DaemonRun run) const {
   return age_of(run) == Age::kNew && !marks_.contains(run) &&
          std::ranges::count(runs_, run.call, &DaemonRun::call) > 0;

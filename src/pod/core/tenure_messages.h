@@ -40,7 +40,7 @@ struct HandOverRequest {
 
   ServerId primary;
   std::vector<Tenure> tenures;
-  // The process answers for a daemon that does not use Serve. That ends no tenure.
+  // The process answers for a daemon that has left. That ends no tenure.
   bool is_by_process = false;
   TENURE_FIELDS(primary, tenures, is_by_process)
 };

@@ -2,8 +2,10 @@
 
 namespace tenure::pod {
 
+// A wait outlasts its request a little, or a release that came between two tries would be wasted.
 bool Additions::is_current(uint32_t index, const Wait& wait) const {
-  return wait.began == table_.tenure_began(index) && context_.now() < wait.until;
+  return wait.began == table_.tenure_began(index) &&
+         context_.now() < wait.until + context_.pace.release_for_operator;
 }
 
 const Additions::Wait* Additions::wait_of(uint32_t index) const {

@@ -94,11 +94,10 @@ Judgement Rulings::judge(const ListsRequest& request, std::span<const Life> live
   }
   if (!record.lists.empty()) return record;
   if (!awaited) return Ruling{Ruling::Verdict::kDecided};
-  return Ruling{
-      Ruling::Verdict::kUnanswered,
-      fmt::format("server {} has not let go of shard {}, which is to gain a copy (repeat this once "
-                  "its storage daemon answers RELEASE, or the shard has failed over)",
-                  table_.in_force(*awaited).value.primary, layout_.shard_at(group_, *awaited))};
+  return Ruling{Ruling::Verdict::kUnanswered,
+                fmt::format("server {} has not let go of shard {}, which is to gain a copy ({})",
+                            table_.in_force(*awaited).value.primary,
+                            layout_.shard_at(group_, *awaited), ownership::kHowToLetGo)};
 }
 
 Judgement Rulings::judge(const DepartureRequest& request, std::span<const Life> lives) const {

@@ -61,8 +61,9 @@ void ServedRun::take(GroupId group, ByteView share, Epoch unsettled) {
 void ServedRun::take(const ReleaseAsk& ask) {
   for (const auto& [shard, epoch, next] : ask.moves) {
     Tenures& tenures = stir_group_of(shard).tenures;
-    // It may be working through thousands, and the question stands however late it is.
-    if (!ask.needs_answer || !tenures.is_asked_to_release(shard))
+    // It may be working through thousands, so it is reminded only once it is well overdue.
+    if (!ask.needs_answer ||
+        !tenures.has_release_due_after(shard, context_.now() - context_.pace.release))
       tenures.ask_to_release(shard, epoch, next, context_.now(), ask.within);
   }
 }

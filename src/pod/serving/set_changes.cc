@@ -9,7 +9,9 @@ namespace {
 using ownership::SetVerdict;
 
 constexpr char kOtherVersion[] =
-    "the set has another version; ask again from this one, after comparing anew any copy to add";
+    "the set has another version, and a server that was to be added may have missed writes or been "
+    "given a blank machine; bring its copy up to date anew before you build a change on this "
+    "version";
 constexpr char kNoSuchServer[] = "the set names a server that this process does not know of";
 constexpr char kKeepsNoSets[] =
     "this pod was made with `sets = false`, so only `tenure shards` can change candidates";

@@ -185,6 +185,11 @@ void Tenures::ask_to_release(uint32_t shard, Epoch epoch, ServerId next, Instant
   untold_.insert(shard);
 }
 
+bool Tenures::has_release_due_after(uint32_t shard, Instant time) const {
+  const auto ask = asks_.find(shard);
+  return ask != asks_.end() && ask->second.deadline > time;
+}
+
 bool Tenures::take_release(uint32_t shard, Epoch token) {
   const auto ask = asks_.find(shard);
   return ask != asks_.end() && find(shard, token) && !std::exchange(ask->second.is_answered, true);

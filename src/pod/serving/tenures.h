@@ -65,7 +65,7 @@ class Tenures {
   // Does nothing unless the shard has been held since this epoch. It asks again only after the
   // deadline, since that move has then been called off.
   void ask_to_release(uint32_t shard, Epoch epoch, ServerId next, Instant now, Duration within);
-  bool is_asked_to_release(uint32_t shard) const { return asks_.contains(shard); }
+  bool has_release_due_after(uint32_t shard, Instant time) const;
   // Whether it is the first answer to that.
   bool take_release(uint32_t shard, Epoch token);
 

@@ -1,0 +1,97 @@
+"""An operator adds a copy only once the primary's daemon has itself let go of the shard."""
+
+import contextlib
+import threading
+import time
+
+import pytest
+import tenure
+import tenure_pb2 as pb
+from local_pod import SLOW_TO_SUSPECT, eventually
+from local_pod import tenure as run_tenure
+from test_new_copies import force, restarting_map
+from test_resume import candidates, recover_from_lost_disks
+
+UNAVAILABLE = pb.SetCandidatesResponse.UNAVAILABLE
+
+
+@pytest.fixture
+def pod(make_pod):
+    pod = make_pod(**SLOW_TO_SUSPECT)
+    pod.cli("shards", "0=0")
+    eventually(lambda: pod.settles([0])[0][0] == 0, "server 0 is the primary")
+    return pod
+
+
+@contextlib.contextmanager
+def releasing(client, after_s=0):
+    link, stops = client.serve(0, ttl=60), threading.Event()
+
+    def run():
+        while not stops.is_set():
+            if (event := link.next_event(0.05)) and event.kind == tenure.ServeEvent.RELEASE:
+                time.sleep(after_s)
+                link.release(event.shard, event.token)
+
+    thread = threading.Thread(target=run)
+    thread.start()
+    try:
+        yield
+    finally:
+        stops.set()
+        thread.join()
+        link.leave()
+
+
+def add_by_force(pod):
+    return force(pod, 0, candidates(pod, 0).version, [0, 2])
+
+
+def test_no_operator_adds_a_copy_under_a_daemon_without_serve(pod, client):
+    with tenure.Primaries(client, primary=0) as table:
+        table.wait_for()
+        assert add_by_force(pod) == UNAVAILABLE
+        assert pod.cli("shards", "0=0,2", "--timeout", 5, check=False).returncode == 1
+        assert candidates(pod, 0).servers == [0]
+    with releasing(client):
+        pod.cli("shards", "0=0,2")
+    assert candidates(pod, 0).servers == [0, 2]
+
+
+def test_a_daemon_without_serve_adds_a_copy_itself(pod):
+    assert pod.set_as_primary(0, [0, 2]) == pb.SetCandidatesResponse.DECIDED
+
+
+def test_a_shard_in_doubt_gains_no_copy_without_a_release(pod, client):
+    pod.becomes_whole()
+    recover_from_lost_disks(pod)
+    pod.cli("shards", "--total", 210, *restarting_map(pod))
+    offer = "propose", 0, 0, "--lost-through", candidates(pod, 0).lost_through
+    eventually(lambda: pod.cli(*offer, check=False).returncode == 0, "it has a primary")
+    pod.begin_run(0)
+    assert candidates(pod, 0).in_doubt and add_by_force(pod) == UNAVAILABLE
+    with releasing(client):
+        pod.cli("shards", "0=0,2", "--force")
+
+
+def test_a_forced_set_waits_for_a_daemon_that_is_slow_to_release(pod, client):
+    assert pod.set_as_primary(0, [0]) == pb.SetCandidatesResponse.DECIDED
+    with releasing(client, after_s=20):
+        pod.cli("shards", "0=0,2", "--force", "--timeout", 90)
+
+
+def test_no_list_rests_on_a_drained_server_and_one_whose_daemon_alone_is_dead(make_pod):
+    pod = make_pod(keepalive=True, **SLOW_TO_SUSPECT)
+    with tenure.Client.for_dir(pod.dir) as client:
+        daemons = [client.keep_alive(server, ttl=3) for server in pod.servers]
+        pod.cli("shards", "0=1,2,3", "1=2")
+        eventually(lambda: pod.settles([1])[0][0] == 2, "the daemon of server 2 counts")
+        daemons.pop(2).leave()
+        eventually(lambda: pod.settles([1])[0][0] < 0, "it is known to be dead")
+        drain = "server", "drain", "--dir", pod.dir, 1
+        eventually(lambda: run_tenure(*drain, check=False).returncode == 0, "server 1 is drained")
+        refusal = pod.cli("shards", "0=1,2", check=False)
+        assert refusal.returncode == 1 and "drained" in refusal.stderr
+        assert candidates(pod, 0).servers == [1, 2, 3]
+        for daemon in daemons:
+            daemon.leave()
