@@ -57,8 +57,9 @@ struct Sign {
   Fitness fitness{};
   bool leads = false;  // Its cell.
   DaemonSign daemon;
+  uint64_t machine = 0;  // That the process runs on. See PodMap::Machine.
   friend bool operator==(const Sign&, const Sign&) = default;
-  TENURE_FIELDS(stamp, incarnation, fitness, leads, daemon)
+  TENURE_FIELDS(stamp, incarnation, fitness, leads, daemon, machine)
 };
 
 // What has become of a process since a sign of life. The last three are verdicts of death.

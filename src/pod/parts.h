@@ -64,7 +64,8 @@ struct Node::Parts {
   Clock clock;
   const Context context;
   Pulser pulser{context.pace, {clock.monotonic(), clock.time()}};
-  Membership membership{layout, context.pace, clock, context.self, context.incarnation};
+  Membership membership{layout,       context.pace,        clock,
+                        context.self, context.incarnation, context.tuning.machine};
   Routes routes{layout, clock, membership};
   DaemonRuns runs{std::bind_front(&Observer::on_runs, &observer)};
   DaemonMonitor daemons{layout, tuning, clock, membership, context.self, runs};

@@ -638,7 +638,9 @@ class Clients:
         for line in child.stdout:
             if not line.startswith("{"):
                 complaint = line.strip()
-            elif line.endswith("\n") and not line.startswith('{"grpc_code":'):  # Follows a complaint.
+            elif line.endswith("\n") and not line.startswith(
+                '{"grpc_code":'
+            ):  # Follows a complaint.
                 news = (message := json.loads(line)).get("failover", message)
                 self.hear(
                     stream,

@@ -190,6 +190,39 @@ TEST_F(LastCopies, AChangeOfASetThatIsRepeatedAfterAReplacementAddsNoBlankMachin
   EXPECT_EQ(set({y_, x_}), SetVerdict::kDecided);
 }
 
+// Only datagrams get through at first, so the group hears of the machine long before it has the
+// map.
+TEST_F(LastCopies, AGroupThatMissedAReplacementNamesNoBlankMachine) {
+  start(calm_plan(1, 24, 3, 24));
+  x_ = harness().layout.servers_in(CellId(1)).back();
+  y_ = harness().layout.servers_in(CellId(2)).back();
+  const auto primary = [&] { return simulation_->auditor.values_in_force(GroupId(0))[0].primary; };
+  ASSERT_EQ(set({x_, y_}), SetVerdict::kDecided);
+  pod().process(x_).crash();
+  ASSERT_TRUE(run_until([&] { return ServerId(primary()) == y_; }));
+
+  Cut cut{.picked = std::vector<bool>(harness().layout.servers())};
+  for (const ServerId id : harness().layout.servers_in(CellId(0))) cut.picked[id.value] = true;
+  const auto whole = pod().wire.cut(cut);
+  cut.spares_signals = true;
+  const auto of_connections = pod().wire.cut(cut);
+  ASSERT_TRUE(run_until([&] { return primary() == ownership::kNoPrimary; }));
+  ASSERT_EQ(decide(y_.value, pod::Replace{.server = x_, .force = true}).verdict, kDecided);
+  ASSERT_TRUE(run_until([&] { return map().machine_of(x_) > 0 && !map().awaits_swap(x_); }));
+
+  pod().process(y_).pause();
+  run_for(1s);
+  pod().wire.heal(whole);
+  EXPECT_FALSE(run_until([&] { return ServerId(primary()) == x_; }));
+  const pod::Node& leader = pod().processes[0].node();
+  ASSERT_EQ(leader.layout().map().machine_of(x_), 0);
+  pod().process(y_).resume();
+  EXPECT_TRUE(run_until([&] { return ServerId(primary()) == y_; }));
+  pod().wire.heal(of_connections);
+  run_for(2s);
+  EXPECT_THAT(simulation_->auditor.sets.candidates_of(kShard), testing::ElementsAre(y_));
+}
+
 TEST_F(LastCopies, AServerThatKeepsItsDataStaysInItsSets) {
   ASSERT_EQ(set({x_, y_}), SetVerdict::kDecided);
   pod().process(y_).crash();

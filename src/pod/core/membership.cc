@@ -11,7 +11,8 @@ namespace {
 
 auto gist(const Report& report) {
   const Sign& sign = report.sign;
-  return std::tuple(report.health, sign.incarnation, sign.fitness, sign.leads, sign.daemon);
+  return std::tuple(report.health, sign.incarnation, sign.fitness, sign.leads, sign.daemon,
+                    sign.machine);
 }
 
 bool has_left(const Report& report) { return report.sign.daemon.state == DaemonSign::State::kLeft; }
@@ -33,11 +34,11 @@ bool supersedes(const Report& report, const Report& known) {
 }  // namespace
 
 Membership::Membership(const Layout& layout, const Pace& pace, const Clock& clock, ServerId self,
-                       uint32_t incarnation)
+                       uint32_t incarnation, uint64_t machine)
     : layout_(layout), pace_(pace), clock_(clock), self_(self) {
   TENURE_CHECK(incarnation != 0);
   rearrange();
-  entries_[self.value].report.sign.incarnation = incarnation;
+  entries_[self.value].report.sign = {.incarnation = incarnation, .machine = machine};
   issue();
 }
 
@@ -69,7 +70,7 @@ void Membership::issue(Fitness fitness, bool leads, DaemonSign daemon) {
   const WallTime stamp = std::max(own().stamp + 1ns, clock_.time());
   daemon.edition = own().daemon.edition;
   daemon.edition += daemon != own().daemon;
-  record({self_, {stamp, own().incarnation, fitness, leads, daemon}});
+  record({self_, {stamp, own().incarnation, fitness, leads, daemon, own().machine}});
   entries_[self_.value].heard = clock_.now();
 }
 
@@ -109,7 +110,10 @@ void Membership::take(Report report, Instant not_before) {
   const Instant heard = date(report.sign, known.sign, not_before);
   WallTime& stamp = report.sign.stamp;
   // The judge has never seen the server.
-  if (report.sign.incarnation == 0) report.sign.incarnation = known.sign.incarnation;
+  if (report.sign.incarnation == 0) {
+    report.sign.incarnation = known.sign.incarnation;
+    report.sign.machine = known.sign.machine;
+  }
   if (!supersedes(report, known)) return;
   if (is_echo(entry, report)) {
     entry.echo = std::max(entry.echo, in_whole_jiffies(stamp));

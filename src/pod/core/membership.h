@@ -25,7 +25,7 @@ using ownership::Life;
 class Membership {
  public:
   Membership(const Layout& layout, const Pace& pace, const Clock& clock, ServerId self,
-             uint32_t incarnation);
+             uint32_t incarnation, uint64_t machine = 0);
   // Follows the layout.
   void rearrange();
   // Once a step.

@@ -28,7 +28,8 @@ struct CellRow {
     ServerId server;
     uint32_t incarnation = 0;
     DaemonSign daemon;
-    TENURE_FIELDS(server, incarnation, daemon)
+    uint64_t machine = 0;
+    TENURE_FIELDS(server, incarnation, daemon, machine)
   };
   // So many groups in a row are led under that ballot.
   struct Claim {

@@ -24,9 +24,13 @@ Health health_in(uint8_t state) { return static_cast<Health>(state & 7); }
 
 Report report_in(const CellRow& row, size_t slot, uint64_t time) {
   const auto [state, age] = row.members[slot];
-  const auto& [server, incarnation, daemon] = row.details[slot];
-  const Sign sign{time_of(time - std::min(age, time)), incarnation,
-                  static_cast<Fitness>(state >> 3 & 3), (state >> 5 & 1) != 0, daemon};
+  const auto& [server, incarnation, daemon, machine] = row.details[slot];
+  const Sign sign{time_of(time - std::min(age, time)),
+                  incarnation,
+                  static_cast<Fitness>(state >> 3 & 3),
+                  (state >> 5 & 1) != 0,
+                  daemon,
+                  machine};
   return {server, sign, health_in(state), row.judge};
 }
 
@@ -174,7 +178,8 @@ CellRow LivenessVector::view_of(CellId cell) const {
     // One that has never been seen stays so, by whichever clock the row is read.
     const uint64_t age = sign == 0 ? kLastJiffy : row.time - std::min(sign, row.time);
     row.members.push_back({state_of(report), age});
-    row.details.push_back({member, report.sign.incarnation, report.sign.daemon});
+    row.details.push_back(
+        {member, report.sign.incarnation, report.sign.daemon, report.sign.machine});
   }
   row.digest = static_cast<uint32_t>(checksum(encode(row.details), 0));
   for (const GroupId group : context_.layout.groups_in(cell)) {
