@@ -421,6 +421,23 @@ TEST_F(ChangesTest, NoServerIsDrainedWhileOthersCopyHistoryFromIt) {
   EXPECT_THAT(refusal_of(checked({far})), HasSubstr("have yet to copy"));
 }
 
+TEST_F(ChangesTest, NoMemberIsDrainedUnlessAWholeOneStays) {
+  GroupStatus& group = status.groups[0];
+  const std::vector<ServerId> members = group.memories;
+  group.filled = {members[0]};
+  EXPECT_THAT(refusal_of(checked({members[0]})), HasSubstr("without a whole memory"));
+  EXPECT_EQ(refusal_of(checked({members[1]})), "");
+  group.filled = {};
+  EXPECT_THAT(refusal_of(checked({members[1]}, 0ns)), HasSubstr("without a whole memory"))
+      << "each may have a part that the others lack";
+  group.filled = {members[0], members[1]};
+  EXPECT_THAT(refusal_of(checked({members[0], members[1]})), HasSubstr("without a whole memory"));
+  begin(checked({members[1]}));
+  EXPECT_THAT(refusal_of(checked({members[0]})), HasSubstr("without a whole memory"));
+  group.filled = members;
+  EXPECT_EQ(refusal_of(checked({members[0]})), "");
+}
+
 TEST_F(ChangesTest, AForcedDrainDoesNotPassForACheckedOne) {
   const ServerId other = far_group().memories[0];
   begin(checked({first}));

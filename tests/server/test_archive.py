@@ -405,6 +405,23 @@ def test_while_the_archives_are_away_only_the_replacement_of_a_live_memory_waits
     site.reads_the_same()
 
 
+def test_no_server_is_drained_while_no_other_reaches_the_old_history(site):
+    site.archive_all()
+    with unmounted(site.mount):
+        site.restart_all()
+        site.await_alarm(True)
+        site.becomes_whole(but={0, 1, 2})
+        for command in "ok-to-stop", "drain":
+            done = tenure("server", command, 0, "--dir", site.dir, check=False)
+            assert done.returncode and "without a whole memory" in done.stdout + done.stderr
+    site.becomes_whole()
+    eventually(
+        lambda: not tenure("server", "drain", 0, "--dir", site.dir, check=False).returncode,
+        "it may be drained",
+    )
+    site.reads_the_same()
+
+
 def test_a_memory_that_lacks_archived_history_votes_while_the_archives_are_away(site):
     site.archive_all()
     late, dying, last = site.machines

@@ -10,6 +10,16 @@
 namespace tenure::pod {
 namespace {
 
+// Other members would go on voting, but none of them has all of the history.
+bool leaves_only_partial_copies(const GroupStatus& group, const Withdrawal& taken,
+                                const PodMap& map) {
+  const std::vector<ServerId> out = out_of_service(map);
+  const auto stays = [&](ServerId id) {
+    return !std::ranges::count(taken.servers, id) && !std::ranges::binary_search(out, id);
+  };
+  return std::ranges::any_of(group.voting, stays) && std::ranges::none_of(group.filled, stays);
+}
+
 // Empty unless that memory may have the last copy of some of the group's history.
 std::string why_history_needs(ServerId id, const GroupStatus& group, const Withdrawal& taken,
                               const Layout& layout, const PodStatus& status) {
@@ -26,6 +36,11 @@ std::string why_history_needs(ServerId id, const GroupStatus& group, const Withd
                : "";
   }
   const bool is_source = std::ranges::count(group.copies_from, id) > 0;
+  // A replacement asks for more: a majority that is whole.
+  if (taken.kind == kStop && std::ranges::count(group.voting, id) > 0 &&
+      leaves_only_partial_copies(group, taken, layout.map())) {
+    return "would be left without a whole memory";
+  }
   // A removal waits for a memory that is up.
   if (is_memory_up(id, status))
     return is_source && taken.kind != kRemoval ? "has members that have yet to copy its history"
