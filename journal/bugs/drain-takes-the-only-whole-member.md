@@ -6,8 +6,11 @@
 
 **Cause.** For a memory that was up, the check of history asked only whether it was a former member that others copy from. The check of a stop counted votes, and a member votes without its old history.
 
-**Fix.** No voting member is drained unless a whole one stays in service. If none is whole, each may have a part that the others lack, so none is drained. Replacements asked for a whole majority already, and a removal waits for its copies.
+**Fix.** No voting member is drained unless a whole one stays in service. If none is whole, each may have a part that the others lack, so none is drained. Replacements asked for a whole majority already.
 
-**Test.** `ChangesTest.NoMemberIsDrainedUnlessAWholeOneStays` and `test_no_server_is_drained_while_no_other_reaches_the_old_history`.
+**The same in a removal.** The same test removed a running spare that had once been a member, while all members had lost their archives. Such members look for nothing, so they named no memory to copy from.
+Now no running server is removed while a group has no whole member.
 
-**Cost.** While all of a group's archives are away, draining one of its members takes `--force`.
+**Test.** `ChangesTest.NoMemberIsDrainedUnlessAWholeOneStays`, `ChangesTest.ALiveServerIsNotRemovedWhileAGroupHasNoWholeMember` and `test_no_server_is_drained_while_no_other_reaches_the_old_history`.
+
+**Cost.** While all of a group's archives are away, draining one of its members takes `--force`, and removals wait.

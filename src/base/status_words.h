@@ -8,4 +8,7 @@ namespace tenure {
 // The group has no leader, and nothing is known to be in the way of one.
 inline constexpr std::string_view kAboutToBeTakenOver = "a process is about to take it over";
 
+// Part of it, if no member has some of the log.
+inline constexpr std::string_view kSomeHistoryIsLost = "some history is lost";
+
 }  // namespace tenure

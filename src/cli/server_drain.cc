@@ -224,7 +224,14 @@ Result<std::string> drain(Changing& changing, const Ids& ids, DrainFlags flags) 
     if (!held) return held.error();
     if (held->movable > 0) return fmt::format("{} shards have yet to move", held->movable);
     // Another server may have died since the drain was decided, or an earlier drain was forced.
-    const std::string why_not = flags.force ? "" : why_not_to_stop(changing.target.client, ids);
+    if (flags.force) return std::string();
+    std::string why_not = why_not_to_stop(changing.target.client, ids);
+    if (why_not.empty() && held->stuck > 0) {
+      why_not = fmt::format(
+          "{} shards cannot move until another of their candidates serves. Servers that are being "
+          "added serve once all of them have started",
+          held->stuck);
+    }
     return why_not.empty()
                ? ""
                : fmt::format("do not stop {} yet: {}", name_all("server", ids), why_not);

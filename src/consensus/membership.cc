@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/check.h"
+#include "base/status_words.h"
 
 namespace tenure::consensus {
 namespace {
@@ -107,7 +108,7 @@ Health assess(const Environment& environment, const ProgressTracker& tracker,
   }
   if (lost) {
     troubles.push_back(
-        fmt::format("some history is lost: no member has the log at byte {}", *lost));
+        fmt::format("{}: no member has the log at byte {}", kSomeHistoryIsLost, *lost));
     // A recovered group starts from what was left, or its memories could never be whole again.
     if (log.forks.empty() || *lost >= log.forks.back().position) health.whole.clear();
   }

@@ -605,6 +605,19 @@ TEST_F(ChangesTest, AStoredMapWithoutStampsIsOvertakenByEveryChange) {
   EXPECT_FALSE(is_overtaken(map, Drain{{ServerId(1)}}, 1));
 }
 
+TEST_F(ChangesTest, ALiveServerIsNotRemovedWhileAGroupHasNoWholeMember) {
+  begin(Remove{{first}});
+  move_off(first);
+  for (GroupStatus& group : status.groups) group.map_version = layout.map().version;
+  ASSERT_EQ(standing_after_carrying_on(), Standing::kRemoved);
+  for (GroupStatus* group : {&status.groups[0], &far_group()}) {
+    group->filled.clear();
+    EXPECT_EQ(standing_after_carrying_on(), Standing::kLeaving);
+    group->filled = {group->memories[1]};
+    EXPECT_EQ(standing_after_carrying_on(), Standing::kRemoved);
+  }
+}
+
 TEST_F(ChangesTest, ARemovalThatBeganInFormat1WaitsWhileAGroupCopiesFromTheServer) {
   PodMap map = layout.map();
   map.format = 1;

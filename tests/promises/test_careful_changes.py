@@ -37,6 +37,38 @@ def test_a_drain_waits_for_no_candidate_whose_storage_daemon_is_gone(make_pod):
     assert "1 shards stay" in server(pod, "drain", 3, "--force", "--wait", 30).stdout
 
 
+def test_a_drain_waits_while_the_other_copy_is_on_a_server_that_is_joining(make_pod):
+    pod = make_pod(**SLOW_TO_SUSPECT)
+    port = int(pod.json["servers"][0]["grpc"].rsplit(":", 1)[1])
+    folders = "--like", pod.memories[0].command[-1], "--out", pod.dir / "servers"
+    server(pod, "add", f"127.0.0.2:{port}@0", f"127.0.0.3:{port}@1", *folders)
+    daemons = []
+
+    def start(id):
+        config = pod.dir / f"servers/server-{id}/server.toml"
+        for name in "tenure-memory", "tenure-server":
+            daemons.append(subprocess.Popen([TENURE.with_name(name), "--config", config]))
+
+    def refusal():
+        done = server(pod, "drain", 3, "--wait", 5, check=False)
+        assert done.returncode != 0
+        return done.stderr
+
+    try:
+        start(5)
+        eventually(lambda: any(new.process_up for new in pod.status().servers[5:]), "it runs")
+        tenure("shards", "7=3,5", "--dir", pod.dir)
+        eventually(lambda: pod.read(shards=[7]).primaries[0] == 3, "server 3 has the shard")
+        eventually(lambda: "1 shards cannot move" in refusal(), "the drain names the shard")
+        start(6)
+        server(pod, "drain", 3, "--wait", 60)
+        assert pod.read(shards=[7]).primaries[0] == 5
+    finally:
+        for daemon in daemons:
+            daemon.kill()
+            daemon.wait()
+
+
 def test_a_check_waits_for_daemons_that_call_seldom(make_pod):
     pod = make_pod(keepalive="true", **SLOW_TO_SUSPECT)
 

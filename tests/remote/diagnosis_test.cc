@@ -32,6 +32,19 @@ v1::StatusResponse pod(uint32_t down) {
 
 TEST(Diagnosis, FindsNothingInAHealthyPod) { EXPECT_TRUE(diagnose(pod(0)).empty()); }
 
+TEST(Diagnosis, PromisesNoRefillOfWhatARecoveryHasPassedOver) {
+  v1::StatusResponse status = pod(0);
+  status.mutable_groups(0)->set_trouble("some history is lost: no member has the log at byte 9");
+  EXPECT_THAT(diagnose(status).at(0).remedy, HasSubstr("A backup from before"));
+}
+
+TEST(Diagnosis, SaysWhyARemovalWaitsWhileNoMemoryIsWhole) {
+  v1::StatusResponse status = pod(0);
+  status.mutable_groups(0)->set_led(true);
+  status.mutable_groups(0)->add_holds_removal_of(4);
+  EXPECT_THAT(diagnose(status).at(0).what, HasSubstr("has no whole memory"));
+}
+
 TEST(Diagnosis, SaysThatNoShardCanBeCreatedAfterALoss) {
   v1::StatusResponse status = pod(0);
   status.mutable_groups(0)->set_numbers_lost_through(90);

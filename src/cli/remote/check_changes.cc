@@ -79,9 +79,16 @@ std::optional<Finding> find_removal_held_by_history(const v1::StatusResponse& st
   }
   for (const Group& group : status.groups()) {
     const bool is_copying = 2 * group.filled_size() <= group.memories_size();
-    if (is_copying || group.holds_removal_of().empty()) continue;
+    if (group.holds_removal_of().empty()) continue;
     const std::vector<uint32_t> unread(group.holds_removal_of().begin(),
                                        group.holds_removal_of().end());
+    if (group.led() && group.filled().empty()) {
+      return Finding{Severity::kWarning,
+                     fmt::format("{}: the removal waits, since group {} has no whole memory",
+                                 name_all("server", unread), group.id()),
+                     "It goes on once one is whole. Bring back any archive that is away."};
+    }
+    if (is_copying) continue;
     return Finding{
         Severity::kWarning,
         fmt::format("{}: the removal waits, since group {} lacks history that could not be read "

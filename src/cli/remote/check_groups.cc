@@ -67,6 +67,9 @@ Ailment ailment_of(const v1::StatusResponse& status, const Group& group) {
   if (memories_to_spare(group) == 0) return Ailment::kOnTheEdge;
   if (group.whole().empty() && !group.filled().empty()) return Ailment::kLostHistory;
   const bool whole = static_cast<int>(group.whole_memories()) == group.memories_size();
+  // After a recovery, memories that have all that was left count as whole.
+  if (whole && group.trouble().find(kSomeHistoryIsLost) != std::string::npos)
+    return Ailment::kLostHistory;
   return whole && group.trouble().empty() ? Ailment::kNone : Ailment::kDegraded;
 }
 

@@ -24,6 +24,9 @@ void welcome(PodMap& map, const Layout& layout, const PodStatus& status) {
 }  // namespace
 
 std::vector<ServerId> removals_held_by(const GroupStatus& group, const PodMap& map) {
+  // Members that cannot reach their archives copy from nobody, though any memory that has ever been
+  // a member may then have the only copy.
+  if (group.led && group.filled.empty()) return map.leaving_alive;
   std::vector<ServerId> servers = group.copies_from;
   std::erase_if(servers, [&](ServerId id) {
     return id.value >= map.servers.size() || !std::ranges::count(map.leaving_alive, id);
