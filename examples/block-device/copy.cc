@@ -120,6 +120,7 @@ Message Copy::fence(uint64_t epoch, uint64_t connection) {
     return {{.kind = Kind::kRefused, .version = {.epoch = highest_epoch_}}};
   highest_epoch_ = epoch;
   obeyed_ = connection;
+  fenced_at_ = Clock::now();
   if (take_word_of_loss()) is_lost_ = true;
   return report();
 }

@@ -29,6 +29,8 @@ class Copy {
   Message serve(const Message& request, uint64_t connection);
   // When a primary last had it read or write, as one that is in charge does all the time.
   std::chrono::steady_clock::time_point used_at() const { return used_at_; }
+  // When a primary last began to take it over.
+  std::chrono::steady_clock::time_point fenced_at() const { return fenced_at_; }
 
  private:
   Message fence(uint64_t epoch, uint64_t connection);
@@ -43,6 +45,7 @@ class Copy {
   const std::string path_;
   const int file_;
   std::atomic<std::chrono::steady_clock::time_point> used_at_ = std::chrono::steady_clock::now();
+  std::atomic<std::chrono::steady_clock::time_point> fenced_at_;
 
   std::timed_mutex mutex_;
   Version version_;

@@ -52,7 +52,8 @@ void Interim::follow_sets() const {
 }
 
 // The last primary goes first, since the others may merely be cut off from it. Then come the homes,
-// in their order.
+// in their order, and a round later one that has passed the volume on. A rival that has fenced this
+// copy gets time to finish, but less than lies between its turns, since it may keep failing.
 bool Interim::takes_turn(uint32_t volume) {
   const Tenures::Tenure tenure = tenures_.of(volume);
   Turn& turn = turns_[volume];
@@ -64,9 +65,10 @@ bool Interim::takes_turn(uint32_t volume) {
   }
   const std::vector<uint32_t>& homes = config_.volumes[volume].homes;
   const auto place = std::ranges::find(homes, server_) - homes.begin();
-  const auto wait =
-      turn.pause * (tenure.token == 0 ? 2 : 1) + turn.pause * place / std::ssize(homes);
-  if (Clock::now() < std::max(used_at, turn.taken_at) + wait) return false;
+  const int pauses = tenure.token != 0 ? 1 : tenures_.passed_at(volume) > used_at ? 4 : 2;
+  const auto first_at = std::max(std::max(used_at, turn.taken_at) + turn.pause * pauses,
+                                 copies_.at(volume).fenced_at() + turn.pause);
+  if (Clock::now() < first_at + turn.pause * place / std::ssize(homes)) return false;
   turn = {.taken_at = Clock::now(),
           .pause = std::max(turn.pause, std::min(2 * turn.pause, kLongestPause))};
   return true;
@@ -99,7 +101,8 @@ void Interim::adopt_orphans() {
     if (set.in_doubt() || std::ranges::count(set.servers(), server_) == 0) continue;
     // Another may have taken over during these calls.
     const Turn& turn = turns_[get.shards(i)];
-    if (!turn.is_asked_for && copies_.at(get.shards(i)).used_at() > turn.taken_at) continue;
+    const Copy& copy = copies_.at(get.shards(i));
+    if (!turn.is_asked_for && std::max(copy.used_at(), copy.fenced_at()) > turn.taken_at) continue;
     auto& claim = *claims.add_entries();
     claim.set_shard(get.shards(i));
     claim.set_epoch(tokens[i]);

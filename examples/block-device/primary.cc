@@ -245,7 +245,13 @@ bool Primary::take_over(const tenure_set& listed, Clock::duration patience) {
   if (listed.born != volume_.born) return give_up(ask_for_birth(volume_, listed.born));
   members_ = servers_of(listed);
   if (members_.empty()) return give_up("its shard has no candidates: set them to its homes");
-  candidates_version_ = listed.version;
+  if (std::exchange(candidates_version_, listed.version) != listed.version) {
+    // Another has served since, so whatever kept this one from it may be over.
+    has_passed_on_ = false;
+    trouble_.clear();
+    retry_patience_ = config_.copy_timeout;
+    patience = std::min(patience, retry_patience_);
+  }
   lost_through_ = listed.lost_through;
 
   copies_ = fence(token_, volume_.homes, members_, patience);
@@ -538,8 +544,12 @@ bool Primary::may_go_without_the_silent() {
   if (unreached_.empty()) return true;
   // By then they have answered, if they were merely slow, or the pod has found them dead.
   if (is_news) propose_at_ = Clock::now() + config_.keepalive_ttl + config_.copy_timeout;
-  if (!is_news || is_interim_) grow(retry_patience_);
+  if (!is_news) grow(retry_patience_);
   // An interim primary passes the volume on just by giving up.
+  if (is_interim_) {
+    tenures_.note_pass(volume_.id);
+    retry_patience_ = std::max(retry_patience_, kFirstLongestWait);  // Before it goes on alone.
+  }
   if (is_interim_ && !has_passed_on_.exchange(true)) has_client_ = false;
   return give_up(fmt::format(
       "servers {} live and do not answer: check the network between the daemons, and their disks",

@@ -150,7 +150,7 @@ class Primary {
   Clock::time_point retry_at_;
   Clock::time_point propose_at_;
   std::vector<uint32_t> unreached_;          // Live members, for whose silence it has given up.
-  std::atomic<bool> has_passed_on_ = false;  // Or has tried to, since it last had a set decided.
+  std::atomic<bool> has_passed_on_ = false;  // Or has tried to, since the set last changed.
   std::atomic<bool> has_client_ = false;  // A gateway has reached it since it passed the volume on.
   std::vector<uint32_t> barred_;  // Homes that no set may gain: removed, or about to be swapped.
   bool was_refused_ = false;      // Since it last asked which those are.

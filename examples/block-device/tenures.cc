@@ -104,6 +104,16 @@ bool Tenures::take_ask_for_interim(uint32_t volume) {
   return token != 0 && token == volumes_[volume].tenure.token;
 }
 
+void Tenures::note_pass(uint32_t volume) {
+  const std::lock_guard lock(mutex_);
+  volumes_[volume].passed_at = Clock::now();
+}
+
+Tenures::Clock::time_point Tenures::passed_at(uint32_t volume) {
+  const std::lock_guard lock(mutex_);
+  return volumes_[volume].passed_at;
+}
+
 std::vector<tenure_event> Tenures::await_interim_changes(Clock::duration at_most) {
   std::unique_lock lock(mutex_);
   has_interim_change_.wait_for(lock, at_most, [&] { return !interim_changes_.empty(); });

@@ -50,6 +50,9 @@ class Tenures {
   void ask_for_interim(uint32_t volume, uint64_t token);
   // Whether the present primary has asked since the last call.
   bool take_ask_for_interim(uint32_t volume);
+  // For an interim primary that gives up, so that the members whom it cannot reach may try.
+  void note_pass(uint32_t volume);
+  Clock::time_point passed_at(uint32_t volume);
   // These two stand in for the stream in interim tenures. A change is given as the event that would
   // say that it is decided, and again at each call until it has been answered.
   std::vector<tenure_event> await_interim_changes(Clock::duration at_most);
@@ -60,6 +63,7 @@ class Tenures {
     Tenure tenure;
     uint64_t interim_token = 0;  // The last.
     uint64_t asked_under = 0;    // For an interim tenure.
+    Clock::time_point passed_at;
     bool has_news = false;
     tenure_event answer{};  // To the last change that has had one.
     std::condition_variable changed;

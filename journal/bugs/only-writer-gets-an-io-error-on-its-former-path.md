@@ -11,3 +11,5 @@
 **Test.** `test_a_client_takes_its_turn_during_a_failover`.
 
 **Cost.** None of its own.
+
+**Since then** a connection that has had a successor [writes no more](held-write-replaces-a-detached-successors.md), so that client must attach anew. The test now has a standby whose count is old.

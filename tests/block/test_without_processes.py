@@ -126,6 +126,61 @@ def test_a_write_does_not_wait_out_a_silent_home(rig, register):
     eventually(is_passed_over, "the gateway tries another home before that")
 
 
+def test_a_daemon_that_is_cut_off_again_gives_the_others_their_turn_again(rig, register):
+    def passes(server):
+        return (rig.folder / f"daemon-{server}.log").read_text().count("live and do not answer")
+
+    def cut_off_the_primary():
+        """On a crowded machine it may have been replaced, or the others may miss their turn."""
+        (server, *_) = eventually(lambda: serving(rig), "a daemon serves")
+        before = passes(server)
+        rig.cut(server)
+        eventually(lambda: 0 < len(rig.candidates(VOLUME)) < len(HOMES), "the set shrinks")
+        has_helped = passes(server) > before and server not in rig.candidates(VOLUME)
+        rig.mend_links()
+        await_set(rig, HOMES)
+        return has_helped and [server]
+
+    await_interim(rig, register)
+    [loner] = eventually(cut_off_the_primary, "a daemon has passed the volume on")
+    register.write()
+    before = passes(loner)
+    for server in set(HOMES) - {loner}:
+        rig.freeze(server)
+    register.check()
+    assert passes(loner) > before
+
+
+def test_no_daemon_claims_a_volume_that_a_rival_is_taking_over(rig, register):
+    pause_s = 2 * TIMEOUT_MS / 1000  # Under the first of interim.cc.
+
+    def fence(server, token):
+        with rig.dial(server) as rival:
+            rival.sendall(FRAME.pack(FENCE, VOLUME, 0, 0, 0, token, 0, 0, 0))
+            return FRAME.unpack(rival.makefile("rb").read(FRAME.size))[0] == DONE
+
+    def is_left_alone():
+        """On a crowded machine the fences may be too far apart to tell."""
+        (primary, *_) = eventually(lambda: serving(rig), "a daemon serves")
+        token, times = rig.pod.epoch_now(), [time.monotonic()]
+        rig.daemons[primary].kill()
+        while times[-1] < times[0] + 4 and all(fence(s, token) for s in set(HOMES) - {primary}):
+            time.sleep(0.05)
+            times.append(time.monotonic())
+        is_undisturbed = times[-1] >= times[0] + 4
+        times.append(time.monotonic())
+        is_steady = all(b - a < pause_s / 2 for a, b in itertools.pairwise(times))
+        assert is_undisturbed or not is_steady or len(times) == 2
+        rig.daemons[primary].start()
+        register.write()
+        await_set(rig, HOMES)
+        return is_undisturbed
+
+    await_interim(rig, register)
+    eventually(is_left_alone, "the rival has kept its fence")
+    register.check()
+
+
 def test_an_interim_primary_follows_an_operators_set(rig, register):
     *_, kept = await_interim(rig, register)
     rig.pod.cli("shards", f"{VOLUME}={kept}", "--force")
