@@ -38,3 +38,11 @@ def test_a_certificate_gets_in_with_the_role_of_its_name(tmp_path):
             eventually(lambda: client.read([7])[0].outcome == tenure.Outcome.DECIDED, "it reads")
     finally:
         local_pod.tenure("down", "--dir", tmp_path, "--destroy")
+
+
+@pytest.mark.parametrize("text", ["abc\n", "\ufeffabc", "x y"])
+@pytest.mark.parametrize("name", ["token", "pod_id"])
+def test_a_word_that_no_header_can_carry_is_refused_by_name(name, text):
+    with pytest.raises(ValueError, match=f"^{name} has a space") as refusal:
+        tenure.Client(["127.0.0.1:1"], **{name: text})
+    assert text not in str(refusal.value)

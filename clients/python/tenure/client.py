@@ -81,6 +81,9 @@ class Client:
             raise ValueError('servers must be a list such as ["host:7100"]')
         if (certificate_pem or key_pem) and not (certificate_pem and key_pem and ca_pem):
             raise ValueError("certificate_pem and key_pem go together, and need ca_pem")
+        for name, text in ("token", token), ("pod_id", pod_id):
+            if not all("!" <= character <= "~" for character in text or ""):
+                raise ValueError(f"{name} has a space, a newline or a character that is not ASCII")
         if ca_pem:
             _check_authorities(ca_pem)
         self._timeout = timeout
