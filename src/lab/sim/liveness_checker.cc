@@ -216,7 +216,9 @@ LivenessChecker::Complaint LivenessChecker::complain_of_primaries(GroupId group)
     const ServerId primary(values[index].primary);
     if (harness_.is_forgotten(primary) || !pod_.process(primary).running() ||
         !pod_.daemon(primary).is_well()) {
-      if (std::ranges::none_of(pod_.processes, could_take)) continue;
+      if (values[index].primary == ownership::kNoPrimary &&
+          std::ranges::none_of(pod_.processes, could_take))
+        continue;
       return fmt::format("has no live primary in force for shard {}", shard);
     }
     if (auditor_.is_released(shard)) {
