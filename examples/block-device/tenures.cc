@@ -61,7 +61,9 @@ void Tenures::take(const tenure_event& event) {
     volume.has_news |= has_set || event.kind == TENURE_RELEASE;
     volume.changed.notify_all();
   } else if (event.kind == TENURE_RELEASE) {
-    tenure_release(link_, event.shard, event.token);  // It is none of this server's volumes.
+    // It is none of this server's volumes, so no primary writes to a set that has this server.
+    tenure_taken_over(link_, event.shard, event.token);
+    tenure_release(link_, event.shard, event.token);
   }
 }
 

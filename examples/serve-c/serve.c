@@ -19,6 +19,7 @@ static void take(struct tenure_link* link, const struct tenure_event* event) {
   switch (event->kind) {
     case TENURE_GAINED:  // Fence the set's copies with the token, and then serve.
       show("GAINED", event);
+      tenure_taken_over(link, event->shard, event->token);
       break;
     case TENURE_LOST:
       show("LOST", event);

@@ -29,6 +29,8 @@ func take(response *tenure.ServeResponse) *tenure.ServeRequest {
 	for _, event := range response.Events {
 		switch event.Kind {
 		case tenure.ServeEvent_GAINED: // Fence the set's copies with the token, and then serve.
+			taken := &tenure.ServeRequest_TakenOver{Shard: event.Shard, Token: event.Token}
+			request.TakenOver = append(request.TakenOver, taken)
 		case tenure.ServeEvent_LOST, tenure.ServeEvent_LOST_ALL:
 		case tenure.ServeEvent_RELEASE: // First finish the shard's writes, and take no more.
 			release := &tenure.ServeRequest_Release{Shard: event.Shard, Token: event.Token}

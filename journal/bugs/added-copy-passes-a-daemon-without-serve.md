@@ -6,7 +6,7 @@
 
 **Cause.** A watch cannot ask for a release, and does not tell the process what has arrived. So the process answers for such a daemon, unless its `KeepAlive` is late.
 
-**Fix.** One rule covers every daemon: only its own word shows that it has let go. That is a release, or its word that it leaves. The process no longer answers for a daemon that merely calls on time.
+**Fix.** One rule covers every daemon: only its own word shows that it has let go. That is a release. The process [never answers for it](added-copy-passes-an-unfenced-predecessor.md).
 The refusal names two ways on: the primary adds the copy, or a program on `Serve` takes the daemon's place for a moment.
 
 A shard in doubt was exempt from the wait, even once it had a primary again. That exemption is gone too.
@@ -18,4 +18,4 @@ A shard in doubt was exempt from the wait, even once it had a primary again. Tha
 
 **Test.** `test_no_operator_adds_a_copy_under_a_daemon_without_serve` and `test_a_shard_in_doubt_gains_no_copy_without_a_release`.
 
-**Cost.** An operator cannot add a copy under a daemon on the separate calls, as one could in 0.4.0. That lasts after its table has closed, unless its `KeepAlive` has left.
+**Cost.** An operator cannot add a copy under a daemon on the separate calls, as one could in 0.4.0. That lasts after its table has closed.

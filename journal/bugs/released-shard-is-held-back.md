@@ -1,11 +1,13 @@
-# A released shard is held back
+# A released shard was held back
 
 **Found by** a model's test of the core at 6b0a3bfc.
 
-**Shows.** An operator adds a copy to a new shard, the leader dies, and the primary releases the shard. Nobody serves it for 5 s, or for as long as the operator repeats a short call. After a `CONFLICT` it is unserved for 1.2 s with no fault.
+**Showed.** An operator added a copy to a new shard, the leader died, and the primary released the shard. Nobody served it for 5 s, or for as long as the operator repeated a short call. After a `CONFLICT` it was unserved for 1.2 s with no fault.
 
-**Cause.** By reading, the new leader ignores a release that comes before the operator's wait exists. That wait then bars the hand-over.
+**Cause.** A leader ignored a release that came before the operator's wait existed, and that wait then barred the hand-over. A wait also outlived a request that had been answered.
 
-**Open.** Untried: apply earlier releases to a new wait, and end a wait with its request.
+**Fix.** Earlier releases count for a new wait. A wait bars the hand-over only once its change can be written, and ends with its request, unless that has only run out of time.
 
-**Test.** `tests/defects/released-shard-is-held-back`, which is expected to fail.
+**Test.** `AddedCopy.CountsAReleaseThatIsOlderThanItsWait` and `AddedCopy.ThatIsVoidedHoldsNoReleasedShardBack`.
+
+**Cost.** While an addition waits, its leader looks through the open releases eight times a second.

@@ -64,6 +64,12 @@ std::optional<SetVerdict> verdict_by_roster(const Roster& roster, bool is_by_pri
   return std::nullopt;
 }
 
+bool has_any_had_daemon(const Table& table, uint32_t index) {
+  return std::ranges::any_of(table.candidates_of(index), [&](ServerId id) {
+    return table.daemon_runs_of(static_cast<int32_t>(id.value)) > 0;
+  });
+}
+
 }  // namespace
 
 std::optional<SetVerdict> verdict_on(const Table& table, std::optional<ServerId> primary,
@@ -125,12 +131,16 @@ std::optional<SetVerdict> verdict_on(const Table& table, std::optional<ServerId>
 }
 
 bool is_orphan(const Table& table, uint32_t index) {
-  const auto has_had_daemon = [&](ServerId id) {
-    return table.daemon_runs_of(static_cast<int32_t>(id.value)) > 0;
-  };
   return table.in_force(index).value.primary == kNoPrimary && !table.is_in_doubt(index) &&
-         table.tenure_began(index) > table.born(index) &&
-         std::ranges::any_of(table.candidates_of(index), has_had_daemon);
+         table.tenure_began(index) > table.born(index) && has_any_had_daemon(table, index);
+}
+
+// A primary that has no daemon yet has not fenced the one before it.
+bool needs_release(const Table& table, uint32_t index) {
+  const int32_t primary = table.in_force(index).value.primary;
+  const bool has_moved = table.tenure_began(index) > std::max(table.born(index), Epoch(1));
+  return table.daemon_runs_of(primary) > 0 ||
+         (primary != kNoPrimary && has_moved && has_any_had_daemon(table, index));
 }
 
 bool keeps_and_adds(const Table& table, uint32_t index, std::span<const ServerId> after) {

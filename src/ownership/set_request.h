@@ -37,10 +37,14 @@ std::optional<SetVerdict> verdict_on(const Table& table, std::optional<ServerId>
 // if whoever writes to those hears of it.
 bool keeps_and_adds(const Table& table, uint32_t index, std::span<const ServerId> after);
 
+// Whether such a change must wait for the word of the primary's daemon.
+bool needs_release(const Table& table, uint32_t index);
+
 // For an operator whose change waits in vain for the primary.
 inline constexpr char kHowToLetGo[] =
-    "repeat this once its storage daemon answers RELEASE, or the shard has failed over. If that "
-    "daemon never does, as one without Serve, let it add the copy itself, or stop it and repeat "
+    "repeat this once its storage daemon has taken the shard over and answers RELEASE, or the "
+    "shard has failed over. If that daemon never does, as one without Serve, let it add the copy "
+    "itself, or stop it and repeat "
     "this while a program that does runs in its place: see docs/shards.md";
 
 // Whether the shard has lost its primary and found no other. Storage daemons may be serving it all

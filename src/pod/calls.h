@@ -163,6 +163,7 @@ struct SetCandidatesCall {
   // A group then needs only one small request and record. An entry that does more is refused.
   std::vector<ServerId> out_of_sync;
   bool is_interim = false;  // The primary has no process, so its run is judged by each group's log.
+  std::optional<uint64_t> checked_on;  // As in a ChangeSetsRequest.
 };
 
 struct SetAnswer {

@@ -249,6 +249,7 @@ def test_an_operator_adds_no_copy_while_the_primary_cannot_hear(pod, start):
 
     def releases_until(call):
         for held in {(e.shard, e.token) for e in daemon.told(ServeEvent.RELEASE)} - released:
+            daemon.link.taken_over(*held)
             daemon.link.release(*held)
             released.add(held)
         return call.done()

@@ -225,6 +225,19 @@ TEST_F(Turnovers, StillCreateOnceTheirFilterIsFullAndNeverTwiceForOneId) {
   EXPECT_EQ(ask(7, Epoch(UINT64_MAX)).kind, Said::kUnavailable);
 }
 
+// An open bug: tests/defects/new-request-id-passes-for-a-forgotten-one.
+using DISABLED_FullFilters = Turnovers;
+
+TEST_F(DISABLED_FullFilters, RefuseNoNewId) {
+  Deaths forgotten;
+  for (uint64_t id = 1; id <= 1'000'000; ++id) forgotten.refused.push_back({RequestId(id)});
+  table.apply(forgotten);
+  std::vector<ShardRequest> requests;
+  for (uint64_t id = 2'000'000; id < 2'010'000; ++id)
+    requests.push_back({Kind::kCreate, {}, RequestId(id)});
+  EXPECT_EQ(std::ranges::count(ask_all(requests), Said::kRefused, &ShardVerdict::kind), 0);
+}
+
 TEST_F(Turnovers, CreateNothingForAnIdThatItsOwnGroupHasForgotten) {
   const auto repeat = [&](uint64_t id, uint32_t index) {
     return ask_all({{.kind = Kind::kCreate,

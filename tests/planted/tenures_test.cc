@@ -11,8 +11,8 @@ namespace {
 size_t events_after_two_hops() {
   const TenureNews gain{.epoch = Epoch(5), .gained = {{.shard = 7}}};
   Tenures tenures;
-  tenures.take({gain, {.epoch = Epoch(6), .lost = {7}}}, Epoch(5));
-  tenures.take({gain}, Epoch(6));
+  tenures.take({gain, {.epoch = Epoch(6), .lost = {7}}}, Epoch(5), /*map_version=*/1);
+  tenures.take({gain}, Epoch(6), /*map_version=*/1);
   std::vector<ServeEvent> events;
   uint64_t numbers = 0;
   tenures.tell(events, numbers, {});

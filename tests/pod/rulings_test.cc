@@ -179,6 +179,18 @@ TEST_F(RulingsTest, AChangeThatItsLeaderHasHeldIsJudgedByThePresentMap) {
   EXPECT_EQ(blank(), std::nullopt);
 }
 
+TEST_F(RulingsTest, AChangeThatWasCheckedByAnOlderMapIsPutOff) {
+  stand({});
+  give({kY});
+  PodMap map = layout.map();
+  map.version = version();
+  map.blank_machines = {{kX, version() + 1}};
+  ChangeSetsRequest change{.requests = {{0, Epoch(1), 1, {kY, kX}}}, .checked_on = version() - 1};
+  EXPECT_EQ(pod::verdict_on(map, table, change, 0, lives), SetVerdict::kUnavailable);
+  change.checked_on = version();
+  EXPECT_EQ(pod::verdict_on(map, table, change, 0, lives), std::nullopt);
+}
+
 TEST_F(RulingsTest, ALeaderWithAnOldMapAddsNoCopyToAnOlderVersion) {
   give({kY});
   stand({});

@@ -58,9 +58,10 @@ def relist(s):
     """Shards of many groups get other lists again and again, and clients propose servers that were just left out."""
     clients, everyone = s.clients, s.clients.founders[:16]
     shards = s.relisted or s.add_shards(min(24, 2 * s.record.groups), everyone)
+    keeps_sets = clients.keeps_sets
     rounds = [[tuple(clients.some(everyone, 3)) for _ in shards] for _ in range(3)]
     if s.args.serve or s.args.examples:
-        s.relisted = shards
+        s.relisted, clients.keeps_sets = shards, False  # A drop would reach those taken over.
         rounds.append([tuple(everyone)] * len(shards))
     else:  # No operator can add a copy under a daemon that does not use Serve.
         targets, rounds = rounds[1:], rounds[:1]
@@ -85,6 +86,7 @@ def relist(s):
                 calls.append(clients.send("Read", server, shards, 0, True, deadline=3))
         wait(calls + propose(s, shards, everyone), 5)
         s.health_lack()
+    clients.keeps_sets = keeps_sets
 
 
 def add_guest(s):

@@ -92,7 +92,9 @@ class Daemon:
             if self.rng.random() < 0.8 and self.held.pop(shard, None):
                 self.served.released.add((shard, event.token))
                 self.served.talk.append(Said(now(), "release", shard, event.token))
-                self.ask(releases=[dict(shard=shard, token=event.token)])
+                tenure = [dict(shard=shard, token=event.token)]
+                # An operator's added copy waits for a takeover too.
+                self.ask(taken_over=tenure * (event.server == self.server), releases=tenure)
             elif shard in self.held and self.rng.random() < 0.7:
                 self.release_late(said)
         elif kind == "GAINED":

@@ -506,9 +506,13 @@ class AddedCopy : public Served {
  protected:
   explicit AddedCopy(const Plan& given = plan()) : Served(given) {}
 
-  void add_copies() {
-    simulation_.primaries.set(pod_.process(ServerId(0)), std::nullopt, {forced_, {}, 0, set_},
+  void add_by_force(uint64_t version, const ownership::ServerList& set) {
+    verdict_.reset();
+    simulation_.primaries.set(pod_.process(ServerId(0)), std::nullopt, {forced_, {}, version, set},
                               [this](pod::SetAnswer answer) { verdict_ = answer.verdict; });
+  }
+  void add_copies() {
+    add_by_force(0, set_);
     list(listed_, list_);
   }
   void expect_versions(uint64_t version) {
@@ -565,6 +569,54 @@ TEST_P(AddedCopy, ThatIsRepeatedAsksAgainADaemonThatIgnoredTheFirstRequest) {
   add_copies();
   let_epochs_pass(5);
   expect_versions(1);
+}
+
+TEST_P(AddedCopy, ThatIsVoidedHoldsNoReleasedShardBack) {
+  const ServedDaemons::Tenure tenure = run().held.at(forced_);
+  run().releases = false;
+  add_by_force(0, set_);
+  harness_.scheduler.run_for(20ms);
+  own().send(run(), {.changes = {{forced_, tenure.token, 0, {kOwn}}}});
+  harness_.scheduler.run_for(20ms);
+  own().send(run(), {.releases = {{forced_, tenure.token}}});
+  harness_.scheduler.run_for(60ms);
+  EXPECT_EQ(verdict_, ownership::SetVerdict::kConflict);
+  EXPECT_GT(run().held.at(forced_).token, tenure.token);
+}
+
+TEST_P(AddedCopy, CountsAReleaseThatIsOlderThanItsWait) {
+  // After one hand-over, the next has to wait for the tick.
+  add_by_force(0, set_);
+  harness_.scheduler.run_for(20ms);
+  const ServedDaemons::Tenure tenure = run().held.at(forced_);
+  run().releases = false;
+  add_by_force(1, grown_set(forced_));
+  harness_.scheduler.run_for(20ms);
+  own().send(run(), {.changes = {{forced_, tenure.token, 1, {kOwn}}}});
+  harness_.scheduler.run_for(20ms);
+  own().send(run(), {.releases = {{forced_, tenure.token}}});
+  harness_.scheduler.run_for(20ms);
+  add_by_force(2, set_);
+  let_epochs_pass(2);
+  EXPECT_EQ(verdict_, ownership::SetVerdict::kDecided);
+  EXPECT_GT(run().held.at(forced_).token, tenure.token);
+}
+
+TEST_P(AddedCopy, RestsOnNoReleaseOfATenureThatHasFencedNobody) {
+  own().send(run(), {.changes = {{forced_, run().held.at(forced_).token, 0, {kOwn, backup()}}}});
+  let_epochs_pass(1);
+  move(forced_, run().held.at(forced_).set.servers.back());
+  run().takes_over = run().releases = false;
+  move(forced_, kOwn);
+  simulation_.human.change(pod_.process(ServerId(0)), pod::Drain{{kOwn}, true});
+  let_epochs_pass(2);
+  add_by_force(1, grown_set(forced_));
+  harness_.scheduler.run_for(20ms);
+  own().send(run(), {.releases = {{forced_, run().held.at(forced_).token}}});
+  harness_.scheduler.run_for(20ms);
+  ASSERT_FALSE(run().held.contains(forced_));
+  EXPECT_EQ(simulation_.auditor.sets.set_of(forced_).version, 1);
+  let_epochs_pass(10);
 }
 
 TEST_P(AddedCopy, ThatWaitsInVainHoldsUpNoOtherEntryOfItsCall) {
@@ -641,6 +693,25 @@ TEST_P(AddedCopyOnSlowDisks, IsWrittenAtItsNextTurn) {
   add_copies();
   harness_.scheduler.run_for(20s);
   EXPECT_EQ(simulation_.auditor.sets.set_of(forced_).servers, set_);
+  for (Memory& memory : pod_.memories) memory.slow_disk(0ns);
+  let_epochs_pass(10);
+}
+
+TEST_P(AddedCopyOnSlowDisks, LeavesItsShardUnservedForOnlyAFewRecords) {
+  for (Memory& memory : pod_.memories) memory.slow_disk(500ms);
+  harness_.scheduler.run_for(5s);
+  const Epoch token = run().held.at(listed_).token;
+  std::optional<pod::Changed::Verdict> verdict;
+  list(listed_, list_, [&](const pod::Changed& changed) { verdict = changed.verdict; });
+  Duration unserved{}, took{};
+  for (Duration passed{}; passed < 30s; passed += 100ms) {
+    harness_.scheduler.run_for(100ms);
+    if (told(kRelease) > 0 && run().held.at(listed_).token == token) unserved += 100ms;
+    if (!verdict) took += 100ms;
+  }
+  EXPECT_EQ(verdict, pod::Changed::Verdict::kDecided);
+  EXPECT_LE(unserved, 2500ms);
+  EXPECT_LE(took, 7500ms);
   for (Memory& memory : pod_.memories) memory.slow_disk(0ns);
   let_epochs_pass(10);
 }

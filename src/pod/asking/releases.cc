@@ -9,24 +9,19 @@ void Releases::listen(Listener listener) {
   daemons_.set_stream(listener_ ? DaemonSign::Stream::kOpen : DaemonSign::Stream::kNone);
 }
 
-// Only its own word shows that a daemon has let go. Without Serve, that is its word that it leaves.
+// Only its own word shows that a daemon has let go, so nobody answers for one that does not listen.
 void Releases::take(const ReleaseAsk& ask) {
-  if (listener_) return listener_(ask);
-  if (!ask.needs_answer || !daemons_.has_left()) return;
-  std::vector<Tenure> tenures;
-  tenures.reserve(ask.moves.size());
-  for (const ReleaseAsk::Move& move : ask.moves) tenures.push_back({move.shard, move.epoch});
-  send(tenures, /*is_by_process=*/true);
+  if (listener_) listener_(ask);
 }
 
-void Releases::send(std::span<const Tenure> tenures, bool is_by_process) {
+void Releases::release(std::span<const Tenure> tenures) {
   constexpr size_t kMostTenuresInQuery = 1 << 13;
   std::map<GroupId, std::vector<HandOverRequest>> by_group;
-  for (const auto& [shard, token] : tenures) {
+  for (const auto& [shard, token, has_fenced] : tenures) {
     std::vector<HandOverRequest>& requests = by_group[context_.layout.group_of_shard(shard)];
     if (requests.empty() || requests.back().tenures.size() == kMostTenuresInQuery)
-      requests.push_back({context_.self, {}, is_by_process});
-    requests.back().tenures.push_back({context_.layout.index_of_shard(shard), token});
+      requests.push_back({context_.self});
+    requests.back().tenures.push_back({context_.layout.index_of_shard(shard), token, has_fenced});
   }
   // Nobody serves these shards meanwhile, so each request is repeated until a leader has answered.
   const auto is_answer = [](Reply& reply) { return std::holds_alternative<Ruling>(reply); };

@@ -13,6 +13,7 @@ class Releases {
   struct Tenure {
     uint32_t shard = 0;
     Epoch token;
+    bool has_fenced = false;  // As in a HandOverRequest.
   };
 
   Releases(const Context& context, Router& router, DaemonMonitor& daemons)
@@ -23,11 +24,9 @@ class Releases {
   void take(const ReleaseAsk& ask);
   // The daemon no longer acts in these tenures. Each will end, as a failover's does: if its move
   // has been called off, this server is given the shard anew.
-  void release(std::span<const Tenure> tenures) { send(tenures, /*is_by_process=*/false); }
+  void release(std::span<const Tenure> tenures);
 
  private:
-  void send(std::span<const Tenure> tenures, bool is_by_process);
-
   const Context& context_;
   Router& router_;
   DaemonMonitor& daemons_;

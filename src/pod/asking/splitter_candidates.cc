@@ -19,6 +19,7 @@ ChangeSetsRequest long_form(const Layout& layout, const SetCandidatesCall& call,
                             std::span<const uint32_t> entries) {
   ChangeSetsRequest change{call.primary};
   change.out_of_sync = call.out_of_sync;
+  change.checked_on = call.checked_on;
   change.requests.reserve(entries.size());
   for (const uint32_t entry : entries) {
     change.requests.push_back(request_of(layout, call.entries[entry]));

@@ -38,7 +38,6 @@ tl::expected<void, Rejection> DaemonMonitor::take(const KeepAliveCall& call) {
   // is given longer, or it would be suspected between any two calls.
   const Instant arrival = std::max(heard_, clock_.instant_of_past(clock_.time() - call.age));
   const Duration gap = own_.is_calling() ? arrival - heard_ : 0ns;
-  last_life_ = call.life;
   heard_ = arrival;
   ttl_ = call.ttl;
   suspect_at_ = heard_ + std::max(ttl_ / 2, gap * 5 / 4);

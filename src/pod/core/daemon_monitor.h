@@ -43,8 +43,6 @@ class DaemonMonitor {
   Life life_of(ServerId server) const;
   // Changes when its process or its daemon restarts. 0: unknown.
   uint32_t incarnation_of(ServerId server) const;
-  // Whether this server's daemon has said that it leaves, and no run has begun since.
-  bool has_left() const { return own_.state == State::kLeft && runs_.is_last_met(last_life_); }
   Instant last_call() const { return heard_; }
   bool is_cold() const { return tuning_.keepalive && warm_since_ == kNever; }
   bool is_in_outage() const { return outage_.is_on(); }
@@ -64,7 +62,6 @@ class DaemonMonitor {
   DaemonRuns& runs_;
 
   DaemonSign own_;
-  uint64_t last_life_ = 0;
   Instant heard_ = kLongAgo;
   Instant suspect_at_ = kNever;
   Duration ttl_{};

@@ -31,7 +31,6 @@ class DaemonRuns {
   // replaces the last run's watch too, since it brings the server new tokens.
   Age age_on_list(DaemonRun run) const;
   bool has_only_one() const;
-  bool is_last_met(uint64_t life) const { return !runs_.empty() && runs_.back().life == life; }
 
  private:
   Age age_of(DaemonRun run) const;

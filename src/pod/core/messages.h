@@ -59,13 +59,15 @@ struct ChangeSetsRequest {
   std::vector<Epoch> known_losses;    // Beside the requests.
   std::vector<ServerId> out_of_sync;  // If given, each request may only drop these.
   uint32_t announced = 0;             // As in a ProposeRequest.
+  // The map by which a process has found that they add no blank machine unawares, if it has.
+  std::optional<uint64_t> checked_on;
   // These two are the leader's, for a change that waits for primaries. They are not sent.
   Instant waits_until = kNever;
   bool is_given_up = false;
   Epoch known_loss(size_t place) const {
     return place < known_losses.size() ? known_losses[place] : Epoch();
   }
-  TENURE_FIELDS(primary, requests, known_losses, out_of_sync, announced)
+  TENURE_FIELDS(primary, requests, known_losses, out_of_sync, announced, checked_on)
 };
 
 // It is answered with a ShardAnswer.

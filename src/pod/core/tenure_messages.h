@@ -35,14 +35,13 @@ struct HandOverRequest {
   struct Tenure {
     uint32_t index = 0;
     Epoch token;
-    TENURE_FIELDS(index, token)
+    bool has_fenced = false;  // Otherwise an earlier primary may still act.
+    TENURE_FIELDS(index, token, has_fenced)
   };
 
   ServerId primary;
   std::vector<Tenure> tenures;
-  // The process answers for a daemon that has left. That ends no tenure.
-  bool is_by_process = false;
-  TENURE_FIELDS(primary, tenures, is_by_process)
+  TENURE_FIELDS(primary, tenures)
 };
 
 }  // namespace tenure::pod

@@ -1,5 +1,7 @@
 #include "pod/deciding/additions.h"
 
+#include "ownership/set_request.h"
+
 namespace tenure::pod {
 
 // A wait outlasts its request a little, or a release that came between two tries would be wasted.
@@ -14,7 +16,7 @@ const Additions::Wait* Additions::wait_of(uint32_t index) const {
 }
 
 bool Additions::admits(uint32_t index, Instant until) {
-  if (table_.daemon_runs_of(table_.in_force(index).value.primary) == 0) return true;
+  if (!ownership::needs_release(table_, index)) return true;
   if (!wait_of(index)) {
     ask_at_ = context_.now();
     waits_[index] = {table_.tenure_began(index), ask_at_ + context_.pace.release_for_operator,
@@ -35,7 +37,7 @@ bool Additions::has_let_go(uint32_t index) const {
 }
 
 bool Additions::holds_back(uint32_t index) const {
-  return wait_of(index) && !table_.is_overruled(index);
+  return has_let_go(index) && !table_.is_overruled(index);
 }
 
 // A daemon may release thousands of shards one by one, and each look is a pass over the requests.

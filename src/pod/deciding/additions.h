@@ -29,6 +29,7 @@ class Additions {
   bool admits(uint32_t index, Instant until);
   // The primary no longer acts in the shard's present tenure.
   void note_let_go(uint32_t index);
+  void call_off(uint32_t index) { waits_.erase(index); }
   bool has_let_go(uint32_t index) const;
   // Whether a new tenure must wait, since it would begin without the new copy.
   bool holds_back(uint32_t index) const;

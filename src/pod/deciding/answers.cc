@@ -195,6 +195,10 @@ std::optional<ownership::SetVerdict> verdict_on(const PodMap& map, const ownersh
       std::ranges::any_of(request.servers, is_vouched_for)) {
     return ownership::SetVerdict::kUnavailable;
   }
+  if (change.checked_on &&
+      blank_machine_in(map, table, request.index, request.servers, *change.checked_on)) {
+    return ownership::SetVerdict::kUnavailable;
+  }
   // Another operator has been told that those may be stopped. A primary only reports what is so.
   if (!change.primary && drained_last_copy(table.roster(), request.servers, lives) &&
       !drained_last_copy(table.roster(), before, lives)) {

@@ -104,7 +104,10 @@ std::vector<uint32_t> HandOvers::overruled_and_due(std::span<const Life> lives) 
 }
 
 void HandOvers::note_release(const HandOverRequest& released) {
-  for (const uint32_t index : lasting_in(released)) additions_.note_let_go(index);
+  for (const HandOverRequest::Tenure tenure : released.tenures) {
+    if (tenure.has_fenced && is_known(tenure) && !is_over(released.primary, tenure))
+      additions_.note_let_go(tenure.index);
+  }
 }
 
 std::multimap<ServerId, ReleaseAsk> HandOvers::asks() const {

@@ -429,6 +429,7 @@ void RequestQueue::respond(const Incoming& incoming, Reply reply) {
     overruling_.emplace_back(incoming, std::move(reply));
     return;
   }
+  call_off_additions(incoming.query.request);
   if (auto* values = std::get_if<Values>(&reply)) {
     const auto* propose = std::get_if<ProposeRequest>(&incoming.query.request);
     if (propose && propose->epoch > table_.settled())

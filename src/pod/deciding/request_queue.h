@@ -116,6 +116,7 @@ class RequestQueue {
   void renew_released(ownership::Seal& seal);
   // As Additions::admits(), for a request that waits until then. The first call sets that time.
   bool admits_copy(uint32_t index, Instant& waits_until);
+  void call_off_additions(const Request& answered);
   void review_additions();
 
   const Context& context_;

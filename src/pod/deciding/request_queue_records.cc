@@ -20,6 +20,7 @@ constexpr size_t kEnoughRefusalsInRecord = 1 << 14;
 // To judge a primary that is proposed takes as long as to list this many entries.
 constexpr uint64_t kEffortOfMove = 8;
 constexpr uint64_t kSealsPerHousekeeping = 4;
+constexpr uint64_t kSealsPerOperatorsTurn = 2;
 // Housekeeping stays out of this share of an epoch after a seal or a failover.
 constexpr double kBusyShareOfEpoch = 0.25;
 
@@ -49,7 +50,12 @@ Instant RequestQueue::write_by_roster() {
   if (epoch > table_.settled()) {
     // Where a record takes longer than an epoch a seal is always due, yet members must change too,
     // and only a failover deals with a restart.
-    const bool gives_way = ++seals_in_a_row_ % kSealsPerHousekeeping == 0;
+    // An operator's change takes several turns, and a shard may be unserved meanwhile.
+    const bool does_operator_wait =
+        !awaiting_ruling_.empty() || !assigner_.hand_overs().additions().waits().empty();
+    const bool gives_way =
+        ++seals_in_a_row_ % (does_operator_wait ? kSealsPerOperatorsTurn : kSealsPerHousekeeping) ==
+        0;
     if (!gives_way || !(leader_.keep_house(true) || fail_over() || write_between_seals()))
       move_towards(epoch);
   } else {

@@ -61,9 +61,7 @@ bool RequestQueue::drop_copies() {
 }
 
 void RequestQueue::take_release(Incoming incoming) {
-  const auto& released = std::get<HandOverRequest>(incoming.query.request);
-  assigner_.hand_overs().note_release(released);
-  if (released.is_by_process) return respond(incoming, Ruling{Ruling::Verdict::kDecided});
+  assigner_.hand_overs().note_release(std::get<HandOverRequest>(incoming.query.request));
   released_.push_back(std::move(incoming));
 }
 
@@ -91,10 +89,30 @@ bool RequestQueue::admits_copy(uint32_t index, Instant& waits_until) {
   return assigner_.hand_overs().additions().admits(index, waits_until);
 }
 
+// One that has waited in vain is likely to come again, so its waits run out by themselves.
+void RequestQueue::call_off_additions(const Request& answered) {
+  Additions& additions = assigner_.hand_overs().additions();
+  const auto was_waiting = [&](const auto* any) {
+    return any && any->waits_until != kNever && context_.now() < any->waits_until;
+  };
+  if (const auto* lists = std::get_if<ListsRequest>(&answered); was_waiting(lists)) {
+    for (const uint32_t index : lists->lists.lists.keys) additions.call_off(index);
+  } else if (const auto* change = std::get_if<ChangeSetsRequest>(&answered); was_waiting(change)) {
+    for (const ownership::SetRequest& request : change->requests) additions.call_off(request.index);
+  }
+}
+
 void RequestQueue::review_additions() {
   Additions& additions = assigner_.hand_overs().additions();
   const bool asks = additions.is_time_to_ask();
-  if (asks) ask_for_releases();
+  if (asks) {
+    // A release may be older than the wait, as under a new leader.
+    for (const Incoming& incoming : released_) {
+      assigner_.hand_overs().note_release(std::get<HandOverRequest>(incoming.query.request));
+      effort_ += weight_of(incoming.query.request);
+    }
+    ask_for_releases();
+  }
   if (additions.take_news() || asks)
     std::ranges::move(std::exchange(adding_, {}), std::back_inserter(unsorted_));
 }

@@ -54,13 +54,14 @@ void ServedRun::take(GroupId group, ByteView share, Epoch unsettled) {
         gain.is_own_copy_whole &= is_first_run;
       }
     }
-    stir(group).tenures.take(*std::move(page), unsettled);
+    stir(group).tenures.take(*std::move(page), unsettled, context_.layout.map().version);
   }
 }
 
 void ServedRun::take(const ReleaseAsk& ask) {
   for (const auto& [shard, epoch, next] : ask.moves) {
     Tenures& tenures = stir_group_of(shard).tenures;
+    if (ask.needs_answer && tenures.would_release_too_soon(shard)) continue;
     // It may be working through thousands, so it is reminded only once it is well overdue.
     if (!ask.needs_answer ||
         !tenures.has_release_due_after(shard, context_.now() - context_.pace.release))
@@ -101,7 +102,9 @@ void ServedRun::take(ServeRequest request) {
   }
   std::vector<Releases::Tenure> released;
   for (const auto& [shard, token] : request.releases) {
-    if (stir_group_of(shard).tenures.take_release(shard, token)) released.push_back({shard, token});
+    Tenures& tenures = stir_group_of(shard).tenures;
+    if (tenures.take_release(shard, token, context_.self))
+      released.push_back({shard, token, tenures.at(shard).has_fenced});
   }
   if (!released.empty()) services_.releases.release(released);
 }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "ownership/last_copies.h"
+
 namespace tenure::pod {
 namespace {
 
@@ -12,6 +14,9 @@ constexpr char kOtherVersion[] =
     "the set has another version, and a server that was to be added may have missed writes or been "
     "given a blank machine; bring its copy up to date anew before you build a change on this "
     "version";
+constexpr char kBlankMachine[] =
+    "it adds a server that has been given a blank machine during this tenure; answer the RELEASE, "
+    "and bring that copy up to date in the next tenure";
 constexpr char kNoSuchServer[] = "the set names a server that this process does not know of";
 constexpr char kKeepsNoSets[] =
     "this pod was made with `sets = false`, so only `tenure shards` can change candidates";
@@ -72,6 +77,7 @@ Accepted SetChanges::advance(size_t& effort) {
     merge_copies(out_of_sync_, std::exchange(put_off_, {}));
   }
   if (!out_of_sync_.empty()) return drop_copies(effort);
+  refuse_blank_machines();
   return changes_.empty() ? Accepted() : send_changes(effort);
 }
 
@@ -168,6 +174,35 @@ std::vector<SetChanges::Entry> SetChanges::sets_without(const Copies& copies) {
   return entries;
 }
 
+// Until its swap has ended, the pod refuses such a server anyway.
+bool SetChanges::adds_blank_machine(const Entry& entry) const {
+  const Tenures::Tenure* tenure = tenures_.find(entry.shard, entry.epoch);
+  if (!tenure) return false;
+  const PodMap& map = services_.context.layout.map();
+  std::span<const ServerId> before = tenure->set.servers;
+  if (entry.version > tenure->set.version) before = {};
+  const auto is_removed = [&](ServerId id) { return map.is_removed(id); };
+  return std::ranges::any_of(map.blank_since(tenure->began_on), [&](ServerId server) {
+    return !map.awaits_swap(server) &&
+           ownership::vouches_for(server, before, entry.servers, is_removed);
+  });
+}
+
+// A daemon may carry a change from one version of the set to the next, but not into a new tenure.
+void SetChanges::refuse_blank_machines() {
+  const Context& context = services_.context;
+  std::vector<uint32_t> shards;
+  for (const auto& [shard, change] : changes_) {
+    if (adds_blank_machine(change.entry)) shards.push_back(shard);
+  }
+  for (const uint32_t shard : shards) {
+    tenures_.ask_to_release(shard, changes_.at(shard).entry.epoch, context.self, context.now(),
+                            context.pace.release);
+    conclude(shard, ServeEvent::Kind::kRefused, kBlankMachine);
+  }
+  if (!shards.empty()) wake_();
+}
+
 Accepted SetChanges::send_changes(size_t& effort) {
   std::vector<Entry> entries;
   absl::flat_hash_map<uint32_t, uint64_t> ids;  // By shard.
@@ -197,6 +232,7 @@ Accepted SetChanges::send(std::vector<Entry> entries, std::vector<ServerId> out_
   SetCandidatesCall call{
       .primary = services_.context.self, .entries = entries, .modesty = Modesty::kOfWriter};
   call.out_of_sync = std::move(out_of_sync);
+  call.checked_on = services_.context.layout.map().version;
   auto done = [this, entries = std::move(entries), judged = std::move(judged)](SetAnswers answers) {
     for (size_t place = 0; place < answers.size(); ++place) {
       take(entries[place], answers[place]);

@@ -44,6 +44,8 @@ class SetChanges {
   Accepted read_sets(size_t& effort);
   Accepted drop_copies(size_t& effort);
   void put_off(const Copies& copies);
+  bool adds_blank_machine(const Entry& entry) const;
+  void refuse_blank_machines();
   Accepted send_changes(size_t& effort);
   std::vector<Entry> sets_without(const Copies& copies);
   Accepted send(std::vector<Entry> entries, std::vector<ServerId> out_of_sync,

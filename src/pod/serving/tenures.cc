@@ -24,11 +24,11 @@ std::string_view reason_for_skip(const Tenures::Tenure& tenure) {
 
 }  // namespace
 
-void Tenures::take(std::vector<TenureNews> page, Epoch unsettled) {
+void Tenures::take(std::vector<TenureNews> page, Epoch unsettled, uint64_t map_version) {
   for (TenureNews& news : page) {
     if (tenures_.empty()) tenures_.reserve(news.gained.size());
     for (const TenureNews::Gain& one : news.gained) tenures_.prefetch(one.shard);
-    for (TenureNews::Gain& one : news.gained) gain(news.epoch, std::move(one));
+    for (TenureNews::Gain& one : news.gained) gain(news.epoch, std::move(one), map_version);
     for (const uint32_t shard : news.lost) lose(news.epoch, shard);
     for (auto& [shard, began, set] : news.sets) {
       const auto found = tenures_.find(shard);
@@ -40,11 +40,14 @@ void Tenures::take(std::vector<TenureNews> page, Epoch unsettled) {
   absl::erase_if(lost_, [this](uint32_t shard) { return forget_if_over(shard); });
 }
 
-void Tenures::gain(Epoch epoch, TenureNews::Gain gain) {
+void Tenures::gain(Epoch epoch, TenureNews::Gain gain, uint64_t map_version) {
   Tenure& tenure = tenures_[gain.shard];
   if (epoch <= tenure.since && !planted(Bug::kServeLastNewsWins)) return;
   if (tenure.is_held && !gain.is_renewed) return;
   tenure.since = epoch;
+  tenure.began_on = map_version;
+  tenure.has_fenced = gain.set.born == epoch;
+  tenure.was_released_too_soon &= tenure.is_held;
   tenure.is_held = true;
   tenure.checked_in = gain.is_own_copy_whole ? last_out_of_sync_ + 1 : kNoRequest;
   tenure.needs_no_takeover = gain.is_own_copy_whole;
@@ -135,6 +138,7 @@ void Tenures::note_takeover(uint32_t shard, Epoch token, uint64_t request) {
   if (!find(shard, token)) return;
   Tenure& tenure = tenures_.at(shard);
   tenure.needs_no_takeover = false;
+  tenure.has_fenced = true;
   if (tenure.checked_in == kNoRequest) tenure.checked_in = tenure.taken_over_in = request;
 }
 
@@ -142,6 +146,7 @@ void Tenures::note_change(uint32_t shard, Epoch token, uint64_t request, uint64_
   if (!find(shard, token)) return;
   Tenure& tenure = tenures_.at(shard);
   tenure.needs_no_takeover = false;
+  tenure.has_fenced = true;
   tenure.checked_in =
       tenure.set.version == version ? request : std::max(request, last_out_of_sync_ + 1);
 }
@@ -190,9 +195,19 @@ bool Tenures::has_release_due_after(uint32_t shard, Instant time) const {
   return ask != asks_.end() && ask->second.deadline > time;
 }
 
-bool Tenures::take_release(uint32_t shard, Epoch token) {
+bool Tenures::take_release(uint32_t shard, Epoch token, ServerId self) {
   const auto ask = asks_.find(shard);
-  return ask != asks_.end() && find(shard, token) && !std::exchange(ask->second.is_answered, true);
+  if (ask == asks_.end() || !find(shard, token) || std::exchange(ask->second.is_answered, true))
+    return false;
+  Tenure& tenure = tenures_.at(shard);
+  tenure.was_released_too_soon = !tenure.has_fenced && ask->second.next == self;
+  return true;
+}
+
+bool Tenures::would_release_too_soon(uint32_t shard) const {
+  const auto found = tenures_.find(shard);
+  return found != tenures_.end() && found->second.was_released_too_soon &&
+         !found->second.has_fenced;
 }
 
 void Tenures::tell(std::vector<ServeEvent>& events, uint64_t& numbers, Instant now) {

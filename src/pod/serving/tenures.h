@@ -19,7 +19,8 @@ class Tenures {
   struct Tenure {
     Epoch since;  // The token, or if the shard is not held, the epoch that took it.
     CandidatesAnswer set;
-    Epoch told;  // The token that the daemon has, or 0.
+    Epoch told;             // The token that the daemon has, or 0.
+    uint64_t began_on = 0;  // The version of the pod map. All that the daemon knows is younger.
     // No OutOfSync of an earlier request applies to the set. It is the request that took the shard
     // over or last changed its set, or else the first to come after the set gained a server.
     uint64_t checked_in = kNoRequest;
@@ -27,6 +28,8 @@ class Tenures {
     uint64_t skipped_by = kNoRequest;     // The last OutOfSync that has left the set alone.
     bool is_held = false;
     bool needs_no_takeover = false;  // It has had none, and `checked_in` rests on the pod's word.
+    bool has_fenced = false;  // The daemon has taken it over, or the shard has had no other tenure.
+    bool was_released_too_soon = false;  // This tenure, or the one that it renews.
     bool has_new_skip = false;
     bool is_drop_refused = false;  // That is why it was skipped.
     bool has_new_set = false;
@@ -36,7 +39,7 @@ class Tenures {
 
   // The shard's news of the highest epoch wins, since a failover comes ahead of the epochs before
   // it, and more than once. No later page has news of an epoch before `unsettled`.
-  void take(std::vector<TenureNews> page, Epoch unsettled);
+  void take(std::vector<TenureNews> page, Epoch unsettled, uint64_t map_version);
 
   // Null unless the daemon has been given this token, and the tenure is not known to be over.
   const Tenure* find(uint32_t shard, Epoch token) const;
@@ -67,7 +70,9 @@ class Tenures {
   void ask_to_release(uint32_t shard, Epoch epoch, ServerId next, Instant now, Duration within);
   bool has_release_due_after(uint32_t shard, Instant time) const;
   // Whether it is the first answer to that.
-  bool take_release(uint32_t shard, Epoch token);
+  bool take_release(uint32_t shard, Epoch token, ServerId self);
+  // Whether to ask now would only bring one new tenure after another, each too short to fence.
+  bool would_release_too_soon(uint32_t shard) const;
 
   bool has_news() const { return !untold_.empty(); }
   // Adds events while a response has room. `numbers` counts those of the run.
@@ -81,7 +86,7 @@ class Tenures {
     bool is_answered = false;
   };
 
-  void gain(Epoch epoch, TenureNews::Gain gain);
+  void gain(Epoch epoch, TenureNews::Gain gain, uint64_t map_version);
   void lose(Epoch epoch, uint32_t shard);
   void update_set(uint32_t shard, Tenure& tenure, CandidatesAnswer set);
   void replace_set(uint32_t shard, Tenure& tenure, CandidatesAnswer set);

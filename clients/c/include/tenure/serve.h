@@ -57,8 +57,8 @@ enum tenure_kind {
   TENURE_REFUSED = 6,   // The change with `id` does not stand, for `reason`. `shard` has `set` now.
   // `shard` is to move to `server`. Finish its writes, stop serving it, and call tenure_release.
   // Otherwise it moves after `within_ms`. Once released it is lost, or gained anew if the move is
-  // called
-  // off.
+  // called off. If `server` is this one, a copy is to be added, which waits for tenure_taken_over
+  // or a decided change as well.
   TENURE_RELEASE = 7,
   TENURE_DEAD = 8,   // The process or the daemon of `server` is dead. This may be wrong.
   TENURE_ALIVE = 9,  // It is not. Every server is alive until you are told otherwise.
