@@ -38,9 +38,8 @@ class CellsOfEight : public testing::Test {
     return cut;
   }
 
-  explicit CellsOfEight(uint32_t cells = 3) : simulation(plan(cells * kServersInCell)) {
-    run_for(1s);
-  }
+  explicit CellsOfEight(uint32_t cells = 3) : CellsOfEight(plan(cells * kServersInCell)) {}
+  explicit CellsOfEight(const Plan& chosen) : simulation(chosen) { run_for(1s); }
   void TearDown() override { EXPECT_FALSE(harness.failure()) << harness.failure()->detail; }
 
   void run_for(Duration length) { harness.scheduler.run_for(length); }

@@ -227,6 +227,12 @@ class BrokenRing : public CellWithoutConnections {
 
 TEST_F(BrokenRing, HoldsNoCall) { expect_prompt_answers(); }
 
+using DISABLED_ServerBeyondABrokenRing = BrokenRing;
+
+TEST_F(DISABLED_ServerBeyondABrokenRing, AnswersForEveryShard) {
+  expect_all_to_read(a_shard_of_each_cell());
+}
+
 TEST_F(BrokenRing, HoldsNoCallIfItIsBrokenTwice) {
   cut_memories_between(3, 2);
   expect_prompt_answers();

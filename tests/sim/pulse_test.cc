@@ -47,6 +47,33 @@ TEST_F(Pulses, TheOnlyLoopThatIsNotStuckLeadsEveryGroupLongBeforeTheOthersStopPu
   EXPECT_EQ(shards_of(leader), share);
 }
 
+class DISABLED_LoopsThatKeepSticking : public CellsOfEight {
+ protected:
+  DISABLED_LoopsThatKeepSticking() : CellsOfEight(with_long_timeout(plan(24))) {}
+  static Plan with_long_timeout(Plan chosen) {
+    chosen.tuning.timeout = 300ms;
+    return chosen;
+  }
+
+  const pod::Pace pace{harness.plan.tuning};
+};
+
+TEST_F(DISABLED_LoopsThatKeepSticking, LeaveEveryGroupToTheLastAsSoonAsAtFirst) {
+  for (uint32_t round = 0; round < 12; ++round) {
+    const ServerId survivor = cell(round % 3)[7 - round / 3];
+    for (const ServerId id : pod.servers()) {
+      if (id != survivor) pod.process(id).hang();
+    }
+    run_for(pace.rest + pace.stuck + pace.timeout * 2);
+    ASSERT_EQ(pod.process(survivor).node().led_groups().size(), harness.layout.groups()) << round;
+    run_for(1s);
+    for (const ServerId id : pod.servers()) {
+      if (id != survivor) pod.process(id).unhang();
+    }
+    run_for(4s);
+  }
+}
+
 TEST_F(Pulses, EarlierHangsOfAStuckLoopOrOfItsRescuerDelayNoRescue) {
   const ServerId survivor = cell(1)[2];
   pod.process(survivor).hang();
