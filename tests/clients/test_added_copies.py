@@ -1,14 +1,11 @@
 """An operator adds a copy only once the primary's daemon has itself let go of the shard."""
 
-import contextlib
-import threading
-import time
-
 import pytest
 import tenure
 import tenure_pb2 as pb
 from local_pod import SLOW_TO_SUSPECT, eventually
 from local_pod import tenure as run_tenure
+from releasing import releasing
 from test_new_copies import force, restarting_map
 from test_resume import candidates, recover_from_lost_disks
 
@@ -21,32 +18,6 @@ def pod(make_pod):
     pod.cli("shards", "0=0")
     eventually(lambda: pod.settles([0])[0][0] == 0, "server 0 is the primary")
     return pod
-
-
-@contextlib.contextmanager
-def releasing(client, server=0, after_s=0, takes_over=True):
-    """Yields a daemon's link, and its newest token of each shard."""
-    link, tokens, stops = client.serve(server, ttl=60), {}, threading.Event()
-
-    def run():
-        while not stops.is_set():
-            event = link.next_event(0.05)
-            if event and event.kind == tenure.ServeEvent.GAINED:
-                tokens[event.shard] = event.token
-            elif event and event.kind == tenure.ServeEvent.RELEASE:
-                time.sleep(after_s)
-                if takes_over:
-                    link.taken_over(event.shard, event.token)
-                link.release(event.shard, event.token)
-
-    thread = threading.Thread(target=run)
-    thread.start()
-    try:
-        yield link, tokens
-    finally:
-        stops.set()
-        thread.join()
-        link.leave()
 
 
 def add_by_force(pod):

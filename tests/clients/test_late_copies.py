@@ -3,7 +3,8 @@
 import pytest
 import tenure
 from local_pod import PATIENCE_S, SLOW_TO_SUSPECT, eventually
-from test_added_copies import UNAVAILABLE, releasing
+from releasing import releasing
+from test_added_copies import UNAVAILABLE
 from test_new_copies import force, replace
 from test_resume import candidates
 

@@ -1,2 +1,2 @@
 set(PARTS_stored-opening 4)
-tenure_pytests(stored)
+tenure_pytests(stored python_client)

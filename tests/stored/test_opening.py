@@ -1,11 +1,14 @@
 """What each earlier release has stored opens whole. See README.md."""
 
+import contextlib
 import json
 import subprocess
 
 import pytest
+import tenure
 import tenure_pb2 as pb
 from local_pod import eventually
+from releasing import releasing
 from stored_pod import RAM
 
 RELEASES = ["0.1.0", "0.2.0", "0.3.0", "0.4.0"]
@@ -118,6 +121,16 @@ def check_pod(pod, record):
     pod.becomes_whole()
 
 
+@contextlib.contextmanager
+def daemons_that_release(pod):
+    """Storage daemons have run in the pod, so no copy is added without their word."""
+    with tenure.Client.for_dir(pod.dir) as client, contextlib.ExitStack() as daemons:
+        for server in pod.status().servers:
+            if server.process_up and server.standing != pb.STANDING_REMOVED:
+                daemons.enter_context(releasing(client, server.id))
+        yield
+
+
 def keep_ram(top):
     """As when the machine has stayed on."""
     subprocess.run(["cp", "-a", "--sparse=always", f"{top}/ram/.", RAM], check=True)
@@ -134,7 +147,8 @@ def test_a_stored_pod_gives_every_answer_that_it_gave(release, kind, rebooted, u
     check_pod(pod, record)
 
     # A change rewrites the map, and a second start reads what this release has written.
-    pod.cli("shards", "5=2,0")
+    with daemons_that_release(pod) if kind == "local" else contextlib.nullcontext():
+        pod.cli("shards", "5=2,0")
     # A list raises the version wherever a storage daemon may have run.
     record["candidates"][5] = [[2, 0], int((release, kind) != ("0.1.0", "init"))]
     pod.stop()
@@ -151,8 +165,12 @@ def test_what_the_last_release_refused_stays_refused(unpack, pod_in):
     anywhere = [
         dict(shard=s, version=v) for s, (_, v) in enumerate(pod.candidates(record["shards"]))
     ]
-    answer = pod.call("SetCandidates", pb.SetCandidatesRequest(force=True, entries=anywhere))
-    assert answer.DECIDED in answer.verdicts
+    request = pb.SetCandidatesRequest(force=True, entries=anywhere)
+    with daemons_that_release(pod):
+        eventually(
+            lambda: pb.SetCandidatesResponse.DECIDED in pod.call("SetCandidates", request).verdicts,
+            "a set is forced",
+        )
     pod.stop()
     pod.start()
     check_history(pod, record)
