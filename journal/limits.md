@@ -96,7 +96,7 @@ Old images and restores at sites that share nothing had such proofs too, and [no
 | Limit | Verdict |
 |---|---|
 | A pod begins twice | [Mended](bugs/recovery-without-dir-lets-the-pod-begin-again.md) for a recovery. A copy of `unbegun` that is put back, beside machines that were all reinstalled, is byte for byte a new pod |
-| A recovery after wrong clocks | [Mended](bugs/recovery-misses-the-epochs-of-a-silent-rescuer.md) but for the cases named there. Those do have a fix, which is to ask for `--after-epoch` in every recovery that follows a restart. It was not built |
+| A recovery after wrong clocks | Mended, [for silent rescuers](bugs/recovery-misses-the-epochs-of-a-silent-rescuer.md) and [for old files](bugs/recovery-trusts-a-stale-process-dir.md) |
 | A removal takes the last copy | The race has no fix: a copy can be lost just after any check. The command erases no real machine's disks |
 | A dropped copy serves again after `tenure resume` | Only the lost records knew whether a set had changed. Every shard waits, and `resume` refuses once any surviving record shows a set. To take no word at all would stop storage without sets for ever |
 | A recovery misses a fork of 0.2.0 | [The ballot is stored nowhere](bugs/recovery-misses-a-fork-of-the-last-release.md), and the preview shows the loss |

@@ -8,6 +8,6 @@
 
 **Fix.** The file is ignored unless its times of change and of modification are equal, which no `tar`, `rsync -a` or `cp -a` can arrange. An image of the whole disk, or a plain `cp`, still passes. To doubt every process whose memory is empty would ask in every recovery.
 
-**Test.** `test_a_process_dir_that_was_put_back_answers_for_no_clock`.
+**Test.** `test_one_machine_that_has_restarted_is_asked_for_whatever_its_files_say`. [A later fix](recovery-trusts-a-stale-process-dir.md) has replaced this one.
 
 **Cost.** After a `chown` of a stopped server's folder, a recovery may ask needlessly.

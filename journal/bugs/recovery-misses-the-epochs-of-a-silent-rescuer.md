@@ -14,7 +14,7 @@ so every rescue would first wait for a sync.
 
 **Also mended.** News that had lain unread in a paused process passed for fresh, and so could make slow clocks look right to `--after-epoch 0`. A process now keeps the timing that is furthest ahead.
 
-**What is left.** The clocks went back, and the file is an old image of a disk or had hung. Or the only surviving machine stopped before the group's first epoch.
+**What was left.** The clocks went back, and the file is an old image of a disk or had hung. Or the only surviving machine stopped before the group's first epoch. [A later fix](recovery-trusts-a-stale-process-dir.md) mended both.
 
 **Test.** `test_the_epochs_of_a_rescuer_from_another_cell_are_asked_for` and `KeptWatermarks.*`.
 

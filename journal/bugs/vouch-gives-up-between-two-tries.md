@@ -10,6 +10,6 @@
 
 **Test.** `test_so_does_one_bad_disk_and_doctor_gives_the_command`, which then failed that way in none of 84 runs.
 
-**What is left.** In one of those runs, `doctor` named no vouch, by reading in the same gap. The test now asks it again, and each try must find the pod unwell.
+**What is left.** In one of those runs, `doctor` named no vouch, by reading in the same gap. That was [mended later](doctor-names-no-vouch-between-two-tries.md).
 
 **Cost.** Where a vouch does not help after all, the command takes its full 10 s to say so.

@@ -145,7 +145,7 @@ class ProcessDriver::Parts final : private pod::Observer {
   void on_runs(const std::vector<pod::DaemonRun>& runs) override { observer_.on_runs(runs); }
   void on_waits(ByteView waits) override { observer_.on_waits(waits); }
   void on_watermarks(ByteView watermarks) override { observer_.on_watermarks(watermarks); }
-  bool is_writing_watermarks() override { return observer_.is_writing_watermarks(); }
+  void on_reach(GroupId group, Epoch reach) override { observer_.on_reach(group, reach); }
   void on_map(const pod::Layout& layout) override { observer_.on_map(layout); }
   void on_map_forgotten() override { observer_.on_map_forgotten(); }
   void on_left_out_of_map() override { observer_.on_left_out_of_map(); }

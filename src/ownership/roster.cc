@@ -38,6 +38,10 @@ std::vector<ServerId> Roster::leaving() const {
 
 bool Roster::has_retired() const { return std::ranges::any_of(exceptions, &Entry::is_retired); }
 
+uint32_t Roster::removals() const {
+  return std::ranges::count(exceptions, Standing::kRemoved, &Entry::standing);
+}
+
 std::vector<Life> Roster::apply_to(std::span<const Life> lives) const {
   std::vector<Life> applied(lives.begin(), lives.end());
   for (size_t id = servers; id < applied.size(); ++id) applied[id] = Life::kDead;

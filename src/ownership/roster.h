@@ -60,6 +60,7 @@ struct Roster {
   bool is_in_service(ServerId server) const;
   std::vector<ServerId> leaving() const;
   bool has_retired() const;
+  uint32_t removals() const;
   // Who may gain shards, given who lives: a server that does not serve is drained, and one that is
   // removed is dead. Both are by server.
   std::vector<Life> apply_to(std::span<const Life> lives) const;

@@ -161,7 +161,9 @@ void Node::recall_runs(std::vector<DaemonRun> runs) {
 
 void Node::recall_waits(ByteView waits) { parts_->wait_keeper.recall(waits); }
 
-void Node::recall_watermarks(ByteView watermarks) { parts_->watermarks.recall(watermarks); }
+void Node::recall_watermarks(ByteView watermarks, const std::map<GroupId, Epoch>& reaches) {
+  parts_->watermarks.recall(watermarks, reaches);
+}
 
 void Node::resume(CallId watch) {
   parts_->watches.resume(watch);

@@ -88,7 +88,7 @@ class Node {
   // What the observer of this server's last process was last told. Before any call of a daemon.
   void recall_runs(std::vector<DaemonRun> runs);
   void recall_waits(ByteView waits);  // Likewise.
-  void recall_watermarks(ByteView watermarks);
+  void recall_watermarks(ByteView watermarks, const std::map<GroupId, Epoch>& reaches);
   void resume(CallId watch);
   void cancel(CallId call);
 

@@ -55,8 +55,8 @@ class Observer {
   virtual void on_waits(ByteView /*waits*/) {}
   // How far it knows logs to be decided. For Node::recall_watermarks, also after a power cut.
   virtual void on_watermarks(ByteView /*watermarks*/) {}
-  // Whether the last of those have yet to reach the disk.
-  virtual bool is_writing_watermarks() { return false; }
+  // Likewise, but it must be kept before this returns, and must not outlast the machine's RAM.
+  virtual void on_reach(GroupId, Epoch) {}
   // The process goes by a newer map from now on, and may send to the servers that it adds.
   virtual void on_map(const Layout& layout) = 0;
   // The map was restarted from one that lacks servers which this process knows of. It cannot forget

@@ -16,6 +16,7 @@
 #include "server/daemon/heap.h"
 #include "server/daemon/kept_file.h"
 #include "server/daemon/log.h"
+#include "server/daemon/reach_file.h"
 #include "server/daemon/run_file.h"
 #include "server/http/http_server.h"
 #include "server/http/routes.h"
@@ -91,32 +92,33 @@ Result<pod::Layout> first_layout(const Config& config, const pod::Layout& given,
   return check_format(layout.map()).map([&] { return layout; });
 }
 
-// Keeps the order of the storage daemon's runs, and the process's waits, for the next start. They
-// end with the machine, so the files are in RAM. The watermarks must outlast it.
+// Keeps the order of the storage daemon's runs, and the process's waits and reaches, for the next
+// start. They end with the machine, so the files are in RAM. The watermarks must outlast it.
 class RunKeeper : public EventLog {
  public:
-  explicit RunKeeper(const Config& config)
-      : runs_(config.server.daemon_runs(), config.pod.id.value),
+  RunKeeper(const Config& config, ReachFile reaches)
+      : reaches_(std::move(reaches)),
+        runs_(config.server.daemon_runs(), config.pod.id.value),
         waits_(config.server.process_waits(), config.pod.id.value),
         watermarks_(config.server.watermarks(), config.pod.id.value, KeptFile::Writing::kInPlace) {}
 
   void on_runs(const std::vector<pod::DaemonRun>& runs) override { runs_.keep(runs); }
   void on_waits(ByteView waits) override { waits_.keep(Bytes(waits)); }
   void on_watermarks(ByteView watermarks) override { watermarks_.keep(Bytes(watermarks)); }
-  bool is_writing_watermarks() override { return watermarks_.is_writing(); }
+  void on_reach(GroupId group, Epoch reach) override { reaches_.raise(group, reach); }
   void recall(fabric::ProcessDriver& driver) {
     // Ahead, as calls of KeepAlive are, of which none may come first.
     driver.submit_ahead([runs = runs_.recall(), waits = waits_.read(),
-                         watermarks = watermarks_.may_be_old_copy()
-                                          ? std::nullopt
-                                          : watermarks_.read()](pod::Node& node) {
+                         watermarks = watermarks_.read(),
+                         reaches = reaches_.read()](pod::Node& node) {
       node.recall_runs(runs);
       if (waits) node.recall_waits(*waits);
-      if (watermarks) node.recall_watermarks(*watermarks);
+      node.recall_watermarks(watermarks.value_or(""), reaches);
     });
   }
 
  private:
+  ReachFile reaches_;
   RunFile runs_;
   KeptFile waits_;
   KeptFile watermarks_;
@@ -125,8 +127,12 @@ class RunKeeper : public EventLog {
 // Passes each new pod map on to the fabric, to the other threads and to the next start.
 class MapFollower : public RunKeeper {
  public:
-  MapFollower(const Config& config, const pod::Layout& layout, KeptFile& kept_map)
-      : RunKeeper(config), current(layout), config_(config), kept_map_(kept_map) {}
+  MapFollower(const Config& config, const pod::Layout& layout, KeptFile& kept_map,
+              ReachFile reaches)
+      : RunKeeper(config, std::move(reaches)),
+        current(layout),
+        config_(config),
+        kept_map_(kept_map) {}
 
   void on_map(const pod::Layout& layout) override {
     spdlog::info("event=pod_map version={}", layout.map().version);
@@ -223,7 +229,9 @@ Result<> serve(const Config& config) {
   tuning.program_version = program_version();
   tuning.machine = pod::machine_in_folder(given->map(), config.server.id);
 
-  MapFollower events(config, *layout, kept_map);
+  auto reaches = ReachFile::open(config.server.process_reaches(), config.pod.id, config.machine);
+  if (!reaches) return tl::unexpected(reaches.error());
+  MapFollower events(config, *layout, kept_map, *std::move(reaches));
   const auto driver = open_patiently([&] {
     return fabric::ProcessDriver::open(fabric_by(*layout, config), *layout, tuning, events);
   });

@@ -1,5 +1,6 @@
-// What a process's file of watermarks, and its monotonic clock, can tell a recovery.
+// What a process's reaches, and its monotonic clock, can tell a recovery.
 
+#include "pod/core/messages.h"
 #include "pod/core/watermarks.h"
 #include "pod/passing_time.h"
 
@@ -12,70 +13,74 @@ class KeptWatermarks : public PassingTime, public Network, public Observer {
 
   void post(ServerId, memory::Request) override {}
   void send(ServerId, Bytes) override {}
-  void signal(ServerId, Bytes) override {}
+  void signal(ServerId, Bytes message) override { sent = *decode<Item>(message); }
   void on_event(Event, GroupId, std::string_view) override {}
   void on_verdict(const Report&) override {}
   void on_map(const Layout&) override {}
   void on_map_forgotten() override {}
-  void on_watermarks(ByteView bytes) override { unwritten = Bytes(bytes); }
-  bool is_writing_watermarks() override { return unwritten.has_value(); }
+  void on_watermarks(ByteView bytes) override { file = bytes; }
+  void on_reach(GroupId group, Epoch reach) override { ram[group] = reach; }
 
-  void sync() { file = std::exchange(unwritten, std::nullopt).value_or(file); }
   void decide(Epoch epoch) {
-    ASSERT_TRUE(watermarks.prepare_to_decide(kGroup, epoch));
+    watermarks.extend_reach(kGroup, epoch);
     watermarks.raise(kGroup, {.mark = epoch.value});
-  }
-  void decide_and_keep(Epoch epoch) {
-    decide(epoch);
     watermarks.beat();
-    sync();
   }
-  // Empty if the next run would say that it does not know.
-  std::optional<Epoch> bound_after_a_crash() {
+  bool is_forgetful(const Watermarks& run) const {
+    return run.unaccounted_for(kGroup).forgetful.contains(self);
+  }
+  bool is_forgetful_after_a_crash() {
     Watermarks next(context, *this, *this);
-    next.recall(file);
-    if (next.unaccounted_for(kGroup).forgetful.contains(self)) return std::nullopt;
-    return next.may_have_reached(kGroup);
+    next.recall(file, std::map(ram));
+    return is_forgetful(next);
+  }
+  WatermarkNews news_of(uint64_t position) {
+    leader.raise(kGroup, {.position = consensus::Position(position), .checksum = 1, .mark = 1});
+    return {.watermarks = {leader.of(kGroup)}, .decided = {kGroup}};
+  }
+  // To the request that was sent last.
+  WatermarkNews answer() {
+    leader.take(self, WatermarkRequest(std::get<WatermarkRequest>(sent)));
+    return std::get<WatermarkNews>(sent);
+  }
+  bool is_forgetful_after(const WatermarkNews& news, uint32_t from = 1) {
+    watermarks.take(ServerId(from), news);
+    return is_forgetful(watermarks);
   }
 
   const Tuning tuning;
   const Context context{layout, tuning, clock, self, 1};
   Watermarks watermarks{context, *this, *this};
+  Watermarks leader{context, *this, *this};
   Bytes file;
-  std::optional<Bytes> unwritten;
+  std::map<GroupId, Epoch> ram;
+  Item sent;
 };
 
 TEST_F(KeptWatermarks, NoCrashHidesALeap) {
-  decide_and_keep(Epoch(10));
-  EXPECT_FALSE(watermarks.prepare_to_decide(kGroup, Epoch(1000)));
-  watermarks.beat();
-  sync();
-  decide(Epoch(1000));
-  EXPECT_EQ(bound_after_a_crash(), std::nullopt);
-  decide_and_keep(Epoch(1001));
-  EXPECT_GE(bound_after_a_crash(), Epoch(1001));
+  decide(context.current_epoch() + 1);
+  EXPECT_FALSE(is_forgetful_after_a_crash());
+  watermarks.extend_reach(kGroup, context.current_epoch() + 3);
+  EXPECT_TRUE(is_forgetful_after_a_crash());
+  pass(1s);
+  EXPECT_FALSE(is_forgetful_after_a_crash());
 }
 
-TEST_F(KeptWatermarks, NoOrdinaryEpochWaitsForTheDisk) {
-  for (Epoch epoch(1); epoch < Epoch(200); ++epoch) {
-    decide(epoch);
-    sync();
-    watermarks.beat();
-    EXPECT_GE(bound_after_a_crash().value_or(Epoch(1)), epoch);
-  }
+TEST_F(KeptWatermarks, NoFileAnswersForAMachineThatHasStopped) {
+  decide(context.current_epoch() + 1);
+  ASSERT_FALSE(file.empty());
+  ram.clear();
+  pass(1min);
+  EXPECT_TRUE(is_forgetful_after_a_crash());
 }
 
-TEST_F(KeptWatermarks, ARescuerWaitsForNoDiskAndStillHidesNoEpoch) {
-  decide_and_keep(Epoch(10));
-  watermarks.raise(layout.groups_in(context.home).back(), {.mark = 1000});
-  watermarks.beat();
-  sync();
-  decide(Epoch(1001));
-  EXPECT_GE(bound_after_a_crash(), Epoch(1001));
+TEST_F(KeptWatermarks, ARunThatDoesNotKnowItsReachHandsNoneOn) {
+  watermarks.extend_reach(kGroup, context.current_epoch() + 1);
+  EXPECT_TRUE(is_forgetful_after_a_crash());
 }
 
 TEST_F(KeptWatermarks, ProcessesOfEveryCellMustAnswerAndRemember) {
-  decide(Epoch(10));
+  watermarks.raise(kGroup, {.mark = 1});
   const Lifetime caller;
   watermarks.ask_peers(kGroup, caller.watch(), [] {});
   watermarks.beat();
@@ -83,7 +88,7 @@ TEST_F(KeptWatermarks, ProcessesOfEveryCellMustAnswerAndRemember) {
   const ServerId forgetful = layout.servers_in(CellId(2)).front();
   for (ServerId id(1); id.value < layout.servers(); ++id) {
     WatermarkNews answer{(uint64_t{context.incarnation} << 32) + 1};
-    if (id != forgetful) answer.accounts = {{kGroup}};
+    if (id != forgetful) answer.reaches = {{kGroup}};
     if (id != silent) watermarks.take(id, answer);
   }
   EXPECT_EQ(watermarks.unaccounted_for(kGroup).silent, std::set{silent});
@@ -99,28 +104,33 @@ TEST_F(KeptWatermarks, NewsThatLayUnreadDoesNotPassASlowTimeForRight) {
 }
 
 TEST_F(KeptWatermarks, TheOldNewsOfAWokenLeaderAnswersForNoEarlierRun) {
-  Watermarks leader(context, *this, *this);
-  const auto is_forgetful_after = [&](uint32_t from, uint64_t position) {
-    leader.raise(kGroup, {.position = consensus::Position(position), .checksum = 1, .mark = 10});
-    watermarks.take(ServerId(from),
-                    WatermarkNews{.watermarks = {leader.of(kGroup)}, .decided = {kGroup}});
-    return watermarks.unaccounted_for(kGroup).forgetful.contains(self);
-  };
-  EXPECT_TRUE(is_forgetful_after(1, 100));
-  EXPECT_TRUE(is_forgetful_after(1, 200));
-  EXPECT_TRUE(is_forgetful_after(1, 200));
-  EXPECT_TRUE(is_forgetful_after(2, 300));
-  EXPECT_TRUE(is_forgetful_after(2, 400));
-  EXPECT_FALSE(is_forgetful_after(2, 500));
+  EXPECT_TRUE(is_forgetful_after(news_of(100)));
+  EXPECT_TRUE(is_forgetful_after(answer()));
+  EXPECT_TRUE(is_forgetful_after(news_of(200)));
+  EXPECT_TRUE(is_forgetful_after(news_of(200)));
+  pass(1s);
+  EXPECT_TRUE(is_forgetful_after(news_of(300), 2));
+  EXPECT_TRUE(is_forgetful_after(answer(), 2));
+  EXPECT_TRUE(is_forgetful_after(news_of(400), 2));
+  EXPECT_FALSE(is_forgetful_after(news_of(500), 2));
 }
 
-TEST_F(KeptWatermarks, ADiskThatHangsHoldsUpOneLeapForASecond) {
-  decide_and_keep(Epoch(10));
-  EXPECT_FALSE(watermarks.prepare_to_decide(kGroup, Epoch(1000)));
-  pass(1s);
-  decide(Epoch(1000));
-  watermarks.beat();
-  decide(Epoch(2000));
+TEST_F(KeptWatermarks, NorDoesNewsThatWasHeldAcrossARestart) {
+  std::vector<WatermarkNews> held;
+  for (uint64_t position = 100; position <= 1000; position += 100)
+    held.push_back(news_of(position));
+  for (const WatermarkNews& news : std::span(held).first(5)) EXPECT_TRUE(is_forgetful_after(news));
+  EXPECT_FALSE(watermarks.has_kept_time(kGroup));
+  EXPECT_TRUE(is_forgetful_after(answer()));
+  for (const WatermarkNews& news : held) EXPECT_TRUE(is_forgetful_after(news));
+}
+
+TEST_F(KeptWatermarks, AnAnswerThatWasHeldTimesNoClock) {
+  EXPECT_TRUE(is_forgetful_after(news_of(100)));
+  const WatermarkNews held = answer();
+  pass(1min);
+  EXPECT_TRUE(is_forgetful_after(held));
+  EXPECT_FALSE(watermarks.has_kept_time(kGroup));
 }
 
 TEST_F(KeptWatermarks, OnlyAProcessThatHasSeenADecisionAnswersForTheTime) {

@@ -271,6 +271,12 @@ class LocalPod:
         assert len(witnesses) == len(self.memories)
         for witness in *witnesses, *self.ram_dir().glob("process-*.map"):
             witness.unlink()
+        self.lose_reaches(self.servers)
+
+    def lose_reaches(self, servers):
+        """Takes from these stopped processes what a reboot would take."""
+        for server in servers:
+            (self.ram_dir() / f"process-{server}.reaches").unlink(missing_ok=True)
 
     def rot_everywhere(self, group, position):
         """Spoils that byte of the group's log on every memory, and restarts the pod."""

@@ -166,4 +166,15 @@ def test_a_pod_that_has_lost_every_disk_goes_on_only_on_the_operators_word(make_
     recover = "recover", "--confirm", "--after-epoch", 0
     eventually(lambda: "--map-is-newest" in pod.cli(*recover, check=False).stdout, "it is refused")
     recover += "--map-is-newest", len(pod.servers)
+    if reboots:  # No machine has run on, to show that the clocks are not behind.
+
+        def is_asked_for_an_epoch():
+            done = pod.cli(*recover, check=False)
+            assert done.returncode != 0 and "recovered. It is known" not in done.stdout
+            return "at least 1" in done.stdout
+
+        eventually(is_asked_for_an_epoch, "0 is refused")
+        recover = *recover[:3], pod.epoch_now(), *recover[4:]
     eventually(lambda: pod.cli(*recover, check=False).returncode == 0, "it is done")
+    pod.cli("resume", "--confirm")
+    pod.move(pod.shards, primary=1)

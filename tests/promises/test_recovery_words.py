@@ -173,6 +173,7 @@ def test_the_epochs_of_a_rescuer_from_another_cell_are_asked_for(make_pod, rescu
         pod.processes[id].kill()
     for id in away:
         pod.processes[id].wipe()
+    pod.lose_reaches(away)
     pod.cli("fault", "undo")
     pod.attach()
     for id in away * (rescuers == "stay away"):
@@ -196,6 +197,7 @@ def test_clocks_that_nobody_has_timed_are_not_taken_for_right(make_pod, first_pr
         program.kill()
     for program in lost:
         program.wipe()
+    pod.lose_reaches([1, 2])
     pod.restart_dead()
     answer = answer_with(pod, "not behind", "--after-epoch", 0)
     assert answer["possible"] == (first_process == "runs on")
@@ -246,16 +248,85 @@ def test_a_confirmation_covers_no_group_that_the_preview_left_out(
     assert eventually(lambda: recover_all("--confirm"), "it is recovered") == {1}
 
 
-def test_a_process_dir_that_was_put_back_answers_for_no_clock(make_pod, tmp_path):
+@pytest.mark.parametrize("machines", ["run on", "restart"])
+def test_a_process_dir_that_missed_a_leap_answers_for_no_clock(make_pod, machines):
+    """An old image, a disk that hung and one that was read-only all leave the same sound file."""
     pod = make_pod(**THREE)
-    pod.await_kept_watermarks(1)
+    pod.becomes_whole()
+    for id in pod.servers:
+        pod.await_kept_watermarks(id)
+    files = [process.dir / "watermarks" for process in pod.processes]
+    old = {file: file.read_bytes() for file in files}
+    pod.memories[0].kill()
+    leap_an_hour(pod, [1, 2], via=0)
+    for program in pod.processes + pod.memories[1:]:
+        program.kill()
+    for memory in pod.memories[1:]:
+        memory.wipe()
+    for file, contents in old.items():
+        file.write_bytes(contents)
+    pod.lose_reaches(pod.servers if machines == "restart" else [])
+    pod.cli("fault", "undo")
+    pod.attach()
+    asks_for_the_hour(pod)
+
+
+def asks_for_the_hour(pod):
+    refused = answer_with(pod, "--after-epoch", "--confirm")
+    assert not refused["possible"] and "decided twice" in refused["detail"]
+    seen = pod.epoch_now() + HOUR_MS // pod.shape.epoch_ms
+    word = "--confirm", "--after-epoch", seen
+    done = eventually(lambda: (answer := recover(pod, *word))["done"] and answer, "it is recovered")
+    assert done["lost_through"] > seen + 64
+    eventually(lambda: pod.status().groups[0].sealed, "it settles again")
+
+
+def test_one_machine_that_has_restarted_is_asked_for_whatever_its_files_say(make_pod):
+    pod = make_pod(**THREE)
+    for id in pod.servers:
+        pod.await_kept_watermarks(id)
     pod.kill_everything()
-    shutil.copytree(pod.processes[1].dir, tmp_path / "copy")
-    shutil.copytree(tmp_path / "copy", pod.processes[1].dir, dirs_exist_ok=True)
+    pod.lose_reaches([1])
     for memory in pod.memories[1:]:
         memory.wipe()
     pod.restart_dead()
     assert not answer_with(pod, "process 1 is silent or has lost")["possible"]
+
+
+@pytest.mark.parametrize("processes", ["run on", "restart"])
+def test_a_removed_server_is_asked_for_unless_a_later_leader_answers(make_pod, processes):
+    pod = make_pod(**THREE | dict(servers=4, groups_per_cell=1))
+    pod.becomes_whole()
+    survivor, *lost = pod.status().groups[0].memories
+    [leaver] = set(pod.servers) - {survivor, *lost}
+    assert leaver == 3
+    pod.memories[survivor].kill()
+    removes = lambda: tenure("server", "remove", leaver, "--dir", pod.dir, check=False)
+    eventually(lambda: removes().returncode == 0, "it is removed")
+    del pod.processes[leaver], pod.memories[leaver]
+    pod.servers = range(3)
+    pod.settles()
+    for program in [pod.memories[id] for id in lost] + pod.processes * (processes == "restart"):
+        program.kill()
+    for id in lost:
+        pod.memories[id].wipe()
+    pod.restart_dead()
+    word = ()
+    if processes == "restart":
+        assert not answer_with(pod, "process 3 is silent", "--confirm")["possible"]
+        word = "--after-epoch", pod.epoch_now()
+    eventually(lambda: recover(pod, "--confirm", *word)["done"], "it is recovered")
+
+
+def test_processes_that_restart_on_running_machines_need_no_word(make_pod):
+    pod = make_pod(**THREE)
+    for id in pod.servers:
+        pod.await_kept_watermarks(id)
+    pod.kill_everything()
+    for program in pod.memories[1:] + pod.processes:
+        program.wipe()
+    pod.restart_dead()
+    eventually(lambda: recover(pod, "--confirm")["done"], "it is recovered")
 
 
 def test_a_file_from_before_a_recovery_does_not_stop_the_recovered_group(make_pod):

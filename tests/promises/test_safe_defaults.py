@@ -1,5 +1,6 @@
 """A pod that is made with no word on durability or `rollbacks` takes no risk."""
 
+import json
 import re
 import resource
 import shutil
@@ -79,14 +80,12 @@ def test_so_does_one_bad_disk_and_doctor_gives_the_command(make_pod, disk):
     pod.restart_dead()
     refuses_beyond_the_wait(pod, heirs[0], sorted(heirs))
     eventually(lambda: pod.status().map_log.awaiting_vouch, "the pod map asks for one too")
-
-    def advice():
-        """Between two processes' tries there is none, but the pod is never called well."""
-        done = pod.cli("doctor", check=False)
-        assert done.returncode == 1
-        return re.findall(r"`tenure vouch ([-,\d]+)`", done.stdout)
-
-    [advised] = eventually(advice, "doctor gives the command")
+    [advised] = re.findall(r"`tenure vouch ([-,\d]+)`", pod.cli("doctor", check=False).stdout)
+    # On a full disk a try ends twice a second, so some of these runs fall between two.
+    for _ in range(40 * (disk == "full")):
+        findings = json.loads(pod.cli("doctor", "--json", check=False).stdout)["findings"]
+        of_groups = [one["remedy"] for one in findings if one["what"].startswith("group")]
+        assert of_groups and all(f"`tenure vouch {advised}`" in one for one in of_groups), findings
     # Server 0 reports on the pod map's log, and must see that another has resumed it.
     last = "--server", pod.json["servers"][-1]["grpc"], "--token", pod.json["token"]
     tenure("vouch", advised, "--confirm", *last)

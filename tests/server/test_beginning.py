@@ -215,6 +215,31 @@ def test_servers_that_started_blank_never_begin_once_the_pod_has_run_without_tha
     playbook.finds_second_copies(SERVERS)
 
 
+def test_a_survivor_that_stopped_before_the_first_epoch_answers_for_no_clock(playbook):
+    playbook.deploy([0])
+    eventually(lambda: playbook.begin(timeout=1)["outstanding"] == [1, 2], "the first has begun")
+    playbook.reboot([0])
+    playbook.deploy([1, 2])
+    eventually(lambda: not playbook.begin(timeout=1)["outstanding"], "the others have begun")
+    decided = playbook.decide()
+
+    playbook.reinstall([1, 2])
+    playbook.finds_second_copies([1, 2])
+    for id in 1, 2:
+        shutil.rmtree(playbook.machine(id) / "memory/first")
+    playbook.start([0])
+    recover = "recover", 0, "--json", "--map-is-newest", 3
+    rows = lambda *words: json.loads(playbook.run(*recover, *words).stdout or "[]")
+    word = "--after-epoch", decided[0]["epoch"]
+    servers = lambda: json.loads(playbook.run("status", "--json").stdout or "{}").get("servers", [])
+    eventually(lambda: sum(server["memory_up"] for server in servers()) == 3, "all memories are up")
+    eventually(lambda: any(row["possible"] for row in rows(*word)), "it can be recovered")
+    is_judged = lambda row: row["possible"] or "--after-epoch" in row["detail"]
+    [answer] = eventually(lambda: list(filter(is_judged, rows("--confirm"))), "it is judged")
+    assert not answer["possible"] and "decided twice" in answer["detail"]
+    eventually(lambda: any(row["done"] for row in rows("--confirm", *word)), "it is recovered")
+
+
 def test_a_host_that_cannot_start_beside_another_pods_files_begins_once_they_are_gone(
     playbook, decided
 ):
@@ -258,14 +283,31 @@ def begin_only_the_first(playbook):
     eventually(lambda: playbook.begin(timeout=1)["outstanding"] == [1, 2], "one has begun")
 
 
+def epoch_that_is_asked_for(playbook, recover, dir=None):
+    """The silent servers may have decided any epoch, for all that the first one knows."""
+
+    def is_asked():
+        said = playbook.run(*recover, dir=dir).stdout
+        assert "recovered. It is known" not in said and "would be unavailable" not in said
+        return "add --after-epoch" in said and "at least 1" in said
+
+    eventually(is_asked, "it asks for an epoch")
+    return "--after-epoch", 1
+
+
 def test_servers_that_no_command_has_seen_never_begin_after_a_recovery(playbook):
     """Their memory hosts start blank, and they have no process that could say so."""
     begin_only_the_first(playbook)
     preview = "recover", "--map-is-newest", 3
+    preview += epoch_that_is_asked_for(playbook, preview)
     eventually(lambda: "would be unavailable" in playbook.run(*preview).stdout, "a preview")
     assert (playbook.dir / "unbegun").exists()
     for words in (*preview, "--confirm"), ("resume", "--confirm"):
         eventually(lambda words=words: playbook.run(*words).returncode == 0, words[0])
+    expect_no_second_beginning(playbook)
+
+
+def expect_no_second_beginning(playbook):
     propose = lambda: playbook.run("propose", 0, 0, "--tag", 77, "--json").stdout
     decided = eventually(lambda: [r for r in json.loads(propose() or "[]") if r["tag"] == 77], "77")
 
@@ -313,6 +355,7 @@ def test_a_recovery_without_the_folder_asks_whether_servers_may_yet_begin(playbo
     ignored = shutil.ignore_patterns("server-[12]", "unbegun")
     keys = shutil.copytree(playbook.dir, tmp_path / "keys", ignore=ignored)
     recover = "recover", "--confirm", "--map-is-newest", 3
+    recover += epoch_that_is_asked_for(playbook, recover, dir=keys)
 
     def is_asked():
         said = playbook.run(*recover, dir=keys).stdout
@@ -327,6 +370,7 @@ def test_a_recovery_without_the_folder_asks_whether_servers_may_yet_begin(playbo
     (playbook.dir / "unbegun").unlink()
     for words in (*recover, "--unbegun-is-gone"), ("resume", "--confirm"):
         eventually(lambda words=words: playbook.run(*words, dir=keys).returncode == 0, words[0])
+    expect_no_second_beginning(playbook)
 
 
 def test_a_restored_pods_servers_do_not_begin_one_at_a_time(playbook, decided, tmp_path):

@@ -95,6 +95,11 @@ TEST_F(LossBesideAFastClock, IsCountedFromThatClockIfAProcessIsSilent) {
   EXPECT_GT(lost_through(), by_that_clock + pod::kMaxTicksAhead);
 }
 
+TEST_F(LossBesideAFastClock, WaitsOneRoundForASilentProcess) {
+  of_another_cell().crash();
+  EXPECT_TRUE(recover({.confirmed = false}, 500ms).possible);
+}
+
 TEST_F(LossBesideAFastClock, IsCountedFromThatClockIfAProcessHasRestarted) {
   of_another_cell().crash();
   of_another_cell().start();

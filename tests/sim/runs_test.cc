@@ -26,16 +26,22 @@ TEST_P(Runs, ANewRunHasEveryGroupAtTheNextTick) {
   EXPECT_FALSE(harness.failure()) << harness.failure()->detail;
 }
 
-TEST_P(Runs, AWatchThatWasAwayHearsOfTheTenuresThatANewRunBegan) {
-  Simulation simulation(lasting_plan(1, GetParam()));
+// A new run starts on the primary of that shard. Yields how many of its shards stay with it.
+size_t expect_news_of_renewals(uint32_t servers, size_t index) {
+  Simulation simulation(lasting_plan(1, servers));
   Harness& harness = simulation.harness;
   simulation.start_stopwatch();
   const Epoch last = harness.epoch() + 1;
   harness.run_until(last, harness.plan.shape.epoch / 2);
   const std::vector<ownership::Value> values = simulation.auditor.values_in_force(GroupId(0));
-  const int32_t primary = values[0].primary;
+  const int32_t primary = values.at(index).primary;
   RunWatchers runs(simulation.pod, simulation.auditor, ServerId(primary));
   runs.start_run();
+  harness.run_until(last + 1, harness.plan.shape.epoch / 2);
+  const std::vector<ownership::Value> next = simulation.auditor.values_in_force(GroupId(0));
+  size_t kept = 0;
+  for (size_t i = 0; i < values.size(); ++i)
+    kept += values[i].primary == primary && next[i].primary == primary;
   harness.run_until(last + 2, harness.plan.shape.epoch / 2);
 
   size_t renewed = 0;
@@ -48,7 +54,16 @@ TEST_P(Runs, AWatchThatWasAwayHearsOfTheTenuresThatANewRunBegan) {
     EXPECT_TRUE(node.watch(call, {take}));
   });
   harness.run_until(last + 4, 0ms);
-  EXPECT_EQ(renewed, std::ranges::count(values, primary, &ownership::Value::primary));
+  EXPECT_EQ(renewed, kept);
+  return kept;
+}
+
+// The clients move shards at random, and one that leaves just then is not renewed.
+TEST_P(Runs, AWatchThatWasAwayHearsOfTheTenuresThatANewRunBegan) {
+  size_t kept = 0;
+  for (size_t index = 0; index < 4 && kept == 0; ++index)
+    kept = expect_news_of_renewals(GetParam(), index);
+  EXPECT_GT(kept, 0);
 }
 
 TEST_P(Runs, AfterARestartAServersOwnWatchGetsNoOldTokenThoughItNamesNoLife) {

@@ -15,7 +15,26 @@ Duration time_to_settle(const v1::StatusResponse& status) {
   return std::min<Duration>(2us * status.timeout_us() + 1ms * status.epoch_ms(), kLongest);
 }
 
+// Only a leader's try shows that a memory which answers takes no write, and so that the others need
+// a vouch. Between two tries, and early in each, the group names no need.
+bool has_yet_to_say_why(const v1::StatusResponse& status, const v1::StatusResponse::Group& group) {
+  const auto answers = [&](const v1::StatusResponse::Server& server) {
+    return server.memory_up() && !server.memory_hangs() &&
+           std::ranges::count(group.memories(), server.id()) > 0;
+  };
+  return !group.led() && !group.needs_recovery() && group.awaiting_vouch().empty() &&
+         std::ranges::count_if(status.servers(), answers) > group.memories_size() / 2;
+}
+
+// A leader waits for a write for 2 s, or ten timeouts.
+Duration time_for_a_try(const v1::StatusResponse& status) {
+  return std::max<Duration>(3s, 15us * status.timeout_us());
+}
+
 bool may_pass(const v1::StatusResponse& status, client::Client& client, Duration waited) {
+  const auto is_unexplained = [&](const auto& group) { return has_yet_to_say_why(status, group); };
+  if (waited < time_for_a_try(status) && std::ranges::any_of(status.groups(), is_unexplained))
+    return true;
   if (waited >= time_to_settle(status)) return false;
   const auto awaits_leader = [](const v1::StatusResponse::Group& group) {
     return group.leader() < 0 && !group.needs_recovery();

@@ -28,13 +28,11 @@ struct WatermarkNews {
     TENURE_FIELDS(group, epoch)
   };
 
-  // The sender has followed the group, and has decided nothing there beyond its watermark and
-  // `reach`.
-  struct Account {
+  struct Reach {
     GroupId group;
-    Epoch reach;
-    bool is_first_hand = false;  // It does not rest on a file.
-    TENURE_FIELDS(group, reach, is_first_hand)
+    Epoch epoch;
+    uint32_t removals = 0;  // The group's log had so many servers removed when the sender led it.
+    TENURE_FIELDS(group, epoch, removals)
   };
 
   uint64_t answers = 0;  // The id of the request, if there was one.
@@ -42,8 +40,8 @@ struct WatermarkNews {
   std::vector<GroupWatermark> recalled;  // From the file of an earlier run, so a little behind.
   std::vector<GroupId> decided;          // The sender has just decided there. An answer has none.
   std::vector<Timed> timed;              // In an answer.
-  std::vector<Account> accounts;         // Likewise.
-  TENURE_FIELDS(answers, watermarks, recalled, decided, timed, accounts)
+  std::vector<Reach> reaches;            // Likewise, where the sender knows its own.
+  TENURE_FIELDS(answers, watermarks, recalled, decided, timed, reaches)
 };
 
 }  // namespace tenure::pod

@@ -9,9 +9,8 @@ namespace {
 // Beside its cell-mates. If every process that starts asked all the others, a mass restart would
 // cost by the square of the pod.
 constexpr uint32_t kOthersAskedAtStart = 64;
-// A recovery that follows a restart gives up this much more, and each write costs a sync.
+// Each write costs a sync.
 constexpr Duration kKeepEvery = 4s;
-constexpr Duration kLongestWrite = 1s;
 // A recovery allows for so much anyway.
 constexpr uint64_t kTicksOfSkew = 2;
 
@@ -54,37 +53,64 @@ void Watermarks::raise(GroupId group, const consensus::Watermark& watermark) {
       group, (watermark.mark == 0 ? highest(group) : of(group).watermark).raised_to(watermark));
   has_news_ = true;
   // Only a decision brings a mark. An inquiry finds records, which may be old.
-  untold_[group] |= watermark.mark != 0;
-  if (watermark.mark != 0) follow(group);
+  std::optional<consensus::Position>& decided = untold_[group];
+  if (watermark.mark == 0) return;
+  decided = watermark.position;
+  time_from(group, Epoch(of(group).watermark.mark));
+  follow(group);
 }
 
 // Only a record that was written since this run began is sure to lie above all that earlier runs
-// decided. A leader that wakes from a pause tells of an old decision, and then of the record that
-// it had in flight. It writes one at a time, so the third followed its first news.
-bool Watermarks::is_fresh(ServerId leader, const GroupWatermark& decided) {
+// decided. News may be of any age, but an answer is not. A leader writes one record at a time, so
+// the second that it decides after its answer is such a record.
+void Watermarks::take_decision(ServerId leader, const GroupWatermark& decided) {
   constexpr int kFirstFresh = 3;
-  if (seen_.contains(decided.group)) return true;
-  if (decided.group.value >= context_.layout.groups()) return false;
-  Streak& streak = streaks_[decided.group];
-  const consensus::Position position = decided.watermark.position;
-  if (streak.leader != leader || position < streak.last) streak = {leader};
-  streak.length += std::exchange(streak.last, position) < position;
-  return streak.length >= kFirstFresh;
+  const GroupId group = decided.group;
+  if (group.value >= context_.layout.groups()) return;
+  if (!seen_.contains(group)) {
+    Streak& streak = streaks_[group];
+    const Instant now = context_.clock.monotonic();
+    if (streak.leader != leader || streak.length == 0) {
+      if (now <= streak.asked_at + context_.pace.inquiry) return;
+      streak = {leader, ++last_streak_id_, now};
+      return send(leader, encode(Item(WatermarkRequest{streak.request, {group}})));
+    }
+    // It is old news, or a recovery has shortened the log.
+    if (decided.watermark.position < streak.last) streak = {};
+    if (streak.length == 0 || decided.watermark.position == streak.last) return;
+    streak.last = decided.watermark.position;
+    if (++streak.length < kFirstFresh) return;
+  }
+  time_from(group, Epoch(of(group).watermark.mark));
+  follow(group);
 }
 
-// The file falls due by epochs and not by time, so that a leap of the clocks is written at once.
-// The groups of other cells are heard of one by one, and are not worth a write each.
+// An answer that was long on its way would make slow clocks look right.
+void Watermarks::begin_streak(ServerId from, const WatermarkNews& answer) {
+  if (answer.watermarks.size() != 1 || answer.timed.size() != 1) return;
+  const auto found = streaks_.find(answer.watermarks[0].group);
+  if (found == streaks_.end()) return;
+  auto& [group, streak] = *found;
+  if (streak.leader != from || streak.request != answer.answers || streak.length != 0) return;
+  if (context_.clock.monotonic() > streak.asked_at + context_.pace.inquiry) return;
+  streak.last = answer.watermarks[0].watermark.position;
+  streak.length = 1;
+  time_from(group, answer.timed[0].epoch);
+}
+
+// The file falls due by epochs too, so that a leap of the clocks is written at once. The groups of
+// other cells are heard of one by one, and are not worth a write each.
 void Watermarks::follow(GroupId group) {
   const Layout& layout = context_.layout;
   if (group.value >= layout.groups() || !known_.contains(group)) return;
-  followed_.insert(group);
   seen_.insert(group);
-  time_from(group, Epoch(of(group).watermark.mark));
-  const uint64_t mark = highest(group).mark;
-  if (const auto kept = kept_marks_.find(group); kept != kept_marks_.end()) {
-    is_file_due_ |= mark >= kept->second + epochs_between_writes();
-  } else if (layout.cell_of(group) == context_.home || followed_.size() >= layout.groups()) {
-    is_file_due_ |= is_covered_by(group, mark);
+  streaks_.erase(group);
+  accounted_.insert(group);
+  extend_reach(group, Epoch(of(group).watermark.mark));
+  if (filed_.insert(group).second) {
+    is_file_due_ |= layout.cell_of(group) == context_.home || filed_.size() >= layout.groups();
+  } else {
+    is_file_due_ |= highest(group).mark > filed_mark_ + kKeepEvery / layout.shape().epoch;
   }
 }
 
@@ -94,23 +120,10 @@ consensus::Watermark Watermarks::highest(GroupId group) const {
   return recalled == recalled_.end() ? known : on_later_branch(known, recalled->second.watermark);
 }
 
-uint64_t Watermarks::epochs_between_writes() const {
-  return std::max<uint64_t>(kKeepEvery / context_.layout.shape().epoch, 1);
-}
-
-uint64_t Watermarks::reach_of(uint64_t kept_mark) const {
-  return kept_mark + epochs_between_writes() + kLongestWrite / context_.layout.shape().epoch;
-}
-
-bool Watermarks::prepare_to_decide(GroupId group, Epoch epoch) {
-  const auto would_hide_it = [&](const std::map<GroupId, uint64_t>& file) {
-    const auto kept = file.find(group);
-    return kept != file.end() && epoch.value > reach_of(kept->second);
-  };
-  furthest_[group] = std::max(furthest_[group], epoch);
-  if (would_hide_it(kept_marks_)) write_file();
-  return !would_hide_it(oldest_on_disk_) || !observer_.is_writing_watermarks() ||
-         context_.clock.monotonic() >= writing_since_ + kLongestWrite;
+void Watermarks::extend_reach(GroupId group, Epoch epoch) {
+  Epoch& furthest = furthest_[group];
+  furthest = std::max(furthest, epoch);
+  if (accounted_.contains(group)) observer_.on_reach(group, furthest);
 }
 
 void Watermarks::time_from(GroupId group, Epoch epoch) {
@@ -129,100 +142,66 @@ bool Watermarks::has_kept_time(GroupId group) const {
   return timed_.contains(group) && timed_epoch(group) <= context_.current_epoch() + kTicksOfSkew;
 }
 
-Watermarks::Account Watermarks::account_of(GroupId group) const {
-  const auto furthest = furthest_.find(group);
-  return {group,
-          std::max(recalled_reach_, furthest == furthest_.end() ? Epoch() : furthest->second),
-          seen_.contains(group)};
+std::optional<WatermarkNews::Reach> Watermarks::own_reach(GroupId group) const {
+  if (!accounted_.contains(group)) return std::nullopt;
+  return {{group, furthest_.at(group), removals_.contains(group) ? removals_.at(group) : 0}};
 }
 
-// A recovery waits for the clocks to pass each reach, so one that is far ahead counts for nothing.
-auto Watermarks::accounts_of(GroupId group) const -> std::map<ServerId, std::optional<Account>> {
-  std::map<ServerId, std::optional<Account>> accounts;
-  if (const auto found = answers_.find(group); found != answers_.end()) accounts = found->second;
-  accounts[context_.self] =
-      followed_.contains(group) ? std::optional(account_of(group)) : std::nullopt;
-  const Epoch soon(reach_of(context_.current_epoch().value) + kTicksOfSkew);
-  for (auto& [server, account] : accounts) {
-    if (account && account->reach > soon) account.reset();
+std::map<ServerId, std::optional<WatermarkNews::Reach>> Watermarks::reaches_in(
+    GroupId group) const {
+  std::map<ServerId, std::optional<WatermarkNews::Reach>> reaches;
+  if (const auto found = answers_.find(group); found != answers_.end()) reaches = found->second;
+  reaches[context_.self] = own_reach(group);
+  return reaches;
+}
+
+uint32_t Watermarks::removals_covered(GroupId group) const {
+  uint32_t most = 0;
+  for (const auto& [server, reach] : reaches_in(group)) {
+    if (reach) most = std::max(most, reach->removals);
   }
-  return accounts;
+  return most;
 }
 
 Watermarks::Unaccounted Watermarks::unaccounted_for(GroupId group) const {
-  const auto accounts = accounts_of(group);
+  const auto reaches = reaches_in(group);
   Unaccounted unaccounted;
   for (ServerId id; id.value < context_.layout.servers(); ++id) {
     if (context_.layout.is_removed(id)) continue;
-    if (!accounts.contains(id)) {
+    const auto reach = reaches.find(id);
+    if (reach == reaches.end()) {
       unaccounted.silent.insert(id);
-    } else if (!accounts.at(id)) {
+    } else if (!reach->second || reach->second->epoch > context_.current_epoch() + kTicksOfSkew) {
       unaccounted.forgetful.insert(id);
     }
   }
   return unaccounted;
 }
 
-Epoch Watermarks::may_have_reached(GroupId group) const {
-  Epoch reach;
-  for (const auto& [server, account] : accounts_of(group)) {
-    if (account) reach = std::max(reach, account->reach);
-  }
-  return reach;
-}
-
-bool Watermarks::is_known_first_hand(GroupId group) const {
-  const auto is_first_hand = [&](const auto& answer) {
-    return answer.second && answer.second->is_first_hand &&
-           answer.second->reach <= context_.current_epoch() + kTicksOfSkew;
-  };
-  return unaccounted_for(group).silent.empty() &&
-         std::ranges::all_of(accounts_of(group), is_first_hand);
-}
-
-void Watermarks::recall(ByteView kept) {
-  const auto all =
-      decode<std::vector<GroupWatermark>>(kept).value_or(std::vector<GroupWatermark>());
-  uint64_t newest = 0;
-  for (const GroupWatermark& one : all) newest = std::max(newest, one.watermark.mark);
-  for (const GroupWatermark& one : all) {
+void Watermarks::recall(ByteView kept, const std::map<GroupId, Epoch>& reaches) {
+  for (const GroupWatermark& one :
+       decode<std::vector<GroupWatermark>>(kept).value_or(std::vector<GroupWatermark>())) {
     merge(recalled_, one);
-    followed_.insert(one.group);
-    kept_marks_.emplace(one.group, newest);
+    filed_.insert(one.group);
   }
-  recalled_reach_ = Epoch(reach_of(newest));
-}
-
-bool Watermarks::is_covered_by(GroupId group, uint64_t mark) const {
-  return account_of(group).reach.value <= reach_of(mark);
+  for (const auto& [group, reach] : reaches) {
+    accounted_.insert(group);
+    extend_reach(group, reach);
+  }
 }
 
 void Watermarks::keep() {
   // On full disks, a watermark may be all that shows a stopped group's last record to have won.
   const bool is_overdue =
-      has_news_ && !followed_.empty() &&
-      context_.clock.monotonic() > writing_since_ + kKeepEvery + kLongestWrite &&
-      !observer_.is_writing_watermarks();
-  if (is_overdue || is_file_due_) write_file();
-}
-
-void Watermarks::write_file() {
+      has_news_ && !filed_.empty() && context_.clock.monotonic() > filed_at_ + kKeepEvery;
+  if (!is_overdue && !is_file_due_) return;
   has_news_ = is_file_due_ = false;
-  if (!observer_.is_writing_watermarks()) {
-    oldest_on_disk_.clear();
-    writing_since_ = context_.clock.monotonic();
-  }
-  oldest_on_disk_.merge(std::exchange(kept_marks_, {}));
-  uint64_t newest = 0;
-  for (const GroupId group : followed_) {
-    const uint64_t mark = highest(group).mark;
-    if (is_covered_by(group, mark)) newest = std::max(newest, mark);
-  }
+  filed_at_ = context_.clock.monotonic();
+  filed_mark_ = 0;
   std::vector<GroupWatermark> all;
-  for (const GroupId group : followed_) {
-    if (!is_covered_by(group, newest)) continue;
+  for (const GroupId group : filed_) {
     all.push_back(with_checksum(group, highest(group)));
-    kept_marks_[group] = newest;
+    filed_mark_ = std::max(filed_mark_, all.back().watermark.mark);
   }
   observer_.on_watermarks(encode(all));
 }
@@ -248,7 +227,7 @@ void Watermarks::take(ServerId from, const WatermarkRequest& request) {
   for (const GroupId group : std::set(request.groups.begin(), request.groups.end())) {
     if (known_.contains(group)) answer.watermarks.push_back(of(group));
     if (recalled_.contains(group)) answer.recalled.push_back(recalled_.at(group));
-    if (followed_.contains(group)) answer.accounts.push_back(account_of(group));
+    if (const auto reach = own_reach(group)) answer.reaches.push_back(*reach);
     if (timed_.contains(group)) answer.timed.push_back({group, timed_epoch(group)});
   }
   send(from, encode(Item(std::move(answer))));
@@ -258,16 +237,17 @@ void Watermarks::take(ServerId from, const WatermarkNews& news) {
   for (const GroupWatermark& told : news.watermarks) take(told);
   for (const GroupWatermark& told : news.recalled) merge(recalled_, told);
   for (const GroupWatermark& told : news.watermarks) {
-    if (std::ranges::count(news.decided, told.group) && is_fresh(from, told)) follow(told.group);
+    if (std::ranges::count(news.decided, told.group)) take_decision(from, told);
   }
+  begin_streak(from, news);
   const auto round = rounds_.find(news.answers);
   if (round == rounds_.end()) return;
   for (const auto [group, epoch] : news.timed) {
     if (round->second.groups.contains(group)) time_from(group, epoch);
   }
   for (const GroupId group : round->second.groups) answers_[group][from].reset();
-  for (const Account& account : news.accounts) {
-    if (round->second.groups.contains(account.group)) answers_[account.group][from] = account;
+  for (const WatermarkNews::Reach& reach : news.reaches) {
+    if (round->second.groups.contains(reach.group)) answers_[reach.group][from] = reach;
   }
   round->second.unheard.erase(from);
   if (round->second.unheard.empty()) end_round(news.answers);
@@ -298,9 +278,9 @@ bool Watermarks::is_peer(ServerId server) const {
 
 void Watermarks::tell_peers() {
   WatermarkNews news;
-  for (const auto& [group, has_decided] : std::exchange(untold_, {})) {
+  for (const auto& [group, decided] : std::exchange(untold_, {})) {
     news.watermarks.push_back(of(group));
-    if (has_decided) news.decided.push_back(group);
+    if (decided == of(group).watermark.position) news.decided.push_back(group);
   }
   const Bytes message = encode(Item(std::move(news)));
   const Layout& layout = context_.layout;

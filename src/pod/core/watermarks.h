@@ -19,11 +19,11 @@ namespace tenure::pod {
 // cell-mates and some dozens of others about its cell's groups. For an Inquiry it asks all. Nothing
 // here depends on who is thought to be alive or to lead.
 //
-// A process has *followed* a group once it has seen that decide. Its watermark is then above all
-// that its server ever decided there. Any process may rescue any group, so it follows them all. It
-// keeps those watermarks in a file, and decides nothing in their groups that is more than a few
-// seconds beyond the newest of them. Without the file it works as well, but a recovery must ask the
-// operator.
+// A server's *reach* in a group is an epoch beyond which it has settled none there. A recovery asks
+// the operator unless every process knows its reach, since any may rescue any group. A process
+// knows it once it has seen a record decided that was written after its own start. It raises the
+// reach before it decides, in RAM that its successors inherit until the machine stops. No file on
+// a disk can stand in for that, since it may be an old image, or have missed its last writes.
 class Watermarks {
  public:
   // The processes that may have led a group further than is known.
@@ -38,22 +38,21 @@ class Watermarks {
   GroupWatermark of(GroupId group) const;
   // By their earlier runs too.
   consensus::Watermark highest(GroupId group) const;
-  // Whether this process may decide that epoch now. If it is further than the file would show after
-  // a crash, the group is first taken out of the file. No disk holds that up for over a second.
-  bool prepare_to_decide(GroupId group, Epoch epoch);
+  // To be called before this process settles that epoch.
+  void extend_reach(GroupId group, Epoch epoch);
+  // A server cannot be asked once it is removed. But it has settled nothing after the record of
+  // its removal, so the reach of whoever has led beyond that covers it.
+  void note_removals(GroupId group, uint32_t in_log) { removals_[group] = in_log; }
+  // The most that this process, or one that has answered since forget_answers(), has noted.
+  uint32_t removals_covered(GroupId group) const;
   // Whether the pod's time has kept pace with a monotonic clock, since a process that still runs or
   // its informant last saw the group decide.
   bool has_kept_time(GroupId group) const;
-  // These three go by the answers since forget_answers().
+  // By the answers since forget_answers(). A reach beyond the pod's time accounts for nothing.
   Unaccounted unaccounted_for(GroupId group) const;
-  // The highest epoch that the others may have settled, though no watermark shows it.
-  Epoch may_have_reached(GroupId group) const;
-  // Whether every process has run since it last saw the group decide, and none has set out beyond
-  // the pod's time. No clock can then show more than the watermarks do.
-  bool is_known_first_hand(GroupId group) const;
   void forget_answers(GroupId group) { answers_.erase(group); }
   // What the observer of this server's last process was last told.
-  void recall(ByteView kept);
+  void recall(ByteView kept, const std::map<GroupId, Epoch>& reaches);
   // By what this process has seen for itself.
   void raise(GroupId group, const consensus::Watermark& watermark);
   // Calls back in a later step, once all servers have answered or Pace::inquiry has passed.
@@ -69,8 +68,6 @@ class Watermarks {
   void beat();
 
  private:
-  using Account = WatermarkNews::Account;
-
   // The groups that ask within one beat share a round.
   struct Round {
     std::set<GroupId> groups;
@@ -80,9 +77,11 @@ class Watermarks {
     Instant ends_at = kNever;
   };
 
-  // The decisions that one leader has told of in a row.
+  // One leader's answer to this run, and the decisions that it has told of since.
   struct Streak {
     ServerId leader;
+    uint64_t request = 0;
+    Instant asked_at = kLongAgo;  // On the monotonic clock.
     consensus::Position last;
     int length = 0;
   };
@@ -90,15 +89,12 @@ class Watermarks {
   GroupWatermark with_checksum(GroupId group, const consensus::Watermark& watermark) const;
   bool is_peer(ServerId server) const;
   void merge(std::map<GroupId, GroupWatermark>& into, const GroupWatermark& told) const;
-  uint64_t epochs_between_writes() const;
-  uint64_t reach_of(uint64_t kept_mark) const;
-  Account account_of(GroupId group) const;
-  std::map<ServerId, std::optional<Account>> accounts_of(GroupId group) const;
-  bool is_covered_by(GroupId group, uint64_t mark) const;
   void follow(GroupId group);
-  bool is_fresh(ServerId leader, const GroupWatermark& decided);
+  void take_decision(ServerId leader, const GroupWatermark& decided);
+  void begin_streak(ServerId from, const WatermarkNews& answer);
+  std::optional<WatermarkNews::Reach> own_reach(GroupId group) const;
+  std::map<ServerId, std::optional<WatermarkNews::Reach>> reaches_in(GroupId group) const;
   void keep();
-  void write_file();
   Epoch timed_epoch(GroupId group) const;
   void time_from(GroupId group, Epoch epoch);
   void tell_peers();
@@ -112,19 +108,20 @@ class Watermarks {
   Observer& observer_;
   std::map<GroupId, GroupWatermark> known_;
   std::map<GroupId, GroupWatermark> recalled_;
-  std::set<GroupId> followed_;
-  std::set<GroupId> seen_;  // Those of them that this run has seen decide.
-  Epoch recalled_reach_;    // Of the earlier runs.
-  bool has_news_ = false;   // The file may lack something.
+  std::set<GroupId> filed_;  // The groups in the file.
+  uint64_t filed_mark_ = 0;  // The newest that this run has put there.
+  bool has_news_ = false;    // The file may lack something.
   bool is_file_due_ = false;
-  std::map<GroupId, Streak> streaks_;
-  std::map<GroupId, uint64_t> kept_marks_;      // For each group in the file, the file's newest.
-  std::map<GroupId, uint64_t> oldest_on_disk_;  // Of those that a crash could leave in the file.
-  Instant writing_since_ = kLongAgo;
-  std::map<GroupId, Epoch> furthest_;                   // That this process has set out to decide.
+  Instant filed_at_ = kLongAgo;
+  std::set<GroupId> seen_;             // This run has seen them decide.
+  std::map<GroupId, Streak> streaks_;  // For the others.
+  std::map<GroupId, Epoch> furthest_;
+  std::set<GroupId> accounted_;  // There, that is the reach.
+  std::map<GroupId, uint32_t> removals_;
   std::map<GroupId, std::pair<Epoch, Instant>> timed_;  // On the monotonic clock.
-  std::map<GroupId, std::map<ServerId, std::optional<Account>>> answers_;
-  std::map<GroupId, bool> untold_;  // Whether this process has decided there.
+  std::map<GroupId, std::map<ServerId, std::optional<WatermarkNews::Reach>>> answers_;
+  // With what this process has decided there, if anything.
+  std::map<GroupId, std::optional<consensus::Position>> untold_;
   uint64_t turn_ = context_.self.value;
   std::set<GroupId> first_asked_;  // Until that round ends.
   Round next_round_;
@@ -132,6 +129,7 @@ class Watermarks {
   // An answer to an earlier run of this process must not pass for one to this run.
   uint64_t last_id_ = uint64_t{context_.incarnation} << 32;
   const uint64_t first_id_ = last_id_ + 1;
+  uint64_t last_streak_id_ = last_id_ + (uint64_t{1} << 31);
 };
 
 }  // namespace tenure::pod

@@ -33,7 +33,9 @@ void Previews::take(Incoming incoming, const consensus::PreVote& refusal) {
   }
   if (!asking_) {
     services_.watermarks.forget_answers(environment_.settings().group);
-    ask_processes(context_.now() + context_.tuning.patience);
+    // With the operator's word their answers only save time, so a silent one gets a single round.
+    ask_processes(context_.now() +
+                  (answers_for_clocks(call_in(incoming)) ? 0ns : context_.tuning.patience));
   }
   waiting_.push_back({std::move(incoming), context_.now()});
 }
@@ -45,10 +47,23 @@ bool Previews::answers_for_clocks(const RecoverCall& call) const {
          (call.clocks_were_never_ahead && services_.watermarks.has_kept_time(call.group));
 }
 
+// Whoever led the lost epochs, from whichever cell, knew how far they went. That may have been a
+// server which has been removed since the last record that is left.
+std::set<ServerId> Previews::unaccounted() const {
+  const GroupId group = environment_.settings().group;
+  auto [servers, forgetful] = services_.watermarks.unaccounted_for(group);
+  servers.merge(forgetful);
+  if (services_.watermarks.removals_covered(group) == roster_of(context_.layout.map()).removals())
+    return servers;
+  const ownership::Roster& roster = reading_->ledger.table().roster();
+  for (ServerId id; id.value < context_.layout.servers(); ++id) {
+    if (context_.layout.is_removed(id) && !roster.is_removed(id)) servers.insert(id);
+  }
+  return servers;
+}
+
 Clocks Previews::clocks() const {
-  return services_.watermarks.is_known_first_hand(environment_.settings().group)
-             ? Clocks::kOfThePod
-             : Clocks::kOfEveryMemory;
+  return unaccounted().empty() ? Clocks::kOfThePod : Clocks::kOfEveryMemory;
 }
 
 // With the operator's word, they can only show that a clock which is ahead need not be waited for.
@@ -61,9 +76,10 @@ bool Previews::needs_answers(const RecoverCall& call, const consensus::PreVote& 
 
 void Previews::ask_processes(Instant until) {
   environment_.ask_peers(asking_.emplace().watch(), [this, until] {
-    const bool may_hear_more =
-        !services_.watermarks.unaccounted_for(environment_.settings().group).silent.empty();
-    may_hear_more&& context_.now() < until ? ask_processes(until) : asking_.reset();
+    const bool have_all_answered =
+        services_.watermarks.unaccounted_for(environment_.settings().group).silent.empty();
+    if (have_all_answered || context_.now() >= until) return asking_.reset();
+    ask_processes(until);
   });
 }
 
@@ -122,12 +138,6 @@ std::optional<Previews::Confirmation> Previews::advance(const consensus::PreVote
     if (asking_ && needs_answers(call, refusal)) break;
     call.after_epoch = std::max(call.after_epoch, Epoch(environment_.watermark().mark));
     const Recovery recovery = weigh(call, refusal);
-    // A file's watermark is a few seconds old. Without the operator's word, the clocks must first
-    // pass whatever may have followed it, so that no more is given up than they show.
-    if (recovery.possible && !answers_for_clocks(call) &&
-        context_.current_epoch() < services_.watermarks.may_have_reached(call.group)) {
-      break;
-    }
     if (recovery.possible && call.confirmed) {
       Confirmation confirmation{
           std::move(incoming), {reading_->remains->preview, call.without_unreadable}, clocks()};
@@ -169,7 +179,7 @@ Recovery Previews::weigh(const RecoverCall& call, const consensus::PreVote& refu
         "was ever run must be repeated before `tenure resume`";
   }
   if (!bar.empty()) bar += ". Or give up what cannot be read, with --without-unreadable";
-  if (bar.empty()) bar = lack_of_word(call, refusal);
+  if (bar.empty()) bar = lack_of_word(call);
   if (bar.empty() && call.unseen && !call.confirmed) bar = bar_by_what_was_shown(call);
   if (bar.empty() && call.confirmed) bar = bar_to_confirming(call, refusal);
   recovery.possible = bar.empty();
@@ -218,21 +228,16 @@ std::string Previews::bar_by_what_was_shown(const RecoverCall& call) const {
   return {};
 }
 
-std::string Previews::lack_of_word(const RecoverCall& call,
-                                   const consensus::PreVote& refusal) const {
+std::string Previews::lack_of_word(const RecoverCall& call) const {
   std::vector<std::string> asks;
-  // Whoever led the lost epochs, from whichever cell, knew how far they went. A group that has a
-  // record, and that nobody has seen decide, has never got going.
-  auto [servers, forgetful] = services_.watermarks.unaccounted_for(call.group);
-  servers.merge(forgetful);
-  const bool may_have_run =
-      environment_.watermark().mark != 0 || reading_->has_settled || !refusal.newest();
-  if (!answers_for_clocks(call) && !servers.empty() && may_have_run) {
+  const std::set<ServerId> servers = unaccounted();
+  if (!answers_for_clocks(call) && !servers.empty()) {
     const ptrdiff_t named = std::min(std::ssize(servers), kMostNamed);
     asks.push_back(fmt::format(
-        "process {}{} is silent or has lost its files, so only the clocks show how far "
-        "the lost epochs went. Start it, or add --after-epoch EPOCH: the highest that "
-        "any client has seen{}. A false word can have an epoch decided twice",
+        "process {}{} is silent or has lost its files in RAM, as in a reboot, or has seen the "
+        "clocks ahead. So nothing shows how far the lost epochs went. Start it if it is down, or "
+        "add --after-epoch EPOCH: the highest that any client has seen{}. A false word can have an "
+        "epoch decided twice",
         fmt::join(servers.begin(), std::next(servers.begin(), named), ", "),
         named < std::ssize(servers) ? fmt::format(" and {} more", std::ssize(servers) - named) : "",
         services_.watermarks.has_kept_time(call.group)

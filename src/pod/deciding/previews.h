@@ -54,6 +54,7 @@ class Previews {
   };
 
   bool answers_for_clocks(const RecoverCall& call) const;
+  std::set<ServerId> unaccounted() const;
   Clocks clocks() const;
   bool needs_answers(const RecoverCall& call, const consensus::PreVote& refusal) const;
   void ask_processes(Instant until);
@@ -63,7 +64,7 @@ class Previews {
   Recovery weigh(const RecoverCall& call, const consensus::PreVote& refusal) const;
   std::string bar_to_confirming(const RecoverCall& call, const consensus::PreVote& refusal) const;
   std::string bar_by_what_was_shown(const RecoverCall& call) const;
-  std::string lack_of_word(const RecoverCall& call, const consensus::PreVote& refusal) const;
+  std::string lack_of_word(const RecoverCall& call) const;
   bool has_gone_on_since(WallTime time) const;
 
   const Context& context_;

@@ -28,15 +28,14 @@ constexpr double kBusyShareOfEpoch = 0.25;
 
 // Lists for other groups may raise the map's version faster than this group writes records.
 Instant RequestQueue::write_next_record() {
+  watermarks_.note_removals(group_, table_.roster().removals());
   if (const auto due = follow_map(/*gives_way=*/std::exchange(followed_last_, false))) return *due;
   const Instant due = write_by_roster();
   return leader_.idle() ? follow_map(/*gives_way=*/false).value_or(due) : due;
 }
 
 Instant RequestQueue::write_by_roster() {
-  if (ticks_.current() > table_.settled() &&
-      !watermarks_.prepare_to_decide(group_, ticks_.current()))
-    return context_.now() + context_.pace.retry;
+  if (ticks_.current() > table_.settled()) watermarks_.extend_reach(group_, ticks_.current());
   const Instant seals_from = seal_hold_.review(table_.settled() + 1);
   if (ticks_.current() > table_.settled() && context_.now() < seals_from) {
     // A dead primary's shards do not wait for a proposer that is late. After an outage they do, or

@@ -36,7 +36,7 @@ struct ServerFile {
   uint64_t archive_keep_mib = 64;  // Of the end of each log, which stays all the same.
   Path process_dir;  // It may be emptied at any time. By default the usual one, beside the file.
   // In RAM, so that a power cut empties it. It holds the witness, the gauges, the daemon's runs
-  // and the process's waits.
+  // and the process's waits and reaches.
   Path ram_dir;
   // Lets `tenure fault` and the bench cut links, slow disks and tear writes. Empty except for a
   // local pod, since whoever can write there can stop the server. Set it only to test. There is no
@@ -55,6 +55,7 @@ struct ServerFile {
   Path process_lock() const { return ram_dir / fmt::format("process-{}.life", id); }
   Path daemon_runs() const { return ram_dir / fmt::format("process-{}.runs", id); }
   Path process_waits() const { return ram_dir / fmt::format("process-{}.waits", id); }
+  Path process_reaches() const { return ram_dir / fmt::format("process-{}.reaches", id); }
   Path last_dismissal() const { return ram_dir / fmt::format("server-{}.dismissal", id); }
   Path memory_gauges() const { return ram_dir / fmt::format("memory-{}.gauges", id); }
   Path process_gauges() const { return ram_dir / fmt::format("process-{}.gauges", id); }

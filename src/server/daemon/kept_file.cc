@@ -1,8 +1,6 @@
 #include "server/daemon/kept_file.h"
 
 #include <spdlog/spdlog.h>
-#include <sys/stat.h>
-#include <unistd.h>
 
 #include "base/bytes.h"
 #include "base/thread.h"
@@ -35,14 +33,6 @@ std::optional<std::string> KeptFile::read() const {
   if (bytes->starts_with(seal_of(contents))) return contents;
   spdlog::warn("event=file_ignored detail=\"{} is damaged, or another pod's\"", file_.string());
   return std::nullopt;
-}
-
-// A write sets both times alike. A program that puts a file back can set only one of them.
-bool KeptFile::may_be_old_copy() const {
-  struct stat status {};
-  return ::access(file_.c_str(), W_OK) != 0 || ::stat(file_.c_str(), &status) != 0 ||
-         status.st_mtim.tv_sec != status.st_ctim.tv_sec ||
-         status.st_mtim.tv_nsec != status.st_ctim.tv_nsec;
 }
 
 void KeptFile::keep(std::string contents) {

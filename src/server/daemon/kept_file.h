@@ -21,13 +21,9 @@ class KeptFile {
 
   // Nothing if it is absent or damaged.
   std::optional<std::string> read() const;
-  // Whether it has been put back from a backup, or otherwise touched since it was written, or
-  // cannot be written.
-  bool may_be_old_copy() const;
   // Returns at once. It is tried until it succeeds, or newer contents come. If no thread can be
   // started, the caller's tries once.
   void keep(std::string contents);
-  bool is_writing() const { return is_writing_; }
   // Returns when the file is gone. Nothing is kept afterwards.
   void discard();
 

@@ -8,6 +8,7 @@
 #include "pod/core/pace.h"
 #include "server/colocation/tuning.h"
 #include "server/config/option_keys.h"
+#include "server/daemon/reach_file.h"
 #include "server/launch/certificates.h"
 #include "server/launch/daemons.h"
 #include "server/launch/format.h"
@@ -77,6 +78,16 @@ Result<> write_certificate(const Path& dir) {
       [&] { return authority.issue_to_server({kLoopback}, dir / "tls.pem", dir / "tls.key"); });
 }
 
+// No process of a new pod has decided anything, so none need see a group decide to know its reach.
+// A restored pod's must, since the original's epochs count too.
+void write_first_reaches(PodId pod, const pod::Layout& layout, ServerFile server) {
+  for (server.id = {}; server.id.value < layout.servers(); ++server.id) {
+    auto file = ReachFile::open(server.process_reaches(), pod, layout.map().machine_of(server.id));
+    for (GroupId group; file && group.value < layout.groups(); ++group)
+      file->raise(group, Epoch(1));
+  }
+}
+
 Result<> write_files(PodFile& pod, const pod::Layout& layout, const Path& dir, const Past* past) {
   ServerFile common{.pod_file = "../../pod.toml",
                     .secrets_file = "../../secrets.toml",
@@ -100,6 +111,7 @@ Result<> write_files(PodFile& pod, const pod::Layout& layout, const Path& dir, c
       .and_then([&] { return format_servers(layout, common, folders, true, past); })
       .and_then([&] { return fabric::Faults::create(common.fault_control); })
       .and_then([&](const fabric::Faults&) {
+        if (!past) write_first_reaches(pod.id, layout, common);
         // Last, since formatting takes as long as the disk likes, and this file makes it a pod.
         const WallTime first_tick = wall_now() + time_to_start(pod);
         const pod::Pace pace(pod.tuning());
