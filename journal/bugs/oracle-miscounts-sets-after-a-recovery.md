@@ -9,3 +9,6 @@ So its second birth had the right servers, and a version that was short by two. 
 Its operator named that version, and was rightly told `CONFLICT` for ever. It now compares the recovered rows too.
 
 **Test.** Only the seeds, in `ShardSeeds.ThoseThatOnceFailedPass`.
+
+**The same seed later:** "the number 5 was given twice", once messages had changed. A recovery had lost the created shard 5, the pod map had added a shard of that number, and an operator created the lost one again in its place, as [the manual](../../docs/recovery.md) says to.
+The oracle did not know that rule. It now allows it only after a loss, for a row that the map added and that has had no primary since, and by a call that names the number and the loss. Two of the 2,001 seeds from 950088000 had failed so.

@@ -24,7 +24,12 @@ void ShardOracle::born(uint32_t shard, Epoch epoch, const ownership::Birth& birt
     return harness_.fail("shards", "shard {} was created as nobody had asked", shard);
   }
   Creation& creation = found->second;
-  if (born_of(shard)) harness_.fail("shards", "the number {} was given twice", shard);
+  // After a loss, an operator may create a lost shard again by its number, in the place of one that
+  // the pod map has added and that nobody has held.
+  const bool yields = born_of(shard) == Epoch() && shard >= harness_.plan.shape.shards &&
+                      last_loss_at_ > 0 && !lives_.at(shard).back().was_held &&
+                      creation.call.shard && creation.call.lost_through != Epoch();
+  if (born_of(shard) && !yields) harness_.fail("shards", "the number {} was given twice", shard);
   if (creation.made || creation.was_refused)
     harness_.fail("shards", "shard {} was created by a request that had an outcome", shard);
   harness_.count(unused_.contains(shard) ? "shards created" : "shards created again");
@@ -99,6 +104,7 @@ void ShardOracle::check_value(uint32_t shard, Epoch epoch, ownership::Value valu
   if (life == lives_.end() || value.primary == ownership::kNoPrimary) return;
   const auto stage = std::find_if(life->second.rbegin(), life->second.rend(),
                                   [&](const Stage& any) { return any.from <= epoch; });
+  stage->was_held = true;
   const auto meant = meant_for_.find(value.tag);
   if (!stage->born) {
     harness_.fail("shards", "number {} has a primary in epoch {}, and no shard", shard, epoch);

@@ -54,6 +54,7 @@ class ShardOracle {
     Epoch from;
     std::optional<Epoch> born;
     uint64_t moment = 0;
+    bool was_held = false;  // It has had a primary.
   };
   struct Creation {
     pod::ShardCall call;
