@@ -253,7 +253,7 @@ Result<> serve(const Config& config) {
   spdlog::info("event=started version={} pod={} grpc={}", program_version(), to_text(config.pod.id),
                config.listen_address().of(Port::kGrpc));
   trim_heap();
-  grow_heap_by_huge_pages();
+  grow_heap_by_huge_pages(layout->shape().shards);
   announce_ready();
   (*driver)->run();
   const std::optional<fabric::Dismissal>& dismissal = (*driver)->dismissal();

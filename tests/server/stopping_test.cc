@@ -14,7 +14,7 @@ namespace {
 
 // Threads take the heap's arenas in turn, and only one of those grows by huge pages.
 [[noreturn]] void start_and_stop_logs() {
-  grow_heap_by_huge_pages();
+  grow_heap_by_huge_pages(250'000);
   for (int turn = 0; turn < 16; ++turn) {
     start_log("test", ServerId(0), /*verbose=*/false);
     if (!stop_log()) std::_Exit(1);

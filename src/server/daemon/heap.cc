@@ -20,13 +20,18 @@ namespace {
 // memory back, one fresh huge page holds it up for 10 ms or more: see
 // journal/real-machines-redesign.md.
 constexpr size_t kLeastHugePiece = 16 << 20;
+// In a pod this large every leader outgrows that in a mass failover, and in small pages it would
+// miss its epoch. The heap has used 11 MiB when the pieces reach this size.
+constexpr uint32_t kShardsOfLargePod = 1'000'000;
+constexpr size_t kLeastHugePieceInLargePod = 4 << 20;
 
+size_t least_huge_piece = kLeastHugePiece;
 extent_hooks_t* plain_hooks = nullptr;
 
 void* map_piece(extent_hooks_t*, void* wanted, size_t size, size_t alignment, bool* zero,
                 bool* commit, unsigned arena) {
   void* piece = plain_hooks->alloc(plain_hooks, wanted, size, alignment, zero, commit, arena);
-  if (piece != nullptr && size >= kLeastHugePiece) ::madvise(piece, size, MADV_HUGEPAGE);
+  if (piece != nullptr && size >= least_huge_piece) ::madvise(piece, size, MADV_HUGEPAGE);
   return piece;
 }
 
@@ -44,8 +49,9 @@ void enter_heap() {
   delete byte;
 }
 
-void grow_heap_by_huge_pages() {
+void grow_heap_by_huge_pages(uint32_t shards) {
   if (&mallctl == nullptr) return;
+  least_huge_piece = shards < kShardsOfLargePod ? kLeastHugePiece : kLeastHugePieceInLargePod;
   unsigned arena = 0;
   size_t size = sizeof arena;
   if (mallctl("thread.arena", &arena, &size, nullptr, 0) != 0) return;

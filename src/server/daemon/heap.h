@@ -1,5 +1,7 @@
 #pragma once
 
+#include <cstdint>
+
 namespace tenure::server {
 
 // Gives the heap's free pages back to the system. Reading the settings of a large pod leaves about
@@ -10,7 +12,7 @@ void trim_heap();
 // whole pod touches hundreds of megabytes at once, which takes three times as long in small pages.
 // A heap that stays small pays nothing (journal/packed-columns.md). Without jemalloc, or without
 // transparent huge pages, this does nothing.
-void grow_heap_by_huge_pages();
+void grow_heap_by_huge_pages(uint32_t shards);
 
 // After that, a new thread whose first use of the heap may be to free a large block must call this.
 // Otherwise jemalloc sets the thread up while it holds a lock, and waits for that lock for ever.
