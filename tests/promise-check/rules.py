@@ -1208,8 +1208,23 @@ def asked_by_replace_of_lists(ev):
             ), servers
 
 
+def asked_by_voiding(ev):
+    """A change that would add a replaced server to a version from before that raises the version, and keeps the set."""
+    if not ev.r.replaced:
+        return
+    sets = {(shard, version): servers for _, shard, version, servers in decided_sets(ev)}
+    for call, shard, (_, _, version, wanted), row in ev.sets:
+        had = sets.get((shard, version))
+        if had is None or row[0] == SET_DECIDED:
+            continue
+        added = set(wanted) - set(had)
+        if any(w.begin < call.end and w.servers & added for w in ev.r.replaced):
+            yield shard, version + 1, call.start, had
+
+
 def asked_by_the_pod(ev):
     return [
+        *asked_by_voiding(ev),
         *asked_by_lists(ev),
         *asked_by_replace_of_lists(ev),
         *asked_by_replace(ev),
@@ -1341,7 +1356,7 @@ def last_copy_stays(ev):
         for shard, version in {
             (shard, version)
             for call, shard, version, servers in decided_sets(ev)
-            if version and call.end < told_by and set(servers) <= window.servers
+            if version and servers and call.end < told_by and set(servers) <= window.servers
         }:
             if changed[shard, version] > window.end:
                 yield f"servers {sorted(window.servers)} went by {ev.at(window.end)}, in '{window.label}', though version {version} of the set of shard {shard} has no other"
