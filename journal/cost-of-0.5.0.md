@@ -41,7 +41,7 @@ d0daef9c took turns with 4e677a79 with the seeds 54001 to 54003, on a calm host.
 **New primaries get their own lists later than in 4e677a79.** In `dense` that took 207, 174 and 181 ms, against 158, 145 and 155. In `production` it took 107, 103 and 113 ms, against 93, 102 and 92.
 `dense` missed an epoch by 1 ms while the host withheld only 0.3 s, so stalls do not explain that miss. The cause is not traced.
 
-One profile of `dense` each, on a crowded machine with the seed 56001, shows no more work in all: the servers' main threads had 17,400 samples at 4e677a79 and 16,011 at 6b0a3bfc. A reading gives four suspects, of which none has been timed:
+One profile of `dense` each, on a crowded machine with the seed 56001, shows no more work in all: the servers' main threads had 17,400 samples at 4e677a79 and 16,011 at 6b0a3bfc. A reading gives four suspects:
 
 | Suspect | Why |
 |---|---|
@@ -49,6 +49,31 @@ One profile of `dense` each, on a crowded machine with the seed 56001, shows no 
 | A fan-out cache with subscribers has a leader's priority (`Node::is_waited_for`) | Leaders then have less of the cores while they list and seal |
 | Each listed shard is checked for a vacancy (`as_listed`) | It had 85 samples, or 170 ms of CPU, over all leaders and two mass failovers |
 | A seal looks for orphans before it places them (`may_place_orphans`) | It is a second pass, though it ends at the first orphan that moves |
+
+A trial build of 6b0a3bfc could undo each suspect alone. It took turns with 4e677a79 in `dense`, with the seeds 57001 to 57003. The last two suspects seemed too small to matter and were not timed.
+No run had a violation or a needless failover.
+
+| Build | Failover | Settle | Own lists | Missed epochs | Seconds that the host withheld |
+|---|---|---|---|---|---|
+| 4e677a79 | 135, 138, 128 | 158, 158, 166 | 160, 158, 167 | None | 2.0, 0.1, 0.2 |
+| Nothing undone | 150, 136, 129 | 205, 191, 172 | 207, 197, 174 | 1, 0, 0 | 6.5, 2.4, 0.1 |
+| Huge pages from 11 MiB | 129, 128, 134 | 169, 164, 164 | 172, 168, 164 | None | 1.7, 0.9, 0.3 |
+| No priority for a fan-out cache | 122, 149, 143 | 172, 192, 175 | 182, 197, 178 | None | 0.5, 0.5, 0.6 |
+
+**Early huge pages nearly restore the old times**, and the priority does not. Three runs are no proof: the build with nothing undone always ran before the other two, and its two slow runs lost the most CPU to the host. With the calmest seed, huge pages gained only 8 ms.
+
+468b167d took turns with 4e677a79 with the seeds 55001 to 55003. No run had a violation or a needless failover.
+
+| Scenario | Failover before | After | Settle before | After | Missed epochs before | After |
+|---|---|---|---|---|---|---|
+| `majority-dies` | 65, 69, 75 | 67, 69, 66 | 74, 80, 79 | 74, 74, 78 | None | None |
+| `lone-survivor` | 83, 91, 102 | 86, 99, 92 | 98, 97, 116 | 103, 114, 104 | None | None |
+| `production` | 110, 93, 91 | 90, 81, 89 | 154, 116, 128 | 110, 108, 141 | None | None |
+| `dense` | 142, 120, 127 | 110, 122, 119 | 149, 127, 151 | 170, 163, 179 | None | None |
+
+The host withheld 25, 1 and 7 s from the series of 4e677a79, and 2, 7 and 4 s from the others. The worst failover is no slower, and CPU use is about the same. `dense` writes 4.4 MB of history in an epoch, against 7.3.
+**`dense` still settled 21 to 36 ms later.** Its new primaries had their own lists after 177, 169 and 182 ms, against 150, 146 and 157. In `production` that took 103, 108 and 106 ms, against 114, 96 and 97.
+These runs precede 4ea39841, which gives a pod of a million shards or more its early huge pages again. That commit has not been timed.
 
 ## Formats and the protocol
 
