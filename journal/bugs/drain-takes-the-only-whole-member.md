@@ -11,6 +11,8 @@
 **The same in a removal.** The same test removed a running spare that had once been a member, while all members had lost their archives. Such members look for nothing, so they named no memory to copy from.
 Now no running server is removed while a group has no whole member.
 
-**Test.** `ChangesTest.NoMemberIsDrainedUnlessAWholeOneStays`, `ChangesTest.ALiveServerIsNotRemovedWhileAGroupHasNoWholeMember` and `test_no_server_is_drained_while_no_other_reaches_the_old_history`.
+**And in a replacement.** A model's attempt to break that fix replaced the servers of a cell that the group had left, or removed them while they were down. So while a group that has moved has no whole member, every memory counts as a source of its history.
+
+**Test.** `ChangesTest.NoDiskIsGivenUpWhileAGroupThatHasMovedHasNoWholeMember`, `ChangesTest.NoMemberIsDrainedUnlessAWholeOneStays`, `ChangesTest.ALiveServerIsNotRemovedWhileAGroupHasNoWholeMember` and `test_no_server_is_drained_while_no_other_reaches_the_old_history`.
 
 **Cost.** While all of a group's archives are away, draining one of its members takes `--force`, and removals wait.

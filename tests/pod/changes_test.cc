@@ -367,6 +367,21 @@ TEST_F(ChangesTest, NorIsOneThatRunsReplacedByForceWhileAGroupThatHasMovedHasNoL
   EXPECT_EQ(refusal_of(forced), "");
 }
 
+TEST_F(ChangesTest, NoDiskIsGivenUpWhileAGroupThatHasMovedHasNoWholeMember) {
+  PodMap map = layout.map();
+  map.moved_in.assign(map.groups.size(), ++map.version);
+  layout = layout.with(std::move(map)).value();
+  ASSERT_EQ(refusal_of(Replace{first}), "");
+  far_group().filled.clear();
+  EXPECT_THAT(refusal_of(Replace{first}), HasSubstr("may have history"));
+  set_memory_up(first, false);
+  EXPECT_THAT(refusal_of(Replace{first}), HasSubstr("may have history"));
+  EXPECT_THAT(refusal_of(Remove{{first}}), HasSubstr("may have history"));
+  EXPECT_EQ(refusal_of(Replace{.server = first, .force = true}), "");
+  far_group().filled = far_group().memories;
+  EXPECT_EQ(refusal_of(Remove{{first}}), "");
+}
+
 TEST_F(ChangesTest, NoRunningServerIsReplacedWhileAGroupCopiesFromIt) {
   ASSERT_EQ(refusal_of(Replace{first}), "");
   far_group().copies_from = {first};

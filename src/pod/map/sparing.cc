@@ -35,7 +35,10 @@ std::string why_history_needs(ServerId id, const GroupStatus& group, const Withd
                ? "has no leader to say where its history lies"
                : "";
   }
-  const bool is_source = std::ranges::count(group.copies_from, id) > 0;
+  // Members that cannot reach their archives copy from nobody, though a former cell may have it
+  // all.
+  const bool is_source = std::ranges::count(group.copies_from, id) > 0 ||
+                         (group.filled.empty() && layout.map().last_move_of(group.id) > 0);
   // A replacement asks for more: a majority that is whole.
   if (taken.kind == kStop && std::ranges::count(group.voting, id) > 0 &&
       leaves_only_partial_copies(group, taken, layout.map())) {
