@@ -10,4 +10,6 @@
 
 The check also took the gRPC code on a watch's error output for an epoch, and died of it. It now reads that line as part of the complaint.
 
+**Left.** With seed 9103 and `--serve --once`, `sets_in_order` still blames a replacement for a shard that was added later, whose draw the record lacks, and for a last copy that was given up. `changes_finish` blames a refused replacement whose advice, to drain, the act never follows. A model that read the record found the pod right in each.
+
 **Test.** `tests/promise-check/self-test` still shows that each rule fails on a doctored record.
