@@ -66,6 +66,18 @@ TEST_F(KeptWatermarks, NoCrashHidesALeap) {
   EXPECT_FALSE(is_forgetful_after_a_crash());
 }
 
+TEST_F(KeptWatermarks, AReachThatSparesTheOperatorsWordBoundsTheLoss) {
+  const Epoch reach = context.current_epoch() + 1;
+  decide(reach);
+  Watermarks next(context, *this, *this);
+  next.recall({}, std::map(ram));
+  EXPECT_EQ(next.highest(kGroup).mark, 0);
+  EXPECT_EQ(next.accounted_reach(kGroup), reach);
+  next.extend_reach(kGroup, reach + 100);
+  EXPECT_TRUE(is_forgetful(next));
+  EXPECT_EQ(next.accounted_reach(kGroup), Epoch());
+}
+
 TEST_F(KeptWatermarks, NoFileAnswersForAMachineThatHasStopped) {
   decide(context.current_epoch() + 1);
   ASSERT_FALSE(file.empty());

@@ -80,7 +80,9 @@ def test_so_does_one_bad_disk_and_doctor_gives_the_command(make_pod, disk):
     pod.restart_dead()
     refuses_beyond_the_wait(pod, heirs[0], sorted(heirs))
     eventually(lambda: pod.status().map_log.awaiting_vouch, "the pod map asks for one too")
-    [advised] = re.findall(r"`tenure vouch ([-,\d]+)`", pod.cli("doctor", check=False).stdout)
+    done = pod.cli("doctor", check=False)
+    assert done.returncode == 1
+    [advised] = re.findall(r"`tenure vouch ([-,\d]+)`", done.stdout)
     # On a full disk a try ends twice a second, so some of these runs fall between two.
     for _ in range(40 * (disk == "full")):
         findings = json.loads(pod.cli("doctor", "--json", check=False).stdout)["findings"]

@@ -167,6 +167,28 @@ TEST_F(Loss, IsNotCountedFromATimeThatIsFarAheadOfMostMemories) {
   EXPECT_LT(recover().lost_through, harness.epoch() + 2 * pod::kMaxTicksAhead);
 }
 
+// A recovery counts what may be lost from the last seal. No seal carries a dead server's value.
+TEST_F(Loss, NoValueIsDecidedAtOnceFarBeyondTheLastSeal) {
+  pod.processes[1].crash();
+  scheduler.run_for(1s);
+  for (const ServerId id : pod.servers()) pod.memory(id).pause();
+  scheduler.run_for(harness.plan.shape.epoch * (pod::kMaxTicksAhead + 10));
+  const Epoch epoch = harness.epoch() + 20;
+  std::optional<Epoch> settled_then;
+  const auto note = [&](const pod::Answers& answers) {
+    if (!settled_then && answers.outcomes[0] == pod::Outcome::kDecided) settled_then = settled();
+  };
+  for (int ms = 0; ms < 2000; ms += 10, scheduler.run_for(10ms)) {
+    if (ms == 200) std::ranges::for_each(pod.servers(), [&](auto id) { pod.memory(id).resume(); });
+    pod.processes[0].call([&](pod::Node& node) {
+      std::ignore = node.propose({epoch, {0}, {1}, {7}, true}, note);
+    });
+  }
+  scheduler.run_for(2s);
+  ASSERT_TRUE(settled_then);
+  EXPECT_LE(epoch, *settled_then + pod::kMaxTicksAhead + 1);
+}
+
 TEST_F(Loss, AValueDecidedAtOnceOutlivesTheEpochThatIsWrittenOff) {
   const Epoch epoch = settled() + 40;
   pod::Answers answers;

@@ -40,8 +40,11 @@ size_t expect_news_of_renewals(uint32_t servers, size_t index) {
   harness.run_until(last + 1, harness.plan.shape.epoch / 2);
   const std::vector<ownership::Value> next = simulation.auditor.values_in_force(GroupId(0));
   size_t kept = 0;
-  for (size_t i = 0; i < values.size(); ++i)
-    kept += values[i].primary == primary && next[i].primary == primary;
+  for (size_t i = 0; i < values.size(); ++i) {
+    if (values[i].primary != primary) continue;
+    kept += next[i].primary == primary;
+    EXPECT_TRUE(next[i].primary == primary || next[i].tag != 0) << "only a client may move it";
+  }
   harness.run_until(last + 2, harness.plan.shape.epoch / 2);
 
   size_t renewed = 0;

@@ -91,10 +91,13 @@ void ShardOracle::check(GroupId group, const ownership::Table& checkpoint, bool 
     const auto kept =
         checkpoint.is_vacant(index) ? std::nullopt : std::optional(checkpoint.born(index));
     if (restarts_log && !kept && checkpoint.chosen().has_set(index)) unused_.erase(shard);
-    if (kept == born_of(shard)) continue;
-    if (!restarts_log)
-      return harness_.fail("agreement", "a checkpoint has another shard {} than the log", shard);
-    begin_stage(shard, Epoch(), kept);
+    if (kept != born_of(shard)) {
+      if (!restarts_log)
+        return harness_.fail("agreement", "a checkpoint has another shard {} than the log", shard);
+      begin_stage(shard, Epoch(), kept);
+    }
+    if (restarts_log && lives_.contains(shard) && checkpoint.tenure_began(index) != Epoch())
+      lives_.at(shard).back().was_held = true;
   }
   if (restarts_log) last_loss_at_ = ++moment_;
 }

@@ -163,6 +163,18 @@ uint32_t Watermarks::removals_covered(GroupId group) const {
   return most;
 }
 
+bool Watermarks::accounts(const std::optional<WatermarkNews::Reach>& reach) const {
+  return reach && reach->epoch <= context_.current_epoch() + kTicksOfSkew;
+}
+
+Epoch Watermarks::accounted_reach(GroupId group) const {
+  Epoch furthest;
+  for (const auto& [server, reach] : reaches_in(group)) {
+    if (accounts(reach)) furthest = std::max(furthest, reach->epoch);
+  }
+  return furthest;
+}
+
 Watermarks::Unaccounted Watermarks::unaccounted_for(GroupId group) const {
   const auto reaches = reaches_in(group);
   Unaccounted unaccounted;
@@ -171,7 +183,7 @@ Watermarks::Unaccounted Watermarks::unaccounted_for(GroupId group) const {
     const auto reach = reaches.find(id);
     if (reach == reaches.end()) {
       unaccounted.silent.insert(id);
-    } else if (!reach->second || reach->second->epoch > context_.current_epoch() + kTicksOfSkew) {
+    } else if (!accounts(reach->second)) {
       unaccounted.forgetful.insert(id);
     }
   }

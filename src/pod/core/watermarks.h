@@ -50,6 +50,8 @@ class Watermarks {
   bool has_kept_time(GroupId group) const;
   // By the answers since forget_answers(). A reach beyond the pod's time accounts for nothing.
   Unaccounted unaccounted_for(GroupId group) const;
+  // The furthest of those that account for their servers.
+  Epoch accounted_reach(GroupId group) const;
   void forget_answers(GroupId group) { answers_.erase(group); }
   // What the observer of this server's last process was last told.
   void recall(ByteView kept, const std::map<GroupId, Epoch>& reaches);
@@ -94,6 +96,7 @@ class Watermarks {
   void begin_streak(ServerId from, const WatermarkNews& answer);
   std::optional<WatermarkNews::Reach> own_reach(GroupId group) const;
   std::map<ServerId, std::optional<WatermarkNews::Reach>> reaches_in(GroupId group) const;
+  bool accounts(const std::optional<WatermarkNews::Reach>& reach) const;
   void keep();
   Epoch timed_epoch(GroupId group) const;
   void time_from(GroupId group, Epoch epoch);

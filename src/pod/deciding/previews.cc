@@ -136,7 +136,9 @@ std::optional<Previews::Confirmation> Previews::advance(const consensus::PreVote
     }
     RecoverCall& call = std::get<RecoverRequest>(incoming.query.request).call;
     if (asking_ && needs_answers(call, refusal)) break;
-    call.after_epoch = std::max(call.after_epoch, Epoch(environment_.watermark().mark));
+    // The pod's time covers the reaches now, but may be set back before the takeover ends.
+    call.after_epoch = std::max({call.after_epoch, Epoch(environment_.watermark().mark),
+                                 services_.watermarks.accounted_reach(call.group)});
     const Recovery recovery = weigh(call, refusal);
     if (recovery.possible && call.confirmed) {
       Confirmation confirmation{

@@ -173,6 +173,9 @@ std::vector<ownership::Early> RequestQueue::take_earlies(Epoch next_seal) {
     const auto& propose = std::get<ProposeRequest>(incoming.query.request);
     if (propose.epoch <= table_.settled()) {
       history_.answer(std::move(incoming));
+    } else if (propose.epoch > std::max(table_.settled(), Epoch(1)) + kMaxTicksAhead + 1) {
+      // The clocks may have leapt since the last seal, and a recovery counts only from that.
+      too_early_.push_back(std::move(incoming));
     } else if (count + propose.proposals.size() > kMostEarlyValues ||
                leader_.is_state_too_large()) {
       respond(incoming, Unavailable{});
