@@ -73,7 +73,17 @@ No run had a violation or a needless failover.
 
 The host withheld 25, 1 and 7 s from the series of 4e677a79, and 2, 7 and 4 s from the others. The worst failover is no slower, and CPU use is about the same. `dense` writes 4.4 MB of history in an epoch, against 7.3.
 **`dense` still settled 21 to 36 ms later.** Its new primaries had their own lists after 177, 169 and 182 ms, against 150, 146 and 157. In `production` that took 103, 108 and 106 ms, against 114, 96 and 97.
-These runs precede 4ea39841, which gives a pod of a million shards or more its early huge pages again. That commit has not been timed.
+These runs precede 4ea39841, which gives a pod of a million shards or more its early huge pages again.
+
+48aac047, which has that commit, took turns with 4e677a79 with the seeds 58001 to 58003. The host withheld over 500 s from each of the last four series, and both builds then missed up to 38 epochs and had needless failovers in `production`. No run had a violation.
+Only the first seed says anything, and not for `dense`, where the new build lost 36 s to the host and missed 3 epochs:
+
+| Scenario | Failover before | After | Settle before | After |
+|---|---|---|---|---|
+| `majority-dies` | 65 | 68 | 73 | 74 |
+| `lone-survivor` | 82 | 81 | 89 | 96 |
+| `production` | 90 | 76 | 93 | 143 |
+| `dense` | 120 | 227 | 147 | 551 |
 
 ## Formats and the protocol
 

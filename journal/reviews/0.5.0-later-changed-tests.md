@@ -10,11 +10,11 @@ It built nothing and ran nothing. So it saw no test pass, or fail without its fi
 |---|---|---|---|
 | `meter.cc` counts some new tokens as `moves_home_called_off` | The old rule was wrong, but this one is too wide. If the server keeps another tenure, a shard away from home may get any number of new tokens, with no dead home, client's value or change of leader. Nothing bounds the new count. No target sets failback | No | [Narrowed since](../bugs/bench-excuses-needless-new-tokens.md) |
 | `views_test.cc` has 600 random logs for four functions | That undoes d9f2a862. Functions 2 and 3 each have 64 logs with announced restarts, not 96 | No | It has 800 since |
-| `serve_test.cc`: `ASealEndsTheTenure…` became `AShardGainsNoCopy…` | It is right for the new rule. But the protocol still says that a seal gives the shard anew without a release, and no scripted test demands that now | No | **Open** |
-| `new-copies-rest-on-a-drained-and-a-dead-server` is deleted | No test stages its list with a server whose storage daemon alone is dead. `RulingsTest.NoOperatorRests…` supplies the lives itself, and the wrong lives were the bug | No | **Open** |
+| `serve_test.cc`: `ASealEndsTheTenure…` became `AShardGainsNoCopy…` | It is right for the new rule. But the protocol still says that a seal gives the shard anew without a release, and no scripted test demands that now | No | [Mended](0.5.0-last-changed-tests.md) |
+| `new-copies-rest-on-a-drained-and-a-dead-server` is deleted | No test stages its list with a server whose storage daemon alone is dead. `RulingsTest.NoOperatorRests…` supplies the lives itself, and the wrong lives were the bug | No | [Mended](0.5.0-last-changed-tests.md) |
 | `turn-after-a-gateway-stall-gets-eio` is deleted for `test_a_turn_that_comes_just_after_a_stall…` | The script demanded its one write. The test passes over I/O errors for 60 s, so one success is enough | No | It has since demanded its one write, and fails without its fix |
-| `set_oracle.cc` takes `is_left` from a recovered checkpoint | A recovery may turn a primary's set into one that is new and gives way to a list, and the oracle believes it | No | **Open** |
-| `test_safe_defaults.py` asks `doctor` until it gives the command | It had to at once. It gives none between two processes' tries, and that gap was mended only in `tenure vouch`. Each try must exit with 1 | Yes, for `doctor` | **Open** |
+| `set_oracle.cc` takes `is_left` from a recovered checkpoint | A recovery may turn a primary's set into one that is new and gives way to a list, and the oracle believes it | No | [Mended](0.5.0-last-changed-tests.md) |
+| `test_safe_defaults.py` asks `doctor` until it gives the command | It had to at once. It gives none between two processes' tries, and that gap was mended only in `tenure vouch`. Each try must exit with 1 | Yes, for `doctor` | [Mended](0.5.0-last-changed-tests.md) |
 
 ## Accepted
 

@@ -1213,12 +1213,14 @@ def asked_by_voiding(ev):
     if not ev.r.replaced:
         return
     sets = {(shard, version): servers for _, shard, version, servers in decided_sets(ev)}
+    made = {(s, entry[2] + 1): c.start for c, s, entry, row in ev.sets if row[0] == SET_DECIDED}
     for call, shard, (_, _, version, wanted), row in ev.sets:
         had = sets.get((shard, version))
         if had is None or row[0] == SET_DECIDED:
             continue
         added = set(wanted) - set(had)
-        if any(w.begin < call.end and w.servers & added for w in ev.r.replaced):
+        since = [w for w in ev.r.replaced if made.get((shard, version), w.begin) <= w.end]
+        if any(w.begin < call.end and w.servers & added for w in since):
             yield shard, version + 1, call.start, had
 
 
