@@ -3,9 +3,9 @@
 import ctypes as c
 import math
 import os
-import select
 import subprocess
 import time
+from multiprocessing.connection import wait as readable
 from pathlib import Path
 
 import grpc
@@ -76,7 +76,7 @@ class CLink:
         deadline, event = time.monotonic() + timeout, Event()
         while (got := self.library.tenure_next(self.link, c.byref(event))) == 0:
             left = min(deadline - time.monotonic(), 3600)
-            if left <= 0 or not select.select([self.library.tenure_fd(self.link)], [], [], left)[0]:
+            if left <= 0 or not readable([self.library.tenure_fd(self.link)], left):
                 return None
         if got < 0:
             raise tenure.Error(grpc.StatusCode.UNKNOWN, self.error)

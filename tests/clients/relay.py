@@ -1,10 +1,10 @@
 """A way to a process, on loopback, that a test can cut."""
 
 import contextlib
-import select
 import socket
 import socketserver
 import threading
+from multiprocessing.connection import wait as readable
 
 
 class Relay(socketserver.ThreadingTCPServer):
@@ -24,7 +24,7 @@ class Relay(socketserver.ThreadingTCPServer):
                 if self._is_cut:
                     return
                 self._sockets += [far, near]
-            while data := (source := select.select([near, far], [], [])[0][0]).recv(65536):
+            while data := (source := readable([near, far])[0]).recv(65536):
                 if source is near or self.passes_answers:
                     (far if source is near else near).sendall(data)
 

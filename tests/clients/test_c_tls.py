@@ -1,9 +1,9 @@
 """The C library goes on dialing while no process of its own pod finishes a handshake."""
 
-import select
 import socket
 import ssl
 from concurrent.futures import ThreadPoolExecutor
+from multiprocessing.connection import wait as readable
 
 import c_link
 import pytest
@@ -30,7 +30,7 @@ def link(tmp_path, listener):
 
 
 def next_connection(link, listener):
-    eventually(lambda: link.next_event(0) or select.select([listener], [], [], 0)[0], "it dials")
+    eventually(lambda: link.next_event(0) or readable([listener], 0), "it dials")
     connection, _ = listener.accept()
     connection.settimeout(PATIENCE_S)
     return connection

@@ -1,13 +1,13 @@
 """Storage daemons that call KeepAlive, on real pods."""
 
 import contextlib
-import select
 import socket
 import subprocess
 import threading
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from multiprocessing.connection import wait as readable
 
 import grpc
 import pytest
@@ -157,11 +157,11 @@ def test_a_daemon_finds_that_its_connection_died_without_a_word(pod):
 
     def carry(near, far):
         while not has_hung.is_set():
-            for source in select.select([near, far], [], [], 0.05)[0]:
+            for source in readable([near, far], 0.05):
                 (far if source is near else near).sendall(source.recv(65536))
 
     def swallow(near):
-        while select.select([near], [], [], 2 * TTL_S)[0]:
+        while readable([near], 2 * TTL_S):
             assert near.recv(65536)
 
     with socket.create_server(("127.0.0.1", 0)) as listener, ThreadPoolExecutor(1) as pool:
@@ -176,8 +176,8 @@ def test_a_daemon_finds_that_its_connection_died_without_a_word(pod):
                         has_hung.set()
                     carrying.result()
                     swallow(near)
-                    assert select.select([near, listener], [], [], PATIENCE_S)[0], "it only waits"
-                assert select.select([listener], [], [], PATIENCE_S)[0], "it calls no more"
+                    assert readable([near, listener], PATIENCE_S), "it only waits"
+                assert readable([listener], PATIENCE_S), "it calls no more"
                 assert run.error is not None
 
 

@@ -1,10 +1,10 @@
 """One process or memory host of a local pod, as pod.json describes it."""
 
 import os
-import select
 import shutil
 import signal
 import subprocess
+from multiprocessing.connection import wait as readable
 from pathlib import Path
 
 
@@ -28,7 +28,7 @@ class Program:
         self._pidfd = os.pidfd_open(pid)
 
     def running(self):
-        return self.expected_up and not select.select([self._pidfd], [], [], 0)[0]
+        return self.expected_up and not readable([self._pidfd], 0)
 
     def signal(self, number):
         if self.running():
@@ -48,7 +48,7 @@ class Program:
     def stop(self):
         """Cleanly. Returns once it is gone."""
         self.signal(signal.SIGTERM)
-        select.select([self._pidfd], [], [], 60)
+        readable([self._pidfd], 60)
         assert not self.running(), f"{self.command} did not stop"
         self.release()
 
@@ -57,7 +57,7 @@ class Program:
         if not self.expected_up:
             return
         self.signal(signal.SIGKILL)
-        select.select([self._pidfd], [], [])
+        readable([self._pidfd])
         os.close(self._pidfd)
         self.expected_up = False
         if self._child:

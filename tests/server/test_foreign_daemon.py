@@ -1,9 +1,9 @@
 """A clone of a running machine has a daemon with the present run's life, and its tokens."""
 
 import contextlib
-import select
 import socket
 import threading
+from multiprocessing.connection import wait as readable
 
 import grpc
 import pytest
@@ -21,7 +21,7 @@ def relay_from_clone(listener, address):
     with contextlib.suppress(OSError), listener.accept()[0] as near:
         with socket.create_connection((host, int(port)), source_address=(CLONE, 0)) as far:
             while True:
-                for end in select.select([near, far], [], [])[0]:
+                for end in readable([near, far]):
                     if not (received := end.recv(1 << 16)):
                         return
                     (far if end is near else near).sendall(received)
