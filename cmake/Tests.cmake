@@ -50,9 +50,6 @@ function(tenure_add_test name)
     add_test(NAME ${name} COMMAND ${TENURE_ISOLATED} ${ARGN})
     set(tests ${name})
   endif()
-  if(name IN_LIST TENURE_LONG_TESTS)
-    set_tests_properties(${tests} PROPERTIES COST ${TENURE_LONG_TEST_COST})
-  endif()
   set(tests ${tests} PARENT_SCOPE)
 endfunction()
 
@@ -63,6 +60,8 @@ function(tenure_tests name)
   tenure_test_code(${name}_test)
   target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock_main)
   tenure_add_test(${name} $<TARGET_FILE:${name}_test> --gtest_brief=1)
+  # Before the shortest Python suites, so that those fill the last places of a run.
+  set_tests_properties(${tests} PROPERTIES COST 50)
 endfunction()
 
 # tenure_pytests(NAME [FIXTURE]): each test_X.py of this folder, as the test NAME-X. They can use the
@@ -77,5 +76,13 @@ function(tenure_pytests name)
     tenure_add_test(${test} /usr/bin/python3 -B -m pytest -q -rfEs -p no:cacheprovider -p pod_fixtures ${file})
     set_tests_properties(${tests} PROPERTIES LABELS pods FIXTURES_REQUIRED "${ARGN}"
       ENVIRONMENT "PYTHONPATH=${path};TENURE_BUILD=${PROJECT_BINARY_DIR}")
+    # A longer file tends to run longer. So a new suite begins early, though no list names it.
+    file(SIZE ${file} bytes)
+    list(LENGTH tests parts)
+    math(EXPR cost "${bytes} / 100 / ${parts}")
+    if(test IN_LIST TENURE_LONG_TESTS)
+      math(EXPR cost "${cost} + ${TENURE_LONG_TEST_COST}")
+    endif()
+    set_tests_properties(${tests} PROPERTIES COST ${cost})
   endforeach()
 endfunction()

@@ -227,3 +227,24 @@ Installed in another minimal Debian, it ran a pod, and the block device by the n
 
 **A simulated test that went by luck.** `NorBesideOneThatHasHeardOfTheChangeAndSoTakesNoWord` needs a server that has heard of a newer map. It heard only if a round still reached it.
 On the seeds that failed at 9677ba0d it never had, and so the operator's false word was rightly taken. The test now hands it that round, and passes on 25 seeds of 25, at that commit too.
+
+## A run on a machine that is short of CPU, for 0.6.0
+
+**Problem.** CI took 1,713 s on 32 cores, against a limit of 1,800. On a machine whose host withheld a fifth to a half of the CPU, six suites failed, and nothing in the output said why.
+
+The run had five phases, and each waited for the last job of the one before. It now has three. No gain below was timed, since we had no quiet machine for a whole run.
+`tests/lint/test_runner.py` checks the order on a small project, and `ctest --show-only` gave the same 181 timed tests before and after.
+
+| Change | Why it should gain |
+|---|---|
+| Each build's computing tests begin when that build ends | Before, the cores waited for the largest unit under ASan |
+| One ctest runs the timed tests of all builds | The 35 timed tests under ASan and TSan had a phase of their own, as long as its longest test |
+| A Python suite's cost is the size of its file, on top of the list of long suites | The list had gone stale: `clients-serve` and every suite of the block device began in the order of their folders |
+
+| Not done | Why |
+|---|---|
+| Computing on half of the cores while pods run on the other half | The halves share caches, hyperthreads and the host's allowance |
+| Splitting more suites | With the longest first, a split gains only if one suite is nearly as long as the whole phase |
+| Going by the kernel's CPU pressure during the build | The build runs more jobs than there are cores, so the pressure is high on any machine. `tools/test` prints it, but goes by stolen time and by a probe that asks for every core for 2 s. The probe also shows a quota, and other users' work |
+
+The number of pods falls in proportion to the CPU that is missing. That rule is a guess. Fewer pods lessen the run's own demand, but a host that stops a core still stalls whatever runs there.

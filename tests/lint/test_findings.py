@@ -51,6 +51,7 @@ def test_passes_sound_code(tmp_path):
         ("scripts", "tools/x", "#!/usr/bin/python3\nimport os\n", "imported but unused"),
         ("scripts", "tools/x", "#!/bin/sh\ncd somewhere\n", "in case cd fails"),
         ("scripts", "tests/defects/x", "#!/usr/bin/python3\nimport os\n", "imported but unused"),
+        ("scripts", "tests/x.py", "import select\n\nselect." + "select([], [], [])\n", "1,023"),
         ("types", "tools/new-x", "#!/usr/bin/python3\ndef f(x):\n    pass\n", "no-untyped-def"),
         ("types", "examples/x.py", 'x: int = ""\n', "Incompatible types"),
         ("layers", "src/consensus/x.cc", '#include "pod/node.h"\n', "includes pod/node.h"),

@@ -20,7 +20,7 @@ if(TARGET block-daemon)
   add_test(NAME outside-volumes
     COMMAND ${TENURE_ISOLATED} /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/volumes.py
     --build ${PROJECT_BINARY_DIR} --seconds 15)
-  set_tests_properties(outside-volumes PROPERTIES PROCESSORS 2)
+  set_tests_properties(outside-volumes PROPERTIES PROCESSORS 2 COST 1000)
 endif()
 
 if(CMAKE_CXX_FLAGS MATCHES TENURE_PLANTED_BUGS)
