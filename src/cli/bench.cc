@@ -1,5 +1,6 @@
 #include <fstream>
 
+#include "base/clock.h"
 #include "cli/command.h"
 #include "cli/local/interrupt.h"
 #include "cli/target.h"
@@ -36,9 +37,12 @@ Result<bench::Report> run_on_fresh_pod(const scenario::Scenario& scenario, const
       flags.dir, options,
       flags.dir.empty() ? LocalPod::Lifetime::kTemporary : LocalPod::Lifetime::kAttached);
   if (!pod) return tl::unexpected(pod.error());
-  std::string_view daemon = scenario.keep_sets ? "serve --keep-sets" : "serve";
+  std::string_view daemon =
+      scenario.keep_sets ? "serve --keep-notes --keep-sets" : "serve --keep-notes";
   // The bench then acts as the primaries itself, which would end a daemon that holds the tenures.
   if (scenario.reshard && scenario.reshard->drop_candidates > 0) daemon = "keepalive";
+  bench::RunOptions run = flags.run;
+  run.started_at = clock_now();
   return (options.keepalive ? pod->use_stand_ins(scenario.daemon_ttl, daemon) : Result<>())
       .and_then([&] { return pod->start_all(); })
       .and_then([&] { return pod->await_epoch(kFirstEpochPatience, flags.run.interrupted); })
@@ -46,7 +50,7 @@ Result<bench::Report> run_on_fresh_pod(const scenario::Scenario& scenario, const
       .and_then([](std::unique_ptr<bench::LocalSystem> system) {
         return system->check_countable().map([&] { return std::move(system); });
       })
-      .and_then([&](auto system) { return bench::run(scenario, *system, flags.run); });
+      .and_then([&](auto system) { return bench::run(scenario, *system, run); });
 }
 
 Result<bench::Report> run_on_etcd(const scenario::Scenario& scenario, const Flags& flags) {

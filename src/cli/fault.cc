@@ -25,8 +25,8 @@ struct Key {
 };
 constexpr Key kKeys[] = {
     {"pick", "PICK", "Whom it hits, such as random:25, racks:0,1, ids:3, all-but:1 or leader:7"},
-    {"what", "{process,memory,server,daemon}",
-     "Default: process. A daemon is one of `up --stand-ins`"},
+    {"what", "{process,memory,server,daemon,machine}",
+     "Default: process. A daemon is one of `up --stand-ins`, and a machine is all three"},
     {"for_ms", "N", "Undo it after this long. Without: it stays until `tenure fault undo`"},
     {"every_ms", "N", "Repeat it at this period, for 30 s or --until-ms"},
     {"until_ms", "N", "No repeat starts after this"},

@@ -9,7 +9,7 @@ struct Flags {
   std::string dir;
   uint32_t server = 0;
   uint32_t ttl_ms = 100;
-  bool keep_sets = false;
+  bench::StandIn::Duties duties;
 };
 
 Exit serve(const Flags& flags) {
@@ -19,7 +19,7 @@ Exit serve(const Flags& flags) {
   if (flags.server >= pod->servers().size()) {
     return complain(Exit::kBadInput, fmt::format("the pod has no server {}", flags.server));
   }
-  bench::StandIn daemon(*pod, ServerId(flags.server), flags.ttl_ms * 1ms, flags.keep_sets);
+  bench::StandIn daemon(*pod, ServerId(flags.server), flags.ttl_ms * 1ms, flags.duties);
   while (!interrupt.came()) {
     if (const Result<> stepped = daemon.step(); !stepped)
       return complain(Exit::kFailed, stepped.error());
@@ -34,8 +34,10 @@ Command::Run define(CLI::App& command) {
   command.add_option("--ttl-ms", flags->ttl_ms, "The silence after which it loses its shards")
       ->type_name("N")
       ->capture_default_str();
-  command.add_flag("--keep-sets", flags->keep_sets,
+  command.add_flag("--keep-sets", flags->duties.keeps_sets,
                    "Drop dead servers from its shards' sets, and take them back in");
+  command.add_flag("--keep-notes", flags->duties.keeps_notes,
+                   "Write all that it is told into the pod's folder, for the bench");
   command.footer("It ends the run of any other daemon of that server. The bench starts these.");
   return [flags] { return serve(*flags); };
 }

@@ -56,6 +56,14 @@ def test_daemons_drop_the_dead_from_their_sets(run):
     assert report["writable_ms"]["max"] > 0
 
 
+def test_a_whole_machine_dies_and_returns(run):
+    report = run("machines")
+    (fault,) = report["faults"]
+    assert fault["phases_ms"]["writable"]["shards"]["max"] == fault["writable_ms"] > 0
+    assert report["repair_ms"]["max"] > 0, "the memory lost nothing"
+    assert fault["cpu_ms"] is None or fault["cpu_ms"]["daemons"]["running"] > 0
+
+
 def test_processes_die_pause_and_are_held(run):
     report = run("processes")
     assert report["shards_left_out"] == 0

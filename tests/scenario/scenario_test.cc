@@ -104,6 +104,7 @@ TEST(Scenario, AnErrorNamesTheFileTheLineAndTheKey) {
       {fault_with("do = 'pause'\npick = 'all'\nback = 'old'"), "s.toml:5: fault.back:"},
       {fault_with("do = 'slow'\npick = 'all'\nby_ms = -5"), "s.toml:5: fault.by_ms:"},
       {fault_with("do = 'hold'\npick = 'all'\nwhat = 'memory'"), "s.toml:5: fault.what:"},
+      {fault_with("do = 'kill'\npick = 'all'\nwhat = 'machine'"), "s.toml:5: fault.what:"},
       {"name = 'a'\nseed = = 2", "s.toml:2: "},
   };
   for (const auto& [text, error] : cases) EXPECT_THAT(error_of(text), StartsWith(error));

@@ -342,7 +342,7 @@ def test_version_and_completion(tmp_path, monkeypatch):
         ("restore file --a", {"--addresses", "--after-epoch", "--allow-plaintext"}),
         ("fault --dir pod p", {"power", "pause"}),
         ("fault --dir p", set()),
-        ("fault kill --what m", {"memory"}),
+        ("fault kill --what m", {"memory", "machine"}),
         ("up --durability d", {"disk"}),
         ("backup --context pod", {"pod-17", "pod-18"}),
     ]:

@@ -11,12 +11,12 @@
 #include "lab/bench/evaluators.h"
 #include "lab/bench/faults/fault_clock.h"
 #include "lab/bench/faults/fault_record.h"
+#include "lab/bench/faults/schedule.h"
 #include "lab/bench/load/last_trials.h"
 #include "lab/bench/load/resharder.h"
 #include "lab/bench/load/server_watchers.h"
 #include "lab/bench/load/watchers.h"
 #include "lab/bench/measure/repairs.h"
-#include "lab/bench/measure/writable.h"
 #include "memory/verbs.h"
 #include "server/config/files.h"
 
@@ -102,6 +102,7 @@ class Run {
     const Instant give_up = geometry_.tick_of(fresh) + kWarmUpPatience;
     const Result<bool> warm = await(give_up, [&] { return complete_through(fresh); });
     if (!warm) return tl::unexpected(warm.error());
+    if (*warm && options_.started_at) report_.start_time = clock_now() - *options_.started_at;
     if (*warm) return {};
     return fail("after {:.0f} s, clients still lack an epoch or a primary of some shard",
                 in_seconds(kWarmUpPatience));
@@ -123,6 +124,7 @@ class Run {
 
     Internals* internals = system_.internals();
     UsageMeter own_usage([] { return std::vector{::getpid()}; });
+    const Duration stolen_before = stolen_time();
     std::optional<UsageMeter> usage;
     if (internals) {
       internals->start_counting();
@@ -135,6 +137,7 @@ class Run {
       report_.traffic = counters.traffic;
       report_.usage = usage->finish();
     }
+    report_.stolen = stolen_time() - stolen_before;
     report_.own_usage = own_usage.finish();
     return {};
   }
@@ -150,6 +153,10 @@ class Run {
     repairs_.emplace(
         *system_.internals(), [this] { return faults_->log(); },
         scenario_.pod.replace_after_ms * 1ms);
+    if (!scenario_.pod.keepalive || scenario_.faults.empty()) return;
+    std::vector<Instant> due;
+    for (const Occurrence& next : schedule(scenario_)) due.push_back(window_.start + next.at);
+    cores_.emplace(*system_.internals(), std::move(due));
   }
 
   Result<> pass_time(Instant until) {
@@ -241,6 +248,8 @@ class Run {
     const Mended mended = repairs_ ? repairs_->mended() : Mended{};
     const Instant end = clock_now();
     repairs_.reset();
+    const std::vector<CoreSample> core_samples =
+        cores_ ? cores_->finish() : std::vector<CoreSample>();
     Internals* internals = system_.internals();
     if (internals) report_.counters = internals->counters();
     report_.calls = callers_->figures();
@@ -285,16 +294,13 @@ class Run {
     report_.checker_lag = evaluators_.recorder().worst_lag();
     report_.checkers_held_up = evaluators_.recorder().has_held_up();
     add_measures(report_, geometry_, window_, evaluators_.tallies(), faults, end);
-    if (scenario_.keep_sets && internals) time_writes(internals->tenure_notes(), faults, end);
+    if (internals) {
+      add_write_stalls(report_, geometry_, internals->tenure_notes(), scenario_.keep_sets, faults,
+                       core_samples, end);
+    }
     // A record of faults may begin before the run.
     std::erase_if(report_.faults, [](const FaultReport& fault) { return fault.at < 0ms; });
     return std::move(report_);
-  }
-
-  void time_writes(std::vector<TenureNotes> told, const FaultLog& faults, Instant end) {
-    const auto times = until_writable(geometry_, std::move(told), faults, end, report_.violations);
-    for (size_t strike = 0; strike < times.size(); ++strike)
-      report_.faults.at(strike).writable = times[strike];
   }
 
   Progress progress() {
@@ -372,6 +378,7 @@ class Run {
   std::optional<ServerWatchers> server_watchers_;
   std::optional<FaultClock> faults_;
   std::optional<RepairWatch> repairs_;
+  std::optional<CoreSampler> cores_;
 };
 
 }  // namespace

@@ -14,6 +14,8 @@ struct RunOptions {
   std::string fault_record;
   // False for a stand-in that only measures the bench, and is not asked for old epochs.
   bool keeps_history = true;
+  // When the pod's programs were started, if the bench did that.
+  std::optional<Instant> started_at;
   // Runs about once a second, on the calling thread.
   std::function<void(const Progress&)> on_progress;
   // Once it says so, the run ends early with an error.

@@ -191,6 +191,8 @@ class Internals {
 
   // The programs that exist now, for measuring CPU and memory. Any thread may call it.
   virtual std::vector<pid_t> pids() = 0;
+  // The same with their daemons, if the system can tell them apart.
+  virtual std::vector<std::pair<Target, pid_t>> programs() { return {}; }
   // Counts and distributions run from here.
   virtual void start_counting() {}
   virtual Counters counters() { return {}; }
@@ -199,7 +201,7 @@ class Internals {
 
   // Kills every program at once, so that none can tidy up.
   virtual void halt() {}
-  // After halt: what the daemons that keep sets have been told.
+  // After halt: what the stand-in daemons have been told, in order of time.
   virtual std::vector<TenureNotes> tenure_notes() { return {}; }
   virtual bool can_read_back() const { return false; }
   // After halt, from several threads. With `accepted`, a last record that may be a loser follows.

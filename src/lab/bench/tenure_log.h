@@ -17,10 +17,17 @@ struct TenureNotes {
     TENURE_FIELDS(shard, token, is_gained, is_lost, set)
   };
 
+  struct Death {
+    ServerId server;
+    Duration at{};  // When the daemon heard of it.
+    TENURE_FIELDS(server, at)
+  };
+
   ServerId server;
   Duration at{};  // When it had them all, on the monotonic clock.
   std::vector<Note> notes;
-  TENURE_FIELDS(server, at, notes)
+  std::vector<Death> deaths;
+  TENURE_FIELDS(server, at, notes, deaths)
 };
 
 }  // namespace tenure::bench

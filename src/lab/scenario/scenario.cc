@@ -114,11 +114,17 @@ void read_own_keys(Section& section, Fault& fault) {
 }
 
 void check_daemon(Section& section, const Fault& fault, const server::PodOptions& pod) {
-  if (!pod.keepalive) section.reject("what", "only a pod with keepalive = true has daemons");
+  if (!pod.keepalive) {
+    section.reject(
+        "what",
+        "only a pod with keepalive = true has daemons; \"server\" hits a process and its memory");
+  }
   if (fault.harm != Harm::kKill && fault.harm != Harm::kPower && fault.harm != Harm::kPause) {
     section.reject("what", "a daemon can be hit only by \"kill\", \"power\" and \"pause\"");
   }
-  if (fault.back != Back::kIntact) section.reject("back", "a stand-in daemon has no disk");
+  if (fault.what == What::kDaemon && fault.back != Back::kIntact) {
+    section.reject("back", "a stand-in daemon has no disk");
+  }
 }
 
 void check_what(Section& section, Fault& fault) {

@@ -35,14 +35,15 @@ struct Phase {
 };
 
 enum class Harm { kKill, kPower, kPause, kTear, kHold, kCut, kSlow, kSlowDisk, kSkew, kHang };
-enum class What { kProcess, kMemory, kServer, kDaemon };
+enum class What { kProcess, kMemory, kServer, kDaemon, kMachine };
 enum class Back { kIntact, kEmpty, kOld, kCorrupt };
 enum class Links { kBoth, kMessages, kMemory };
 
 // As a file spells them, in the order of the enumerators.
 inline constexpr std::string_view kHarmNames[] = {"kill", "power", "pause",     "tear", "hold",
                                                   "cut",  "slow",  "slow-disk", "skew", "hang"};
-inline constexpr std::string_view kWhatNames[] = {"process", "memory", "server", "daemon"};
+inline constexpr std::string_view kWhatNames[] = {"process", "memory", "server", "daemon",
+                                                  "machine"};
 inline constexpr std::string_view kBackNames[] = {"intact", "empty", "old", "corrupt"};
 inline constexpr std::string_view kLinksNames[] = {"both", "messages", "memory"};
 
@@ -63,9 +64,9 @@ struct Fault {
   bool one_way = false;
   Duration by{};
 
-  bool hits_process() const { return what == What::kProcess || what == What::kServer; }
-  bool hits_memory() const { return what == What::kMemory || what == What::kServer; }
-  bool hits_daemon() const { return what == What::kDaemon; }
+  bool hits_process() const { return what != What::kMemory && what != What::kDaemon; }
+  bool hits_memory() const { return what != What::kProcess && what != What::kDaemon; }
+  bool hits_daemon() const { return what == What::kDaemon || what == What::kMachine; }
   // Whether it hits something that a primary needs.
   bool hits_primary() const { return what != What::kMemory; }
   // Whether what it hits stops running. The other faults only disturb it.

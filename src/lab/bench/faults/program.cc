@@ -61,7 +61,8 @@ void Program::apply(size_t strike, const scenario::Fault& fault, Instant at) {
   if (fault.kills()) {
     if (!death_) death_ = Death{.at = at};
     death_->lost_power |= fault.harm == Harm::kPower;
-    if (fault.back != scenario::Back::kIntact) death_->back = fault.back;
+    // A stand-in daemon has no disk.
+    if (fault.back != scenario::Back::kIntact && !target_.is_daemon) death_->back = fault.back;
   }
   // The other half of a server that tears or holds just dies or pauses.
   if (fault.harm == (target_.is_memory() ? Harm::kTear : Harm::kHold)) {

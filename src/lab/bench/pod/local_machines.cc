@@ -212,4 +212,16 @@ std::vector<pid_t> LocalMachines::pids() const {
   return all;
 }
 
+std::vector<std::pair<Target, pid_t>> LocalMachines::programs() const {
+  std::vector<std::pair<Target, pid_t>> all;
+  const auto add = [&](Target target) {
+    if (const pid_t pid = slots_[target.index()].pid) all.emplace_back(target, pid);
+  };
+  for (const Target target : targets_) {
+    add(target);
+    if (!target.is_memory()) add(Target::daemon_of(target.server));
+  }
+  return all;
+}
+
 }  // namespace tenure::bench

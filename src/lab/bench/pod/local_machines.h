@@ -37,6 +37,8 @@ class LocalMachines : public Machines {
   void kill_everything();
   // Of the pod's own programs.
   std::vector<pid_t> pids() const;
+  // Those and the daemons.
+  std::vector<std::pair<Target, pid_t>> programs() const;
 
  private:
   struct Slot {

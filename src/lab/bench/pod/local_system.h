@@ -36,6 +36,7 @@ class LocalSystem : public System, private Placement, private Internals {
   std::vector<ServerId> neighbors(GroupId group) override;
 
   std::vector<pid_t> pids() override { return machines_->pids(); }
+  std::vector<std::pair<Target, pid_t>> programs() override { return machines_->programs(); }
   void start_counting() override { gauges_.start_counting(); }
   Counters counters() override { return gauges_.counters(); }
   std::optional<std::vector<bool>> whole_memories() override;

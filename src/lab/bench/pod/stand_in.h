@@ -11,16 +11,22 @@
 namespace tenure::bench {
 
 // Stands in for one server's storage daemon in a local pod. It holds its tenures with the Serve
-// stream, and releases at once whatever it is asked for.
+// stream, through the C library, and releases at once whatever it is asked for.
 //
-// If it keeps sets, it also drops dead servers from them, takes a shard's drawn candidates back in
-// once they are alive, and writes down all that it is told. It has no copies to compare, so a
-// takeover costs it no time.
+// If it keeps sets, it also drops dead servers from them, and takes a shard's drawn candidates back
+// in once they are alive, whoever took them out. It has no copies to compare, so a takeover costs
+// it no time. Its own work must not show in the bench's figures: an event costs it one look-up in a
+// table that does not grow.
 class StandIn {
  public:
-  StandIn(const server::LocalPod& pod, ServerId server, Duration ttl, bool keeps_sets);
+  struct Duties {
+    bool keeps_sets = false;
+    bool keeps_notes = false;  // It writes down all that it is told, for the bench.
+  };
 
-  // Waits for news, for at most a quarter of the ttl. Fails once the pod has ended this run.
+  StandIn(const server::LocalPod& pod, ServerId server, Duration ttl, Duties duties);
+
+  // Waits for news, for at most a third of the ttl. Fails once the pod has ended this run.
   Result<> step();
 
  private:
@@ -28,25 +34,33 @@ class StandIn {
     Epoch token;
     uint64_t version = 0;
     ownership::ServerList set;
+    Instant grows_from;  // Its set is left as it is until then.
   };
 
-  void keep_sets(const tenure_event& event);
+  void follow(const tenure_event& event);
   void take_set(const tenure_event& event);
   // Returns whether it has asked for anything.
   bool drop_copies();
   void lose(uint32_t shard);
+  bool lacks_live_home(uint32_t shard, const Tenure& tenure) const;
   void refill_some();
+  // Returns whether it has asked for a larger set.
+  bool refill(uint32_t shard);
 
   const ownership::Candidates& homes_;
+  const Duties duties_;
   const std::unique_ptr<tenure_link, decltype(&tenure_close)> link_;
   std::optional<TenureFile> file_;
   TenureNotes notes_;
   absl::flat_hash_map<uint32_t, Tenure> tenures_;
-  absl::flat_hash_set<uint32_t> short_sets_;
+  Instant woke_at_;
   absl::flat_hash_set<uint32_t> to_drop_;  // Servers.
-  std::deque<uint32_t> to_refill_;
   std::vector<bool> is_dead_ = std::vector<bool>(kMaxServers);
-  Instant review_at_ = kNever;  // Of all the short sets.
+  // A set that lacks a live home is in one of these two lists, unless a review is due or a larger
+  // set has been asked for.
+  std::deque<std::pair<Instant, uint32_t>> told_short_;  // When it may grow, and its shard.
+  std::vector<uint32_t> found_short_;                    // By the last review.
+  Instant review_at_ = kNever;                           // Of all sets, after a server's return.
   Instant refill_at_ = kLongAgo;
 };
 

@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <fstream>
 
 #include "base/priority.h"
@@ -9,7 +10,6 @@
 namespace tenure::bench {
 namespace {
 
-constexpr Duration kBetweenWrites = 100ms;
 constexpr char kNotesExtension[] = ".tenures";
 
 }  // namespace
@@ -19,9 +19,9 @@ TenureFile::TenureFile(const server::LocalPod& pod, ServerId server) {
   writer_ = std::jthread([this, path](const std::stop_token& stop) {
     make_thread_background();
     std::ofstream file(path, std::ios::binary);
-    for (bool is_last = false; !is_last; std::this_thread::sleep_for(kBetweenWrites)) {
-      is_last = stop.stop_requested();
+    for (;;) {
       std::unique_lock lock(mutex_);
+      if (!added_.wait(lock, stop, [this] { return !unwritten_.empty(); })) return;
       const std::vector<TenureNotes> some = std::exchange(unwritten_, {});
       lock.unlock();
       for (const TenureNotes& notes : some) file << encode(notes);
@@ -31,8 +31,11 @@ TenureFile::TenureFile(const server::LocalPod& pod, ServerId server) {
 }
 
 void TenureFile::add(TenureNotes notes) {
-  const std::lock_guard lock(mutex_);
-  unwritten_.push_back(std::move(notes));
+  {
+    const std::lock_guard lock(mutex_);
+    unwritten_.push_back(std::move(notes));
+  }
+  added_.notify_one();
 }
 
 std::vector<TenureNotes> read_tenure_files(const server::LocalPod& pod) {
@@ -47,6 +50,7 @@ std::vector<TenureNotes> read_tenure_files(const server::LocalPod& pod) {
       if (in.ok()) all.push_back(std::move(notes));
     }
   }
+  std::ranges::stable_sort(all, {}, &TenureNotes::at);
   return all;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <condition_variable>
 #include <mutex>
 #include <thread>
 
@@ -17,11 +18,12 @@ class TenureFile {
 
  private:
   std::mutex mutex_;
+  std::condition_variable_any added_;
   std::vector<TenureNotes> unwritten_;
   std::jthread writer_;
 };
 
-// Of all runs. One that was killed may lack its last tenth of a second.
+// Of all runs, in order of time. A run that was killed may lack the notes of its last moment.
 std::vector<TenureNotes> read_tenure_files(const server::LocalPod& pod);
 
 }  // namespace tenure::bench

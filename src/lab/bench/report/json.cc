@@ -20,16 +20,60 @@ Json json_of(Elapsed elapsed) { return json_of(elapsed.time); }
 Json json_of(const Distribution& all) {
   return {{"p50", rounded(all.p50)}, {"p99", rounded(all.p99)}, {"max", rounded(all.max)}};
 }
+Json json_of(const Passing& all) {
+  return {{"count", all.count},
+          {"p50", json_of(all.p50)},
+          {"p90", json_of(all.p90)},
+          {"p99", json_of(all.p99)},
+          {"max", json_of(all.last)}};
+}
+Json json_of(const CoreTime& time) {
+  Json json;
+  for (size_t user = 0; user < time.users.size(); ++user) {
+    json[std::string(kCoreUserNames[user])] = {{"running", json_of(time.users[user].running)},
+                                               {"waiting", json_of(time.users[user].waiting)}};
+  }
+  json["stolen"] = json_of(time.stolen);
+  return json;
+}
 template <typename T>
 Json json_of(const std::optional<T>& value) {
   return value ? json_of(*value) : Json();
+}
+
+constexpr std::pair<const char*, uint32_t Unblocking::*> kUntimedShardKeys[] = {
+    {"shards_cut_short", &Unblocking::shards_cut_short},
+    {"shards_without_live_copy", &Unblocking::shards_without_live_copy},
+    {"shards_caught_short", &Unblocking::shards_caught_short},
+    {"shards_without_memories", &Unblocking::shards_without_memories},
+};
+constexpr std::pair<const char*, std::optional<Elapsed> FaultReport::*> kDaemonTimeKeys[] = {
+    {"failover_at_daemons_ms", &FaultReport::failover_at_daemons},
+    {"stall_ms", &FaultReport::stall},
+    {"skipped_stall_ms", &FaultReport::skipped_stall},
+    {"sets_full_ms", &FaultReport::sets_full},
+};
+
+Json phases_of(const FaultReport& report) {
+  if (!report.unblocking) return {};
+  const Unblocking& times = *report.unblocking;
+  const auto of = [](const PhaseTimes& phase) -> Json {
+    return {{"daemons", json_of(phase.daemons)}, {"shards", json_of(phase.shards)}};
+  };
+  return {
+      {"heard", of(times.heard_phase)},
+      {"gained", of(times.gained_phase)},
+      {"writable", report.writable ? of(times.writable_phase) : Json()},
+      {"last_daemon", times.last_daemon ? Json(times.last_daemon->value) : Json()},
+      {"shards_of_last_daemon", times.shards_of_last_daemon},
+  };
 }
 
 Json json_of(const FaultReport& report) {
   Json servers = Json::array();
   for (const ServerId server : report.servers) servers.push_back(server.value);
   const scenario::Fault& fault = report.fault;
-  return {
+  Json json{
       {"at_ms", json_of(report.at)},
       {"undone_ms", json_of(report.undone)},
       {"do", scenario::kHarmNames[static_cast<size_t>(fault.harm)]},
@@ -45,6 +89,14 @@ Json json_of(const FaultReport& report) {
       {"failover_finished", report.failover ? Json(report.failover->finished) : Json()},
       {"caught_write", json_of(report.caught_write)},
   };
+  for (const auto& [key, time] : kDaemonTimeKeys) json[key] = json_of(report.*time);
+  json["sets_full_finished"] = report.sets_full ? Json(report.sets_full->finished) : Json();
+  for (const auto& [key, count] : kUntimedShardKeys)
+    json[key] = report.unblocking ? Json(*report.unblocking.*count) : Json();
+  json["phases_ms"] = phases_of(report);
+  json["cpu_ms"] = json_of(report.cores);
+  json["cpu_to_p90_ms"] = json_of(report.cores_to_p90);
+  return json;
 }
 
 Json promised_keys(const Report& report) {
@@ -141,9 +193,13 @@ std::string to_json(const Report& report) {
   json["failover_by_watch_ms"] = json_of(report.failover_by_watch_ms());
   json["failover_at_servers_ms"] = json_of(report.failover_at_servers_ms());
   json["writable_ms"] = json_of(report.writable_ms());
+  for (const auto& [key, time] : kDaemonTimeKeys) json[key] = json_of(report.over_faults_ms(time));
+  for (const auto& [key, count] : kUntimedShardKeys) json[key] = json_of(report.most_shards(count));
+  json["stolen_ms"] = json_of(report.stolen);
   json["server_watch_settle_ms"] = json_of(report.server_watches.settle_ms);
   json["unfinished"] = report.unfinished();
   json["reshard_ms"] = json_of(report.reshard_time);
+  json["start_ms"] = json_of(report.start_time);
   json["violation_examples"] = report.violations.examples();
   json["errors"] = report.errors;
   json["bench"] = about_the_bench(report);

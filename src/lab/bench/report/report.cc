@@ -74,6 +74,20 @@ std::optional<Distribution> Report::writable_ms() const {
   return distribution_ms(present(faults, &FaultReport::writable));
 }
 
+std::optional<Distribution> Report::over_faults_ms(
+    std::optional<Elapsed> FaultReport::*time) const {
+  return distribution_ms(present(faults, time));
+}
+
+std::optional<uint64_t> Report::most_shards(uint32_t Unblocking::*count) const {
+  std::optional<uint64_t> highest;
+  for (const FaultReport& fault : faults) {
+    if (fault.unblocking)
+      highest = std::max<uint64_t>(highest.value_or(0), *fault.unblocking.*count);
+  }
+  return highest;
+}
+
 std::optional<Distribution> Report::repair_ms() const { return distribution_ms(repairs); }
 
 std::optional<double> Report::reads_answered() const {
@@ -159,6 +173,30 @@ void add_measures(Report& report, const Geometry& geometry, const Window& window
   report.moves_per_second = static_cast<double>(sum.moves) / in_seconds(done - window.start);
   report.moves_on_time =
       ratio(sum.timely_moves_won, sum.timely_moves + report.calls.timely_moves_skipped);
+}
+
+void add_write_stalls(Report& report, const Geometry& geometry, std::span<const TenureNotes> told,
+                      bool keep_sets, const FaultLog& faults, std::span<const CoreSample> cores,
+                      Instant end) {
+  if (told.empty() && !keep_sets) return;
+  const auto unblocked = until_writable(geometry, told, keep_sets, faults, end, report.violations);
+  const auto stalls = keep_sets ? find_stalls(geometry, told, faults, end)
+                                : std::vector<std::optional<Stalls>>(unblocked.size());
+  for (size_t strike = 0; strike < unblocked.size(); ++strike) {
+    if (!unblocked[strike]) continue;
+    FaultReport& fault = report.faults.at(strike);
+    const Unblocking& times = fault.unblocking.emplace(*unblocked[strike]);
+    const Instant at = faults.strikes[strike].at;
+    fault.failover_at_daemons = times.gained;
+    fault.cores = core_time_between(cores, at, at + times.writable.time);
+    if (const auto& daemons = times.writable_phase.daemons)
+      fault.cores_to_p90 = core_time_between(cores, at, at + daemons->p90);
+    if (!stalls[strike]) continue;
+    fault.writable = times.writable;
+    fault.stall = stalls[strike]->longest;
+    fault.skipped_stall = stalls[strike]->longest_skipped;
+    fault.sets_full = stalls[strike]->sets_full;
+  }
 }
 
 }  // namespace tenure::bench

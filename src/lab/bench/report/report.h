@@ -4,8 +4,11 @@
 #include "lab/bench/check/violations.h"
 #include "lab/bench/load/callers.h"
 #include "lab/bench/load/server_watchers.h"
+#include "lab/bench/measure/core_time.h"
+#include "lab/bench/measure/stalls.h"
 #include "lab/bench/measure/timing.h"
 #include "lab/bench/measure/usage.h"
+#include "lab/bench/measure/writable.h"
 
 namespace tenure::bench {
 
@@ -20,8 +23,20 @@ struct FaultReport {
   std::optional<Elapsed> failover_at_tick;
   std::optional<Elapsed> failover_by_watch;
   std::optional<Elapsed> failover_at_servers;
-  std::optional<Elapsed> writable;
   std::optional<bool> caught_write;  // Empty unless it is a tear or a hold.
+
+  // These need stand-in daemons.
+  std::optional<Elapsed> failover_at_daemons;
+  std::optional<Unblocking> unblocking;
+  // From the fault until the last, and until 90%, of the daemons had passed their last phase.
+  std::optional<CoreTime> cores;
+  std::optional<CoreTime> cores_to_p90;
+
+  // These need daemons that keep their sets.
+  std::optional<Elapsed> writable;
+  std::optional<Elapsed> stall;
+  std::optional<Elapsed> skipped_stall;
+  std::optional<Elapsed> sets_full;
 };
 
 struct Report {
@@ -47,6 +62,7 @@ struct Report {
   std::vector<FaultReport> faults;
   std::vector<Elapsed> repairs;
   std::optional<Duration> reshard_time;  // Until every group had sealed by the change.
+  std::optional<Duration> start_time;    // Until clients knew a primary of every shard.
   uint64_t needless_failovers = 0;
   std::string first_needless_failover;
   uint64_t moves_preempted = 0;
@@ -70,6 +86,7 @@ struct Report {
   bool checkers_held_up = false;  // Some client had to wait for them.
   Duration fault_lag{};
   Usage own_usage;
+  Duration stolen{};  // From all of this machine's cores, in the measured time.
 
   bool passed() const { return violations.count() == 0 && errors.empty(); }
   // Otherwise the pod had an easier load, or other faults, than the scenario asked for.
@@ -86,6 +103,9 @@ struct Report {
   std::optional<Distribution> failover_by_watch_ms() const;
   std::optional<Distribution> failover_at_servers_ms() const;
   std::optional<Distribution> writable_ms() const;
+  std::optional<Distribution> over_faults_ms(std::optional<Elapsed> FaultReport::*time) const;
+  // The most of any fault. Empty without stand-in daemons.
+  std::optional<uint64_t> most_shards(uint32_t Unblocking::*count) const;
   std::optional<Distribution> repair_ms() const;
   std::optional<double> reads_answered() const;
   std::optional<double> history_bytes_per_epoch() const;
@@ -105,6 +125,10 @@ FaultReport report_of(const Strike& strike, const Timing& timing, const Window& 
 // Fills in all that follows from the watch and the faults, as they stood at `end`.
 void add_measures(Report& report, const Geometry& geometry, const Window& window,
                   std::span<const GroupTally> tallies, const FaultLog& faults, Instant end);
+// After that, adds what follows from the notes of the stand-in daemons, if there are any.
+void add_write_stalls(Report& report, const Geometry& geometry, std::span<const TenureNotes> told,
+                      bool keep_sets, const FaultLog& faults, std::span<const CoreSample> cores,
+                      Instant end);
 
 // Lines for a terminal.
 std::string to_text(const Progress& progress);

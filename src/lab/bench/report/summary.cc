@@ -1,5 +1,8 @@
 #include "lab/bench/report/summary.h"
 
+#include <absl/strings/str_replace.h>
+
+#include <algorithm>
 #include <cmath>
 
 #include "base/time.h"
@@ -46,19 +49,40 @@ class Rows {
   std::vector<SummaryRow> rows_;
 };
 
+void add_write_rows(Rows& rows, const Report& report) {
+  const auto add_times = [&](const char* label, auto time) {
+    rows.add_times(label, report.over_faults_ms(time), 1ms);
+  };
+  const auto add_shards = [&](const char* label, auto count, const char* why, bool alarming) {
+    const uint64_t most = report.most_shards(count).value_or(0);
+    if (most > 0) rows.add(label, fmt::format("up to {} shards {}", grouped(most), why), alarming);
+  };
+  add_times("failover at the daemons", &FaultReport::failover_at_daemons);
+  add_times("until writable", &FaultReport::writable);
+  add_shards("cut short", &Unblocking::shards_cut_short, "still waited when a fault was undone",
+             true);
+  add_shards("skipped", &Unblocking::shards_without_live_copy, "had no live copy", false);
+  add_shards("of those", &Unblocking::shards_caught_short, "had a live home outside the set", true);
+  add_shards("skipped", &Unblocking::shards_without_memories, "had no memory majority", false);
+  add_times("longest write stall", &FaultReport::stall);
+  add_times("of skipped shards", &FaultReport::skipped_stall);
+  add_times("until sets are full", &FaultReport::sets_full);
+}
+
 SummaryPart main_job(const Report& report) {
   Rows rows;
   rows.add_bad("violations", report.violations.count());
   rows.add_bad("missed epochs", report.missed_epochs());
   rows.add_times("failover", report.failover_ms(), 1ms);
   rows.add_times("failover at every server", report.failover_at_servers_ms(), 1ms);
-  rows.add_times("until writable", report.writable_ms(), 1ms);
+  add_write_rows(rows, report);
   rows.add_times("failover by a watch", report.failover_by_watch_ms(), 1ms);
   rows.add_times("failover at the tick", report.failover_at_tick_ms(), 1ms);
   rows.add_times("settle", report.settle_ms(), 1ms);
   rows.add_times("settle at every server", report.server_watches.settle_ms, 1ms);
   rows.add_times("repair", report.repair_ms(), 1ms);
   if (report.reshard_time) rows.add("shards changed in", in_own_unit(in_us(*report.reshard_time)));
+  if (report.start_time) rows.add("served after", in_own_unit(in_us(*report.start_time)));
   if (report.unfinished() > 0) rows.add_bad("never finished", report.unfinished());
   rows.add("timeout", fmt::format("{:g} ms, with a beat every {:g} ms", in_ms(report.timeout),
                                   in_ms(report.heartbeat)));
@@ -129,7 +153,45 @@ SummaryPart the_bench(const Report& report) {
       !report.bench_kept_up());
   rows.add("used", fmt::format("{:.2f} cores, {} MB", report.own_usage.cpu_cores,
                                grouped(report.own_usage.rss_mb)));
+  rows.add("stolen by the host", fmt::format("{:.1f} s of CPU", in_seconds(report.stolen)));
   return rows.titled("The bench itself");
+}
+
+SummaryPart slowest_fault(const Report& report) {
+  const auto time_of = [](const FaultReport& fault) {
+    return fault.unblocking ? fault.unblocking->writable.time : Duration::min();
+  };
+  const auto slowest = std::ranges::max_element(report.faults, {}, time_of);
+  if (slowest == report.faults.end() || !slowest->unblocking) return {};
+  const Unblocking& times = *slowest->unblocking;
+  Rows rows;
+  const auto add_passing = [&](const char* label, const std::optional<Passing>& all) {
+    if (!all) return;
+    rows.add(label, fmt::format("p50 {:<6.1f} p90 {:<6.1f} p99 {:<6.1f} max {:.1f} ms, of {}",
+                                in_ms(all->p50), in_ms(all->p90), in_ms(all->p99), in_ms(all->last),
+                                grouped(all->count)));
+  };
+  add_passing("daemons heard", times.heard_phase.daemons);
+  add_passing("daemons gained", times.gained_phase.daemons);
+  add_passing("shards gained", times.gained_phase.shards);
+  if (slowest->writable) {
+    add_passing("daemons writable", times.writable_phase.daemons);
+    add_passing("shards writable", times.writable_phase.shards);
+  }
+  if (times.last_daemon) {
+    rows.add("the last daemon", fmt::format("that of server {}, with {} shards", *times.last_daemon,
+                                            grouped(times.shards_of_last_daemon)));
+  }
+  if (const auto& cores = slowest->cores) {
+    for (size_t user = 0; user < cores->users.size(); ++user) {
+      rows.add(absl::StrReplaceAll(std::string(kCoreUserNames[user]), {{"_", " "}}),
+               fmt::format("{} ms on a core, {} ms waiting for one",
+                           grouped(in_ms(cores->users[user].running)),
+                           grouped(in_ms(cores->users[user].waiting))));
+    }
+    rows.add("stolen by the host", grouped(in_ms(cores->stolen)) + " ms");
+  }
+  return rows.titled(fmt::format("The slowest fault, at {:.3f} s", in_seconds(slowest->at)));
 }
 
 }  // namespace
@@ -151,7 +213,8 @@ std::string verdict(const Report& report) {
 }
 
 std::vector<SummaryPart> summarize(const Report& report) {
-  std::vector parts{main_job(report), at_clients(report), in_servers(report), the_bench(report)};
+  std::vector parts{main_job(report), slowest_fault(report), at_clients(report), in_servers(report),
+                    the_bench(report)};
   std::erase_if(parts, [](const SummaryPart& part) { return part.rows.empty(); });
   return parts;
 }
@@ -165,6 +228,10 @@ std::string outcome_of(const FaultReport& fault) {
   if (fault.failover && fault.failover_at_tick->time != fault.failover->time) {
     text += fmt::format(" ({} at the tick)", to_text(*fault.failover_at_tick));
   }
+  if (fault.writable) text += ", writable " + to_text(*fault.writable);
+  if (fault.unblocking && fault.unblocking->shards_cut_short > 0)
+    text += ", cut short by the undoing";
+  if (fault.sets_full) text += ", sets full " + to_text(*fault.sets_full) + " after the return";
   if (fault.caught_write) {
     text += fmt::format("{}caught {} write", text.empty() ? "" : ", ",
                         *fault.caught_write ? "a" : "no");
