@@ -170,6 +170,37 @@ class StoredPod:
         reply = self.call("GetCandidates", pb.GetCandidatesRequest(shards=range(numbers)))
         return [None if one.vacant else one.born for one in reply.candidates]
 
+    def sets(self, numbers):
+        """All that the pod says of each number's candidates."""
+        reply = self.call("GetCandidates", pb.GetCandidatesRequest(shards=range(numbers)))
+        fields = "version", "is_new", "born", "vacant", "in_doubt", "lost_through"
+        return [
+            {"servers": list(one.servers), **{name: getattr(one, name) for name in fields}}
+            for one in reply.candidates
+        ]
+
+    def renewals(self, last):
+        """Each group's epochs in which shards got new tokens, up to `last` or the first lost one."""
+        metadata, found = [("authorization", f"Bearer {self.token}")], []
+        for group in self.status().groups:
+            request = pb.WatchRequest(from_epoch=1, groups=[group.id])
+            watch = self.stub().Watch(request, PATIENCE_S, metadata, wait_for_ready=True)
+            try:
+                for settled in (settled for response in watch for settled in response.settled):
+                    if settled.renewed:
+                        found.append([group.id, settled.epoch, list(settled.renewed)])
+                    if settled.epoch >= last:
+                        break
+            except grpc.RpcError as error:
+                assert error.code() == grpc.StatusCode.DATA_LOSS, error
+            watch.cancel()
+        return found
+
+    def creation(self, request):
+        """The outcome of a request that has been tried before."""
+        answer = self.call("CreateShard", request)
+        return [answer.Verdict.Name(answer.verdict), answer.shard, answer.born]
+
     def record(self, numbers=None):
         """Of a restored pod, whose epochs have leapt, it has the first and the last."""
         shards, last = numbers or self.status().shards, self.settled()
@@ -180,3 +211,20 @@ class StoredPod:
             "candidates": self.candidates(shards),
             "standings": self.standings(),
         }
+
+
+def keep_ram(top):
+    """As when the machine has stayed on."""
+    subprocess.run(["cp", "-a", "--sparse=always", f"{top}/ram/.", RAM], check=True)
+
+
+def recorded(top, name):
+    return json.loads((top / f"{name}.json").read_text())
+
+
+def check_epochs(pod, record):
+    assert len(record["history"]) > 20
+    for epoch, digest in record["history"]:
+        eventually(
+            lambda: pod.digest(epoch, record["shards"]) == digest, f"epoch {epoch} is as it was"
+        )

@@ -1,35 +1,21 @@
 """What each earlier release has stored opens whole. See README.md."""
 
 import contextlib
-import json
-import subprocess
 
 import pytest
 import tenure
 import tenure_pb2 as pb
 from local_pod import eventually
 from releasing import releasing
-from stored_pod import RAM
+from stored_pod import check_epochs, keep_ram, recorded
 
-RELEASES = ["0.1.0", "0.2.0", "0.3.0", "0.4.0"]
+RELEASES = ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"]
 SERVING, LEAVING, REMOVED = "STANDING_SERVING", "STANDING_LEAVING", "STANDING_REMOVED"
-
-
-def recorded(top, name):
-    return json.loads((top / f"{name}.json").read_text())
 
 
 def check_history(pod, record):
     assert pod.status().shards == record["shards"]
     check_epochs(pod, record)
-
-
-def check_epochs(pod, record):
-    assert len(record["history"]) > 20
-    for epoch, digest in record["history"]:
-        eventually(
-            lambda: pod.digest(epoch, record["shards"]) == digest, f"epoch {epoch} is as it was"
-        )
 
 
 def check_candidates(pod, record):
@@ -81,10 +67,9 @@ def check_lists_hold_from_the_start(pod, record):
         listed.pop(shard, None)
     newest = pod.settled()
     for epoch in range(max(newest - 25, record["history"][-1][0]), newest + 1):
-        answers = pod.read(epoch, listed)
-        assert all(
-            primary in allowed for primary, allowed in zip(answers.primaries, listed.values())
-        )
+        holding = [shard for shard in listed if epoch > record.get("listed_in", {}).get(shard, 0)]
+        answers = pod.read(epoch, holding)
+        assert all(primary in listed[shard] for primary, shard in zip(answers.primaries, holding))
 
 
 def check_early_values(pod, record):
@@ -131,11 +116,6 @@ def daemons_that_release(pod):
         yield
 
 
-def keep_ram(top):
-    """As when the machine has stayed on."""
-    subprocess.run(["cp", "-a", "--sparse=always", f"{top}/ram/.", RAM], check=True)
-
-
 @pytest.mark.parametrize("rebooted", [False, True], ids=["stopped", "rebooted"])
 @pytest.mark.parametrize("kind", ["local", "init"])
 @pytest.mark.parametrize("release", RELEASES)
@@ -147,15 +127,18 @@ def test_a_stored_pod_gives_every_answer_that_it_gave(release, kind, rebooted, u
     check_pod(pod, record)
 
     # A change rewrites the map, and a second start reads what this release has written.
-    with daemons_that_release(pod) if kind == "local" else contextlib.nullcontext():
+    may_have_daemons = release != "0.5.0" and (release, kind) != ("0.1.0", "init")
+    needs_release = may_have_daemons and kind == "local"
+    with daemons_that_release(pod) if needs_release else contextlib.nullcontext():
         pod.cli("shards", "5=2,0")
+        record["listed_in"] = {5: pod.settled()}
     # A list raises the version wherever a storage daemon may have run.
-    record["candidates"][5] = [[2, 0], int((release, kind) != ("0.1.0", "init"))]
+    record["candidates"][5] = [[2, 0], int(may_have_daemons)]
     pod.stop()
     check_pod(pod, record)
 
 
-def test_what_the_last_release_refused_stays_refused(unpack, pod_in):
+def test_what_a_release_without_records_of_refusals_refused_stays_refused(unpack, pod_in):
     top = unpack("0.4.0-local")
     pod, record = pod_in(top / "pod"), recorded(top, "pod")
     pod.start()
