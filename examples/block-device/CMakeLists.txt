@@ -2,7 +2,7 @@
 cmake_minimum_required(VERSION 3.25)
 if(NOT TARGET Tenure::client)
   project(BlockDevice LANGUAGES CXX)
-  find_package(Tenure 0.5 REQUIRED)
+  find_package(Tenure 0.6 REQUIRED)
   find_package(PkgConfig REQUIRED)
   pkg_check_modules(SERVE REQUIRED IMPORTED_TARGET tenure-serve)
   add_library(tenure_serve ALIAS PkgConfig::SERVE)

@@ -9,7 +9,7 @@
 namespace tenure::fabric {
 
 // Programs that differ in this cannot talk. Any change of a message needs a new one.
-inline constexpr uint16_t kWireVersion = 7;
+inline constexpr uint16_t kWireVersion = 8;
 
 // Both buffers of a group fit in one, and so does the largest page of tenures.
 inline constexpr size_t kMaxFrameBytes = 160 << 20;

@@ -100,6 +100,12 @@ def test_a_caller_that_could_not_read_the_map_replaces_nobody(make_pod):
         token = [("authorization", f"Bearer {pod.json['token']}")]
         with pytest.raises(grpc.RpcError, match="the release that the pod runs"):
             change(request.SerializeToString(), metadata=token)
+        # 0.5.0 told programs to name this format, and the map has not changed since.
+        nobody = pb.ChangeRequest(
+            replace=dict(server=99), made_on_map=request.made_on_map, reads_format=4
+        )
+        answer = pb.ChangeResponse.FromString(change(nobody.SerializeToString(), metadata=token))
+        assert answer.verdict == answer.REFUSED and "server 99" in answer.reason
     assert not pod.status().servers[3].awaits_swap
     eventually(lambda: not server(pod, "replace", 3, check=False).returncode, "this release can")
     follow_programs(pod)

@@ -13,7 +13,7 @@ namespace tenure::disk {
 inline constexpr uint64_t kLabelBytes = 512;
 // A host takes no write until its journal has been written anew, with this version. So an earlier
 // release refuses every memory that may hold a record which it cannot read.
-inline constexpr uint32_t kFormatVersion = 4;
+inline constexpr uint32_t kFormatVersion = 5;
 inline constexpr uint32_t kOldestFormatVersion = 2;  // That of 0.1.0 to 0.3.0, which is still read.
 
 inline bool is_readable(uint32_t version) {

@@ -2,8 +2,6 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "pod/record_format.h"
-
 namespace tenure::server {
 namespace {
 
@@ -156,18 +154,23 @@ int longest_list_in(const Request& request) {
   return longest;
 }
 
+// The last format that gave the pod map a new field. Whoever reads that format can read the map.
+constexpr uint32_t kFormatOfMap = 4;
+static_assert(std::tuple_size_v<decltype(pod::PodMap().fields())> == 20,
+              "Set kFormatOfMap to kNewestFormat, and give programs that step in the changelog.");
+
 }  // namespace
 
-// Earlier releases do not say what they read. Other callers only pass the map on.
+// Releases before 0.5.0 do not say what they read. Other callers only pass the map on.
 Result<> check_reads_map(const Request& request, bool may_be_cpp) {
   const bool is_too_old = request.reads_format() == 0 ? may_be_cpp && request.has_made_on_map()
-                                                      : request.reads_format() < pod::kNewestFormat;
+                                                      : request.reads_format() < kFormatOfMap;
   if (!is_too_old || !(request.has_add() || request.has_replace())) return {};
   return fail(
       "nothing has changed: this program could not read the pod map that a new machine starts "
       "from. Use the `tenure` or the library of the release that the pod runs, or set "
       "reads_format to {}",
-      pod::kNewestFormat);
+      kFormatOfMap);
 }
 
 Result<pod::ChangeCall> to_call(const Request& request, const Backend& backend) {
