@@ -7,7 +7,10 @@
 
 #include <algorithm>
 #include <array>
+#include <charconv>
 #include <vector>
+
+#include "base/host_names.h"
 
 namespace tenure::serve {
 namespace {
@@ -42,6 +45,12 @@ Tried<> set_up_tls(const tenure_options& options, SSL_CTX* tls) {
   return {};
 }
 
+bool is_port(std::string_view text) {
+  uint16_t port = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), port);
+  return error == std::errc() && end == text.end();
+}
+
 void set_option(int socket, int level, int name, int value) {
   ::setsockopt(socket, level, name, &value, sizeof value);
 }
@@ -56,19 +65,12 @@ Tried<Endpoint> Endpoint::from(const tenure_options& options) {
     return trouble("the token or pod_id has a space or a character that is not ASCII");
   }
   const size_t colon = endpoint.address.rfind(':');
-  if (colon == std::string::npos || colon + 1 == endpoint.address.size()) {
-    return trouble("write the address as host:port");
-  }
   std::string host = endpoint.address.substr(0, colon);
   if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
+  const std::string port = colon == std::string::npos ? "" : endpoint.address.substr(colon + 1);
+  if (host.empty() || !is_port(port)) return trouble("write the address as host:port");
   if (endpoint.server_name.empty()) endpoint.server_name = host;
-
-  const addrinfo hints{.ai_flags = AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
-  addrinfo* found = nullptr;
-  if (const int error = ::getaddrinfo(host.c_str(), &endpoint.address[colon + 1], &hints, &found)) {
-    return trouble("cannot look up " + endpoint.address + ": " + ::gai_strerror(error));
-  }
-  endpoint.resolved.reset(found);
+  endpoint.resolver = std::make_unique<Resolver>(host, port);
 
   if ((options.cert_file == nullptr) != (options.key_file == nullptr) ||
       (options.cert_file != nullptr && options.ca_file == nullptr)) {
@@ -85,9 +87,10 @@ Connection::~Connection() {
 }
 
 Tried<> Connection::open(const Endpoint& endpoint, size_t attempt) {
+  const Resolver::Addresses found = endpoint.resolver->addresses();
+  if (!found) return trouble(std::string("cannot look it up: ") + ::gai_strerror(found.error()));
   std::vector<const addrinfo*> all;
-  for (const addrinfo* one = endpoint.resolved.get(); one != nullptr; one = one->ai_next)
-    all.push_back(one);
+  for (const addrinfo* one = found->get(); one != nullptr; one = one->ai_next) all.push_back(one);
   const addrinfo& peer = *all[attempt % all.size()];
   socket_ = Descriptor(::socket(peer.ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!socket_) return trouble(last_error());
@@ -103,9 +106,8 @@ Tried<> Connection::open(const Endpoint& endpoint, size_t attempt) {
   if (!endpoint.tls) return {};
   means_one_pod_ = !endpoint.pod_id.empty();
   tls_.reset(SSL_new(endpoint.tls.get()));
-  if (!tls_ || SSL_set1_host(tls_.get(), endpoint.server_name.c_str()) != 1) {
-    return trouble(tls_error());
-  }
+  if (!tls_) return trouble(tls_error());
+  require_server(tls_.get(), endpoint.server_name);
   SSL_set_bio(tls_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
   SSL_set_connect_state(tls_.get());
   return {};

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <netdb.h>
 #include <openssl/ssl.h>
 
 #include <memory>
@@ -8,6 +7,7 @@
 #include <tl/expected.hpp>
 
 #include "base/descriptor.h"
+#include "resolver.h"
 #include "tenure/serve.h"
 
 namespace tenure::serve {
@@ -41,12 +41,13 @@ struct Endpoint {
   std::string token;
   std::string pod_id;
   std::string server_name;
-  Owned<addrinfo> resolved{nullptr, freeaddrinfo};
+  std::unique_ptr<Resolver> resolver;
   Owned<SSL_CTX> tls{nullptr, SSL_CTX_free};
 };
 
 // A TCP connection, with or without TLS, that never waits. Its socket is in the `poller`, an epoll
-// set, for as long as it lives. Each attempt takes the next of the endpoint's addresses.
+// set, for as long as it lives. Each attempt takes the next of the addresses that the endpoint's
+// name has had most lately.
 class Connection {
  public:
   explicit Connection(int poller) : poller_(poller) {}

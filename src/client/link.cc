@@ -40,9 +40,11 @@ grpc::Status Link::trouble() const {
   if (server_ && !search_) return grpc::Status::OK;
   if (!servers_.rejection().ok()) return servers_.rejection();
   const bool knows_why = search_ && !search_->last_error().empty();
-  return {grpc::UNAVAILABLE,
-          fmt::format("no server answers ({}); check that the pod is running, and its addresses",
-                      knows_why ? search_->last_error() : "all are silent")};
+  const std::string why = knows_why ? search_->last_error() : "all are silent";
+  const char* const next_step = is_tls_failure(why)
+                                    ? "check the certificates, by docs/keys.md"
+                                    : "check that the pod is running, and its addresses";
+  return {grpc::UNAVAILABLE, fmt::format("no server answers ({}); {}", why, next_step)};
 }
 
 bool Link::knows_trouble() const {

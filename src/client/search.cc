@@ -111,7 +111,11 @@ void Search::on_reply(size_t server, const Reply<v1::PingResponse>& reply) {
   pings_.erase(server);
   if (pings_.empty() && first_round_ && (!reply || plan_.is_thorough)) wave_at_ = clock_now();
   if (!reply) {
-    last_error_ = reply.error().error_message();
+    const std::string& error = reply.error().error_message();
+    if (server == erring_server_ || is_tls_failure(error) || !is_tls_failure(last_error_)) {
+      last_error_ = error;
+      erring_server_ = server;
+    }
     return;
   }
   if (is_good_) return;

@@ -40,7 +40,8 @@ class Search {
   // Whether the best that it has found is ready.
   bool is_ready() const { return is_ready_; }
   const Plan& plan() const { return plan_; }
-  // Why the last server that failed did so. Empty if none has.
+  // Why the last server that failed did so. Empty if none has. One server that is down does not
+  // hide that TLS fails with the others.
   const std::string& last_error() const { return last_error_; }
 
  private:
@@ -65,6 +66,7 @@ class Search {
   bool is_good_ = false;
   Instant take_best_at_ = kNever;
   std::string last_error_;
+  std::optional<size_t> erring_server_;  // Whose error that is.
 };
 
 }  // namespace tenure::client

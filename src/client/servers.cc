@@ -208,9 +208,8 @@ Attempt Servers::ping(size_t server, Done<v1::PingResponse> done, Unconnected un
 Reply<v1::PingResponse> Servers::judge(size_t server, Reply<v1::PingResponse> reply,
                                        Instant asked_at) {
   if (!reply) {
-    if (reply.error().error_code() == grpc::DEADLINE_EXCEEDED)
-      return tl::unexpected(grpc::Status(grpc::DEADLINE_EXCEEDED, "it is silent"));
-    if (is_transport_error(reply.error())) return reply;
+    const bool is_late = reply.error().error_code() == grpc::DEADLINE_EXCEEDED;
+    if (is_late || is_transport_error(reply.error())) return reply;
     rejection_ = reply.error();
     peers_[server].rejects = true;
     return reply;

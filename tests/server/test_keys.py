@@ -4,6 +4,7 @@ import hashlib
 import json
 import shlex
 import shutil
+import signal
 import ssl
 import subprocess
 import time
@@ -483,3 +484,18 @@ def test_bad_requests_for_certificates_change_nothing(formatted, tmp_path):
     ]:
         assert tenure("certificate", *words, "--dir", formatted.dir, check=False).returncode == 2
     assert not (tmp_path / "out").exists() and (formatted.dir / "ca.pem").read_text() == before
+
+
+def test_a_command_that_waits_still_says_that_tls_has_failed(machines, tmp_path):
+    other = tmp_path / "other"
+    other.mkdir()
+    (other / "ca.pem").touch()
+    tenure("certificate", "authority", "--dir", other)
+    # One that is silent must not hide what is wrong with the others.
+    machines[2].process.send_signal(signal.SIGSTOP)
+    flags = "--dir", machines.dir, "--ca-file", other / "ca.pem", "--timeout", 6
+    with ThreadPoolExecutor() as pool:
+        commands = ["doctor"], ["read", 7], ["status"]
+        for done in pool.map(lambda words: tenure(*words, *flags, check=False), commands):
+            said = done.stdout + done.stderr
+            assert done.returncode != 0 and "TLS handshake failed" in said and "keys.md" in said

@@ -33,7 +33,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
 
   bool is_connected() const;
   // Whether the last attempt to connect failed, however long ago.
-  bool has_failed() const { return !connection_ && pause_ > 0ns; }
+  bool has_failed() const { return !connection_ && is_failing(); }
   // Ends the wait between two attempts to connect.
   void hurry();
 
@@ -48,6 +48,8 @@ class Channel : public std::enable_shared_from_this<Channel> {
   friend Connection;
   friend Rpc;
 
+  // The last attempt to connect that has ended failed. Another may be under way.
+  bool is_failing() const { return pause_ > 0ns; }
   void pursue();
   void dial(const addrinfo* address, std::string last_error);
   void on_looked_up();

@@ -43,7 +43,10 @@ Rpc::Rpc(Loop& loop, std::shared_ptr<Channel> channel, uint64_t number, std::str
       terms_(std::move(terms)),
       listener_(std::move(listener)),
       timer_(loop, [this] {
-        take_status({grpc::DEADLINE_EXCEEDED, "no answer came in time"});
+        // A call that has waited for a connection says why there was none.
+        const bool is_shut_out = channel_ && !connection_ && channel_->is_failing();
+        take_status(
+            {grpc::DEADLINE_EXCEEDED, is_shut_out ? channel_->trouble_ : "no answer came in time"});
         deliver();
       }) {
   timer_.set(terms_.deadline);

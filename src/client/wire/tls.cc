@@ -8,6 +8,7 @@
 #include <array>
 
 #include "base/check.h"
+#include "base/host_names.h"
 
 namespace tenure::client {
 namespace {
@@ -70,17 +71,18 @@ Result<TlsContext> make_tls_context(const Tls& tls) {
   return fail("give a certificate together with its own key, both in PEM and not encrypted");
 }
 
+bool is_tls_failure(std::string_view error) {
+  return error.find("TLS handshake failed") != std::string_view::npos ||
+         error.find("TLS read failed") != std::string_view::npos;
+}
+
 TlsSession::TlsSession(const TlsContext& context, const std::string& server_name)
     : ssl_(SSL_new(context.get()), SSL_free) {
   // With no name, OpenSSL would take any.
   TENURE_CHECK(ssl_ && !server_name.empty());
   SSL* const ssl = ssl_.get();
   SSL_set_bio(ssl, BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
-  if (X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(ssl), server_name.c_str()) != 1) {
-    SSL_set_hostflags(ssl, X509_CHECK_FLAG_NO_PARTIAL_WILDCARDS);
-    TENURE_CHECK(SSL_set1_host(ssl, server_name.c_str()) == 1);
-    SSL_set_tlsext_host_name(ssl, server_name.c_str());
-  }
+  require_server(ssl, server_name);
   ERR_clear_error();
   SSL_connect(ssl);
 }

@@ -14,6 +14,9 @@ using TlsContext = std::shared_ptr<SSL_CTX>;
 
 Result<TlsContext> make_tls_context(const Tls& tls);
 
+// Whether a channel's error says that something answered, and that TLS with it failed.
+bool is_tls_failure(std::string_view error);
+
 // The client's side of one TLS connection. It does no I/O.
 class TlsSession {
  public:

@@ -7,7 +7,7 @@
 #include <functional>
 
 #include "base/check.h"
-#include "server/config/address.h"
+#include "base/host_names.h"
 
 namespace tenure::server {
 namespace {
@@ -27,18 +27,11 @@ int forgive_unknown_authority(int is_good, X509_STORE_CTX* trial) {
   return is_good != 0 || is_unknown_authority(X509_STORE_CTX_get_error(trial));
 }
 
-// These are gRPC's rules, where they differ from OpenSSL's.
-void require_host(X509_VERIFY_PARAM* rules, const std::string& host, const X509* own) {
-  if (Address{host}.is_numeric()) {
-    X509_VERIFY_PARAM_set1_ip_asc(rules, host.c_str());
-    return;
-  }
-  const std::string name = host.substr(0, host.size() - host.ends_with('.'));
-  for (const char* end : {"", "."}) X509_VERIFY_PARAM_add1_host(rules, (name + end).c_str(), 0);
-  const bool lists_names = X509_get_ext_by_NID(own, NID_subject_alt_name, -1) >= 0;
-  X509_VERIFY_PARAM_set_hostflags(rules,
-                                  X509_CHECK_FLAG_NO_PARTIAL_WILDCARDS |
-                                      (lists_names ? X509_CHECK_FLAG_NEVER_CHECK_SUBJECT : 0));
+// Of the clients only gRPC's library has this further rule.
+void ignore_subject_beside_names(X509_VERIFY_PARAM* rules, const X509* own) {
+  if (X509_get_ext_by_NID(own, NID_subject_alt_name, -1) < 0) return;
+  X509_VERIFY_PARAM_set_hostflags(
+      rules, X509_VERIFY_PARAM_get_hostflags(rules) | X509_CHECK_FLAG_NEVER_CHECK_SUBJECT);
 }
 
 std::string explain(int error, const Judge& judge, const std::string& file) {
@@ -83,7 +76,8 @@ Result<Certificates> Judge::verify(const Certificates& shown, const Path& file) 
   X509_VERIFY_PARAM* rules = X509_STORE_CTX_get0_param(trial.get());
   X509_VERIFY_PARAM_set_auth_level(rules, kSecurityLevel);
   X509_VERIFY_PARAM_set_flags(rules, X509_V_FLAG_PARTIAL_CHAIN);
-  if (!host.empty()) require_host(rules, host, shown[0].get());
+  if (!host.empty()) require_host(rules, host);
+  ignore_subject_beside_names(rules, shown[0].get());
   if (authorities.empty()) X509_STORE_CTX_set_verify_cb(trial.get(), forgive_unknown_authority);
 
   const bool is_good = X509_verify_cert(trial.get()) == 1;

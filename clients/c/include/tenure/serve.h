@@ -1,8 +1,9 @@
 // A storage daemon's link with its own server's process: the `Serve` stream of tenure.proto.
 // Build with `pkg-config --cflags --libs tenure-serve`. docs/data-path.md is the guide.
 //
-// The library starts no thread, and only tenure_open and tenure_close ever wait. It connects again
-// by itself for as long as the process is away. One thread at a time may use a link.
+// Only tenure_open and tenure_close ever wait. The link connects again by itself for as long as the
+// process is away. If its address has a name, it meanwhile looks that up again, on a short-lived
+// thread that takes no signal. It starts no other thread. One thread at a time may use a link.
 #ifndef TENURE_SERVE_H
 #define TENURE_SERVE_H
 
