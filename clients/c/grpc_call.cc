@@ -38,10 +38,11 @@ nghttp2_nv field(std::string_view name, std::string_view value) {
 std::string percent_decoded(std::string_view text) {
   std::string plain;
   while (!text.empty()) {
-    auto byte = static_cast<uint8_t>(text[0]);
-    const bool is_escape = byte == '%' && text.size() >= 3;
-    if (is_escape) std::from_chars(text.data() + 1, text.data() + 3, byte, 16);
-    plain += static_cast<char>(byte);
+    uint8_t byte = 0;
+    const bool is_escape =
+        text[0] == '%' && text.size() >= 3 &&
+        std::from_chars(&text[1], text.data() + 3, byte, 16).ptr == text.data() + 3;
+    plain += is_escape ? static_cast<char>(byte) : text[0];
     text.remove_prefix(is_escape ? 3 : 1);
   }
   return plain;
@@ -56,6 +57,8 @@ struct GrpcCall::Callbacks {
                        size_t name_size, const uint8_t* value, size_t value_size, uint8_t,
                        void* user) {
     const std::string_view text = text_of(value, value_size);
+    if (text_of(name, name_size) == ":status") self(user).http_status_ = text;
+    if (text_of(name, name_size) == "content-type") self(user).content_type_ = text;
     if (text_of(name, name_size) == "grpc-status") self(user).status_ = text;
     if (text_of(name, name_size) == "grpc-message") self(user).message_ = percent_decoded(text);
     return 0;
@@ -63,7 +66,17 @@ struct GrpcCall::Callbacks {
 
   static int on_data(nghttp2_session*, uint8_t, int32_t, const uint8_t* bytes, size_t size,
                      void* user) {
-    self(user).responses_ += text_of(bytes, size);
+    if (self(user).is_grpc()) self(user).responses_ += text_of(bytes, size);
+    return 0;
+  }
+
+  // nghttp2 closes a stream only once both sides have ended it, and the daemon's side never ends.
+  static int on_frame(nghttp2_session*, const nghttp2_frame* frame, void* user) {
+    if (frame->hd.type != NGHTTP2_HEADERS && frame->hd.type != NGHTTP2_DATA) return 0;
+    GrpcCall& call = self(user);
+    const bool is_interim = call.http_status_.starts_with('1');
+    call.is_over_ |=
+        (frame->hd.flags & NGHTTP2_FLAG_END_STREAM) != 0 || !(call.is_grpc() || is_interim);
     return 0;
   }
 
@@ -90,6 +103,7 @@ struct GrpcCall::Callbacks {
     if (nghttp2_session_callbacks_new(&callbacks) != 0) return nullptr;
     nghttp2_session_callbacks_set_on_header_callback(callbacks, on_header);
     nghttp2_session_callbacks_set_on_data_chunk_recv_callback(callbacks, on_data);
+    nghttp2_session_callbacks_set_on_frame_recv_callback(callbacks, on_frame);
     nghttp2_session_callbacks_set_on_stream_close_callback(callbacks, on_close);
     nghttp2_session* session = nullptr;
     nghttp2_session_client_new(&session, callbacks, &call);
@@ -141,7 +155,7 @@ Tried<> GrpcCall::flush() {
 Tried<std::optional<std::string_view>> GrpcCall::read() {
   for (;;) {
     if (const auto response = take_response()) return response;
-    if (is_over_ || !status_.empty()) return tl::unexpected(outcome());
+    if (is_over_) return tl::unexpected(outcome());
     responses_.erase(0, std::exchange(responses_taken_, 0));
     const Tried<std::string> bytes = connection_.receive();
     if (!bytes) return tl::unexpected(bytes.error());
@@ -151,6 +165,10 @@ Tried<std::optional<std::string_view>> GrpcCall::read() {
       is_over_ = true;
     }
   }
+}
+
+bool GrpcCall::is_grpc() const {
+  return http_status_ == "200" && content_type_.starts_with("application/grpc");
 }
 
 std::optional<std::string_view> GrpcCall::take_response() {
@@ -168,6 +186,12 @@ std::optional<std::string_view> GrpcCall::take_response() {
 
 Trouble GrpcCall::outcome() const {
   using enum Trouble::Kind;
+  if (status_.empty() && !http_status_.empty() && !is_grpc()) {
+    // doc/http-grpc-status-mapping.md makes these the three codes below.
+    const bool refuses = http_status_ == "401" || http_status_ == "403" || http_status_ == "404";
+    return {"the answer is not gRPC, and has HTTP status " + http_status_,
+            refuses ? kRefusal : kPassing};
+  }
   const bool is_refusal =
       status_ == kPermissionDenied || status_ == kUnimplemented || status_ == kUnauthenticated;
   return {message_.empty() ? "the stream has ended" : message_, status_ == kInvalidArgument ? kFinal

@@ -20,11 +20,12 @@ class GrpcCall {
   // The next response, if one has come whole. It lasts until the next call. The socket is read only
   // when there is none at hand, so a slow reader holds the process back. Any end is trouble.
   Tried<std::optional<std::string_view>> read();
-  bool has_ended_well() const { return status_ == "0"; }
+  bool has_ended_well() const { return is_over_ && status_ == "0"; }
 
  private:
   struct Callbacks;
 
+  bool is_grpc() const;
   std::optional<std::string_view> take_response();
   Trouble outcome() const;
 
@@ -36,6 +37,9 @@ class GrpcCall {
   std::string responses_;
   size_t responses_taken_ = 0;
   bool is_over_ = false;
+  // A proxy that cannot reach the process answers with a page of its own.
+  std::string http_status_;
+  std::string content_type_;
   std::string status_;
   std::string message_;
 };
