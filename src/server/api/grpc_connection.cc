@@ -192,7 +192,7 @@ bool GrpcConnection::receive() {
     // The handshake went by the keys of the moment at which it was accepted.
     if (!stands_under(*listener_.keys.get())) return false;
     peer_.certify(socket_.certified_name(), socket_.expiry());
-    session_.emplace(static_cast<Http2Session::Owner&>(*this), listener_.buffers);
+    session_.emplace(static_cast<Http2Session::Owner&>(*this), listener_.loop, listener_.buffers);
   }
   const std::string_view bytes(room.data(), *size);
   return trusted_ ? session_->receive(bytes) : receive_from_stranger(bytes);

@@ -43,7 +43,8 @@ struct Http2Session::Callbacks {
   static int on_begin_headers(nghttp2_session*, const nghttp2_frame* frame, void* user) {
     if (frame->headers.cat != NGHTTP2_HCAT_REQUEST) return 0;
     const int32_t stream = frame->hd.stream_id;
-    self(user).calls_[stream] = std::make_shared<Rpc>(self(user), self(user).buffers_, stream);
+    self(user).calls_[stream] =
+        std::make_shared<Rpc>(self(user), self(user).loop_, self(user).buffers_, stream);
     self(user).most_calls_ = std::max(self(user).most_calls_, self(user).calls_.size());
     ++self(user).fruitless_calls_;
     return 0;
@@ -154,8 +155,8 @@ struct Http2Session::Callbacks {
   }
 };
 
-Http2Session::Http2Session(Owner& owner, Buffers& buffers)
-    : owner_(owner), buffers_(buffers), session_(Callbacks::open(*this)) {
+Http2Session::Http2Session(Owner& owner, RpcLoop& loop, Buffers& buffers)
+    : owner_(owner), loop_(loop), buffers_(buffers), session_(Callbacks::open(*this)) {
   const nghttp2_settings_entry settings[] = {
       {NGHTTP2_SETTINGS_MAX_CONCURRENT_STREAMS, kMaxStreams},
       {NGHTTP2_SETTINGS_INITIAL_WINDOW_SIZE, kStreamWindow},
@@ -261,11 +262,10 @@ void Http2Session::respond(Rpc& rpc) {
                           only_status ? nullptr : &provider);
 }
 
-// A gRPC client reports this code as RESOURCE_EXHAUSTED.
-void Http2Session::reset(Rpc& rpc) {
+void Http2Session::reset(Rpc& rpc, uint32_t code) {
   if (calls_.erase(rpc.stream_) == 0) return;
   put_off_.erase(rpc.stream_);
-  nghttp2_submit_rst_stream(session_, NGHTTP2_FLAG_NONE, rpc.stream_, NGHTTP2_ENHANCE_YOUR_CALM);
+  nghttp2_submit_rst_stream(session_, NGHTTP2_FLAG_NONE, rpc.stream_, code);
   owner_.on_work();
 }
 

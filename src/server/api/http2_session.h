@@ -32,7 +32,7 @@ class Http2Session {
     ~Owner() = default;
   };
 
-  Http2Session(Owner& owner, Buffers& buffers);
+  Http2Session(Owner& owner, RpcLoop& loop, Buffers& buffers);
   Http2Session(const Http2Session&) = delete;
   Http2Session& operator=(const Http2Session&) = delete;
   // Its calls end as cancelled.
@@ -64,7 +64,7 @@ class Http2Session {
 
   // For its calls. `respond` sends whatever the call now has: headers, messages, its status.
   void respond(Rpc& rpc);
-  void reset(Rpc& rpc);
+  void reset(Rpc& rpc, uint32_t code);
   // Returns the ping's number, which is never 0.
   uint64_t ping(Rpc& rpc);
   void stir(std::shared_ptr<Rpc> rpc);
@@ -81,6 +81,7 @@ class Http2Session {
   bool pay_for_sweep();
 
   Owner& owner_;
+  RpcLoop& loop_;
   Buffers& buffers_;
   nghttp2_session* session_ = nullptr;
   absl::flat_hash_map<int32_t, std::shared_ptr<Rpc>> calls_;

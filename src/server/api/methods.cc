@@ -16,6 +16,7 @@ Instant node_deadline(const Rpc& rpc) {
   const Instant deadline = rpc.deadline();
   if (deadline == kNever) return kNever;
   const Duration left = deadline - clock_now();
+  if (left > 24h) return kNever;  // No call waits that long for the Node.
   return deadline - std::clamp<Duration>(left / 8, 1ms, 100ms);
 }
 

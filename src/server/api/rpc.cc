@@ -3,6 +3,7 @@
 #include "server/api/rpc.h"
 
 #include <fmt/core.h>
+#include <nghttp2/nghttp2.h>
 
 #include <charconv>
 
@@ -26,6 +27,10 @@ constexpr size_t kMaxPathBytes = 128;
 constexpr size_t kBytesOfField = 32;
 // Clients take only a few KiB of trailers.
 constexpr size_t kMaxReasonBytes = 1 << 10;
+// A longer timeout would not fit in an Instant.
+constexpr Duration kLongestTimeout = std::chrono::years(100);
+// After the deadline. A status cannot leave while the client's window is shut.
+constexpr Duration kTimeForLastStatus = 250ms;
 
 std::string prefix_for(size_t size) {
   std::string prefix(kPrefixBytes, '\0');
@@ -39,7 +44,7 @@ size_t size_in(std::string_view prefix) {
   return size;
 }
 
-// Up to eight digits and a unit. More than a day is as good as never.
+// Up to eight digits and a unit.
 Instant deadline_in(std::string_view timeout) {
   constexpr std::pair<std::string_view, Duration> kUnits[] = {{"H", 1h},  {"M", 1min}, {"S", 1s},
                                                               {"m", 1ms}, {"u", 1us},  {"n", 1ns}};
@@ -47,7 +52,7 @@ Instant deadline_in(std::string_view timeout) {
   const auto [unit, error] = std::from_chars(timeout.begin(), timeout.end(), count);
   for (const auto& [name, length] : kUnits) {
     if (error == std::errc() && name == std::string_view(unit, timeout.end()) &&
-        count <= 24h / length) {
+        count <= kLongestTimeout / length) {
       return clock_now() + count * length;
     }
   }
@@ -102,6 +107,11 @@ void Rpc::take_turn(const Handler& handler) {
     is_grpc_ ? handler(*this) : finish(grpc::INVALID_ARGUMENT, "only gRPC is served here");
     authorization_ = std::string();
     pod_meant_ = std::string();
+    if (deadline_ != kNever && session_ != nullptr) {
+      clock_now() < deadline_ ? deadline_timer_.set(
+                                    deadline_, [this] { expire(); })
+                              : expire();
+    }
   }
   if (on_write_ && outgoing_.empty()) {
     RpcLoop::Task then = std::exchange(on_write_, nullptr);
@@ -285,10 +295,21 @@ std::vector<std::pair<std::string_view, std::string>> Rpc::trailers() const {
   return fields;
 }
 
+void Rpc::expire() {
+  if (!finished_ && served_by_) served_by_->on_last_unread(last_unread());
+  finish(grpc::DEADLINE_EXCEEDED, "the call's deadline has passed");
+  deadline_timer_.set(clock_now() + kTimeForLastStatus, [this] { abort(NGHTTP2_CANCEL); });
+}
+
+// A gRPC client reports this code as RESOURCE_EXHAUSTED.
 void Rpc::shed() {
-  const auto alive = shared_from_this();
   conclude(grpc::RESOURCE_EXHAUSTED);
-  if (session_ != nullptr) session_->reset(*this);
+  abort(NGHTTP2_ENHANCE_YOUR_CALM);
+}
+
+void Rpc::abort(uint32_t code) {
+  const auto alive = shared_from_this();
+  if (session_ != nullptr) session_->reset(*this, code);
   end();
 }
 
@@ -310,13 +331,15 @@ std::string_view Rpc::last_unread() const {
 
 void Rpc::end() {
   session_ = nullptr;
+  deadline_timer_.cancel();
   if (conclude(grpc::CANCELLED) && served_by_) served_by_->on_last_unread(last_unread());
   drop_buffers();
   on_read_ = nullptr;
   aside_ = nullptr;
   on_write_ = nullptr;
   on_confirmed_ = nullptr;
-  if (auto then = std::exchange(after_end_, nullptr)) then(!status_sent_);
+  const bool is_cut_short = !status_sent_ || code_ == grpc::DEADLINE_EXCEEDED;
+  if (auto then = std::exchange(after_end_, nullptr)) then(is_cut_short);
 }
 
 void Rpc::stir() {

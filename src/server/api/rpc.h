@@ -47,8 +47,8 @@ class Rpc : public std::enable_shared_from_this<Rpc> {
   // Room for a request with too many entries to be told so.
   static constexpr size_t kMaxRequestBytes = 16 << 20;
 
-  Rpc(Http2Session& session, Buffers& buffers, int32_t stream)
-      : session_(&session), buffers_(buffers), stream_(stream) {}
+  Rpc(Http2Session& session, RpcLoop& loop, Buffers& buffers, int32_t stream)
+      : session_(&session), buffers_(buffers), stream_(stream), deadline_timer_(loop) {}
   Rpc(const Rpc&) = delete;
   Rpc& operator=(const Rpc&) = delete;
   ~Rpc() { drop_buffers(); }
@@ -59,7 +59,7 @@ class Rpc : public std::enable_shared_from_this<Rpc> {
   const std::string& pod_meant() const { return pod_meant_; }
   // Its user agent is that of some release of the C++ library: gRPC's own, or none.
   bool may_be_cpp() const { return may_be_cpp_; }
-  // When the client will give up, or kNever.
+  // When the client will give up, or kNever. The call then ends, whatever the client does.
   Instant deadline() const { return deadline_; }
   // Until the call has ended.
   Peer& peer();
@@ -148,7 +148,8 @@ class Rpc : public std::enable_shared_from_this<Rpc> {
     };
   }
 
-  // Runs when the call has ended, with whether the client or the network cut it short.
+  // Runs when the call has ended, with whether the client, the network or the deadline cut it
+  // short.
   void on_end(absl::AnyInvocable<void(bool cancelled)> then) { after_end_ = std::move(then); }
   // Gives the share back when the call is gone, and so are those who have copied `share()`.
   void hold(Places::Share share) { share_ = std::move(share); }
@@ -170,6 +171,9 @@ class Rpc : public std::enable_shared_from_this<Rpc> {
   std::vector<std::pair<std::string_view, std::string>> trailers() const;
   void take_turn(const Handler& handler);
   void end();
+  void expire();
+  // Resets the stream with this code of HTTP/2, and gives up all that the call holds.
+  void abort(uint32_t code);
 
   void read_with(Parser parser, const google::protobuf::Descriptor& type, grpc::StatusCode if_none);
   void deliver_request();
@@ -200,6 +204,7 @@ class Rpc : public std::enable_shared_from_this<Rpc> {
   std::string pod_meant_;
   std::string caller_;
   Instant deadline_ = kNever;
+  RpcLoop::Timer deadline_timer_;
   size_t header_bytes_ = 0;
   bool is_grpc_ = false;
   bool may_be_cpp_ = true;
