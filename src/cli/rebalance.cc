@@ -55,8 +55,8 @@ std::optional<uint64_t> settled_epoch(const client::Reply<v1::StatusResponse>& s
       .settled_epoch();
 }
 
-// With no gain in so many, clients' moves undo as much as the pod does. A move may first wait for
-// its primary to release the shard.
+// If the pod has made moves, and has then gained nothing in so many epochs, clients' moves undo as
+// much as it does. Another group's moves may still wait for their primaries to release the shards.
 uint64_t most_epochs_without_gain(const v1::StatusResponse& status) {
   const Duration epoch = status.epoch_ms() * 1ms;
   const pod::Tuning tuning =
@@ -70,7 +70,8 @@ Exit carry_out(uint64_t total, const Flags& flags, Target target) {
   request.set_confirmed(true);
   const auto give_up = clock_now() + flags.wait_s * 1s;
   uint64_t fewest_left = UINT64_MAX;
-  std::optional<uint64_t> gained_in;
+  std::optional<uint64_t> gained_in;  // Or the last epoch before the pod tried again.
+  uint64_t moves_made_by_then = 0;
   for (;; std::this_thread::sleep_for(kLookEvery)) {
     const auto status = target.client.status();
     if (status && status->restart_left_ms() > 0) {
@@ -84,7 +85,11 @@ Exit carry_out(uint64_t total, const Flags& flags, Target target) {
     total = std::max(total, left);
     const bool all_heard = plan->unheard_groups().empty();
     const auto epoch = settled_epoch(status);
-    if (left < fewest_left || !all_heard || !gained_in) gained_in = epoch;
+    const bool has_tried = plan->moves_made() > moves_made_by_then;
+    if (left < fewest_left || !all_heard || !gained_in || !has_tried) {
+      gained_in = epoch;
+      moves_made_by_then = plan->moves_made();
+    }
     fewest_left = all_heard ? std::min(fewest_left, left) : UINT64_MAX;
     const bool is_in_vain =
         gained_in && epoch && *epoch > *gained_in + most_epochs_without_gain(*status);

@@ -228,7 +228,8 @@ struct Imbalance {
   uint64_t shards_to_move = 0;
   std::vector<Share> shares;  // For the pod, by server.
   std::vector<GroupId> unheard;
-  TENURE_FIELDS(shards_to_move, shares, unheard)
+  uint64_t moves_made = 0;  // Planned moves that have stopped waiting, under the present ballots.
+  TENURE_FIELDS(shards_to_move, shares, unheard, moves_made)
 };
 
 struct WatchCall {

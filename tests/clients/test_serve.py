@@ -288,7 +288,9 @@ def test_a_drop_that_the_pod_refuses_is_reported(pod, start):
     with tenure.Client.for_dir(pod.dir) as client:
         epoch = client.coming_epoch(held.shard) + 50
         client.propose(epoch, {held.shard: tenure.Value(other, 1)}, at_once=True)
-    daemon.link.taken_over(held.shard, held.token)
+    # On a slow machine the pod may not know this for the server's first run, and would skip the rest.
+    for each in daemon.held.values():
+        daemon.link.taken_over(each.shard, each.token)
     daemon.link.out_of_sync(other)
     (skipped,) = eventually(lambda: daemon.told(ServeEvent.SKIPPED), "it is told")
     assert skipped.shard == held.shard and "decided at once" in skipped.reason
@@ -420,7 +422,10 @@ def test_a_drain_asks_the_daemon_to_release_its_shards(pod, client, start):
     assert released
 
 
-def test_a_rebalance_waits_for_a_daemon_that_is_slow_to_release(make_pod, start):
+@pytest.mark.parametrize(
+    "start, leader_dies", [("python", False), ("c", False), ("c", True)], indirect=["start"]
+)
+def test_a_rebalance_waits_for_a_daemon_that_is_slow_to_release(make_pod, start, leader_dies):
     pod = make_pod(servers=3, replicas=3, shards=1, groups_per_cell=1, **SLOW_TO_SUSPECT)
     pod.cli("shards", "0=1")
     pod.cli("shards", "0=1,2")
@@ -430,6 +435,9 @@ def test_a_rebalance_waits_for_a_daemon_that_is_slow_to_release(make_pod, start)
     with ThreadPoolExecutor() as pool:
         command = pool.submit(pod.cli, "rebalance", "--confirm")
         eventually(lambda: daemon.told(ServeEvent.RELEASE), "it is asked to release the shard")
+        if leader_dies:  # The next leader begins the wait anew.
+            time.sleep(4)
+            pod.processes[0].kill()
     assert "Moved 1 shards" in command.result().stdout
 
 

@@ -253,6 +253,7 @@ Accepted Splitter::rebalance(CallId id, RebalanceCall call, std::function<void(I
           if (!part) return;
           std::erase(pod->unheard, group);
           pod->shards_to_move += part->shards_to_move;
+          pod->moves_made += part->moves_made;
           for (const auto& [server, now, after] : part->shares) {
             if (server.value >= pod->shares.size()) continue;
             pod->shares[server.value].now += now;

@@ -52,6 +52,7 @@ ownership::Seal Assigner::seal(Epoch epoch, Proposals proposals) {
   const auto defers = [&](ownership::Assignment move) { return hand_overs_.defers(move, lives); };
   ownership::Seal seal =
       make_seal(table_, {epoch, std::move(proposals), servers(), moves_home, defers});
+  for (const auto& move : moves_home) moves_home_sealed_ += !hand_overs_.has_deferred(move.index);
   seal.renewed = hand_overs_.overruled_and_due(lives);
   // Whoever waits for a drain takes a seal by its map for the end of it.
   if (!hand_overs_.holds_up_drain()) sealed_by_map_ = context_.layout.map().version;
@@ -60,6 +61,12 @@ ownership::Seal Assigner::seal(Epoch epoch, Proposals proposals) {
       seal.view || table_.held_in_force(ownership::kNoPrimary) > table_.registry().vacancies();
   if (has_orphans || table_.may_name_outsiders()) effort_ += table_.size();
   return seal;
+}
+
+Imbalance Assigner::rebalance(bool confirmed) {
+  Imbalance imbalance = failback_.rebalance(lives(), confirmed);
+  imbalance.moves_made = moves_home_sealed_ + hand_overs_.shards_handed_over();
+  return imbalance;
 }
 
 // The epochs that a late seal passes over keep their primaries, and one that was dropped must not.

@@ -40,7 +40,7 @@ class Assigner {
   // The servers that an announced restart keeps shards for, and that have yet to be given them
   // anew.
   std::vector<ServerId> awaited_in_restart() const;
-  Imbalance rebalance(bool confirmed) { return failback_.rebalance(lives(), confirmed); }
+  Imbalance rebalance(bool confirmed);
 
   ownership::Servers servers() const;
   // The version of the pod map by which it made its last seal that held up no drain.
@@ -67,6 +67,7 @@ class Assigner {
   uint64_t& effort_;
   const Instant awaits_news_until_;
   Failback failback_{context_, group_, table_, effort_};
+  uint64_t moves_home_sealed_ = 0;  // Counted though a client's proposal has won over them.
   HandOvers hand_overs_{context_, membership_, group_, table_};
   uint64_t sealed_by_map_ = 0;
   std::optional<Circumstances> checked_under_;

@@ -27,6 +27,7 @@ class HandOvers {
   std::vector<ownership::Assignment> begin_seal(std::span<const Life> lives);
   // Whether the seal should leave this move out.
   bool defers(ownership::Assignment move, std::span<const Life> lives);
+  bool has_deferred(uint32_t index) const { return waiting_.contains(index); }
   // Whether the last seal left out a move from a drained server.
   bool holds_up_drain() const { return holds_up_drain_; }
   // An overruled tenure ends as a planned move does, though its shard may stay where it is. This
