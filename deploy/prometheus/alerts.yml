@@ -43,9 +43,7 @@ groups:
           runbook: docs/runbook.md#tenureshardswithoutprimary
 
       - alert: TenureSetsShort
-        expr: |
-          sum by (job) (max by (job, group) (tenure_group_short_sets)) > 0
-            unless on (job) max by (job) (tenure_pod_kept_memories) > 0
+        expr: sum by (job) (max by (job, group) (tenure_group_unplanned_short_sets)) > 0
         for: 15m
         labels: {severity: warning}
         annotations:
@@ -226,11 +224,19 @@ groups:
           runbook: docs/runbook.md#tenureneedlessfailovers
 
       - alert: TenureServerKeepsFailing
-        expr: changes(tenure_starts_total{program="process"}[30m]) > 3
+        expr: changes(tenure_start_timestamp_seconds[30m]) > 3
         labels: {severity: warning}
         annotations:
-          summary: "The process of {{ $labels.instance }} keeps restarting, and its shards fail over."
+          summary: "The {{ $labels.program }} of {{ $labels.instance }} keeps restarting."
           runbook: docs/runbook.md#tenureserverkeepsfailing
+
+      - alert: TenureDaemonKeepsFailing
+        expr: |
+          sum by (job, instance) (increase(tenure_verdicts_total{reason=~"daemon_.*"}[30m])) >= 4
+        labels: {severity: warning}
+        annotations:
+          summary: "The storage daemon of {{ $labels.instance }} keeps hanging or restarting."
+          runbook: docs/runbook.md#tenuredaemonkeepsfailing
 
       - alert: TenureOverloaded
         expr: |
@@ -263,5 +269,5 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} has kept its old tokens and certificates."
+          summary: "{{ $labels.instance }} found an unsound file at its last reload."
           runbook: docs/runbook.md#tenurereloadfailed

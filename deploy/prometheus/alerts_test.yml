@@ -293,7 +293,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: "warning", job: "tenure", instance: "a"}
             exp_annotations:
-              summary: "a has kept its old tokens and certificates."
+              summary: "a found an unsound file at its last reload."
               runbook: docs/runbook.md#tenurereloadfailed
 
   - interval: 1m
@@ -340,8 +340,9 @@ tests:
   - interval: 1m
     input_series:
       - {series: 'tenure_group_short_sets{job="tenure", instance="a", group="0"}', values: 30x60}
+      - {series: 'tenure_group_unplanned_short_sets{job="tenure", instance="a", group="0"}', values: 0x30 30x30}
       - {series: 'tenure_group_sets_with_one_copy{job="tenure", instance="a", group="0"}', values: 0x20 2x40}
-      - {series: 'tenure_pod_kept_memories{job="tenure", instance="a"}', values: 1x30 0x30}
+      - {series: 'tenure_pod_kept_memories{job="tenure", instance="a"}', values: 1x60}
     alert_rule_test:
       - {eval_time: 30m, alertname: TenureSetsShort}
       - eval_time: 50m
@@ -388,7 +389,7 @@ tests:
 
   - interval: 1m
     input_series:
-      - {series: 'tenure_starts_total{job="tenure", instance="a", program="process"}', values: 1x10 2x10 3+1x40}
+      - {series: 'tenure_start_timestamp_seconds{job="tenure", instance="a", program="process"}', values: 1x10 2x10 3+1x40}
     alert_rule_test:
       - {eval_time: 20m, alertname: TenureServerKeepsFailing}
       - eval_time: 40m
@@ -396,8 +397,23 @@ tests:
         exp_alerts:
           - exp_labels: {severity: "warning", job: "tenure", instance: "a", program: "process"}
             exp_annotations:
-              summary: "The process of a keeps restarting, and its shards fail over."
+              summary: "The process of a keeps restarting."
               runbook: docs/runbook.md#tenureserverkeepsfailing
+
+  - interval: 1m
+    input_series:
+      - {series: 'tenure_verdicts_total{job="tenure", instance="a", reason="daemon_late"}', values: 0x10 1x10 2x40}
+      - {series: 'tenure_verdicts_total{job="tenure", instance="a", reason="daemon_restarted"}', values: 0x15 2x15 3x30}
+      - {series: 'tenure_verdicts_total{job="tenure", instance="a", reason="silent"}', values: 0+1x60}
+    alert_rule_test:
+      - {eval_time: 20m, alertname: TenureDaemonKeepsFailing}
+      - eval_time: 40m
+        alertname: TenureDaemonKeepsFailing
+        exp_alerts:
+          - exp_labels: {severity: "warning", job: "tenure", instance: "a"}
+            exp_annotations:
+              summary: "The storage daemon of a keeps hanging or restarting."
+              runbook: docs/runbook.md#tenuredaemonkeepsfailing
 
   - interval: 1m
     input_series:

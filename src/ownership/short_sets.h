@@ -15,11 +15,14 @@ struct ShortSets {
   };
 
   Tally all;
+  uint32_t unplanned = 0;      // They would be short even with the servers that are in maintenance.
   uint32_t with_one_copy = 0;  // Or with none.
   std::vector<Absentee> absentees;
-  TENURE_FIELDS(all, with_one_copy, absentees)
+  TENURE_FIELDS(all, unplanned, with_one_copy, absentees)
 };
 
-ShortSets find_short_sets(const Table& table, std::span<const Life> lives);
+// `in_maintenance` is sorted.
+ShortSets find_short_sets(const Table& table, std::span<const Life> lives,
+                          std::span<const ServerId> in_maintenance = {});
 
 }  // namespace tenure::ownership

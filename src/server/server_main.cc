@@ -172,18 +172,30 @@ class MapFollower : public RunKeeper {
   KeptFile& kept_map_;
 };
 
-// Takes new keys at each SIGHUP. It has a thread to itself, since a disk may keep it waiting.
+Result<> check(const Config& config) {
+  return Keys::read_current(config)
+      .and_then([&](const Keys&) { return CurrentLayout::from(config); })
+      .map([](const pod::Layout&) {});
+}
+
+// Takes new keys at each SIGHUP, and then checks all that --check does, so that a file which would
+// keep the process from starting raises the alert. Such a file does not keep a token from being
+// retired. This has a thread to itself, since a disk may keep it waiting.
 struct Reloader {
   [[noreturn]] void run() const {
     for (;;) {
       await_hangup();
       Result<Keys> fresh = Keys::read_current(config, keys.get().get());
-      keys.stale = !fresh;
-      if (fresh) {
-        take(*std::move(fresh));
-      } else {
+      if (!fresh) {
+        keys.reload_failed = true;
         spdlog::error("event=reload_failed detail={:?}", fresh.error());
+        continue;
       }
+      take(*std::move(fresh));
+      const Result<> sound = load_config(config.file).and_then(check);
+      keys.reload_failed = !sound;
+      if (!sound) spdlog::error("event=check_failed detail={:?}", sound.error());
+      spdlog::info("event=reloaded");
     }
   }
 
@@ -199,19 +211,12 @@ struct Reloader {
     const std::future<void> done = closed.get_future();
     grpc.close_revoked([closed = std::move(closed)]() mutable { closed.set_value(); });
     done.wait();
-    spdlog::info("event=reloaded");
   }
 
   const Config& config;
   CurrentKeys& keys;
   GrpcServer& grpc;
 };
-
-Result<> check(const Config& config) {
-  return Keys::read_current(config)
-      .and_then([&](const Keys&) { return CurrentLayout::from(config); })
-      .map([](const pod::Layout&) {});
-}
 
 Result<> serve(const Config& config) {
   Result<Keys> first_keys = Keys::read(config);

@@ -98,7 +98,7 @@ struct KeySurvey {
            "Give every server the same pod.toml, and restart those that had another, one at a "
            "time: see docs/deploy.md.");
     }
-    warn(stale, "its last reload failed, so it has kept its old keys",
+    warn(stale, "its last reload failed, so it may have old keys, and may not start again",
          "`tenure-server --check` there names the file. Mend it, and reload.");
     warn(rekeyed, "its secrets.toml has another pod_key than the one in use",
          "A daemon that restarts alone cannot join. Restart both daemons of all servers together, "

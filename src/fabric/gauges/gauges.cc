@@ -2,10 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/clock.h"
+
 namespace tenure::fabric {
 namespace {
 
-constexpr uint64_t kVersion = 3;
+constexpr uint64_t kVersion = 4;
 
 Result<Mapping> map_gauges(const std::filesystem::path& path, IfMissing if_missing, size_t groups) {
   constexpr size_t kBallots = std::tuple_size_v<decltype(Gauges::ballots)>;
@@ -35,6 +37,7 @@ Result<GaugeFile> GaugeFile::keep(const std::filesystem::path& path, size_t most
   Gauges& gauges = *file;
   gauges.version.set(kVersion);
   gauges.starts.add();
+  gauges.started_unix_ns.set(wall_now().time_since_epoch() / 1ns);
   gauges.links.set(0);
   gauges.ring_links.set(0);
   gauges.remote_accessors.set(0);

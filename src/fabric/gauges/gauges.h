@@ -12,6 +12,7 @@ namespace tenure::fabric {
 struct Gauges {
   Counter version;
   Counter starts;
+  Counter started_unix_ns;  // The last start. A reboot resets `starts`, but changes this too.
 
   // Of both programs.
   Counter links;  // Open now, of both kinds. Stale while the program is dead.

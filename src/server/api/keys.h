@@ -47,8 +47,8 @@ class CurrentKeys {
   std::shared_ptr<const Keys> get() const;
   void set(Keys keys);
 
-  // The files were last found unsound, so the keys are older than they are.
-  std::atomic<bool> stale = false;
+  // The last reload found a file unsound. If that was a file of keys, these are older than it.
+  std::atomic<bool> reload_failed = false;
 
  private:
   mutable std::mutex mutex_;

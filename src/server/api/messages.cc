@@ -242,7 +242,7 @@ v1::PingResponse ping_response(const v1::PingRequest& request, const pod::Readin
   if (request.keys()) {
     const auto keys = backend.keys.get();
     out.set_keys_digest(keys->digest);
-    out.set_reload_failed(backend.keys.stale);
+    out.set_reload_failed(backend.keys.reload_failed);
     out.set_dismissed(last_dismissal(backend.config.server));
     out.set_turned_away(just_turned_away(backend.config.server));
     out.set_pod_key_waits(keys->pod_key_waits);
@@ -305,6 +305,7 @@ pod::SetCandidatesCall to_call(const v1::SetCandidatesRequest& request) {
 v1::RebalanceResponse to_message(const pod::Imbalance& imbalance) {
   v1::RebalanceResponse out;
   out.set_shards_to_move(imbalance.shards_to_move);
+  out.set_moves_made(imbalance.moves_made);
   for (const pod::Imbalance::Share& share : imbalance.shares) {
     out.add_primaries_now(share.now);
     out.add_primaries_after(share.after);

@@ -30,6 +30,14 @@ sigset_t only_hangup() {
 
 }  // namespace
 
+Result<Config> load_config(const Path& file) {
+  return Config::load(file).and_then([](Config config) {
+    return check_in_ram(config.server).and_then([&] { return check_own_address(config); }).map([&] {
+      return std::move(config);
+    });
+  });
+}
+
 int run_daemon(int argc, char** argv, const char* name, const char* summary, Step serve,
                Step check) {
   std::signal(SIGPIPE, SIG_IGN);
@@ -52,9 +60,7 @@ int run_daemon(int argc, char** argv, const char* name, const char* summary, Ste
     return app.exit(error) == 0 ? 0 : kBadInput;
   }
 
-  const Result<> served = Config::load(config_file).and_then([&](Config config) -> Result<> {
-    if (auto in_ram = check_in_ram(config.server); !in_ram) return in_ram;
-    if (auto callable = check_own_address(config); !callable) return callable;
+  const Result<> served = load_config(config_file).and_then([&](Config config) -> Result<> {
     if (only_check) return check != nullptr ? check(config) : Result<>();
     const Result<Path> ram_dir = claim_ram_folder(config.server);
     if (!ram_dir) return tl::unexpected(ram_dir.error());

@@ -18,6 +18,9 @@ using Step = Result<> (*)(const Config&);
 int run_daemon(int argc, char** argv, const char* name, const char* summary, Step serve,
                Step check = nullptr);
 
+// Reads the configuration, and refuses one with which no daemon could start on this machine.
+Result<Config> load_config(const Path& file);
+
 // Returns at the next SIGHUP, or at once if one has come since the last call or the start.
 void await_hangup();
 

@@ -99,7 +99,10 @@ void add_group(MetricsPage& page, const pod::Layout& layout, const pod::GroupSta
   page.gauge("tenure_group_short_sets",
              "Its sets that have fewer live copies in sync than they should.",
              group.short_sets.all.count, labels);
-  page.gauge("tenure_group_sets_with_one_copy", "Those of them that have one live copy, or none.",
+  page.gauge("tenure_group_unplanned_short_sets",
+             "Those of them that lack more than servers which are within the time of a drain.",
+             group.short_sets.unplanned, labels);
+  page.gauge("tenure_group_sets_with_one_copy", "Short sets that have one live copy, or none.",
              group.short_sets.with_one_copy, labels);
   page.gauge("tenure_group_voting_memories", "Its memories that answer and have their vote.",
              group.voting.size(), labels);
@@ -172,6 +175,8 @@ void add_fabric(MetricsPage& page, const fabric::Gauges& gauges, const char* pro
   const MetricsPage::Labels labels = {{"program", program}};
   page.counter("tenure_starts_total", "Starts since the machine booted.", gauges.starts.get(),
                labels);
+  page.gauge("tenure_start_timestamp_seconds", "When it last started.",
+             in_seconds(Duration(gauges.started_unix_ns.get())), labels);
   page.gauge("tenure_fabric_links", "Open links to other programs.", gauges.links.get(), labels);
   page.counter("tenure_fabric_sent_bytes_total", "Bytes sent to other programs.",
                gauges.bytes_sent.get(), labels);
@@ -226,7 +231,7 @@ void add_memory(MetricsPage& page, const fabric::Gauges& gauges) {
 
 void add_calls(MetricsPage& page, const Backend& backend, const GrpcServer& grpc) {
   page.gauge("tenure_reload_failed", "1 if the last SIGHUP found its files unsound.",
-             backend.keys.stale ? 1 : 0);
+             backend.keys.reload_failed ? 1 : 0);
   if (const auto expiry = backend.keys.get()->expiry) {
     page.gauge("tenure_certificate_expiry_timestamp_seconds",
                "When the first of its certificate, its chain and its clients' authority ends.",

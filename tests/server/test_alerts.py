@@ -1,0 +1,138 @@
+"""Faults on real pods, whose scrapes go through the shipped rules. Each stands for a minute."""
+
+import os
+import re
+import shutil
+import subprocess
+
+import pytest
+import tenure_pb2 as pb
+from harness import ROOT
+from local_pod import SLOW_TO_SUSPECT, TENURE, eventually
+from scrapes import firing, scrape, total
+from test_changes import server
+from test_keys import await_findings
+from test_maintenance import keep
+
+SETS_SHORT = "TenureSetsShort", ""
+
+
+def systemctl_reload(machine):
+    """Runs the unit's lines as systemd does: in order, up to the first that fails."""
+    unit = (ROOT / "deploy/systemd/tenure-server.service").read_text()
+    lines = " && ".join(re.findall(r"^ExecReload=(.*)$", unit, re.M))
+    lines = lines.replace("/usr/bin", str(TENURE.parent)).replace(
+        "/var/lib/tenure", str(machine.dir)
+    )
+    env = os.environ | {"MAINPID": str(machine.process.pid)}
+    return subprocess.run(lines, shell=True, env=env).returncode == 0
+
+
+def test_a_failed_systemctl_reload_raises_its_alert_whichever_file_is_unsound(machines):
+    def scrape_with(failures):
+        samples = scrape(machines, machines.dir / "ca.pem")
+        return total(samples, "tenure_reload_failed") == failures and samples
+
+    machine = machines[1]
+    for name in "tls.key", "secrets.toml", "server.toml", "pod.toml":
+        sound = (machine.dir / name).read_text()
+        (machine.dir / name).write_text("unsound")
+        assert not systemctl_reload(machine)
+        samples = eventually(lambda: scrape_with(1), f"the process knows of {name}")
+        assert ("TenureReloadFailed", "s1") in firing([samples] * 7)
+        await_findings(machines, "server 1: its last reload failed")
+        (machine.dir / name).write_text(sound)
+        assert systemctl_reload(machine)
+        samples = eventually(lambda: scrape_with(0), "that is over")
+    assert ("TenureReloadFailed", "s1") not in firing([samples] * 7)
+
+
+@pytest.mark.parametrize("what", ["machine", "process", "memory"])
+def test_what_restarts_every_four_minutes_raises_an_alert(make_pod, what):
+    pod = make_pod(**SLOW_TO_SUSPECT)
+    programs = [pod.processes[2]] * (what != "memory") + [pod.memories[2]] * (what != "process")
+
+    def scrape_when_up():
+        samples = scrape(pod)
+        return total(samples, "tenure_memory_up") == 5 and samples
+
+    def restart():
+        before = eventually(scrape_when_up, "all are up")
+        for program in programs:
+            program.kill()
+        down = scrape(pod)
+        if what == "machine":
+            for program in "process", "memory":
+                for file in pod.ram_dir().glob(f"{program}-2.*"):
+                    shutil.rmtree(file) if file.is_dir() else file.unlink()
+        pod.restart_dead()
+        starts = 'tenure_start_timestamp_seconds{job="tenure",instance="s2",program="memory"}'
+        if what == "memory":
+            eventually(lambda: scrape(pod).get(starts, 0) > before[starts], "it has started")
+        return [down] + [eventually(scrape_when_up, "all are back")] * 3
+
+    minutes = [eventually(scrape_when_up, "all are up")]
+    for _ in range(4):
+        minutes += restart()
+
+    def blamed(some):
+        return [instance for name, instance in firing(some) if name == "TenureServerKeepsFailing"]
+
+    assert blamed(minutes[:-4]) == [] and blamed(minutes) == ["s2"]
+
+
+def test_a_storage_daemon_that_keeps_restarting_raises_an_alert(make_pod):
+    pod = make_pod(keepalive="true", **SLOW_TO_SUSPECT)
+
+    def run(life):
+        list(
+            pod.call(
+                "KeepAlive", iter([pb.KeepAliveRequest(server=2, ttl_ms=60_000, life=life)]), 2
+            )
+        )
+
+        def counted():
+            samples = scrape(pod)
+            found = (
+                value
+                for name, value in samples.items()
+                if re.match("tenure_verdicts_total.*s2.*daemon_", name)
+            )
+            return sum(found) == life - 1 and samples
+
+        return [eventually(counted, "the restart is counted")] * 4
+
+    minutes = [samples for life in range(1, 6) for samples in run(life)]
+    alert = "TenureDaemonKeepsFailing", "s2"
+    assert alert not in firing(minutes[:-4]) and alert in firing(minutes)
+
+
+def test_a_drain_silences_the_alert_only_for_sets_that_lack_its_own_server(make_pod):
+    pod = make_pod(**SLOW_TO_SUSPECT)
+
+    def alerts_with(short, unplanned):
+        def counted():
+            samples = scrape(pod)
+            names = "tenure_group_short_sets", "tenure_group_unplanned_short_sets"
+            return [total(samples, name) for name in names] == [short, unplanned] and samples
+
+        return firing([eventually(counted, f"{unplanned} of {short} are unplanned")] * 17)
+
+    pod.becomes_whole()
+    keep(pod, 7, [0, 1, 3])
+    keep(pod, 8, [0, 1, 2, 3])
+    server(pod, "drain", 3, "--for", "168h")
+    pod.processes[3].kill()
+    keep(pod, 7, [0, 1])
+    assert SETS_SHORT not in alerts_with(short=2, unplanned=0)
+    pod.processes[2].kill()
+    assert SETS_SHORT in alerts_with(short=2, unplanned=1)
+
+
+def test_sets_that_outlast_the_time_of_their_drain_raise_the_alert(make_pod):
+    pod = make_pod(**SLOW_TO_SUSPECT)
+    pod.becomes_whole()
+    keep(pod, 7, [0, 1, 3])
+    server(pod, "drain", 3, "--for", "0")
+    keep(pod, 7, [0, 1])
+    eventually(lambda: SETS_SHORT in firing([scrape(pod)] * 17), "the alert fires")
