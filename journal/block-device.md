@@ -38,7 +38,7 @@ goes to all.
 
 - **A gateway's old try.** It lies in a paused daemon's socket, and is read when that server holds the volume again, under a good token. We
   thought of sending the gateway's epoch, but that misses two connections within one tenure. A write now names the count that it follows.
-  The same count lets a gateway see that a volume has gone back in time, for three lines more.
+  The same count lets a gateway see that a volume has gone back in time, for three lines more. Since 0.6.0 a write names [a writer number and a sequence](writer-numbers.md) instead.
 - **Equal versions, unequal bytes.** A crash between a write's bytes and its version leaves that. So a copy that restarted is never kept for its
   version, only after a comparison of its bytes.
 

@@ -13,18 +13,20 @@ find_package(spdlog REQUIRED)
 set(CMAKE_POSITION_INDEPENDENT_CODE ON)
 set(CMAKE_UNITY_BUILD OFF)
 
-add_library(block-common STATIC config.cc wire.cc)
+add_library(block-common STATIC config.cc route.cc wire.cc)
 target_link_libraries(block-common PUBLIC Tenure::client tenure_serve
                       PRIVATE nlohmann_json::nlohmann_json OpenSSL::Crypto)
 
-add_executable(block-daemon copy.cc daemon.cc interim.cc primary.cc proposals.cc refill.cc tenures.cc
-                            writers.cc)
+add_executable(block-daemon copy.cc daemon.cc interim.cc primary.cc proposals.cc refill.cc tenures.cc)
 target_link_libraries(block-daemon PRIVATE block-common OpenSSL::Crypto spdlog::spdlog)
 
-add_library(block-gateway MODULE attachment.cc gateway.cc presence.cc route.cc stalls.cc)
+add_library(block-gateway MODULE attachment.cc gateway.cc)
 target_link_libraries(block-gateway PRIVATE block-common)
 set_target_properties(block-gateway PROPERTIES PREFIX "")
 # gRPC's threads outlive the plugin, so its code must stay when nbdkit unloads it.
 target_link_options(block-gateway PRIVATE LINKER:-z,nodelete)
 
-add_custom_target(block-device DEPENDS block-daemon block-gateway)
+add_executable(block-preempt preempt.cc)
+target_link_libraries(block-preempt PRIVATE block-common)
+
+add_custom_target(block-device DEPENDS block-daemon block-gateway block-preempt)

@@ -3,8 +3,6 @@
 #include <fcntl.h>
 #include <openssl/sha.h>
 #include <sys/file.h>
-#include <sys/stat.h>
-#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <chrono>
@@ -16,36 +14,17 @@ namespace block {
 namespace {
 
 using Clock = std::chrono::steady_clock;
-using WallClock = std::chrono::system_clock;
 
-constexpr uint64_t kDataStart = 4096;  // In the file. The version lies before it.
-// An attribute, so that equal copies have equal files. Without it, the file's own time stands in.
-constexpr char kWrittenBy[] = "user.written-by";
+constexpr uint64_t kDataStart = 4096;  // In the file. The label lies before it.
 // For an earlier request. Behind a disk that hangs, callers would pile up until the daemon is full.
 constexpr std::chrono::seconds kLongestQueueing{1};
 
-// The start of the file. It lies in one sector, so a power cut keeps all of it or none.
+// The start of the file. It lies in one sector, so a power cut keeps all of it or none. Earlier
+// releases wrote only its first part, and left the rest zero.
 struct Label {
   Version version;
-  uint64_t writer = 0;
+  Writer writer;
 };
-
-struct Stamp {
-  Clock::time_point steady = Clock::now();
-  WallClock::time_point wall = WallClock::now();
-};
-
-// The wall clock may be set at any time, so it counts only for a write from before the last boot.
-Clock::time_point time_of_last_write(int file) {
-  const Stamp now;
-  Stamp then{.steady = Clock::time_point::max()};
-  if (struct stat status{}; fstat(file, &status) == 0) {
-    then.wall = WallClock::from_time_t(status.st_mtime + 1);
-  }
-  fgetxattr(file, kWrittenBy, &then, sizeof then);
-  const Clock::time_point by_wall = now.steady - (now.wall - std::min(then.wall, now.wall));
-  return then.steady > now.steady || by_wall < Clock::time_point() ? by_wall : then.steady;
-}
 
 std::string digest_of(const std::string& data) {
   std::string digest(SHA256_DIGEST_LENGTH, '\0');
@@ -60,7 +39,6 @@ Copy::Copy(const Volume& volume, std::string path)
     : path_(std::move(path)), file_(open(path_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600)) {
   check(file_ >= 0 && flock(file_, LOCK_EX | LOCK_NB) == 0);
   check(pread(file_, &version_, sizeof version_, 0) >= 0);
-  written_by_ = time_of_last_write(file_);
   const off_t size = kDataStart + volume.bytes;
   is_short_ = version_ != Version{} && lseek(file_, 0, SEEK_END) < size;
   if (is_short_) {
@@ -101,16 +79,10 @@ Message Copy::serve(const Message& request, uint64_t connection) {
     sync_folder();
   }
 
-  if (asked.kind == Kind::kRead && std::exchange(ticket_, asked.ticket) != asked.ticket)
-    ticket_since_ = Clock::now();
   Message reply{{.kind = Kind::kDone}};
   if (asked.kind == Kind::kRead) reply.data = read(asked.offset, asked.length);
   if (asked.kind == Kind::kDigest) reply.data = digest_of(read(asked.offset, asked.length));
-  if (asked.kind == Kind::kWrite) {
-    write(asked, request.data);
-    reply.header.ticket = ticket_;
-    reply.header.ticket_age_ms = ms_since(ticket_since_);
-  }
+  if (asked.kind == Kind::kWrite) write(asked, request.data);
   used_at_ = Clock::now();
   return reply;
 }
@@ -127,12 +99,11 @@ Message Copy::fence(uint64_t epoch, uint64_t connection) {
 
 Message Copy::report() const {
   Message reply{{.kind = Kind::kDone,
-                 .last_writer = writer_,
                  .offset = last_offset_,
                  .length = last_length_,
                  .restarted = restarted_,
-                 .version = version_}};
-  reply.header.quiet_ms = (Clock::now() - written_by_) / std::chrono::milliseconds(1);
+                 .version = version_,
+                 .writer = writer_}};
   if (is_lost_) reply.data = kDiskIsLost;
   if (is_vouched_for_) reply.data = kFileIsRecent;
   if (is_short_ || access(mark().c_str(), F_OK) == 0) reply.data = kFileIsSpared;
@@ -169,13 +140,6 @@ void Copy::write(const Header& asked, const std::string& data) {
   if (version.writes != version_.writes) {
     last_offset_ = asked.offset;
     last_length_ = restarted_ ? 0 : data.size();
-  }
-  if (!restarted_ && (version.writes != version_.writes || asked.writer != writer_)) {
-    const Stamp now;
-    written_by_ = now.steady;
-    if (fsetxattr(file_, kWrittenBy, &now, sizeof now, 0) < 0) {
-      fremovexattr(file_, kWrittenBy);
-    }
   }
   if (!restarted_) {
     version_ = version;

@@ -10,8 +10,9 @@
 
 namespace block {
 
-// One server's copy of one volume: a file with its version and its bytes. It knows nothing of the
-// pod, and obeys whichever primary has shown it the highest epoch. Any thread may call it.
+// One server's copy of one volume: a file with its version, its writer and its bytes. It knows
+// nothing of the pod, and obeys whichever primary has shown it the highest epoch. Any thread may
+// call it.
 //
 // Its file may be an old one, or empty, and it cannot tell. So from its start until a primary has
 // given it a version, it says that it has `restarted`. So it does while it is being refilled.
@@ -49,13 +50,9 @@ class Copy {
 
   std::timed_mutex mutex_;
   Version version_;
-  uint32_t writer_ = 0;       // The client whose write the version counts last.
+  Writer writer_;             // The one that goes with that version.
   uint64_t last_offset_ = 0;  // Of the last write that the version counts.
   uint32_t last_length_ = 0;  // 0: unknown.
-  // When that write had been done. The file has it too.
-  std::chrono::steady_clock::time_point written_by_;
-  uint32_t ticket_ = 0;  // It keeps this for the next primary.
-  std::chrono::steady_clock::time_point ticket_since_;
   bool restarted_ = true;
   bool is_vouched_for_ = false;
   bool is_short_ = false;  // Its file has a version, and lacks a part of the volume.

@@ -159,11 +159,12 @@ class Daemon {
     }
     const uint64_t bytes = config_.volumes[asked.volume].bytes;
     const uint64_t length = std::max<uint64_t>(asked.length, request.data.size());
-    if (length > kMostBytes || asked.offset > bytes || length > bytes - asked.offset) {
-      return {{.kind = Kind::kRefused}};
+    if (length > kMostBytes) return {{.kind = Kind::kRefused}};
+    if (asked.offset > bytes || length > bytes - asked.offset) {
+      return {{.kind = Kind::kBeyondEnd}};
     }
     if (asked.kind == Kind::kClientRead || asked.kind == Kind::kClientWrite ||
-        asked.kind == Kind::kAskForTurn || is_report(asked.kind)) {
+        asked.kind == Kind::kPreempt) {
       return primaries_.at(asked.volume).serve(request);
     }
     return copies_.at(asked.volume).serve(request, connection);

@@ -1,5 +1,5 @@
-// An nbdkit plugin that offers each volume as the export with its number for a name. A client's
-// connection outlasts any change of the primary.
+// An nbdkit plugin that offers each volume as the export with its number for a name, to which a
+// writer may have to add a key. A client's connection outlasts any change of the primary.
 #define NBDKIT_API_VERSION 2
 #include <nbdkit-plugin.h>
 #include <tenure/client.h>
@@ -15,6 +15,7 @@
 
 #include "attachment.h"
 #include "config.h"
+#include "export_name.h"
 
 namespace block {
 namespace {
@@ -26,8 +27,7 @@ struct Gateway {
   Config config;
   std::unique_ptr<Client> pod;
   std::unique_ptr<Primaries> table;
-  std::optional<Stalls> stalls;
-  std::map<std::string, Export> exports;
+  std::map<uint32_t, Export> exports;
   // nbdkit closes no handle once it is stopping, and their threads use all of the above.
   std::mutex attachments_mutex;
   std::map<void*, std::unique_ptr<Attachment>> attachments;
@@ -55,21 +55,29 @@ int after_fork() {
   auto table = Primaries::follow(*gateway->pod);
   if (!table) return complain("cannot reach the pod: " + table.error().error_message());
   gateway->table = std::move(*table);
-  Stalls& stalls = gateway->stalls.emplace();
   for (const Volume& volume : gateway->config.volumes) {
-    gateway->exports.try_emplace(std::to_string(volume.id), volume, stalls);
+    gateway->exports.try_emplace(volume.id, volume);
+  }
+  return 0;
+}
+
+int list_exports(int /*readonly*/, int /*is_tls*/, nbdkit_exports* exports) {
+  for (const Volume& volume : gateway->config.volumes) {
+    if (nbdkit_add_export(exports, ExportName{volume.id}.text().c_str(), nullptr) < 0) return -1;
   }
   return 0;
 }
 
 void* open_export(int /*readonly*/) {
-  const char* name = nbdkit_export_name();
-  const auto found = gateway->exports.find(name ? name : "");
-  if (found == gateway->exports.end()) {
-    complain("an export's name must be the number of a volume");
+  const char* text = nbdkit_export_name();
+  const auto name = ExportName::parse(text ? text : "");
+  if (!name || !gateway->exports.contains(name->volume)) {
+    complain("an export's name must be the number of a volume, or what block-preempt printed");
     return nullptr;
   }
-  auto attachment = std::make_unique<Attachment>(gateway->config, found->second, *gateway->table);
+  auto attachment = std::make_unique<Attachment>(gateway->config, gateway->exports.at(name->volume),
+                                                 *gateway->table);
+  if (!attachment->open(name->key)) return nullptr;
   void* const handle = attachment.get();
   const std::lock_guard lock(gateway->attachments_mutex);
   gateway->attachments.emplace(handle, std::move(attachment));
@@ -77,9 +85,8 @@ void* open_export(int /*readonly*/) {
 }
 
 void close_export(void* handle) {
-  std::unique_lock lock(gateway->attachments_mutex);
-  const auto closed = gateway->attachments.extract(handle);
-  lock.unlock();  // Its farewell may wait for the primary.
+  const std::lock_guard lock(gateway->attachments_mutex);
+  gateway->attachments.erase(handle);
 }
 
 int read_bytes(void* handle, void* buffer, uint32_t count, uint64_t offset, uint32_t /*flags*/) {
@@ -101,7 +108,7 @@ int write_bytes(void* handle, const void* buffer, uint32_t count, uint64_t offse
   }
   return 0;
 } catch (const std::system_error& error) {
-  return complain(std::string("each writer needs a thread, so allow more: ") + error.what());
+  return complain(std::string("cannot start a thread, so allow more: ") + error.what());
 }
 
 nbdkit_plugin describe() {
@@ -113,6 +120,7 @@ nbdkit_plugin describe() {
   plugin.magic_config_key = "config";
   plugin.after_fork = after_fork;
   plugin.cleanup = [] { gateway.reset(); };
+  plugin.list_exports = list_exports;
   plugin.open = open_export;
   plugin.close = close_export;
   plugin.get_size = [](void* handle) -> int64_t {

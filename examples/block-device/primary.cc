@@ -5,7 +5,6 @@
 
 #include <algorithm>
 #include <future>
-#include <random>
 #include <utility>
 
 #include "proposals.h"
@@ -36,8 +35,6 @@ constexpr int kHaste = 10;
 constexpr size_t kMostRecentVersions = 64;
 // For the volume's lock. Tries that their gateways have given up would otherwise fill the daemon.
 constexpr auto kLongestQueueing = 1s;
-// For a gateway to repeat a write with the ticket that it was given.
-constexpr auto kLongestRepeat = 1s;
 
 std::vector<uint32_t> servers_of(const tenure_set& set) {
   return {set.servers, set.servers + set.count};
@@ -68,75 +65,43 @@ std::string ask_for_birth(const Volume& volume, uint64_t born) {
 
 Message Primary::serve(const Message& request) {
   const Header& asked = request.header;
-  if (is_report(asked.kind)) {
-    writers_.note(asked);
-  } else {
-    has_client_ = true;  // One that asks for nothing is no reason to go on alone.
-  }
-  // Before any wait, which would make the asker seem to have attached later than it did.
-  const bool is_followed = asked.kind == Kind::kAskForTurn && writers_.has_successor_of(asked);
-  std::unique_lock lock(mutex_, kLongestQueueing);
+  has_client_ = true;
+  const std::unique_lock lock(mutex_, kLongestQueueing);
   if (!lock) return {{.kind = Kind::kRefused}};
-  if (is_report(asked.kind)) return {{.kind = copies_.empty() ? Kind::kRefused : Kind::kDone}};
-  const bool is_arrival = asked.kind == Kind::kClientRead && asked.is_arrival;
-  if (is_arrival) {
-    // Readers would otherwise outdate each ticket before the writer could use it.
-    const uint64_t writes = version_.writes;
-    const auto deadline = repeat_due_by_;
-    written_.wait_until(lock, deadline, [&] { return version_.writes != writes; });
-  }
   asked_lately_ = true;
   if (!in_charge()) return {{.kind = Kind::kRefused}};
-  const bool is_write = asked.kind == Kind::kClientWrite;
-  if (!is_write && (std::exchange(may_have_straggler_, false) || is_arrival)) change_ticket();
-  may_have_straggler_ |= asked.version.writes == kNoCount;
+  const bool is_write = asked.kind != Kind::kClientRead;
   // Even a repeat, since a gateway that finds its bytes in place acknowledges the write.
   if (is_write && !has_enough_copies()) return {{.kind = Kind::kRefused}};
 
-  // A try that its gateway gave up may turn up after later writes, or under a later client.
-  const bool is_next = is_write && asked.version.writes == version_.writes;
-  if (is_next && (asked.ticket == 0 || asked.ticket == ticket_)) {
+  if (const std::optional<Writer> next = writer_after(asked)) {
     last_write_ = {asked.offset, static_cast<uint32_t>(request.data.size()), {version_}};
-    last_write_.writer = asked.version.set;
     ++version_.writes;
-    if (!request.data.empty()) writers_.note_write(last_write_.writer, version_.writes);
-    repeat_due_by_ = {};
-    written_.notify_all();
+    writer_ = *next;
     const bool done = write(asked.offset, request.data) && has_enough_copies();
     return answer(done ? Kind::kDone : Kind::kRefused);
   }
   auto data = read(asked.offset, asked.length);
   if (!data || (is_write && !has_enough_copies())) return {{.kind = Kind::kRefused}};
-  if (is_next) repeat_due_by_ = Clock::now() + kLongestRepeat;
-  return answer(is_write || is_followed ? Kind::kOtherVersion : Kind::kDone, std::move(*data));
+  return answer(is_write ? Kind::kOtherWriter : Kind::kDone, std::move(*data));
+}
+
+// Empty: the request is to change nothing. A try may turn up at any time, also after later writes
+// of its own connection, or under another writer.
+std::optional<Writer> Primary::writer_after(const Header& request) const {
+  if (request.kind == Kind::kClientWrite && request.writer == writer_) {
+    return writer_.after_write_by(request.connection);
+  }
+  // Only the key counts, so that a writer which never pauses cannot keep a preempt out.
+  if (request.kind == Kind::kPreempt && request.writer.key == writer_.key) {
+    return writer_.after_preempt(request.new_key);
+  }
+  return std::nullopt;
 }
 
 Message Primary::answer(Kind kind, std::string data) const {
-  return {{.kind = kind,
-           .last_writer = last_write_.writer,
-           .inherited = inherited_,
-           .ticket_age_ms = ms_since(ticket_since_),
-           .ticket = ticket_,
-           .version = version_,
-           .quiet_ms = ms_since(last_write_.done_by)},
+  return {{.kind = kind, .inherited = inherited_, .version = version_, .writer = writer_},
           std::move(data)};
-}
-
-void Primary::change_ticket() {
-  ticket_ = std::random_device()() | 1;
-  ticket_since_ = Clock::now();
-}
-
-// No client hears of a ticket before every copy in sync has it. A copy that restarts forgets it.
-void Primary::inherit_ticket() {
-  const Peer& first = copies_.front();
-  const auto agrees = [&](const Peer& copy) {
-    return copy.reply.header.ticket == first.reply.header.ticket;
-  };
-  if (first.reply.header.ticket == 0 || !std::ranges::all_of(copies_, agrees))
-    return change_ticket();
-  ticket_ = first.reply.header.ticket;
-  ticket_since_ = first.heard - std::chrono::milliseconds(first.reply.header.ticket_age_ms);
 }
 
 void Primary::tend() {
@@ -239,8 +204,6 @@ std::optional<tenure_set> Primary::present_set(uint64_t token, Clock::duration p
 
 bool Primary::take_over(const tenure_set& listed, Clock::duration patience) {
   ++takeovers_;
-  may_have_straggler_ = true;
-  ticket_ = 0;  // Clients may have come to other primaries meanwhile.
   addition_ = 0;
   if (listed.born != volume_.born) return give_up(ask_for_birth(volume_, listed.born));
   members_ = servers_of(listed);
@@ -305,7 +268,6 @@ bool Primary::take_over(const tenure_set& listed, Clock::duration patience) {
   for (Peer& copy : copies_) {
     copy.in_sync = copy.server == chosen || rank(copy) == std::pair(true, newest);
   }
-  if (!is_sure) change_ticket();  // A copy that was dropped has an old one.
   go_on_from(*best);
   return end_takeover(members_);
 }
@@ -313,15 +275,9 @@ bool Primary::take_over(const tenure_set& listed, Clock::duration patience) {
 void Primary::go_on_from(const Peer& copy) {
   const Header& best = copy.reply.header;
   inherited_ = std::min(inherited_, best.version.writes);
+  writer_ = best.writer;
   if (std::exchange(version_, best.version) == best.version && !best.restarted) return;
   last_write_ = {best.offset, best.length};
-  last_write_.writer = best.last_writer;
-  // To a copy that was refilled, or that was slow to answer, the write seems later than it was.
-  for (const Peer& other : copies_) {
-    if (other.reply.header.version != version_) continue;
-    const std::chrono::milliseconds age(other.reply.header.quiet_ms);
-    last_write_.done_by = std::min(last_write_.done_by, other.heard - age);
-  }
   if (best.restarted) return;
   last_write_.versions.insert(version_);
   if (best.length > 0)
@@ -406,6 +362,7 @@ bool Primary::begin_anew(bool is_new) {
   copies_[0].in_sync = true;
   // The file first, or a crash would leave a volume that has a set and only blank copies.
   version_ = {.epoch = token_};
+  writer_ = {};
   inherited_ = 0;
   last_write_ = {};
   return write(0, "") && publish();
@@ -419,7 +376,6 @@ bool Primary::take_over_in_doubt() {
     return give_up("the pod may have forgotten which copies are in sync: waiting for all of them");
   }
   if (!sees_every_disk()) return false;  // Any home may have gone on alone.
-  change_ticket();
   const auto rank = [](const Peer& copy) {
     return std::pair(copy.reply.header.version, !copy.reply.header.restarted);
   };
@@ -462,10 +418,8 @@ std::optional<std::string> Primary::read(uint64_t offset, uint32_t length) {
     const std::vector<uint32_t> servers = in_sync();
     const uint32_t source = contains(servers, server_) ? server_ : servers.front();
     const auto request_for = [&](const Peer& copy) -> Message {
-      return {{.kind = Kind::kRead,
-               .offset = offset,
-               .length = copy.server == source ? length : 0,
-               .ticket = ticket_}};
+      return {
+          {.kind = Kind::kRead, .offset = offset, .length = copy.server == source ? length : 0}};
     };
     if (!ask(request_for)) return std::nullopt;
     if (in_sync() != servers) continue;
@@ -481,9 +435,7 @@ bool Primary::write(uint64_t offset, const std::string& data) {
   if (recent.size() > kMostRecentVersions) recent.erase(recent.begin());
   return ask([&](const Peer& copy) -> Message {
     const Version version = copy.in_sync ? version_ : Version{};
-    return {
-        {.kind = Kind::kWrite, .offset = offset, .writer = last_write_.writer, .version = version},
-        data};
+    return {{.kind = Kind::kWrite, .offset = offset, .version = version, .writer = writer_}, data};
   });
 }
 
@@ -590,9 +542,7 @@ bool Primary::note_set() {
   // file of their own.
   version_.epoch = token_;
   version_.set = candidates_version_;
-  if (!write(0, "")) return false;
-  if (ticket_ == 0) inherit_ticket();
-  return true;
+  return write(0, "");
 }
 
 void Primary::grow(Clock::duration& patience) {

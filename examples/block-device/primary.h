@@ -4,7 +4,6 @@
 
 #include <atomic>
 #include <chrono>
-#include <condition_variable>
 #include <functional>
 #include <mutex>
 #include <optional>
@@ -15,7 +14,6 @@
 #include "config.h"
 #include "tenures.h"
 #include "wire.h"
-#include "writers.h"
 
 namespace block {
 
@@ -43,7 +41,7 @@ class Primary {
         any_process_(any_process),
         tenures_(tenures) {}
 
-  // Answers a gateway.
+  // Answers a gateway, or block-preempt.
   Message serve(const Message& request);
   // To be called after each kTendPause, by one thread. It notices dead copies while the volume is
   // idle, and brings back those that have returned, which takes as long as reading the volume.
@@ -70,14 +68,11 @@ class Primary {
     uint64_t offset = 0;
     uint32_t length = 0;
     std::set<Version> versions;
-    Clock::time_point done_by = Clock::now();
-    uint32_t writer = 0;
   };
   static constexpr char kUnconfirmed[] = "the pod did not confirm which copies are in sync";
 
   Message answer(Kind kind, std::string data = {}) const;
-  void change_ticket();
-  void inherit_ticket();
+  std::optional<Writer> writer_after(const Header& request) const;
   bool in_charge();
   void follow(const Tenures::Tenure& tenure);
   bool has_enough_copies();
@@ -126,7 +121,6 @@ class Primary {
   tenure::client::Client& own_process_;
   tenure::client::Client& any_process_;
   Tenures& tenures_;
-  Writers writers_;
 
   std::timed_mutex mutex_;
   uint64_t token_ = 0;  // 0: it is not the primary, as far as it knows.
@@ -134,15 +128,11 @@ class Primary {
   uint64_t takeovers_ = 0;
   std::vector<Peer> copies_;  // In sync, or being refilled. Empty: it is not in charge.
   Version version_;
+  Writer writer_;  // It changes only with `version_.writes`, and is stored with that.
   // The lowest count that it has taken over in this tenure. A higher one from an earlier tenure is
   // of writes that the volume has lost.
   uint64_t inherited_ = 0;
   LastWrite last_write_;
-  uint32_t ticket_ = 0;  // It changes whenever a new client may have come. 0: in a takeover.
-  Clock::time_point ticket_since_;
-  bool may_have_straggler_ = false;  // A write whose client has left. Any read shuts that out.
-  Clock::time_point repeat_due_by_;  // Of a write that lacked only the present ticket.
-  std::condition_variable_any written_;
   std::vector<uint32_t> members_;  // Of the pod's set.
   uint64_t addition_ = 0;          // The id of a change that adds copies, until it is answered.
   uint64_t candidates_version_ = 0;

@@ -62,7 +62,7 @@ void Primary::bring_copies_back(std::unique_lock<std::timed_mutex>& lock) {
     lock.lock();
     if (!goes_on() || !refill(offset, std::min<uint64_t>(kMostBytes, end - offset))) return;
   }
-  if (!refilling() || !read(0, 0) || !refilling()) return;  // The read gives them the ticket.
+  if (!refilling()) return;
   // Only now may the pod name them. They get every write, however long its answer takes.
   for (Peer& copy : copies_) copy.in_sync = true;
   if (write(0, "")) addition_ = tenures_.ask_for_set(volume_.id, token_, wanted_set());

@@ -4,8 +4,42 @@
 #include <utility>
 
 namespace block {
+namespace {
 
-std::optional<Message> Route::try_once(Message request, Clock::time_point deadline) {
+using namespace std::chrono_literals;
+
+// Between two tries lies this fraction of the wait so far, within these bounds. A new primary may
+// hear of its volume a moment after the gateway does.
+constexpr int kWaitPerRetryPause = 32;
+constexpr Route::Clock::duration kShortestRetryPause = 1ms;
+constexpr Route::Clock::duration kLongestRetryPause = 50ms;
+// Before it tries a new connection to a primary that stays silent and is not replaced.
+constexpr auto kLongestSilence = 5s;
+
+}  // namespace
+
+const char* lasting_refusal(Kind kind) {
+  if (kind == Kind::kDeleted) {
+    return "was deleted. To reach the one that has its number, give the configuration its `born`";
+  }
+  if (kind == Kind::kBeyondEnd) {
+    return "is smaller at a daemon than here. Give it the same `bytes` in every configuration, and "
+           "start the programs whose configuration you have changed again";
+  }
+  return nullptr;
+}
+
+std::optional<Message> Route::call(const Message& request,
+                                   const std::function<bool(Clock::duration)>& wait) {
+  const auto began = Clock::now();
+  while (true) {
+    if (auto reply = try_once(request)) return reply;
+    const auto pause = (Clock::now() - began) / kWaitPerRetryPause;
+    if (!wait(std::clamp(pause, kShortestRetryPause, kLongestRetryPause))) return std::nullopt;
+  }
+}
+
+std::optional<Message> Route::try_once(Message request) {
   // While the pod names nobody, the last primary may still be obeyed. And a table that is behind,
   // or has ended, may never show the next. Either is one of the homes.
   const int32_t named = primary();
@@ -19,11 +53,16 @@ std::optional<Message> Route::try_once(Message request, Clock::time_point deadli
   // No table will say that a guess has been replaced, so a silent one is soon passed over.
   const auto began = Clock::now();
   patience_ = std::max<Clock::duration>(patience_, config_.keepalive_ttl + config_.copy_timeout);
+  Clock::time_point deadline = began + kLongestSilence;
   if (!is_known) deadline = std::min(deadline, began + patience_);
   request.header.volume = volume_.id;
   request.header.born = volume_.born;
   connection_.send(request);
   auto reply = connection_.receive([&] { return primary() != named || Clock::now() > deadline; });
+  if (connection_.met_stranger() && !std::exchange(has_met_stranger_, true)) {
+    log_("the daemon of server " + std::to_string(server) +
+         " has another secret, or is of another release. Give all daemons and gateways the same");
+  }
   // Or a late reply would be taken for that of the next request.
   if (!reply) connection_ = {};
   guess_ = std::ranges::find(volume_.homes, server) - volume_.homes.begin();

@@ -3,7 +3,10 @@
 #include <tenure/primaries.h>
 
 #include <chrono>
+#include <functional>
 #include <optional>
+#include <string>
+#include <utility>
 
 #include "config.h"
 #include "wire.h"
@@ -16,22 +19,35 @@ class Route {
  public:
   using Clock = std::chrono::steady_clock;
 
-  Route(const Config& config, const Volume& volume, const tenure::client::Primaries& table)
-      : config_(config), volume_(volume), table_(table) {}
+  using Log = std::function<void(const std::string&)>;
 
-  // Empty: there was a refusal or no answer. A write may have been done, or may yet be.
-  std::optional<Message> try_once(Message request, Clock::time_point deadline);
-  int32_t primary() const;
+  Route(const Config& config, const Volume& volume, const tenure::client::Primaries& table, Log log)
+      : config_(config), volume_(volume), table_(table), log_(std::move(log)) {}
+
+  // Repeats the request until a primary answers. Between two tries it calls `wait`, which sleeps
+  // for that long or returns false to give up. A write may then have been done, or may yet be.
+  std::optional<Message> call(const Message& request,
+                              const std::function<bool(Clock::duration)>& wait);
 
  private:
+  // Empty: there was a refusal or no answer.
+  std::optional<Message> try_once(Message request);
+  int32_t primary() const;
+
   const Config& config_;
   const Volume& volume_;
   const tenure::client::Primaries& table_;
+  const Log log_;
+  bool has_met_stranger_ = false;
   int32_t named_ = -1;  // By the table, at the last try.
   int32_t server_ = -1;
   Connection connection_;
   size_t guess_ = 0;            // Among the homes: the last that served, or the next to try.
   Clock::duration patience_{};  // With a guess. It grows until one answers in time.
 };
+
+// If a reply of this kind says that no repeat can succeed: why, as it follows the volume's name.
+// Otherwise null.
+const char* lasting_refusal(Kind kind);
 
 }  // namespace block

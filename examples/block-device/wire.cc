@@ -30,7 +30,7 @@ constexpr int kProbeAfterS = 5;  // So that a peer that has lost power frees its
 // rises when `Frame` changes, so that programs which would misread each other never talk.
 std::string answer(const std::string& key, bool is_dialer, const std::string& own_challenge,
                    const std::string& other_challenge) {
-  const std::string text = (is_dialer ? "dialer" : "daemon 2") + own_challenge + other_challenge;
+  const std::string text = (is_dialer ? "dialer" : "daemon 3") + own_challenge + other_challenge;
   std::string hash(kAnswerBytes, '\0');
   if (!HMAC(EVP_sha256(), key.data(), key.size(), reinterpret_cast<const uint8_t*>(text.data()),
             text.size(), reinterpret_cast<uint8_t*>(hash.data()), nullptr)) {
@@ -115,14 +115,17 @@ std::optional<Message> Connection::try_receive() {
 }
 
 void Connection::shake_hands() {
-  if (trusted() || received_.size() < kChallengeBytes) return;
+  if (trusted() || broken() || received_.size() < kChallengeBytes) return;
   const std::string theirs = received_.substr(0, kChallengeBytes);
   if (std::exchange(stage_, Stage::kAnswered) == Stage::kChallenged) {
     unsent_ += answer(key_, is_dialer_, challenge_, theirs);
   }
   if (received_.size() < kChallengeBytes + kAnswerBytes) return;
   const std::string right = answer(key_, !is_dialer_, theirs, challenge_);
-  if (CRYPTO_memcmp(right.data(), &received_[kChallengeBytes], kAnswerBytes) != 0) return close();
+  if (CRYPTO_memcmp(right.data(), &received_[kChallengeBytes], kAnswerBytes) != 0) {
+    stage_ = Stage::kRejected;
+    return close();
+  }
   received_.erase(0, kChallengeBytes + kAnswerBytes);
   unsent_ += std::exchange(held_, {});
   stage_ = Stage::kTrusted;

@@ -4,8 +4,6 @@
 
 #include <netinet/in.h>
 
-#include <algorithm>
-#include <chrono>
 #include <compare>
 #include <cstdint>
 #include <functional>
@@ -15,15 +13,11 @@
 #include <utility>
 #include <vector>
 
+#include "writer.h"
+
 namespace block {
 
 inline constexpr uint32_t kMostBytes = 256 << 10;  // In one read or write.
-
-// A write that is to follow this count is never done. With it a gateway asks, for a client that has
-// left, whether the volume takes writes again.
-inline constexpr uint64_t kNoCount = UINT64_MAX;
-
-inline constexpr std::chrono::milliseconds kReportPause{250};  // Between two of kAttached.
 
 // How far a copy has come. Every copy begins at zero. It lies in the copy's file as it does here.
 struct Version {
@@ -46,8 +40,7 @@ inline constexpr char kFileIsRecent[] = "recent";
 inline constexpr char kFileIsSpared[] = "spared";
 
 enum class Kind : uint32_t {
-  // From a gateway to a primary. A write names the count of writes that it is to follow, and has
-  // its client's id in place of `version.set`.
+  // From a gateway to a primary. A write is done only if it names the present `writer`.
   kClientRead,
   kClientWrite,
   // From a primary to a copy.
@@ -56,64 +49,43 @@ enum class Kind : uint32_t {
   kFence,
   kRead,    // Of no bytes, it only shows that the primary has not been fenced out.
   kDigest,  // Gives a hash of the bytes.
-  kWrite,   // Store the bytes, if any, and then the version, unless that is zero.
+  kWrite,   // Store the bytes, if any, and then the version and writer, unless the version is 0.
   // Replies.
   kDone,
   kRefused,
-  // Nothing was written, since the count or the ticket is not the present one. Gives the bytes that
+  // Nothing was written, since the request did not name the present writer. Gives the bytes that
   // the write would have replaced.
-  kOtherVersion,
+  kOtherWriter,
   // From a primary to a copy: its file is of the pod's present set. Answered as a fence is.
   kVouch,
   // A reply: the volume's number now belongs to one that was born later.
   kDeleted,
   // From a primary to a copy: mark its file as one that must not be refilled.
   kSpare,
-  // From a gateway to a primary, about the client `writer`. `version.writes` is the count of its
-  // last write, or 0, and `version.epoch` the microseconds since it attached.
-  kAttached,
-  // Gets kOtherVersion if that client has a successor. `version.set` is 1 if it is remote.
-  kAskForTurn,
-  kDetached,
+  // From block-preempt to a primary: raise the writer number, if `writer.key` is the present key.
+  kPreempt,
+  // A reply: the request goes beyond the end of the volume, as that daemon has it.
+  kBeyondEnd,
 };
-
-inline bool is_report(Kind kind) { return kind == Kind::kAttached || kind == Kind::kDetached; }
 
 // It travels as it lies in memory, so all machines must have one byte order.
 struct Header {
   Kind kind = Kind::kRefused;
-  union {
-    uint32_t volume = 0;   // In a request.
-    uint32_t last_writer;  // In a reply with a version: the client that wrote last. 0: unknown.
-  };
+  uint32_t volume = 0;  // In a request.
   union {
     uint64_t offset = 0;
     uint64_t inherited;  // In a primary's reply: the count of writes that its tenure began with.
   };
-  union {
-    uint32_t length = 0;     // To read, or to digest.
-    uint32_t ticket_age_ms;  // In a primary's reply.
-  };
-  union {
-    uint32_t restarted = 0;  // In the reply to kFence: 1 if its files may be old. See copy.h.
-    // In a primary's reply, and in a write that depends on it. It is odd. A copy is given it in
-    // kRead, and gives it back with its age in the reply to kWrite.
-    uint32_t ticket;
-    uint32_t is_arrival;  // In kClientRead: 1 to change the ticket, as a successor must.
-    uint32_t writer;      // In kWrite: as `last_writer`.
-  };
+  uint32_t length = 0;     // To read, or to digest.
+  uint32_t restarted = 0;  // In the reply to kFence: 1 if its files may be old. See copy.h.
   Version version;
+  uint64_t born = 0;  // In a request: that of the volume.
+  Writer writer;      // It goes with `version`. A request to a primary has the one to be followed.
   union {
-    uint64_t born = 0;  // In a request: that of the volume.
-    uint64_t quiet_ms;  // In a reply with a version: its last write is at least this old.
+    uint64_t connection = 0;  // In kClientWrite: the id of the client's connection.
+    uint64_t new_key;         // In kPreempt.
   };
 };
-
-// An age, as a header has it.
-inline uint32_t ms_since(std::chrono::steady_clock::time_point then) {
-  return std::min<int64_t>((std::chrono::steady_clock::now() - then) / std::chrono::milliseconds(1),
-                           UINT32_MAX);
-}
 
 struct Message {
   Header header;
@@ -136,6 +108,8 @@ class Connection {
 
   bool broken() const { return socket_ < 0; }
   bool trusted() const { return stage_ == Stage::kTrusted; }
+  // The other end has answered the challenge wrongly: it has another secret, or another `Header`.
+  bool met_stranger() const { return stage_ == Stage::kRejected; }
   // These two never wait. Nothing is received while anything is unsent, which bounds the queues.
   void send(const Message& message);
   std::optional<Message> try_receive();
@@ -145,7 +119,7 @@ class Connection {
   static void wait(const std::vector<Connection*>& connections, int timeout_ms);
 
  private:
-  enum class Stage { kChallenged, kAnswered, kTrusted };
+  enum class Stage { kChallenged, kAnswered, kTrusted, kRejected };
 
   Connection(int socket, std::string key, bool is_dialer);
   void shake_hands();

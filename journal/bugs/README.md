@@ -11,6 +11,12 @@
 - [reboot-loop-raises-no-alert](reboot-loop-raises-no-alert.md)
 - [tls-failures-are-called-silence](tls-failures-are-called-silence.md)
 - [watch-outlives-its-deadline](watch-outlives-its-deadline.md)
+- [gateway-cannot-list-its-volumes](gateway-cannot-list-its-volumes.md)
+- [gateway-with-a-larger-volume-hangs-in-silence](gateway-with-a-larger-volume-hangs-in-silence.md)
+- [held-write-passes-for-a-turn](held-write-passes-for-a-turn.md)
+- [standby-that-attaches-in-an-outage-is-shut-out](standby-that-attaches-in-an-outage-is-shut-out.md)
+- [successor-forgotten-after-cut](successor-forgotten-after-cut.md)
+- [turn-at-a-stalled-gateway-fails](turn-at-a-stalled-gateway-fails.md)
 
 ## Found or mended for 0.5.0
 

@@ -12,7 +12,6 @@
 The first twin is a standby, or the target of a live migration: it attaches, the writer goes on and stops, and the standby writes.
 The second is a host that takes its volume back on its old connection once the other host and its gateway have died. The proof of [a rewritten block](dead-clients-write-replaces-a-rewritten-block.md) does just that.
 
-**Open.** Only forbidding the twins would mend it: a connection writes only if nobody else has since it attached. That needs no reports and no dating of requests, and would delete much code.
-It was not chosen, since no client could then stand by. Over TCP, where a network does hold writes, the second twin is forbidden.
+**Fix.** [Writer numbers](../writer-numbers.md) forbid both twins: a connection writes only if nobody else has since it opened. 0.5.0 had turned that down, since no client can then stand by with an open connection.
 
-**Test.** `tests/defects/held-write-passes-for-a-turn`, which is expected to fail.
+**Test.** `test_nor_does_a_first_write_replace_one_of_a_writer_that_had_attached_earlier`, and `test_nor_that_of_one_whose_gateway_has_died` over a Unix socket.

@@ -30,6 +30,8 @@ daemon_without(fence copy.cc "connection != obeyed_" "false")
 daemon_without(in-sync primary.cc "in_sync() == before || publish()" "true")
 daemon_without(distrust primary.cc " && !copy.reply.header.restarted" "")
 daemon_without(doubt primary.cc "listed.lost_through != 0" "false")
+daemon_without(sequence primary.cc "request.writer == writer_"
+               "request.writer.number == writer_.number && request.writer.key == writer_.key")
 
 add_library(block-bad-disk MODULE bad_disk.cc)
 

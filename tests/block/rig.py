@@ -28,9 +28,11 @@ VOLUME_BYTES = 1 << 20
 DATA_START = 4096  # In a copy's file.
 TIMEOUT_MS = 300  # The pod's, a daemon's and a copy's.
 # As in wire.h.
-FRAME = struct.Struct("IIQIIQQQ8xQ")  # The padding is a `born` of 0.
+FRAME = struct.Struct("IIQIIQQQ48xQ")  # The padding is `born`, `writer` and `connection`.
+WRITER_FRAME = struct.Struct("II8xI36xQQQQQQ")  # The same, with its `writer` and `connection`.
 VERSION = struct.Struct("QQQ")  # A copy's epoch, writes and set.
-CLIENT_READ, CLIENT_WRITE, DONE, REFUSED, OTHER_VERSION = 0, 1, 6, 7, 8
+CLIENT_READ, CLIENT_WRITE, DONE, REFUSED, OTHER_WRITER = 0, 1, 6, 7, 8
+NO_WRITER = 0, 0, 0, 0  # A new volume's id, number, sequence and key, as in writer.h.
 
 
 class WrongData(AssertionError):
@@ -108,11 +110,28 @@ def block_of(number):
     return bytearray(struct.pack("Q", number) * (BLOCK // 8))
 
 
+def write_frame(volume, number, follows):
+    """The first write of a connection whose id is 1."""
+    return WRITER_FRAME.pack(CLIENT_WRITE, volume, BLOCK, *follows, 1, BLOCK) + block_of(number)
+
+
 def number_in(block):
     (number,) = struct.unpack_from("Q", block)
     if block != block_of(number):
         raise WrongData("a block is torn")
     return number
+
+
+def name_from(preempt):
+    """Waits until that command has succeeded."""
+    name, complaint = preempt.communicate(timeout=PATIENCE_S)
+    assert preempt.returncode == 0, complaint
+    return name.strip()
+
+
+def under(name, uri):
+    """The address of the export with that name, at the same gateway."""
+    return re.sub(r"(://[^/]*/)[^?]*", rf"\g<1>{name}", uri, count=1)
 
 
 class Register:
@@ -123,6 +142,10 @@ class Register:
         self._writer = Disk(rig.uris[volume])
         self._numbers = itertools.count(1)
         self.acknowledged = 0
+
+    def reopen(self):
+        """As it must once another connection has written."""
+        self._writer = Disk(self._rig.uris[self._volume])
 
     def next_number(self):
         return next(self._numbers)
@@ -150,6 +173,7 @@ class Rig(Testbed):
         super().__init__(folder, BUILD, pod.dir, homes, volume_bytes, **settings)
         self.pod = pod
         self._erased = set()  # Each (server, volume) that has not been refilled since.
+        self._preempts = []
         self._pids = set()  # Of the daemons, when every copy was last in sync.
         self.links = {
             (a, b): Link(self.hosts[b]) for a, b in itertools.permutations(pod.servers, 2)
@@ -177,6 +201,18 @@ class Rig(Testbed):
         eventually(listens, "the gateway listens")
         return [f"nbd://{host}:{port}/{volume}" for volume in range(len(self.homes))]
 
+    def begin_preempt(self, volume, **changes):
+        """The running command. `changes` go into its configuration."""
+        config = self._write_config(f"preempt-{len(self._preempts)}", **changes)
+        command = [BUILD / "examples/block-device/block-preempt", config, str(volume)]
+        pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
+        self._preempts.append(subprocess.Popen(command, **pipes))
+        return self._preempts[-1]
+
+    def preempt(self, volume):
+        """Returns the export's name for the next writer."""
+        return name_from(self.begin_preempt(volume))
+
     def restart_on_a_bad_disk(self, server):
         """bad_disk.cc has the faults that `self.file(server, volume).with_suffix(...)` then deal."""
         daemon = self.daemons[server]
@@ -187,6 +223,9 @@ class Rig(Testbed):
 
     def stop(self):
         super().stop()
+        for command in self._preempts:
+            command.kill()
+            command.wait()
         for link in self.links.values():
             link.works.set()
             link.listener.shutdown(socket.SHUT_RDWR)
@@ -307,16 +346,13 @@ class Rig(Testbed):
         connection.sendall(hmac.digest(key, b"dialer" + own + theirs, "sha256"))
         return connection
 
-    def ask(self, server, volume, write=None, writes=0, secret=None):
-        """As a gateway would, whoever is primary. Returns the reply's kind, `writes` and data."""
-        data = b"" if write is None else block_of(write)
-        kind, length = (CLIENT_READ, BLOCK) if write is None else (CLIENT_WRITE, 0)
+    def ask(self, server, volume, write=None, follows=NO_WRITER, secret=None):
+        """As a gateway would, whoever is primary. Returns the reply's kind, writer and data."""
+        read = FRAME.pack(CLIENT_READ, volume, 0, BLOCK, 0, 0, 0, 0, 0)
         with contextlib.suppress(ConnectionError, struct.error):
             with self.dial(server, secret) as connection:
-                connection.sendall(
-                    FRAME.pack(kind, volume, 0, length, 0, 0, writes, 0, len(data)) + data
-                )
+                connection.sendall(read if write is None else write_frame(volume, write, follows))
                 reply = connection.makefile("rb")
-                kind, *_, writes, _, size = FRAME.unpack(reply.read(FRAME.size))
-                return kind, writes, reply.read(size)
-        return REFUSED, 0, b""
+                kind, _, _, *writer, _, size = WRITER_FRAME.unpack(reply.read(FRAME.size))
+                return kind, tuple(writer), reply.read(size)
+        return REFUSED, NO_WRITER, b""

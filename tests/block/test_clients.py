@@ -1,7 +1,6 @@
 """Clients of one volume die, leave and take turns."""
 
 import contextlib
-import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -10,10 +9,10 @@ import nbd
 import pytest
 from local_pod import PATIENCE_S, SLOW_TO_SUSPECT, eventually
 from rig import BLOCK, PORT, REFUSED, Disk, Register, Rig
-from rig import block_of, number_in
+from rig import block_of, name_from, number_in, under
 from test_one_volume import HOMES, VOLUME, gateway_behind_traps, kill_at_once, primary_and_others
 
-PAUSE_S = 1  # Well over that of attachment.cc.
+PAUSE_S = 1  # For a request that is not answered to get as far as it can.
 
 
 @pytest.fixture
@@ -52,7 +51,8 @@ def leave_one_copy(rig):
 
 
 @pytest.mark.parametrize("gateway", ["same", "other"])
-def test_queued_writes_of_a_silent_client_do_not_replace_its_successors(rig, gateway):
+@pytest.mark.parametrize("preempts", [False, True])
+def test_queued_writes_of_a_silent_client_do_not_replace_its_successors(rig, gateway, preempts):
     silent = attach(rig.uris[VOLUME])
     silent.pwrite(block_of(1), 0)
     leave_one_copy(rig)
@@ -62,24 +62,32 @@ def test_queued_writes_of_a_silent_client_do_not_replace_its_successors(rig, gat
     time.sleep(PAUSE_S)
 
     uri = (rig.uris if gateway == "same" else rig.other_uris)[VOLUME]
-    successor = Disk(uri)
-    write = successor.begin_write(99)
-    time.sleep(PAUSE_S)
-    rig.mend()
-    try:
-        successor.finish(write)
-    except nbd.Error:
-        # Two gateways cannot tell which of two waiting clients lives.
-        assert gateway == "other" and "anew" in (rig.folder / "gateway-1.log").read_text()
-        eventually(lambda: is_written(Disk(uri), 99), "it writes, once it is attached anew")
+    if preempts:
+        preempt = rig.begin_preempt(VOLUME)
+        time.sleep(PAUSE_S)
+        rig.mend()
+        successor = Disk(under(name_from(preempt), uri))
+        successor.write(99)
+    else:
+        successor = Disk(uri)
+        write = successor.begin_write(99)
+        time.sleep(PAUSE_S)
+        rig.mend()
+        try:
+            successor.finish(write)
+        except nbd.Error:
+            # Nothing tells which of two waiting clients lives, so either may win.
+            assert "anew" in (rig.folder / f"gateway-{int(gateway == 'other')}.log").read_text()
+            eventually(lambda: is_written(Disk(uri), 99), "it writes, once it is attached anew")
     while silent.aio_in_flight():
         assert silent.poll(1000 * PATIENCE_S)
     assert successor.read() == 99
 
 
 def test_nor_does_one_that_its_gateway_had_yet_to_read(rig):
-    silent, successor = Disk(rig.other_uris[VOLUME]), Register(rig, VOLUME)
+    silent = Disk(rig.other_uris[VOLUME])
     silent.write(98)
+    successor = Register(rig, VOLUME)
     rig.gateways[1].pause()
     time.sleep(PAUSE_S)
     write = silent.begin_write(99)
@@ -91,7 +99,7 @@ def test_nor_does_one_that_its_gateway_had_yet_to_read(rig):
 
 
 @pytest.mark.parametrize("gateway", ["dies", "lives"])
-@pytest.mark.parametrize("act", ["rewrites", "reads", "attaches and reads"])
+@pytest.mark.parametrize("act", ["rewrites", "preempts and reads", "preempts and attaches"])
 def test_a_dead_clients_late_try_is_not_written_under_its_successor(rig, act, gateway):
     successor = Disk(rig.uris[VOLUME])
     successor.write(1)
@@ -105,8 +113,9 @@ def test_a_dead_clients_late_try_is_not_written_under_its_successor(rig, act, ga
         rig.gateways[-1].kill()
     time.sleep(PAUSE_S)
 
-    if act == "attaches and reads":
-        successor = Disk(rig.other_uris[VOLUME])
+    name = act != "rewrites" and rig.preempt(VOLUME)
+    if act == "preempts and attaches":
+        successor = Disk(under(name, rig.other_uris[VOLUME]))
     if act == "rewrites":
         assert is_written(successor, 1) or is_written(Disk(rig.uris[VOLUME]), 1)
     else:
@@ -116,34 +125,28 @@ def test_a_dead_clients_late_try_is_not_written_under_its_successor(rig, act, ga
     assert successor.read() == 1
 
 
-def test_attached_clients_take_turns(rig):
-    def take_turns():
-        uris = [each[VOLUME] for each in (rig.uris, rig.uris, rig.other_uris)]
-        disks = list(map(Disk, 2 * uris))
-        for number, disk in enumerate(disks, 1):
-            if not is_written(disk, number):  # A crowded machine may have made it wait.
-                return False
-            assert [each.read() for each in disks] == 6 * [number]
-            disk.write(number)  # The next has not seen this one.
-        del disk
-        while len(disks) > 1:
-            last = disks.pop().read()
-            assert not is_written(disks[-1], 77) and disks[-1].read() == last
-            Disk((2 * uris)[len(disks) - 1]).write(len(disks))
-            assert {each.read() for each in disks} == {len(disks)}
-        return True
-
-    eventually(take_turns, "each has had a turn, and another only on a new connection")
+def test_clients_take_turns_by_attaching_anew(rig):
+    uris = 2 * [each[VOLUME] for each in (rig.uris, rig.uris, rig.other_uris)]
+    standbys, writers = list(map(Disk, uris)), []
+    for number, uri in enumerate(uris, 1):
+        writers.append(Disk(uri))
+        writers[-1].write(number)
+        for other in [standbys[number - 1], *writers[:-1]]:
+            assert not is_written(other, 77)
+        assert {each.read() for each in standbys + writers} == {number}
+        writers[-1].write(number)
+    while len(writers) > 1:
+        last = writers.pop().read()  # It detaches.
+        assert not is_written(writers[-1], 77) and writers[-1].read() == last
 
 
 def test_a_client_takes_its_turn_during_a_failover(rig):
     writer = Disk(rig.uris[VOLUME])
     writer.write(7)
-    standby = Disk(rig.other_uris[VOLUME])
     for number in 8, 9:
         writer.write(number)
     del writer
-    time.sleep(3 * PAUSE_S)
+    standby = Disk(rig.other_uris[VOLUME])
     primary, *_ = primary_and_others(rig)
     rig.freeze(primary)
     write = standby.begin_write(2)
@@ -197,42 +200,15 @@ def test_a_killed_clients_waiting_write_gives_way_to_its_successor(rig, act):
     eventually(lambda: "writes wait until" in rig.log(), "its write waits")
     del dead
     time.sleep(PAUSE_S)
-    successor = Disk(rig.other_uris[VOLUME])
-    write = successor.begin_write(2) if act == "writes" else None
+    preempt = rig.begin_preempt(VOLUME)
     rig.mend()
-    if write:
-        successor.finish(write)
+    successor = Disk(under(name_from(preempt), rig.other_uris[VOLUME]))
+    if act == "writes":
+        successor.write(2)
+    found = successor.read()
+    assert found in ([2] if act == "writes" else [1, 77])  # It may have landed before the preempt.
     time.sleep(PAUSE_S)
-    assert successor.read() == (2 if write else 1)
-
-
-def test_and_to_a_reader_that_never_pauses(rig):
-    dead, reader = attach(rig.uris[VOLUME]), Disk(rig.other_uris[VOLUME])
-    dead.pwrite(block_of(1), 0)
-    leave_one_copy(rig)
-    seen, done = {reader.read()}, threading.Event()
-
-    def read_on():
-        while not done.wait(0.01):
-            seen.add(reader.read())
-
-    with ThreadPoolExecutor() as pool:
-        reading = pool.submit(read_on)
-        try:
-            dead.aio_pwrite(block_of(77), 0)
-            eventually(lambda: "writes wait until" in rig.log(), "its write waits")
-            del dead
-            eventually(
-                lambda: "aborting sleep" in (rig.folder / "gateway-0.log").read_text(),
-                "its gateway has noticed",
-            )
-            time.sleep(PAUSE_S)
-            rig.mend()
-            time.sleep(PAUSE_S)
-        finally:
-            done.set()
-        reading.result()
-    assert seen == {1}
+    assert successor.read() == found
 
 
 def test_a_waiting_write_holds_up_no_other_connection(rig):

@@ -198,8 +198,9 @@ def test_a_copy_that_lacks_only_the_last_write_is_not_compared_from_end_to_end(r
         file.seek(-1, 2)
         file.write(b"!")
     number = register.next_number()
+    writer = eventually(lambda: (r := rig.ask(primary, VOLUME))[0] == DONE and r, "it serves")[1]
     rig.links[primary, behind].is_cut_by = block_of(number)
-    in_background(rig.ask, primary, VOLUME, number, version_of(rig, primary)[1])
+    in_background(rig.ask, primary, VOLUME, number, writer)
     eventually(lambda: version_of(rig, ahead) > version_of(rig, behind), "the copies differ")
     rig.daemons[primary].kill()
     eventually(lambda: rig.candidates(VOLUME) == [ahead, behind], "both are in sync")

@@ -19,7 +19,7 @@ import nbd
 import pytest
 import tenure_pb2 as pb
 from local_pod import eventually
-from rig import BUILD, DONE, OTHER_VERSION, TIMEOUT_MS, VOLUME_BYTES, Disk, Register, Rig
+from rig import BUILD, DONE, OTHER_WRITER, TIMEOUT_MS, VOLUME_BYTES, Disk, Register, Rig
 from rig import DATA_START, WrongData, in_background, number_in
 
 ROUNDS = int(os.environ.get("BLOCK_ROUNDS", 6))
@@ -153,11 +153,11 @@ def a_primary_is_cut_off_and_not_told(rig, register):
 
 def copies_differ_by_a_write_that_nobody_acknowledged(rig, register):
     primary, behind, ahead = primary_and_others(rig)
-    writes = eventually(lambda: (r := rig.ask(primary, STAGED))[0] == DONE and r, "it serves")[1]
+    writer = eventually(lambda: (r := rig.ask(primary, STAGED))[0] == DONE and r, "it serves")[1]
     number = register.next_number()
     rig.cut(primary, [behind])
     rig.pod.processes[primary].pause()  # So it cannot drop the copy that it does not reach.
-    in_background(rig.ask, primary, STAGED, number, writes)
+    in_background(rig.ask, primary, STAGED, number, writer)
     time.sleep(TIMEOUT_MS / 3000)
     rig.daemons[primary].kill()
     # Either value will do, but then it must stay, whichever copy is left.
@@ -347,7 +347,7 @@ def test_a_try_that_turns_up_late_is_not_written(rig):
     register.write()
 
     def refuses_the_first_again():
-        return any(rig.ask(server, STAGED, 1, 0)[0] == OTHER_VERSION for server in HOMES[STAGED])
+        return any(rig.ask(server, STAGED, 1)[0] == OTHER_WRITER for server in HOMES[STAGED])
 
     eventually(refuses_the_first_again, "the primary answers")
     register.check()

@@ -17,8 +17,8 @@ import nbd
 import pytest
 import tenure_pb2 as pb
 from local_pod import PATIENCE_S, eventually, tenure
-from rig import CLIENT_READ, CLIENT_WRITE, DATA_START, DONE, FRAME, PORT, REFUSED, TIMEOUT_MS
-from rig import Disk, Link, Register, Rig, block_of, number_in
+from rig import CLIENT_READ, DATA_START, DONE, FRAME, NO_WRITER, PORT, REFUSED, TIMEOUT_MS
+from rig import Disk, Link, Register, Rig, block_of, number_in, write_frame
 
 HOMES = [1, 2, 3]
 VOLUME = 0
@@ -400,6 +400,7 @@ def test_a_write_whose_answer_was_lost_is_not_done_again(rig, register, overwrit
         assert sprung.wait(PATIENCE_S)
         register.acknowledged = number
         if overwritten:
+            register.reopen()
             register.write()
         opened.set()
     register.check()
@@ -409,7 +410,7 @@ def test_a_write_whose_answer_was_lost_is_not_done_again(rig, register, overwrit
 
 def test_a_stranger_is_told_nothing_and_soon_loses_its_connection(rig, register):
     primary, *_ = primary_and_others(rig)
-    assert rig.ask(primary, VOLUME, secret="a guess") == (REFUSED, 0, b"")
+    assert rig.ask(primary, VOLUME, secret="a guess") == (REFUSED, NO_WRITER, b"")
     read = FRAME.pack(CLIENT_READ, VOLUME, 0, DATA_START, 0, 0, 0, 0, 0)
     for words in read, b"":
         with socket.create_connection((rig.hosts[primary], PORT), PATIENCE_S) as stranger:
@@ -513,7 +514,7 @@ def test_a_secret_counts_beyond_a_zero_byte(make_pod, tmp_path):
 def test_a_daemon_reads_no_request_while_a_reply_is_unsent(rig, register):
     primary, *_ = primary_and_others(rig)
     reads = FRAME.pack(CLIENT_READ, VOLUME, 0, PIECE, 0, 0, 0, 0, 0) * 200
-    write = FRAME.pack(CLIENT_WRITE, VOLUME, 0, 0, 0, 0, 1, 0, DATA_START) + block_of(99)
+    write = write_frame(VOLUME, 99, follows=rig.ask(primary, VOLUME)[1])
     with rig.dial(primary) as greedy:
         greedy.sendall(reads + write)
         reader = Disk(rig.other_uris[VOLUME])

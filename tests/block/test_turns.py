@@ -1,20 +1,19 @@
-"""A gateway tells whose write was the last, and whether its own client has lived since."""
+"""A write that was held up, wherever that was, replaces none that was made meanwhile."""
 
 import contextlib
 import os
 import signal
 import socket
-import struct
 import threading
 import time
-from pathlib import Path
+from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlsplit
 
 import nbd
 import pytest
 import test_clients
 from local_pod import PATIENCE_S, eventually
-from rig import BLOCK, DATA_START, DONE, FRAME, Disk, Link, block_of, in_background
+from rig import BLOCK, DATA_START, Disk, Link, block_of, in_background, under
 from test_clients import PAUSE_S, attach, is_written, leave_one_copy
 from test_one_volume import HOMES, VOLUME, gateway_behind_traps, kill_at_once, version_of
 
@@ -96,9 +95,10 @@ def attach_through(uri, gate):
 )
 def test_a_write_that_the_network_held_does_not_replace_a_successors(rig, case):
     gate = Gate()
-    dead, standby = attach_through(rig.uris[VOLUME], gate), Disk(rig.other_uris[VOLUME])
+    dead = attach_through(rig.uris[VOLUME], gate)
     if case not in ("first write", "slow primary"):
         dead.pwrite(block_of(1), 0)
+    standby = Disk(rig.other_uris[VOLUME])
     gate.opened.clear()
     dead.aio_pwrite(block_of(2), 0)
     assert gate.holds.acquire(timeout=PATIENCE_S)
@@ -164,8 +164,9 @@ def test_nor_that_of_a_successor_that_has_left(rig, has_written, then):
 
 
 @pytest.mark.parametrize("has_written", [True, False])
-def test_nor_over_tcp_that_of_one_whose_gateway_has_died(rig, has_written):
-    uri = rig.start_gateway_on_tcp()[VOLUME]
+@pytest.mark.parametrize("way", ["tcp", "unix"])
+def test_nor_that_of_one_whose_gateway_has_died(rig, has_written, way):
+    uri = (rig.start_gateway_on_tcp() if way == "tcp" else rig.uris)[VOLUME]
     let_through = hold_a_write(uri, has_written)
     successor = Disk(rig.other_uris[VOLUME])
     successor.write(99)
@@ -177,15 +178,38 @@ def test_nor_over_tcp_that_of_one_whose_gateway_has_died(rig, has_written):
     assert Disk(uri).read() == 3
 
 
-def test_a_local_client_takes_the_volume_back_from_one_whose_gateway_has_died(rig):
-    first, second = Disk(rig.uris[VOLUME]), Disk(rig.other_uris[VOLUME])
+def test_nor_does_a_first_write_replace_one_of_a_writer_that_had_attached_earlier(rig):
+    writer = Disk(rig.other_uris[VOLUME])
+    writer.write(1)
+    let_through = hold_a_write(rig.uris[VOLUME], has_written=False)
+    writer.write(99)
+    let_through()
+    assert writer.read() == 99
+    writer.write(100)
+
+
+def test_a_successor_that_detaches_while_its_gateway_is_cut_off_is_not_forgotten(rig):
+    first, gate = Disk(rig.uris[VOLUME]), Gate()
     first.write(1)
-    time.sleep(PAUSE_S)
+    uri = gateway_through(rig, gate)
+    successor = Disk(uri)
+    successor.write(2)
+    gate.opened.clear()
+    del successor
+    assert not is_written(first, 3)
+    gate.opened.set()
+    assert not is_written(first, 3) and Disk(uri).read() == 2
+
+
+def test_a_client_takes_the_volume_back_from_one_whose_gateway_has_died_by_attaching_anew(rig):
+    first = Disk(rig.uris[VOLUME])
+    first.write(1)
+    second = Disk(rig.other_uris[VOLUME])
     second.write(2)
     rig.gateways[1].kill()
-    time.sleep(PAUSE_S)
-    first.write(3)
-    assert Disk(rig.uris[VOLUME]).read() == 3
+    assert not is_written(first, 3)
+    Disk(rig.uris[VOLUME]).write(3)
+    assert first.read() == 3
 
 
 def test_a_write_that_waits_for_its_turn_does_not_replace_a_later_one(rig):
@@ -199,42 +223,17 @@ def test_a_write_that_waits_for_its_turn_does_not_replace_a_later_one(rig):
     assert writer.read() == 99 or not is_acknowledged
 
 
-def status_of(thread, field):
-    return (thread / "status").read_text().split(f"\n{field}:")[1].split()[0]
-
-
-def test_a_turn_that_comes_just_after_a_stall_of_its_gateway_is_taken(rig):
-    gateway = rig.gateways[1]
-    threads = Path(f"/proc/{gateway.pid}/task")
-    writer = Disk(rig.uris[VOLUME])
+def test_a_turn_that_comes_in_a_stall_of_its_gateway_is_taken(rig):
+    gateway, writer = rig.gateways[1], Disk(rig.uris[VOLUME])
+    gateway.pause()
+    os.waitid(os.P_PID, gateway.pid, os.WSTOPPED)
     writer.write(1)
-    idle = Disk(rig.other_uris[VOLUME])
-
-    def stall_ends_at_once():
-        """On a crowded machine it may go on after the signal. No write is sent then."""
-        time.sleep(PAUSE_S / 4)
-        gateway.pause()
-        os.waitid(os.P_PID, gateway.pid, os.WSTOPPED)
-        names = {thread: (thread / "comm").read_text().strip() for thread in threads.iterdir()}
-        [watcher] = [thread for thread in names if names[thread] == "stalls"]
-        waking = [thread for thread in names if names[thread] == "nbdkit"]
-        writer.write(1)
+    with ThreadPoolExecutor() as pool:
+        turn = pool.submit(lambda: Disk(rig.other_uris[VOLUME]).write(2))
         time.sleep(PAUSE_S / 2)
-        deadline = time.monotonic() + 0.03
         gateway.resume()
-        with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # A thread has ended.
-            while waking and time.monotonic() < deadline:
-                waking = [thread for thread in waking if status_of(thread, "State") != "S"]
-                time.sleep(0.001)
-        sleeps = at_first = int(status_of(watcher, "voluntary_ctxt_switches"))
-        while sleeps < at_first + 3 and time.monotonic() < deadline:
-            time.sleep(0.001)
-            sleeps = int(status_of(watcher, "voluntary_ctxt_switches"))
-        return not waking and time.monotonic() < deadline
-
-    eventually(stall_ends_at_once, "the gateway runs again within 30 ms")
-    idle.write(2)
-    assert idle.read() == 2
+        turn.result()
+    assert writer.read() == 2
 
 
 def test_a_first_write_that_lay_in_a_stalled_gateway_does_not_replace_a_later_one(rig):
@@ -268,9 +267,9 @@ def test_a_silent_client_does_not_take_its_successors_write_for_its_own(rig):
 
 def test_a_silent_clients_write_does_not_replace_a_quick_successors(rig):
     successor, gate = Disk(rig.uris[VOLUME]), Gate()
+    successor.write(1)
     silent = attach(gateway_through(rig, gate))
     silent.pread(BLOCK, 0)
-    successor.write(1)
     time.sleep(PAUSE_S)
     gate.opened.clear()
     silent.aio_pwrite(block_of(2), 0)
@@ -283,13 +282,11 @@ def test_a_silent_clients_write_does_not_replace_a_quick_successors(rig):
     assert successor.read() == 99
 
 
-def test_a_short_pause_after_a_reply_that_was_held_up_shows_no_life(rig):
-    gate, tries = Gate(), []
+def test_a_read_that_was_held_up_does_not_give_a_client_its_turn_back(rig):
+    gate = Gate()
     gate.opened.clear()
 
     def hold_the_reply(data):
-        if block_of(2) in data:
-            tries.append(time.monotonic())
         return gate(data) if block_of(1) in data else data
 
     Disk(rig.uris[VOLUME]).write(1)
@@ -299,22 +296,21 @@ def test_a_short_pause_after_a_reply_that_was_held_up_shows_no_life(rig):
     assert gate.holds.acquire(timeout=PATIENCE_S)
     time.sleep(PAUSE_S)
     Disk(rig.uris[VOLUME]).write(99)
-    began = time.monotonic()
     gate.opened.set()
     drain(silent)
     time.sleep(0.03)  # As if the gateway had been slow to take the next of a queue.
     silent.aio_pwrite(block_of(2), 0)
     drain(silent)
-    may_have_paused = tries[0] - began >= 0.25
-    assert Disk(rig.uris[VOLUME]).read() in ([2, 99] if may_have_paused else [99])
+    assert Disk(rig.uris[VOLUME]).read() == 99
 
 
-def test_a_silent_clients_queue_does_not_shut_out_its_successor(rig):
+def test_a_silent_clients_queue_does_not_shut_out_a_successor_that_preempts(rig):
     Disk(rig.uris[VOLUME]).write(1)
-    silent, successor = attach(rig.uris[VOLUME]), Disk(rig.uris[VOLUME])
+    silent = attach(rig.uris[VOLUME])
     for _ in range(8):
         silent.aio_pwrite(block_of(2), 0)
     eventually(lambda: version_of(rig, HOMES[0])[1] > 1, "its turn has begun")
+    successor = Disk(under(rig.preempt(VOLUME), rig.uris[VOLUME]))
     successor.write(99)
     drain(silent)
     assert successor.read() == 99
@@ -344,7 +340,7 @@ def test_a_newcomer_after_a_stall_does_not_let_a_silent_clients_queue_in(rig):
         assert Disk(rig.other_uris[VOLUME]).read() == 99
 
 
-def test_nor_does_its_try_that_was_on_its_way(rig):
+def test_a_try_that_was_on_its_way_does_not_shut_out_a_successor_that_preempts(rig):
     gates = {number: Gate() for number in (2, 99)}
     for gate in gates.values():
         gate.opened.clear()
@@ -353,10 +349,11 @@ def test_nor_does_its_try_that_was_on_its_way(rig):
         return next((gate(data) for n, gate in gates.items() if block_of(n) in data), data)
 
     uri = gateway_through(rig, hold_writes)
-    silent, successor = Disk(uri), Disk(uri)
+    silent = Disk(uri)
     silent.read()
     silent.begin_write(2)
     assert gates[2].holds.acquire(timeout=PATIENCE_S)
+    successor = Disk(under(rig.preempt(VOLUME), uri))
     write = successor.begin_write(99)
     assert gates[99].holds.acquire(timeout=PATIENCE_S)
     for gate in gates.values():
@@ -383,25 +380,16 @@ def test_a_write_whose_bytes_a_power_cut_took_is_repeated(rig):
     assert disk.read() == 77
 
 
-@pytest.mark.parametrize("files", ["kept", "copied"])
-def test_a_write_from_before_a_reboot_is_not_taken_for_a_rivals(rig, files):
+def test_a_client_that_attaches_while_every_daemon_is_down_takes_its_turn(rig):
     Disk(rig.other_uris[VOLUME]).write(1)
     kill_at_once(rig, HOMES)
-    for server in HOMES:
-        file, name = rig.file(server, VOLUME), "user.written-by"
-        if name not in os.listxattr(file):
-            continue
-        uptime_ns = struct.pack("q", time.monotonic_ns() + 10**15)
-        os.setxattr(file, name, uptime_ns + os.getxattr(file, name)[len(uptime_ns) :])
-        if files == "copied":
-            os.removexattr(file, name)
-    time.sleep(PAUSE_S)
-    disk = Disk(rig.uris[VOLUME])
-    write = disk.begin_write(2)
-    time.sleep(PAUSE_S)
-    rig.mend()
-    disk.finish(write)
-    assert disk.read() == 2
+    with ThreadPoolExecutor() as pool:
+        turn = pool.submit(lambda: Disk(rig.uris[VOLUME]).write(2))
+        time.sleep(PAUSE_S)
+        assert not turn.done()
+        rig.mend()
+        turn.result()
+    assert Disk(rig.other_uris[VOLUME]).read() == 2
 
 
 def test_readers_do_not_starve_the_writer(rig):
@@ -426,17 +414,3 @@ def test_a_reader_fails_no_writes_before_an_orderly_disconnection(rig):
         client.aio_pwrite(block_of(2), block * BLOCK)
     client.shutdown()
     assert attach(rig.uris[VOLUME]).pread(8 * BLOCK, 0) == 8 * block_of(2)
-
-
-def test_a_gateway_says_that_its_daemons_are_too_old(rig):
-    def without_a_ticket(data):
-        if len(data) < FRAME.size or FRAME.unpack_from(data)[0] != DONE:
-            return data
-        fields = list(FRAME.unpack_from(data))
-        fields[4] = 0
-        return FRAME.pack(*fields) + data[FRAME.size :]
-
-    disk = Disk(gateway_through(rig, without_a_ticket))
-    with pytest.raises(nbd.Error):
-        disk.read()
-    assert "Upgrade the daemons" in (rig.folder / "gateway-2.log").read_text()

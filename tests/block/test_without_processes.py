@@ -8,7 +8,7 @@ import pytest
 import tenure_pb2 as pb
 import test_faults
 from local_pod import SLOW_TO_SUSPECT, eventually, tenure
-from rig import DONE, FRAME, TIMEOUT_MS, Disk, Register, Rig
+from rig import DONE, FRAME, TIMEOUT_MS, Disk, Register, Rig, under
 from test_one_volume import FENCE, HOMES, VOLUME, kill_at_once, primary_and_others
 
 
@@ -107,7 +107,7 @@ def await_interim(rig, register):
 
 
 def test_a_write_does_not_wait_out_a_silent_home(rig, register):
-    longest_silence_s = 5  # As in attachment.cc.
+    longest_silence_s = 5  # As in route.cc.
     strike_processes(rig)
 
     def is_passed_over():
@@ -203,8 +203,6 @@ def test_a_killed_clients_write_does_not_pass_a_successor_at_a_silent_home(rig, 
     primary, *_ = primary_and_others(rig)
     dead = Disk(rig.uris[VOLUME])
     dead.write(76)
-    successor = Disk(rig.other_uris[VOLUME])
-    successor.read()
     strike_processes(rig)
     time.sleep(1)
     dead.write(76)
@@ -212,6 +210,7 @@ def test_a_killed_clients_write_does_not_pass_a_successor_at_a_silent_home(rig, 
     dead.begin_write(77)
     del dead
     time.sleep(3)
+    successor = Disk(under(rig.preempt(VOLUME), rig.other_uris[VOLUME]))
     successor.write(2)
     assert successor.read() == 2
 

@@ -27,6 +27,10 @@ class Access(NamedTuple):
     answered: float  # inf: its gateway died first.
 
 
+class Refused(RuntimeError):
+    """An I/O error."""
+
+
 def _filled(block: int, number: int) -> bytes:
     return struct.pack("II", block * bool(number), number) * (BLOCK // 8)
 
@@ -72,7 +76,7 @@ class Disk:
         self._writer.write(struct.pack(">IHHQQI", 0x25609513, 0, command, 0, *extent) + data)
         _, error, _ = struct.unpack(">IIQ", await self._reader.readexactly(16))
         if error:
-            raise RuntimeError(f"volume {self._volume} gave the I/O error {error}")
+            raise Refused(f"volume {self._volume} gave the I/O error {error}")
 
 
 def violations(record: list[Access]) -> list[str]:

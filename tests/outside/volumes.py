@@ -24,7 +24,7 @@ os.environ["GRPC_ENABLE_FORK_SUPPORT"] = "0"  # Children only ever exec.
 
 import grpc
 
-from blocks import BLOCK, Disk, violations
+from blocks import BLOCK, Disk, Refused, violations
 from clients import generate_messages
 from pod import Pod, Program
 
@@ -125,8 +125,12 @@ class Run:
         await self.mend()
 
     async def use(self, volume: int, writes: bool) -> None:
-        """It keeps to one gateway until that dies. So a volume has one writer, as it must."""
+        """It keeps to one gateway until that dies. So a volume has one writer, as it must.
+
+        A write whose gateway died may land after the next connection has opened, and then fails that
+        one's first write. No other I/O error is allowed."""
         rng, numbers = random.Random(), itertools.count(1)
+        unanswered = 0  # Writes that may yet land.
         while True:
             with suppress(ConnectionError, FileNotFoundError, EOFError):
                 disk = Disk(volume, self.record)
@@ -135,7 +139,16 @@ class Run:
                     first = rng.randrange(HOT_BLOCKS if rng.random() < 0.9 else BLOCKS)
                     length = 100 if rng.random() < 0.01 else rng.randint(1, HOT_BLOCKS)
                     blocks = range(first, min(first + length, BLOCKS))
-                    await (disk.write(blocks, next(numbers)) if writes else disk.read(blocks))
+                    unanswered += writes
+                    try:
+                        await (disk.write(blocks, next(numbers)) if writes else disk.read(blocks))
+                    except Refused:
+                        unanswered -= 2  # This one, and the one that has landed.
+                        if unanswered < 0:
+                            raise
+                        self.faults["late write before a first one"] += 1
+                        break
+                    unanswered = 0
                     await asyncio.sleep(rng.uniform(0, 0.01))
             await asyncio.sleep(0.01)
 
