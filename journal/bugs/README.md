@@ -2,6 +2,8 @@
 
 ## Found or mended for 0.6.0
 
+- [late-mount-costs-sound-disks-their-votes](late-mount-costs-sound-disks-their-votes.md)
+- [recovery-by-a-copied-folder-lets-the-pod-begin-again](recovery-by-a-copied-folder-lets-the-pod-begin-again.md)
 - [any-drain-silences-short-sets](any-drain-silences-short-sets.md)
 - [c-link-keeps-the-old-address-of-its-name](c-link-keeps-the-old-address-of-its-name.md)
 - [c-link-misses-the-end-of-its-stream](c-link-misses-the-end-of-its-stream.md)

@@ -7,6 +7,11 @@
 namespace tenure::cli::begin_command {
 namespace {
 
+struct Flags {
+  std::optional<uint64_t> after_epoch;
+  bool is_only_copy = false;
+};
+
 void print_for_person(const Beginning& beginning, const std::string& dir) {
   if (beginning.was_old_copy) {
     fmt::print("{} is a copy from before the pod began, so it lets no server begin.\n", dir);
@@ -29,14 +34,18 @@ void print_for_person(const Beginning& beginning, const std::string& dir) {
   }
 }
 
-Exit run(Target target, std::optional<uint64_t> after_epoch) {
+Exit run(const Flags& flags, Target target) {
   if (target.dir.empty()) {
     return complain(Exit::kBadInput,
                     "give the folder that `tenure init` or `restore` wrote, as --dir");
   }
+  if (flags.is_only_copy) {
+    const Result<> taken = take_as_original(folder_of(target.dir));
+    if (!taken) return complain(Exit::kFailed, taken.error());
+  }
   const client::Options& options = target.client.options();
   const Result<Beginning> beginning = begin_servers(
-      folder_of(target.dir), options, options.call_timeout, /*asks_all=*/true, after_epoch);
+      folder_of(target.dir), options, options.call_timeout, /*asks_all=*/true, flags.after_epoch);
   if (!beginning) return complain(Exit::kFailed, beginning.error());
   if (target.json) {
     print_json({{"begun_now", beginning->begun_now},
@@ -51,14 +60,17 @@ Exit run(Target target, std::optional<uint64_t> after_epoch) {
 }
 
 Command::Run define(CLI::App& command) {
-  const auto after_epoch = std::make_shared<std::optional<uint64_t>>();
-  command.add_option("--after-epoch", *after_epoch, kHelpOnLateStart);
+  const auto flags = std::make_shared<Flags>();
+  command.add_option("--after-epoch", flags->after_epoch, kHelpOnLateStart);
+  // Off, since two folders that may both let servers begin can have an epoch decided twice. Give it
+  // after the folder has been moved to another disk or machine (journal/copied-folders.md).
+  command.add_flag("--only-copy", flags->is_only_copy,
+                   "No other copy of this folder has the file `unbegun`, or has used it");
   command.footer(
       "Each server begins once, so this is safe to repeat. Any other command with that --dir\n"
       "also lets the servers begin that wait. Exits 1 if a server has yet to begin, or was\n"
       "started from a second copy of its folder.");
-  return on_pod_as_it_is(command,
-                         [after_epoch](Target target) { return run(target, *after_epoch); });
+  return on_pod_as_it_is(command, [flags](Target target) { return run(*flags, target); });
 }
 
 const Command kBegin("begin", Section::kOperator,

@@ -154,7 +154,7 @@ Survey examine(const v1::StatusResponse& status, const client::Options& options,
                const std::string& dir = "") {
   auto paths = std::async(std::launch::async, survey_paths, std::cref(status), std::cref(options));
   // These come first, since they are the cause of what the status shows.
-  std::vector<Finding> findings = survey_first_folders(status, options, folder_of(dir));
+  std::vector<Finding> findings = survey_waiting_hosts(status, options, folder_of(dir));
   if (auto differing = survey_protocols(status, options)) {
     findings.push_back(*std::move(differing));
   } else {

@@ -215,7 +215,7 @@ void name_pod(client::Client& client, const Flags& flags, const Context& context
 // failure is no reason to refuse the command, since the pod may be running.
 void let_servers_begin(const std::filesystem::path& dir, Duration timeout) {
   const Result<server::Unbegun> unbegun = server::Unbegun::read(dir);
-  if (!unbegun || unbegun->servers.empty()) return;
+  if (!unbegun || unbegun->servers.empty() || unbegun->is_copy) return;
   const auto beginning = options_for({.dir = dir}).and_then([&](const client::Options& options) {
     const bool is_new = unbegun->servers.size() == options.servers.size();
     const Duration patience = is_new ? std::min(kPatienceForNewPod, timeout) : 0s;

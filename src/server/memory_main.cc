@@ -15,6 +15,7 @@
 #include "server/daemon/dismissal.h"
 #include "server/daemon/first_start.h"
 #include "server/daemon/heap.h"
+#include "server/daemon/late_mount.h"
 #include "server/daemon/log.h"
 
 namespace tenure::server {
@@ -90,6 +91,7 @@ Result<> serve(const Config& config) {
     driver.stop();
   });
 
+  if (!await_mount(config, stopping)) return {};
   const PodOptions& options = config.pod.options;
   // Only a local pod has that file, and its memories were formatted in place.
   const bool must_have_begun = config.server.fault_control.empty();

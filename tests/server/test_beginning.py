@@ -1,6 +1,7 @@
 """A pod begins once, whichever of the steps of docs/deploy.md are repeated."""
 
 import json
+import re
 import shutil
 import signal
 import subprocess
@@ -141,7 +142,7 @@ def test_an_old_copy_of_the_operators_folder_begins_nobody_beside_a_survivor(pla
     playbook.deploy(SERVERS)
     playbook.decide()
     playbook.reinstall([0, 1])
-    assert playbook.begin(old, 1)["folder_was_old_copy"]
+    assert playbook.begin(old, 1)["folder_was_old_copy"] and not (old / "begun").exists()
     playbook.reinstall([2])
     playbook.finds_second_copies(SERVERS, old)
     assert not any(map(playbook.has_votes, SERVERS))
@@ -371,6 +372,58 @@ def test_a_recovery_without_the_folder_asks_whether_servers_may_yet_begin(playbo
     for words in (*recover, "--unbegun-is-gone"), ("resume", "--confirm"):
         eventually(lambda words=words: playbook.run(*words, dir=keys).returncode == 0, words[0])
     expect_no_second_beginning(playbook)
+
+
+def test_a_copy_of_the_folder_does_not_pass_for_the_original_in_a_recovery(playbook, tmp_path):
+    begin_only_the_first(playbook)
+    copy = shutil.copytree(playbook.dir, tmp_path / "copy")
+    recover = "recover", "--confirm", "--map-is-newest", 3
+    recover += epoch_that_is_asked_for(playbook, recover, dir=copy)
+
+    def is_asked():
+        said = playbook.run(*recover, dir=copy).stdout
+        assert "recovered. It is known" not in said
+        return "and not a copy" in said
+
+    eventually(is_asked, "it asks for the original")
+    for words in recover, ("resume", "--confirm"):
+        eventually(lambda words=words: playbook.run(*words).returncode == 0, words[0])
+    expect_no_second_beginning(playbook)
+    assert "lets no server begin" in playbook.run("begin", dir=copy).stderr
+    assert not any(map(playbook.has_votes, SERVERS))
+
+
+@pytest.mark.parametrize("how", ["copied", "linked", "put-back", "of-0.5.0"])
+def test_a_copy_lets_servers_begin_only_on_the_word_that_it_is_the_only_one(
+    playbook, tmp_path, how
+):
+    folder, file = playbook.dir, playbook.dir / "unbegun"
+    if how == "put-back":
+        shutil.copy(file, tmp_path / "saved")
+        (tmp_path / "saved").replace(file)
+    elif how == "of-0.5.0":
+        file.write_text(re.sub("# Only as .*\n", "", file.read_text()))
+    playbook.deploy(SERVERS)
+    logs = [playbook.top / f"memory-{id}.log" for id in SERVERS]
+    eventually(lambda: all("waits_to_begin" in log.read_text() for log in logs), "they wait")
+    if how in ("copied", "linked"):
+        folder = tmp_path / "copy"
+        subprocess.run(["cp", "-a" if how == "copied" else "-al", playbook.dir, folder], check=True)
+
+    playbook.run("status", dir=folder)
+    refused = playbook.run("begin", "--timeout", 1, dir=folder)
+    assert refused.returncode == 1 and "tenure begin --only-copy" in refused.stderr
+    assert not any(map(playbook.has_votes, SERVERS))
+    if folder != playbook.dir:
+        file.unlink()
+    assert playbook.run("begin", "--only-copy", "--timeout", PATIENCE_S, dir=folder).returncode == 0
+    playbook.decide()
+
+
+def test_a_folder_that_is_renamed_is_still_the_original(playbook, tmp_path):
+    playbook.dir = playbook.dir.rename(tmp_path / "elsewhere")
+    playbook.deploy(SERVERS)
+    assert sorted(playbook.begin()["begun_now"]) == list(SERVERS)
 
 
 def test_a_restored_pods_servers_do_not_begin_one_at_a_time(playbook, decided, tmp_path):

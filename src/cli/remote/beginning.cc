@@ -80,7 +80,7 @@ Result<Descriptor> lock_folder(const std::filesystem::path& dir) {
   return fail("cannot lock {}; run this again when no other command is using it", dir.string());
 }
 
-// Only this folder could have let them begin, and it would have noted their tickets first.
+// The folder that let them begin would have noted their tickets first.
 bool is_old_copy(const Unbegun& unbegun, const Starts& starts) {
   return std::ranges::any_of(starts, [&](const auto& start) {
     const auto noted = unbegun.servers.find(start.first);
@@ -158,11 +158,17 @@ Result<bool> run_round(const std::filesystem::path& dir, Addresses addresses,
     return !asks_all && !on_disk->servers.contains(server.first);
   });
   // A ticket is sent only once it has been read back from the file.
-  const Starts starts = call_all(addresses, options, *on_disk);
+  const Starts starts = call_all(addresses, options, on_disk->is_copy ? Unbegun() : *on_disk);
   Unbegun unbegun = *on_disk;
   if (is_old_copy(unbegun, starts)) {
     beginning.was_old_copy = true;
-    unbegun = {};
+    unbegun = {.is_copy = true};
+  } else if (unbegun.is_copy && !unbegun.servers.empty()) {
+    return fail(
+        "{} is a copy, or is from an earlier release, so it lets no server begin. Give the folder "
+        "that `tenure init` or `restore` wrote. If this is that folder, or has taken its place, "
+        "delete `unbegun` from every other copy and run `tenure begin --only-copy`",
+        Unbegun::file_in(dir).string());
   }
   const auto restore =
       has_let_none_begin(unbegun, servers) ? UnstartedRestore::read(dir) : std::nullopt;
@@ -203,7 +209,7 @@ bool decides(const Addresses& addresses, const Unbegun& unbegun, const client::O
 Result<> check_late_start(const std::filesystem::path& dir, const Addresses& addresses,
                           const client::Options& options, std::optional<uint64_t> after_epoch) {
   return Unbegun::read(dir).and_then([&](const Unbegun& unbegun) -> Result<> {
-    if (unbegun.servers.empty()) return {};
+    if (unbegun.servers.empty() || unbegun.is_copy) return {};
     Result<> allowed = allow_start(dir, after_epoch);
     if (allowed || !decides(addresses, unbegun, options)) return allowed;
     note_started(dir);
@@ -234,13 +240,23 @@ Result<Beginning> begin_servers(const std::filesystem::path& dir, const client::
 
 bool is_original_folder(const std::filesystem::path& dir) {
   std::error_code ignored;
-  return exists(Unbegun::file_in(dir), ignored) || exists(Unbegun::mark_of_end_in(dir), ignored) ||
-         exists(dir / "servers", ignored);
+  const Result<Unbegun> unbegun = Unbegun::read(dir);
+  return (exists(Unbegun::file_in(dir), ignored) && unbegun && !unbegun->is_copy) ||
+         exists(Unbegun::mark_of_end_in(dir), ignored) || exists(dir / "servers", ignored);
+}
+
+Result<> take_as_original(const std::filesystem::path& dir) {
+  const Result<Descriptor> lock = lock_folder(dir);
+  if (!lock) return tl::unexpected(lock.error());
+  return Unbegun::read(dir).and_then([&](const Unbegun& unbegun) {
+    return unbegun.is_copy ? Unbegun{unbegun.servers}.write(dir) : Result<>();
+  });
 }
 
 Result<> end_beginning(const std::filesystem::path& dir) {
   if (const auto unbegun = Unbegun::read(dir); unbegun && unbegun->servers.empty()) return {};
-  return lock_folder(dir).and_then([&](const Descriptor&) { return Unbegun{}.write(dir); });
+  return lock_folder(dir).and_then(
+      [&](const Descriptor&) { return Unbegun{.is_copy = !is_original_folder(dir)}.write(dir); });
 }
 
 Finding describe_second_copies(const std::vector<uint32_t>& servers) {
@@ -254,7 +270,7 @@ Finding describe_second_copies(const std::vector<uint32_t>& servers) {
           "most of its memories so needs `tenure recover`, or a backup."};
 }
 
-std::vector<Finding> survey_first_folders(const v1::StatusResponse& status,
+std::vector<Finding> survey_waiting_hosts(const v1::StatusResponse& status,
                                           const client::Options& options,
                                           const std::filesystem::path& dir) {
   Addresses addresses;
@@ -262,15 +278,21 @@ std::vector<Finding> survey_first_folders(const v1::StatusResponse& status,
     if (server.memory_up() || server.standing() == v1::STANDING_REMOVED) continue;
     addresses[ServerId(server.id())] = server.grpc();
   }
+  std::vector<Finding> findings;
   std::vector<uint32_t> undecided;
   std::vector<uint32_t> second_copies;
   const Result<Unbegun> unbegun = dir.empty() ? fail("no folder") : Unbegun::read(dir);
   for (const auto& [id, start] : call_all(addresses, options, {})) {
+    if (start && !start->awaited_mount().empty()) {
+      findings.push_back(
+          {Finding::Severity::kCritical,
+           fmt::format("server {}: the memory host waits for its disk to be mounted", id),
+           start->awaited_mount() + ". The host then goes on by itself."});
+    }
     if (!start || !start->waits()) continue;
     const bool is_spent = start->has_begun() || (unbegun && !unbegun->servers.contains(id));
     (is_spent ? second_copies : undecided).push_back(id.value);
   }
-  std::vector<Finding> findings;
   if (!second_copies.empty()) findings.push_back(describe_second_copies(second_copies));
   if (undecided.empty()) return findings;
   findings.push_back(

@@ -27,15 +27,19 @@ Result<Beginning> begin_servers(const std::filesystem::path& dir, const client::
                                 Duration patience, bool asks_all,
                                 std::optional<uint64_t> after_epoch = {});
 
-// Whether this is where `unbegun` was written, as opposed to a folder with a copy of pod.json.
+// Whether no other folder can let a server begin: this one has the original `unbegun`, or shows
+// that it has been used up.
 bool is_original_folder(const std::filesystem::path& dir);
+// On an operator's word that no other copy of the folder has `unbegun`.
+Result<> take_as_original(const std::filesystem::path& dir);
 
 // Lets no further server begin. A recovery gives up most of a group's memories, and if those have
 // yet to begin, their first folders would be a second majority.
 Result<> end_beginning(const std::filesystem::path& dir);
 
-// Says which memory hosts wait in a first folder, and what to do. `dir` may be empty.
-std::vector<Finding> survey_first_folders(const v1::StatusResponse& status,
+// Says which memory hosts wait for a mount or in a first folder, and what to do. `dir` may be
+// empty.
+std::vector<Finding> survey_waiting_hosts(const v1::StatusResponse& status,
                                           const client::Options& options,
                                           const std::filesystem::path& dir);
 Finding describe_second_copies(const std::vector<uint32_t>& servers);

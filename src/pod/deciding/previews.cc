@@ -249,7 +249,8 @@ std::string Previews::lack_of_word(const RecoverCall& call) const {
   if (!call.none_may_begin && !reading_->has_settled) {
     asks.emplace_back(
         "nothing shows that its servers have begun, and their first folders could be a second "
-        "majority. Give the folder that `tenure init` or `restore` wrote as --dir. Or delete "
+        "majority. Give the folder that `tenure init` or `restore` wrote as --dir, and not a copy. "
+        "Or delete "
         "`unbegun` from every copy of it, and add --unbegun-is-gone. If one is left, the pod "
         "can begin again and decide its epochs twice");
   }

@@ -22,6 +22,7 @@ void serve_begin(Api& api, Rpc& rpc) {
     }
     v1::BeginResponse response;
     response.set_server(server.id.value);
+    response.set_awaited_mount(read_file(server.awaited_mount()).value_or(""));
     if (notice) {
       response.set_waits(notice->waits_with != kNoTicket);
       response.set_has_started(notice->waits_with == kNoTicket);

@@ -2,14 +2,33 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 
 #include <sstream>
+
+#include "base/check.h"
 
 namespace tenure::server {
 namespace {
 
 constexpr std::string_view kUnbegunHeading =
     "# Servers that may yet begin. Never copy this file or put it back: see docs/deploy.md.\n";
+constexpr std::string_view kBeforeIdentity = "# Only as file ";
+
+// It outlasts a rename and a reboot, which may give the device another number. The folder's birth
+// tells hard links apart. A file system that keeps no births gives 0 for them.
+std::string identity_line(const Path& file) {
+  const auto look_at = [](const Path& path) {
+    struct statx status {};
+    ::statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME, &status);
+    if ((status.stx_mask & STATX_BTIME) == 0) status.stx_btime = {};
+    return status;
+  };
+  const struct statx own = look_at(file);
+  const statx_timestamp folder = look_at(file.parent_path() / ".").stx_btime;
+  return fmt::format("{}{}, born {}.{:09} in a folder born {}.{:09}", kBeforeIdentity, own.stx_ino,
+                     own.stx_btime.tv_sec, own.stx_btime.tv_nsec, folder.tv_sec, folder.tv_nsec);
+}
 
 Path notice_file(const ServerFile& server) {
   return server.ram_dir / fmt::format("memory-{}.start", server.id);
@@ -28,8 +47,12 @@ Result<Unbegun> Unbegun::read(const Path& dir) {
     std::istringstream lines(text);
     std::string line;
     std::getline(lines, line);
-    Unbegun unbegun;
+    Unbegun unbegun{.is_copy = true};
     while (std::getline(lines, line)) {
+      if (line.starts_with(kBeforeIdentity)) {
+        unbegun.is_copy = line != identity_line(file);
+        continue;
+      }
       ServerId id;
       Ticket ticket = kNoTicket;
       if (!(std::istringstream(line) >> id.value >> ticket)) {
@@ -44,13 +67,19 @@ Result<Unbegun> Unbegun::read(const Path& dir) {
 }
 
 Result<> Unbegun::write(const Path& dir) const {
-  std::string text(kUnbegunHeading);
-  for (const auto& [id, ticket] : servers) text += fmt::format("{} {}\n", id, ticket);
+  TENURE_CHECK(!is_copy || servers.empty());
+  const auto text_of = [&](const Path& draft) {
+    std::string text(kUnbegunHeading);
+    if (!is_copy) text += identity_line(draft) + "\n";
+    for (const auto& [id, ticket] : servers) text += fmt::format("{} {}\n", id, ticket);
+    return text;
+  };
   // Written even if it is empty, since a power cut may undo the deletion.
-  return write_file(file_in(dir), text, Readers::kOwner).and_then([&]() -> Result<> {
+  return replace_file(file_in(dir), text_of, Readers::kOwner).and_then([&]() -> Result<> {
     if (!servers.empty()) return {};
     std::error_code ignored;
     std::filesystem::remove(file_in(dir), ignored);
+    if (is_copy) return {};
     return write_file(mark_of_end_in(dir), "# This folder lets no more servers begin.\n");
   });
 }

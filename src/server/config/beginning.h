@@ -17,14 +17,19 @@ inline constexpr Ticket kNoTicket = 0;
 
 // In the operator's folder: the servers that are not known to have begun, each with the ticket that
 // it may begin with, if one has been chosen. A folder without the file lets no server begin.
+//
+// The file names its own inode and time of birth, so a copy of it is known for one. Only the
+// original lets servers begin, and so to end the original ends every beginning.
 struct Unbegun {
   std::map<ServerId, Ticket> servers;
+  bool is_copy = false;  // So is a file of 0.5.0 or earlier, which names nothing.
 
   static Path file_in(const Path& dir) { return dir / "unbegun"; }
-  // It tells a folder whose file is used up from a copy that was made without that file.
+  // It says that the original is used up, and so a copy never makes it.
   static Path mark_of_end_in(const Path& dir) { return dir / "begun"; }
   static Result<Unbegun> read(const Path& dir);
-  // It is on the disk when this returns. Without servers, the file is deleted.
+  // It is on the disk when this returns. Without servers, the file is deleted, and that is all
+  // that may be done to a copy.
   Result<> write(const Path& dir) const;
   friend bool operator==(const Unbegun&, const Unbegun&) = default;
 };

@@ -62,10 +62,17 @@ Result<> write_file(const Path& file, std::string_view text, Readers readers) {
 }
 
 Result<> replace_file(const Path& file, std::string_view text, Readers readers) {
+  return replace_file(
+      file, [&](const Path&) { return std::string(text); }, readers);
+}
+
+Result<> replace_file(const Path& file, const std::function<std::string(const Path&)>& text_of,
+                      Readers readers) {
   std::string draft = file.string() + ".XXXXXX";
   const Descriptor out(::mkostemp(draft.data(), O_CLOEXEC));
   bool ok = out && (readers == Readers::kOwner || ::fchmod(out.get(), 0644) == 0);
-  while (ok && !text.empty()) {
+  const std::string whole = ok ? text_of(draft) : "";
+  for (std::string_view text = whole; ok && !text.empty();) {
     const ssize_t count = ::write(out.get(), text.data(), text.size());
     ok = count > 0;
     if (ok) text.remove_prefix(count);

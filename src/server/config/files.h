@@ -23,7 +23,10 @@ Result<std::string> as_text(std::string_view bytes, const Path& file);
 // Replaces the file in one step, so that neither a reader nor a power cut finds half of it, and
 // waits until it is on disk.
 Result<> replace_file(const Path& file, std::string_view text, Readers readers = Readers::kAnyone);
-// The same, and makes its folder if need be.
+// For a text that depends on the new file. It is given the name that this has meanwhile.
+Result<> replace_file(const Path& file, const std::function<std::string(const Path&)>& text_of,
+                      Readers readers);
+// As the first, and makes its folder if need be.
 Result<> write_file(const Path& file, std::string_view text, Readers readers = Readers::kAnyone);
 
 // Replaces it in place, for a file that is written often and has a checksum. It needs one sync of

@@ -52,6 +52,8 @@ struct ServerFile {
   Path newest_map() const { return process_dir / "map"; }
   Path watermarks() const { return process_dir / "watermarks"; }
   Path witness() const { return ram_dir / fmt::format("memory-{}.witness", id); }
+  // While the memory host waits for its disk to be mounted, this has its advice to the operator.
+  Path awaited_mount() const { return ram_dir / fmt::format("memory-{}.awaits", id); }
   Path process_lock() const { return ram_dir / fmt::format("process-{}.life", id); }
   Path daemon_runs() const { return ram_dir / fmt::format("process-{}.runs", id); }
   Path process_waits() const { return ram_dir / fmt::format("process-{}.waits", id); }

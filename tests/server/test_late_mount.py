@@ -1,0 +1,102 @@
+"""A reboot in which the memory hosts start before their disks are mounted costs no vote."""
+
+import json
+import os
+import re
+import shutil
+import subprocess
+
+import pytest
+from local_pod import PATIENCE_S, eventually, tenure
+from own_network import ran_in_own_network
+from ram import give_own_ram
+
+
+@pytest.fixture
+def site(request):
+    """Three running machines whose `memory_dir` is a mount. None in the outer run of the test."""
+    if ran_in_own_network(request):
+        return None
+    machines = request.getfixturevalue("formatted")
+    for machine in machines:
+        (machine.dir / "memory").rename(machine.dir / "disk")
+        (machine.dir / "memory").mkdir()
+        mount(machine)
+        machine.start_both()
+    machines.await_decisions()
+    becomes_well(machines)
+    return machines
+
+
+def mount(machine, what="disk"):
+    subprocess.run(["mount", "--bind", machine.dir / what, machine.dir / "memory"], check=True)
+
+
+def shut_down(machines):
+    for program in [one.process for one in machines] + [one.memory for one in machines]:
+        program.terminate()
+        assert program.wait(PATIENCE_S) == 0
+    for machine in machines:
+        subprocess.run(["umount", machine.dir / "memory"], check=True)
+        give_own_ram(machine.dir / "server.toml")
+
+
+def becomes_well(site):
+    eventually(
+        lambda: not tenure("doctor", "--dir", site.dir, check=False).returncode, "it is well"
+    )
+
+
+def origins(machine):
+    return re.findall(r"found=(\w+)", (machine.dir / "memory.log").read_text())
+
+
+def remedies_for(site, servers):
+    wanted = [f"server {id}: the memory host waits for its disk to be mounted" for id in servers]
+
+    def look():
+        report = tenure("doctor", "--dir", site.dir, "--json", check=False).stdout
+        remedies = {
+            one["what"]: one["remedy"] for one in json.loads(report or "{}").get("findings", [])
+        }
+        return set(wanted) <= set(remedies) and [remedies[what] for what in wanted]
+
+    return eventually(look, "doctor names the mounts")
+
+
+def test_hosts_wait_for_their_disks_and_keep_their_votes(site):
+    if not site:
+        return
+    old_copy = shutil.copytree(site[1].dir / "disk", site[1].dir / "copy")
+    proposed = tenure("propose", 7, 1, "--tag", 42, "--json", "--dir", site.dir)
+    (decided,) = json.loads(proposed.stdout)
+    shut_down(site)
+    # One mount point is empty. One has what a move to a larger disk leaves beneath it. One is bound
+    # onto itself, as systemd does for ReadWritePaths=.
+    shutil.copytree(old_copy, site[1].dir / "memory", dirs_exist_ok=True)
+    mount(site[2], "memory")
+    for machine in site:
+        machine.start_both()
+    for machine, remedy in zip(site, remedies_for(site, range(3))):
+        assert f"disk on {machine.dir / 'memory'}," in remedy
+        mount(machine)
+
+    becomes_well(site)
+    assert [origins(machine) for machine in site] == [["kept", "unwitnessed"]] * 3
+    read = tenure("read", 7, "--epoch", decided["epoch"], "--json", "--dir", site.dir)
+    assert json.loads(read.stdout) == [decided]
+
+
+def test_each_step_that_doctor_names_for_a_lost_disk_leads_to_a_whole_pod(site):
+    if not site:
+        return
+    for server, machine in enumerate(site[:2]):
+        shut_down([machine])
+        machine.start_both()
+        (remedy,) = remedies_for(site, [server])
+        if server == 0:
+            subprocess.run(["mount", "-t", "tmpfs", "new-disk", machine.dir / "memory"], check=True)
+        else:
+            os.unlink(re.search(r"delete (\S+)\. ", remedy)[1])
+        becomes_well(site)
+        assert origins(machine) == ["kept", "empty"]
