@@ -1,5 +1,6 @@
 """Faults on real pods, whose scrapes go through the shipped rules. Each stands for a minute."""
 
+import itertools
 import os
 import re
 import shutil
@@ -7,7 +8,7 @@ import subprocess
 
 import pytest
 import tenure_pb2 as pb
-from harness import ROOT
+from harness import ROOT, channel_to, code_of, metric
 from local_pod import SLOW_TO_SUSPECT, TENURE, eventually
 from scrapes import firing, scrape, total
 from test_changes import server
@@ -136,3 +137,69 @@ def test_sets_that_outlast_the_time_of_their_drain_raise_the_alert(make_pod):
     server(pod, "drain", 3, "--for", "0")
     keep(pod, 7, [0, 1])
     eventually(lambda: SETS_SHORT in firing([scrape(pod)] * 17), "the alert fires")
+
+
+def await_alerts(pod, *names, minutes=12):
+    """Until the pod's present state, if it lasted so long, would raise all of these."""
+
+    def are_raised():
+        return set(names) <= {name for name, _ in firing([scrape(pod)] * minutes)}
+
+    eventually(are_raised, f"{names} fire")
+
+
+def test_a_healthy_pod_raises_none_and_each_further_loss_raises_its_own(make_pod):
+    pod = make_pod(**SLOW_TO_SUSPECT)
+    keep(pod, 7, [0, 4])
+    eventually(lambda: not firing([scrape(pod)] * 20), "no alert fires")
+    pod.processes[4].kill()
+    pod.memories[4].kill()
+    await_alerts(pod, "TenureLastCopy", "TenureGroupDegraded", "TenurePodMapDegraded")
+    pod.memories[3].kill()
+    pod.memories[2].kill()
+    await_alerts(pod, "TenurePodMapUnavailable")
+
+
+def test_a_power_cut_that_needs_a_vouch_raises_its_alert(make_pod):
+    pod = make_pod(durability="disk", **SLOW_TO_SUSPECT)
+    pod.decided(1)
+    pod.cut_power()
+    for program in pod.processes[:3] + pod.memories[:3]:
+        program.start()
+    await_alerts(pod, "TenureGroupAwaitsVouch")
+
+
+def test_a_storage_daemon_that_never_calls_raises_its_alert(make_pod):
+    await_alerts(make_pod(keepalive="true", **SLOW_TO_SUSPECT), "TenureDaemonDown")
+
+
+def test_a_process_that_keeps_stalling_raises_an_alert(make_pod):
+    pod = make_pod(**SLOW_TO_SUSPECT)
+    pod.decided(1)
+    minutes = [scrape(pod)]
+    found_dead = 'tenure_verdict_timestamp_seconds{server="3",reason="silent"}'
+
+    def of_judges(series):
+        """Which of them give a verdict, and which only hear of it, differs each time."""
+        return sum(metric(pod, series, judge) for judge in (0, 1, 2, 4))
+
+    for stalls in itertools.count(1):
+        dead, undone = of_judges(found_dead), of_judges("tenure_verdicts_undone_total")
+        pod.processes[3].pause()
+        eventually(lambda: of_judges(found_dead) > dead, "it is found dead")
+        pod.processes[3].resume()
+        eventually(lambda: of_judges("tenure_verdicts_undone_total") > undone, "it is back")
+        minutes += [scrape(pod)] * 4
+        if ("TenureNeedlessFailovers", "") in firing(minutes):
+            break
+        # Some one of four judges has given four of 13 verdicts, and one may be counted late.
+        assert stalls < 14
+
+
+def test_callers_without_a_token_raise_an_alert(pod):
+    channel, minutes = channel_to(pod.json["servers"][1]["grpc"]), []
+    for _ in range(14):
+        for _ in range(10):
+            code_of(channel, "Ping", token="one that was retired", wait_for_ready=True)
+        minutes.append(scrape(pod))
+    assert ("TenureStrangers", "s1") in firing(minutes)
