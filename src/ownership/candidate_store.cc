@@ -93,6 +93,12 @@ void CandidateStore::put_what_is_left(uint32_t index, std::span<const ServerId> 
   if (!was_set) sources_[index] = Source::kLeft;
 }
 
+void CandidateStore::note_author(uint32_t index, Author author) {
+  TENURE_CHECK(source_of(index) == Source::kSet);
+  authors_.resize(size());
+  authors_[index] = author;
+}
+
 void CandidateStore::raise_full_size(uint32_t index) {
   if (!has_grown(index)) return;
   notes_[index] = first_full_size_of(index);
@@ -132,6 +138,7 @@ void CandidateStore::put(uint32_t index, Source source, uint64_t number,
   in_use_ = in_use_ - room + servers.size();
   full_sizes_[index] = 0;
   lengths_[index] = servers.size();
+  if (index < authors_.size() && numbers_[index] != number) authors_[index] = {};
   sources_[index] = source;
   numbers_[index] = number;
   notes_[index] = 0;

@@ -6,6 +6,23 @@
 
 namespace tenure::ownership {
 
+// Whose request has made a version of a shard's set. Only that author's repeat of the request is
+// told that it was decided. Equal servers do not show this, since the pod changes sets too.
+class Author {
+ public:
+  // Nobody's request: the pod has made the version, or its author is not known.
+  Author() = default;
+  static Author an_operator() { return Author(1); }
+  // The primary, or interim primary, whose tenure has this token.
+  static Author tenure(Epoch token) { return Author(token.value + 2); }
+  friend bool operator==(Author, Author) = default;
+
+ private:
+  explicit Author(uint64_t code) : code_(code) {}
+
+  uint64_t code_ = 0;
+};
+
 // The candidates that somebody has chosen for one group's shards, by index: operators' lists and
 // primaries' sets alike. All servers lie in one column, so a change costs by its own length.
 //
@@ -40,6 +57,10 @@ class CandidateStore {
   // So no request that names the version is older than this map.
   uint64_t map_version_of(uint32_t index) const {
     return index < map_versions_.size() ? map_versions_[index] : 0;
+  }
+  // Of the shard's present version. Every change of the version resets it to nobody.
+  Author author_of(uint32_t index) const {
+    return index < authors_.size() ? authors_[index] : Author();
   }
   // 0 unless the shard goes by a list.
   uint64_t ticket_of(uint32_t index) const {
@@ -76,6 +97,9 @@ class CandidateStore {
   // The same for the next version, as a replacement makes it.
   void put_what_is_left(uint32_t index, std::span<const ServerId> servers,
                         std::span<const ServerId> drawn);
+  // For the set that has just been put.
+  void note_author(uint32_t index, Author author);
+  void forget_authors() { authors_.clear(); }
   // To the set's present size, if it has grown.
   void raise_full_size(uint32_t index);
   void reset_full_size(uint32_t index);
@@ -103,6 +127,8 @@ class CandidateStore {
   std::vector<uint32_t> notes_;
   std::vector<uint64_t> map_versions_;  // It may end early, and is empty until the map has changed.
   uint64_t map_version_ = 0;
+  // It may end early. The codec leaves it out, since a table can store it in two bits a row.
+  std::vector<Author> authors_;
   std::vector<uint32_t> starts_;
   std::vector<uint8_t> lengths_;
   std::vector<uint8_t> full_sizes_;

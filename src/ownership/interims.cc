@@ -18,6 +18,11 @@ Interims::Stored Interims::stored() const {
   return stored;
 }
 
+std::optional<Epoch> Interims::token_of(uint32_t index) const {
+  const auto last = tenures_.find(index);
+  return last == tenures_.end() ? std::nullopt : std::optional(last->second.token);
+}
+
 bool Interims::holds(const Claim& claim) const {
   const auto last = tenures_.find(claim.index);
   return last != tenures_.end() && last->second == claim && is_of_present_run(claim);

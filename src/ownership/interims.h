@@ -47,6 +47,7 @@ class Interims {
   Stored stored() const;
 
   bool empty() const { return tenures_.empty(); }
+  std::optional<Epoch> token_of(uint32_t index) const;  // Of the shard's last claim.
   // Whether it is the shard's last claim, and its run is the present one.
   bool holds(const Claim& claim) const;
   // Whether its token is above the shard's last, and no newer run has followed its own.

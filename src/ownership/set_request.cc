@@ -64,6 +64,16 @@ std::optional<SetVerdict> verdict_by_roster(const Roster& roster, bool is_by_pri
   return std::nullopt;
 }
 
+// Whether an earlier try of the request has made the shard's present set. A primary's request has
+// been found to be of the present tenure.
+bool is_repeat(const Table& table, bool is_by_primary, const SetRequest& request,
+               const CandidateSet& set) {
+  if (set.version == 0 || set.version - 1 != request.version || set.servers != request.servers)
+    return false;
+  const Author asker = is_by_primary ? table.present_tenure(request.index) : Author::an_operator();
+  return table.chosen().author_of(request.index) == asker || planted(Bug::kEqualSetIsRepeat);
+}
+
 bool has_any_had_daemon(const Table& table, uint32_t index) {
   return std::ranges::any_of(table.candidates_of(index), [&](ServerId id) {
     return table.daemon_runs_of(static_cast<int32_t>(id.value)) > 0;
@@ -100,11 +110,7 @@ std::optional<SetVerdict> verdict_on(const Table& table, std::optional<ServerId>
   }
   if (table.is_vacant(request.index))
     return set.version == request.version ? SetVerdict::kRefused : SetVerdict::kConflict;
-  if (set.version > request.version && set.version - 1 == request.version &&
-      set.servers == request.servers &&
-      table.chosen().source_of(request.index) == CandidateStore::Source::kSet) {
-    return SetVerdict::kDecided;
-  }
+  if (is_repeat(table, primary.has_value(), request, set)) return SetVerdict::kDecided;
   if (set.version != request.version && !planted(Bug::kSetAnyVersion)) return SetVerdict::kConflict;
 
   // This primary's own copy may have been dropped, and it would now drop the only good one.

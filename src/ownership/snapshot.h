@@ -44,10 +44,11 @@ struct Snapshot {
   std::vector<uint8_t> has_first_process;  // By server: its process has run since the first seal.
   Interims::Stored interims;
   std::optional<uint32_t> first_added;  // Of the rows that were announced since the last seal.
+  Bytes authors;  // A packed column that says whose requests made the present sets.
   TENURE_FIELDS(settled, is_decision, old_values, earlies, last_loss, failovers, old_tenures_began,
                 old_untagged, old_sets, doubt_ended, old_map_version, refusals, old_extract,
                 withholds_all, chosen, roster, ended, has_set_news, unannounced, registry, rows,
-                overruled, daemon_runs, has_first_process, interims, first_added)
+                overruled, daemon_runs, has_first_process, interims, first_added, authors)
 };
 
 }  // namespace tenure::ownership

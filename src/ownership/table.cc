@@ -130,6 +130,12 @@ CandidateSet Table::set_of(uint32_t index) const {
   return {chosen_.version_of(index), {servers.begin(), servers.end()}};
 }
 
+Author Table::present_tenure(uint32_t index) const {
+  const std::optional<Epoch> claimed =
+      in_force(index).value.primary == kNoPrimary ? interims_.token_of(index) : std::nullopt;
+  return Author::tenure(claimed.value_or(tenure_began(index)));
+}
+
 bool Table::is_overruled(uint32_t index) const {
   const auto mark = overruled_.find(index);
   return mark != overruled_.end() && mark->second == tenure_began(index);
@@ -235,7 +241,7 @@ void Table::apply(const Change& change) {
                         [&](Eviction eviction) { evict(eviction.server); },
                         [&](const Evictions& evictions) { evict(evictions); },
                         [&](const std::vector<OutOfSync>& entries) {
-                          change_sets(sets_without(*this, entries), /*are_out_of_sync=*/true);
+                          change_sets(sets_without(*this, entries), AskedBy::kOutOfSync);
                         },
                         [&](const HandOver& hand_over) { fail_over({{hand_over.moves}}); },
                         [&](const Refusals& refusals) { refused_.add(refusals); },
@@ -369,12 +375,14 @@ void Table::record(std::span<const ServerIncarnation> incarnations) {
   }
 }
 
-void Table::change_sets(const std::vector<NewSet>& sets, bool are_out_of_sync) {
+void Table::change_sets(const std::vector<NewSet>& sets, AskedBy asked_by) {
   for (const auto& [index, servers] : sets) {
     chosen_.put_set(index, chosen_.version_of(index) + 1, servers, candidates_of(index));
+    chosen_.note_author(
+        index, asked_by == AskedBy::kOperator ? Author::an_operator() : present_tenure(index));
     look_for_outsider(index);
     end_doubt(index);
-    if (are_out_of_sync) continue;
+    if (asked_by == AskedBy::kOutOfSync) continue;
     note_set(index);
     copy_index_.note(index);
   }
@@ -389,7 +397,7 @@ void Table::force_sets(const ForcedSets& sets) {
     if (std::ranges::is_permutation(servers, chosen_.servers_of(index)))
       chosen_.reset_full_size(index);
   }
-  change_sets(sets.of_operators);
+  change_sets(sets.of_operators, AskedBy::kOperator);
 }
 
 void Table::overrule_if_added(uint32_t index, std::span<const ServerId> servers) {
@@ -488,6 +496,7 @@ void Table::write_off(Epoch through, bool withholds_all) {
   ended_.clear();
   overruled_.clear();
   interims_.end_all();
+  chosen_.forget_authors();  // Every set is now in doubt, and only a new record ends that.
   doubt_ended_.clear();
   beyond_doubt_ = 0;
 }

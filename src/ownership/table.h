@@ -160,6 +160,8 @@ class Table {
   Epoch tenure_began(uint32_t index) const {
     return hops_.count_of(index) > 0 ? hops_.last_of(index).epoch : rows_.began(index);
   }
+  // The tenure that may change the shard's set now: its primary's, or else its interim primary's.
+  Author present_tenure(uint32_t index) const;
   // Whether a client chose its value in the last settled epoch. Otherwise the pod did.
   bool is_clients(uint32_t index) const { return rows_.is_clients(index); }
   // Those that were decided at once, and have yet to settle, but for the one in force. Those that a
@@ -278,7 +280,8 @@ class Table {
   void take_view(const View& view);
   void record(std::span<const ServerIncarnation> incarnations);
   void note_set(uint32_t index) { set_news_.add(settled_ + 1, index); }
-  void change_sets(const std::vector<NewSet>& sets, bool are_out_of_sync = false);
+  enum class AskedBy : uint8_t { kPrimary, kOutOfSync, kOperator };
+  void change_sets(const std::vector<NewSet>& sets, AskedBy asked_by = AskedBy::kPrimary);
   void force_sets(const ForcedSets& sets);
   // For an operator's change, before it is made.
   void overrule_if_added(uint32_t index, std::span<const ServerId> servers);

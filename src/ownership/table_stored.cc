@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/planted.h"
+#include "ownership/packed.h"
 #include "ownership/table.h"
 
 namespace tenure::ownership {
@@ -22,6 +23,38 @@ std::optional<Rows> old_rows(const Snapshot& snapshot) {
     rows.set_untagged(index, true);
   }
   return rows;
+}
+
+// A tenure that is over can repeat no request, so a checkpoint needs no tokens.
+enum class StoredAuthor : uint8_t { kOther, kPresentTenure, kOperator };
+
+Bytes stored_authors(const Table& table) {
+  const uint32_t rows = std::min(table.size(), table.chosen().size());
+  Bytes bytes;
+  if (rows == 0) return bytes;
+  put_packed(bytes, rows, [&](uint32_t index) {
+    const Author author = table.chosen().author_of(index);
+    if (author == Author()) return StoredAuthor::kOther;
+    if (author == Author::an_operator()) return StoredAuthor::kOperator;
+    return author == table.present_tenure(index) ? StoredAuthor::kPresentTenure
+                                                 : StoredAuthor::kOther;
+  });
+  return bytes;
+}
+
+// The table must have all its tenures. A checkpoint before format 5 has no bytes here.
+bool restore_authors(ByteView bytes, const Table& table, CandidateStore& chosen) {
+  if (bytes.empty()) return true;
+  Reader in(bytes);
+  get_packed(in, std::min(table.size(), chosen.size()), [&](uint32_t index, uint32_t number) {
+    const auto stored = static_cast<StoredAuthor>(number);
+    if (stored == StoredAuthor::kOther) return;
+    if (stored > StoredAuthor::kOperator || chosen.source_of(index) != CandidateStore::Source::kSet)
+      return in.fail();
+    chosen.note_author(index, stored == StoredAuthor::kOperator ? Author::an_operator()
+                                                                : table.present_tenure(index));
+  });
+  return in.ok() && in.rest().empty();
 }
 
 }  // namespace
@@ -53,7 +86,10 @@ Bytes Table::snapshot() const {
   snapshot.interims = interims_.stored();
   snapshot.daemon_runs = daemon_runs_;
   snapshot.has_first_process = has_first_process_;
-  if (!planted(Bug::kForgetSets)) snapshot.chosen = chosen_;
+  if (!planted(Bug::kForgetSets)) {
+    snapshot.chosen = chosen_;
+    snapshot.authors = stored_authors(*this);
+  }
   snapshot.unannounced = unannounced_;
   snapshot.registry = registry_.stored();
   snapshot.doubt_ended = doubt_ended_;
@@ -111,6 +147,10 @@ bool Table::restore(Snapshot snapshot) {
   daemon_runs_ = std::move(snapshot.daemon_runs);
   decide_early(snapshot.earlies);
   fail_over(snapshot.failovers);
+  if (!restore_authors(snapshot.authors, *this, chosen_)) {
+    *this = blank();
+    return false;
+  }
   has_first_process_ = std::move(snapshot.has_first_process);
   has_first_process_.resize(incarnations_.size());
   for (const uint32_t index : snapshot.ended) ended_[index] = tenure_began(index);

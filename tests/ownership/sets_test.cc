@@ -77,6 +77,60 @@ TEST_F(Sets, ARequestIsTakenOnceAndItsRepeatIsToldSo) {
   EXPECT_EQ(ask(0, 1, 0, list_of({0, 2})), SetVerdict::kConflict);
 }
 
+TEST_F(Sets, AnEvictionDoesNotAnswerForAPrimarysFirstSet) {
+  apply(Births{{12, RequestId(77), list_of({0, 1, 2}), 0}});
+  const SetRequest first{12, table.born(12), 1, list_of({0, 1})};
+  ASSERT_EQ(verdict_on(table, ServerId(0), first), std::nullopt);
+  apply(Evictions{ServerId(2), {12}, Evictions::Kind::kLeave});
+  ASSERT_EQ(table.set_of(12), (CandidateSet{2, first.servers}));
+  EXPECT_EQ(verdict_on(table, ServerId(0), first), SetVerdict::kConflict);
+  EXPECT_EQ(verdict_on(table, std::nullopt, first), SetVerdict::kConflict);
+}
+
+TEST_F(Sets, AnEvictionLetsNoChangePassASetInDoubt) {
+  set(list_of({0, 1, 2}));
+  table.write_off(Epoch(5), /*withholds_all=*/false);
+  seal({{0, {0, 0}}});
+  apply(Evictions{ServerId(2), {0}, Evictions::Kind::kLeave});
+  EXPECT_EQ(ask(0, 6, 1, list_of({0, 1})), SetVerdict::kConflict);
+  EXPECT_EQ(ask(0, 6, 2, list_of({0, 1})), SetVerdict::kRefused);
+}
+
+TEST_F(Sets, AVersionThatThePodHasRaisedAnswersForNoRequest) {
+  set(list_of({0, 1}));
+  apply(Evictions{ServerId(2), {0}, Evictions::Kind::kKeepOut});
+  EXPECT_EQ(ask(0, 1, 1, list_of({0, 1})), SetVerdict::kConflict);
+}
+
+TEST_F(Sets, AnOperatorAndAPrimaryDoNotAnswerForEachOther) {
+  const auto force = [&](uint64_t version) {
+    return verdict_on(table, std::nullopt, {0, {}, version, list_of({0, 1})});
+  };
+  set(list_of({0, 1}));
+  EXPECT_EQ(force(0), SetVerdict::kConflict);
+  apply(ForcedSets{.of_operators = {{0, list_of({0, 1})}}});
+  EXPECT_EQ(force(1), SetVerdict::kDecided);
+  EXPECT_EQ(ask(0, 1, 1, list_of({0, 1})), SetVerdict::kConflict);
+  table.write_off(Epoch(5), /*withholds_all=*/false);
+  seal();
+  EXPECT_EQ(force(1), SetVerdict::kConflict) << "DECIDED would say that the doubt has ended";
+}
+
+TEST_F(Sets, OneTenureDoesNotAnswerForTheNext) {
+  set(list_of({0, 1}));
+  seal();
+  ASSERT_EQ(ask(0, 2, 0, list_of({0, 1})), SetVerdict::kDecided);
+  lives[0] = Life::kDead;
+  fail_over();
+  EXPECT_EQ(ask(1, 3, 0, list_of({0, 1})), SetVerdict::kConflict);
+}
+
+TEST_F(Sets, ADropOfCopiesIsThePrimarysOwnChange) {
+  set(list_of({0, 1, 2}));
+  apply(std::vector{OutOfSync{ServerId(0), Epoch(1), {ServerId(2)}}});
+  EXPECT_EQ(ask(0, 1, 1, list_of({0, 1})), SetVerdict::kDecided);
+}
+
 TEST_F(Sets, ATokenLastsAsLongAsItsTenure) {
   seal({{0, {0, 7}}});
   EXPECT_EQ(ask(0, 1, 0, list_of({0})), std::nullopt) << "a new tag ends no tenure";
@@ -142,6 +196,21 @@ TEST_F(Orphan, GivesEachTokenOnceAndHasOneTenureAtATime) {
   EXPECT_EQ(claim(1, since), SetVerdict::kDeposed);
   EXPECT_EQ(change(1, since), SetVerdict::kDeposed);
   EXPECT_EQ(change(1, since + 1), SetVerdict::kDeposed);
+}
+
+TEST_F(Orphan, TellsOnlyTheInterimPrimaryThatMadeItsSetOfARepeat) {
+  ASSERT_EQ(claim(1, since), SetVerdict::kDecided);
+  set(list_of({1}));
+  seal();
+  EXPECT_EQ(change(1, since), SetVerdict::kDecided);
+  apply(std::vector{Claim{0, Epoch(since + 1), ServerId(1), 8}});
+  EXPECT_EQ(change(1, since + 1, 8), SetVerdict::kConflict);
+}
+
+TEST_F(Orphan, TakesNoEvictionForItsInterimPrimarysChange) {
+  ASSERT_EQ(claim(1, since), SetVerdict::kDecided);
+  apply(Evictions{ServerId(0), {0}, Evictions::Kind::kLeave});
+  EXPECT_EQ(change(1, since), SetVerdict::kConflict);
 }
 
 TEST_F(Orphan, TakesNothingFromARunOnceANewerHasClaimedAnyShard) {

@@ -61,5 +61,11 @@ TEST_F(PlantedReplacement, SetGainsReplacedIsCaught) {
   EXPECT_EQ(failed_check(), "candidates");
 }
 
+TEST_F(PlantedReplacement, EqualSetIsRepeatIsCaught) {
+  planted_bug = Bug::kEqualSetIsRepeat;
+  ask_for_the_set_that_the_replacement_has_left();
+  EXPECT_EQ(failed_check(), "call");
+}
+
 }  // namespace
 }  // namespace tenure::sim

@@ -491,5 +491,9 @@ TEST_P(AnyMoment, AListStopsTheRemovalOrIsRefusedAfterIt) {
 
 INSTANTIATE_TEST_SUITE_P(OfARemoval, AnyMoment, testing::Range(0, 12));
 
+TEST_F(ReplacedServer, DoesNotAnswerForAPrimaryThatDropsItToo) {
+  EXPECT_EQ(ask_for_the_set_that_the_replacement_has_left(), SetVerdict::kConflict);
+}
+
 }  // namespace
 }  // namespace tenure::sim

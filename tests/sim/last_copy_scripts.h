@@ -66,6 +66,16 @@ class ReplacedServer : public LastCopies {
     ASSERT_TRUE(*is_decided);
     ASSERT_THAT(simulation_->auditor.sets.set_of(kShard).servers, testing::ElementsAre(y_));
   }
+  // Y wants to drop X as well, and has yet to hear of the replacement.
+  SetVerdict ask_for_the_set_that_the_replacement_has_left() {
+    replace_x();
+    const Epoch epoch = simulation_->auditor.settled(GroupId(0));
+    const auto verdict = std::make_shared<std::optional<SetVerdict>>();
+    simulation_->primaries.set(pod().processes[0], y_, {kShard, epoch, 1, {y_}},
+                               [verdict](pod::SetAnswer answer) { *verdict = answer.verdict; });
+    run_for(1s);
+    return verdict->value_or(SetVerdict::kUnavailable);
+  }
 
   bool only_prepares_ = false;
 };

@@ -239,7 +239,8 @@ void SetChanger::check_verdict(std::optional<ServerId> primary, const Entry& ent
   if (answer.verdict == SetVerdict::kDecided) {
     auditor_.check_reported(entry.shard, {answer.version, entry.servers});
     if (!primary) auditor_.check_forced(entry.shard, answer.version);
-    is_right = answer.version == entry.version + 1;
+    is_right = answer.version == entry.version + 1 &&
+               auditor_.sets.was_granted(entry.shard, {answer.version, entry.servers});
   } else if (answer.verdict == SetVerdict::kDeposed) {
     is_right = primary && !auditor_.is_in_tenure(entry.shard, *primary, entry.epoch);
   } else {

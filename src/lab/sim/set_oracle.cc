@@ -50,6 +50,7 @@ void SetOracle::decided(uint32_t shard, const ownership::ServerList& servers, co
                   fmt::join(servers, ","), known.set.version);
   }
   put(shard, servers, by);
+  known.granted.push_back(known.set);
 }
 
 void SetOracle::put(uint32_t shard, const ownership::ServerList& servers, const Proposal& by) {

@@ -68,6 +68,10 @@ class SetOracle {
   ownership::CandidateSet set_of(uint32_t shard) const;
   // The last record that gave it this one, if any did.
   const Proposal* record_of(uint32_t shard, const ownership::CandidateSet& set) const;
+  // Whether a request's record has ever given it this one. The pod's own changes do not count.
+  bool was_granted(uint32_t shard, const ownership::CandidateSet& set) const {
+    return shards_.contains(shard) && std::ranges::count(shards_.at(shard).granted, set) > 0;
+  }
   // By the log: its set, or else its list, or else those that are drawn.
   ownership::Candidates::List candidates_of(uint32_t shard) const;
   bool allows(uint32_t shard, ServerId server) const;
@@ -86,6 +90,7 @@ class SetOracle {
     bool has_had_set = false;
     std::vector<std::pair<std::optional<ServerId>, Entry>> requests;
     std::vector<Drop> drops;
+    std::vector<ownership::CandidateSet> granted;
     std::vector<std::pair<ownership::CandidateSet, const Proposal*>> history;
   };
 
