@@ -5,6 +5,7 @@
 #include <memory>
 #include <set>
 
+#include "fabric/address_book.h"
 #include "fabric/broken_path.h"
 #include "fabric/config.h"
 #include "fabric/gauges/gauges.h"
@@ -51,6 +52,7 @@ class ProcessDriver {
   // Safe in a signal handler too.
   void stop();
   const Gauges& gauges() const;
+  AddressBook& addresses() const;
   // By how much a `slow` fault delays all that this process sends.
   Duration injected_lateness() const;
 

@@ -23,5 +23,20 @@ TEST(DaemonHosts, OnlyThisMachineAndThoseListedSpeakForItsStorage) {
   EXPECT_FALSE(check_daemon_host(address_of_caller("203.0.113.8"), server));
 }
 
+TEST(DaemonHosts, AnInterimPrimaryCallsFromItsOwnServersMachine) {
+  ServerFile called{.id = ServerId(0)};
+  const auto check = [&](const std::string& caller, const std::string& home) {
+    return check_interim_host(address_of_caller(caller), ServerId(2), address_of_caller(home),
+                              called);
+  };
+  EXPECT_TRUE(check("::ffff:203.0.113.7", "203.0.113.7"));
+  EXPECT_TRUE(check("127.0.0.1", "127.0.0.4")) << "both servers are on this machine";
+  EXPECT_FALSE(check("127.0.0.1", "203.0.113.7"));
+  EXPECT_FALSE(check("203.0.113.7", "127.0.0.4"));
+  EXPECT_FALSE(check("203.0.113.8", "203.0.113.7"));
+  called.daemon_hosts = {"203.0.113.8"};
+  EXPECT_TRUE(check("203.0.113.8", "203.0.113.7"));
+}
+
 }  // namespace
 }  // namespace tenure::server

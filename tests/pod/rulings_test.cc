@@ -191,6 +191,23 @@ TEST_F(RulingsTest, AChangeThatWasCheckedByAnOlderMapIsPutOff) {
   EXPECT_EQ(pod::verdict_on(map, table, change, 0, lives), std::nullopt);
 }
 
+TEST_F(RulingsTest, AClaimWhoseAddressWasCheckedBeforeAReplacementIsPutOff) {
+  stand({});
+  give({kY});
+  apply(ownership::Seal{.epoch = Epoch(2), .changes = {{0, {}}}, .new_runs = {kY}});
+  PodMap map = layout.map();
+  map.version = version();
+  ChangeSetsRequest claim{kY, {{0, Epoch(2), 1, {}, true, 7}}};
+  claim.checked_on = version() - 1;
+  EXPECT_EQ(pod::verdict_on(map, table, claim, 0, lives), std::nullopt);
+  EXPECT_EQ(pod::verdict_on(layout.map(), table, claim, 0, lives), SetVerdict::kUnavailable)
+      << "the leader lacks the map that its log has followed";
+  map.set_machine(kY, version() + 1);
+  EXPECT_EQ(pod::verdict_on(map, table, claim, 0, lives), SetVerdict::kUnavailable);
+  claim.checked_on = version();
+  EXPECT_EQ(pod::verdict_on(map, table, claim, 0, lives), std::nullopt);
+}
+
 TEST_F(RulingsTest, ALeaderWithAnOldMapAddsNoCopyToAnOlderVersion) {
   give({kY});
   stand({});

@@ -54,10 +54,10 @@ class Machine:
 class Machines(list):
     """Three servers with TLS, at 127.0.0.2 and on. `dir` is what the operator keeps."""
 
-    def __init__(self, top, ports, spawn, shards=30):
+    def __init__(self, top, ports, spawn, shards=30, network="127.0.0"):
         self.dir, self.ports = top / "pod", ports
         self._top, self._spawn = top, spawn
-        addresses = [f"127.0.0.{2 + i}:{port}" for i, port in enumerate(ports[:3])]
+        addresses = [f"{network}.{2 + i}:{port}" for i, port in enumerate(ports[:3])]
         (top / "plan.toml").write_text(plan_for(addresses, "timeout_ms = 1500", shards))
         tenure("init", top / "plan.toml", "--out", self.dir)
         self.json = pod_json(self.dir)

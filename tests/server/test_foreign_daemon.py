@@ -16,10 +16,10 @@ SERVER, SHARD = 2, 0
 CLONE = "192.0.2.7"  # In the test's own network it can be bound, but no interface has it.
 
 
-def relay_from_clone(listener, address):
+def relay_from(source, listener, address):
     host, port = address.split(":")
     with contextlib.suppress(OSError), listener.accept()[0] as near:
-        with socket.create_connection((host, int(port)), source_address=(CLONE, 0)) as far:
+        with socket.create_connection((host, int(port)), source_address=(source, 0)) as far:
             while True:
                 for end in readable([near, far]):
                     if not (received := end.recv(1 << 16)):
@@ -38,8 +38,8 @@ def test_it_neither_watches_in_that_run_nor_changes_a_set(make_pod, request):
     change = pb.SetCandidatesRequest(primary=SERVER, life=life, entries=[entry])
     metadata = [("authorization", f"Bearer {pod.json['write_token']}")]
     with socket.create_server(("127.0.0.1", 0)) as listener:
-        route = listener, pod.json["servers"][SERVER]["grpc"]
-        threading.Thread(target=relay_from_clone, args=route, daemon=True).start()
+        route = CLONE, listener, pod.json["servers"][SERVER]["grpc"]
+        threading.Thread(target=relay_from, args=route, daemon=True).start()
         address = f"127.0.0.1:{listener.getsockname()[1]}"
         with grpc.insecure_channel(address, CHANNEL_OPTIONS) as channel:
             clone = tenure_pb2_grpc.TenureStub(channel)

@@ -59,7 +59,8 @@ struct ChangeSetsRequest {
   std::vector<Epoch> known_losses;    // Beside the requests.
   std::vector<ServerId> out_of_sync;  // If given, each request may only drop these.
   uint32_t announced = 0;             // As in a ProposeRequest.
-  // The map by which a process has found that they add no blank machine unawares, if it has.
+  // The map by which a process has found that they add no blank machine unawares, or that an
+  // interim primary calls from its server's machine, if it has.
   std::optional<uint64_t> checked_on;
   // These two are the leader's, for a change that waits for primaries. They are not sent.
   Instant waits_until = kNever;

@@ -31,6 +31,14 @@ bool is_within(const Request& request, uint32_t shards) {
   return within;
 }
 
+// Whether a map after that version may have replaced the server. A caller who had the server's
+// address by that version may then be its old machine.
+bool may_have_new_machine(const PodMap& map, const ownership::Table& table, ServerId server,
+                          uint64_t version) {
+  if (std::max(map.version, version) < table.roster().map_version) return true;
+  return version < map.version && map.machine_of(server) > version + 1;
+}
+
 }  // namespace
 
 Epoch epoch_of(const Request& request) {
@@ -197,6 +205,10 @@ std::optional<ownership::SetVerdict> verdict_on(const PodMap& map, const ownersh
   }
   if (change.checked_on &&
       blank_machine_in(map, table, request.index, request.servers, *change.checked_on)) {
+    return ownership::SetVerdict::kUnavailable;
+  }
+  if (request.interim_life && change.primary && change.checked_on &&
+      may_have_new_machine(map, table, *change.primary, *change.checked_on)) {
     return ownership::SetVerdict::kUnavailable;
   }
   // Another operator has been told that those may be stopped. A primary only reports what is so.

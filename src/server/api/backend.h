@@ -71,6 +71,7 @@ class Backend {
 
   std::shared_ptr<const pod::Layout> layout() const { return layout_.get(); }
   const fabric::Gauges& gauges() const { return driver_.gauges(); }
+  fabric::AddressBook& addresses() const { return driver_.addresses(); }
   Duration injected_lateness() const { return driver_.injected_lateness(); }
   size_t open_calls() const { return calls_.count(); }
   size_t open_watches() const { return watches_.count(); }

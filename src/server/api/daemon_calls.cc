@@ -18,6 +18,28 @@ bool refuse_foreign_daemon(const Backend& backend, Rpc& rpc) {
   return true;
 }
 
+bool refuse_foreign_interim(const Backend& backend, const pod::PodMap& map, ServerId claimant,
+                            Rpc& rpc) {
+  // The Node rejects a server that it does not know. It may have a newer map by then, but the
+  // leader takes no call that was checked on a map from before the server's machine.
+  if (claimant.value >= map.servers.size()) return false;
+  const std::string host = address_of(claimant, map, backend.config.pod).host;
+  const auto home = backend.addresses().find({host}, clock_now());
+  if (!home) {
+    rpc.finish(grpc::UNAVAILABLE,
+               fmt::format("this process has yet to find the address of server {}, \"{}\"; retry, "
+                           "or call another",
+                           claimant, host));
+    return true;
+  }
+  const Result<> own =
+      check_interim_host(rpc.peer().address(), claimant, *home, backend.config.server);
+  if (own) return false;
+  report_dismissing(backend.config.server, own.error());
+  rpc.finish(grpc::PERMISSION_DENIED, own.error());
+  return true;
+}
+
 void serve_keep_alive(Api& api, Rpc& rpc) {
   if (refuse_foreign_daemon(api.backend, rpc)) return;
   rpc.peer().is_daemon = true;

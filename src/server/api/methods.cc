@@ -202,8 +202,11 @@ void serve_set_candidates(Api& api, Rpc& rpc) {
           "and "
           "a random `life` at that server's own process, take the tokens from it, and send this "
           "call there with the same `life`");
-    } else if (request.call.life && !request.call.is_interim &&
-               refuse_foreign_daemon(api.backend, rpc)) {
+    } else if (request.call.is_interim) {
+      const auto layout = api.backend.layout();
+      if (refuse_foreign_interim(api.backend, layout->map(), *request.call.primary, rpc)) return;
+      request.call.checked_on = layout->map().version;
+    } else if (request.call.life && refuse_foreign_daemon(api.backend, rpc)) {
       return;  // A clone of a running machine knows the present run's life.
     }
     const size_t weight = api.backend.weight_of(request.call.entries.size(), pod::kWeightOfList);
