@@ -235,7 +235,8 @@ std::string advice_on(v1::SetCandidatesResponse::Verdict verdict) {
          "`tenure server list`, and name others or undrain one. Or it adds to the copies of a "
          "shard that has lost its primary, whose daemon may still be writing to them: start the "
          "process and the daemon of one of them first, or, if all are gone for good, name only new "
-         "servers";
+         "servers. Or it adds a copy to a shard that is in doubt after a loss: " +
+         std::string(ownership::kHowToAddInDoubt);
 }
 
 Result<v1::GetCandidatesResponse> sets_named_in(const v1::SetCandidatesRequest& overrule,

@@ -75,6 +75,8 @@ bool is_repeat(const Table& table, bool is_by_primary, const SetRequest& request
 }
 
 bool has_any_had_daemon(const Table& table, uint32_t index) {
+  // A loss may have taken the records of these servers' runs.
+  if (table.last_loss()) return table.has_had_daemon();
   return std::ranges::any_of(table.candidates_of(index), [&](ServerId id) {
     return table.daemon_runs_of(static_cast<int32_t>(id.value)) > 0;
   });
@@ -123,6 +125,8 @@ std::optional<SetVerdict> verdict_on(const Table& table, std::optional<ServerId>
       keeps_and_adds(table, request.index, request.servers)) {
     return SetVerdict::kRefused;
   }
+  if (!primary && adds_copy_in_doubt(table, request.index, request.servers))
+    return SetVerdict::kRefused;
   // A draw or release 0.2.0 may have left a longer one, whose primary must be able to drop a copy.
   if (request.servers.size() > std::max(longest_list(request.index), set.servers.size())) {
     return SetVerdict::kRefused;
@@ -155,6 +159,17 @@ bool keeps_and_adds(const Table& table, uint32_t index, std::span<const ServerId
   const auto is_kept = [&](ServerId id) { return std::ranges::count(before, id) > 0; };
   return after.empty() ||
          (std::ranges::any_of(after, is_kept) && !std::ranges::all_of(after, is_kept));
+}
+
+bool adds_copy_in_doubt(const Table& table, uint32_t index, std::span<const ServerId> after) {
+  if (!table.is_in_doubt(index) || table.in_force(index).value.primary != kNoPrimary ||
+      !table.has_had_daemon()) {
+    return false;
+  }
+  const Candidates::List before = table.candidates_of(index);
+  if (after.empty()) return !before.empty();
+  const auto is_added = [&](ServerId id) { return std::ranges::count(before, id) == 0; };
+  return after.size() > 1 && std::ranges::any_of(after, is_added);
 }
 
 bool is_loss_after_growth(const Table& table, const SetRequest& request, bool is_out_of_sync,

@@ -51,6 +51,16 @@ inline constexpr char kHowToLetGo[] =
 // the same, and nothing that the pod decides is sure to reach them.
 bool is_orphan(const Table& table, uint32_t index);
 
+// Whether the change names several servers, one of them new, for a shard that is in doubt and has
+// no primary. The primary from before the loss may still be acknowledging writes, and the log does
+// not know to which servers. So an operator may only shrink those candidates, or name one server.
+bool adds_copy_in_doubt(const Table& table, uint32_t index, std::span<const ServerId> after);
+
+// For an operator whose change is refused for that reason.
+inline constexpr char kHowToAddInDoubt[] =
+    "name only servers that are its candidates now, or just one server that has a good copy, and "
+    "add the others once the shard has a primary again";
+
 // Whether a set that has grown would lose a copy by this change, and is not just ending the move of
 // one. `lives` are those of Roster::apply_to().
 bool is_loss_after_growth(const Table& table, const SetRequest& request, bool is_out_of_sync,

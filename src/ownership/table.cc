@@ -430,9 +430,9 @@ void Table::change_lists(const NewLists& lists) {
   for (size_t place = 0; place < lists.lists.size(); ++place) {
     const uint32_t index = lists.lists.keys[place];
     // Until a storage daemon has begun, nobody can have built a request on the candidates.
-    const bool is_change =
-        lists.binds_primaries && has_shard(index) && chosen_.takes_list(index, lists.ticket) &&
-        (!daemon_runs_ || !daemon_runs_->empty() || chosen_.version_of(index) > 0);
+    const bool is_change = lists.binds_primaries && has_shard(index) &&
+                           chosen_.takes_list(index, lists.ticket) &&
+                           (has_had_daemon() || chosen_.version_of(index) > 0);
     if (is_change) overrule_if_added(index, lists.lists.at(place));
     chosen_.put_list(index, lists.ticket, lists.lists.at(place), is_change);
     note_set(index);

@@ -146,6 +146,7 @@ class Table {
   // How many runs the server's storage daemon has begun, up to 2. It is 2 where a checkpoint of an
   // earlier format leaves that unknown, and 0 for kNoPrimary.
   uint8_t daemon_runs_of(int32_t primary) const;
+  bool has_had_daemon() const { return !daemon_runs_ || !daemon_runs_->empty(); }  // Any server's.
   // The one on record, if the server's process has run since the first seal. Otherwise 0.
   uint32_t incarnation_of_first_process(ServerId server) const;
   // Whether the view, as the next record, would move any shard. It looks no further than the first.

@@ -51,6 +51,33 @@ def test_a_shard_in_doubt_gains_no_copy_without_a_release(pod, client):
         pod.cli("shards", "0=0,2", "--force")
 
 
+@pytest.mark.parametrize("has_set", [False, True])
+def test_a_shard_in_doubt_gains_no_copy_while_its_last_primary_may_serve(pod, client, has_set):
+    """Daemons 4 and 3 have lost their processes, so nothing tells them of the recovery."""
+    pod.cli("shards", "0=4,3")
+    eventually(lambda: pod.settles([0])[0][0] == 4, "server 4 is the primary")
+    if has_set:
+        assert pod.set_as_primary(0, [4, 3]) == pb.SetCandidatesResponse.DECIDED
+    else:
+        pod.begin_run(4)
+    pod.becomes_whole()
+    recover_from_lost_disks(pod)
+    for server in 3, 4:
+        pod.processes[server].kill()
+    pod.cli("shards", "--total", 210, *restarting_map(pod))
+
+    refusal = pod.cli("shards", "0=4,3,2", "--force", check=False)
+    assert refusal.returncode == 1 and "name only servers that are its candidates" in refusal.stderr
+    assert candidates(pod, 0).in_doubt and candidates(pod, 0).servers == [4, 3]
+
+    pod.cli("shards", "0=4,3", "--force")
+    pod.processes[4].start()
+    with releasing(client, 4) as (_, tokens):
+        eventually(lambda: 0 in tokens, "the shard has a primary again")
+        pod.cli("shards", "0=4,3,2", "--force")
+    assert candidates(pod, 0).servers == [4, 3, 2]
+
+
 def test_a_forced_set_waits_for_a_daemon_that_is_slow_to_release(pod, client):
     assert pod.set_as_primary(0, [0]) == pb.SetCandidatesResponse.DECIDED
     with releasing(client, after_s=20):

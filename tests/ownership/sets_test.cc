@@ -257,7 +257,30 @@ TEST_F(Orphan, HasNoInterimPrimaryThatIsDrainedAndNoneInDoubt) {
   table.write_off(Epoch(9), /*withholds_all=*/false);
   seal();
   EXPECT_EQ(claim(0, 10), SetVerdict::kDeposed);
-  EXPECT_EQ(force(list_of({0, 2})), std::nullopt);
+}
+
+TEST_F(Orphan, InDoubtMayOnlyShrinkOrGetOneServerFromAnOperator) {
+  table.write_off(Epoch(9), /*withholds_all=*/false);
+  seal();
+  EXPECT_EQ(force(list_of({0, 1, 2})), SetVerdict::kRefused);
+  EXPECT_EQ(force(list_of({0, 2})), SetVerdict::kRefused);
+  EXPECT_EQ(force(list_of({2, 3})), SetVerdict::kRefused) << "the lost set may have had either";
+  EXPECT_EQ(force({}), SetVerdict::kRefused);
+  EXPECT_EQ(force(list_of({1, 0})), std::nullopt);
+  EXPECT_EQ(force(list_of({2})), std::nullopt);
+
+  apply(ForcedSets{.of_operators = {{0, list_of({2})}}});
+  lives[2] = Life::kDead;
+  seal();
+  EXPECT_EQ(verdict_on(table, std::nullopt, {0, {}, 2, list_of({2, 3})}), SetVerdict::kRefused)
+      << "the loss may have taken the record of that server's daemon";
+}
+
+TEST_F(Sets, InDoubtTakeAnyServersWhereNoDaemonHasRun) {
+  set(list_of({0, 1}));
+  table.write_off(Epoch(9), /*withholds_all=*/false);
+  seal();
+  EXPECT_EQ(verdict_on(table, std::nullopt, {0, {}, 1, list_of({0, 1, 2})}), std::nullopt);
 }
 
 TEST_F(Orphan, GainsNoCopyBesideItsOwnFromAnOperator) {

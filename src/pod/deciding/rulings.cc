@@ -77,6 +77,12 @@ Judgement Rulings::judge(const ListsRequest& request, std::span<const Life> live
           "once gives it to server {}",
           shard, primary);
     }
+    if (table_.has_shard(index) && adds_copy_in_doubt(table_, index, lists.at(place))) {
+      return refusal(
+          "shard {} is in doubt after a loss, and its last primary may still be writing without "
+          "the added copy: {}",
+          shard, ownership::kHowToAddInDoubt);
+    }
     if (table_.has_shard(index) && keeps_and_adds(table_, index, lists.at(place))) {
       if (is_orphan(table_, index)) {
         return refusal(
