@@ -2,23 +2,29 @@
 
 ## Found or mended for 0.6.0
 
-- [late-mount-costs-sound-disks-their-votes](late-mount-costs-sound-disks-their-votes.md)
-- [recovery-by-a-copied-folder-lets-the-pod-begin-again](recovery-by-a-copied-folder-lets-the-pod-begin-again.md)
+- [added-copy-passes-a-shard-in-doubt](added-copy-passes-a-shard-in-doubt.md)
 - [any-drain-silences-short-sets](any-drain-silences-short-sets.md)
 - [c-link-keeps-the-old-address-of-its-name](c-link-keeps-the-old-address-of-its-name.md)
 - [c-link-misses-the-end-of-its-stream](c-link-misses-the-end-of-its-stream.md)
 - [failed-systemctl-reload-raises-no-alert](failed-systemctl-reload-raises-no-alert.md)
-- [name-with-a-final-dot-loses-every-client-at-a-renewal](name-with-a-final-dot-loses-every-client-at-a-renewal.md)
-- [rebalance-gives-up-while-a-move-waits](rebalance-gives-up-while-a-move-waits.md)
-- [reboot-loop-raises-no-alert](reboot-loop-raises-no-alert.md)
-- [tls-failures-are-called-silence](tls-failures-are-called-silence.md)
-- [watch-outlives-its-deadline](watch-outlives-its-deadline.md)
 - [gateway-cannot-list-its-volumes](gateway-cannot-list-its-volumes.md)
 - [gateway-with-a-larger-volume-hangs-in-silence](gateway-with-a-larger-volume-hangs-in-silence.md)
 - [held-write-passes-for-a-turn](held-write-passes-for-a-turn.md)
+- [late-mount-costs-sound-disks-their-votes](late-mount-costs-sound-disks-their-votes.md)
+- [name-with-a-final-dot-loses-every-client-at-a-renewal](name-with-a-final-dot-loses-every-client-at-a-renewal.md)
+- [oracle-takes-no-list-after-an-eviction](oracle-takes-no-list-after-an-eviction.md)
+- [rebalance-gives-up-while-a-move-waits](rebalance-gives-up-while-a-move-waits.md)
+- [reboot-loop-raises-no-alert](reboot-loop-raises-no-alert.md)
+- [recovery-by-a-copied-folder-lets-the-pod-begin-again](recovery-by-a-copied-folder-lets-the-pod-begin-again.md)
+- [replaced-machine-claims-a-shard](replaced-machine-claims-a-shard.md)
+- [replacement-answers-for-a-primarys-first-set](replacement-answers-for-a-primarys-first-set.md)
 - [standby-that-attaches-in-an-outage-is-shut-out](standby-that-attaches-in-an-outage-is-shut-out.md)
 - [successor-forgotten-after-cut](successor-forgotten-after-cut.md)
+- [tls-failures-are-called-silence](tls-failures-are-called-silence.md)
 - [turn-at-a-stalled-gateway-fails](turn-at-a-stalled-gateway-fails.md)
+- [value-decided-at-once-names-a-blank-machine](value-decided-at-once-names-a-blank-machine.md)
+- [watch-outlives-its-deadline](watch-outlives-its-deadline.md)
+- [woken-cell-tells-the-blank-daemon-of-a-tenure](woken-cell-tells-the-blank-daemon-of-a-tenure.md)
 
 ## Found or mended for 0.5.0
 

@@ -55,6 +55,7 @@ enum class Bug {
   kRestartMovesShards,    // In an announced restart, a tenure that has ended goes to any candidate.
   kSetDespiteRetirement,  // A set may come to rely on a server that its group has let go.
   kEqualSetIsRepeat,      // A request is DECIDED since somebody else has made the same set.
+  kBlankRunBeginsAtOnce,  // A blank machine's daemon hears of values meant for the old machine.
   kSetGainsReplaced,      // A set may gain a server whose blank machine is awaited.
   kOutOfSyncInOldTenure,  // A primary drops a server from sets that it has lost and gained since,
   kOutOfSyncAnyVersion,   // or that have taken the server back in,

@@ -122,6 +122,18 @@ Evictions find_evictions(const Table& table, ServerId server) {
   return found;
 }
 
+std::set<ServerId> find_named_outsiders(const Table& table) {
+  std::set<ServerId> outsiders;
+  const auto look_at = [&](Epoch, uint32_t index, Value value) {
+    if (value.primary != kNoPrimary && !table.allows({index, value}))
+      outsiders.emplace(value.primary);
+  };
+  table.for_each_early(Epoch(UINT64_MAX), look_at);
+  for (uint32_t index = 0; table.may_name_outsiders() && index < table.size(); ++index)
+    look_at(table.settled(), index, table.values()[index]);
+  return outsiders;
+}
+
 bool vouches_for(ServerId server, std::span<const ServerId> before, std::span<const ServerId> after,
                  IsRemoved is_removed) {
   if (std::ranges::count(after, server) == 0) return false;

@@ -4,6 +4,8 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <set>
+
 #include "base/result.h"
 #include "ownership/roster.h"
 
@@ -68,6 +70,10 @@ bool is_only_copy(ServerId server, std::span<const ServerId> candidates, IsRemov
 // The next record that takes the server out of the shards that have another copy. Its indexes are
 // empty if none is needed.
 Evictions find_evictions(const Table& table, ServerId server);
+
+// The servers that a value in force, or one that is decided ahead of its seal, names for a shard of
+// which they are no candidates. An eviction leaves such values, since none can be taken back.
+std::set<ServerId> find_named_outsiders(const Table& table);
 
 // Whether a change of candidates says that the server's copy is as good as the others. A shard's
 // only copy cannot be evicted, so its being one says nothing.

@@ -1,6 +1,7 @@
 // All that can change about a pod once it has been formatted. docs/pod-map.md says how.
 #pragma once
 
+#include <algorithm>
 #include <span>
 #include <string>
 #include <vector>
@@ -134,6 +135,10 @@ struct PodMap {
   bool keeps_memory_of(ServerId server, WallTime now) const;
   Duration restart_left_at(WallTime now) const { return restart ? restart->left_at(now) : 0ns; }
   uint64_t machine_of(ServerId server) const;
+  // False if that machine's folder has a later map than this one, which may have made it blank.
+  bool knows_machine(ServerId server, uint64_t number) const {
+    return number <= std::max(version + 1, machine_of(server));
+  }
   // The servers that a later map than that has given a blank machine.
   std::vector<ServerId> blank_since(uint64_t earlier) const;
   bool is_removed(ServerId id) const {

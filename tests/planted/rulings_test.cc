@@ -1,6 +1,7 @@
 // Random changes seldom fall between the steps of another, so scripts set these scenes.
 
 #include "base/planted.h"
+#include "sim/blank_run_scripts.h"
 #include "sim/last_copy_scripts.h"
 #include "sim/list_scripts.h"
 
@@ -19,6 +20,7 @@ class PlantedIn : public Scene {
 using PlantedLists = PlantedIn<Lists>;
 using PlantedLostList = PlantedIn<LostList>;
 using PlantedLastStep = PlantedIn<LastStep>;
+using PlantedBlankRun = PlantedIn<BlankRun>;
 using PlantedReplacement = PlantedIn<ReplacedServer>;
 
 TEST_F(PlantedLists, LateListWinsIsCaught) {
@@ -65,6 +67,17 @@ TEST_F(PlantedReplacement, EqualSetIsRepeatIsCaught) {
   planted_bug = Bug::kEqualSetIsRepeat;
   ask_for_the_set_that_the_replacement_has_left();
   EXPECT_EQ(failed_check(), "call");
+}
+
+TEST_F(PlantedBlankRun, HearsOfATenureOfTheOldMachine) {
+  planted_bug = Bug::kBlankRunBeginsAtOnce;
+  EXPECT_GT(seal_before_the_map_has_come(), 0);
+}
+
+TEST_F(PlantedBlankRun, HearsOfAValueThatWasDecidedAtOnce) {
+  planted_bug = Bug::kBlankRunBeginsAtOnce;
+  wake_before_a_value_that_was_decided_at_once();
+  EXPECT_EQ(failed_check(), "candidates");
 }
 
 }  // namespace

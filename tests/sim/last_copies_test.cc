@@ -495,5 +495,14 @@ TEST_F(ReplacedServer, DoesNotAnswerForAPrimaryThatDropsItToo) {
   EXPECT_EQ(ask_for_the_set_that_the_replacement_has_left(), SetVerdict::kConflict);
 }
 
+TEST_F(LastCopies, WhatAReplacementLeavesOfAListTakesALaterOne) {
+  ASSERT_EQ(decide(0, pod::Reshard{0, {{kShard, {y_, x_}}}}).verdict, kDecided);
+  ASSERT_EQ(decide(0, pod::Replace{x_}).verdict, kDecided);
+  ASSERT_THAT(simulation_->auditor.sets.candidates_of(kShard), testing::ElementsAre(y_));
+  run_for(2s);
+  EXPECT_EQ(decide(0, pod::Reshard{0, {{kShard, {y_, z_}}}}).verdict, kDecided);
+  EXPECT_THAT(simulation_->auditor.sets.candidates_of(kShard), testing::ElementsAre(y_, z_));
+}
+
 }  // namespace
 }  // namespace tenure::sim

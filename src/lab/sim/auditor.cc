@@ -76,6 +76,9 @@ void Auditor::interpret(GroupId group, const ownership::Change& change, const Pr
   audit.given_at.resize(audit.values.size());
   audit.given_to_run.resize(audit.values.size());
   audit.servers.decided(change, audit.values.size(), decided);
+  if (const auto* evictions = std::get_if<ownership::Evictions>(&change)) {
+    return note_late_evictions(group, *evictions);
+  }
   if (const auto* forced = std::get_if<ownership::ForcedSets>(&change)) {
     return force_sets(group, *forced, decided);
   }
@@ -183,6 +186,20 @@ void Auditor::fail_over(GroupId group, const ownership::Early& failover, const P
   }
 }
 
+// A group that is asked holds a replacement up for such values. One that had no leader cannot.
+void Auditor::note_late_evictions(GroupId group, const ownership::Evictions& evictions) {
+  Audit& audit = audits_[group.value];
+  if (evictions.kind != ownership::Evictions::Kind::kLeave ||
+      !audit.servers.has_new_machine(harness_.layout, evictions.server)) {
+    return;
+  }
+  for (auto& [instance, decision] : audit.early) {
+    decision.outlives_eviction |= decision.at_once &&
+                                  ServerId(decision.value.primary) == evictions.server &&
+                                  std::ranges::count(evictions.indexes, instance.second) > 0;
+  }
+}
+
 // No value names a server that the shard's set leaves out, by the log up to that record.
 void Auditor::check_named(Instance instance, Value value) {
   sets.shards.check_value(instance.shard, instance.epoch, value);
@@ -267,7 +284,13 @@ void Auditor::settle(GroupId group, const ownership::Seal& seal, const Proposal&
     for (uint32_t index = 0; index < audit.values.size() && sets.has_any(); ++index) {
       const auto early = audit.early.find({epoch, index});
       if (early != audit.early.end() && early->second.in_force_by) continue;
-      check_named({epoch, harness_.layout.shard_at(group, index)}, audit.values[index]);
+      const uint32_t shard = harness_.layout.shard_at(group, index);
+      if (early != audit.early.end() && early->second.outlives_eviction &&
+          !sets.allows(shard, ServerId(early->second.value.primary))) {
+        of_old_machines_.emplace(shard, epoch);  // The new machine's daemon must not hear of it.
+        continue;
+      }
+      check_named({epoch, shard}, audit.values[index]);
     }
     const bool has_early =
         audit.early.lower_bound({epoch, 0}) != audit.early.lower_bound({epoch + 1, 0});

@@ -54,6 +54,10 @@ class Auditor {
   bool is_decided_ahead(uint32_t shard) const;
   // Whether such an instance was decided at once, and names this server.
   bool is_promised(uint32_t shard, ServerId server) const;
+  // Whether the instance has settled with a value that a forced replacement could not take back.
+  bool is_of_old_machine(uint32_t shard, Epoch epoch) const {
+    return of_old_machines_.contains({shard, epoch});
+  }
   // When the present tenure of that shard was put in force.
   Instant given_at(GroupId group, uint32_t index) const {
     return audits_[group.value].given_at.at(index);
@@ -88,6 +92,9 @@ class Auditor {
     const Proposal* by;
     bool at_once = false;
     const Proposal* in_force_by = nullptr;  // Ahead of its seal.
+    // It was decided at once, and its server has since been evicted for a machine that the map had
+    // named without this group's consent.
+    bool outlives_eviction = false;
   };
   // Epochs that one seal passed over, with no change between them.
   struct SettledEpochs {
@@ -127,6 +134,7 @@ class Auditor {
 
   void interpret(GroupId group, const Proposal& decided);
   void interpret(GroupId group, const ownership::Change& change, const Proposal& decided);
+  void note_late_evictions(GroupId group, const ownership::Evictions& evictions);
   void check_named(Instance instance, ownership::Value value);
   void check_given(Instance instance, ownership::Value value);
   void check_released(GroupId group, ownership::Assignment given, bool is_clients);
@@ -157,6 +165,7 @@ class Auditor {
   std::multimap<uint32_t, std::pair<ServerId, Epoch>> released_;  // By shard.
   // By shard and version, the tenure in which an operator's set has added a server.
   std::map<std::pair<uint32_t, uint64_t>, std::pair<ServerId, Epoch>> overruled_;
+  std::set<std::pair<uint32_t, Epoch>> of_old_machines_;  // By shard.
   Duration earliest_seal_{};
   // No store changes within one action, so a record need be looked for only once in each.
   std::pair<const Proposal*, uint64_t> last_found_;

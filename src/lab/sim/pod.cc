@@ -144,6 +144,7 @@ void Pod::follow(const pod::Layout& layout) {
 void Pod::carry_message(Traffic traffic, ServerId from, ServerId to, Bytes message) {
   ++volume_.messages;
   hooks.sending(traffic, from, to, message);
+  if (hooks.loses(message)) return;
   harness.absorb(checksum(message, 0));
   const uint64_t machine = process(from).machine();
   wire.carry(traffic, from, to, [=, this, message = std::move(message)]() mutable {

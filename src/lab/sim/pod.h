@@ -21,6 +21,8 @@ struct Hooks {
   std::function<void(ServerId memory, const memory::Write&)> acknowledging = [](auto&&...) {};
   std::function<void(Traffic, ServerId from, ServerId to, ByteView message)> sending =
       [](auto&&...) {};
+  // Whether that message is lost on its way.
+  std::function<bool(ByteView message)> loses = [](ByteView) { return false; };
   std::function<void(ServerId process, Event, GroupId)> event = [](auto&&...) {};
   std::function<void(ServerId process, const pod::PodMap&)> adopting = [](auto&&...) {};
   std::function<void(const pod::Report&)> verdict = [](auto&&...) {};

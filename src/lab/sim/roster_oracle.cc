@@ -172,7 +172,7 @@ void RosterOracle::evict(const ownership::Evictions& evictions, const Proposal& 
       return harness_.fail("last copy", "server {} was evicted from shard {}, which had {}", server,
                            shard, fmt::join(before, ","));
     }
-    sets_.put(shard, rest, by);
+    sets_.put_what_is_left(shard, rest, by);
   }
 }
 

@@ -23,6 +23,8 @@ class RosterOracle {
   // A checkpoint has the roster of the log. One that restarts the log brings no removed server
   // back.
   void check(const ownership::Table& checkpoint, bool restarts_log);
+  // Whether that map names a machine of the server that the log has yet to hear of.
+  bool has_new_machine(const pod::Layout& layout, ServerId server) const;
 
  private:
   void check_against_map(const ownership::Roster& roster);
@@ -32,8 +34,6 @@ class RosterOracle {
   void check_removals(const ownership::Roster& next, uint32_t shards);
   void check_gains(const ownership::NewSet& set);
   void check_replacements(const ownership::Roster& next, uint32_t shards);
-  // Whether that map names a machine of the server that the log has yet to hear of.
-  bool has_new_machine(const pod::Layout& layout, ServerId server) const;
   void evict(const ownership::Evictions& evictions, const Proposal& by);
 
   Harness& harness_;

@@ -170,6 +170,11 @@ void ServedDaemons::check(const pod::ServeEvent& event) {
   if (event.set.version > 0) auditor_.check_reported(event.shard, event.set);
   if (event.kind != EventKind::kGained) return;
   harness_.count("tokens served");
+  if (auditor_.is_of_old_machine(event.shard, event.token) &&
+      process_.machine() == harness_.layout.map().machine_of(process_.id())) {
+    harness_.fail("candidates", "blank d{} was given shard {} in epoch {}, which it had left",
+                  process_.id(), event.shard, event.token);
+  }
   if (!auditor_.names(process_.id().value, event.shard, event.token, event.token)) {
     harness_.fail("promise 2", "d{} was given shard {} in epoch {}, which is not so decided",
                   process_.id(), event.shard, event.token);

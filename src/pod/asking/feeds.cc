@@ -135,6 +135,7 @@ void Feeds::ask_leader(Feed& feed, GroupId group) {
   if (topic.is_number() && channel.primaries.size() == 1 &&
       ServerId(channel.primaries.front()) == context_.self) {
     request.incarnation = context_.incarnation;
+    request.machine = context_.tuning.machine;
   }
   // A new run is answered at a seal.
   const Epoch awaited = topic.stage == Stage::kUntold ? context_.current_epoch() + 1 : topic.epoch;

@@ -36,9 +36,8 @@ void Eligibility::beat(Instant now) {
 // A machine that is newer than this process's map may be blank. The sets still have the server for
 // the old machine's copies, until a leader with that map takes it out.
 Life Eligibility::life_of(ServerId server) const {
-  const PodMap& map = layout_.map();
   const uint64_t machine = membership_.report_of(server).sign.machine;
-  if (machine > std::max(map.version + 1, map.machine_of(server))) return Life::kDead;
+  if (!layout_.map().knows_machine(server, machine)) return Life::kDead;
   return std::max(membership_.lives()[server.value], daemons_.life_of(server));
 }
 

@@ -68,7 +68,8 @@ struct WatchRequest {
   // Not 0, and for a number: it comes from the own process of the channel's only primary, which has
   // this incarnation. With kUntold, a new run of that server's storage begins with the answer.
   uint32_t incarnation = 0;
-  TENURE_FIELDS(channel, topic, incarnation)
+  uint64_t machine = 0;  // On which that process runs: see PodMap::Machine.
+  TENURE_FIELDS(channel, topic, incarnation, machine)
 
   std::optional<ServerId> own_server() const {
     if (incarnation == 0 || channel.primaries.size() != 1) return std::nullopt;
