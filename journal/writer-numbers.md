@@ -70,3 +70,14 @@ A client that followed another used to write no bytes and wait 250 ms, after ask
 A writer's second connection and thread are gone. The example's C++ went from 3,418 lines to 2,970, with the new command.
 
 The files need no migration. 0.5.0 kept a client's id after the version, and zeros after that, which reads as number 0 with no key.
+
+## What was run
+
+| Run | Result |
+|---|---|
+| `test_rivals.py` for 120 rounds of faults, on seed 7 | 17,397 writes, of which 9,405 were acknowledged, 17,987 reads and 310 preempts. No violation |
+| `tests/outside/volumes.py` for 90 s with one and with two least copies | 855 faults, 95,464 blocks written, none wrong and no I/O error |
+| The demo with `power`, `kill` and `drain` | 48,000 writes each, none lost or failed |
+| A pod and a volume of 0.5.0, stopped and started with the new programs | Every block read back |
+
+Opening now waits for the volume, so a script that attaches to a volume which is down, and only then brings it back, waits for ever. It must open in the background.

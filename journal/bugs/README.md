@@ -7,6 +7,12 @@
 - [c-link-keeps-the-old-address-of-its-name](c-link-keeps-the-old-address-of-its-name.md)
 - [c-link-misses-the-end-of-its-stream](c-link-misses-the-end-of-its-stream.md)
 - [failed-systemctl-reload-raises-no-alert](failed-systemctl-reload-raises-no-alert.md)
+- [name-with-a-final-dot-loses-every-client-at-a-renewal](name-with-a-final-dot-loses-every-client-at-a-renewal.md)
+- [rebalance-gives-up-while-a-move-waits](rebalance-gives-up-while-a-move-waits.md)
+- [reboot-loop-raises-no-alert](reboot-loop-raises-no-alert.md)
+- [tls-failures-are-called-silence](tls-failures-are-called-silence.md)
+- [watch-outlives-its-deadline](watch-outlives-its-deadline.md)
+- [block-recovery-test-expects-a-prompt-copy](block-recovery-test-expects-a-prompt-copy.md)
 - [gateway-cannot-list-its-volumes](gateway-cannot-list-its-volumes.md)
 - [gateway-with-a-larger-volume-hangs-in-silence](gateway-with-a-larger-volume-hangs-in-silence.md)
 - [held-write-passes-for-a-turn](held-write-passes-for-a-turn.md)

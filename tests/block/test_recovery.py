@@ -163,7 +163,9 @@ def test_copies_in_doubt_wait_for_a_blank_home_that_the_set_lacks(rig, disk):
     rig.mend()
     rig.daemons[last].kill()
     register.write()
-    assert rig.candidates(VOLUME) == others
+    assert last not in rig.candidates(VOLUME)
+    # A takeover leaves out a copy that is slow to answer, and then brings it back.
+    eventually(lambda: rig.candidates(VOLUME) == others, "the others are in sync")
     pod.becomes_whole()
     for memory in pod.memories[3:]:
         memory.kill()
