@@ -17,19 +17,14 @@
 - [gateway-with-a-larger-volume-hangs-in-silence](gateway-with-a-larger-volume-hangs-in-silence.md)
 - [held-write-passes-for-a-turn](held-write-passes-for-a-turn.md)
 - [late-mount-costs-sound-disks-their-votes](late-mount-costs-sound-disks-their-votes.md)
-- [name-with-a-final-dot-loses-every-client-at-a-renewal](name-with-a-final-dot-loses-every-client-at-a-renewal.md)
 - [oracle-takes-no-list-after-an-eviction](oracle-takes-no-list-after-an-eviction.md)
-- [rebalance-gives-up-while-a-move-waits](rebalance-gives-up-while-a-move-waits.md)
-- [reboot-loop-raises-no-alert](reboot-loop-raises-no-alert.md)
 - [recovery-by-a-copied-folder-lets-the-pod-begin-again](recovery-by-a-copied-folder-lets-the-pod-begin-again.md)
 - [replaced-machine-claims-a-shard](replaced-machine-claims-a-shard.md)
 - [replacement-answers-for-a-primarys-first-set](replacement-answers-for-a-primarys-first-set.md)
 - [standby-that-attaches-in-an-outage-is-shut-out](standby-that-attaches-in-an-outage-is-shut-out.md)
 - [successor-forgotten-after-cut](successor-forgotten-after-cut.md)
-- [tls-failures-are-called-silence](tls-failures-are-called-silence.md)
 - [turn-at-a-stalled-gateway-fails](turn-at-a-stalled-gateway-fails.md)
 - [value-decided-at-once-names-a-blank-machine](value-decided-at-once-names-a-blank-machine.md)
-- [watch-outlives-its-deadline](watch-outlives-its-deadline.md)
 - [woken-cell-tells-the-blank-daemon-of-a-tenure](woken-cell-tells-the-blank-daemon-of-a-tenure.md)
 
 ## Found or mended for 0.5.0
