@@ -114,9 +114,13 @@ std::string still_away(const Status& status, const Ids& ids) {
     if (!status.servers(id).process_up()) return fmt::format("process {} is down", id);
     if (!status.servers(id).memory_up()) return fmt::format("memory {} is down", id);
     for (const Status::Group& group : status.groups()) {
-      if (!std::ranges::count(group.memories(), id) || std::ranges::count(group.voting(), id))
+      // The next drain counts only on members that are whole.
+      if (!std::ranges::count(group.memories(), id) || std::ranges::count(group.filled(), id))
         continue;
-      return fmt::format("memory {} has no vote in group {}. {}", id, group.id(), group.trouble());
+      return fmt::format(
+          "memory {} {} in group {}. {}", id,
+          std::ranges::count(group.voting(), id) ? "is not whole yet" : "has no vote", group.id(),
+          group.trouble());
     }
   }
   return {};

@@ -4,7 +4,7 @@
 
 #include "pod/map/first_layout.h"
 #include "pod/map/old_maps.h"
-#include "pod/map/sparing.h"
+#include "pod/map/sparing_logs.h"
 #include "pod/map/stamps.h"
 #include "pod/shapes.h"
 
@@ -39,7 +39,8 @@ class ChangesTest : public testing::Test {
     for (GroupStatus& group : status.groups) {
       for (const ServerId spare : layout.servers_in(layout.cell_of(group.id))) {
         if (spare == leaving || std::ranges::count(group.memories, spare)) continue;
-        std::ranges::replace(group.memories, leaving, spare);
+        for (std::vector<ServerId>* members : {&group.memories, &group.voting, &group.filled})
+          std::ranges::replace(*members, leaving, spare);
       }
     }
   }
@@ -52,8 +53,10 @@ class ChangesTest : public testing::Test {
   void set_memory_up(ServerId id, bool is_up) {
     status.servers[id.value].memory_up = is_up;
     for (GroupStatus& group : status.groups) {
-      std::erase(group.voting, id);
-      if (is_up && std::ranges::count(group.memories, id)) group.voting.push_back(id);
+      for (std::vector<ServerId>* members : {&group.voting, &group.filled}) {
+        std::erase(*members, id);
+        if (is_up && std::ranges::count(group.memories, id)) members->push_back(id);
+      }
     }
   }
   static Drain checked(std::vector<ServerId> servers, std::optional<Duration> keep = {}) {
@@ -373,21 +376,22 @@ TEST_F(ChangesTest, NoDiskIsGivenUpWhileAGroupThatHasMovedHasNoWholeMember) {
   layout = layout.with(std::move(map)).value();
   ASSERT_EQ(refusal_of(Replace{first}), "");
   far_group().filled.clear();
-  EXPECT_THAT(refusal_of(Replace{first}), HasSubstr("may have history"));
+  EXPECT_THAT(refusal_of(Replace{first}), HasSubstr("0 whole memories"));
   set_memory_up(first, false);
-  EXPECT_THAT(refusal_of(Replace{first}), HasSubstr("may have history"));
-  EXPECT_THAT(refusal_of(Remove{{first}}), HasSubstr("may have history"));
+  EXPECT_THAT(refusal_of(Replace{first}), HasSubstr("0 whole memories"));
+  EXPECT_THAT(refusal_of(Remove{{first}}), HasSubstr("0 whole memories"));
   EXPECT_EQ(refusal_of(Replace{.server = first, .force = true}), "");
   far_group().filled = far_group().memories;
   EXPECT_EQ(refusal_of(Remove{{first}}), "");
 }
 
-TEST_F(ChangesTest, NoRunningServerIsReplacedWhileAGroupCopiesFromIt) {
+TEST_F(ChangesTest, NoServerIsReplacedWhileAGroupCopiesFromIt) {
   ASSERT_EQ(refusal_of(Replace{first}), "");
   far_group().copies_from = {first};
-  EXPECT_THAT(refusal_of(Replace{first}), HasSubstr("have yet to copy"));
+  EXPECT_THAT(refusal_of(Replace{first}), HasSubstr("has yet to copy"));
   set_memory_up(first, false);
-  EXPECT_EQ(refusal_of(Replace{first}), "");
+  EXPECT_THAT(refusal_of(Replace{first}), HasSubstr("has yet to copy"));
+  EXPECT_EQ(refusal_of(Replace{.server = first, .force = true}), "");
 }
 
 TEST_F(ChangesTest, OnlyForceRemovesADownServerThatMayHaveWhatAGroupLacks) {
@@ -400,7 +404,8 @@ TEST_F(ChangesTest, OnlyForceRemovesADownServerThatMayHaveWhatAGroupLacks) {
   EXPECT_THAT(refusal_of(Remove{{first}}), HasSubstr("--force"));
   EXPECT_EQ(refusal_of(Remove{.servers = {first}, .force = true}), "");
   group.filled = {group.memories[0]};
-  EXPECT_EQ(refusal_of(Remove{{first}}), "") << "the others copy from that member";
+  EXPECT_THAT(refusal_of(Remove{{first}}), HasSubstr("--force")) << "one whole member is too few";
+  group.filled = group.memories;
   group.has_lost_history = true;
   EXPECT_THAT(refusal_of(Remove{{first}}), HasSubstr("--force"));
 }
@@ -419,7 +424,9 @@ TEST_F(ChangesTest, EveryChangeThatGivesADiskUpProtectsTheSameHistory) {
        std::vector<Change>{Remove{{first}}, Replace{first}, checked({first}, 0ns)})
     EXPECT_THAT(refusal_of(change), HasSubstr("Start its memory host")) << change.index();
   EXPECT_EQ(refusal_of(Replace{.server = first, .force = true}), "");
+  set_memory_up(first, true);
   begin(checked({first}));
+  set_memory_up(first, false);
   EXPECT_THAT(refusal_of(checked({first}, 0ns)), HasSubstr("may have history"))
       << "as a repeat too";
   set_memory_up(first, true);
@@ -430,27 +437,78 @@ TEST_F(ChangesTest, NoServerIsDrainedWhileOthersCopyHistoryFromIt) {
   status.groups[0].has_unread_history = true;
   EXPECT_THAT(refusal_of(checked({status.groups[0].memories[0]})), HasSubstr("still reading"));
   const ServerId far = far_group().memories[0];
-  EXPECT_EQ(refusal_of(checked({far})), "");
+  EXPECT_THAT(refusal_of(checked({far})), HasSubstr("still reading"));
   EXPECT_THAT(refusal_of(checked({far}, 0ns)), HasSubstr("still reading"));
+  status.groups[0].has_unread_history = false;
   status.groups[0].copies_from = {far};
-  EXPECT_THAT(refusal_of(checked({far})), HasSubstr("have yet to copy"));
+  EXPECT_THAT(refusal_of(checked({far})), HasSubstr("has yet to copy"));
 }
 
-TEST_F(ChangesTest, NoMemberIsDrainedUnlessAWholeOneStays) {
+// Every state of the five members, and every way in which the first of them can go.
+TEST_F(ChangesTest, ADiskGoesOnlyIfAMajorityOfOthersIsWholeAndInService) {
+  enum State { kWhole, kPartial, kFailing, kDown, kDrained, kStates };
+  const std::vector<ServerId> members = status.groups[0].memories;
+  const ServerId going = members[0];
+  const Layout first_layout = layout;
+  status.groups.resize(1);
+  const PodStatus well = status;
+  for (int states = 0; states < kStates * kStates * kStates * kStates * kStates; ++states) {
+    layout = first_layout;
+    status = well;
+    GroupStatus& group = status.groups[0];
+    int whole_others = 0;
+    for (int rest = states; const ServerId id : members) {
+      const int state = std::exchange(rest, rest / kStates) % kStates;
+      whole_others += id != going && state == kWhole;
+      if (state == kDrained) begin(Drain{{id}});
+      if (state != kWhole && state != kDrained) std::erase(group.filled, id);
+      if (state == kFailing || state == kDown) std::erase(group.voting, id);
+      status.servers[id.value].disk_failing = state == kFailing;
+      status.servers[id.value].memory_up = state != kDown;
+    }
+    std::vector<Change> changes{Drain{.servers = {going}, .check = Drain::Check::kOnly},
+                                checked({going}), checked({going}, 0ns), Replace{going}};
+    // A running server's removal needs the proof at its end.
+    if (!status.servers[going.value].memory_up) changes.emplace_back(Remove{{going}});
+    for (const Change& change : changes) {
+      ASSERT_EQ(check_spared(layout, layout.map(), change, status).has_value(), whole_others >= 3)
+          << "states " << states << ", change " << change.index();
+    }
+  }
+}
+
+TEST_F(ChangesTest, ARemovalEndsOnlyOnceAMajorityOfOthersIsWholeAndInService) {
+  begin(Remove{{first}});
+  move_off(first);
+  const std::vector<ServerId> members = status.groups[0].memories;
+  const auto standing_after = [&](const Change& change) {
+    begin(change);
+    for (GroupStatus& group : status.groups) group.map_version = layout.map().version;
+    return standing_after_carrying_on();
+  };
+  EXPECT_EQ(standing_after(Drain{{members[0], members[1], members[2]}}), Standing::kLeaving);
+  EXPECT_EQ(standing_after(Drain{{members[2]}, false}), Standing::kRemoved);
+  std::erase(status.groups[0].filled, members[2]);
+  EXPECT_EQ(standing_after_carrying_on(), Standing::kLeaving);
+}
+
+// Otherwise it could hold up the move that ends their removal.
+TEST_F(ChangesTest, ADeadServerMayGoWhileTheMembersAreLeaving) {
+  const auto here = layout.servers_in(layout.cell_of(first));
+  const ServerId dead = far_group().memories[0];
+  begin(Remove{{here.begin(), here.end()}});
+  EXPECT_THAT(refusal_of(checked({dead})), HasSubstr("majority")) << "no stop counts on them";
+  set_memory_up(dead, false);
+  EXPECT_EQ(refusal_of(Replace{dead}), "");
+}
+
+TEST_F(ChangesTest, ADiskThatCannotBeReadMayHaveWhatAGroupHasLost) {
   GroupStatus& group = status.groups[0];
-  const std::vector<ServerId> members = group.memories;
-  group.filled = {members[0]};
-  EXPECT_THAT(refusal_of(checked({members[0]})), HasSubstr("without a whole memory"));
-  EXPECT_EQ(refusal_of(checked({members[1]})), "");
-  group.filled = {};
-  EXPECT_THAT(refusal_of(checked({members[1]}, 0ns)), HasSubstr("without a whole memory"))
-      << "each may have a part that the others lack";
-  group.filled = {members[0], members[1]};
-  EXPECT_THAT(refusal_of(checked({members[0], members[1]})), HasSubstr("without a whole memory"));
-  begin(checked({members[1]}));
-  EXPECT_THAT(refusal_of(checked({members[0]})), HasSubstr("without a whole memory"));
-  group.filled = members;
-  EXPECT_EQ(refusal_of(checked({members[0]})), "");
+  const ServerId member = group.memories[0];
+  group.has_lost_history = true;
+  EXPECT_EQ(refusal_of(checked({member}, 0ns)), "");
+  std::erase(group.filled, member);
+  EXPECT_THAT(refusal_of(checked({member}, 0ns)), HasSubstr("may have history"));
 }
 
 TEST_F(ChangesTest, AForcedDrainDoesNotPassForACheckedOne) {
@@ -538,7 +596,8 @@ TEST_F(ChangesTest, AServerThatIsDownCountsAmongTheAwaitedAndStaysReplaceable) {
   EXPECT_THAT(refusal_of(Replace{mates[1]}), HasSubstr("could lose its majority"));
 
   for (const size_t dead : {0, 1}) set_memory_up(mates[dead], false);
-  EXPECT_EQ(refusal_of(Replace{mates[1]}), "") << "none of them runs";
+  EXPECT_THAT(refusal_of(Replace{mates[1]}), HasSubstr("2 whole memories"));
+  EXPECT_EQ(refusal_of(Replace{.server = mates[1], .force = true}), "") << "none of them runs";
 }
 
 // Its cell has not answered, or has yet to see it back.
@@ -620,7 +679,7 @@ TEST_F(ChangesTest, AStoredMapWithoutStampsIsOvertakenByEveryChange) {
   EXPECT_FALSE(is_overtaken(map, Drain{{ServerId(1)}}, 1));
 }
 
-TEST_F(ChangesTest, ALiveServerIsNotRemovedWhileAGroupHasNoWholeMember) {
+TEST_F(ChangesTest, ALiveServerIsNotRemovedWhileAGroupLacksAWholeMajority) {
   begin(Remove{{first}});
   move_off(first);
   for (GroupStatus& group : status.groups) group.map_version = layout.map().version;
@@ -628,7 +687,9 @@ TEST_F(ChangesTest, ALiveServerIsNotRemovedWhileAGroupHasNoWholeMember) {
   for (GroupStatus* group : {&status.groups[0], &far_group()}) {
     group->filled.clear();
     EXPECT_EQ(standing_after_carrying_on(), Standing::kLeaving);
-    group->filled = {group->memories[1]};
+    group->filled = {group->memories[1], group->memories[2]};
+    EXPECT_EQ(standing_after_carrying_on(), Standing::kLeaving);
+    group->filled.push_back(group->memories[3]);
     EXPECT_EQ(standing_after_carrying_on(), Standing::kRemoved);
   }
 }

@@ -5,6 +5,7 @@ import ctypes
 import json
 import os
 import random
+import resource
 import shutil
 import signal
 import subprocess
@@ -396,7 +397,8 @@ def test_while_the_archives_are_away_only_the_replacement_of_a_live_memory_waits
         dead.memory.kill()
         dead.memory.wait()
         # No other member can show that it has the old history, so this takes the operator's word.
-        eventually(lambda: "may have history" in replace(2, "unforced").stderr, "it is asked for")
+        word = "add --force, which gives up what only that disk has"
+        eventually(lambda: word in replace(2, "unforced").stderr, "it is asked for")
         eventually(lambda: not replace(2, "dead", "--force").returncode, "it may be replaced")
         go_back(2, "dead")
     site.becomes_whole()
@@ -413,13 +415,60 @@ def test_no_server_is_drained_while_no_other_reaches_the_old_history(site):
         site.becomes_whole(but={0, 1, 2})
         for command in "ok-to-stop", "drain":
             done = tenure("server", command, 0, "--dir", site.dir, check=False)
-            assert done.returncode and "without a whole memory" in done.stdout + done.stderr
+            assert done.returncode and "would have 0 whole memories" in done.stdout + done.stderr
     site.becomes_whole()
     eventually(
         lambda: not tenure("server", "drain", 0, "--dir", site.dir, check=False).returncode,
         "it may be drained",
     )
     site.reads_the_same()
+
+
+def test_the_only_whole_memory_stays_until_the_others_have_copied_it_though_its_disk_is_full(site):
+    def server(*arguments):
+        return tenure("server", *arguments, "--dir", site.dir, check=False)
+
+    def all_groups_have(voting, filled):
+        return all(
+            (sorted(group["voting"]), sorted(group["filled"])) == (voting, filled)
+            for group in site.status()["groups"]
+        )
+
+    archives = [site.mount / f"archive-{id}" for id in range(3)]
+    for machine, site.archive_dir in zip(site.machines, archives):
+        site.archive_dir.mkdir()
+        site.set_archive(machine)
+        site.restart(machine)
+    site.await_moves()
+    lost_folders = [folder for archive in archives[:2] for folder in archive.iterdir()]
+    for folder in lost_folders:
+        shutil.rmtree(folder)
+    site.restart_all()
+    eventually(lambda: all_groups_have([0, 1, 2], [2]), "only one memory is whole")
+    full = site.machines[2]
+    resource.prlimit(full.memory.pid, resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
+    eventually(lambda: all_groups_have([0, 1], []), "its full disk costs it its vote")
+
+    for command in ("ok-to-stop", 2), ("drain", 2), ("drain", 2, "--for", 0):
+        refused = server(*command)
+        assert refused.returncode == 1 and "would have 0 whole memories" in refused.stderr
+        assert "cannot reach the old history in its archive" in refused.stderr
+        assert "`tenure doctor`" in refused.stderr
+
+    # The doctor names the archives, and the runbook says to make their folders again.
+    assert "TenureArchiveFailing" in site.cli("doctor", check=False).stdout
+    for folder in lost_folders:
+        folder.mkdir()
+    eventually(lambda: server("drain", 2, "--for", 0).returncode == 0, "the others have copied it")
+    full.memory.kill()
+    full.memory.wait()
+    for disk in full.dir / "memory", archives[2]:
+        shutil.rmtree(disk)
+        disk.mkdir()
+    site.restart_all()
+    site.reads_the_same()
+    assert server("undrain", 2).returncode == 0
+    site.becomes_whole()
 
 
 def test_a_memory_that_lacks_archived_history_votes_while_the_archives_are_away(site):

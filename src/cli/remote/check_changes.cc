@@ -65,6 +65,21 @@ void look_at_removals(std::vector<Finding>& findings, const v1::StatusResponse& 
 
 std::optional<Finding> find_removal_held_by_history(const v1::StatusResponse& status) {
   for (const Group& group : status.groups()) {
+    if (group.holds_removal_of().empty()) continue;
+    const std::vector<uint32_t> out = servers_where(status, [&](const Server& server) {
+      return (server.standing() == v1::STANDING_DRAINED || server.awaits_swap()) &&
+             std::ranges::count(group.filled(), server.id()) > 0;
+    });
+    if (out.empty() || 2 * (group.filled_size() - std::ssize(out)) > group.memories_size())
+      continue;
+    return Finding{
+        Severity::kWarning,
+        fmt::format("the removal waits, since group {} has too few whole memories in service",
+                    group.id()),
+        fmt::format("Finish the maintenance of {}, and then `tenure server undrain {}`.",
+                    name_all("server", out), ranges(out))};
+  }
+  for (const Group& group : status.groups()) {
     const std::vector<uint32_t> down = servers_where(status, [&](const Server& server) {
       return !server.memory_up() && std::ranges::count(group.holds_removal_of(), server.id()) > 0;
     });

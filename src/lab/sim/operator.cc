@@ -1,5 +1,6 @@
 #include "lab/sim/operator.h"
 
+#include "consensus/quorum.h"
 #include "lab/sim/trace_text.h"
 #include "pod/map/operators_word.h"
 #include "pod/map/sparing.h"
@@ -140,6 +141,25 @@ std::string unfinished_in(const pod::PodMap& map) {
   return text;
 }
 
+// A removal waits while every server that could take its shards is drained, and while most members
+// of a group may be out of service. `tenure doctor` then asks for an undrain.
+std::optional<ServerId> drained_in_way_of_removal(const pod::Layout& layout) {
+  const pod::PodMap& map = layout.map();
+  if (!map.has(pod::Standing::kLeaving)) return std::nullopt;
+  const std::vector<ServerId> out = pod::out_of_service(map);
+  const auto is_out = [&](ServerId id) { return map.stays(id) && std::ranges::count(out, id) > 0; };
+  const size_t replicas = layout.shape().replicas;
+  for (const ServerId id : out) {
+    if (map.standing_of(id) != pod::Standing::kDrained) continue;
+    const CellId cell = layout.cell_of(id);
+    const size_t out_in_cell = std::ranges::count_if(layout.servers_in(cell), is_out);
+    const bool may_hold_majority = out_in_cell > replicas - consensus::majority_of(replicas) &&
+                                   !layout.groups_in(cell).empty();
+    if (may_hold_majority || out.size() == map.servers.size()) return id;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 // The map's log may have lost its votes, and only an operator restarts it.
@@ -177,13 +197,9 @@ std::string Operator::complaint(bool changes_must_finish) {
     ownership::Lists lists = sets_.give_up_last_copies();
     if (!lists.empty() && open_calls_.use_count() == 1)
       change(pod_.any_process(), pod::Reshard{0, std::move(lists)});
-    // A removal waits while every server that could take its shards is drained.
-    const auto drained =
-        std::ranges::find(map.servers, pod::Standing::kDrained, &pod::PodMap::Server::standing);
-    if (drained != map.servers.end() && map.has(pod::Standing::kLeaving) &&
-        pod::out_of_service(map).size() == map.servers.size() && open_calls_.use_count() == 1) {
-      change(pod_.any_process(), pod::Drain{{ServerId(drained - map.servers.begin())}, false});
-    }
+    const std::optional<ServerId> drained = drained_in_way_of_removal(harness_.layout);
+    if (drained && open_calls_.use_count() == 1)
+      change(pod_.any_process(), pod::Drain{{*drained}, false});
   }
   if (!complaint.empty() || pod_.is_map_in_doubt) nudge();
   return complaint.empty() && open_calls_.use_count() > 1 ? "a change is unanswered" : complaint;

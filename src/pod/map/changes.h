@@ -24,9 +24,6 @@ Result<> check_alone(const PodMap& map, const Change& change, const PodStatus& s
 // The map with the change begun, under the same version; or why it is refused.
 Result<PodMap> begin_change(const Layout& layout, const Change& change, const PodStatus& status);
 
-// The servers that stay however long they are silent, since they may have history that it lacks.
-std::vector<ServerId> removals_held_by(const GroupStatus& group, const PodMap& map);
-
 struct Progress {
   // With every step taken that the status allows. Servers that have come up are given their share
   // of groups, and groups whose memories have all moved go home.

@@ -4,6 +4,7 @@
 
 #include "pod/map/changes.h"
 #include "pod/map/goals.h"
+#include "pod/map/sparing_logs.h"
 
 namespace tenure::pod {
 namespace {
@@ -22,17 +23,6 @@ void welcome(PodMap& map, const Layout& layout, const PodStatus& status) {
 }
 
 }  // namespace
-
-std::vector<ServerId> removals_held_by(const GroupStatus& group, const PodMap& map) {
-  // Members that cannot reach their archives copy from nobody, though any memory that has ever been
-  // a member may then have the only copy.
-  if (group.led && group.filled.empty()) return map.leaving_alive;
-  std::vector<ServerId> servers = group.copies_from;
-  std::erase_if(servers, [&](ServerId id) {
-    return id.value >= map.servers.size() || !std::ranges::count(map.leaving_alive, id);
-  });
-  return servers;
-}
 
 void remove_servers(PodMap& map, std::span<const ServerId> servers) {
   for (const ServerId id : servers) {
@@ -62,7 +52,7 @@ Progress carry_on(const Layout& layout, const PodStatus& status,
     holds_removals |= !is_current || report.last_copies.at_risk() || report.last_copies.promised ||
                       report.has_unread_history;
     has_retired |= is_current && report.has_retired;
-    for (const ServerId id : removals_held_by(report, layout.map())) needed[id.value] = true;
+    for (const ServerId id : removals_held_by(report, layout, status)) needed[id.value] = true;
     const auto has_arrived = [&](ServerId id) {
       return id.value < needed.size() && map.stays(id) && layout.cell_of(id) == group.goal;
     };

@@ -6,7 +6,7 @@
 #include "pod/map/drains.h"
 #include "pod/map/goals.h"
 #include "pod/map/resharding.h"
-#include "pod/map/sparing.h"
+#include "pod/map/sparing_logs.h"
 #include "pod/map/stamps.h"
 
 namespace tenure::pod {
@@ -181,12 +181,15 @@ bool Reconciler::awaits_better_status(PendingChange& pending) const {
   const bool awaits_news =
       !(replace && replace->force) && std::ranges::any_of(groups, [](const GroupStatus& group) {
         const ownership::LastCopies& last = group.last_copies;
-        return group.has_unread_history || (last.unsure.count > 0 && last.stranded.count == 0);
+        return last.unsure.count > 0 && last.stranded.count == 0;
       });
   const bool awaits_epoch = replace && std::ranges::any_of(groups, [](const GroupStatus& group) {
                               return group.last_copies.promised_copy.has_value();
                             });
-  return context_.now() < pending.judge_by && (!are_all_led || awaits_news || awaits_epoch);
+  // A new leader takes a moment to learn which members are whole.
+  const auto awaits_proof = [&] { return !check_groups(context_.layout, change, pending.status); };
+  return context_.now() < pending.judge_by &&
+         (!are_all_led || awaits_news || awaits_epoch || awaits_proof());
 }
 
 void Reconciler::begin(const Pending& pending) {

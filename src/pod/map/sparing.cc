@@ -4,80 +4,12 @@
 
 #include "pod/map/changes.h"
 #include "pod/map/goals.h"
-#include "pod/map/sparing_votes.h"
+#include "pod/map/sparing_logs.h"
+#include "pod/map/sparing_stops.h"
 #include "pod/map_records.h"
 
 namespace tenure::pod {
 namespace {
-
-// Other members would go on voting, but none of them has all of the history.
-bool leaves_only_partial_copies(const GroupStatus& group, const Withdrawal& taken,
-                                const PodMap& map) {
-  const std::vector<ServerId> out = out_of_service(map);
-  const auto stays = [&](ServerId id) {
-    return !std::ranges::count(taken.servers, id) && !std::ranges::binary_search(out, id);
-  };
-  return std::ranges::any_of(group.voting, stays) && std::ranges::none_of(group.filled, stays);
-}
-
-// Empty unless that memory may have the last copy of some of the group's history.
-std::string why_history_needs(ServerId id, const GroupStatus& group, const Withdrawal& taken,
-                              const Layout& layout, const PodStatus& status) {
-  using enum Withdrawal::Kind;
-  const bool is_member = std::ranges::count(group.memories, id) > 0;
-  if (group.has_unread_history && (taken.gives_up_memories || is_member))
-    return "is still reading its old history, as after a recovery";
-  // Without a leader every other change is refused anyway, and so is this one in the group's own
-  // cell. But the group may have left history in any other.
-  if (!group.led) {
-    const bool may_pass = taken.kind == kReplacement && taken.force;
-    return may_pass && layout.map().last_move_of(group.id) > 0
-               ? "has no leader to say where its history lies"
-               : "";
-  }
-  // Members that cannot reach their archives copy from nobody, though a former cell may have it
-  // all.
-  const bool is_source = std::ranges::count(group.copies_from, id) > 0 ||
-                         (group.filled.empty() && layout.map().last_move_of(group.id) > 0);
-  // A replacement asks for more: a majority that is whole.
-  if (taken.kind == kStop && std::ranges::count(group.voting, id) > 0 &&
-      leaves_only_partial_copies(group, taken, layout.map())) {
-    return "would be left without a whole memory";
-  }
-  // A removal waits for a memory that is up.
-  if (is_memory_up(id, status))
-    return is_source && taken.kind != kRemoval ? "has members that have yet to copy its history"
-                                               : "";
-  // Its disk has been given up already, and only another replacement can bring that back.
-  if (layout.map().awaits_new_machine(id)) return {};
-  const auto goes_unread = [&](ServerId memory) {
-    return std::ranges::count(taken.servers, memory) > 0 && !is_memory_up(memory, status);
-  };
-  const auto [home, goal] = layout.map().groups[group.id.value];
-  const bool may_have_any = is_source || layout.cell_of(id) == home || layout.cell_of(id) == goal;
-  const bool lacks_any = group.has_lost_history || std::ranges::all_of(group.filled, goes_unread);
-  return may_have_any && lacks_any ? "lacks some of its history" : "";
-}
-
-// Only an operator's word that a disk is gone for good gives history up.
-Result<> check_history(const Layout& layout, const Withdrawal& taken, const PodStatus& status) {
-  for (const ServerId id : taken.servers) {
-    const bool is_up = is_memory_up(id, status);
-    if (!layout.map().stays(id) || (!is_up && (taken.force || !taken.gives_up_memories))) continue;
-    for (const GroupStatus& group : status.groups) {
-      const std::string why = why_history_needs(id, group, taken, layout, status);
-      if (why.empty()) continue;
-      return fail(
-          "group {} {}, and memory {} may have history that no other has. {}. Or, if its disk is "
-          "gone for good, {}give that history up with --force. The group says: {}",
-          group.id, why, id,
-          is_up ? "Try again once `tenure status` shows most of the group's memories whole"
-                : "Start its memory host, and try again",
-          is_up ? "stop its memory host and " : "", group.trouble);
-    }
-  }
-  return {};
-}
 
 // Only its leader knows a group's sets, so a group that has none is a no.
 Result<> check_last_copies(const Withdrawal& taken, const PodStatus& status) {
@@ -214,14 +146,13 @@ Result<> check_spared(const Layout& layout, const PodMap& after, const Change& c
   const bool is_for_good = taken.kind != Withdrawal::Kind::kStop;
   const bool adds = after.servers.size() > map.servers.size();
   const bool changes_zones = !adds && (after.labels != map.labels || after.servers != map.servers);
-  Result<> spared;
-  if (taken.gives_up_memories || !repeats_checked_drain(map, change))
-    spared = check_history(layout, taken, status);
-  if (spared) spared = check_majorities(layout, taken, status);
+  Result<> spared = check_swaps(layout, taken, status);
+  if (spared) spared = check_groups(layout, change, status);
   if (spared && is_for_good) spared = check_not_counted_on(map, taken, status);
   if (spared && taken.gives_up_copies) spared = check_last_copies(taken, status);
   if (spared && taken.gives_up_copies) spared = check_evictions(layout, taken, status);
-  if (spared && stops_servers(map, change, status)) spared = check_stop(layout, taken, status);
+  if (spared && !taken.force && stops_servers(map, change, status))
+    spared = check_stop(layout, taken, status);
   if (spared && changes_zones && !taken.force) spared = check_zones(layout, after, taken, status);
   if (spared && adds) spared = check_moves(layout, after, status);
   return spared;

@@ -28,11 +28,9 @@ std::vector<ServerId> out_of_service(const PodMap& map);
 
 // Whether every group keeps its history, its votes and its zones, every shard a copy in sync, and
 // every drain what it has counted on. `after` has the change's cells, zones and goals. The status
-// must have been asked about the change, and must count only what a RollCall has heard.
+// must have been asked about the change, and must count only what a RollCall has heard. The map's
+// own log is left to check_map_log().
 Result<> check_spared(const Layout& layout, const PodMap& after, const Change& change,
                       const PodStatus& status);
-// The same for the map's own log, which only its leader can judge.
-Result<> check_map_log(const PodMap& map, const Change& change, const PodStatus& status,
-                       const consensus::Health& map_log);
 
 }  // namespace tenure::pod

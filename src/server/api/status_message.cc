@@ -1,7 +1,7 @@
 // A pod's status as the client API has it.
 
 #include "base/clock.h"
-#include "pod/map/changes.h"
+#include "pod/map/sparing_logs.h"
 #include "pod/record_format.h"
 #include "server/api/columns.h"
 #include "server/api/messages.h"
@@ -81,7 +81,7 @@ void describe(v1::StatusResponse::MapLog& out, const pod::MapStatus& log) {
 }
 
 void describe(v1::StatusResponse::Group& out, const pod::GroupStatus& group,
-              const pod::Layout& layout) {
+              const pod::PodStatus& status, const pod::Layout& layout) {
   out.set_id(group.id.value);
   out.set_cell(layout.cell_of(group.id).value);
   out.set_goal_cell(layout.map().groups[group.id.value].goal.value);
@@ -93,7 +93,7 @@ void describe(v1::StatusResponse::Group& out, const pod::GroupStatus& group,
     last.set_shards(shards.count);
     last.set_shard(shards.first);
   }
-  fill(out.mutable_holds_removal_of(), pod::removals_held_by(group, layout.map()));
+  fill(out.mutable_holds_removal_of(), pod::removals_held_by(group, layout, status));
   out.set_leader(group.leader ? static_cast<int32_t>(group.leader->value) : -1);
   out.set_ballot(group.ballot);
   fill(out.mutable_memories(), group.memories);
@@ -216,7 +216,7 @@ v1::StatusResponse to_message(const pod::PodStatus& status, const Backend& backe
   WallTime pod_time = memories_time - least_lag(status);
   for (const auto& group : status.groups) {
     v1::StatusResponse::Group& described = *out.add_groups();
-    describe(described, group, *layout);
+    describe(described, group, status, *layout);
     if (const auto skew = status.skews.find(group.id); skew != status.skews.end()) {
       described.set_time_unix_ns((status.time + skew->second.of_ticks).time_since_epoch() / 1ns);
     }
