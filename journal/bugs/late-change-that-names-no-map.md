@@ -29,3 +29,8 @@ That would break each program that drains and undrains without a library, for a 
 On any other, a change that could undo another and names no map is `INVALID_ARGUMENT`. To look for headers such as `via` was rejected, since a proxy need add none.
 This breaks bare callers on gRPC for Go or Java even without a proxy, until they set the field. A forwarder that is itself built on the core library still counts as the caller.
 The test is `test_a_try_that_a_proxy_delivers_late_undoes_nothing`.
+
+**0.6.0 refuses them from every caller.** A caller on the core library could still send a repeat after another's change, and so could a forwarder that is built on it. That was listed as having no fix, though the first option above is one.
+Three mechanisms guessed when a bare call had been made: the ping, the look at the HTTP/2 settings, and the reconciler's notes of arrivals and stalls. All three are deleted, with the time of the last change in the map.
+A change that can undo another and names no map is `INVALID_ARGUMENT`. The test is `test_a_change_that_names_no_map_is_refused_from_every_caller`, and the tests of late tries now name their maps.
+That test followed the refusal's advice, and found that a `Ping` gave its `map_version` only to a caller who also asked for the servers. Every `Ping` gives it now.

@@ -77,16 +77,12 @@ struct Relabel {
 using Change = std::variant<Drain, Add, Remove, Replace, Reshard, Restart, Relabel>;
 
 struct ChangeCall {
-  struct Arrival {
-    Instant at;
-    uint64_t map_version = 0;  // That this process had then.
-  };
-
   Change change;
   bool restart_map = false;            // If the map's log has lost a majority of its votes.
   uint32_t servers_in_newest_map = 0;  // A restart needs it. As in RecoverCall.
-  std::optional<uint64_t> made_on;     // A version of the map from before the call's first try.
-  std::optional<Arrival> arrival;      // Of this try. Empty: just now.
+  // A version of the map from before the call's first try. The call does nothing if its subject has
+  // been changed since.
+  uint64_t made_on = 0;
   Instant deadline = kNever;
 };
 

@@ -28,10 +28,10 @@ using ownership::Standing;
 // has none, and nor has the one that a pod begins with. That of a restored pod names only the pod.
 struct MapStamps {
   PodId pod;
-  WallTime changed_at;               // By an operator, the last time.
+  WallTime unused;                   // Up to format 4: when an operator last changed the map.
   std::vector<uint64_t> changed_in;  // Versions of the map, and perhaps a digest: see stamps.cc.
   friend bool operator==(const MapStamps&, const MapStamps&) = default;
-  TENURE_FIELDS(pod, changed_at, changed_in)
+  TENURE_FIELDS(pod, unused, changed_in)
 
   bool empty() const { return changed_in.empty(); }
 };

@@ -246,7 +246,8 @@ class EveryMethod : public testing::Test, public FloodedPod {
       for (uint32_t shard = 0; shard < kShards; ++shard) {
         reshard.candidates.add(shard, std::array{kVia, ServerId((shard + number) % kVia.value)});
       }
-      return node.change({std::move(reshard)}, kIgnore);
+      return node.change({.change = std::move(reshard), .made_on = node.layout().map().version},
+                         kIgnore);
     };
     using enum ownership::ShardRequest::Kind;
     const auto get_shard = [](pod::Node& node, uint32_t number) {

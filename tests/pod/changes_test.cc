@@ -658,7 +658,7 @@ TEST_F(ChangesTest, AnAdditionThatFillsThePodCanBeRepeated) {
 
 TEST_F(ChangesTest, StampsTellWhatHasChangedAndWhoseMapItIs) {
   PodMap map = layout.map();
-  stamp_change(map, layout.shape().pod, Drain{{first}}, WallTime(1s));
+  stamp_change(map, layout.shape().pod, Drain{{first}});
   ++map.version;
   EXPECT_EQ(decode<PodMap>(encode(map)), map);
   EXPECT_TRUE(is_overtaken(map, Replace{first}, 0));

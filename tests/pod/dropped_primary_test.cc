@@ -55,7 +55,8 @@ TEST_F(DroppedPrimary, IsRemovedOnlyAfterItsValueDecidedAtOnceThoughThatIsSealed
   });
   pod_->wait(shape_.epoch / 10);
   pod_->deliver(ServerId(0), [&](Node& node) {
-    std::ignore = node.change({.change = Remove{{ServerId(5)}}}, [](auto) {});
+    std::ignore = node.change(
+        {.change = Remove{{ServerId(5)}}, .made_on = node.layout().map().version}, [](auto) {});
   });
   pod_->wait(shape_.epoch * 40);
   const auto is_removed = [&] {

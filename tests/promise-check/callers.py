@@ -38,8 +38,10 @@ def late_changes(s):
             stalled, call = client.ping().server, None
             if is_raw:
                 s.clients.status(stalled)
+                late = request(second)
+                late.made_on_map = client.ping().map_version
                 call = s.clients.rpc("Change", stalled).future(
-                    request(second).SerializeToString(), None, s.clients.metadata
+                    late.SerializeToString(), None, s.clients.metadata
                 )
                 sleep(s.rng.choice([0, 0.0005, 0.002]))
             s.strike("pause", "process", [stalled])

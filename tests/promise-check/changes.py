@@ -190,7 +190,10 @@ def replacement_called_off(s):
     request = pb.ChangeRequest(replace=dict(server=server, only_prepare=True))
     with leaders_restart(s, [server]):
         for _ in range(3):
-            s.clients.unrecorded("Change", s.clients.server(), request)
+            via = s.clients.server()
+            if status := s.clients.status(via):
+                request.made_on_map = status.map_version
+            s.clients.unrecorded("Change", via, request)
     s.command("server undrain", server)
     window.end = now()
     s.wait(

@@ -120,6 +120,16 @@ class LocalPod:
         return self._stubs[life]
 
     def call(self, name, request, via=0, timeout=PATIENCE_S):
+        """A `Change` that names no map is given one, as by the libraries."""
+        if name != "Change" or request.HasField("made_on_map"):
+            return self.call_as_it_is(name, request, via, timeout)
+        dated = pb.ChangeRequest(made_on_map=self.call("Ping", pb.PingRequest(), via).map_version)
+        dated.MergeFrom(request)
+        while (answer := self.call_as_it_is(name, dated, via, timeout)).overtaken:
+            dated.made_on_map = answer.map_version
+        return answer
+
+    def call_as_it_is(self, name, request, via=0, timeout=PATIENCE_S):
         metadata = [("authorization", f"Bearer {self.json['token']}")]
         method = getattr(self._stub(via), name)
         return method(request, timeout=timeout, metadata=metadata, wait_for_ready=True)

@@ -308,8 +308,9 @@ TEST_F(ReplacedServer, KeepsItsAddressIfAnotherReplacementLeavesItTheLastCopy) {
   for (const ServerId id : {x_, y_}) {
     simulation_->primaries.expect_replacement(id);
     pod().processes[0].call([&, id](pod::Node& node) {
-      ASSERT_TRUE(node.change({pod::Replace{id, fmt::format("new-{}", id)}},
-                              [&, id](const pod::Changed& changed) { answers[id] = changed; }));
+      ASSERT_TRUE(node.change(
+          {.change = pod::Replace{id, fmt::format("new-{}", id)}, .made_on = map().version},
+          [&, id](const pod::Changed& changed) { answers[id] = changed; }));
     });
   }
   ASSERT_TRUE(run_until([&] { return answers.size() == 2; }));

@@ -54,7 +54,8 @@ class ReplacedServer : public LastCopies {
     auto is_decided = std::make_shared<bool>();
     pod().processes[0].call([=, this](pod::Node& node) {
       ASSERT_TRUE(node.change(
-          {pod::Replace{.server = x_, .only_prepares = only_prepares_}},
+          {.change = pod::Replace{.server = x_, .only_prepares = only_prepares_},
+           .made_on = map().version},
           [=](const pod::Changed& changed) { *is_decided = changed.verdict == kDecided; }));
     });
     return is_decided;

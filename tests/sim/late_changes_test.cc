@@ -12,6 +12,9 @@ class LateChanges : public PodMap {
 
   void SetUp() override { start(calm_plan(1, 8, 5, 8)); }
 
+  pod::ChangeCall made_now(pod::Change change, Instant deadline = kNever) {
+    return {.change = std::move(change), .made_on = map().version, .deadline = deadline};
+  }
   Process& stalled() { return pod().processes[kStalled]; }
   void hand_over(pod::ChangeCall call) {
     answer_.reset();
@@ -45,7 +48,7 @@ class LateChanges : public PodMap {
 };
 
 TEST_F(LateChanges, UndoNoLaterChangeOfAServer) {
-  stall_with({pod::Drain{{kServer}}});
+  stall_with(made_now(pod::Drain{{kServer}}));
   drain_and_undrain();
   const pod::Changed late = wake();
   EXPECT_FALSE(is_drained());
@@ -57,7 +60,7 @@ TEST_F(LateChanges, UndoNoLaterChangeOfAServer) {
 TEST_F(LateChanges, UndoNoLaterChangeOfAShardThoughTheyWereNeverRepeated) {
   const pod::Reshard late{0, {{5, {ServerId(1)}}}};
   simulation_->primaries.expect_lists(late.candidates);
-  stall_with({late});
+  stall_with(made_now(late));
   ASSERT_EQ(decide(0, pod::Reshard{0, {{5, {ServerId(2)}}}}).verdict, kDecided);
   wake();
   EXPECT_THAT(simulation_->auditor.sets.candidates_of(5), testing::ElementsAre(ServerId(2)));
@@ -68,7 +71,7 @@ TEST_F(LateChanges, FinishTheListsThatTheirFirstTryHasBegun) {
   simulation_->primaries.expect_lists(lists.candidates);
   const pod::ChangeCall call{.change = lists, .made_on = map().version};
   hand_over(call);
-  while (map().version == *call.made_on) run_for(1us);
+  while (map().version == call.made_on) run_for(1us);
   stalled().crash();
   ASSERT_FALSE(answer_);
   stalled().start();
@@ -108,33 +111,34 @@ TEST_F(LateChanges, EachReplacementNamesAnotherMachineAndItsLateTryNamesNone) {
   }
 }
 
-TEST_F(LateChanges, UndoNothingThoughTheyLayUnreadAndNameNoMap) {
+TEST_F(LateChanges, UndoNothingThoughTheyLayUnread) {
+  const pod::ChangeCall call = made_now(pod::Drain{{kServer}});
   stalled().pause();
   run_for(200ms);
   drain_and_undrain();
   stalled().resume();
   run_for(1ms);
-  hand_over({pod::Drain{{kServer}}});
+  hand_over(call);
   EXPECT_TRUE(answer().overtaken);
   EXPECT_FALSE(is_drained());
   EXPECT_EQ(decide(kStalled, pod::Drain{{kServer}}).verdict, kDecided) << "as it advises";
 }
 
 TEST_F(LateChanges, DoNothingAfterTheirDeadline) {
-  stall_with({.change = pod::Drain{{kServer}}, .deadline = stalled().clocks().instant + 100ms});
+  stall_with(made_now(pod::Drain{{kServer}}, stalled().clocks().instant + 100ms));
   EXPECT_EQ(wake().verdict, kUnavailable);
   EXPECT_FALSE(is_drained());
 }
 
 TEST_F(LateChanges, DoNothingOnceCancelled) {
-  stall_with({pod::Drain{{kServer}}});
+  stall_with(made_now(pod::Drain{{kServer}}));
   stalled().call([this](pod::Node& node) { node.cancel(*call_); });
   wake();
   EXPECT_FALSE(is_drained());
 }
 
 TEST_F(LateChanges, AreNotHinderedByChangesOfOtherThings) {
-  stall_with({pod::Drain{{kServer}}});
+  stall_with(made_now(pod::Drain{{kServer}}));
   ASSERT_EQ(decide(0, pod::Drain{{ServerId(4)}}).verdict, kDecided);
   EXPECT_EQ(wake().verdict, kDecided);
   EXPECT_TRUE(is_drained());
@@ -144,7 +148,7 @@ TEST_F(LateChanges, AreToldFromOnesThatComeToAProcessWithAnOldMap) {
   const uint64_t old_version = map().version;
   ASSERT_EQ(decide(0, pod::Drain{{kServer}}).verdict, kDecided);
   ASSERT_EQ(stalled().node().layout().map().version, old_version);
-  hand_over({pod::Drain{{kServer}, false}});
+  hand_over(made_now(pod::Drain{{kServer}, false}));
   EXPECT_EQ(answer().verdict, kDecided);
   EXPECT_FALSE(is_drained());
 }

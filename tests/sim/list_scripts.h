@@ -25,7 +25,8 @@ class Lists : public PodMap {
   pod::Changed ask_unwatched(uint32_t via, const pod::Reshard& reshard) {
     std::optional<pod::Changed> answer;
     pod().processes[via].call([&](pod::Node& node) {
-      ASSERT_TRUE(node.change({reshard}, [&](pod::Changed changed) { answer = changed; }));
+      ASSERT_TRUE(node.change({.change = reshard, .made_on = map().version},
+                              [&](pod::Changed changed) { answer = changed; }));
     });
     EXPECT_TRUE(run_until([&] { return answer.has_value(); }));
     return answer.value_or(pod::Changed{});

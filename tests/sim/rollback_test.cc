@@ -256,7 +256,9 @@ TEST_F(OldCopies, OfTheMapsLogDecideNoVersionAgain) {
   run_for(1s);
   std::optional<pod::Changed> refused;
   pod().processes[0].call([&](pod::Node& node) {
-    std::ignore = node.change({pod::Drain{{ServerId(2)}}}, [&](auto given) { refused = given; });
+    std::ignore =
+        node.change({.change = pod::Drain{{ServerId(2)}}, .made_on = node.layout().map().version},
+                    [&](auto given) { refused = given; });
   });
   ASSERT_TRUE(run_until([&] { return refused.has_value(); }));
   EXPECT_THAT(refused->reason, HasSubstr("--restart-map"));

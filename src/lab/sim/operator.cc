@@ -33,9 +33,11 @@ void Operator::change(Process& via, pod::Change change, Done done) {
     }
     if (done) done(changed);
   };
-  via.call([change = std::move(change), answered](pod::Node& node) {
+  // A library comes to know the newest map by repeating a try that was overtaken.
+  const uint64_t made_on = std::max(harness_.layout.map().version, auditor_.newest_version());
+  via.call([change = std::move(change), made_on, answered](pod::Node& node) {
     // This operator consents to a restart from whichever map is left.
-    const pod::ChangeCall call{change, true, pod::count_servers(node.layout())};
+    const pod::ChangeCall call{change, true, pod::count_servers(node.layout()), made_on};
     std::ignore = node.change(call, answered);
   });
 }

@@ -31,7 +31,7 @@ bool is_done_by_another_try(const ChangeCall& call, const PodMap& newest) {
   // One that keeps the data has taken the server out of no set.
   if (!replace.keeps_data && !std::ranges::count(newest.blank_machines, named)) return false;
   return !replace.only_prepares && newest.awaits_new_machine(replace.server) &&
-         newest.machine_of(replace.server) > call.made_on.value_or(call.arrival->map_version) + 1 &&
+         newest.machine_of(replace.server) > call.made_on + 1 &&
          (replace.address.empty() ||
           replace.address == newest.servers[replace.server.value].address);
 }
@@ -80,21 +80,16 @@ std::vector<ServerId> others_out_of_service(const PodMap& map, const Change& cha
 Accepted Reconciler::change(CallId id, ChangeCall call, std::function<void(Changed)> done) {
   if (pending_.size() >= kMostChangesWaiting) return overloaded("changes");
   const Clock& clock = context_.clock;
-  note_stall();
-  if (context_.now() < backlog_until_ && !(call.arrival && call.arrival->at < before_stall_.at)) {
-    call.arrival = before_stall_;
-  }
-  if (!call.arrival) call.arrival = {clock.monotonic(), context_.layout.map().version};
-  const WallTime arrived_at = clock.time() - (clock.monotonic() - call.arrival->at);
   if (auto* drain = std::get_if<Drain>(&call.change)) {
-    drain->at = arrived_at;
+    drain->at = clock.time();
     // A memory that is only just back has been away for too long, and would be replaced at once.
     if (!drain->drained)
       drain->keep = std::max(drain->keep.value_or(0ns), context_.tuning.replace_after);
   }
-  if (auto* restart = std::get_if<Restart>(&call.change)) restart->at = arrived_at;
-  const auto pending = std::make_shared<PendingChange>(PendingChange{
-      id, std::move(call), std::move(done), context_.now() + context_.tuning.patience, arrived_at});
+  if (auto* restart = std::get_if<Restart>(&call.change)) restart->at = clock.time();
+  const auto pending = std::make_shared<PendingChange>(
+      PendingChange{id, std::move(call), std::move(done), context_.now() + context_.tuning.patience,
+                    clock.monotonic()});
   pending->out_of_service = others_out_of_service(context_.layout.map(), pending->call.change);
   pending_[id] = pending;
   needs_status(pending->call.change, context_.layout) ? to_look_at_.push_back(pending)
@@ -151,7 +146,7 @@ void Reconciler::await_daemons(PendingChange& pending, const PodStatus& status) 
   pending.roll_call.ask_daemons(mix(context_.incarnation) + pending.id.value, status, uncounted,
                                 context_, batcher_);
   const Instant now = context_.clock.monotonic();
-  const Duration waited = now - pending.call.arrival->at;
+  const Duration waited = now - pending.arrived_at;
   if (pending.roll_call.daemons_yet_to_call(status).empty() || pending.is_cancelled ||
       waited > kMostTtl || now + context_.tuning.patience * 2 >= pending.call.deadline) {
     return;
@@ -245,7 +240,7 @@ Result<PodMap> Reconciler::judge(PendingChange& pending, const Layout& newest,
     pending.hitch = kTooSoon;
     return tl::unexpected(spared.error());
   }
-  if (*map != newest.map() && is_late(pending, newest.map())) {
+  if (*map != newest.map() && is_overtaken(newest.map(), change, pending.call.made_on)) {
     if (is_drained_by_another_try(change, newest.map())) return newest.map();
     pending.hitch = kOvertaken;
     return fail("{}", kOvertakenReason);
@@ -257,7 +252,7 @@ Result<PodMap> Reconciler::judge(PendingChange& pending, const Layout& newest,
     return tl::unexpected(alone.error());
   }
   if (pending.owes_machine) return map;
-  stamp_change(*map, newest.shape().pod, change, context_.clock.time());
+  stamp_change(*map, newest.shape().pod, change);
   return map;
 }
 
@@ -272,13 +267,14 @@ Result<PodMap> Reconciler::judge_lists(PendingChange& pending, const Layout& new
     ++map.version;
     return add_shards(map, newest, std::get<Reshard>(change)).map([&] { return map; });
   }
+  const uint64_t made_on = pending.call.made_on;
+  const bool is_late = is_overtaken(map, change, made_on);
   // An earlier try of this call may have set some of them.
-  pending.has_begun |= pending.call.made_on && is_overtaken(map, change, *pending.call.made_on);
+  pending.has_begun |= is_late;
   if (auto accepted = begin_change(newest, change, {}); !accepted) return accepted;
-  const uint64_t formed_on = pending.call.made_on.value_or(pending.call.arrival->map_version);
-  if (auto fit = check_copies(map, std::get<Reshard>(change), membership_.lives(), formed_on); !fit)
+  if (auto fit = check_copies(map, std::get<Reshard>(change), membership_.lives(), made_on); !fit)
     return tl::unexpected(fit.error());
-  if (is_late(pending, map) && !repeats_last_lists(map, change)) {
+  if (is_late && !repeats_last_lists(map, change)) {
     pending.hitch = kOvertaken;
     return fail("{}. An earlier try may have set some of the lists", kOvertakenReason);
   }
@@ -293,7 +289,7 @@ Result<PodMap> Reconciler::judge_lists(PendingChange& pending, const Layout& new
     return fail("a change of servers is under way. Try again");
   }
   map.has_lists = true;
-  stamp_change(map, newest.shape().pod, change, context_.clock.time());
+  stamp_change(map, newest.shape().pod, change);
   return map;
 }
 
@@ -307,16 +303,6 @@ bool Reconciler::gives_way(PendingChange& pending, const Layout& newest) const {
     return false;
   pending.look_after = until;
   return true;
-}
-
-// A process may lack the map of a change that its caller has just made elsewhere. So for a short
-// while, a change that is older than the call's arrival is no bar.
-bool Reconciler::is_late(const PendingChange& pending, const PodMap& newest) const {
-  const ChangeCall& call = pending.call;
-  if (call.made_on) return is_overtaken(newest, call.change, *call.made_on);
-  const bool is_young = context_.clock.monotonic() - call.arrival->at < context_.tuning.patience;
-  return is_overtaken(newest, call.change, call.arrival->map_version) &&
-         !(is_young && is_unchanged_since(newest, pending.arrived_at));
 }
 
 void Reconciler::conclude(const Pending& pending, Changed changed) {
@@ -470,17 +456,7 @@ void Reconciler::confirm_drain(const Pending& pending, uint64_t map_version,
     finish(pending, {Changed::Verdict::kUnavailable, accepted.error().message});
 }
 
-// What is read just after a stall may have lain in a socket for all of it.
-void Reconciler::note_stall() {
-  const ChangeCall::Arrival now{context_.clock.monotonic(), context_.layout.map().version};
-  const ChangeCall::Arrival last = std::exchange(last_awake_, now);
-  if (now.at - last.at < context_.tuning.timeout || context_.now() < backlog_until_) return;
-  before_stall_ = last;
-  backlog_until_ = context_.now() + context_.tuning.timeout;
-}
-
 void Reconciler::beat(bool leads_cell, const memory::HostInfo& own_memory) {
-  note_stall();
   for (const Pending& pending : std::exchange(to_look_at_, {})) {
     if (context_.now() < pending->look_after) {
       to_look_at_.push_back(pending);

@@ -42,7 +42,7 @@ class Reconciler {
     ChangeCall call;
     std::function<void(Changed)> done;
     Instant judge_by;
-    WallTime arrived_at;
+    Instant arrived_at;  // By the monotonic clock, as the call's deadline is.
     bool is_cancelled = false;
     PodStatus status;                      // By which it is judged, if it needs one.
     std::vector<ServerId> out_of_service;  // As that status was asked, or as the next will be.
@@ -66,7 +66,6 @@ class Reconciler {
   bool is_abandoned(const PendingChange& pending) const;
   Result<PodMap> judge(PendingChange& pending, const Layout& newest,
                        consensus::Health map_log) const;
-  bool is_late(const PendingChange& pending, const PodMap& newest) const;
   void conclude(const Pending& pending, Changed changed);
   Result<PodMap> judge_lists(PendingChange& pending, const Layout& newest) const;
   bool is_worth_repeating(const Ruling& ruling, const PendingChange& pending) const;
@@ -76,7 +75,6 @@ class Reconciler {
   void evict(const Pending& pending, Changed decided);
   void confirm_drain(const Pending& pending, uint64_t map_version, std::vector<ServerId> servers);
   void finish(const Pending& pending, Changed changed);
-  void note_stall();
   void announce_machine();
   bool is_time_to_spread();
   bool is_in_charge() const;
@@ -96,9 +94,6 @@ class Reconciler {
   bool is_first_ = false;
   std::map<CallId, Pending> pending_;
   std::vector<Pending> to_look_at_;
-  ChangeCall::Arrival last_awake_{context_.clock.monotonic()};
-  ChangeCall::Arrival before_stall_;
-  Instant backlog_until_ = kLongAgo;
   const Instant started_at_ = context_.now();
   const std::string address_ = context_.layout.map().servers[context_.self.value].address;
   Instant announce_after_ = kLongAgo;

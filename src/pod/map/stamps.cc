@@ -60,9 +60,8 @@ void stamp_pod(PodMap& map, PodId pod) {
   map.stamps = {.pod = pod, .changed_in = std::vector(kStamps, map.version)};
 }
 
-void stamp_change(PodMap& map, PodId pod, const Change& change, WallTime now) {
+void stamp_change(PodMap& map, PodId pod, const Change& change) {
   stamp_pod(map, pod);
-  map.stamps.changed_at = now;
   const Subjects subjects(change);
   for (size_t i = 0; i < kStamps; ++i) {
     if (subjects.stamps[i]) map.stamps.changed_in[i] = map.version + 1;
@@ -80,7 +79,10 @@ bool repeats_last_lists(const PodMap& newest, const Change& change) {
 
 bool can_undo_another(const Change& change) {
   const auto* drain = std::get_if<Drain>(&change);
-  return Subjects(change).stamps.any() && !(drain && drain->check == Drain::Check::kOnly);
+  const auto* reshard = std::get_if<Reshard>(&change);
+  const bool is_question =
+      (drain && drain->check == Drain::Check::kOnly) || (reshard && reshard->only_check_from);
+  return !is_question && Subjects(change).stamps.any();
 }
 
 bool is_overtaken(const PodMap& newest, const Change& change, uint64_t made_on) {
@@ -90,10 +92,6 @@ bool is_overtaken(const PodMap& newest, const Change& change, uint64_t made_on) 
     if (subjects.stamps[i] && changed_in > made_on) return true;
   }
   return false;
-}
-
-bool is_unchanged_since(const PodMap& newest, WallTime time) {
-  return has_stamps(newest) && newest.stamps.changed_at < time;
 }
 
 }  // namespace tenure::pod

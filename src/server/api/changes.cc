@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "pod/map/stamps.h"
+
 namespace tenure::server {
 namespace {
 
@@ -163,8 +165,8 @@ static_assert(std::tuple_size_v<decltype(pod::PodMap().fields())> == 20,
 
 // Releases before 0.5.0 do not say what they read. Other callers only pass the map on.
 Result<> check_reads_map(const Request& request, bool may_be_cpp) {
-  const bool is_too_old = request.reads_format() == 0 ? may_be_cpp && request.has_made_on_map()
-                                                      : request.reads_format() < kFormatOfMap;
+  const bool is_too_old =
+      request.reads_format() == 0 ? may_be_cpp : request.reads_format() < kFormatOfMap;
   if (!is_too_old || !(request.has_add() || request.has_replace())) return {};
   return fail(
       "nothing has changed: this program could not read the pod map that a new machine starts "
@@ -176,11 +178,15 @@ Result<> check_reads_map(const Request& request, bool may_be_cpp) {
 Result<pod::ChangeCall> to_call(const Request& request, const Backend& backend) {
   // The servers of a removal are sent to every group's leader.
   if (longest_list_in(request) > int{kMaxServers}) return fail("that is too many servers");
-  return to_change(request, backend).map([&](pod::Change change) {
-    pod::ChangeCall call{std::move(change), request.restart_map(), request.servers_in_newest_map()};
-    if (request.has_made_on_map()) call.made_on = request.made_on_map();
-    return call;
-  });
+  Result<pod::Change> change = to_change(request, backend);
+  if (!change) return tl::unexpected(change.error());
+  if (!request.has_made_on_map() && pod::can_undo_another(*change)) {
+    return fail(
+        "nothing has changed: give `made_on_map`, the `map_version` of a Ping from before the "
+        "first try. Without it, a try that was held up could undo a later change");
+  }
+  return pod::ChangeCall{*std::move(change), request.restart_map(), request.servers_in_newest_map(),
+                         request.made_on_map()};
 }
 
 v1::ChangeResponse to_message(const pod::Changed& changed) {

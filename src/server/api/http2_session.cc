@@ -67,23 +67,8 @@ struct Http2Session::Callbacks {
 
   static int on_frame(nghttp2_session* session, const nghttp2_frame* frame, void* user) {
     self(user).greeted_ = true;
-    if (frame->hd.type == NGHTTP2_SETTINGS) {
-      constexpr int32_t kGrpcAllowTrueBinaryMetadata = 0xfe03;
-      self(user).is_grpc_core_ |=
-          std::ranges::count(std::span(frame->settings.iv, frame->settings.niv),
-                             kGrpcAllowTrueBinaryMetadata,
-                             &nghttp2_settings_entry::settings_id) > 0;
-    }
     if (frame->hd.type == NGHTTP2_SETTINGS || frame->hd.type == NGHTTP2_GOAWAY) {
       return self(user).pay_for_sweep() ? 0 : NGHTTP2_ERR_CALLBACK_FAILURE;
-    }
-    if (frame->hd.type == NGHTTP2_PING && (frame->hd.flags & NGHTTP2_FLAG_ACK) != 0) {
-      const auto number = std::bit_cast<uint64_t>(frame->ping.opaque_data);
-      Rpc* rpc = self(user).find(static_cast<int32_t>(number & INT32_MAX));
-      if (rpc == nullptr || rpc->awaited_ping_ != number) return 0;
-      rpc->awaited_ping_ = 0;
-      rpc->stir();
-      return 0;
     }
     if (frame->hd.type == NGHTTP2_HEADERS) {
       // Streams take turns, or a short answer would wait for the whole of an earlier long one.
@@ -267,15 +252,6 @@ void Http2Session::reset(Rpc& rpc, uint32_t code) {
   put_off_.erase(rpc.stream_);
   nghttp2_submit_rst_stream(session_, NGHTTP2_FLAG_NONE, rpc.stream_, code);
   owner_.on_work();
-}
-
-// The low half of the number is the call's stream, by which the answer finds it.
-uint64_t Http2Session::ping(Rpc& rpc) {
-  const uint64_t number = uint64_t{++pings_} << 32 | static_cast<uint32_t>(rpc.stream_);
-  const auto bytes = std::bit_cast<std::array<uint8_t, sizeof number>>(number);
-  nghttp2_submit_ping(session_, NGHTTP2_FLAG_NONE, bytes.data());
-  owner_.on_work();
-  return number;
 }
 
 void Http2Session::stir(std::shared_ptr<Rpc> rpc) {

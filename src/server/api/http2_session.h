@@ -50,9 +50,6 @@ class Http2Session {
   bool has_calls_to_run() const { return !stirred_.empty(); }
   bool is_over() const;
   bool is_greeted() const { return greeted_; }
-  // Whether the other end is gRPC's core library, which announces a setting of its own. Any other
-  // may be a proxy.
-  bool is_grpc_core() const { return is_grpc_core_; }
   // Those that are not data, and so are bounded by no window.
   size_t queued_frames() const;
   // Of requests and responses. It visits every call.
@@ -65,8 +62,6 @@ class Http2Session {
   // For its calls. `respond` sends whatever the call now has: headers, messages, its status.
   void respond(Rpc& rpc);
   void reset(Rpc& rpc, uint32_t code);
-  // Returns the ping's number, which is never 0.
-  uint64_t ping(Rpc& rpc);
   void stir(std::shared_ptr<Rpc> rpc);
   void put_off(Rpc& rpc);
   void trust() { owner_.on_trusted(); }
@@ -89,8 +84,6 @@ class Http2Session {
   std::set<int32_t> put_off_;  // Streams.
   IdleFrames idle_frames_;
   bool greeted_ = false;
-  bool is_grpc_core_ = false;
-  uint32_t pings_ = 0;
   size_t fruitless_calls_ = 0;
   size_t most_calls_ = 0;  // At one time. nghttp2's table never shrinks.
   Instant sweeps_paid_until_ = kLongAgo;

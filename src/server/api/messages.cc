@@ -251,8 +251,8 @@ v1::PingResponse ping_response(const v1::PingRequest& request, const pod::Readin
     out.mutable_settings()->insert(settings.begin(), settings.end());
   }
   const pod::PodMap& map = layout->map();
-  if (!request.has_servers_from_map() || map.version < request.servers_from_map()) return out;
   out.set_map_version(map.version);
+  if (!request.has_servers_from_map() || map.version < request.servers_from_map()) return out;
   for (ServerId id; id.value < layout->servers(); ++id) {
     if (map.standing_of(id) == pod::Standing::kRemoved) continue;
     out.add_servers(address_of(id, map, backend.config.pod).of(Port::kGrpc));

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "base/clock.h"
-#include "pod/map/stamps.h"
 #include "server/api/changes.h"
 #include "server/api/messages.h"
 
@@ -266,29 +265,15 @@ void serve_change(Api& api, Rpc& rpc) {
   using Change = Converted<Result<pod::ChangeCall>>;
   const auto convert = [&backend = api.backend,
                         may_be_cpp = rpc.may_be_cpp()](v1::ChangeRequest& request) {
-    // Before the log, which may keep the loop waiting while the map goes on.
-    const pod::ChangeCall::Arrival arrival{clock_now(), backend.layout()->map().version};
     auto call =
         check_reads_map(request, may_be_cpp).and_then([&] { return to_call(request, backend); });
-    if (call) call->arrival = arrival;
     return Change{std::move(call), change_for_log(std::move(request))};
   };
   rpc.read_as<v1::ChangeRequest>(convert, [&](Change& change) {
     log_call(rpc, change.for_log);
     if (!change.call) return rpc.finish(grpc::INVALID_ARGUMENT, change.call.error());
     change.call->deadline = node_deadline(rpc);
-    if (change.call->made_on) return ask<pod::Changed>(api, rpc, *std::move(change.call));
-    if (rpc.may_be_proxied() && pod::can_undo_another(change.call->change)) {
-      return rpc.finish(grpc::INVALID_ARGUMENT,
-                        "nothing has changed: give `made_on_map`, the `map_version` of a Ping from "
-                        "before the first try. A proxy may have held this call up, and it could "
-                        "then undo a later change");
-    }
-    // A call that names no map counts from its arrival. The network may have held it until its
-    // caller had given it up, so it goes on only if that caller still waits.
-    rpc.confirm_caller([&api, &rpc, call = *std::move(change.call)]() mutable {
-      ask<pod::Changed>(api, rpc, std::move(call));
-    });
+    ask<pod::Changed>(api, rpc, *std::move(change.call));
   });
 }
 

@@ -117,21 +117,7 @@ void Rpc::take_turn(const Handler& handler) {
     RpcLoop::Task then = std::exchange(on_write_, nullptr);
     if (!finished_) then();
   }
-  if (on_confirmed_ && awaited_ping_ == 0) {
-    RpcLoop::Task then = std::exchange(on_confirmed_, nullptr);
-    if (!finished_) then();
-  }
   deliver_request();
-}
-
-bool Rpc::may_be_proxied() const { return session_ == nullptr || !session_->is_grpc_core(); }
-
-// A client that has given a call up has reset its stream, and the reset comes before its answer to
-// any later ping on that connection.
-void Rpc::confirm_caller(RpcLoop::Task then) {
-  if (session_ == nullptr) return;
-  on_confirmed_ = std::move(then);
-  awaited_ping_ = session_->ping(*this);
 }
 
 void Rpc::read_with(Parser parser, const google::protobuf::Descriptor& type,
@@ -337,7 +323,6 @@ void Rpc::end() {
   on_read_ = nullptr;
   aside_ = nullptr;
   on_write_ = nullptr;
-  on_confirmed_ = nullptr;
   const bool is_cut_short = !status_sent_ || code_ == grpc::DEADLINE_EXCEEDED;
   if (auto then = std::exchange(after_end_, nullptr)) then(is_cut_short);
 }

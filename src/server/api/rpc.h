@@ -99,12 +99,6 @@ class Rpc : public std::enable_shared_from_this<Rpc> {
   void write_headers(RpcLoop::Task then);
   bool writing() const { return static_cast<bool>(on_write_); }
 
-  // Runs `then` once the caller has shown that it still waited for this call at some moment after
-  // now. One at a time.
-  void confirm_caller(RpcLoop::Task then);
-  // A proxy would confirm in its caller's place.
-  bool may_be_proxied() const;
-
   // Before the call is ended: asks the client to send no more like it for this long.
   void push_back(Duration length) { push_back_ = length; }
   // These end the call, after any write that is under way. Only the first has any effect.
@@ -227,9 +221,6 @@ class Rpc : public std::enable_shared_from_this<Rpc> {
   bool status_sent_ = false;
   RpcLoop::Task on_write_;
   std::optional<Buffers::Waiting::iterator> waiting_;
-
-  RpcLoop::Task on_confirmed_;
-  uint64_t awaited_ping_ = 0;  // 0: it has been answered.
 
   bool finished_ = false;
   grpc::StatusCode code_ = grpc::OK;

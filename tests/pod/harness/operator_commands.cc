@@ -143,7 +143,7 @@ void read_log(ScriptedPod& pod, Command& command) {
 
 auto changing(std::function<Change(Command&)> make) {
   return [make = std::move(make)](ScriptedPod& pod, Command& command) {
-    const ChangeCall call{make(command)};
+    const ChangeCall call{.change = make(command), .made_on = pod.layout().map().version};
     pod.call(command, [&](Node& node, const ScriptedPod::Say& say) {
       return node.change(call, [say](const Changed& changed) {
         if (changed.verdict == Changed::Verdict::kDecided) return say("decided");
