@@ -297,6 +297,22 @@ def test_servers_that_were_added_have_their_ports_claimed_again_after_a_reboot(p
     assert len(pod.servers) == 7 and not pod.ports_open_to_other_pods()
 
 
+def test_a_fault_that_outlasts_other_commands_leaves_their_work_in_pod_json(pod, spawn):
+    slow = "slow", "--pick", "ids:1", "--by-ms", "1", "--for-ms", "600000"
+    fault = spawn([TENURE, "fault", "--dir", pod.dir, *slow], stdout=subprocess.PIPE)
+    assert "done" in fault.stdout.readline()
+    before = pod_json(pod.dir)
+    tenure("server", "add", "--dir", pod.dir, "--count", 1)
+    secrets = pod.dir / "secrets.toml"
+    secrets.write_text(secrets.read_text().replace(before["read_token"], "a-new-token-for-readers"))
+    wanted = pod_json(pod.dir) | {"read_token": "a-new-token-for-readers"}
+    assert len(wanted["servers"]) == len(before["servers"]) + 1
+
+    fault.send_signal(signal.SIGINT)
+    assert fault.wait(PATIENCE_S) == 0 and "undone" in fault.stdout.read()
+    assert pod_json(pod.dir) == wanted
+
+
 def test_the_pace_suits_the_cores_that_may_be_used(tmp_path):
     one_core = {min(os.sched_getaffinity(0))}
     flags = ["--dir", tmp_path / "p", "--detach", *TINY]

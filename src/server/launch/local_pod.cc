@@ -254,22 +254,29 @@ Result<> LocalPod::follow_ram_dir() {
   return read_servers();
 }
 
+// Other commands may have added servers, changed tokens or started programs since this object was
+// opened, so the pod is read anew.
 Result<> LocalPod::write_pod_json() {
-  nlohmann::ordered_json json = pod_json(state_->pod, state_->secrets);
-  // This one never leaves the machine, and whoever can read it can read secrets.toml.
-  json["token"] = state_->secrets.token(Role::kAdmin);
-  if (options().tls) json["ca_file"] = ca_file();
-  for (const LocalServer& server : servers()) {
-    for (const Half half : {Half::kProcess, Half::kMemory}) {
-      json["servers"][server.id.value][half == Half::kProcess ? "process" : "memory"] = {
-          {"pid", state_->program(server.id, half).pid() > 0
-                      ? nlohmann::ordered_json(state_->program(server.id, half).pid())
-                      : nullptr},
-          {"command", server.half(half).command},
-          {"dir", server.half(half).dir}};
+  const auto describe_pod = [&](LocalPod now) {
+    nlohmann::ordered_json json = pod_json(now.state_->pod, now.state_->secrets);
+    // This one never leaves the machine, and whoever can read it can read secrets.toml.
+    json["token"] = now.tokens().admin;
+    if (options().tls) json["ca_file"] = ca_file();
+    for (const LocalServer& server : now.servers()) {
+      for (const Half half : {Half::kProcess, Half::kMemory}) {
+        pid_t found = now.state_->program(server.id, half).pid();
+        // A program that this object has just started may not show its command line yet.
+        if (found <= 0 && server.id.value < servers().size())
+          found = state_->program(server.id, half).pid();
+        json["servers"][server.id.value][half == Half::kProcess ? "process" : "memory"] = {
+            {"pid", found > 0 ? nlohmann::ordered_json(found) : nullptr},
+            {"command", server.half(half).command},
+            {"dir", server.half(half).dir}};
+      }
     }
-  }
-  return server::write_pod_json(dir(), json);
+    return json;
+  };
+  return update_pod_json(dir(), [&] { return open(dir()).map(describe_pod); });
 }
 
 LocalPod::LocalPod(std::unique_ptr<State> state) : state_(std::move(state)) {}

@@ -100,7 +100,7 @@ class LocalPod {
   void kill(ServerId server, Half half);
   // Looks for programs that someone else has started.
   void find_programs();
-  // Brings the pids in pod.json up to date.
+  // Brings pod.json up to date, with whatever other commands have changed meanwhile.
   Result<> write_pod_json();
 
   // From now on this command of `tenure`, with any flags, stands in for each server's storage

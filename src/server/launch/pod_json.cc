@@ -1,5 +1,11 @@
 #include "server/launch/pod_json.h"
 
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+
+#include "base/descriptor.h"
+
 namespace tenure::server {
 
 namespace {
@@ -10,6 +16,20 @@ nlohmann::ordered_json entry_for(size_t id, RackId rack, ZoneId zone, const Addr
           {"zone", zone.value},
           {"grpc", address.of(Port::kGrpc)},
           {"http", address.of(Port::kHttp)}};
+}
+
+// Waits for the lock, which lasts as long as the result. Each writer puts a new file in the old
+// one's place, so a lock counts only if its file still has the name. An absent file needs none.
+Descriptor lock(const Path& file) {
+  for (;;) {
+    Descriptor locked(::open(file.c_str(), O_RDONLY | O_CLOEXEC));
+    struct stat held {};
+    struct stat named {};
+    const bool is_replaced = locked && ::flock(locked.get(), LOCK_EX) == 0 &&
+                             ::fstat(locked.get(), &held) == 0 &&
+                             ::stat(file.c_str(), &named) == 0 && held.st_ino != named.st_ino;
+    if (!is_replaced) return locked;
+  }
 }
 
 }  // namespace
@@ -33,20 +53,28 @@ Result<> write_pod_json(const Path& dir, const nlohmann::ordered_json& json) {
   return write_file(dir / "pod.json", text + "\n", Readers::kOwner);
 }
 
+Result<> update_pod_json(const Path& dir,
+                         const std::function<Result<nlohmann::ordered_json>()>& make) {
+  const Descriptor locked = lock(dir / "pod.json");
+  return make().and_then([&](const auto& json) { return write_pod_json(dir, json); });
+}
+
 Result<> list_in_pod_json(const Path& dir, const PodFile& pod, const pod::PodMap& map,
                           std::span<const uint32_t> ids) {
-  const Result<std::string> text = read_text(dir / "pod.json");
-  if (!text) return tl::unexpected(text.error());
-  auto json = nlohmann::ordered_json::parse(*text, nullptr, /*allow_exceptions=*/false);
-  if (!json.is_object() || !json["servers"].is_array()) return fail("it lists no servers");
-  for (ServerId id; id.value < map.servers.size(); ++id) {
-    nlohmann::ordered_json& entry = json["servers"][id.value];
-    const bool is_listed = entry.is_object() && entry["id"] == id.value;
-    if (is_listed && std::ranges::count(ids, id.value) == 0) continue;
-    entry = entry_for(id.value, map.servers[id.value].rack, map.labels.of(id).zone,
-                      address_of(id, map, pod));
-  }
-  return write_pod_json(dir, json);
+  return update_pod_json(dir, [&]() -> Result<nlohmann::ordered_json> {
+    const Result<std::string> text = read_text(dir / "pod.json");
+    if (!text) return tl::unexpected(text.error());
+    auto json = nlohmann::ordered_json::parse(*text, nullptr, /*allow_exceptions=*/false);
+    if (!json.is_object() || !json["servers"].is_array()) return fail("it lists no servers");
+    for (ServerId id; id.value < map.servers.size(); ++id) {
+      nlohmann::ordered_json& entry = json["servers"][id.value];
+      const bool is_listed = entry.is_object() && entry["id"] == id.value;
+      if (is_listed && std::ranges::count(ids, id.value) == 0) continue;
+      entry = entry_for(id.value, map.servers[id.value].rack, map.labels.of(id).zone,
+                        address_of(id, map, pod));
+    }
+    return json;
+  });
 }
 
 }  // namespace tenure::server
