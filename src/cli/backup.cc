@@ -167,13 +167,13 @@ class Backup {
     no_change.mutable_shards();
     const auto newest = client_.change(no_change);
     const auto pod = client_.describe();
-    if (!pod) return fail("{}", pod.error().error_message());
+    if (!pod) return fail("{}", explain(pod.error()));
     if (pod->pod_id() != pod_id) return fail("another pod has begun to answer; run it again");
     const bool is_newest = newest && newest->verdict() == v1::ChangeResponse::DECIDED;
     auto map = decode<pod::PodMap>(is_newest ? newest->map() : pod->map());
     if (!map) return fail("the pod's map is unreadable; use the release that the pod runs");
     const auto status = client_.status();
-    if (!status) return fail("{}", status.error().error_message());
+    if (!status) return fail("{}", explain(status.error()));
     map_may_be_old = !is_newest && !is_known_to_all(*status, map->version);
     const bool has_archives = std::ranges::any_of(
         status->servers(), [](const auto& server) { return server.archived_bytes() > 0; });
@@ -213,7 +213,7 @@ class Backup {
       }
       if (clock_now() < give_up) continue;
       return fail("group {} is unavailable ({}); see `tenure doctor`", group,
-                  response ? "no leader has a majority" : response.error().error_message());
+                  response ? "no leader has a majority" : explain(response.error()));
     }
     return fail("interrupted");
   }

@@ -1,4 +1,4 @@
-#include "cli/command.h"
+#include "cli/target.h"
 #include "server/config/address.h"
 #include "server/launch/certificates.h"
 
@@ -78,8 +78,7 @@ Command::Run define(CLI::App& command) {
   const auto flags = std::make_shared<Flags>();
   const auto verb = [&](const char* name, const char* summary) {
     CLI::App* subcommand = command.add_subcommand(name, summary);
-    subcommand->add_option("--dir", flags->dir, "The pod's directory, which has its ca.pem")
-        ->type_name("DIR")
+    add_pod_folder(*subcommand, flags->dir, "The pod's directory, which has its ca.pem")
         ->required();
     return subcommand;
   };

@@ -104,7 +104,7 @@ Result<v1::ChangeResponse> Changing::decide(v1::ChangeRequest request) {
   const auto response = target.client.change(request);
   if (!response) {
     bad_input = response.error().error_code() == grpc::INVALID_ARGUMENT;
-    return fail("{}", response.error().error_message());
+    return fail("{}", explain(response.error()));
   }
   if (response->verdict() == v1::ChangeResponse::REFUSED) {
     return fail("refused, and nothing has changed: {}", response->reason());
@@ -119,7 +119,7 @@ Result<v1::ChangeResponse> Changing::decide(v1::ChangeRequest request) {
 Result<> Changing::check_pod(PodId id, std::string_view files) {
   const auto pod = target.client.ping();
   bad_input = pod && pod->pod_id() != server::to_text(id);
-  if (!pod) return fail("{}", pod.error().error_message());
+  if (!pod) return fail("{}", explain(pod.error()));
   if (!bad_input) return {};
   return fail(
       "nothing has changed: {} is of pod {}, and the pod that answers is {}. Say which "
@@ -128,14 +128,13 @@ Result<> Changing::check_pod(PodId id, std::string_view files) {
 }
 
 Result<Changing::Status> Changing::status() {
-  return target.client.status().map_error(
-      [](const grpc::Status& error) { return error.error_message(); });
+  return target.client.status().map_error([](const grpc::Status& error) { return explain(error); });
 }
 
 Result<Changing::Status> Changing::full_status(std::span<const uint32_t> shards) {
   return cli::full_status(target.client, std::chrono::duration_cast<Duration>(flags_.wait_s * 1s),
                           shards)
-      .map_error(&grpc::Status::error_message);
+      .map_error([](const grpc::Status& error) { return explain(error); });
 }
 
 Result<Changing::Status> Changing::await(uint64_t version,
@@ -152,7 +151,11 @@ Result<Changing::Status> Changing::await(uint64_t version,
   };
   const auto give_up = clock_now() + flags_.wait_s * 1s;
   for (;; std::this_thread::sleep_for(kLookEvery)) {
-    const Result<Status> now = status();
+    const auto reply = target.client.status();
+    const Result<Status> now = reply.map_error([](const auto& error) { return explain(error); });
+    // No wait would make the pod take this token.
+    if (!reply && reply.error().error_code() == grpc::UNAUTHENTICATED)
+      return fail("{}{}", now.error(), version_ > 0 ? ". The change is decided, and goes on" : "");
     Result<Status> done = now.and_then(look);
     if (done) return done;
     // Groups often lose their memories together with the map, and then wait for this very operator.

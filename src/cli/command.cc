@@ -14,7 +14,13 @@ std::vector<const Command*>& Command::all() {
   return commands;
 }
 
+std::string& last_complaint() {
+  static std::string message;
+  return message;
+}
+
 Exit complain(Exit code, std::string_view message) {
+  last_complaint() = message;
   std::fflush(stdout);
   fmt::print(stderr, "tenure: {}\n", message);
   return code;

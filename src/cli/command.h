@@ -41,5 +41,6 @@ inline CLI::Validator unlisted(CLI::Validator check) { return check.description(
 
 // Prints "tenure: MESSAGE" on standard error, and returns `code`.
 Exit complain(Exit code, std::string_view message);
+std::string& last_complaint();
 
 }  // namespace tenure::cli

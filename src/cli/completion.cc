@@ -59,7 +59,7 @@ std::string for_bash(const CLI::App& app) {
   local words commands typed=${{COMP_WORDS[COMP_CWORD]}} before="${{COMP_WORDS[*]:1:COMP_CWORD-1}} "
   case $before in
     *' --context ' | 'context use ' | 'context remove ')
-      words=$("${{COMP_WORDS[0]}}" context list 2>/dev/null | sed -En '2,$s/^.  (\S+).*/\1/p') commands=1 ;;
+      words=$("${{COMP_WORDS[0]}}" context list 2>/dev/null | sed -En '2,$s/^\*? *(\S+).*/\1/p') commands=1 ;;
 {}  esac
   # Where no command is due, an empty word is more likely a file than a flag.
   if [ "$commands" -gt 0 ] || [ -n "$typed" ]; then

@@ -17,16 +17,14 @@ Result<> set(Contexts contexts, const std::string& name, Context context) {
        {&context.dir, &context.ca_file, &context.cert_file, &context.key_file}) {
     if (!path->empty()) *path = std::filesystem::absolute(*path);
   }
-  const char* token = std::getenv("TENURE_TOKEN");
-  if (token && context.token.empty() && context.dir.empty()) context.token = token;
   if (const auto options = options_for(context); !options) return tl::unexpected(options.error());
   contexts.named[name] = std::move(context);
-  if (contexts.named.size() == 1) contexts.current = name;
   return contexts.save();
 }
 
 Result<> use(Contexts contexts, const std::string& name) {
   contexts.current = name;
+  if (name.empty()) return contexts.save();
   return contexts.find(name).and_then([&](const Context&) { return contexts.save(); });
 }
 
@@ -56,7 +54,8 @@ void list(const Contexts& contexts, bool json) {
 
 Exit run(const CLI::App& command, const Flags& flags) {
   const Result<> result = Contexts::load().and_then([&](const Contexts& contexts) -> Result<> {
-    if (command.got_subcommand("set")) return set(contexts, flags.name, flags.context);
+    if (command.got_subcommand("set"))
+      return set(contexts, flags.name, with_environment(flags.context));
     if (command.got_subcommand("use")) return use(contexts, flags.name);
     if (command.got_subcommand("remove")) return remove(contexts, flags.name);
     list(contexts, flags.json);
@@ -75,7 +74,11 @@ Command::Run define(CLI::App& command) {
   command.add_subcommand("list", "List the contexts")
       ->add_flag("--json", flags->json, "Print JSON");
   add_context_flags(*with_name("set", "Add or replace a context"), flags->context);
-  with_name("use", "Aim commands at this pod, unless they name another");
+  CLI::App* use =
+      command.add_subcommand("use", "Aim commands at this pod, unless they name another");
+  use->add_option("NAME", flags->name, "Your name for the pod");
+  use->add_flag("--none")->description("Aim them at no pod, so that each must name its own");
+  use->require_option(1);
   with_name("remove", "Forget a context");
   command.footer("They are kept in " + Contexts::file().string() +
                  ".\nTENURE_CONTEXT or TENURE_DIR chooses a pod for one shell.");

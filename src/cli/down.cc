@@ -1,7 +1,7 @@
 #include <thread>
 
 #include "base/clock.h"
-#include "cli/command.h"
+#include "cli/target.h"
 #include "server/config/files.h"
 #include "server/launch/local_pod.h"
 
@@ -58,7 +58,7 @@ Exit down(const Flags& flags) {
 
 Command::Run define(CLI::App& command) {
   auto flags = std::make_shared<Flags>();
-  command.add_option("--dir", flags->dir, "The pod's directory")->required();
+  add_pod_folder(command, flags->dir, "The pod's directory")->required();
   command.add_flag("--destroy", flags->destroy, "Also delete its files, with all its history");
   return [flags] { return down(*flags); };
 }

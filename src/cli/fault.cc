@@ -5,10 +5,10 @@
 #include <thread>
 
 #include "base/clock.h"
-#include "cli/command.h"
 #include "cli/local/interrupt.h"
 #include "cli/remote/text.h"
 #include "cli/remote/unstarted_restore.h"
+#include "cli/target.h"
 #include "lab/bench/faults/fault_clock.h"
 #include "lab/bench/pod/local_system.h"
 
@@ -158,10 +158,7 @@ Exit run_fault(const Flags& flags) {
 
 Command::Run define(CLI::App& command) {
   const auto flags = std::make_shared<Flags>();
-  command.add_option("--dir", flags->dir, "The directory of a local pod")
-      ->type_name("DIR")
-      ->envname("TENURE_DIR")
-      ->required();
+  add_pod_folder(command, flags->dir, "The directory of a local pod")->required();
   command.add_option("fault", flags->harm, "What to do. The last undoes every fault")
       ->type_name("{kill,power,pause,tear,hold,cut,slow,slow-disk,skew,hang,undo}");
   CLI::Option* scenario =

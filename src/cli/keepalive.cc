@@ -16,7 +16,9 @@ struct Flags {
 
 Exit stand_in(const Flags& flags) {
   const Interrupt interrupt;
-  const auto daemon = options_for(flags.context).and_then([&](const client::Options& pod) {
+  const Result<Context> context = completed(with_environment(flags.context));
+  if (context) explain_calls_by(*context);
+  const auto daemon = context.and_then(options_for).and_then([&](const client::Options& pod) {
     client::KeepAliveOptions options{.server = flags.server, .ttl = flags.ttl_ms * 1ms};
     if (pod.servers.size() == 1) options.address = pod.servers.front();
     return client::KeepAlive::start(pod, options);

@@ -104,7 +104,7 @@ tl::expected<size_t, grpc::Status> end_doubts(std::vector<Entry> entries, Instan
 Result<> check_only_copies(const Survey& survey, client::Client& client) {
   if (survey.lists.empty()) return {};
   const auto pod = client.describe();
-  if (!pod) return fail("{}", pod.error().error_message());
+  if (!pod) return fail("{}", explain(pod.error()));
   const auto map = decode<pod::PodMap>(pod->map());
   if (!map) return fail("the pod's map is unreadable; use the release that the pod runs");
   for (const ServerId server : map->blank_since(0)) {

@@ -1,5 +1,5 @@
-#include "cli/command.h"
 #include "cli/local/interrupt.h"
+#include "cli/target.h"
 #include "lab/bench/pod/stand_in.h"
 
 namespace tenure::cli::serve_command {
@@ -30,7 +30,7 @@ Exit serve(const Flags& flags) {
 Command::Run define(CLI::App& command) {
   const auto flags = std::make_shared<Flags>();
   command.add_option("id", flags->server, "The server whose daemon it is")->required();
-  command.add_option("--dir", flags->dir, "The local pod")->type_name("D")->required();
+  add_pod_folder(command, flags->dir, "The local pod")->required();
   command.add_option("--ttl-ms", flags->ttl_ms, "The silence after which it loses its shards")
       ->type_name("N")
       ->capture_default_str();

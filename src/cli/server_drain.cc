@@ -41,7 +41,7 @@ Result<Held> count_held(client::Client& client, const Status& status, const Ids&
       read.add_shards(shards[place]);
     }
     const auto answers = client.read(read);
-    if (!answers) return fail("{}", answers.error().error_message());
+    if (!answers) return fail("{}", explain(answers.error()));
     v1::GetCandidatesRequest theirs;
     for (int i = 0; i < answers->outcomes_size(); ++i) {
       if (answers->outcomes(i) != v1::OUTCOME_DECIDED)
@@ -49,7 +49,7 @@ Result<Held> count_held(client::Client& client, const Status& status, const Ids&
       if (std::ranges::count(ids, answers->primaries(i))) theirs.add_shards(read.shards(i));
     }
     const auto lists = client.candidates(theirs);
-    if (!lists) return fail("{}", lists.error().error_message());
+    if (!lists) return fail("{}", explain(lists.error()));
     for (const auto& list : lists->candidates()) {
       const bool movable = std::ranges::any_of(status.servers(), [&](const Status::Server& server) {
         return can_be_primary(server) &&
@@ -129,7 +129,7 @@ std::string still_away(const Status& status, const Ids& ids) {
 // Empty if they may be stopped.
 std::string why_not_to_stop(client::Client& client, const Ids& ids) {
   const auto answer = client.ok_to_stop(ids);
-  return answer ? answer->reason() : answer.error().error_message();
+  return answer ? answer->reason() : explain(answer.error());
 }
 
 std::string still_out_of_sync(const Status& status, const Ids& ids) {

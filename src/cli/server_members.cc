@@ -78,7 +78,7 @@ Result<> check_files(Changing& changing, const server::Config& like,
                      std::optional<uint32_t> replaced) {
   const auto pod = changing.target.client.describe();
   changing.bad_input = pod.has_value();
-  if (!pod) return fail("{}", pod.error().error_message());
+  if (!pod) return fail("{}", explain(pod.error()));
   return check_settings(*pod, like).and_then([&] { return check_keys(*pod, like); }).and_then([&] {
     return check_settings_of_all(changing, like, replaced);
   });
@@ -384,7 +384,7 @@ Result<std::string> add(Changing& changing, const Newcomers& newcomers, const Fo
 Result<std::string> remove(Changing& changing, const Ids& ids, bool force) {
   const auto steps = [&](Changing& aimed) { return remove_as_aimed(aimed, ids, force); };
   const auto asked = changing.target.client.ping();
-  if (!asked) return fail("{}", asked.error().error_message());
+  if (!asked) return fail("{}", explain(asked.error()));
   if (!std::ranges::count(ids, asked->server())) return steps(changing);
   const auto others = client_of_others(changing, ids);
   return others ? changing.through(*others, steps) : steps(changing);
@@ -395,7 +395,7 @@ Result<std::string> remove(Changing& changing, const Ids& ids, bool force) {
 Result<std::string> replace(Changing& changing, const Replacement& wanted, const Folders& folders) {
   const auto steps = [&](Changing& aimed) { return replace_as_aimed(aimed, wanted, folders); };
   const auto asked = changing.target.client.ping();
-  if (!asked) return fail("{}", asked.error().error_message());
+  if (!asked) return fail("{}", explain(asked.error()));
   if (asked->server() != wanted.id) return steps(changing);
   if (const auto others = client_of_others(changing, {wanted.id})) {
     return changing.through(*others, steps);

@@ -72,7 +72,7 @@ Result<pod::PodMap> newest_map(Changing& changing) {
 
 Result<bool> keeps_sets(client::Client& client) {
   const auto pod = client.describe();
-  if (!pod) return fail("{}", pod.error().error_message());
+  if (!pod) return fail("{}", explain(pod.error()));
   return server::PodFile::parse(pod->pod_toml(), "the pod's pod.toml")
       .map([](const server::PodFile& file) { return file.options.sets; });
 }
@@ -97,7 +97,7 @@ Result<> find_sets_of(Part& part, const v1::StatusResponse& pod, const pod::PodM
     choices.push_back(&choice);
   }
   const auto sets = client.candidates(get);
-  if (!sets) return fail("cannot read their candidates: {}", sets.error().error_message());
+  if (!sets) return fail("cannot read their candidates: {}", explain(sets.error()));
   const Result<bool> makes_sets = force ? keeps_sets(client) : true;
   if (!makes_sets) return tl::unexpected(makes_sets.error());
 
@@ -244,7 +244,7 @@ Result<v1::GetCandidatesResponse> sets_named_in(const v1::SetCandidatesRequest& 
   v1::GetCandidatesRequest get;
   for (const auto& entry : overrule.entries()) get.add_shards(entry.shard());
   auto sets = client.candidates(get);
-  if (!sets) return fail("{}", sets.error().error_message());
+  if (!sets) return fail("{}", explain(sets.error()));
   return *std::move(sets);
 }
 
@@ -294,7 +294,7 @@ Result<v1::SetCandidatesResponse> force_sets(v1::SetCandidatesRequest overrule, 
         answers->set_verdicts(i, first->verdicts(i));
     }
   }
-  if (!answers) return fail("{}", answers.error().error_message());
+  if (!answers) return fail("{}", explain(answers.error()));
   return *answers;
 }
 

@@ -7,7 +7,6 @@
 #include <iostream>
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/match.h>
 
 #include <nlohmann/json.hpp>
 
@@ -51,7 +50,6 @@ std::string environment(const char* name) {
   return value ? value : "";
 }
 
-// Fills in, from a pod.json and the admin token beside it, whatever the context leaves open.
 Result<Context> complete_from_dir(Context context) {
   std::filesystem::path file = context.dir;
   if (std::error_code ignored; !std::filesystem::is_regular_file(file, ignored)) file /= "pod.json";
@@ -62,12 +60,16 @@ Result<Context> complete_from_dir(Context context) {
     const Result<std::string> token = server::read_text(admin, server::Readers::kOwner);
     if (!token) return tl::unexpected(token.error());
     context.token = std::string(absl::StripAsciiWhitespace(*token));
+    context.token_from = admin;
+    if (context.token.empty())
+      return fail("{} is empty; copy it again, or delete it", admin.string());
   }
   try {
     const auto pod = nlohmann::json::parse(*text);
     const auto fill = [&](std::string& value, const char* key) {
       if (value.empty() && pod.contains(key) && !pod[key].is_null()) value = pod[key];
     };
+    if (context.token.empty()) context.token_from = file;
     fill(context.token, "token");
     fill(context.pod_id, "pod_id");
     if (context.ca_file.empty()) {
@@ -75,6 +77,7 @@ Result<Context> complete_from_dir(Context context) {
       if (!context.ca_file.empty()) context.ca_file = file.parent_path() / context.ca_file;
     }
     if (!context.servers.empty()) return context;
+    context.servers_from = file;
     for (const auto& server : pod.at("servers")) context.servers.push_back(server.at("grpc"));
     return context;
   } catch (const nlohmann::json::exception& error) {
@@ -89,10 +92,8 @@ Result<Context> choose(Flags& flags) {
     given.dir = environment("TENURE_DIR");
     flags.name = environment("TENURE_CONTEXT");
   }
-  if (flags.name.empty() && !(given.dir.empty() && given.servers.empty())) {
-    if (given.dir.empty() && given.token.empty()) given.token = environment("TENURE_TOKEN");
-    return given;
-  }
+  if (flags.name.empty() && !(given.dir.empty() && given.servers.empty()))
+    return with_environment(given);
   const Result<Contexts> contexts = Contexts::load();
   if (!contexts) return tl::unexpected(contexts.error());
   if (flags.name.empty() && contexts->current.empty()) {
@@ -100,8 +101,14 @@ Result<Context> choose(Flags& flags) {
   }
   if (flags.name.empty()) flags.name = contexts->current;
   return contexts->find(flags.name).map([&](auto context) {
-    if (!given.servers.empty()) context.servers = given.servers;
-    if (!given.token.empty()) context.token = given.token;
+    if (!given.servers.empty()) {
+      context.servers = given.servers;
+      context.servers_from.clear();
+    }
+    if (!given.token.empty()) {
+      context.token = given.token;
+      context.token_from = given.token_from;
+    }
     if (!given.ca_file.empty()) context.ca_file = given.ca_file;
     if (!given.cert_file.empty()) context.cert_file = given.cert_file;
     if (!given.key_file.empty()) context.key_file = given.key_file;
@@ -128,27 +135,19 @@ Result<client::Tls> tls_for(const Context& context) {
   });
 }
 
-// The library tells a failure of TLS from any other failure to connect only by its words.
-std::string_view advice_on_tls(const std::string& trouble) {
-  if (absl::StrContains(trouble, "handshake failed")) {
-    return ". --ca-file must be this pod's ca.pem, with the addresses in its pod.json; a pod "
-           "without "
-           "TLS takes none";
-  }
-  if (absl::StrContains(trouble, "closed the connection") ||
-      absl::StrContains(trouble, "reset by peer") || absl::StrContains(trouble, "read failed")) {
-    return ". If the pod has TLS, give its ca.pem as --ca-file; a --cert-file must be current, and "
-           "from an authority that it trusts";
-  }
-  return "";
-}
-
 }  // namespace
 
 std::filesystem::path folder_of(const std::string& dir) {
   std::error_code ignored;
   if (!std::filesystem::is_regular_file(dir, ignored)) return dir;
   return std::filesystem::absolute(dir, ignored).parent_path();
+}
+
+CLI::Option* add_pod_folder(CLI::App& command, std::string& dir, const std::string& help) {
+  const auto take = [&dir](const std::string& given) { dir = folder_of(given); };
+  return command.add_option_function<std::string>("--dir", take, help)
+      ->type_name("DIR")
+      ->envname("TENURE_DIR");
 }
 
 void add_context_flags(CLI::App& command, Context& context) {
@@ -176,11 +175,34 @@ void add_context_flags(CLI::App& command, Context& context) {
                          ->needs(certificate));
 }
 
+Context with_environment(Context given) {
+  if (given.dir.empty() && given.servers.empty()) given.dir = environment("TENURE_DIR");
+  if (given.dir.empty() && given.token.empty()) {
+    given.token = environment("TENURE_TOKEN");
+    given.token_from = "TENURE_TOKEN";
+  }
+  return given;
+}
+
+Result<Context> completed(Context context) {
+  if (context.dir.empty()) return context;
+  return complete_from_dir(std::move(context));
+}
+
 Result<client::Options> options_for(const Context& given) {
-  const Result<Context> context = given.dir.empty() ? given : complete_from_dir(given);
+  const Result<Context> context = completed(given);
   if (!context) return tl::unexpected(context.error());
   client::Options options{
       .servers = context->servers, .token = context->token, .pod_id = context->pod_id};
+  // The library would refuse these too, but cannot say where they came from.
+  if (!std::ranges::all_of(options.token, absl::ascii_isgraph)) {
+    return fail(
+        "the token in {} has a space, a second line or a character that is not ASCII: copy it "
+        "again",
+        context->token_from);
+  }
+  if (const auto sound = options.check_servers(); !sound && !context->servers_from.empty())
+    return fail("{}: {}", context->servers_from, sound.error());
   if (context->ca_file.empty() && !context->cert_file.empty()) {
     return fail("--cert-file needs a pod with TLS, and its --ca-file");
   }
@@ -227,7 +249,8 @@ void let_servers_begin(const std::filesystem::path& dir, Duration timeout) {
 }
 
 // Each pod that answers puts `give_up` off, so a slow machine or network here costs no answer.
-Result<> await_sign_of_life(client::Client& client, std::atomic<Instant>& give_up) {
+Result<> await_sign_of_life(client::Client& client, const Context& pod,
+                            std::atomic<Instant>& give_up) {
   const Instant timeout = clock_now() + client.options().call_timeout;
   for (Duration patience = kPatienceForLastPod;;) {
     const auto reply = client.ping(patience);
@@ -235,7 +258,7 @@ Result<> await_sign_of_life(client::Client& client, std::atomic<Instant>& give_u
     patience = std::min(std::min(give_up.load(), timeout) - clock_now(), kPatienceForLastPod);
     const grpc::StatusCode code = reply.error().error_code();
     const bool is_silent = code == grpc::UNAVAILABLE || code == grpc::DEADLINE_EXCEEDED;
-    const std::string why = reply.error().error_message();
+    const std::string why = explain(reply.error(), pod);
     if (!is_silent || clock_now() >= timeout) return tl::unexpected(why);
     if (patience <= 0s) return fail("{}; --timeout waits longer", why);
   }
@@ -251,13 +274,15 @@ Exit ask_all(const Flags& flags, const Manner& manner) {
   }
   std::atomic<Instant> give_up = kNever;
   const auto ask = [&](const std::pair<const std::string, Context>& named) {
-    const auto client = open(named.second, flags, manner);
+    const Result<Context> pod = completed(named.second);
+    const auto client =
+        pod.and_then([&](const Context& whole) { return open(whole, flags, manner); });
     if (!client) return NamedStatus{named.first, tl::unexpected(client.error())};
     const Result<> lives =
-        flags.is_timeout_given ? Result<>() : await_sign_of_life(**client, give_up);
+        flags.is_timeout_given ? Result<>() : await_sign_of_life(**client, *pod, give_up);
     if (!lives) return NamedStatus{named.first, tl::unexpected(lives.error())};
-    return NamedStatus{named.first, (*client)->status().map_error(&grpc::Status::error_message),
-                       (*client)->options()};
+    const auto explained = [&](const grpc::Status& error) { return explain(error, *pod); };
+    return NamedStatus{named.first, (*client)->status().map_error(explained), (*client)->options()};
   };
   std::vector<std::future<NamedStatus>> asked;
   for (const auto& named : contexts->named)
@@ -266,9 +291,6 @@ Exit ask_all(const Flags& flags, const Manner& manner) {
   for (auto& pod : asked) pods.push_back(pod.get());
   return manner.run_on_all(pods, flags.json);
 }
-
-// The call that ended the command. Its code tells a silent pod from one that refuses.
-std::optional<grpc::StatusCode> failed_call;
 
 Command::Run aim(CLI::App& command, std::function<Exit(Target)> run, const Manner& manner) {
   const auto flags = std::make_shared<Flags>();
@@ -292,20 +314,16 @@ Command::Run aim(CLI::App& command, std::function<Exit(Target)> run, const Manne
 
   return [flags, manner, run = std::move(run)] {
     if (flags->all) return ask_all(*flags, manner);
-    const Result<Context> context = choose(*flags);
+    const Result<Context> context = choose(*flags).and_then(completed);
     const auto client =
         context.and_then([&](const Context& chosen) { return open(chosen, *flags, manner); });
     if (!client) return complain(Exit::kBadInput, client.error());
+    explain_calls_by(*context);
     if (manner.lets_servers_begin && !context->dir.empty()) {
       let_servers_begin(folder_of(context->dir), (*client)->options().call_timeout);
     }
     if (manner.names_pod) name_pod(**client, *flags, *context);
-    const Exit exit = run({**client, flags->json, context->dir});
-    // Scripts take whatever is on standard output for the answer.
-    if (flags->json && failed_call) {
-      fmt::print(stderr, "{{\"grpc_code\":{}}}\n", static_cast<int>(*failed_call));
-    }
-    return exit;
+    return run({**client, flags->json, context->dir});
   };
 }
 
@@ -338,30 +356,6 @@ bool operator_types(std::string_view words) {
   std::fflush(stdout);
   std::string answer;
   return std::getline(std::cin, answer) && answer == words;
-}
-
-Exit complain(const grpc::Status& status) {
-  failed_call = status.error_code();
-  switch (status.error_code()) {
-    case grpc::INVALID_ARGUMENT:
-      return complain(Exit::kBadInput, status.error_message());
-    case grpc::UNAUTHENTICATED:
-      return complain(Exit::kFailed,
-                      "the token is missing, or not this pod's; give one from its pod.json with "
-                      "--token or TENURE_TOKEN. A certificate's name must be in its secrets.toml");
-    case grpc::PERMISSION_DENIED:
-      // A storage daemon on another machine is refused whatever its token.
-      if (status.error_message().find("token") == std::string::npos) {
-        return complain(Exit::kFailed, status.error_message());
-      }
-      return complain(
-          Exit::kFailed,
-          status.error_message() +
-              " (give one with --token; `tenure init` left the admin token in admin.token)");
-    default:
-      return complain(Exit::kFailed, fmt::format("{}{}", status.error_message(),
-                                                 advice_on_tls(status.error_message())));
-  }
 }
 
 }  // namespace tenure::cli

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "cli/command.h"
+#include "cli/failure.h"
 #include "cli/remote/contexts.h"
 #include "client/client.h"
 
@@ -26,8 +27,16 @@ using RunOnAll = std::function<Exit(const std::vector<NamedStatus>&, bool json)>
 // --dir may name a pod's folder, or the pod.json in it.
 std::filesystem::path folder_of(const std::string& dir);
 
+// Declares --dir for a command that works in a pod's own folder. TENURE_DIR stands in for it.
+CLI::Option* add_pod_folder(CLI::App& command, std::string& dir, const std::string& help);
+
 // Declares --dir, --server, --token, --ca-file, --cert-file and --key-file.
 void add_context_flags(CLI::App& command, Context& context);
+
+// Takes TENURE_DIR if no flag has named a pod, and TENURE_TOKEN if no flag or folder gives a token.
+Context with_environment(Context given);
+// Fills in, from a pod.json and the admin token beside it, whatever the context leaves open.
+Result<Context> completed(Context context);
 
 // Checks a context, and reads the files that it names.
 Result<client::Options> options_for(const Context& context);
@@ -47,8 +56,5 @@ Command::Run on_one_or_all(CLI::App& command, std::function<Exit(Target)> run, R
 
 // Asks for these words, if someone is at a terminal.
 bool operator_types(std::string_view words);
-
-// Says why a call failed and what to do.
-Exit complain(const grpc::Status& status);
 
 }  // namespace tenure::cli

@@ -6,7 +6,7 @@
 #include <cstdlib>
 #include <map>
 
-#include "cli/command.h"
+#include "cli/failure.h"
 #include "server/config/version.h"
 
 namespace tenure::cli {
@@ -72,6 +72,11 @@ void insist_on_plain_words(CLI::App& command) {
   for (CLI::App* subcommand : command.get_subcommands({})) insist_on_plain_words(*subcommand);
 }
 
+// The words are looked at directly, since they may not parse. For `bench`, --json names a file.
+bool asks_for_json(const std::vector<std::string_view>& words) {
+  return std::ranges::count(words, "--json") > 0 && words.front() != "bench";
+}
+
 Exit run(int argc, char** argv) {
   // gRPC's own resolver asks DNS even for a name in /etc/hosts, and waits seconds if DNS is down.
   ::setenv("GRPC_DNS_RESOLVER", "native", 0);
@@ -102,6 +107,7 @@ Exit run(int argc, char** argv) {
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
+    last_complaint() = error.what();
     return app.exit(error) == 0 ? Exit::kOk : Exit::kBadInput;
   }
   if (app.get_subcommands().empty()) {
@@ -113,8 +119,16 @@ Exit run(int argc, char** argv) {
 
 // The libraries throw where a disk is full or a path is bad. And output that is lost is no success.
 Exit run_to_the_end(int argc, char** argv) {
+  const auto run_and_catch = [&] {
+    try {
+      return run(argc, argv);
+    } catch (const std::system_error& error) {
+      return complain(Exit::kFailed, error.what());
+    }
+  };
   try {
-    const Exit exit = run(argc, argv);
+    const Exit exit = run_and_catch();
+    if (exit != Exit::kOk && asks_for_json({argv + 1, argv + argc})) print_failure_as_json(exit);
     if (std::fflush(stdout) == 0 && !std::ferror(stdout)) return exit;
     std::fputs("tenure: its output could not be written; make room for it\n", stderr);
   } catch (const std::system_error& error) {

@@ -1,9 +1,9 @@
 #include <absl/strings/str_replace.h>
 
-#include "cli/command.h"
 #include "cli/local/interrupt.h"
 #include "cli/local/live_view.h"
 #include "cli/remote/unstarted_restore.h"
+#include "cli/target.h"
 #include "lab/scenario/scenario.h"
 #include "server/config/option_keys.h"
 
@@ -138,9 +138,8 @@ CLI::Option* add_setting(CLI::App& command, const server::OptionKey& key, Value&
 
 Command::Run define(CLI::App& command) {
   auto flags = std::make_shared<Flags>();
-  CLI::Option* dir = command.add_option(
-      "--dir", flags->dir, "Create the pod here, or resume it. Without: a pod that Ctrl-C deletes");
-  dir->check([](const std::string& text) { return text.empty() ? "must not be empty" : ""; });
+  CLI::Option* dir = add_pod_folder(
+      command, flags->dir, "Create the pod here, or resume it. Without: a pod that Ctrl-C deletes");
   command.add_option("--scenario", flags->scenario, "Take [pod] and [fabric] from this file");
   command.add_flag("--detach", flags->detach, "Return once an epoch has settled")->needs(dir);
   // So --keepalive can be tried without storage. Off, since a stand-in would end the run of a real

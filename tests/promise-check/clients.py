@@ -639,7 +639,7 @@ class Clients:
             if not line.startswith("{"):
                 complaint = line.strip()
             elif line.endswith("\n") and not line.startswith(
-                '{"grpc_code":'
+                ('{"grpc_code":', '{"error":')
             ):  # Follows a complaint.
                 news = (message := json.loads(line)).get("failover", message)
                 self.hear(

@@ -93,7 +93,14 @@ def test_contexts_name_pods(make_pod, tmp_path):
     address, token = west.json["servers"][0]["grpc"], west.json["token"]
     tenure("context", "set", "east", "--dir", east.dir, env=env)
     tenure("context", "set", "west", "--server", address, "--token", token, env=env)
-    assert (shards(), shards("--context", "west")) == (10, 20)
+    assert (shards("--context", "east"), shards("--context", "west")) == (10, 20)
+    unaimed = tenure("server", "drain", 1, check=False, env=env)
+    assert unaimed.returncode == 2 and "`tenure context use NAME`" in unaimed.stderr
+    tenure("context", "use", "east", env=env)
+    assert shards() == 10
+    tenure("context", "use", "--none", env=env)
+    assert tenure("status", check=False, env=env).returncode == 2
+    assert tenure("context", "use", check=False, env=env).returncode == 2
     tenure("context", "use", "west", env=env)
     assert (shards(), shards("--dir", east.dir)) == (20, 10)
 
@@ -186,9 +193,12 @@ def test_a_file_whose_keys_nest_without_end_is_bad_input(tmp_path):
 def test_a_script_can_tell_a_silent_pod_from_a_refusal(pod):
     def code_of(*words):
         done = pod.cli(*words, "--json", check=False)
-        assert done.returncode == 1 and not done.stdout
-        return json.loads(done.stderr.splitlines()[-1])["grpc_code"]
+        assert done.returncode == 1
+        code = json.loads(done.stderr.splitlines()[-1])["grpc_code"]
+        assert not done.stdout if code in (4, 14) else json.loads(done.stdout)["grpc_code"] == code
+        return code
 
     assert code_of("status", "--token", "wrong") == 16
     pod.down()
     assert code_of("status", "--timeout", 1) in (4, 14)
+    assert code_of("shards", "1=2", "--timeout", 1) in (4, 14)

@@ -110,6 +110,7 @@ def test_a_dead_pod_is_given_up_once_the_others_have_answered(make_pod, tmp_path
 def test_a_command_that_changes_a_pod_names_it_first(pod, tmp_path):
     env = os.environ | {"XDG_CONFIG_HOME": str(tmp_path)}
     tenure("context", "set", "east", "--dir", pod.dir, env=env)
+    tenure("context", "use", "east", env=env)
     name = f"Pod east ({pod.shape.pod_id}), in {pod.dir}\n"
     for words in "propose 7 3", "server drain 4", "shards 1=2", "vouch 0", "recover", "rebalance":
         assert tenure(*words.split(), env=env, check=False).stderr.startswith(name)

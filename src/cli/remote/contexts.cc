@@ -42,7 +42,12 @@ Result<Contexts> Contexts::load() {
           "{} is of version {}, and this tenure reads version {}: use the tenure that wrote it",
           file().string(), version, kContextsVersion);
     }
-    return json.get<Contexts>();
+    auto contexts = json.get<Contexts>();
+    for (auto& [name, context] : contexts.named) {
+      context.token_from = fmt::format("the context '{}' in {}", name, file().string());
+      if (!context.servers.empty()) context.servers_from = context.token_from;
+    }
+    return contexts;
   } catch (const nlohmann::json::exception& error) {
     return fail("{} is damaged ({}): mend or remove it", file().string(), error.what());
   }

@@ -18,6 +18,10 @@ struct Context {
   std::string cert_file;
   std::string key_file;
   std::string pod_id;  // From the pod.json in `dir`.
+  // For messages: the file, flag or variable that gave the token, and the file that gave the
+  // servers.
+  std::string token_from = "--token";
+  std::string servers_from;
 };
 
 // A person's named contexts. They hold tokens, so only that person can read the file.

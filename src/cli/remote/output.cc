@@ -4,6 +4,8 @@
 #include <absl/strings/strip.h>
 #include <fmt/chrono.h>
 
+#include <atomic>
+
 #include "base/check.h"
 #include "cli/remote/text.h"
 
@@ -12,6 +14,8 @@ namespace {
 
 using google::protobuf::FieldDescriptor;
 using google::protobuf::Message;
+
+std::atomic<bool> has_printed = false;
 
 // Protobuf's own JSON has 64-bit numbers as strings, which scripts would have to convert.
 Json value_of(const Message& message, const FieldDescriptor* field, int index) {
@@ -57,7 +61,10 @@ Json to_json(const Message& message) {
   return object;
 }
 
+bool has_printed_json() { return has_printed; }
+
 void print_json(const Json& json) {
+  has_printed = true;
   fmt::print("{}\n", json.dump(-1, ' ', false, Json::error_handler_t::replace));
   std::fflush(stdout);
 }

@@ -13,6 +13,7 @@ using Json = nlohmann::ordered_json;
 Json to_json(const google::protobuf::Message& message);
 // On one line, at once.
 void print_json(const Json& json);
+bool has_printed_json();
 
 // As "decided", "undecided", "unavailable" or "refused".
 std::string outcome_text(v1::Outcome outcome);
