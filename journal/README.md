@@ -45,7 +45,7 @@ Older entries use [older words](names.md#old-words-and-new). No entry is removed
 
 [Each bug has an entry](bugs/README.md) in a folder of its own. The separate reviews of 0.4.0 are of [clients](reviews/0.4.0-clients.md) · [last check](reviews/0.4.0-last-check.md) · [lists](reviews/0.4.0-lists.md) · [losses](reviews/0.4.0-losses.md) · [machines](reviews/0.4.0-machines.md) · [promise check](reviews/0.4.0-promise-check.md) · [release](reviews/0.4.0-release.md) · [the redesign's promises](reviews/0.4.0-redesign-check.md) · [its changed tests](reviews/0.4.0-redesign-tests.md) · [a daemon from the documents](reviews/0.4.0-a-daemon-from-the-documents.md) · [a week of operating it](reviews/0.4.0-a-storage-teams-week.md) · [the features' changed tests](reviews/0.4.0-features-changed-tests.md) · [the features' promises](reviews/0.4.0-features-check.md) · [the rules changed before the release](reviews/0.4.0-release-changed-rules.md).
 
-For 0.5.0 there are [the one check of what may be taken away](one-check.md), [the cost of replay](replay-cost.md), [what the fixes cost](cost-of-0.5.0.md) and [the promises that have conditions](weakened-promises.md).
+For 0.5.0 there are [the one check of what may be taken away](one-check.md), which 0.6.0 turned into [a demand for proof](proof-before-a-disk-goes.md), [the cost of replay](replay-cost.md), [what the fixes cost](cost-of-0.5.0.md) and [the promises that have conditions](weakened-promises.md).
 Leads were followed in [liveness](liveness-leads.md) and [the libraries](leads-of-the-api-and-libraries.md). There are second readings of [the changed tests](reviews/0.5.0-changed-tests.md), [more of them](reviews/0.5.0-more-changed-tests.md), [later ones](reviews/0.5.0-later-changed-tests.md), [the last](reviews/0.5.0-last-changed-tests.md) and [the promise check](reviews/0.5.0-promise-check.md).
 
 Earlier releases had [the last check of 0.2.0](reviews/0.2.0-last-check.md) and [the promise check of 0.3.0](reviews/0.3.0-promise-check.md). The raw output of past runs is in [reports](reports).

@@ -15,6 +15,8 @@ A withdrawal says which servers go, whether others take their places first, and 
 - **Rivals.** Only a drain used to be judged again when another change had been decided meanwhile. Every withdrawal is now.
 - **Zones.** A removal and a change of labels share `groups_newly_exposed`.
 
+Since 0.6.0, history and votes are judged by [one proof](proof-before-a-disk-goes.md).
+
 The owner of a drain is no part of this. It says who may end a drain, and not what the pod can spare.
 
 **A wrong guess.** The roll call was first to be read from the membership view. But a calm cell does not read its board at all, so a request for a cell's status now makes it read.

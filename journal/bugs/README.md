@@ -3,6 +3,10 @@
 ## Found or mended for 0.6.0
 
 - [added-copy-passes-a-shard-in-doubt](added-copy-passes-a-shard-in-doubt.md)
+- [command-guesses-a-pod-and-hides-its-refusals](command-guesses-a-pod-and-hides-its-refusals.md)
+- [drain-takes-history-of-a-full-disk](drain-takes-history-of-a-full-disk.md)
+- [fault-drops-an-added-server-from-pod-json](fault-drops-an-added-server-from-pod-json.md)
+- [late-change-that-names-no-map](late-change-that-names-no-map.md)
 - [any-drain-silences-short-sets](any-drain-silences-short-sets.md)
 - [c-link-keeps-the-old-address-of-its-name](c-link-keeps-the-old-address-of-its-name.md)
 - [c-link-misses-the-end-of-its-stream](c-link-misses-the-end-of-its-stream.md)
