@@ -78,7 +78,7 @@ def test_every_command_on_a_pod_names_the_file_of_a_bad_token(pod, env, tmp_path
     tenure("context", "set", "old", "--server", address, "--token", "retired", env=env)
     contexts = str(tmp_path / "tenure/contexts.json")
     assert contexts in refusal_of("status", "--context", "old", env=env)["error"]
-    assert contexts in tenure("status", "--all", env=env, check=False).stdout
+    assert contexts in tenure("status", "--all", env=env, check=False).stderr
     by_variable = refusal_of("status", "--server", address, env=env | {"TENURE_TOKEN": "retired"})
     assert "the token in TENURE_TOKEN" in by_variable["error"]
 
