@@ -43,7 +43,7 @@ std::string why_shut_out(const Context& pod) {
 }  // namespace
 
 std::string explain(const grpc::Status& status, const Context& pod) {
-  const std::string message = status.error_message();
+  std::string message = status.error_message();
   switch (status.error_code()) {
     case grpc::UNAUTHENTICATED:
       return why_shut_out(pod) + "; give a token from its pod.json with --token or TENURE_TOKEN";
