@@ -165,6 +165,14 @@ groups:
           summary: 'History fills the disk of {{ $labels.instance }} in {{ printf "%.0f" $value }} days.'
           runbook: docs/runbook.md#tenurediskfilling
 
+      - alert: TenureProcessDirFailing
+        expr: tenure_process_dir_failing == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write its process_dir."
+          runbook: docs/runbook.md#tenureprocessdirfailing
+
       - alert: TenureArchiveFailing
         expr: tenure_memory_archive_failing == 1
         for: 5m

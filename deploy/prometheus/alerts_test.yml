@@ -285,6 +285,19 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'tenure_process_dir_failing{job="tenure", instance="a"}', values: 0 1 1 0x10 1x10}
+    alert_rule_test:
+      - {eval_time: 8m, alertname: TenureProcessDirFailing}
+      - eval_time: 22m
+        alertname: TenureProcessDirFailing
+        exp_alerts:
+          - exp_labels: {severity: "warning", job: "tenure", instance: "a"}
+            exp_annotations:
+              summary: "a cannot write its process_dir."
+              runbook: docs/runbook.md#tenureprocessdirfailing
+
+  - interval: 1m
+    input_series:
       - {series: 'tenure_reload_failed{job="tenure", instance="a"}', values: 0 1 1 0x10 1x10}
     alert_rule_test:
       - {eval_time: 8m, alertname: TenureReloadFailed}

@@ -10,6 +10,7 @@
 - [any-drain-silences-short-sets](any-drain-silences-short-sets.md)
 - [c-link-keeps-the-old-address-of-its-name](c-link-keeps-the-old-address-of-its-name.md)
 - [c-link-misses-the-end-of-its-stream](c-link-misses-the-end-of-its-stream.md)
+- [emptied-ram-dir-blinds-the-disk-alerts](emptied-ram-dir-blinds-the-disk-alerts.md)
 - [failed-systemctl-reload-raises-no-alert](failed-systemctl-reload-raises-no-alert.md)
 - [name-with-a-final-dot-loses-every-client-at-a-renewal](name-with-a-final-dot-loses-every-client-at-a-renewal.md)
 - [rebalance-gives-up-while-a-move-waits](rebalance-gives-up-while-a-move-waits.md)
@@ -28,6 +29,7 @@
 - [standby-that-attaches-in-an-outage-is-shut-out](standby-that-attaches-in-an-outage-is-shut-out.md)
 - [successor-forgotten-after-cut](successor-forgotten-after-cut.md)
 - [turn-at-a-stalled-gateway-fails](turn-at-a-stalled-gateway-fails.md)
+- [unwritable-process-dir-goes-unreported](unwritable-process-dir-goes-unreported.md)
 - [value-decided-at-once-names-a-blank-machine](value-decided-at-once-names-a-blank-machine.md)
 - [woken-cell-tells-the-blank-daemon-of-a-tenure](woken-cell-tells-the-blank-daemon-of-a-tenure.md)
 

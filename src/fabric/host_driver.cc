@@ -166,6 +166,7 @@ class HostDriver::Parts {
     gauges_.evictions.add(counters.evictions - published_.evictions);
     gauges_.frames_dropped.add(counters.requests_dropped - published_.requests_dropped);
     if (counters.attaches != published_.attaches || now_ >= next_accessor_count_) {
+      context->gauges.keep_in_place();
       const memory::HostInfo info = host.info();
       gauges_.remote_accessors.set(info.remote_accessors.size());
       gauges_.disk_failing.set(info.disk_failing);

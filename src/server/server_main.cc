@@ -106,6 +106,7 @@ class RunKeeper : public EventLog {
   void on_waits(ByteView waits) override { waits_.keep(Bytes(waits)); }
   void on_watermarks(ByteView watermarks) override { watermarks_.keep(Bytes(watermarks)); }
   void on_reach(GroupId group, Epoch reach) override { reaches_.raise(group, reach); }
+  const KeptFile& watermarks() const { return watermarks_; }
   void recall(fabric::ProcessDriver& driver) {
     // Ahead, as calls of KeepAlive are, of which none may come first.
     driver.submit_ahead([runs = runs_.recall(), waits = waits_.read(),
@@ -243,7 +244,10 @@ Result<> serve(const Config& config) {
   if (!driver) return tl::unexpected(driver.error());
   events.driver = driver->get();
   events.recall(**driver);
-  Backend backend(config, keys, events.current, tuning, **driver);
+  Backend backend(config, keys, events.current, tuning, **driver, [&] {
+    const std::string trouble = events.watermarks().trouble();
+    return trouble.empty() ? kept_map.trouble() : trouble;
+  });
   const auto http = open_patiently([&] { return HttpServer::listen(config, keys); });
   if (!http) return tl::unexpected(http.error());
   const auto grpc = open_patiently([&] { return GrpcServer::listen(backend); });

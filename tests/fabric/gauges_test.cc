@@ -46,6 +46,18 @@ TEST(GaugeFile, CarriesOnUnlessItIsDamaged) {
   EXPECT_EQ(GaugeFile::keep(path).value()->starts.get(), 1);
 }
 
+TEST(GaugeFile, MovesIntoANewFileIfItsOwnIsDeleted) {
+  const Rig rig(1, Carrier::kTcp);
+  const std::filesystem::path path = rig.config_of(kA, Half::kMemory).gauges_file;
+  const GaugeFile gauges = GaugeFile::keep(path).value();
+  Counter& evictions = gauges->evictions;
+  evictions.add(2);
+  std::filesystem::remove(path);
+  gauges.keep_in_place();
+  evictions.add(3);
+  EXPECT_EQ(GaugeFile::open(path).value()->evictions.get(), 5);
+}
+
 // A file in RAM gets a page only when that is touched, and then it is too late to say no.
 TEST(GaugeFile, HasRoomFromTheStartForAllThatItsProgramTouches) {
   const Rig rig(1, Carrier::kTcp);

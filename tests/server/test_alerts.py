@@ -48,6 +48,35 @@ def test_a_failed_systemctl_reload_raises_its_alert_whichever_file_is_unsound(ma
     assert ("TenureReloadFailed", "s1") not in firing([samples] * 7)
 
 
+def test_a_process_dir_that_cannot_be_written_raises_its_alert_until_it_can(machines):
+    def scrape_with(failures):
+        samples = scrape(machines, machines.dir / "ca.pem")
+        return total(samples, "tenure_process_dir_failing") == failures and samples
+
+    folder = machines[1].dir / "process"
+    folder.rename(machines[1].dir / "aside")
+    folder.symlink_to("/dev/null")  # Not even root can make a file in that.
+    samples = eventually(lambda: scrape_with(1), "a write fails")
+    assert ("TenureProcessDirFailing", "s1") in firing([samples] * 7)
+    await_findings(machines, "server 1: it cannot write its process_dir (cannot")
+    folder.unlink()
+    eventually(lambda: scrape_with(0), "that is over")
+
+
+def test_a_disk_is_still_watched_after_its_hosts_ram_dir_has_been_emptied(machines, tmp_path):
+    settings = (machines[1].dir / "server.toml").read_text()
+    ram_dir = re.search('ram_dir = "(.*)"', settings)[1]
+    shutil.rmtree(shutil.move(ram_dir, f"{ram_dir}.gone"))
+    (machines[1].dir / "memory").rename(tmp_path / "away")
+
+    def scrape_when_failing():
+        samples = scrape(machines, machines.dir / "ca.pem")
+        return total(samples, "tenure_memory_disk_failing") == 1 and samples
+
+    samples = eventually(scrape_when_failing, "the metrics show the failure")
+    assert ("TenureDiskFailing", "s1") in firing([samples] * 7)
+
+
 @pytest.mark.parametrize("what", ["machine", "process", "memory"])
 def test_what_restarts_every_four_minutes_raises_an_alert(make_pod, what):
     pod = make_pod(**SLOW_TO_SUSPECT)

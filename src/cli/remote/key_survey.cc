@@ -52,6 +52,10 @@ struct KeySurvey {
     if (!reply->dismissed().empty()) dismissed.insert(reply->dismissed());
     if (!reply->turned_away().empty()) turned_away[reply->turned_away()].push_back(server);
     if (reply->reload_failed()) stale.push_back(server);
+    if (!reply->process_dir_trouble().empty()) {
+      if (unwritable.empty()) why_unwritable = reply->process_dir_trouble();
+      unwritable.push_back(server);
+    }
     if (reply->pod_key_waits()) rekeyed.push_back(server);
     const std::chrono::sys_seconds end{std::chrono::seconds(reply->certificate_expiry_unix_s())};
     const auto now = std::chrono::floor<std::chrono::seconds>(wall_now());
@@ -100,6 +104,9 @@ struct KeySurvey {
     }
     warn(stale, "its last reload failed, so it may have old keys, and may not start again",
          "`tenure-server --check` there names the file. Mend it, and reload.");
+    warn(unwritable, fmt::format("it cannot write its process_dir ({})", why_unwritable),
+         "Make room there, or let the user and the unit of tenure-server write there. Until then "
+         "this server cannot help to expose an old disk after a power cut.");
     warn(rekeyed, "its secrets.toml has another pod_key than the one in use",
          "A daemon that restarts alone cannot join. Restart both daemons of all servers together, "
          "or put the old key back and reload.");
@@ -108,9 +115,9 @@ struct KeySurvey {
     return found;
   }
 
-  std::vector<uint32_t> shut, refusing, stale, rekeyed, expiring;
+  std::vector<uint32_t> shut, refusing, stale, unwritable, rekeyed, expiring;
   std::set<std::string> dismissed;
-  std::string why_shut;  // The first of them.
+  std::string why_shut, why_unwritable;  // The first of each.
   std::map<std::string, std::vector<uint32_t>> by_digest, turned_away;
   std::map<Settings, std::vector<uint32_t>> by_settings;
 };

@@ -1,6 +1,10 @@
 #include "fabric/gauges/gauges.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/mman.h>
+
+#include "base/check.h"
 
 #include "base/clock.h"
 
@@ -9,10 +13,13 @@ namespace {
 
 constexpr uint64_t kVersion = 4;
 
-Result<Mapping> map_gauges(const std::filesystem::path& path, IfMissing if_missing, size_t groups) {
+size_t unused_bytes(size_t groups) {
   constexpr size_t kBallots = std::tuple_size_v<decltype(Gauges::ballots)>;
-  return map_whole(path, sizeof(Gauges), if_missing,
-                   (kBallots - std::min(groups, kBallots)) * sizeof(Counter));
+  return (kBallots - std::min(groups, kBallots)) * sizeof(Counter);
+}
+
+Result<Mapping> map_gauges(const std::filesystem::path& path, IfMissing if_missing, size_t groups) {
+  return map_whole(path, sizeof(Gauges), if_missing, unused_bytes(groups));
 }
 
 // Measurements are not worth refusing to start for.
@@ -34,6 +41,8 @@ Result<GaugeFile> GaugeFile::keep(const std::filesystem::path& path, size_t most
   Result<Mapping> memory = map_own_gauges(path, most_groups);
   if (!memory) return tl::unexpected(memory.error());
   GaugeFile file(std::move(*memory));
+  file.own_path_ = path;
+  file.used_bytes_ = sizeof(Gauges) - unused_bytes(most_groups);
   Gauges& gauges = *file;
   gauges.version.set(kVersion);
   gauges.starts.add();
@@ -43,6 +52,22 @@ Result<GaugeFile> GaugeFile::keep(const std::filesystem::path& path, size_t most
   gauges.remote_accessors.set(0);
   gauges.memory_protocol.set(0);
   return file;
+}
+
+// What other threads count during the move is lost, which measurements can bear.
+void GaugeFile::keep_in_place() const {
+  if (own_path_.empty() || ::access(own_path_.c_str(), F_OK) == 0) return;
+  const std::string draft = own_path_.string() + ".new";
+  const Descriptor file(::open(draft.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  char* const bytes = memory_.bytes().data();
+  if (!file || ::write(file.get(), bytes, used_bytes_) != static_cast<ssize_t>(used_bytes_) ||
+      ::ftruncate(file.get(), sizeof(Gauges)) != 0 ||
+      ::rename(draft.c_str(), own_path_.c_str()) != 0) {
+    ::unlink(draft.c_str());
+    return;
+  }
+  TENURE_CHECK(::mmap(bytes, sizeof(Gauges), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED,
+                      file.get(), 0) != MAP_FAILED);
 }
 
 Result<GaugeFile> GaugeFile::open(const std::filesystem::path& path) {

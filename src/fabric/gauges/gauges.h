@@ -62,6 +62,10 @@ class GaugeFile {
   // For onlookers, who see every change from then on.
   static Result<GaugeFile> open(const std::filesystem::path& path);
 
+  // For the program itself. If its file has been deleted, as by logind at a logout, the gauges move
+  // into a new one as soon as the folder is back. They keep their values and their addresses.
+  void keep_in_place() const;
+
   Gauges& operator*() const { return memory_.as<Gauges>(); }
   Gauges* operator->() const { return &**this; }
 
@@ -69,6 +73,8 @@ class GaugeFile {
   explicit GaugeFile(Mapping memory) : memory_(std::move(memory)) {}
 
   Mapping memory_;
+  std::filesystem::path own_path_;  // Empty for an onlooker.
+  size_t used_bytes_ = 0;
 };
 
 }  // namespace tenure::fabric

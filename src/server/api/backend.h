@@ -24,8 +24,14 @@ class Backend {
 
   // The references must outlive it.
   Backend(const Config& config, const CurrentKeys& keys, const CurrentLayout& layout,
-          const pod::Tuning& tuning, fabric::ProcessDriver& driver)
-      : config(config), keys(keys), tuning(tuning), layout_(layout), driver_(driver) {}
+          const pod::Tuning& tuning, fabric::ProcessDriver& driver,
+          std::function<std::string()> process_dir_trouble)
+      : config(config),
+        keys(keys),
+        tuning(tuning),
+        process_dir_trouble(std::move(process_dir_trouble)),
+        layout_(layout),
+        driver_(driver) {}
 
   // What a call of so many entries weighs, with the queries that it may take.
   size_t weight_of(size_t entries, size_t weight_of_entry = 1) const;
@@ -79,6 +85,8 @@ class Backend {
   const Config& config;
   const CurrentKeys& keys;
   const pod::Tuning& tuning;
+  // Why a file in `process_dir` could not be written. Empty if all could.
+  const std::function<std::string()> process_dir_trouble;
 
  private:
   static constexpr size_t kMaxCalls = 8192;

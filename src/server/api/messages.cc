@@ -243,6 +243,7 @@ v1::PingResponse ping_response(const v1::PingRequest& request, const pod::Readin
     const auto keys = backend.keys.get();
     out.set_keys_digest(keys->digest);
     out.set_reload_failed(backend.keys.reload_failed);
+    out.set_process_dir_trouble(backend.process_dir_trouble());
     out.set_dismissed(last_dismissal(backend.config.server));
     out.set_turned_away(just_turned_away(backend.config.server));
     out.set_pod_key_waits(keys->pod_key_waits);

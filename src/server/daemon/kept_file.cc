@@ -50,7 +50,7 @@ void KeptFile::keep(std::string contents) {
   write(*std::exchange(unwritten_, std::nullopt));
 }
 
-bool KeptFile::write(const std::string& contents) const {
+bool KeptFile::write(const std::string& contents) {
   const std::string sealed = seal_of(contents) + contents;
   // The folder may have been deleted. If the one above it is gone too, it was moved or unmounted.
   const Result<> written = make_one_folder(file_.parent_path()).and_then([&] {
@@ -58,7 +58,14 @@ bool KeptFile::write(const std::string& contents) const {
                                          : replace_file(file_, sealed);
   });
   if (!written) spdlog::warn("event=file_not_kept detail=\"{}\"", written.error());
+  const std::lock_guard lock(trouble_mutex_);
+  trouble_ = written ? "" : written.error();
   return written.has_value();
+}
+
+std::string KeptFile::trouble() const {
+  const std::lock_guard lock(trouble_mutex_);
+  return trouble_;
 }
 
 void KeptFile::discard() {

@@ -24,12 +24,14 @@ class KeptFile {
   // Returns at once. It is tried until it succeeds, or newer contents come. If no thread can be
   // started, the caller's tries once.
   void keep(std::string contents);
+  // Why the last write failed. Empty if it did not. Any thread may ask.
+  std::string trouble() const;
   // Returns when the file is gone. Nothing is kept afterwards.
   void discard();
 
  private:
   std::string seal_of(std::string_view contents) const;
-  bool write(const std::string& contents) const;
+  bool write(const std::string& contents);
   void write_all();
   void stop();
 
@@ -41,6 +43,8 @@ class KeptFile {
   std::optional<std::string> unwritten_;
   bool stopping_ = false;
   std::atomic<bool> is_writing_ = false;
+  mutable std::mutex trouble_mutex_;  // `mutex_` may be held during a write.
+  std::string trouble_;
   std::thread writer_;  // It ends whenever all is written.
 };
 

@@ -274,6 +274,8 @@ std::string render_metrics(const Backend& backend, const GrpcServer& grpc, const
   add_verdicts(page, node);
   if (node.map_log) add_map_log(page, *node.map_log);
   add_process(page, backend.gauges());
+  page.gauge("tenure_process_dir_failing", "1 if it cannot write a file in its process_dir.",
+             backend.process_dir_trouble().empty() ? 0 : 1);
   page.gauge("tenure_memory_up", "1 if this server's memory host answers its process.",
              node.server.memory_up);
   if (const auto& daemon = node.server.daemon) {
