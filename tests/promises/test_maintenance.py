@@ -5,9 +5,10 @@ import subprocess
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 import tenure_pb2 as pb
 from local_pod import SLOW_TO_SUSPECT, TENURE, eventually, tenure
-from test_changes import server
+from test_changes import follow_programs, server
 
 
 def keep(pod, shard, servers):
@@ -76,6 +77,28 @@ def test_ok_to_stop_counts_those_that_are_down_or_drained_and_changes_nothing(ma
     assert server(pod, "drain", 4, "--wait", 0, check=False).returncode == 1
     pod.memories[3].start()
     server(pod, "drain", 4)
+
+
+@pytest.mark.parametrize("servers, replicas, racks", [(3, 3, 3), (8, 5, 4)])
+def test_a_young_pod_is_rebooted_rack_by_rack_and_its_dead_server_replaced_with_no_refusal(
+    make_pod, servers, replicas, racks
+):
+    pod = make_pod(servers=servers, replicas=replicas, racks=racks, **SLOW_TO_SUSPECT)
+    for rack in range(racks):
+        ids = [each["id"] for each in pod.json["servers"] if each["rack"] == rack]
+        programs = [half[id] for half in (pod.memories, pod.processes) for id in ids]
+        server(pod, "drain", *ids)
+        for program in programs:
+            program.kill()
+        for program in programs:
+            program.start()
+        server(pod, "undrain", *ids)
+    pod.processes[2].kill()
+    pod.memories[2].kill()
+    eventually(lambda: not pod.status().servers[2].memory_up, "it is missed")
+    server(pod, "replace", 2)
+    follow_programs(pod)
+    pod.becomes_whole()
 
 
 def test_a_memory_is_kept_for_the_time_given_and_until_it_is_back(make_pod):

@@ -416,6 +416,11 @@ def test_no_server_is_drained_while_no_other_reaches_the_old_history(site):
         for command in "ok-to-stop", "drain":
             done = tenure("server", command, 0, "--dir", site.dir, check=False)
             assert done.returncode and "would have 0 whole memories" in done.stdout + done.stderr
+
+        def undrain():
+            return tenure("server", "undrain", 0, "--dir", site.dir, "--wait", 3, check=False)
+
+        eventually(lambda: "is not whole yet" in undrain().stderr, "an undrain waits for it")
     site.becomes_whole()
     eventually(
         lambda: not tenure("server", "drain", 0, "--dir", site.dir, check=False).returncode,
