@@ -19,6 +19,14 @@ bool is_for_any_server(const Table& table, uint32_t index) {
   return is_drawn ? table.draw().candidates.count() == 0 : table.chosen().servers_of(index).empty();
 }
 
+// The first of such a set only stands in for the home, and a shard that went there would have to
+// move again.
+bool has_dropped_home(const Table& table, uint32_t index) {
+  const std::span<const ServerId> dropped = table.chosen().dropped_from(index);
+  if (dropped.empty() || table.draw().candidates.count() == 0) return false;
+  return std::ranges::count(dropped, table.draw().of(index).front()) > 0;
+}
+
 // Hands out each server's shards that may go to any other, from the last index down. It passes over
 // the table at most once, and only as far as it has to.
 class MovableShards {
@@ -107,7 +115,8 @@ std::vector<Assignment> moves_home(const Table& table, const HomingInput& input)
     if (is_for_any_server(table, index)) {
       needs_evening = true;
     } else if (const auto home = static_cast<int32_t>(table.candidates_of(index).front().value);
-               home != primary && life_of(input.lives, home) == Life::kAlive) {
+               home != primary && life_of(input.lives, home) == Life::kAlive &&
+               !has_dropped_home(table, index)) {
       moves.push_back({index, {home, 0}});
     }
   }

@@ -515,6 +515,25 @@ TEST_F(GoingHome, AShardWithAListGoesToItsFirstAndNoOther) {
   EXPECT_EQ(primary(), 2);
 }
 
+TEST_F(GoingHome, AShardWaitsWhereItIsWhileItsHomeIsOutOfTheSet) {
+  const std::vector racks{RackId(0), RackId(1), RackId(2), RackId(3)};
+  table = Table(1, {.candidates = {racks, 3, 1}});
+  seal();
+  const Candidates::List drawn = table.candidates_of(0);
+  // The second is in doubt when the home dies, so the third takes over.
+  lives[drawn[0].value] = Life::kDead;
+  lives[drawn[1].value] = Life::kDoubtful;
+  seal();
+  ASSERT_EQ(primary(), drawn[2].value);
+  set({drawn[1], drawn[2]});
+  lives.assign(4, Life::kAlive);
+  EXPECT_THAT(homeward(), IsEmpty());
+
+  set({drawn[0], drawn[2]});
+  seal({}, homeward());
+  EXPECT_EQ(primary(), drawn[0].value) << "it need not wait for the other copy";
+}
+
 TEST_F(GoingHome, WhatAClientChoseStaysEvenWithoutATag) {
   set(list_of({2, 0, 1}));
   seal({{0, {0, 0}}}, homeward());

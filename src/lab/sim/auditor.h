@@ -74,6 +74,10 @@ class Auditor {
   bool is_in_doubt(GroupId group, uint32_t index) const {
     return audits_[group.value].servers.is_in_doubt(index);
   }
+  // The servers that the shard's set has lost, and not yet replaced.
+  std::span<const ServerId> dropped_from(GroupId group, uint32_t index) const {
+    return audits_[group.value].folded.chosen().dropped_from(index);
+  }
   Recoverability recoverability(GroupId group) const { return log_oracle(group).recoverability(); }
   Epoch settled(GroupId group) const { return audits_[group.value].settled; }
   // Whether its decision is in the log as it now stands, and so not written off by an operator.
@@ -106,7 +110,8 @@ class Auditor {
     LogOracle log_oracle;
     RosterOracle servers;
     std::vector<ownership::Value> values;
-    // The product's own fold of the log. It is asked only which shards are withheld.
+    // The product's own fold of the log. It is asked only which shards are withheld, and whom
+    // their sets have dropped.
     ownership::Table folded;
     Epoch settled;
     std::map<Epoch, SettledEpochs> epochs;                 // By the last.

@@ -260,6 +260,9 @@ LivenessChecker::Complaint LivenessChecker::complain_of_strays(GroupId group) co
     if (values[index].tag != 0 || auditor_.is_decided_ahead(shard) ||
         auditor_.sets.shards.is_vacant(shard))
       continue;
+    const auto drawn = layout.candidates().of(shard);
+    if (!drawn.empty() && std::ranges::count(auditor_.dropped_from(group, index), drawn.front()))
+      continue;
     const ServerId primary(values[index].primary);
     const auto candidates = auditor_.sets.candidates_of(shard);
     for (const ServerId id : takers) {
