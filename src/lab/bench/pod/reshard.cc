@@ -49,6 +49,14 @@ Epoch in_force_from(const v1::StatusResponse& status, uint64_t version) {
   return from;
 }
 
+// Nobody else changes these sets. So if one has version 1, an earlier primary's try was decided,
+// and its answer was lost.
+bool is_changed(const v1::SetCandidatesResponse& answers, int entry) {
+  return answers.verdicts(entry) == v1::SetCandidatesResponse::DECIDED ||
+         (answers.verdicts(entry) == v1::SetCandidatesResponse::CONFLICT &&
+          answers.versions(entry) == 1);
+}
+
 // Each primary that a read shows sets its shards' lists. Yields those that are not decided yet.
 std::vector<uint32_t> set_as_primaries(client::Client& client, const Reshard& reshard,
                                        const std::vector<uint32_t>& shards) {
@@ -87,8 +95,7 @@ std::vector<uint32_t> set_as_primaries(client::Client& client, const Reshard& re
     if (code == grpc::DATA_LOSS || code == grpc::INVALID_ARGUMENT)
       std::ignore = begin_runs_of(client, {primary});
     for (int i = 0; i < request.entries_size(); ++i) {
-      if (answers && answers->verdicts(i) == v1::SetCandidatesResponse::DECIDED) continue;
-      left.push_back(request.entries(i).shard());
+      if (!answers || !is_changed(*answers, i)) left.push_back(request.entries(i).shard());
     }
   }
   return left;

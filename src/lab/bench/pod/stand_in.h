@@ -37,6 +37,8 @@ class StandIn {
     Instant grows_from;  // Its set is left as it is until then.
   };
 
+  // Returns 1 if there may be more, and otherwise what tenure_next() did.
+  int take_events();
   void follow(const tenure_event& event);
   void take_set(const tenure_event& event);
   // Returns whether it has asked for anything.
