@@ -2,6 +2,7 @@
 
 ## Found or mended for 0.6.0
 
+- [shards-go-home-to-the-second-candidate](shards-go-home-to-the-second-candidate.md)
 - [added-copy-passes-a-shard-in-doubt](added-copy-passes-a-shard-in-doubt.md)
 - [command-guesses-a-pod-and-hides-its-refusals](command-guesses-a-pod-and-hides-its-refusals.md)
 - [drain-takes-history-of-a-full-disk](drain-takes-history-of-a-full-disk.md)
