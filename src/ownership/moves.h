@@ -41,8 +41,8 @@ class Moves {
   std::optional<Epoch> first_from(Epoch epoch) const;
   // For both look-ups, `now` is the rows after the last move.
   Value value_in(Epoch epoch, uint32_t index, const Rows& now) const;
-  // Calls visit(index, from, to) for each move of that epoch.
-  void for_each_in(Epoch epoch, const Rows& now, auto visit) const;
+  // Calls visit(index, from, to) for each move of that epoch, except the first `skipped`.
+  void for_each_in(Epoch epoch, const Rows& now, auto visit, uint32_t skipped) const;
   // The shards of the moves in later epochs than this one.
   std::vector<uint32_t> indexes_after(Epoch epoch) const;
   // What all look-ups have cost so far. Each undoes every later move of its shard.
@@ -78,13 +78,13 @@ class Moves {
   mutable uint64_t undone_ = 0;
 };
 
-void Moves::for_each_in(Epoch epoch, const Rows& now, auto visit) const {
+void Moves::for_each_in(Epoch epoch, const Rows& now, auto visit, uint32_t skipped) const {
   const uint32_t end = first_after(epoch);
   if (end < count_) link_from(end, now.size());
   const std::span last = std::span(last_).first(end < count_ ? last_.size() : 0);
   const std::span primaries = now.primaries();
   const std::span tags = now.tags();
-  for (uint32_t next = first_after(epoch - 1); next < end;) {
+  for (uint32_t next = first_after(epoch - 1) + skipped; next < end;) {
     const Page& page = pages_[next / kMovesInPage];
     for (uint32_t place = next % kMovesInPage; place < kMovesInPage && next < end;
          ++place, ++next) {

@@ -34,9 +34,9 @@ struct Snapshot {
   bool withholds_all = false;  // Otherwise the last loss withholds only shards that have sets.
   CandidateStore chosen;
   Roster roster;
-  std::vector<uint32_t> ended;  // The shards whose tenures a restart has ended.
-  bool has_set_news = false;    // Some candidates have been changed since the last seal.
-  uint32_t unannounced = 0;     // So many of the last rows were added by births.
+  std::vector<uint32_t> ended;    // The shards whose tenures a restart has ended.
+  bool old_has_set_news = false;  // Formats 3 and 4 have this in place of `set_news`.
+  uint32_t unannounced = 0;       // So many of the last rows were added by births.
   Bytes registry;
   std::optional<Rows> rows;
   std::vector<uint32_t> overruled;  // The shards whose tenures an operator has overruled.
@@ -44,11 +44,12 @@ struct Snapshot {
   std::vector<uint8_t> has_first_process;  // By server: its process has run since the first seal.
   Interims::Stored interims;
   std::optional<uint32_t> first_added;  // Of the rows that were announced since the last seal.
-  Bytes authors;  // A packed column that says whose requests made the present sets.
+  Bytes authors;   // A packed column that says whose requests made the present sets.
+  Bytes set_news;  // The candidates that have been changed since the last seal.
   TENURE_FIELDS(settled, is_decision, old_values, earlies, last_loss, failovers, old_tenures_began,
                 old_untagged, old_sets, doubt_ended, old_map_version, refusals, old_extract,
-                withholds_all, chosen, roster, ended, has_set_news, unannounced, registry, rows,
-                overruled, daemon_runs, has_first_process, interims, first_added, authors)
+                withholds_all, chosen, roster, ended, old_has_set_news, unannounced, registry, rows,
+                overruled, daemon_runs, has_first_process, interims, first_added, authors, set_news)
 };
 
 }  // namespace tenure::ownership

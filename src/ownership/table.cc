@@ -35,6 +35,12 @@ std::vector<Move> Table::moves_in(Epoch epoch) const {
   return moves;
 }
 
+uint32_t Table::moves_repeating(Epoch epoch, uint64_t failovers) const {
+  const auto found = moves_through_failover_.find(epoch);
+  if (failovers == 0 || found == moves_through_failover_.end()) return 0;
+  return found->second[std::min<uint64_t>(failovers, found->second.size()) - 1];
+}
+
 Epoch Table::first_news_from(Epoch epoch) const {
   TENURE_CHECK(knows(epoch));
   const auto first_in = [&](const auto& by_epoch) {
@@ -47,6 +53,7 @@ Epoch Table::first_news_from(Epoch epoch) const {
 
 void Table::forget_moves() {
   moves_ = {};
+  moves_through_failover_.clear();
   renewals_.clear();
   refused_.forget_before(settled_);
   set_news_.forget_through(settled_);
@@ -317,6 +324,7 @@ void Table::settle(const Seal& seal) {
 void Table::settle_early(Epoch epoch) {
   for (uint32_t number = 0; number < failovers().size(); ++number) {
     if (failovers()[number] == epoch) settle_failover(number);
+    if (epoch == settled_ + 1) moves_through_failover_[epoch].push_back(moves_.count_in(epoch));
   }
   const auto at_once = early_.find(epoch);
   if (at_once == early_.end()) return;

@@ -62,8 +62,13 @@ class Table {
   bool knows(Epoch epoch) const { return epoch > restored_at_ && epoch <= settled_; }
   Value value_in(Epoch epoch, uint32_t index) const;
   std::vector<Move> moves_in(Epoch epoch) const;
-  // Calls visit(index, from, to) for each of those.
-  void for_each_move_in(Epoch epoch, auto visit) const { moves_.for_each_in(epoch, rows_, visit); }
+  // Calls visit(index, from, to) for each of those, except the first `skipped`.
+  void for_each_move_in(Epoch epoch, auto visit, uint32_t skipped = 0) const {
+    moves_.for_each_in(epoch, rows_, visit, skipped);
+  }
+  // So many of the epoch's first moves only repeat the first `failovers` of those that the table
+  // had while that epoch was the next to settle.
+  uint32_t moves_repeating(Epoch epoch, uint64_t failovers) const;
   bool has_moved_in(Epoch epoch, uint32_t index) const {
     return moves_.value_in(epoch - 1, index, rows_) != value_in(epoch, index);
   }
@@ -336,6 +341,9 @@ class Table {
 
   Epoch restored_at_;
   Moves moves_;
+  // For an epoch that had failovers when it was next to settle: by failover, how many of its moves
+  // that one and the earlier ones have made.
+  std::map<Epoch, std::vector<uint32_t>> moves_through_failover_;
   std::map<Epoch, Renewals> renewals_;
   std::map<Epoch, std::pair<uint32_t, uint32_t>> additions_;
   SetNews set_news_;

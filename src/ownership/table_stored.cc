@@ -97,7 +97,7 @@ Bytes Table::snapshot() const {
   snapshot.old_map_version = old_map_version_;
   snapshot.roster = roster_;
   snapshot.refusals = refused_.from(settled_);
-  snapshot.has_set_news = set_news_.first_from(settled_ + 1) == settled_ + 1;
+  snapshot.set_news = set_news_.stored(settled_ + 1, size());
   if (additions_.contains(settled_ + 1)) snapshot.first_added = additions_in(settled_ + 1).first;
   return encode(snapshot);
 }
@@ -130,7 +130,8 @@ bool Table::restore(Snapshot snapshot) {
   std::optional<Registry> registry = Registry::restored(snapshot.registry, size(), settled_);
   if (!snapshot.rows || !registry || size() < uint64_t{first_shards_} + snapshot.unannounced ||
       !fits(snapshot.earlies) || !fits(snapshot.failovers) || !are_shards(snapshot.ended) ||
-      !are_shards(snapshot.overruled) || !snapshot.roster.is_sound()) {
+      !are_shards(snapshot.overruled) || !snapshot.roster.is_sound() ||
+      !set_news_.restore(settled_ + 1, snapshot.set_news)) {
     *this = blank();
     return false;
   }
@@ -161,7 +162,7 @@ bool Table::restore(Snapshot snapshot) {
   roster_ = std::move(snapshot.roster);
   chosen_.follow_map(roster_.map_version);
   refused_.add(snapshot.refusals);
-  if (snapshot.has_set_news) set_news_.add_all(settled_ + 1, size());
+  if (snapshot.old_has_set_news) set_news_.add_all(settled_ + 1, size());
   if (snapshot.first_added)
     additions_[settled_ + 1] = {std::min(*snapshot.first_added, announced()), announced()};
   return true;

@@ -9,10 +9,11 @@ namespace {
 
 // A shard fails over to this server and on to another, and only then does the first epoch settle.
 size_t events_after_two_hops() {
-  const TenureNews gain{.epoch = Epoch(5), .gained = {{.shard = 7}}};
+  const TenureNews gain{.kind = TenureNews::Kind::kGained, .shard = 7, .epoch = Epoch(5)};
+  const TenureNews loss{.kind = TenureNews::Kind::kLost, .shard = 7, .epoch = Epoch(6)};
   Tenures tenures;
-  tenures.take({gain, {.epoch = Epoch(6), .lost = {7}}}, Epoch(5), /*map_version=*/1);
-  tenures.take({gain}, Epoch(6), /*map_version=*/1);
+  tenures.take(std::vector{gain, loss}, Epoch(5), /*map_version=*/1);
+  tenures.take(std::vector{gain}, Epoch(6), /*map_version=*/1);
   std::vector<ServeEvent> events;
   uint64_t numbers = 0;
   tenures.tell(events, numbers, {});

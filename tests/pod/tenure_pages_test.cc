@@ -3,46 +3,118 @@
 #include <gtest/gtest.h>
 
 #include "fabric/frame.h"
-#include "pod/core/tenure_news.h"
+#include "pod/deciding/listings.h"
 #include "pod/shapes.h"
 
 namespace tenure::pod {
 namespace {
 
-size_t bytes_of_page_after(int changes_of_one_set) {
-  const Layout layout = Layout::make(shape_of(5)).value();
-  ownership::Table table(1);
-  table.apply(ownership::Seal{Epoch(1), {{0, {2}}}});
-  for (int count = 0; count < changes_of_one_set; ++count)
-    table.apply(std::vector{ownership::NewSet{0, {ServerId(2), ServerId(count % 2)}}});
-  table.apply(ownership::Seal{Epoch(2)});
-  Page shares(GroupId(0), {});
-  uint64_t effort = 0;
-  return tenures_in(shares, {}, Topic::changes(Epoch(2)), Topic::changes(Epoch(3)), layout, table,
-                    effort)
-      .size();
+using Kind = TenureNews::Kind;
+using Told = std::vector<std::pair<Kind, uint32_t>>;
+
+// Server 2 has the first two rows of group 0, and server 3 has the third.
+class PageOfTenures : public testing::Test {
+ protected:
+  PageOfTenures() { table_.apply(ownership::Seal{Epoch(1), {{0, {2}}, {1, {2}}, {2, {3}}}}); }
+
+  void change_set(uint32_t index, ownership::ServerList servers) {
+    table_.apply(std::vector{ownership::NewSet{index, std::move(servers)}});
+  }
+  void fail_over(uint32_t index, int32_t taker) {
+    table_.apply(ownership::HandOver{{table_.settled() + 1, {{index, {taker}}}}});
+  }
+  void seal() { table_.apply(ownership::Seal{table_.settled() + 1}); }
+  // What the next page tells that server, by index.
+  Told next_page(int32_t server) {
+    TenurePageWriter writer(layout_, table_, {}, Epoch());
+    uint64_t effort = 0;
+    topic_ = list_tenures(table_, topic_, writer, effort);
+    Page page(GroupId(0), writer.finish());
+    Told told;
+    if (page.share_of(server).empty()) return told;
+    last_ = read_tenures(page.share_of(server), layout_, GroupId(0)).value().news;
+    for (const TenureNews& news : last_)
+      told.emplace_back(news.kind, layout_.index_of_shard(news.shard));
+    return told;
+  }
+
+  const Layout layout_ = Layout::make(shape_of(5)).value();
+  ownership::Table table_{3};
+  Topic topic_ = Topic::changes(Epoch(2));
+  std::vector<TenureNews> last_;
+};
+
+TEST_F(PageOfTenures, HasASetOnceHoweverOftenItHasChanged) {
+  for (int count = 0; count < 100; ++count) change_set(0, {ServerId(2), ServerId(count % 2)});
+  seal();
+  EXPECT_EQ(next_page(2), (Told{{Kind::kChanged, 0}}));
+  EXPECT_EQ(last_.at(0).set.version, 100);
+  EXPECT_EQ(last_.at(0).set.servers, (ownership::ServerList{ServerId(2), ServerId(1)}));
 }
 
-TEST(PageOfTenures, HasASetOnceHoweverOftenItHasChanged) {
-  EXPECT_GT(bytes_of_page_after(1), 0);
-  EXPECT_EQ(bytes_of_page_after(100), bytes_of_page_after(1));
+TEST_F(PageOfTenures, ASealRepeatsNoFailoverAndNoSetThatTheDaemonHasHad) {
+  change_set(1, {ServerId(2)});
+  fail_over(2, 2);
+  EXPECT_EQ(next_page(2), (Told{{Kind::kGained, 2}, {Kind::kChanged, 1}}));
+  seal();
+  EXPECT_EQ(next_page(2), Told());
+}
+
+TEST_F(PageOfTenures, ASealBringsTheFailoversAndSetsThatTheDaemonHasMissed) {
+  fail_over(2, 2);
+  EXPECT_EQ(next_page(2), (Told{{Kind::kGained, 2}}));
+  fail_over(0, 4);
+  change_set(2, {ServerId(2)});
+  seal();
+  EXPECT_EQ(next_page(2), (Told{{Kind::kLost, 0}, {Kind::kChanged, 2}}));
+}
+
+TEST_F(PageOfTenures, ACheckpointSendsOnlyTheSetsThatHaveChanged) {
+  change_set(1, {ServerId(2)});
+  ASSERT_TRUE(table_.restore(table_.snapshot()));
+  seal();
+  EXPECT_EQ(next_page(2), (Told{{Kind::kChanged, 1}}));
+}
+
+TEST_F(PageOfTenures, ACheckpointKeepsTheDaemonsPlaceAmongTheSets) {
+  change_set(1, {ServerId(2)});
+  fail_over(2, 2);
+  next_page(2);
+  ASSERT_TRUE(table_.restore(table_.snapshot()));
+  change_set(0, {ServerId(2)});
+  seal();
+  EXPECT_EQ(next_page(2), (Told{{Kind::kChanged, 0}}));
+}
+
+TEST_F(PageOfTenures, AShareThatIsCutShortIsRefusedOrHasOnlyItsFirstEntries) {
+  TenureShareWriter out;
+  out.begin(7, Epoch(3));
+  out.add_epoch(Epoch(9));
+  const ownership::ServerList servers{ServerId(4095), ServerId(0)};
+  out.add_set(Kind::kGained, 5, {TenureShareWriter::kInDoubt, 300, Epoch(8), Epoch(6)}, servers);
+  const TenureShare whole = read_tenures(out.bytes(), layout_, GroupId(0)).value();
+  EXPECT_EQ(whole.witness, 7);
+  EXPECT_EQ(encode(whole.news.at(0).set),
+            encode(CandidatesAnswer{{300, servers}, Epoch(3), true, Epoch(6)}));
+  EXPECT_EQ(std::pair(whole.news[0].epoch, whole.news[0].began), std::pair(Epoch(9), Epoch(8)));
+  for (size_t size = 0; size < out.bytes().size(); ++size) {
+    const auto read = read_tenures(out.bytes().substr(0, size), layout_, GroupId(0));
+    EXPECT_TRUE(!read || read->news.empty());
+  }
 }
 
 // A page ends with the epoch in which it passes 32,768 entries. So at most it has those, and every
 // shard once more as gained, as lost and as changed.
-TEST(PageOfTenures, AtItsLargestFitsInAFrame) {
+TEST_F(PageOfTenures, AtItsLargestFitsInAFrame) {
   constexpr size_t kRows = ownership::kMaxShardsPerGroup + (1 << 15);
   constexpr size_t kRestOfDelivery = 4 << 20;
   const Epoch last(uint64_t{1} << 41);  // Seventy years of the shortest epochs.
-  const CandidatesAnswer set{
-      {1 << 27, ownership::ServerList(ownership::kMaxCandidates, ServerId(kMaxServers - 1))},
-      last,
-      true,
-      last};
-  const size_t bytes_of_row = encode(TenureNews::Gain{UINT32_MAX, true, set}).size() +
-                              encode(uint32_t{UINT32_MAX}).size() +
-                              encode(TenureNews::Set{UINT32_MAX, last, set}).size();
-  EXPECT_LE(kRows * bytes_of_row + kRestOfDelivery, fabric::kMaxFrameBytes);
+  const ownership::ServerList servers(ownership::kMaxCandidates, ServerId(kMaxServers - 1));
+  TenureShareWriter row;
+  for (const Kind kind : {Kind::kGained, Kind::kChanged})
+    row.add_set(kind, ownership::kMaxShardsPerGroup - 1, {0, 1 << 27, last, last}, servers);
+  row.add_loss(ownership::kMaxShardsPerGroup - 1);
+  EXPECT_LE(kRows * row.bytes().size() + kRestOfDelivery, fabric::kMaxFrameBytes);
 }
 
 }  // namespace

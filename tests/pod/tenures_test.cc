@@ -9,7 +9,8 @@ TEST(ServedTenures, AreNeverToldTheSetOfALaterShardOfTheSameNumber) {
   Tenures tenures;
   std::vector<ServeEvent> events;
   uint64_t numbers = 0;
-  tenures.take({{.epoch = Epoch(5), .gained = {{.shard = 7}}}}, Epoch(6), /*map_version=*/1);
+  const TenureNews gain{.kind = TenureNews::Kind::kGained, .shard = 7, .epoch = Epoch(5)};
+  tenures.take({&gain, 1}, Epoch(6), /*map_version=*/1);
   tenures.tell(events, numbers, {});
 
   const CandidatesAnswer own{{3, {ServerId(1)}}};

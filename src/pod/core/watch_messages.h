@@ -50,7 +50,8 @@ struct Topic {
   // For records, a position in the log. For other changes, the number of the next failover. For a
   // number of an epoch, a nonce: that answer is true only for watches that began before it.
   uint64_t offset = 0;
-  uint64_t branch = 0;  // For records.
+  // For records, the log's branch. For tenures, the number of the epoch's next note of a set.
+  uint64_t branch = 0;
   friend auto operator<=>(const Topic&, const Topic&) = default;
   TENURE_FIELDS(stage, epoch, offset, branch)
 

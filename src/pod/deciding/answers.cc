@@ -161,16 +161,10 @@ CandidateSets sets_of(const Layout& layout, const ownership::Table& table,
   sets.reserve(get.indexes.size());
   const Epoch lost_through = table.last_loss() ? table.last_loss()->lost_through : Epoch(0);
   for (const uint32_t index : get.indexes) {
-    const uint64_t version = table.chosen().version_of(index);
     const ownership::Registry::Origin origin = table.registry().origin_of(index);
     sets.emplace_back(CandidatesAnswer{
-        table.set_of(index), lost_through,
-        (layout.shape().keeps_sets || table.withholds_all()) && table.is_in_doubt(index),
-        origin.born,
-        table.chosen().source_of(index) == ownership::CandidateStore::Source::kSet
-            ? origin.born != Epoch() && origin.first_version == version
-            : version > 0,
-        table.is_vacant(index)});
+        table.set_of(index), lost_through, is_told_of_doubt(layout, table, index), origin.born,
+        is_new_set(table.chosen(), index, origin), table.is_vacant(index)});
   }
   return sets;
 }

@@ -22,7 +22,7 @@ ownership::Value as_listed(const ownership::Table& table, Epoch epoch, uint32_t 
 }
 
 // Each of these three returns its effort, which is about the number of shards that it has listed.
-size_t list_whole(const ownership::Table& table, Epoch epoch, PageWriter& page) {
+size_t list_whole(const ownership::Table& table, Epoch epoch, auto& page) {
   const uint32_t shards = table.values().size();
   const bool is_last = epoch == table.settled();
   for (uint32_t index = 0; index < shards; ++index) {
@@ -32,10 +32,10 @@ size_t list_whole(const ownership::Table& table, Epoch epoch, PageWriter& page) 
   return shards;
 }
 
-size_t list_changes(const ownership::Table& table, Epoch epoch, PageWriter& page) {
+size_t list_changes(const ownership::Table& table, Epoch epoch, uint32_t skipped, auto& page) {
   const std::vector<uint32_t> renewals = table.renewals_in(epoch);
   const bool has_shares = page.has_shares();
-  table.for_each_move_in(epoch, [&](uint32_t index, ownership::Value from, ownership::Value to) {
+  const auto list_move = [&](uint32_t index, ownership::Value from, ownership::Value to) {
     const ownership::Value listed = as_listed(table, epoch, index, to);
     if (from.primary == to.primary) {
       page.add(to.primary, index, listed, std::ranges::binary_search(renewals, index));
@@ -43,7 +43,8 @@ size_t list_changes(const ownership::Table& table, Epoch epoch, PageWriter& page
       page.add(to.primary, index, listed);
       if (has_shares) page.add(from.primary, index, listed);
     }
-  });
+  };
+  table.for_each_move_in(epoch, list_move, skipped);
   for (const uint32_t index : renewals) {
     if (table.has_moved_in(epoch, index)) continue;
     const ownership::Value value = table.value_in(epoch, index);
@@ -58,11 +59,11 @@ size_t list_changes(const ownership::Table& table, Epoch epoch, PageWriter& page
       page.add(value.primary, index, as_listed(table, epoch, index, value));
   }
   const size_t searched = table.has_new_runs_in(epoch) ? table.size() / kRowsSearchedPerEntry : 0;
-  return table.move_count_in(epoch) + (end - first) + std::max(renewals.size(), searched);
+  return table.move_count_in(epoch) - skipped + (end - first) + std::max(renewals.size(), searched);
 }
 
 // It concerns the primary of each of the shard's instances from the last settled one on.
-size_t list_failover(const ownership::Table& table, uint32_t number, PageWriter& page) {
+size_t list_failover(const ownership::Table& table, uint32_t number, auto& page) {
   const Epoch epoch = table.failovers()[number];
   const Epoch first = planted(Bug::kNarrowFilter) ? epoch : table.settled() + 1;
   page.begin_listing(epoch, number);
@@ -82,9 +83,9 @@ size_t list_failover(const ownership::Table& table, uint32_t number, PageWriter&
   return moves;
 }
 
-}  // namespace
-
-Topic list_values(const ownership::Table& table, Topic topic, PageWriter& page, uint64_t& effort) {
+// It leaves out the first `skipped` moves of the topic's epoch.
+Topic list_from(const ownership::Table& table, Topic topic, uint32_t skipped, auto& page,
+                uint64_t& effort) {
   const auto has_room = [&, end = effort + kEnoughEntriesInPage, undone = table.moves_undone()] {
     return effort + (table.moves_undone() - undone) / kMovesUndonePerEffort < end;
   };
@@ -99,10 +100,34 @@ Topic list_values(const ownership::Table& table, Topic topic, PageWriter& page, 
   do {
     page.begin_listing(epoch);
     const bool is_whole = topic.stage == Topic::Stage::kWhole && epoch == topic.epoch;
-    effort += is_whole ? list_whole(table, epoch, page) : list_changes(table, epoch, page);
+    effort += is_whole ? list_whole(table, epoch, page)
+                       : list_changes(table, epoch, std::exchange(skipped, 0), page);
   } while (table.knows(++epoch) && epoch < end && has_room());
   const Epoch news = table.knows(epoch) ? table.first_news_from(epoch) : epoch;
   return Topic::changes(news >= end + kLeastEpochsToSkip ? news : epoch);
+}
+
+}  // namespace
+
+Topic list_values(const ownership::Table& table, Topic topic, PageWriter& page, uint64_t& effort) {
+  return list_from(table, topic, 0, page, effort);
+}
+
+Topic list_tenures(const ownership::Table& table, Topic topic, TenurePageWriter& page,
+                   uint64_t& effort) {
+  const bool is_whole = topic.stage == Topic::Stage::kWhole;
+  const uint32_t skipped = is_whole ? 0 : table.moves_repeating(topic.epoch, topic.offset);
+  Topic next = list_from(table, topic, skipped, page, effort);
+  const ownership::SetNews& sets = table.set_news();
+  const bool is_unsettled = next.epoch == topic.epoch;
+  if (is_unsettled) next.branch = std::max(topic.branch, sets.in(topic.epoch).count());
+  sets.for_each(topic.epoch, topic.branch, is_unsettled ? next.epoch + 1 : next.epoch,
+                [&](uint32_t index) {
+                  ++effort;
+                  page.add_change(index);
+                });
+  effort += page.sets();
+  return next;
 }
 
 }  // namespace tenure::pod

@@ -31,10 +31,16 @@ class Publisher {
 
  private:
   struct Written {
-    Channel::Kind kind;
+    Channel channel;
     Topic topic;
     Topic next;
     SharedPage page;
+  };
+  struct InForce {
+    Epoch settled;
+    size_t failovers = 0;
+    uint64_t urgent_sets = 0;  // As in ownership::SetNews.
+    friend bool operator==(InForce, InForce) = default;
   };
   struct Segment {
     consensus::Position checkpoint;
@@ -43,7 +49,7 @@ class Publisher {
   };
 
   uint64_t branch() const;
-  Written write(const ownership::Table& table, Channel::Kind kind, Topic topic);
+  Written write(const ownership::Table& table, Channel channel, Topic topic);
   // Empty if they are not at hand, or the cursor is not of this log.
   std::optional<ownership::Records> records_after(ownership::Cursor cursor) const;
 
@@ -52,7 +58,7 @@ class Publisher {
   const consensus::Leader& leader_;
   const ownership::Table& table_;
   uint64_t& effort_;
-  std::pair<Epoch, size_t> in_force_;  // The settled epoch, and the number of failovers.
+  InForce in_force_;
   // The end of the last seal, failover or checkpoint. Other records wait for the next of those.
   consensus::Position news_end_;
   std::deque<Written> written_;  // Since then, the newest first.

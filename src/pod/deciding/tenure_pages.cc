@@ -1,102 +1,106 @@
 #include "pod/deciding/tenure_pages.h"
 
-#include <algorithm>
-
 #include "base/planted.h"
-#include "pod/core/tenure_news.h"
+#include "pod/core/page.h"
 #include "pod/deciding/answers.h"
 
 namespace tenure::pod {
-namespace {
 
-bool renews(const Settled& settled, uint32_t shard) {
-  return std::ranges::binary_search(settled.renewed, shard) && !planted(Bug::kServeHidesRenewal);
+TenurePageWriter::TenurePageWriter(const Layout& layout, const ownership::Table& table,
+                                   std::span<const int32_t> primaries, Epoch whole)
+    : layout_(layout),
+      table_(table),
+      whole_(whole),
+      shares_(layout.servers(), Share{.is_wanted = primaries.empty()}) {
+  for (const int32_t primary : primaries) {
+    if (static_cast<uint32_t>(primary) < shares_.size()) shares_[primary].is_wanted = true;
+  }
 }
 
-bool renews(const Failover&, uint32_t) { return !planted(Bug::kServeHidesRenewal); }
-
-TenureNews tenures_listed(int32_t server, const auto& listing, Epoch whole, const Layout& layout,
-                          const ownership::Table& table) {
-  TenureNews news{.epoch = listing.epoch,
-                  .witness = table.incarnation_of_first_process(ServerId(server))};
-  GetSetsRequest gained;
-  for (size_t entry = 0; entry < listing.shards.size(); ++entry) {
-    const uint32_t index = layout.index_of_shard(listing.shards[entry]);
-    if (listing.primaries[entry] != server) {
-      news.lost.push_back(listing.shards[entry]);
-    } else if (table.is_vacant(index) || table.born(index) > listing.epoch) {
-      continue;  // That shard has been deleted since, and the set is no longer its own.
-    } else if (listing.epoch == whole || table.tenure_began(index) >= listing.epoch) {
-      gained.indexes.push_back(index);
-    }
-  }
-  news.gained.reserve(gained.indexes.size());
-  for (std::optional<CandidatesAnswer>& set : sets_of(layout, table, gained)) {
-    const uint32_t shard = layout.shard_at(listing.group, gained.indexes[news.gained.size()]);
-    // A loss may have taken the record of an earlier run.
-    const bool is_own_copy_whole = (set->version == 0 && !table.last_loss() &&
-                                    !set->servers.empty() && table.daemon_runs_of(server) == 1) ||
-                                   planted(Bug::kServeDropsUnseen);
-    news.gained.push_back({shard, renews(listing, shard), *std::move(set), is_own_copy_whole});
-  }
-  return news;
+void TenurePageWriter::begin_listing(Epoch epoch, std::optional<uint32_t> failover) {
+  ++listing_;
+  epoch_ = epoch;
+  is_failover_ = failover.has_value();
 }
 
-std::vector<TenureNews> tenures_of(int32_t server, const Page::Expansion& share, Epoch whole,
-                                   const Layout& layout, const ownership::Table& table) {
-  std::vector<TenureNews> all;
-  const auto add = [&](const auto& listing) {
-    all.push_back(tenures_listed(server, *listing, whole, layout, table));
-  };
-  std::ranges::for_each(share.epochs, add);
-  std::ranges::for_each(share.failovers, add);
-  std::erase_if(all,
-                [](const TenureNews& news) { return news.gained.empty() && news.lost.empty(); });
-  return all;
+TenurePageWriter::Share& TenurePageWriter::begun_share(int32_t server) {
+  Share& share = shares_[server];
+  if (!share.out.empty()) return share;
+  const auto& loss = table_.last_loss();
+  share.out.begin(table_.incarnation_of_first_process(ServerId(server)),
+                  loss ? loss->lost_through : Epoch());
+  // A loss may have taken the record of an earlier run.
+  share.has_had_one_run = !loss && table_.daemon_runs_of(server) == 1;
+  has_told_primary_.resize(table_.size());
+  return share;
 }
 
-TenureNews sets_changed(const GetSetsRequest& changed, GroupId group, const Layout& layout,
-                        const ownership::Table& table) {
-  TenureNews news;
-  for (std::optional<CandidatesAnswer>& set : sets_of(layout, table, changed)) {
-    const uint32_t index = changed.indexes[news.sets.size()];
-    news.sets.push_back(
-        {layout.shard_at(group, index), table.tenure_began(index), *std::move(set)});
+void TenurePageWriter::add_wanted(int32_t server, uint32_t index, bool holds, bool is_renewed) {
+  const Epoch began = holds ? table_.tenure_began(index) : Epoch();
+  if (holds && epoch_ != whole_ && began < epoch_) return;
+  // That shard has been deleted since, and the set is no longer its own.
+  if (holds && (table_.is_vacant(index) || table_.born(index) > epoch_)) return;
+  if (shares_[server].listing != listing_) {
+    Share& first = begun_share(server);
+    first.out.add_epoch(epoch_);
+    first.listing = listing_;
+    first.last_index = UINT32_MAX;
   }
-  return news;
+  Share& share = shares_[server];
+  if (std::exchange(share.last_index, index) == index) return;
+  if (!holds) return share.out.add_loss(index);
+
+  uint32_t flags = 0;
+  if ((is_renewed || is_failover_) && !planted(Bug::kServeHidesRenewal))
+    flags |= TenureShareWriter::kRenewed;
+  const ownership::CandidateStore& chosen = table_.chosen();
+  const bool has_candidates = chosen.source_of(index) == ownership::CandidateStore::Source::kDrawn
+                                  ? table_.draw().candidates.count() > 0
+                                  : !chosen.servers_of(index).empty();
+  if ((share.has_had_one_run && chosen.version_of(index) == 0 && has_candidates) ||
+      planted(Bug::kServeDropsUnseen)) {
+    flags |= TenureShareWriter::kOwnCopyWhole;
+  }
+  add_set(share, TenureNews::Kind::kGained, index, flags, began);
+  // A primary that gains the shard in a later listing gets the set with that gain.
+  has_told_primary_[index] = has_told_primary_[index] || began <= epoch_;
 }
 
-}  // namespace
+void TenurePageWriter::add_change(uint32_t index) {
+  if (index >= table_.size() || planted(Bug::kServeHidesOperator)) return;
+  if (index < has_told_primary_.size() && has_told_primary_[index]) return;
+  const int32_t primary = table_.in_force(index).value.primary;
+  if (static_cast<uint32_t>(primary) >= shares_.size() || !shares_[primary].is_wanted) return;
+  add_set(begun_share(primary), TenureNews::Kind::kChanged, index, 0, table_.tenure_began(index));
+  has_told_primary_[index] = true;
+}
 
-Bytes tenures_in(Page& shares, std::span<const int32_t> primaries, Topic topic, Topic next,
-                 const Layout& layout, const ownership::Table& table, uint64_t& effort) {
-  std::map<int32_t, GetSetsRequest> changed;  // By primary.
-  table.set_news().for_each(topic.epoch, next.epoch, [&](uint32_t index) {
-    ++effort;
-    if (index >= table.size() || planted(Bug::kServeHidesOperator)) return;
-    const int32_t primary = table.in_force(index).value.primary;
-    if (primaries.empty() || std::ranges::count(primaries, primary) > 0)
-      changed[primary].indexes.push_back(index);
-  });
-  // However often a set has changed, the page has only its last state.
-  for (auto& [primary, sets] : changed) {
-    std::ranges::sort(sets.indexes);
-    sets.indexes.erase(std::unique(sets.indexes.begin(), sets.indexes.end()), sets.indexes.end());
+void TenurePageWriter::add_set(Share& share, TenureNews::Kind kind, uint32_t index, uint32_t flags,
+                               Epoch began) {
+  ++sets_;
+  const ownership::CandidateStore& chosen = table_.chosen();
+  const ownership::Registry::Origin origin = table_.registry().origin_of(index);
+  if (is_told_of_doubt(layout_, table_, index)) flags |= TenureShareWriter::kInDoubt;
+  if (is_new_set(chosen, index, origin)) flags |= TenureShareWriter::kNew;
+  const TenureShareWriter::Set set{flags, chosen.version_of(index), began, origin.born};
+  if (chosen.source_of(index) != ownership::CandidateStore::Source::kDrawn) {
+    share.out.add_set(kind, index, set, chosen.servers_of(index));
+  } else if (const auto drawn = table_.draw().drawn_ahead(index); !drawn.empty()) {
+    share.out.add_set(kind, index, set, drawn);
+  } else {
+    share.out.add_set(kind, index, set, table_.draw().of(index));
   }
+}
 
-  const Epoch whole = topic.stage == Topic::Stage::kWhole ? topic.epoch : Epoch();
+Bytes TenurePageWriter::finish() {
+  size_t size = 0;
+  for (const Share& share : shares_)
+    size += share.out.empty() ? 0 : share.out.bytes().size() + 2 * kMaxVarintBytes;
   Bytes page;
-  const auto add = [&](int32_t server) {
-    auto all = tenures_of(server, shares.expand(layout, server, effort), whole, layout, table);
-    if (changed.contains(server))
-      all.push_back(sets_changed(changed[server], shares.group(), layout, table));
-    for (const TenureNews& news : all)
-      effort += (news.gained.size() + news.sets.size()) * kWeightOfList;
-    if (!all.empty()) put_share(page, server, encode(all));
-  };
-  if (shares.bytes().empty() && changed.empty()) return page;
-  std::ranges::for_each(primaries, add);
-  for (uint32_t server = 0; primaries.empty() && server < layout.servers(); ++server) add(server);
+  page.reserve(size);
+  for (int32_t server = 0; server < std::ssize(shares_); ++server) {
+    if (!shares_[server].out.empty()) put_share(page, server, shares_[server].out.bytes());
+  }
   return page;
 }
 

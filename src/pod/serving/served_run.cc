@@ -43,19 +43,17 @@ ServedRun::Group& ServedRun::stir(GroupId group) {
 
 void ServedRun::take(GroupId group, ByteView share, Epoch unsettled) {
   unsettled_ = std::max(unsettled_, unsettled);
-  if (auto page = decode<std::vector<TenureNews>>(share)) {
-    for (TenureNews& news : *page) {
-      // The log's incarnation is the process's, and 1 more for each run that it knows of.
-      const bool is_first_run = (news.witness != 0 && news.witness - context_.incarnation <= 1 &&
-                                 services_.watches.runs().has_only_one()) ||
-                                planted(Bug::kServeDropsUnseen);
-      for (TenureNews::Gain& gain : news.gained) {
-        services_.of_sets.splitter.note_shard(gain.shard);
-        gain.is_own_copy_whole &= is_first_run;
-      }
-    }
-    stir(group).tenures.take(*std::move(page), unsettled, context_.layout.map().version);
+  std::optional<TenureShare> read = read_tenures(share, context_.layout, group);
+  if (!read) return;
+  // The log's incarnation is the process's, and 1 more for each run that it knows of.
+  const bool is_first_run = (read->witness != 0 && read->witness - context_.incarnation <= 1 &&
+                             services_.watches.runs().has_only_one()) ||
+                            planted(Bug::kServeDropsUnseen);
+  for (TenureNews& news : read->news) {
+    if (news.kind == TenureNews::Kind::kGained) services_.of_sets.splitter.note_shard(news.shard);
+    news.is_own_copy_whole &= is_first_run;
   }
+  stir(group).tenures.take(read->news, unsettled, context_.layout.map().version);
 }
 
 void ServedRun::take(const ReleaseAsk& ask) {

@@ -22,67 +22,87 @@ std::string_view reason_for_skip(const Tenures::Tenure& tenure) {
   return tenure.is_drop_refused ? kDropRefused : kNotTakenOver;
 }
 
+bool begins_tenure(const TenureNews& gain, const Tenures::Tenure& tenure) {
+  return (gain.epoch > tenure.since || planted(Bug::kServeLastNewsWins)) &&
+         (!tenure.is_held || gain.is_renewed);
+}
+
 }  // namespace
 
-void Tenures::take(std::vector<TenureNews> page, Epoch unsettled, uint64_t map_version) {
-  for (TenureNews& news : page) {
-    if (tenures_.empty()) tenures_.reserve(news.gained.size());
-    for (const TenureNews::Gain& one : news.gained) tenures_.prefetch(one.shard);
-    for (TenureNews::Gain& one : news.gained) gain(news.epoch, std::move(one), map_version);
-    for (const uint32_t shard : news.lost) lose(news.epoch, shard);
-    for (auto& [shard, began, set] : news.sets) {
-      const auto found = tenures_.find(shard);
-      if (found != tenures_.end() && found->second.is_held && began <= found->second.since)
-        update_set(shard, found->second, std::move(set));
+void Tenures::take(std::span<const TenureNews> page, Epoch unsettled, uint64_t map_version) {
+  if (tenures_.empty()) tenures_.reserve(page.size());
+  // A large server's entries are not in the processor's cache, so all are fetched side by side.
+  for (const TenureNews& news : page) tenures_.prefetch(news.shard);
+  for (const TenureNews& news : page) __builtin_prefetch(entry_of(news.shard));
+  for (const TenureNews& news : page) {
+    if (news.kind == TenureNews::Kind::kLost) {
+      lose(news.epoch, news.shard);
+      continue;
+    }
+    const bool is_gain = news.kind == TenureNews::Kind::kGained;
+    Tenure* const tenure = is_gain ? &make_entry(news.shard) : entry_of(news.shard);
+    if (is_gain && begins_tenure(news, *tenure)) {
+      gain(news, *tenure, map_version);
+    } else if (tenure && tenure->is_held && news.began <= tenure->since) {
+      update_set(news.shard, *tenure, news.set);
     }
   }
   if (std::exchange(unsettled_, unsettled) == unsettled) return;
   absl::erase_if(lost_, [this](uint32_t shard) { return forget_if_over(shard); });
+  if (untold_.size() <= 2 * tenures_.size()) return;
+  // Shards keep coming and going while the daemon reads nothing.
+  std::ranges::sort(untold_);
+  untold_.erase(std::unique(untold_.begin(), untold_.end()), untold_.end());
+  std::erase_if(untold_, [this](uint32_t shard) { return !tenures_.contains(shard); });
 }
 
-void Tenures::gain(Epoch epoch, TenureNews::Gain gain, uint64_t map_version) {
-  Tenure& tenure = tenures_[gain.shard];
-  if (epoch <= tenure.since && !planted(Bug::kServeLastNewsWins)) return;
-  if (tenure.is_held && !gain.is_renewed) return;
-  tenure.since = epoch;
+Tenures::Tenure* Tenures::entry_of(uint32_t shard) const {
+  const auto found = tenures_.find(shard);
+  return found == tenures_.end() ? nullptr : found->second.get();
+}
+
+Tenures::Tenure& Tenures::make_entry(uint32_t shard) {
+  std::unique_ptr<Tenure>& entry = tenures_[shard];
+  if (!entry) entry = std::make_unique<Tenure>();
+  return *entry;
+}
+
+void Tenures::gain(const TenureNews& gain, Tenure& tenure, uint64_t map_version) {
+  tenure.since = gain.epoch;
   tenure.began_on = map_version;
-  tenure.has_fenced = gain.set.born == epoch;
+  tenure.has_fenced = gain.set.born == gain.epoch;
   tenure.was_released_too_soon &= tenure.is_held;
   tenure.is_held = true;
   tenure.checked_in = gain.is_own_copy_whole ? last_out_of_sync_ + 1 : kNoRequest;
   tenure.needs_no_takeover = gain.is_own_copy_whole;
   tenure.skipped_by = last_out_of_sync_;
   tenure.has_new_skip = false;
-  replace_set(gain.shard, tenure, std::move(gain.set));
-  verdicts_.erase(gain.shard);
-  asks_.erase(gain.shard);
-  untold_.insert(gain.shard);
+  replace_set(gain.shard, tenure, gain.set);
+  if (!verdicts_.empty()) verdicts_.erase(gain.shard);
+  if (!asks_.empty()) asks_.erase(gain.shard);
+  note_untold(gain.shard, tenure);
 }
 
 void Tenures::lose(Epoch epoch, uint32_t shard) {
-  Tenure& tenure = tenures_[shard];
+  Tenure& tenure = make_entry(shard);
   if (epoch <= tenure.since) return;
   tenure.since = epoch;
   tenure.is_held = false;
-  replace_set(shard, tenure, {});
+  tenure.set = {};
   verdicts_.erase(shard);
   asks_.erase(shard);
   lost_.insert(shard);
-  if (tenure.told == Epoch(0)) {
-    untold_.erase(shard);
-  } else {
-    untold_.insert(shard);
-  }
+  if (tenure.told != Epoch(0)) note_untold(shard, tenure);
 }
 
-void Tenures::replace_set(uint32_t shard, Tenure& tenure, CandidatesAnswer set) {
+void Tenures::replace_set(uint32_t shard, Tenure& tenure, const CandidatesAnswer& set) {
   for (const ServerId server : set.servers) {
     if (std::ranges::count(tenure.set.servers, server) > 0) continue;
     std::vector<uint32_t>& shards = copies_[server];
     if (shards.size() >= 2 * tenures_.size()) prune(server, shards);
     shards.push_back(shard);
   }
-  tenure.set = std::move(set);
+  tenure.set = set;
 }
 
 void Tenures::prune(ServerId server, std::vector<uint32_t>& shards) const {
@@ -90,8 +110,8 @@ void Tenures::prune(ServerId server, std::vector<uint32_t>& shards) const {
   shards.erase(std::unique(shards.begin(), shards.end()), shards.end());
   for (const uint32_t shard : shards) tenures_.prefetch(shard);
   std::erase_if(shards, [&](uint32_t shard) {
-    const auto found = tenures_.find(shard);
-    return found == tenures_.end() || std::ranges::count(found->second.set.servers, server) == 0;
+    const Tenure* tenure = entry_of(shard);
+    return !tenure || std::ranges::count(tenure->set.servers, server) == 0;
   });
 }
 
@@ -104,7 +124,7 @@ void Tenures::list_copies_on(ServerId server, std::vector<uint32_t>& shards) {
 
 bool Tenures::forget_if_over(uint32_t shard) {
   const auto found = tenures_.find(shard);
-  const Tenure& tenure = found->second;
+  const Tenure& tenure = *found->second;
   if (tenure.is_held) return true;
   if (tenure.since >= unsettled_ || tenure.told != Epoch(0)) return false;
   tenures_.erase(found);
@@ -112,10 +132,8 @@ bool Tenures::forget_if_over(uint32_t shard) {
 }
 
 const Tenures::Tenure* Tenures::find(uint32_t shard, Epoch token) const {
-  const auto found = tenures_.find(shard);
-  if (found == tenures_.end()) return nullptr;
-  const Tenure& tenure = found->second;
-  return tenure.is_known_to_daemon() && tenure.since == token ? &tenure : nullptr;
+  const Tenure* tenure = entry_of(shard);
+  return tenure && tenure->is_known_to_daemon() && tenure->since == token ? tenure : nullptr;
 }
 
 bool Tenures::awaits_takeover(ServerId server) {
@@ -127,16 +145,16 @@ bool Tenures::awaits_takeover(ServerId server) {
 }
 
 void Tenures::note_skipped(uint32_t shard, bool is_refused) {
-  Tenure& tenure = tenures_.at(shard);
+  Tenure& tenure = *tenures_.at(shard);
   if (std::exchange(tenure.skipped_by, last_out_of_sync_) == last_out_of_sync_) return;
   tenure.has_new_skip = true;
   tenure.is_drop_refused = is_refused;
-  untold_.insert(shard);
+  note_untold(shard, tenure);
 }
 
 void Tenures::note_takeover(uint32_t shard, Epoch token, uint64_t request) {
   if (!find(shard, token)) return;
-  Tenure& tenure = tenures_.at(shard);
+  Tenure& tenure = *tenures_.at(shard);
   tenure.needs_no_takeover = false;
   tenure.has_fenced = true;
   if (tenure.checked_in == kNoRequest) tenure.checked_in = tenure.taken_over_in = request;
@@ -144,18 +162,18 @@ void Tenures::note_takeover(uint32_t shard, Epoch token, uint64_t request) {
 
 void Tenures::note_change(uint32_t shard, Epoch token, uint64_t request, uint64_t version) {
   if (!find(shard, token)) return;
-  Tenure& tenure = tenures_.at(shard);
+  Tenure& tenure = *tenures_.at(shard);
   tenure.needs_no_takeover = false;
   tenure.has_fenced = true;
   tenure.checked_in =
       tenure.set.version == version ? request : std::max(request, last_out_of_sync_ + 1);
 }
 
-void Tenures::take_set(uint32_t shard, Epoch token, CandidatesAnswer set) {
-  if (find(shard, token)) update_set(shard, tenures_.at(shard), std::move(set));
+void Tenures::take_set(uint32_t shard, Epoch token, const CandidatesAnswer& set) {
+  if (find(shard, token)) update_set(shard, *tenures_.at(shard), set);
 }
 
-void Tenures::update_set(uint32_t shard, Tenure& tenure, CandidatesAnswer set) {
+void Tenures::update_set(uint32_t shard, Tenure& tenure, const CandidatesAnswer& set) {
   const CandidatesAnswer& old = tenure.set;
   const bool is_same =
       set.version == old.version && set.servers == old.servers && set.in_doubt == old.in_doubt;
@@ -168,26 +186,26 @@ void Tenures::update_set(uint32_t shard, Tenure& tenure, CandidatesAnswer set) {
     tenure.checked_in =
         tenure.needs_no_takeover ? kNoRequest : std::max(tenure.checked_in, last_out_of_sync_ + 1);
   }
-  replace_set(shard, tenure, std::move(set));
+  replace_set(shard, tenure, set);
   tenure.has_new_set = true;
-  untold_.insert(shard);
+  note_untold(shard, tenure);
 }
 
 void Tenures::answer(ServeEvent verdict) {
   const uint32_t shard = verdict.shard;
   if (!find(shard, verdict.token)) return;
   verdicts_[shard] = std::move(verdict);
-  untold_.insert(shard);
+  note_untold(shard, *tenures_.at(shard));
 }
 
 void Tenures::ask_to_release(uint32_t shard, Epoch epoch, ServerId next, Instant now,
                              Duration within) {
-  const auto found = tenures_.find(shard);
-  if (found == tenures_.end() || !found->second.is_held || found->second.since > epoch) return;
+  Tenure* const tenure = entry_of(shard);
+  if (!tenure || !tenure->is_held || tenure->since > epoch) return;
   Ask& ask = asks_[shard];
   if (ask.is_answered || now < ask.deadline) return;
   ask = {next, now + within};
-  untold_.insert(shard);
+  note_untold(shard, *tenure);
 }
 
 bool Tenures::has_release_due_after(uint32_t shard, Instant time) const {
@@ -199,53 +217,62 @@ bool Tenures::take_release(uint32_t shard, Epoch token, ServerId self) {
   const auto ask = asks_.find(shard);
   if (ask == asks_.end() || !find(shard, token) || std::exchange(ask->second.is_answered, true))
     return false;
-  Tenure& tenure = tenures_.at(shard);
+  Tenure& tenure = *tenures_.at(shard);
   tenure.was_released_too_soon = !tenure.has_fenced && ask->second.next == self;
   return true;
 }
 
 bool Tenures::would_release_too_soon(uint32_t shard) const {
-  const auto found = tenures_.find(shard);
-  return found != tenures_.end() && found->second.was_released_too_soon &&
-         !found->second.has_fenced;
+  const Tenure* tenure = entry_of(shard);
+  return tenure && tenure->was_released_too_soon && !tenure->has_fenced;
 }
 
 void Tenures::tell(std::vector<ServeEvent>& events, uint64_t& numbers, Instant now) {
-  auto next = untold_.begin();
-  for (; next != untold_.end() && events.size() + kMostEventsOfShard <= kMostServeEntries; ++next) {
-    tell_of(*next, events, numbers, now);
+  while (!untold_.empty() && events.size() + kMostEventsOfShard <= kMostServeEntries) {
+    const uint32_t shard = untold_.front();
+    untold_.pop_front();
+    if (Tenure* tenure = entry_of(shard); tenure && std::exchange(tenure->is_untold, false))
+      tell_of(shard, *tenure, events, numbers, now);
   }
-  untold_.erase(untold_.begin(), next);
 }
 
-void Tenures::tell_of(uint32_t shard, std::vector<ServeEvent>& events, uint64_t& numbers,
-                      Instant now) {
+void Tenures::tell_of(uint32_t shard, Tenure& tenure, std::vector<ServeEvent>& events,
+                      uint64_t& numbers, Instant now) {
   using enum ServeEvent::Kind;
-  Tenure& tenure = tenures_.at(shard);
-  const auto add = [&](ServeEvent event) {
+  const auto add = [&](ServeEvent::Kind kind) -> ServeEvent& {
+    ServeEvent& event = events.emplace_back();
+    event.kind = kind;
     event.shard = shard;
     event.token = tenure.told;
     event.set = tenure.set;
     event.number = ++numbers;
-    events.push_back(std::move(event));
+    return event;
   };
   if (!tenure.is_held) {
-    add({kLost});
+    // The daemon hears nothing of a shard that came and went before it was told.
+    if (tenure.told != Epoch(0)) add(kLost);
     tenure.told = {};
   } else if (std::exchange(tenure.told, tenure.since) != tenure.since) {
-    add({kGained});
-  } else if (auto verdict = verdicts_.extract(shard)) {
-    add(std::move(verdict.mapped()));
+    add(kGained);
+  } else if (const auto verdict = verdicts_.find(shard); verdict != verdicts_.end()) {
+    ServeEvent& event = add(verdict->second.kind);
+    event.id = verdict->second.id;
+    event.reason = verdict->second.reason;
+    verdicts_.erase(verdict);
   } else if (tenure.has_new_set) {
-    add({kChanged});
+    add(kChanged);
   }
   tenure.has_new_set = false;
-  if (std::exchange(tenure.has_new_skip, false) && tenure.is_held)
-    add({.kind = kSkipped, .id = tenure.skipped_by, .reason = reason_for_skip(tenure)});
+  if (std::exchange(tenure.has_new_skip, false) && tenure.is_held) {
+    ServeEvent& event = add(kSkipped);
+    event.id = tenure.skipped_by;
+    event.reason = reason_for_skip(tenure);
+  }
   const auto ask = asks_.find(shard);
   if (ask == asks_.end() || std::exchange(ask->second.is_told, true)) return;
-  const Duration left = std::max<Duration>(ask->second.deadline - now, 0ns);
-  add({.kind = kRelease, .server = ask->second.next, .within = left});
+  ServeEvent& event = add(kRelease);
+  event.server = ask->second.next;
+  event.within = std::max<Duration>(ask->second.deadline - now, 0ns);
 }
 
 }  // namespace tenure::pod

@@ -4,6 +4,9 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
+#include <deque>
+#include <memory>
+
 #include "pod/core/tenure_news.h"
 #include "pod/serve_calls.h"
 
@@ -33,17 +36,18 @@ class Tenures {
     bool has_new_skip = false;
     bool is_drop_refused = false;  // That is why it was skipped.
     bool has_new_set = false;
+    bool is_untold = false;  // The shard is in `untold_`.
 
     bool is_known_to_daemon() const { return is_held && told == since; }
   };
 
   // The shard's news of the highest epoch wins, since a failover comes ahead of the epochs before
   // it, and more than once. No later page has news of an epoch before `unsettled`.
-  void take(std::vector<TenureNews> page, Epoch unsettled, uint64_t map_version);
+  void take(std::span<const TenureNews> page, Epoch unsettled, uint64_t map_version);
 
   // Null unless the daemon has been given this token, and the tenure is not known to be over.
   const Tenure* find(uint32_t shard, Epoch token) const;
-  const Tenure& at(uint32_t shard) const { return tenures_.at(shard); }
+  const Tenure& at(uint32_t shard) const { return *tenures_.at(shard); }
   bool empty() const { return tenures_.empty(); }
   bool may_have_copy_on(ServerId server) const { return copies_.contains(server); }
   // Appends the shards whose sets have that server.
@@ -62,7 +66,7 @@ class Tenures {
   // That request has made this version of the set.
   void note_change(uint32_t shard, Epoch token, uint64_t request, uint64_t version);
   // No set replaces one of a higher version.
-  void take_set(uint32_t shard, Epoch token, CandidatesAnswer set);
+  void take_set(uint32_t shard, Epoch token, const CandidatesAnswer& set);
   // Has the event told with the shard's set, in place of any such event that is still untold.
   void answer(ServeEvent verdict);
   // Does nothing unless the shard has been held since this epoch. It asks again only after the
@@ -86,22 +90,31 @@ class Tenures {
     bool is_answered = false;
   };
 
-  void gain(Epoch epoch, TenureNews::Gain gain, uint64_t map_version);
+  // Null if the shard has none.
+  Tenure* entry_of(uint32_t shard) const;
+  Tenure& make_entry(uint32_t shard);
+  void gain(const TenureNews& gain, Tenure& tenure, uint64_t map_version);
   void lose(Epoch epoch, uint32_t shard);
-  void update_set(uint32_t shard, Tenure& tenure, CandidatesAnswer set);
-  void replace_set(uint32_t shard, Tenure& tenure, CandidatesAnswer set);
+  void update_set(uint32_t shard, Tenure& tenure, const CandidatesAnswer& set);
+  void replace_set(uint32_t shard, Tenure& tenure, const CandidatesAnswer& set);
+  void note_untold(uint32_t shard, Tenure& tenure) {
+    if (!std::exchange(tenure.is_untold, true)) untold_.push_back(shard);
+  }
   void prune(ServerId server, std::vector<uint32_t>& shards) const;
-  void tell_of(uint32_t shard, std::vector<ServeEvent>& events, uint64_t& numbers, Instant now);
+  void tell_of(uint32_t shard, Tenure& tenure, std::vector<ServeEvent>& events, uint64_t& numbers,
+               Instant now);
   // Returns whether the shard is no longer kept as one that is lost.
   bool forget_if_over(uint32_t shard);
 
-  absl::flat_hash_map<uint32_t, Tenure>
-      tenures_;  // Its order is random, so nothing may go by that.
+  // By shard. Its order is random, so nothing may go by that. The entries lie outside it, because
+  // it grows in the middle of a failover, and would then have to copy them all.
+  absl::flat_hash_map<uint32_t, std::unique_ptr<Tenure>> tenures_;
   // By server, the shards whose sets have it, and some whose sets have had it.
   absl::flat_hash_map<ServerId, std::vector<uint32_t>> copies_;
   absl::btree_map<uint32_t, ServeEvent> verdicts_;
   absl::btree_map<uint32_t, Ask> asks_;
-  absl::btree_set<uint32_t> untold_;
+  // The shards that have news, the oldest first. Some may have been forgotten since.
+  std::deque<uint32_t> untold_;
   absl::btree_set<uint32_t> lost_;  // Each is kept while older news of it may still come.
   Epoch unsettled_;
   uint64_t last_out_of_sync_ = kNoRequest;

@@ -1,0 +1,66 @@
+#include "pod/core/tenure_news.h"
+
+namespace tenure::pod {
+namespace {
+
+constexpr uint32_t kKindOfTenureEntry = 3;
+// An entry of this kind gives the epoch of those that follow.
+constexpr TenureNews::Kind kEpochEntry{};
+// A gain with a set of two servers.
+constexpr size_t kBytesOfUsualEntry = 11;
+
+void read_set(Reader& in, uint32_t word, Epoch lost_through, TenureNews& news) {
+  using Writer = TenureShareWriter;
+  news.is_renewed = (word & Writer::kRenewed) != 0;
+  news.is_own_copy_whole = (word & Writer::kOwnCopyWhole) != 0;
+  CandidatesAnswer& set = news.set;
+  set.lost_through = lost_through;
+  set.in_doubt = (word & Writer::kInDoubt) != 0;
+  set.is_new = (word & Writer::kNew) != 0;
+  set.version = in.varint();
+  news.began = Epoch(in.varint());
+  if ((word & Writer::kBorn) != 0) set.born = Epoch(in.varint());
+  const uint32_t count = word % (1 << Writer::kIndexShift) >> Writer::kCountShift;
+  if (count > ownership::kMaxCandidates) return in.fail();
+  for (uint32_t place = 0; place < count; ++place) set.servers.emplace_back(in.fixed<uint16_t>());
+}
+
+}  // namespace
+
+std::optional<TenureShare> read_tenures(ByteView share, const Layout& layout, GroupId group) {
+  Reader in(share);
+  TenureShare read;
+  get(in, read.witness);
+  const Epoch lost_through(in.varint());
+  read.news.reserve(share.size() / kBytesOfUsualEntry);
+  for (Epoch epoch; !in.rest().empty();) {
+    const auto word = in.fixed<uint32_t>();
+    const auto kind = static_cast<TenureNews::Kind>(word & kKindOfTenureEntry);
+    if (kind == kEpochEntry) {
+      epoch = Epoch(in.varint());
+      continue;
+    }
+    TenureNews& news = read.news.emplace_back();
+    news.kind = kind;
+    news.shard = layout.shard_at(group, word >> TenureShareWriter::kIndexShift);
+    news.epoch = epoch;
+    if (kind != TenureNews::Kind::kLost) read_set(in, word, lost_through, news);
+  }
+  return in.ok() ? std::optional(std::move(read)) : std::nullopt;
+}
+
+void TenureShareWriter::begin(uint32_t witness, Epoch lost_through) {
+  char* out = with_room();
+  put_varint(out, witness);
+  put_varint(out, lost_through.value);
+  used_ = out - bytes_.data();
+}
+
+void TenureShareWriter::add_epoch(Epoch epoch) {
+  char* out = with_room();
+  put_word(out, kEpochEntry, 0);
+  put_varint(out, epoch.value);
+  used_ = out - bytes_.data();
+}
+
+}  // namespace tenure::pod
