@@ -43,14 +43,9 @@ Link::Link(const tenure_options& options)
 
 int Link::next(tenure_event& event) try {
   // The daemon may take long over one response. Any trouble shows again when the call is read.
-  if (call_ && unread_ && Clock::now() >= due_) (void)send();
+  if (call_ && events_.has_unread() && Clock::now() >= due_) (void)send();
   while (!has_ended_) {
-    if (std::optional<Event> read = next_event(unread_)) {
-      last_ = *std::move(read);
-      event = last_.fields;
-      event.reason = last_.reason.c_str();
-      return 1;
-    }
+    if (events_.next(event)) return 1;
     if (!exchange()) break;
   }
   set_timer(has_ended_ ? Clock::time_point() : due_);
@@ -104,9 +99,7 @@ Tried<> Link::send() {
 Tried<bool> Link::receive() {
   return call_->read().map([this](std::optional<std::string_view> response) {
     if (!response) return false;
-    response_ = *response;
-    unread_ = protozero::pbf_reader(response_);
-    resume_ = resume_in(response_);
+    resume_ = events_.begin(*response);
     is_answered_ = true;
     error_.clear();
     return true;

@@ -55,9 +55,7 @@ class Link {
 
   Requests requests_;
   std::string resume_;
-  std::string response_;
-  protozero::pbf_reader unread_;  // Of that.
-  Event last_;
+  Events events_;
 };
 
 }  // namespace tenure::serve

@@ -1,6 +1,7 @@
 #include "messages.h"
 
 #include <algorithm>
+#include <array>
 #include <protozero/pbf_writer.hpp>
 #include <span>
 #include <utility>
@@ -20,7 +21,7 @@ enum : protozero::pbf_tag_type { kHello = 1, kId, kChanges, kOutOfSync, kRelease
 enum : protozero::pbf_tag_type { kTakenOver = 7 };
 }  // namespace of_request
 namespace of_hello {
-enum : protozero::pbf_tag_type { kServer = 1, kTtlMs, kResume, kLastId, kNonce };
+enum : protozero::pbf_tag_type { kServer = 1, kTtlMs, kResume, kLastId, kNonce, kColumns };
 }
 namespace of_change {
 enum : protozero::pbf_tag_type { kShard = 1, kToken, kVersion, kServers, kLostThrough };
@@ -37,41 +38,17 @@ enum : protozero::pbf_tag_type { kEvents = 1, kResume };
 namespace of_event {
 enum : protozero::pbf_tag_type { kKind = 1, kShard, kToken, kVersion, kServers, kLostThrough };
 enum : protozero::pbf_tag_type { kInDoubt = 7, kServer, kId, kReason, kWithinMs };
-enum : protozero::pbf_tag_type { kBorn = 20, kIsNew };
+enum : protozero::pbf_tag_type { kBorn = 20, kIsNew, kMore };
 }  // namespace of_event
 
 // Many changes travel in one request, and the process answers each with that request's id.
 uint64_t id_of_change(uint64_t request_id, uint32_t shard) { return request_id << 32 | shard; }
 
-void read_field(protozero::pbf_reader& in, Event& event) {
-  tenure_event& fields = event.fields;
-  const protozero::pbf_tag_type tag = in.tag();
-  if (in.has_wire_type(protozero::pbf_wire_type::varint)) {
-    const uint64_t value = in.get_uint64();
-    if (tag == of_event::kKind && value <= TENURE_SKIPPED) fields.kind = tenure_kind(value);
-    if (tag == of_event::kShard) fields.shard = value;
-    if (tag == of_event::kToken) fields.token = value;
-    if (tag == of_event::kVersion) fields.set.version = value;
-    if (tag == of_event::kLostThrough) fields.set.lost_through = value;
-    if (tag == of_event::kInDoubt) fields.set.in_doubt = value != 0;
-    if (tag == of_event::kBorn) fields.set.born = value;
-    if (tag == of_event::kIsNew) fields.set.is_new = value != 0;
-    if (tag == of_event::kServer) fields.server = value;
-    if (tag == of_event::kId) fields.id = value;
-    if (tag == of_event::kWithinMs) fields.within_ms = value;
-    return;
-  }
-  if (!in.has_wire_type(protozero::pbf_wire_type::length_delimited)) return in.skip();
-  if (tag == of_event::kReason) {
-    event.reason = in.get_string();
-  } else if (tag == of_event::kServers) {
-    for (const uint32_t server : in.get_packed_uint32()) {
-      if (fields.set.count == TENURE_MAX_SERVERS) throw protozero::invalid_length_exception();
-      fields.set.servers[fields.set.count++] = server;
-    }
-  } else {
-    in.skip();
-  }
+uint64_t pop(auto& column) {
+  if (column.empty()) throw protozero::invalid_length_exception();
+  const uint64_t first = column.front();
+  column.drop_front();
+  return first;
 }
 
 }  // namespace
@@ -86,6 +63,7 @@ std::string hello(uint32_t server, uint32_t ttl_ms, const std::string& resume, u
   out.add_bytes(of_hello::kResume, resume);
   out.add_uint64(of_hello::kLastId, last_id);
   out.add_uint64(of_hello::kNonce, nonce);
+  out.add_bool(of_hello::kColumns, true);
   out.commit();
   return bytes;
 }
@@ -168,20 +146,90 @@ std::vector<std::string> Requests::take() {
   return std::exchange(requests_, {});
 }
 
-std::string resume_in(std::string_view response) {
-  protozero::pbf_reader in(response.data(), response.size());
+std::string Events::begin(std::string_view response) {
+  response_ = response;
+  unread_ = protozero::pbf_reader(response_);
+  columns_ = {};
+  protozero::pbf_reader in(response_);
   const bool has_one = in.next(of_response::kResume, protozero::pbf_wire_type::length_delimited);
   return has_one ? in.get_string() : "";
 }
 
-std::optional<Event> next_event(protozero::pbf_reader& response) {
-  if (!response.next(of_response::kEvents, protozero::pbf_wire_type::length_delimited)) {
-    return std::nullopt;
+bool Events::next(tenure_event& event) {
+  if (!columns_.shards.empty()) {
+    step_in_columns();
+  } else if (unread_.next(of_response::kEvents, protozero::pbf_wire_type::length_delimited)) {
+    last_ = {};
+    reason_.clear();
+    columns_ = {};
+    for (protozero::pbf_reader in = unread_.get_message(); in.next();) read_field(in);
+  } else {
+    return false;
   }
-  Event event;
-  for (protozero::pbf_reader in = response.get_message(); in.next();) read_field(in, event);
-  if (event.fields.id != 0) event.fields.id = id_of_change(event.fields.id, event.fields.shard);
-  return event;
+  event = last_;
+  event.reason = reason_.c_str();
+  if (event.id != 0) event.id = id_of_change(event.id, event.shard);
+  return true;
+}
+
+void Events::read_field(protozero::pbf_reader& in) {
+  tenure_event& fields = last_;
+  const protozero::pbf_tag_type tag = in.tag();
+  if (in.has_wire_type(protozero::pbf_wire_type::varint)) {
+    const uint64_t value = in.get_uint64();
+    if (tag == of_event::kKind && value <= TENURE_SKIPPED) fields.kind = tenure_kind(value);
+    if (tag == of_event::kShard) fields.shard = value;
+    if (tag == of_event::kToken) fields.token = value;
+    if (tag == of_event::kVersion) fields.set.version = value;
+    if (tag == of_event::kLostThrough) fields.set.lost_through = value;
+    if (tag == of_event::kInDoubt) fields.set.in_doubt = value != 0;
+    if (tag == of_event::kBorn) fields.set.born = value;
+    if (tag == of_event::kIsNew) fields.set.is_new = value != 0;
+    if (tag == of_event::kServer) fields.server = value;
+    if (tag == of_event::kId) fields.id = value;
+    if (tag == of_event::kWithinMs) fields.within_ms = value;
+    return;
+  }
+  if (!in.has_wire_type(protozero::pbf_wire_type::length_delimited)) return in.skip();
+  if (tag == of_event::kReason) {
+    reason_ = in.get_string();
+  } else if (tag == of_event::kMore) {
+    read_columns(in.get_message());
+  } else if (tag == of_event::kServers) {
+    for (const uint32_t server : in.get_packed_uint32()) {
+      if (fields.set.count == TENURE_MAX_SERVERS) throw protozero::invalid_length_exception();
+      fields.set.servers[fields.set.count++] = server;
+    }
+  } else {
+    in.skip();
+  }
+}
+
+void Events::read_columns(protozero::pbf_reader in) {
+  // In the order of their numbers in tenure.proto, which begin at 1.
+  const std::array columns{&columns_.shards, &columns_.tokens, &columns_.versions, &columns_.borns,
+                           &columns_.ids,    &columns_.sizes,  &columns_.servers};
+  while (in.next()) {
+    if (in.tag() <= columns.size() &&
+        in.has_wire_type(protozero::pbf_wire_type::length_delimited)) {
+      *columns[in.tag() - 1] = in.get_packed_uint64();
+    } else {
+      in.skip();
+    }
+  }
+}
+
+void Events::step_in_columns() {
+  last_.shard = pop(columns_.shards);
+  last_.token = pop(columns_.tokens);
+  last_.set.version = pop(columns_.versions);
+  last_.set.born = pop(columns_.borns);
+  last_.id = pop(columns_.ids);
+  const uint64_t size = pop(columns_.sizes);
+  if (size > TENURE_MAX_SERVERS) throw protozero::invalid_length_exception();
+  std::ranges::fill(last_.set.servers, 0);
+  last_.set.count = size;
+  for (uint32_t& server : std::span(last_.set.servers, size)) server = pop(columns_.servers);
 }
 
 }  // namespace tenure::serve

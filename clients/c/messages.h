@@ -2,7 +2,6 @@
 // daemon needs no runtime of Protocol Buffers.
 #pragma once
 
-#include <optional>
 #include <protozero/pbf_reader.hpp>
 #include <set>
 #include <string>
@@ -44,14 +43,31 @@ class Requests {
   uint64_t last_taken_id_ = 0;
 };
 
-// These two throw a protozero::exception if the response is malformed.
-std::string resume_in(std::string_view response);
+// Reads the events of one response, whether they come singly or in columns. It throws a
+// protozero::exception if the response is malformed.
+class Events {
+ public:
+  // Returns the response's `resume`.
+  std::string begin(std::string_view response);
+  bool has_unread() const { return unread_ || !columns_.shards.empty(); }
+  // False if there are no more. The event's reason lasts until the next call.
+  bool next(tenure_event& event);
 
-struct Event {
-  tenure_event fields{};  // But for the reason.
-  std::string reason;
+ private:
+  using Column = protozero::iterator_range<protozero::pbf_reader::const_uint64_iterator>;
+  struct Columns {
+    Column shards, tokens, versions, borns, ids, sizes, servers;
+  };
+
+  void read_field(protozero::pbf_reader& in);
+  void read_columns(protozero::pbf_reader in);
+  void step_in_columns();
+
+  std::string response_;
+  protozero::pbf_reader unread_;  // Of that.
+  Columns columns_;               // What is left of the last event's.
+  tenure_event last_{};           // With the id of the request, and not of the change.
+  std::string reason_;
 };
-
-std::optional<Event> next_event(protozero::pbf_reader& response);
 
 }  // namespace tenure::serve

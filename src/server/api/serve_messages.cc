@@ -12,6 +12,23 @@ ServerId server_numbered(uint32_t number) {
   return ServerId(std::min<uint32_t>(number, kMaxServers));
 }
 
+bool fits_in_columns_of(const pod::ServeEvent& first, const pod::ServeEvent& event) {
+  return event.kind == first.kind && event.set.lost_through == first.set.lost_through &&
+         event.set.in_doubt == first.set.in_doubt && event.set.is_new == first.set.is_new &&
+         event.server == first.server && event.within == first.within &&
+         event.reason == first.reason;
+}
+
+void add_to(v1::ServeEvent::Columns& columns, const pod::ServeEvent& event) {
+  columns.add_shards(event.shard);
+  columns.add_tokens(event.token.value);
+  columns.add_versions(event.set.version);
+  columns.add_borns(event.set.born.value);
+  columns.add_ids(event.id);
+  columns.add_sizes(event.set.servers.size());
+  for (const ServerId server : event.set.servers) columns.add_servers(server.value);
+}
+
 }  // namespace
 
 ServeParts to_parts(const v1::ServeRequest& request) {
@@ -20,6 +37,7 @@ ServeParts to_parts(const v1::ServeRequest& request) {
     const auto& hello = request.hello();
     parts.hello = {server_numbered(hello.server()), hello.ttl_ms() * 1ms, hello.resume(),
                    hello.last_id(), hello.nonce()};
+    parts.wants_columns = hello.columns();
   }
   size_t entries = 0;
   const auto with_room = [&]() -> pod::ServeRequest& {
@@ -53,10 +71,11 @@ ServeParts to_parts(const v1::ServeRequest& request) {
   return parts;
 }
 
-void write_into(v1::ServeResponse& response, const pod::ServeNews& news) {
+void write_into(v1::ServeResponse& response, const pod::ServeNews& news, bool has_columns) {
   response.Clear();
   response.set_resume(news.resume);
-  for (const pod::ServeEvent& event : news.events) {
+  for (auto next = news.events.begin(); next != news.events.end();) {
+    const pod::ServeEvent& event = *next++;
     v1::ServeEvent& out = *response.add_events();
     out.set_kind(static_cast<v1::ServeEvent::Kind>(event.kind));
     out.set_shard(event.shard);
@@ -72,6 +91,8 @@ void write_into(v1::ServeResponse& response, const pod::ServeNews& news) {
     if (!event.reason.empty()) out.set_reason(std::string(event.reason));
     out.set_within_ms(event.within / 1ms);
     out.set_number(event.number);
+    for (; has_columns && next != news.events.end() && fits_in_columns_of(event, *next); ++next)
+      add_to(*out.mutable_more(), *next);
   }
 }
 

@@ -13,12 +13,13 @@ struct ServeParts {
   std::vector<pod::ServeRequest> requests;
   uint64_t id = 0;
   bool needs_id = false;
-  pod::Accepted sets;  // Whether every one is well formed.
+  bool wants_columns = false;  // By its hello.
+  pod::Accepted sets;          // Whether every one is well formed.
 };
 
 ServeParts to_parts(const v1::ServeRequest& request);
 
 // It reuses what the response has allocated.
-void write_into(v1::ServeResponse& response, const pod::ServeNews& news);
+void write_into(v1::ServeResponse& response, const pod::ServeNews& news, bool has_columns);
 
 }  // namespace tenure::server

@@ -77,6 +77,7 @@ class ServeStream : public Rpc::Stream {
     last_id_ = std::max(last_id_, parts.id);
     parts_.assign(std::move_iterator(parts.requests.begin()),
                   std::move_iterator(parts.requests.end()));
+    has_columns_ |= parts.wants_columns;
     if (parts.hello) return open(*std::move(parts.hello));
     reminder_.cancel();
     if (parts_.empty()) say_well();
@@ -132,7 +133,7 @@ class ServeStream : public Rpc::Stream {
   }
 
   void on_news(pod::ServeNews news) {
-    write_into(response_, news);
+    write_into(response_, news, has_columns_);
     rpc_.write(response_,
                [this] { tell_node([](pod::Node& node, pod::CallId id) { node.resume(id); }); });
   }
@@ -146,6 +147,7 @@ class ServeStream : public Rpc::Stream {
   const std::shared_ptr<Shared> shared_ = std::make_shared<Shared>();
   std::optional<Duration> ttl_;  // From the hello on.
   uint64_t last_id_ = 0;
+  bool has_columns_ = false;
   Instant heard_;
   RpcLoop::Timer reminder_{api_.loop};
   std::deque<pod::ServeRequest> parts_;  // Of the last request, that the Node has yet to be given.
