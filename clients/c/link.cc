@@ -22,6 +22,7 @@ constexpr auto kTimeToConnect = 5s;
 
 Link::Link(const tenure_options& options)
     : server_(options.server),
+      keeps_sets_(options.keeps_sets),
       ttl_(options.ttl_ms),
       period_(std::max<Clock::duration>(Clock::duration(ttl_) / kRequestsPerTtl, kLeastPause)),
       poller_(::epoll_create1(EPOLL_CLOEXEC)),
@@ -58,7 +59,8 @@ int Link::next(tenure_event& event) try {
 Tried<> Link::dial() {
   dialed_at_ = Clock::now();
   return call_.emplace(poller_.get()).open(endpoint_, attempts_).map([this] {
-    call_->add(hello(server_, ttl_.count(), resume_, requests_.last_taken_id(), nonce_));
+    call_->add(
+        hello(server_, ttl_.count(), resume_, requests_.last_taken_id(), nonce_, keeps_sets_));
   });
 }
 

@@ -37,6 +37,7 @@ class Link {
   void set_timer(Clock::time_point due);
 
   const uint32_t server_;
+  const bool keeps_sets_;
   const std::chrono::milliseconds ttl_;
   const Clock::duration period_;  // Between two requests.
   const Descriptor poller_;

@@ -21,7 +21,15 @@ enum : protozero::pbf_tag_type { kHello = 1, kId, kChanges, kOutOfSync, kRelease
 enum : protozero::pbf_tag_type { kTakenOver = 7 };
 }  // namespace of_request
 namespace of_hello {
-enum : protozero::pbf_tag_type { kServer = 1, kTtlMs, kResume, kLastId, kNonce, kColumns };
+enum : protozero::pbf_tag_type {
+  kServer = 1,
+  kTtlMs,
+  kResume,
+  kLastId,
+  kNonce,
+  kColumns,
+  kKeepsSets
+};
 }
 namespace of_change {
 enum : protozero::pbf_tag_type { kShard = 1, kToken, kVersion, kServers, kLostThrough };
@@ -54,7 +62,7 @@ uint64_t pop(auto& column) {
 }  // namespace
 
 std::string hello(uint32_t server, uint32_t ttl_ms, const std::string& resume, uint64_t last_id,
-                  uint64_t nonce) {
+                  uint64_t nonce, bool keeps_sets) {
   std::string bytes;
   pbf_writer request(bytes);
   pbf_writer out(request, of_request::kHello);
@@ -64,6 +72,7 @@ std::string hello(uint32_t server, uint32_t ttl_ms, const std::string& resume, u
   out.add_uint64(of_hello::kLastId, last_id);
   out.add_uint64(of_hello::kNonce, nonce);
   out.add_bool(of_hello::kColumns, true);
+  out.add_bool(of_hello::kKeepsSets, keeps_sets);
   out.commit();
   return bytes;
 }

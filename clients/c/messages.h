@@ -12,7 +12,7 @@
 namespace tenure::serve {
 
 std::string hello(uint32_t server, uint32_t ttl_ms, const std::string& resume, uint64_t last_id,
-                  uint64_t nonce);
+                  uint64_t nonce, bool keeps_sets);
 std::string farewell();
 
 // What the daemon has asked for and has yet to leave, as encoded requests with rising ids.

@@ -82,6 +82,13 @@ enum class Bug {
   kServeHidesRenewal,     // It gives no new token for a shard that its daemon holds already.
   kServeHidesOperator,    // It does not tell of a set that somebody else has changed.
   kServeDropsUnseen,      // A copy leaves the sets of shards that the daemon has not taken over.
+  kServeTellsLaterSet,    // A primary is told of a set that was made after its tenure had ended.
+  kExcuseKeepsVersion,    // A view takes a dead server out of a set, and the version stays.
+  kExcuseForUnaware,  // It does so though a daemon that stays has not said that it keeps its sets,
+  kExcuseTooMany,     // or fewer than `min_copies` stay,
+  kExcuseInDoubt,     // or the set is in doubt,
+  kExcuseDespitePromise,  // or a value that was decided at once names that server.
+  kExcuseUntold,          // The shard's primary is not told of it.
   kListKeepsVersion,      // An operator's list voids no request that was built on the last.
   kAdditionKeepsTenure,   // A tenure goes on though an operator has added a server to its set.
   kDrainedIsLastResort,   // A drained server gains the shards that have no other live candidate.

@@ -88,9 +88,41 @@ void CandidateStore::put_set(uint32_t index, uint64_t version, std::span<const S
 
 void CandidateStore::put_what_is_left(uint32_t index, std::span<const ServerId> servers,
                                       std::span<const ServerId> drawn) {
-  const bool was_set = source_of(index) == Source::kSet;
+  const Source before = source_of(index);
   put_set(index, version_of(index) + 1, servers, drawn);
-  if (!was_set) sources_[index] = Source::kLeft;
+  sources_[index] = before >= Source::kSet ? before : Source::kLeft;
+}
+
+// A mass fault changes most sets, so this one works in place.
+void CandidateStore::excuse(uint32_t index, const ServerFlags& is_excused,
+                            std::span<const uint16_t> drawn) {
+  if (sources_[index] == Source::kDrawn) {
+    starts_[index] = servers_.size();
+    for (const uint16_t id : drawn) servers_.emplace_back(id);
+    in_use_ += drawn.size();
+    lengths_[index] = full_sizes_[index] = drawn.size();
+  } else if (sources_[index] == Source::kList) {
+    numbers_[index] = std::exchange(notes_[index], 0);
+    full_sizes_[index] = lengths_[index];
+  } else {
+    raise_full_size(index);
+  }
+  const std::span set = std::span(servers_).subspan(starts_[index], lengths_[index]);
+  std::array<ServerId, kMaxCandidates> dropped;
+  size_t kept = 0;
+  size_t lost = 0;
+  for (const ServerId id : set) {
+    const bool leaves = is_excused[std::min(id.value, kMaxServers)];
+    set[kept] = dropped[lost] = id;
+    kept += size_t{!leaves};
+    lost += size_t{leaves};
+  }
+  std::copy_n(dropped.begin(), lost, set.begin() + kept);
+  lengths_[index] = kept;
+  if (index < authors_.size()) authors_[index] = {};
+  if (sources_[index] != Source::kSet) sources_[index] = Source::kShrunk;
+  if (!planted(Bug::kExcuseKeepsVersion) || numbers_[index] == 0) ++numbers_[index];
+  date_version(index);
 }
 
 void CandidateStore::note_author(uint32_t index, Author author) {
@@ -223,7 +255,8 @@ void Codec<CandidateStore>::get(Reader& in, CandidateStore& store) {
     has_notes |= take_flag(source, ownership::kHasNote);
     const size_t longest = source == kDrawn ? 0 : ownership::kMaxCandidates;
     const size_t extent = std::max(store.lengths_[index], store.full_sizes_[index]);
-    if (source > kLeft || extent > longest || (source == kDrawn) != (numbers[index] == 0)) {
+    if ((source > kLeft && source != kShrunk) || extent > longest ||
+        (source == kDrawn) != (numbers[index] == 0)) {
       return in.fail();
     }
     store.starts_[index] = std::exchange(in_use, in_use + extent);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 
 #include "ownership/lists.h"
 
@@ -34,7 +35,13 @@ class CandidateStore {
     kList,   // An operator's. The number is the ticket of the change.
     kSet,    // The copies that are in sync. The number is the set's version.
     kLeft,   // A set too: what a replacement has left of the first two. A later list replaces it.
+    // A set too: what a view has left of candidates that no primary has set. No list replaces it,
+    // since the excused copies have missed writes. A checkpoint has flags in the bits between.
+    kShrunk = 16,
   };
+
+  // By server. The last is for any other number.
+  using ServerFlags = std::array<bool, kMaxServers + 1>;
 
   // Every index from this one on is kDrawn.
   uint32_t size() const { return sources_.size(); }
@@ -100,6 +107,12 @@ class CandidateStore {
   // For the set that has just been put.
   void note_author(uint32_t index, Author author);
   void forget_authors() { authors_.clear(); }
+  // The next version, which is a set without the servers that are flagged. It is a loss, so the
+  // set remembers them. `drawn` is as above. make_room_for() must have covered the index.
+  void excuse(uint32_t index, const ServerFlags& is_excused, std::span<const uint16_t> drawn);
+  void make_room_for(uint32_t shards) {
+    if (shards > size()) resize(shards);
+  }
   // To the set's present size, if it has grown.
   void raise_full_size(uint32_t index);
   void reset_full_size(uint32_t index);

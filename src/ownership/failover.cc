@@ -131,15 +131,17 @@ std::optional<View> make_failover(const Table& table, const Servers& servers,
   const Loads loads(table, servers.lives.size());
   std::vector<View::Run> runs = new_runs(table, servers);
   const auto holds_any = [&](View::Run run) { return loads.of(run.server.value) > 0; };
-  if (!loads.has_orphans(servers.lives) && std::ranges::none_of(runs, holds_any) &&
-      !table.has_ended_tenures()) {
-    return std::nullopt;
-  }
+  const bool may_move = loads.has_orphans(servers.lives) || std::ranges::any_of(runs, holds_any) ||
+                        table.has_ended_tenures();
+  const bool may_excuse = servers.excusal && servers.excuses_alone;
+  if (!may_move && !may_excuse) return std::nullopt;
   View view = loads.view(table, servers, servers.lives);
   view.furthest = planted(Bug::kViewGoesTooFar) ? Epoch(UINT64_MAX) : furthest;
   view.runs = std::move(runs);
   view.keeps_primaries = servers.keeps_primaries && !planted(Bug::kRestartMovesShards);
-  if (!table.would_fail_over(view)) return std::nullopt;
+  view.excusal = servers.excusal;
+  if (!(may_move && table.would_fail_over(view)) && !(may_excuse && table.would_excuse(view)))
+    return std::nullopt;
   view.pins = pins_for(table, view, proposals);
   return view;
 }

@@ -16,6 +16,8 @@ struct Servers {
   bool fills_vacancies = true;             // As in a View.
   bool keeps_primaries = false;            // Likewise.
   Labels labels;
+  std::optional<Excusal> excusal;  // For a failover's view, if any server has just died.
+  bool excuses_alone = true;  // Otherwise no view is made for the excusal unless it moves a shard.
 };
 
 // Clients' proposals that wait for one epoch's seal, in the order in which they came.
@@ -40,8 +42,9 @@ class Loads {
   std::vector<uint32_t> held_;  // The last is for shards that have no known primary.
 };
 
-// The view to write now, ahead of the tick. There is none unless it would move a shard. It pins
-// each orphan's first proposal that is fit to win, in every epoch that the orphan may be given.
+// The view to write now, ahead of the tick. There is none unless it would move a shard or change a
+// set. It pins each orphan's first proposal that is fit to win, in every epoch that the orphan may
+// be given.
 std::optional<View> make_failover(const Table& table, const Servers& servers,
                                   const std::function<Proposals(Epoch)>& proposals, Epoch furthest);
 

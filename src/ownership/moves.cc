@@ -50,6 +50,15 @@ inline Assignment Moves::before(uint32_t number) const {
   return {page.indexes[place], {page.primaries[place], page.tags[place]}};
 }
 
+void Moves::undo_after(Epoch epoch, std::span<uint16_t> primaries) const {
+  const uint32_t first = first_after(epoch);
+  for (uint32_t number = count_; number > first; --number) {
+    const auto [index, value] = before(number - 1);
+    primaries[index] = static_cast<uint16_t>(value.primary);
+  }
+  undone_ += count_ - first;
+}
+
 std::vector<uint32_t> Moves::indexes_after(Epoch epoch) const {
   std::vector<uint32_t> indexes;
   for (uint32_t number = first_after(epoch); number < count_; ++number)

@@ -43,6 +43,8 @@ class Moves {
   Value value_in(Epoch epoch, uint32_t index, const Rows& now) const;
   // Calls visit(index, from, to) for each move of that epoch, except the first `skipped`.
   void for_each_in(Epoch epoch, const Rows& now, auto visit, uint32_t skipped) const;
+  // Turns the column of primaries after the last move into that of this epoch.
+  void undo_after(Epoch epoch, std::span<uint16_t> primaries) const;
   // The shards of the moves in later epochs than this one.
   std::vector<uint32_t> indexes_after(Epoch epoch) const;
   // What all look-ups have cost so far. Each undoes every later move of its shard.

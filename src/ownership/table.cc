@@ -179,7 +179,7 @@ bool Table::can_follow(const Change& change) const {
                are_shards(seal.untagged) && fits(seal.refusals.proposals) &&
                are_shards(seal.renewed) && fits(seal.earlies) &&
                std::ranges::is_sorted(seal.new_runs) &&
-               (!seal.view || (fits(*seal.view) && seal.view->runs.empty()));
+               (!seal.view || (fits(*seal.view) && seal.view->runs.empty() && !seal.view->excusal));
       },
       [&](const View& view) { return fits(view); },
       [&](const Births& births) { return fits(births); },
@@ -277,7 +277,9 @@ void Table::apply_after_hole(ByteView bytes) {
     if (auto* earlies = seal ? &seal->earlies : std::get_if<std::vector<Early>>(&*change)) {
       for (Early& early : *earlies) early.values.clear();
     }
-    // What an OutOfSync does depends on primaries and sets that the hole may have changed.
+    // What an OutOfSync or an excusal does depends on primaries and sets that the hole may have
+    // changed.
+    if (auto* view = std::get_if<View>(&*change)) view->excusal.reset();
     if (!std::holds_alternative<std::vector<OutOfSync>>(*change)) apply(*change);
   }
   is_decision_ = false;

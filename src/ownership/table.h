@@ -54,7 +54,9 @@ class Table {
   bool has_shard(uint32_t index) const { return index < size() && !is_vacant(index); }
   uint32_t shard_count() const { return size() - registry_.vacancies(); }
   // 0 unless a request created the shard that the row has now.
-  Epoch born(uint32_t index) const { return registry_.origin_of(index).born; }
+  Epoch born(uint32_t index) const {
+    return registry_.created() == 0 ? Epoch() : registry_.origin_of(index).born;
+  }
   // Each shard's value in that epoch, by index.
   const Rows& values() const { return rows_; }
 
@@ -156,6 +158,8 @@ class Table {
   uint32_t incarnation_of_first_process(ServerId server) const;
   // Whether the view, as the next record, would move any shard. It looks no further than the first.
   bool would_fail_over(const View& view) const;
+  // Whether the view's excusal would change a set under the primaries that are in force now.
+  bool would_excuse(const View& view) const;
   // False only if the seal, as the next record, would do the same without its view.
   bool may_place_orphans(const Seal& seal) const;
   // All that a Rule reads of a shard.
@@ -191,6 +195,13 @@ class Table {
   const Roster& roster() const { return roster_; }
   // Its candidates, from whichever source, and their version.
   CandidateSet set_of(uint32_t index) const;
+  // Whether no primary has set them, though their version is above 0.
+  bool is_new(uint32_t index) const {
+    if (chosen_.source_of(index) != CandidateStore::Source::kSet)
+      return chosen_.version_of(index) > 0;
+    return born(index) != Epoch() &&
+           registry_.origin_of(index).first_version == chosen_.version_of(index);
+  }
   // Whether an operator has added a candidate during the shard's tenure. Its primary may still be
   // acknowledging writes without that server, so the tenure has to end.
   bool is_overruled(uint32_t index) const;
@@ -251,6 +262,7 @@ class Table {
 
  private:
   class Pass;
+  class ExcusalPass;
   // The renewals of one epoch. Those of a new run are worked out only for somebody who asks.
   struct Renewals {
     std::vector<uint32_t> indexes;
@@ -284,6 +296,7 @@ class Table {
   void decide_early(const std::vector<Early>& earlies);
   void fail_over(const Failovers& failovers);
   void take_view(const View& view);
+  void excuse(const View& view);
   void record(std::span<const ServerIncarnation> incarnations);
   void note_set(uint32_t index) { set_news_.add(settled_ + 1, index); }
   enum class AskedBy : uint8_t { kPrimary, kOutOfSync, kOperator };

@@ -28,13 +28,17 @@ std::vector<uint32_t> Table::renewals_in(Epoch epoch) const {
   const auto found = renewals_.find(epoch);
   if (found == renewals_.end()) return {};
   const auto& [named, new_runs, spared] = found->second;
-  std::vector<uint32_t> of_runs;
-  for (uint32_t index = 0; !new_runs.empty() && index < size(); ++index) {
-    if (std::ranges::binary_search(new_runs, ServerId(value_in(epoch, index).primary)) &&
-        !std::ranges::binary_search(spared, index)) {
-      of_runs.push_back(index);
-    }
+  if (new_runs.empty()) return named;
+  std::vector<uint16_t> primaries(rows_.primaries().begin(), rows_.primaries().end());
+  moves_.undo_after(epoch, primaries);
+  std::array<bool, kMaxServers + 1> has_new_run{};
+  for (const ServerId server : new_runs) has_new_run[server.value] = true;
+  std::vector<uint32_t> held;
+  for (uint32_t index = 0; index < size(); ++index) {
+    if (has_new_run[std::min<uint32_t>(primaries[index], kMaxServers)]) held.push_back(index);
   }
+  std::vector<uint32_t> of_runs;
+  std::ranges::set_difference(held, spared, std::back_inserter(of_runs));
   std::vector<uint32_t> all;
   std::ranges::set_union(named, of_runs, std::back_inserter(all));
   return all;

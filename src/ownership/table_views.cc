@@ -246,6 +246,7 @@ void Table::take_view(const View& view) {
     }
   }
   for (const auto [server, run] : view.runs) record({{{server, run}}});
+  if (view.excusal) excuse(view);
 }
 
 bool Table::may_place_orphans(const Seal& seal) const {

@@ -11,6 +11,19 @@ bool rises(const auto& items, auto key) {
   return std::ranges::adjacent_find(items, std::ranges::greater_equal(), key) == items.end();
 }
 
+bool has_sound_excusal(const View& view) {
+  if (!view.excusal) return true;
+  const auto are_of_view = [&](const std::vector<ServerId>& servers) {
+    return rises(servers, std::identity()) &&
+           (servers.empty() || servers.back().value < view.servers.size());
+  };
+  const auto is_gone = [&](ServerId id) { return view.servers[id.value].is_gone; };
+  const Excusal& excusal = *view.excusal;
+  return view.rule >= View::kFirstRuleThatExcuses && excusal.min_copies > 0 &&
+         are_of_view(excusal.dead) && are_of_view(excusal.unaware) &&
+         std::ranges::all_of(excusal.dead, is_gone);
+}
+
 }  // namespace
 
 bool View::is_sound() const {
@@ -19,7 +32,8 @@ bool View::is_sound() const {
   };
   return rule >= 1 && rule <= kRule && std::ranges::all_of(servers, is_possible) &&
          servers.size() <= kMaxServers && rises(pins, &View::Pin::instance) &&
-         rises(runs, &Run::server) && (runs.empty() || runs.back().server.value < servers.size());
+         rises(runs, &Run::server) && (runs.empty() || runs.back().server.value < servers.size()) &&
+         has_sound_excusal(*this);
 }
 
 bool View::has_restarted(int32_t primary) const {
@@ -156,6 +170,16 @@ constexpr uint64_t kLifeUnit = 4;
 constexpr uint64_t kRoomUnit = 32;
 
 }  // namespace
+
+void Codec<View>::put(Bytes& out, const View& view) {
+  std::apply([&](const auto&... field) { (tenure::put(out, field), ...); }, view.fields());
+  if (view.rule >= View::kFirstRuleThatExcuses) tenure::put(out, view.excusal);
+}
+
+void Codec<View>::get(Reader& in, View& view) {
+  std::apply([&](auto&... field) { (tenure::get(in, field), ...); }, view.fields());
+  if (view.rule >= View::kFirstRuleThatExcuses) tenure::get(in, view.excusal);
+}
 
 void Codec<View::Servers>::put(Bytes& out, const View::Servers& servers) {
   put_varint(out, servers.size());

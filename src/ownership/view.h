@@ -3,6 +3,7 @@
 // released it never changes, and a better one gets the next number.
 #pragma once
 
+#include "ownership/excusal.h"
 #include "ownership/life.h"
 
 namespace tenure::ownership {
@@ -11,7 +12,8 @@ namespace tenure::ownership {
 inline constexpr uint8_t kMostHops = 2;
 
 struct View {
-  static constexpr uint32_t kRule = 4;
+  static constexpr uint32_t kRule = 5;
+  static constexpr uint32_t kFirstRuleThatExcuses = 5;
 
   struct Server {
     Life life = Life::kDead;  // As one that may gain shards.
@@ -51,7 +53,9 @@ struct View {
   // A tenure that a restart has ended waits for the same server, unless that is gone or no
   // candidate.
   bool keeps_primaries = false;
+  std::optional<Excusal> excusal;  // It follows the failovers. A seal's view has none.
   friend bool operator==(const View&, const View&) = default;
+  // The fields that every rule has.
   TENURE_FIELDS(rule, furthest, servers, fills_vacancies, turn, runs, pins, keeps_primaries)
 
   // A view from a peer or a disk must pass this before a Rule is made of it.
@@ -148,4 +152,11 @@ template <>
 struct tenure::Codec<tenure::ownership::View::Servers> {
   static void put(Bytes& out, const ownership::View::Servers& servers);
   static void get(Reader& in, ownership::View::Servers& servers);
+};
+
+// Its fields in order. A view of an earlier rule ends before the excusal.
+template <>
+struct tenure::Codec<tenure::ownership::View> {
+  static void put(Bytes& out, const ownership::View& view);
+  static void get(Reader& in, ownership::View& view);
 };

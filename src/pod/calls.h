@@ -83,6 +83,7 @@ struct KeepAliveCall {
   Duration age{};            // For how long it has waited since it arrived.
   // By half of its time the next call is handed over, or else this one again.
   bool is_followed_up = false;
+  bool keeps_sets = false;  // As in the Hello of a Serve call.
 };
 
 // A caller that has asked for little of late is no part of any flood, and is let past one. But many
@@ -169,7 +170,9 @@ struct SetCandidatesCall {
 struct SetAnswer {
   ownership::SetVerdict verdict = ownership::SetVerdict::kUnavailable;
   uint64_t version = 0;  // Of the shard's set, unless it is unavailable.
-  TENURE_FIELDS(verdict, version)
+  // With a conflict of a primary's request: the set that the shard had then, in that tenure.
+  std::optional<CandidatesAnswer> set;
+  TENURE_FIELDS(verdict, version, set)
 };
 
 using SetAnswers = std::vector<SetAnswer>;

@@ -36,13 +36,14 @@ struct DaemonSign {
   uint32_t runs = 0;                // How many runs of the daemon this run of the process has seen.
   bool is_past_cold_start = false;  // Of the pod. See DaemonMonitor.
   Stream stream{};
+  bool keeps_sets = false;  // It has said that views may take dead servers out of its sets.
   // Counts the changes of the above. A stamp cannot order them, since the pulse thread repeats the
   // former state until the loop's step has handed it the new one.
   uint32_t edition = 0;
 
   bool is_calling() const { return state == State::kOnTime || state == State::kSuspect; }
   friend bool operator==(const DaemonSign&, const DaemonSign&) = default;
-  TENURE_FIELDS(state, runs, is_past_cold_start, stream, edition)
+  TENURE_FIELDS(state, runs, is_past_cold_start, stream, keeps_sets, edition)
 };
 
 constexpr std::string_view name(DaemonSign::State state) {

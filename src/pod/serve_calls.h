@@ -16,6 +16,7 @@ struct ServeCall {
   Bytes resume;
   uint64_t last_id = 0;
   uint64_t nonce = 0;
+  bool keeps_sets = false;
 };
 
 struct ServeRequest {

@@ -17,6 +17,7 @@ class Options(c.Structure):
     _fields_ = [("address", c.c_char_p), ("server", c.c_uint32), ("ttl_ms", c.c_uint32)] + [
         (name, c.c_char_p) for name in "token pod_id ca_file server_name cert_file key_file".split()
     ]
+    _fields_ += [("keeps_sets", c.c_bool)]
 
 
 class Set(c.Structure):
@@ -62,9 +63,9 @@ def load(folder):
 
 
 class CLink:
-    def __init__(self, library, server, ttl, **texts):
+    def __init__(self, library, server, ttl, keeps_sets=False, **texts):
         texts = {name: str(text).encode() for name, text in texts.items()}
-        options = Options(server=server, ttl_ms=round(ttl * 1000), **texts)
+        options = Options(server=server, ttl_ms=round(ttl * 1000), keeps_sets=keeps_sets, **texts)
         self.library, self.link = library, c.c_void_p(library.tenure_open(c.byref(options)))
 
     @property

@@ -58,14 +58,16 @@ def c_library(tmp_path_factory):
 def start(request):
     links = []
 
-    def start(pod, server, ttl=LONG_TTL_S, address=None, token="write_token"):
+    def start(pod, server, ttl=LONG_TTL_S, address=None, token="write_token", keeps_sets=False):
         address, token = address or pod.json["servers"][server]["grpc"], pod.json[token]
         if request.param == "c":
             library = request.getfixturevalue("c_library")
-            links.append(c_link.CLink(library, server, ttl, address=address, token=token))
+            links.append(
+                c_link.CLink(library, server, ttl, keeps_sets, address=address, token=token)
+            )
         else:
             with tenure.Client([pod.json["servers"][0]["grpc"]], token=token) as client:
-                links.append(client.serve(server, ttl=ttl, address=address))
+                links.append(client.serve(server, ttl=ttl, address=address, keeps_sets=keeps_sets))
         return Daemon(links[-1])
 
     yield start
@@ -499,3 +501,26 @@ def test_after_a_restore_added_shards_drop_copies_once_they_are_taken_over(pod, 
             eventually(lambda: daemon.read().held[added].servers == [0, 1], "the copy is dropped")
     finally:
         restored.destroy()
+
+
+def test_the_pod_takes_a_dead_server_out_of_the_sets_of_daemons_that_keep_them(pod, client, start):
+    victim, unaware = 1, 2
+    servers = range(len(pod.json["servers"]))
+    daemons = [start(pod, server, keeps_sets=server != unaware) for server in servers]
+    for server in servers:
+        await_tenures(pod, daemons[server], server)
+    pod.decided(pod.epoch_now() + 5)  # Every leader has then heard what each daemon has said.
+    before = client.candidate_sets(pod.shards)
+    pod.processes[victim].kill()
+
+    def expected(one):
+        stays = victim not in one.servers or unaware in one.servers
+        return ([s for s in one.servers if stays or s != victim], 0 if stays else 1, not stays)
+
+    def told():
+        held = [daemon.read().held for daemon in daemons if daemon is not daemons[victim]]
+        return {s: (list(e.servers), e.version, e.is_new) for own in held for s, e in own.items()}
+
+    wanted = {shard: expected(one) for shard, one in before.items()}
+    assert {version for _, version, _ in wanted.values()} == {0, 1}
+    eventually(lambda: told() == wanted, "every daemon knows what is left of its sets")

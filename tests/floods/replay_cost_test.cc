@@ -79,12 +79,13 @@ class Group {
   } cost;
   uint32_t round = 0;
   std::vector<Life> lives{7, Life::kAlive};
+  std::optional<Excusal> excusal;
 
  private:
   static GroupDraw draw() {
     return {{std::vector{RackId(0), RackId(1), RackId(2), RackId(3), RackId(4)}, 3, 1}};
   }
-  Servers servers() const { return {.lives = lives}; }
+  Servers servers() const { return {.lives = lives, .excusal = excusal}; }
 
   Ledger ledger_;
 };
@@ -272,6 +273,15 @@ Stories stories_of<View>() {
              group.lives[group.table().values()[0].primary] = Life::kDead;
              group.fail_over();
              group.seal();
+           },
+           true},
+          {"a server with one copy dies",
+           [](Group& group) {
+             group.give_set(0, {kA, kSpare});
+             group.lives[kSpare.value] = Life::kDead;
+             group.excusal = {1, {kSpare}};
+             group.fail_over();
+             EXPECT_EQ(group.table().set_of(0).servers, ServerList{kA});
            },
            true}};
 }

@@ -98,7 +98,7 @@ TEST(CandidateStore, RefusesBytesThatAreNoStore) {
   EXPECT_FALSE(decodes(0, 1, 0, 1)) << "drawn, with a server";
   EXPECT_FALSE(decodes(2, 1, 0, 1)) << "a set of version 0";
   EXPECT_FALSE(decodes(1, 17, 1, 17)) << "too long";
-  EXPECT_FALSE(decodes(16, 1, 1, 1)) << "no such source";
+  EXPECT_FALSE(decodes(17, 1, 1, 1)) << "no such source";
   EXPECT_FALSE(decode<CandidateStore>(Bytes("\xff\xff\xff\x7f", 4))) << "more than the bytes";
 }
 

@@ -56,8 +56,8 @@ struct Form<std::optional<T>> {
 TEST(WireVersion, RisesWhenAMessageChangesItsForm) {
   const std::string form =
       form_of<Item, Beat, PodMap, LogPiece, consensus::Preview, consensus::Record,
-              ownership::Change, ownership::Snapshot, memory::Request, memory::Reply,
-              memory::HostInfo, fabric::Introduction, fabric::Dismissal>("protocol");
+              ownership::Change, ownership::Excusal, ownership::Snapshot, memory::Request,
+              memory::Reply, memory::HostInfo, fabric::Introduction, fabric::Dismissal>("protocol");
   EXPECT_EQ(std::pair(int{fabric::kWireVersion}, checksum(form, 0)),
             std::pair(8, 6007228465809815283UL))
       << "Raise kWireVersion, unless no release has had this one yet. Then note both numbers here.";

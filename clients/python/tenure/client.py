@@ -277,9 +277,15 @@ class Client:
         """
         return KeepAlive(self._link, address or self._listed(server), server, ttl, is_healthy)
 
-    def serve(self, server: int, *, ttl: float = 1.0, address: str | None = None) -> Serving:
-        """Likewise, on the one stream that also brings the daemon its tenures."""
-        return Serving(self._link, address or self._listed(server), server, ttl)
+    def serve(
+        self, server: int, *, ttl: float = 1.0, address: str | None = None, keeps_sets: bool = False
+    ) -> Serving:
+        """Likewise, on the one stream that also brings the daemon its tenures.
+
+        With `keeps_sets` the pod takes servers that die out of the daemon's sets unasked. Give it
+        only if you keep the rules in docs/data-path.md, "Let the pod drop dead copies".
+        """
+        return Serving(self._link, address or self._listed(server), server, ttl, keeps_sets)
 
     def _listed(self, server: int) -> str:
         if not 0 <= server < len(self._servers):

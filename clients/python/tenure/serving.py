@@ -37,12 +37,15 @@ class Serving:
     It connects again for as long as the process is away. Meanwhile `error` says why.
     """
 
-    def __init__(self, link: Link, address: str, server: int, ttl: float) -> None:
+    def __init__(self, link: Link, address: str, server: int, ttl: float, keeps_sets: bool) -> None:
         if not 0.01 <= ttl <= 60:
             raise ValueError("ttl must be from 0.01 to 60 seconds")
         self.error: Error | None = Error(grpc.StatusCode.UNAVAILABLE, "it has not answered yet")
         self._hello = pb.ServeRequest.Hello(
-            server=server, ttl_ms=round(ttl * 1000), nonce=secrets.randbits(64)
+            server=server,
+            ttl_ms=round(ttl * 1000),
+            nonce=secrets.randbits(64),
+            keeps_sets=keeps_sets,
         )
         self._period_s = ttl / _REQUESTS_PER_TTL
         self._due = 0.0

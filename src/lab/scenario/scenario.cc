@@ -204,6 +204,8 @@ Scenario read_scenario(Section root, const server::PodOptions& base) {
       (!scenario.pod.keepalive || scenario.pod.candidates == 0 || root.has("reshard"))) {
     load.reject("keep_sets", "it needs a pod with keepalive and candidates, and no [reshard]");
   }
+  // The stand-in daemons take writes on a shard's last copy, unless the scenario says otherwise.
+  if (scenario.keep_sets && !root.table("pod").has("min_copies")) scenario.pod.min_copies = 1;
   scenario.phases = read_phases(root, load, scenario.pod);
   for (Section& fault : root.tables("fault")) {
     scenario.faults.push_back(read_fault(fault, scenario.pod));

@@ -110,6 +110,7 @@ void Auditor::interpret(GroupId group, const ownership::Change& change, const Pr
       const uint32_t shard = harness_.layout.shard_at(group, index);
       audit.withheld.erase(index);
       note_whole_copy(group, index);
+      note_tenure_of_set(group, index, decided);
       sets.decided(shard, servers, decided, [&](ServerId primary, Epoch epoch) {
         return is_in_tenure(shard, primary, epoch);
       });
@@ -367,14 +368,14 @@ void Auditor::check_sets(GroupId group, const ownership::Table& checkpoint, cons
       return StoredLog(pod_, group).has_in_log(pod_.memory(member.memory), decided.record);
     });
   };
-  // Beyond a hole, nobody can tell which sets an OutOfSync changed.
+  // Beyond a hole, nobody can tell which sets an OutOfSync or an excusal changed.
   const Audit& audit = audits_[group.value];
   const auto is_lost = [&](const Proposal& decided) {
     const auto is_earlier_hole = [&](const auto& other) {
       return other.first < decided.record.position && is_in_hole(*other.second);
     };
     return is_in_hole(decided) ||
-           (audit.out_of_sync.contains(&decided) &&
+           (audit.derives_sets.contains(&decided) &&
             std::ranges::any_of(audit.log_oracle.decided(), is_earlier_hole));
   };
   // A recovery may also go back on shards that were added, and a later one may find them again.

@@ -24,6 +24,8 @@ class Auditor {
 
   void check_reported(Instance instance, ownership::Value value);
   void check_reported(uint32_t shard, const ownership::CandidateSet& set);
+  // A primary must never be told of a set that was made after its tenure had ended.
+  void check_told_in_tenure(uint32_t shard, const ownership::CandidateSet& set, Epoch token);
   void check_settled(GroupId group, Epoch epoch);
   // Whether a decided record has put that instance in force ahead of its seal.
   bool is_failover(Instance instance) const;
@@ -122,7 +124,7 @@ class Auditor {
     Epoch lost_through;
     std::set<uint32_t> withheld;  // By index: those that only a client may give a primary.
     std::deque<ownership::Early> failovers;
-    std::set<const Proposal*> out_of_sync;
+    std::set<const Proposal*> derives_sets;  // The records of copies out of sync, and excusals.
     std::vector<Instant> given_at;       // By index: when its primary's tenure was put in force.
     std::map<int32_t, uint32_t> runs;    // By server: how many of its runs the log has noted.
     std::vector<uint32_t> given_to_run;  // By index: that count when its tenure was put in force.
@@ -149,6 +151,9 @@ class Auditor {
   void take_births(GroupId group, const ownership::Births& births, const Proposal& by);
   void take_deaths(GroupId group, const ownership::Deaths& deaths, const Proposal& by);
   void take_view(GroupId group, const ownership::View& view, const Proposal& by);
+  // Returns whether it has changed any set.
+  bool excuse(GroupId group, const ownership::View& view, std::span<const PlainShard> shards,
+              const Proposal& by);
   std::vector<ownership::Assignment> placements(GroupId group, const ownership::Seal& seal) const;
   bool agrees_with(GroupId group, const ownership::Table& table) const;
   void check_fold(GroupId group, const ownership::Change& change);
@@ -157,6 +162,7 @@ class Auditor {
                                            std::span<const ownership::OutOfSync> record) const;
   void drop_copies(GroupId group, std::span<const ownership::OutOfSync> record, const Proposal& by);
   void force_sets(GroupId group, const ownership::ForcedSets& forced, const Proposal& by);
+  void note_tenure_of_set(GroupId group, uint32_t index, const Proposal& by);
   void note_whole_copy(GroupId group, uint32_t index);
   void take_lists(GroupId group, const ownership::NewLists& lists, const Proposal& by);
   void hand_over(GroupId group, const ownership::Early& moves, const Proposal& by);
@@ -171,6 +177,8 @@ class Auditor {
   // By shard and version, the tenure in which an operator's set has added a server.
   std::map<std::pair<uint32_t, uint64_t>, std::pair<ServerId, Epoch>> overruled_;
   std::set<std::pair<uint32_t, Epoch>> of_old_machines_;  // By shard.
+  // By record and shard: when the tenure began in which that record left the shard's new set.
+  std::map<std::pair<const Proposal*, uint32_t>, Epoch> tenures_of_sets_;
   Duration earliest_seal_{};
   // No store changes within one action, so a record need be looked for only once in each.
   std::pair<const Proposal*, uint64_t> last_found_;

@@ -28,7 +28,7 @@ void Auditor::drop_copies(GroupId group, std::span<const ownership::OutOfSync> r
   const std::vector<ownership::NewSet> changed = spell_out(group, record);
   harness_.count("records of copies out of sync");
   harness_.count("sets changed by those", changed.size());
-  audits_[group.value].out_of_sync.insert(&by);
+  audits_[group.value].derives_sets.insert(&by);
   interpret(group, changed, by);
 }
 
@@ -61,6 +61,23 @@ void Auditor::note_whole_copy(GroupId group, uint32_t index) {
     if (const auto began = tenure_began(shard, server))
       sets.gained_with_whole_copy(shard, server, *began);
   }
+}
+
+void Auditor::note_tenure_of_set(GroupId group, uint32_t index, const Proposal& by) {
+  const Audit& audit = audits_[group.value];
+  const uint32_t shard = harness_.layout.shard_at(group, index);
+  const auto in_force = audit.decision(audit.last_failover(index).value_or(audit.settled), index);
+  if (!in_force || in_force->value.primary == ownership::kNoPrimary) return;
+  if (const auto began = tenure_began(shard, ServerId(in_force->value.primary)))
+    tenures_of_sets_[{&by, shard}] = *began;
+}
+
+void Auditor::check_told_in_tenure(uint32_t shard, const ownership::CandidateSet& set,
+                                   Epoch token) {
+  const auto began = tenures_of_sets_.find({sets.record_of(shard, set), shard});
+  if (began == tenures_of_sets_.end() || began->second <= token) return;
+  harness_.fail("candidates", "token {} of shard {} came with a set of the tenure of epoch {}",
+                token, shard, began->second);
 }
 
 void Auditor::check_forced(uint32_t shard, uint64_t version) {

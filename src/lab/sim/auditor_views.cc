@@ -40,8 +40,41 @@ void Auditor::take_view(GroupId group, const ownership::View& view, const Propos
     shard.is_of_old_run = audit.given_to_run[shard.index] != audit.runs[shard.value.primary];
   }
   const std::vector<ownership::Early> failovers = plain_failovers(view, shards);
-  if (failovers.empty()) harness_.fail("failover", "a view of group {} moves nothing", group);
-  for (const ownership::Early& failover : failovers) fail_over(group, failover, by);
+  for (const ownership::Early& failover : failovers) {
+    fail_over(group, failover, by);
+    for (const auto& [index, value] : failover.values) {
+      shards[index].epoch = failover.epoch;
+      shards[index].value = value;
+    }
+  }
+  const bool changes_sets = view.excusal && excuse(group, view, shards, by);
+  if (failovers.empty() && !changes_sets)
+    harness_.fail("failover", "a view of group {} moves nothing", group);
+}
+
+bool Auditor::excuse(GroupId group, const ownership::View& view, std::span<const PlainShard> shards,
+                     const Proposal& by) {
+  Audit& audit = audits_[group.value];
+  if (view.keeps_primaries || view.excusal->min_copies != harness_.plan.tuning.min_copies)
+    harness_.fail("candidates", "a view of group {} excuses what the pod does not allow", group);
+  audit.derives_sets.insert(&by);
+  size_t changed = 0;
+  for (const PlainShard& shard : shards) {
+    if (is_in_doubt(group, shard.index)) continue;
+    const auto rest = plain_excusal(view, roster(group), shard);
+    if (!rest) continue;
+    const uint32_t number = harness_.layout.shard_at(group, shard.index);
+    if (!std::ranges::all_of(*rest, std::bind_front(&Harness::has_had_keeper, &harness_))) {
+      harness_.fail("candidates", "shard {} was left to a daemon that does not keep its sets",
+                    number);
+    }
+    note_whole_copy(group, shard.index);
+    sets.put(number, *rest, by);
+    note_tenure_of_set(group, shard.index, by);
+    ++changed;
+  }
+  harness_.count("sets that views shrank", changed);
+  return changed > 0;
 }
 
 // The audit's values are those of the epoch before the seal's.
@@ -79,7 +112,9 @@ void Auditor::check_fold(GroupId group, const ownership::Change& change) {
     // That is over so soon that a real checkpoint seldom falls in it.
     folded.restore(folded.snapshot());
   }
-  const bool derives_sets = std::holds_alternative<std::vector<ownership::OutOfSync>>(change) ||
+  const auto* view = std::get_if<ownership::View>(&change);
+  const bool derives_sets = (view && view->excusal) ||
+                            std::holds_alternative<std::vector<ownership::OutOfSync>>(change) ||
                             std::holds_alternative<ownership::NewLists>(change);
   for (uint32_t index = 0; derives_sets && index < folded.size(); ++index) {
     const uint32_t shard = harness_.layout.shard_at(group, index);
@@ -87,8 +122,7 @@ void Auditor::check_fold(GroupId group, const ownership::Change& change) {
       harness_.fail("candidates", "a record does not do to shard {} what its rule says", shard);
   }
   const auto* seal = std::get_if<ownership::Seal>(&change);
-  const bool has_view =
-      seal ? seal->view.has_value() : std::holds_alternative<ownership::View>(change);
+  const bool has_view = seal ? seal->view.has_value() : view != nullptr;
   if (has_view && !agrees_with(group, folded)) {
     harness_.fail("failover", "a view of group {} does not do what its rule says", group);
   }

@@ -39,7 +39,8 @@ void Daemon::call_again() {
 }
 
 void Daemon::call(bool leaving) {
-  const pod::KeepAliveCall call{harness_.plan.tuning.timeout, process_.id(), life_, leaving};
+  pod::KeepAliveCall call{harness_.plan.tuning.timeout, process_.id(), life_, leaving};
+  call.keeps_sets = harness_.draws_keeper(process_.id(), life_);
   process_.call([this, call](pod::Node& node) {
     if (const auto taken = node.keep_alive(call); !taken) {
       harness_.fail("call", "a KeepAlive was rejected: {}", taken.error().message);

@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "lab/sim/plan.h"
@@ -58,6 +59,14 @@ class Harness {
   // Called whenever a program or a link fails or comes back.
   std::function<void()> on_fault = [] {};
 
+  // Whether this run of the server's storage daemon says that it keeps its sets.
+  bool draws_keeper(ServerId server, uint64_t run) {
+    const bool keeps = Rng(mix(plan.seed + server.value) + run).chance(plan.load.keepers);
+    if (keeps) keepers_.insert(server);
+    return keeps;
+  }
+  bool has_had_keeper(ServerId server) const { return keepers_.contains(server); }
+
   // A restart of the map may forget servers that were added.
   bool is_forgotten(ServerId id) const { return id.value >= layout.servers(); }
 
@@ -88,6 +97,7 @@ class Harness {
   Trace trace_;
   std::optional<Failure> failure_;
   Tally tally_;
+  std::set<ServerId> keepers_;
   uint64_t digest_ = 0;
 };
 

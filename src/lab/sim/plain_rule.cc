@@ -1,6 +1,7 @@
 #include "lab/sim/plain_rule.h"
 
 #include <algorithm>
+#include <set>
 
 namespace tenure::sim {
 namespace {
@@ -101,6 +102,38 @@ std::vector<ownership::Early> plain_failovers(const ownership::View& view,
   std::vector<ownership::Early> failovers;
   for (auto& [epoch, values] : moves) failovers.push_back({epoch, std::move(values)});
   return failovers;
+}
+
+std::optional<ownership::ServerList> plain_excusal(const ownership::View& view,
+                                                   const ownership::Roster& roster,
+                                                   const PlainShard& shard) {
+  const ownership::Excusal& excusal = view.excusal.value();
+  const auto is_excused = [&](ServerId id) { return std::ranges::count(excusal.dead, id) > 0; };
+  const auto is_unaware = [&](ServerId id) {
+    return id.value >= view.servers.size() || std::ranges::count(excusal.unaware, id) > 0;
+  };
+  const auto counts = [&](ServerId id) {
+    return !view.of(static_cast<int32_t>(id.value)).is_gone && roster.stays(id);
+  };
+  const auto is_surely_alive = [&](ServerId id) {
+    const ownership::Life life = view.of(static_cast<int32_t>(id.value)).life;
+    return counts(id) && (life == ownership::Life::kAlive || life == ownership::Life::kDrained);
+  };
+  if (view.of(shard.value.primary).is_gone || is_unaware(ServerId(shard.value.primary)))
+    return std::nullopt;
+  for (const auto& [epoch, value] : shard.at_once) {
+    if (epoch != shard.epoch && is_excused(ServerId(value.primary))) return std::nullopt;
+  }
+  const std::set distinct(shard.candidates.begin(), shard.candidates.end());
+  if (excusal.min_copies > 1 && distinct.size() < shard.candidates.size()) return std::nullopt;
+  ownership::ServerList rest;
+  std::ranges::remove_copy_if(shard.candidates, std::back_inserter(rest), is_excused);
+  if (rest.size() == shard.candidates.size() || std::ranges::any_of(rest, is_unaware) ||
+      std::ranges::count_if(rest, counts) < excusal.min_copies ||
+      std::ranges::none_of(rest, is_surely_alive)) {
+    return std::nullopt;
+  }
+  return rest;
 }
 
 std::vector<ownership::Assignment> plain_placements(const ownership::View& view,

@@ -23,6 +23,11 @@ struct PlainShard {
 // The shards rise by index. The result has one entry for each epoch in which any moves, rising.
 std::vector<ownership::Early> plain_failovers(const ownership::View& view,
                                               const std::vector<PlainShard>& shards);
+// What the view's excusal leaves of the shard's candidates, if it changes them. The shard has had
+// the view's failover, and is not in doubt.
+std::optional<ownership::ServerList> plain_excusal(const ownership::View& view,
+                                                   const ownership::Roster& roster,
+                                                   const PlainShard& shard);
 // The changes that a seal's view makes to these shards, whose instances in its epoch are open.
 std::vector<ownership::Assignment> plain_placements(const ownership::View& view,
                                                     const std::vector<PlainShard>& shards);

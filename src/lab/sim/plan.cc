@@ -246,6 +246,31 @@ Plan with_turnover(Plan plan) {
   return plan;
 }
 
+Plan with_excusals(Plan plan) {
+  Rng rng(mix(plan.seed) + 51);
+  if (const double choice = rng.fraction(); choice < 0.15) {
+    plan = with_changes(std::move(plan));
+  } else if (choice < 0.25) {
+    plan = with_disasters(std::move(plan));
+  } else if (choice < 0.45) {
+    plan = with_daemons(std::move(plan));
+  } else if (choice < 0.5) {
+    plan = with_wild_clocks(std::move(plan));
+  } else if (choice < 0.6) {
+    plan = with_turnover(std::move(plan));
+  }
+  plan.kind = Kind::kExcusals;
+  plan.shape.keeps_sets = plan.tuning.fails_over_early = true;
+  const size_t racks = std::set(plan.shape.racks.begin(), plan.shape.racks.end()).size();
+  if (rng.chance(0.7)) plan.shape.candidates = std::min<size_t>(racks, 3);
+  plan.tuning.min_copies = rng.among({1U, 1U, 2U});
+  plan.load.sets_per_timeout = rng.between(1, 12);
+  plan.load.runs = false;
+  plan.load.serves = true;
+  plan.load.keepers = rng.among({1.0, 1.0, 0.7});
+  return plan;
+}
+
 Plan with_disasters(Plan plan) {
   plan = with_changes(std::move(plan));
   plan.kind = Kind::kForks;

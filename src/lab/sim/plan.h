@@ -132,11 +132,12 @@ enum class Kind : uint8_t {
   kZones,      // A storm in a pod with zones and weights, half of them with changes. Likewise.
   kShards,     // A storm of any of those kinds, while shards are created and deleted. Likewise.
   kStandoffs,  // A pileup in up to five cells, of the faults that mislead. Likewise.
+  kExcusals,   // A storm of any kind, in a pod whose daemons keep their sets. Likewise.
 };
 
-inline constexpr Kind kKinds[] = {Kind::kRaces,   Kind::kClocks, Kind::kShipped,  Kind::kLasting,
-                                  Kind::kDaemons, Kind::kForks,  Kind::kPileups,  Kind::kRollbacks,
-                                  Kind::kZones,   Kind::kShards, Kind::kStandoffs};
+inline constexpr Kind kKinds[] = {Kind::kRaces,   Kind::kClocks, Kind::kShipped,   Kind::kLasting,
+                                  Kind::kDaemons, Kind::kForks,  Kind::kPileups,   Kind::kRollbacks,
+                                  Kind::kZones,   Kind::kShards, Kind::kStandoffs, Kind::kExcusals};
 inline constexpr size_t kKindsOfBurden = static_cast<size_t>(Burden::kRackReturns) + 1;
 inline constexpr size_t kPlainBurdens = static_cast<size_t>(Burden::kCrashLoop);
 inline constexpr size_t kKindsOfTrouble = static_cast<size_t>(Trouble::kDaemonsLeave) + 1;
@@ -212,6 +213,9 @@ struct Load {
   bool out_of_sync = false;       // Primaries also drop servers from all their sets at once.
   bool hand_overs = false;        // Most daemons want to be asked before a planned move.
   bool serves = false;            // In a pod without `keepalive`, two servers' daemons call Serve.
+  // The share of daemons' runs that say that they keep their sets. Unless it is 0, every server has
+  // a daemon.
+  double keepers = 0;
   uint32_t shard_calls_per_timeout = 0;  // To create or delete one.
 };
 
@@ -240,6 +244,7 @@ Plan with_changes(Plan plan);
 Plan with_disasters(Plan plan);
 // With shards that are created and deleted. The seed adds changes, disasters or daemons to some.
 Plan with_turnover(Plan plan);
+Plan with_excusals(Plan plan);
 // With a Rollback in place of the storm.
 Plan with_rollback(Plan plan);
 // The same, with wild clocks among the faults.

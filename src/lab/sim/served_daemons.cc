@@ -16,7 +16,8 @@ constexpr uint64_t kOneStuckTakeoverIn = 8;
 
 ServedDaemons::Run& ServedDaemons::start_run() {
   harness_.note("d{} starts run {}", process_.id(), runs_.size());
-  runs_.push_back({.nonce = runs_.size() + 1});
+  runs_.push_back({.keeps_sets = harness_.draws_keeper(process_.id(), runs_.size()),
+                   .nonce = runs_.size() + 1});
   look_around(runs_.back());
   return runs_.back();
 }
@@ -117,7 +118,8 @@ void ServedDaemons::open(Run& run) {
     run.has_stopped = true;
     run.call.reset();
   };
-  const pod::ServeCall hello{process_.id(), ttl_, run.resume, run.last_id, run.nonce};
+  const pod::ServeCall hello{process_.id(), ttl_,      run.resume,
+                             run.last_id,   run.nonce, run.keeps_sets};
   process_.call([this, &run, stream, hello, sink](pod::Node& node) {
     if (run.stream != stream) return;
     const pod::Node::Accepted accepted = node.serve(hello, sink);
@@ -167,7 +169,10 @@ void ServedDaemons::check(const pod::ServeEvent& event) {
   if (event.set.is_vacant || event.set.born > event.token) {
     harness_.fail("shards", "a primary of shard {} was told the set of a later one", event.shard);
   }
-  if (event.set.version > 0) auditor_.check_reported(event.shard, event.set);
+  if (event.set.version > 0) {
+    auditor_.check_reported(event.shard, event.set);
+    auditor_.check_told_in_tenure(event.shard, event.set, event.token);
+  }
   if (event.kind != EventKind::kGained) return;
   harness_.count("tokens served");
   if (auditor_.is_of_old_machine(event.shard, event.token) &&

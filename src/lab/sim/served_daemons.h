@@ -32,6 +32,8 @@ class ServedDaemons {
     bool takes_over = true;
     bool expects_end = false;  // It is to be refused, though it is the newest run.
 
+    bool keeps_sets = false;
+
     uint64_t nonce = 0;
     Bytes resume;
     uint64_t last_id = 0;

@@ -155,7 +155,8 @@ void Simulation::run_storm() {
     primaries.name_runs(std::bind_front(&RunWatchers::pick, &*run_watchers_));
   }
   if (harness.plan.load.serves && !harness.plan.tuning.keepalive) {
-    for (const ServerId id : Rng(mix(harness.plan.seed) + 43).sample(pod.servers(), 2))
+    const size_t count = harness.plan.load.keepers > 0 ? pod.servers().size() : 2;
+    for (const ServerId id : Rng(mix(harness.plan.seed) + 43).sample(pod.servers(), count))
       served_.emplace_back(pod, auditor, clients, id).act_at_random();
   }
   for (uint32_t i = 0; i < harness.plan.load.watchers; ++i) {

@@ -43,6 +43,7 @@ tl::expected<void, Rejection> DaemonMonitor::take(const KeepAliveCall& call) {
   suspect_at_ = heard_ + std::max(ttl_ / 2, gap * 5 / 4);
   is_silent_ = false;
   is_followed_up_ = call.is_followed_up;
+  own_.keeps_sets = call.keeps_sets;
   own_.state = call.leaving ? State::kLeft : State::kOnTime;
   return {};
 }
@@ -57,7 +58,9 @@ DaemonMonitor::News DaemonMonitor::review() {
   if (!tuning_.keepalive) {
     // Leaders would take a new run for a restart of the server, so they hear nothing else.
     DaemonSign sign = membership_.own().daemon;
-    return std::exchange(sign.stream, own_.stream) == own_.stream ? News() : News{sign};
+    sign.stream = own_.stream;
+    sign.keeps_sets = own_.keeps_sets;
+    return sign == membership_.own().daemon ? News() : News{sign};
   }
   const Instant now = clock_.now();
   if (own_.is_calling() && now >= suspect_at_) own_.state = State::kSuspect;

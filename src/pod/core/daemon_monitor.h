@@ -32,6 +32,8 @@ class DaemonMonitor {
   // here, since it may be the thread that reads them that is late.
   void note_silence() { is_silent_ = true; }
   void set_stream(DaemonSign::Stream stream) { own_.stream = stream; }
+  // The daemon's run has given way to one that has not said whether it keeps its sets.
+  void note_other_run() { own_.keeps_sets = false; }
   struct News {
     std::optional<DaemonSign> sign;  // If the process's sign of life says something else.
     bool has_wait_ended = false;     // That of a cold start, or of an outage.

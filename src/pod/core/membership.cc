@@ -17,6 +17,12 @@ auto gist(const Report& report) {
 
 bool has_left(const Report& report) { return report.sign.daemon.state == DaemonSign::State::kLeft; }
 
+bool has_just_died(const Report& report, const Report& before) {
+  if (before.sign.incarnation == 0 || is_death(before.health)) return false;
+  return is_death(report.health) ||
+         (before.sign.daemon.is_calling() && !report.sign.daemon.is_calling());
+}
+
 auto order(const Report& report) {
   return std::pair(in_whole_jiffies(report.sign.stamp), report.health);
 }
@@ -207,6 +213,7 @@ void Membership::record(const Report& report, WallTime judged_by) {
   const uint32_t run = before.sign.incarnation;
   if (run != 0 && run != report.sign.incarnation) restarted_.push_back(report.server);
   if (outlives_verdict(report, before)) entries_[report.server.value].returned_at = clock_.now();
+  if (has_just_died(report, before)) entries_[report.server.value].died_at = clock_.now();
   verdicts_.note(before, report, clock_.time(), entries_.size());
   cast_doubt(report, before, judged_by);
 }

@@ -56,6 +56,9 @@ class Membership {
   // When this process last learnt that it had outlived a verdict.
   Instant returned_at(ServerId server) const { return entries_[server.value].returned_at; }
   Instant refuted_at(ServerId server) const { return entries_[server.value].refuted_at; }
+  // When this process heard that its process or its storage daemon had died. Long ago, if it has
+  // not known that one alive.
+  Instant died_at(ServerId server) const { return entries_[server.value].died_at; }
   // Since when it has been a suspect, with no newer sign. Never, if it is none.
   Instant suspect_since(ServerId server) const { return entries_[server.value].suspect_since; }
   bool is_dead(ServerId server) const { return lives_[server.value] == Life::kDead; }
@@ -102,6 +105,7 @@ class Membership {
     Instant known_since = kLongAgo;  // When its first sign came.
     Instant returned_at = kLongAgo;
     Instant refuted_at = kLongAgo;
+    Instant died_at = kLongAgo;
     Instant suspect_since = kNever;
     WallTime undated;  // The highest stamp from the future that this run has shown.
     WallTime echo;     // The newest sign that was too old to undo a verdict.

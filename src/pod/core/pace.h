@@ -166,6 +166,13 @@ struct Pace {
   // 224 ms. Between two tries of a fan-out cache that has stopped answering.
   const Duration between_tries_of_cache = timeout * 4;
 
+  // 1 s. For so long after a death, views take the server out of the sets. A server may be put back
+  // while only its process is dead, and must then stay in.
+  const Duration newly_dead = std::max(patience, timeout * 4);
+  // 56 ms. For so long after a death, a daemon's own word to drop the server waits for that view.
+  const Duration wait_for_excusal = timeout;
+  // 56 ms. Between two calls to one group that only add copies to a daemon's sets.
+  const Duration between_growths = std::min(timeout, patience / 10);
   // 1 s. A planned move waits no longer for its primary to release the shard.
   const Duration release = patience;
   // 250 ms. The same where an operator's call waits too, and must not run out of patience.

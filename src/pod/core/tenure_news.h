@@ -32,7 +32,7 @@ struct TenureNews {
   uint32_t shard = 0;
   Epoch epoch;
   // The set is the one that the leader had when it answered, in the tenure that began in this
-  // epoch. So no earlier primary can change it any more.
+  // epoch. So no earlier primary can change it any more, and no later one has.
   Epoch began;
   CandidatesAnswer set;
 };

@@ -155,17 +155,17 @@ Values values_in_force(const ownership::Table& table, const ReadRequest& read) {
   return answer;
 }
 
+CandidatesAnswer set_of(const Layout& layout, const ownership::Table& table, uint32_t index) {
+  const Epoch lost_through = table.last_loss() ? table.last_loss()->lost_through : Epoch(0);
+  return {table.set_of(index), lost_through,        is_told_of_doubt(layout, table, index),
+          table.born(index),   table.is_new(index), table.is_vacant(index)};
+}
+
 CandidateSets sets_of(const Layout& layout, const ownership::Table& table,
                       const GetSetsRequest& get) {
   CandidateSets sets;
   sets.reserve(get.indexes.size());
-  const Epoch lost_through = table.last_loss() ? table.last_loss()->lost_through : Epoch(0);
-  for (const uint32_t index : get.indexes) {
-    const ownership::Registry::Origin origin = table.registry().origin_of(index);
-    sets.emplace_back(CandidatesAnswer{
-        table.set_of(index), lost_through, is_told_of_doubt(layout, table, index), origin.born,
-        is_new_set(table.chosen(), index, origin), table.is_vacant(index)});
-  }
+  for (const uint32_t index : get.indexes) sets.emplace_back(set_of(layout, table, index));
   return sets;
 }
 
@@ -234,6 +234,14 @@ std::optional<SetAnswers> verdicts_on(const PodMap& map, const ownership::Table&
                        table.chosen().version_of(request.index)});
   }
   return answers;
+}
+
+void add_sets_to_conflicts(const Layout& layout, const ownership::Table& table,
+                           const ChangeSetsRequest& change, SetAnswers& answers) {
+  for (size_t place = 0; change.primary && place < answers.size(); ++place) {
+    if (answers[place].verdict == ownership::SetVerdict::kConflict)
+      answers[place].set = set_of(layout, table, change.requests[place].index);
+  }
 }
 
 void count_primaries(const Layout& layout, const ownership::Table& table, GroupStatus& status) {

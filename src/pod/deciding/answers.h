@@ -39,16 +39,11 @@ Values early_values(const ownership::Table& table, const Request& request);
 Values settled_values(const ownership::Table& table, Epoch epoch, const Request& request);
 // For an early read of epoch 0.
 Values values_in_force(const ownership::Table& table, const ReadRequest& read);
-// These two give `in_doubt` and `is_new` of a CandidatesAnswer.
+// This is the `in_doubt` of a CandidatesAnswer.
 inline bool is_told_of_doubt(const Layout& layout, const ownership::Table& table, uint32_t index) {
   return table.is_in_doubt(index) && (layout.shape().keeps_sets || table.withholds_all());
 }
-inline bool is_new_set(const ownership::CandidateStore& chosen, uint32_t index,
-                       const ownership::Registry::Origin& origin) {
-  if (chosen.source_of(index) != ownership::CandidateStore::Source::kSet)
-    return chosen.version_of(index) > 0;
-  return origin.born != Epoch() && origin.first_version == chosen.version_of(index);
-}
+CandidatesAnswer set_of(const Layout& layout, const ownership::Table& table, uint32_t index);
 CandidateSets sets_of(const Layout& layout, const ownership::Table& table,
                       const GetSetsRequest& get);
 // A word about a server holds only for the machine that it had when the word was formed. This finds
@@ -63,6 +58,9 @@ std::optional<ownership::SetVerdict> verdict_on(const PodMap& map, const ownersh
 // Empty while some request could go into a record.
 std::optional<SetAnswers> verdicts_on(const PodMap& map, const ownership::Table& table,
                                       const ChangeSetsRequest& change, std::span<const Life> lives);
+// A primary that had to read the set afterwards might read one that its successor has made.
+void add_sets_to_conflicts(const Layout& layout, const ownership::Table& table,
+                           const ChangeSetsRequest& change, SetAnswers& answers);
 
 // Fills in its holdings, and its shards without a primary.
 void count_primaries(const Layout& layout, const ownership::Table& table, GroupStatus& status);

@@ -108,9 +108,32 @@ std::optional<ownership::View> Assigner::failover(const std::function<Proposals(
   effort_ += table_.size() / kShardsScannedPerEffort;
   ownership::Servers servers = this->servers();
   servers.keeps_primaries = is_in_restart();
+  servers.excusal = excusal_for(servers);
   if (planted(Bug::kDrainInFailover))
     std::ranges::replace(servers.lives, Life::kDrained, Life::kDead);
+  // A seal seldom gives a set the chance of an excusal, and to look for one takes a pass.
+  const std::pair known(eligibility_.view().changes, eligibility_.view().returns);
+  servers.excuses_alone = std::exchange(excusal_sought_under_, known) != known;
   return make_failover(table_, servers, proposals, furthest);
+}
+
+// In an announced restart the dead are only doubtful, so none is excused.
+std::optional<ownership::Excusal> Assigner::excusal_for(const ownership::Servers& servers) const {
+  if (!context_.layout.shape().keeps_sets || !servers.fills_vacancies) return std::nullopt;
+  ownership::Excusal excusal{context_.tuning.min_copies};
+  bool does_any_keep_sets = false;
+  for (ServerId id; id.value < servers.lives.size(); ++id) {
+    const bool is_dead = servers.lives[id.value] == Life::kDead;
+    if (is_dead && context_.now() < membership_.died_at(id) + context_.pace.newly_dead) {
+      excusal.dead.push_back(id);
+    } else if (!membership_.report_of(id).sign.daemon.keeps_sets) {
+      excusal.unaware.push_back(id);
+    } else {
+      does_any_keep_sets |= !is_dead;
+    }
+  }
+  if (excusal.dead.empty() || !does_any_keep_sets) return std::nullopt;
+  return excusal;
 }
 
 std::optional<ownership::HandOver> Assigner::hand_over(

@@ -250,7 +250,9 @@ FairQueue& RequestQueue::queue_for_news(const WatchRequest& watch) {
   if (watch.channel.has_records()) return watchers_;
   if (epoch <= table_.settled())
     return table_.move_count_in(epoch) < kMovesInLongListing ? watchers_ : long_listings_;
-  return table_.hop_count() < kMovesInLargeFailover ? watchers_ : long_listings_;
+  const bool has_sets = watch.channel.kind == Channel::Kind::kTenures;
+  const size_t sets = has_sets ? table_.set_news().in(epoch).urgent_count : 0;
+  return table_.hop_count() + sets < kMovesInLargeFailover ? watchers_ : long_listings_;
 }
 
 // A table that follows the records has its answer as soon as the group has decided. A listing of
@@ -408,7 +410,9 @@ void RequestQueue::answer_confirmed(Incoming incoming) {
   } else if (const auto* change = std::get_if<ChangeSetsRequest>(&request)) {
     effort_ += effort_to_judge(table_, *change);
     auto verdicts = verdicts_on(context_.layout.map(), table_, *change, eligibility_.view().lives);
-    verdicts ? respond(incoming, *std::move(verdicts)) : sort(std::move(incoming));
+    if (!verdicts) return sort(std::move(incoming));
+    add_sets_to_conflicts(context_.layout, table_, *change, *verdicts);
+    respond(incoming, *std::move(verdicts));
   } else if (epoch > table_.settled() || table_.settled() == Epoch(0)) {
     respond(incoming, early_values(table_, request));
   } else if (epoch != Epoch(0)) {

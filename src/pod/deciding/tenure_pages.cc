@@ -38,8 +38,9 @@ TenurePageWriter::Share& TenurePageWriter::begun_share(int32_t server) {
 void TenurePageWriter::add_wanted(int32_t server, uint32_t index, bool holds, bool is_renewed) {
   const Epoch began = holds ? table_.tenure_began(index) : Epoch();
   if (holds && epoch_ != whole_ && began < epoch_) return;
-  // That shard has been deleted since, and the set is no longer its own.
-  if (holds && (table_.is_vacant(index) || table_.born(index) > epoch_)) return;
+  // The tenure has ended since, or its shard has been deleted. The table's set is a later one's.
+  if (holds && (began > epoch_ || table_.is_vacant(index)) && !planted(Bug::kServeTellsLaterSet))
+    return;
   if (shares_[server].listing != listing_) {
     Share& first = begun_share(server);
     first.out.add_epoch(epoch_);
@@ -62,8 +63,7 @@ void TenurePageWriter::add_wanted(int32_t server, uint32_t index, bool holds, bo
     flags |= TenureShareWriter::kOwnCopyWhole;
   }
   add_set(share, TenureNews::Kind::kGained, index, flags, began);
-  // A primary that gains the shard in a later listing gets the set with that gain.
-  has_told_primary_[index] = has_told_primary_[index] || began <= epoch_;
+  has_told_primary_[index] = true;
 }
 
 void TenurePageWriter::add_change(uint32_t index) {
@@ -79,10 +79,9 @@ void TenurePageWriter::add_set(Share& share, TenureNews::Kind kind, uint32_t ind
                                Epoch began) {
   ++sets_;
   const ownership::CandidateStore& chosen = table_.chosen();
-  const ownership::Registry::Origin origin = table_.registry().origin_of(index);
   if (is_told_of_doubt(layout_, table_, index)) flags |= TenureShareWriter::kInDoubt;
-  if (is_new_set(chosen, index, origin)) flags |= TenureShareWriter::kNew;
-  const TenureShareWriter::Set set{flags, chosen.version_of(index), began, origin.born};
+  if (table_.is_new(index)) flags |= TenureShareWriter::kNew;
+  const TenureShareWriter::Set set{flags, chosen.version_of(index), began, table_.born(index)};
   if (chosen.source_of(index) != ownership::CandidateStore::Source::kDrawn) {
     share.out.add_set(kind, index, set, chosen.servers_of(index));
   } else if (const auto drawn = table_.draw().drawn_ahead(index); !drawn.empty()) {

@@ -17,7 +17,8 @@ Accepted DaemonStream::open(CallId id, const ServeCall& call, ServeSink sink) {
   if (!place || place->events > uint64_t{INT64_MAX}) {
     return invalid("`resume` must be empty, or the last that a response has brought");
   }
-  const KeepAliveCall well{call.ttl, call.server, place->life, false, place->first_stamp};
+  KeepAliveCall well{call.ttl, call.server, place->life, false, place->first_stamp};
+  well.keeps_sets = call.keeps_sets;
   if (Accepted taken = daemons_.take(well); !taken) return taken;
   if (!is_new) place_among_watches(*place);
 
@@ -45,6 +46,7 @@ Accepted DaemonStream::open(CallId id, const ServeCall& call, ServeSink sink) {
   stream_ = Stream{id, std::move(sink)};
   daemons_.set_stream(DaemonSign::Stream::kOpen);
   ttl_ = call.ttl;
+  keeps_sets_ = call.keeps_sets;
   abandon_at_ = kNever;
   return {};
 }
@@ -70,6 +72,7 @@ void DaemonStream::take(CallId id, ServeRequest request) {
   KeepAliveCall well{ttl_, context_.self, place_.life, request.leaving};
   well.age = request.age;
   well.is_followed_up = request.is_followed_up;
+  well.keeps_sets = keeps_sets_;
   if (const Accepted taken = daemons_.take(well); !taken) return end(taken.error());
   if (request.leaving) return end(std::nullopt);
   const bool is_bare = request.changes.empty() && request.taken_over.empty() &&
@@ -80,7 +83,22 @@ void DaemonStream::take(CallId id, ServeRequest request) {
             .error());
   }
   if (!request.has_more) last_id_ = std::max(last_id_, request.id);
-  run_->take(std::move(request));
+  const Instant drops_from = excusal_due_for(request.out_of_sync);
+  run_->take(std::move(request), drops_from);
+}
+
+// A daemon hears of a death before the view that excuses the server. Were its word passed on at
+// once, every group would write records for what that one view is about to do.
+Instant DaemonStream::excusal_due_for(std::span<const ServerId> servers) const {
+  const auto has_died = [&](ServerId id) {
+    return id.value < context_.layout.servers() && is_dead(id);
+  };
+  if (!keeps_sets_ || !context_.tuning.fails_over_early || !std::ranges::all_of(servers, has_died))
+    return kLongAgo;
+  Instant due = kLongAgo;
+  for (const ServerId id : servers)
+    due = std::max(due, membership_.died_at(id) + context_.pace.wait_for_excusal);
+  return due;
 }
 
 void DaemonStream::resume(CallId id) {
@@ -114,6 +132,7 @@ Instant DaemonStream::advance() {
   if (!run_) return kNever;
   const Instant due = run_->advance();
   if (run_->failure() || context_.now() >= abandon_at_) {
+    if (run_->failure()) daemons_.note_other_run();
     end(run_->failure());
     return kNever;
   }

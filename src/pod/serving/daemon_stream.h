@@ -46,6 +46,8 @@ class DaemonStream {
   bool is_open(CallId id) const { return stream_ && stream_->id == id; }
   void place_among_watches(const Place& place);
   Accepted begin_run();
+  // Until when a word that these servers are out of sync is to wait.
+  Instant excusal_due_for(std::span<const ServerId> servers) const;
   void end(std::optional<Rejection> why);
   void tell();
   void tell_of_servers(std::vector<ServeEvent>& events);
@@ -63,6 +65,7 @@ class DaemonStream {
   Place place_;
   Epoch last_mark_;
   Duration ttl_{};
+  bool keeps_sets_ = false;
   uint64_t last_id_ = 0;
   Instant abandon_at_ = kNever;   // Of a run that has no stream.
   bool has_old_tenures_ = false;  // The daemon has some from before this beginning.

@@ -67,7 +67,7 @@ void ServedRun::take(const ReleaseAsk& ask) {
   }
 }
 
-void ServedRun::take(ServeRequest request) {
+void ServedRun::take(ServeRequest request, Instant drops_from) {
   for (SetCandidatesCall::Entry& change : request.changes) {
     SetChanges& changes = stir_group_of(change.shard).changes;
     changes.add(request.id, std::move(change));
@@ -96,7 +96,7 @@ void ServedRun::take(ServeRequest request) {
     if (server.value < context_.layout.servers()) copies[server] = {request.id};
   }
   for (GroupId group; !copies.empty() && group.value < groups_.size(); ++group) {
-    if (!groups_[group.value].tenures.empty()) stir(group).changes.add(copies);
+    if (!groups_[group.value].tenures.empty()) stir(group).changes.add(copies, drops_from);
   }
   std::vector<Releases::Tenure> released;
   for (const auto& [shard, token] : request.releases) {

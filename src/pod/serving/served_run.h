@@ -25,7 +25,8 @@ class ServedRun {
   ~ServedRun();
 
   Accepted begin(uint64_t life);
-  void take(ServeRequest request);
+  // The copies that it calls out of sync need not be dropped before `drops_from`.
+  void take(ServeRequest request, Instant drops_from);
 
   void begin_step() { effort_in_step_ = 0; }
   // Returns when to call again.

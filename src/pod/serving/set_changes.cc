@@ -33,6 +33,13 @@ void merge_copies(SetChanges::Copies& into, const SetChanges::Copies& more) {
   }
 }
 
+// The first change of a tenure is its takeover, for which writes wait.
+bool only_adds_copies(const Tenures::Tenure& tenure, const SetCandidatesCall::Entry& entry) {
+  const auto stays = [&](ServerId server) { return std::ranges::count(entry.servers, server) > 0; };
+  return tenure.has_fenced && entry.servers.size() > tenure.set.servers.size() &&
+         std::ranges::all_of(tenure.set.servers, stays);
+}
+
 }  // namespace
 
 SetChanges::~SetChanges() {
@@ -41,7 +48,10 @@ SetChanges::~SetChanges() {
 
 void SetChanges::add(uint64_t id, Entry entry) {
   const uint32_t shard = entry.shard;
-  if (!tenures_.find(shard, entry.epoch)) return;
+  const Tenures::Tenure* tenure = tenures_.find(shard, entry.epoch);
+  if (!tenure) return;
+  if (changes_.empty()) has_urgent_change_ = false;
+  has_urgent_change_ |= !only_adds_copies(*tenure, entry);
   const bool names_stranger = std::ranges::any_of(entry.servers, [&](ServerId server) {
     return server.value >= services_.context.layout.servers();
   });
@@ -54,23 +64,28 @@ void SetChanges::add(uint64_t id, Entry entry) {
 }
 
 // A change that is under way may add a server that no set has yet.
-void SetChanges::add(const Copies& out_of_sync) {
+void SetChanges::add(const Copies& out_of_sync, Instant not_before) {
   for (const auto& [server, said] : out_of_sync) {
     tenures_.note_out_of_sync(*said.rbegin());
-    if (tenures_.may_have_copy_on(server) || !changes_.empty())
+    if (!tenures_.may_have_copy_on(server) && changes_.empty()) continue;
+    if (not_before > services_.context.now()) {
+      put_off({{server, said}}, not_before);
+    } else {
       merge_copies(out_of_sync_, {{server, said}});
+    }
   }
 }
 
 Instant SetChanges::due() const {
-  const bool is_idle = to_read_.empty() && out_of_sync_.empty() && changes_.empty();
   if (call_) return kNever;
-  return std::max(rest_ends_, is_idle ? put_off_until_ : services_.context.now());
+  const Instant now = services_.context.now();
+  Instant due = out_of_sync_.empty() ? put_off_until_ : now;
+  if (!changes_.empty()) due = std::min(due, has_urgent_change_ ? now : next_growth_at_);
+  return std::max(rest_ends_, due);
 }
 
 Accepted SetChanges::advance(size_t& effort) {
   if (due() > services_.context.now()) return {};
-  if (!to_read_.empty()) return read_sets(effort);
   // No OutOfSync overtakes an earlier one, or it could leave only the copy that was given up first.
   if (put_off_until_ <= services_.context.now() || !out_of_sync_.empty()) {
     put_off_until_ = kNever;
@@ -81,28 +96,12 @@ Accepted SetChanges::advance(size_t& effort) {
   return changes_.empty() ? Accepted() : send_changes(effort);
 }
 
-Accepted SetChanges::read_sets(size_t& effort) {
-  GetCandidatesCall call{.modesty = Modesty::kOfWriter};
-  for (const auto& [shard, token] : to_read_) call.shards.push_back(shard);
-  effort += call.shards.size() * kWeightOfList;
-  const auto done = [this, shards = call.shards](CandidateSets sets) {
-    for (size_t place = 0; place < sets.size(); ++place) {
-      if (!sets[place]) continue;
-      const auto tenure = to_read_.extract(shards[place]);
-      tenures_.take_set(tenure.key(), tenure.mapped(), *std::move(sets[place]));
-      const auto change = changes_.find(shards[place]);
-      if (change != changes_.end() && change->second.is_in_conflict)
-        conclude(shards[place], ServeEvent::Kind::kRefused, kOtherVersion);
-    }
-    if (!to_read_.empty()) rest();
-    end_call();
-  };
-  return begin_call([&](CallId id) { return services_.splitter.get_candidates(id, call, done); });
-}
-
 Accepted SetChanges::drop_copies(size_t& effort) {
   const Copies copies = std::exchange(out_of_sync_, {});
-  if (!changes_.empty()) put_off(copies);
+  if (!changes_.empty()) {
+    put_off(copies);
+    has_urgent_change_ = true;
+  }
   std::vector<Entry> entries = sets_without(copies);
   effort += kWeightOfQuery + entries.size() * kWeightOfList;
   if (!services_.context.layout.shape().keeps_sets) {
@@ -124,10 +123,10 @@ Accepted SetChanges::drop_copies(size_t& effort) {
   return accepted;
 }
 
-void SetChanges::put_off(const Copies& copies) {
+void SetChanges::put_off(const Copies& copies, Instant until) {
+  const Context& context = services_.context;
   merge_copies(put_off_, copies);
-  put_off_until_ =
-      std::min(put_off_until_, services_.context.now() + services_.context.layout.shape().epoch);
+  put_off_until_ = std::min({put_off_until_, until, context.now() + context.layout.shape().epoch});
 }
 
 // The only good copy of a shard that the daemon had yet to take over may be on that server. Nor can
@@ -213,6 +212,9 @@ Accepted SetChanges::send_changes(size_t& effort) {
     change.is_sent = true;
   }
   effort += entries.size() * kWeightOfList;
+  const Context& context = services_.context;
+  const bool has_more = entries.size() < changes_.size();
+  next_growth_at_ = context.now() + (has_more ? 0ns : context.pace.between_growths);
   return send(
       std::move(entries), {}, [this, ids = std::move(ids)](const Entry& entry, SetVerdict verdict) {
         if (verdict == SetVerdict::kDecided)
@@ -223,7 +225,8 @@ Accepted SetChanges::send_changes(size_t& effort) {
         if (verdict == SetVerdict::kRefused)
           conclude(entry.shard, ServeEvent::Kind::kRefused, kRefusedByPod);
         if (verdict == SetVerdict::kDeposed) changes_.erase(change);
-        if (verdict == SetVerdict::kConflict) change->second.is_in_conflict = true;
+        if (verdict == SetVerdict::kConflict)
+          conclude(entry.shard, ServeEvent::Kind::kRefused, kOtherVersion);
       });
 }
 
@@ -245,16 +248,16 @@ Accepted SetChanges::send(std::vector<Entry> entries, std::vector<ServerId> out_
   });
 }
 
-void SetChanges::take(const Entry& entry, SetAnswer answer) {
+void SetChanges::take(const Entry& entry, const SetAnswer& answer) {
   if (answer.verdict == SetVerdict::kUnavailable) rest();
-  if (answer.verdict == SetVerdict::kConflict) to_read_[entry.shard] = entry.epoch;
+  if (answer.set) tenures_.take_set(entry.shard, entry.epoch, *answer.set);
   const Tenures::Tenure* tenure = tenures_.find(entry.shard, entry.epoch);
   if (!tenure || answer.verdict != SetVerdict::kDecided) return;
   CandidatesAnswer set = tenure->set;
   set.version = answer.version;
   set.servers = entry.servers;
   set.in_doubt = set.is_new = false;
-  tenures_.take_set(entry.shard, entry.epoch, std::move(set));
+  tenures_.take_set(entry.shard, entry.epoch, set);
 }
 
 void SetChanges::conclude(uint32_t shard, ServeEvent::Kind verdict, std::string_view reason) {

@@ -26,7 +26,7 @@ class SetChanges {
   ~SetChanges();
 
   void add(uint64_t id, SetCandidatesCall::Entry entry);
-  void add(const Copies& out_of_sync);
+  void add(const Copies& out_of_sync, Instant not_before);
 
   // Begins the next call, if it is time. It fails if the daemon has asked for something malformed.
   Accepted advance(size_t& effort);
@@ -37,20 +37,18 @@ class SetChanges {
   struct Change {
     uint64_t id = 0;
     Entry entry;
-    bool is_sent = false;         // Otherwise a verdict is for the change that it has replaced.
-    bool is_in_conflict = false;  // It is refused once the set has been read.
+    bool is_sent = false;  // Otherwise a verdict is for the change that it has replaced.
   };
 
-  Accepted read_sets(size_t& effort);
   Accepted drop_copies(size_t& effort);
-  void put_off(const Copies& copies);
+  void put_off(const Copies& copies, Instant until = kNever);
   bool adds_blank_machine(const Entry& entry) const;
   void refuse_blank_machines();
   Accepted send_changes(size_t& effort);
   std::vector<Entry> sets_without(const Copies& copies);
   Accepted send(std::vector<Entry> entries, std::vector<ServerId> out_of_sync,
                 std::function<void(const Entry&, ownership::SetVerdict)> judged);
-  void take(const Entry& entry, SetAnswer answer);
+  void take(const Entry& entry, const SetAnswer& answer);
   void conclude(uint32_t shard, ServeEvent::Kind verdict, std::string_view reason = {});
   Accepted begin_call(const std::function<Accepted(CallId)>& begin);
   void end_call();
@@ -61,10 +59,14 @@ class SetChanges {
   std::function<void()> wake_;
   absl::btree_map<uint32_t, Change> changes_;  // By shard, until they are judged.
   Copies out_of_sync_;
-  absl::btree_map<uint32_t, Epoch> to_read_;  // Tenures whose sets have versions unknown here.
   std::optional<CallId> call_;
   Instant rest_ends_ = kLongAgo;
-  // These are tried again later, since the pod has refused some set, or an earlier change is open.
+  // A change that only adds copies holds up no write. So after a call of such changes, further ones
+  // gather until then, and a server's return costs each group a few large records.
+  Instant next_growth_at_ = kLongAgo;
+  bool has_urgent_change_ = false;  // Some change does more than add copies, or holds up a drop.
+  // These are tried again later, since the pod has refused some set, an earlier change is open, or
+  // a view is about to drop them.
   Copies put_off_;
   Instant put_off_until_ = kNever;
 };

@@ -317,7 +317,7 @@ v1::RebalanceResponse to_message(const pod::Imbalance& imbalance) {
 
 v1::SetCandidatesResponse to_message(const pod::SetAnswers& answers) {
   v1::SetCandidatesResponse out;
-  for (const auto& [verdict, version] : answers) {
+  for (const auto& [verdict, version, set] : answers) {
     out.add_verdicts(static_cast<v1::SetCandidatesResponse::Verdict>(verdict));
     out.add_versions(version);
   }

@@ -35,8 +35,12 @@ ServeParts to_parts(const v1::ServeRequest& request) {
   ServeParts parts{.id = request.id()};
   if (request.has_hello()) {
     const auto& hello = request.hello();
-    parts.hello = {server_numbered(hello.server()), hello.ttl_ms() * 1ms, hello.resume(),
-                   hello.last_id(), hello.nonce()};
+    parts.hello = {server_numbered(hello.server()),
+                   hello.ttl_ms() * 1ms,
+                   hello.resume(),
+                   hello.last_id(),
+                   hello.nonce(),
+                   hello.keeps_sets()};
     parts.wants_columns = hello.columns();
   }
   size_t entries = 0;

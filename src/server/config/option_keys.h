@@ -53,6 +53,9 @@ void for_each_option(Visit visit, Options&... options) {
   visit(
       K{"pod", "keepalive", "A server is a primary only while its storage daemon calls KeepAlive"},
       options.keepalive...);
+  visit(K{"pod", "min_copies",
+          "The pod takes dead servers out of a set only if so many live ones stay", 1, 16},
+        options.min_copies...);
   visit(K{"pod", "groups_per_cell", "Fewer groups fail over sooner; 0: chosen to suit the pod"},
         options.groups_per_cell...);
   visit(K{"pod", "groups_per_server", "In place of groups_per_cell, for more and smaller groups"},

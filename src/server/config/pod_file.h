@@ -63,6 +63,7 @@ struct PodFile {
     tuning.fails_over_early = options.failover == Failover::kEarly;
     tuning.failback_after = options.failback_after_ms * 1ms;
     tuning.keepalive = options.keepalive;
+    tuning.min_copies = options.min_copies;
     return tuning;
   }
 };

@@ -31,6 +31,9 @@ struct tenure_options {
   const char* server_name;  // The name in the process's certificate, if not the address's host.
   const char* cert_file;    // With `key_file`: a certificate in place of the token.
   const char* key_file;
+  // The pod takes servers that die out of your sets unasked, so writes resume with the failover.
+  // Set it only if you keep the rules in docs/data-path.md, "Let the pod drop dead copies".
+  bool keeps_sets;
 };
 
 // The copies of a shard that are in sync. The pod names the next primary from among them.
