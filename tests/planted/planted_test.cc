@@ -11,7 +11,9 @@ namespace {
 
 SweepOptions search_among(Kind kind) {
   SweepOptions options{.first_seed = 1, .last_seed = 20'000, .most_failures = 1, .kind = kind};
-  if (kind == Kind::kRaces || kind == Kind::kClocks || kind == Kind::kShards) return options;
+  if (kind == Kind::kRaces || kind == Kind::kClocks || kind == Kind::kShards ||
+      kind == Kind::kExcusals)
+    return options;
   // These are dear, so few are begun in vain.
   options.last_seed = 100;
   options.threads = 2;

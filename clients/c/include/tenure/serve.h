@@ -43,7 +43,7 @@ struct tenure_set {
   uint64_t lost_through;
   // Tells the shard from others that have had its number. Data kept under another is not its own.
   uint64_t born;
-  bool is_new;     // The set is a created shard's first, or an operator's list above version 0.
+  bool is_new;     // No primary has set it yet, though its version is above 0.
   bool in_doubt;   // Nobody has compared the copies since then.
   uint32_t count;  // 0: any server.
   uint32_t servers[TENURE_MAX_SERVERS];  // In order of preference.
