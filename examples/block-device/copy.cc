@@ -69,10 +69,6 @@ Message Copy::serve(const Message& request, uint64_t connection) {
   if (asked.kind == Kind::kFence) return fence(asked.version.epoch, connection);
   // Epochs alone would let in what the same primary sent on a connection that it has given up.
   if (connection != obeyed_ || is_short_) return {{.kind = Kind::kRefused}};
-  if (asked.kind == Kind::kVouch) {
-    is_vouched_for_ = true;
-    return report();
-  }
   if (asked.kind == Kind::kSpare) {
     const int file = creat(mark().c_str(), 0600);
     check(file >= 0 && close(file) == 0);
@@ -94,10 +90,6 @@ Message Copy::fence(uint64_t epoch, uint64_t connection) {
   obeyed_ = connection;
   fenced_at_ = Clock::now();
   if (take_word_of_loss()) is_lost_ = true;
-  return report();
-}
-
-Message Copy::report() const {
   Message reply{{.kind = Kind::kDone,
                  .offset = last_offset_,
                  .length = last_length_,
@@ -105,7 +97,6 @@ Message Copy::report() const {
                  .version = version_,
                  .writer = writer_}};
   if (is_lost_) reply.data = kDiskIsLost;
-  if (is_vouched_for_) reply.data = kFileIsRecent;
   if (is_short_ || access(mark().c_str(), F_OK) == 0) reply.data = kFileIsSpared;
   return reply;
 }
@@ -135,7 +126,6 @@ std::string Copy::read(uint64_t offset, uint32_t length) const {
 void Copy::write(const Header& asked, const std::string& data) {
   const Version version = asked.version;
   check(pwrite(file_, data.data(), data.size(), kDataStart + asked.offset) == std::ssize(data));
-  is_vouched_for_ = false;
   restarted_ = version == Version{};
   if (version.writes != version_.writes) {
     last_offset_ = asked.offset;

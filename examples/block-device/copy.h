@@ -16,7 +16,6 @@ namespace block {
 //
 // Its file may be an old one, or empty, and it cannot tell. So from its start until a primary has
 // given it a version, it says that it has `restarted`. So it does while it is being refilled.
-// Meanwhile it remembers, until it is written or stops, that a primary has vouched for its file.
 //
 // If the disk fails it ends the program, which the pod and the other daemons know how to handle.
 class Copy {
@@ -35,7 +34,6 @@ class Copy {
 
  private:
   Message fence(uint64_t epoch, uint64_t connection);
-  Message report() const;
   bool take_word_of_loss() const;
   std::string read(uint64_t offset, uint32_t length) const;
   void write(const Header& asked, const std::string& data);
@@ -54,7 +52,6 @@ class Copy {
   uint64_t last_offset_ = 0;  // Of the last write that the version counts.
   uint32_t last_length_ = 0;  // 0: unknown.
   bool restarted_ = true;
-  bool is_vouched_for_ = false;
   bool is_short_ = false;  // Its file has a version, and lacks a part of the volume.
   bool is_lost_ = false;   // An operator has said so of its former disk, since it started.
   uint64_t highest_epoch_ = 0;

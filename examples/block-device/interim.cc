@@ -43,11 +43,12 @@ void Interim::follow_sets() const {
     const Tenures::Tenure tenure = tenures_.of(get.shards(i));
     const tenure_set set = to_set(sets->candidates(i));
     const bool is_deleted = sets->candidates(i).vacant() || set.born != tenure.set.born;
-    if (set.version <= tenure.set.version || !(is_deleted || tenure.is_interim)) continue;
-    tenures_.take_interim({.kind = is_deleted ? TENURE_LOST : TENURE_CHANGED,
-                           .shard = get.shards(i),
-                           .token = tenure.token,
-                           .set = set});
+    if (set.version <= tenure.set.version) continue;
+    if (is_deleted) {
+      tenures_.take_interim({.kind = TENURE_LOST, .shard = get.shards(i), .token = tenure.token});
+    } else {
+      tenures_.end_interim_if_overtaken(get.shards(i), set.version);
+    }
   }
 }
 

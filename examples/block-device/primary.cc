@@ -229,7 +229,6 @@ bool Primary::take_over(const tenure_set& listed, Clock::duration patience) {
   if (listed.lost_through != 0 && std::ranges::none_of(copies_, is_since_loss)) {
     return take_over_in_doubt();
   }
-  if (!vouch_for_recent_files(patience)) return false;
   // One member that has run all along has every acknowledged write. Of those that restarted any may
   // have old files, so without such a one it takes them all to find the newest.
   const auto rank = [](const Peer& copy) {
@@ -243,14 +242,9 @@ bool Primary::take_over(const tenure_set& listed, Clock::duration patience) {
     grow(retry_patience_);
     return give_up("every copy in sync has restarted or is away: waiting for those that are away");
   }
-  // A file from before the set last changed may lack writes that any other home has, unless it was
-  // recent at some time since its daemon started: no write is acknowledged without a member.
-  const auto is_vouched_member = [](const Peer& copy) {
-    return copy.in_sync && copy.is_vouched_for();
-  };
-  const bool may_be_old =
-      newest.set < listed.version && std::ranges::none_of(copies_, is_vouched_member);
-  if (!is_sure && may_be_old && !sees_every_disk()) return false;
+  // A file from before the set last changed may lack writes that any other home has. That it was
+  // recent a moment ago proves nothing: the change may have taken out the members that had more.
+  if (!is_sure && newest.set < listed.version && !sees_every_disk()) return false;
   // Even a file of the present set may be a snapshot, and the disk of a blank member have more.
   if (!is_sure && !is_new && !sees_disks_of(members_)) return false;
   // A member lacks at most the one write that was in flight, unless its disk has gone back.
@@ -300,28 +294,6 @@ bool Primary::end_takeover(const std::vector<uint32_t>& may_be_refilled) {
     return is_barred(copy.server) && !contains(members_, copy.server);
   });
   return copies_.empty() ? give_up("only a home that was removed has the volume") : publish();
-}
-
-// The next change of the set makes every file look old until it has a note of that, which it never
-// gets if the answer is lost. So copies that have restarted first learn that theirs are not.
-bool Primary::vouch_for_recent_files(Clock::duration patience) {
-  const auto is_due = [&](const Peer& copy) {
-    const Header& found = copy.reply.header;
-    return found.restarted && !copy.is_vouched_for() && found.version.epoch > lost_through_ &&
-           found.version.set == candidates_version_;
-  };
-  if (std::ranges::none_of(copies_, is_due)) return true;
-  // The first reading may be from before they started, and so as old as their files.
-  const auto again = read_candidates();
-  if (!again) return false;
-  if (again->version != candidates_version_ || again->lost_through != lost_through_) {
-    return give_up("the set has changed during the takeover");
-  }
-  const auto request_for = [&](const Peer& copy) -> Message {
-    return {{.kind = is_due(copy) ? Kind::kVouch : Kind::kFence, .version = {.epoch = token_}}};
-  };
-  exchange(token_, copies_, request_for, patience);
-  return !copies_.empty() || give_up("no copy obeys");
 }
 
 // Gives up unless every home has shown what it has. A volume that never had a set has nothing.

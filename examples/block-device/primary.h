@@ -59,7 +59,6 @@ class Primary {
     // By its reply to the fence.
     bool is_blank() const { return reply.header.version == Version{}; }
     bool is_spared() const { return reply.data == kFileIsSpared; }
-    bool is_vouched_for() const { return reply.data == kFileIsRecent; }
   };
   using RequestFor = std::function<Message(const Peer&)>;
   // A copy that has one of these versions, and has not restarted, differs from the volume only
@@ -84,7 +83,6 @@ class Primary {
   void go_on_from(const Peer& copy);
   bool end_takeover(const std::vector<uint32_t>& may_be_refilled);
   bool refill_before_serving();
-  bool vouch_for_recent_files(Clock::duration patience);
   bool sees_every_disk(bool is_new = false);
   bool sees_disks_of(const std::vector<uint32_t>& servers);
   bool begin_anew(bool is_new);

@@ -140,6 +140,16 @@ void Tenures::take_interim(const tenure_event& event) {
   }
 }
 
+void Tenures::end_interim_if_overtaken(uint32_t volume, uint64_t version) {
+  const std::lock_guard lock(mutex_);
+  const State& state = volumes_[volume];
+  if (!state.tenure.is_interim || version <= state.tenure.set.version) return;
+  // It may be this primary's own change, whose answer will tell.
+  const auto own = interim_changes_.find(volume);
+  if (own != interim_changes_.end() && own->second.id != state.answer.id) return;
+  take({.kind = TENURE_LOST, .shard = volume, .token = state.tenure.token});
+}
+
 Tenures::Verdict Tenures::change_set(uint32_t volume, uint64_t token, const tenure_set& set,
                                      Clock::duration patience) {
   std::unique_lock lock(mutex_);

@@ -57,6 +57,9 @@ class Tenures {
   // say that it is decided, and again at each call until it has been answered.
   std::vector<tenure_event> await_interim_changes(Clock::duration at_most);
   void take_interim(const tenure_event& event);
+  // For a version of the set that was read. That set may be from after the tenure's end, so the
+  // primary must not note it in any file. The volume needs a new takeover instead.
+  void end_interim_if_overtaken(uint32_t volume, uint64_t version);
 
  private:
   struct State {

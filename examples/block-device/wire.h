@@ -33,10 +33,8 @@ struct Version {
 
 // The data of a reply to a fence, once an operator has given up the copy's former disk,
 inline constexpr char kDiskIsLost[] = "lost";
-// or a primary has vouched for its file,
-inline constexpr char kFileIsRecent[] = "recent";
-// or has found writes in it that the volume lacks. A file that is cut short is spared too, and its
-// version is given as zero.
+// or a primary has found writes in its file that the volume lacks. A file that is cut short is
+// spared too, and its version is given as zero.
 inline constexpr char kFileIsSpared[] = "spared";
 
 enum class Kind : uint32_t {
@@ -56,8 +54,6 @@ enum class Kind : uint32_t {
   // Nothing was written, since the request did not name the present writer. Gives the bytes that
   // the write would have replaced.
   kOtherWriter,
-  // From a primary to a copy: its file is of the pod's present set. Answered as a fence is.
-  kVouch,
   // A reply: the volume's number now belongs to one that was born later.
   kDeleted,
   // From a primary to a copy: mark its file as one that must not be refilled.

@@ -22,6 +22,7 @@
 - [gateway-cannot-list-its-volumes](gateway-cannot-list-its-volumes.md)
 - [gateway-with-a-larger-volume-hangs-in-silence](gateway-with-a-larger-volume-hangs-in-silence.md)
 - [held-write-passes-for-a-turn](held-write-passes-for-a-turn.md)
+- [vouch-serves-a-snapshot](vouch-serves-a-snapshot.md)
 - [late-mount-costs-sound-disks-their-votes](late-mount-costs-sound-disks-their-votes.md)
 - [oracle-takes-no-list-after-an-eviction](oracle-takes-no-list-after-an-eviction.md)
 - [recovery-by-a-copied-folder-lets-the-pod-begin-again](recovery-by-a-copied-folder-lets-the-pod-begin-again.md)

@@ -11,8 +11,10 @@ so its file is as good as it was, however the set changes. The primary reads the
 
 The copy does not simply cease to say `restarted`: that also means that its version proves equal bytes, which a torn write belies.
 
-**Test.** `test_a_takeover_that_loses_its_answer_beside_a_blank_disk_goes_on`. `test_nobody_vouches_for_an_old_file_though_the_set_changes` holds the other side.
+**Test.** `test_a_takeover_that_loses_its_answer_beside_a_blank_disk_goes_on`. `test_an_old_file_is_not_served_though_the_set_changes` holds the other side.
 
 **Cost.** A new kind of request between daemons. A takeover that finds such a copy makes one more read of the pod, and one more round of the copies.
+
+**Undone in 0.6.0,** since the vouch [lost acknowledged writes](vouch-serves-a-snapshot.md).
 
 **Left.** If the set changes while no primary has seen those files, as when a home is replaced with every daemon down, nothing tells them from old ones. The blank home then needs the operator's word, as it must.

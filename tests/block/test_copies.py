@@ -7,8 +7,9 @@ import nbd
 import pytest
 import tenure_pb2 as pb
 from local_pod import SLOW_TO_SUSPECT, eventually
-from rig import BLOCK, DATA_START, DONE, Disk, block_of, in_background, number_in
-from test_one_volume import HOMES, PIECE, VOLUME, kill_at_once, primary_and_others, version_of
+from rig import BLOCK, DATA_START, DONE, FRAME, Disk, block_of, in_background, number_in
+from test_one_volume import FENCE, HOMES, PIECE, VOLUME
+from test_one_volume import kill_at_once, primary_and_others, version_of
 
 PIECES = 64
 TIMEOUT_S = 3
@@ -257,3 +258,24 @@ def test_a_returning_copy_stops_nothing_while_the_pod_is_away(rig, register, pod
     rig.mend()
     register.check()
     assert len({rig.contents(server, VOLUME) for server in HOMES}) == 1
+
+
+def test_a_read_asks_a_copy_whose_addition_has_had_no_answer(rig, register):
+    """The addition may have been decided, and a later primary may have kept only that copy."""
+    primary, added, _ = primary_and_others(rig)
+    drop(rig, added)
+    register.write()
+    slow = rig.file(added, VOLUME).with_suffix(".slow")
+    slow.write_text("500")
+    rig.restart_on_a_bad_disk(added)
+    number = register.acknowledged.to_bytes(8, "little")
+    eventually(lambda: rig.contents(added, VOLUME).startswith(number), "the refill begins")
+    for memory in rig.pod.memories[:3]:
+        memory.kill()
+    slow.unlink()
+    eventually(lambda: version_of(rig, added) == version_of(rig, primary), "it is refilled")
+    eventually(lambda: rig.ask(primary, VOLUME)[0] == DONE, "reads go on")
+    with rig.dial(added) as rival:
+        rival.sendall(FRAME.pack(FENCE, VOLUME, 0, 0, 0, version_of(rig, added)[0] + 1, 0, 0, 0))
+        assert FRAME.unpack(rival.makefile("rb").read(FRAME.size))[0] == DONE
+    assert rig.ask(primary, VOLUME)[0] != DONE

@@ -143,6 +143,11 @@ def start_alone(rig, server):
     eventually(lambda: rig.log().count("waiting for those") > waits, "it waits for the others")
 
 
+def listens(rig, server):
+    with socket.socket() as probe:
+        return probe.connect_ex((rig.hosts[server], PORT)) == 0
+
+
 def change_set_unanswered(rig, primary):
     """The change that its takeover makes, but the daemon hears nothing, and notes it in no file."""
 
@@ -157,10 +162,16 @@ def change_set_unanswered(rig, primary):
 
 
 def test_a_takeover_that_loses_its_answer_beside_a_blank_disk_goes_on(rig, register):
+    """It changes the set only once the blank member is given up, and needs no second word."""
     first, blank, _ = primary_and_others(rig)
     kill_at_once(rig, HOMES)
     rig.file(blank, VOLUME).unlink()
     start_alone(rig, first)
+    rig.daemons[blank].start()
+    eventually(lambda: listens(rig, blank), "its daemon runs")
+    word = rig.file(blank, VOLUME).with_suffix(".lost")
+    word.touch()
+    eventually(lambda: not word.exists(), "its daemon takes the word")
     change_set_unanswered(rig, first)
     rig.mend()
     register.check()
@@ -176,7 +187,7 @@ def test_a_set_that_no_file_has_noted_waits_for_word_of_a_blank_disk(rig, regist
     register.check()
 
 
-def test_nobody_vouches_for_an_old_file_though_the_set_changes(rig, register):
+def test_an_old_file_is_not_served_though_the_set_changes(rig, register):
     _, dropped, _ = primary_and_others(rig)
     file = rig.file(dropped, VOLUME)
     old = file.read_bytes()
@@ -194,6 +205,37 @@ def test_nobody_vouches_for_an_old_file_though_the_set_changes(rig, register):
         return "waiting for all the homes" in rig.log()
 
     eventually(waits, "it waits for the others")
+
+
+@pytest.mark.parametrize("seen_by", ["itself", "another primary"])
+def test_a_snapshot_of_the_last_set_is_not_served_after_a_late_change(rig, register, seen_by):
+    """A primary chose to keep only one copy, which then restarted from a snapshot. A takeover sees
+    that file while it is still of the present set, and only then does the pod decide the change."""
+    first, second, _ = primary_and_others(rig)
+    kept = first if seen_by == "itself" else second
+    snapshot = rig.file(kept, VOLUME).read_bytes()
+    register.write()
+    kill_at_once(rig, HOMES)
+    rig.file(kept, VOLUME).write_bytes(snapshot)
+    start_alone(rig, first)
+    if kept != first:
+        rig.daemons[kept].start()
+        eventually(lambda: listens(rig, kept), "its daemon runs")
+        for _ in range(3):  # Each is refused after a takeover, or just after one.
+            assert rig.ask(first, VOLUME)[0] != DONE
+            time.sleep(TIMEOUT_MS / 1000)
+        rig.daemons[first].kill()
+    change_set_unanswered(rig, kept)
+
+    def waits():
+        kind, _, data = rig.ask(kept, VOLUME)
+        if kind == DONE:
+            register.expect(number_in(data))
+        return "waiting for all the homes" in rig.log()
+
+    eventually(waits, "it waits for the others")
+    rig.mend()
+    register.check()
 
 
 def test_a_file_with_writes_that_the_volume_lacks_is_not_refilled(rig, register):

@@ -9,7 +9,7 @@ import tenure_pb2 as pb
 import test_faults
 from local_pod import SLOW_TO_SUSPECT, eventually, tenure
 from rig import DONE, FRAME, TIMEOUT_MS, Disk, Register, Rig, under
-from test_one_volume import FENCE, HOMES, VOLUME, kill_at_once, primary_and_others
+from test_one_volume import FENCE, HOMES, VOLUME, kill_at_once, primary_and_others, version_of
 
 
 @pytest.fixture
@@ -185,6 +185,28 @@ def test_an_interim_primary_follows_an_operators_set(rig, register):
     *_, kept = await_interim(rig, register)
     rig.pod.cli("shards", f"{VOLUME}={kept}", "--force")
     await_set(rig, HOMES)
+    register.check()
+
+
+def test_an_interim_primary_notes_no_set_that_it_has_only_read(rig, register):
+    """A read does not show that its tenure lasted until that set was made."""
+    await_interim(rig, register)
+
+    def change_the_version_only():
+        (listed,) = rig.pod.call(
+            "GetCandidates", pb.GetCandidatesRequest(shards=[VOLUME]), 0
+        ).candidates
+        request = pb.SetCandidatesRequest(force=True)
+        request.entries.add(shard=VOLUME, version=listed.version, servers=listed.servers)
+        verdicts = rig.pod.call("SetCandidates", request, 0).verdicts
+        return verdicts[0] == pb.SetCandidatesResponse.DECIDED and listed.version + 1
+
+    def noted():
+        return {version_of(rig, server)[2] for server in HOMES}
+
+    forced = eventually(change_the_version_only, "an operator makes the same set again")
+    eventually(lambda: max(noted()) >= forced, "a primary has gone on")
+    assert forced not in noted()
     register.check()
 
 

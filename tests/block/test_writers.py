@@ -8,7 +8,7 @@ from test_clients import is_written
 from test_one_volume import HOMES, VOLUME, gateway_behind_traps, kill_at_once, primary_and_others
 from test_turns import Detour, Gate
 
-PREEMPT = 12  # As in wire.h.
+PREEMPT = 11  # As in wire.h.
 
 
 @pytest.fixture
