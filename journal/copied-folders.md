@@ -18,7 +18,7 @@ The mirror case was just as open: a recovery by the original left the copy's lea
 None of the others was built. The file also names its folder's time of birth, since `cp -al` would otherwise give two folders the same file. It names no device, whose number may change at a reboot,
 and not the folder's inode, which overlay file systems do not keep.
 
-The mark `begun` needs no tie, because only the original makes it. Wherever it is copied, it truly says that the leave is used up.
+The mark `begun` needs no tie to its file, because only the original makes it. It was first thought to need no tie at all, but [it must name its pod](bugs/mark-of-an-earlier-pod-passes-for-the-original-folder.md).
 
 ## The cost
 

@@ -393,6 +393,29 @@ def test_a_copy_of_the_folder_does_not_pass_for_the_original_in_a_recovery(playb
     assert not any(map(playbook.has_votes, SERVERS))
 
 
+@pytest.mark.parametrize("left_out", [[], ["unbegun"]], ids=["whole", "without-unbegun"])
+def test_nor_does_one_that_lies_over_the_folder_of_an_earlier_pod(playbook, decided, left_out):
+    """That pod's file `begun` is still there."""
+    playbook.reboot(SERVERS)
+    usual_place, playbook.dir = playbook.dir, playbook.top / "second"
+    for id in SERVERS:
+        shutil.rmtree(playbook.machine(id))
+    tenure("init", playbook.top / "plan.toml", "--out", playbook.dir)
+    playbook.reboot(SERVERS)
+    begin_only_the_first(playbook)
+    ignored = shutil.ignore_patterns(*left_out)
+    shutil.copytree(playbook.dir, usual_place, ignore=ignored, dirs_exist_ok=True)
+    recover = "recover", "--confirm", "--map-is-newest", 3
+    recover += epoch_that_is_asked_for(playbook, recover, dir=usual_place)
+
+    def is_asked():
+        said = playbook.run(*recover, dir=usual_place).stdout
+        assert "recovered. It is known" not in said
+        return "and not a copy" in said
+
+    eventually(is_asked, "it asks for the original")
+
+
 @pytest.mark.parametrize("how", ["copied", "linked", "put-back", "of-0.5.0"])
 def test_a_copy_lets_servers_begin_only_on_the_word_that_it_is_the_only_one(
     playbook, tmp_path, how

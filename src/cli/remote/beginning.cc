@@ -70,6 +70,35 @@ Result<Addresses> read_addresses(const std::filesystem::path& file) {
   });
 }
 
+// This file says that the original `unbegun` is used up, and so a copy never makes it. It names the
+// pod, because a later pod's folder may be copied over this one.
+std::filesystem::path mark_of_end_in(const std::filesystem::path& dir) { return dir / "begun"; }
+
+Result<std::string> text_of_mark_in(const std::filesystem::path& dir) {
+  const std::filesystem::path file = dir / "pod.json";
+  return server::read_text(file).and_then([&](const std::string& text) -> Result<std::string> {
+    try {
+      return fmt::format("# No more servers of pod {} may begin.\n",
+                         nlohmann::json::parse(text).at("pod_id").get<std::string>());
+    } catch (const nlohmann::json::exception& error) {
+      return fail("{} is not a pod's file: {}", file.string(), error.what());
+    }
+  });
+}
+
+bool has_mark_of_end(const std::filesystem::path& dir) {
+  const Result<std::string> found = server::read_text(mark_of_end_in(dir));
+  const Result<std::string> wanted = text_of_mark_in(dir);
+  return found && wanted && *found == *wanted;
+}
+
+Result<> store(const Unbegun& unbegun, const std::filesystem::path& dir) {
+  Result<> written = unbegun.write(dir);
+  if (!written || unbegun.is_copy || !unbegun.servers.empty()) return written;
+  return text_of_mark_in(dir).and_then(
+      [&](const std::string& text) { return server::write_file(mark_of_end_in(dir), text); });
+}
+
 // Two commands that each chose a ticket for one server would let it begin twice.
 Result<Descriptor> lock_folder(const std::filesystem::path& dir) {
   Descriptor folder(::open(dir.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
@@ -188,7 +217,7 @@ Result<bool> run_round(const std::filesystem::path& dir, Addresses addresses,
                "restore at least that as --after-epoch, or an epoch can be decided twice.\n",
                restore->lost_through + 1);
   }
-  return unbegun.write(dir).map([&] {
+  return store(unbegun, dir).map([&] {
     if (unbegun.servers.empty()) note_started(dir);
     return is_under_way;
   });
@@ -242,21 +271,21 @@ bool is_original_folder(const std::filesystem::path& dir) {
   std::error_code ignored;
   const Result<Unbegun> unbegun = Unbegun::read(dir);
   return (exists(Unbegun::file_in(dir), ignored) && unbegun && !unbegun->is_copy) ||
-         exists(Unbegun::mark_of_end_in(dir), ignored) || exists(dir / "servers", ignored);
+         has_mark_of_end(dir) || exists(dir / "servers", ignored);
 }
 
 Result<> take_as_original(const std::filesystem::path& dir) {
   const Result<Descriptor> lock = lock_folder(dir);
   if (!lock) return tl::unexpected(lock.error());
   return Unbegun::read(dir).and_then([&](const Unbegun& unbegun) {
-    return unbegun.is_copy ? Unbegun{unbegun.servers}.write(dir) : Result<>();
+    return unbegun.is_copy ? store({unbegun.servers}, dir) : Result<>();
   });
 }
 
 Result<> end_beginning(const std::filesystem::path& dir) {
   if (const auto unbegun = Unbegun::read(dir); unbegun && unbegun->servers.empty()) return {};
   return lock_folder(dir).and_then(
-      [&](const Descriptor&) { return Unbegun{.is_copy = !is_original_folder(dir)}.write(dir); });
+      [&](const Descriptor&) { return store({.is_copy = !is_original_folder(dir)}, dir); });
 }
 
 Finding describe_second_copies(const std::vector<uint32_t>& servers) {

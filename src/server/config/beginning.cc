@@ -75,12 +75,9 @@ Result<> Unbegun::write(const Path& dir) const {
     return text;
   };
   // Written even if it is empty, since a power cut may undo the deletion.
-  return replace_file(file_in(dir), text_of, Readers::kOwner).and_then([&]() -> Result<> {
-    if (!servers.empty()) return {};
+  return replace_file(file_in(dir), text_of, Readers::kOwner).map([&] {
     std::error_code ignored;
-    std::filesystem::remove(file_in(dir), ignored);
-    if (is_copy) return {};
-    return write_file(mark_of_end_in(dir), "# This folder lets no more servers begin.\n");
+    if (servers.empty()) std::filesystem::remove(file_in(dir), ignored);
   });
 }
 

@@ -25,8 +25,6 @@ struct Unbegun {
   bool is_copy = false;  // So is a file of 0.5.0 or earlier, which names nothing.
 
   static Path file_in(const Path& dir) { return dir / "unbegun"; }
-  // It says that the original is used up, and so a copy never makes it.
-  static Path mark_of_end_in(const Path& dir) { return dir / "begun"; }
   static Result<Unbegun> read(const Path& dir);
   // It is on the disk when this returns. Without servers, the file is deleted, and that is all
   // that may be done to a copy.
