@@ -492,6 +492,20 @@ TEST_F(ChangesTest, ARemovalEndsOnlyOnceAMajorityOfOthersIsWholeAndInService) {
   EXPECT_EQ(standing_after_carrying_on(), Standing::kLeaving);
 }
 
+// Its removal has begun without the proof, since a memory that votes counts as running.
+TEST_F(ChangesTest, SoDoesThatOfAMemoryThatVotesThoughItsCellHasNotSeenIt) {
+  ASSERT_THAT(status.groups[0].voting, testing::Contains(first));
+  status.servers[first.value].memory_up = false;
+  status.groups[0].filled = {first};
+  begin(Remove{{first}});
+  move_off(first);
+  for (GroupStatus& group : status.groups) group.map_version = layout.map().version;
+  status.groups[0].filled.clear();
+  EXPECT_EQ(standing_after_carrying_on(), Standing::kLeaving);
+  status.groups[0].filled = status.groups[0].memories;
+  EXPECT_EQ(standing_after_carrying_on(), Standing::kRemoved);
+}
+
 // Otherwise it could hold up the move that ends their removal.
 TEST_F(ChangesTest, ADeadServerMayGoWhileTheMembersAreLeaving) {
   const auto here = layout.servers_in(layout.cell_of(first));

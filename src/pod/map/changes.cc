@@ -9,7 +9,7 @@
 #include "pod/map/drains.h"
 #include "pod/map/goals.h"
 #include "pod/map/resharding.h"
-#include "pod/map/sparing.h"
+#include "pod/map/sparing_stops.h"
 
 namespace tenure::pod {
 namespace {
@@ -160,8 +160,8 @@ Result<> make(PodMap& map, const Layout& layout, const Remove& remove, const Pod
         "servers whose memories are down can be removed");
   }
   for (const ServerId id : remove.servers) {
-    const bool is_up = id.value < status.servers.size() && status.servers[id.value].memory_up;
-    if (is_up && map.stays(id)) map.leaving_alive.push_back(id);
+    // The check of this change has put the proof off for exactly these.
+    if (is_memory_up(id, status) && map.stays(id)) map.leaving_alive.push_back(id);
     map.servers[id.value].standing = std::max(map.standing_of(id), Standing::kLeaving);
   }
 
