@@ -155,6 +155,19 @@ TEST_F(MembershipTest, EachDeathIsRememberedOnceWithWhatCameOfIt) {
   EXPECT_EQ(membership.take_death_news().size(), 1);
 }
 
+// The alert goes by the highest count of any one process, and the judge differs each time.
+TEST_F(MembershipTest, AnUndoneVerdictIsCountedThoughAnotherProcessGaveIt) {
+  Report verdict = alive(p);
+  membership.take(verdict);
+  pass(60ms);
+  verdict.judge = q;
+  membership.take(found(verdict, Health::kSilent));
+  pass(40ms);
+  membership.take(alive(p));
+  EXPECT_EQ(membership.verdicts().counts().undone, 1);
+  EXPECT_TRUE(membership.take_death_news().empty()) << "only the judge logs it";
+}
+
 TEST_F(MembershipTest, StampsThatAWrongClockLeftAheadDateNothingInTheFuture) {
   const WallTime ahead = clock.time() + 1h;
   membership.take({p, {ahead, 7}}, clock.now());

@@ -1,6 +1,5 @@
 """Faults on real pods, whose scrapes go through the shipped rules. Each stands for a minute."""
 
-import itertools
 import os
 import re
 import shutil
@@ -202,27 +201,25 @@ def test_a_storage_daemon_that_never_calls_raises_its_alert(make_pod):
     await_alerts(make_pod(keepalive="true", **SLOW_TO_SUSPECT), "TenureDaemonDown")
 
 
-def test_a_process_that_keeps_stalling_raises_an_alert(make_pod):
+def test_the_fourth_stall_of_a_process_raises_an_alert_whoever_judged_each(make_pod):
     pod = make_pod(**SLOW_TO_SUSPECT)
     pod.decided(1)
-    minutes = [scrape(pod)]
-    found_dead = 'tenure_verdict_timestamp_seconds{server="3",reason="silent"}'
+    minutes, others = [scrape(pod)], (0, 1, 2, 4)
 
-    def of_judges(series):
-        """Which of them give a verdict, and which only hear of it, differs each time."""
-        return sum(metric(pod, series, judge) for judge in (0, 1, 2, 4))
+    def heard(via):
+        return sum(verdict.server == 3 for verdict in pod.status(via).verdicts)
 
-    for stalls in itertools.count(1):
-        dead, undone = of_judges(found_dead), of_judges("tenure_verdicts_undone_total")
+    def counted(via):
+        return metric(pod, "tenure_verdicts_undone_total", via)
+
+    for stalls in range(1, 5):
         pod.processes[3].pause()
-        eventually(lambda: of_judges(found_dead) > dead, "it is found dead")
+        eventually(lambda: {*map(heard, others)} == {stalls}, "all have heard of a verdict")
         pod.processes[3].resume()
-        eventually(lambda: of_judges("tenure_verdicts_undone_total") > undone, "it is back")
+        eventually(lambda: {*map(counted, others)} == {stalls}, f"all have counted {stalls} stalls")
         minutes += [scrape(pod)] * 4
-        if ("TenureNeedlessFailovers", "") in firing(minutes):
-            break
-        # Some one of four judges has given four of 13 verdicts, and one may be counted late.
-        assert stalls < 14
+    alert = "TenureNeedlessFailovers", ""
+    assert alert not in firing(minutes[:-4]) and alert in firing(minutes)
 
 
 def test_callers_without_a_token_raise_an_alert(pod):

@@ -85,9 +85,9 @@ void VerdictLog::close(ServerId server, bool is_daemon, uint32_t run, WallTime w
   if (last == verdicts_.rend() || last->ended) return;
   last->ended = when;
   last->was_undone = run == last->run && last->cause != Death::Cause::kDaemonLeft;
-  if (!last->was_undone || last->judge != self_) return;
+  if (!last->was_undone) return;
   ++counts_.undone;
-  tell(*last);
+  if (last->judge == self_) tell(*last);
 }
 
 void VerdictLog::tell(const Death& death) {

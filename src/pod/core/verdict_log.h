@@ -11,9 +11,11 @@ namespace tenure::pod {
 // The newest deaths in a process's membership view, whoever found them. Only operators read it.
 class VerdictLog {
  public:
-  // Of the verdicts that this process has given itself, since it started.
+  // Since this process started.
   struct Counts {
-    std::array<uint64_t, Death::kCauseNames.size()> by_cause{};
+    std::array<uint64_t, Death::kCauseNames.size()> by_cause{};  // Those that it has given itself.
+    // Whoever gave them. One stall may have one judge or several, so no sum of the judges' own
+    // counts would say how many stalls there have been.
     uint64_t undone = 0;
   };
 

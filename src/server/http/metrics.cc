@@ -144,8 +144,8 @@ void add_verdicts(MetricsPage& page, const NodeView& node) {
                  "Deaths that it has found: of processes, and of its daemon.",
                  counts.by_cause[cause], {{"reason", std::string(pod::Death::kCauseNames[cause])}});
   }
-  page.counter("tenure_verdicts_undone_total", "Those whose victims were only stalled or cut off.",
-               counts.undone);
+  page.counter("tenure_verdicts_undone_total",
+               "Verdicts of any judge whose victims were only stalled or cut off.", counts.undone);
   std::map<ServerId, const pod::Death*> last;
   for (const pod::Death& verdict : node.verdicts) {
     if (verdict.judge == node.server.id) last[verdict.server] = &verdict;
