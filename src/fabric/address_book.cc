@@ -66,6 +66,14 @@ void AddressBook::expect(const std::string& host) {
   pages_->start_clerk();
 }
 
+void AddressBook::look_up_again(const std::string& host) {
+  if (SocketAddress::resolve({host}, SocketAddress::Lookup::kNever)) return;
+  const std::lock_guard lock(pages_->mutex);
+  pages_->entry_of(host);
+  pages_->queue.push_back(host);
+  pages_->start_clerk();
+}
+
 Result<SocketAddress> AddressBook::find(const Endpoint& endpoint, Instant now) {
   const std::lock_guard lock(pages_->mutex);
   Pages::Entry& entry = pages_->entry_of(endpoint.host);

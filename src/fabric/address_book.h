@@ -24,6 +24,8 @@ class AddressBook {
 
   // This host may be needed some day.
   void expect(const std::string& host);
+  // This host may be another machine by now. Its last address stands until the lookup has ended.
+  void look_up_again(const std::string& host);
   // The last address known. Or else why there is none, which is empty until a lookup has failed.
   Result<SocketAddress> find(const Endpoint& endpoint, Instant now);
 

@@ -137,9 +137,18 @@ class MapFollower : public RunKeeper {
 
   void on_map(const pod::Layout& layout) override {
     spdlog::info("event=pod_map version={}", layout.map().version);
+    const auto before = current.get();
     current.set(layout);
+    const auto machine_in = [](const pod::PodMap& map, ServerId id) {
+      return std::pair(map.machine_of(id), map.awaits_swap(id));
+    };
     for (ServerId id; id.value < layout.servers(); ++id) {
-      driver->set_endpoints(id, endpoints_at(address_of(id, layout.map(), config_.pod)));
+      const auto address = address_of(id, layout.map(), config_.pod);
+      driver->set_endpoints(id, endpoints_at(address));
+      // A new machine may have the old one's name, and interim primaries are known by their
+      // address. The name may be moved as late as the start of that machine, which ends the swap.
+      if (machine_in(before->map(), id) != machine_in(layout.map(), id))
+        driver->addresses().look_up_again(address.host);
     }
     if (has_place_in(layout, config_)) {
       kept_map_.keep(encode(layout.map()));

@@ -98,6 +98,18 @@ TEST_F(AddressBookTest, KeepsAnAddressWhileItsNameFailsAndFollowsItWhenItMoves) 
   EXPECT_EQ(text_of(book.find({"a", 1}, clock_now())), "10.0.0.2:1");
 }
 
+TEST_F(AddressBookTest, FollowsANameThatIsNotInUseOnceItIsToldThatItMayHaveMoved) {
+  names->set("a", "10.0.0.1");
+  book.expect("a");
+  finish_lookups();
+  names->set("a", "10.0.0.2");
+  book.look_up_again("a");
+  book.look_up_again("10.0.0.3");
+  finish_lookups();
+  EXPECT_EQ(text_of(book.find({"a", 1}, clock_now())), "10.0.0.2:1");
+  EXPECT_EQ(names->lookups("10.0.0.3"), 0);
+}
+
 TEST_F(AddressBookTest, TriesAnUnknownNameAgainBeforeItIsUsed) {
   book.expect("a");
   finish_lookups();
