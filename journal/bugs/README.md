@@ -24,9 +24,14 @@
 - [held-write-passes-for-a-turn](held-write-passes-for-a-turn.md)
 - [vouch-serves-a-snapshot](vouch-serves-a-snapshot.md)
 - [late-mount-costs-sound-disks-their-votes](late-mount-costs-sound-disks-their-votes.md)
+- [mark-of-an-earlier-pod-passes-for-the-original-folder](mark-of-an-earlier-pod-passes-for-the-original-folder.md)
+- [power-cut-hides-a-dead-clients-write](power-cut-hides-a-dead-clients-write.md)
+- [removal-needs-no-proof-at-either-end](removal-needs-no-proof-at-either-end.md)
+- [stalls-with-different-judges-raise-no-alert](stalls-with-different-judges-raise-no-alert.md)
 - [oracle-takes-no-list-after-an-eviction](oracle-takes-no-list-after-an-eviction.md)
 - [recovery-by-a-copied-folder-lets-the-pod-begin-again](recovery-by-a-copied-folder-lets-the-pod-begin-again.md)
 - [replaced-machine-claims-a-shard](replaced-machine-claims-a-shard.md)
+- [replaced-machine-claims-a-shard-under-its-old-name](replaced-machine-claims-a-shard-under-its-old-name.md)
 - [replacement-answers-for-a-primarys-first-set](replacement-answers-for-a-primarys-first-set.md)
 - [standby-that-attaches-in-an-outage-is-shut-out](standby-that-attaches-in-an-outage-is-shut-out.md)
 - [successor-forgotten-after-cut](successor-forgotten-after-cut.md)
