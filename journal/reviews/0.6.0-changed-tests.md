@@ -1,4 +1,4 @@
-# The tests and rules that changed between 0880c872 and d4d2a5ef
+# The tests and rules that changed between 0880c872 and f5772b37
 
 A model that wrote none of these changes read each diff of an existing test or checker. Tests that were only added are left out.
 It read the diffs, and did not plant bugs to see what each version catches.
@@ -22,6 +22,8 @@ It read the diffs, and did not plant bugs to see what each version catches.
 | `RosterOracle::evict` | A list may follow an eviction | The table has always allowed it, so the oracle was wrong |
 | The simulator's operator | It undrains a server whenever drains may hold a removal up | The proof before a disk goes makes such a removal wait. The condition counts a cell's servers and not a group's members, so it undrains somewhat more often than it must |
 | `complain_of_strays` | A shard need not move while its set has dropped its first drawn server | The pod no longer sends it to a stand-in. The checker asks the product's own fold whom the set has dropped, so it would share an error there |
+| `test_a_takeover_that_loses_its_answer_beside_a_blank_disk_goes_on` | The operator first says that the blank disk is lost | To go on without that word could serve a snapshot, which a new test shows |
+| The auditor's rules for views | A view may move no shard if it shrinks a set, and a hole in the log hides what an excusal changed | Views now do that. Each excusal is checked against a plain rule of the simulator's own |
 | `tools/targets.toml` | `production-writable` and `dense-writable` allow 100 ms, not 80 and 81. `thousand-watched` allows its timeout and 120 ms | These are the targets that were set for this release, and the old ones were missed by far. They now also demand that no shard's clock was cut short |
 
 ## As strict as before
@@ -35,6 +37,7 @@ It read the diffs, and did not plant bugs to see what each version catches.
 | `test_late_changes.py`, `LateChanges.*`, `LocalPod.call`, and the promise check's changes | Each change names its map. Every late try still carries the old version, so it reaches the rule and is not merely refused as malformed |
 | The promise check's reader of `tenure watch` | It skips the new line `{"error":`, as it skipped `{"grpc_code":`, and keeps the complaint before it |
 | `test_archive.py`, `map_replicas.txt`, `test_commands.py`, `test_glance.py` | New words of refusals, and `context use` |
+| `PageOfTenures.*`, the tests of `Tenures`, `RefusesBytesThatAreNoStore` | They follow the new columns and the new flag of a source |
 | The harnesses' waits, the frames of `rig.py`, `FORMAT`, the wire version | Mechanical |
 | The seven deleted scripts of `tests/defects` | Each bug's journal entry names the test that took its place |
 
