@@ -37,7 +37,11 @@ Result<> validate(const Shape& shape) {
   if (shape.groups_per_cell > kCellSize) {
     return fail("groups_per_cell must be 1 to {}; for more, set groups_per_server", kCellSize);
   }
-  if (shape.groups_per_cell == 0 &&
+  if (shape.groups > servers) {
+    return fail("groups must be 1 to {}, one for each server; for more, set groups_per_server",
+                servers);
+  }
+  if (shape.groups == 0 && shape.groups_per_cell == 0 &&
       (shape.groups_per_server == 0 || shape.groups_per_server > kMaxGroupsPerServer)) {
     return fail("groups_per_server must be 1 to {}", kMaxGroupsPerServer);
   }
@@ -219,6 +223,17 @@ void Layout::place_groups() {
     cells_[cell.value].groups.emplace_back(groups());
     cell_of_group_.push_back(cell);
   };
+  if (shape_.groups != 0) {
+    // Even gaps on the ring give each slice's fan-out cache the same share of the groups, and each
+    // rescuer as few as can be.
+    std::vector<CellId> able;
+    for (CellId cell; cell.value < cells(); ++cell) {
+      if (servers_in(cell).size() >= shape_.replicas) able.push_back(cell);
+    }
+    const size_t count = std::min(shape_.groups, shape_.shards);
+    for (size_t turn = 0; turn < count; ++turn) add_to(able[turn * able.size() / count]);
+    return;
+  }
   for (uint32_t round = 0; round < shape_.groups_per_cell; ++round) {
     for (CellId cell; cell.value < cells(); ++cell) add_to(cell);
   }
@@ -263,8 +278,8 @@ void Layout::plan_first_memories() {
     for (ptrdiff_t turn = 0; turn < std::ssize(siblings); ++turn) {
       std::vector<consensus::Site> pool = sites_in(cell, Standing::kServing);
       // A few groups begin far apart.
-      const ptrdiff_t first =
-          shape_.groups_per_cell == 0 ? turn : turn * std::ssize(pool) / std::ssize(siblings);
+      const bool are_few = shape_.groups != 0 || shape_.groups_per_cell != 0;
+      const ptrdiff_t first = are_few ? turn * std::ssize(pool) / std::ssize(siblings) : turn;
       std::ranges::rotate(pool, pool.begin() + first % std::ssize(pool));
       std::vector<consensus::Site> members;
       fill_up(members, pool, shape_.replicas);

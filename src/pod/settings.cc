@@ -38,16 +38,13 @@ std::vector<CellId> cells_in_order(size_t servers, size_t replicas) {
 
 // A takeover, a seal and a watch each cost by the group, so a large pod has as few as it can bear.
 // See journal/fewer-groups.md.
-uint32_t groups_per_cell_for(uint32_t servers, uint32_t shards) {
+uint32_t groups_for(uint32_t servers, uint32_t shards) {
   // One process takes so many over between suspicion and the timeout.
-  constexpr size_t kHarmlessGroups = 48;
+  constexpr uint32_t kHarmlessGroups = 48;
   // A step that handles every shard of a larger group would hold its thread for too long.
-  constexpr size_t kShardsInGroup = 1 << 17;
-  // A single group would leave some of the cell's memories idle.
-  constexpr size_t kFewest = 2;
-  const size_t groups = std::max(kHarmlessGroups, shards / kShardsInGroup + 1);
-  const size_t per_cell = std::max(kFewest, (groups - 1) / cells_for(servers) + 1);
-  return per_cell * cells_for(servers) < servers ? per_cell : 0;
+  constexpr uint32_t kShardsInGroup = 1 << 17;
+  const uint32_t groups = std::max(kHarmlessGroups, shards / kShardsInGroup + 1);
+  return groups < servers ? groups : 0;
 }
 
 Tuning tuning_for(uint32_t servers, Duration epoch, Duration heartbeat, Duration timeout) {

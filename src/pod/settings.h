@@ -25,8 +25,10 @@ struct Shape {
   uint32_t candidate_seed = 0;  // 0: they are drawn from the pod's id.
   // Whether SetCandidates is allowed. A loss then withholds every shard of its group.
   bool keeps_sets = true;
+  // The last of these three that is not 0 counts.
   uint32_t groups_per_server = 1;
-  uint32_t groups_per_cell = 0;  // Unless it is 0, it takes the place of `groups_per_server`.
+  uint32_t groups_per_cell = 0;
+  uint32_t groups = 0;  // In the whole pod. If there are more cells than that, some have none.
   PodId ancestor;  // If it was restored: the first pod of its lineage, whose candidates it keeps.
   WallTime genesis;
   Duration epoch = 200ms;
@@ -81,8 +83,8 @@ size_t cells_for(size_t servers);
 // Each of those cells, as often as it has servers.
 std::vector<CellId> cells_in_order(size_t servers, size_t replicas);
 
-// For a new pod. 0: a group for each server.
-uint32_t groups_per_cell_for(uint32_t servers, uint32_t shards);
+// Shape::groups for a new pod. 0: a group for each server.
+uint32_t groups_for(uint32_t servers, uint32_t shards);
 
 // Unless both are given.
 inline constexpr int kBeatsPerTimeout = 5;

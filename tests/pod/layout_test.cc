@@ -69,12 +69,33 @@ TEST(Layout, AFewGroupsToACellShareItsMemoriesEvenly) {
 }
 
 TEST(Layout, ALargePodHasFewGroupsUnlessTheyWouldBeLarge) {
-  for (uint32_t servers = 3; servers <= 48; ++servers)
-    EXPECT_EQ(groups_per_cell_for(servers, 250'000), 0);
-  EXPECT_EQ(groups_per_cell_for(96, 500'000), 4);
-  EXPECT_EQ(groups_per_cell_for(1000, 5'208'000), 2);
-  EXPECT_EQ(groups_per_cell_for(1000, 60'000'000), 4);
-  EXPECT_EQ(groups_per_cell_for(1000, 150'000'000), 0);
+  for (uint32_t servers = 3; servers <= 48; ++servers) EXPECT_EQ(groups_for(servers, 250'000), 0);
+  EXPECT_EQ(groups_for(96, 500'000), 48);
+  EXPECT_EQ(groups_for(1000, 5'208'000), 48);
+  EXPECT_EQ(groups_for(1000, 60'000'000), 458);
+  EXPECT_EQ(groups_for(1000, 150'000'000), 0);
+}
+
+TEST(Layout, ANumberOfGroupsIsSpreadEvenlyRoundTheRing) {
+  for (const uint32_t servers : {9, 49, 250, 1000}) {
+    Shape shape = shape_of(servers, 8);
+    shape.groups = std::min(servers, 48U);
+    const Layout layout = Layout::make(shape).value();
+    ASSERT_EQ(layout.groups(), shape.groups);
+    // Of nine servers, the last has a cell that is too small for a group.
+    const uint32_t cells = servers == 9 ? 1 : layout.cells();
+    double so_far = 0;
+    for (CellId cell; cell.value < cells; ++cell) {
+      so_far += static_cast<double>(layout.groups_in(cell).size());
+      EXPECT_NEAR(so_far, (cell.value + 1.0) * shape.groups / cells, 1) << servers;
+    }
+  }
+}
+
+TEST(Layout, HasNoMoreGroupsThanServersUnlessTheyAreCountedByServer) {
+  Shape shape = shape_of(16, 8);
+  shape.groups = 17;
+  EXPECT_THAT(Layout::make(shape).error(), testing::HasSubstr("set groups_per_server"));
 }
 
 }  // namespace

@@ -36,6 +36,14 @@ TEST(ShippedPods, OfAThousandServersFailOverInTime) {
   EXPECT_GT(figures.failover, 0ns);
 }
 
+TEST(ShippedPods, OfAThousandServersWithFewGroupsFailOverInTime) {
+  Plan plan = shipped_plan(1, 1000);
+  plan.shape.groups = pod::groups_for(1000, plan.shape.shards);
+  const Figures figures = time_fault(
+      plan, 195ms, [](Pod& pod) { kill(pod, pod.harness.rng.sample(pod.servers(), 501)); });
+  EXPECT_GT(figures.failover, 0ns);
+}
+
 TEST(ShippedPods, KeepTimeThroughTheirIncidents) {
   const SweepOptions options{
       .first_seed = 1, .last_seed = 24, .servers = 48, .kind = Kind::kShipped};

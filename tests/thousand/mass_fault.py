@@ -13,7 +13,7 @@ LEAST_CORES = 16
 LEAST_GIB = 12
 SKIPPED = 77
 # By the number of groups: a pod from before release 0.4, and a new one.
-SHAPES = {1000: ["--set", "pod.groups_per_server=1"], 250: []}
+SHAPES = {1000: ["--set", "pod.groups_per_server=1"], 48: []}
 
 
 def lack():

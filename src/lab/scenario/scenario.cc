@@ -42,6 +42,8 @@ void check_shape(Section& section, const server::PodOptions& pod) {
   shape.candidates = pod.candidates;
   check("candidates");
   const server::PodOptions chosen = server::with_groups_chosen(pod);
+  shape.groups = chosen.groups;
+  check("groups");
   shape.groups_per_cell = chosen.groups_per_cell;
   check("groups_per_cell");
   shape.groups_per_server = chosen.groups_per_server;

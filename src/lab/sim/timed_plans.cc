@@ -129,9 +129,14 @@ Plan draw_shipped_plan(uint64_t seed, std::optional<uint32_t> servers) {
   if (rng.chance(0.5)) shared = rng.among({Cpu{8, 8}, Cpu{48, 32}, Cpu{48, 16}});
 
   Plan plan = shipped_plan(seed, size, shared);
-  // Large pods from before release 0.4 have a group for each server.
-  if (mix(seed + 1) % 2)
-    plan.shape.groups_per_cell = pod::groups_per_cell_for(size, plan.shape.shards);
+  // A large pod has a group for each server if it is from before release 0.4, and a few in each
+  // cell if it is from before 0.6.
+  const uint32_t groups = pod::groups_for(size, plan.shape.shards);
+  if (groups != 0 && mix(seed + 1) % 2) {
+    plan.shape.groups_per_cell = std::max<size_t>(2, (groups - 1) / pod::cells_for(size) + 1);
+  } else if (mix(seed + 2) % 2 == 0) {
+    plan.shape.groups = groups;
+  }
   plan.shape.candidates = rng.among({0, 3});
   plan.sync_writes = rng.chance(0.5);
   for (uint32_t count = rng.between(1, 3); count > 0; --count) {

@@ -7,6 +7,13 @@
 #include "pod/settings.h"
 
 namespace tenure::server {
+namespace {
+
+int counts_of_groups_in(const PodOptions& options) {
+  return (options.groups != 0) + (options.groups_per_cell != 0) + (options.groups_per_server != 0);
+}
+
+}  // namespace
 
 Result<> check_ranges(const PodOptions& options) {
   Result<> result;
@@ -26,8 +33,9 @@ Result<> check_ranges(const PodOptions& options) {
     return fail("tie_breakers stand in a zone of their own; set zones = 3");
   }
   const uint32_t most = most_rollbacks(options);
-  if (result && options.groups_per_cell != 0 && options.groups_per_server != 0) {
-    return fail("groups_per_cell and groups_per_server exclude each other; give one of them");
+  if (result && counts_of_groups_in(options) > 1) {
+    return fail(
+        "groups, groups_per_cell and groups_per_server exclude each other; give one of them");
   }
   if (result && rollbacks_of(options) > most) {
     return fail("rollbacks must be at most {}, a minority of {} replicas, not {}; lower it", most,
@@ -37,9 +45,9 @@ Result<> check_ranges(const PodOptions& options) {
 }
 
 PodOptions with_groups_chosen(PodOptions options) {
-  if (options.groups_per_cell != 0 || options.groups_per_server != 0) return options;
-  options.groups_per_cell = pod::groups_per_cell_for(options.servers, options.shards);
-  options.groups_per_server = options.groups_per_cell == 0 ? 1 : 0;
+  if (counts_of_groups_in(options) != 0) return options;
+  options.groups = pod::groups_for(options.servers, options.shards);
+  options.groups_per_server = options.groups == 0 ? 1 : 0;
   return options;
 }
 
@@ -57,7 +65,8 @@ Result<> check_same(const PodOptions& wanted, const PodOptions& actual) {
   }
   if (filled.heartbeat_ms == 0) filled.heartbeat_ms = actual.heartbeat_ms;
   if (filled.timeout_ms == 0) filled.timeout_ms = actual.timeout_ms;
-  if (filled.groups_per_cell == 0 && filled.groups_per_server == 0) {
+  if (counts_of_groups_in(filled) == 0) {
+    filled.groups = actual.groups;
     filled.groups_per_cell = actual.groups_per_cell;
     filled.groups_per_server = actual.groups_per_server;
   }

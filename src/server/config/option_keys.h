@@ -56,9 +56,11 @@ void for_each_option(Visit visit, Options&... options) {
   visit(K{"pod", "min_copies",
           "The pod takes dead servers out of a set only if so many live ones stay", 1, 16},
         options.min_copies...);
-  visit(K{"pod", "groups_per_cell", "Fewer groups fail over sooner; 0: chosen to suit the pod"},
+  visit(K{"pod", "groups", "Fewer groups fail over sooner; 0: chosen to suit the pod"},
+        options.groups...);
+  visit(K{"pod", "groups_per_cell", "In place of groups, for the same number in every cell"},
         options.groups_per_cell...);
-  visit(K{"pod", "groups_per_server", "In place of groups_per_cell, for more and smaller groups"},
+  visit(K{"pod", "groups_per_server", "In place of groups, for more and smaller groups"},
         options.groups_per_server...);
   visit(K{"pod", "replace_after_ms", "How long a memory may stay away before it is replaced", 1},
         options.replace_after_ms...);

@@ -52,6 +52,7 @@ struct PodOptions {
   // At most one of these is given. If neither is, with_groups_chosen() chooses.
   uint32_t groups_per_server = 0;
   uint32_t groups_per_cell = 0;
+  uint32_t groups = 0;
   uint32_t replace_after_ms = 60'000;
   std::optional<uint32_t> rollbacks;  // Empty: a minority of `replicas`, which is the most.
   // For gRPC and HTTP: it hides tokens and answers from the network. Off in local pods, which keep

@@ -16,7 +16,8 @@ constexpr const char* kCountedKeys[] = {"servers", "racks", "zones", "tie_breake
 
 // The groups are chosen once, for a new pod. A file that names none has one for each server.
 uint32_t groups_per_server_of(const PodOptions& options) {
-  return options.groups_per_cell == 0 ? std::max(options.groups_per_server, 1U) : 0;
+  const bool has_fewer = options.groups != 0 || options.groups_per_cell != 0;
+  return has_fewer ? 0 : std::max(options.groups_per_server, 1U);
 }
 
 // Of the servers that the first pod of its lineage was formatted with.
@@ -51,6 +52,8 @@ std::string fingerprint(const PodFile& pod) {
   // The files of older pods do not mention sets, and those pods keep them.
   if (!options.sets) put(bytes, options.sets);
   if (options.groups_per_cell != 0) put(bytes, options.groups_per_cell);
+  // As a list, so that it cannot pass for the count above.
+  if (options.groups != 0) put(bytes, std::vector{options.groups});
   if (!labels.listed.empty()) put(bytes, labels);
   if (!pod.cells.empty()) put(bytes, pod.cells);
   if (pod.format > 3) put(bytes, options.keepalive);
@@ -311,6 +314,7 @@ pod::Shape PodFile::shape() const {
           .keeps_sets = options.sets,
           .groups_per_server = groups_per_server_of(options),
           .groups_per_cell = options.groups_per_cell,
+          .groups = options.groups,
           .ancestor = lineage ? lineage->pod : PodId(),
           .genesis = genesis,
           .epoch = std::chrono::milliseconds(options.epoch_ms),
