@@ -8,9 +8,10 @@ namespace tenure::sim {
 
 class BlankRun : public LastCopies {
  protected:
+  virtual Plan plan() const { return calm_plan(1, 24, 3, 24); }
   // X is the primary of the shard, whose set is X and Y. Neither lies in the group's cell.
   void SetUp() override {
-    start(calm_plan(1, 24, 3, 24));
+    start(plan());
     x_ = harness().layout.servers_in(CellId(1)).back();
     y_ = harness().layout.servers_in(CellId(2)).back();
     ASSERT_EQ(set({x_, y_}), SetVerdict::kDecided);

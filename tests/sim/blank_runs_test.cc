@@ -26,5 +26,37 @@ TEST_F(WaitingBlankRun, HearsOfNoValueThatWasDecidedAtOnceForTheOldMachine) {
   expect_it_to_serve_once_it_is_named();
 }
 
+class BlankRunBehindCaches : public WaitingBlankRun {
+ protected:
+  Plan plan() const override {
+    Plan plan = WaitingBlankRun::plan();
+    plan.tuning.most_cells_without_fanout_cache = 0;
+    return plan;
+  }
+};
+
+TEST_F(BlankRunBehindCaches, HearsOfNoTenureOfTheOldMachine) {
+  EXPECT_EQ(seal_before_the_map_has_come(), 0);
+  expect_it_to_serve_once_it_is_named();
+}
+
+TEST_F(BlankRunBehindCaches, HoldsUpNoRunThatBeginsWithIt) {
+  promised_in_ = harness().epoch() + 60;
+  simulation_->clients.propose(pod().processes[0], promised_in_, {kShard}, /*at_once=*/true,
+                               /*strays=*/0, x_);
+  ASSERT_TRUE(run_until([&] { return simulation_->auditor.is_decided_ahead(kShard); }));
+  replace_x_while_the_cell_sleeps();
+  ASSERT_TRUE(run_until([&] { return primary() == y_; }));
+
+  std::deque<RunWatchers> servers;
+  for (const ServerId id : harness().layout.servers_in(CellId(1)))
+    servers.emplace_back(pod(), simulation_->auditor, id).start_run();
+  run_for(1s);
+  ASSERT_LT(harness().epoch(), promised_in_);
+  // X is the cell's last server.
+  for (const RunWatchers& runs : servers)
+    EXPECT_EQ(runs.reached(GroupId(0)) == Epoch(0), &runs == &servers.back());
+}
+
 }  // namespace
 }  // namespace tenure::sim

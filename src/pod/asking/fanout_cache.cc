@@ -25,9 +25,10 @@ void FanoutCache::take(const Path& from, Subscription subscription) {
 
   Needs needs;
   subscriber.groups = {};
-  for (const auto& [topic, groups] : std::exchange(subscription.needs, {})) {
-    needs[topic] |= groups;
-    subscriber.groups |= groups;
+  std::vector<Subscription::Need> asked = std::exchange(subscription.needs, {});
+  for (const Subscription::Need& need : asked) {
+    needs[need.topic] |= need.groups;
+    subscriber.groups |= need.groups;
   }
   subscriber.due =
       context_.now() + std::clamp(subscription.within, 0ns, context_.pace.long_patience());
@@ -36,13 +37,35 @@ void FanoutCache::take(const Path& from, Subscription subscription) {
   subscriber.subscription = std::move(subscription);
   const Channel channel = widen(name.second);
   const bool is_same = std::exchange(subscriber.channel, channel) == channel;
+  repeat_beginnings(subscriber, needs);
+  if (!subscriber.answers.empty()) subscriber.due = context_.now();
   subscriber.reader.keep_only(is_same ? needs : Needs());
+  for (auto& [topic, groups, runs] : asked) {
+    if (topic.stage != Topic::Stage::kNewRuns) continue;
+    for (NewRun& run : runs) run.groups = needs[topic] & run.groups;
+    subscriber.reader.begin_runs(key_for(subscriber, topic), runs);
+    needs.erase(topic);
+  }
   want(subscriber, needs);
+}
+
+// A subscription may cross the delivery that answers it. To ask the leaders again would begin its
+// runs a second time, and end the tenures that they have just been given.
+void FanoutCache::repeat_beginnings(Subscriber& subscriber, Needs& needs) {
+  std::erase_if(subscriber.begun, [&](const Delivery::Answer& answer) {
+    const auto need = needs.find(answer.topic);
+    if (need == needs.end() || !need->second.meets(answer.groups)) return true;
+    need->second = std::move(need->second) - answer.groups;
+    subscriber.answers.push_back(answer);
+    return false;
+  });
 }
 
 bool FanoutCache::is_sound(const Subscription& subscription) const {
   const auto is_sound_need = [&](const Subscription::Need& need) {
-    return need.topic.stage < Topic::Stage::kLost && need.groups.fits(context_.layout.groups());
+    const auto is_server = [](const NewRun& run) { return run.server.value < kMaxServers; };
+    return need.topic.stage < Topic::Stage::kLost && need.groups.fits(context_.layout.groups()) &&
+           need.runs.size() <= kCellSize && std::ranges::all_of(need.runs, is_server);
   };
   return subscription.line.channel.primaries.size() <= kCellSize &&
          subscription.needs.size() <= kMaxTopics &&
@@ -64,10 +87,14 @@ Channel FanoutCache::widen(const Line& line) const {
   return wide;
 }
 
-void FanoutCache::want(Subscriber& subscriber, const Needs& needs) {
+Feeds::Key FanoutCache::key_for(const Subscriber& subscriber, Topic topic) {
   const bool is_of_slice = subscriber.subscription.line.slice.has_value();
-  Feeds::Key key{
-      {}, subscriber.channel, is_of_slice ? Feeds::Source::kLeaders : Feeds::Source::kSlices};
+  return {topic, subscriber.channel,
+          is_of_slice ? Feeds::Source::kLeaders : Feeds::Source::kSlices};
+}
+
+void FanoutCache::want(Subscriber& subscriber, const Needs& needs) {
+  Feeds::Key key = key_for(subscriber, {});
   for (const auto& [topic, groups] : needs) {
     key.topic = topic;
     subscriber.reader.want(key, groups);
@@ -123,6 +150,9 @@ void FanoutCache::gather(Subscriber& subscriber) {
   subscriber.reader.read(effort_in_step_, kMostCacheEffortInStep, visit);
 
   const std::span<const Delivery::Answer> gathered = std::span(answers).subspan(first);
+  std::ranges::copy_if(gathered, std::back_inserter(subscriber.begun), [](const auto& answer) {
+    return answer.topic.stage == Topic::Stage::kNewRuns;
+  });
   Needs needs;
   for (const auto& [topic, next, groups, pages] : gathered) {
     // Whole tables are fetched only as fast as a watcher asks for them.

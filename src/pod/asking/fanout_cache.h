@@ -11,6 +11,9 @@ namespace tenure::pod {
 // So each server can follow its own shards, or the records, without asking every leader. A
 // subscriber reads this process's feeds just as a watch does. So any process may be a fan-out
 // cache, and one that dies takes nothing with it.
+//
+// New runs of storage daemons go the other way, and each cache joins them into batches
+// (journal/runs-in-batches.md).
 class FanoutCache {
  public:
   FanoutCache(const Context& context, Batcher& batcher, Feeds& feeds)
@@ -37,7 +40,9 @@ class FanoutCache {
     Instant due;
     Instant answered_at = kLongAgo;
     std::vector<Delivery::Answer> answers;
-    size_t bytes = 0;           // Of those.
+    size_t bytes = 0;  // Of those.
+    // The answers for new runs, until a subscription shows that they have arrived.
+    std::vector<Delivery::Answer> begun;
     GroupSet groups;            // All that it follows.
     GroupSet yet_to_fail_over;  // Those that have had no part in the present burst of failovers.
     Instant burst_ends = kLongAgo;
@@ -45,7 +50,9 @@ class FanoutCache {
 
   bool is_sound(const Subscription& subscription) const;
   Channel widen(const Line& line) const;
+  static Feeds::Key key_for(const Subscriber& subscriber, Topic topic);
   static void want(Subscriber& subscriber, const Needs& needs);
+  static void repeat_beginnings(Subscriber& subscriber, Needs& needs);
   void gather(Subscriber& subscriber);
   bool ends_burst(Subscriber& subscriber, const GroupSet& failed_over) const;
   void deliver(const Path& path, Subscriber& subscriber);

@@ -9,6 +9,8 @@ namespace {
 using Stage = Topic::Stage;
 
 constexpr size_t kRationedPerGroup = 4;
+// These wait for a seal, and one that found no room would have to wait for the next.
+constexpr size_t kBatchesOfRunsPerGroup = 128;
 constexpr size_t kMostBytesKept = 48 << 20;
 constexpr size_t kBytesOfKept = 1 << 10;
 // A page of values takes about so many times its size, once it has been expanded.
@@ -20,12 +22,28 @@ constexpr size_t kEffortOfPage = 8;
 // Otherwise a peer's garbled answer could send a reader round in a circle.
 bool leads_on(const Feeds::Key& key, Topic next) {
   const Topic& topic = key.topic;
+  if (topic.stage == Stage::kNewRuns) return next.stage == Stage::kChanges && next.epoch > Epoch(1);
   if (next.stage == Stage::kLost) return !key.channel.has_records();
   if (next.stage == Stage::kWhole) {
     return topic.is_number() || (topic.stage == Stage::kChanges && key.channel.has_records());
   }
   return next.stage == Stage::kChanges && !topic.is_number() &&
          (topic.stage == Stage::kWhole ? next.epoch > topic.epoch : next > topic);
+}
+
+std::vector<int32_t> servers_that_begin(std::span<const NewRun> runs, GroupId group) {
+  std::vector<int32_t> servers;
+  for (const NewRun& run : runs) {
+    if (run.groups.has(group)) servers.push_back(static_cast<int32_t>(run.server.value));
+  }
+  return servers;
+}
+
+// Keeps them rising by server.
+void add_run(std::vector<NewRun>& runs, const NewRun& run) {
+  auto place = std::ranges::lower_bound(runs, run.server, {}, &NewRun::server);
+  if (place == runs.end() || place->server != run.server) place = runs.insert(place, {run.server});
+  place->groups |= run.groups;
 }
 
 }  // namespace
@@ -74,6 +92,7 @@ bool Feeds::is_coming(Topic topic) const {
 
 Feeds::Ration& Feeds::ration_for(const Key& key) {
   Lane lane = key.topic.is_number() ? Lane::kNumbers : Lane::kTablesAndHistory;
+  if (key.topic.stage == Stage::kNewRuns) lane = Lane::kNewRuns;
   if (key.channel.has_records() && key.topic.stage == Stage::kChanges) lane = Lane::kRecords;
   Ration& ration = rations_[{key.source, lane}];
   ration.open.resize(context_.layout.groups());
@@ -95,16 +114,20 @@ Instant Feeds::ask_queued(Ration& ration) {
   for (auto next = ration.queue.begin(); next != ration.queue.end() && !free.empty();) {
     Feed& feed = *next->second;
     const Key& key = feed.key;
-    // A thousand watches that begin together cost each leader a few confirmations.
-    const bool is_paced = key.topic.is_number() && key.source == Source::kLeaders &&
-                          key.channel.primaries.empty() && has_fanout_caches(context_);
-    if (is_paced && context_.now() < next_number_at_) {
-      due = next_number_at_;
+    // A thousand watches that begin together cost each leader a few confirmations. The runs of a
+    // later machine cannot join the others' batch, so they would gain nothing by waiting.
+    const bool is_paced = key.topic.is_number() && key.topic.branch == 0 &&
+                          key.source == Source::kLeaders && key.channel.primaries.empty() &&
+                          has_fanout_caches(context_);
+    if (is_paced && context_.now() < ration.next_number_at) {
+      due = ration.next_number_at;
     } else if (feed.queued.meets(free)) {
-      if (is_paced) next_number_at_ = context_.now() + linger(context_);
+      if (is_paced) ration.next_number_at = context_.now() + linger(context_);
       const GroupSet groups = feed.queued & free;
+      const size_t room =
+          key.topic.stage == Stage::kNewRuns ? kBatchesOfRunsPerGroup : kRationedPerGroup;
       for (const GroupId group : groups.list()) {
-        const bool is_full = ++ration.open[group.value] == kRationedPerGroup;
+        const bool is_full = ++ration.open[group.value] == room;
         if (is_full && !planted(Bug::kUnrationedWatches)) ration.full.add(group);
       }
       free = free - ration.full;
@@ -124,7 +147,7 @@ void Feeds::ask(Feed& feed, const GroupSet& groups) {
   feed.refused = feed.refused - groups;
   feed.asked |= groups;
   if (source != Source::kLeaders) {
-    return subscriptions_.add(channel, source == Source::kSlices, topic, groups);
+    return subscriptions_.add(channel, source == Source::kSlices, topic, groups, feed.runs);
   }
   for (const GroupId group : groups.list()) ask_leader(feed, group);
 }
@@ -132,13 +155,16 @@ void Feeds::ask(Feed& feed, const GroupSet& groups) {
 void Feeds::ask_leader(Feed& feed, GroupId group) {
   const auto& [topic, channel, source] = feed.key;
   WatchRequest request{channel, topic};
-  if (topic.is_number() && channel.primaries.size() == 1 &&
+  if (topic.stage == Stage::kNewRuns) {
+    request.channel.primaries = servers_that_begin(feed.runs, group);
+    request.machine = topic.branch;
+  }
+  if (topic.stage == Stage::kNewest && channel.primaries.size() == 1 &&
       ServerId(channel.primaries.front()) == context_.self) {
     request.incarnation = context_.incarnation;
-    request.machine = context_.tuning.machine;
   }
   // A new run is answered at a seal.
-  const Epoch awaited = topic.stage == Stage::kUntold ? context_.current_epoch() + 1 : topic.epoch;
+  const Epoch awaited = topic.stage == Stage::kNewRuns ? context_.current_epoch() + 1 : topic.epoch;
   const Instant tick = context_.clock.instant_of(context_.layout.tick_of(awaited));
   const auto on_reply = [this, &feed, group, asked = context_.clock.monotonic()](Reply& reply) {
     return take(feed, group, reply, asked);
@@ -273,6 +299,23 @@ void Feeds::Reader::want(const Key& key, const GroupSet& groups, bool is_callers
   wanted |= groups;
   feeds_.want(*feed, groups, is_callers);
   if (feed->known.meets(groups)) wake_();
+}
+
+// A request that has left may not have named these runs, and may be older than they are. So a
+// reader that wants more groups than before joins a new batch with all of them.
+void Feeds::Reader::begin_runs(const Key& key, const std::vector<NewRun>& runs) {
+  GroupSet groups;
+  for (const NewRun& run : runs) groups |= run.groups;
+  if (const auto place = places_.find(key); place != places_.end()) {
+    if (groups.is_within(place->second.groups)) return;
+    place->second.groups = {};
+    leave_empty_places();
+  }
+  if (groups.empty()) return;
+  want(key, groups);
+  Feed& feed = *places_.at(key).feed;
+  TENURE_CHECK(feed.asked.empty() || planted(Bug::kCachedNewest));
+  for (const NewRun& run : runs) add_run(feed.runs, run);
 }
 
 void Feeds::Reader::keep_only(const Needs& needs) {

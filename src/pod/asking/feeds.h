@@ -48,18 +48,21 @@ class Feeds {
     GroupSet rationed;  // Those of `asked` that have a place in a ration.
     GroupSet known;
     absl::btree_map<GroupId, QueryId> queries;
+    // For kNewRuns. Runs join only until the first group is asked, so every answer is for them all.
+    std::vector<NewRun> runs;
     Needs next;  // The known groups, by the topic that follows.
     absl::btree_map<GroupId, SharedPage> pages;
     // By their numbers, for a fixed order. One that wants several nonces may be here twice.
     absl::btree_multimap<uint64_t, Reader*> readers;
   };
   // No kind of request waits for another.
-  enum class Lane : uint8_t { kNumbers, kTablesAndHistory, kRecords };
+  enum class Lane : uint8_t { kNumbers, kNewRuns, kTablesAndHistory, kRecords };
   struct Ration {
     std::vector<uint8_t> open;  // By group.
     GroupSet full;
     GroupSet may_ask;  // Those that may have both room and a queue.
     std::map<uint64_t, Feed*> queue;
+    Instant next_number_at = kLongAgo;
   };
   struct Kept {
     Feed* feed;
@@ -91,7 +94,6 @@ class Feeds {
   std::map<std::pair<Source, Lane>, Ration> rations_;
   uint64_t last_number_ = 0;
   uint64_t nonce_;  // No topic that has it has been asked for yet.
-  Instant next_number_at_ = kLongAgo;
   Instant review_at_ = kLongAgo;
   bool has_refusals_ = false;
   size_t bytes_kept_ = 0;
@@ -114,6 +116,8 @@ class Feeds::Reader {
 
   // A topic `is_callers` if no answer has named it, so that it may be anything.
   void want(const Key& key, const GroupSet& groups, bool is_callers = false);
+  // For kNewRuns. They share a request to each group with all runs that come before it has left.
+  void begin_runs(const Key& key, const std::vector<NewRun>& runs);
   void keep_only(const Needs& needs);
   // Hands out what has been answered, which is then no longer wanted, until `effort` has reached
   // `most_effort`. The visitor adds its own, and must not call this reader.

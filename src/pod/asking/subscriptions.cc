@@ -14,11 +14,12 @@ uint32_t cells_in_slice(const Layout& layout) {
 
 }  // namespace
 
-void Subscriptions::add(const Channel& channel, bool by_slice, Topic topic,
-                        const GroupSet& groups) {
+void Subscriptions::add(const Channel& channel, bool by_slice, Topic topic, const GroupSet& groups,
+                        const std::vector<NewRun>& runs) {
   const auto add_to = [&](std::optional<uint32_t> slice, const GroupSet& share) {
     Open& open = lines_[{channel, slice}];
     open.needs[topic] |= share;
+    if (!runs.empty()) open.runs[topic] = runs;
     open.again_at = kLongAgo;
   };
   if (!by_slice) return add_to(std::nullopt, groups);
@@ -39,7 +40,10 @@ void Subscriptions::remove(const Channel& channel, bool by_slice, Topic topic,
     const auto need = needs.find(topic);
     if (next->first.slice.has_value() == by_slice && need != needs.end()) {
       need->second = std::move(need->second) - groups;
-      if (need->second.empty()) needs.erase(need);
+      if (need->second.empty()) {
+        needs.erase(need);
+        next->second.runs.erase(topic);
+      }
     }
     next = needs.empty() ? lines_.erase(next) : std::next(next);
   }
@@ -82,7 +86,9 @@ void Subscriptions::send_if_due(const Line& line, Open& open) {
   Subscription subscription{line};
   Epoch furthest;
   for (const auto& [topic, groups] : open.needs) {
-    subscription.needs.push_back({topic, groups});
+    const auto runs = open.runs.find(topic);
+    subscription.needs.push_back(
+        {topic, groups, runs == open.runs.end() ? std::vector<NewRun>() : runs->second});
     furthest = std::max(furthest, topic.epoch);
   }
   const Instant tick = context_.clock.instant_of(context_.layout.tick_of(furthest));

@@ -33,7 +33,8 @@ class Subscriptions {
         cuts_(context, membership, prober) {}
 
   // With the caches of the groups' slices, or else with that of this process's cell.
-  void add(const Channel& channel, bool by_slice, Topic topic, const GroupSet& groups);
+  void add(const Channel& channel, bool by_slice, Topic topic, const GroupSet& groups,
+           const std::vector<NewRun>& runs);
   void remove(const Channel& channel, bool by_slice, Topic topic, const GroupSet& groups);
 
   void note_delivery(ServerId from, const Line& line);
@@ -43,6 +44,7 @@ class Subscriptions {
  private:
   struct Open {
     Needs needs;
+    std::map<Topic, std::vector<NewRun>> runs;  // For those of the needs that have any.
     std::optional<ServerId> sent_to;
     Instant again_at = kLongAgo;
     Instant overdue_since = kNever;  // At that fan-out cache.

@@ -95,7 +95,7 @@ void Watches::start(CallId id, Watch watch) {
   wake(id);
 }
 
-// It also moves the groups that begin, from their newest epochs to their first untold ones.
+// It also moves the groups that begin, from their newest epochs to those of the run's seals.
 Accepted Watches::admit_run(const WatchCall& call, Needs& first) {
   if (call.primary != static_cast<int32_t>(context_.self.value) || call.from_epoch != Epoch(0)) {
     return invalid(
@@ -124,7 +124,8 @@ Accepted Watches::admit_run(const WatchCall& call, Needs& first) {
   life_ = call.life;
   if (auto beginning = first.extract(kNewest)) {
     begun_by_run_ |= beginning.mapped();
-    first[planted(Bug::kBeginAtNewest) ? kNewest : kUntold] = beginning.mapped();
+    const Topic new_run{.stage = Topic::Stage::kNewRuns, .branch = context_.tuning.machine};
+    first[planted(Bug::kBeginAtNewest) ? kNewest : new_run] = beginning.mapped();
   }
   return {};
 }
@@ -249,6 +250,7 @@ void Watches::take_turn(CallId id, Watch& watch) {
       lost = {groups.list().front(), topic.epoch};
       return;
     }
+    if (topic.stage == Topic::Stage::kNewRuns) topic = Topic::whole(next.epoch - 1);
     watch.idle[batch.add(topic, next, groups, page)] |= groups;
     watch.unanswered = std::move(watch.unanswered) - groups;
     if (topic.stage != Topic::Stage::kWhole) return;
@@ -280,7 +282,11 @@ void Watches::follow(CallId id, Watch& watch) {
         watch.idle[topic].add(group);
       }
     }
-    watch.reader->want(key_for(watch, topic), groups, groups.meets(watch.unanswered));
+    if (topic.stage == Topic::Stage::kNewRuns) {
+      watch.reader->begin_runs(key_for(watch, topic), {{context_.self, groups}});
+    } else {
+      watch.reader->want(key_for(watch, topic), groups, groups.meets(watch.unanswered));
+    }
     effort_in_step_ += kEffortOfTopic;
   }
   if (watch.idle.empty() && shards < kShardsAskedAtOnce) return;
@@ -298,10 +304,8 @@ Feeds::Key Watches::key_for(const Watch& watch, Topic topic) {
   if (!primary) return {topic, {Channel::Kind::kValues}, kLeaders};
   if (!is_own(watch) && !has_own_channel(*primary))
     return {topic, {Channel::Kind::kShares}, kLeaders};
-  // Leaders must hear of a new run from its own process.
-  const bool begins_run = topic.is_number() && watch.has_life;
   const auto kind = watch.form.has_tenures ? Channel::Kind::kTenures : Channel::Kind::kShares;
-  return {topic, {kind, {*primary}}, begins_run ? kLeaders : nearest};
+  return {topic, {kind, {*primary}}, nearest};
 }
 
 bool Watches::has_own_channel(int32_t primary) {

@@ -27,6 +27,12 @@ struct Channel {
   TENURE_FIELDS(kind, primaries)
 
   bool has_records() const { return kind == Kind::kRecords; }
+  // Whether it has the shares of one or more servers, which it names in rising order.
+  bool names_servers() const {
+    return (kind == Kind::kShares || kind == Kind::kTenures) && !primaries.empty() &&
+           primaries.front() >= 0 && primaries.back() < int32_t{kMaxServers} &&
+           std::ranges::adjacent_find(primaries, std::greater_equal()) == primaries.end();
+  }
 };
 
 // What a watch needs next of a group. It means the same to every leader.
@@ -34,12 +40,15 @@ struct Topic {
   enum class Stage : uint8_t {
     kNewest,   // The number of the newest settled epoch.
     kUntold,   // The number of the first epoch of which nobody has been told.
+    kNewRuns,  // whole_alone() of an epoch whose seal begins new runs of the channel's primaries.
     kWhole,    // Every value of the epoch, or for records the rows of that one or of a later one.
     kChanges,  // What the epoch changes, or until it settles any further failover.
     kLost,     // Only in an answer: the epoch is lost for good.
   };
 
   static Topic whole(Epoch epoch) { return {Stage::kWhole, epoch}; }
+  // A whole listing may go on with the changes of later epochs. This one ends with its own.
+  static Topic whole_alone(Epoch epoch) { return {Stage::kWhole, epoch, 1}; }
   static Topic changes(Epoch epoch) { return {Stage::kChanges, epoch}; }
   static Topic after(ownership::Cursor cursor) {
     return {Stage::kChanges, cursor.epoch, cursor.position, cursor.branch};
@@ -55,21 +64,32 @@ struct Topic {
   friend auto operator<=>(const Topic&, const Topic&) = default;
   TENURE_FIELDS(stage, epoch, offset, branch)
 
-  bool is_number() const { return stage == Stage::kNewest || stage == Stage::kUntold; }
+  // Whether the leader chooses the epoch.
+  bool is_number() const { return stage <= Stage::kNewRuns; }
   ownership::Cursor cursor() const { return {epoch, offset, branch}; }
 };
 
 // Groups, by what is needed next of each.
 using Needs = std::map<Topic, GroupSet>;
 
+// A new run of a server's storage, which is to begin in these groups.
+struct NewRun {
+  ServerId server;
+  GroupSet groups;
+  TENURE_FIELDS(server, groups)
+};
+
 // Asks a leader about one topic. It is held until there is an answer.
 struct WatchRequest {
   Channel channel;
   Topic topic;
-  // Not 0, and for a number: it comes from the own process of the channel's only primary, which has
-  // this incarnation. With kUntold, a new run of that server's storage begins with the answer.
+  // Not 0, and for kNewest: it comes from the own process of the channel's only primary, which has
+  // this incarnation.
   uint32_t incarnation = 0;
-  uint64_t machine = 0;  // On which that process runs: see PodMap::Machine.
+  // For kNewRuns, the number of their machines: see PodMap::Machine. A run on a blank machine may
+  // have to wait. So that number is also the topic's `branch`, which keeps other runs out of its
+  // batch.
+  uint64_t machine = 0;
   TENURE_FIELDS(channel, topic, incarnation, machine)
 
   std::optional<ServerId> own_server() const {
@@ -103,7 +123,8 @@ struct Subscription {
   struct Need {
     Topic topic;
     GroupSet groups;
-    TENURE_FIELDS(topic, groups)
+    std::vector<NewRun> runs;  // For kNewRuns. In each group, one nonce always has the same runs.
+    TENURE_FIELDS(topic, groups, runs)
   };
 
   Line line;

@@ -102,6 +102,7 @@ Topic list_from(const ownership::Table& table, Topic topic, uint32_t skipped, au
     const bool is_whole = topic.stage == Topic::Stage::kWhole && epoch == topic.epoch;
     effort += is_whole ? list_whole(table, epoch, page)
                        : list_changes(table, epoch, std::exchange(skipped, 0), page);
+    if (topic == Topic::whole_alone(epoch)) return Topic::changes(epoch + 1);
   } while (table.knows(++epoch) && epoch < end && has_room());
   const Epoch news = table.knows(epoch) ? table.first_news_from(epoch) : epoch;
   return Topic::changes(news >= end + kLeastEpochsToSkip ? news : epoch);

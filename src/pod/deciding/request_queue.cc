@@ -390,10 +390,11 @@ void RequestQueue::answer_confirmed(Incoming incoming) {
   Request& request = incoming.query.request;
   const Epoch epoch = epoch_of(request);
   auto* watch = std::get_if<WatchRequest>(&request);
-  if (watch && watch->topic.stage == Topic::Stage::kUntold) {
+  if (watch && watch->topic.stage != Topic::Stage::kNewest) {
     const Epoch told =
         planted(Bug::kBeginAtFailover) ? table_.settled() : table_.furthest_in_force();
-    if (!watch->own_server()) return respond(incoming, WatchReply{Topic::whole(told + 1)});
+    if (watch->topic.stage == Topic::Stage::kUntold)
+      return respond(incoming, WatchReply{Topic::whole(told + 1)});
     watch->topic.epoch = told + 1;
     new_runs_.push_back(std::move(incoming));
   } else if (watch) {
