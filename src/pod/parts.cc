@@ -99,6 +99,7 @@ void Node::Parts::deliver(const Path& from, Item item) {
           [&](DaemonHearing& hearing) { reconciler.take(from.to, hearing); },
           [&](Referral& referral) { router.on_referral(from, referral); },
           [&](Subscription& subscription) { fanout_cache.take(from, std::move(subscription)); },
+          [&](Receipt& receipt) { subscriptions.note_receipt(from.to, receipt.line); },
           [&](Delivery& delivery) {
             subscriptions.note_delivery(from.to, delivery.line);
             feeds.take(std::move(delivery));

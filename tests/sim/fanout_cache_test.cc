@@ -5,6 +5,7 @@
 #include <set>
 
 #include "lab/sim/simulation.h"
+#include "pod/core/messages.h"
 
 namespace tenure::sim {
 namespace {
@@ -328,6 +329,67 @@ TEST(FanoutCaches, ThatLoseTheirMessagesAsAServerDiesDelayNoFailover) {
     fmt::print("{} cut off: the last server heard after {:.1f} ms\n", cut_off,
                in_ms(last - struck));
   }
+}
+
+// Loses the next message between these two that begins with such an item. Yields whether it has.
+std::shared_ptr<bool> lose_next(Pod& pod, const pod::Item& item, ServerId sender,
+                                ServerId receiver) {
+  const auto is_lost = std::make_shared<bool>();
+  pod.hooks.sending = [=, &pod, tag = encode(item).front(), checks = pod.hooks.sending](
+                          Traffic traffic, ServerId from, ServerId to, ByteView message) {
+    checks(traffic, from, to, message);
+    if (traffic != Traffic::kMessage || from != sender || to != receiver ||
+        !message.starts_with(tag) || std::exchange(*is_lost, true)) {
+      return;
+    }
+    std::vector<bool> picked(pod.processes.size());
+    picked[from.value] = true;
+    const auto cut = pod.wire.cut({.picked = picked,
+                                   .memory = false,
+                                   .one_way = true,
+                                   .only_from = {to},
+                                   .spares_signals = true});
+    pod.harness.scheduler.after(1us, [&pod, cut] { pod.wire.heal(cut); });
+  };
+  return is_lost;
+}
+
+// The cell's leader dies, and so its mates go to the next in rank.
+TEST(FanoutCaches, ASubscriptionThatIsLostOnItsWayToANewOneDelaysNoFailover) {
+  Plan plan = shipped_plan(1, 104);
+  plan.shape.shards = 100'000;
+  plan.shape.candidates = 0;
+  OwnWatchers watchers(plan);
+  Harness& harness = watchers.harness;
+  const auto mates = harness.layout.servers_in(CellId(4));
+  harness.run_until(harness.epoch() + 1, 1ms + plan.shape.epoch / 10);
+  const auto is_lost = lose_next(watchers.simulation.pod, pod::Subscription(), mates[5], mates[1]);
+  watchers.simulation.pod.process(mates[0]).crash();
+  harness.scheduler.run_for(plan.tuning.timeout + 2 * plan.tuning.heartbeat);
+  EXPECT_TRUE(*is_lost);
+  EXPECT_GT(watchers.owns[mates[4].value].gained_early, 0);
+  EXPECT_GT(watchers.owns[mates[5].value].gained_early, 0);
+}
+
+TEST(FanoutCaches, ALostSubscriptionOrDeliveryCostsLittleMoreThanABeat) {
+  OwnWatchers watchers(watched_plan(104));
+  Harness& harness = watchers.harness;
+  Pod& pod = watchers.simulation.pod;
+  const auto mates = harness.layout.servers_in(CellId(4));
+  watchers.take_slowest();
+  watchers.run_epochs(2);
+  const Duration usual = watchers.take_slowest();
+
+  const auto subscription = lose_next(pod, pod::Subscription(), mates[5], mates[0]);
+  watchers.run_epochs(4);
+  EXPECT_TRUE(*subscription);
+  EXPECT_LT(watchers.take_slowest(), usual + harness.plan.tuning.heartbeat);
+
+  const auto delivery = lose_next(pod, pod::Delivery(), mates[0], mates[5]);
+  watchers.run_epochs(4);
+  EXPECT_TRUE(*delivery);
+  EXPECT_LT(watchers.take_slowest(), usual + 2 * harness.plan.tuning.heartbeat);
+  watchers.expect_up_to_date();
 }
 
 }  // namespace

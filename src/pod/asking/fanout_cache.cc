@@ -20,6 +20,7 @@ void FanoutCache::take(const Path& from, Subscription subscription) {
     return;
   }
   Subscriber& subscriber = subscribers_.try_emplace(name, feeds_).first->second;
+  if (subscription.wants_receipt) batcher_.send(from, encode(Item(Receipt{subscription.line})));
   // Its sender will say again what it needs, once it has what was gathered for it.
   if (!subscriber.answers.empty()) return deliver(from, subscriber);
 
@@ -110,7 +111,10 @@ Instant FanoutCache::advance() {
   for (size_t turns = subscribers_.size(); turns > 0; --turns, ++next) {
     if (next == subscribers_.end()) next = subscribers_.begin();
     auto& [name, subscriber] = *next;
-    if (subscriber.is_answered) continue;
+    if (subscriber.is_answered) {
+      due = std::min(due, remind(name.first, subscriber));
+      continue;
+    }
     while (subscriber.has_news && subscriber.bytes < kEnoughBytesInDelivery) {
       if (effort_in_step_ >= kMostCacheEffortInStep) {
         next_turn_ = name;
@@ -120,11 +124,23 @@ Instant FanoutCache::advance() {
     }
     if (subscriber.due <= now || subscriber.bytes >= kEnoughBytesInDelivery) {
       deliver(name.first, subscriber);
+      due = std::min(due, now + context_.pace.beat);  // For a reminder.
     } else {
       due = std::min(due, subscriber.due);
     }
   }
   return due;
+}
+
+// A subscriber answers each delivery with a subscription. If none has come within a beat, one of
+// the two may have been lost. An empty delivery draws another. Returns when to call again.
+Instant FanoutCache::remind(const Path& path, Subscriber& subscriber) {
+  if (subscriber.is_reminded) return kNever;
+  const Instant overdue_at = subscriber.answered_at + context_.pace.beat;
+  if (context_.now() < overdue_at) return overdue_at;
+  subscriber.is_reminded = true;
+  batcher_.send(path, encode(Item(Delivery{subscriber.subscription.line})));
+  return kNever;
 }
 
 // An epoch's seals wait for each other, so that they take one message, but not for long after their
@@ -196,6 +212,7 @@ void FanoutCache::deliver(const Path& path, Subscriber& subscriber) {
   batcher_.send(path, encode(Item(std::move(delivery))));
   subscriber.bytes = 0;
   subscriber.is_answered = true;
+  subscriber.is_reminded = false;
   subscriber.answered_at = context_.now();
   subscriber.due = context_.now() + context_.tuning.patience;
 }

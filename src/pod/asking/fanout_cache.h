@@ -36,6 +36,7 @@ class FanoutCache {
     Channel channel;            // Which this process fetches for it.
     bool has_news = false;
     bool is_answered = false;
+    bool is_reminded = false;  // Since it was answered.
     // By then it gets whatever there is. Once it is answered: when it is forgotten.
     Instant due;
     Instant answered_at = kLongAgo;
@@ -53,6 +54,7 @@ class FanoutCache {
   static Feeds::Key key_for(const Subscriber& subscriber, Topic topic);
   static void want(Subscriber& subscriber, const Needs& needs);
   static void repeat_beginnings(Subscriber& subscriber, Needs& needs);
+  Instant remind(const Path& path, Subscriber& subscriber);
   void gather(Subscriber& subscriber);
   bool ends_burst(Subscriber& subscriber, const GroupSet& failed_over) const;
   void deliver(const Path& path, Subscriber& subscriber);

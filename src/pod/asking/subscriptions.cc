@@ -50,6 +50,7 @@ void Subscriptions::remove(const Channel& channel, bool by_slice, Topic topic,
 }
 
 void Subscriptions::note_delivery(ServerId from, const Line& line) {
+  note_receipt(from, line);
   avoided_.erase(from);
   delivered_at_[from] = context_.now();
   const auto found = lines_.find(line);
@@ -58,13 +59,29 @@ void Subscriptions::note_delivery(ServerId from, const Line& line) {
   found->second.overdue_since = kNever;
 }
 
+void Subscriptions::note_receipt(ServerId from, const Line& line) {
+  contacts_[from] = {membership_.incarnation_of(from), context_.now()};
+  const auto found = lines_.find(line);
+  if (found == lines_.end() || found->second.sent_to != from) return;
+  found->second.receipt_due = kNever;
+  found->second.wait_for_receipt = {};
+}
+
+bool Subscriptions::is_in_touch(ServerId fanout_cache) const {
+  const auto found = contacts_.find(fanout_cache);
+  return fanout_cache == context_.self ||
+         (found != contacts_.end() &&
+          found->second.incarnation == membership_.incarnation_of(fanout_cache) &&
+          context_.now() < found->second.heard_at + context_.pace.long_patience());
+}
+
 Instant Subscriptions::advance() {
   if (lines_.empty()) return kNever;
   probe_avoided();
   Instant due = kNever;
   for (auto& [line, open] : lines_) {
     send_if_due(line, open);
-    due = std::min(due, open.again_at);
+    due = std::min({due, open.again_at, open.receipt_due});
     if (const Instant cut_off_at = cuts_.cut_off_at(*open.sent_to); cut_off_at > context_.now())
       due = std::min(due, cut_off_at);
   }
@@ -73,17 +90,30 @@ Instant Subscriptions::advance() {
 
 void Subscriptions::send_if_due(const Line& line, Open& open) {
   const Instant now = context_.now();
-  const Tuning& tuning = context_.tuning;
   if (open.again_at != kLongAgo && now >= open.again_at) avoid_if_silent(open);
   if (open.sent_to && cuts_.expects_failovers()) avoid_if_cut_off(*open.sent_to);
   const ServerId fanout_cache =
       line.slice ? fanout_cache_of_slice(*line.slice) : fanout_cache_of_cell();
-  if (std::exchange(open.sent_to, fanout_cache) != fanout_cache) {
-    open.overdue_since = kNever;
-  } else if (now < open.again_at) {
-    return;
+  const uint32_t incarnation = membership_.incarnation_of(fanout_cache);
+  if (open.sent_to != fanout_cache || open.incarnation != incarnation) {
+    open.sent_to = fanout_cache;
+    open.incarnation = incarnation;
+    open.overdue_since = open.receipt_due = kNever;
+    open.wait_for_receipt = {};
+    open.again_at = kLongAgo;
   }
+  if (now >= std::min(open.again_at, open.receipt_due)) send(line, open);
+}
+
+void Subscriptions::send(const Line& line, Open& open) {
+  const Instant now = context_.now();
   Subscription subscription{line};
+  subscription.wants_receipt = open.receipt_due != kNever || !is_in_touch(*open.sent_to);
+  if (subscription.wants_receipt && (open.receipt_due == kNever || now >= open.receipt_due)) {
+    open.wait_for_receipt =
+        std::min(std::max(open.wait_for_receipt * 2, context_.pace.beat), context_.pace.patience);
+    open.receipt_due = now + open.wait_for_receipt;
+  }
   Epoch furthest;
   for (const auto& [topic, groups] : open.needs) {
     const auto runs = open.runs.find(topic);
@@ -95,8 +125,9 @@ void Subscriptions::send_if_due(const Line& line, Open& open) {
   subscription.within = context_.pace.delivery_within(tick - now);
   subscription.sent = context_.clock.monotonic().time_since_epoch();
   subscription.offset = context_.clock.offset();
-  open.again_at = now + subscription.within + tuning.timeout;
-  batcher_.send({fanout_cache}, encode(Item(std::move(subscription))));
+  // A repeat for want of a receipt does not put off the time at which the cache counts as silent.
+  if (now >= open.again_at) open.again_at = now + subscription.within + context_.pace.timeout;
+  batcher_.send({*open.sent_to}, encode(Item(std::move(subscription))));
 }
 
 // Going round a fan-out cache that is merely busy would only make more work, so the first is given

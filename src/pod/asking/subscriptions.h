@@ -18,6 +18,9 @@ inline Duration linger(const Context& context) {
 // Tells fan-out caches what this process needs of them. A line's subscription is sent again when
 // its needs grow, after each delivery, when its cache changes, and when no delivery comes in time.
 //
+// A message is most likely to be lost on a new connection. So a cache that has not been heard of
+// lately is asked for a receipt, and the subscription is repeated after a beat without one.
+//
 // The cells fall into slices, about as many as there are cells in each. Any process can act as any
 // cache, so if two choose differently it costs only work. A cell's cache is its leader, and a
 // slice's is its last live process that is not a leader. One that is alive but does not answer is
@@ -38,6 +41,7 @@ class Subscriptions {
   void remove(const Channel& channel, bool by_slice, Topic topic, const GroupSet& groups);
 
   void note_delivery(ServerId from, const Line& line);
+  void note_receipt(ServerId from, const Line& line);
   // Returns when to call again.
   Instant advance();
 
@@ -46,11 +50,20 @@ class Subscriptions {
     Needs needs;
     std::map<Topic, std::vector<NewRun>> runs;  // For those of the needs that have any.
     std::optional<ServerId> sent_to;
+    uint32_t incarnation = 0;  // Of that process.
     Instant again_at = kLongAgo;
     Instant overdue_since = kNever;  // At that fan-out cache.
+    Instant receipt_due = kNever;
+    Duration wait_for_receipt{};  // It doubles, so that a busy cache is not given more to do.
+  };
+  struct Contact {
+    uint32_t incarnation = 0;
+    Instant heard_at;
   };
 
   void send_if_due(const Line& line, Open& open);
+  void send(const Line& line, Open& open);
+  bool is_in_touch(ServerId fanout_cache) const;
   void avoid_if_silent(Open& open);
   void avoid_if_cut_off(ServerId fanout_cache);
   void probe_avoided();
@@ -65,6 +78,7 @@ class Subscriptions {
   std::map<Line, Open> lines_;           // Each has needs.
   std::map<ServerId, Instant> avoided_;  // With when to probe each.
   std::map<ServerId, Instant> delivered_at_;
+  std::map<ServerId, Contact> contacts_;  // By their last receipts or deliveries.
 };
 
 }  // namespace tenure::pod

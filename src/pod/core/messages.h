@@ -286,9 +286,10 @@ struct DaemonHearing {
   TENURE_FIELDS(id, witness, now, daemon)
 };
 
-using Item = std::variant<Round, Query, Response, Forwarded, Referral, RelayedOp, RelayedOpDone,
-                          MapNews, Subscription, Delivery, MapStatus, WatermarkRequest,
-                          WatermarkNews, ProbeReply, ReleaseAsk, DaemonQuery, DaemonHearing>;
+using Item =
+    std::variant<Round, Query, Response, Forwarded, Referral, RelayedOp, RelayedOpDone, MapNews,
+                 Subscription, Delivery, MapStatus, WatermarkRequest, WatermarkNews, ProbeReply,
+                 ReleaseAsk, DaemonQuery, DaemonHearing, Receipt>;
 
 // How to reach a process.
 struct Path {

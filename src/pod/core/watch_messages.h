@@ -132,7 +132,14 @@ struct Subscription {
   Duration within{};  // By then it is answered, if need be with nothing.
   Duration sent{};    // On its sender's monotonic clock,
   Duration offset{};  // of which its time was so far ahead.
-  TENURE_FIELDS(line, needs, within, sent, offset)
+  bool wants_receipt = false;
+  TENURE_FIELDS(line, needs, within, sent, offset, wants_receipt)
+};
+
+// A fan-out cache has taken a subscription on this line.
+struct Receipt {
+  Line line;
+  TENURE_FIELDS(line)
 };
 
 // What a leader's last answer showed of the time by which its group goes.
