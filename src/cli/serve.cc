@@ -14,12 +14,11 @@ struct Flags {
 
 Exit serve(const Flags& flags) {
   const Interrupt interrupt;
-  const auto pod = server::LocalPod::open(flags.dir);
+  const auto pod = server::LocalPod::open_without_servers(flags.dir);
   if (!pod) return complain(Exit::kBadInput, pod.error());
-  if (flags.server >= pod->servers().size()) {
-    return complain(Exit::kBadInput, fmt::format("the pod has no server {}", flags.server));
-  }
-  bench::StandIn daemon(*pod, ServerId(flags.server), flags.ttl_ms * 1ms, flags.duties);
+  const Result<std::string> address = pod->grpc_of(ServerId(flags.server));
+  if (!address) return complain(Exit::kBadInput, address.error());
+  bench::StandIn daemon(*pod, ServerId(flags.server), *address, flags.ttl_ms * 1ms, flags.duties);
   while (!interrupt.came()) {
     if (const Result<> stepped = daemon.step(); !stepped)
       return complain(Exit::kFailed, stepped.error());

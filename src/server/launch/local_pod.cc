@@ -190,7 +190,13 @@ bool LocalPod::is_in(const Path& dir) {
          fs::exists(dir / "servers", ignored);
 }
 
-Result<LocalPod> LocalPod::open(const Path& given, Lifetime lifetime) {
+Result<LocalPod> LocalPod::open(const Path& dir, Lifetime lifetime) {
+  return open_without_servers(dir, lifetime).and_then([](LocalPod pod) {
+    return pod.read_servers().map([&] { return std::move(pod); });
+  });
+}
+
+Result<LocalPod> LocalPod::open_without_servers(const Path& given, Lifetime lifetime) {
   std::error_code error;
   const Path dir = fs::canonical(given, error);
   if (!is_in(dir)) {
@@ -201,11 +207,16 @@ Result<LocalPod> LocalPod::open(const Path& given, Lifetime lifetime) {
   auto layout = pod::Layout::make(config->pod.shape());
   if (!layout) return tl::unexpected(layout.error());
 
-  std::unique_ptr<State> state(
-      new State{dir, lifetime, std::move(config->pod), config->secrets, *std::move(layout)});
-  LocalPod pod(std::move(state));
-  if (auto read = pod.read_servers(); !read) return tl::unexpected(read.error());
-  return pod;
+  return LocalPod(std::unique_ptr<State>(
+      new State{dir, lifetime, std::move(config->pod), config->secrets, *std::move(layout)}));
+}
+
+Result<std::string> LocalPod::grpc_of(ServerId server) const {
+  const Path file = folder_of(dir(), server.value) / "server.toml";
+  if (std::error_code ignored; !fs::exists(file, ignored))
+    return fail("the pod has no server {}", server);
+  return Config::load(file).map(
+      [](const Config& config) { return config.own_address().of(Port::kGrpc); });
 }
 
 Result<> LocalPod::read_servers() {

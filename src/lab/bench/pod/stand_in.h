@@ -24,7 +24,8 @@ class StandIn {
     bool keeps_notes = false;  // It writes down all that it is told, for the bench.
   };
 
-  StandIn(const server::LocalPod& pod, ServerId server, Duration ttl, Duties duties);
+  StandIn(const server::LocalPod& pod, ServerId server, const std::string& address, Duration ttl,
+          Duties duties);
 
   // Waits for news, for at most a third of the ttl. Fails once the pod has ended this run.
   Result<> step();
