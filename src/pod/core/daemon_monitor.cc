@@ -79,6 +79,12 @@ DaemonMonitor::News DaemonMonitor::review() {
 bool DaemonMonitor::is_cold_start_over() {
   const Instant now = clock_.now();
   if (now >= cold_until_ || planted(Bug::kNoColdStart)) return true;
+  // A look at every server is too much for each step of a large pod.
+  const bool has_news =
+      std::exchange(looked_under_, membership_.version()) != membership_.version();
+  if (!has_news && now < look_at_) return false;
+  look_at_ = now + tuning_.heartbeat;
+  have_called_.resize(layout_.servers());
   bool has_any_called = false;
   bool is_any_awaited = false;
   for (ServerId id; id.value < layout_.servers(); ++id) {
@@ -89,7 +95,8 @@ bool DaemonMonitor::is_cold_start_over() {
     if (daemon.state == State::kAwaited || membership_.is_dead(id)) continue;
     has_any_called = true;
     // One that comes and goes is a further one only once.
-    if (have_called_.insert(id).second) cold_until_ = now + tuning_.cold_start;
+    if (!have_called_[id.value]) cold_until_ = now + tuning_.cold_start;
+    have_called_[id.value] = true;
   }
   if (!has_any_called) {
     have_called_.clear();

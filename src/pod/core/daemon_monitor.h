@@ -1,6 +1,6 @@
 #pragma once
 
-#include <set>
+#include <vector>
 
 #include "pod/calls.h"
 #include "pod/core/daemon_outage.h"
@@ -70,7 +70,9 @@ class DaemonMonitor {
   bool is_silent_ = false;
   bool is_followed_up_ = false;  // So the process need not wake to suspect the daemon.
 
-  std::set<ServerId> have_called_;
+  std::vector<bool> have_called_;         // By server.
+  std::optional<uint64_t> looked_under_;  // A version of the membership view.
+  Instant look_at_ = kLongAgo;
   Instant cold_until_ = kNever;
   Instant warm_since_ = kNever;
 
