@@ -7,6 +7,7 @@
 - [command-guesses-a-pod-and-hides-its-refusals](command-guesses-a-pod-and-hides-its-refusals.md)
 - [drain-takes-history-of-a-full-disk](drain-takes-history-of-a-full-disk.md)
 - [fault-drops-an-added-server-from-pod-json](fault-drops-an-added-server-from-pod-json.md)
+- [group-that-lost-every-row-has-no-doubt](group-that-lost-every-row-has-no-doubt.md)
 - [late-change-that-names-no-map](late-change-that-names-no-map.md)
 - [any-drain-silences-short-sets](any-drain-silences-short-sets.md)
 - [c-link-keeps-the-old-address-of-its-name](c-link-keeps-the-old-address-of-its-name.md)

@@ -134,7 +134,11 @@ void write_off(const Layout& layout, GroupId group, ownership::Table& table, Epo
   table.write_off(through, layout.shape().keeps_sets || has_lists);
   // The lost records may have created shards with these numbers. So they are added after the loss,
   // which lets such a shard be created again in their place.
-  while ((change = next_record_from(layout, group, table))) table.apply(*change);
+  while ((change = next_record_from(layout, group, table))) {
+    // A table that has lost all its rows has none in doubt, though nobody has answered for them.
+    if (auto* growth = std::get_if<ownership::Growth>(&*change)) growth->is_beyond_doubt = false;
+    table.apply(*change);
+  }
   // They may also have been drawn before a replacement.
   while (auto evictions = missing_evictions(layout, table, followed))
     table.apply(ownership::Change(*std::move(evictions)));

@@ -138,7 +138,7 @@ TEST(Simulator, SeedsThatOnceFailedPassWithWrongClocks) {
 }
 
 TEST(Simulator, SeedsThatOnceFailedPassWithForks) {
-  for (const uint64_t seed : {5345, 723005, 725331, 700041417, 7203392}) {
+  for (const uint64_t seed : {39, 253, 5345, 723005, 725331, 700041417, 7203392}) {
     expect_pass(run(SweepOptions{.kind = Kind::kForks}.plan_for(seed)));
   }
 }
