@@ -40,7 +40,7 @@ Now it probes no cell where it leads, repeats give way to first probes, each sil
 The simulated times are rounded up to 5 ms. The real runs were short, and those of 48 servers were on a machine with a load of 40 to 120. They missed epochs, and most had needless failovers, with either number.
 Two groups failed over sooner in all four pairs, but none came near its target. `flood` and `dense` collapsed there with both, and so show nothing.
 
-**A new pod has a group for each server up to 48 servers.** A larger one has about 48 groups, but at least two to a cell, and at most 131,072 shards in a group. So 1,000 servers have 250.
+**A new pod has a group for each server up to 48 servers.** Until 0.6.0 a larger one had about 48 groups, but at least two to a cell, and at most 131,072 shards in a group. So 1,000 servers had 250.
 One to a cell would leave three of its memories idle. The limit on shards keeps a step that handles a whole table to a few milliseconds. `groups_per_cell` overrides the choice.
 
 Fewer groups probably win at 48 servers too. That default stays until `flood` and `dense` have been compared on a quiet machine.
@@ -51,3 +51,41 @@ The last process of 1,000 still misses the simulator's bound of 102 ms. It is bu
 The takeovers themselves need some 6,000 requests, by estimate. Most of the rest tend 124 boards at every beat. Tending a dead cell's board less often is the next thing to try.
 
 If a whole cell exits, the next cell's leader learns that only from its probes, which take up to a beat and two waits for a reply: 22 ms. In `crash` about one fault in sixty takes a whole cell.
+
+## Groups by shards alone
+
+Once every server follows its shards, the pod pays for each pair of a group and a server. With 250 groups there were 125,000 such pairs.
+**Since 0.6.0 a pod of over 48 servers has 48 groups, or one for each 131,072 shards if that is more.** They lie at even gaps round the ring, so 77 of 125 cells have none.
+The number is the option `groups`, and is stored with the pod. Stored pods keep their counts, and a pod of up to 48 servers is as it was.
+
+These are single runs of 11 s on a 32-core VM, with 5,208 shards to a server. Half of the processes and one more go silent, and restart 3 s later. All have [batched runs](runs-in-batches.md), and none has columns on `Serve`.
+"Stolen" is the CPU that the VM's host withheld during the run.
+
+| Servers | Groups | Failover, ms | Missed epochs | Needless failovers | Cores | Stolen, s |
+|---|---|---|---|---|---|---|
+| 250 with daemons, timeout 81 | 64, as before | 166 | 11 | 67 | 11.3 | 4.7 |
+| | **48** | 173 | 6 | 0 | 9.3 | 2.3 |
+| | 10 | 178 | 6 | 0 | 8.3 | 4.3 |
+| 500 with daemons, timeout 130 | **48** | 422 | 16 | 1,028 | 14.2 | 12.9 |
+| | 20 | 426 | 18 | 3,754 | 16.3 | 31.6 |
+| 1,000 with watchers, timeout 260 | **48** | 541 | 2 | 0 | 13.8 | 6.7 |
+
+Release 0.5.0 took 740 to 890 ms for the last row, with 250 groups, in longer runs on another day.
+
+**A wrong guess.** A prototype on 8 cores, in time stretched fourfold, had taken 355 ms there. It had also found 10 groups better than 64 at 250 servers.
+In real time, fewer than 48 saved a little CPU and no time. So the floor of 48 stays. It also leaves a pod room to grow, since its groups are fixed for life.
+
+**One to a cell, and not two.** A cell's groups share one leader's thread, and a lost cell would stall both. Two would use all eight memories of 24 cells. One uses five in each of 48, which are more disks.
+
+What it costs a pod of 1,000:
+
+| | 250 groups | 48 |
+|---|---|---|
+| Shards that wait when a cell loses its memories | 0.8% | 2.1%, and none in 77 cells |
+| Disks that hold history | 1,000 | 240 |
+| Share of the history on the fullest disk | 0.8% | 2.1% |
+| Shards that a takeover loads, and that a recovery puts in doubt | 21,000 | 108,500 |
+| Most shards that the pod can ever hold | 262 million | 50 million |
+| Cells with no leader's work, which can rescue at leisure | 0 | 77 |
+
+Added servers take no group from a cell that has only one, since that would even nothing out. A group whose cell is removed goes to one that has none.
