@@ -58,7 +58,7 @@ Once every server follows its shards, the pod pays for each pair of a group and 
 **Since 0.6.0 a pod of over 48 servers has 48 groups, or one for each 131,072 shards if that is more.** They lie at even gaps round the ring, so 77 of 125 cells have none.
 The number is the option `groups`, and is stored with the pod. Stored pods keep their counts, and a pod of up to 48 servers is as it was.
 
-These are single runs of 11 s on a 32-core VM, with 5,208 shards to a server. Half of the processes and one more go silent, and restart 3 s later. All have [batched runs](runs-in-batches.md), and none has columns on `Serve`.
+These are single runs of 11 s on a 32-core VM, with 5,208 shards to a server. Half of the processes and one more go silent, and restart 3 s later. All have [batched runs](runs-in-batches.md), and those with daemons have no columns on `Serve`.
 "Stolen" is the CPU that the VM's host withheld during the run.
 
 | Servers | Groups | Failover, ms | Missed epochs | Needless failovers | Cores | Stolen, s |
@@ -69,8 +69,10 @@ These are single runs of 11 s on a 32-core VM, with 5,208 shards to a server. Ha
 | 500 with daemons, timeout 130 | **48** | 422 | 16 | 1,028 | 14.2 | 12.9 |
 | | 20 | 426 | 18 | 3,754 | 16.3 | 31.6 |
 | 1,000 with watchers, timeout 260 | **48** | 541 | 2 | 0 | 13.8 | 6.7 |
+| The same on a noisier host, back to back | 250, as before | 1,133 | 17 | 0 | 19.3 | 23.2 |
+| | **48** | 533 | 4 | 0 | 14.0 | 14.0 |
 
-Release 0.5.0 took 740 to 890 ms for the last row, with 250 groups, in longer runs on another day.
+Release 0.5.0 took 740 to 890 ms with watchers and 250 groups, in longer runs on a calm host. With daemons and 250 groups, 1,000 servers gave no report in 70 s, while 121 s were stolen.
 
 **A wrong guess.** A prototype on 8 cores, in time stretched fourfold, had taken 355 ms there. It had also found 10 groups better than 64 at 250 servers.
 In real time, fewer than 48 saved a little CPU and no time. So the floor of 48 stays. It also leaves a pod room to grow, since its groups are fixed for life.

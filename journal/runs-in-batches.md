@@ -30,6 +30,9 @@ For rule 4, only runs whose machines have the same number share a batch. All of 
 | A leader remembers which runs it has begun, and ignores repeats | A run whose first answer was lost would begin in the middle of a tenure, which the oracle forbids |
 | The answer names the runs that it has left out | It would let all machines share batches, but each run that waits would have to poll |
 
+**The gain by itself.** Two runs of 1,000 servers with 48 groups differed only in whether each process asked the leaders itself. Without batches the bench began to measure at about epoch 162, and with them at about epoch 17.
+So the start took 29 s less. The VM's host withheld 71 and 120 s of CPU in those runs.
+
 **Connections.** In a simulated pod of 1,000, beginning opens no connection that following the shards does not need. A follower has one, and a cell's leader at most 20.
 **The 12 caches of the slices still have one for each cell,** 125 in all, so those do grow with the pod. A third level would bound them, and add a hop to every failover.
 A leader also still has a connection to each process that passes it a client's call, a release or a change of sets.
@@ -40,6 +43,7 @@ A subscription that was lost was repeated only three timeouts after the next tic
 A receipt for every subscription would add about half to the messages of a calm pod. Instead, a cache that gets no subscription within a beat of its delivery sends an empty one, which draws another. That covers a lost delivery too.
 
 In the simulator, with a beat of 25 ms and a timeout of 125, either loss made an epoch 375 ms late. It now costs less than two beats.
+No real run has shown that gain. One without receipts and reminders took 1,226 ms at 1,000 servers, with 54 s stolen, which says nothing beside the calmer runs below.
 
 ## A wrong guess: the connections were not all
 
@@ -63,7 +67,10 @@ These are runs of 11 s on a 32-core VM, with all of the above and a draft of the
 | 1,000, under a profiler | 260 | 813 | 410 | 17, of which 13 after the restart | 0 | 13.6 |
 | 1,000 | 260 | 802 | 410 | 5, of which 1 after the restart | 0 | 6.0 |
 
-**The pod of 1,000 now serves about 8 s after its launch, and misses its target for failover.** All 32 cores are busy from 100 ms after the fault until every daemon knows. These are its cores in the profiled run:
+**On a host that withheld 120 s, and again 71, the pod of 1,000 started and failed over, but the run had not ended at its limit of 55 s.** Its last progress came just before the 501 restarted. The run without receipts, at 54 s, did end.
+So overload still feeds itself, and these runs cannot show whether repeated subscriptions add to it.
+
+**On a calm host the pod of 1,000 now serves about 8 s after its launch, and misses its target for failover.** All 32 cores are busy from 100 ms after the fault until every daemon knows. These are its cores in the profiled run:
 
 | Who | Calm | Until the timeout | In the next 260 ms | In the 3 s after the restart |
 |---|---|---|---|---|
