@@ -24,6 +24,8 @@ A model that wrote none of the fixes read each one for siblings of its bug, and 
 | The written promises | `tests/promise-check/run` with `--servers 7 --serve --seed 1` and `--servers 5 --keepalive --seed 2`, with the four fixes | 92,083 calls under 373 faults, and no promise broken |
 | The four proofs of wrong answers in 0880c872 | Run before and after the four fixes | All gone |
 
+The hand-overs (seed 5), the promise check (`--servers 7 --serve --seed 3`, 40,342 calls under 184 faults) and the four proofs were repeated on f5772b37 with the four fixes, and held. Its views that excuse the dead were not attacked.
+
 The authors of sets' versions, the wait of a blank machine's daemon and the refusal of a change without a map were read, and no sibling was found. Beyond the promise check and the old proofs, nothing new was staged against them.
 
 ## Work that now waits, or is left to the caller
