@@ -178,6 +178,22 @@ void CandidateStore::put(uint32_t index, Source source, uint64_t number,
   if (servers_.size() > 2 * in_use_ + size()) compact();
 }
 
+void CandidateStore::stay_ready_for(uint32_t shards, size_t servers_each) {
+  const auto touch = [](auto& column, size_t room) {
+    if (column.capacity() >= room) return;
+    const size_t size = column.size();
+    column.resize(room);
+    column.resize(size);
+  };
+  touch(sources_, shards);
+  touch(numbers_, shards);
+  touch(notes_, shards);
+  touch(starts_, shards);
+  touch(lengths_, shards);
+  touch(full_sizes_, shards);
+  touch(servers_, shards * servers_each);
+}
+
 void CandidateStore::resize(size_t shards) {
   sources_.resize(shards);
   numbers_.resize(shards);

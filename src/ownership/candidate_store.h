@@ -113,6 +113,8 @@ class CandidateStore {
   void make_room_for(uint32_t shards) {
     if (shards > size()) resize(shards);
   }
+  // Touches the memory that so many sets of that size would take, and changes nothing else.
+  void stay_ready_for(uint32_t shards, size_t servers_each);
   // To the set's present size, if it has grown.
   void raise_full_size(uint32_t index);
   void reset_full_size(uint32_t index);

@@ -38,6 +38,10 @@ class Ledger : public consensus::Machine {
   bool recall(ByteView entries, ByteView beyond = {}, size_t slice = SIZE_MAX,
               const std::function<bool()>& is_time_up = {});
 
+  void stay_ready_for_excusals() {
+    table_.stay_ready_for_views();
+    table_.stay_ready_for_excusals();
+  }
   // Makes its work so great that the next checkpoint is overdue.
   void ask_for_checkpoint() { work_in_bytes_ = UINT64_MAX / 2; }
   // Its work since this was last asked, roughly in values.

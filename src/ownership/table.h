@@ -93,6 +93,8 @@ class Table {
   // From now on it knows only the epochs that are still to settle.
   void forget_moves();
   void stay_ready_for_views() { hops_.stay_ready(rows_); }
+  // Likewise. Page faults would take a third of the time of a view that excuses.
+  void stay_ready_for_excusals() { chosen_.stay_ready_for(size(), draw_.candidates.count()); }
   // Frees what only serves to apply further changes.
   void shrink();
   // How many rows its changes have looked at since this was last asked, beside those that they name

@@ -310,6 +310,8 @@ struct WatchSink {
   // Only for the process's own watch for a Serve stream, which then gets no values: a share of a
   // page of tenures. It is empty if some group's first listing has nothing for this server.
   std::function<void(GroupId group, ByteView share, Epoch unsettled)> tenures;
+  // Beside that: the group has decided a failover or an excusal, whether or not it had a share.
+  std::function<void(GroupId group)> views;
 };
 
 // How many shards a server is the primary of, failovers included.

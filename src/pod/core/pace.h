@@ -171,6 +171,8 @@ struct Pace {
   const Duration newly_dead = std::max(patience, timeout * 4);
   // 56 ms. For so long after a death, a daemon's own word to drop the server waits for that view.
   const Duration wait_for_excusal = timeout;
+  // 448 ms. The same while no view of the group has been heard of since the death.
+  const Duration longest_wait_for_excusal = timeout * 8;
   // 56 ms. Between two calls to one group that only add copies to a daemon's sets.
   const Duration between_growths = std::min(timeout, patience / 10);
   // 1 s. A planned move waits no longer for its primary to release the shard.

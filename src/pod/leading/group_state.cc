@@ -64,6 +64,10 @@ void GroupState::reach_out() {
   if (context_.layout.cell_of(group()) == context_.home || is_leading()) {
     draw_.draw_ahead(context_.layout.shards_in(group()));
   }
+  // Just after a death this would only be in the way.
+  const Membership& membership = services_.membership;
+  if (is_leading() && membership.own().daemon.keeps_sets && !membership.has_recent_suspects())
+    term()->ledger.stay_ready_for_excusals();
   if (former_.is_active()) {
     const bool is_well =
         term() && term()->leader.leading() && term()->leader.health().trouble.empty();

@@ -83,22 +83,21 @@ void DaemonStream::take(CallId id, ServeRequest request) {
             .error());
   }
   if (!request.has_more) last_id_ = std::max(last_id_, request.id);
-  const Instant drops_from = excusal_due_for(request.out_of_sync);
-  run_->take(std::move(request), drops_from);
+  const Instant died_at = death_to_excuse(request.out_of_sync);
+  run_->take(std::move(request), died_at);
 }
 
 // A daemon hears of a death before the view that excuses the server. Were its word passed on at
 // once, every group would write records for what that one view is about to do.
-Instant DaemonStream::excusal_due_for(std::span<const ServerId> servers) const {
+Instant DaemonStream::death_to_excuse(std::span<const ServerId> servers) const {
   const auto has_died = [&](ServerId id) {
     return id.value < context_.layout.servers() && is_dead(id);
   };
   if (!keeps_sets_ || !context_.tuning.fails_over_early || !std::ranges::all_of(servers, has_died))
     return kLongAgo;
-  Instant due = kLongAgo;
-  for (const ServerId id : servers)
-    due = std::max(due, membership_.died_at(id) + context_.pace.wait_for_excusal);
-  return due;
+  Instant last = kLongAgo;
+  for (const ServerId id : servers) last = std::max(last, membership_.died_at(id));
+  return last;
 }
 
 void DaemonStream::resume(CallId id) {

@@ -46,8 +46,8 @@ class DaemonStream {
   bool is_open(CallId id) const { return stream_ && stream_->id == id; }
   void place_among_watches(const Place& place);
   Accepted begin_run();
-  // Until when a word that these servers are out of sync is to wait.
-  Instant excusal_due_for(std::span<const ServerId> servers) const;
+  // When the last of these servers died, if a view may excuse them all. Otherwise long ago.
+  Instant death_to_excuse(std::span<const ServerId> servers) const;
   void end(std::optional<Rejection> why);
   void tell();
   void tell_of_servers(std::vector<ServeEvent>& events);

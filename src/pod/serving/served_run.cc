@@ -32,6 +32,7 @@ Accepted ServedRun::begin(uint64_t life) {
   sink.tenures = [this](GroupId group, ByteView share, Epoch unsettled) {
     take(group, share, unsettled);
   };
+  sink.views = [this](GroupId group) { stir(group).changes.note_view(); };
   return services_.watches.begin(watch_, call, std::move(sink));
 }
 
@@ -67,7 +68,7 @@ void ServedRun::take(const ReleaseAsk& ask) {
   }
 }
 
-void ServedRun::take(ServeRequest request, Instant drops_from) {
+void ServedRun::take(ServeRequest request, Instant died_at) {
   for (SetCandidatesCall::Entry& change : request.changes) {
     SetChanges& changes = stir_group_of(change.shard).changes;
     changes.add(request.id, std::move(change));
@@ -96,7 +97,7 @@ void ServedRun::take(ServeRequest request, Instant drops_from) {
     if (server.value < context_.layout.servers()) copies[server] = {request.id};
   }
   for (GroupId group; !copies.empty() && group.value < groups_.size(); ++group) {
-    if (!groups_[group.value].tenures.empty()) stir(group).changes.add(copies, drops_from);
+    if (!groups_[group.value].tenures.empty()) stir(group).changes.add(copies, died_at);
   }
   std::vector<Releases::Tenure> released;
   for (const auto& [shard, token] : request.releases) {

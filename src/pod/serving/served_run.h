@@ -25,8 +25,8 @@ class ServedRun {
   ~ServedRun();
 
   Accepted begin(uint64_t life);
-  // The copies that it calls out of sync need not be dropped before `drops_from`.
-  void take(ServeRequest request, Instant drops_from);
+  // `died_at` is as in SetChanges::add.
+  void take(ServeRequest request, Instant died_at);
 
   void begin_step() { effort_in_step_ = 0; }
   // Returns when to call again.

@@ -64,22 +64,30 @@ void SetChanges::add(uint64_t id, Entry entry) {
 }
 
 // A change that is under way may add a server that no set has yet.
-void SetChanges::add(const Copies& out_of_sync, Instant not_before) {
+void SetChanges::add(const Copies& out_of_sync, Instant died_at) {
+  const Context& context = services_.context;
+  const bool awaits_view = context.now() < died_at + context.pace.longest_wait_for_excusal;
+  if (awaits_view && awaiting_view_.empty()) first_death_ = died_at;
   for (const auto& [server, said] : out_of_sync) {
     tenures_.note_out_of_sync(*said.rbegin());
-    if (!tenures_.may_have_copy_on(server) && changes_.empty()) continue;
-    if (not_before > services_.context.now()) {
-      put_off({{server, said}}, not_before);
-    } else {
-      merge_copies(out_of_sync_, {{server, said}});
-    }
+    if (tenures_.has_copy_on(server) || !changes_.empty())
+      merge_copies(awaits_view ? awaiting_view_ : out_of_sync_, {{server, said}});
   }
+}
+
+// A group that is slow to write its view is short of CPU, and drops would only add to its work. The
+// deaths of a mass fault may take several views, so the first does not end the wait.
+Instant SetChanges::end_of_wait_for_view() const {
+  if (awaiting_view_.empty()) return kNever;
+  const Pace& pace = services_.context.pace;
+  return first_death_ +
+         (view_heard_at_ >= first_death_ ? pace.wait_for_excusal : pace.longest_wait_for_excusal);
 }
 
 Instant SetChanges::due() const {
   if (call_) return kNever;
   const Instant now = services_.context.now();
-  Instant due = out_of_sync_.empty() ? put_off_until_ : now;
+  Instant due = out_of_sync_.empty() ? std::min(put_off_until_, end_of_wait_for_view()) : now;
   if (!changes_.empty()) due = std::min(due, has_urgent_change_ ? now : next_growth_at_);
   return std::max(rest_ends_, due);
 }
@@ -87,8 +95,10 @@ Instant SetChanges::due() const {
 Accepted SetChanges::advance(size_t& effort) {
   if (due() > services_.context.now()) return {};
   // No OutOfSync overtakes an earlier one, or it could leave only the copy that was given up first.
-  if (put_off_until_ <= services_.context.now() || !out_of_sync_.empty()) {
+  if (std::min(put_off_until_, end_of_wait_for_view()) <= services_.context.now() ||
+      !out_of_sync_.empty()) {
     put_off_until_ = kNever;
+    merge_copies(out_of_sync_, std::exchange(awaiting_view_, {}));
     merge_copies(out_of_sync_, std::exchange(put_off_, {}));
   }
   if (!out_of_sync_.empty()) return drop_copies(effort);
@@ -123,10 +133,10 @@ Accepted SetChanges::drop_copies(size_t& effort) {
   return accepted;
 }
 
-void SetChanges::put_off(const Copies& copies, Instant until) {
-  const Context& context = services_.context;
+void SetChanges::put_off(const Copies& copies) {
   merge_copies(put_off_, copies);
-  put_off_until_ = std::min({put_off_until_, until, context.now() + context.layout.shape().epoch});
+  put_off_until_ =
+      std::min(put_off_until_, services_.context.now() + services_.context.layout.shape().epoch);
 }
 
 // The only good copy of a shard that the daemon had yet to take over may be on that server. Nor can

@@ -26,7 +26,10 @@ class SetChanges {
   ~SetChanges();
 
   void add(uint64_t id, SetCandidatesCall::Entry entry);
-  void add(const Copies& out_of_sync, Instant not_before);
+  // If those servers have just died, `died_at` says when, and a view is about to excuse them.
+  void add(const Copies& out_of_sync, Instant died_at);
+  // The group has decided a failover or an excusal, and the tenures have had its news.
+  void note_view() { view_heard_at_ = services_.context.now(); }
 
   // Begins the next call, if it is time. It fails if the daemon has asked for something malformed.
   Accepted advance(size_t& effort);
@@ -41,7 +44,9 @@ class SetChanges {
   };
 
   Accepted drop_copies(size_t& effort);
-  void put_off(const Copies& copies, Instant until = kNever);
+  void put_off(const Copies& copies);
+  // When the drops that wait for a view are due.
+  Instant end_of_wait_for_view() const;
   bool adds_blank_machine(const Entry& entry) const;
   void refuse_blank_machines();
   Accepted send_changes(size_t& effort);
@@ -65,10 +70,13 @@ class SetChanges {
   // gather until then, and a server's return costs each group a few large records.
   Instant next_growth_at_ = kLongAgo;
   bool has_urgent_change_ = false;  // Some change does more than add copies, or holds up a drop.
-  // These are tried again later, since the pod has refused some set, an earlier change is open, or
-  // a view is about to drop them.
+  // These are tried again later, since the pod has refused some set, or an earlier change is open.
   Copies put_off_;
   Instant put_off_until_ = kNever;
+  // These wait for the view that excuses their servers, of which the first died at that time.
+  Copies awaiting_view_;
+  Instant first_death_ = kLongAgo;
+  Instant view_heard_at_ = kLongAgo;
 };
 
 }  // namespace tenure::pod

@@ -88,7 +88,7 @@ void Tenures::lose(Epoch epoch, uint32_t shard) {
   if (epoch <= tenure.since) return;
   tenure.since = epoch;
   tenure.is_held = false;
-  tenure.set = {};
+  replace_set(shard, tenure, {});
   verdicts_.erase(shard);
   asks_.erase(shard);
   lost_.insert(shard);
@@ -96,11 +96,19 @@ void Tenures::lose(Epoch epoch, uint32_t shard) {
 }
 
 void Tenures::replace_set(uint32_t shard, Tenure& tenure, const CandidatesAnswer& set) {
+  const auto has = [](const CandidatesAnswer& any, ServerId server) {
+    return std::ranges::count(any.servers, server) > 0;
+  };
   for (const ServerId server : set.servers) {
-    if (std::ranges::count(tenure.set.servers, server) > 0) continue;
-    std::vector<uint32_t>& shards = copies_[server];
-    if (shards.size() >= 2 * tenures_.size()) prune(server, shards);
-    shards.push_back(shard);
+    Copies& copies = copies_[server];
+    ++copies.count;
+    if (has(tenure.set, server)) continue;
+    if (copies.shards.size() >= 2 * tenures_.size()) prune(server, copies.shards);
+    copies.shards.push_back(shard);
+  }
+  for (const ServerId server : tenure.set.servers) {
+    const auto copies = copies_.find(server);
+    if (--copies->second.count == 0) copies_.erase(copies);
   }
   tenure.set = set;
 }
@@ -116,10 +124,10 @@ void Tenures::prune(ServerId server, std::vector<uint32_t>& shards) const {
 }
 
 void Tenures::list_copies_on(ServerId server, std::vector<uint32_t>& shards) {
-  std::vector<uint32_t>& listed = copies_[server];
+  if (!has_copy_on(server)) return;
+  std::vector<uint32_t>& listed = copies_.at(server).shards;
   prune(server, listed);
   shards.insert(shards.end(), listed.begin(), listed.end());
-  if (listed.empty()) copies_.erase(server);
 }
 
 bool Tenures::forget_if_over(uint32_t shard) {

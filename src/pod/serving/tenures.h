@@ -49,7 +49,7 @@ class Tenures {
   const Tenure* find(uint32_t shard, Epoch token) const;
   const Tenure& at(uint32_t shard) const { return *tenures_.at(shard); }
   bool empty() const { return tenures_.empty(); }
-  bool may_have_copy_on(ServerId server) const { return copies_.contains(server); }
+  bool has_copy_on(ServerId server) const { return copies_.contains(server); }
   // Appends the shards whose sets have that server.
   void list_copies_on(ServerId server, std::vector<uint32_t>& shards);
 
@@ -90,6 +90,11 @@ class Tenures {
     bool is_answered = false;
   };
 
+  struct Copies {
+    size_t count = 0;              // How often the sets name the server.
+    std::vector<uint32_t> shards;  // Those whose sets have it, and some whose sets have had it.
+  };
+
   // Null if the shard has none.
   Tenure* entry_of(uint32_t shard) const;
   Tenure& make_entry(uint32_t shard);
@@ -109,8 +114,7 @@ class Tenures {
   // By shard. Its order is random, so nothing may go by that. The entries lie outside it, because
   // it grows in the middle of a failover, and would then have to copy them all.
   absl::flat_hash_map<uint32_t, std::unique_ptr<Tenure>> tenures_;
-  // By server, the shards whose sets have it, and some whose sets have had it.
-  absl::flat_hash_map<ServerId, std::vector<uint32_t>> copies_;
+  absl::flat_hash_map<ServerId, Copies> copies_;  // Of the servers that some set has.
   absl::btree_map<uint32_t, ServeEvent> verdicts_;
   absl::btree_map<uint32_t, Ask> asks_;
   // The shards that have news, the oldest first. Some may have been forgotten since.
