@@ -12,6 +12,12 @@ TEST(ExcusalSeeds, AllPass) {
   EXPECT_GT(summary.tally.at("sets that views shrank"), 100);
 }
 
+// A recovery meets a hole and is cut short. The missing record is back before the next try.
+TEST(ExcusalSeeds, ARecoveryMayGoOnFromTheCheckpointOfAnEarlierTry) {
+  const SweepOptions options{.first_seed = 912085, .last_seed = 912085, .kind = Kind::kExcusals};
+  expect_no_failure(options, sweep(options));
+}
+
 // The parameter is the number of servers. The larger pod has fan-out caches.
 class Keepers : public testing::TestWithParam<uint32_t> {
  protected:

@@ -42,7 +42,29 @@ const Proposal* Auditor::posted(const memory::Write& write) {
   const GroupId group(write.to.space.value);
   LogOracle& log_oracle = audits_.at(group.value).log_oracle;
   if (const Proposal* decided = log_oracle.kept_by_recovery(write)) interpret(group, *decided);
-  return log_oracle.posted(write);
+  const Proposal* proposal = log_oracle.posted(write);
+  if (proposal && proposal->record.starts_branch()) note_holes(group, *proposal);
+  return proposal;
+}
+
+// A disk that has come back since the recovery read the log does not count.
+bool Auditor::is_in_hole(GroupId group, const Proposal& decided, const Proposal& recovery) const {
+  return std::ranges::none_of(recovery.record.before, [&](const consensus::Member& member) {
+    const Memory& memory = pod_.memory(member.memory);
+    return memory.incarnation() == member.incarnation &&
+           StoredLog(pod_, group).has_in_log(memory, decided.record);
+  });
+}
+
+// A recovery that is cut short leaves its checkpoint in buffers. The next one goes on from that,
+// even if a disk that has the missing records has come back meanwhile.
+void Auditor::note_holes(GroupId group, const Proposal& recovery) {
+  Audit& audit = audits_[group.value];
+  if (!audit.recoveries.insert(&recovery).second) return;
+  for (const auto& [position, decided] : audit.log_oracle.decided()) {
+    if (is_in_hole(group, *decided, recovery))
+      audit.holes.emplace(recovery.record.position, decided);
+  }
 }
 
 void Auditor::acknowledged(ServerId memory, const memory::Write& write) {
@@ -363,20 +385,17 @@ bool Auditor::agrees_with(GroupId group, const ownership::Table& table) const {
 
 void Auditor::check_sets(GroupId group, const ownership::Table& checkpoint, const Proposal& by) {
   const consensus::Record& record = by.record;
-  const auto is_in_hole = [&](const Proposal& decided) {
-    return std::ranges::none_of(record.before, [&](const consensus::Member& member) {
-      return StoredLog(pod_, group).has_in_log(pod_.memory(member.memory), decided.record);
-    });
+  const Audit& audit = audits_[group.value];
+  const auto is_missed = [&](const Proposal& decided) {
+    return is_in_hole(group, decided, by) || audit.holes.contains({record.position, &decided});
   };
   // Beyond a hole, nobody can tell which sets an OutOfSync or an excusal changed.
-  const Audit& audit = audits_[group.value];
   const auto is_lost = [&](const Proposal& decided) {
     const auto is_earlier_hole = [&](const auto& other) {
-      return other.first < decided.record.position && is_in_hole(*other.second);
+      return other.first < decided.record.position && is_missed(*other.second);
     };
-    return is_in_hole(decided) ||
-           (audit.derives_sets.contains(&decided) &&
-            std::ranges::any_of(audit.log_oracle.decided(), is_earlier_hole));
+    return is_missed(decided) || (audit.derives_sets.contains(&decided) &&
+                                  std::ranges::any_of(audit.log_oracle.decided(), is_earlier_hole));
   };
   // A recovery may also go back on shards that were added, and a later one may find them again.
   const size_t rows = std::max<size_t>(audit.values.size(), checkpoint.size());

@@ -125,6 +125,9 @@ class Auditor {
     std::set<uint32_t> withheld;  // By index: those that only a client may give a primary.
     std::deque<ownership::Early> failovers;
     std::set<const Proposal*> derives_sets;  // The records of copies out of sync, and excusals.
+    std::set<const Proposal*> recoveries;    // Every try, decided or not.
+    // The records that no member had when a recovery was tried at that position.
+    std::set<std::pair<consensus::Position, const Proposal*>> holes;
     std::vector<Instant> given_at;       // By index: when its primary's tenure was put in force.
     std::map<int32_t, uint32_t> runs;    // By server: how many of its runs the log has noted.
     std::vector<uint32_t> given_to_run;  // By index: that count when its tenure was put in force.
@@ -145,6 +148,8 @@ class Auditor {
   void check_named(Instance instance, ownership::Value value);
   void check_given(Instance instance, ownership::Value value);
   void check_released(GroupId group, ownership::Assignment given, bool is_clients);
+  bool is_in_hole(GroupId group, const Proposal& decided, const Proposal& recovery) const;
+  void note_holes(GroupId group, const Proposal& recovery);
   void check_sets(GroupId group, const ownership::Table& checkpoint, const Proposal& by);
   void settle(GroupId group, const ownership::Seal& seal, const Proposal& by);
   PlainShard plain_shard(GroupId group, uint32_t index) const;
