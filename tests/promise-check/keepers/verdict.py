@@ -58,9 +58,10 @@ class Record:
                     continue
                 gone = set(before["servers"]) - set(after["servers"])
                 by = holders[shard, version] | holders[shard, version + 1]
-                # The process keeps an OutOfSync for as long as the shard's group is down.
+                # A process keeps an OutOfSync while the group is down, and a daemon may read late.
                 times = (time for one in by for server in gone for time in drops[one, server])
-                is_dropped = any(after["time"] - 20 < time < after["time"] for time in times)
+                since = min(before["time"], after["time"]) - 20
+                is_dropped = any(since < time < after["time"] for time in times)
                 # A replacement also raises versions alone, to void requests that add the old machine.
                 is_replaced = any(
                     gone <= {note["server"]} and note["begin"] < after["time"] < note["time"] + 20
