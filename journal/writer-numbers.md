@@ -54,6 +54,26 @@ The third row has a twin in which D lives and S is dead, so no rule can favour S
 | Use the number as the key | It can be guessed, and comes again after the copies are put back from snapshots |
 | Keep a ticket that each opening changes, and that every write must name | Not built. See below |
 
+## Power cuts
+
+One sync makes a write's bytes and its label durable, in no order. Rule 3 handles a label without its bytes. The first design overlooked [bytes without their label](bugs/power-cut-hides-a-dead-clients-write.md), which change the volume under a value that an opener has noted.
+
+| Option | Verdict |
+|---|---|
+| Sync the label first in every write | Every write pays a second sync |
+| After a takeover from a restarted copy, fail the first write of each connection that opened before | Live clients get I/O errors |
+| Sync the label first only if an opener may have noted the value that it replaces | Built. That is the first write after an opening, and the first after a takeover, since no copy knows of openings |
+
+Of 40 writes with a read after each, 39 still need one sync. A client that keeps opening the volume can make every write need two. The first write after a failover waits for one more sync, which was not timed.
+
+| Case | Why it holds |
+|---|---|
+| A later write is torn | Only its own connection holds the value that is left, and it repeats the write |
+| Somebody opens after that, and the repeat comes | The opening makes the repeat sync its label first |
+| Somebody opens between the label and the bytes | The primary does one request at a time, and a copy answers no fence within a write. So that takes a crash. The bytes then come as the next write, which follows an opening |
+| A copy is refilled | It takes bytes under its old label, but the members' versions outrank that. It gets the present label after all its bytes are synced. Only an operator who gives up writes can have it served sooner, and must then preempt |
+| A preempt | It has no bytes, so one sync does. The opening that follows it counts like any other |
+
 ## What was given up
 
 In 0.5.0 a ticket changed whenever a client attached or read after a pause. A dead gateway's try then failed once a successor had merely *read*. Now that try may land until the successor writes or preempts.
@@ -65,7 +85,7 @@ That is a second mechanism for a part of what a preempt does in full, so it went
 
 ## What it cost and saved
 
-A frame grew from 64 to 104 bytes. A write is still one trip to the primary and one sync of each copy, and no longer sets an extended attribute.
+A frame grew from 64 to 104 bytes. A write is still one trip to the primary and, [with few exceptions](#power-cuts), one sync of each copy. It no longer sets an extended attribute.
 A client that followed another used to write no bytes and wait 250 ms, after asking for its turn for 1.25 s if it might have had a successor. Now its first write is like any other.
 A writer's second connection and thread are gone. The example's C++ went from 3,418 lines to 2,970, with the new command.
 

@@ -38,7 +38,8 @@ Attachment::Attachment(const Config& config, Export& shared, const tenure::clien
 // The client can send no request until this returns. To note the writer any later would let a write
 // that was held up follow those that were made meanwhile.
 bool Attachment::open(uint64_t key) {
-  // It reads no bytes at the very end, which fails if the daemons have a smaller volume.
+  // A read of no bytes tells the primary that the writer is being noted. At the very end, it also
+  // fails if the daemons have a smaller volume.
   const auto reply = read(bytes(), 0);
   if (!reply) return export_.has_gone_back;  // Each request then gets an I/O error.
   follows_ = reply->header.writer;

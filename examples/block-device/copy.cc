@@ -122,10 +122,10 @@ std::string Copy::read(uint64_t offset, uint32_t length) const {
   return data;
 }
 
-// A crash may keep any part of this write, which nobody has been told is done.
+// A crash may keep any part of this write, which nobody has been told is done. With `label_first`
+// it keeps none of the bytes without the label.
 void Copy::write(const Header& asked, const std::string& data) {
   const Version version = asked.version;
-  check(pwrite(file_, data.data(), data.size(), kDataStart + asked.offset) == std::ssize(data));
   restarted_ = version == Version{};
   if (version.writes != version_.writes) {
     last_offset_ = asked.offset;
@@ -135,9 +135,18 @@ void Copy::write(const Header& asked, const std::string& data) {
     version_ = version;
     writer_ = asked.writer;
   }
+  if (asked.label_first) {
+    write_label();
+    check(fdatasync(file_) == 0);
+  }
+  check(pwrite(file_, data.data(), data.size(), kDataStart + asked.offset) == std::ssize(data));
+  if (!asked.label_first) write_label();
+  check(fdatasync(file_) == 0);
+}
+
+void Copy::write_label() const {
   const Label label{version_, writer_};
   check(pwrite(file_, &label, sizeof label, 0) == sizeof label);
-  check(fdatasync(file_) == 0);
 }
 
 void Copy::check(bool succeeded) const {

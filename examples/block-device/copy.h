@@ -37,6 +37,7 @@ class Copy {
   bool take_word_of_loss() const;
   std::string read(uint64_t offset, uint32_t length) const;
   void write(const Header& asked, const std::string& data);
+  void write_label() const;
   std::string mark() const;
   void sync_folder() const;
   void check(bool succeeded) const;

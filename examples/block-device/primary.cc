@@ -78,9 +78,11 @@ Message Primary::serve(const Message& request) {
     last_write_ = {asked.offset, static_cast<uint32_t>(request.data.size()), {version_}};
     ++version_.writes;
     writer_ = *next;
-    const bool done = write(asked.offset, request.data) && has_enough_copies();
+    const bool label_first = std::exchange(may_be_noted_, false);
+    const bool done = write(asked.offset, request.data, label_first) && has_enough_copies();
     return answer(done ? Kind::kDone : Kind::kRefused);
   }
+  if (!is_write && asked.length == 0) may_be_noted_ = true;
   auto data = read(asked.offset, asked.length);
   if (!data || (is_write && !has_enough_copies())) return {{.kind = Kind::kRefused}};
   return answer(is_write ? Kind::kOtherWriter : Kind::kDone, std::move(*data));
@@ -204,6 +206,7 @@ std::optional<tenure_set> Primary::present_set(uint64_t token, Clock::duration p
 
 bool Primary::take_over(const tenure_set& listed, Clock::duration patience) {
   ++takeovers_;
+  may_be_noted_ = true;  // No copy knows who has opened the volume.
   addition_ = 0;
   if (listed.born != volume_.born) return give_up(ask_for_birth(volume_, listed.born));
   members_ = servers_of(listed);
@@ -401,13 +404,18 @@ std::optional<std::string> Primary::read(uint64_t offset, uint32_t length) {
 
 // A copy that is being refilled gets the bytes, but keeps its old version until it has all the
 // others. That stays true of it, and it may yet be the best that is left.
-bool Primary::write(uint64_t offset, const std::string& data) {
+bool Primary::write(uint64_t offset, const std::string& data, bool label_first) {
   std::set<Version>& recent = last_write_.versions;
   recent.insert(version_);
   if (recent.size() > kMostRecentVersions) recent.erase(recent.begin());
   return ask([&](const Peer& copy) -> Message {
     const Version version = copy.in_sync ? version_ : Version{};
-    return {{.kind = Kind::kWrite, .offset = offset, .version = version, .writer = writer_}, data};
+    return {{.kind = Kind::kWrite,
+             .offset = offset,
+             .label_first = label_first && copy.in_sync && !data.empty(),
+             .version = version,
+             .writer = writer_},
+            data};
   });
 }
 

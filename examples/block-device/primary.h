@@ -89,7 +89,7 @@ class Primary {
   bool take_over_in_doubt();
   bool compare_copies();
   std::optional<std::string> read(uint64_t offset, uint32_t length);
-  bool write(uint64_t offset, const std::string& data);
+  bool write(uint64_t offset, const std::string& data, bool label_first = false);
   void end_lapsed_tenure();
   void learn_who_is_barred();
   void bring_copies_back(std::unique_lock<std::timed_mutex>& lock);
@@ -127,6 +127,9 @@ class Primary {
   std::vector<Peer> copies_;  // In sync, or being refilled. Empty: it is not in charge.
   Version version_;
   Writer writer_;  // It changes only with `version_.writes`, and is stored with that.
+  // A connection may have noted `writer_` as it opened. No crash may then change the volume's bytes
+  // and leave that value, so the next write makes its label durable first.
+  bool may_be_noted_ = false;
   // The lowest count that it has taken over in this tenure. A higher one from an earlier tenure is
   // of writes that the volume has lost.
   uint64_t inherited_ = 0;

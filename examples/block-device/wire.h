@@ -39,7 +39,7 @@ inline constexpr char kFileIsSpared[] = "spared";
 
 enum class Kind : uint32_t {
   // From a gateway to a primary. A write is done only if it names the present `writer`.
-  kClientRead,
+  kClientRead,  // Of no bytes, it is an opening: its connection notes the writer in the reply.
   kClientWrite,
   // From a primary to a copy.
   // Obey only this connection, whose primary has `version.epoch`. Gives the version, and the place
@@ -47,7 +47,7 @@ enum class Kind : uint32_t {
   kFence,
   kRead,    // Of no bytes, it only shows that the primary has not been fenced out.
   kDigest,  // Gives a hash of the bytes.
-  kWrite,   // Store the bytes, if any, and then the version and writer, unless the version is 0.
+  kWrite,   // Store the bytes, if any, and the version and writer, unless the version is 0.
   // Replies.
   kDone,
   kRefused,
@@ -72,8 +72,11 @@ struct Header {
     uint64_t offset = 0;
     uint64_t inherited;  // In a primary's reply: the count of writes that its tenure began with.
   };
-  uint32_t length = 0;     // To read, or to digest.
-  uint32_t restarted = 0;  // In the reply to kFence: 1 if its files may be old. See copy.h.
+  uint32_t length = 0;  // To read, or to digest.
+  union {
+    uint32_t restarted = 0;  // In the reply to kFence: 1 if its files may be old. See copy.h.
+    uint32_t label_first;    // In kWrite: 1 if the version and writer must be durable first.
+  };
   Version version;
   uint64_t born = 0;  // In a request: that of the volume.
   Writer writer;      // It goes with `version`. A request to a primary has the one to be followed.

@@ -10,7 +10,7 @@ A model that wrote none of the fixes read each one for siblings of its bug, and 
 | [A replaced machine claimed a shard](../bugs/replaced-machine-claims-a-shard-under-its-old-name.md) at processes that still had its name's old address | On a pod of 80 | Mended |
 | [A removal could end without the proof for its disk](../bugs/removal-needs-no-proof-at-either-end.md) | In a unit test | Mended |
 | [Stalls with different judges raised no alert](../bugs/stalls-with-different-judges-raise-no-alert.md) | On a real pod | Mended |
-| [A power cut hides a dead client's write](../bugs/power-cut-hides-a-dead-clients-write.md) from a successor that did not preempt | On real programs, with the labels put back by hand | **Open** |
+| [A power cut hides a dead client's write](../bugs/power-cut-hides-a-dead-clients-write.md) from a successor that did not preempt | On real programs, with the labels put back by hand | Mended later |
 
 ## What held
 

@@ -71,8 +71,9 @@ struct Bounds {
   // So many daemons follow the guide of 0.5.0. They have no bit, and change the set in every
   // takeover. The next four bounds say more about them.
   uint8_t old_daemons = 0;
-  // They mark a restarted copy whose stamp has the set's version, as the block device does, and
-  // then ask nobody outside the set for as long as that copy runs and is a member.
+  // They mark a restarted copy whose stamp has the set's version, as 0.5.0's block device did, and
+  // then ask nobody outside the set for as long as that copy runs and is a member. Today's block
+  // device no longer vouches.
   uint8_t vouches = 0;
   uint8_t old_ask_only_members = 0;  // They leave out half of step 7.
   uint8_t old_never_add = 0;

@@ -3,6 +3,8 @@
 //   .hangs    Reads and syncs wait for as long as that file is there.
 //   .slow     Each read of a large piece takes as many milliseconds as that file says.
 //   .on-disk  What the disk really holds, and the copy's file becomes once its cache is dropped.
+//   .syncs    No fault. Each sync appends the file's first two blocks: the label and the first of
+//             the volume. From that record a test can tell what a power cut may keep.
 #include <fcntl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -17,6 +19,7 @@ namespace {
 
 namespace fs = std::filesystem;
 constexpr size_t kLargeBytes = 64 << 10;
+constexpr size_t kRecordedBytes = 8 << 10;
 
 std::string path_of(int file) {
   std::error_code ignored;
@@ -27,6 +30,14 @@ void wait_while_it_hangs(int file) {
   while (fs::exists(path_of(file) + ".hangs")) {
     std::this_thread::sleep_for(std::chrono::milliseconds(100));
   }
+}
+
+void record_sync(int file) {
+  const std::string record = path_of(file) + ".syncs";
+  if (!fs::exists(record)) return;
+  std::string start(kRecordedBytes, '\0');
+  syscall(SYS_pread64, file, start.data(), start.size(), 0);
+  std::ofstream(record, std::ios::app) << start;
 }
 
 }  // namespace
@@ -42,6 +53,7 @@ extern "C" ssize_t pread(int file, void* to, size_t size, off_t offset) {
 
 extern "C" int fdatasync(int file) {
   wait_while_it_hangs(file);
+  record_sync(file);
   return static_cast<int>(syscall(SYS_fdatasync, file));
 }
 
