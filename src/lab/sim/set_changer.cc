@@ -136,7 +136,7 @@ void SetChanger::send(Process& via, pod::SetCandidatesCall asked,
     const auto take = [=, this](pod::SetAnswers answers) {
       for (size_t place = 0; place < asked.entries.size(); ++place) {
         const Entry& entry = asked.entries[place];
-        const pod::SetAnswer answer = answers.at(place);
+        const pod::SetAnswer& answer = answers.at(place);
         harness_.count(fmt::format("candidates: {}", name(answer.verdict)));
         if (answer.verdict == SetVerdict::kUnavailable) continue;
         check_version(entry.shard, answer.version, before[place]);

@@ -54,6 +54,7 @@ void ServedRun::take(GroupId group, ByteView share, Epoch unsettled) {
     if (news.kind == TenureNews::Kind::kGained) services_.of_sets.splitter.note_shard(news.shard);
     news.is_own_copy_whole &= is_first_run;
   }
+  stir(group).changes.note_share();
   stir(group).tenures.take(read->news, unsettled, context_.layout.map().version);
 }
 

@@ -80,8 +80,10 @@ void SetChanges::add(const Copies& out_of_sync, Instant died_at) {
 Instant SetChanges::end_of_wait_for_view() const {
   if (awaiting_view_.empty()) return kNever;
   const Pace& pace = services_.context.pace;
-  return first_death_ +
-         (view_heard_at_ >= first_death_ ? pace.wait_for_excusal : pace.longest_wait_for_excusal);
+  // The leader may hear of a death sooner than this process does, and so may its view.
+  const bool has_heard =
+      view_heard_at_ + pace.timeout >= first_death_ || share_heard_at_ >= first_death_;
+  return first_death_ + (has_heard ? pace.wait_for_excusal : pace.longest_wait_for_excusal);
 }
 
 Instant SetChanges::due() const {

@@ -30,6 +30,8 @@ class SetChanges {
   void add(const Copies& out_of_sync, Instant died_at);
   // The group has decided a failover or an excusal, and the tenures have had its news.
   void note_view() { view_heard_at_ = services_.context.now(); }
+  // The tenures have had a share of any page. A seal's may include a view that came just before it.
+  void note_share() { share_heard_at_ = services_.context.now(); }
 
   // Begins the next call, if it is time. It fails if the daemon has asked for something malformed.
   Accepted advance(size_t& effort);
@@ -77,6 +79,7 @@ class SetChanges {
   Copies awaiting_view_;
   Instant first_death_ = kLongAgo;
   Instant view_heard_at_ = kLongAgo;
+  Instant share_heard_at_ = kLongAgo;
 };
 
 }  // namespace tenure::pod
