@@ -1,7 +1,7 @@
 # Where the time of a write stall goes
 
 The main job is the time from a fault until every shard is writable. This is the table before any
-work on it for 0.6.0: the pod is that of 0.5.0, and the bench that of 57c6ab61.
+work on it for 0.6.0: the pod is that of 0.5.0, and the bench that of 57c6ab61. [The table after excusing](excusing.md#where-the-time-goes-now) follows it.
 
 Both workloads are rows of `tools/targets.toml`, at full size: 48 servers with stand-in daemons on one
 virtual machine of 32 cores, with a timeout of 56 ms and a beat of 10. A run has three faults in 13 s.
