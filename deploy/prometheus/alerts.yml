@@ -170,7 +170,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} cannot write its process_dir."
+          summary: "{{ $labels.instance }} cannot write the folder that holds its pod map and watermarks."
           runbook: docs/runbook.md#tenureprocessdirfailing
 
       - alert: TenureArchiveFailing

@@ -293,7 +293,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: "warning", job: "tenure", instance: "a"}
             exp_annotations:
-              summary: "a cannot write its process_dir."
+              summary: "a cannot write the folder that holds its pod map and watermarks."
               runbook: docs/runbook.md#tenureprocessdirfailing
 
   - interval: 1m

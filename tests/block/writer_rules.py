@@ -50,6 +50,9 @@ def replaces_key(preempt, connection):
 
 
 def violations(record):
+    # Clients may still be adding to it. Each read's write was noted before that read was.
+    reads = list(record.reads)
+    record = Record(list(record.writes), reads, list(record.preempts))
     by_number = {write.number: write for write in record.writes}
     landed_by = {write: write.answered for write in record.writes}
     for read in record.reads:
