@@ -81,3 +81,8 @@ It now notes them at every try at that position, and does not count a disk that 
 
 That last call also exempts a tenure that begins in the excusing view, which the pod does not. A trial without that surplus passed seeds 1 to 1,500, so it hides nothing there.
 The first failure could not be seen again: without the call, seed 50 and seeds 1 to 400 pass on 519bc8b8. So none of those seeds needs the call now.
+
+## A second reading
+
+A model that wrote neither change read two of them. 3ce3d585 excuses only records that no member had when a recovery was tried at that very position, which a later try may rightly inherit.
+40a1b272 only keeps more shards in doubt after a recovery. Nobody else has read the new order in `tests/pod/scripts/runs.txt`, the copy that `writer_rules.violations` now takes, or `test_power_cuts.py`.
