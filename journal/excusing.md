@@ -58,6 +58,17 @@ These are of d4c38a8f and 0880c872, in turn on the same seeds. Each is a run's w
 The commit after it changes only when a held drop is released. Its runs met a host that stole 10 to 108 s in each. `production-writable` then took 283, 216 and 183 ms, and `dense-writable` 671, 194 and 172.
 The run with 108 s stolen had 312,467 needless failovers. So a pod that is short of CPU still does badly.
 
+These runs are of 0a06b21c, which has the same pod as that commit, in turn with 0880c872 on a calmer host. All had the same seed, and none had a violation or a needless failover.
+
+| | 0.5.0 | Missed epochs | Now | Missed epochs |
+|---|---|---|---|---|
+| `production-writable`, 12 s | 837 (18), 560 (12), 538 (3.9) | 3, 3, 1 | 121 (5.8), 127 (2.7), 121 (0.5) | 0 |
+| `dense-writable`, 10 s | 1,063 (36), 349 (0.7), 332 (0.3) | 16, 10, 8 | 152 (0.4), 167 (0.2), 150 (0.4) | 0 |
+| `dense-writable`, the full 25 s | 1,165 (172), 377 (20), 341 (0.4) | 55, 20, 26 | 269 (20), 205 (0.8), 219 (0.4) | 0 |
+
+**A full dense run is about 55 ms worse than a short one.** It has seven faults instead of three, and we have not traced which of them is slow, or why.
+The short dense runs are also about 15 ms slower than those of d4c38a8f. Their seeds and hosts differ, so we cannot say whether the later commit costs that.
+
 ## Where the time goes now
 
 Each column is the slowest fault of one run, in ms after the fault. The limit is counted in [the earlier table](where-the-time-goes.md#the-limit); the rack's is the same count for 3.2 million shards.
