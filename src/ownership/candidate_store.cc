@@ -20,12 +20,12 @@ void put_wide_column(Bytes& out, size_t size, auto number_at) {
   put_packed(out, size, [&](size_t index) { return number_at(index) >> 32; });
 }
 
-std::vector<uint64_t> get_wide_column(Reader& in, size_t size) {
-  std::vector<uint64_t> column(size);
-  const std::span numbers(column);
-  get_packed(in, size, [=](size_t index, uint64_t low) { numbers[index] = low; });
-  get_packed(in, size, [=](size_t index, uint64_t high) { numbers[index] |= high << 32; });
-  return column;
+// Calls take(index, bits) for the low half of each number, and then for the high half in its place.
+void get_wide_column(Reader& in, size_t size, auto take) {
+  get_packed(in, size, take);
+  get_packed(in, size, [&](size_t index, uint64_t high) {
+    if (high != 0) take(index, high << 32);
+  });
 }
 
 // It may fall short of that size, since an old list may name a server twice.
@@ -44,7 +44,7 @@ bool CandidateStore::takes_list(uint32_t index, uint64_t ticket) const {
   const Source source = source_of(index);
   if (source == Source::kLeft) return ticket > map_version_of(index);
   if (source != Source::kList) return source == Source::kDrawn;
-  return planted(Bug::kLateListWins) ? ticket != numbers_[index] : ticket > numbers_[index];
+  return planted(Bug::kLateListWins) ? ticket != ticket_of(index) : ticket > ticket_of(index);
 }
 
 bool CandidateStore::is_narrower_than(uint32_t index, std::span<const ServerId> list) const {
@@ -58,12 +58,12 @@ bool CandidateStore::is_narrower_than(uint32_t index, std::span<const ServerId> 
 void CandidateStore::put_list(uint32_t index, uint64_t ticket, std::span<const ServerId> servers,
                               bool raises_version) {
   if (is_narrower_than(index, servers))
-    put_extent(index, version_of(index), lengths_[index],
+    put_extent(index, version_of(index), rows_[index].length,
                padded(extent_of(index), servers, servers.size()));
   if (!takes_list(index, ticket)) return;
   const uint64_t version = version_of(index) + uint64_t{raises_version};
   put(index, Source::kList, ticket, servers);
-  notes_[index] = version;
+  rows_[index].note = version;
   if (raises_version) date_version(index);
 }
 
@@ -79,10 +79,10 @@ void CandidateStore::put_set(uint32_t index, uint64_t version, std::span<const S
       source_of(index) == Source::kDrawn ? drawn : extent_of(index);
   const size_t full_size =
       full_size_of(index) > 0 ? full_size_of(index) : std::max(before.size(), servers.size());
-  const uint32_t note = has_set(index) ? notes_[index] : 0;
+  const uint32_t note = has_set(index) ? rows_[index].note : 0;
   put_extent(index, version, servers.size(), padded(servers, before, full_size));
-  full_sizes_[index] = std::min<size_t>(full_sizes_[index], full_size);
-  notes_[index] = note;
+  rows_[index].full_size = std::min<size_t>(rows_[index].full_size, full_size);
+  rows_[index].note = note;
   date_version(index);
 }
 
@@ -90,24 +90,24 @@ void CandidateStore::put_what_is_left(uint32_t index, std::span<const ServerId> 
                                       std::span<const ServerId> drawn) {
   const Source before = source_of(index);
   put_set(index, version_of(index) + 1, servers, drawn);
-  sources_[index] = before >= Source::kSet ? before : Source::kLeft;
+  rows_[index].source = before >= Source::kSet ? before : Source::kLeft;
 }
 
 // A mass fault changes most sets, so this one works in place.
 void CandidateStore::excuse(uint32_t index, const ServerFlags& is_excused,
                             std::span<const uint16_t> drawn) {
-  if (sources_[index] == Source::kDrawn) {
-    starts_[index] = servers_.size();
-    for (const uint16_t id : drawn) servers_.emplace_back(id);
-    in_use_ += drawn.size();
-    lengths_[index] = full_sizes_[index] = drawn.size();
-  } else if (sources_[index] == Source::kList) {
-    numbers_[index] = std::exchange(notes_[index], 0);
-    full_sizes_[index] = lengths_[index];
+  Row& row = rows_[index];
+  if (row.source == Source::kDrawn) {
+    std::ranges::transform(drawn, room_in(row, drawn.size()).begin(),
+                           [](uint16_t id) { return ServerId(id); });
+    row.length = row.full_size = drawn.size();
+  } else if (row.source == Source::kList) {
+    row.number = std::exchange(row.note, 0);
+    row.full_size = row.length;
   } else {
     raise_full_size(index);
   }
-  const std::span set = std::span(servers_).subspan(starts_[index], lengths_[index]);
+  const std::span set = room_in(row, row.length);
   std::array<ServerId, kMaxCandidates> dropped;
   size_t kept = 0;
   size_t lost = 0;
@@ -117,11 +117,11 @@ void CandidateStore::excuse(uint32_t index, const ServerFlags& is_excused,
     kept += size_t{!leaves};
     lost += size_t{leaves};
   }
-  std::copy_n(dropped.begin(), lost, set.begin() + kept);
-  lengths_[index] = kept;
-  if (index < authors_.size()) authors_[index] = {};
-  if (sources_[index] != Source::kSet) sources_[index] = Source::kShrunk;
-  if (!planted(Bug::kExcuseKeepsVersion) || numbers_[index] == 0) ++numbers_[index];
+  row.length = kept;
+  for (size_t place = 0; place < lost; ++place) set[kept + place] = dropped[place];
+  row.has_author = false;
+  if (row.source != Source::kSet) row.source = Source::kShrunk;
+  if (!planted(Bug::kExcuseKeepsVersion) || row.number == 0) ++row.number;
   date_version(index);
 }
 
@@ -129,20 +129,26 @@ void CandidateStore::note_author(uint32_t index, Author author) {
   TENURE_CHECK(source_of(index) == Source::kSet);
   authors_.resize(size());
   authors_[index] = author;
+  rows_[index].has_author = true;
+}
+
+void CandidateStore::forget_authors() {
+  if (std::exchange(authors_, {}).empty()) return;
+  for (Row& row : rows_) row.has_author = false;
 }
 
 void CandidateStore::raise_full_size(uint32_t index) {
   if (!has_grown(index)) return;
-  notes_[index] = first_full_size_of(index);
-  full_sizes_[index] = lengths_[index];
+  rows_[index].note = first_full_size_of(index);
+  rows_[index].full_size = rows_[index].length;
 }
 
 void CandidateStore::reset_full_size(uint32_t index) {
   if (!has_set(index)) return;
   const size_t first = first_full_size_of(index);
-  put_extent(index, version_of(index), lengths_[index],
+  put_extent(index, version_of(index), rows_[index].length,
              padded(servers_of(index), extent_of(index), first));
-  full_sizes_[index] = std::min<size_t>(full_sizes_[index], first);
+  rows_[index].full_size = std::min<size_t>(rows_[index].full_size, first);
 }
 
 void CandidateStore::begin_set(uint32_t index, std::span<const ServerId> servers) {
@@ -153,66 +159,39 @@ void CandidateStore::begin_set(uint32_t index, std::span<const ServerId> servers
 void CandidateStore::put_extent(uint32_t index, uint64_t version, size_t length,
                                 std::span<const ServerId> extent) {
   put(index, Source::kSet, version, extent);
-  lengths_[index] = length;
-  full_sizes_[index] = extent.size();
+  rows_[index].length = length;
+  rows_[index].full_size = extent.size();
 }
 
 void CandidateStore::put(uint32_t index, Source source, uint64_t number,
                          std::span<const ServerId> servers) {
   TENURE_CHECK(servers.size() <= kMaxCandidates);
-  if (index >= size()) resize(index + 1);
-  const size_t room = extent_of(index).size();
-  if (servers.size() > room) {
-    starts_[index] = servers_.size();
-    servers_.resize(servers_.size() + servers.size());
+  make_room_for(index + 1);
+  Row& row = rows_[index];
+  std::ranges::copy(servers, room_in(row, servers.size()).begin());
+  for (const ServerId server : servers) rows_by_server_.note(index, server);
+  row.full_size = 0;
+  row.length = servers.size();
+  row.has_author = row.has_author && row.number == number;
+  row.source = source;
+  row.number = number;
+  row.note = 0;
+}
+
+std::span<ServerId> CandidateStore::room_in(Row& row, size_t size) {
+  if (!row.is_long && size > kServersInRow) {
+    row.is_long = true;
+    row.extent[0] = ServerId(long_extents_.size());
+    long_extents_.emplace_back();
   }
-  std::ranges::copy(servers, servers_.begin() + starts_[index]);
-  in_use_ = in_use_ - room + servers.size();
-  full_sizes_[index] = 0;
-  lengths_[index] = servers.size();
-  if (index < authors_.size() && numbers_[index] != number) authors_[index] = {};
-  sources_[index] = source;
-  numbers_[index] = number;
-  notes_[index] = 0;
-  // A pass over all shards is thus paid for by as many changes.
-  if (servers_.size() > 2 * in_use_ + size()) compact();
+  return {row.is_long ? long_extents_[row.extent[0].value].data() : row.extent.data(), size};
 }
 
-void CandidateStore::stay_ready_for(uint32_t shards, size_t servers_each) {
-  const auto touch = [](auto& column, size_t room) {
-    if (column.capacity() >= room) return;
-    const size_t size = column.size();
-    column.resize(room);
-    column.resize(size);
-  };
-  touch(sources_, shards);
-  touch(numbers_, shards);
-  touch(notes_, shards);
-  touch(starts_, shards);
-  touch(lengths_, shards);
-  touch(full_sizes_, shards);
-  touch(servers_, shards * servers_each);
-}
-
-void CandidateStore::resize(size_t shards) {
-  sources_.resize(shards);
-  numbers_.resize(shards);
-  notes_.resize(shards);
-  starts_.resize(shards);
-  lengths_.resize(shards);
-  full_sizes_.resize(shards);
-}
-
-void CandidateStore::compact() {
-  std::vector<ServerId> packed;
-  packed.reserve(in_use_);
-  for (uint32_t index = 0; index < size(); ++index) {
-    const std::span<const ServerId> servers = extent_of(index);
-    starts_[index] = packed.size();
-    packed.insert(packed.end(), servers.begin(), servers.end());
-  }
-  TENURE_CHECK(packed.size() == in_use_);
-  servers_ = std::move(packed);
+void CandidateStore::stay_ready_for(uint32_t shards) {
+  if (rows_.capacity() >= shards) return;
+  const size_t in_use = size();
+  rows_.resize(shards);
+  rows_.resize(in_use);
 }
 
 }  // namespace tenure::ownership
@@ -223,65 +202,76 @@ using ownership::CandidateStore;
 
 void Codec<CandidateStore>::put(Bytes& out, const CandidateStore& store) {
   using ownership::put_packed;
-  const uint32_t size = store.size();
-  put_varint(out, size);
-  put_packed(out, size, [&](size_t index) {
-    return static_cast<uint32_t>(store.sources_[index]) +
-           (store.notes_[index] == 0 ? 0 : ownership::kHasNote) +
+  const std::span rows(store.rows_);
+  put_varint(out, rows.size());
+  bool has_notes = false;
+  size_t servers = 0;
+  put_packed(out, rows.size(), [&](size_t index) {
+    has_notes |= rows[index].note != 0;
+    servers += rows[index].extent_size();
+    return static_cast<uint32_t>(rows[index].source) +
+           (rows[index].note == 0 ? 0 : ownership::kHasNote) +
            (index > 0 || store.map_versions_.empty() ? 0 : ownership::kHasMapVersions);
   });
-  ownership::put_column(out, store.lengths_);
-  ownership::put_column(out, store.full_sizes_);
-  ownership::put_wide_column(out, size, [&](size_t index) { return store.numbers_[index]; });
+  put_packed(out, rows.size(), [=](size_t index) { return rows[index].length; });
+  put_packed(out, rows.size(), [=](size_t index) { return rows[index].full_size; });
+  ownership::put_wide_column(out, rows.size(), [=](size_t index) { return rows[index].number; });
   uint32_t next = 0;
   std::span<const ServerId> rest;
-  put_packed(out, store.in_use_, [&](size_t) {
+  put_packed(out, servers, [&](size_t) {
     while (rest.empty()) rest = store.extent_of(next++);
     return std::exchange(rest, rest.subspan(1)).front().value;
   });
-  if (std::ranges::any_of(store.notes_, [](uint32_t note) { return note != 0; }))
-    ownership::put_column(out, store.notes_);
+  if (has_notes) put_packed(out, rows.size(), [=](size_t index) { return rows[index].note; });
   if (!store.map_versions_.empty())
-    ownership::put_wide_column(out, size,
+    ownership::put_wide_column(out, rows.size(),
                                [&](size_t index) { return store.map_version_of(index); });
 }
 
 void Codec<CandidateStore>::get(Reader& in, CandidateStore& store) {
   using enum CandidateStore::Source;
+  using ownership::get_column;
   using ownership::get_packed;
   const size_t size = ownership::get_packed_count(in);
   store = {};
-  store.sources_ = ownership::get_column<CandidateStore::Source>(in, size);
-  store.lengths_ = ownership::get_column<uint8_t>(in, size);
-  store.full_sizes_ = ownership::get_column<uint8_t>(in, size);
-  store.resize(size);
-  store.numbers_ = ownership::get_wide_column(in, size);
-  const std::span numbers(store.numbers_);
-  const auto take_flag = [](CandidateStore::Source& source, uint8_t flag) {
-    const auto stored = static_cast<uint8_t>(source);
-    source = static_cast<CandidateStore::Source>(stored & ~flag);
-    return (stored & flag) != 0;
+  std::vector<uint8_t> sources = get_column<uint8_t>(in, size);
+  const std::vector<uint8_t> lengths = get_column<uint8_t>(in, size);
+  const std::vector<uint8_t> full_sizes = get_column<uint8_t>(in, size);
+  std::vector<uint64_t> numbers(size);
+  ownership::get_wide_column(in, size,
+                             [&](size_t index, uint64_t bits) { numbers[index] |= bits; });
+  const auto take_flag = [](uint8_t& source, uint8_t flag) {
+    return (std::exchange(source, source & ~flag) & flag) != 0;
   };
-  const bool has_map_versions =
-      size > 0 && take_flag(store.sources_[0], ownership::kHasMapVersions);
-  size_t in_use = 0;
+  const bool has_map_versions = size > 0 && take_flag(sources[0], ownership::kHasMapVersions);
+  size_t servers = 0;
   bool has_notes = false;
+  store.rows_.reserve(size);
   for (size_t index = 0; index < size; ++index) {
-    CandidateStore::Source& source = store.sources_[index];
-    has_notes |= take_flag(source, ownership::kHasNote);
-    const size_t longest = source == kDrawn ? 0 : ownership::kMaxCandidates;
-    const size_t extent = std::max(store.lengths_[index], store.full_sizes_[index]);
-    if ((source > kLeft && source != kShrunk) || extent > longest ||
-        (source == kDrawn) != (numbers[index] == 0)) {
+    has_notes |= take_flag(sources[index], ownership::kHasNote);
+    const auto source = static_cast<CandidateStore::Source>(sources[index]);
+    const size_t extent = std::max(lengths[index], full_sizes[index]);
+    if ((source > kLeft && source != kShrunk) || (source == kDrawn) != (numbers[index] == 0) ||
+        extent > (source == kDrawn ? 0 : ownership::kMaxCandidates)) {
       return in.fail();
     }
-    store.starts_[index] = std::exchange(in_use, in_use + extent);
+    store.rows_.push_back({numbers[index], 0, source, lengths[index], full_sizes[index]});
+    servers += extent;
   }
-  store.servers_.resize(store.in_use_ = in_use);
-  const std::span servers(store.servers_);
-  get_packed(in, in_use, [=](size_t place, uint32_t id) { servers[place] = ServerId(id); });
-  if (has_notes) store.notes_ = ownership::get_column<uint32_t>(in, size);
-  if (has_map_versions) store.map_versions_ = ownership::get_wide_column(in, size);
+  const std::span rows(store.rows_);
+  uint32_t next = 0;
+  std::span<ServerId> rest;
+  get_packed(in, servers, [&](size_t, uint32_t id) {
+    for (; rest.empty(); ++next) rest = store.room_in(rows[next], rows[next].extent_size());
+    std::exchange(rest, rest.subspan(1)).front() = ServerId(id);
+    store.rows_by_server_.note(next - 1, ServerId(id));
+  });
+  if (has_notes)
+    get_packed(in, size, [=](size_t index, uint32_t note) { rows[index].note = note; });
+  if (!has_map_versions) return;
+  store.map_versions_.resize(size);
+  ownership::get_wide_column(
+      in, size, [&](size_t index, uint64_t bits) { store.map_versions_[index] |= bits; });
 }
 
 }  // namespace tenure

@@ -16,7 +16,10 @@ bool GroupDraw::draw_ahead(uint32_t rows) const {
   auto row = static_cast<uint32_t>(ahead->size() / count);
   if (row == 0) ahead->reserve(rows * count);
   for (const uint32_t end = std::min(rows, row + kRowsInSlice); row < end; ++row) {
-    for (const ServerId server : candidates.of(shard_of(row))) ahead->push_back(server.value);
+    for (const ServerId server : candidates.of(shard_of(row))) {
+      ahead->push_back(server.value);
+      ahead_by_server->note(row, server);
+    }
   }
   return row < rows;
 }

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "ownership/candidates.h"
+#include "ownership/rows_by_server.h"
 
 namespace tenure::ownership {
 
@@ -18,6 +19,7 @@ struct GroupDraw {
   // The candidates of the first rows, one row after another. Copies share it, so they belong to one
   // thread.
   std::shared_ptr<std::vector<uint16_t>> ahead = std::make_shared<std::vector<uint16_t>>();
+  std::shared_ptr<RowsByServer> ahead_by_server = std::make_shared<RowsByServer>();
 
   uint32_t shard_of(uint32_t row) const { return row * groups + group.value; }
   Candidates::List of(uint32_t row) const;

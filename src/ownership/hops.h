@@ -33,6 +33,9 @@ class Hops {
   // Those that take a shard from one server to another.
   size_t count_between_servers() const { return between_servers_; }
   uint8_t count_of(uint32_t row) const { return has(0, row) ? 1 + int{has(1, row)} : 0; }
+  void prefetch(uint32_t row) const {
+    if (row < ends_[0]) tenure::prefetch(&columns_[0][row]);
+  }
   // The row must have one.
   Hop last_of(uint32_t row) const { return hop_at(count_of(row) - 1, row); }
   std::optional<Value> value_in(Epoch epoch, uint32_t row) const;

@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "ownership/value.h"
 
 namespace tenure::ownership {
@@ -54,10 +55,13 @@ class Rows {
   }
   // Each of these rows begins a tenure in that epoch, with its new primary and tag 0.
   void give(Epoch epoch, std::span<const uint32_t> indexes, std::span<const uint16_t> primaries);
+  void prefetch_tenure(uint32_t index) const {
+    tenure::prefetch(&primaries_[index]);
+    tenure::prefetch(&began_[index]);
+  }
   void prefetch(uint32_t index) const {
-    __builtin_prefetch(&primaries_[index]);
-    __builtin_prefetch(&tags_[index]);
-    __builtin_prefetch(&began_[index]);
+    prefetch_tenure(index);
+    tenure::prefetch(&tags_[index]);
   }
 
   Epoch began(uint32_t index) const {

@@ -74,6 +74,7 @@ void Sweep::find_takers(std::span<const uint32_t> rows, bool only_sure,
     }
   };
   if (!chosen_.empty() || rows.empty() || draw_.drawn_ahead(rows.back()).empty()) {
+    for (const uint32_t row : rows) chosen_.prefetch(row);
     return take_each([this](uint32_t row) { return best_of(row); });
   }
   take_each([ranks = std::span(ranks_), drawn = std::span(*draw_.ahead),

@@ -94,7 +94,7 @@ class Table {
   void forget_moves();
   void stay_ready_for_views() { hops_.stay_ready(rows_); }
   // Likewise. Page faults would take a third of the time of a view that excuses.
-  void stay_ready_for_excusals() { chosen_.stay_ready_for(size(), draw_.candidates.count()); }
+  void stay_ready_for_excusals() { chosen_.stay_ready_for(size()); }
   // Frees what only serves to apply further changes.
   void shrink();
   // How many rows its changes have looked at since this was last asked, beside those that they name
@@ -135,9 +135,19 @@ class Table {
   // How many moves they all have.
   size_t hop_count() const { return hops_.count(); }
   size_t hops_between_servers() const { return hops_.count_between_servers(); }
+  // Begins to fetch what a look-up of the shard's tenure and set reads.
+  void prefetch(uint32_t index) const {
+    rows_.prefetch_tenure(index);
+    hops_.prefetch(index);
+    chosen_.prefetch(index);
+  }
   // A shard's last failover, or else its value in the last settled epoch.
   InForce in_force(uint32_t index) const {
     return hops_.count_of(index) > 0 ? hops_.last_of(index) : InForce{settled_, rows_[index]};
+  }
+  int32_t primary_in_force(uint32_t index) const {
+    return hops_.count_of(index) > 0 ? hops_.last_of(index).value.primary
+                                     : static_cast<int16_t>(rows_.primaries()[index]);
   }
   // How many shards have this primary in force. It may be kNoPrimary.
   uint32_t held_in_force(int32_t primary) const {

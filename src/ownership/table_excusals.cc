@@ -1,6 +1,7 @@
 // What a view's excusal does to a table's sets.
 
 #include <algorithm>
+#include <bit>
 
 #include "base/planted.h"
 #include "ownership/sweep.h"
@@ -29,6 +30,7 @@ class Table::ExcusalPass {
     for (const ServerId id : view.excusal->dead) {
       parts_[id.value] = kExcused;
       is_excused_[id.value] = true;
+      planes_ |= RowsByServer::plane_of(id);
     }
   }
 
@@ -40,7 +42,7 @@ class Table::ExcusalPass {
     while (table_.draw_.draw_ahead(end)) continue;
     const std::span rows = std::span(rows_).first(find_by_servers(first, end));
     return {rows.begin(), std::remove_if(rows.begin(), rows.end(), [&](uint32_t row) {
-              return !do_enough_stay(sums_[row - first]) || is_spared(row);
+              return !may_shrink(sum_of_set(row)) || is_spared(row);
             })};
   }
 
@@ -57,43 +59,38 @@ class Table::ExcusalPass {
     return sum;
   }
 
-  bool do_enough_stay(uint32_t sum) const {
-    const bool has_enough = sum / kCounts % kCounts >= min_copies_ || planted(Bug::kExcuseTooMany);
-    return has_enough && sum >= kSure && sum < kUnaware;
+  uint32_t sum_of_set(uint32_t row) const {
+    return table_.chosen_.source_of(row) == CandidateStore::Source::kDrawn
+               ? sum_of(table_.draw_.drawn_ahead(row))
+               : sum_of(table_.chosen_.servers_of(row));
   }
 
-  // The rows that have an excused server. Which those are is as good as random, and so is which
-  // rows are drawn, so no loop here has a branch on either.
+  bool may_shrink(uint32_t sum) const {
+    const bool has_enough = sum / kCounts % kCounts >= min_copies_ || planted(Bug::kExcuseTooMany);
+    return sum % kCounts > 0 && has_enough && sum >= kSure && sum < kUnaware;
+  }
+
+  // The rows that may have an excused server. All of them are fetched side by side.
   size_t find_by_servers(uint32_t first, uint32_t end) {
-    const CandidateStore& chosen = table_.chosen_;
-    const size_t count = table_.draw_.candidates.count();
-    const auto drawn = std::span<const uint16_t>(*table_.draw_.ahead).subspan(first * count);
-    const std::span sums = std::span(sums_).first(end - first);
-    constexpr size_t kUsualCount = 3;
-    for (size_t place = 0; place < sums.size() && count == kUsualCount; ++place) {
-      const auto ids = drawn.subspan(place * kUsualCount).first<kUsualCount>();
-      sums[place] = parts_[ids[0]] + parts_[ids[1]] + parts_[ids[2]];
-    }
-    for (size_t place = 0; place < sums.size() && count != kUsualCount; ++place)
-      sums[place] = sum_of(drawn.subspan(place * count, count));
-
+    std::array<uint64_t, Sweep::kRowsInBlock / RowsByServer::kRowsInWord> words{};
+    table_.draw_.ahead_by_server->mark(planes_, first, words);
+    table_.chosen_.rows_by_server().mark(planes_, first, words);
     size_t found = 0;
-    for (uint32_t row = first; row < std::min(end, chosen.size()); ++row) {
-      rows_[found] = row;
-      found += size_t{chosen.source_of(row) != CandidateStore::Source::kDrawn};
-    }
-    for (const uint32_t row : std::span(rows_).first(std::exchange(found, 0)))
-      sums[row - first] = sum_of(chosen.servers_of(row));
-
-    for (uint32_t row = first; row < end; ++row) {
-      rows_[found] = row;
-      found += size_t{sums[row - first] % kCounts > 0};
+    for (uint64_t word : words) {
+      for (; word != 0; word &= word - 1) {
+        const uint32_t row = first + std::countr_zero(word);
+        if (row >= end) return found;
+        rows_[found++] = row;
+        table_.chosen_.prefetch(row);
+        tenure::prefetch(table_.draw_.drawn_ahead(row).data());
+      }
+      first += RowsByServer::kRowsInWord;
     }
     return found;
   }
 
   bool is_spared(uint32_t row) const {
-    const auto primary = static_cast<uint32_t>(table_.in_force(row).value.primary);
+    const auto primary = static_cast<uint32_t>(table_.primary_in_force(row));
     if (primary >= kMaxServers || !may_be_primary_[primary]) return true;
     if (table_.is_in_doubt(row) && !planted(Bug::kExcuseInDoubt)) return true;
     // An old list may name a server twice.
@@ -117,8 +114,8 @@ class Table::ExcusalPass {
   std::array<uint32_t, kMaxServers + 1> parts_;  // By server. The last is for any other number.
   std::array<bool, kMaxServers> may_be_primary_{};
   CandidateStore::ServerFlags is_excused_{};
+  RowsByServer::Planes planes_ = 0;  // Of the excused servers.
   std::array<uint32_t, Sweep::kRowsInBlock> rows_;
-  std::array<uint32_t, Sweep::kRowsInBlock> sums_;  // By place in the block.
 };
 
 bool Table::would_excuse(const View& view) const {

@@ -127,7 +127,7 @@ Topic list_tenures(const ownership::Table& table, Topic topic, TenurePageWriter&
                   ++effort;
                   page.add_change(index);
                 });
-  effort += page.sets();
+  effort += page.count_sets();
   return next;
 }
 

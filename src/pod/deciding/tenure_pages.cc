@@ -18,6 +18,7 @@ TenurePageWriter::TenurePageWriter(const Layout& layout, const ownership::Table&
 }
 
 void TenurePageWriter::begin_listing(Epoch epoch, std::optional<uint32_t> failover) {
+  write_deferred();
   ++listing_;
   epoch_ = epoch;
   is_failover_ = failover.has_value();
@@ -35,7 +36,17 @@ TenurePageWriter::Share& TenurePageWriter::begun_share(int32_t server) {
   return share;
 }
 
-void TenurePageWriter::add_wanted(int32_t server, uint32_t index, bool holds, bool is_renewed) {
+void TenurePageWriter::write_deferred() {
+  for (const Entry& entry : std::span(deferred_).first(std::exchange(deferred_count_, 0))) {
+    if (entry.kind == Kind::kChanged) {
+      write_change(entry.index);
+    } else {
+      write_move(entry.server, entry.index, entry.kind == Kind::kGained, entry.is_renewed);
+    }
+  }
+}
+
+void TenurePageWriter::write_move(int32_t server, uint32_t index, bool holds, bool is_renewed) {
   const Epoch began = holds ? table_.tenure_began(index) : Epoch();
   if (holds && epoch_ != whole_ && began < epoch_) return;
   // The tenure has ended since, or its shard has been deleted. The table's set is a later one's.
@@ -67,9 +78,13 @@ void TenurePageWriter::add_wanted(int32_t server, uint32_t index, bool holds, bo
 }
 
 void TenurePageWriter::add_change(uint32_t index) {
-  if (index >= table_.size() || planted(Bug::kServeHidesOperator)) return;
+  if (index < table_.size() && !planted(Bug::kServeHidesOperator))
+    defer({.index = index, .kind = Kind::kChanged});
+}
+
+void TenurePageWriter::write_change(uint32_t index) {
   if (index < has_told_primary_.size() && has_told_primary_[index]) return;
-  const int32_t primary = table_.in_force(index).value.primary;
+  const int32_t primary = table_.primary_in_force(index);
   if (static_cast<uint32_t>(primary) >= shares_.size() || !shares_[primary].is_wanted) return;
   add_set(begun_share(primary), TenureNews::Kind::kChanged, index, 0, table_.tenure_began(index));
   has_told_primary_[index] = true;
@@ -91,7 +106,13 @@ void TenurePageWriter::add_set(Share& share, TenureNews::Kind kind, uint32_t ind
   }
 }
 
+size_t TenurePageWriter::count_sets() {
+  write_deferred();
+  return sets_;
+}
+
 Bytes TenurePageWriter::finish() {
+  write_deferred();
   size_t size = 0;
   for (const Share& share : shares_)
     size += share.out.empty() ? 0 : share.out.bytes().size() + 2 * kMaxVarintBytes;

@@ -20,16 +20,24 @@ class TenurePageWriter {
   void begin_listing(Epoch epoch, std::optional<uint32_t> failover = {});
   void add(int32_t server, uint32_t index, ownership::Value value, bool is_renewed = false) {
     if (static_cast<uint32_t>(server) < shares_.size() && shares_[server].is_wanted)
-      add_wanted(server, index, value.primary == server, is_renewed);
+      defer({index, server, value.primary == server ? Kind::kGained : Kind::kLost, is_renewed});
   }
   // Tells the shard's primary of its set, unless the page has that already.
   void add_change(uint32_t index);
+  // These two come after the last add.
+  size_t count_sets();
   Bytes finish();
 
-  // How many sets it has written.
-  size_t sets() const { return sets_; }
-
  private:
+  using Kind = TenureNews::Kind;
+
+  struct Entry {
+    uint32_t index = 0;
+    int32_t server = 0;  // A change has none yet.
+    Kind kind{};
+    bool is_renewed = false;
+  };
+
   struct Share {
     TenureShareWriter out;
     uint32_t listing = 0;
@@ -38,7 +46,15 @@ class TenurePageWriter {
     bool has_had_one_run = false;  // Its daemon, by a log that has lost nothing.
   };
 
-  void add_wanted(int32_t server, uint32_t index, bool holds, bool is_renewed);
+  // An entry's rows are not in the processor's cache, so those of many are fetched side by side.
+  void defer(Entry entry) {
+    if (entry.kind != Kind::kLost) table_.prefetch(entry.index);
+    deferred_[deferred_count_++] = entry;
+    if (deferred_count_ == deferred_.size()) write_deferred();
+  }
+  void write_deferred();
+  void write_move(int32_t server, uint32_t index, bool holds, bool is_renewed);
+  void write_change(uint32_t index);
   Share& begun_share(int32_t server);
   void add_set(Share& share, TenureNews::Kind kind, uint32_t index, uint32_t flags, Epoch began);
 
@@ -51,6 +67,8 @@ class TenurePageWriter {
   bool is_failover_ = false;
   std::vector<bool> has_told_primary_;  // By index: the page has the set for its present primary.
   size_t sets_ = 0;
+  std::array<Entry, 32> deferred_;
+  size_t deferred_count_ = 0;
 };
 
 }  // namespace tenure::pod
