@@ -15,6 +15,14 @@ bool goes_anywhere(const Table& table, uint32_t index, std::span<const ServerId>
   return copies.empty() && table.in_force(index).value.primary != kNoPrimary;
 }
 
+// The worst life among the `needed` best of these copies.
+Life worst_of_best(std::span<const ServerId> copies, size_t needed, std::span<const Life> lives) {
+  absl::InlinedVector<Life, kMaxCandidates> sorted;
+  for (const ServerId id : copies) sorted.push_back(life_of(lives, id));
+  std::ranges::sort(sorted);
+  return needed - 1 < sorted.size() ? sorted[needed - 1] : Life::kDead;
+}
+
 // Empty if those that count lie in several zones, or if none counts.
 std::optional<ZoneId> only_zone_of(std::span<const ServerId> servers, const Labels& labels,
                                    auto counts) {
@@ -40,7 +48,7 @@ std::optional<uint32_t> LastCopies::at_risk() const {
 }
 
 LastCopies find_last_copies(const Table& table, std::span<const Life> lives,
-                            std::span<const ServerId> going) {
+                            std::span<const ServerId> going, uint32_t min_copies) {
   LastCopies found;
   if (going.empty()) return found;
   std::vector<uint8_t> is_going(kMaxServers);
@@ -61,9 +69,11 @@ LastCopies find_last_copies(const Table& table, std::span<const Life> lives,
     }
     const Candidates::List copies = table.candidates_of(index);
     if (!goes_anywhere(table, index, copies) && std::ranges::none_of(copies, goes)) continue;
-    Life best = copies.empty() ? best_of_all : Life::kDead;
-    for (const ServerId id : copies) best = std::min(best, life_of(left, id));
-    if (!is_sure(best)) (best == Life::kDead ? found.stranded : found.unsure).add({1, shard});
+    const size_t full_size = std::max(copies.size(), table.chosen().first_full_size_of(index));
+    const Life worst = copies.empty()
+                           ? best_of_all
+                           : worst_of_best(copies, std::min<size_t>(min_copies, full_size), left);
+    if (!is_sure(worst)) (worst == Life::kDead ? found.stranded : found.unsure).add({1, shard});
   }
   table.for_each_at_once(Epoch(UINT64_MAX), [&](Epoch, uint32_t index, Value value) {
     if (!goes(ServerId(value.primary))) return;

@@ -31,8 +31,8 @@ struct Tally {
 };
 
 struct LastCopies {
-  Tally stranded;  // Every other copy of theirs is dead.
-  Tally unsure;    // The others are doubtful at best. They will soon be heard, or found dead.
+  Tally stranded;  // Too many of their other copies are dead.
+  Tally unsure;    // They need a copy that is doubtful. It will soon be heard, or found dead.
   // The records that were lost may have left any server with this shard's only copy.
   std::optional<uint32_t> in_doubt;
   // A value that was decided at once gives this shard to one of the servers in a coming epoch.
@@ -40,15 +40,16 @@ struct LastCopies {
   std::optional<uint32_t> promised_copy;  // Likewise, of a shard that has other copies too.
   TENURE_FIELDS(stranded, unsure, in_doubt, promised, promised_copy)
 
-  // Those that might have no primary while the servers are stopped.
+  // Those that might take no writes while the servers are stopped.
   Tally unserved() const;
   // One whose data might go with the servers' disks.
   std::optional<uint32_t> at_risk() const;
 };
 
-// `lives` are by server. One that must not be counted on is given as dead.
+// `lives` are by server. One that must not be counted on is given as dead. Each shard needs
+// `min_copies` other copies, or as many as it is meant to have if those are fewer.
 LastCopies find_last_copies(const Table& table, std::span<const Life> lives,
-                            std::span<const ServerId> going);
+                            std::span<const ServerId> going, uint32_t min_copies = 1);
 
 // The shards whose copies that may be alive all lie in one zone.
 struct ZoneTally {

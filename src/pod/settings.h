@@ -56,7 +56,8 @@ struct Tuning {
   // Whether a server may be a primary only while its storage daemon calls KeepAlive on time.
   // Off unless the pod asks for it: see PodOptions::keepalive, and journal/keepalive.md.
   bool keepalive = false;
-  // A view takes dead servers out of a set only if at least so many live ones stay in it.
+  // A view takes dead servers out of a set only if at least so many live ones stay in it. A checked
+  // drain leaves each shard as many.
   uint32_t min_copies = 2;
   // How long a pod that is starting waits for one more daemon, before it does without the rest.
   Duration cold_start = 5s;

@@ -241,7 +241,7 @@ def test_backups_during_takeovers_and_refills_have_all_that_had_settled(make_pod
 
 
 def test_a_changed_pod_map_is_restored(make_pod, restore, file):
-    pod = make_pod(servers=10, candidates=3, **SLOW_TO_SUSPECT)
+    pod = make_pod(servers=10, candidates=3, min_copies=1, **SLOW_TO_SUSPECT)
     before = pod.decided(1)
     pod.cli("shards", "--total", 300, "7=9,3")
     for change in ("add", "--count", 3), ("remove", 8), ("drain", 3):

@@ -85,7 +85,7 @@ def test_a_forced_set_waits_for_a_daemon_that_is_slow_to_release(pod, client):
 
 
 def test_no_list_rests_on_a_drained_server_and_one_whose_daemon_alone_is_dead(make_pod):
-    pod = make_pod(keepalive=True, **SLOW_TO_SUSPECT)
+    pod = make_pod(min_copies=1, keepalive=True, **SLOW_TO_SUSPECT)
     with tenure.Client.for_dir(pod.dir) as client:
         daemons = [client.keep_alive(server, ttl=3) for server in pod.servers]
         pod.cli("shards", "0=1,2,3", "1=2")

@@ -532,7 +532,7 @@ TEST_F(ChangesTest, AForcedDrainDoesNotPassForACheckedOne) {
   EXPECT_THAT(refusal_of(Remove{{other}}), HasSubstr("may count on server"));
   EXPECT_THAT(refusal_of(Replace{other}), HasSubstr("may count on server"));
   far_group().last_copies.stranded = {1, 7};
-  EXPECT_THAT(refusal_of(checked({other})), HasSubstr("shard 7 would have no copy"));
+  EXPECT_THAT(refusal_of(checked({other})), HasSubstr("shard 7 would have too few"));
   far_group().last_copies = {};
   begin(checked({other}));
   EXPECT_EQ(refusal_of(Remove{{other}}), "");

@@ -38,7 +38,7 @@ def test_a_drain_waits_for_no_candidate_whose_storage_daemon_is_gone(make_pod):
 
 
 def test_a_drain_waits_while_the_other_copy_is_on_a_server_that_is_joining(make_pod):
-    pod = make_pod(**SLOW_TO_SUSPECT)
+    pod = make_pod(min_copies=1, **SLOW_TO_SUSPECT)
     port = int(pod.json["servers"][0]["grpc"].rsplit(":", 1)[1])
     folders = "--like", pod.memories[0].command[-1], "--out", pod.dir / "servers"
     server(pod, "add", f"127.0.0.2:{port}@0", f"127.0.0.3:{port}@1", *folders)
@@ -70,7 +70,7 @@ def test_a_drain_waits_while_the_other_copy_is_on_a_server_that_is_joining(make_
 
 
 def test_a_check_waits_for_daemons_that_call_seldom(make_pod):
-    pod = make_pod(keepalive="true", **SLOW_TO_SUSPECT)
+    pod = make_pod(min_copies=1, keepalive="true", **SLOW_TO_SUSPECT)
 
     def call_as_daemons():
         for id in pod.servers:

@@ -111,7 +111,7 @@ def test_shards_that_are_added_after_a_loss_name_the_step_that_gives_them_primar
 
 
 def test_no_forced_set_rests_on_a_drained_server_and_a_dead_one(make_pod):
-    pod = make_pod(**SLOW_TO_SUSPECT)
+    pod = make_pod(min_copies=1, **SLOW_TO_SUSPECT)
     pod.settles()
     assert force(pod, 0, 0, [1, 2, 3]) == DECIDED
     pod.processes[2].kill()

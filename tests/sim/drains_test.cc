@@ -82,7 +82,7 @@ TEST_F(DrainedPod, KeepsALastCopyUnlessItIsForced) {
   ASSERT_EQ(set({x_, y_}), SetVerdict::kDecided);
   pod().process(y_).crash();
   run_for(200ms);
-  EXPECT_THAT(refusal_of(checked_drain({x_})), HasSubstr("shard 0 would have no copy in sync"));
+  EXPECT_THAT(refusal_of(checked_drain({x_})), HasSubstr("shard 0 would have too few copies"));
   ASSERT_EQ(decide(0, pod::Drain{{x_}}).verdict, kDecided);
   EXPECT_THAT(refusal_of(checked_drain({x_})), HasSubstr("shard 0")) << "it was never checked";
   EXPECT_THAT(refusal_of(ok_to_stop({x_})), HasSubstr("shard 0"));
@@ -92,6 +92,18 @@ TEST_F(DrainedPod, KeepsALastCopyUnlessItIsForced) {
   pod().process(y_).crash();
   run_for(200ms);
   EXPECT_EQ(decide(0, checked_drain({x_})).verdict, kDecided) << "a repeat is not refused";
+}
+
+TEST_F(DrainedPod, LeavesEachShardTheCopiesThatAWriteNeeds) {
+  plan_.tuning.min_copies = 2;
+  start(plan_);
+  ASSERT_EQ(set({x_, y_, z_}), SetVerdict::kDecided);
+  EXPECT_THAT(refusal_of(ok_to_stop({x_, y_})), HasSubstr("shard 0 would have too few copies"));
+  const std::vector<ServerId> drained = drain_as_rivals({x_, y_});
+  ASSERT_EQ(drained.size(), 1);
+  EXPECT_THAT(refusal_of(checked_drain({z_})), HasSubstr("`min_copies`"));
+  ASSERT_EQ(decide(0, pod::Drain{drained, false}).verdict, kDecided);
+  EXPECT_EQ(decide(0, checked_drain({z_})).verdict, kDecided);
 }
 
 TEST_F(DrainedPod, GivesUpNoServerThatADrainMayCountOnUntilThatIsDrainedToo) {
@@ -115,6 +127,7 @@ TEST_F(DrainedPod, SurvivesTheStopOfAllThatRivalsHaveDrainedWhileALeaderDies) {
     SCOPED_TRACE(seed);
     Plan plan = calm_plan(seed, 16, 5, 32);
     plan.shape.candidates = 2;
+    plan.tuning.min_copies = 1;
     start(plan);
     Rng& rng = harness().rng;
     harness().scheduler.after(rng.across(10us, 20ms), [&] {

@@ -14,6 +14,7 @@ class LastCopies : public PodMap {
 
   void SetUp() override {
     plan_.tuning.replace_after = 60s;
+    plan_.tuning.min_copies = 1;
     start(plan_);
     x_ = harness().layout.servers_in(CellId(0)).back();
     y_ = harness().layout.servers_in(CellId(1))[4];

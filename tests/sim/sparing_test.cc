@@ -36,7 +36,7 @@ TEST_F(SlowDetector, NoChangeCountsOnACopyThatFellSilentBeforeIt) {
     pod().process(y_).pause();
   };
   expect_refusals({pod::Replace{x_}, pod::Remove{{x_}}, checked_drain({x_}), ok_to_stop({x_})},
-                  silence_y, "no copy in sync");
+                  silence_y, "shard 0 would have");
   pod().process(y_).resume();
   run_for(3s);
   EXPECT_EQ(decide(0, pod::Replace{x_}).verdict, kDecided);
@@ -58,7 +58,7 @@ TEST_F(SlowDetector, NorOnACopyWhoseDaemonDid) {
     run_for(5ms);
   };
   expect_refusals({pod::Replace{x_}, pod::Remove{{x_}}, checked_drain({x_}), ok_to_stop({x_})},
-                  hang_y, "no copy in sync");
+                  hang_y, "shard 0 would have");
   pod().daemon(y_).undo(Trouble::kDaemonsHang);
   run_for(3s);
   EXPECT_EQ(decide(0, pod::Replace{x_}).verdict, kDecided);

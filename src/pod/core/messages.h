@@ -98,7 +98,8 @@ struct DepartureRequest {
   bool force = false;                // Even if the server that is replaced has a last copy.
   std::vector<ServerId> unheard;     // Since the operator asked, so their copies do not count.
   std::vector<ServerId> drained;     // In place of `removed`.
-  TENURE_FIELDS(map_version, removed, replaced, force, unheard, drained)
+  uint32_t min_copies = 1;           // That each shard must keep without `drained`.
+  TENURE_FIELDS(map_version, removed, replaced, force, unheard, drained, min_copies)
 };
 
 struct Ruling {
@@ -121,8 +122,10 @@ struct StatusRequest {
   bool calls_roll = false;          // As in a CellStatusRequest.
   std::vector<ServerId> uncounted;  // Their copies make up for none of `going`.
   std::optional<Labels> labels;     // That an operator wants to give.
+  uint32_t min_copies = 1;          // That each shard must keep without `going`.
   friend bool operator==(const StatusRequest&, const StatusRequest&) = default;
-  TENURE_FIELDS(going, counts_primaries, finds_highest_listed, calls_roll, uncounted, labels)
+  TENURE_FIELDS(going, counts_primaries, finds_highest_listed, calls_roll, uncounted, labels,
+                min_copies)
 };
 
 struct RecoverRequest {

@@ -115,9 +115,10 @@ Judgement Rulings::judge(const DepartureRequest& request, std::span<const Life> 
 
 // A copy that is only doubtful has answered the drain's roll call, and so it counts.
 Ruling Rulings::judge_drain(const DepartureRequest& request, std::span<const Life> lives) const {
-  const ownership::Tally stranded = find_last_copies(table_, lives, request.drained).stranded;
+  const ownership::Tally stranded =
+      find_last_copies(table_, lives, request.drained, request.min_copies).stranded;
   if (stranded.count == 0 || planted(Bug::kDrainByStaleStatus)) return {Ruling::Verdict::kDecided};
-  return refusal("shard {} has just lost its other copies", stranded.first);
+  return refusal("shard {} has just lost a copy that it would need", stranded.first);
 }
 
 // The next roster ends a retirement, so one counts only for the very map that the request names.
@@ -163,10 +164,10 @@ Judgement Rulings::judge_replacement(const DepartureRequest& request,
 // Whoever asks about servers also says which are out of service, since the roster may lag.
 void Rulings::report(const StatusRequest& request, std::span<const Life> lives,
                      GroupStatus& status) const {
-  status.last_copies =
-      request.going.empty()
-          ? find_last_copies(table_, in_service(lives), table_.roster().leaving())
-          : find_last_copies(table_, lives_without(lives, request.uncounted), request.going);
+  status.last_copies = request.going.empty()
+                           ? find_last_copies(table_, in_service(lives), table_.roster().leaving())
+                           : find_last_copies(table_, lives_without(lives, request.uncounted),
+                                              request.going, request.min_copies);
   status.has_retired = table_.roster().has_retired();
   if (request.finds_highest_listed) status.highest_listed = highest_listed();
   if (request.labels)

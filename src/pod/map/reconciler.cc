@@ -116,6 +116,7 @@ void Reconciler::look_at(const Pending& pending) {
   std::vector<ServerId> unheard = pending->roll_call.unheard_copies(context_.layout.servers());
   if (pending->has_called_roll) {
     request.going = taken;
+    if (std::holds_alternative<Drain>(change)) request.min_copies = context_.tuning.min_copies;
     std::ranges::set_union(pending->out_of_service, unheard, std::back_inserter(request.uncounted));
   }
   const auto seen = [=, this](PodStatus status) {
@@ -451,7 +452,8 @@ void Reconciler::confirm_drain(const Pending& pending, uint64_t map_version,
   const DepartureRequest request{
       .map_version = map_version,
       .unheard = pending->roll_call.unheard_copies(context_.layout.servers()),
-      .drained = servers};
+      .drained = servers,
+      .min_copies = context_.tuning.min_copies};
   if (auto accepted = splitter_.ask_every_group(call_ids_.next(), request, ruled); !accepted)
     finish(pending, {Changed::Verdict::kUnavailable, accepted.error().message});
 }

@@ -120,7 +120,9 @@ Result<> check_stop(const Layout& layout, const Withdrawal& taken, const PodStat
       });
   std::vector<std::string> harms;
   if (shards.count > 0)
-    harms.push_back(name_shards(shards) + " would have no copy in sync on a server that serves");
+    harms.push_back(name_shards(shards) +
+                    " would have too few copies in sync on servers that serve (the pod's "
+                    "`min_copies` says how many are needed)");
   if (!leaves_a_process) harms.emplace_back("no process would be left");
   if (harms.empty()) return {};
   return refuse_with_way_on(fmt::format("{}", fmt::join(harms, ", and ")), layout.map(), taken,

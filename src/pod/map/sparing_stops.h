@@ -20,8 +20,8 @@ std::string how_to_overrule(const Withdrawal& taken, const PodStatus& status);
 Result<> refuse_with_way_on(std::string_view harm, const PodMap& map, const Withdrawal& taken,
                             const PodStatus& status);
 
-// Whether a process is left, and in a drain a copy of every shard, without these servers and those
-// that are down or out of service.
+// Whether a process is left, and in a drain `min_copies` of every shard, without these servers and
+// those that are down or out of service.
 Result<> check_stop(const Layout& layout, const Withdrawal& taken, const PodStatus& status);
 
 // Whether each log keeps a majority if all the machines that await a swap are swapped at once.

@@ -53,9 +53,10 @@ void for_each_option(Visit visit, Options&... options) {
   visit(
       K{"pod", "keepalive", "A server is a primary only while its storage daemon calls KeepAlive"},
       options.keepalive...);
-  visit(K{"pod", "min_copies",
-          "The pod takes dead servers out of a set only if so many live ones stay", 1, 16},
-        options.min_copies...);
+  visit(
+      K{"pod", "min_copies",
+        "The fewest copies in sync that a drain, or dropping dead servers, leaves a shard", 1, 16},
+      options.min_copies...);
   visit(K{"pod", "groups", "Fewer groups fail over sooner; 0: chosen to suit the pod"},
         options.groups...);
   visit(K{"pod", "groups_per_cell", "In place of groups, for the same number in every cell"},
