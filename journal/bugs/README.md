@@ -2,6 +2,7 @@
 
 ## Found or mended for 0.6.0
 
+- [healthy-pod-refuses-a-drain](healthy-pod-refuses-a-drain.md)
 - [shards-go-home-to-the-second-candidate](shards-go-home-to-the-second-candidate.md)
 - [added-copy-passes-a-shard-in-doubt](added-copy-passes-a-shard-in-doubt.md)
 - [command-guesses-a-pod-and-hides-its-refusals](command-guesses-a-pod-and-hides-its-refusals.md)

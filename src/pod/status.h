@@ -138,6 +138,7 @@ struct PodStatus {
     Duration of_ticks{};
   };
   std::map<GroupId, Skew> skews;
+  std::vector<GroupId> unanswered;  // No process has answered for these in time.
 };
 
 struct Readiness {

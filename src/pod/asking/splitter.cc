@@ -299,9 +299,11 @@ Accepted Splitter::status(CallId id, std::function<void(PodStatus)> done,
     pod->groups.push_back({.id = group,
                            .memories = layout.first_memories(group),
                            .trouble = "no process that reaches its memories answers"});
+    pod->unanswered.push_back(group);
     ask(id, group, request, kLongAgo, [this, pod = pod.get(), group, asked](Reply& reply) {
       auto* status = std::get_if<GroupStatus>(&reply);
       if (!status || status->id != group) return;
+      std::erase(pod->unanswered, group);
       if (status->leaders_time && status->ticks_time) {
         pod->skews[group] = {context_.clock.skew_of(*status->leaders_time, asked),
                              context_.clock.skew_of(*status->ticks_time, asked)};

@@ -234,7 +234,10 @@ void MapLog::consider() {
   if (!leader_->is_confirmed(*read_index_)) return;
 
   if (appended_ == newest().map()) return conclude(Verdict::kDecided);
-  Result<PodMap> map = proposals_.front().first.amend(newest(), leader_->health());
+  const MapProposal& proposal = proposals_.front().first;
+  const consensus::Health health = leader_->health();
+  if (proposal.awaits_members && proposal.awaits_members(newest(), health)) return;
+  Result<PodMap> map = proposal.amend(newest(), health);
   if (map && *map == newest().map()) return conclude(Verdict::kDecided);
   const auto next = map.and_then([&](PodMap& amended) {
     stamp_pod(amended, settings_.pod);

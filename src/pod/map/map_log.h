@@ -27,6 +27,8 @@ class MapLog : consensus::Environment, consensus::Machine {
     // Optional. Once this is true, the proposal is given up as unavailable.
     std::function<bool()> is_abandoned;
     std::optional<consensus::Waited> waited;  // As in TakeoverPlan.
+    // Optional. While this is true of the log's health, the log stays led and `amend` is not asked.
+    std::function<bool(const Layout&, const consensus::Health&)> awaits_members;
   };
 
   MapLog(const Context& context, Relays& relays, MapCache& map_cache, Watermarks& watermarks);

@@ -89,7 +89,7 @@ Accepted Reconciler::change(CallId id, ChangeCall call, std::function<void(Chang
   if (auto* restart = std::get_if<Restart>(&call.change)) restart->at = clock.time();
   const auto pending = std::make_shared<PendingChange>(
       PendingChange{id, std::move(call), std::move(done), context_.now() + context_.tuning.patience,
-                    clock.monotonic()});
+                    clock.monotonic(), context_.now() + context_.pace.longest_roll_call()});
   pending->out_of_service = others_out_of_service(context_.layout.map(), pending->call.change);
   pending_[id] = pending;
   needs_status(pending->call.change, context_.layout) ? to_look_at_.push_back(pending)
@@ -120,18 +120,24 @@ void Reconciler::look_at(const Pending& pending) {
     std::ranges::set_union(pending->out_of_service, unheard, std::back_inserter(request.uncounted));
   }
   const auto seen = [=, this](PodStatus status) {
+    // The first status may have had to wait for links, which leaves no less time for judging.
+    if (!std::exchange(pending->has_looked, true))
+      pending->judge_by = context_.now() + context_.tuning.patience;
+    pending->lacks_answers = lacks_answers(status, context_.layout, membership_);
     if (!taken.empty()) {
       RollCall& roll_call = pending->roll_call;
       roll_call.note(status);
       if (context_.tuning.keepalive && counts_on_copies(pending->call.change))
         await_daemons(*pending, status);
       const bool is_late = context_.now() >= pending->judge_by;
-      const bool is_complete = is_late || !roll_call.awaits_any(status, membership_);
+      const bool awaits_any = roll_call.awaits_any(status, membership_);
+      const bool is_complete = is_late || !awaits_any;
       const std::vector<ServerId> unheard_now = roll_call.unheard_copies(status.servers.size());
       const bool has_news =
           is_late ? !std::ranges::includes(unheard, unheard_now) : unheard != unheard_now;
       if (!std::exchange(pending->has_called_roll, is_complete) || !is_complete || has_news)
         return to_look_at_.push_back(pending);
+      pending->lacks_answers |= awaits_any || unheard != unheard_now;
       for (GroupStatus& group : status.groups) roll_call.strike_unheard(group, taken);
     }
     pending->status = std::move(status);
@@ -195,8 +201,24 @@ void Reconciler::begin(const Pending& pending) {
   };
   proposal.done = [this, pending](Changed changed) { conclude(pending, std::move(changed)); };
   proposal.is_abandoned = [this, pending] { return is_abandoned(*pending); };
+  // A later try would take the log over anew, and so be as early as this one.
+  proposal.awaits_members = [this, pending, until = kNever](
+                                const Layout& newest, const consensus::Health& health) mutable {
+    until = std::min(until, context_.now() + context_.tuning.patience);
+    return context_.now() < until && lacks_answers(health, pending->status) &&
+           !check_map_log(newest.map(), pending->call.change, pending->status, health);
+  };
   if (pending->call.restart_map) proposal.word_for_restart = pending->call.servers_in_newest_map;
   log_.propose(std::move(proposal));
+}
+
+// The caller must still be told the reason, so there must be time left to judge once more.
+bool Reconciler::can_wait_for_answers(const PendingChange& pending) const {
+  const Pace& pace = context_.pace;
+  const Instant now = context_.clock.monotonic();
+  const Duration to_judge = std::min(pace.roll_call(), pace.long_patience()) + pace.patience * 3;
+  return !pending.is_cancelled && now + to_judge < pending.call.deadline &&
+         context_.now() + to_judge < pending.give_up_at;
 }
 
 // The caller's clock has gone on through any pause of this process.
@@ -235,10 +257,11 @@ Result<PodMap> Reconciler::judge(PendingChange& pending, const Layout& newest,
   if (!map) return map;
   const auto* reshard = std::get_if<Reshard>(&change);
   if (reshard && reshard->only_check_from) return newest.map();
-  // A leader that has just taken the log over does not know yet which memories are filled.
+  const bool lacks_members = lacks_answers(map_log, status);
   pending.roll_call.strike_unheard(map_log, withdrawal_in(change).servers);
   if (auto spared = check_map_log(newest.map(), change, status, map_log); !spared) {
     pending.hitch = kTooSoon;
+    pending.lacks_answers |= lacks_members;
     return tl::unexpected(spared.error());
   }
   if (*map != newest.map() && is_overtaken(newest.map(), change, pending.call.made_on)) {
@@ -311,6 +334,13 @@ void Reconciler::conclude(const Pending& pending, Changed changed) {
   const auto hitch = changed.verdict == Changed::Verdict::kRefused ? pending->hitch : kNone;
   // Each such turn means that another change has been decided, so the rivals all come to an end.
   if (hitch == kStaleStatus) return to_look_at_.push_back(pending);
+  // Whoever is slow to answer may still be well. It is given until the failure detector misses it.
+  if (changed.verdict == Changed::Verdict::kRefused && pending->lacks_answers &&
+      can_wait_for_answers(*pending)) {
+    pending->judge_by = context_.now() + context_.tuning.patience;
+    pending->look_after = context_.now() + context_.pace.between_reviews();
+    return to_look_at_.push_back(pending);
+  }
   if (hitch == kTooSoon && context_.now() < pending->judge_by) {
     return to_look_at_.push_back(pending);
   }
@@ -411,7 +441,10 @@ void Reconciler::evict(const Pending& pending, Changed decided) {
     if (pending->is_out_of_sets) {
       return pending->owes_machine ? begin(pending) : finish(pending, decided);
     }
-    if (context_.now() < pending->judge_by) return to_look_at_.push_back(pending);
+    if (context_.now() < pending->judge_by ||
+        (ruling.verdict == kUnanswered && can_wait_for_answers(*pending))) {
+      return to_look_at_.push_back(pending);
+    }
     finish(pending,
            {Changed::Verdict::kUnavailable,
             fmt::format("the server may still be in some set of copies in sync, since {}. No "

@@ -41,13 +41,17 @@ class Reconciler {
     CallId id;
     ChangeCall call;
     std::function<void(Changed)> done;
-    Instant judge_by;
+    Instant judge_by;    // Until then, a harm that may pass by itself is no reason to refuse.
     Instant arrived_at;  // By the monotonic clock, as the call's deadline is.
+    Instant give_up_at;  // It waits no longer for answers, whatever its deadline.
     bool is_cancelled = false;
     PodStatus status;                      // By which it is judged, if it needs one.
     std::vector<ServerId> out_of_service;  // As that status was asked, or as the next will be.
     RollCall roll_call;
+    bool has_looked = false;
     bool has_called_roll = false;
+    // It was last judged without the answer of a process or a memory that seems to be up.
+    bool lacks_answers = false;
     Instant look_after = kLongAgo;
     // Why it was last refused, if not for its own sake.
     enum class Hitch { kNone, kOvertaken, kTooSoon, kStaleStatus } hitch{};
@@ -63,6 +67,7 @@ class Reconciler {
   void await_daemons(PendingChange& pending, const PodStatus& status);
   bool awaits_better_status(PendingChange& pending) const;
   void begin(const Pending& pending);
+  bool can_wait_for_answers(const PendingChange& pending) const;
   bool is_abandoned(const PendingChange& pending) const;
   Result<PodMap> judge(PendingChange& pending, const Layout& newest,
                        consensus::Health map_log) const;

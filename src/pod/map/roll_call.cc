@@ -85,4 +85,24 @@ std::vector<ServerId> RollCall::unheard_copies(size_t servers) const {
   return unheard;
 }
 
+bool lacks_answers(const PodStatus& status, const Layout& layout, const Membership& membership) {
+  const auto seems_up = [&](ServerId id) {
+    return !layout.is_removed(id) && !membership.is_dead(id);
+  };
+  const auto is_unreported = [&](const ServerStatus& server) {
+    return server.heard.witness == 0 && seems_up(server.id);
+  };
+  return std::ranges::any_of(status.servers, is_unreported) ||
+         std::ranges::any_of(status.unanswered, [&](GroupId group) {
+           return std::ranges::any_of(layout.servers_in(layout.cell_of(group)), seems_up);
+         });
+}
+
+bool lacks_answers(const consensus::Health& map_log, const PodStatus& status) {
+  return std::ranges::any_of(map_log.memories, [&](ServerId id) {
+    return id.value < status.servers.size() && status.servers[id.value].memory_works() &&
+           std::ranges::count(map_log.filled, id) == 0;
+  });
+}
+
 }  // namespace tenure::pod

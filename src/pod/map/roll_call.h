@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "consensus/membership.h"
 #include "pod/core/membership.h"
 #include "pod/delivery/batcher.h"
 #include "pod/witnesses.h"
@@ -54,6 +55,14 @@ class RollCall {
   std::map<ServerId, Daemon> daemons_;  // Those that must be heard.
   uint64_t id_ = 0;
 };
+
+// Whether a cell or a group has left the status unanswered, although a process there seems to be
+// up.
+bool lacks_answers(const PodStatus& status, const Layout& layout, const Membership& membership);
+
+// Whether a memory of the map's log works, as its own cell says, and does not count here yet. That
+// log has no standing leader, and a new one reaches the memories of other cells last.
+bool lacks_answers(const consensus::Health& map_log, const PodStatus& status);
 
 // For the process that is asked.
 void answer(const DaemonQuery& query, const Path& from, Instant last_call, const Context& context,
