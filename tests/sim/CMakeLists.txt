@@ -15,6 +15,18 @@ set(PARTS_sim 47)
 tenure_tests(sim tenure_allocator tenure_sim)
 get_property(parts DIRECTORY PROPERTY TESTS)
 
+# As one unit, these files took eight minutes to compile under ASan, while other cores were idle.
+# A file's unit follows from its name, so that a new file moves no other.
+set_target_properties(sim_test PROPERTIES UNITY_BUILD_MODE GROUP)
+get_target_property(sources sim_test SOURCES)
+foreach(source ${sources})
+  cmake_path(GET source FILENAME name)
+  string(MD5 hash ${name})
+  string(SUBSTRING ${hash} 0 6 hash)
+  math(EXPR unit "0x${hash} % 4")
+  set_source_files_properties(${source} PROPERTIES UNITY_GROUP ${unit})
+endforeach()
+
 # cases_apart(NAME PATTERN...): these cases are the test sim_NAME, and the parts have all the others.
 function(cases_apart name)
   list(JOIN ARGN ":" cases)

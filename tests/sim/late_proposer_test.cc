@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "pod/core/pace.h"
 #include "sim/scripts.h"
 
 namespace tenure::sim {
