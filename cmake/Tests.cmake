@@ -6,13 +6,25 @@ find_package(GTest REQUIRED)
 # Every test that opens a port or starts a pod runs under this.
 set(TENURE_ISOLATED ${PROJECT_SOURCE_DIR}/tools/isolated)
 
-# These take over a minute and a half, and begin first. In a new build ctest has no times to go by.
-set(TENURE_LONG_TESTS
-  backup-restore bench-commands bench-scenarios clients-early clients-keep_alive clients-runs
-  clients-stopped promises-5_no_guess promises-careful_changes promises-changes promises-maintenance
-  server-archive server-beginning server-floods server-keys server-limits server-old_machines
-  server-runbook server-strangers server-up_and_down web-real_pod)
-set(TENURE_LONG_TEST_COST 200)
+# The longest tests begin first, and in a new build ctest has no times to go by. A test that this
+# file does not list yet counts as a long one.
+set(TENURE_LONG_TEST_COST 100)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/seconds.txt)
+file(STRINGS ${PROJECT_SOURCE_DIR}/tests/seconds.txt lines REGEX "^[^#]")
+foreach(line ${lines})
+  string(REGEX MATCH "^(.+) ([0-9]+)$" line ${line})
+  set(SECONDS_${CMAKE_MATCH_1} ${CMAKE_MATCH_2})
+endforeach()
+
+# tenure_order_tests(TEST...): gives each its place in a run.
+function(tenure_order_tests)
+  foreach(test ${ARGN})
+    if(NOT DEFINED SECONDS_${test})
+      set(SECONDS_${test} ${TENURE_LONG_TEST_COST})
+    endif()
+    set_tests_properties(${test} PROPERTIES COST ${SECONDS_${test}})
+  endforeach()
+endfunction()
 
 # The headers that most tests read are compiled once. journal/build.md says why only for the tests.
 file(CONFIGURE OUTPUT ${PROJECT_BINARY_DIR}/nothing.cc CONTENT "")
@@ -50,6 +62,7 @@ function(tenure_add_test name)
     add_test(NAME ${name} COMMAND ${TENURE_ISOLATED} ${ARGN})
     set(tests ${name})
   endif()
+  tenure_order_tests(${tests})
   set(tests ${tests} PARENT_SCOPE)
 endfunction()
 
@@ -60,8 +73,7 @@ function(tenure_tests name)
   tenure_test_code(${name}_test)
   target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock_main)
   tenure_add_test(${name} $<TARGET_FILE:${name}_test> --gtest_brief=1)
-  # Before the shortest Python suites, so that those fill the last places of a run.
-  set_tests_properties(${tests} PROPERTIES COST 50)
+  set(tests ${tests} PARENT_SCOPE)
 endfunction()
 
 # tenure_pytests(NAME [FIXTURE]): each test_X.py of this folder, as the test NAME-X. They can use the
@@ -76,13 +88,5 @@ function(tenure_pytests name)
     tenure_add_test(${test} /usr/bin/python3 -B -m pytest -q -rfEs -p no:cacheprovider -p pod_fixtures ${file})
     set_tests_properties(${tests} PROPERTIES LABELS pods FIXTURES_REQUIRED "${ARGN}"
       ENVIRONMENT "PYTHONPATH=${path};TENURE_BUILD=${PROJECT_BINARY_DIR}")
-    # A longer file tends to run longer. So a new suite begins early, though no list names it.
-    file(SIZE ${file} bytes)
-    list(LENGTH tests parts)
-    math(EXPR cost "${bytes} / 100 / ${parts}")
-    if(test IN_LIST TENURE_LONG_TESTS)
-      math(EXPR cost "${cost} + ${TENURE_LONG_TEST_COST}")
-    endif()
-    set_tests_properties(${tests} PROPERTIES COST ${cost})
   endforeach()
 endfunction()

@@ -20,11 +20,11 @@ get_filename_component(preset ${PROJECT_BINARY_DIR} NAME)
 string(REPLACE build release preset ${preset})
 set(note ${PROJECT_SOURCE_DIR}/note)
 add_custom_target(fuzzers ALL ${note} ${preset}:build)
-foreach(name unit promises-1_pod sim_a sim_sweeps fuzz-one thousand-servers)
+foreach(name unit promises-1_pod sim_a sim-seeds fuzz-one thousand-servers)
   add_test(${name} ${note} ${preset}:${name})
 endforeach()
 set_tests_properties(sim_a fuzz-one PROPERTIES LABELS computes)
-set_tests_properties(sim_sweeps PROPERTIES LABELS "computes;sweeps")
+set_tests_properties(sim-seeds PROPERTIES LABELS "computes;sweeps")
 set_tests_properties(promises-1_pod PROPERTIES LABELS pods COST 200)
 set_tests_properties(thousand-servers PROPERTIES LABELS alone)
 """
@@ -36,7 +36,7 @@ echo "+$1" >>notes
 echo "-$1" >>notes
 """
 TIMED = {"release:unit", "release:promises-1_pod", "asan:unit", "asan:promises-1_pod", "tsan:unit"}
-COMPUTING = {f"{preset}:{test}" for preset in PRESETS[:3] for test in ("sim_a", "sim_sweeps")}
+COMPUTING = {f"{preset}:{test}" for preset in PRESETS[:3] for test in ("sim_a", "sim-seeds")}
 COMPUTING |= {"release:fuzz-one", "fuzz:fuzz-one", "defects"}
 BUILDS = {f"{preset}:build" for preset in PRESETS}
 
@@ -82,10 +82,11 @@ def test_each_test_runs_once_after_its_build_and_nothing_computes_beside_a_clock
         assert precede([f"{preset}:build"], [name for name in COMPUTING if preset in name])
     assert precede(BUILDS, ["defects"])
     assert precede(BUILDS | COMPUTING, TIMED) and precede(TIMED, ["release:thousand-servers"])
+    assert "\npromises-1_pod " in (runner.LOGS / "seconds.txt").read_text()
     last_lines = capsys.readouterr().out.rpartition("== alone passed")[2]
     assert "asan-unit: unit: " in last_lines and "SKIPPED for want of root" in last_lines
-    assert last_lines.count("The host stole") == 3 and "of at most 16" in last_lines
-    assert "They ran 16" not in last_lines and last_lines.endswith("Every test passed.\n")
+    assert last_lines.count("The host stole") == 3 and "of at most 20" in last_lines
+    assert "They ran 20" not in last_lines and last_lines.endswith("Every test passed.\n")
 
 
 @pytest.mark.parametrize(
@@ -114,7 +115,7 @@ def test_fewer_pods_run_at_once_where_the_cpu_is_short(runner):
     at_once = [
         runner.pods_at_once(*shares) for shares in ((0.05, 0.95), (0.2, 1), (0, 0.5), (1, 0))
     ]
-    assert at_once == [16, 13, 8, 1]
+    assert at_once == [20, 16, 10, 1]
 
 
 def test_stolen_time_is_a_share_of_the_time_that_was_asked_for(runner, tmp_path):

@@ -1,3 +1,5 @@
+set_property(DIRECTORY PROPERTY LABELS computes)
+
 file(GLOB harness CONFIGURE_DEPENDS harness/*.cc)
 add_library(pod_harness STATIC ${harness})
 tenure_test_code(pod_harness)
@@ -12,4 +14,3 @@ add_executable(pod_scripts scripts/main.cc)
 tenure_test_code(pod_scripts)
 target_link_libraries(pod_scripts PRIVATE pod_harness)
 add_test(NAME pod_scripts COMMAND pod_scripts --gtest_brief=1)
-set_tests_properties(pod_scripts PROPERTIES LABELS computes)

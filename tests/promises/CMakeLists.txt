@@ -9,4 +9,5 @@ add_custom_command(
   WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}/proto)
 add_custom_target(python_stubs ALL DEPENDS tenure_pb2.py)
 
+set(PARTS_promises-recovery_words 3)
 tenure_pytests(promises)

@@ -13,7 +13,7 @@ endif()
 
 set(PARTS_sim 47)
 tenure_tests(sim tenure_allocator tenure_sim)
-get_property(parts DIRECTORY PROPERTY TESTS)
+set(parts ${tests})
 
 # As one unit, these files took eight minutes to compile under ASan, while other cores were idle.
 # A file's unit follows from its name, so that a new file moves no other.
@@ -27,24 +27,48 @@ foreach(source ${sources})
   set_source_files_properties(${source} PROPERTIES UNITY_GROUP ${unit})
 endforeach()
 
-# cases_apart(NAME PATTERN...): these cases are the test sim_NAME, and the parts have all the others.
+# cases_apart(NAME PATTERN...): these cases are the test sim_NAME, unless an earlier call has taken
+# them, and the parts have all the others. ASan makes a case eight times as long, so `make test`
+# runs those that are set apart only in the optimised build. `make test-all` runs them in both.
 function(cases_apart name)
   list(JOIN ARGN ":" cases)
-  add_test(NAME sim_${name} COMMAND sim_test --gtest_brief=1 --gtest_filter=${cases}-${too_long})
-  set_tests_properties(sim_${name} PROPERTIES COST ${TENURE_LONG_TEST_COST})
+  tenure_add_test(sim_${name}
+    $<TARGET_FILE:sim_test> --gtest_brief=1 --gtest_filter=${cases}-${apart}${too_long})
   set(apart "${apart}${cases}:" PARENT_SCOPE)
 endfunction()
 
-# Each of these takes minutes under ASan, on one core.
-cases_apart(blackout MapAfterBlackout.*)
-cases_apart(old_seeds Simulator.SeedsThatOnceFailedPassWithChanges)
-cases_apart(following FollowingLeaders.AProcessFailsAllItsGroupsOver*)
 cases_apart(sweeps
   Simulator.ThousandsOfSeeds* Simulator.RecoveriesInTheMiddleOfChanges* Simulator.PodsOf48*
   Changes.HoldUnderRandomFaults Rollbacks.EndInARecoveryOnEverySeed ShippedPods.KeepTime*
   LastingFaults.* FaultsThatPileUp.* WildClocks.* *Seeds.AllPass)
 set_tests_properties(sim_sweeps PROPERTIES LABELS sweeps)
+# Each of these takes 40 s or more under ASan.
+set(PARTS_sim_long 12)
+cases_apart(long
+  MapAfterBlackout.* Simulator.SeedsThatOnceFailedPass Simulator.SeedsThatOnceFailedPassWithChanges
+  *FollowingLeaders.AProcessFailsAllItsGroupsOver* NarrowNetwork.ClearsAfterAnOutageWithRoom*
+  DarkNetwork.AProcessThatHearsNobodySendsLittle PodMap.GroupsSettleAndMoveOnWhileMessages*
+  PodMap.ARollingRestartOfAll48* EarlyLeaver.StaysUntilItHasBeenCopied
+  LeavingSurvivor.StaysUnderANewLeader LeavingSurvivor.OrIsRemovedAnewWhileItIsDown
+  Duels.EndThoughSomeMemoriesAreSlow Duels.EndInASplitCell* Drains.NoRivalLeavesAShard*
+  FanoutCaches.SurvivorsOfAMassFault* FanoutCaches.TellEveryServerOfItsFailoversInTime
+  RestartDuringFill.* RestartUnderFutureStamps.* CutLeaders.NobodyIsBuriedIfNoMessage*)
+# A case with a parameter, which is mostly a seed or a moment, from its third value on.
+set(PARTS_sim_repeats 8)
+cases_apart(repeats */2 */3 */4 */5 */6 */7 */8 */9 */?? */???)
 set_tests_properties(${parts} PROPERTIES ENVIRONMENT GTEST_FILTER=-${apart}${too_long})
+
+# So that `make test` runs each kind of seed under ASan too. sim_sweeps has all of these seeds.
+if(TENURE_SANITIZE)
+  add_test(NAME sim-some-changes COMMAND tenure sim --changes --seeds 1..50)
+  set_tests_properties(sim-some-changes PROPERTIES LABELS sweeps)
+  set(kinds forks rollbacks shards excusals zones pileups standoffs)
+  set(counts 20 20 20 20 10 2 2)
+  foreach(kind count IN ZIP_LISTS kinds counts)
+    add_test(NAME sim-some-${kind} COMMAND tenure sim --kind ${kind} --seeds 1..${count})
+    set_tests_properties(sim-some-${kind} PROPERTIES LABELS sweeps)
+  endforeach()
+endif()
 
 # ASan spends a seventh of its time on the stack of each allocation. These runs repeat exactly, so
 # sim_test by hand shows the whole stacks. With fewer than two frames it would report no leak.

@@ -27,3 +27,6 @@ short_configurations(names ${copies}/checks.toml)
 foreach(name ${names})
   add_test(NAME spec-copies-${name} COMMAND check-copies ${name})
 endforeach()
+
+get_property(tests DIRECTORY PROPERTY TESTS)
+tenure_order_tests(${tests})
