@@ -44,8 +44,8 @@ A pod has `min_copies`, 2 by default. It limits views, acknowledgements and `ok-
 6. **A set is short** while it has fewer live members than the shard has homes.
 7. **An id names one disk.** A blank machine gets a new id, which takes the old one's place in every shard's homes, also in those that a recovery brings back. The old id is removed, and the pod refuses every request that adds it.
    A removal takes the id out of every set that has another member. A last copy needs `--force`, which resets that set to the new id.
-8. **A primary may resign a shard,** naming its token. A live member gets it that has not resigned since the set last changed, and a failback keeps to those too.
-   If there is none, the shard keeps its primary and is reported, and the resignations lapse. The primary may resign again after a pause.
+8. **A primary may resign a shard,** naming its token. A live member gets it that has not resigned since the set last changed, and a failback keeps to those too. A resignation ends with the run that made it.
+   If there is none, the shard keeps its primary and is reported, and the resignations lapse. The primary may resign again after a pause, and [its process does that for it](resigning.md).
 
 ## The data path's rules
 

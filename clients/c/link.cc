@@ -149,6 +149,8 @@ void Link::out_of_sync(uint32_t server) { requests_due_now().out_of_sync(server)
 
 void Link::release(uint32_t shard, uint64_t token) { requests_due_now().release(shard, token); }
 
+void Link::resign(uint32_t shard, uint64_t token) { requests_due_now().resign(shard, token); }
+
 // The stream may have broken unnoticed. A run that has never been answered dials no more, since its
 // Hello could end a newer run.
 void Link::leave() {
@@ -196,6 +198,10 @@ void tenure_out_of_sync(tenure_link* link, uint32_t server) { link->out_of_sync(
 
 void tenure_release(tenure_link* link, uint32_t shard, uint64_t token) {
   link->release(shard, token);
+}
+
+void tenure_resign(tenure_link* link, uint32_t shard, uint64_t token) {
+  link->resign(shard, token);
 }
 
 void tenure_close(tenure_link* link) {

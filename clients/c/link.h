@@ -21,6 +21,7 @@ class Link {
   void taken_over(uint32_t shard, uint64_t token);
   void out_of_sync(uint32_t server);
   void release(uint32_t shard, uint64_t token);
+  void resign(uint32_t shard, uint64_t token);
   void leave();
 
  private:

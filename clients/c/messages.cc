@@ -18,7 +18,7 @@ constexpr size_t kMostWaitingBytes = 48 << 20;
 // The numbers of the fields, as in tenure.proto.
 namespace of_request {
 enum : protozero::pbf_tag_type { kHello = 1, kId, kChanges, kOutOfSync, kReleases, kLeaving };
-enum : protozero::pbf_tag_type { kTakenOver = 7 };
+enum : protozero::pbf_tag_type { kTakenOver = 7, kResignations };
 }  // namespace of_request
 namespace of_hello {
 enum : protozero::pbf_tag_type {
@@ -85,6 +85,7 @@ std::string farewell() {
 
 void Requests::begin_request() {
   changed_.clear();
+  resigned_.clear();
   if (!requests_.empty()) bytes_ += requests_.back().size();
   std::string& request = requests_.emplace_back();
   pbf_writer(request).add_uint64(of_request::kId, last_taken_id_ + requests_.size());
@@ -117,6 +118,8 @@ uint64_t Requests::change_set(uint32_t shard, uint64_t token, const tenure_set& 
 
 void Requests::taken_over(uint32_t shard, uint64_t token) {
   if (!out_of_sync_.empty()) follow_out_of_sync();
+  // Within one request, resignations come last.
+  if (resigned_.contains(shard)) begin_request();
   write_tenure(of_request::kTakenOver, shard, token);
 }
 
@@ -131,6 +134,11 @@ void Requests::out_of_sync(uint32_t server) {
 
 void Requests::release(uint32_t shard, uint64_t token) {
   write_tenure(of_request::kReleases, shard, token);
+}
+
+void Requests::resign(uint32_t shard, uint64_t token) {
+  write_tenure(of_request::kResignations, shard, token);
+  resigned_.insert(shard);
 }
 
 void Requests::write_tenure(protozero::pbf_tag_type field, uint32_t shard, uint64_t token) {
@@ -150,6 +158,7 @@ void Requests::follow_out_of_sync() {
 std::vector<std::string> Requests::take() {
   out_of_sync_.clear();
   changed_.clear();
+  resigned_.clear();
   bytes_ = 0;
   last_taken_id_ += requests_.size();
   return std::exchange(requests_, {});

@@ -23,6 +23,7 @@ class Requests {
   void taken_over(uint32_t shard, uint64_t token);
   void out_of_sync(uint32_t server);
   void release(uint32_t shard, uint64_t token);
+  void resign(uint32_t shard, uint64_t token);
 
   bool empty() const { return requests_.empty(); }
   bool is_overfull() const;
@@ -40,6 +41,7 @@ class Requests {
   std::vector<std::string> requests_;
   std::set<uint32_t> out_of_sync_;  // A daemon may repeat it for each shard that it gains.
   std::set<uint32_t> changed_;      // The shards of the last request's changes.
+  std::set<uint32_t> resigned_;     // Likewise, of its resignations.
   uint64_t last_taken_id_ = 0;
 };
 

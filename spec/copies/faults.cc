@@ -18,6 +18,7 @@ void stop_daemon(State& state, Servers server) {
 // The copy's fence falls back to the token in its stamp.
 void restart_with(State state, Servers server, const Disk& disk, std::string_view text, Emit emit) {
   --state.left.restarts;
+  state.resigned &= ~server;  // Rule 8: a resignation ends with the run that made it.
   stop_daemon(state, server);
   state.disk(server) = disk;
   state.failed &= ~server;

@@ -63,27 +63,33 @@ enum class Bug {
   kReleaseOfOldTenure,    // A late release ends the tenure that its server has now.
   kReleasedShardStays,    // A released shard whose move is called off gets no new tenure.
   kHandOverWaitsForEver,  // A planned move has no deadline.
-  kForgetSets,            // A checkpoint leaves the shards' candidates out.
-  kClientsValuesGoHome,   // Going home moves shards that clients placed.
-  kGoHomeAtOnce,          // Shards go home to a server that has only just come back.
-  kDaemonNeverLate,       // A server keeps its shards though its storage daemon has hung.
-  kIgnoreDaemonRestart,   // A daemon that is back before it is missed keeps its tokens.
-  kTrustSuspectDaemon,    // Shards go to a server whose daemon hung with their last primary's.
-  kNoColdStart,           // The first daemon to call, or to come back, takes every shard.
-  kBeginAtNewest,         // A daemon's new run is sent the epoch that its last run may have had,
-  kBeginAtFailover,       // or one in which that was sent a failover.
-  kOldRunWatchesOn,       // A daemon's old run goes on hearing what the new one does.
-  kOldRunKeepsTenure,     // Or it can go on changing its shards' candidates.
-  kOldRunChangesSets,     // Or it can do so with an epoch that it has read.
-  kForgetRuns,            // A process that restarts takes any run for the newest.
-  kAnyRunResumes,         // A run resumes its watch at a process that has not seen it begin.
-  kServeResumesPastGap,   // A Serve stream goes on, though its daemon has missed events.
-  kServeLastNewsWins,     // It gives a shard back on news of an epoch before the one that took it.
-  kServeHidesRenewal,     // It gives no new token for a shard that its daemon holds already.
-  kServeHidesOperator,    // It does not tell of a set that somebody else has changed.
-  kServeDropsUnseen,      // A copy leaves the sets of shards that the daemon has not taken over.
-  kServeTellsLaterSet,    // A primary is told of a set that was made after its tenure had ended.
-  kExcuseKeepsVersion,    // A view takes a dead server out of a set, and the version stays.
+  kResignerIsTaker,       // A resigned shard may go straight back to a server that has resigned it,
+  kResignerIsHome,        // or a failback sends it there.
+  kResignationsNeverLapse,  // Or it never goes to one, though no other member is alive.
+  kResignationOutlastsSet,  // A resignation still counts when the set has changed.
+  kResignationIsSentOnce,   // A process does not repeat a resignation for which there was no taker.
+  kForgetResigners,         // A checkpoint leaves the resignations out.
+  kForgetSets,              // A checkpoint leaves the shards' candidates out.
+  kClientsValuesGoHome,     // Going home moves shards that clients placed.
+  kGoHomeAtOnce,            // Shards go home to a server that has only just come back.
+  kDaemonNeverLate,         // A server keeps its shards though its storage daemon has hung.
+  kIgnoreDaemonRestart,     // A daemon that is back before it is missed keeps its tokens.
+  kTrustSuspectDaemon,      // Shards go to a server whose daemon hung with their last primary's.
+  kNoColdStart,             // The first daemon to call, or to come back, takes every shard.
+  kBeginAtNewest,           // A daemon's new run is sent the epoch that its last run may have had,
+  kBeginAtFailover,         // or one in which that was sent a failover.
+  kOldRunWatchesOn,         // A daemon's old run goes on hearing what the new one does.
+  kOldRunKeepsTenure,       // Or it can go on changing its shards' candidates.
+  kOldRunChangesSets,       // Or it can do so with an epoch that it has read.
+  kForgetRuns,              // A process that restarts takes any run for the newest.
+  kAnyRunResumes,           // A run resumes its watch at a process that has not seen it begin.
+  kServeResumesPastGap,     // A Serve stream goes on, though its daemon has missed events.
+  kServeLastNewsWins,   // It gives a shard back on news of an epoch before the one that took it.
+  kServeHidesRenewal,   // It gives no new token for a shard that its daemon holds already.
+  kServeHidesOperator,  // It does not tell of a set that somebody else has changed.
+  kServeDropsUnseen,    // A copy leaves the sets of shards that the daemon has not taken over.
+  kServeTellsLaterSet,  // A primary is told of a set that was made after its tenure had ended.
+  kExcuseKeepsVersion,  // A view takes a dead server out of a set, and the version stays.
   kExcuseForUnaware,  // It does so though a daemon that stays has not said that it keeps its sets,
   kExcuseTooMany,     // or fewer than `min_copies` stay,
   kExcuseInDoubt,     // or the set is in doubt,

@@ -14,6 +14,10 @@ bool may_move(const Table& table, uint32_t index) {
          table.in_force(index).epoch == table.settled() && table.values_ahead(index).empty();
 }
 
+ServerList passed_over(const Table& table, uint32_t index) {
+  return planted(Bug::kResignerIsHome) ? ServerList() : table.resigners_of(index);
+}
+
 bool is_for_any_server(const Table& table, uint32_t index) {
   const bool is_drawn = table.chosen().source_of(index) == CandidateStore::Source::kDrawn;
   return is_drawn ? table.draw().candidates.count() == 0 : table.chosen().servers_of(index).empty();
@@ -39,8 +43,10 @@ class MovableShards {
       if (unseen_ == 0) return std::nullopt;
       const uint32_t index = --unseen_;
       const uint16_t primary = table_.values().primaries()[index];
-      if (primary < found_.size() && is_for_any_server(table_, index) && may_move(table_, index))
+      if (primary < found_.size() && is_for_any_server(table_, index) && may_move(table_, index) &&
+          passed_over(table_, index).empty()) {
         found_[primary].indexes.push_back(index);
+      }
     }
     return own.indexes[own.taken++];
   }
@@ -116,7 +122,8 @@ std::vector<Assignment> moves_home(const Table& table, const HomingInput& input)
       needs_evening = true;
     } else if (const auto home = static_cast<int32_t>(table.candidates_of(index).front().value);
                home != primary && life_of(input.lives, home) == Life::kAlive &&
-               !has_dropped_home(table, index)) {
+               !has_dropped_home(table, index) &&
+               std::ranges::count(passed_over(table, index), ServerId(home)) == 0) {
       moves.push_back({index, {home, 0}});
     }
   }

@@ -44,7 +44,7 @@ void Codec<Seal>::put(Bytes& out, const Seal& seal) {
   tenure::put(out, Epoch(0));
   tenure::put(out, seal.epoch);
   put_assignments(out, seal.changes);
-  const bool goes_on = !seal.renewed.empty() || !seal.earlies.empty();
+  const bool goes_on = !seal.renewed.empty() || !seal.earlies.empty() || !seal.resigned.empty();
   if (seal.untagged.empty() && seal.incarnations.empty() && seal.new_runs.empty() && !seal.view &&
       seal.refusals.proposals.empty() && !goes_on)
     return;
@@ -54,7 +54,8 @@ void Codec<Seal>::put(Bytes& out, const Seal& seal) {
   tenure::put(out, seal.view);
   if (!seal.refusals.proposals.empty() || goes_on) tenure::put(out, seal.refusals);
   if (goes_on) ownership::put_index_list(out, seal.renewed);
-  if (!seal.earlies.empty()) tenure::put(out, seal.earlies);
+  if (!seal.earlies.empty() || !seal.resigned.empty()) tenure::put(out, seal.earlies);
+  if (!seal.resigned.empty()) ownership::put_index_list(out, seal.resigned);
 }
 
 void Codec<Seal>::get(Reader& in, Seal& seal) {
@@ -71,6 +72,7 @@ void Codec<Seal>::get(Reader& in, Seal& seal) {
   if (!in.rest().empty()) tenure::get(in, seal.refusals);
   if (!in.rest().empty()) seal.renewed = ownership::get_index_list(in);
   if (!in.rest().empty()) tenure::get(in, seal.earlies);
+  if (!in.rest().empty()) seal.resigned = ownership::get_index_list(in);
 }
 
 }  // namespace tenure

@@ -46,9 +46,10 @@ struct Seal {
   std::vector<ServerId> new_runs;
   // It places the orphans whose instances in this epoch are still open. It has no runs or pins.
   std::optional<View> view;
-  Refusals refusals;              // Of proposals that have waited for this seal.
-  std::vector<uint32_t> renewed;  // These shards are given anew to their primaries in this epoch.
-  std::vector<Early> earlies;     // Decided first, as if by a record of their own.
+  Refusals refusals;               // Of proposals that have waited for this seal.
+  std::vector<uint32_t> renewed;   // These shards are given anew to their primaries in this epoch.
+  std::vector<Early> earlies;      // Decided first, as if by a record of their own.
+  std::vector<uint32_t> resigned;  // As in a HandOver, for a pod that moves shards only in seals.
 };
 
 // A group's checkpoint must fit in one write.
@@ -118,11 +119,22 @@ struct OutOfSync {
   }
 };
 
-// The primaries of these shards have released them. The values are in force from now on, as a
-// failover's are. Their indexes rise.
+// The primaries of these shards have released or resigned them. The values are in force from now
+// on, as a failover's are. Their indexes rise.
 struct HandOver {
+  static constexpr size_t kFirstFields = 1;
+
   Early moves;
-  TENURE_FIELDS(moves)
+  std::vector<uint32_t> resigned;  // Those of the indexes that were resigned, rising.
+  TENURE_FIELDS(moves, resigned)
+};
+
+// This server has resigned the shard.
+struct Resignation {
+  uint32_t index = 0;
+  ServerId server;
+  friend auto operator<=>(Resignation, Resignation) = default;
+  TENURE_FIELDS(index, server)
 };
 
 // Changes of sets that do more than give the next version. No shard is in both of the first lists.

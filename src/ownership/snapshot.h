@@ -46,10 +46,12 @@ struct Snapshot {
   std::optional<uint32_t> first_added;  // Of the rows that were announced since the last seal.
   Bytes authors;   // A packed column that says whose requests made the present sets.
   Bytes set_news;  // The candidates that have been changed since the last seal.
+  std::vector<Resignation> resignations;  // Those that still count, rising.
   TENURE_FIELDS(settled, is_decision, old_values, earlies, last_loss, failovers, old_tenures_began,
                 old_untagged, old_sets, doubt_ended, old_map_version, refusals, old_extract,
                 withholds_all, chosen, roster, ended, old_has_set_news, unannounced, registry, rows,
-                overruled, daemon_runs, has_first_process, interims, first_added, authors, set_news)
+                overruled, daemon_runs, has_first_process, interims, first_added, authors, set_news,
+                resignations)
 };
 
 }  // namespace tenure::ownership

@@ -178,7 +178,7 @@ bool Table::can_follow(const Change& change) const {
         return fits(seal.epoch, seal.changes) && are_of_servers(seal.incarnations) &&
                are_shards(seal.untagged) && fits(seal.refusals.proposals) &&
                are_shards(seal.renewed) && fits(seal.earlies) &&
-               std::ranges::is_sorted(seal.new_runs) &&
+               std::ranges::is_sorted(seal.new_runs) && std::ranges::is_sorted(seal.resigned) &&
                (!seal.view || (fits(*seal.view) && seal.view->runs.empty() && !seal.view->excusal));
       },
       [&](const View& view) { return fits(view); },
@@ -215,7 +215,9 @@ bool Table::can_follow(const Change& change) const {
                std::ranges::adjacent_find(entries, std::ranges::greater_equal(),
                                           &OutOfSync::primary) == entries.end();
       },
-      [&](const HandOver& hand_over) { return fits(Failovers{{hand_over.moves}}); },
+      [&](const HandOver& hand_over) {
+        return fits(Failovers{{hand_over.moves}}) && std::ranges::is_sorted(hand_over.resigned);
+      },
       [&](const Refusals& refusals) { return fits(refusals.proposals); },
       [&](const EndedDoubts& ended) { return are_shards(ended.indexes); },
       [&](Growth growth) {
@@ -250,7 +252,11 @@ void Table::apply(const Change& change) {
                         [&](const std::vector<OutOfSync>& entries) {
                           change_sets(sets_without(*this, entries), AskedBy::kOutOfSync);
                         },
-                        [&](const HandOver& hand_over) { fail_over({{hand_over.moves}}); },
+                        [&](const HandOver& hand_over) {
+                          rows_visited_ +=
+                              resigners_.take(hand_over.moves.values, hand_over.resigned, *this);
+                          fail_over({{hand_over.moves}});
+                        },
                         [&](const Refusals& refusals) { refused_.add(refusals); },
                         [&](const EndedDoubts& ended) { end_doubts(ended); },
                         [&](const Births& births) { take_births(births); },
@@ -296,6 +302,7 @@ uint32_t Table::first_in_doubt() const {
 void Table::settle(const Seal& seal) {
   // An epoch settles once.
   TENURE_CHECK(seal.epoch > settled_);
+  rows_visited_ += resigners_.take(seal.changes, seal.resigned, *this);
   decide_early(seal.earlies);
   for (const Epoch epoch : early_epochs()) {
     if (epoch <= seal.epoch) settle_early(epoch);
@@ -506,6 +513,7 @@ void Table::write_off(Epoch through, bool withholds_all) {
   ended_.clear();
   overruled_.clear();
   interims_.end_all();
+  resigners_ = {};
   chosen_.forget_authors();  // Every set is now in doubt, and only a new record ends that.
   doubt_ended_.clear();
   beyond_doubt_ = 0;

@@ -15,6 +15,7 @@
 #include "ownership/records.h"
 #include "ownership/refused.h"
 #include "ownership/registry.h"
+#include "ownership/resigners.h"
 #include "ownership/rows.h"
 #include "ownership/set_news.h"
 #include "ownership/snapshot.h"
@@ -218,6 +219,10 @@ class Table {
   // acknowledging writes without that server, so the tenure has to end.
   bool is_overruled(uint32_t index) const;
   std::vector<uint32_t> overruled() const;  // Rising.
+  // The servers whose resignations of the shard still count, rising.
+  ServerList resigners_of(uint32_t index) const {
+    return resigners_.empty() ? ServerList() : resigners_.of(index, chosen_);
+  }
   // It keeps a tenure that a failover has ended until the next seal.
   const Interims& interims() const { return interims_; }
   // Whether the shard's set has the server, and another that stays. A set that is in doubt is left
@@ -363,6 +368,7 @@ class Table {
   absl::btree_map<uint32_t, Epoch> ended_;
   absl::btree_map<uint32_t, Epoch> overruled_;  // The same for tenures that are overruled.
   Interims interims_;
+  Resigners resigners_;
 
   Epoch restored_at_;
   Moves moves_;

@@ -56,6 +56,7 @@ void Table::renew(const Seal& seal) {
     renewals_[seal.epoch].indexes.push_back(index);
   }
   begin_runs(seal);
+  rows_visited_ += resigners_.end_runs(seal.new_runs);
   for (auto next = renewals_.upper_bound(settled_); next != renewals_.end(); ++next) {
     std::ranges::sort(next->second.indexes);
     rows_visited_ += next->second.indexes.size();

@@ -90,6 +90,7 @@ Bytes Table::snapshot() const {
     snapshot.chosen = chosen_;
     snapshot.authors = stored_authors(*this);
   }
+  if (!planted(Bug::kForgetResigners)) snapshot.resignations = resigners_.stored(chosen_);
   snapshot.unannounced = unannounced_;
   snapshot.registry = registry_.stored();
   snapshot.doubt_ended = doubt_ended_;
@@ -152,6 +153,7 @@ bool Table::restore(Snapshot snapshot) {
     *this = blank();
     return false;
   }
+  resigners_.restore(snapshot.resignations, chosen_);
   has_first_process_ = std::move(snapshot.has_first_process);
   has_first_process_.resize(incarnations_.size());
   for (const uint32_t index : snapshot.ended) ended_[index] = tenure_began(index);

@@ -101,7 +101,7 @@ struct Node::Parts {
   FanoutCache fanout_cache{context, batcher, feeds};
   Watches watches{context, router, feeds, runs};
   DaemonStream daemon_stream{
-      {{context, call_ids, splitter}, watches, releases}, membership, daemons};
+      {{context, call_ids, splitter}, watches, releases, router}, membership, daemons};
 
   Congestion congestion{context, memories, prober};
 

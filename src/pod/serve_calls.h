@@ -35,6 +35,13 @@ struct ServeRequest {
   bool leaving = false;
   bool has_more = false;             // A further part of the same request follows.
   bool predates_taken_over = false;  // Its OutOfSync is that of release 0.4.0.
+  std::vector<Tenure> resignations;
+
+  // Whether it only says that the daemon is well, or is leaving.
+  bool is_bare() const {
+    return changes.empty() && taken_over.empty() && out_of_sync.empty() && releases.empty() &&
+           resignations.empty();
+  }
 };
 
 struct ServeEvent {

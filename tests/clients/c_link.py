@@ -98,6 +98,9 @@ class CLink:
     def release(self, shard, token):
         self.library.tenure_release(self.link, shard, c.c_uint64(token))
 
+    def resign(self, shard, token):
+        self.library.tenure_resign(self.link, shard, c.c_uint64(token))
+
     def leave(self):
         self.library.tenure_close(self.link)
         self.link = None

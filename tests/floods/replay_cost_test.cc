@@ -302,7 +302,11 @@ Stories stories_of<std::vector<OutOfSync>>() {
 template <>
 Stories stories_of<HandOver>() {
   return {{"two shards are handed over",
-           [](Group& group) { group.apply_and_seal(HandOver{group.two_moves()}); }}};
+           [](Group& group) { group.apply_and_seal(HandOver{group.two_moves()}); }},
+          {"two shards are resigned", [](Group& group) {
+             const Early moves = group.two_moves();
+             group.apply_and_seal(HandOver{moves, {moves.values[0].index, moves.values[1].index}});
+           }}};
 }
 
 void create(Group& group, uint32_t index) {

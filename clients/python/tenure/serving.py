@@ -115,6 +115,14 @@ class Serving:
         """Answers a RELEASE."""
         self._ask(pb.ServeRequest(releases=[pb.ServeRequest.Release(shard=shard, token=token)]))
 
+    def resign(self, shard: int, token: int) -> None:
+        """Gives up a shard that this server cannot serve. LOST follows once a member can take it.
+
+        Until then, taken_over withdraws the resignation.
+        """
+        tenure = pb.ServeRequest.Resignation(shard=shard, token=token)
+        self._ask(pb.ServeRequest(resignations=[tenure]))
+
     def leave(self) -> None:
         """Fails the server's shards over now, and ends the run. It waits up to a second."""
         with self._lock:

@@ -6,7 +6,8 @@ namespace tenure::sim {
 
 using ownership::Value;
 
-Auditor::Auditor(Pod& pod) : sets(pod.harness), pod_(pod), harness_(pod.harness) {
+Auditor::Auditor(Pod& pod)
+    : sets(pod.harness), resignations(pod.harness, sets), pod_(pod), harness_(pod.harness) {
   for (GroupId group; group.value < harness_.layout.groups(); ++group) {
     audits_.push_back(
         {LogOracle(pod, group), RosterOracle(harness_, sets, group),
@@ -111,7 +112,7 @@ void Auditor::interpret(GroupId group, const ownership::Change& change, const Pr
     return drop_copies(group, *dropped, decided);
   }
   if (const auto* handed = std::get_if<ownership::HandOver>(&change)) {
-    return hand_over(group, handed->moves, decided);
+    return hand_over(group, *handed, decided);
   }
   if (const auto* view = std::get_if<ownership::View>(&change)) {
     return take_view(group, *view, decided);
@@ -270,6 +271,7 @@ void Auditor::settle(GroupId group, const ownership::Seal& seal, const Proposal&
                   in_ms(early_by));
   }
 
+  take_resignations(group, seal);
   for (const ServerId server : seal.new_runs) {
     audit.new_runs.emplace(seal.epoch, server);
     ++audit.daemon_runs[server];
@@ -292,6 +294,7 @@ void Auditor::settle(GroupId group, const ownership::Seal& seal, const Proposal&
     if (epoch == seal.epoch) {
       std::vector<ownership::Assignment> changes = placements(group, seal);
       changes.insert(changes.end(), seal.changes.begin(), seal.changes.end());
+      check_moves_home(group, seal);
       for (const auto& [index, value] : changes) {
         if (!set(index, value, false)) continue;
         check_given({epoch, harness_.layout.shard_at(group, index)}, value);
@@ -344,6 +347,7 @@ void Auditor::check_checkpoint(GroupId group, const consensus::Entry& entry, con
   }
   audit.folded = table;
   check_sets(group, table, by);
+  resignations.check(group, table, by.record.starts_branch());
   sets.shards.check(group, table, by.record.starts_branch());
   audit.servers.check(table, by.record.starts_branch());
   for (const uint32_t shard : sets.lists.shards()) {

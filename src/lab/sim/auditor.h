@@ -5,6 +5,7 @@
 #include "lab/sim/answer_checker.h"
 #include "lab/sim/log_oracle.h"
 #include "lab/sim/plain_rule.h"
+#include "lab/sim/resignation_oracle.h"
 #include "lab/sim/roster_oracle.h"
 #include "ownership/table.h"
 
@@ -17,6 +18,7 @@ class Auditor {
   explicit Auditor(Pod& pod);
 
   SetOracle sets;
+  ResignationOracle resignations;
 
   // Every guarded write passes through both. The first returns the proposal in it, if any.
   const Proposal* posted(const memory::Write& write);
@@ -170,7 +172,12 @@ class Auditor {
   void note_tenure_of_set(GroupId group, uint32_t index, const Proposal& by);
   void note_whole_copy(GroupId group, uint32_t index);
   void take_lists(GroupId group, const ownership::NewLists& lists, const Proposal& by);
-  void hand_over(GroupId group, const ownership::Early& moves, const Proposal& by);
+  void hand_over(GroupId group, const ownership::HandOver& record, const Proposal& by);
+  void take_resignation(GroupId group, ownership::Assignment move);
+  void take_resignations(GroupId group, const ownership::Seal& seal);
+  void check_moves_home(GroupId group, const ownership::Seal& seal);
+  // For a value that takes the place of the settled one.
+  void check_if_move_home(GroupId group, ownership::Assignment move);
   void check_checkpoint(GroupId group, const consensus::Entry& entry, const Proposal& by);
   void write_off(Audit& audit, const ownership::Table& restart);
   void check_stored(GroupId group, const Proposal& decided);

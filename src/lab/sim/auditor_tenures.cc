@@ -103,19 +103,58 @@ void Auditor::take_lists(GroupId group, const ownership::NewLists& lists, const 
   }
 }
 
-void Auditor::hand_over(GroupId group, const ownership::Early& moves, const Proposal& by) {
+void Auditor::hand_over(GroupId group, const ownership::HandOver& record, const Proposal& by) {
   const Audit& audit = audits_[group.value];
+  const ownership::Early& moves = record.moves;
   for (const auto& [index, value] : moves.values) {
     const Instance instance{moves.epoch, harness_.layout.shard_at(group, index)};
-    if (!is_released(instance.shard)) {
+    const bool is_resigned = std::ranges::binary_search(record.resigned, index);
+    if (!is_resigned && !is_released(instance.shard)) {
       harness_.fail("hand-over", "{} was taken from a primary that had not released it", instance);
     } else if (audit.last_failover(index)) {
       harness_.fail("hand-over", "{} leaves no hop for a failover", instance);
+    } else if (is_resigned) {
+      take_resignation(group, {index, value});
+      continue;
     }
+    check_if_move_home(group, {index, value});
     harness_.count(value.primary == audit.values.at(index).primary ? "released shards given anew"
                                                                    : "shards handed over");
   }
   fail_over(group, moves, by);
+}
+
+void Auditor::take_resignation(GroupId group, ownership::Assignment move) {
+  const Audit& audit = audits_[group.value];
+  const uint32_t shard = harness_.layout.shard_at(group, move.index);
+  const ServerId primary(audit.values.at(move.index).primary);
+  const Epoch began = tenure_began(shard, primary).value_or(audit.settled);
+  resignations.decided(shard, primary, move.value,
+                       harness_.layout.tick_of(audit.settled) - harness_.layout.tick_of(began),
+                       std::bind_front(&Auditor::is_in_tenure, this, shard));
+}
+
+void Auditor::take_resignations(GroupId group, const ownership::Seal& seal) {
+  for (const ownership::Assignment change : seal.changes) {
+    if (std::ranges::binary_search(seal.resigned, change.index)) take_resignation(group, change);
+  }
+  for (const ServerId server : seal.new_runs) resignations.begin_run(group, server);
+}
+
+void Auditor::check_moves_home(GroupId group, const ownership::Seal& seal) {
+  for (const ownership::Assignment change : seal.changes) {
+    if (!std::ranges::binary_search(seal.untagged, change.index)) check_if_move_home(group, change);
+  }
+}
+
+// The pod has no other reason to take a shard from a primary that may keep it.
+void Auditor::check_if_move_home(GroupId group, ownership::Assignment move) {
+  const uint32_t shard = harness_.layout.shard_at(group, move.index);
+  const ServerId primary(audits_[group.value].values.at(move.index).primary);
+  if (move.value.tag == 0 && ServerId(move.value.primary) != primary &&
+      roster(group).serves(primary) && sets.allows(shard, primary)) {
+    resignations.check_move_home(shard, move.value);
+  }
 }
 
 bool Auditor::is_released(uint32_t shard) const {

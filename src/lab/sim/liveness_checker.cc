@@ -265,8 +265,10 @@ LivenessChecker::Complaint LivenessChecker::complain_of_strays(GroupId group) co
       continue;
     const ServerId primary(values[index].primary);
     const auto candidates = auditor_.sets.candidates_of(shard);
+    const std::set<ServerId> resigners = auditor_.resignations.resigners_of(shard);
+    if (candidates.empty() && !resigners.empty()) continue;
     for (const ServerId id : takers) {
-      if (id == primary) continue;
+      if (id == primary || resigners.contains(id)) continue;
       if (candidates.empty() ? owes_a_shard(primary, id) : id == candidates.front()) {
         return fmt::format("does not send shard {} home to server {}", shard, id);
       }

@@ -168,6 +168,7 @@ Plan draw_plan(uint64_t seed, std::optional<uint32_t> servers) {
   plan.load.out_of_sync = tenures_rng.chance(0.5);
   plan.load.hand_overs = tenures_rng.chance(0.5);
   plan.load.serves = tenures_rng.chance(0.4) && !plan.load.runs;
+  plan.load.resigns = tenures_rng.chance(0.5);
   return plan;
 }
 

@@ -216,6 +216,7 @@ struct Load {
   // The share of daemons' runs that say that they keep their sets. Unless it is 0, every server has
   // a daemon.
   double keepers = 0;
+  bool resigns = false;  // Disks fail under the daemons that call Serve, which resign those shards.
   uint32_t shard_calls_per_timeout = 0;  // To create or delete one.
 };
 

@@ -28,12 +28,18 @@ void ServedDaemons::act_at_random() {
   act();
 }
 
+void ServedDaemons::calm_down() {
+  is_wild_ = false;
+  for (Run& run : runs_) run.failed.clear();
+}
+
 void ServedDaemons::act() {
   if (!is_wild_) return;
   if (runs_.size() < kMostServedRuns && rng_.chance(0.04)) start_run();
   for (Run& run : runs_) {
     if (rng_.chance(0.5)) ask_at_random(run);
     if (rng_.chance(0.1)) break_stream(run);
+    if (harness_.plan.load.resigns && disks_rng_.chance(0.15)) fail_or_heal_disk(run);
   }
   harness_.scheduler.after(rng_.between(0ns, ttl_ / 2), [this] { act(); });
 }
@@ -54,11 +60,20 @@ void ServedDaemons::ask_at_random(Run& run) {
        {.changes = {{shard, tenure.token, tenure.set.version, servers, tenure.set.lost_through}}});
 }
 
-uint64_t ServedDaemons::send(Run& run, pod::ServeRequest request) {
-  if (!request.changes.empty() || !request.taken_over.empty() || !request.out_of_sync.empty() ||
-      !request.releases.empty()) {
-    request.id = ++run.last_id;
+void ServedDaemons::fail_or_heal_disk(Run& run) {
+  if (run.held.empty()) return;
+  const auto& [shard, tenure] = *std::next(run.held.begin(), disks_rng_.below(run.held.size()));
+  if (run.failed.contains(shard) && disks_rng_.chance(0.3)) {
+    run.failed.erase(shard);
+    send(run, {.taken_over = {{shard, tenure.token}}});
+  } else {
+    run.failed.insert(shard);
+    send(run, {.resignations = {{shard, tenure.token}}});
   }
+}
+
+uint64_t ServedDaemons::send(Run& run, pod::ServeRequest request) {
+  if (!request.is_bare()) request.id = ++run.last_id;
   note_entitlements(run, request);
   if (!run.call || !run.is_heard || run.process_life != process_.life()) return run.last_id;
   process_.call([call = *run.call, request](pod::Node& node) { node.take(call, request); });
@@ -73,7 +88,19 @@ void ServedDaemons::note_entitlements(Run& run, const pod::ServeRequest& request
     const auto held = run.held.find(shard);
     if (held != run.held.end() && held->second.token == token) held->second.is_taken_over = true;
   };
-  for (const auto& [shard, token] : request.taken_over) take_over(shard, token);
+  const auto mark_resigned = [&](uint32_t shard, Epoch token, bool is_resigned) {
+    const auto held = run.held.find(shard);
+    if (held != run.held.end() && held->second.token == token)
+      held->second.is_resigned = is_resigned;
+  };
+  for (const auto& [shard, token] : request.taken_over) {
+    take_over(shard, token);
+    mark_resigned(shard, token, false);
+  }
+  for (const auto& [shard, token] : request.resignations) {
+    auditor_.resignations.asked(shard, process_.id(), token);
+    mark_resigned(shard, token, true);
+  }
   for (const pod::SetCandidatesCall::Entry& change : request.changes) {
     take_over(change.shard, change.epoch);
     auditor_.sets.asked(process_.id(), change);
@@ -157,10 +184,14 @@ void ServedDaemons::read(Run& run, uint64_t stream, pod::ServeNews news) {
     take(run, event);
     const bool is_stuck =
         is_wild_ && mix(event.token.value + event.shard) % kOneStuckTakeoverIn == 0;
-    if (event.kind == EventKind::kGained && run.takes_over && !is_stuck)
+    if (event.kind != EventKind::kGained) continue;
+    if (run.failed.contains(event.shard)) {
+      answer.resignations.push_back({event.shard, event.token});
+    } else if (run.takes_over && !is_stuck) {
       answer.taken_over.push_back({event.shard, event.token});
+    }
   }
-  if (!answer.taken_over.empty()) send(run, std::move(answer));
+  if (!answer.is_bare()) send(run, std::move(answer));
   if (!run.call || run.process_life != process_.life()) return;
   process_.call([call = *run.call](pod::Node& node) { node.resume(call); });
 }
@@ -226,6 +257,15 @@ std::string ServedDaemons::complaint() const {
   return {};
 }
 
+bool ServedDaemons::has_taker(uint32_t shard) const {
+  return std::ranges::any_of(pod_.processes, [&](const Process& other) {
+    const ServerId id = other.id();
+    return id != process_.id() && other.running() && other.node().ready() &&
+           pod_.daemon(id).is_well() && !harness_.is_forgotten(id) &&
+           harness_.layout.is_serving(id) && auditor_.may_gain(shard, id);
+  });
+}
+
 std::string ServedDaemons::complaint(const Run& run, GroupId group) const {
   const std::vector<ownership::Value> values = auditor_.values_in_force(group);
   for (uint32_t index = 0; index < values.size(); ++index) {
@@ -239,6 +279,8 @@ std::string ServedDaemons::complaint(const Run& run, GroupId group) const {
       return fmt::format("d{} keeps token {} of shard {}", process_.id(), held->second.token,
                          shard);
     }
+    if (held != run.held.end() && held->second.is_resigned && has_taker(shard))
+      return fmt::format("d{} keeps shard {}, which it has resigned", process_.id(), shard);
     // Where others send OutOfSync in this server's name, its process hears nothing of that.
     if (held != run.held.end() && !harness_.plan.load.out_of_sync &&
         !std::ranges::equal(held->second.set.servers, auditor_.sets.candidates_of(shard))) {

@@ -8,8 +8,8 @@ namespace tenure::sim {
 
 // One run after another of a server's storage daemon, each on a Serve stream. A run does only what
 // tenure.proto says. An old one has merely hung, and calls again until it is told to stop. Until
-// they are calmed, runs are slow to read, change their sets, and lose messages as their streams
-// break.
+// they are calmed, runs are slow to read, change their sets, resign shards whose disks fail, and
+// lose messages as their streams break.
 //
 // The simulation fails if a token is given twice or was never decided, if an event has a set that
 // was not decided, or if an old run is served again.
@@ -19,10 +19,12 @@ class ServedDaemons {
     Epoch token;
     pod::CandidatesAnswer set;
     bool is_taken_over = false;  // It has said so, or has asked for a change of the set.
+    bool is_resigned = false;    // And has not been taken over since.
   };
   struct Run {
     std::map<uint32_t, Tenure> held;
     std::set<ServerId> dead;
+    std::set<uint32_t> failed;  // It resigns these shards whenever it gains them.
     std::vector<pod::ServeEvent> events;
     bool has_stopped = false;
     // While either is off, the run's news waits or its requests are lost.
@@ -48,7 +50,8 @@ class ServedDaemons {
 
   Run& start_run();
   void act_at_random();
-  void calm_down() { is_wild_ = false; }
+  // Every disk heals, but no resignation is withdrawn.
+  void calm_down();
   // Returns its id.
   uint64_t send(Run& run, pod::ServeRequest request);
   void break_stream(Run& run);
@@ -58,6 +61,7 @@ class ServedDaemons {
  private:
   void act();
   void ask_at_random(Run& run);
+  void fail_or_heal_disk(Run& run);
   void note_entitlements(Run& run, const pod::ServeRequest& request);
   void look_around(Run& run);
   void open(Run& run);
@@ -66,6 +70,7 @@ class ServedDaemons {
   void check(const pod::ServeEvent& event);
   void take(Run& run, const pod::ServeEvent& event);
   std::string complaint(const Run& run, GroupId group) const;
+  bool has_taker(uint32_t shard) const;
 
   Pod& pod_;
   Harness& harness_ = pod_.harness;
@@ -74,6 +79,7 @@ class ServedDaemons {
   Process& process_;
   const Duration ttl_ = std::max(harness_.plan.tuning.timeout, pod::kLeastTtl);
   Rng rng_{mix(harness_.plan.seed + 43) + process_.id().value};
+  Rng disks_rng_{mix(harness_.plan.seed + 44) + process_.id().value};
   bool is_wild_ = false;
   std::deque<Run> runs_;
   size_t runs_begun_ = 0;

@@ -15,11 +15,10 @@ void Releases::take(const ReleaseAsk& ask) {
 }
 
 void Releases::release(std::span<const Tenure> tenures) {
-  constexpr size_t kMostTenuresInQuery = 1 << 13;
   std::map<GroupId, std::vector<HandOverRequest>> by_group;
   for (const auto& [shard, token, has_fenced] : tenures) {
     std::vector<HandOverRequest>& requests = by_group[context_.layout.group_of_shard(shard)];
-    if (requests.empty() || requests.back().tenures.size() == kMostTenuresInQuery)
+    if (requests.empty() || requests.back().tenures.size() == HandOverRequest::kMostTenures)
       requests.push_back({context_.self});
     requests.back().tenures.push_back({context_.layout.index_of_shard(shard), token, has_fenced});
   }

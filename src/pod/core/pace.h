@@ -187,6 +187,9 @@ struct Pace {
   const Duration operator_waits_for_primary = release_for_operator * 3;
   // 15 ms. A release has not come, and is asked for again by the ways round a cut.
   const Duration late_release = std::min(overdue, release_for_operator / 8);
+  // 448 ms. A resignation that has found no taker is repeated. A shard also stays for so long
+  // before it goes back to a server that has resigned it.
+  const Duration between_resignations = std::min(patience, timeout * 8);
   // 1 ms. Between a group's records of hand-overs, for each failover that it has unsettled.
   const Duration between_hand_overs = beat / 10;
 

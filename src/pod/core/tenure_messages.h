@@ -32,6 +32,8 @@ struct ReleaseAsk {
 
 // The primary no longer acts in these tenures. It is answered with a Ruling once all are over.
 struct HandOverRequest {
+  static constexpr size_t kMostTenures = 1 << 13;
+
   struct Tenure {
     uint32_t index = 0;
     Epoch token;
@@ -41,7 +43,10 @@ struct HandOverRequest {
 
   ServerId primary;
   std::vector<Tenure> tenures;
-  TENURE_FIELDS(primary, tenures)
+  // Nobody has asked for these shards, and the primary does not want them anew. The Ruling then
+  // waits only for those that another server can take.
+  bool resigns = false;
+  TENURE_FIELDS(primary, tenures, resigns)
 };
 
 }  // namespace tenure::pod

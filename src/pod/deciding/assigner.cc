@@ -140,10 +140,10 @@ std::optional<ownership::HandOver> Assigner::hand_over(
     std::span<const HandOverRequest* const> released, Proposals proposals, Epoch furthest) {
   const Epoch epoch = table_.settled() + 1;
   if (epoch > furthest || membership_.is_gathering()) return std::nullopt;
-  auto moves =
-      hand_overs_.moves_for(released, servers(), winners(epoch, std::move(proposals)).values);
-  if (moves.empty()) return std::nullopt;
-  return ownership::HandOver{{epoch, std::move(moves)}};
+  ownership::HandOver record =
+      hand_overs_.record_for(released, servers(), winners(epoch, std::move(proposals)).values);
+  if (record.moves.values.empty()) return std::nullopt;
+  return record;
 }
 
 std::optional<Epoch> Assigner::first_epoch_for(const WatchRequest& watch) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/planted.h"
+#include "base/random.h"
 
 namespace tenure::pod {
 
@@ -161,16 +162,28 @@ bool HandOvers::are_over(const HandOverRequest& released) const {
   });
 }
 
+bool HandOvers::are_over_or_kept(const HandOverRequest& resigned,
+                                 std::span<const Life> lives) const {
+  return std::ranges::all_of(resigned.tenures, [&](HandOverRequest::Tenure tenure) {
+    return is_known(tenure) &&
+           (is_over(resigned.primary, tenure) || !taker_of_resigned(tenure.index, lives));
+  });
+}
+
 // A hand-over is only ever a shard's first hop, so that a failover never has to wait because of it.
 bool HandOvers::has_open_instance(uint32_t index) const {
   const ownership::Row row = table_.row_at(index);
   return row.hops == 0 && !row.is_ended && !table_.early_value(table_.settled() + 1, index);
 }
 
-std::vector<Assignment> HandOvers::moves_for(std::span<const HandOverRequest* const> released,
-                                             const ownership::Servers& servers,
-                                             std::span<const Assignment> winners) {
-  std::vector<uint32_t> indexes;
+ownership::HandOver HandOvers::record_for(std::span<const HandOverRequest* const> released,
+                                          const ownership::Servers& servers,
+                                          std::span<const Assignment> winners) {
+  struct Reasons {
+    bool is_released = false;
+    bool is_resigned = false;
+  };
+  absl::btree_map<uint32_t, Reasons> open;  // By index.
   for (const HandOverRequest* request : released) {
     // A failover deals with a primary that has died or restarted.
     if (life_of(servers.lives, static_cast<int32_t>(request->primary.value)) == Life::kDead ||
@@ -178,26 +191,68 @@ std::vector<Assignment> HandOvers::moves_for(std::span<const HandOverRequest* co
       continue;
     }
     for (const uint32_t index : lasting_in(*request)) {
-      if (has_open_instance(index) && !additions_.holds_back(index)) indexes.push_back(index);
+      if (has_open_instance(index) && !additions_.holds_back(index))
+        (request->resigns ? open[index].is_resigned : open[index].is_released) = true;
     }
   }
-  std::ranges::sort(indexes);
-  indexes.erase(std::unique(indexes.begin(), indexes.end()), indexes.end());
 
   const ownership::View view =
       ownership::Loads(table_, servers.lives.size()).view(table_, servers, servers.lives);
   ownership::Rule rule(view);
-  std::vector<Assignment> moves;
-  for (const uint32_t index : indexes) {
+  ownership::HandOver record{{table_.settled() + 1}};
+  for (const auto& [index, reasons] : open) {
+    std::optional<Value> next =
+        reasons.is_resigned ? taker_of_resigned(index, servers.lives) : std::nullopt;
+    const bool resigns = next.has_value();
+    if (!resigns && !reasons.is_released) continue;
     const auto winner = std::ranges::lower_bound(winners, index, {}, &Assignment::index);
-    if (winner != winners.end() && winner->index == index) {
-      moves.push_back(*winner);
-    } else if (const std::optional<Value> next = successor(index, servers.lives, rule)) {
-      moves.push_back({index, *next});
-    }
+    if (winner != winners.end() && winner->index == index) next = winner->value;
+    if (!next) next = successor(index, servers.lives, rule);
+    if (!next) continue;
+    record.moves.values.push_back({index, *next});
+    if (resigns) record.resigned.push_back(index);
   }
-  shards_handed_over_ += moves.size();
-  return moves;
+  shards_handed_over_ += record.moves.values.size();
+  return record;
+}
+
+void HandOvers::move_in_seal(const HandOverRequest& resigned, std::span<const Life> lives,
+                             ownership::Seal& seal) const {
+  const std::ptrdiff_t planned = std::ssize(seal.changes);
+  for (const uint32_t index : lasting_in(resigned)) {
+    const std::optional<Value> taker = taker_of_resigned(index, lives);
+    if (!taker || !has_open_instance(index) || !table_.values_ahead(index).empty() ||
+        std::ranges::binary_search(std::span(seal.changes).first(planned), index, {},
+                                   &Assignment::index)) {
+      continue;
+    }
+    seal.changes.push_back({index, *taker});
+    seal.resigned.push_back(index);
+  }
+  std::ranges::sort(seal.changes, {}, &Assignment::index);
+  std::ranges::sort(seal.resigned);
+}
+
+// The first live member that has not resigned the shard. If there is none, the resignations lapse,
+// but only once the tenure has lasted a while: every disk may have failed.
+std::optional<Value> HandOvers::taker_of_resigned(uint32_t index,
+                                                  std::span<const Life> lives) const {
+  const ownership::Candidates::List members = table_.candidates_of(index);
+  const ownership::ServerList resigners = table_.resigners_of(index);
+  const int32_t primary = table_.in_force(index).value.primary;
+  // Shards that any server may hold begin their searches at different servers.
+  const uint64_t first = mix(context_.layout.shard_at(group_, index)) % lives.size();
+  std::optional<Value> after_lapse;
+  for (size_t place = 0; place < (members.empty() ? lives.size() : members.size()); ++place) {
+    const ServerId id = members.empty() ? ServerId((first + place) % lives.size()) : members[place];
+    const Value value{static_cast<int32_t>(id.value)};
+    if (value.primary == primary || life_of(lives, value.primary) != Life::kAlive) continue;
+    if (!ownership::would_lapse(resigners, id) || planted(Bug::kResignerIsTaker)) return value;
+    if (!after_lapse && !planted(Bug::kResignationsNeverLapse)) after_lapse = value;
+  }
+  const Duration lasted = context_.layout.tick_of(table_.settled()) -
+                          context_.layout.tick_of(table_.tenure_began(index));
+  return lasted >= context_.pace.between_resignations ? after_lapse : std::nullopt;
 }
 
 // Empty if the primary has left its own set, which the next seal deals with.

@@ -12,10 +12,10 @@
 
 namespace tenure::pod {
 
-// One group's planned moves that wait for their primaries to release the shards. The rules are in
-// docs/protocol.md.
+// One group's planned moves that wait for their primaries to release the shards, and the moves of
+// shards that their primaries resign. The rules are in docs/protocol.md.
 //
-// Nothing here is in the log. Each seal plans its moves afresh, and a move waits only for as long
+// No plan is in the log. Each seal plans its moves afresh, and a move waits only for as long
 // as every seal plans it again. So the next leader simply asks anew.
 class HandOvers {
  public:
@@ -44,11 +44,16 @@ class HandOvers {
   std::vector<uint32_t> lasting_in(const HandOverRequest& released) const;
   // Whether the log shows that all of these tenures are over.
   bool are_over(const HandOverRequest& released) const;
-  // The next values of those released shards that can move now. `winners` are the proposals that
-  // would win in the next seal, with indexes rising.
-  std::vector<ownership::Assignment> moves_for(std::span<const HandOverRequest* const> released,
-                                               const ownership::Servers& servers,
-                                               std::span<const ownership::Assignment> winners);
+  // Whether each of these resigned tenures is over, or has no server to take its shard.
+  bool are_over_or_kept(const HandOverRequest& resigned, std::span<const Life> lives) const;
+  // The next values of those released or resigned shards that can move now. `winners` are the
+  // proposals that would win in the next seal, with indexes rising.
+  ownership::HandOver record_for(std::span<const HandOverRequest* const> released,
+                                 const ownership::Servers& servers,
+                                 std::span<const ownership::Assignment> winners);
+  // Adds the moves of those resigned shards about which the seal has nothing else to say.
+  void move_in_seal(const HandOverRequest& resigned, std::span<const Life> lives,
+                    ownership::Seal& seal) const;
 
   uint64_t shards_handed_over() const { return shards_handed_over_; }
   uint64_t releases_overdue() const { return releases_overdue_; }
@@ -70,6 +75,8 @@ class HandOvers {
   bool has_open_instance(uint32_t index) const;
   std::optional<ownership::Value> successor(uint32_t index, std::span<const Life> lives,
                                             ownership::Rule& rule) const;
+  std::optional<ownership::Value> taker_of_resigned(uint32_t index,
+                                                    std::span<const Life> lives) const;
 
   const Context& context_;
   const Membership& membership_;

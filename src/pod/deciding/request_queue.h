@@ -109,6 +109,7 @@ class RequestQueue {
   void answer_primaries();
   bool drop_copies();
   bool hand_over();
+  void answer_kept_resignations();
   void ask_for_releases();
   void ask_by_detours();
   void answer_operators();

@@ -67,10 +67,15 @@ void RequestQueue::take_release(Incoming incoming) {
 
 // A pod that fails over only at its ticks has no hand-overs.
 void RequestQueue::renew_released(ownership::Seal& seal) {
-  if (context_.tuning.fails_over_early) return;
+  if (context_.tuning.fails_over_early || released_.empty()) return;
+  answer_kept_resignations();
   HandOvers& hand_overs = assigner_.hand_overs();
   for (const Incoming& incoming : released_) {
     const auto& released = std::get<HandOverRequest>(incoming.query.request);
+    if (released.resigns) {
+      hand_overs.move_in_seal(released, assigner_.servers().lives, seal);
+      continue;
+    }
     for (const uint32_t index : hand_overs.lasting_in(released)) {
       if (!hand_overs.additions().holds_back(index)) seal.renewed.push_back(index);
     }
@@ -117,6 +122,17 @@ void RequestQueue::review_additions() {
     std::ranges::move(std::exchange(adding_, {}), std::back_inserter(unsorted_));
 }
 
+// Their primaries ask again after a pause, so the leader need not keep looking for takers.
+void RequestQueue::answer_kept_resignations() {
+  const std::vector<Life> lives = assigner_.servers().lives;
+  std::erase_if(released_, [&](const Incoming& incoming) {
+    const auto& request = std::get<HandOverRequest>(incoming.query.request);
+    if (!request.resigns || !assigner_.hand_overs().are_over_or_kept(request, lives)) return false;
+    respond(incoming, Ruling{Ruling::Verdict::kRefused});
+    return true;
+  });
+}
+
 bool RequestQueue::hand_over() {
   if (released_.empty() || context_.now() < next_hand_over_at_ || !context_.tuning.fails_over_early)
     return false;
@@ -124,6 +140,7 @@ bool RequestQueue::hand_over() {
   // gap grows in each epoch, and a daemon that releases shards one by one cannot cause thousands.
   next_hand_over_at_ = context_.now() + context_.pace.between_hand_overs *
                                             static_cast<int>(table_.failovers().size() + 1);
+  answer_kept_resignations();
   std::vector<const HandOverRequest*> released;
   for (const Incoming& incoming : released_) {
     released.push_back(&std::get<HandOverRequest>(incoming.query.request));

@@ -75,9 +75,7 @@ void DaemonStream::take(CallId id, ServeRequest request) {
   well.keeps_sets = keeps_sets_;
   if (const Accepted taken = daemons_.take(well); !taken) return end(taken.error());
   if (request.leaving) return end(std::nullopt);
-  const bool is_bare = request.changes.empty() && request.taken_over.empty() &&
-                       request.out_of_sync.empty() && request.releases.empty();
-  if (request.id <= last_id_ && !is_bare) {
+  if (request.id <= last_id_ && !request.is_bare()) {
     return end(
         invalid("a request that asks for something needs an `id` above the last, {}", last_id_)
             .error());

@@ -14,7 +14,7 @@ constexpr size_t kMostChangeEffortInStep = 1 << 16;
 
 ServedRun::ServedRun(const Services& services) : services_(services) {
   for (GroupId group; group.value < context_.layout.groups(); ++group) {
-    groups_.emplace_back(services.of_sets, [this, group] { stir(group); });
+    groups_.emplace_back(services, group, [this, group] { stir(group); });
   }
   services.releases.listen([this](const ReleaseAsk& ask) { take(ask); });
 }
@@ -75,9 +75,12 @@ void ServedRun::take(ServeRequest request, Instant died_at) {
     changes.add(request.id, std::move(change));
   }
   for (const auto& [shard, token] : request.taken_over) {
-    groups_[context_.layout.group_of_shard(shard).value].tenures.note_takeover(shard, token,
-                                                                               request.id);
+    Group& group = groups_[context_.layout.group_of_shard(shard).value];
+    group.tenures.note_takeover(shard, token, request.id);
+    group.resignations.withdraw(shard, token);
   }
+  for (const auto& [shard, token] : request.resignations)
+    stir_group_of(shard).resignations.add(shard, token);
   takes_shards_over_ |= !request.changes.empty() || !request.taken_over.empty();
   // Such a daemon would wait for ever for sets that never change.
   const auto would_skip = [&](Group& group) {
@@ -115,8 +118,10 @@ Instant ServedRun::advance() {
     if (effort_in_step_ >= kMostChangeEffortInStep) return context_.now();
     SetChanges& changes = groups_[next->value].changes;
     if (const Accepted sound = changes.advance(effort_in_step_); !sound) failure_ = sound.error();
-    due = std::min(due, changes.due());
-    next = changes.due() == kNever ? changing_.erase(next) : std::next(next);
+    const Instant group_due =
+        std::min(changes.due(), groups_[next->value].resignations.advance(effort_in_step_));
+    due = std::min(due, group_due);
+    next = group_due == kNever ? changing_.erase(next) : std::next(next);
   }
   return due;
 }

@@ -5,6 +5,7 @@
 
 #include "pod/asking/releases.h"
 #include "pod/asking/watches.h"
+#include "pod/serving/resignations.h"
 #include "pod/serving/set_changes.h"
 
 namespace tenure::pod {
@@ -17,6 +18,7 @@ class ServedRun {
     SetChanges::Services of_sets;
     Watches& watches;
     Releases& releases;
+    Router& router;
   };
 
   explicit ServedRun(const Services& services);
@@ -45,11 +47,13 @@ class ServedRun {
 
  private:
   struct Group {
-    Group(const SetChanges::Services& services, std::function<void()> wake)
-        : changes(services, tenures, std::move(wake)) {}
+    Group(const Services& services, GroupId id, std::function<void()> wake)
+        : changes(services.of_sets, tenures, std::move(wake)),
+          resignations(services.of_sets.context, services.router, id, tenures) {}
 
     Tenures tenures;
     SetChanges changes;
+    Resignations resignations;
   };
 
   void take(GroupId group, ByteView share, Epoch unsettled);

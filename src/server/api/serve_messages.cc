@@ -69,6 +69,9 @@ ServeParts to_parts(const v1::ServeRequest& request) {
   for (const auto& release : request.releases()) {
     with_room().releases.push_back({release.shard(), Epoch(release.token())});
   }
+  for (const auto& tenure : request.resignations()) {
+    with_room().resignations.push_back({tenure.shard(), Epoch(tenure.token())});
+  }
   parts.needs_id = entries > 0;
   if (request.leaving()) with_room().leaving = true;
   if (request.id() != 0 || entries > 0) with_room().has_more = false;

@@ -97,7 +97,7 @@ int tenure_next(struct tenure_link* link, struct tenure_event* event);
 // Why the link has ended, or why it is not connected now. NULL if all is well.
 const char* tenure_error(const struct tenure_link* link);
 
-// What the next four ask for leaves with a later call of tenure_next, and the descriptor is
+// What the next five ask for leaves with a later call of tenure_next, and the descriptor is
 // readable until then. It is repeated until it is done or the tenure has ended.
 
 // Replaces the set that has `set->version`. Repeat `lost_through` only once you have compared every
@@ -118,6 +118,11 @@ void tenure_out_of_sync(struct tenure_link* link, uint32_t server);
 
 // Answers TENURE_RELEASE.
 void tenure_release(struct tenure_link* link, uint32_t shard, uint64_t token);
+
+// Gives up one shard that you cannot serve, as when its disk has failed. A live member of its set
+// gets it, and TENURE_LOST follows. While there is none, the tenure goes on and the pod keeps
+// trying. A later tenure_taken_over withdraws the resignation, unless the shard is already moving.
+void tenure_resign(struct tenure_link* link, uint32_t shard, uint64_t token);
 
 // Has the shards fail over at once, and frees the link. It waits for up to the ttl, or a second.
 void tenure_close(struct tenure_link* link);
