@@ -19,6 +19,7 @@ Node::Parts::Parts(const Layout& first_layout, const Tuning& given_tuning, Serve
 void Node::Parts::begin_step(Now now) {
   const Pulser::Outlook outlook = pulser.begin_step(now.instant);
   clock.begin_step(now, outlook.pauses);
+  daemons.note_lateness(std::max(outlook.lateness, clock.pause()));
   home.board().take(outlook);
   membership.advance();
   const size_t cells = 1 + rescue.rescued_cells().size();

@@ -11,6 +11,54 @@ TEST(DaemonSeeds, AllPass) {
   }
 }
 
+// Its machine is short of CPU, which the process has just felt itself.
+class CrowdedDaemon : public Daemons {
+ protected:
+  static constexpr ServerId kOwn{20};
+
+  CrowdedDaemon() { harness_.scheduler.run_for(1s); }
+  void hold_up_loop() {
+    pod_.process(kOwn).hang();
+    pod_.process(kOwn).call([](pod::Node&) {});
+    harness_.scheduler.run_for(timeout_ * 9 / 10);
+    pod_.process(kOwn).unhang();
+    harness_.scheduler.run_for(timeout_ / 4);
+  }
+  // Returns whether that has cost its server the shards.
+  bool loses_shards_in_stall_of(Duration length) {
+    pod_.daemon(kOwn).stop(Trouble::kDaemonsHang);
+    harness_.scheduler.run_for(length);
+    const bool has_lost = !shares().contains(kOwn.value);
+    pod_.daemon(kOwn).undo(Trouble::kDaemonsHang);
+    harness_.scheduler.run_for(timeout_ / 2);
+    return has_lost;
+  }
+
+  const Duration timeout_ = harness_.plan.tuning.timeout;  // It is the daemon's ttl too.
+};
+
+TEST_F(CrowdedDaemon, KeepsItsShardsThroughAStallOfTwiceItsTtl) {
+  hold_up_loop();
+  EXPECT_FALSE(loses_shards_in_stall_of(timeout_ * 2));
+}
+
+TEST_F(CrowdedDaemon, IsGivenLongerAfterAStallOfItsOwnThatItHasOutlived) {
+  EXPECT_FALSE(loses_shards_in_stall_of(timeout_ * 2 / 3));
+  EXPECT_FALSE(loses_shards_in_stall_of(timeout_ * 5 / 4));
+  EXPECT_FALSE(loses_shards_in_stall_of(timeout_ * 2));
+}
+
+TEST_F(CrowdedDaemon, StillLosesThemAfterFourTimesItsTtl) {
+  hold_up_loop();
+  EXPECT_TRUE(loses_shards_in_stall_of(timeout_ * 4 + 10ms));
+}
+
+TEST_F(CrowdedDaemon, IsJudgedAsEverOnceItsMachineHasBeenPromptForTwoSeconds) {
+  hold_up_loop();
+  harness_.scheduler.run_for(2s);
+  EXPECT_TRUE(loses_shards_in_stall_of(timeout_ + 10ms));
+}
+
 TEST_F(Daemons, AColdStartSharesTheShardsOutHoweverSlowlyTheDaemonsCome) {
   EXPECT_EQ(start_daemons_one_by_one(), kServers);
   EXPECT_EQ(shares().size(), kServers);

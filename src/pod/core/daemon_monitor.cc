@@ -9,6 +9,13 @@
 namespace tenure::pod {
 namespace {
 
+// Any machine is late by this fraction of a timeout at times.
+constexpr int kUsualLatenessInTimeout = 12;
+// The next stall may be longer than the last, and a busy daemon needs several turns on a core.
+constexpr int kGraceForLateness = 6;
+// As for a process in a cell that struggles.
+constexpr int kMostTimeoutsOfGrace = 3;
+
 tl::unexpected<Rejection> refuse_keep_alive(std::string why) {
   return tl::unexpected(Rejection{Rejection::Kind::kInvalid, std::move(why)});
 }
@@ -38,9 +45,11 @@ tl::expected<void, Rejection> DaemonMonitor::take(const KeepAliveCall& call) {
   // is given longer, or it would be suspected between any two calls.
   const Instant arrival = std::max(heard_, clock_.instant_of_past(clock_.time() - call.age));
   const Duration gap = own_.is_calling() ? arrival - heard_ : 0ns;
+  // An overdue call shows how late a live daemon can be.
+  if (own_.is_calling() && arrival > overdue_at_) note_lateness(arrival - overdue_at_);
   heard_ = arrival;
   ttl_ = call.ttl;
-  suspect_at_ = heard_ + std::max(ttl_ / 2, gap * 5 / 4);
+  overdue_at_ = heard_ + std::max(ttl_ / 2, gap * 5 / 4);
   is_silent_ = false;
   is_followed_up_ = call.is_followed_up;
   own_.keeps_sets = call.keeps_sets;
@@ -48,10 +57,30 @@ tl::expected<void, Rejection> DaemonMonitor::take(const KeepAliveCall& call) {
   return {};
 }
 
+void DaemonMonitor::note_lateness(Duration late) {
+  late = std::min(late, tuning_.timeout);
+  if (late <= recent_lateness()) return;
+  lateness_ = late;
+  late_last_at_ = clock_.now();
+}
+
+// It is gone after a call's patience, so a host that withholds CPU is still known at its next
+// stall.
+Duration DaemonMonitor::recent_lateness() const {
+  if (late_last_at_ <= clock_.now() - tuning_.patience) return 0ns;
+  const double left = 1 - in_us(clock_.now() - late_last_at_) / in_us(tuning_.patience);
+  return std::chrono::round<Duration>(lateness_ * left);
+}
+
+Duration DaemonMonitor::grace() const {
+  const Duration beyond_usual = recent_lateness() - tuning_.timeout / kUsualLatenessInTimeout;
+  return std::clamp(beyond_usual * kGraceForLateness, 0ns, tuning_.timeout * kMostTimeoutsOfGrace);
+}
+
 // A daemon whose calls cannot be read for long has no use of this process either.
 Instant DaemonMonitor::late_at() const {
   if (planted(Bug::kDaemonNeverLate)) return kNever;
-  return heard_ + ttl_ + (is_silent_ ? 0ns : tuning_.patience);
+  return heard_ + ttl_ + grace() + (is_silent_ ? 0ns : tuning_.patience);
 }
 
 DaemonMonitor::News DaemonMonitor::review() {
@@ -63,7 +92,7 @@ DaemonMonitor::News DaemonMonitor::review() {
     return sign == membership_.own().daemon ? News() : News{sign};
   }
   const Instant now = clock_.now();
-  if (own_.is_calling() && now >= suspect_at_) own_.state = State::kSuspect;
+  if (own_.is_calling() && now >= suspect_at()) own_.state = State::kSuspect;
   if (own_.is_calling() && now >= late_at()) own_.state = State::kLate;
   // By then the others have had the same news as this process, and will not act on half of it.
   own_.is_past_cold_start = warm_since_ <= now - tuning_.timeout;
@@ -124,7 +153,7 @@ bool DaemonMonitor::has_outage_ended() {
 Instant DaemonMonitor::due() const {
   if (!tuning_.keepalive || !own_.is_calling()) return kNever;
   return std::min(late_at(),
-                  own_.state == State::kOnTime && !is_followed_up_ ? suspect_at_ : kNever);
+                  own_.state == State::kOnTime && !is_followed_up_ ? suspect_at() : kNever);
 }
 
 Life DaemonMonitor::life_of(ServerId server) const {

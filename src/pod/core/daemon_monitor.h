@@ -13,6 +13,9 @@ namespace tenure::pod {
 // of KeepAlive, and says what it finds in its sign of life. That bears only on who may be a
 // primary.
 //
+// A machine that keeps this process waiting for a core does the same to the daemon. So while either
+// has lately been late, the daemon's silence may last up to three timeouts longer than its ttl.
+//
 // A new pod, or one that was shut down, has a cold start, in which no server may be a primary: else
 // the first daemon to call would take every shard. It is over once every daemon has called, or no
 // further one has for `Tuning::cold_start`, or a live process says so.
@@ -31,6 +34,8 @@ class DaemonMonitor {
   // The last call's time is over, and no other is waiting to be read. Silence is counted only up to
   // here, since it may be the thread that reads them that is late.
   void note_silence() { is_silent_ = true; }
+  // This process has just run so much later than it should have.
+  void note_lateness(Duration late);
   void set_stream(DaemonSign::Stream stream) { own_.stream = stream; }
   // The daemon's run has given way to one that has not said whether it keeps its sets.
   void note_other_run() { own_.keeps_sets = false; }
@@ -52,6 +57,9 @@ class DaemonMonitor {
  private:
   using State = DaemonSign::State;
 
+  Duration recent_lateness() const;
+  Duration grace() const;
+  Instant suspect_at() const { return overdue_at_ + grace() / 2; }
   Instant late_at() const;
   bool is_cold_start_over();
   bool has_outage_ended();
@@ -65,7 +73,10 @@ class DaemonMonitor {
 
   DaemonSign own_;
   Instant heard_ = kLongAgo;
-  Instant suspect_at_ = kNever;
+  Instant overdue_at_ = kNever;  // Of the next call, on a machine that is prompt.
+  // The worst of this process and of the daemon, as of that time. It fades.
+  Duration lateness_{};
+  Instant late_last_at_ = kLongAgo;
   Duration ttl_{};
   bool is_silent_ = false;
   bool is_followed_up_ = false;  // So the process need not wake to suspect the daemon.

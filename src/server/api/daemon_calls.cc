@@ -63,6 +63,7 @@ void DaemonCalls::pass_on(Rpc& rpc, const pod::KeepAliveCall& call) {
       if (reply && !call.leaving) {
         due_ = clock_now() + call.ttl;
         life_ = call.life;
+        stream_ = {};
         if (rpc && !rpc->finished()) rpc->peer().daemon_life = life_;
       }
       set_alarm();
@@ -77,10 +78,20 @@ void DaemonCalls::pass_on(Rpc& rpc, const pod::KeepAliveCall& call) {
   });
 }
 
-void DaemonCalls::expect_request_within(Duration ttl) {
+void DaemonCalls::expect_request_within(Duration ttl, Rpc& stream) {
+  stream_ = {stream.weak_from_this(), ttl};
   due_ = clock_now() + ttl;
   alarm_at_ = kNever;
   set_alarm();
+}
+
+// A stream is read one request at a time. While this process is still busy with the last request,
+// or the next is still coming in, the daemon's signs of life wait behind it.
+bool DaemonCalls::is_stream_at_work() {
+  const auto rpc = stream_.rpc.lock();
+  if (!rpc || rpc->finished()) return false;
+  const size_t unread_before = std::exchange(stream_.unread_bytes, rpc->unread_bytes());
+  return !rpc->awaits_client() || stream_.unread_bytes != unread_before;
 }
 
 void DaemonCalls::set_alarm() {
@@ -91,6 +102,7 @@ void DaemonCalls::set_alarm() {
       if (at != alarm_at_) return;
       alarm_at_ = kNever;
       if (unanswered_ > 0) return;  // The answer sets the next alarm.
+      if (due_ == at && is_stream_at_work()) due_ = clock_now() + stream_.ttl;
       if (due_ > at) return set_alarm();
       due_ = kNever;
       backend_.note_daemon_silence();

@@ -21,7 +21,7 @@ class DaemonCalls {
   void serve(Rpc& rpc);
   // For Serve, whose requests go to the Node by themselves.
   void note_served_run(Peer& peer) { peer.daemon_life = life_ = mix(life_ + 1); }
-  void expect_request_within(Duration ttl);
+  void expect_request_within(Duration ttl, Rpc& stream);
   // Whether that connection is of a run whose KeepAlive a newer run's has followed. This thread
   // hears of that before it hears of the newer run's tokens.
   bool is_replaced(const Peer& peer) const { return peer.daemon_life && peer.daemon_life != life_; }
@@ -29,6 +29,7 @@ class DaemonCalls {
  private:
   void pass_on(Rpc& rpc, const pod::KeepAliveCall& call);
   void set_alarm();
+  bool is_stream_at_work();
 
   Backend& backend_;
   RpcLoop& loop_;
@@ -38,6 +39,12 @@ class DaemonCalls {
   Instant due_ = kNever;       // Of the next request.
   Instant alarm_at_ = kNever;  // The earliest that is set.
   RpcLoop::Timer alarm_{loop_};
+  // The Serve stream on which the next request is due, if any.
+  struct Stream {
+    std::weak_ptr<Rpc> rpc;
+    Duration ttl{};
+    size_t unread_bytes = 0;  // At the last look.
+  } stream_;
 };
 
 }  // namespace tenure::server

@@ -92,6 +92,10 @@ class Rpc : public std::enable_shared_from_this<Rpc> {
     read_with(std::move(parser), *Request::descriptor(), if_none);
   }
 
+  // Whether the next request has been asked for, and only the client can bring it nearer.
+  bool awaits_client() const { return on_read_ && !is_put_off_; }
+  size_t unread_bytes() const { return incoming_.size() - consumed_; }
+
   // One at a time. `then` runs once the client's window has let it go, unless the call has ended.
   void write(const Message& response, RpcLoop::Task then);
   // The pieces together are one encoded response.

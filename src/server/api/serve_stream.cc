@@ -122,7 +122,7 @@ class ServeStream : public Rpc::Stream {
 
   void pass_on() {
     heard_ = clock_now();
-    api_.daemon.expect_request_within(*ttl_);
+    api_.daemon.expect_request_within(*ttl_, rpc_);
     if (parts_.empty()) return read();
     tell_node([part = std::move(parts_.front()), then = on_loop(&ServeStream::pass_on)](
                   pod::Node& node, pod::CallId id) mutable {
