@@ -153,6 +153,9 @@ class Machine {
   // Both return false for bytes that make no sense.
   virtual bool restore(ByteView state) = 0;
   virtual bool apply(ByteView change) = 0;
+  // The log has decided a checkpoint of this state, which snapshot() has just given. The machine
+  // must from now on do what one that restored it would, but may get there with less work.
+  virtual bool go_on_from(ByteView state) { return restore(state); }
   // Changes before this one are lost, so it takes only what this says outright. write_off()
   // follows.
   virtual void apply_after_hole(ByteView change) { apply(change); }

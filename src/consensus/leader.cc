@@ -132,7 +132,7 @@ void Leader::append(ByteView change) {
   propose(EntryKind::kChange, change, members_);
 }
 
-bool Leader::keep_house(bool bad_moment) {
+bool Leader::keep_house(Checkpoints checkpoints) {
   TENURE_CHECK(idle());
   const Settings& settings = environment_.settings();
   if (environment_.now() >= plan_after_) {
@@ -154,10 +154,12 @@ bool Leader::keep_house(bool bad_moment) {
     propose(EntryKind::kMembers, make_members(members_, log_.id.forks), members_);
     return true;
   }
+  if (checkpoints == Checkpoints::kNone) return false;
   const uint64_t changes = log_.tail.size() - claimed_entry_size(log_.tail);
   const uint64_t work = machine_.work_in_bytes();
-  const uint64_t earned = bad_moment ? std::max(changes / kOverdueChanges, work / kOverdueWork)
-                                     : std::max(changes, work);
+  const uint64_t earned = checkpoints == Checkpoints::kIfOverdue
+                              ? std::max(changes / kOverdueChanges, work / kOverdueWork)
+                              : std::max(changes, work);
   if (earned < changes_per_checkpoint(settings, log_)) return false;
   // A state is at its largest with much that has yet to settle, so it waits for the next mark.
   if (too_large_at_ == machine_.mark()) return false;
@@ -245,9 +247,7 @@ void Leader::decide() {
   TENURE_CHECK(record.position == log_.tail_end() && record.before == members_);
   log_.append(record.entry);
   TENURE_CHECK(record.end() == log_.tail_end());
-  if (!replay(record.position, record.entry, machine_, log_.index) || log_.index.empty()) {
-    return end_at_unreadable_log();
-  }
+  if (!give_newest_to_machine() || log_.index.empty()) return end_at_unreadable_log();
 
   Watermark reached = Watermark::at(record.forks, record.position, record.entry);
   if (!machine_.mark_is_written_off()) reached.mark = machine_.mark();
@@ -268,6 +268,16 @@ void Leader::decide() {
     environment_.note(Event::kLeading, fmt::format("{}", ballot()));
     if (!taken_on_trust_.empty()) environment_.note(Event::kResumedOnTrust, taken_on_trust_);
   }
+}
+
+// Once it leads, every checkpoint is its own, and the machine has not changed since it was made.
+bool Leader::give_newest_to_machine() {
+  const Record& record = log_.newest;
+  ByteView entry = record.entry;
+  auto own = leading() ? parse_checkpoint_at(record.position, pop_entry(entry)) : std::nullopt;
+  if (!own) return replay(record.position, record.entry, machine_, log_.index);
+  log_.index = std::move(own->index);
+  return machine_.go_on_from(own->state);
 }
 
 // A member that is away may come back with the last copy of an entry in its buffer. Only the ballot

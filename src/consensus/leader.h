@@ -69,11 +69,12 @@ class Leader {
   void give_way(std::string reason) { end(std::move(reason)); }
 
   bool idle() const { return leading() && !in_flight_; }
-  // Both need idle(). The second changes members or writes a checkpoint, if either is due. At a
-  // `bad_moment` a checkpoint is put off, unless it is long overdue. A change beyond
-  // kMostPayloadBytes is written nowhere, and ends the ballot with all that was held for it.
+  // When to write a checkpoint: once it is due, only if it is long overdue, or not now.
+  enum class Checkpoints { kIfDue, kIfOverdue, kNone };
+  // Both need idle(). The second changes members or writes a checkpoint, if either is due. A change
+  // beyond kMostPayloadBytes is written nowhere, and ends the ballot with all that was held for it.
   void append(ByteView change);
-  bool keep_house(bool bad_moment = false);
+  bool keep_house(Checkpoints checkpoints = Checkpoints::kIfDue);
   // Whether a checkpoint is due that does not fit in one write. The state should then grow no more.
   bool is_state_too_large() const { return too_large_at_.has_value(); }
 
@@ -147,6 +148,7 @@ class Leader {
   void ask_to_confirm();
   void count_votes();
   void decide();
+  bool give_newest_to_machine();
   void note_progress_of_ballots();
   void track_members();
   std::vector<ServerId> departing() const;

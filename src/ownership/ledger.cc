@@ -108,9 +108,31 @@ bool Ledger::recall(ByteView entries, ByteView beyond, size_t slice,
   return true;
 }
 
-bool Ledger::restore(ByteView state) {
+void Ledger::drop_old_tables() {
   earlier_.remove_if(
       [&](const Table& old) { return old.settled() + kRecentEpochs < table_.settled(); });
+}
+
+// To unpack a large table again would hold up the thread for longer than a failover does. The table
+// stays, and knows the epochs of as many segments as earlier tables would have.
+bool Ledger::go_on_from(ByteView state) {
+  // Answers about a segment of an earlier format go by the table of that very segment.
+  if (table_.start() != Table::Start::kCheckpoint || !table_.is_decision()) return restore(state);
+  drop_old_tables();
+  segment_ends_.push_back(table_.settled());
+  while (segment_ends_.size() > kEarlierTables ||
+         segment_ends_.front() + kRecentEpochs < table_.settled()) {
+    table_.forget_moves_through(segment_ends_.front());
+    segment_ends_.pop_front();
+  }
+  table_.note_checkpoint();
+  work_in_bytes_ = 0;
+  return true;
+}
+
+bool Ledger::restore(ByteView state) {
+  drop_old_tables();
+  segment_ends_.clear();
   if (table_.knows(table_.settled())) keep(std::exchange(table_, unrestored()));
   const bool made_sense = table_.restore(state);
   effort_ += effort_to_copy(table_);

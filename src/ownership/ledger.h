@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <list>
 
@@ -51,6 +52,7 @@ class Ledger : public consensus::Machine {
   void expect(uint64_t mark) override { expected_ = Epoch(mark); }
   bool restore(ByteView state) override;
   bool apply(ByteView change) override;
+  bool go_on_from(ByteView state) override;
   void apply_after_hole(ByteView change) override;
   uint64_t mark() const override { return table_.settled().value; }
   bool mark_is_written_off() const override { return table_.last_loss() && !table_.is_decision(); }
@@ -67,9 +69,12 @@ class Ledger : public consensus::Machine {
 
   Table unrestored() const { return Table::unrestored(table_.first_shards(), table_.draw()); }
   void keep(Table table);
+  void drop_old_tables();
 
   Table table_;
   std::list<Table> earlier_;  // The most recently used first.
+  // The marks of the checkpoints that `table_` has gone on from, and whose segments it still knows.
+  std::deque<Epoch> segment_ends_;
   std::optional<Recall> recall_;
   mutable uint64_t effort_ = 0;
   uint64_t work_in_bytes_ = 0;

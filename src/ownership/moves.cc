@@ -30,6 +30,22 @@ void Moves::add(Epoch epoch, std::span<const uint32_t> indexes, const Rows& rows
   }
 }
 
+// Only whole pages go, so that the other moves keep their places.
+void Moves::forget_through(Epoch epoch) {
+  const uint32_t first = first_after(epoch);
+  if (first == count_) {
+    *this = {};
+    return;
+  }
+  unlink();
+  first_linked_ = UINT32_MAX;
+  const uint32_t pages = first / kMovesInPage;
+  pages_.erase(pages_.begin(), pages_.begin() + pages);
+  count_ -= pages * kMovesInPage;
+  std::erase_if(starts_, [&](const Start& start) { return start.epoch <= epoch; });
+  for (Start& start : starts_) start.number -= pages * kMovesInPage;
+}
+
 std::optional<Epoch> Moves::first_from(Epoch epoch) const {
   const auto start = std::ranges::lower_bound(starts_, epoch, {}, &Start::epoch);
   return start == starts_.end() ? std::nullopt : std::optional(start->epoch);
@@ -77,14 +93,18 @@ Value Moves::undo_from(uint32_t first, uint32_t index, const Rows& now) const {
   return earliest == 0 ? now[index] : before(earliest - 1).value;
 }
 
+void Moves::unlink() const {
+  for (uint32_t place = 0; place < previous_.size(); ++place)
+    last_[before(first_linked_ + place).index] = 0;
+  previous_.clear();
+}
+
 void Moves::link_from(uint32_t first, uint32_t rows) const {
   if (first < first_linked_) {
     // It begins again, with at least twice as many, so that all beginnings cost no more than two.
     const auto twice = static_cast<uint32_t>(std::min<size_t>(2 * previous_.size(), count_));
-    for (uint32_t place = 0; place < previous_.size(); ++place)
-      last_[before(first_linked_ + place).index] = 0;
+    unlink();
     first_linked_ = std::min(first, count_ - twice);
-    previous_.clear();
   }
   last_.resize(rows);
   auto number = first_linked_ + static_cast<uint32_t>(previous_.size());

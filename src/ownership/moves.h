@@ -34,6 +34,8 @@ class Moves {
   }
   // The same for many shards, which are about to lose the values that they have in these rows.
   void add(Epoch epoch, std::span<const uint32_t> indexes, const Rows& rows);
+  // No look-up may concern an earlier epoch than this one from now on.
+  void forget_through(Epoch epoch);
   uint32_t count() const { return count_; }
   uint32_t count_in(Epoch epoch) const { return first_after(epoch) - first_after(epoch - 1); }
 
@@ -68,6 +70,7 @@ class Moves {
   // The shard of the move that has this number, with its value before that.
   Assignment before(uint32_t number) const;
   Value undo_from(uint32_t first, uint32_t index, const Rows& now) const;
+  void unlink() const;
   void link_from(uint32_t first, uint32_t rows) const;
 
   uint32_t count_ = 0;

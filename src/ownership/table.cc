@@ -26,6 +26,13 @@ Value Table::value_in(Epoch epoch, uint32_t index) const {
   return epoch == settled_ ? rows_[index] : moves_.value_in(epoch, index, rows_);
 }
 
+std::vector<uint16_t> Table::primaries_in(Epoch epoch) const {
+  TENURE_CHECK(epoch == settled_ || knows(epoch));
+  std::vector<uint16_t> primaries(rows_.primaries().begin(), rows_.primaries().end());
+  moves_.undo_after(epoch, primaries);
+  return primaries;
+}
+
 std::vector<Move> Table::moves_in(Epoch epoch) const {
   TENURE_CHECK(knows(epoch));
   std::vector<Move> moves;
@@ -51,14 +58,18 @@ Epoch Table::first_news_from(Epoch epoch) const {
                    first_in(renewals_), first_in(additions_)});
 }
 
-void Table::forget_moves() {
-  moves_ = {};
-  moves_through_failover_.clear();
-  renewals_.clear();
-  refused_.forget_before(settled_);
-  set_news_.forget_through(settled_);
-  additions_.erase(additions_.begin(), additions_.upper_bound(settled_));
-  restored_at_ = settled_;
+void Table::forget_moves_through(Epoch epoch) {
+  TENURE_CHECK(epoch <= settled_);
+  const auto forget = [&](auto& by_epoch) {
+    by_epoch.erase(by_epoch.begin(), by_epoch.upper_bound(epoch));
+  };
+  moves_.forget_through(epoch);
+  forget(moves_through_failover_);
+  forget(renewals_);
+  forget(additions_);
+  refused_.forget_before(epoch);
+  set_news_.forget_through(epoch);
+  restored_at_ = std::max(restored_at_, epoch);
 }
 
 void Table::shrink() {

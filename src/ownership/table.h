@@ -64,6 +64,8 @@ class Table {
   // Whether it has settled this epoch since it was restored. The look-ups by epoch need that.
   bool knows(Epoch epoch) const { return epoch > restored_at_ && epoch <= settled_; }
   Value value_in(Epoch epoch, uint32_t index) const;
+  // As Rows::primaries(), in that epoch.
+  std::vector<uint16_t> primaries_in(Epoch epoch) const;
   std::vector<Move> moves_in(Epoch epoch) const;
   // Calls visit(index, from, to) for each of those, except the first `skipped`.
   void for_each_move_in(Epoch epoch, auto visit, uint32_t skipped = 0) const {
@@ -92,7 +94,11 @@ class Table {
   // not settled.
   Epoch first_news_from(Epoch epoch) const;
   // From now on it knows only the epochs that are still to settle.
-  void forget_moves();
+  void forget_moves() { forget_moves_through(settled_); }
+  // From now on it knows only later epochs than this one, which has settled.
+  void forget_moves_through(Epoch epoch);
+  // From now on it does what a table would that has been restored from its snapshot().
+  void note_checkpoint();
   void stay_ready_for_views() { hops_.stay_ready(rows_); }
   // Likewise. Page faults would take a third of the time of a view that excuses.
   void stay_ready_for_excusals() { chosen_.stay_ready_for(size()); }

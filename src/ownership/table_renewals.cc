@@ -29,8 +29,7 @@ std::vector<uint32_t> Table::renewals_in(Epoch epoch) const {
   if (found == renewals_.end()) return {};
   const auto& [named, new_runs, spared] = found->second;
   if (new_runs.empty()) return named;
-  std::vector<uint16_t> primaries(rows_.primaries().begin(), rows_.primaries().end());
-  moves_.undo_after(epoch, primaries);
+  const std::vector<uint16_t> primaries = primaries_in(epoch);
   std::array<bool, kMaxServers + 1> has_new_run{};
   for (const ServerId server : new_runs) has_new_run[server.value] = true;
   std::vector<uint32_t> held;

@@ -103,6 +103,12 @@ Bytes Table::snapshot() const {
   return encode(snapshot);
 }
 
+// A checkpoint names the shards whose tenures have ended, and not those tenures.
+void Table::note_checkpoint() {
+  for (auto& [index, began] : ended_) began = tenure_began(index);
+  copy_index_ = {};
+}
+
 bool Table::restore(ByteView bytes) {
   // Bytes that end before this field leave it as it is.
   const std::vector<uint32_t> absent{UINT32_MAX};

@@ -165,6 +165,8 @@ struct SetCandidatesCall {
   std::vector<ServerId> out_of_sync;
   bool is_interim = false;  // The primary has no process, so its run is judged by each group's log.
   std::optional<uint64_t> checked_on;  // As in a ChangeSetsRequest.
+  // No write waits for these changes, so a leader that is busy answers kUnavailable at once.
+  bool can_wait = false;
 };
 
 struct SetAnswer {
@@ -310,8 +312,6 @@ struct WatchSink {
   // Only for the process's own watch for a Serve stream, which then gets no values: a share of a
   // page of tenures. It is empty if some group's first listing has nothing for this server.
   std::function<void(GroupId group, ByteView share, Epoch unsettled)> tenures;
-  // Beside that: the group has decided a failover or an excusal, whether or not it had a share.
-  std::function<void(GroupId group)> views;
 };
 
 // How many shards a server is the primary of, failovers included.

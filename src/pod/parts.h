@@ -101,7 +101,7 @@ struct Node::Parts {
   FanoutCache fanout_cache{context, batcher, feeds};
   Watches watches{context, router, feeds, runs};
   DaemonStream daemon_stream{
-      {{context, call_ids, splitter}, watches, releases, router}, membership, daemons};
+      {{context, membership, call_ids, splitter}, watches, releases, router}, membership, daemons};
 
   Congestion congestion{context, memories, prober};
 
@@ -139,6 +139,7 @@ struct Node::Parts {
   uint64_t beats_ = 0;
   uint64_t changes_seen_ = 0;
   uint64_t news_seen_ = 0;
+  std::pair<WallTime, Instant> faults_seen_{WallTime(), kLongAgo};  // A suspicion, and a death.
 };
 
 }  // namespace tenure::pod

@@ -85,6 +85,19 @@ TEST(Ledger, KeepsWhatLiesBeyondAHoleThatTookItsOnlyCheckpoint) {
   EXPECT_EQ(ledger.mark(), 9U);
 }
 
+TEST(Ledger, GoesOnFromItsOwnCheckpointWithoutReadingIt) {
+  Ledger ledger(1000, {});
+  ASSERT_TRUE(ledger.restore(Table(1000).snapshot()));
+  ASSERT_TRUE(ledger.apply(encode(Change(Seal{Epoch(1), {{0, {1, 7}}}}))));
+  const Bytes state = ledger.snapshot();
+  ledger.take_effort();
+  ASSERT_TRUE(ledger.go_on_from(state));
+  EXPECT_EQ(ledger.take_effort(), 0);
+  EXPECT_EQ(ledger.work_in_bytes(), 0);
+  EXPECT_EQ(ledger.find(Epoch(1)), &ledger.table());
+  EXPECT_EQ(ledger.snapshot(), state);
+}
+
 TEST(Ledger, KeepsTheEpochsBeforeACheckpointAtHand) {
   Ledger ledger(1, {});
   ASSERT_TRUE(ledger.restore({}));
@@ -102,6 +115,33 @@ std::vector<Assignment> some_assignments(Random& random, uint32_t shards) {
              static_cast<uint32_t>(random.next() >> random.below(64))};
   }
   return assignments;
+}
+
+TEST(Ledger, ThatGoesOnFromItsCheckpointsKnowsTheLastFewSegmentsAndNoMore) {
+  constexpr uint32_t kShards = 300;
+  constexpr uint64_t kEpochsInSegment = 4;
+  Random random(1);
+  Table whole(kShards);
+  Ledger ledger(kShards, {});
+  ASSERT_TRUE(ledger.restore(whole.snapshot()));
+  for (Epoch epoch(1); epoch <= Epoch(100); ++epoch) {
+    Seal seal{epoch};
+    for (uint32_t index = 0; index < kShards; index += 1 + random.below(6))
+      seal.changes.push_back({index, {static_cast<int32_t>(random.below(9)), index + 1}});
+    whole.apply(Change(seal));
+    ASSERT_TRUE(ledger.apply(encode(Change(seal))));
+    if (epoch.value % kEpochsInSegment != 0) continue;
+    ASSERT_TRUE(ledger.go_on_from(ledger.snapshot()));
+    for (Epoch old = epoch; old > Epoch(); old = old - 1) {
+      const Table* table = ledger.find(old);
+      ASSERT_EQ(table != nullptr, old + 3 * kEpochsInSegment > epoch) << old.value;
+      if (!table) continue;
+      ASSERT_EQ(table->move_count_in(old), whole.move_count_in(old));
+      for (uint32_t index = 0; index < kShards; ++index)
+        ASSERT_EQ(table->value_in(old, index), whole.value_in(old, index));
+    }
+    EXPECT_LT(ledger.table().move_count(), 3 * kEpochsInSegment * kShards);
+  }
 }
 
 // Applies them to the table too.

@@ -168,5 +168,43 @@ TEST_F(AdmissionTest, ABacklogRefusesEverythingButAPauseDoesNot) {
   EXPECT_EQ(admission.admit_call(), 0ns);
 }
 
+TEST_F(AdmissionTest, TakesFewGrowthsAtATimeWhateverTheirGroups) {
+  EXPECT_TRUE(admission.admit_growths(GroupId(0), 1024));
+  EXPECT_TRUE(admission.admit_growths(GroupId(1), 1024));
+  EXPECT_FALSE(admission.admit_growths(GroupId(2), 1));
+  admission.note_growths_answered(GroupId(0), 1024);
+  EXPECT_TRUE(admission.admit_growths(GroupId(2), 1024));
+  // Groups that never answer keep no other waiting.
+  pass(tuning.timeout);
+  EXPECT_TRUE(admission.admit_growths(GroupId(3), 1024));
+}
+
+TEST_F(AdmissionTest, AFaultLastsWhileItMakesWorkAndLeavesNoSlack) {
+  pass(epoch / 2);
+  admission.note_beat(0ns);
+  ASSERT_TRUE(admission.has_slack());
+  admission.note_fault();
+  EXPECT_FALSE(admission.has_slack());
+  for (int turn = 0; turn < 10; ++turn) {
+    pass(tuning.timeout - 1ms);
+    EXPECT_FALSE(admission.admit_growths(GroupId(0), 1));
+    admission.note_rush();
+  }
+  pass(tuning.timeout);
+  admission.note_rush();
+  EXPECT_TRUE(admission.admit_growths(GroupId(0), 1));
+}
+
+TEST_F(AdmissionTest, FaultsThatNeverEndLeaveHalfOfTheTime) {
+  Duration calm{};
+  for (Duration passed{}; passed < 10s; passed += 1ms) {
+    if (passed % 10ms == 0ns) admission.note_fault();
+    if (!admission.is_in_fault()) calm += 1ms;
+    pass(1ms);
+  }
+  EXPECT_GT(calm, 4400ms);
+  EXPECT_LT(calm, 5s);
+}
+
 }  // namespace
 }  // namespace tenure::pod

@@ -345,6 +345,11 @@ void Auditor::check_checkpoint(GroupId group, const consensus::Entry& entry, con
   if (!checkpoint || !table.restore(checkpoint->state)) {
     return harness_.fail("format", "group {} decided a checkpoint that makes no sense", group);
   }
+  harness_.count("checkpoints");
+  // A leader goes on without restoring its checkpoints, and the fold has restored each of them.
+  if (!by.record.starts_branch() && table.snapshot() != audit.folded.snapshot()) {
+    harness_.fail("agreement", "a checkpoint of group {} is not what its segment leads to", group);
+  }
   audit.folded = table;
   check_sets(group, table, by);
   resignations.check(group, table, by.record.starts_branch());

@@ -20,6 +20,7 @@ ChangeSetsRequest long_form(const Layout& layout, const SetCandidatesCall& call,
   ChangeSetsRequest change{call.primary};
   change.out_of_sync = call.out_of_sync;
   change.checked_on = call.checked_on;
+  change.can_wait = call.can_wait;
   change.requests.reserve(entries.size());
   for (const uint32_t entry : entries) {
     change.requests.push_back(request_of(layout, call.entries[entry]));

@@ -37,7 +37,6 @@ class WatchBatch {
   SharedFailovers failovers_;
   SharedRecords records_;
   std::vector<std::pair<SharedPage, Epoch>> tenures_;  // Each with the epoch that it leads to.
-  GroupSet with_views_;
 };
 
 }  // namespace tenure::pod

@@ -24,6 +24,10 @@ constexpr size_t kExtraCostAtOnce = 2;
 constexpr size_t kMostCounted = 1024;
 // The modest callers of each role may go beyond the quotas by this share of the least one.
 constexpr double kModestShare = 0.25;
+// So many take a leader about 10 ms, which is less than lies between a suspicion and its verdict.
+constexpr size_t kEnoughGrowthsInHand = 2048;
+// A longer timeout does not make a fault more work.
+constexpr Duration kLongestLullInFault = 125ms;
 
 }  // namespace
 
@@ -73,10 +77,51 @@ bool Admission::admit_modest(Modesty modesty, size_t weight) {
   return true;
 }
 
+bool Admission::admit_growths(GroupId group, size_t sets) {
+  // Such a group is waiting for its memories and not for the thread, or has another leader.
+  std::erase_if(growths_, [&](const auto& one) {
+    return one.second.last_taken <= clock_.now() - tuning_.timeout;
+  });
+  size_t in_hand = 0;
+  for (const auto& [any, growths] : growths_) in_hand += growths.sets;
+  if (is_in_fault() || in_hand >= kEnoughGrowthsInHand) return false;
+  Growths& own = growths_[group];
+  own = {own.sets + sets, clock_.now()};
+  return true;
+}
+
+void Admission::note_growths_answered(GroupId group, size_t sets) {
+  if (sets == 0) return;
+  const auto own = growths_.find(group);
+  if (own != growths_.end()) own->second.sets -= std::min(own->second.sets, sets);
+}
+
 bool Admission::has_slack() const {
   const Duration busy = std::min(std::max(seals_late_, seals_were_late_), goal());
-  return clock_.now() > rushed_at_ + tuning_.heartbeat && since_tick() > busy &&
+  return !is_in_fault() && clock_.now() > rushed_at_ + tuning_.heartbeat && since_tick() > busy &&
          since_tick() < layout_.shape().epoch * kSlackEnds;
+}
+
+void Admission::note_deciding(GroupId group) {
+  deciding_[group] = clock_.now();
+  note_rush();
+}
+
+void Admission::note_rush() {
+  rushed_at_ = clock_.now();
+  if (is_in_fault()) prolong_fault();
+}
+
+// It is a leaky bucket: each moment of a fault is repaid by itself and by one moment of calm.
+void Admission::prolong_fault() {
+  const Instant now = clock_.now();
+  fault_ends_ = std::max(fault_ends_, now);
+  faults_repaid_at_ = std::max(faults_repaid_at_, now);
+  const Duration lull = std::min(tuning_.timeout, kLongestLullInFault);
+  const Duration more =
+      std::min(now + lull - fault_ends_, (now + tuning_.patience - faults_repaid_at_) / 2);
+  fault_ends_ += more;
+  faults_repaid_at_ += more * 2;
 }
 
 bool Admission::is_any_deciding() const {

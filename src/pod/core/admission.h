@@ -13,6 +13,9 @@ namespace tenure::pod {
 // As a leader it has a quota of proposals for each epoch, and one of reads. They are in
 // weight, which is roughly entries. They grow while its seals and beats are early, and shrink when
 // those are late.
+//
+// Work that no write waits for gives way to a fault: sets that grow, checkpoints and old epochs.
+// It stops at the first suspicion, so that it has drained when the verdict comes.
 class Admission {
  public:
   Admission(const Layout& layout, const Tuning& tuning, const Clock& clock);
@@ -33,20 +36,31 @@ class Admission {
   Duration admit_reads(size_t weight);
   // Whether a modest caller's request may go ahead, though one of those has said no.
   bool admit_modest(Modesty modesty, size_t weight);
+  // Whether to take on so many changes that only add copies. Few are in hand at a time, since a
+  // seal or a failover may have to wait behind all of them. Those that are taken must be answered.
+  bool admit_growths(GroupId group, size_t sets);
+  void note_growths_answered(GroupId group, size_t sets);
   // Whether this is the part of the epoch in which heavy work is unlikely to be in a seal's way.
   bool has_slack() const;
 
   // A group is deciding while it replays its log, or has a seal or a failover in flight. The groups
   // share one thread, so long listings and checkpoints wait until none is.
-  void note_deciding(GroupId group) { deciding_[group] = rushed_at_ = clock_.now(); }
+  void note_deciding(GroupId group);
   void note_decided(GroupId group) { deciding_.erase(group); }
-  void note_rush() { rushed_at_ = clock_.now(); }
+  void note_rush();
   // One that has been at it for a timeout is waiting for its memories, and not for the thread.
   bool is_any_deciding() const;
   // When any of that work was last begun.
   Instant rushed_at() const { return rushed_at_; }
   // Reads take a third of the thread of a process that carries a whole pod, so they wait too.
   bool holds_reads() const;
+
+  // A server has been suspected, or found dead.
+  void note_fault() { prolong_fault(); }
+  // From then until this process has neither decided nor listed anything for a timeout, or for
+  // 125 ms. That lasts no longer than a call's patience, and takes at most half of the time while
+  // faults keep coming.
+  bool is_in_fault() const { return clock_.now() < fault_ends_; }
 
  private:
   struct Quota {
@@ -58,6 +72,12 @@ class Admission {
     size_t used_in(Epoch epoch) const;
   };
 
+  struct Growths {
+    size_t sets = 0;
+    Instant last_taken;
+  };
+
+  void prolong_fault();
   Duration admit(Quota& quota, Epoch epoch, size_t weight);
   void follow_clock();
   Duration since_tick() const;
@@ -79,6 +99,10 @@ class Admission {
   Duration seals_were_late_{};  // In the epoch before.
   std::map<GroupId, Instant> deciding_;
   Instant rushed_at_ = kLongAgo;
+  std::map<GroupId, Growths> growths_;  // Taken, and not yet answered.
+  Instant fault_ends_ = kLongAgo;
+  // By then, other work will have had as much time as faults have taken from it.
+  Instant faults_repaid_at_ = kLongAgo;
 };
 
 }  // namespace tenure::pod

@@ -62,13 +62,14 @@ struct ChangeSetsRequest {
   // The map by which a process has found that they add no blank machine unawares, or that an
   // interim primary calls from its server's machine, if it has.
   std::optional<uint64_t> checked_on;
+  bool can_wait = false;  // As in a SetCandidatesCall.
   // These two are the leader's, for a change that waits for primaries. They are not sent.
   Instant waits_until = kNever;
   bool is_given_up = false;
   Epoch known_loss(size_t place) const {
     return place < known_losses.size() ? known_losses[place] : Epoch();
   }
-  TENURE_FIELDS(primary, requests, known_losses, out_of_sync, announced, checked_on)
+  TENURE_FIELDS(primary, requests, known_losses, out_of_sync, announced, checked_on, can_wait)
 };
 
 // It is answered with a ShardAnswer.

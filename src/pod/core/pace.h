@@ -173,10 +173,10 @@ struct Pace {
   const Duration newly_dead = std::max(patience, timeout * 4);
   // 56 ms. For so long after a death, a daemon's own word to drop the server waits for that view.
   const Duration wait_for_excusal = timeout;
-  // 448 ms. The same while no view of the group has been heard of since the death.
+  // 448 ms. The same while the daemon has a set in the group that a view would shrink.
   const Duration longest_wait_for_excusal = timeout * 8;
   // 56 ms. Between two calls to one group that only add copies to a daemon's sets.
-  const Duration between_growths = std::min(timeout, patience / 10);
+  const Duration between_growths = std::min<Duration>(timeout, 100ms);
   // 1 s. A planned move waits no longer for its primary to release the shard.
   const Duration release = patience;
   // 250 ms. The same where an operator's call waits too, and must not run out of patience.

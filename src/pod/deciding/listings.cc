@@ -21,7 +21,7 @@ ownership::Value as_listed(const ownership::Table& table, Epoch epoch, uint32_t 
   return is_vacant ? ownership::Value{kVacantInPage, value.tag} : value;
 }
 
-// Each of these three returns its effort, which is about the number of shards that it has listed.
+// Each of these returns its effort, which is about the number of shards that it has listed.
 size_t list_whole(const ownership::Table& table, Epoch epoch, auto& page) {
   const uint32_t shards = table.values().size();
   const bool is_last = epoch == table.settled();
@@ -30,6 +30,19 @@ size_t list_whole(const ownership::Table& table, Epoch epoch, auto& page) {
     page.add(value.primary, index, as_listed(table, epoch, index, value));
   }
   return shards;
+}
+
+// Each daemon that begins asks for this, and has few of the shards. So it only scans one column.
+size_t list_whole(const ownership::Table& table, Epoch epoch, TenurePageWriter& page) {
+  const std::vector<uint16_t> primaries = table.primaries_in(epoch);
+  size_t listed = 0;
+  for (uint32_t index = 0; index < primaries.size(); ++index) {
+    const auto primary = static_cast<int16_t>(primaries[index]);
+    if (!page.wants(primary)) continue;
+    page.add(primary, index, {primary});
+    ++listed;
+  }
+  return listed + primaries.size() / kRowsSearchedPerEntry;
 }
 
 size_t list_changes(const ownership::Table& table, Epoch epoch, uint32_t skipped, auto& page) {

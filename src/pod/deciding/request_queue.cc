@@ -40,6 +40,11 @@ bool is_about_sets(const Request& request) {
          std::holds_alternative<ChangeSetsRequest>(request);
 }
 
+size_t growths_in(const Request& request) {
+  const auto* change = std::get_if<ChangeSetsRequest>(&request);
+  return change && change->can_wait ? change->requests.size() : 0;
+}
+
 // The version of the pod map that a request for a Ruling rests on. Empty for any other request.
 std::optional<uint64_t> map_of_ruling(const Request& request) {
   if (const auto* lists = std::get_if<ListsRequest>(&request)) return lists->lists.ticket;
@@ -111,6 +116,8 @@ Duration RequestQueue::admit(const Incoming& incoming) {
   const bool is_modest = incoming.query.is_modest();
   const size_t reserve = is_modest || is_by_operator(request) ? kWeightInReserve : 0;
   if (weight_held_[request.index()] > kMostWeightHeld + reserve) return context_.tuning.timeout;
+  if (const size_t sets = growths_in(request); sets > 0)
+    return admission_.admit_growths(group_, sets) ? 0ns : context_.pace.between_growths;
   // After a death, writes on the data path wait for the first two.
   if (is_watch(incoming) || is_about_sets(request) || is_by_operator(request)) return 0ns;
   const Duration wait = admit_by_quota(request);
@@ -452,6 +459,8 @@ void RequestQueue::respond(const Incoming& incoming, Reply reply) {
   // Each request is answered once.
   TENURE_CHECK(was_held && weight <= weight_held && (!held_.empty() || weight == weight_held));
   weight_held -= weight;
+  if (!std::holds_alternative<Busy>(reply))
+    admission_.note_growths_answered(group_, growths_in(incoming.query.request));
   effort_ += weight;
   batcher_.respond(incoming, std::move(reply));
 }

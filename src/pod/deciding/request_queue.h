@@ -85,7 +85,8 @@ class RequestQueue {
   bool write_between_seals();
   void append(const ownership::Change& change);
   Epoch due_epoch() const;
-  bool is_bad_moment() const;
+  bool keep_house();
+  consensus::Leader::Checkpoints checkpoints_to_write() const;
   void move_towards(Epoch epoch);
   // The first epoch from this one on for which it holds a proposal.
   Epoch first_proposed(Epoch from, Epoch at_most) const;

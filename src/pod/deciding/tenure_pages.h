@@ -19,8 +19,11 @@ class TenurePageWriter {
   static bool has_shares() { return true; }
   void begin_listing(Epoch epoch, std::optional<uint32_t> failover = {});
   void add(int32_t server, uint32_t index, ownership::Value value, bool is_renewed = false) {
-    if (static_cast<uint32_t>(server) < shares_.size() && shares_[server].is_wanted)
+    if (wants(server))
       defer({index, server, value.primary == server ? Kind::kGained : Kind::kLost, is_renewed});
+  }
+  bool wants(int32_t server) const {
+    return static_cast<uint32_t>(server) < shares_.size() && shares_[server].is_wanted;
   }
   // Tells the shard's primary of its set, unless the page has that already.
   void add_change(uint32_t index);

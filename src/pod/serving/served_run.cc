@@ -32,7 +32,6 @@ Accepted ServedRun::begin(uint64_t life) {
   sink.tenures = [this](GroupId group, ByteView share, Epoch unsettled) {
     take(group, share, unsettled);
   };
-  sink.views = [this](GroupId group) { stir(group).changes.note_view(); };
   return services_.watches.begin(watch_, call, std::move(sink));
 }
 

@@ -1,6 +1,7 @@
 #include "pod/serving/set_changes.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "ownership/last_copies.h"
@@ -50,12 +51,12 @@ void SetChanges::add(uint64_t id, Entry entry) {
   const uint32_t shard = entry.shard;
   const Tenures::Tenure* tenure = tenures_.find(shard, entry.epoch);
   if (!tenure) return;
-  if (changes_.empty()) has_urgent_change_ = false;
-  has_urgent_change_ |= !only_adds_copies(*tenure, entry);
+  if (!only_adds_copies(*tenure, entry)) urgent_.insert(shard);
   const bool names_stranger = std::ranges::any_of(entry.servers, [&](ServerId server) {
     return server.value >= services_.context.layout.servers();
   });
-  changes_[shard] = {id, std::move(entry)};
+  const auto [change, is_first] = changes_.try_emplace(shard);
+  change->second = {.id = id, .entry = std::move(entry), .has_replaced = !is_first};
   if (!services_.context.layout.shape().keeps_sets) {
     conclude(shard, ServeEvent::Kind::kRefused, kKeepsNoSets);
   } else if (names_stranger) {
@@ -68,6 +69,7 @@ void SetChanges::add(const Copies& out_of_sync, Instant died_at) {
   const Context& context = services_.context;
   const bool awaits_view = context.now() < died_at + context.pace.longest_wait_for_excusal;
   if (awaits_view && awaiting_view_.empty()) first_death_ = died_at;
+  expects_view_ = false;
   for (const auto& [server, said] : out_of_sync) {
     tenures_.note_out_of_sync(*said.rbegin());
     if (tenures_.has_copy_on(server) || !changes_.empty())
@@ -80,21 +82,39 @@ void SetChanges::add(const Copies& out_of_sync, Instant died_at) {
 Instant SetChanges::end_of_wait_for_view() const {
   if (awaiting_view_.empty()) return kNever;
   const Pace& pace = services_.context.pace;
-  // The leader may hear of a death sooner than this process does, and so may its view.
-  const bool has_heard =
-      view_heard_at_ + pace.timeout >= first_death_ || share_heard_at_ >= first_death_;
-  return first_death_ + (has_heard ? pace.wait_for_excusal : pace.longest_wait_for_excusal);
+  return first_death_ + (expects_view_ ? pace.longest_wait_for_excusal : pace.wait_for_excusal);
+}
+
+// By the conditions of docs/protocol.md, as far as this process can tell. A mistake costs only
+// time.
+bool SetChanges::would_view_shrink_a_set() const {
+  const Membership& membership = services_.membership;
+  const auto stays = [&](ServerId id) { return !awaiting_view_.contains(id); };
+  const auto would_shrink = [&](const Tenures::Tenure& tenure) {
+    size_t good = 0;
+    for (const ServerId id : tenure.set.servers | std::views::filter(stays)) {
+      if (id.value >= services_.context.layout.servers()) return false;
+      if (!membership.report_of(id).sign.daemon.keeps_sets) return false;
+      good += size_t{!membership.is_dead(id) && services_.context.layout.is_serving(id)};
+    }
+    return tenure.is_held && !tenure.set.in_doubt && good >= services_.context.tuning.min_copies;
+  };
+  return std::ranges::any_of(awaiting_view_ | std::views::keys, [&](ServerId dead) {
+    return tenures_.is_any_copy_on(dead, would_shrink);
+  });
 }
 
 Instant SetChanges::due() const {
   if (call_) return kNever;
   const Instant now = services_.context.now();
   Instant due = out_of_sync_.empty() ? std::min(put_off_until_, end_of_wait_for_view()) : now;
-  if (!changes_.empty()) due = std::min(due, has_urgent_change_ ? now : next_growth_at_);
+  if (!changes_.empty()) due = std::min(due, urgent_.empty() ? next_growth_at_ : now);
   return std::max(rest_ends_, due);
 }
 
 Accepted SetChanges::advance(size_t& effort) {
+  if (!expects_view_ && end_of_wait_for_view() <= services_.context.now())
+    expects_view_ = would_view_shrink_a_set();
   if (due() > services_.context.now()) return {};
   // No OutOfSync overtakes an earlier one, or it could leave only the copy that was given up first.
   if (std::min(put_off_until_, end_of_wait_for_view()) <= services_.context.now() ||
@@ -104,17 +124,14 @@ Accepted SetChanges::advance(size_t& effort) {
     merge_copies(out_of_sync_, std::exchange(put_off_, {}));
   }
   if (!out_of_sync_.empty()) return drop_copies(effort);
-  refuse_blank_machines();
   return changes_.empty() ? Accepted() : send_changes(effort);
 }
 
 Accepted SetChanges::drop_copies(size_t& effort) {
   const Copies copies = std::exchange(out_of_sync_, {});
-  if (!changes_.empty()) {
-    put_off(copies);
-    has_urgent_change_ = true;
-  }
+  hasten_changes_that_may_add(copies);
   std::vector<Entry> entries = sets_without(copies);
+  if (!urgent_.empty()) put_off(copies);
   effort += kWeightOfQuery + entries.size() * kWeightOfList;
   if (!services_.context.layout.shape().keeps_sets) {
     for (const Entry& entry : std::exchange(entries, {})) add(tenures_.last_out_of_sync(), entry);
@@ -130,9 +147,18 @@ Accepted SetChanges::drop_copies(size_t& effort) {
       tenures_.note_skipped(entry.shard, /*is_refused=*/true);
     rest();  // The daemon may answer that by asking again at once.
   };
-  Accepted accepted = send(std::move(entries), std::move(servers), judged);
+  Accepted accepted =
+      send({.entries = std::move(entries), .out_of_sync = std::move(servers)}, judged);
   if (!call_) merge_copies(out_of_sync_, copies);
   return accepted;
+}
+
+void SetChanges::hasten_changes_that_may_add(const Copies& copies) {
+  const auto is_dropped = [&](ServerId server) { return copies.contains(server); };
+  for (const auto& [shard, change] : changes_) {
+    if (change.has_replaced || std::ranges::any_of(change.entry.servers, is_dropped))
+      urgent_.insert(shard);
+  }
 }
 
 void SetChanges::put_off(const Copies& copies) {
@@ -159,7 +185,11 @@ std::vector<SetChanges::Entry> SetChanges::sets_without(const Copies& copies) {
       const auto id = said->second.lower_bound(tenure.checked_in);
       return id == said->second.end() ? UINT64_MAX : *id;
     };
-    if (!tenure.is_known_to_daemon() || changes_.contains(shard)) continue;
+    if (!tenure.is_known_to_daemon()) continue;
+    if (changes_.contains(shard)) {
+      urgent_.insert(shard);
+      continue;
+    }
     if (tenure.checked_in == Tenures::kNoRequest || tenure.set.in_doubt) {
       tenures_.note_skipped(shard);
       continue;
@@ -200,35 +230,70 @@ bool SetChanges::adds_blank_machine(const Entry& entry) const {
 }
 
 // A daemon may carry a change from one version of the set to the next, but not into a new tenure.
-void SetChanges::refuse_blank_machines() {
+std::vector<uint32_t> SetChanges::refuse_blank_machines(std::vector<uint32_t> shards) {
   const Context& context = services_.context;
+  const size_t refused = std::erase_if(shards, [&](uint32_t shard) {
+    const Entry& entry = changes_.at(shard).entry;
+    if (!adds_blank_machine(entry)) return false;
+    tenures_.ask_to_release(shard, entry.epoch, context.self, context.now(), context.pace.release);
+    conclude(shard, ServeEvent::Kind::kRefused, kBlankMachine);
+    return true;
+  });
+  if (refused > 0) wake_();
+  return shards;
+}
+
+// Urgent changes go first, but no stream of them starves the growths.
+bool SetChanges::is_turn_of_growths() {
+  const Context& context = services_.context;
+  const bool are_any_waiting = changes_.size() > urgent_.size();
+  const bool is_turn =
+      are_any_waiting &&
+      (urgent_.empty() || growths_passed_over_at_ <= context.now() - context.pace.patience);
+  growths_passed_over_at_ =
+      is_turn || !are_any_waiting ? kNever : std::min(growths_passed_over_at_, context.now());
+  return is_turn;
+}
+
+std::vector<uint32_t> SetChanges::shards_to_send(bool are_growths) const {
+  if (!are_growths) {
+    const auto count = static_cast<ptrdiff_t>(std::min(urgent_.size(), kMostServeEntries));
+    return {urgent_.begin(), std::next(urgent_.begin(), count)};
+  }
   std::vector<uint32_t> shards;
   for (const auto& [shard, change] : changes_) {
-    if (adds_blank_machine(change.entry)) shards.push_back(shard);
+    if (shards.size() == growths_in_call_) break;
+    if (!urgent_.contains(shard)) shards.push_back(shard);
   }
-  for (const uint32_t shard : shards) {
-    tenures_.ask_to_release(shard, changes_.at(shard).entry.epoch, context.self, context.now(),
-                            context.pace.release);
-    conclude(shard, ServeEvent::Kind::kRefused, kBlankMachine);
+  return shards;
+}
+
+void SetChanges::pace_growths(size_t sent, bool were_taken) {
+  const Context& context = services_.context;
+  if (!were_taken) {
+    growths_in_call_ = std::max(sent / 2, kFewestGrowthsInCall);
+    next_growth_at_ = context.now() + context.pace.between_growths;
+  } else if (sent == growths_in_call_) {
+    growths_in_call_ = std::min(sent * 2, kMostGrowthsInCall);
+    next_growth_at_ = context.now();
   }
-  if (!shards.empty()) wake_();
 }
 
 Accepted SetChanges::send_changes(size_t& effort) {
-  std::vector<Entry> entries;
+  SetCandidatesCall call{.can_wait = is_turn_of_growths()};
   absl::flat_hash_map<uint32_t, uint64_t> ids;  // By shard.
-  for (auto& [shard, change] : changes_) {
-    if (entries.size() == kMostServeEntries) break;
-    entries.push_back(change.entry);
+  for (const uint32_t shard : refuse_blank_machines(shards_to_send(call.can_wait))) {
+    Change& change = changes_.at(shard);
+    call.entries.push_back(change.entry);
     ids[shard] = change.id;
     change.is_sent = true;
   }
-  effort += entries.size() * kWeightOfList;
+  if (call.entries.empty()) return {};
+  effort += call.entries.size() * kWeightOfList;
   const Context& context = services_.context;
-  const bool has_more = entries.size() < changes_.size();
-  next_growth_at_ = context.now() + (has_more ? 0ns : context.pace.between_growths);
+  if (call.can_wait) next_growth_at_ = context.now() + context.pace.between_growths;
   return send(
-      std::move(entries), {}, [this, ids = std::move(ids)](const Entry& entry, SetVerdict verdict) {
+      std::move(call), [this, ids = std::move(ids)](const Entry& entry, SetVerdict verdict) {
         if (verdict == SetVerdict::kDecided)
           tenures_.note_change(entry.shard, entry.epoch, ids.at(entry.shard), entry.version + 1);
         const auto change = changes_.find(entry.shard);
@@ -236,23 +301,30 @@ Accepted SetChanges::send_changes(size_t& effort) {
         if (verdict == SetVerdict::kDecided) conclude(entry.shard, ServeEvent::Kind::kDecided);
         if (verdict == SetVerdict::kRefused)
           conclude(entry.shard, ServeEvent::Kind::kRefused, kRefusedByPod);
-        if (verdict == SetVerdict::kDeposed) changes_.erase(change);
+        if (verdict == SetVerdict::kDeposed) {
+          changes_.erase(change);
+          urgent_.erase(entry.shard);
+        }
         if (verdict == SetVerdict::kConflict)
           conclude(entry.shard, ServeEvent::Kind::kRefused, kOtherVersion);
       });
 }
 
-Accepted SetChanges::send(std::vector<Entry> entries, std::vector<ServerId> out_of_sync,
+Accepted SetChanges::send(SetCandidatesCall call,
                           std::function<void(const Entry&, SetVerdict)> judged) {
-  SetCandidatesCall call{
-      .primary = services_.context.self, .entries = entries, .modesty = Modesty::kOfWriter};
-  call.out_of_sync = std::move(out_of_sync);
+  call.primary = services_.context.self;
+  call.modesty = Modesty::kOfWriter;
   call.checked_on = services_.context.layout.map().version;
-  auto done = [this, entries = std::move(entries), judged = std::move(judged)](SetAnswers answers) {
+  auto done = [this, entries = call.entries, can_wait = call.can_wait,
+               judged = std::move(judged)](SetAnswers answers) {
+    bool is_any_open = false;
     for (size_t place = 0; place < answers.size(); ++place) {
+      is_any_open |= answers[place].verdict == SetVerdict::kUnavailable;
+      if (answers[place].verdict == SetVerdict::kUnavailable && can_wait) continue;
       take(entries[place], answers[place]);
       judged(entries[place], answers[place].verdict);
     }
+    if (can_wait) pace_growths(entries.size(), !is_any_open);
     end_call();
   };
   return begin_call([&](CallId id) {
@@ -274,6 +346,7 @@ void SetChanges::take(const Entry& entry, const SetAnswer& answer) {
 
 void SetChanges::conclude(uint32_t shard, ServeEvent::Kind verdict, std::string_view reason) {
   const auto change = changes_.extract(shard);
+  urgent_.erase(shard);
   if (!put_off_.empty()) put_off_until_ = services_.context.now();
   tenures_.answer({.kind = verdict,
                    .shard = shard,

@@ -8,10 +8,15 @@ namespace tenure::pod {
 // The changes that the daemon wants of its sets in one group. They go to the leader in one call at
 // a time, and again until it has judged them. So each is built on the versions that the last one
 // left.
+//
+// A change that only adds copies is a growth, for which no write waits. Growths go in calls of
+// their own, which a busy leader turns away. The calls then shrink, so a backlog adds nothing to
+// its load.
 class SetChanges {
  public:
   struct Services {
     const Context& context;
+    const Membership& membership;
     CallIds& call_ids;
     Splitter& splitter;
   };
@@ -28,10 +33,8 @@ class SetChanges {
   void add(uint64_t id, SetCandidatesCall::Entry entry);
   // If those servers have just died, `died_at` says when, and a view is about to excuse them.
   void add(const Copies& out_of_sync, Instant died_at);
-  // The group has decided a failover or an excusal, and the tenures have had its news.
-  void note_view() { view_heard_at_ = services_.context.now(); }
-  // The tenures have had a share of any page. A seal's may include a view that came just before it.
-  void note_share() { share_heard_at_ = services_.context.now(); }
+  // The tenures have had a share of a page, which may have been that view's.
+  void note_share() { expects_view_ = false; }
 
   // Begins the next call, if it is time. It fails if the daemon has asked for something malformed.
   Accepted advance(size_t& effort);
@@ -42,18 +45,31 @@ class SetChanges {
   struct Change {
     uint64_t id = 0;
     Entry entry;
-    bool is_sent = false;  // Otherwise a verdict is for the change that it has replaced.
+    bool is_sent = false;       // Otherwise a verdict is for the change that it has replaced.
+    bool has_replaced = false;  // The pod may yet decide the earlier change, with any servers.
   };
+
+  static constexpr size_t kFewestGrowthsInCall = 16;
+  static constexpr size_t kFirstGrowthsInCall = 128;
+  static constexpr size_t kMostGrowthsInCall = 1024;
 
   Accepted drop_copies(size_t& effort);
   void put_off(const Copies& copies);
   // When the drops that wait for a view are due.
   Instant end_of_wait_for_view() const;
+  bool would_view_shrink_a_set() const;
   bool adds_blank_machine(const Entry& entry) const;
-  void refuse_blank_machines();
+  // Returns the other shards.
+  std::vector<uint32_t> refuse_blank_machines(std::vector<uint32_t> shards);
+  // A drop of these copies has to wait for such changes, so they become urgent.
+  void hasten_changes_that_may_add(const Copies& copies);
+  bool is_turn_of_growths();
+  std::vector<uint32_t> shards_to_send(bool are_growths) const;
+  void pace_growths(size_t sent, bool were_taken);
   Accepted send_changes(size_t& effort);
+  // It leaves out a set that has an open change, and makes that change urgent.
   std::vector<Entry> sets_without(const Copies& copies);
-  Accepted send(std::vector<Entry> entries, std::vector<ServerId> out_of_sync,
+  Accepted send(SetCandidatesCall call,
                 std::function<void(const Entry&, ownership::SetVerdict)> judged);
   void take(const Entry& entry, const SetAnswer& answer);
   void conclude(uint32_t shard, ServeEvent::Kind verdict, std::string_view reason = {});
@@ -68,18 +84,19 @@ class SetChanges {
   Copies out_of_sync_;
   std::optional<CallId> call_;
   Instant rest_ends_ = kLongAgo;
-  // A change that only adds copies holds up no write. So after a call of such changes, further ones
-  // gather until then, and a server's return costs each group a few large records.
+  // The shards of `changes_` whose changes do more than add copies, or hold up a drop.
+  absl::btree_set<uint32_t> urgent_;
+  // Growths gather until then, so that a server's return costs each group a few large records.
   Instant next_growth_at_ = kLongAgo;
-  bool has_urgent_change_ = false;  // Some change does more than add copies, or holds up a drop.
+  Instant growths_passed_over_at_ = kNever;  // First, since they last had a call.
+  size_t growths_in_call_ = kFirstGrowthsInCall;
   // These are tried again later, since the pod has refused some set, or an earlier change is open.
   Copies put_off_;
   Instant put_off_until_ = kNever;
   // These wait for the view that excuses their servers, of which the first died at that time.
   Copies awaiting_view_;
   Instant first_death_ = kLongAgo;
-  Instant view_heard_at_ = kLongAgo;
-  Instant share_heard_at_ = kLongAgo;
+  bool expects_view_ = false;  // Some set has been found that a view would shrink.
 };
 
 }  // namespace tenure::pod

@@ -123,6 +123,13 @@ void Tenures::prune(ServerId server, std::vector<uint32_t>& shards) const {
   });
 }
 
+bool Tenures::is_any_copy_on(ServerId server, absl::FunctionRef<bool(const Tenure&)> passes) const {
+  return has_copy_on(server) && std::ranges::any_of(copies_.at(server).shards, [&](uint32_t shard) {
+           const Tenure* tenure = entry_of(shard);
+           return tenure && std::ranges::count(tenure->set.servers, server) > 0 && passes(*tenure);
+         });
+}
+
 void Tenures::list_copies_on(ServerId server, std::vector<uint32_t>& shards) {
   if (!has_copy_on(server)) return;
   std::vector<uint32_t>& listed = copies_.at(server).shards;

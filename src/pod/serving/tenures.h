@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <deque>
 #include <memory>
@@ -50,6 +51,8 @@ class Tenures {
   const Tenure& at(uint32_t shard) const { return *tenures_.at(shard); }
   bool empty() const { return tenures_.empty(); }
   bool has_copy_on(ServerId server) const { return copies_.contains(server); }
+  // Whether some tenure whose set has that server passes the test. It stops at the first.
+  bool is_any_copy_on(ServerId server, absl::FunctionRef<bool(const Tenure&)> passes) const;
   // Appends the shards whose sets have that server.
   void list_copies_on(ServerId server, std::vector<uint32_t>& shards);
 
