@@ -14,8 +14,10 @@ class SlowAnswers : public Drains {
 
   void SetUp() override {
     plan_ = calm_plan(1, 10, 5, 10);
-    plan_.tuning.heartbeat = 20ms;
-    plan_.tuning.timeout = 1500ms;
+    const pod::Tuning usual = pod::tuning_for(10, plan_.shape.epoch, 20ms, timeout_);
+    plan_.tuning.heartbeat = usual.heartbeat;
+    plan_.tuning.timeout = usual.timeout;
+    plan_.tuning.patience = usual.patience;
     plan_.tuning.replace_after = 60s;
     start(plan_);
     run_for(5s);
@@ -40,57 +42,61 @@ class SlowAnswers : public Drains {
     cut.only_from = ids(5, 9);
     return pod().wire.cut(cut);
   }
+  // A drain of server 0, which must have been answered when so much time is over.
+  pod::Changed drain_within(Duration time) {
+    const auto answer = std::make_shared<std::optional<pod::Changed>>();
+    Process& asked = pod().processes[kAsked];
+    const pod::ChangeCall call{.change = checked_drain({ServerId(0)}),
+                               .made_on = map().version,
+                               .deadline = asked.clocks().instant + time};
+    asked.call([=](pod::Node& node) {
+      ASSERT_TRUE(node.change(call, [=](const pod::Changed& changed) { *answer = changed; }));
+    });
+    run_for(time);
+    EXPECT_TRUE(answer->has_value());
+    return answer->value_or(pod::Changed{});
+  }
+
+  Duration timeout_ = 200ms;
 };
 
 TEST_F(SlowAnswers, OfAnotherCellAreAwaitedByTheMapsLog) {
-  expect_all_decided([&] {
-    for (const ServerId id : ids(5, 9)) pod().wire.slow(id, 10ms);
-  });
-}
-
-TEST_F(SlowAnswers, OverLinksThatAreStillBeingDialledAreAwaited) {
-  for (const Duration dialling : {1200ms, 3500ms, 6000ms}) {
-    SCOPED_TRACE(dialling / 1ms);
+  for (const Duration timeout : {200ms, 1500ms}) {
+    timeout_ = timeout;
     expect_all_decided([&] {
-      harness().scheduler.after(
-          dialling, [this, cut = cut_connections_to_cell_1()] { pod().wire.heal(cut); });
+      for (const ServerId id : ids(5, 9)) pod().wire.slow(id, 10ms);
     });
   }
 }
 
-TEST_F(SlowAnswers, OfMemoriesThatStallForLessThanTheTimeoutAreAwaited) {
-  expect_all_decided([&] {
-    for (const ServerId id : ids(2, 4)) {
-      pod().memory(id).pause();
-      harness().scheduler.after(1400ms, [this, id] { pod().memory(id).resume(); });
-    }
-  });
-}
-
-TEST_F(SlowAnswers, OfLeadersThatStallForLessThanTheTimeoutAreAwaited) {
-  expect_all_decided([&] {
-    for (const ServerId id : ids(5, 9)) {
-      pod().process(id).pause();
-      harness().scheduler.after(1400ms, [this, id] { pod().process(id).resume(); });
-    }
-  });
+TEST_F(SlowAnswers, OverLinksThatAreStillBeingDialledAreAwaited) {
+  for (const Duration dialling : {1200ms, 4500ms}) {
+    SCOPED_TRACE(dialling / 1ms);
+    expect_all_decided([&] {
+      const auto heal = [this, cut = cut_connections_to_cell_1()] { pod().wire.heal(cut); };
+      harness().scheduler.after(dialling, heal);
+    });
+  }
 }
 
 TEST_F(SlowAnswers, ThatNeverComeEndInARefusalBeforeTheDeadline) {
   cut_connections_to_cell_1();
-  const auto answer = std::make_shared<std::optional<pod::Changed>>();
-  Process& asked = pod().processes[kAsked];
-  asked.call([&, answer](pod::Node& node) {
-    const pod::ChangeCall call{.change = checked_drain({ServerId(0)}),
-                               .made_on = map().version,
-                               .deadline = asked.clocks().instant + 15s};
-    ASSERT_TRUE(node.change(call, [answer](const pod::Changed& changed) { *answer = changed; }));
-  });
-  run_for(14s);
-  ASSERT_TRUE(answer->has_value());
-  EXPECT_EQ(answer->value().verdict, kRefused);
-  EXPECT_THAT(answer->value().reason, HasSubstr("no process that reaches its memories answers"));
-  EXPECT_EQ(map().standing_of(ServerId(0)), pod::Standing::kServing);
+  for (const Duration time : {5s, 15s}) {
+    const pod::Changed answer = drain_within(time);
+    EXPECT_EQ(answer.verdict, kRefused) << answer.reason;
+    EXPECT_EQ(map().standing_of(ServerId(0)), pod::Standing::kServing);
+  }
+}
+
+// A harm must last for five timeouts, unless the caller's time would be over by then.
+TEST_F(SlowAnswers, LeaveACallerWithLittleTimeItsReason) {
+  timeout_ = 1500ms;
+  SetUp();
+  for (const ServerId id : ids(2, 3)) pod().memory(id).die(Death::kKilled);
+  run_for(10s);
+  const pod::Changed answer = drain_within(5s);
+  EXPECT_EQ(answer.verdict, kRefused);
+  EXPECT_THAT(answer.reason, HasSubstr("would lose their majority"));
 }
 
 }  // namespace

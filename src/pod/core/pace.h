@@ -60,8 +60,8 @@ struct Pace {
   Duration longest_repeat() const { return patience / 2; }
   // 250 ms. A status is complete, and whoever has not answered counts as down.
   Duration roll_call() const { return std::max(timeout * 4, inquiry); }
-  // 8 s. The longest that a change is held for a server that seems to be up and does not answer.
-  Duration longest_roll_call() const { return std::max(patience * 8, roll_call() * 4); }
+  // 5 s. For so long a change is judged anew while a server that seems to be up does not answer.
+  Duration longest_roll_call() const { return patience * 5; }
   // 4 s. A status, a recovery, a read of a log or a subscription ends, whatever has been heard.
   Duration long_patience() const { return patience * 4; }
   // 125 ms. An open call is looked at this often at least, since a clock may have been set.

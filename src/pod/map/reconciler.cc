@@ -129,7 +129,7 @@ void Reconciler::look_at(const Pending& pending) {
       roll_call.note(status);
       if (context_.tuning.keepalive && counts_on_copies(pending->call.change))
         await_daemons(*pending, status);
-      const bool is_late = context_.now() >= pending->judge_by;
+      const bool is_late = !may_wait(*pending, pending->judge_by);
       const bool awaits_any = roll_call.awaits_any(status, membership_);
       const bool is_complete = is_late || !awaits_any;
       const std::vector<ServerId> unheard_now = roll_call.unheard_copies(status.servers.size());
@@ -176,8 +176,7 @@ bool Reconciler::awaits_better_status(PendingChange& pending) const {
   if (std::holds_alternative<Drain>(change)) {
     const Instant until = pending.judge_by + (are_all_led ? 0ns : context_.tuning.patience);
     pending.look_after = context_.now() + context_.pace.between_reviews();
-    return context_.now() < until && !is_abandoned(pending) &&
-           !begin_change(context_.layout, change, pending.status);
+    return may_wait(pending, until) && !begin_change(context_.layout, change, pending.status);
   }
   const auto* replace = std::get_if<Replace>(&change);
   const bool awaits_news =
@@ -190,7 +189,7 @@ bool Reconciler::awaits_better_status(PendingChange& pending) const {
                             });
   // A new leader takes a moment to learn which members are whole.
   const auto awaits_proof = [&] { return !check_groups(context_.layout, change, pending.status); };
-  return context_.now() < pending.judge_by &&
+  return may_wait(pending, pending.judge_by) &&
          (!are_all_led || awaits_news || awaits_epoch || awaits_proof());
 }
 
@@ -205,20 +204,25 @@ void Reconciler::begin(const Pending& pending) {
   proposal.awaits_members = [this, pending, until = kNever](
                                 const Layout& newest, const consensus::Health& health) mutable {
     until = std::min(until, context_.now() + context_.tuning.patience);
-    return context_.now() < until && lacks_answers(health, pending->status) &&
+    return context_.now() < until && has_share_left(*pending, 8) &&
+           lacks_answers(health, pending->status) &&
            !check_map_log(newest.map(), pending->call.change, pending->status, health);
   };
   if (pending->call.restart_map) proposal.word_for_restart = pending->call.servers_in_newest_map;
   log_.propose(std::move(proposal));
 }
 
-// The caller must still be told the reason, so there must be time left to judge once more.
-bool Reconciler::can_wait_for_answers(const PendingChange& pending) const {
-  const Pace& pace = context_.pace;
-  const Instant now = context_.clock.monotonic();
-  const Duration to_judge = std::min(pace.roll_call(), pace.long_patience()) + pace.patience * 3;
-  return !pending.is_cancelled && now + to_judge < pending.call.deadline &&
-         context_.now() + to_judge < pending.give_up_at;
+// The last quarter of the caller's time is for one more look, so that it is told the reason.
+bool Reconciler::may_wait(const PendingChange& pending, Instant until) const {
+  return context_.now() < until && has_share_left(pending, 4);
+}
+
+// Whether the caller still has more than one part in so many of its time.
+bool Reconciler::has_share_left(const PendingChange& pending, int parts) const {
+  const Instant deadline = pending.call.deadline;
+  return !pending.is_cancelled &&
+         (deadline == kNever ||
+          deadline - context_.clock.monotonic() > (deadline - pending.arrived_at) / parts);
 }
 
 // The caller's clock has gone on through any pause of this process.
@@ -336,12 +340,12 @@ void Reconciler::conclude(const Pending& pending, Changed changed) {
   if (hitch == kStaleStatus) return to_look_at_.push_back(pending);
   // Whoever is slow to answer may still be well. It is given until the failure detector misses it.
   if (changed.verdict == Changed::Verdict::kRefused && pending->lacks_answers &&
-      can_wait_for_answers(*pending)) {
+      may_wait(*pending, pending->give_up_at)) {
     pending->judge_by = context_.now() + context_.tuning.patience;
     pending->look_after = context_.now() + context_.pace.between_reviews();
     return to_look_at_.push_back(pending);
   }
-  if (hitch == kTooSoon && context_.now() < pending->judge_by) {
+  if (hitch == kTooSoon && may_wait(*pending, pending->judge_by)) {
     return to_look_at_.push_back(pending);
   }
   // An earlier try may be the very change that has overtaken it, so it is no refusal.
@@ -441,10 +445,9 @@ void Reconciler::evict(const Pending& pending, Changed decided) {
     if (pending->is_out_of_sets) {
       return pending->owes_machine ? begin(pending) : finish(pending, decided);
     }
-    if (context_.now() < pending->judge_by ||
-        (ruling.verdict == kUnanswered && can_wait_for_answers(*pending))) {
+    const Instant until = ruling.verdict == kUnanswered ? pending->give_up_at : kLongAgo;
+    if (may_wait(*pending, std::max(until, pending->judge_by)))
       return to_look_at_.push_back(pending);
-    }
     finish(pending,
            {Changed::Verdict::kUnavailable,
             fmt::format("the server may still be in some set of copies in sync, since {}. No "

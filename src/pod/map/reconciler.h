@@ -67,7 +67,8 @@ class Reconciler {
   void await_daemons(PendingChange& pending, const PodStatus& status);
   bool awaits_better_status(PendingChange& pending) const;
   void begin(const Pending& pending);
-  bool can_wait_for_answers(const PendingChange& pending) const;
+  bool may_wait(const PendingChange& pending, Instant until) const;
+  bool has_share_left(const PendingChange& pending, int parts) const;
   bool is_abandoned(const PendingChange& pending) const;
   Result<PodMap> judge(PendingChange& pending, const Layout& newest,
                        consensus::Health map_log) const;
