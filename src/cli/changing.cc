@@ -9,6 +9,7 @@
 #include "cli/remote/full_status.h"
 #include "cli/remote/output.h"
 #include "cli/remote/text.h"
+#include "pod/settings.h"
 #include "server/config/pod_file.h"
 
 namespace tenure::cli {
@@ -29,6 +30,15 @@ std::string what_is_in_flux(const v1::StatusResponse& status) {
     }
   }
   return {};
+}
+
+// A process listens for a newer map before it restarts the map's log. In a pod with a long timeout,
+// that alone could take all of the command's time.
+Duration wait_before_restart(client::Client& client) {
+  const auto pod = client.ping();
+  if (!pod) return 0s;
+  return pod::tuning_for(pod->servers_size(), pod->epoch_ms() * 1ms, {}, pod->timeout_ms() * 1ms)
+      .patience;
 }
 
 }  // namespace
@@ -101,7 +111,9 @@ Result<std::string> Changing::through(client::Client& other,
 Result<v1::ChangeResponse> Changing::decide(v1::ChangeRequest request) {
   request.set_restart_map(flags_.restart_map);
   request.set_servers_in_newest_map(flags_.servers_in_newest_map);
-  const auto response = target.client.change(request);
+  const Duration timeout = target.client.options().call_timeout +
+                           (flags_.restart_map ? wait_before_restart(target.client) : 0s);
+  const auto response = target.client.change(request, timeout);
   if (!response) {
     bad_input = response.error().error_code() == grpc::INVALID_ARGUMENT;
     return fail("{}", explain(response.error()));

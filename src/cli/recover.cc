@@ -3,6 +3,7 @@
 #include <set>
 #include <thread>
 
+#include "base/clock.h"
 #include "base/recovery_words.h"
 #include "cli/changing.h"
 #include "cli/remote/beginning.h"
@@ -17,6 +18,7 @@ namespace {
 
 constexpr Duration kLookEvery = 100ms;
 constexpr int kMostLooks = 30;
+constexpr int kWaitsInTimeout = 5;  // So a silent memory is given 3 s, unless --timeout is given.
 
 struct Flags {
   std::string groups;
@@ -80,14 +82,28 @@ v1::RecoverRequest draft_request(const Flags& flags, const Target& target) {
   return request;
 }
 
+// A recovery needs memories that have only just been started, and one late answer makes a memory
+// count as silent. Such a refusal has changed nothing, so the same request is made again.
+client::Reply<v1::RecoverResponse> ask_until(Instant give_up, client::Client& client,
+                                             const v1::RecoverRequest& request) {
+  for (;; std::this_thread::sleep_for(kLookEvery)) {
+    auto reply = client.recover(request);
+    if (!reply || !reply->detail().starts_with(kRecoveryLacksMemories) || clock_now() >= give_up)
+      return reply;
+  }
+}
+
 // Stops at the first call that fails. What came before it stays in `recoveries`.
 grpc::Status ask(client::Client& client, const std::vector<uint32_t>& groups,
                  v1::RecoverRequest request, Recoveries& recoveries) {
+  // It waits in vain only once, since a memory that stays away may be missed by every group.
+  Duration patience = client.options().call_timeout / kWaitsInTimeout;
   for (const uint32_t group : groups) {
     request.set_group(group);
     Answer& answer = recoveries[group];
     request.set_preview(answer.recovery.preview());
-    const auto reply = client.recover(request);
+    const auto reply = ask_until(clock_now() + patience, client, request);
+    if (reply && reply->detail().starts_with(kRecoveryLacksMemories)) patience = 0s;
     answer.may_yet_be_done =
         request.confirmed() && (!reply || reply->detail().starts_with(kRecoveryUnanswered));
     if (!reply) return reply.error();
