@@ -65,6 +65,13 @@ def test_one_server_that_stays_dead_after_a_power_cut_costs_a_vouch(make_pod):
     map_goes_on(pod, via)
 
 
+def vouch_in(remedy):
+    """The servers for which it advises one."""
+    ids = "".join(re.findall(r"`tenure vouch ([-,\d]+)`", remedy))
+    spans = re.findall(r"(\d+)(?:-(\d+))?", ids)
+    return {id for first, last in spans for id in range(int(first), int(last or first) + 1)}
+
+
 @pytest.mark.parametrize("disk", ["full", "hung"])
 def test_so_does_one_bad_disk_and_doctor_gives_the_command(make_pod, disk):
     pod = make_pod(durability=None, replace_after_ms=REPLACE_AFTER_MS)
@@ -87,7 +94,9 @@ def test_so_does_one_bad_disk_and_doctor_gives_the_command(make_pod, disk):
     for _ in range(40 * (disk == "full")):
         findings = json.loads(pod.cli("doctor", "--json", check=False).stdout)["findings"]
         of_groups = [one["remedy"] for one in findings if one["what"].startswith("group")]
-        assert of_groups and all(f"`tenure vouch {advised}`" in one for one in of_groups), findings
+        # A process that takes over also names the bad disk, and a stalled memory is left out.
+        named = [vouch_in(remedy) & {*heirs} for remedy in of_groups]
+        assert named and all(len(sound) > len(pod.memories) // 2 for sound in named), findings
     # Server 0 reports on the pod map's log, and must see that another has resumed it.
     last = "--server", pod.json["servers"][-1]["grpc"], "--token", pod.json["token"]
     tenure("vouch", advised, "--confirm", *last)

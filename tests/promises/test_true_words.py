@@ -51,10 +51,21 @@ def test_a_drain_does_not_succeed_while_its_server_leads(make_pod):
     last, *others = [each.id for each in servers if each.cell != servers[0].cell]
     for id in others:
         pod.processes[id].kill()
-    eventually(lambda: last in {group.leader for group in pod.status().groups}, "it leads")
+
+    def ballots_once_it_leads():
+        groups = [group for group in pod.status().groups if group.cell == servers[last].cell]
+        leads = all(group.led and group.leader == last for group in groups)
+        return leads and {group.id: group.ballot for group in groups}
 
     def says_why():
+        ballots = eventually(ballots_once_it_leads, "it leads")
         done = server(pod, "drain", last, "--wait", 2, check=False)
+        if done.returncode == 0:
+            # That is right only if it has stalled, and another cell has taken all of its groups.
+            after = pod.status().groups
+            assert all(after[id].ballot != ballot for id, ballot in ballots.items())
+            server(pod, "undrain", last)
+            return False
         assert done.returncode == 1
         return "no other process of that cell serves" in done.stderr
 

@@ -76,10 +76,12 @@ def test_every_panel_has_figures_and_they_follow_faults_as_the_alerts_do(pod, pr
     eventually(lambda: prometheus.panel("Processes ready") == [5, 5], "all processes show")
     eventually(lambda: prometheus.panel("Groups led") == [5, 5], "all groups show")
     eventually(lambda: prometheus.panel("Memory faults") == [2], "two memories are to spare")
-    assert prometheus.panel("Newest epoch")[0] in range(1, pod.epoch_now() + 1)
-    assert prometheus.panel("Remote accessors") == [4]
+    # A stalled program rightly spoils a scrape, so each figure is awaited.
+    newest = eventually(lambda: prometheus.panel("Newest epoch"), "an epoch shows")
+    assert newest[0] in range(1, pod.epoch_now() + 1)
+    eventually(lambda: prometheus.panel("Remote accessors") == [4], "every accessor shows")
     assert {rule["health"] for rule in prometheus.rules()} == {"ok"}
-    assert "TenureGroupCannotTakeAFault" not in prometheus.alarms()
+    eventually(lambda: "TenureGroupCannotTakeAFault" not in prometheus.alarms(), "it is quiet")
 
     for program in pod.processes[:2] + pod.memories[:2]:
         program.kill()
