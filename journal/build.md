@@ -248,3 +248,26 @@ The run had five phases, and each waited for the last job of the one before. It 
 | Going by the kernel's CPU pressure during the build | The build runs more jobs than there are cores, so the pressure is high on any machine. `tools/test` prints it, but goes by stolen time and by a probe that asks for every core for 2 s. The probe also shows a quota, and other users' work |
 
 The number of pods falls in proportion to the CPU that is missing. That rule is a guess. Fewer pods lessen the run's own demand, but a host that stops a core still stalls whatever runs there.
+
+## Less under ASan, and the longest tests first
+
+**Problem.** CI took 2,265 s on a host that withheld a quarter of the CPU: 1,409 s to build and compute, 779 s for the timed tests on 7 cores, and 70 s alone.
+More than half of the first phase was the simulator under ASan, which takes eight to nine times as long as in the optimised build.
+
+No whole run was timed for these rows, since the machine was never free. The figures come from one earlier run's logs, and from single runs beside other work.
+
+| Change | What it saves |
+|---|---|
+| Under ASan, `make test` leaves the simulator's sweeps to `make test-all`, and runs 144 seeds of the other kinds beside the usual 200 | That step took 801 s, and ended 147 s after all others. The new seeds take 24 s of CPU in the optimised build |
+| Likewise 19 long scripts, and each script's third and later parameters (258 cases) | The 905 cases that stay take 648 s in the optimised build, and all took 1,033 s. The longest part under ASan had taken 577 s |
+| `tests/sim` is compiled as four units | As one it took 480 s under ASan, and the next build had ended at 229 s. Four take about twice the CPU |
+| The unit tests of `memory`, `consensus`, `ownership` and `pod` count as computing, since they read no clock | 305 s of the timed tests' 8,586 s |
+| Tests begin in the order of `tests/seconds.txt`, and `promises-recovery_words` has three parts | That suite took 401 s and began late, and five parts of `stored-opening` began last. The phase took 720 s, where 13 places had work for 660 s |
+| 20 timed tests at once on 32 cores, and not 16 | A fifth of that phase. They use 0.6 of a core each |
+
+| Not done | Why |
+|---|---|
+| `detect_stack_use_after_return=0` | It saves 23% under ASan, but callbacks that outlive a frame are just what ASan is there to find |
+| A quarantine of 4 MB and not 64 | It saves 18%, and would miss a late use after a free |
+| Mending hot spots | The profile is flat. ASan's allocator has a fifth, and none of our functions has over 2.3% |
+| Shorter waits in the timed tests | A pod that is slow to suspect refuses a drain only after 7.5 s. That margin is what lets its tests pass on a bad host |
