@@ -165,7 +165,7 @@ class RandomLog {
     for (uint32_t index = 0; index < table_.size(); ++index) {
       const Row row = table_.row_at(index);
       add(table_.values()[index], table_.values().began(index), table_.is_clients(index), row.epoch,
-          row.value, row.hops, row.is_ended, table_.set_of(index), table_.is_overruled(index),
+          row.value, row.hops, row.is_ended, table_.set_of(index),
           table_.is_withheld(index), table_.has_shard(index), table_.born(index),
           table_.registry().barred_through(index), table_.held_in_force(row.value.primary));
     }
@@ -190,7 +190,7 @@ class RandomLog {
 TEST(StoredMeaning, OfRandomLogsIsWhatItWas) {
   uint64_t digest = 0;
   for (uint64_t seed = 0; seed < 300; ++seed) digest = mix(digest + RandomLog(seed).digest_of(300));
-  EXPECT_EQ(digest, 10107375016957707363U);
+  EXPECT_EQ(digest, 10389035974178506333U);
 }
 
 }  // namespace
