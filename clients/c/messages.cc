@@ -46,17 +46,34 @@ enum : protozero::pbf_tag_type { kEvents = 1, kResume };
 namespace of_event {
 enum : protozero::pbf_tag_type { kKind = 1, kShard, kToken, kVersion, kServers, kLostThrough };
 enum : protozero::pbf_tag_type { kInDoubt = 7, kServer, kId, kReason, kWithinMs };
-enum : protozero::pbf_tag_type { kBorn = 20, kIsNew, kMore };
+enum : protozero::pbf_tag_type { kBorn = 20, kIsNew, kMore, kHomes };
 }  // namespace of_event
 
 // Many changes travel in one request, and the process answers each with that request's id.
 uint64_t id_of_change(uint64_t request_id, uint32_t shard) { return request_id << 32 | shard; }
+
+using ServerArray = std::span<uint32_t, TENURE_MAX_SERVERS>;
+
+void read_servers(protozero::pbf_reader& in, ServerArray servers, uint32_t& count) {
+  for (const uint32_t server : in.get_packed_uint32()) {
+    if (count == servers.size()) throw protozero::invalid_length_exception();
+    servers[count++] = server;
+  }
+}
 
 uint64_t pop(auto& column) {
   if (column.empty()) throw protozero::invalid_length_exception();
   const uint64_t first = column.front();
   column.drop_front();
   return first;
+}
+
+// Returns the count.
+uint32_t pop_servers(auto& column, uint64_t count, ServerArray servers) {
+  if (count > servers.size()) throw protozero::invalid_length_exception();
+  std::ranges::fill(servers, 0);
+  for (uint32_t& server : servers.first(count)) server = pop(column);
+  return count;
 }
 
 }  // namespace
@@ -214,10 +231,9 @@ void Events::read_field(protozero::pbf_reader& in) {
   } else if (tag == of_event::kMore) {
     read_columns(in.get_message());
   } else if (tag == of_event::kServers) {
-    for (const uint32_t server : in.get_packed_uint32()) {
-      if (fields.set.count == TENURE_MAX_SERVERS) throw protozero::invalid_length_exception();
-      fields.set.servers[fields.set.count++] = server;
-    }
+    read_servers(in, fields.set.servers, fields.set.count);
+  } else if (tag == of_event::kHomes) {
+    read_servers(in, fields.homes, fields.home_count);
   } else {
     in.skip();
   }
@@ -225,8 +241,9 @@ void Events::read_field(protozero::pbf_reader& in) {
 
 void Events::read_columns(protozero::pbf_reader in) {
   // In the order of their numbers in tenure.proto, which begin at 1.
-  const std::array columns{&columns_.shards, &columns_.tokens, &columns_.versions, &columns_.borns,
-                           &columns_.ids,    &columns_.sizes,  &columns_.servers};
+  const std::array columns{&columns_.shards,  &columns_.tokens,     &columns_.versions,
+                           &columns_.borns,   &columns_.ids,        &columns_.sizes,
+                           &columns_.servers, &columns_.home_sizes, &columns_.homes};
   while (in.next()) {
     if (in.tag() <= columns.size() &&
         in.has_wire_type(protozero::pbf_wire_type::length_delimited)) {
@@ -243,11 +260,13 @@ void Events::step_in_columns() {
   last_.set.version = pop(columns_.versions);
   last_.set.born = pop(columns_.borns);
   last_.id = pop(columns_.ids);
-  const uint64_t size = pop(columns_.sizes);
-  if (size > TENURE_MAX_SERVERS) throw protozero::invalid_length_exception();
-  std::ranges::fill(last_.set.servers, 0);
-  last_.set.count = size;
-  for (uint32_t& server : std::span(last_.set.servers, size)) server = pop(columns_.servers);
+  last_.set.count = pop_servers(columns_.servers, pop(columns_.sizes), last_.set.servers);
+  if (const uint64_t size = columns_.home_sizes.empty() ? 0 : pop(columns_.home_sizes); size > 0) {
+    last_.home_count = pop_servers(columns_.homes, size - 1, last_.homes);
+  } else {
+    last_.home_count = last_.set.count;
+    std::ranges::copy(last_.set.servers, last_.homes);
+  }
 }
 
 }  // namespace tenure::serve

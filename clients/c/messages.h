@@ -58,7 +58,7 @@ class Events {
  private:
   using Column = protozero::iterator_range<protozero::pbf_reader::const_uint64_iterator>;
   struct Columns {
-    Column shards, tokens, versions, borns, ids, sizes, servers;
+    Column shards, tokens, versions, borns, ids, sizes, servers, home_sizes, homes;
   };
 
   void read_field(protozero::pbf_reader& in);

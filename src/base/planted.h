@@ -96,7 +96,12 @@ enum class Bug {
   kExcuseDespitePromise,  // or a value that was decided at once names that server.
   kExcuseUntold,          // The shard's primary is not told of it.
   kListKeepsVersion,      // An operator's list voids no request that was built on the last.
-  kAdditionKeepsTenure,   // A tenure goes on though an operator has added a server to its set.
+  kHomesChangeSet,        // New homes become the set, though a storage daemon has begun.
+  kHomesUntold,           // A primary is not told that its shard has new homes.
+  kForgetHomes,           // A checkpoint leaves the homes out.
+  kOperatorAddsCopy,      // An operator may add a server to a set.
+  kShrinkEndsNew,         // A new set passes for a primary's once an operator has shrunk it.
+  kResetKeepsTenure,      // A tenure goes on though an operator has reset its set.
   kDrainedIsLastResort,   // A drained server gains the shards that have no other live candidate.
   kUnsharedWatches,       // Each watch asks the leaders for itself.
   kUnrationedWatches,     // A process asks at once for every old table that its watches want.

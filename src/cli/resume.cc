@@ -196,8 +196,7 @@ Exit resume(const Flags& flags, const Target& target) {
   if (survey->with_set && !survey->in_doubt.empty() && !flags.force) {
     return complain(
         Exit::kFailed,
-        fmt::format("nothing has changed: shard {} has a set, from its storage, a replacement or "
-                    "`tenure shards --force`. If storage drops copies here, a "
+        fmt::format("nothing has changed: shard {} has a set that its storage has made. So a "
                     "copy that was dropped may be a candidate again. Let the storage daemons "
                     "compare their copies, or name the good ones with `tenure shards "
                     "SHARD=SERVERS --force`. For shards that never had sets, run `tenure resume "

@@ -34,7 +34,7 @@ Command::Run define(CLI::App& command) {
       ->type_name("N")
       ->capture_default_str();
   command.add_flag("--keep-sets", flags->duties.keeps_sets,
-                   "Drop dead servers from its shards' sets, and take them back in");
+                   "Drop dead servers from its shards' sets, and bring the sets to their homes");
   command.add_flag("--keep-notes", flags->duties.keeps_notes,
                    "Write all that it is told into the pod's folder, for the bench");
   command.footer("It ends the run of any other daemon of that server. The bench starts these.");

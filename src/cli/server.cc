@@ -95,7 +95,7 @@ Command::Run define_undrain(CLI::App& command) {
   // Off, since only the storage daemons can end that wait. Give it in a rolling reboot, so that the
   // next drain finds every copy there (journal/maintenance.md).
   command.add_flag("--wait-in-sync", *awaits_sync,
-                   "Also wait until they are back in every set that has dropped them");
+                   "Also wait until they are back in every short set of which they are homes");
   return define_for_ids(command, [awaits_sync](Changing& changing, const Ids& ids) {
     return undrain(changing, ids, *awaits_sync);
   });

@@ -142,8 +142,8 @@ std::string still_out_of_sync(const Status& status, const Ids& ids) {
       return fmt::format("server {} or its storage daemon does not serve", id);
     if (server.missing_from_sets() == 0) continue;
     return fmt::format(
-        "{} sets of copies in sync lack server {}. If your storage adds no copies back, do so with "
-        "`tenure shards SHARD=SERVERS --force`",
+        "{} sets of copies in sync lack server {}, and only their primaries can add it. If your "
+        "storage has no daemons, give it the data and repeat `tenure shards`",
         server.missing_from_sets(), id);
   }
   return {};

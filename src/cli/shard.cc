@@ -44,6 +44,7 @@ Json json_of(const Response& answer) {
           {"tag", if_it_exists(answer.tag())},
           {"token", if_it_exists(answer.token())},
           {"set", if_it_exists(std::vector(set.servers().begin(), set.servers().end()))},
+          {"homes", if_it_exists(std::vector(set.homes().begin(), set.homes().end()))},
           {"version", if_it_exists(set.version())},
           {"in_doubt", set.in_doubt()},
           {"lost_through", set.lost_through()}};
@@ -53,12 +54,13 @@ void print(const Response& answer) {
   const auto& set = answer.set();
   const std::string servers =
       set.servers().empty() ? "any" : fmt::to_string(fmt::join(set.servers(), ","));
-  fmt::print("{}", table({{"SHARD", "BORN", "PRIMARY", "TOKEN", "TAG", "VERSION", "SET"},
+  const std::string homes = set.homes().empty() ? "-" : fmt::to_string(fmt::join(set.homes(), ","));
+  fmt::print("{}", table({{"SHARD", "BORN", "PRIMARY", "TOKEN", "TAG", "VERSION", "SET", "HOMES"},
                           {std::to_string(answer.shard()), std::to_string(answer.born()),
                            primary_text(answer.primary()),
                            answer.token() == 0 ? "-" : std::to_string(answer.token()),
                            std::to_string(answer.tag()), std::to_string(set.version()),
-                           servers + (set.in_doubt() ? " (in doubt)" : "")}}));
+                           servers + (set.in_doubt() ? " (in doubt)" : ""), homes}}));
 }
 
 Exit exit_by(const Response& answer, std::string_view what) {
@@ -73,7 +75,7 @@ Exit create(const Flags& flags, const Target& target) {
   request.set_one_zone(flags.one_zone);
   if (!flags.servers.empty()) {
     const auto servers = parse_ranges(flags.servers, ownership::kMaxCandidates);
-    if (!servers) return complain(Exit::kBadInput, "--candidates: " + servers.error());
+    if (!servers) return complain(Exit::kBadInput, "--homes: " + servers.error());
     request.mutable_servers()->Add(servers->begin(), servers->end());
   }
   if (flags.request_id == "") return complain(Exit::kBadInput, "--request-id must not be empty");
@@ -146,11 +148,11 @@ Exit remove(const Flags& flags, const Target& target) {
 Command::Run define_create(CLI::App& command, const std::shared_ptr<Flags>& flags) {
   command.add_option("SHARD", flags->shard, "Its number, which must be free. Default: any");
   command
-      .add_option("--candidates", flags->servers,
-                  "Its first set, in order of preference, such as 3,7,11. Default: the pod's")
+      .add_option("--homes,--candidates", flags->servers,
+                  "Where its copies belong, in order, such as 3,7,11. Default: the pod's")
       ->type_name("SERVERS");
   // CreateShardRequest in tenure.proto says why this is off, and when to give it.
-  command.add_flag("--one-zone", flags->one_zone, "Even if all of its candidates share a zone");
+  command.add_flag("--one-zone", flags->one_zone, "Even if all of its homes share a zone");
   command.add_option("--request-id", flags->request_id,
                      "Any unique text, such as a volume's UUID. A repeat yields the same shard");
   command
@@ -186,7 +188,7 @@ Command::Run define(CLI::App& command) {
   };
   sub("create", "Create a shard, and give it a primary at once", define_create);
   sub("delete", "Delete a shard. Its history stays, and its number becomes free", define_delete);
-  sub("show", "Show a shard's primary, token and set", define_show);
+  sub("show", "Show a shard's primary, token, set and homes", define_show);
   command.require_subcommand(1);
   command.footer("`create` and `delete` need an admin token. To add many, see `tenure shards`.");
   return [&command, runs] { return runs.at(command.get_subcommands().front())(); };

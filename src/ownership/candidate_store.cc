@@ -4,7 +4,6 @@
 
 #include "base/check.h"
 #include "base/planted.h"
-#include "ownership/candidate_set.h"
 #include "ownership/packed.h"
 
 namespace tenure::ownership {
@@ -28,38 +27,17 @@ void get_wide_column(Reader& in, size_t size, auto take) {
   });
 }
 
-// It may fall short of that size, since an old list may name a server twice.
-ServerList padded(std::span<const ServerId> servers, std::span<const ServerId> others,
-                  size_t size) {
-  ServerList all(servers.begin(), servers.end());
-  for (const ServerId server : others) {
-    if (all.size() < size && !std::ranges::count(all, server)) all.push_back(server);
-  }
-  return all;
-}
-
 }  // namespace
 
 bool CandidateStore::takes_list(uint32_t index, uint64_t ticket) const {
   const Source source = source_of(index);
   if (source == Source::kLeft) return ticket > map_version_of(index);
   if (source != Source::kList) return source == Source::kDrawn;
-  return planted(Bug::kLateListWins) ? ticket != ticket_of(index) : ticket > ticket_of(index);
-}
-
-bool CandidateStore::is_narrower_than(uint32_t index, std::span<const ServerId> list) const {
-  const auto is_unknown = [&](ServerId server) {
-    return !std::ranges::count(extent_of(index), server);
-  };
-  return source_of(index) == Source::kSet && full_size_of(index) < list.size() &&
-         std::ranges::any_of(list, is_unknown);
+  return ticket > ticket_of(index);
 }
 
 void CandidateStore::put_list(uint32_t index, uint64_t ticket, std::span<const ServerId> servers,
                               bool raises_version) {
-  if (is_narrower_than(index, servers))
-    put_extent(index, version_of(index), rows_[index].length,
-               padded(extent_of(index), servers, servers.size()));
   if (!takes_list(index, ticket)) return;
   const uint64_t version = version_of(index) + uint64_t{raises_version};
   put(index, Source::kList, ticket, servers);
@@ -73,23 +51,19 @@ void CandidateStore::date_version(uint32_t index) {
   map_versions_[index] = map_version_;
 }
 
-void CandidateStore::put_set(uint32_t index, uint64_t version, std::span<const ServerId> servers,
-                             std::span<const ServerId> drawn) {
-  const std::span<const ServerId> before =
-      source_of(index) == Source::kDrawn ? drawn : extent_of(index);
-  const size_t full_size =
-      full_size_of(index) > 0 ? full_size_of(index) : std::max(before.size(), servers.size());
-  const uint32_t note = has_set(index) ? rows_[index].note : 0;
-  put_extent(index, version, servers.size(), padded(servers, before, full_size));
-  rows_[index].full_size = std::min<size_t>(rows_[index].full_size, full_size);
-  rows_[index].note = note;
+void CandidateStore::put_set(uint32_t index, uint64_t version, std::span<const ServerId> servers) {
+  put(index, Source::kSet, version, servers);
   date_version(index);
 }
 
-void CandidateStore::put_what_is_left(uint32_t index, std::span<const ServerId> servers,
-                                      std::span<const ServerId> drawn) {
+void CandidateStore::put_new_set(uint32_t index, std::span<const ServerId> servers) {
+  put_set(index, version_of(index) + 1, servers);
+  rows_[index].source = Source::kNew;
+}
+
+void CandidateStore::put_what_is_left(uint32_t index, std::span<const ServerId> servers) {
   const Source before = source_of(index);
-  put_set(index, version_of(index) + 1, servers, drawn);
+  put_set(index, version_of(index) + 1, servers);
   rows_[index].source = before >= Source::kSet ? before : Source::kLeft;
 }
 
@@ -100,33 +74,25 @@ void CandidateStore::excuse(uint32_t index, const ServerFlags& is_excused,
   if (row.source == Source::kDrawn) {
     std::ranges::transform(drawn, room_in(row, drawn.size()).begin(),
                            [](uint16_t id) { return ServerId(id); });
-    row.length = row.full_size = drawn.size();
+    row.length = drawn.size();
   } else if (row.source == Source::kList) {
     row.number = std::exchange(row.note, 0);
-    row.full_size = row.length;
-  } else {
-    raise_full_size(index);
   }
   const std::span set = room_in(row, row.length);
-  std::array<ServerId, kMaxCandidates> dropped;
   size_t kept = 0;
-  size_t lost = 0;
   for (const ServerId id : set) {
-    const bool leaves = is_excused[std::min(id.value, kMaxServers)];
-    set[kept] = dropped[lost] = id;
-    kept += size_t{!leaves};
-    lost += size_t{leaves};
+    set[kept] = id;
+    kept += size_t{!is_excused[std::min(id.value, kMaxServers)]};
   }
   row.length = kept;
-  for (size_t place = 0; place < lost; ++place) set[kept + place] = dropped[place];
   row.has_author = false;
-  if (row.source != Source::kSet) row.source = Source::kShrunk;
+  if (row.source != Source::kSet) row.source = Source::kNew;
   if (!planted(Bug::kExcuseKeepsVersion) || row.number == 0) ++row.number;
   date_version(index);
 }
 
 void CandidateStore::note_author(uint32_t index, Author author) {
-  TENURE_CHECK(source_of(index) == Source::kSet);
+  TENURE_CHECK(has_set(index));
   authors_.resize(size());
   authors_[index] = author;
   rows_[index].has_author = true;
@@ -137,32 +103,6 @@ void CandidateStore::forget_authors() {
   for (Row& row : rows_) row.has_author = false;
 }
 
-void CandidateStore::raise_full_size(uint32_t index) {
-  if (!has_grown(index)) return;
-  rows_[index].note = first_full_size_of(index);
-  rows_[index].full_size = rows_[index].length;
-}
-
-void CandidateStore::reset_full_size(uint32_t index) {
-  if (!has_set(index)) return;
-  const size_t first = first_full_size_of(index);
-  put_extent(index, version_of(index), rows_[index].length,
-             padded(servers_of(index), extent_of(index), first));
-  rows_[index].full_size = std::min<size_t>(rows_[index].full_size, first);
-}
-
-void CandidateStore::begin_set(uint32_t index, std::span<const ServerId> servers) {
-  put_extent(index, version_of(index) + 1, servers.size(), servers);
-  date_version(index);
-}
-
-void CandidateStore::put_extent(uint32_t index, uint64_t version, size_t length,
-                                std::span<const ServerId> extent) {
-  put(index, Source::kSet, version, extent);
-  rows_[index].length = length;
-  rows_[index].full_size = extent.size();
-}
-
 void CandidateStore::put(uint32_t index, Source source, uint64_t number,
                          std::span<const ServerId> servers) {
   TENURE_CHECK(servers.size() <= kMaxCandidates);
@@ -170,7 +110,6 @@ void CandidateStore::put(uint32_t index, Source source, uint64_t number,
   Row& row = rows_[index];
   std::ranges::copy(servers, room_in(row, servers.size()).begin());
   for (const ServerId server : servers) rows_by_server_.note(index, server);
-  row.full_size = 0;
   row.length = servers.size();
   row.has_author = row.has_author && row.number == number;
   row.source = source;
@@ -181,10 +120,10 @@ void CandidateStore::put(uint32_t index, Source source, uint64_t number,
 std::span<ServerId> CandidateStore::room_in(Row& row, size_t size) {
   if (!row.is_long && size > kServersInRow) {
     row.is_long = true;
-    row.extent[0] = ServerId(long_extents_.size());
-    long_extents_.emplace_back();
+    row.servers[0] = ServerId(long_lists_.size());
+    long_lists_.emplace_back();
   }
-  return {row.is_long ? long_extents_[row.extent[0].value].data() : row.extent.data(), size};
+  return {row.is_long ? long_lists_[row.servers[0].value].data() : row.servers.data(), size};
 }
 
 void CandidateStore::stay_ready_for(uint32_t shards) {
@@ -208,18 +147,18 @@ void Codec<CandidateStore>::put(Bytes& out, const CandidateStore& store) {
   size_t servers = 0;
   put_packed(out, rows.size(), [&](size_t index) {
     has_notes |= rows[index].note != 0;
-    servers += rows[index].extent_size();
+    servers += rows[index].length;
     return static_cast<uint32_t>(rows[index].source) +
            (rows[index].note == 0 ? 0 : ownership::kHasNote) +
            (index > 0 || store.map_versions_.empty() ? 0 : ownership::kHasMapVersions);
   });
   put_packed(out, rows.size(), [=](size_t index) { return rows[index].length; });
-  put_packed(out, rows.size(), [=](size_t index) { return rows[index].full_size; });
+  put_packed(out, rows.size(), [](size_t) { return 0; });  // Once the sets' full sizes.
   ownership::put_wide_column(out, rows.size(), [=](size_t index) { return rows[index].number; });
   uint32_t next = 0;
   std::span<const ServerId> rest;
   put_packed(out, servers, [&](size_t) {
-    while (rest.empty()) rest = store.extent_of(next++);
+    while (rest.empty()) rest = store.servers_of(next++);
     return std::exchange(rest, rest.subspan(1)).front().value;
   });
   if (has_notes) put_packed(out, rows.size(), [=](size_t index) { return rows[index].note; });
@@ -251,23 +190,40 @@ void Codec<CandidateStore>::get(Reader& in, CandidateStore& store) {
     has_notes |= take_flag(sources[index], ownership::kHasNote);
     const auto source = static_cast<CandidateStore::Source>(sources[index]);
     const size_t extent = std::max(lengths[index], full_sizes[index]);
-    if ((source > kLeft && source != kShrunk) || (source == kDrawn) != (numbers[index] == 0) ||
+    if ((source > kLeft && source != kNew) || (source == kDrawn) != (numbers[index] == 0) ||
         extent > (source == kDrawn ? 0 : ownership::kMaxCandidates)) {
       return in.fail();
     }
-    store.rows_.push_back({numbers[index], 0, source, lengths[index], full_sizes[index]});
+    store.rows_.push_back({numbers[index], 0, source, lengths[index]});
+    if (full_sizes[index] != 0 && full_sizes[index] != lengths[index]) {
+      store.old_sizes_.push_back({static_cast<uint32_t>(index), full_sizes[index],
+                                  full_sizes[index],
+                                  ownership::ServerList(extent - lengths[index])});
+    }
     servers += extent;
   }
   const std::span rows(store.rows_);
   uint32_t next = 0;
+  auto old = store.old_sizes_.begin();
   std::span<ServerId> rest;
+  // The servers that an old set has dropped follow its own.
+  const auto next_places = [&]() -> std::span<ServerId> {
+    if (old != store.old_sizes_.end() && old->index + 1 == next) return (old++)->dropped;
+    CandidateStore::Row& row = rows[next++];
+    return store.room_in(row, row.length);
+  };
   get_packed(in, servers, [&](size_t, uint32_t id) {
-    for (; rest.empty(); ++next) rest = store.room_in(rows[next], rows[next].extent_size());
+    while (rest.empty()) rest = next_places();
     std::exchange(rest, rest.subspan(1)).front() = ServerId(id);
     store.rows_by_server_.note(next - 1, ServerId(id));
   });
-  if (has_notes)
+  if (has_notes) {
     get_packed(in, size, [=](size_t index, uint32_t note) { rows[index].note = note; });
+    for (CandidateStore::OldSize& sizes : store.old_sizes_) {
+      if (rows[sizes.index].note > 0) sizes.first_full = rows[sizes.index].note;
+    }
+    for (CandidateStore::Row& row : rows) row.note = row.source == kList ? row.note : 0;
+  }
   if (!has_map_versions) return;
   store.map_versions_.resize(size);
   ownership::get_wide_column(

@@ -4,7 +4,7 @@
 #include <array>
 
 #include "base/prefetch.h"
-#include "ownership/lists.h"
+#include "ownership/candidate_set.h"
 #include "ownership/rows_by_server.h"
 
 namespace tenure::ownership {
@@ -26,21 +26,30 @@ class Author {
   uint64_t code_ = 0;
 };
 
-// The candidates that somebody has chosen for one group's shards, by index: operators' lists and
-// primaries' sets alike. All that a failover reads or changes of a shard lies in one row of half a
-// cache line, since each line that it misses costs more than all of its work on that shard.
+// The candidates that somebody has chosen for one group's shards, by index: sets, and the lists
+// that stand for homes until then. All that a failover reads or changes of a shard lies in one row
+// of half a cache line, since each line that it misses costs more than all of its work on that
+// shard.
 //
 // A shard's version only rises, and so does its ticket while it has a list.
 class CandidateStore {
  public:
   enum class Source : uint8_t {
     kDrawn,  // Nobody has chosen any, so they follow from the pod's seed.
-    kList,   // An operator's. The number is the ticket of the change.
+    kList,   // Homes that the candidates have followed. The number is a ticket.
     kSet,    // The copies that are in sync. The number is the set's version.
     kLeft,   // A set too: what a replacement has left of the first two. A later list replaces it.
-    // A set too: what a view has left of candidates that no primary has set. No list replaces it,
-    // since the excused copies have missed writes. A checkpoint has flags in the bits between.
-    kShrunk = 16,
+    // A set too, but no primary has changed it since it was made or reset. No list replaces it. A
+    // checkpoint has flags in the bits between.
+    kNew = 16,
+  };
+
+  // A checkpoint before format 5 has no homes, but says this of a set that is short or has grown.
+  struct OldSize {
+    uint32_t index = 0;
+    uint8_t full = 0;        // How many servers the set should have.
+    uint8_t first_full = 0;  // The same before the set first grew for good.
+    ServerList dropped;      // The last first, as far as the set is below that size.
   };
 
   // By server. The last is for any other number.
@@ -57,7 +66,9 @@ class CandidateStore {
   Source source_of(uint32_t index) const { return row_at(index).source; }
   // In order of preference, and valid until the next change. Empty: any server, or drawn.
   std::span<const ServerId> servers_of(uint32_t index) const {
-    return extent_of(index).first(row_at(index).length);
+    const Row& row = row_at(index);
+    return {row.is_long ? long_lists_[row.servers[0].value].data() : row.servers.data(),
+            row.length};
   }
   bool has_set(uint32_t index) const { return source_of(index) >= Source::kSet; }
   // It counts the changes of the shard's candidates, by lists and by sets alike.
@@ -77,97 +88,66 @@ class CandidateStore {
   uint64_t ticket_of(uint32_t index) const {
     return source_of(index) == Source::kList ? rows_[index].number : 0;
   }
-  // How many servers its set should have. 0: it has no set.
-  size_t full_size_of(uint32_t index) const { return row_at(index).full_size; }
-  // The same before it was raised: as many as it had candidates before its first set, or as that
-  // had if they were more.
-  size_t first_full_size_of(uint32_t index) const {
-    return has_set(index) && rows_[index].note > 0 ? rows_[index].note : full_size_of(index);
-  }
-  bool has_grown(uint32_t index) const {
-    return has_set(index) && rows_[index].length > rows_[index].full_size;
-  }
-  // The servers that its set has lost, the last first, as far as it is below its full size.
-  std::span<const ServerId> dropped_from(uint32_t index) const {
-    return extent_of(index).subspan(row_at(index).length);
-  }
-  // A primary's or a forced set outranks every list. Other candidates outrank earlier lists.
+  // For a NewLists. A set outranks every list. Other candidates outrank earlier lists.
   bool takes_list(uint32_t index, uint64_t ticket) const;
-  // Whether the shard has a set that should be as long as this list, and does not know it.
-  bool is_narrower_than(uint32_t index, std::span<const ServerId> list) const;
 
   // For the versions that are made from now on.
   void follow_map(uint64_t version) { map_version_ = version; }
-  // It changes no candidates unless takes_list(), but raises the full size of a narrower set.
+  // It changes nothing unless takes_list().
   void put_list(uint32_t index, uint64_t ticket, std::span<const ServerId> servers,
                 bool raises_version = false);
-  // `drawn` are the shard's candidates if its source is still kDrawn.
-  void put_set(uint32_t index, uint64_t version, std::span<const ServerId> servers,
-               std::span<const ServerId> drawn = {});
+  void put_set(uint32_t index, uint64_t version, std::span<const ServerId> servers);
+  // The same for the next version, as a kNew.
+  void put_new_set(uint32_t index, std::span<const ServerId> servers);
   // The same for the next version, as a replacement makes it.
-  void put_what_is_left(uint32_t index, std::span<const ServerId> servers,
-                        std::span<const ServerId> drawn);
+  void put_what_is_left(uint32_t index, std::span<const ServerId> servers);
   // For the set that has just been put.
   void note_author(uint32_t index, Author author);
   void forget_authors();
-  // The next version, which is a set without the servers that are flagged. It is a loss, so the
-  // set remembers them. `drawn` is as above. make_room_for() must have covered the index.
+  // The next version, which is a set without the servers that are flagged. `drawn` are the shard's
+  // candidates if its source is still kDrawn. make_room_for() must have covered the index.
   void excuse(uint32_t index, const ServerFlags& is_excused, std::span<const uint16_t> drawn);
   void make_room_for(uint32_t shards) {
     if (shards > size()) rows_.resize(shards);
   }
   // Touches the memory that so many sets would take, and changes nothing else.
   void stay_ready_for(uint32_t shards);
-  // To the set's present size, if it has grown.
-  void raise_full_size(uint32_t index);
-  void reset_full_size(uint32_t index);
-  // The next version of the set, for another shard. Nothing else of the last one is remembered.
-  void begin_set(uint32_t index, std::span<const ServerId> servers);
+  // Of the checkpoint that this was read from. Their indexes rise.
+  std::vector<OldSize> take_old_sizes() { return std::exchange(old_sizes_, {}); }
 
  private:
   friend struct Codec<CandidateStore>;
 
   static constexpr size_t kServersInRow = 4;
-  using LongExtent = std::array<ServerId, kMaxCandidates>;
+  using LongList = std::array<ServerId, kMaxCandidates>;
 
-  // Its extent is its servers, and then those that its set has dropped.
   struct alignas(32) Row {
     uint64_t number;
-    // A list's version, or the first full size of a set that has a higher one now. Otherwise 0.
-    uint32_t note;
+    uint32_t note;  // A list's version. Otherwise 0.
     Source source;
     uint8_t length;
-    uint8_t full_size;
     bool has_author : 1;
-    bool is_long : 1;  // Its extent is in `long_extents_`, and the first of `extent` says where.
-    std::array<ServerId, kServersInRow> extent;
-
-    size_t extent_size() const { return std::max(length, full_size); }
+    bool is_long : 1;  // Its servers are in `long_lists_`, and the first of `servers` says where.
+    std::array<ServerId, kServersInRow> servers;
   };
   static_assert(sizeof(Row) == 32);
   static constexpr Row kDrawnRow{};
 
   const Row& row_at(uint32_t index) const { return index < size() ? rows_[index] : kDrawnRow; }
-  std::span<const ServerId> extent_of(uint32_t index) const {
-    const Row& row = row_at(index);
-    return {row.is_long ? long_extents_[row.extent[0].value].data() : row.extent.data(),
-            row.extent_size()};
-  }
-  // Where the row keeps an extent of this size. The servers are lost if it has had no such room.
+  // Where the row keeps so many servers. Those that it has are lost if it has had no such room.
   std::span<ServerId> room_in(Row& row, size_t size);
   void put(uint32_t index, Source source, uint64_t number, std::span<const ServerId> servers);
-  void put_extent(uint32_t index, uint64_t version, size_t length,
-                  std::span<const ServerId> extent);
   void date_version(uint32_t index);
 
   std::vector<Row> rows_;
-  std::vector<LongExtent> long_extents_;  // A row that has needed one keeps it.
+  std::vector<LongList> long_lists_;  // A row that has needed one keeps it.
   RowsByServer rows_by_server_;
   std::vector<uint64_t> map_versions_;  // It may end early, and is empty until the map has changed.
   uint64_t map_version_ = 0;
   // Of the rows that have one. The codec leaves it out, since a table can store it in two bits a
   // row.
   std::vector<Author> authors_;
+  std::vector<OldSize> old_sizes_;
 };
 
 }  // namespace tenure::ownership

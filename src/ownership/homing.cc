@@ -23,14 +23,6 @@ bool is_for_any_server(const Table& table, uint32_t index) {
   return is_drawn ? table.draw().candidates.count() == 0 : table.chosen().servers_of(index).empty();
 }
 
-// The first of such a set only stands in for the home, and a shard that went there would have to
-// move again.
-bool has_dropped_home(const Table& table, uint32_t index) {
-  const std::span<const ServerId> dropped = table.chosen().dropped_from(index);
-  if (dropped.empty() || table.draw().candidates.count() == 0) return false;
-  return std::ranges::count(dropped, table.draw().of(index).front()) > 0;
-}
-
 // Hands out each server's shards that may go to any other, from the last index down. It passes over
 // the table at most once, and only as far as it has to.
 class MovableShards {
@@ -120,11 +112,11 @@ std::vector<Assignment> moves_home(const Table& table, const HomingInput& input)
     if (life_of(input.lives, primary) == Life::kDead || !may_move(table, index)) continue;
     if (is_for_any_server(table, index)) {
       needs_evening = true;
-    } else if (const auto home = static_cast<int32_t>(table.candidates_of(index).front().value);
-               home != primary && life_of(input.lives, home) == Life::kAlive &&
-               !has_dropped_home(table, index) &&
-               std::ranges::count(passed_over(table, index), ServerId(home)) == 0) {
-      moves.push_back({index, {home, 0}});
+    } else if (const std::optional<ServerId> first = table.preferred_primary(index)) {
+      const auto home = static_cast<int32_t>(first->value);
+      if (home != primary && life_of(input.lives, home) == Life::kAlive &&
+          std::ranges::count(passed_over(table, index), *first) == 0)
+        moves.push_back({index, {home, 0}});
     }
   }
   if (needs_evening) even_out(table, input, moves);

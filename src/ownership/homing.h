@@ -18,9 +18,8 @@ struct HomingInput {
 };
 
 // Moves for shards whose values the pod chose, and for which nothing is decided ahead. One that has
-// a list of candidates goes to the first, unless its set has dropped the first that was drawn for
-// it. Those that any server may hold go from the servers that are furthest above their shares of
-// the group to those furthest below, until no move would help.
+// candidates goes to its preferred primary. Those that any server may hold go from the servers that
+// are furthest above their shares of the group to those furthest below, until no move would help.
 // No shard goes to a server that has resigned it, and one that has been resigned is not evened out.
 std::vector<Assignment> moves_home(const Table& table, const HomingInput& input);
 

@@ -69,7 +69,7 @@ LastCopies find_last_copies(const Table& table, std::span<const Life> lives,
     }
     const Candidates::List copies = table.candidates_of(index);
     if (!goes_anywhere(table, index, copies) && std::ranges::none_of(copies, goes)) continue;
-    const size_t full_size = std::max(copies.size(), table.chosen().first_full_size_of(index));
+    const size_t full_size = std::max(copies.size(), table.homes_of(index).size());
     const Life worst = copies.empty()
                            ? best_of_all
                            : worst_of_best(copies, std::min<size_t>(min_copies, full_size), left);

@@ -22,7 +22,7 @@ constexpr uint64_t kBytesPerRowCopied = 2;
 
 uint64_t effort_to_copy(const Table& table) {
   return table.size() * kBytesPerRowCopied / kBytesPerValue + table.chosen().size() +
-         table.early_count() + table.refused().count_from(table.settled());
+         table.homes().size() + table.early_count() + table.refused().count_from(table.settled());
 }
 
 // Returns the work, or nothing if the bytes make no sense.

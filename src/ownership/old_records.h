@@ -1,11 +1,12 @@
-// What only the logs of format 2 hold. It is read, and never written.
+// What only the logs of earlier formats hold. It is read, and never written.
 #pragma once
 
-#include "ownership/lists.h"
+#include "ownership/candidate_set.h"
 
 namespace tenure::ownership {
 
-// The records after it rest on this version of the pod map, which still had the operators' lists.
+// Of format 2. The records after it rest on this version of the pod map, which still had the
+// operators' lists.
 struct OldMapRecord {
   static constexpr size_t kFirstFields = 1;
 
@@ -19,6 +20,21 @@ struct OldMapRecord {
   uint64_t version = 0;
   std::optional<Extract> extract;
   TENURE_FIELDS(version, extract)
+};
+
+// Primaries' sets from before format 5. Nothing else said then that a copy had moved, so the homes
+// move with them.
+struct OldSets {
+  std::vector<NewSet> sets;
+  TENURE_FIELDS(sets)
+};
+
+// Likewise, from format 4. An operator's set could then add servers, and ended the doubt.
+struct ForcedSets {
+  std::vector<NewSet> of_primaries;
+  std::vector<NewSet> of_operators;
+  std::vector<uint32_t> losing;  // These sets had grown for good, and now lose a copy.
+  TENURE_FIELDS(of_primaries, of_operators, losing)
 };
 
 }  // namespace tenure::ownership

@@ -52,8 +52,6 @@ std::vector<std::optional<SetsDigest>> digests_of(const Table& table,
     std::optional<SetsDigest>& digest = digests[place];
     if (verdict_on(table, record[place].primary, request) && !planted(Bug::kOutOfSyncUnjudged))
       digest.reset();
-    // Only the long form can raise a set's full size.
-    if (table.chosen().has_grown(index)) digest.reset();
     if (digest) digest->add(request);
   });
   return digests;

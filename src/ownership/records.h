@@ -7,6 +7,7 @@
 
 #include "ownership/births.h"
 #include "ownership/candidate_set.h"
+#include "ownership/homes.h"
 #include "ownership/interims.h"
 #include "ownership/old_records.h"
 #include "ownership/roster.h"
@@ -73,13 +74,14 @@ struct Failovers {
   TENURE_FIELDS(moves, incarnations)
 };
 
-// Operators' lists, by index. A list for a shard that has yet to be added waits for it.
+// Candidates, by index, for shards that have no sets. They become the homes too. A list for a shard
+// that has yet to be added waits for it. Operators' changes were these before format 5.
 struct NewLists {
   static constexpr size_t kFirstFields = 2;
 
   uint64_t ticket = 0;  // A version of the pod map, which puts changes of lists in order.
   Lists lists;
-  // They raise versions and overrule tenures, as operators' sets do. Those of format 3 do not.
+  // They raise versions. Only those of format 4 do.
   bool binds_primaries = false;
   TENURE_FIELDS(ticket, lists, binds_primaries)
 
@@ -137,15 +139,6 @@ struct Resignation {
   TENURE_FIELDS(index, server)
 };
 
-// Changes of sets that do more than give the next version. No shard is in both of the first lists.
-struct ForcedSets {
-  std::vector<NewSet> of_primaries;
-  std::vector<NewSet> of_operators;  // One that adds a server overrules the shard's tenure.
-  // These sets have grown, and now lose a copy. The size that they had becomes their full size.
-  std::vector<uint32_t> losing;
-  TENURE_FIELDS(of_primaries, of_operators, losing)
-};
-
 // A blank machine takes the server's place, so it leaves the candidates of these shards, which have
 // sets from then on. Unlike any other change of a set, that ends no doubt.
 struct Evictions {
@@ -165,11 +158,40 @@ struct Evictions {
   TENURE_FIELDS(server, indexes, kind)
 };
 
+// Where these shards' copies belong, by index. Homes for a shard that has yet to be added wait for
+// it. They also become its set if Table::set_follows_homes().
+struct NewHomes {
+  // A version of the pod map, which puts operators' changes in order. A leader's own change has 0,
+  // and is never passed over.
+  uint64_t ticket = 0;
+  Lists lists;
+  bool sets_follow = false;  // Every set does, since the pod lets no primary change one.
+  TENURE_FIELDS(ticket, lists, sets_follow)
+
+  bool is_sound() const { return lists.is_sound(kMaxShardsPerGroup, kMaxServers); }
+};
+
+// The server is the shard's whole set, which is then new and beyond doubt. The same record ends the
+// shard's tenure with a hop, as a birth does: to that server if the roster has it serving.
+struct Reset {
+  uint32_t index = 0;
+  ServerId server;
+  TENURE_FIELDS(index, server)
+};
+
+// The only changes of sets that an operator can ask for.
+struct OperatorSets {
+  std::vector<NewSet> shrinks;  // A set that is new or in doubt stays so.
+  std::vector<Reset> resets;    // Their indexes rise.
+  TENURE_FIELDS(shrinks, resets)
+};
+
 // What one record of a group's log says.
-using Change = std::variant<Seal, std::vector<Early>, Growth, Failovers, std::vector<NewSet>,
-                            OldMapRecord, Refusals, EndedDoubts, Roster, NewLists, Retirement,
-                            Eviction, View, std::vector<OutOfSync>, HandOver, Births, Deaths,
-                            ForcedSets, Evictions, std::vector<Claim>>;
+using Change =
+    std::variant<Seal, std::vector<Early>, Growth, Failovers, OldSets, OldMapRecord, Refusals,
+                 EndedDoubts, Roster, NewLists, Retirement, Eviction, View, std::vector<OutOfSync>,
+                 HandOver, Births, Deaths, ForcedSets, Evictions, std::vector<Claim>,
+                 std::vector<NewSet>, NewHomes, Succession, OperatorSets>;
 
 }  // namespace tenure::ownership
 

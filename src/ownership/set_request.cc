@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/planted.h"
-#include "ownership/life.h"
 
 namespace tenure::ownership {
 namespace {
@@ -13,6 +12,21 @@ bool is_in_tenure(const Table& table, ServerId primary, const SetRequest& reques
   const auto [epoch, value] = table.in_force(request.index);
   return ServerId(value.primary) == primary && request.epoch <= epoch &&
          (request.epoch >= table.tenure_began(request.index) || planted(Bug::kSetInOldTenure));
+}
+
+bool has_any_had_daemon(const Table& table, uint32_t index) {
+  // A loss may have taken the records of these servers' runs.
+  if (table.last_loss()) return table.has_had_daemon();
+  return std::ranges::any_of(table.candidates_of(index), [&](ServerId id) {
+    return table.daemon_runs_of(static_cast<int32_t>(id.value)) > 0;
+  });
+}
+
+// Whether the shard has lost its primary and found no other. Storage daemons may be serving it all
+// the same, and nothing that the pod decides is sure to reach them.
+bool is_orphan(const Table& table, uint32_t index) {
+  return table.in_force(index).value.primary == kNoPrimary && !table.is_in_doubt(index) &&
+         table.tenure_began(index) > table.born(index) && has_any_had_daemon(table, index);
 }
 
 // Whether the run has the interim tenure that it names, or may have the one that it claims.
@@ -74,12 +88,10 @@ bool is_repeat(const Table& table, bool is_by_primary, const SetRequest& request
   return table.chosen().author_of(request.index) == asker || planted(Bug::kEqualSetIsRepeat);
 }
 
-bool has_any_had_daemon(const Table& table, uint32_t index) {
-  // A loss may have taken the records of these servers' runs.
-  if (table.last_loss()) return table.has_had_daemon();
-  return std::ranges::any_of(table.candidates_of(index), [&](ServerId id) {
-    return table.daemon_runs_of(static_cast<int32_t>(id.value)) > 0;
-  });
+// An empty set stands for every server.
+bool is_shrink(const ServerList& before, const ServerList& after) {
+  const auto is_member = [&](ServerId id) { return std::ranges::count(before, id) > 0; };
+  return before.empty() || (!after.empty() && std::ranges::all_of(after, is_member));
 }
 
 }  // namespace
@@ -120,15 +132,13 @@ std::optional<SetVerdict> verdict_on(const Table& table, std::optional<ServerId>
       known_loss != table.last_loss()->lost_through) {
     return SetVerdict::kRefused;
   }
-  // Whoever serves an orphan would go on acknowledging writes without the added copy.
-  if (!primary && is_orphan(table, request.index) &&
-      keeps_and_adds(table, request.index, request.servers)) {
+  // Only a primary knows that a copy has every write, and sends it the next ones.
+  if (!primary && !is_reset(table, request) && !is_shrink(set.servers, request.servers) &&
+      !planted(Bug::kOperatorAddsCopy)) {
     return SetVerdict::kRefused;
   }
-  if (!primary && adds_copy_in_doubt(table, request.index, request.servers))
-    return SetVerdict::kRefused;
   // A draw or release 0.2.0 may have left a longer one, whose primary must be able to drop a copy.
-  if (request.servers.size() > std::max(longest_list(request.index), set.servers.size())) {
+  if (request.servers.size() > std::max(most_members(request.index), set.servers.size())) {
     return SetVerdict::kRefused;
   }
   // A value that was decided at once is final, so its server will be named whatever the set says.
@@ -140,49 +150,9 @@ std::optional<SetVerdict> verdict_on(const Table& table, std::optional<ServerId>
   return verdict_by_roster(table.roster(), primary.has_value(), set.servers, request.servers);
 }
 
-bool is_orphan(const Table& table, uint32_t index) {
-  return table.in_force(index).value.primary == kNoPrimary && !table.is_in_doubt(index) &&
-         table.tenure_began(index) > table.born(index) && has_any_had_daemon(table, index);
-}
-
-// A primary that has no daemon yet has not fenced the one before it.
-bool needs_release(const Table& table, uint32_t index) {
-  const int32_t primary = table.in_force(index).value.primary;
-  const bool has_moved = table.tenure_began(index) > std::max(table.born(index), Epoch(1));
-  return table.daemon_runs_of(primary) > 0 ||
-         (primary != kNoPrimary && has_moved && has_any_had_daemon(table, index));
-}
-
-bool keeps_and_adds(const Table& table, uint32_t index, std::span<const ServerId> after) {
-  const Candidates::List before = table.candidates_of(index);
-  if (before.empty()) return false;
-  const auto is_kept = [&](ServerId id) { return std::ranges::count(before, id) > 0; };
-  return after.empty() ||
-         (std::ranges::any_of(after, is_kept) && !std::ranges::all_of(after, is_kept));
-}
-
-bool adds_copy_in_doubt(const Table& table, uint32_t index, std::span<const ServerId> after) {
-  if (!table.is_in_doubt(index) || table.in_force(index).value.primary != kNoPrimary ||
-      !table.has_had_daemon()) {
-    return false;
-  }
-  const Candidates::List before = table.candidates_of(index);
-  if (after.empty()) return !before.empty();
-  const auto is_added = [&](ServerId id) { return std::ranges::count(before, id) == 0; };
-  return after.size() > 1 && std::ranges::any_of(after, is_added);
-}
-
-bool is_loss_after_growth(const Table& table, const SetRequest& request, bool is_out_of_sync,
-                          std::span<const Life> lives) {
-  const CandidateStore& chosen = table.chosen();
-  const std::span<const ServerId> before = chosen.servers_of(request.index);
-  if (!chosen.has_grown(request.index) || request.servers.size() >= before.size()) return false;
-  const auto is_missed = [&](ServerId id) {
-    return !std::ranges::count(request.servers, id) && table.roster().stays(id) &&
-           life_of(lives, static_cast<int32_t>(id.value)) != Life::kAlive;
-  };
-  return is_out_of_sync || request.servers.size() > chosen.full_size_of(request.index) ||
-         std::ranges::any_of(before, is_missed);
+bool is_reset(const Table& table, const SetRequest& request) {
+  return !request.unchanged && request.servers.size() == 1 &&
+         (request.resets || !is_shrink(table.set_of(request.index).servers, request.servers));
 }
 
 }  // namespace tenure::ownership

@@ -17,8 +17,6 @@ using Said = ShardVerdict::Kind;
 
 // Every row up to a chosen one takes memory for good, so a slip of the finger must not make many.
 constexpr uint32_t kMostRowsSkipped = 1 << 17;
-// The rest of an epoch's failovers are kept for views.
-constexpr size_t kMostFailoversBeforeTurnover = Hops::kMostFailovers / 8;
 // Draws go by the plan, so there may be none that has a server of another zone.
 constexpr uint32_t kMostDrawsForZone = 64;
 
@@ -167,9 +165,9 @@ tl::expected<ServerList, ShardVerdict> first_set(const Table& table, const Shard
   }
   if (auto fit = check_new_copies(table.roster(), set, lives); !fit)
     return refuse(std::move(fit.error()));
-  if (set.size() <= longest_list(index)) return set;
+  if (set.size() <= most_homes(index)) return set;
   return refuse(
-      fmt::format("name at most {} candidates, since its group is so large", longest_list(index)));
+      fmt::format("name at most {} homes, since its group is so large", most_homes(index)));
 }
 
 // Even a refusal is said only once the log holds it, since another try may be on its way.
@@ -252,7 +250,7 @@ Turnover::Turnover(const Table& table, const Servers& servers, const Labels* zon
 
 bool Turnover::take(const ShardRequest& request) {
   if (request.kind == ShardRequest::Kind::kCreate) return take_creation(request);
-  if (!may_hop(*request.index)) return false;
+  if (!table_.may_hop(*request.index)) return false;
   dying_.insert(*request.index);
   return true;
 }
@@ -273,16 +271,11 @@ bool Turnover::take_creation(const ShardRequest& request) {
     refused_.emplace(request.id, std::nullopt);
     return true;
   }
-  if (!may_hop(index)) return false;
+  if (!table_.may_hop(index)) return false;
   if (births_.contains(index) || !granted_.insert(request.id).second) return true;
   const bool has_taker = view_.fills_vacancies && is_sure(rule_.best_life(*set));
   births_[index] = {index, request.id, *set, has_taker ? rule_.taker(*set) : kNoPrimary};
   return true;
-}
-
-bool Turnover::may_hop(uint32_t index) const {
-  return table_.failovers().size() < kMostFailoversBeforeTurnover &&
-         (index >= table_.size() || table_.in_force(index).epoch < table_.settled() + kMostHops);
 }
 
 std::optional<Change> Turnover::births() const {

@@ -64,7 +64,6 @@ class Turnover {
 
  private:
   bool take_creation(const ShardRequest& request);
-  bool may_hop(uint32_t index) const;
 
   const Table& table_;
   const View view_;

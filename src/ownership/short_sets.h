@@ -5,12 +5,13 @@
 
 namespace tenure::ownership {
 
-// A set is short if it has fewer servers that may be alive than its full size. Candidates that were
-// drawn or listed count as a set.
+// Whether the shard's set has fewer servers that may be alive than the shard has homes.
+bool is_short(const Table& table, uint32_t index, std::span<const Life> lives);
+
 struct ShortSets {
   struct Absentee {
     ServerId server;
-    uint32_t sets = 0;  // That have dropped it, and have taken no other server in its place.
+    uint32_t sets = 0;  // The short ones that lack it, though it is a home.
     TENURE_FIELDS(server, sets)
   };
 

@@ -39,7 +39,7 @@ struct Snapshot {
   uint32_t unannounced = 0;       // So many of the last rows were added by births.
   Bytes registry;
   std::optional<Rows> rows;
-  std::vector<uint32_t> overruled;  // The shards whose tenures an operator has overruled.
+  std::vector<uint32_t> old_overruled;              // Only format 4 fills it in. It is passed over.
   std::optional<std::vector<uint8_t>> daemon_runs;  // By server, unless they are unknown.
   std::vector<uint8_t> has_first_process;  // By server: its process has run since the first seal.
   Interims::Stored interims;
@@ -47,11 +47,12 @@ struct Snapshot {
   Bytes authors;   // A packed column that says whose requests made the present sets.
   Bytes set_news;  // The candidates that have been changed since the last seal.
   std::vector<Resignation> resignations;  // Those that still count, rising.
+  std::optional<Homes> homes;             // Before format 5 they follow from the candidates.
   TENURE_FIELDS(settled, is_decision, old_values, earlies, last_loss, failovers, old_tenures_began,
                 old_untagged, old_sets, doubt_ended, old_map_version, refusals, old_extract,
                 withholds_all, chosen, roster, ended, old_has_set_news, unannounced, registry, rows,
-                overruled, daemon_runs, has_first_process, interims, first_added, authors, set_news,
-                resignations)
+                old_overruled, daemon_runs, has_first_process, interims, first_added, authors,
+                set_news, resignations, homes)
 };
 
 }  // namespace tenure::ownership

@@ -154,19 +154,6 @@ Author Table::present_tenure(uint32_t index) const {
   return Author::tenure(claimed.value_or(tenure_began(index)));
 }
 
-bool Table::is_overruled(uint32_t index) const {
-  const auto mark = overruled_.find(index);
-  return mark != overruled_.end() && mark->second == tenure_began(index);
-}
-
-std::vector<uint32_t> Table::overruled() const {
-  std::vector<uint32_t> indexes;
-  for (const auto& [index, began] : overruled_) {
-    if (began == tenure_began(index)) indexes.push_back(index);
-  }
-  return indexes;
-}
-
 bool Table::would_evict(uint32_t index, ServerId server) const {
   const std::span<const ServerId> servers = chosen_.servers_of(index);
   return chosen_.has_set(index) && std::ranges::count(servers, server) > 0 && !is_in_doubt(index) &&
@@ -196,6 +183,10 @@ bool Table::can_follow(const Change& change) const {
       [&](const Births& births) { return fits(births); },
       [&](const Deaths& deaths) { return fits(deaths); },
       are_of_shards,
+      [&](const OldSets& old) { return are_of_shards(old.sets); },
+      [&](const OperatorSets& sets) { return are_of_shards(sets.shrinks) && fits(sets); },
+      [](const NewHomes& homes) { return homes.is_sound(); },
+      [](Succession swap) { return std::max(swap.from, swap.to).value < kMaxServers; },
       [&](const ForcedSets& sets) {
         return are_of_shards(sets.of_primaries) && are_of_shards(sets.of_operators);
       },
@@ -249,7 +240,11 @@ void Table::apply(const Change& change) {
                         [&](const std::vector<Early>& earlies) { decide_early(earlies); },
                         [&](const Failovers& failovers) { fail_over(failovers); },
                         [&](const std::vector<NewSet>& sets) { change_sets(sets); },
+                        [&](const OldSets& old) { force_sets({old.sets}); },
                         [&](const ForcedSets& sets) { force_sets(sets); },
+                        [&](const OperatorSets& sets) { change_sets(sets); },
+                        [&](const NewHomes& homes) { change_homes(homes); },
+                        [&](Succession succession) { take_succession(succession); },
                         [&](const OldMapRecord& map) { old_map_version_ = map.version; },
                         [&](const Roster& roster) {
                           roster_ = roster;
@@ -327,7 +322,7 @@ void Table::settle(const Seal& seal) {
   for (const uint32_t index : seal.untagged) rows_.set_untagged(index, true);
   if (seal.view) place_orphans(seal);
   early_.erase(early_.begin(), early_.upper_bound(seal.epoch));
-  const bool has_marks = !ended_.empty() || !overruled_.empty() || !interims_.empty();
+  const bool has_marks = !ended_.empty() || !interims_.empty();
   const std::vector<uint32_t> hopped = has_marks ? hops_.rows() : std::vector<uint32_t>();
   hops_.forget_through(seal.epoch, rows_);
   rows_visited_ += hops_.count();
@@ -405,7 +400,7 @@ void Table::record(std::span<const ServerIncarnation> incarnations) {
 
 void Table::change_sets(const std::vector<NewSet>& sets, AskedBy asked_by) {
   for (const auto& [index, servers] : sets) {
-    chosen_.put_set(index, chosen_.version_of(index) + 1, servers, candidates_of(index));
+    chosen_.put_set(index, chosen_.version_of(index) + 1, servers);
     chosen_.note_author(
         index, asked_by == AskedBy::kOperator ? Author::an_operator() : present_tenure(index));
     look_for_outsider(index);
@@ -417,24 +412,42 @@ void Table::change_sets(const std::vector<NewSet>& sets, AskedBy asked_by) {
 }
 
 void Table::force_sets(const ForcedSets& sets) {
-  for (const uint32_t index : sets.losing) chosen_.raise_full_size(index);
+  for (const uint32_t index : sets.losing) old_sizes_.erase(index);
+  follow_old_sets(sets.of_primaries);
   change_sets(sets.of_primaries);
-  for (const auto& [index, servers] : sets.of_operators) {
-    overrule_if_added(index, servers);
-    // An operator who names just the servers that a set has says that they are enough.
-    if (std::ranges::is_permutation(servers, chosen_.servers_of(index)))
-      chosen_.reset_full_size(index);
-  }
+  follow_old_sets(sets.of_operators);
   change_sets(sets.of_operators, AskedBy::kOperator);
 }
 
-void Table::overrule_if_added(uint32_t index, std::span<const ServerId> servers) {
-  if (daemon_runs_of(in_force(index).value.primary) == 0 || planted(Bug::kAdditionKeepsTenure))
-    return;
-  const Candidates::List before = candidates_of(index);
-  const auto is_added = [&](ServerId server) { return std::ranges::count(before, server) == 0; };
-  if (servers.empty() ? !before.empty() : std::ranges::any_of(servers, is_added))
-    overruled_[index] = tenure_began(index);
+void Table::change_sets(const OperatorSets& sets) {
+  for (const auto& [index, servers] : sets.shrinks) shrink_set(index, servers);
+  std::vector<Assignment> hops;
+  for (const auto& [index, server] : sets.resets) {
+    if (is_vacant(index)) continue;  // Only a hole in the log lets that happen.
+    chosen_.put_new_set(index, {&server, 1});
+    note_operators_set(index);
+    end_doubt(index);
+    const Value given{roster_.serves(server) ? static_cast<int32_t>(server.value) : kNoPrimary};
+    if (!planted(Bug::kResetKeepsTenure))
+      hops.push_back({index, early_value(in_force(index).epoch + 1, index).value_or(given)});
+  }
+  put_in_force(std::move(hops));
+}
+
+void Table::shrink_set(uint32_t index, std::span<const ServerId> servers) {
+  if (is_primarys(index) || planted(Bug::kShrinkEndsNew)) {
+    chosen_.put_set(index, chosen_.version_of(index) + 1, servers);
+  } else {
+    chosen_.put_new_set(index, servers);
+  }
+  note_operators_set(index);
+}
+
+void Table::note_operators_set(uint32_t index) {
+  chosen_.note_author(index, Author::an_operator());
+  look_for_outsider(index);
+  note_set(index);
+  copy_index_.note(index);
 }
 
 void Table::end_doubt(uint32_t index) {
@@ -459,10 +472,14 @@ void Table::change_lists(const NewLists& lists) {
     const uint32_t index = lists.lists.keys[place];
     // Until a storage daemon has begun, nobody can have built a request on the candidates.
     const bool is_change = lists.binds_primaries && has_shard(index) &&
-                           chosen_.takes_list(index, lists.ticket) &&
                            (has_had_daemon() || chosen_.version_of(index) > 0);
-    if (is_change) overrule_if_added(index, lists.lists.at(place));
-    chosen_.put_list(index, lists.ticket, lists.lists.at(place), is_change);
+    const std::span<const ServerId> list = lists.lists.at(place);
+    if (chosen_.takes_list(index, lists.ticket)) {
+      chosen_.put_list(index, lists.ticket, list, is_change);
+      homes_.put(index, list, draw_);
+    } else if (lacks_homes_of(index, list)) {
+      follow_old_set(index, chosen_.servers_of(index), list, list.size());
+    }
     note_set(index);
     look_for_outsider(index);
     if (index < size()) copy_index_.note(index);
@@ -477,10 +494,7 @@ void Table::evict(ServerId server) {
 }
 
 void Table::evict(const Evictions& evictions) {
-  for (const uint32_t index : evictions.indexes) {
-    if (evictions.kind != Evictions::Kind::kKeepOut) chosen_.raise_full_size(index);
-    evict(index, evictions.server, evictions.kind);
-  }
+  for (const uint32_t index : evictions.indexes) evict(index, evictions.server, evictions.kind);
 }
 
 void Table::evict(uint32_t index, ServerId server, Evictions::Kind kind) {
@@ -492,10 +506,10 @@ void Table::evict(uint32_t index, ServerId server, Evictions::Kind kind) {
     if (rest.empty() || rest.size() == before.size()) return;
   }
   if (kind == Evictions::Kind::kAsPrimary) {
-    chosen_.put_set(index, chosen_.version_of(index) + 1, rest, before);
+    chosen_.put_set(index, chosen_.version_of(index) + 1, rest);
   } else {
     registry_.note_eviction(index, chosen_.version_of(index));
-    chosen_.put_what_is_left(index, rest, before);
+    chosen_.put_what_is_left(index, rest);
   }
   note_set(index);
   look_for_outsider(index);
@@ -522,7 +536,6 @@ void Table::write_off(Epoch through, bool withholds_all) {
   hops_ = {};
   copy_index_.clear();
   ended_.clear();
-  overruled_.clear();
   interims_.end_all();
   resigners_ = {};
   chosen_.forget_authors();  // Every set is now in doubt, and only a new record ends that.
@@ -541,6 +554,15 @@ bool Table::fits(const Failovers& failovers) const {
   return fits(failovers.moves) && std::ranges::all_of(failovers.moves, rises) &&
          are_of_servers(failovers.incarnations) &&
          hops_.epochs().size() + failovers.moves.size() <= Hops::kMostFailovers;
+}
+
+bool Table::fits(const OperatorSets& sets) const {
+  const auto is_sound = [&](Reset reset) {
+    return reset.index < size() && reset.server.value < kMaxServers;
+  };
+  return std::ranges::all_of(sets.resets, is_sound) &&
+         std::ranges::adjacent_find(sets.resets, std::ranges::greater_equal(), &Reset::index) ==
+             sets.resets.end();
 }
 
 bool Table::fits(const View& view) const {

@@ -53,6 +53,7 @@ class Table {
   // Such a row is no shard. It has no primary in force, and only a birth gives it one.
   bool is_vacant(uint32_t index) const { return registry_.is_vacant(index); }
   bool has_shard(uint32_t index) const { return index < size() && !is_vacant(index); }
+  bool is_deleted(uint32_t index) const { return is_vacant(index) && chosen_.has_set(index); }
   uint32_t shard_count() const { return size() - registry_.vacancies(); }
   // 0 unless a request created the shard that the row has now.
   Epoch born(uint32_t index) const {
@@ -147,6 +148,7 @@ class Table {
     rows_.prefetch_tenure(index);
     hops_.prefetch(index);
     chosen_.prefetch(index);
+    homes_.prefetch(index);
   }
   // A shard's last failover, or else its value in the last settled epoch.
   InForce in_force(uint32_t index) const {
@@ -156,6 +158,8 @@ class Table {
     return hops_.count_of(index) > 0 ? hops_.last_of(index).value.primary
                                      : static_cast<int16_t>(rows_.primaries()[index]);
   }
+  // Whether a birth, a death or a reset may decide the row's next instance now.
+  bool may_hop(uint32_t index) const;
   // How many shards have this primary in force. It may be kNoPrimary.
   uint32_t held_in_force(int32_t primary) const {
     return rows_.held_by(primary) + hops_.gain_of(primary);
@@ -209,6 +213,18 @@ class Table {
   // False if every value that is in force, or decided ahead, is known to name a candidate.
   bool may_name_outsiders() const { return !with_outsiders_.empty(); }
   const CandidateStore& chosen() const { return chosen_; }
+  const Homes& homes() const { return homes_; }
+  // Where its copies belong, in order of preference. Empty if it has no homes, or is vacant.
+  ServerList homes_of(uint32_t index) const;
+  // Whether homes with this ticket, as the next record, would become the row's.
+  bool takes_homes(uint32_t index, uint64_t ticket) const;
+  // Whether its primary has made a set, which has fewer homes than this list from format 2 names.
+  bool lacks_homes_of(uint32_t index, std::span<const ServerId> list) const;
+  // Whether they would also become its set. They do only while no copy of it is known to be in use.
+  bool set_follows_homes(uint32_t index, uint64_t ticket) const;
+  // The first of its homes that stays in the pod, if that is in its set. Without homes it is the
+  // first of its set.
+  std::optional<ServerId> preferred_primary(uint32_t index) const;
   // It leaves out what an OutOfSync does, since only a primary asks for that.
   const SetNews& set_news() const { return set_news_; }
   const Roster& roster() const { return roster_; }
@@ -221,10 +237,7 @@ class Table {
     return born(index) != Epoch() &&
            registry_.origin_of(index).first_version == chosen_.version_of(index);
   }
-  // Whether an operator has added a candidate during the shard's tenure. Its primary may still be
-  // acknowledging writes without that server, so the tenure has to end.
-  bool is_overruled(uint32_t index) const;
-  std::vector<uint32_t> overruled() const;  // Rising.
+  bool is_primarys(uint32_t index) const { return chosen_.version_of(index) > 0 && !is_new(index); }
   // The servers whose resignations of the shard still count, rising.
   ServerList resigners_of(uint32_t index) const {
     return resigners_.empty() ? ServerList() : resigners_.of(index, chosen_);
@@ -325,8 +338,16 @@ class Table {
   enum class AskedBy : uint8_t { kPrimary, kOutOfSync, kOperator };
   void change_sets(const std::vector<NewSet>& sets, AskedBy asked_by = AskedBy::kPrimary);
   void force_sets(const ForcedSets& sets);
-  // For an operator's change, before it is made.
-  void overrule_if_added(uint32_t index, std::span<const ServerId> servers);
+  void change_sets(const OperatorSets& sets);
+  void shrink_set(uint32_t index, std::span<const ServerId> servers);
+  void note_operators_set(uint32_t index);
+  void change_homes(const NewHomes& change);
+  void take_succession(Succession succession);
+  // These three work out the homes of a log from before format 5. The sets have yet to be changed.
+  void follow_old_sets(std::span<const NewSet> sets);
+  void follow_old_set(uint32_t index, std::span<const ServerId> set,
+                      std::span<const ServerId> earlier, size_t size);
+  void restore_old_homes(std::span<const CandidateStore::OldSize> sizes);
   void end_doubt(uint32_t index);
   void end_doubts(const EndedDoubts& ended);
   void change_lists(const NewLists& lists);
@@ -338,6 +359,7 @@ class Table {
   bool fits(const View& view) const;
   bool fits(const Births& births) const;
   bool fits(const Deaths& deaths) const;
+  bool fits(const OperatorSets& sets) const;
   bool fits(Epoch epoch, std::span<const Assignment> assignments) const;
   bool fits(const std::vector<Early>& earlies) const;
 
@@ -351,6 +373,9 @@ class Table {
   Registry registry_;
   std::optional<Loss> last_loss_;
   CandidateStore chosen_;
+  Homes homes_;
+  // By index, the size that a set should have, if a record before format 5 has made it larger.
+  absl::btree_map<uint32_t, uint8_t> old_sizes_;
   mutable CopyIndex copy_index_;
   absl::btree_set<uint32_t> with_outsiders_;  // Some of them may no longer name one.
   Roster roster_;
@@ -372,7 +397,6 @@ class Table {
   std::vector<uint8_t> has_first_process_;                          // By server.
   // By index, when each tenure began that a restart has ended, and whose shard has had to wait.
   absl::btree_map<uint32_t, Epoch> ended_;
-  absl::btree_map<uint32_t, Epoch> overruled_;  // The same for tenures that are overruled.
   Interims interims_;
   Resigners resigners_;
 

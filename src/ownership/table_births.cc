@@ -52,6 +52,9 @@ void Table::take_births(const Births& births) {
       registry_.set_vacant(gap, gap < index);
     rows_.grow(std::max(size(), index + 1));
     begin_set(index, servers);
+    homes_.put(index, servers, draw_);
+    // A change of homes that is still on its way was meant for another shard.
+    homes_.raise_ticket(index, roster_.map_version);
     registry_.note_birth(index, {request, in_force(index).epoch + 1, chosen_.version_of(index)});
     values.push_back({index, {primary}});
   }
@@ -62,6 +65,7 @@ void Table::take_deaths(const Deaths& deaths) {
   std::vector<Assignment> values;
   for (const uint32_t index : deaths.indexes) {
     begin_set(index, {});
+    homes_.put_drawn(index);
     registry_.note_death(index, deaths.barred_through);
     values.push_back({index});
   }
@@ -71,9 +75,17 @@ void Table::take_deaths(const Deaths& deaths) {
 
 // The version goes on rising, so no request for an earlier shard's candidates fits this one's.
 void Table::begin_set(uint32_t index, std::span<const ServerId> servers) {
-  chosen_.begin_set(index, servers);
+  chosen_.put_set(index, chosen_.version_of(index) + 1, servers);
+  old_sizes_.erase(index);
   copy_index_.note(index);
   end_doubt(index);
+}
+
+bool Table::may_hop(uint32_t index) const {
+  // The rest of an epoch's failovers are kept for views.
+  constexpr size_t kMostFailoversBeforeHop = Hops::kMostFailovers / 8;
+  return failovers().size() < kMostFailoversBeforeHop &&
+         (index >= size() || in_force(index).epoch < settled_ + kMostHops);
 }
 
 void Table::put_in_force(std::vector<Assignment> values) {

@@ -99,15 +99,13 @@ void Table::forget_past_tenures(const Seal& seal, std::span<const uint32_t> hopp
   changed.insert(changed.end(), hopped.begin(), hopped.end());
   changed.insert(changed.end(), seal.renewed.begin(), seal.renewed.end());
   for (const uint32_t index : changed) interims_.end_before(index, tenure_began(index));
-  for (auto* marks : {&ended_, &overruled_}) {
-    if (has_new_runs_in(seal.epoch)) {
-      rows_visited_ += marks->size();
-      absl::erase_if(*marks, is_over);
-    }
-    for (const uint32_t index : changed) {
-      if (const auto mark = marks->find(index); mark != marks->end() && is_over(*mark))
-        marks->erase(mark);
-    }
+  if (has_new_runs_in(seal.epoch)) {
+    rows_visited_ += ended_.size();
+    absl::erase_if(ended_, is_over);
+  }
+  for (const uint32_t index : changed) {
+    if (const auto mark = ended_.find(index); mark != ended_.end() && is_over(*mark))
+      ended_.erase(mark);
   }
 }
 

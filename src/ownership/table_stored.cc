@@ -49,8 +49,7 @@ bool restore_authors(ByteView bytes, const Table& table, CandidateStore& chosen)
   get_packed(in, std::min(table.size(), chosen.size()), [&](uint32_t index, uint32_t number) {
     const auto stored = static_cast<StoredAuthor>(number);
     if (stored == StoredAuthor::kOther) return;
-    if (stored > StoredAuthor::kOperator || chosen.source_of(index) != CandidateStore::Source::kSet)
-      return in.fail();
+    if (stored > StoredAuthor::kOperator || !chosen.has_set(index)) return in.fail();
     chosen.note_author(index, stored == StoredAuthor::kOperator ? Author::an_operator()
                                                                 : table.present_tenure(index));
   });
@@ -82,7 +81,6 @@ Bytes Table::snapshot() const {
     if (incarnation != 0) snapshot.failovers.incarnations.push_back({id, incarnation});
   }
   snapshot.rows = rows_;
-  snapshot.overruled = overruled();
   snapshot.interims = interims_.stored();
   snapshot.daemon_runs = daemon_runs_;
   snapshot.has_first_process = has_first_process_;
@@ -91,6 +89,7 @@ Bytes Table::snapshot() const {
     snapshot.authors = stored_authors(*this);
   }
   if (!planted(Bug::kForgetResigners)) snapshot.resignations = resigners_.stored(chosen_);
+  snapshot.homes = planted(Bug::kForgetHomes) ? Homes() : homes_;
   snapshot.unannounced = unannounced_;
   snapshot.registry = registry_.stored();
   snapshot.doubt_ended = doubt_ended_;
@@ -112,15 +111,14 @@ void Table::note_checkpoint() {
 bool Table::restore(ByteView bytes) {
   // Bytes that end before this field leave it as it is.
   const std::vector<uint32_t> absent{UINT32_MAX};
-  Snapshot snapshot{.overruled = absent};
+  Snapshot snapshot{.old_overruled = absent};
   Reader in(bytes);
   get(in, snapshot);
   if (!in.ok() || !in.rest().empty()) {
     *this = blank();
     return bytes.empty();
   }
-  const bool is_old = snapshot.overruled == absent;
-  if (is_old) snapshot.overruled.clear();
+  const bool is_old = snapshot.old_overruled == absent;
   if (!restore(std::move(snapshot))) return false;
   if (is_old) start_ = Start::kCheckpointBeforeFormat4;
   return true;
@@ -137,17 +135,25 @@ bool Table::restore(Snapshot snapshot) {
   std::optional<Registry> registry = Registry::restored(snapshot.registry, size(), settled_);
   if (!snapshot.rows || !registry || size() < uint64_t{first_shards_} + snapshot.unannounced ||
       !fits(snapshot.earlies) || !fits(snapshot.failovers) || !are_shards(snapshot.ended) ||
-      !are_shards(snapshot.overruled) || !snapshot.roster.is_sound() ||
-      !set_news_.restore(settled_ + 1, snapshot.set_news)) {
+      !snapshot.roster.is_sound() || !set_news_.restore(settled_ + 1, snapshot.set_news)) {
     *this = blank();
     return false;
   }
   unannounced_ = snapshot.unannounced;
   registry_ = *std::move(registry);
   chosen_ = std::move(snapshot.chosen);
+  roster_ = std::move(snapshot.roster);
+  const std::vector<CandidateStore::OldSize> old_sizes = chosen_.take_old_sizes();
+  if (snapshot.homes) {
+    homes_ = *std::move(snapshot.homes);
+  } else {
+    restore_old_homes(old_sizes);
+  }
   for (uint32_t index = 0; index < snapshot.old_sets.size(); ++index) {
     const auto& [version, servers] = snapshot.old_sets[index];
-    if (version > 0) chosen_.put_set(index, version, servers, draw_.of(index));
+    if (version == 0) continue;
+    follow_old_sets({{{index, servers}}});
+    chosen_.put_set(index, version, servers);
   }
   doubt_ended_ = std::move(snapshot.doubt_ended);
   withholds_all_ = snapshot.withholds_all;
@@ -163,11 +169,9 @@ bool Table::restore(Snapshot snapshot) {
   has_first_process_ = std::move(snapshot.has_first_process);
   has_first_process_.resize(incarnations_.size());
   for (const uint32_t index : snapshot.ended) ended_[index] = tenure_began(index);
-  for (const uint32_t index : snapshot.overruled) overruled_[index] = tenure_began(index);
   for (uint32_t index = 0; index < chosen_.size(); ++index) look_for_outsider(index);
   old_map_version_ = snapshot.old_map_version;
   before_hole_.reset();
-  roster_ = std::move(snapshot.roster);
   chosen_.follow_map(roster_.map_version);
   refused_.add(snapshot.refusals);
   if (snapshot.old_has_set_news) set_news_.add_all(settled_ + 1, size());

@@ -131,14 +131,15 @@ struct GetCandidatesCall {
   Modesty modesty = Modesty::kNone;
 };
 
-// With version 0 the servers are an operator's list, or are drawn.
+// With version 0 the servers are the shard's first homes.
 struct CandidatesAnswer : ownership::CandidateSet {
   Epoch lost_through;      // Not 0: the group's last loss, which may have taken changes of the set.
   bool in_doubt = false;   // Nobody has set or confirmed the candidates since that loss.
   Epoch born;              // 0 unless a request created the shard.
-  bool is_new = false;     // The version is that of a created shard's first set, or of a list.
+  bool is_new = false;     // No primary has made the set, though its version is above 0.
   bool is_vacant = false;  // No shard has this number.
-  TENURE_FIELDS(version, servers, lost_through, in_doubt, born, is_new, is_vacant)
+  ownership::ServerList homes;  // Where its copies belong. A change of them raises no version.
+  TENURE_FIELDS(version, servers, lost_through, in_doubt, born, is_new, is_vacant, homes)
 };
 
 // Empty for a shard whose group is unavailable.
@@ -151,10 +152,11 @@ struct SetCandidatesCall {
     uint64_t version = 0;
     ownership::ServerList servers;
     Epoch lost_through;      // As in the CandidatesAnswer that the primary has acted on.
-    bool unchanged = false;  // As in ownership::SetRequest.
+    bool unchanged = false;  // These two are as in ownership::SetRequest.
+    bool resets = false;
   };
 
-  std::optional<ServerId> primary;  // Empty: an operator overrules the primaries.
+  std::optional<ServerId> primary;  // Empty: an operator shrinks or resets the sets.
   std::vector<Entry> entries;
   Instant deadline = kNever;
   Modesty modesty = Modesty::kNone;

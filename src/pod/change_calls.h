@@ -50,9 +50,11 @@ struct Replace {
 
 struct Reshard {
   uint32_t shards = 0;          // In all. 0: as many as there are.
-  ownership::Lists candidates;  // By shard.
+  ownership::Lists candidates;  // The homes, by shard.
   // If given, the input is only checked, as if the pod had at least this many shards already.
   std::optional<uint32_t> only_check_from;
+  // Set by the process that takes the call: the shards that lie beyond the total have been created.
+  bool are_others_created = false;
 };
 
 // Announces that the pod's daemons are about to be restarted.

@@ -18,8 +18,9 @@ bool needs_old_lists(const PodMap& map, const ownership::Table& table) {
 }
 
 ownership::NewLists missing_old_lists(const Layout& layout, GroupId group,
-                                      const ownership::CandidateStore& chosen) {
+                                      const ownership::Table& table) {
   using Source = ownership::CandidateStore::Source;
+  const ownership::CandidateStore& chosen = table.chosen();
   const ownership::Lists& old = layout.map().old_lists;
   ownership::NewLists missing{layout.map().version};
   for (size_t place = 0; place < old.size() && missing.lists.size() < kMostListsFromMap; ++place) {
@@ -31,7 +32,7 @@ ownership::NewLists missing_old_lists(const Layout& layout, GroupId group,
                         std::ranges::equal(chosen.servers_of(index), old.at(place));
     // A checkpoint of format 2 does not say how many copies a set should have.
     if ((!has_it && chosen.takes_list(index, missing.ticket)) ||
-        chosen.is_narrower_than(index, old.at(place)))
+        table.lacks_homes_of(index, old.at(place)))
       missing.lists.add(index, old.at(place));
   }
   return missing;
@@ -88,7 +89,7 @@ std::optional<ownership::Change> next_record_from(const Layout& layout, GroupId 
   if (map.version < table.map_version()) return std::nullopt;
   if (map.version > table.roster().map_version) {
     if (needs_old_lists(map, table)) {
-      ownership::NewLists missing = missing_old_lists(layout, group, table.chosen());
+      ownership::NewLists missing = missing_old_lists(layout, group, table);
       if (!missing.lists.empty()) return missing;
     }
     if (auto evictions = missing_evictions(layout, table, table.map_version()))

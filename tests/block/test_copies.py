@@ -32,13 +32,13 @@ def set_version(rig):
     return rig.pod.call("GetCandidates", request, 0).candidates[0].version
 
 
-def test_a_dead_copy_that_an_operator_adds_is_dropped_again(rig, register):
+def test_an_operator_cannot_add_a_dead_copy(rig, register):
     _, dead, _ = primary_and_others(rig)
     drop(rig, dead)
     before = set_version(rig)
-    rig.pod.cli("shards", f"{VOLUME}=1,2,3", "--force")
-    assert set_version(rig) > before
-    eventually(lambda: dead not in rig.candidates(VOLUME), "the primary has gone by the new set")
+    assert rig.pod.cli("shards", f"{VOLUME}=1,2,3", "--force", check=False).returncode == 1
+    rig.pod.cli("shards", f"{VOLUME}=1,2,3")
+    assert set_version(rig) == before and dead not in rig.candidates(VOLUME)
     register.write()
     register.check()
 

@@ -265,7 +265,8 @@ def test_an_operator_adds_no_copy_that_its_last_primary_cannot_hear_of(rig, regi
     strike_processes(rig, members)
     force = "shards", f"{VOLUME}={','.join(map(str, HOMES))}", "--force"
     refusal = rig.pod.cli(*force, check=False)
-    assert refusal.returncode == 1 and "start the process and the daemon" in refusal.stderr
+    assert refusal.returncode == 1 and "only its primary" in refusal.stderr
+    rig.pod.cli(*force[:2])
     register.write()
     kill_at_once(rig, members)
     rig.daemons[added].resume()

@@ -42,6 +42,8 @@ class Event(c.Structure):
         ("within_ms", c.c_uint32),
         ("id", c.c_uint64),
         ("reason", c.c_char_p),
+        ("home_count", c.c_uint32),
+        ("homes", c.c_uint32 * 16),
     ]
 
 
@@ -82,6 +84,7 @@ class CLink:
         if got < 0:
             raise tenure.Error(grpc.StatusCode.UNKNOWN, self.error)
         fields = {name: getattr(event, name) for name, _ in Event._fields_ if name != "set"}
+        fields["homes"] = event.homes[: fields.pop("home_count")]
         fields |= {name: getattr(event.set, name) for name, _ in Set._fields_[:-2]}
         return tenure.ServeEvent(servers=event.set.servers[: event.set.count], **fields)
 

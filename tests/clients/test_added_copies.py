@@ -1,15 +1,14 @@
-"""An operator adds a copy only once the primary's daemon has itself let go of the shard."""
+"""Only a shard's primary adds a copy. An operator says where the copies belong."""
 
 import pytest
 import tenure
 import tenure_pb2 as pb
 from local_pod import SLOW_TO_SUSPECT, eventually
 from local_pod import tenure as run_tenure
-from releasing import releasing
 from test_new_copies import force, restarting_map
 from test_resume import candidates, recover_from_lost_disks
 
-UNAVAILABLE = pb.SetCandidatesResponse.UNAVAILABLE
+REFUSED = pb.SetCandidatesResponse.REFUSED
 
 
 @pytest.fixture
@@ -27,32 +26,27 @@ def add_by_force(pod):
 def test_no_operator_adds_a_copy_under_a_daemon_without_serve(pod, client):
     with tenure.Primaries(client, primary=0) as table:
         table.wait_for()
-        assert add_by_force(pod) == UNAVAILABLE
-        assert pod.cli("shards", "0=0,2", "--timeout", 5, check=False).returncode == 1
-        assert candidates(pod, 0).servers == [0]
-    with releasing(client):
+        assert add_by_force(pod) == REFUSED
         pod.cli("shards", "0=0,2")
-    assert candidates(pod, 0).servers == [0, 2]
+        assert client.candidates([0]) == [[0]] and client.homes([0]) == [[0, 2]]
 
 
 def test_a_daemon_without_serve_adds_a_copy_itself(pod):
     assert pod.set_as_primary(0, [0, 2]) == pb.SetCandidatesResponse.DECIDED
 
 
-def test_a_shard_in_doubt_gains_no_copy_without_a_release(pod, client):
+def test_a_shard_in_doubt_gains_no_copy_under_its_new_primary(pod):
     pod.becomes_whole()
     recover_from_lost_disks(pod)
     pod.cli("shards", "--total", 210, *restarting_map(pod))
     offer = "propose", 0, 0, "--lost-through", candidates(pod, 0).lost_through
     eventually(lambda: pod.cli(*offer, check=False).returncode == 0, "it has a primary")
     pod.begin_run(0)
-    assert candidates(pod, 0).in_doubt and add_by_force(pod) == UNAVAILABLE
-    with releasing(client):
-        pod.cli("shards", "0=0,2", "--force")
+    assert candidates(pod, 0).in_doubt and add_by_force(pod) == REFUSED
 
 
 @pytest.mark.parametrize("has_set", [False, True])
-def test_a_shard_in_doubt_gains_no_copy_while_its_last_primary_may_serve(pod, client, has_set):
+def test_a_shard_in_doubt_gains_no_copy_while_its_last_primary_may_serve(pod, has_set):
     """Daemons 4 and 3 have lost their processes, so nothing tells them of the recovery."""
     pod.cli("shards", "0=4,3")
     eventually(lambda: pod.settles([0])[0][0] == 4, "server 4 is the primary")
@@ -67,21 +61,16 @@ def test_a_shard_in_doubt_gains_no_copy_while_its_last_primary_may_serve(pod, cl
     pod.cli("shards", "--total", 210, *restarting_map(pod))
 
     refusal = pod.cli("shards", "0=4,3,2", "--force", check=False)
-    assert refusal.returncode == 1 and "name only servers that are its candidates" in refusal.stderr
+    assert refusal.returncode == 1 and "Leave out --force" in refusal.stderr
+    pod.cli("shards", "0=4,3,2")
     assert candidates(pod, 0).in_doubt and candidates(pod, 0).servers == [4, 3]
 
-    pod.cli("shards", "0=4,3", "--force")
+    eventually(lambda: not pod.status().servers[4].process_up, "it is found dead")
     pod.processes[4].start()
-    with releasing(client, 4) as (_, tokens):
-        eventually(lambda: 0 in tokens, "the shard has a primary again")
-        pod.cli("shards", "0=4,3,2", "--force")
-    assert candidates(pod, 0).servers == [4, 3, 2]
-
-
-def test_a_forced_set_waits_for_a_daemon_that_is_slow_to_release(pod, client):
-    assert pod.set_as_primary(0, [0]) == pb.SetCandidatesResponse.DECIDED
-    with releasing(client, after_s=20):
-        pod.cli("shards", "0=0,2", "--force", "--timeout", 90)
+    eventually(lambda: pod.status().servers[4].process_up, "it is back")
+    pod.cli("shards", "0=4,3", "--force")
+    eventually(lambda: pod.settles([0])[0][0] == 4, "the shard has a primary again")
+    assert pod.set_as_primary(0, [4, 3, 2]) == pb.SetCandidatesResponse.DECIDED
 
 
 def test_no_list_rests_on_a_drained_server_and_one_whose_daemon_alone_is_dead(make_pod):
@@ -96,6 +85,6 @@ def test_no_list_rests_on_a_drained_server_and_one_whose_daemon_alone_is_dead(ma
         eventually(lambda: run_tenure(*drain, check=False).returncode == 0, "server 1 is drained")
         refusal = pod.cli("shards", "0=1,2", check=False)
         assert refusal.returncode == 1 and "drained" in refusal.stderr
-        assert candidates(pod, 0).servers == [1, 2, 3]
+        assert candidates(pod, 0).homes == [1, 2, 3]
         for daemon in daemons:
             daemon.leave()

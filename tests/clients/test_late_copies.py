@@ -3,8 +3,7 @@
 import pytest
 import tenure
 from local_pod import PATIENCE_S, SLOW_TO_SUSPECT, eventually
-from releasing import releasing
-from test_added_copies import UNAVAILABLE
+from test_added_copies import REFUSED
 from test_new_copies import force, replace
 from test_resume import candidates
 
@@ -55,7 +54,7 @@ def test_no_copy_is_added_under_a_table_whose_keep_alive_has_left(pod, client):
         alive = client.keep_alive(0, ttl=60)
         eventually(lambda: alive.error is None, "it has been heard")
         alive.leave()
-        assert table.last_known(0).token and add_by_force(pod) == UNAVAILABLE
+        assert table.last_known(0).token and add_by_force(pod) == REFUSED
 
 
 def test_no_copy_is_added_under_a_successor_whose_daemon_has_left(pod, client):
@@ -63,29 +62,12 @@ def test_no_copy_is_added_under_a_successor_whose_daemon_has_left(pod, client):
     pod.move([0], primary=1)
     with client.serve(1, ttl=60) as link:
         next_of(link, 0, Event.GAINED)
-    assert add_by_force(pod) == UNAVAILABLE
+    assert add_by_force(pod) == REFUSED
 
 
 def test_no_copy_is_added_under_a_successor_that_has_no_daemon_yet(pod, client):
     pod.begin_run(0)
     pod.move([0], primary=1)
-    assert add_by_force(pod) == UNAVAILABLE
-    with releasing(client, server=1):
-        pod.cli("shards", "0=0,1,2")
-
-
-def test_no_copy_is_added_before_a_successor_has_fenced(pod, client):
-    pod.begin_run(0)
-    with releasing(client, server=1, takes_over=False) as (link, tokens):
-        eventually(lambda: 1 in tokens, "the successor's daemon has begun")
-        pod.move([0], primary=1)
-        first = eventually(lambda: tokens.get(0), "it has gained the shard")
-
-        def is_given_anew():
-            assert add_by_force(pod) == UNAVAILABLE
-            return tokens[0] != first and tokens[0]
-
-        second = eventually(is_given_anew, "it has released the shard")
-        assert add_by_force(pod) == UNAVAILABLE and tokens[0] == second, "it has time to fence"
-        link.taken_over(0, second)
-        pod.cli("shards", "0=0,1,2")
+    assert add_by_force(pod) == REFUSED
+    pod.cli("shards", "0=0,1,2")
+    assert candidates(pod, 0).servers == [0, 1]

@@ -91,6 +91,29 @@ def await_tenures(pod, daemon, server):
     return daemon
 
 
+def test_events_carry_the_homes(pod, client, start):
+    def has_the_pods_homes(daemon):
+        held = daemon.read().held
+        return [event.homes for event in held.values()] == client.homes(held)
+
+    daemon = await_tenures(pod, start(pod, 1), 1)
+    assert all(len(event.homes) == 3 for event in daemon.held.values())
+    assert has_the_pods_homes(daemon)
+
+    # In one group, so that a column has homes that are the set between others that are not.
+    shards = sorted(daemon.held, key=lambda shard: shard % len(pod.groups))[1:7:2]
+    before = {shard: daemon.held[shard] for shard in shards}
+    pod.cli("shards", *(f"{s}={homes}" for s, homes in zip(shards, ("4,0", "any", "0-4"))))
+    eventually(lambda: has_the_pods_homes(daemon), "it has heard of the new homes")
+    assert [daemon.held[shard].homes for shard in shards] == [[4, 0], [], [0, 1, 2, 3, 4]]
+    for shard, old in before.items():
+        new = daemon.held[shard]
+        assert new.kind == ServeEvent.CHANGED
+        assert (new.token, new.version, new.servers) == (old.token, old.version, old.servers)
+    assert has_the_pods_homes(await_tenures(pod, start(pod, 1), 1))
+    assert client.shard(shards[0]).homes == [4, 0]
+
+
 def test_a_daemon_gains_shards_with_their_sets_and_changes_those(pod, client, start):
     await_tenures(pod, start(pod, 1), 1)  # A server's first run would need no takeovers.
     daemon = await_tenures(pod, start(pod, 1), 1)
@@ -247,20 +270,7 @@ def test_an_operator_adds_no_copy_while_the_primary_cannot_hear(pod, start):
     found = pod.call("GetCandidates", pb.GetCandidatesRequest(shards=[held.shard]))
     assert list(found.candidates[0].servers) == list(held.servers)
     pod.processes[1].start()
-    released = set()
-
-    def releases_until(call):
-        for held in {(e.shard, e.token) for e in daemon.told(ServeEvent.RELEASE)} - released:
-            daemon.link.taken_over(*held)
-            daemon.link.release(*held)
-            released.add(held)
-        return call.done()
-
-    with ThreadPoolExecutor() as pool:
-        is_made = lambda: force(5) == pb.SetCandidatesResponse.DECIDED
-        call = pool.submit(eventually, is_made, "it is made")
-        eventually(lambda: releases_until(call), "the operator is answered")
-        call.result()
+    eventually(lambda: force(5) == pb.SetCandidatesResponse.REFUSED, "nor once it can")
 
 
 @pytest.mark.parametrize("start", ["c"], indirect=True)

@@ -175,8 +175,43 @@ Stories stories_of<std::vector<NewSet>>() {
 }
 
 template <>
+Stories stories_of<OldSets>() {
+  return {{"a set of format 4 leaves out its primary", [](Group& group) {
+             group.apply_and_seal(OldSets{{{0, set_without_last_primary(group)}}});
+           }}};
+}
+
+template <>
+Stories stories_of<OperatorSets>() {
+  return {{"one set shrinks, and another is reset", [](Group& group) {
+             const ServerId server = set_without_last_primary(group).front();
+             group.apply_and_seal(OperatorSets{{{0, {kA, kB}}}, {{group.last(), server}}});
+           }}};
+}
+
+template <>
+Stories stories_of<NewHomes>() {
+  const auto rehome = [](bool sets_follow, Group& group) {
+    const ServerId server = set_without_last_primary(group).front();
+    group.apply_and_seal(NewHomes{group.round + 1, {{group.last(), {server}}}, sets_follow});
+  };
+  return {{"a shard gets other homes", std::bind_front(rehome, false)},
+          {"its set follows them", std::bind_front(rehome, true)}};
+}
+
+template <>
+Stories stories_of<Succession>() {
+  return {{"a home is replaced again and again",
+           [](Group& group) {
+             const ServerId from = group.table().homes().successor_of(kA);
+             group.apply_and_seal(Succession{from, ServerId(10 + group.round)});
+           },
+           true}};
+}
+
+template <>
 Stories stories_of<ForcedSets>() {
-  return {{"a forced set overrules its primary", [](Group& group) {
+  return {{"a forced set leaves out its primary", [](Group& group) {
              group.apply(Seal{.epoch = group.next(), .new_runs = {kSpare, kOther}});
              group.apply_and_seal(ForcedSets{{}, {{0, set_without_last_primary(group)}}, {0}});
            }}};

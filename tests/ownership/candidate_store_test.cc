@@ -36,23 +36,6 @@ TEST(CandidateStore, ASetOutranksEveryListAndAListOnlyEarlierOnes) {
   EXPECT_EQ(store.source_of(4), Source::kDrawn);
 }
 
-TEST(CandidateStore, ASetRemembersWhomItHasDroppedUntilItIsFullAgain) {
-  CandidateStore store;
-  store.put_list(0, 1, servers({1, 2, 3}));
-  store.put_set(0, 1, servers({1, 3}));
-  store.put_set(0, 2, servers({1}));
-  store.put_set(1, 1, servers({5}), /*drawn=*/servers({4, 5}));
-  store = decode<CandidateStore>(encode(store)).value();
-  EXPECT_THAT(store.dropped_from(0), ElementsAreArray(servers({3, 2})));
-  EXPECT_THAT(store.dropped_from(1), ElementsAreArray(servers({4})));
-  store.put_set(0, 3, servers({1, 7}));
-  EXPECT_THAT(store.dropped_from(0), ElementsAreArray(servers({3})));
-  store.put_set(0, 4, servers({1, 7, 8, 9}));
-  store.put_set(0, 5, servers({7, 8, 9}));
-  EXPECT_TRUE(store.dropped_from(0).empty());
-  EXPECT_EQ(store.full_size_of(0), 3);
-}
-
 TEST(CandidateStore, AgreesWithAPlainMapThroughChangesAndCheckpoints) {
   struct Plain {
     Source source{};

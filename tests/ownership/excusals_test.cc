@@ -56,10 +56,11 @@ TEST_F(Excusals, OneViewMovesTheShardAndShrinksItsSet) {
   EXPECT_EQ(table.in_force(0).value.primary, 2);
 }
 
-TEST_F(Excusals, TheSetRemembersWhomItLacks) {
+TEST_F(Excusals, TheSetIsShortOfItsHomes) {
+  apply(NewHomes{1, {{0, {ServerId(0), ServerId(1), ServerId(2)}}}});
   kill({2});
   kill({0});
-  EXPECT_THAT(table.chosen().dropped_from(0), testing::ElementsAre(ServerId(0), ServerId(2)));
+  EXPECT_THAT(find_short_sets(table, lives).absentees, testing::SizeIs(2));
   EXPECT_EQ(find_short_sets(table, lives).with_one_copy, 1);
 }
 

@@ -29,8 +29,9 @@ Snapshot widest_snapshot(uint32_t shards) {
 
 bool takes(const Table& table, uint32_t index, size_t length) {
   const uint64_t version = table.set_of(index).version;
-  return !verdict_on(table, std::nullopt,
-                     {.index = index, .version = version, .servers = list_of_length(length)});
+  return !verdict_on(table, ServerId(200),
+                     {index, table.settled(), version, list_of_length(length)},
+                     table.last_loss()->lost_through);
 }
 
 // The group grows by steps, and each new shard gets the longest list that is then allowed.
@@ -86,18 +87,26 @@ TEST(LargestSettledState, FitsInTheCheckpointOfARecoveryWithEveryCreationAndAFul
   Random random(1);
   Births births;
   std::vector<NewSet> sets;
-  for (uint32_t index = 0; index < kMaxShardsPerGroup; ++index) {
-    ServerList servers(longest_list(index));
+  std::vector<NewHomes> homes;
+  while (homes.size() < Homes::kTicketsKept) homes.push_back({(uint64_t{1} << 40) + homes.size()});
+  const auto any_servers = [&](size_t count) {
+    ServerList servers(count);
     for (ServerId& id : servers) id = ServerId(random.below(kMaxServers));
+    return servers;
+  };
+  for (uint32_t index = 0; index < kMaxShardsPerGroup; ++index) {
     if (index < Registry::kMostCreated)
-      births.push_back({index, RequestId(random.next()), servers});
-    sets.push_back({index, servers});
+      births.push_back({index, RequestId(random.next()), any_servers(most_homes(index))});
+    sets.push_back({index, any_servers(most_members(index))});
+    NewHomes& change = homes[random.below(homes.size())];
+    change.lists.add(index, any_servers(most_homes(index)));
   }
   Deaths refusals{.refused = std::vector<RefusedRequest>(1 << 20)};
   for (RefusedRequest& refused : refusals.refused) refused.request = RequestId(random.next());
   for (const Change& record :
        std::vector<Change>{births, sets, refusals, Seal{epoch + 2, widest_values()}})
     table.apply(record);
+  for (const NewHomes& change : homes) table.apply(change);
   for (uint32_t count = 0; count < Interims::kMostTenures; ++count) {
     table.apply(std::vector{Claim{kMaxShardsPerGroup - 1 - count, epoch + 3,
                                   ServerId(count % kMaxServers), random.next()}});

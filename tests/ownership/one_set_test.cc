@@ -5,7 +5,6 @@
 #include "ownership/seal.h"
 #include "ownership/set_request.h"
 #include "ownership/shard_request.h"
-#include "ownership/short_sets.h"
 
 namespace tenure::ownership {
 namespace {
@@ -48,27 +47,15 @@ class OneSet : public testing::Test {
         table, servers(), [](Epoch) { return Proposals(); }, table.settled() + 64);
   }
   void list(const ServerList& candidates) {
-    apply(NewLists{++ticket, {{0, {candidates.begin(), candidates.end()}}}, true});
+    apply(NewHomes{++ticket, {{0, {candidates.begin(), candidates.end()}}}, /*sets_follow=*/true});
   }
-  void set(const ServerList& copies, bool is_out_of_sync = false) {
-    ForcedSets record{.of_primaries = {{0, copies}}};
-    if (is_loss_after_growth(table, {.servers = copies}, is_out_of_sync, servers().lives))
-      record.losing = {0};
-    apply(record);
-  }
-  bool is_short() const {
-    return !find_short_sets(table, std::vector(kServers, Life::kAlive)).absentees.empty();
-  }
+  void set(const ServerList& copies) { apply(std::vector<NewSet>{{0, copies}}); }
   void change_roster(std::vector<Roster::Entry> exceptions) {
     apply(Roster{table.roster().map_version + 1, kServers, std::move(exceptions)});
   }
   std::optional<SetVerdict> ask(uint64_t version, const ServerList& copies, uint32_t index = 0) {
     return verdict_on(table, ServerId(table.in_force(index).value.primary),
                       {index, table.tenure_began(index), version, copies});
-  }
-  ServerList dropped() const {
-    const auto lost = table.chosen().dropped_from(0);
-    return {lost.begin(), lost.end()};
   }
   ShardVerdict create(uint64_t id) {
     const ShardRequest request{.kind = ShardRequest::Kind::kCreate, .id = RequestId(id)};
@@ -99,29 +86,12 @@ TEST_F(OneSet, AListVoidsWhatAPrimaryHasBuiltOnTheLast) {
   EXPECT_EQ(table.set_of(0).version, 2);
 }
 
-TEST_F(OneSet, AListOfFormat3RaisesNoVersionAndOverrulesNoTenure) {
+TEST_F(OneSet, AListOfFormat3RaisesNoVersion) {
   start_daemons();
   Bytes record = encode(Change(NewLists{1, {{0, {}}}, true}));
   record.pop_back();
   apply(record);
   EXPECT_EQ(table.set_of(0), CandidateSet());
-  EXPECT_FALSE(table.is_overruled(0));
-}
-
-TEST_F(OneSet, OnlyAnOperatorsAdditionOverrulesATenure) {
-  list(ids({0, 1, 2}));
-  start_daemons();
-  list(ids({1, 0}));
-  EXPECT_FALSE(table.is_overruled(0));
-  list(ids({0, 1, 2}));
-  seal();
-  EXPECT_TRUE(table.is_overruled(0));
-  apply(Seal{.epoch = Epoch(3), .renewed = {0}});
-  EXPECT_EQ(table.tenure_began(0), Epoch(3));
-  apply(ForcedSets{.of_primaries = {{0, ids({0, 3})}}});
-  EXPECT_FALSE(table.is_overruled(0));
-  apply(ForcedSets{.of_operators = {{0, ids({0, 4})}}});
-  EXPECT_TRUE(table.is_overruled(0));
 }
 
 TEST_F(OneSet, NoRunPassesForTheFirstAfterACheckpointOfFormat3) {
@@ -151,69 +121,6 @@ TEST_F(OneSet, DrawnCandidatesThatAreTooManyForALargeGroupMayShrink) {
   copies.pop_back();
   EXPECT_EQ(ask(0, copies, kLast), std::nullopt);
   EXPECT_EQ(ask(0, ids({0, 1, 2, 3, 4, 5}), kLast), SetVerdict::kRefused);
-}
-
-TEST_F(OneSet, ASetThatHasGrownMissesWhatItDrops) {
-  list(ids({0}));
-  seal();
-  set(ids({0}));
-  set(ids({0, 1, 2}));
-  set(ids({0, 1}));
-  EXPECT_EQ(dropped(), ids({2}));
-  set(ids({0, 1, 2, 3}));
-  lives[3] = Life::kDead;
-  set(ids({0, 1, 2}));
-  EXPECT_EQ(dropped(), ids({3}));
-  set(ids({0, 1, 2, 3, 4}));
-  set(ids({0, 2, 3, 4}), /*is_out_of_sync=*/true);
-  EXPECT_EQ(dropped(), ids({1}));
-  set(ids({0, 1, 2, 3, 4, 5}));
-  change_roster({{ServerId(2), Standing::kDrained}});
-  set(ids({0, 1, 3, 4, 5}));
-  EXPECT_EQ(dropped(), ids({2}));
-}
-
-TEST_F(OneSet, ACopyThatHasMovedIsNotMissed) {
-  seal();
-  set(ids({0, 1, 2}));
-  set(ids({0, 1, 2, 3}));
-  set(ids({1, 0, 2, 3}));
-  set(ids({0, 1, 3}));
-  EXPECT_EQ(dropped(), ids({}));
-  change_roster({{ServerId(1), Standing::kDrained}});
-  set(ids({0, 1, 3, 4}));
-  set(ids({0, 3, 4}));
-  EXPECT_TRUE(is_short());
-  change_roster({{ServerId(1), Standing::kRemoved}});
-  EXPECT_FALSE(is_short());
-}
-
-TEST_F(OneSet, AnOperatorCanTakeTheFullSizeBackToTheFirstAndNoFurther) {
-  seal();
-  set(ids({0, 1, 2}));
-  set(ids({0, 1, 2, 3}));
-  for (const ServerList& copies : {ids({0, 1, 2}), ids({0, 1})}) {
-    set(copies, /*is_out_of_sync=*/true);
-    EXPECT_TRUE(is_short());
-    apply(ForcedSets{.of_operators = {{0, copies}}});
-    EXPECT_EQ(is_short(), copies.size() < 3);
-  }
-}
-
-TEST_F(OneSet, RecordsOfFormat3RaiseNoFullSize) {
-  list(ids({0, 1, 2}));
-  seal();
-  for (const ServerList& copies : {ids({0, 1, 2}), ids({0, 1, 2, 3, 4}), ids({0, 1, 2, 3})})
-    apply(std::vector<NewSet>{{0, copies}});
-  apply(std::vector<OutOfSync>{{ServerId(0), Epoch(1), {ServerId(1)}}});
-  EXPECT_FALSE(is_short());
-}
-
-TEST_F(OneSet, TheFirstListOfAShardForAnyServerOverrulesItsTenure) {
-  list({});
-  start_daemons();
-  list(ids({0, 1}));
-  EXPECT_TRUE(table.is_overruled(0));
 }
 
 TEST_F(OneSet, ADrainedServerGainsNoShardEvenAsTheLastResort) {

@@ -276,21 +276,14 @@ TEST_F(Orphan, InDoubtMayOnlyShrinkOrGetOneServerFromAnOperator) {
       << "the loss may have taken the record of that server's daemon";
 }
 
-TEST_F(Sets, InDoubtTakeAnyServersWhereNoDaemonHasRun) {
-  set(list_of({0, 1}));
-  table.write_off(Epoch(9), /*withholds_all=*/false);
-  seal();
-  EXPECT_EQ(verdict_on(table, std::nullopt, {0, {}, 1, list_of({0, 1, 2})}), std::nullopt);
-}
-
 TEST_F(Orphan, GainsNoCopyBesideItsOwnFromAnOperator) {
   EXPECT_EQ(force(list_of({0, 1, 2})), SetVerdict::kRefused);
   EXPECT_EQ(force({}), SetVerdict::kRefused);
   EXPECT_EQ(force(list_of({1})), std::nullopt);
-  EXPECT_EQ(force(list_of({2, 3})), std::nullopt);
+  EXPECT_EQ(force(list_of({2, 3})), SetVerdict::kRefused);
   lives[0] = Life::kAlive;
   fail_over();
-  EXPECT_EQ(force(list_of({0, 1, 2})), std::nullopt);
+  EXPECT_EQ(force(list_of({0, 1, 2})), SetVerdict::kRefused);
 }
 
 TEST_F(Sets, ARestartEndsATenureAndSoDoesALoss) {

@@ -129,7 +129,7 @@ class RandomLog {
           return Growth{table_.announced() + below(3), one_in(2)};
         },
         [&] { return Failovers{{early()}}; },
-        [&] { return sets(); },
+        [&] { return OldSets{sets()}; },
         [&] { return OldMapRecord{table_.map_version() + 1}; },
         [&] { return Refusals{{early()}}; },
         [&] { return ended_doubts(); },
@@ -165,9 +165,9 @@ class RandomLog {
     for (uint32_t index = 0; index < table_.size(); ++index) {
       const Row row = table_.row_at(index);
       add(table_.values()[index], table_.values().began(index), table_.is_clients(index), row.epoch,
-          row.value, row.hops, row.is_ended, table_.set_of(index),
-          table_.is_withheld(index), table_.has_shard(index), table_.born(index),
-          table_.registry().barred_through(index), table_.held_in_force(row.value.primary));
+          row.value, row.hops, row.is_ended, table_.set_of(index), table_.is_withheld(index),
+          table_.has_shard(index), table_.born(index), table_.registry().barred_through(index),
+          table_.held_in_force(row.value.primary));
     }
     for (uint32_t number = 0; number < table_.failovers().size(); ++number)
       add(table_.failover(number));

@@ -12,7 +12,7 @@ namespace {
 SweepOptions search_among(Kind kind) {
   SweepOptions options{.first_seed = 1, .last_seed = 20'000, .most_failures = 1, .kind = kind};
   if (kind == Kind::kRaces || kind == Kind::kClocks || kind == Kind::kShards ||
-      kind == Kind::kExcusals)
+      kind == Kind::kExcusals || kind == Kind::kHomes)
     return options;
   // These are dear, so few are begun in vain.
   options.last_seed = 100;
@@ -98,7 +98,12 @@ constexpr Planting kPlantings[] = {
     {"SetDespitePassedOver", Bug::kSetDespitePassedOver},
     {"AtOnceIgnoresSet", Bug::kAtOnceIgnoresSet},
     {"ListKeepsVersion", Bug::kListKeepsVersion, Kind::kRaces, 0, true},
-    {"AdditionKeepsTenure", Bug::kAdditionKeepsTenure},
+    {"HomesChangeSet", Bug::kHomesChangeSet, Kind::kHomes},
+    {"HomesUntold", Bug::kHomesUntold, Kind::kHomes},
+    {"ForgetHomes", Bug::kForgetHomes, Kind::kHomes},
+    {"OperatorAddsCopy", Bug::kOperatorAddsCopy, Kind::kHomes},
+    {"ShrinkEndsNew", Bug::kShrinkEndsNew, Kind::kHomes},
+    {"ResetKeepsTenure", Bug::kResetKeepsTenure, Kind::kHomes},
     {"DrainedIsLastResort", Bug::kDrainedIsLastResort, Kind::kRaces, 0, true},
     {"ForgetSets", Bug::kForgetSets},
     {"ClientsValuesGoHome", Bug::kClientsValuesGoHome, Kind::kLasting, 3},

@@ -53,7 +53,7 @@ TEST_F(MapRecords, ASetOfFormat2MissesTheServersThatItHasDroppedFromItsList) {
   });
   follow(layout);
   EXPECT_EQ(table.set_of(2), of_format_2.old_sets[2]);
-  EXPECT_THAT(table.chosen().dropped_from(2), ElementsAre(ServerId(0), ServerId(2)));
+  EXPECT_THAT(table.homes_of(2), ElementsAre(ServerId(0), ServerId(1), ServerId(2)));
 }
 
 TEST_F(MapRecords, AnOldMapsListsComeBeforeAnythingElse) {

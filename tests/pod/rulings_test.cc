@@ -56,7 +56,7 @@ class RulingsTest : public testing::Test {
     return settle([&] { return rulings.judge(request, lives); });
   }
   Ruling::Verdict list(uint64_t ticket, std::vector<ServerId> servers) {
-    return settle([&] { return rulings.judge(ListsRequest{{ticket, {{0, servers}}}}); });
+    return settle([&] { return rulings.judge(ListsRequest{ticket, {{0, servers}}}); });
   }
   Ruling::Verdict remove_x() { return ask({version(), {kX}}); }
   Ruling::Verdict replace_x(bool force = false) { return ask({version(), {}, kX, force}); }
@@ -112,13 +112,46 @@ TEST_F(RulingsTest, AListIsHeldToTheRulesOfASet) {
   EXPECT_THAT(table.candidates_of(0), ElementsAre(kY));
 }
 
-TEST_F(RulingsTest, AListThatASetOutranksIsNotDecided) {
+TEST_F(RulingsTest, HomesLeaveAPrimarysSetAlone) {
   const ServerId other(4);
   give({kY});
-  EXPECT_EQ(list(1, {kY, other}), kRefused);
-  EXPECT_EQ(list(1, {kY}), kDecided);
-  const ListsRequest followed{{1, {{0, {kY, other}}}}, /*recorded=*/{0}};
-  EXPECT_EQ(settle([&] { return rulings.judge(followed); }), kDecided);
+  EXPECT_EQ(list(1, {kY, other}), kDecided);
+  EXPECT_THAT(table.homes_of(0), ElementsAre(kY, other));
+  EXPECT_EQ(table.set_of(0), (ownership::CandidateSet{1, {kY}}));
+}
+
+TEST_F(RulingsTest, HomesAreForShardsThatExistOrAreBeingAdded) {
+  const auto ask_for = [&](uint32_t index, uint32_t rows_after) {
+    const ListsRequest request{1, {{index, {kY}}}, rows_after};
+    return settle([&] { return rulings.judge(request); });
+  };
+  apply(ownership::Births{{6, ownership::RequestId(1), {ServerId(4)}}});
+  apply(ownership::Deaths{{1}});
+  EXPECT_EQ(ask_for(1, 0), kRefused);
+  EXPECT_EQ(ask_for(5, 0), kRefused);
+  EXPECT_EQ(ask_for(5, 8), kDecided);
+  apply(ownership::Growth{8});
+  EXPECT_THAT(table.homes_of(5), ElementsAre(kY));
+  EXPECT_THAT(table.candidates_of(5), ElementsAre(kY));
+}
+
+TEST_F(RulingsTest, ARisingTotalLeavesTheHomesOfACreatedShardAlone) {
+  apply(ownership::Births{{6, ownership::RequestId(1), {ServerId(4)}}});
+  stand({});
+  for (const uint32_t rows_after : {8, 0}) {
+    const ListsRequest request{version(), {{6, {kY}}}, rows_after};
+    EXPECT_EQ(settle([&] { return rulings.judge(request); }), kDecided);
+    EXPECT_THAT(table.homes_of(6), ElementsAre(rows_after > 0 ? ServerId(4) : kY));
+  }
+}
+
+TEST_F(RulingsTest, AChangeOfHomesWhoseTicketIsForgottenIsRefused) {
+  const uint64_t newest = 5 + ownership::Homes::kTicketsKept;
+  apply(ownership::Roster{newest, layout.servers()});
+  apply(ownership::NewHomes{newest, {{1, {kY}}}});
+  EXPECT_EQ(list(5, {kY}), kRefused);
+  EXPECT_EQ(list(6, {kY}), kDecided);
+  EXPECT_THAT(table.homes_of(0), ElementsAre(kY));
 }
 
 TEST_F(RulingsTest, NoShardIsCreatedOnOnlyDrainedAndDeadServers) {
@@ -148,7 +181,7 @@ TEST_F(RulingsTest, AShardInDoubtGainsNoBlankMachineByAList) {
   map.blank_machines = {{kX, 2}};
   const Layout replaced = layout.with(map).value();
   const auto judge = [&] {
-    return Rulings(replaced, GroupId(0), table).judge(ListsRequest{{2, {{0, {kX, kY}}}}});
+    return Rulings(replaced, GroupId(0), table).judge(ListsRequest{2, {{0, {kX, kY}}}});
   };
   EXPECT_TRUE(std::holds_alternative<ownership::Change>(judge()));
   table.write_off(Epoch(100), true);
@@ -159,7 +192,7 @@ TEST_F(RulingsTest, AListThatIsOlderThanABlankMachineDoesNotAddIt) {
   PodMap map = layout.map();
   map.blank_machines = {{kY, 3}};
   const Layout replaced = layout.with(map).value();
-  const ListsRequest held{{1, {{0, {kY}}}}};
+  const ListsRequest held{1, {{0, {kY}}}};
   EXPECT_EQ(settle([&] { return Rulings(replaced, GroupId(0), table).judge(held); }), kRefused);
 }
 
@@ -185,7 +218,8 @@ TEST_F(RulingsTest, AChangeThatWasCheckedByAnOlderMapIsPutOff) {
   PodMap map = layout.map();
   map.version = version();
   map.blank_machines = {{kX, version() + 1}};
-  ChangeSetsRequest change{.requests = {{0, Epoch(1), 1, {kY, kX}}}, .checked_on = version() - 1};
+  ChangeSetsRequest change{kY, {{0, Epoch(1), 1, {kY, kX}}}};
+  change.checked_on = version() - 1;
   EXPECT_EQ(pod::verdict_on(map, table, change, 0, lives), SetVerdict::kUnavailable);
   change.checked_on = version();
   EXPECT_EQ(pod::verdict_on(map, table, change, 0, lives), std::nullopt);
@@ -211,7 +245,7 @@ TEST_F(RulingsTest, AClaimWhoseAddressWasCheckedBeforeAReplacementIsPutOff) {
 TEST_F(RulingsTest, ALeaderWithAnOldMapAddsNoCopyToAnOlderVersion) {
   give({kY});
   stand({});
-  const ChangeSetsRequest change{.requests = {{0, Epoch(1), 1, {kY, kX}}}};
+  const ChangeSetsRequest change{kY, {{0, Epoch(1), 1, {kY, kX}}}};
   EXPECT_EQ(pod::verdict_on(layout.map(), table, change, 0, lives), SetVerdict::kUnavailable);
 }
 
@@ -222,7 +256,7 @@ TEST_F(RulingsTest, AListThatIsRepeatedAfterALossKeepsNoBlankMachineThatWasTheOn
   PodMap map = layout.map();
   map.blank_machines = {{kX, 2}};
   const Layout replaced = layout.with(map).value();
-  const ListsRequest repeated{{2, {{0, {kX, kY}}}}};
+  const ListsRequest repeated{2, {{0, {kX, kY}}}};
   EXPECT_EQ(settle([&] { return Rulings(replaced, GroupId(0), table).judge(repeated); }), kRefused);
 }
 
@@ -235,7 +269,6 @@ TEST_F(RulingsTest, WhatAReplacementLeavesOfAListIsNoPrimarysSet) {
   EXPECT_EQ(ownership::verdict_on(table, kY, {0, Epoch(1), 0, {kY}}), SetVerdict::kConflict)
       << "its primary's first set has the same servers, and must not pass for a repeat";
   stand({});
-  EXPECT_EQ(list(2, {kY, kZ}), kRefused) << "it is from before the replacement";
   EXPECT_EQ(list(version(), {kY, kX}), kDecided);
   EXPECT_EQ(table.set_of(0), (ownership::CandidateSet{2, {kY, kX}}));
 }
@@ -250,19 +283,20 @@ TEST_F(RulingsTest, WhatAReplacementLeavesOfAListTakesALongerOne) {
   EXPECT_EQ(table.set_of(0), (ownership::CandidateSet{2, {kY, kX, kZ}}));
 }
 
-TEST_F(RulingsTest, WhatAReplacementLeavesOfASetTakesNoList) {
+TEST_F(RulingsTest, WhatAReplacementLeavesOfASetDoesNotFollowTheHomes) {
   give({kY, kX});
   await_swap_of_x();
   ASSERT_EQ(replace_x(), kDecided);
   EXPECT_FALSE(sets_of(layout, table, {{0}}).at(0)->is_new);
   stand({});
-  EXPECT_EQ(list(version(), {kY, kX}), kRefused);
+  EXPECT_EQ(list(version(), {kY, kX}), kDecided);
+  EXPECT_THAT(table.candidates_of(0), ElementsAre(kY));
 }
 
 TEST_F(RulingsTest, NoOperatorRestsAShardOnADrainedServerAndADeadOne) {
   stand({{kX, Standing::kDrained}});
   lives[kZ.value] = Life::kDead;
-  const ListsRequest listed{{1, {{0, {kX, kZ}}}}};
+  const ListsRequest listed{1, {{0, {kX, kZ}}}};
   EXPECT_EQ(settle([&] { return rulings.judge(listed, lives); }), kRefused);
   give({kX, kY, kZ});
   const ChangeSetsRequest forced{.requests = {{0, Epoch(1), 1, {kX, kZ}}}};
@@ -271,13 +305,13 @@ TEST_F(RulingsTest, NoOperatorRestsAShardOnADrainedServerAndADeadOne) {
   EXPECT_EQ(pod::verdict_on(layout.map(), table, forced, 0, lives), std::nullopt);
 }
 
-TEST_F(RulingsTest, AListAddsNoCopyToAShardThatHasLostItsPrimary) {
+TEST_F(RulingsTest, HomesAddNoCopyToAShardThatHasLostItsPrimary) {
   stand({});
   ASSERT_EQ(list(1, {kY}), kDecided);
   apply(ownership::Seal{.epoch = Epoch(2), .new_runs = {kY}});
   apply(ownership::Seal{Epoch(3), {{0, {}}}});
-  EXPECT_EQ(list(2, {kY, kX}), kRefused);
-  EXPECT_EQ(list(2, {kX}), kDecided);
+  EXPECT_EQ(list(2, {kY, kX}), kDecided);
+  EXPECT_THAT(table.candidates_of(0), ElementsAre(kY));
 }
 
 TEST_F(RulingsTest, AListGainsNoServerThatIsBeingReplaced) {
@@ -312,7 +346,7 @@ TEST_F(RulingsTest, ASetHasOnlyLeaversOnlyIfItHadBefore) {
   EXPECT_EQ(verdict_on({kX}), std::nullopt);
   give({kX});
   EXPECT_EQ(verdict_on({kZ}), SetVerdict::kRefused);
-  EXPECT_EQ(verdict_on({kX, kY}), std::nullopt);
+  EXPECT_EQ(verdict_on({kY}), std::nullopt);
 }
 
 TEST_F(RulingsTest, APrimaryIsRefusedOnlyOnceItsCopiesAreRemoved) {

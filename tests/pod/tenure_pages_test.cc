@@ -52,6 +52,46 @@ TEST_F(PageOfTenures, HasASetOnceHoweverOftenItHasChanged) {
   EXPECT_EQ(last_.at(0).set.servers, (ownership::ServerList{ServerId(2), ServerId(1)}));
 }
 
+TEST_F(PageOfTenures, TellsAPrimaryOfNewHomesWithTheSameVersion) {
+  change_set(0, {ServerId(2), ServerId(1)});
+  seal();
+  next_page(2);
+  for (const ownership::ServerList& homes : {ownership::ServerList{ServerId(4), ServerId(2)},
+                                             table_.set_of(0).servers, ownership::ServerList()}) {
+    table_.apply(ownership::NewHomes{0, {{0, {homes.begin(), homes.end()}}}});
+    seal();
+    EXPECT_EQ(next_page(2), (Told{{Kind::kChanged, 0}}));
+    EXPECT_EQ(last_.at(0).set.homes, homes);
+    EXPECT_EQ(last_.at(0).set.version, 1);
+  }
+}
+
+TEST(PageOfHomes, HasBytesOnlyForHomesThatAreNeitherDrawnNorTheSet) {
+  Shape shape = shape_of(8);
+  shape.candidates = 3;
+  const Layout layout = Layout::make(shape).value();
+  ownership::Table table(1, layout.draw_of(GroupId(0)));
+  const ownership::ServerList drawn = table.homes_of(0);
+  const auto primary = static_cast<int32_t>(drawn[0].value);
+  table.apply(ownership::Seal{Epoch(1), {{0, {primary}}}});
+  const auto bytes_of_entry = [&] {
+    TenurePageWriter writer(layout, table, {}, Epoch());
+    writer.add_change(0);
+    Page page(GroupId(0), writer.finish());
+    const ByteView share = page.share_of(primary);
+    EXPECT_EQ(read_tenures(share, layout, GroupId(0)).value().news.at(0).set.homes,
+              table.homes_of(0));
+    return share.size() - 2 * table.candidates_of(0).size();
+  };
+  const size_t least = bytes_of_entry();
+  table.apply(std::vector{ownership::NewSet{0, {drawn[0]}}});
+  EXPECT_EQ(bytes_of_entry(), least);
+  table.apply(ownership::Succession{drawn[1], ServerId(8)});
+  EXPECT_EQ(bytes_of_entry(), least + 1 + 2 * 3);
+  table.apply(ownership::NewHomes{0, {{0, {drawn[0]}}}});
+  EXPECT_EQ(bytes_of_entry(), least);
+}
+
 TEST_F(PageOfTenures, ASealRepeatsNoFailoverAndNoSetThatTheDaemonHasHad) {
   change_set(1, {ServerId(2)});
   fail_over(2, 2);
@@ -94,8 +134,9 @@ TEST_F(PageOfTenures, AShareThatIsCutShortIsRefusedOrHasOnlyItsFirstEntries) {
   out.add_set(Kind::kGained, 5, {TenureShareWriter::kInDoubt, 300, Epoch(8), Epoch(6)}, servers);
   const TenureShare whole = read_tenures(out.bytes(), layout_, GroupId(0)).value();
   EXPECT_EQ(whole.witness, 7);
-  EXPECT_EQ(encode(whole.news.at(0).set),
-            encode(CandidatesAnswer{{300, servers}, Epoch(3), true, Epoch(6)}));
+  EXPECT_EQ(
+      encode(whole.news.at(0).set),
+      encode(CandidatesAnswer{{300, servers}, Epoch(3), true, Epoch(6), false, false, servers}));
   EXPECT_EQ(std::pair(whole.news[0].epoch, whole.news[0].began), std::pair(Epoch(9), Epoch(8)));
   for (size_t size = 0; size < out.bytes().size(); ++size) {
     const auto read = read_tenures(out.bytes().substr(0, size), layout_, GroupId(0));

@@ -219,7 +219,7 @@ def lists_reach_daemons(s):
 
     def lack():
         held = [daemon.held.get(shard) for daemon in s.clients.daemons.values()]
-        heard = [list(said.servers) for said in held if said]
+        heard = [list(said.homes) for said in held if said]
         return heard != [servers] and f"shard {shard} has the list {servers}, and daemons {heard}"
 
     for _ in range(3):

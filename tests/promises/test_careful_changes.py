@@ -137,7 +137,7 @@ def test_a_forced_replacement_leaves_every_set_and_ends_no_doubt(make_pod, resto
     pod.cli("backup", tmp_path / "backup")
     restored, _ = restore(pod)
     restored.settles()
-    keep(restored, 8, [3, 1])
+    restored.cli("shards", "8=3,1", "--force")
     eventually(
         lambda: not server(restored, "replace", 3, "--force", check=False).returncode, "it is"
     )

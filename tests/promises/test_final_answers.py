@@ -126,11 +126,11 @@ def test_the_total_passes_created_and_deleted_shards_whose_drawn_servers_are_gon
     ask(pod, "DeleteShard", shard=5, born=made[1].born)
     gone = made[0].set.servers[0]
     home, other = (gone + 1) % 6, (gone + 2) % 6
-    pod.cli("shards", f"0-4={home}", "--force")
+    pod.cli("shards", f"0-4={home}")
     server(pod, "remove", gone)
     follow_programs(pod)
-    said = pod.cli("shards", "--total", 10, f"4={home}", f"5-9={other}", "--force").stdout
-    assert "were set for 5." in said and "tenure shard create" in said
+    said = pod.cli("shards", "--total", 10, f"4={home}", f"5-9={other}").stdout
+    assert "were set for 4." in said and "tenure shard create" in said
     found = candidates(pod, range(4, 7), via=home)
     assert [one.servers for one in found] == [[home], [], [other]] and found[1].vacant
 

@@ -132,8 +132,7 @@ def test_a_memory_is_kept_for_the_time_given_and_until_it_is_back(make_pod):
 def test_short_sets_are_counted_and_an_undrain_waits_for_its_own(make_pod):
     pod = make_pod(**SLOW_TO_SUSPECT)
     pod.becomes_whole()
-    keep(pod, 7, [1, 2, 3])
-    keep(pod, 8, [1, 4])
+    pod.cli("shards", "7=1,2,3", "8=1,4")
     server(pod, "drain", 3)
     keep(pod, 7, [1, 2])
     keep(pod, 8, [1])
@@ -146,7 +145,7 @@ def test_short_sets_are_counted_and_an_undrain_waits_for_its_own(make_pod):
         return done.stderr
 
     eventually(lambda: "1 sets of copies in sync lack server 3" in complaint(), "it says why")
-    keep(pod, 7, [1, 2, 3])
+    assert pod.set_as_primary(7, [1, 2, 3]) == pb.SetCandidatesResponse.DECIDED
     server(pod, "undrain", 3, "--wait-in-sync")
 
 

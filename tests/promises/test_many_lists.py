@@ -20,7 +20,10 @@ def test_more_lists_than_one_call_takes(make_pod):
 
     # The mistake is in the second call's part.
     refused = pod.cli("shards", "--total", TOTAL, first, f"{last}=9", check=False)
-    assert refused.returncode == 1 and "nothing has changed: there is no server 9" in refused.stderr
+    assert (
+        refused.returncode == 1
+        and f'nothing has changed: "{last}=9": there is no server 9' in refused.stderr
+    )
     assert pod.call("Status", pb.StatusRequest()).shards == 100
     assert lists_of(pod, [0, 99]) == [[], []]
 
@@ -76,7 +79,8 @@ def test_a_set_is_found_though_the_server_asked_has_yet_to_hear_of_its_shard(mak
     late.start()
     try:
         command = "shards", "--server", address, "--token", pod.json["token"], "150=3"
-        assert "nothing has changed" in tenure(*command, check=False).stderr
+        tenure(*command)
+        assert lists_of(pod, [150]) == [[1]]
         tenure(*command, "--force")
     finally:
         late.stop(0)

@@ -27,11 +27,9 @@ def test_a_change_that_is_repeated_after_a_replacement_adds_no_blank_machine(mak
     pod.settles()
     assert [force(pod, shard, 0, [1]) for shard in (0, 1)] == [DECIDED, DECIDED]
     replace(pod, 3)
-    assert [force(pod, 0, 1, [1, 3]) for _ in range(2)] == [CONFLICT, CONFLICT]
+    assert [force(pod, 0, 1, [3]) for _ in range(2)] == [CONFLICT, CONFLICT]
     now = candidates(pod, 0)
-    assert now.servers == [1] and force(pod, 0, now.version, [1, 3]) == DECIDED
-    pod.cli("shards", "1=1,3", "--force")
-    assert candidates(pod, 1).servers == [1, 3]
+    assert now.servers == [1] and force(pod, 0, now.version, [3]) == DECIDED
 
 
 def test_a_list_from_before_a_replacement_adds_no_blank_machine(make_pod):
@@ -96,8 +94,8 @@ def test_the_wait_for_copies_that_no_storage_adds_back_names_the_step_that_ends_
     replace(pod, 3)
     undrain = "server", "undrain", "--dir", pod.dir, 3, "--wait-in-sync"
     said = lambda: tenure(*undrain, "--wait", 5, check=False).stderr
-    eventually(lambda: "SHARD=SERVERS --force" in said(), "it gives up, and names the step")
-    pod.cli("shards", "500=1,3", "--force")
+    eventually(lambda: "repeat `tenure shards`" in said(), "it gives up, and names the step")
+    pod.cli("shards", "500=1,3")
     tenure(*undrain)
 
 

@@ -153,7 +153,7 @@ def test_a_group_without_a_leader_is_not_taken_to_have_no_created_shards(
 ):
     pod = make_pod(**SLOW_TO_SUSPECT)
     tenure("shard", "create", "--dir", pod.dir, 200, "--candidates", "0,1,2")
-    pod.cli("shards", "200=1,2", "--force")
+    pod.set_as_primary(200, [1, 2])
     pod.cli("backup", tmp_path / "backup")
     restored, _ = restore(pod)
     for memory in restored.memories[:3]:
@@ -172,23 +172,15 @@ def test_a_group_without_a_leader_is_not_taken_to_have_no_created_shards(
     assert not candidates(restored, 200).in_doubt
 
 
-def test_added_shards_overrule_a_created_ones_set_though_its_group_is_between_leaders(make_pod):
+def test_added_shards_leave_a_created_one_alone_though_its_group_is_between_leaders(make_pod):
     pod = make_pod(shards=10, **SLOW_TO_SUSPECT)
     for total in 20, 30, 40:
-        tenure("shard", "create", "--dir", pod.dir, total - 8, "--candidates", "0,1")
+        tenure("shard", "create", "--dir", pod.dir, total - 8, "--homes", "0,1")
         pod.restart_processes()
-        words = "shards", "--total", total, f"{total - 10}-{total - 1}=3,4", "--force"
-        eventually(lambda: pod.cli(*words, check=False).returncode == 0, "it succeeds")
-        assert candidates(pod, total - 8).servers == [3, 4]
-
-
-def test_added_shards_say_that_they_replace_a_created_ones_set(make_pod):
-    pod = make_pod(shards=10, **SLOW_TO_SUSPECT)
-    tenure("shard", "create", "--dir", pod.dir, 12, "--candidates", "0,1")
-    words = "shards", "--total", 20, "10-19=3,4"
-    assert "Leave that out" in pod.cli(*words, check=False).stderr
-    said = pod.cli(*words, "--force").stdout
-    assert "replaced the set of shard 12" in said and "stay as they were" not in said
+        said = pod.cli("shards", "--total", total, f"{total - 10}-{total - 1}=3,4").stdout
+        assert "set for 9." in said and "stay as they were" in said
+        created, added = candidates(pod, total - 8), candidates(pod, total - 7)
+        assert created.servers == created.homes == [0, 1] and added.servers == [3, 4]
 
 
 def test_a_list_that_is_repeated_after_a_loss_names_no_blank_machine(make_pod, restore, tmp_path):
@@ -199,11 +191,11 @@ def test_a_list_that_is_repeated_after_a_loss_names_no_blank_machine(make_pod, r
     pod.attach()
     pod.cli("backup", tmp_path / "backup")
     restored, _ = restore(pod)
-    assert "server 4 has been given" in restored.cli("shards", "0=4,3", check=False).stderr
+    assert "server 4 was given" in restored.cli("shards", "0=4,3", check=False).stderr
     restored.cli("shards", "0=3", "--force")
-    restored.cli("shards", "1-2=3,4", "--force")
-    assert [candidates(restored, shard).servers for shard in (1, 2)] == [[3, 4]] * 2
     restored.cli("resume", "--confirm", "--force")
+    restored.cli("shards", "1-2=3,4")
+    assert [candidates(restored, shard).servers for shard in (1, 2)] == [[3, 4]] * 2
     assert restored.settles([0]) == [(3, 0)]
 
 

@@ -112,14 +112,16 @@ def test_lists_and_growth_go_on_beside_created_and_deleted_shards(make_pod):
     shard_command(pod, "create", 400, "--candidates", "1")
     shard_command(pod, "delete", shard_command(pod, "create", 220)["shard"], "--confirm")
     assert "has been deleted" in pod.cli("shards", "220=1", "--force", check=False).stderr
-    assert "230" in pod.cli("shards", "--total", 250, "221-249=2", check=False).stderr
+    assert "no shard 300" in pod.cli("shards", "300=1", check=False).stderr
 
-    assert "has 250 shards" in pod.cli("shards", "--total", 250, "225=3").stdout
+    said = pod.cli("shards", "--total", 250, "225=3", "220=2", "230=2").stdout
+    assert "has 250 shards" in said and "set for 1." in said and "stay as they were" in said
+    assert shard_command(pod, "show", 230)["homes"] == [1]
     eventually(lambda: primary_of(pod, 225) == 3, "a skipped number follows its list")
     eventually(lambda: primary_of(pod, 215) != NOBODY, "another has a primary")
     assert [primary_of(pod, shard) for shard in (220, 300)] == [NOBODY] * 2
     assert shard_command(pod, "show", 230)["born"] == made["born"]
-    pod.cli("shards", "230=4", "400=4", "--force")
+    pod.cli("shards", "230=4", "400=4")
     eventually(lambda: primary_of(pod, 230) == primary_of(pod, 400) == 4, "both move")
 
 

@@ -97,7 +97,7 @@ TEST_F(DrainedPod, KeepsALastCopyUnlessItIsForced) {
 TEST_F(DrainedPod, LeavesEachShardTheCopiesThatAWriteNeeds) {
   plan_.tuning.min_copies = 2;
   start(plan_);
-  ASSERT_EQ(set({x_, y_, z_}), SetVerdict::kDecided);
+  ASSERT_EQ(set_as_primary({x_, y_, z_}), SetVerdict::kDecided);
   EXPECT_THAT(refusal_of(ok_to_stop({x_, y_})), HasSubstr("shard 0 would have too few copies"));
   const std::vector<ServerId> drained = drain_as_rivals({x_, y_});
   ASSERT_EQ(drained.size(), 1);
@@ -112,7 +112,7 @@ TEST_F(DrainedPod, GivesUpNoServerThatADrainMayCountOnUntilThatIsDrainedToo) {
   const auto advice = HasSubstr(fmt::format("`tenure server drain {}`", x_));
   EXPECT_THAT(refusal_of(pod::Replace{x_}), advice);
   EXPECT_THAT(refusal_of(pod::Remove{{x_}}), advice);
-  ASSERT_EQ(set({x_, y_, z_}), SetVerdict::kDecided);
+  ASSERT_EQ(set_as_primary({x_, y_, z_}), SetVerdict::kDecided);
   ASSERT_EQ(decide(0, checked_drain({x_})).verdict, kDecided);
   ASSERT_EQ(decide(0, pod::Remove{{x_}}).verdict, kDecided);
   EXPECT_TRUE(run_until([&] { return is_removed(x_); }));
@@ -194,7 +194,7 @@ TEST_F(DrainedPod, ReplacesAMemoryThatOverstaysItsDrain) {
 
 TEST_F(DrainedPod, CountsASetAsShortUntilItsServerIsBackOrAnotherHasItsPlace) {
   const auto short_sets = [&] { return status().groups.at(0).short_sets; };
-  ASSERT_EQ(set({x_, y_}), SetVerdict::kDecided);
+  ASSERT_EQ(decide(0, pod::Reshard{0, {{kShard, {x_, y_}}}}).verdict, kDecided);
   EXPECT_EQ(short_sets().all.count, 0);
   pod().process(y_).crash();
   run_for(200ms);
@@ -203,7 +203,7 @@ TEST_F(DrainedPod, CountsASetAsShortUntilItsServerIsBackOrAnotherHasItsPlace) {
   pod().process(y_).start();
   run_for(200ms);
   EXPECT_EQ(short_sets().absentees.at(0).server, y_);
-  ASSERT_EQ(set({x_, y_, z_}), SetVerdict::kDecided);
+  ASSERT_EQ(set_as_primary({x_, y_, z_}), SetVerdict::kDecided);
   ASSERT_EQ(set({x_, z_}), SetVerdict::kDecided);
   EXPECT_EQ(short_sets().all.count, 0);
   EXPECT_THAT(short_sets().absentees, IsEmpty());

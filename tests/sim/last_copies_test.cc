@@ -11,12 +11,12 @@ TEST_F(LastCopies, NoSetComesToRelyOnAServerThatIsLeaving) {
   ASSERT_EQ(set({x_, y_}), SetVerdict::kDecided);
   begin_removal_of_x();
   EXPECT_EQ(set({x_}), SetVerdict::kRefused);
-  EXPECT_EQ(set({x_, z_}), SetVerdict::kDecided);
+  EXPECT_EQ(set_as_primary({x_, z_}), SetVerdict::kDecided);
   ASSERT_TRUE(run_until([&] { return is_removed(x_); }));
   run_for(200ms);
-  EXPECT_EQ(set({x_, y_}), SetVerdict::kDecided) << "it may linger";
+  EXPECT_EQ(set_as_primary({x_, y_}), SetVerdict::kDecided) << "it may linger";
   EXPECT_EQ(set({y_}), SetVerdict::kDecided);
-  EXPECT_EQ(set({y_, x_}), SetVerdict::kRefused) << "but not return";
+  EXPECT_EQ(set_as_primary({y_, x_}), SetVerdict::kRefused) << "but not return";
 }
 
 TEST_F(LastCopies, ARemovalWaitsWhileTheOtherCopyIsDown) {
@@ -39,7 +39,7 @@ TEST_F(LastCopies, ARemovalThatWaitsCanBeCalledOffAndBegunAgain) {
   ASSERT_EQ(decide(0, pod::Drain{{x_}, false}).verdict, kDecided);
   run_for(1s);
   EXPECT_EQ(set({x_}), SetVerdict::kDecided);
-  EXPECT_EQ(set({x_, z_}), SetVerdict::kDecided);
+  EXPECT_EQ(set_as_primary({x_, z_}), SetVerdict::kDecided);
   ASSERT_EQ(decide(0, pod::Remove{{x_}}).verdict, kDecided);
   ASSERT_TRUE(run_until([&] { return is_removed(x_); }));
   EXPECT_EQ(decide(0, pod::Drain{{x_}, false}).verdict, kRefused);
@@ -344,7 +344,7 @@ TEST_F(LeavingPrimary, DropsItsLastPeerThoughThatLives) {
   ASSERT_EQ(set({x_}, x_), SetVerdict::kDecided);
   run_for(10s);
   EXPECT_FALSE(is_removed(x_));
-  EXPECT_EQ(set({x_, y_}), SetVerdict::kDecided);
+  EXPECT_EQ(set_as_primary({x_, y_}), SetVerdict::kDecided);
   EXPECT_TRUE(run_until([&] { return is_removed(x_); }));
 }
 

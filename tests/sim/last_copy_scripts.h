@@ -32,6 +32,14 @@ class LastCopies : public PodMap {
     EXPECT_TRUE(run_until([&] { return verdict->has_value(); }));
     return verdict->value_or(SetVerdict::kUnavailable);
   }
+  // Only the shard's primary can add a server.
+  SetVerdict set_as_primary(ownership::ServerList servers) {
+    run_for(2 * plan_.shape.epoch);
+    return set(std::move(servers), primary());
+  }
+  ServerId primary() {
+    return ServerId(simulation_->auditor.values_in_force(GroupId(0))[0].primary);
+  }
   bool is_removed(ServerId id) { return harness().layout.is_removed(id); }
   void begin_removal_of_x() {
     ASSERT_EQ(decide(0, pod::Remove{{x_}}).verdict, kDecided);

@@ -67,6 +67,14 @@ class Served : public testing::TestWithParam<uint32_t> {
     reshard.candidates.add(shard, servers);
     simulation_.human.change(pod_.process(ServerId(0)), reshard, std::move(done));
   }
+  // An operator's change of a set. Empty if it has had no answer soon.
+  std::optional<ownership::SetVerdict> force(const pod::SetCandidatesCall::Entry& entry) {
+    const auto verdict = std::make_shared<std::optional<ownership::SetVerdict>>();
+    simulation_.primaries.set(pod_.process(ServerId(0)), std::nullopt, entry,
+                              [verdict](pod::SetAnswer answer) { *verdict = answer.verdict; });
+    harness_.scheduler.run_for(30ms);
+    return *verdict;
+  }
   // The set of one of kOwn's shards, and a server more.
   ownership::ServerList grown_set(uint32_t shard) {
     ownership::ServerList servers = run().held.at(shard).set.servers;
@@ -165,15 +173,15 @@ TEST_P(Served, AChangeOfAnOldVersionIsRefusedWithTheSetAsItIsNow) {
   }
 }
 
-TEST_P(Served, AnOperatorsListAndAForcedSetAreToldAtTheNextTick) {
+TEST_P(Served, NewHomesAndAShrunkSetAreToldAtTheNextTick) {
   const uint32_t shard = run().held.begin()->first;
   const ownership::ServerList listed{kOwn, backup()};
   pod::Reshard reshard;
   reshard.candidates.add(shard, listed);
   simulation_.human.change(pod_.process(kOwn), reshard);
   let_epochs_pass(4);
-  EXPECT_EQ(run().held.at(shard).set.servers, listed);
-  simulation_.primaries.set(pod_.process(kOwn), std::nullopt, {shard, {}, 1, {kOwn}});
+  EXPECT_EQ(run().held.at(shard).set.homes, listed);
+  simulation_.primaries.set(pod_.process(kOwn), std::nullopt, {shard, {}, 0, {kOwn}});
   let_epochs_pass(1);
   EXPECT_EQ(run().held.at(shard).set.servers, ownership::ServerList{kOwn});
   EXPECT_EQ(told(kChanged), 2);
@@ -290,12 +298,13 @@ TEST_P(Served, AChangeOutlastsTheLeaderThatItWasSentTo) {
   EXPECT_EQ(told(kDecided), 1);
 }
 
-TEST_P(Served, AFirstSetThatWasBuiltOnAnEarlierListIsRefused) {
+TEST_P(Served, AFirstSetThatWasBuiltBeforeAShrinkIsRefused) {
   const auto [shard, tenure] = *run().held.begin();
   const ownership::ServerList listed{kOwn, backup()};
   const pod::SetCandidatesCall::Entry confirmation{shard, tenure.token, 0, tenure.set.servers};
   run().reads = false;
-  list(shard, listed, [&](const auto&) { own().send(run(), {.changes = {confirmation}}); });
+  force({shard, {}, 0, listed});
+  own().send(run(), {.changes = {confirmation}});
   let_epochs_pass(5);
   run().reads = true;
   let_epochs_pass(1);
@@ -304,56 +313,53 @@ TEST_P(Served, AFirstSetThatWasBuiltOnAnEarlierListIsRefused) {
   EXPECT_TRUE(run().held.at(shard).set.is_new);
 }
 
-TEST_P(Served, AnOperatorWhoAddsACopyIsAnsweredOnceThePrimaryHasReleasedTheShard) {
+TEST_P(Served, NoOperatorAddsACopyBesideThePrimarys) {
   const auto [shard, tenure] = *run().held.begin();
-  std::vector<int64_t> releases_at_answers;
-  const auto count = [&] { releases_at_answers.push_back(told(kRelease)); };
-  const auto note = [&](const auto&) { count(); };
-  list(shard, grown_set(shard), note);
+  EXPECT_EQ(force({shard, {}, 0, grown_set(shard)}), ownership::SetVerdict::kRefused);
+  list(shard, grown_set(shard));
   let_epochs_pass(5);
-  const Epoch second_token = run().held.at(shard).token;
-  const ownership::ServerList forced = grown_set(shard);
-  simulation_.primaries.set(pod_.process(ServerId(0)), std::nullopt, {shard, {}, 1, forced}, note);
-  harness_.scheduler.run_for(60ms);
-  EXPECT_EQ(releases_at_answers, (std::vector<int64_t>{1, 2}));
-  EXPECT_GT(second_token, tenure.token);
-  EXPECT_GT(run().held.at(shard).token, second_token);
-  EXPECT_EQ(run().held.at(shard).set.servers, forced);
+  EXPECT_EQ(simulation_.auditor.sets.set_of(shard).version, 0);
+  EXPECT_EQ(run().held.at(shard).token, tenure.token);
+  EXPECT_EQ(told(kRelease), 0);
 }
 
-TEST_P(Served, AShardGainsNoCopyUntilItsPrimaryHasReleasedIt) {
+TEST_P(Served, APrimaryMovesItsCopiesToNewHomesAndNeverHasFewer) {
+  for (DaemonRun* each : runs_) each->follows_homes = true;
   const auto [shard, tenure] = *run().held.begin();
-  run().releases = false;
-  std::optional<ownership::SetVerdict> verdict;
-  simulation_.primaries.set(pod_.process(ServerId(0)), std::nullopt,
-                            {shard, {}, 0, grown_set(shard)},
-                            [&](pod::SetAnswer answer) { verdict = answer.verdict; });
-  harness_.scheduler.run_for(60ms);
-  EXPECT_FALSE(verdict);
-  let_epochs_pass(3);
-  EXPECT_EQ(simulation_.auditor.sets.set_of(shard).version, 0) << "it may still be writing";
-  own().send(run(), {.releases = {{shard, tenure.token}}});
-  harness_.scheduler.run_for(60ms);
-  EXPECT_EQ(verdict, ownership::SetVerdict::kDecided);
+  ownership::ServerList homes = grown_set(shard);
+  homes.erase(std::ranges::find(homes, kOwn));
+  list(shard, homes);
+  let_epochs_pass(8);
+  EXPECT_EQ(simulation_.auditor.sets.set_of(shard), (ownership::CandidateSet{2, homes}));
+  EXPECT_FALSE(run().held.contains(shard));
+  EXPECT_EQ(runs_[homes.front().value]->held.at(shard).set.homes, homes);
+  for (const pod::ServeEvent& event : run().events) {
+    if (event.shard == shard && event.kind == kDecided) {
+      EXPECT_GE(event.set.servers.size(), tenure.set.servers.size());
+    }
+  }
+}
+
+TEST_P(Served, AResetEndsTheTenureAtOnceThoughItsServerStays) {
+  const auto [shard, tenure] = *run().held.begin();
+  const Epoch epoch = harness_.epoch();
+  EXPECT_EQ(force({.shard = shard, .servers = {kOwn}, .resets = true}),
+            ownership::SetVerdict::kDecided);
+  EXPECT_EQ(harness_.epoch(), epoch);
   EXPECT_GT(run().held.at(shard).token, tenure.token);
+  EXPECT_TRUE(run().held.at(shard).set.is_new);
+  EXPECT_EQ(run().held.at(shard).set.homes, tenure.set.homes);
+  EXPECT_EQ(told(kChanged), 0) << "the last tenure must not be told of that set";
 }
 
-TEST_P(Served, ASealGivesAnOverruledShardAnewThoughItIsNotReleased) {
-  const auto [shard, tenure] = *run().held.begin();
-  list(shard, {});
-  let_epochs_pass(5);
-  const ServedDaemons::Tenure open = run().held.at(shard);
-  ASSERT_TRUE(open.set.servers.empty()) << "so the next change keeps no copy";
-  run().releases = false;
+TEST_P(Served, AResetWaitsWhileItsShardHasHadAllTheHopsOfItsEpoch) {
+  const uint32_t shard = run().held.begin()->first;
   std::optional<ownership::SetVerdict> verdict;
-  simulation_.primaries.set(pod_.process(ServerId(0)), std::nullopt,
-                            {shard, {}, open.set.version, tenure.set.servers},
-                            [&](pod::SetAnswer answer) { verdict = answer.verdict; });
-  harness_.scheduler.run_for(60ms);
-  EXPECT_FALSE(verdict);
-  let_epochs_pass(3);
-  EXPECT_EQ(verdict, ownership::SetVerdict::kDecided);
-  EXPECT_GT(run().held.at(shard).token, open.token);
+  for (uint64_t version = 0; version <= ownership::kMostHops; ++version)
+    verdict = force({.shard = shard, .version = version, .servers = {kOwn}, .resets = true});
+  EXPECT_EQ(verdict, std::nullopt);
+  let_epochs_pass(1);
+  EXPECT_EQ(run().held.at(shard).set.version, ownership::kMostHops + 1);
 }
 
 TEST_P(Served, AnOutOfSyncThatIsRepeatedSparesACopyThatAReplacedChangeHasAdded) {
@@ -482,244 +488,6 @@ TEST_P(Served, AnOldDaemonThatTakesNothingOverIsEndedAndNotLeftWaiting) {
   EXPECT_TRUE(second.has_stopped);
   own().start_run();
 }
-
-TEST_P(Served, AnAdditionIsNotAnsweredWhileThePrimarysStreamIsBroken) {
-  const uint32_t shard = run().held.begin()->first;
-  const ownership::ServerList forced = grown_set(shard);
-  own().send(run(), {.changes = {{shard, run().held.at(shard).token, 0, {kOwn}}}});
-  let_epochs_pass(1);
-  pod::CallId stream;
-  const pod::ServeSink deaf{[](const auto&) {}, [](const auto&) {}};
-  pod_.process(kOwn).call([&](pod::Node& node) { stream = node.serve({kOwn, 60s}, deaf).value(); });
-  let_epochs_pass(3);
-  pod_.process(kOwn).call([&](pod::Node& node) { node.cancel(stream); });
-  std::optional<ownership::SetVerdict> verdict;
-  simulation_.primaries.set(pod_.process(ServerId(0)), std::nullopt, {shard, {}, 1, forced},
-                            [&](pod::SetAnswer answer) { verdict = answer.verdict; });
-  let_epochs_pass(10);
-  EXPECT_EQ(verdict, ownership::SetVerdict::kUnavailable);
-  own().start_run();
-}
-
-// An operator adds a copy to one of kOwn's shards by force, and to another by a list.
-class AddedCopy : public Served {
- protected:
-  explicit AddedCopy(const Plan& given = plan()) : Served(given) {}
-
-  void add_by_force(uint64_t version, const ownership::ServerList& set) {
-    verdict_.reset();
-    simulation_.primaries.set(pod_.process(ServerId(0)), std::nullopt, {forced_, {}, version, set},
-                              [this](pod::SetAnswer answer) { verdict_ = answer.verdict; });
-  }
-  void add_copies() {
-    add_by_force(0, set_);
-    list(listed_, list_);
-  }
-  void expect_versions(uint64_t version) {
-    EXPECT_EQ(simulation_.auditor.sets.set_of(forced_).version, version);
-    EXPECT_EQ(simulation_.auditor.sets.set_of(listed_).version, version);
-    EXPECT_EQ(verdict_ == ownership::SetVerdict::kDecided, version > 0);
-  }
-  void add_while_the_daemon_is_deaf_and_again_afterwards() {
-    pod::CallId stream;
-    const pod::ServeSink deaf{[](const auto&) {}, [](const auto&) {}};
-    pod_.process(kOwn).call([&](pod::Node& node) {
-      stream = node.serve({kOwn, 60s}, deaf).value();
-    });
-    let_epochs_pass(3);
-    add_copies();
-    for (int turn = 0; turn < 300; ++turn) {
-      pod_.process(kOwn).call([&](pod::Node& node) { node.resume(stream); });
-      harness_.scheduler.run_for(10ms);
-    }
-    expect_versions(0);
-    const DaemonRun& next = own().start_run();
-    let_epochs_pass(3);
-    add_copies();
-    let_epochs_pass(5);
-    expect_versions(1);
-    EXPECT_EQ(next.held.at(forced_).set.servers, set_);
-  }
-
-  const uint32_t forced_ = run().held.begin()->first;
-  const uint32_t listed_ = run().held.rbegin()->first;
-  const ownership::ServerList set_ = grown_set(forced_);
-  const ownership::ServerList list_ = grown_set(listed_);
-  std::optional<ownership::SetVerdict> verdict_;
-};
-
-TEST_P(AddedCopy, IsNotWrittenIfThePrimarysProcessHasJustDied) {
-  pod_.process(kOwn).crash();
-  run().held.clear();
-  add_copies();
-  harness_.scheduler.run_for(harness_.plan.tuning.timeout / 2);
-  expect_versions(0);
-}
-
-TEST_P(AddedCopy, IsNotWrittenWhileTheDaemonsLinkIsSilent) {
-  add_while_the_daemon_is_deaf_and_again_afterwards();
-}
-
-TEST_P(AddedCopy, ThatIsRepeatedAsksAgainADaemonThatIgnoredTheFirstRequest) {
-  run().releases = false;
-  add_copies();
-  let_epochs_pass(15);
-  expect_versions(0);
-  run().releases = true;
-  add_copies();
-  let_epochs_pass(5);
-  expect_versions(1);
-}
-
-TEST_P(AddedCopy, ThatIsVoidedHoldsNoReleasedShardBack) {
-  const ServedDaemons::Tenure tenure = run().held.at(forced_);
-  run().releases = false;
-  add_by_force(0, set_);
-  harness_.scheduler.run_for(20ms);
-  own().send(run(), {.changes = {{forced_, tenure.token, 0, {kOwn}}}});
-  harness_.scheduler.run_for(20ms);
-  own().send(run(), {.releases = {{forced_, tenure.token}}});
-  harness_.scheduler.run_for(60ms);
-  EXPECT_EQ(verdict_, ownership::SetVerdict::kConflict);
-  EXPECT_GT(run().held.at(forced_).token, tenure.token);
-}
-
-TEST_P(AddedCopy, CountsAReleaseThatIsOlderThanItsWait) {
-  // After one hand-over, the next has to wait for the tick.
-  add_by_force(0, set_);
-  harness_.scheduler.run_for(20ms);
-  const ServedDaemons::Tenure tenure = run().held.at(forced_);
-  run().releases = false;
-  add_by_force(1, grown_set(forced_));
-  harness_.scheduler.run_for(20ms);
-  own().send(run(), {.changes = {{forced_, tenure.token, 1, {kOwn}}}});
-  harness_.scheduler.run_for(20ms);
-  own().send(run(), {.releases = {{forced_, tenure.token}}});
-  harness_.scheduler.run_for(20ms);
-  add_by_force(2, set_);
-  let_epochs_pass(2);
-  EXPECT_EQ(verdict_, ownership::SetVerdict::kDecided);
-  EXPECT_GT(run().held.at(forced_).token, tenure.token);
-}
-
-TEST_P(AddedCopy, RestsOnNoReleaseOfATenureThatHasFencedNobody) {
-  own().send(run(), {.changes = {{forced_, run().held.at(forced_).token, 0, {kOwn, backup()}}}});
-  let_epochs_pass(1);
-  move(forced_, run().held.at(forced_).set.servers.back());
-  run().takes_over = run().releases = false;
-  move(forced_, kOwn);
-  simulation_.human.change(pod_.process(ServerId(0)), pod::Drain{{kOwn}, true});
-  let_epochs_pass(2);
-  add_by_force(1, grown_set(forced_));
-  harness_.scheduler.run_for(20ms);
-  own().send(run(), {.releases = {{forced_, run().held.at(forced_).token}}});
-  harness_.scheduler.run_for(20ms);
-  ASSERT_FALSE(run().held.contains(forced_));
-  EXPECT_EQ(simulation_.auditor.sets.set_of(forced_).version, 1);
-  let_epochs_pass(10);
-}
-
-TEST_P(AddedCopy, ThatWaitsInVainHoldsUpNoOtherEntryOfItsCall) {
-  const pod::ServeSink deaf{[](const auto&) {}, [](const auto&) {}};
-  pod::CallId stream;
-  pod_.process(kOwn).call([&](pod::Node& node) { stream = node.serve({kOwn, 60s}, deaf).value(); });
-  let_epochs_pass(3);
-  pod_.process(kOwn).call([&](pod::Node& node) { node.cancel(stream); });
-  let_epochs_pass(1);
-  const uint32_t other = forced_ + harness_.layout.groups();
-  const ServerId kept = simulation_.auditor.sets.candidates_of(other).front();
-  pod::SetAnswers answers;
-  simulation_.primaries.send(pod_.process(ServerId(0)),
-                             {.entries = {{forced_, {}, 0, set_}, {other, {}, 0, {kept}}}},
-                             [&](const pod::SetAnswers& given) { answers = given; });
-  let_epochs_pass(10);
-  EXPECT_EQ(answers.at(0).verdict, ownership::SetVerdict::kUnavailable);
-  EXPECT_EQ(answers.at(1).verdict, ownership::SetVerdict::kDecided);
-  own().start_run();
-}
-
-class AddedCopyWithoutEarlyFailover : public AddedCopy {
- protected:
-  static Plan plan_with_ticks() {
-    Plan given = plan();
-    given.tuning.fails_over_early = false;
-    return given;
-  }
-  AddedCopyWithoutEarlyFailover() : AddedCopy(plan_with_ticks()) {}
-};
-
-TEST_P(AddedCopyWithoutEarlyFailover, WaitsForTheReleaseToo) {
-  add_while_the_daemon_is_deaf_and_again_afterwards();
-}
-
-class AddedCopyWithoutKeepAlive : public AddedCopy {
- protected:
-  static Plan plan_without_keepalive() {
-    Plan given = plan();
-    given.tuning.keepalive = false;
-    return given;
-  }
-  AddedCopyWithoutKeepAlive() : AddedCopy(plan_without_keepalive()) {}
-};
-
-TEST_P(AddedCopyWithoutKeepAlive, IsNotWrittenHoweverLongTheStreamHasBeenBroken) {
-  const pod::ServeSink deaf{[](const auto&) {}, [](const auto&) {}};
-  pod_.process(kOwn).call([&](pod::Node& node) {
-    node.cancel(node.serve({kOwn, 1s}, deaf).value());
-  });
-  harness_.scheduler.run_for(5s);
-  add_copies();
-  let_epochs_pass(15);
-  expect_versions(0);
-  own().start_run();
-  let_epochs_pass(3);
-  add_copies();
-  let_epochs_pass(5);
-  expect_versions(1);
-}
-
-class AddedCopyOnSlowDisks : public AddedCopy {
- protected:
-  static Plan syncing(Plan given) {
-    given.sync_writes = true;
-    return given;
-  }
-  AddedCopyOnSlowDisks() : AddedCopy(syncing(plan())) {}
-};
-
-TEST_P(AddedCopyOnSlowDisks, IsWrittenAtItsNextTurn) {
-  for (Memory& memory : pod_.memories) memory.slow_disk(300ms);
-  harness_.scheduler.run_for(5s);
-  add_copies();
-  harness_.scheduler.run_for(20s);
-  EXPECT_EQ(simulation_.auditor.sets.set_of(forced_).servers, set_);
-  for (Memory& memory : pod_.memories) memory.slow_disk(0ns);
-  let_epochs_pass(10);
-}
-
-TEST_P(AddedCopyOnSlowDisks, LeavesItsShardUnservedForOnlyAFewRecords) {
-  for (Memory& memory : pod_.memories) memory.slow_disk(500ms);
-  harness_.scheduler.run_for(5s);
-  const Epoch token = run().held.at(listed_).token;
-  std::optional<pod::Changed::Verdict> verdict;
-  list(listed_, list_, [&](const pod::Changed& changed) { verdict = changed.verdict; });
-  Duration unserved{}, took{};
-  for (Duration passed{}; passed < 30s; passed += 100ms) {
-    harness_.scheduler.run_for(100ms);
-    if (told(kRelease) > 0 && run().held.at(listed_).token == token) unserved += 100ms;
-    if (!verdict) took += 100ms;
-  }
-  EXPECT_EQ(verdict, pod::Changed::Verdict::kDecided);
-  EXPECT_LE(unserved, 2500ms);
-  EXPECT_LE(took, 7500ms);
-  for (Memory& memory : pod_.memories) memory.slow_disk(0ns);
-  let_epochs_pass(10);
-}
-
-INSTANTIATE_TEST_SUITE_P(Pods, AddedCopyOnSlowDisks, testing::Values(8));
-INSTANTIATE_TEST_SUITE_P(Pods, AddedCopyWithoutKeepAlive, testing::Values(8));
-INSTANTIATE_TEST_SUITE_P(Pods, AddedCopy, testing::Values(8, 40));
-INSTANTIATE_TEST_SUITE_P(Pods, AddedCopyWithoutEarlyFailover, testing::Values(8));
 
 TEST_P(Served, ADrainAsksADaemonWhoseProcessIsCutOffFromMessages) {
   std::vector<bool> picked(pod_.servers().size());

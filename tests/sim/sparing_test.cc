@@ -162,7 +162,7 @@ TEST_F(LastCopies, AChangeOfASetThatOutlastsAReplacementAddsNoBlankMachine) {
   Cut alone{.picked = std::vector(16, false)};
   alone.picked[z_.value] = true;
   const auto cut = pod().wire.cut(alone);
-  simulation_->primaries.set(pod().process(z_), std::nullopt, {kShard, Epoch(0), 1, {y_, x_}},
+  simulation_->primaries.set(pod().process(z_), std::nullopt, {kShard, Epoch(0), 1, {x_}},
                              [verdict](pod::SetAnswer answer) { *verdict = answer.verdict; });
   ASSERT_EQ(decide(0, pod::Replace{x_}).verdict, kDecided);
   ASSERT_TRUE(run_until([&] { return map().machine_of(x_) > 0 && !map().awaits_swap(x_); }));
@@ -172,7 +172,7 @@ TEST_F(LastCopies, AChangeOfASetThatOutlastsAReplacementAddsNoBlankMachine) {
   run_for(15s);
   EXPECT_EQ(*verdict, SetVerdict::kConflict);
   EXPECT_THAT(simulation_->auditor.sets.candidates_of(kShard), testing::ElementsAre(y_));
-  EXPECT_EQ(set({y_, x_}), SetVerdict::kDecided);
+  EXPECT_EQ(set({x_}), SetVerdict::kDecided);
 }
 
 TEST_F(LastCopies, AChangeOfASetThatIsRepeatedAfterAReplacementAddsNoBlankMachine) {
@@ -183,11 +183,11 @@ TEST_F(LastCopies, AChangeOfASetThatIsRepeatedAfterAReplacementAddsNoBlankMachin
       << "the old machine may run until the new one starts";
   for (const ServerId via : {y_, z_, y_}) {
     run_for(1s);
-    simulation_->primaries.set(pod().process(via), std::nullopt, {kShard, Epoch(0), 1, {y_, x_}});
+    simulation_->primaries.set(pod().process(via), std::nullopt, {kShard, Epoch(0), 1, {x_}});
   }
   run_for(1s);
   EXPECT_EQ(simulation_->auditor.sets.set_of(kShard), (ownership::CandidateSet{2, {y_}}));
-  EXPECT_EQ(set({y_, x_}), SetVerdict::kDecided);
+  EXPECT_EQ(set({x_}), SetVerdict::kDecided);
 }
 
 // Only datagrams get through at first, so the group hears of the machine long before it has the

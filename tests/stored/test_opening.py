@@ -1,12 +1,8 @@
 """What each earlier release has stored opens whole. See README.md."""
 
-import contextlib
-
 import pytest
-import tenure
 import tenure_pb2 as pb
 from local_pod import eventually
-from releasing import releasing
 from stored_pod import check_epochs, keep_ram, recorded
 
 RELEASES = ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"]
@@ -29,6 +25,14 @@ def check_candidates(pod, record):
         ]
 
     assert staying(pod.candidates(record["shards"])) == staying(record["candidates"])
+    found = pod.call("GetCandidates", pb.GetCandidatesRequest(shards=range(record["shards"])))
+    for shard, one in enumerate(found.candidates):
+        if shard in record.get("homes", {}):
+            assert one.homes == record["homes"][shard]
+        elif one.version == 0:
+            assert one.homes == one.servers
+        else:
+            assert set(one.servers) <= set(one.homes), "no daemon is to drop a copy that it has"
 
 
 def check_standings(pod, record):
@@ -92,6 +96,7 @@ def check_refusals(pod, record):
         epoch=epoch, shards=outsiders, primaries=outsiders.values(), tags=[7] * len(outsiders)
     )
     assert set(pod.call("Propose", request).outcomes) == {pb.OUTCOME_REFUSED}
+    return outsiders
 
 
 def check_pod(pod, record):
@@ -106,16 +111,6 @@ def check_pod(pod, record):
     pod.becomes_whole()
 
 
-@contextlib.contextmanager
-def daemons_that_release(pod):
-    """Storage daemons have run in the pod, so no copy is added without their word."""
-    with tenure.Client.for_dir(pod.dir) as client, contextlib.ExitStack() as daemons:
-        for server in pod.status().servers:
-            if server.process_up and server.standing != pb.STANDING_REMOVED:
-                daemons.enter_context(releasing(client, server.id))
-        yield
-
-
 @pytest.mark.parametrize("rebooted", [False, True], ids=["stopped", "rebooted"])
 @pytest.mark.parametrize("kind", ["local", "init"])
 @pytest.mark.parametrize("release", RELEASES)
@@ -128,12 +123,12 @@ def test_a_stored_pod_gives_every_answer_that_it_gave(release, kind, rebooted, u
 
     # A change rewrites the map, and a second start reads what this release has written.
     may_have_daemons = release != "0.5.0" and (release, kind) != ("0.1.0", "init")
-    needs_release = may_have_daemons and kind == "local"
-    with daemons_that_release(pod) if needs_release else contextlib.nullcontext():
-        pod.cli("shards", "5=2,0")
+    pod.cli("shards", "5=2,0")
+    # Homes change no set that a storage daemon may have used.
+    if not (may_have_daemons and record["candidates"][5][0]):
         record["listed_in"] = {5: pod.settled()}
-    # A list raises the version wherever a storage daemon may have run.
-    record["candidates"][5] = [[2, 0], int(may_have_daemons)]
+        record["candidates"][5] = [[2, 0], int(may_have_daemons)]
+    record["homes"] = {5: [2, 0]}
     pod.stop()
     check_pod(pod, record)
 
@@ -143,17 +138,15 @@ def test_what_a_release_without_records_of_refusals_refused_stays_refused(unpack
     pod, record = pod_in(top / "pod"), recorded(top, "pod")
     pod.start()
     check_standings(pod, record)
-    check_refusals(pod, record)
+    outsiders = check_refusals(pod, record)
 
-    anywhere = [
-        dict(shard=s, version=v) for s, (_, v) in enumerate(pod.candidates(record["shards"]))
-    ]
-    request = pb.SetCandidatesRequest(force=True, entries=anywhere)
-    with daemons_that_release(pod):
-        eventually(
-            lambda: pb.SetCandidatesResponse.DECIDED in pod.call("SetCandidates", request).verdicts,
-            "a set is forced",
-        )
+    sets = pod.candidates(record["shards"])
+    resets = [dict(shard=s, version=sets[s][1], servers=[id]) for s, id in outsiders.items()]
+    request = pb.SetCandidatesRequest(force=True, entries=resets)
+    eventually(
+        lambda: pb.SetCandidatesResponse.DECIDED in pod.call("SetCandidates", request).verdicts,
+        "an outsider is a candidate",
+    )
     pod.stop()
     pod.start()
     check_history(pod, record)

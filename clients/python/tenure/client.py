@@ -168,17 +168,24 @@ class Client:
 
     def candidates(self, shards: Iterable[int]) -> list[list[int] | None]:
         """The servers that may be each shard's primary. Empty: any server. None: no such shard."""
+        return [None if each.vacant else list(each.servers) for each in self._all_sets(shards)]
+
+    def homes(self, shards: Iterable[int]) -> list[list[int] | None]:
+        """Where each shard's copies belong, in order of preference. None: no such shard."""
+        return [None if each.vacant else list(each.homes) for each in self._all_sets(shards)]
+
+    def _all_sets(self, shards: Iterable[int]) -> list[pb.GetCandidatesResponse.Candidates]:
         deadline = time.monotonic() + self._timeout
         # Without `partial`, a group that is down would look like a server that has failed.
         request = pb.GetCandidatesRequest(shards=shards, partial=True)
         while True:
             sets = self._call("GetCandidates", request, pb.GetCandidatesResponse, deadline)
             if not any(each.unavailable for each in sets.candidates):
-                return [None if each.vacant else list(each.servers) for each in sets.candidates]
+                return list(sets.candidates)
             time.sleep(_REPEAT_PAUSE_S)
 
     def candidate_sets(self, shards: Iterable[int]) -> dict[int, Candidates | None]:
-        """The same with their versions, leaving out the shards whose groups are unavailable."""
+        """The candidates with their versions, leaving out the shards whose groups are unavailable."""
         request = pb.GetCandidatesRequest(shards=shards, partial=True)
         response = self._call("GetCandidates", request, pb.GetCandidatesResponse)
         return {
@@ -194,7 +201,8 @@ class Client:
 
         The program must have made a table for that primary (see Primaries). The call is made in the
         run that this client began last, or else that the program did, and goes to its process.
-        With `force` and an admin token, `primary` and the fencing tokens are not looked at.
+        With `force` and an admin token it shrinks each set, or resets it if it names one server.
+        `primary` and the fencing tokens are then not looked at.
         """
         request = pb.SetCandidatesRequest(primary=primary, force=force)
         for shard, change in changes.items():

@@ -42,4 +42,5 @@ def shard_of(answer: pb.ShardResponse) -> Shard:
         answer.token,
         candidates_of(answer.set),
         answer.set.is_new,
+        list(answer.set.homes),
     )

@@ -109,7 +109,8 @@ class Shard(NamedTuple):
     tag: int
     token: int  # Of that tenure. A primary acts only under the tokens of its own stream.
     candidates: Candidates
-    is_new: bool  # It was created with those candidates, and nobody has changed them.
+    is_new: bool  # No primary has changed those candidates since they were made or reset.
+    homes: list[int]  # Where its copies belong, in order of preference.
 
 
 class Error(Exception):

@@ -31,6 +31,7 @@ class AnswerChecker {
   void proposed(Instance instance, ownership::Value value, bool at_once);
   // Somebody has asked that the server be a candidate.
   void listed(uint32_t shard, ServerId server) { listed_.emplace(shard, server); }
+  void listed_any(uint32_t shard) { listed_any_.insert(shard); }
   void refused(Instance instance, ownership::Value value);
   void decided(Instance instance, ownership::Value value);
   void settled(GroupId group, Epoch epoch);
@@ -77,6 +78,7 @@ class AnswerChecker {
   std::vector<std::vector<Settling>> settled_;                      // By group, with epochs rising.
   absl::flat_hash_map<uint32_t, std::vector<Settling>> failovers_;  // Likewise, by shard.
   std::set<std::pair<uint32_t, ServerId>> listed_;
+  std::set<uint32_t> listed_any_;
   absl::btree_map<std::pair<uint32_t, Epoch>, int32_t> tokens_;  // Who took each.
 };
 

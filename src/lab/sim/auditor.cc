@@ -102,11 +102,19 @@ void Auditor::interpret(GroupId group, const ownership::Change& change, const Pr
   if (const auto* evictions = std::get_if<ownership::Evictions>(&change)) {
     return note_late_evictions(group, *evictions);
   }
-  if (const auto* forced = std::get_if<ownership::ForcedSets>(&change)) {
-    return force_sets(group, *forced, decided);
+  if (const auto* record = std::get_if<ownership::OperatorSets>(&change)) {
+    return take_operators_sets(group, *record, decided);
   }
-  if (std::holds_alternative<ownership::Failovers>(change)) {
-    return harness_.fail("format", "group {} decided a failover of an older format", group);
+  if (const auto* homes = std::get_if<ownership::NewHomes>(&change)) {
+    return take_homes(group, *homes, decided);
+  }
+  if (const auto* succession = std::get_if<ownership::Succession>(&change)) {
+    return sets.homes.decided(group, *succession);
+  }
+  if (std::holds_alternative<ownership::Failovers>(change) ||
+      std::holds_alternative<ownership::OldSets>(change) ||
+      std::holds_alternative<ownership::ForcedSets>(change)) {
+    return harness_.fail("format", "group {} decided a record of an older format", group);
   }
   if (const auto* dropped = std::get_if<std::vector<ownership::OutOfSync>>(&change)) {
     return drop_copies(group, *dropped, decided);
@@ -151,7 +159,7 @@ void Auditor::interpret(GroupId group, const ownership::Change& change, const Pr
     return audit.given_at.resize(audit.values.size());
   }
   if (const auto* lists = std::get_if<ownership::NewLists>(&change)) {
-    return take_lists(group, *lists, decided);
+    return take_lists(group, *lists);
   }
   if (std::holds_alternative<ownership::Refusals>(change)) {
     return harness_.count("records of refusals");
@@ -172,7 +180,8 @@ void Auditor::interpret(GroupId group, const ownership::Change& change, const Pr
   }
 }
 
-void Auditor::fail_over(GroupId group, const ownership::Early& failover, const Proposal& by) {
+void Auditor::fail_over(GroupId group, const ownership::Early& failover, const Proposal& by,
+                        bool is_reset) {
   Audit& audit = audits_[group.value];
   if (failover.epoch <= audit.settled) {
     return harness_.fail("failover", "group {} may have none in epoch {}", group, failover.epoch);
@@ -191,15 +200,15 @@ void Auditor::fail_over(GroupId group, const ownership::Early& failover, const P
       harness_.count(before->in_force_by ? "second failovers" : "values passed over by a failover");
     }
     const auto last = audit.decision(audit.last_failover(index).value_or(audit.settled), index);
-    const bool is_birth_or_death = sets.shards.is_vacant(instance.shard) ||
-                                   sets.shards.born_of(instance.shard) == instance.epoch;
-    if (!harness_.plan.tuning.fails_over_early && !is_birth_or_death)
+    const bool is_asked_for = is_reset || sets.shards.is_vacant(instance.shard) ||
+                              sets.shards.born_of(instance.shard) == instance.epoch;
+    if (!harness_.plan.tuning.fails_over_early && !is_asked_for)
       return harness_.fail("failover", "{} failed over, and may move only in seals", instance);
     const bool stays = last && last->value.primary == value.primary;
     Decision& decision = audit.early.insert({{failover.epoch, index}, {value, &by}}).first->second;
     if (decision.value != value || std::exchange(decision.in_force_by, &by)) {
       harness_.fail("agreement", "{} was decided again by a failover", instance);
-    } else if (unsettled > 2 || (value.primary == ownership::kNoPrimary && !is_birth_or_death)) {
+    } else if (unsettled > 2 || (value.primary == ownership::kNoPrimary && !is_asked_for)) {
       harness_.fail("failover", "{} is unsettled failover {}, to {}", instance, unsettled, value);
     }
     check_released(group, {index, value}, false);
@@ -354,6 +363,7 @@ void Auditor::check_checkpoint(GroupId group, const consensus::Entry& entry, con
   check_sets(group, table, by);
   resignations.check(group, table, by.record.starts_branch());
   sets.shards.check(group, table, by.record.starts_branch());
+  sets.homes.check(group, table, by.record.starts_branch());
   audit.servers.check(table, by.record.starts_branch());
   for (const uint32_t shard : sets.lists.shards()) {
     if (harness_.layout.group_of_shard(shard) == group)

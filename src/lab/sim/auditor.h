@@ -50,8 +50,6 @@ class Auditor {
   // How many runs of the server's daemon the shard's group has begun, by the seals that it has
   // kept.
   size_t daemon_runs(uint32_t shard, ServerId server) const;
-  // For a set that an operator has been told is decided.
-  void check_forced(uint32_t shard, uint64_t version);
   // Whether the tenure in force has been released.
   bool is_released(uint32_t shard) const;
   // Whether an instance of the shard beyond the last settled one is decided.
@@ -77,10 +75,6 @@ class Auditor {
   }
   bool is_in_doubt(GroupId group, uint32_t index) const {
     return audits_[group.value].servers.is_in_doubt(index);
-  }
-  // The servers that the shard's set has lost, and not yet replaced.
-  std::span<const ServerId> dropped_from(GroupId group, uint32_t index) const {
-    return audits_[group.value].folded.chosen().dropped_from(index);
   }
   Recoverability recoverability(GroupId group) const { return log_oracle(group).recoverability(); }
   Epoch settled(GroupId group) const { return audits_[group.value].settled; }
@@ -114,8 +108,7 @@ class Auditor {
     LogOracle log_oracle;
     RosterOracle servers;
     std::vector<ownership::Value> values;
-    // The product's own fold of the log. It is asked only which shards are withheld, and whom
-    // their sets have dropped.
+    // The product's own fold of the log. It is asked only which shards are withheld.
     ownership::Table folded;
     Epoch settled;
     std::map<Epoch, SettledEpochs> epochs;                 // By the last.
@@ -164,14 +157,18 @@ class Auditor {
   std::vector<ownership::Assignment> placements(GroupId group, const ownership::Seal& seal) const;
   bool agrees_with(GroupId group, const ownership::Table& table) const;
   void check_fold(GroupId group, const ownership::Change& change);
-  void fail_over(GroupId group, const ownership::Early& failover, const Proposal& by);
+  void fail_over(GroupId group, const ownership::Early& failover, const Proposal& by,
+                 bool is_reset = false);
   std::vector<ownership::NewSet> spell_out(GroupId group,
                                            std::span<const ownership::OutOfSync> record) const;
   void drop_copies(GroupId group, std::span<const ownership::OutOfSync> record, const Proposal& by);
-  void force_sets(GroupId group, const ownership::ForcedSets& forced, const Proposal& by);
+  void take_operators_sets(GroupId group, const ownership::OperatorSets& record,
+                           const Proposal& by);
   void note_tenure_of_set(GroupId group, uint32_t index, const Proposal& by);
   void note_whole_copy(GroupId group, uint32_t index);
-  void take_lists(GroupId group, const ownership::NewLists& lists, const Proposal& by);
+  void take_lists(GroupId group, const ownership::NewLists& lists);
+  void take_homes(GroupId group, const ownership::NewHomes& record, const Proposal& by);
+  bool has_had_daemon(GroupId group) const;
   void hand_over(GroupId group, const ownership::HandOver& record, const Proposal& by);
   void take_resignation(GroupId group, ownership::Assignment move);
   void take_resignations(GroupId group, const ownership::Seal& seal);
@@ -186,9 +183,7 @@ class Auditor {
   Harness& harness_;
   std::deque<Audit> audits_;
   std::multimap<uint32_t, std::pair<ServerId, Epoch>> released_;  // By shard.
-  // By shard and version, the tenure in which an operator's set has added a server.
-  std::map<std::pair<uint32_t, uint64_t>, std::pair<ServerId, Epoch>> overruled_;
-  std::set<std::pair<uint32_t, Epoch>> of_old_machines_;  // By shard.
+  std::set<std::pair<uint32_t, Epoch>> of_old_machines_;          // By shard.
   // By record and shard: when the tenure began in which that record left the shard's new set.
   std::map<std::pair<const Proposal*, uint32_t>, Epoch> tenures_of_sets_;
   Duration earliest_seal_{};

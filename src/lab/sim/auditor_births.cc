@@ -23,7 +23,9 @@ void Auditor::take_births(GroupId group, const ownership::Births& births, const 
       sets.shards.substituted(
           shard, std::span(birth.servers).last(std::ranges::count_if(drawn, is_unfit)));
     }
-    sets.put(shard, birth.servers, by);
+    sets.put_new(shard, birth.servers, by);
+    sets.homes.put(shard, birth.servers);
+    sets.homes.created_or_deleted(shard);
     audit.withheld.erase(birth.index);
     hops[epoch].push_back({birth.index, {birth.primary}});
   }
@@ -37,7 +39,9 @@ void Auditor::take_deaths(GroupId group, const ownership::Deaths& deaths, const 
     const uint32_t shard = harness_.layout.shard_at(group, index);
     const Epoch epoch = audit.last_failover(index).value_or(audit.settled) + 1;
     sets.shards.died(shard, epoch);
-    sets.put(shard, {}, by);
+    sets.put_new(shard, {}, by);
+    sets.homes.put(shard, harness_.layout.candidates().of(shard));
+    sets.homes.created_or_deleted(shard);
     hops[epoch].push_back({index});
   }
   for (const auto& [epoch, values] : hops) fail_over(group, {epoch, values}, by);

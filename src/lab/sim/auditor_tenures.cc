@@ -32,19 +32,28 @@ void Auditor::drop_copies(GroupId group, std::span<const ownership::OutOfSync> r
   interpret(group, changed, by);
 }
 
-void Auditor::force_sets(GroupId group, const ownership::ForcedSets& forced, const Proposal& by) {
-  interpret(group, forced.of_primaries, by);
-  const std::vector<ownership::Value> values = values_in_force(group);
-  for (const auto& [index, servers] : forced.of_operators) {
-    const uint32_t shard = harness_.layout.shard_at(group, index);
-    const ServerId primary(values.at(index).primary);
-    const std::optional<Epoch> began = tenure_began(shard, primary);
-    if (began && daemon_runs(shard, primary) > 0 &&
-        !std::ranges::all_of(servers, std::bind_front(&SetOracle::allows, &sets, shard))) {
-      overruled_[{shard, sets.set_of(shard).version + 1}] = {primary, *began};
-    }
+// A reset ends the tenure in the same record, so the last primary is never told of its set.
+void Auditor::take_operators_sets(GroupId group, const ownership::OperatorSets& record,
+                                  const Proposal& by) {
+  Audit& audit = audits_[group.value];
+  for (const auto& [index, servers] : record.shrinks) {
+    note_whole_copy(group, index);
+    note_tenure_of_set(group, index, by);
+    sets.decided_for_operator(harness_.layout.shard_at(group, index), servers, false, by);
   }
-  interpret(group, forced.of_operators, by);
+  std::map<Epoch, std::vector<ownership::Assignment>> hops;
+  for (const auto& [index, server] : record.resets) {
+    const uint32_t shard = harness_.layout.shard_at(group, index);
+    sets.decided_for_operator(shard, {server}, true, by);
+    audit.withheld.erase(index);
+    const Epoch epoch = audit.last_failover(index).value_or(audit.settled) + 1;
+    const auto promised = audit.early.find({epoch, index});
+    ownership::Value value;
+    if (roster(group).serves(server)) value.primary = static_cast<int32_t>(server.value);
+    hops[epoch].push_back({index, promised == audit.early.end() ? value : promised->second.value});
+    tenures_of_sets_[{&by, shard}] = epoch;
+  }
+  for (const auto& [epoch, values] : hops) fail_over(group, {epoch, values}, by, true);
 }
 
 size_t Auditor::daemon_runs(uint32_t shard, ServerId server) const {
@@ -80,25 +89,36 @@ void Auditor::check_told_in_tenure(uint32_t shard, const ownership::CandidateSet
                 token, shard, began->second);
 }
 
-void Auditor::check_forced(uint32_t shard, uint64_t version) {
-  const auto found = overruled_.find({shard, version});
-  if (found == overruled_.end()) return;
-  harness_.count("tenures that an operator's set ended");
-  const auto [primary, began] = found->second;
-  if (!is_in_tenure(shard, primary, began)) return;
-  harness_.fail("candidates", "server {} keeps its tenure of shard {}, which has gained a copy",
-                primary, shard);
+bool Auditor::has_had_daemon(GroupId group) const {
+  return std::ranges::any_of(audits_[group.value].daemon_runs,
+                             [](const auto& runs) { return runs.second > 0; });
 }
 
-void Auditor::take_lists(GroupId group, const ownership::NewLists& lists, const Proposal& by) {
-  const Audit& audit = audits_[group.value];
-  const bool has_had_daemon =
-      std::ranges::any_of(audit.daemon_runs, [](const auto& runs) { return runs.second > 0; });
+// The pod writes these only for shards that have yet to be added, or for a map of format 2.
+void Auditor::take_lists(GroupId group, const ownership::NewLists& lists) {
+  if (lists.binds_primaries) harness_.fail("format", "group {} decided lists of format 4", group);
   for (const uint32_t shard : sets.lists.decided(group, lists)) {
+    if (sets.takes_lists(shard)) sets.homes.put(shard, *sets.lists.list_of(shard));
+  }
+}
+
+void Auditor::take_homes(GroupId group, const ownership::NewHomes& record, const Proposal& by) {
+  const bool keeps_sets = harness_.layout.shape().keeps_sets;
+  for (const uint32_t shard : sets.homes.decided(group, record)) {
     const uint32_t index = harness_.layout.index_of_shard(shard);
-    if (index >= audit.values.size() || !sets.takes_lists(shard)) continue;
-    note_whole_copy(group, index);
-    if ((has_had_daemon || sets.set_of(shard).version > 0) && !sets.shards.is_vacant(shard))
+    const bool exists = index < audits_[group.value].values.size() && !sets.shards.is_vacant(shard);
+    const bool is_unused = record.ticket > 0 && !has_had_daemon(group) && !sets.is_primarys(shard);
+    if (keeps_sets && exists && !sets.candidates_of(shard).empty() && !is_unused) {
+      harness_.count("homes that changed no set");
+      continue;
+    }
+    if (exists) note_whole_copy(group, index);
+    if (sets.has_set(shard)) {
+      sets.put_new(shard, sets.homes.of(shard), by);
+      continue;
+    }
+    sets.lists.put(shard, sets.homes.of(shard));
+    if (exists && (has_had_daemon(group) || sets.set_of(shard).version > 0))
       sets.put_list(shard, by);
   }
 }

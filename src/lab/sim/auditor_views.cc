@@ -115,7 +115,9 @@ void Auditor::check_fold(GroupId group, const ownership::Change& change) {
   const auto* view = std::get_if<ownership::View>(&change);
   const bool derives_sets = (view && view->excusal) ||
                             std::holds_alternative<std::vector<ownership::OutOfSync>>(change) ||
-                            std::holds_alternative<ownership::NewLists>(change);
+                            std::holds_alternative<ownership::NewLists>(change) ||
+                            std::holds_alternative<ownership::NewHomes>(change) ||
+                            std::holds_alternative<ownership::OperatorSets>(change);
   for (uint32_t index = 0; derives_sets && index < folded.size(); ++index) {
     const uint32_t shard = harness_.layout.shard_at(group, index);
     if (!sets.agrees_with(folded, shard))
@@ -123,8 +125,9 @@ void Auditor::check_fold(GroupId group, const ownership::Change& change) {
   }
   const auto* seal = std::get_if<ownership::Seal>(&change);
   const bool has_view = seal ? seal->view.has_value() : view != nullptr;
-  if (has_view && !agrees_with(group, folded)) {
-    harness_.fail("failover", "a view of group {} does not do what its rule says", group);
+  const bool may_reset = std::holds_alternative<ownership::OperatorSets>(change);
+  if ((has_view || may_reset) && !agrees_with(group, folded)) {
+    harness_.fail("failover", "a record of group {} does not do what its rule says", group);
   }
 }
 

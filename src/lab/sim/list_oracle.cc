@@ -42,11 +42,15 @@ std::vector<uint32_t> ListOracle::decided(GroupId group, const ownership::NewLis
     harness_.count("lists decided");
     // Of two lists for a shard in one change, the first holds.
     if (std::exchange(known.ticket, record.ticket) == record.ticket) continue;
-    known.history.push_back(known.list.emplace(list));
-    known.newest_ticket = std::max(known.newest_ticket, record.ticket);
+    put(shard, list);
     listed.push_back(shard);
   }
   return listed;
+}
+
+void ListOracle::put(uint32_t shard, std::span<const ServerId> list) {
+  Shard& known = shards_[shard];
+  known.history.push_back(known.list.emplace(as_list(list)));
 }
 
 void ListOracle::check(uint32_t shard, const ownership::Table& checkpoint, bool restarts_log) {
@@ -77,11 +81,6 @@ void ListOracle::check(uint32_t shard, const ownership::Table& checkpoint, bool 
 const ListOracle::List* ListOracle::list_of(uint32_t shard) const {
   const auto found = shards_.find(shard);
   return found != shards_.end() && found->second.list ? &*found->second.list : nullptr;
-}
-
-uint64_t ListOracle::newest_ticket_of(uint32_t shard) const {
-  const auto found = shards_.find(shard);
-  return found == shards_.end() ? 0 : found->second.newest_ticket;
 }
 
 std::vector<uint32_t> ListOracle::shards() const {

@@ -7,8 +7,8 @@
 
 namespace tenure::sim {
 
-// The Auditor's record of the lists that groups' logs have given their shards, and of those that
-// operators have asked for.
+// The Auditor's record of the lists of shards that have no sets: the homes that their candidates
+// have followed, or what the pod map of an earlier format held.
 class ListOracle {
  public:
   using List = std::vector<ServerId>;
@@ -19,6 +19,7 @@ class ListOracle {
   // Fails the run unless an operator has asked for each, and no later change has come first.
   // Returns the shards that have taken theirs.
   std::vector<uint32_t> decided(GroupId group, const ownership::NewLists& record);
+  void put(uint32_t shard, std::span<const ServerId> list);
   void announced(GroupId group, uint32_t rows) { announced_[group] = rows; }
   // A checkpoint has the lists of the log. One that restarts the log may go back to any that the
   // shard has had, but must then withhold the shard.
@@ -29,8 +30,6 @@ class ListOracle {
   std::span<const List> all_of(uint32_t shard) const {
     return shards_.contains(shard) ? shards_.at(shard).history : std::span<const List>();
   }
-  // The highest ticket of all the lists that it has been given, or 0.
-  uint64_t newest_ticket_of(uint32_t shard) const;
   // All that have been given any.
   std::vector<uint32_t> shards() const;
 
@@ -39,7 +38,6 @@ class ListOracle {
     std::optional<List> list;
     uint64_t ticket = 0;
     std::vector<List> history;
-    uint64_t newest_ticket = 0;  // Whatever a recovery has taken back.
   };
 
   Harness& harness_;

@@ -260,16 +260,18 @@ LivenessChecker::Complaint LivenessChecker::complain_of_strays(GroupId group) co
     if (values[index].tag != 0 || auditor_.is_decided_ahead(shard) ||
         auditor_.sets.shards.is_vacant(shard))
       continue;
-    const auto drawn = layout.candidates().of(shard);
-    if (!drawn.empty() && std::ranges::count(auditor_.dropped_from(group, index), drawn.front()))
-      continue;
     const ServerId primary(values[index].primary);
     const auto candidates = auditor_.sets.candidates_of(shard);
     const std::set<ServerId> resigners = auditor_.resignations.resigners_of(shard);
     if (candidates.empty() && !resigners.empty()) continue;
+    ownership::ServerList homes = auditor_.sets.homes_of(shard);
+    if (homes.empty()) homes.assign(candidates.begin(), candidates.end());
+    const auto first =
+        std::ranges::find_if(homes, [&](ServerId id) { return layout.map().stays(id); });
     for (const ServerId id : takers) {
       if (id == primary || resigners.contains(id)) continue;
-      if (candidates.empty() ? owes_a_shard(primary, id) : id == candidates.front()) {
+      const bool is_home = first != homes.end() && id == *first && auditor_.sets.allows(shard, id);
+      if (candidates.empty() ? owes_a_shard(primary, id) : is_home) {
         return fmt::format("does not send shard {} home to server {}", shard, id);
       }
     }

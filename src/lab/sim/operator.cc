@@ -44,6 +44,10 @@ void Operator::change(Process& via, pod::Change change, Done done) {
 
 void Operator::begin_changes() {
   const Plan& plan = harness_.plan;
+  for (uint32_t i = 0; i < plan.load.rehomings; ++i) {
+    harness_.scheduler.after(rng_.between(0ns, plan.storm.length),
+                             [this] { change(pod_.any_process(), draw_homes()); });
+  }
   for (uint32_t i = 0; i < plan.storm.changes; ++i) {
     // Often two at once, so that proposers meet, and share relays.
     const uint32_t rivals = rng_.among({1, 1, 2});
@@ -66,6 +70,17 @@ void Operator::begin_changes() {
 std::vector<ServerId> Operator::some_servers(uint32_t most) {
   const uint32_t count = rng_.between(1, most);
   return rng_.sample(pod_.servers(), count);
+}
+
+// Now and then a shard is given no homes, or is one that may have been created.
+pod::Change Operator::draw_homes() {
+  pod::Reshard reshard;
+  const uint32_t shards = rng_.chance(0.9) ? harness_.layout.shape().shards : harness_.most_shards;
+  for (uint32_t count = rng_.between(1, 6); count > 0; --count) {
+    reshard.candidates.add(rng_.below(shards),
+                           rng_.chance(0.05) ? std::vector<ServerId>() : some_servers(4));
+  }
+  return reshard;
 }
 
 pod::Change Operator::draw_change() {

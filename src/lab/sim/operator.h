@@ -27,6 +27,7 @@ class Operator {
   void bring_back_machines();
   void cut_wait_short();
   pod::Change draw_change();
+  pod::Change draw_homes();
   std::vector<ServerId> some_servers(uint32_t most);
 
   Pod& pod_;

@@ -272,6 +272,16 @@ Plan with_excusals(Plan plan) {
   return plan;
 }
 
+Plan with_homes(Plan plan) {
+  plan = with_excusals(std::move(plan));
+  if (plan.storm.changes == 0) plan = with_changes(std::move(plan));
+  plan.kind = Kind::kHomes;
+  Rng rng(mix(plan.seed) + 61);
+  plan.load.rehomings = rng.between(4, 24);
+  plan.tuning.fails_over_early = rng.chance(0.9);
+  return plan;
+}
+
 Plan with_disasters(Plan plan) {
   plan = with_changes(std::move(plan));
   plan.kind = Kind::kForks;

@@ -133,11 +133,13 @@ enum class Kind : uint8_t {
   kShards,     // A storm of any of those kinds, while shards are created and deleted. Likewise.
   kStandoffs,  // A pileup in up to five cells, of the faults that mislead. Likewise.
   kExcusals,   // A storm of any kind, in a pod whose daemons keep their sets. Likewise.
+  kHomes,      // The same, while an operator changes homes, and the daemons follow them.
 };
 
 inline constexpr Kind kKinds[] = {Kind::kRaces,   Kind::kClocks, Kind::kShipped,   Kind::kLasting,
                                   Kind::kDaemons, Kind::kForks,  Kind::kPileups,   Kind::kRollbacks,
-                                  Kind::kZones,   Kind::kShards, Kind::kStandoffs, Kind::kExcusals};
+                                  Kind::kZones,   Kind::kShards, Kind::kStandoffs, Kind::kExcusals,
+                                  Kind::kHomes};
 inline constexpr size_t kKindsOfBurden = static_cast<size_t>(Burden::kRackReturns) + 1;
 inline constexpr size_t kPlainBurdens = static_cast<size_t>(Burden::kCrashLoop);
 inline constexpr size_t kKindsOfTrouble = static_cast<size_t>(Trouble::kDaemonsLeave) + 1;
@@ -218,6 +220,8 @@ struct Load {
   double keepers = 0;
   bool resigns = false;  // Disks fail under the daemons that call Serve, which resign those shards.
   uint32_t shard_calls_per_timeout = 0;  // To create or delete one.
+  // An operator's changes of homes during the storm. Unless it is 0, daemons follow the homes.
+  uint32_t rehomings = 0;
 };
 
 struct Plan {
@@ -246,6 +250,7 @@ Plan with_disasters(Plan plan);
 // With shards that are created and deleted. The seed adds changes, disasters or daemons to some.
 Plan with_turnover(Plan plan);
 Plan with_excusals(Plan plan);
+Plan with_homes(Plan plan);
 // With a Rollback in place of the storm.
 Plan with_rollback(Plan plan);
 // The same, with wild clocks among the faults.

@@ -27,6 +27,12 @@ void RosterOracle::decided(const ownership::Change& change, uint32_t shards, con
                             beyond_doubt_.insert(set.index);
                           }
                         },
+                        [&](const ownership::OperatorSets& sets) {
+                          for (const auto& [index, server] : sets.resets) {
+                            check_gains({index, {server}});
+                            beyond_doubt_.insert(index);
+                          }
+                        },
                         [&](const ownership::Births& births) {
                           for (const ownership::Birth& birth : births) {
                             check_gains({birth.index, birth.servers});

@@ -17,6 +17,7 @@ constexpr uint64_t kOneStuckTakeoverIn = 8;
 ServedDaemons::Run& ServedDaemons::start_run() {
   harness_.note("d{} starts run {}", process_.id(), runs_.size());
   runs_.push_back({.keeps_sets = harness_.draws_keeper(process_.id(), runs_.size()),
+                   .follows_homes = harness_.plan.load.rehomings > 0,
                    .nonce = runs_.size() + 1});
   look_around(runs_.back());
   return runs_.back();
@@ -58,6 +59,36 @@ void ServedDaemons::ask_at_random(Run& run) {
   }
   send(run,
        {.changes = {{shard, tenure.token, tenure.set.version, servers, tenure.set.lost_through}}});
+}
+
+// A real daemon finds out that a server can take no copy when it tries to fill it.
+ownership::ServerList ServedDaemons::step_towards_homes(const pod::CandidatesAnswer& set) const {
+  const pod::PodMap& map = harness_.layout.map();
+  const auto is_member = [&](ServerId id) { return std::ranges::count(set.servers, id) > 0; };
+  const auto can_be_filled = [&](ServerId id) {
+    return id.value < map.servers.size() && map.stays(id) && !map.awaits_swap(id) &&
+           pod_.process(id).running();
+  };
+  ownership::ServerList next = set.servers;
+  for (const ServerId id : set.homes) {
+    if (!is_member(id) && can_be_filled(id) && next.size() < ownership::kMaxCandidates)
+      next.push_back(id);
+  }
+  if (next == set.servers && !set.homes.empty() && std::ranges::all_of(set.homes, can_be_filled))
+    next = set.homes;
+  return next == set.servers ? ownership::ServerList() : next;
+}
+
+void ServedDaemons::follow_homes(Run& run) {
+  pod::ServeRequest request;
+  for (const auto& [shard, tenure] : run.held) {
+    const ownership::ServerList next = step_towards_homes(tenure.set);
+    if (next.empty()) continue;
+    harness_.count("steps towards homes");
+    request.changes.push_back(
+        {shard, tenure.token, tenure.set.version, next, tenure.set.lost_through});
+  }
+  if (!request.changes.empty()) send(run, std::move(request));
 }
 
 void ServedDaemons::fail_or_heal_disk(Run& run) {
@@ -123,6 +154,7 @@ void ServedDaemons::look_around(Run& run) {
   const bool is_open = run.process_life == process_.life();
   if (!is_open && process_.running()) open(run);
   if (is_open && harness_.plan.tuning.keepalive) send(run, {});
+  if (is_open && run.follows_homes) follow_homes(run);
   const Duration pause = &run == &runs_.back() ? ttl_ / 4 : rng_.between(0ns, 4 * ttl_);
   harness_.scheduler.after(pause, [this, &run] { look_around(run); });
 }
@@ -204,6 +236,8 @@ void ServedDaemons::check(const pod::ServeEvent& event) {
     auditor_.check_reported(event.shard, event.set);
     auditor_.check_told_in_tenure(event.shard, event.set, event.token);
   }
+  if (event.token != Epoch(0) && event.kind != EventKind::kLost)
+    auditor_.sets.homes.check_told(event.shard, event.set.homes);
   if (event.kind != EventKind::kGained) return;
   harness_.count("tokens served");
   if (auditor_.is_of_old_machine(event.shard, event.token) &&
@@ -285,6 +319,13 @@ std::string ServedDaemons::complaint(const Run& run, GroupId group) const {
     if (held != run.held.end() && !harness_.plan.load.out_of_sync &&
         !std::ranges::equal(held->second.set.servers, auditor_.sets.candidates_of(shard))) {
       return fmt::format("d{} has an old set of shard {}", process_.id(), shard);
+    }
+    if (held == run.held.end()) continue;
+    if (held->second.set.homes != auditor_.sets.homes_of(shard))
+      return fmt::format("d{} has old homes of shard {}", process_.id(), shard);
+    if (run.follows_homes && !auditor_.is_decided_ahead(shard) &&
+        !step_towards_homes(held->second.set).empty()) {
+      return fmt::format("d{} cannot bring the set of shard {} to its homes", process_.id(), shard);
     }
   }
   return {};

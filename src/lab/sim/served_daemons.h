@@ -11,8 +11,8 @@ namespace tenure::sim {
 // they are calmed, runs are slow to read, change their sets, resign shards whose disks fail, and
 // lose messages as their streams break.
 //
-// The simulation fails if a token is given twice or was never decided, if an event has a set that
-// was not decided, or if an old run is served again.
+// The simulation fails if a token is given twice or was never decided, if an event has a set or
+// homes that were not decided, or if an old run is served again.
 class ServedDaemons {
  public:
   struct Tenure {
@@ -35,6 +35,8 @@ class ServedDaemons {
     bool expects_end = false;  // It is to be refused, though it is the newest run.
 
     bool keeps_sets = false;
+    // It adds the homes that a set lacks, and then drops the set's other servers.
+    bool follows_homes = false;
 
     uint64_t nonce = 0;
     Bytes resume;
@@ -62,6 +64,9 @@ class ServedDaemons {
   void act();
   void ask_at_random(Run& run);
   void fail_or_heal_disk(Run& run);
+  // Empty if the set is as it should be, or as near to that as it can come now.
+  ownership::ServerList step_towards_homes(const pod::CandidatesAnswer& set) const;
+  void follow_homes(Run& run);
   void note_entitlements(Run& run, const pod::ServeRequest& request);
   void look_around(Run& run);
   void open(Run& run);

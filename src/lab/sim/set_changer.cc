@@ -82,7 +82,15 @@ void SetChanger::act_as(Tenure tenure, uint32_t shard, const pod::CandidatesAnsw
   if (!std::ranges::count(servers, tenure.primary) && rng.chance(0.9)) {
     entry.servers[rng.below(servers.size())] = tenure.primary;
   }
-  const auto primary = rng.chance(0.95) ? std::optional(tenure.primary) : std::nullopt;
+  auto primary = rng.chance(0.95) ? std::optional(tenure.primary) : std::nullopt;
+  // Most of an operator's random sets would add a server, and be refused.
+  if (harness_.plan.load.rehomings > 0 && set.servers.size() > 1 && rng.chance(0.2)) {
+    const auto rest =
+        rng.sample(std::vector(set.servers.begin(), set.servers.end()), rng.between(1, 2));
+    entry.servers.assign(rest.begin(), rest.end());
+    entry.resets = rest.size() == 1 && rng.chance(0.5);
+    primary.reset();
+  }
   for (uint32_t tries = rng.among({1, 1, 2}); tries > 0; --tries) {
     const Duration delay =
         rng.chance(0.7) ? 0ns : rng.across(10us, 2 * harness_.plan.tuning.timeout);
@@ -105,6 +113,7 @@ void SetChanger::get(Process& via, uint32_t shard,
                       before.lost_through);
       }
       if (sets[0]->version > 0) auditor_.check_reported(shard, *sets[0]);
+      if (!sets[0]->is_vacant) auditor_.sets.homes.check_told(shard, sets[0]->homes);
       done(*sets[0]);
     };
     check_accepted(node.get_candidates({{shard}}, take));
@@ -164,16 +173,16 @@ void SetChanger::send(Process& via, pod::SetCandidatesCall asked,
 // A later change may have given a shard its list in place of this one. An earlier one is no excuse.
 std::function<void()> SetChanger::expect_lists(const ownership::Lists& by_shard) {
   auditor_.sets.lists.asked(by_shard);
+  auditor_.sets.homes.asked(by_shard);
   for (size_t place = 0; place < by_shard.size(); ++place) {
+    if (by_shard.at(place).empty()) clients_.answer_checker().listed_any(by_shard.keys[place]);
     for (const ServerId server : by_shard.at(place))
       clients_.answer_checker().listed(by_shard.keys[place], server);
   }
   return [this, shards = by_shard.keys, asked_on = harness_.layout.map().version] {
     for (const uint32_t shard : shards) {
-      if (auditor_.sets.lists.newest_ticket_of(shard) > asked_on ||
-          auditor_.sets.has_had_set(shard))
-        continue;
-      harness_.fail("promise 2", "a list for shard {} was reported before its log had it", shard);
+      if (auditor_.sets.homes.has_change_after(shard, asked_on)) continue;
+      harness_.fail("promise 2", "homes of shard {} were reported before its log had them", shard);
     }
   };
 }
@@ -207,12 +216,19 @@ ownership::Lists SetChanger::give_up_last_copies() {
       lists.add(shard, std::array{*heir});
       continue;
     }
-    // No set may leave out a server that a final value names for a coming epoch.
+    // No set may leave out a server that a final value names for a coming epoch. Only the shard's
+    // primary can then add another.
     ownership::ServerList list{*heir};
     for (const ServerId id : held.servers) {
       if (id != *heir && auditor_.is_promised(shard, id)) list.push_back(id);
     }
-    set(pod_.any_process(), std::nullopt, {shard, Epoch(0), held.version, std::move(list)});
+    if (list.size() == 1) set(pod_.any_process(), std::nullopt, {shard, {}, held.version, list});
+    for (const ServerId id : held.servers) {
+      const std::optional<Epoch> token = auditor_.tenure_began(shard, id);
+      if (token && list.size() > 1)
+        set(pod_.any_process(), id,
+            {shard, *token, held.version, list, told_of(shard).lost_through});
+    }
   }
   return lists;
 }
@@ -238,7 +254,6 @@ void SetChanger::check_verdict(std::optional<ServerId> primary, const Entry& ent
   bool is_right = true;
   if (answer.verdict == SetVerdict::kDecided) {
     auditor_.check_reported(entry.shard, {answer.version, entry.servers});
-    if (!primary) auditor_.check_forced(entry.shard, answer.version);
     is_right = answer.version == entry.version + 1 &&
                auditor_.sets.was_granted(entry.shard, {answer.version, entry.servers});
   } else if (answer.verdict == SetVerdict::kDeposed) {

@@ -25,8 +25,8 @@ void SetOracle::decided(uint32_t shard, const ownership::ServerList& servers, co
   Shard& known = shards_[shard];
   const auto is_entitled = [&](const auto& request) {
     const auto& [primary, entry] = request;
-    return entry.servers == servers && entry.version == known.set.version &&
-           (!primary || is_in_tenure(*primary, entry.epoch));
+    return entry.servers == servers && entry.version == known.set.version && primary &&
+           is_in_tenure(*primary, entry.epoch);
   };
   ownership::ServerList kept;
   const auto before = candidates_of(shard);
@@ -50,13 +50,42 @@ void SetOracle::decided(uint32_t shard, const ownership::ServerList& servers, co
                   fmt::join(servers, ","), known.set.version);
   }
   put(shard, servers, by);
+  known.is_primarys = true;
   known.granted.push_back(known.set);
+}
+
+void SetOracle::decided_for_operator(uint32_t shard, const ownership::ServerList& servers,
+                                     bool is_reset, const Proposal& by) {
+  Shard& known = shards_[shard];
+  const auto is_entitled = [&](const auto& request) {
+    const auto& [primary, entry] = request;
+    return !primary && entry.servers == servers && entry.version == known.set.version &&
+           is_reset == (entry.resets || (servers.size() == 1 && !allows(shard, servers[0])));
+  };
+  const bool adds_none =
+      servers.empty()
+          ? candidates_of(shard).empty()
+          : std::ranges::all_of(servers, std::bind_front(&SetOracle::allows, this, shard));
+  if (std::ranges::none_of(known.requests, is_entitled)) {
+    harness_.fail("candidates", "shard {} was given {} after version {}, which no operator asked",
+                  shard, fmt::join(servers, ","), known.set.version);
+  } else if (!is_reset && !adds_none) {
+    harness_.fail("candidates", "an operator added a server to the set of shard {}", shard);
+  }
+  harness_.count(is_reset ? "sets that an operator reset" : "sets that an operator shrank");
+  is_reset ? put_new(shard, servers, by) : put(shard, servers, by);
+  known.granted.push_back(known.set);
+}
+
+void SetOracle::put_new(uint32_t shard, const ownership::ServerList& servers, const Proposal& by) {
+  put(shard, servers, by);
+  shards_[shard].is_primarys = false;
 }
 
 void SetOracle::put(uint32_t shard, const ownership::ServerList& servers, const Proposal& by) {
   Shard& known = shards_[shard];
   known.set = {known.set.version + 1, servers};
-  known.has_set = known.has_had_set = true;
+  known.has_set = true;
   known.is_left = false;
   known.history.emplace_back(known.set, &by);
   harness_.note("  shard {} has {} from version {}", shard, fmt::join(servers, ","),
@@ -83,7 +112,9 @@ void SetOracle::put_list(uint32_t shard, const Proposal& by) {
 bool SetOracle::agrees_with(const ownership::Table& table, uint32_t shard) const {
   const uint32_t index = harness_.layout.index_of_shard(shard);
   return numbered_set(table, index) == set_of(shard) &&
-         table.chosen().has_set(index) == has_set(shard);
+         table.chosen().has_set(index) == has_set(shard) &&
+         (shards.is_vacant(shard) || table.is_vacant(index) ||
+          table.is_primarys(index) == is_primarys(shard));
 }
 
 void SetOracle::go_back(uint32_t shard, const ownership::Table& checkpoint,
@@ -115,12 +146,12 @@ void SetOracle::go_back(uint32_t shard, const ownership::Table& checkpoint,
   if (set.version > 0 && !record_of(shard, set)) {
     if (is_left) shards_[shard].left_by.insert(&recovery);
     shards_[shard].history.emplace_back(set, &recovery);
-    shards_[shard].has_had_set = true;
   }
   if (set.version > 0) shards_[shard].is_left = is_left;
   if (agrees_with(checkpoint, shard)) return;
   shards_[shard].set = set;
   shards_[shard].has_set = is_set;
+  shards_[shard].is_primarys = checkpoint.is_primarys(index);
 }
 
 bool SetOracle::may_resume_with(uint32_t shard, const CandidateSet& set, bool is_left) const {

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "lab/sim/homes_oracle.h"
 #include "lab/sim/list_oracle.h"
 #include "lab/sim/proposals.h"
 #include "lab/sim/shard_oracle.h"
@@ -21,8 +22,10 @@ class SetOracle {
     ServerId server;
   };
 
-  explicit SetOracle(Harness& harness) : lists(harness), shards(harness), harness_(harness) {}
+  explicit SetOracle(Harness& harness)
+      : homes(harness), lists(harness), shards(harness), harness_(harness) {}
 
+  HomesOracle homes;
   ListOracle lists;
   ShardOracle shards;
 
@@ -44,8 +47,13 @@ class SetOracle {
   // Fails the run unless some request was entitled to it at this point of the log.
   void decided(uint32_t shard, const ownership::ServerList& servers, const Proposal& by,
                const IsInTenure& is_in_tenure);
-  // The next version, which needs no such request if it is a birth's or a death's.
+  // Fails the run unless an operator has asked for it, and it is a reset or adds no server.
+  void decided_for_operator(uint32_t shard, const ownership::ServerList& servers, bool is_reset,
+                            const Proposal& by);
+  // The next version, which needs no request since the pod has made it. A new set stays new.
   void put(uint32_t shard, const ownership::ServerList& servers, const Proposal& by);
+  // The same, but the set is new from now on.
+  void put_new(uint32_t shard, const ownership::ServerList& servers, const Proposal& by);
   // The same for a replacement's, which gives way to a list unless the last was a real set.
   void put_what_is_left(uint32_t shard, const ownership::ServerList& servers, const Proposal& by);
   // The shard's list, which it has just taken, is the next version.
@@ -60,8 +68,9 @@ class SetOracle {
     return shards_.contains(shard) && shards_.at(shard).has_set;
   }
   bool takes_lists(uint32_t shard) const { return !has_set(shard) || shards_.at(shard).is_left; }
-  bool has_had_set(uint32_t shard) const {
-    return shards_.contains(shard) && shards_.at(shard).has_had_set;
+  // Whether a primary has changed the set since it was made or reset.
+  bool is_primarys(uint32_t shard) const {
+    return shards_.contains(shard) && shards_.at(shard).is_primarys;
   }
   bool agrees_with(const ownership::Table& table, uint32_t shard) const;
   // Empty at version 0.
@@ -75,6 +84,9 @@ class SetOracle {
   // By the log: its set, or else its list, or else those that are drawn.
   ownership::Candidates::List candidates_of(uint32_t shard) const;
   bool allows(uint32_t shard, ServerId server) const;
+  ownership::ServerList homes_of(uint32_t shard) const {
+    return shards.is_vacant(shard) ? ownership::ServerList() : homes.of(shard);
+  }
 
  private:
   // Whether it is one that the shard has had, or that evictions of replaced servers leave of one.
@@ -87,7 +99,7 @@ class SetOracle {
     bool is_left = false;
     std::set<const Proposal*> left_by;  // The records that have made `is_left` true.
     std::set<const Proposal*> listed_by;
-    bool has_had_set = false;
+    bool is_primarys = false;
     std::vector<std::pair<std::optional<ServerId>, Entry>> requests;
     std::vector<Drop> drops;
     std::vector<ownership::CandidateSet> granted;

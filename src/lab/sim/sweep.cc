@@ -45,6 +45,8 @@ Plan SweepOptions::plan_for(uint64_t seed) const {
       return draw_standoff_plan(seed, servers);
     case Kind::kShards:
       return with_turnover(draw_plan(seed, servers));
+    case Kind::kHomes:
+      return with_homes(draw_plan(seed, servers));
     case Kind::kExcusals:
       return with_excusals(draw_plan(seed, servers));
     case Kind::kRollbacks:

@@ -16,11 +16,11 @@ void Releases::take(const ReleaseAsk& ask) {
 
 void Releases::release(std::span<const Tenure> tenures) {
   std::map<GroupId, std::vector<HandOverRequest>> by_group;
-  for (const auto& [shard, token, has_fenced] : tenures) {
+  for (const auto& [shard, token] : tenures) {
     std::vector<HandOverRequest>& requests = by_group[context_.layout.group_of_shard(shard)];
     if (requests.empty() || requests.back().tenures.size() == HandOverRequest::kMostTenures)
       requests.push_back({context_.self});
-    requests.back().tenures.push_back({context_.layout.index_of_shard(shard), token, has_fenced});
+    requests.back().tenures.push_back({context_.layout.index_of_shard(shard), token});
   }
   // Nobody serves these shards meanwhile, so each request is repeated until a leader has answered.
   const auto is_answer = [](Reply& reply) { return std::holds_alternative<Ruling>(reply); };

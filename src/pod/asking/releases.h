@@ -13,7 +13,6 @@ class Releases {
   struct Tenure {
     uint32_t shard = 0;
     Epoch token;
-    bool has_fenced = false;  // As in a HandOverRequest.
   };
 
   Releases(const Context& context, Router& router, DaemonMonitor& daemons)

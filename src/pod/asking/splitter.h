@@ -34,9 +34,13 @@ class Splitter {
                        std::function<void()> done);
   // A leader has named it, so there is no need to find it.
   void note_shard(uint32_t shard);
+  // Whether a call may name these numbers.
+  Accepted check_shards(std::span<const uint32_t> shards) const;
 
   // In splitter_rulings.cc. Each yields kDecided only if every group that it concerns has decided.
-  Accepted set_lists(CallId id, uint64_t ticket, std::shared_ptr<const ownership::Lists> lists,
+  // The change adds shards until there are `total`, or none if that is 0.
+  Accepted set_lists(CallId id, uint64_t ticket, uint32_t total,
+                     std::shared_ptr<const ownership::Lists> lists,
                      std::function<void(Ruling)> done);
   Accepted ask_every_group(CallId id, Request request, std::function<void(Ruling)> done);
 
@@ -123,7 +127,6 @@ class Splitter {
   Accepted ask_for_rulings(CallId id, std::function<bool(const AskGroup&)> ask_more,
                            std::function<void(Ruling)> done);
   void go_on_with(CallId id);
-  Accepted check_shards(std::span<const uint32_t> shards) const;
   Accepted check_unannounced(std::span<const uint32_t> shards) const;
   void ask_about_shard(CallId id, GroupId group, ShardCall call,
                        std::shared_ptr<ShardAnswer> answer);

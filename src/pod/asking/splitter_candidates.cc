@@ -11,8 +11,13 @@ constexpr size_t kMostListsInQuery = 1 << 11;
 constexpr size_t kListsAskedAtOnce = 1 << 13;
 
 ownership::SetRequest request_of(const Layout& layout, const SetCandidatesCall::Entry& entry) {
-  return {layout.index_of_shard(entry.shard), entry.epoch, entry.version, entry.servers,
-          entry.unchanged};
+  return {layout.index_of_shard(entry.shard),
+          entry.epoch,
+          entry.version,
+          entry.servers,
+          entry.unchanged,
+          std::nullopt,
+          entry.resets};
 }
 
 ChangeSetsRequest long_form(const Layout& layout, const SetCandidatesCall& call,
@@ -136,6 +141,8 @@ Accepted Splitter::set_candidates(CallId id, SetCandidatesCall call,
   std::vector<uint32_t> shards;
   shards.reserve(call.entries.size());
   for (const SetCandidatesCall::Entry& entry : call.entries) {
+    if (entry.resets && (call.primary || entry.servers.size() != 1))
+      return invalid("a reset of shard {} needs `force` and exactly one server", entry.shard);
     if (!entry.unchanged) {
       if (Accepted sound = check_list(layout.servers(), entry, !call.primary); !sound) return sound;
     } else if (!entry.servers.empty() || (call.primary && !(call.is_interim && call.life))) {

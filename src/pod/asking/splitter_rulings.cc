@@ -29,14 +29,15 @@ struct Splitter::Rulings {
   bool is_all_asked = false;
 };
 
-Accepted Splitter::set_lists(CallId id, uint64_t ticket,
+Accepted Splitter::set_lists(CallId id, uint64_t ticket, uint32_t total,
                              std::shared_ptr<const ownership::Lists> lists,
                              std::function<void(Ruling)> done) {
-  auto ask_more = [this, ticket, lists = std::move(lists), next = size_t{0},
+  auto ask_more = [this, ticket, total, lists = std::move(lists), next = size_t{0},
                    by_group = std::vector<ownership::Lists>(context_.layout.groups())](
                       const AskGroup& ask_group) mutable {
     const auto send = [&](GroupId group) {
-      ask_group(group, ListsRequest{{ticket, std::exchange(by_group[group.value], {})}});
+      const uint32_t rows = (total + by_group.size() - 1 - group.value) / by_group.size();
+      ask_group(group, ListsRequest{ticket, std::exchange(by_group[group.value], {}), rows});
     };
     for (const size_t end = std::min(next + kListsSortedAtOnce, lists->size()); next < end;
          ++next) {

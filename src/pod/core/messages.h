@@ -63,9 +63,6 @@ struct ChangeSetsRequest {
   // interim primary calls from its server's machine, if it has.
   std::optional<uint64_t> checked_on;
   bool can_wait = false;  // As in a SetCandidatesCall.
-  // These two are the leader's, for a change that waits for primaries. They are not sent.
-  Instant waits_until = kNever;
-  bool is_given_up = false;
   Epoch known_loss(size_t place) const {
     return place < known_losses.size() ? known_losses[place] : Epoch();
   }
@@ -81,13 +78,12 @@ struct OneShardRequest {
   TENURE_FIELDS(shard, map_version, announced)
 };
 
-// The lists of an operator's change that belong to one group. It is answered with a Ruling.
+// The homes of an operator's change that belong to one group. It is answered with a Ruling.
 struct ListsRequest {
-  ownership::NewLists lists;
-  // These two are the leader's, and are not sent.
-  std::vector<uint32_t> recorded;  // The indexes that it has written, rising.
-  Instant waits_until = kNever;    // For primaries to let go.
-  TENURE_FIELDS(lists)
+  uint64_t ticket = 0;  // As in NewHomes, and not 0.
+  ownership::Lists lists;
+  uint32_t rows_after = 0;  // How many rows the map will announce once the change is made.
+  TENURE_FIELDS(ticket, lists, rows_after)
 };
 
 // Asks a group to let servers go, as that version of the pod map wants. It is answered with a

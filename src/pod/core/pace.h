@@ -179,14 +179,8 @@ struct Pace {
   const Duration between_growths = std::min<Duration>(timeout, 100ms);
   // 1 s. A planned move waits no longer for its primary to release the shard.
   const Duration release = patience;
-  // 250 ms. The same where an operator's call waits too, and must not run out of patience.
-  const Duration release_for_operator = std::min(release, patience / 4);
-  // 125 ms. While an operator's change waits for a primary to let go, that is asked so often.
-  const Duration between_asks_for_operator = release_for_operator / 2;
-  // 750 ms. After that the change is answered as one that has not been made.
-  const Duration operator_waits_for_primary = release_for_operator * 3;
   // 15 ms. A release has not come, and is asked for again by the ways round a cut.
-  const Duration late_release = std::min(overdue, release_for_operator / 8);
+  const Duration late_release = std::min(overdue, release / 32);
   // 448 ms. A resignation that has found no taker is repeated. A shard also stays for so long
   // before it goes back to a server that has resigned it.
   const Duration between_resignations = std::min(patience, timeout * 8);

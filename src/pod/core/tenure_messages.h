@@ -19,15 +19,14 @@ struct OutOfSyncRequest {
 struct ReleaseAsk {
   struct Move {
     uint32_t shard = 0;
-    Epoch epoch;    // It is about a tenure that began no later.
-    ServerId next;  // The primary itself, if it is to get the shard anew.
+    Epoch epoch;  // It is about a tenure that began no later.
+    ServerId next;
     TENURE_FIELDS(shard, epoch, next)
   };
 
   Duration within{};  // After that the first of them may move, released or not.
   std::vector<Move> moves;
-  bool needs_answer = false;  // An operator's change waits for it, however long it takes.
-  TENURE_FIELDS(within, moves, needs_answer)
+  TENURE_FIELDS(within, moves)
 };
 
 // The primary no longer acts in these tenures. It is answered with a Ruling once all are over.
@@ -37,8 +36,7 @@ struct HandOverRequest {
   struct Tenure {
     uint32_t index = 0;
     Epoch token;
-    bool has_fenced = false;  // Otherwise an earlier primary may still act.
-    TENURE_FIELDS(index, token, has_fenced)
+    TENURE_FIELDS(index, token)
   };
 
   ServerId primary;

@@ -9,7 +9,13 @@ constexpr TenureNews::Kind kEpochEntry{};
 // A gain with a set of two servers.
 constexpr size_t kBytesOfUsualEntry = 11;
 
-void read_set(Reader& in, uint32_t word, Epoch lost_through, TenureNews& news) {
+void read_servers(Reader& in, uint64_t count, ownership::ServerList& servers) {
+  if (count > ownership::kMaxCandidates) return in.fail();
+  while (servers.size() < count) servers.emplace_back(in.fixed<uint16_t>());
+}
+
+void read_set(Reader& in, uint32_t word, Epoch lost_through, const Layout& layout,
+              TenureNews& news) {
   using Writer = TenureShareWriter;
   news.is_renewed = (word & Writer::kRenewed) != 0;
   news.is_own_copy_whole = (word & Writer::kOwnCopyWhole) != 0;
@@ -17,12 +23,19 @@ void read_set(Reader& in, uint32_t word, Epoch lost_through, TenureNews& news) {
   set.lost_through = lost_through;
   set.in_doubt = (word & Writer::kInDoubt) != 0;
   set.is_new = (word & Writer::kNew) != 0;
-  set.version = in.varint();
+  const uint64_t version_and_homes = in.varint();
+  set.version = version_and_homes >> Writer::kVersionShift;
   news.began = Epoch(in.varint());
   if ((word & Writer::kBorn) != 0) set.born = Epoch(in.varint());
-  const uint32_t count = word % (1 << Writer::kIndexShift) >> Writer::kCountShift;
-  if (count > ownership::kMaxCandidates) return in.fail();
-  for (uint32_t place = 0; place < count; ++place) set.servers.emplace_back(in.fixed<uint16_t>());
+  read_servers(in, word % (1 << Writer::kIndexShift) >> Writer::kCountShift, set.servers);
+  const auto homes_are = Writer::HomesAre(version_and_homes % (1 << Writer::kVersionShift));
+  if (homes_are == Writer::HomesAre::kTheSet) {
+    set.homes = set.servers;
+  } else if (homes_are == Writer::HomesAre::kDrawn) {
+    for (const ServerId home : layout.candidates().of(news.shard)) set.homes.push_back(home);
+  } else {
+    read_servers(in, in.varint(), set.homes);
+  }
 }
 
 }  // namespace
@@ -44,7 +57,7 @@ std::optional<TenureShare> read_tenures(ByteView share, const Layout& layout, Gr
     news.kind = kind;
     news.shard = layout.shard_at(group, word >> TenureShareWriter::kIndexShift);
     news.epoch = epoch;
-    if (kind != TenureNews::Kind::kLost) read_set(in, word, lost_through, news);
+    if (kind != TenureNews::Kind::kLost) read_set(in, word, lost_through, layout, news);
   }
   return in.ok() ? std::optional(std::move(read)) : std::nullopt;
 }

@@ -5,8 +5,9 @@
 //           servers in 5 bits; the shard's index in 20. The kind says what follows:
 //   epoch   the epoch of the gains and losses that come next
 //   loss    nothing
-//   gain, change   the set's version; the epoch in which the tenure began; the shard's birth, if it
-//           is flagged; and 2 bytes for each server
+//   gain, change   four times the set's version, plus how the homes are given; the epoch in which
+//           the tenure began; the shard's birth, if it is flagged; 2 bytes for each server; and,
+//           only if the homes are listed, their number and 2 bytes for each
 //
 // Numbers are varints unless their size is given.
 #pragma once
@@ -55,13 +56,18 @@ class TenureShareWriter {
   static constexpr int kCountShift = 7;
   static constexpr int kIndexShift = 12;
   static constexpr size_t kMostBytesOfEntry =
-      sizeof(uint32_t) + 3 * kMaxVarintBytes + ownership::kMaxCandidates * sizeof(uint16_t);
+      sizeof(uint32_t) + 4 * kMaxVarintBytes + 2 * ownership::kMaxCandidates * sizeof(uint16_t);
+  // Homes that are the set, or were drawn, take no room.
+  enum class HomesAre : uint8_t { kTheSet, kDrawn, kListed };
+  static constexpr int kVersionShift = 2;
 
   struct Set {
     uint32_t flags = 0;
     uint64_t version = 0;
     Epoch began;
     Epoch born;
+    HomesAre homes_are = HomesAre::kTheSet;
+    std::span<const ServerId> homes;  // If they are listed.
   };
 
   bool empty() const { return used_ == 0; }
@@ -81,12 +87,13 @@ class TenureShareWriter {
     const auto count = static_cast<uint32_t>(servers.size());
     const uint32_t flags = set.flags | (set.born != Epoch() ? uint32_t{kBorn} : 0);
     put_word(out, kind, index << kIndexShift | count << kCountShift | flags);
-    put_varint(out, set.version);
+    put_varint(out, set.version << kVersionShift | static_cast<uint8_t>(set.homes_are));
     put_varint(out, set.began.value);
     if (set.born != Epoch()) put_varint(out, set.born.value);
-    for (const auto server : servers) {
-      const auto id = static_cast<uint16_t>(ServerId(server).value);
-      std::memcpy(std::exchange(out, out + sizeof id), &id, sizeof id);
+    put_servers(out, servers);
+    if (set.homes_are == HomesAre::kListed) {
+      put_varint(out, set.homes.size());
+      put_servers(out, set.homes);
     }
     used_ = out - bytes_.data();
   }
@@ -98,6 +105,12 @@ class TenureShareWriter {
   static void put_word(char*& out, TenureNews::Kind kind, uint32_t rest) {
     const uint32_t word = rest | static_cast<uint32_t>(kind);
     std::memcpy(std::exchange(out, out + sizeof word), &word, sizeof word);
+  }
+  static void put_servers(char*& out, const auto& servers) {
+    for (const auto server : servers) {
+      const auto id = static_cast<uint16_t>(ServerId(server).value);
+      std::memcpy(std::exchange(out, out + sizeof id), &id, sizeof id);
+    }
   }
   char* with_room() {
     if (used_ + kMostBytesOfEntry > bytes_.size()) bytes_.resize(2 * (used_ + kMostBytesOfEntry));

@@ -58,7 +58,7 @@ size_t entries_of(const Request& request) {
                  [](const GetSetsRequest& get) { return get.indexes.size(); },
                  [](const ChangeSetsRequest& change) { return change.requests.size(); },
                  [](const HandOverRequest& released) { return released.tenures.size(); },
-                 [](const ListsRequest& lists) { return lists.lists.lists.size(); },
+                 [](const ListsRequest& lists) { return lists.lists.size(); },
                  [](const auto&) { return size_t{0}; }},
       request);
 }
@@ -70,22 +70,14 @@ size_t weight_of(const Request& request) {
   return kWeightOfQuery + entries_of(request) * (has_lists ? kWeightOfList : 1);
 }
 
-bool awaits_overruled_tenure(const ownership::Table& table, const Request& request) {
-  const auto is_overruled = std::bind_front(&ownership::Table::is_overruled, &table);
-  if (const auto* lists = std::get_if<ListsRequest>(&request))
-    return std::ranges::any_of(lists->lists.lists.keys, is_overruled);
-  const auto* change = std::get_if<ChangeSetsRequest>(&request);
-  return change && !change->primary &&
-         std::ranges::any_of(change->requests, is_overruled, &ownership::SetRequest::index);
-}
-
 uint64_t effort_to_judge(const ownership::Table& table, const ChangeSetsRequest& change) {
   return change.requests.size() * (kWeightOfList + table.early_epochs().size());
 }
 
 bool is_valid(const Request& request, uint32_t shards) {
   // The shards of an operator's lists may be added afterwards.
-  if (const auto* lists = std::get_if<ListsRequest>(&request)) return lists->lists.is_sound();
+  if (const auto* lists = std::get_if<ListsRequest>(&request))
+    return lists->ticket > 0 && lists->lists.is_sound(ownership::kMaxShardsPerGroup, kMaxServers);
   if (const auto* drop = std::get_if<OutOfSyncRequest>(&request)) return drop->entry.is_sound();
   if (const auto* one = std::get_if<OneShardRequest>(&request)) return one->shard.is_sound();
   // Epoch 0 stands for the newest, which only a read or a watch can ask for.
@@ -158,8 +150,9 @@ Values values_in_force(const ownership::Table& table, const ReadRequest& read) {
 
 CandidatesAnswer set_of(const Layout& layout, const ownership::Table& table, uint32_t index) {
   const Epoch lost_through = table.last_loss() ? table.last_loss()->lost_through : Epoch(0);
-  return {table.set_of(index), lost_through,        is_told_of_doubt(layout, table, index),
-          table.born(index),   table.is_new(index), table.is_vacant(index)};
+  return {table.set_of(index),  lost_through,        is_told_of_doubt(layout, table, index),
+          table.born(index),    table.is_new(index), table.is_vacant(index),
+          table.homes_of(index)};
 }
 
 CandidateSets sets_of(const Layout& layout, const ownership::Table& table,
@@ -230,9 +223,8 @@ std::optional<SetAnswers> verdicts_on(const PodMap& map, const ownership::Table&
   answers.reserve(change.requests.size());
   for (const ownership::SetRequest& request : change.requests) {
     const auto verdict = verdict_on(map, table, change, answers.size(), lives);
-    if (!verdict && !change.is_given_up) return std::nullopt;
-    answers.push_back({verdict.value_or(ownership::SetVerdict::kUnavailable),
-                       table.chosen().version_of(request.index)});
+    if (!verdict) return std::nullopt;
+    answers.push_back({*verdict, table.chosen().version_of(request.index)});
   }
   return answers;
 }

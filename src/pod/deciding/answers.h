@@ -65,7 +65,5 @@ void add_sets_to_conflicts(const Layout& layout, const ownership::Table& table,
 // Fills in its holdings, and its shards without a primary.
 void count_primaries(const Layout& layout, const ownership::Table& table, GroupStatus& status);
 std::vector<ServerId> drained_named_ahead(const Layout& layout, const ownership::Table& table);
-// Whether it is an operator's change of a shard whose overruled tenure has yet to end.
-bool awaits_overruled_tenure(const ownership::Table& table, const Request& request);
 
 }  // namespace tenure::pod

@@ -53,7 +53,6 @@ ownership::Seal Assigner::seal(Epoch epoch, Proposals proposals) {
   ownership::Seal seal =
       make_seal(table_, {epoch, std::move(proposals), servers(), moves_home, defers});
   for (const auto& move : moves_home) moves_home_sealed_ += !hand_overs_.has_deferred(move.index);
-  seal.renewed = hand_overs_.overruled_and_due(lives);
   // Whoever waits for a drain takes a seal by its map for the end of it.
   if (!hand_overs_.holds_up_drain()) sealed_by_map_ = context_.layout.map().version;
   effort_ += context_.layout.servers() + seal.changes.size();

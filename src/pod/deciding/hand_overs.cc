@@ -63,76 +63,25 @@ bool HandOvers::is_still_due(uint32_t index, const Waiting& move,
   const Life life = life_of(lives, table_.in_force(index).value.primary);
   if (life == Life::kDead) return false;
   if (!move.goes_home) return life >= Life::kDrained;
-  const ownership::Candidates::List candidates = table_.candidates_of(index);
-  return (candidates.empty() || candidates.front() == ServerId(move.next)) &&
+  return (table_.candidates_of(index).empty() ||
+          table_.preferred_primary(index) == ServerId(move.next)) &&
          !table_.is_clients(index) && table_.values_ahead(index).empty();
-}
-
-bool HandOvers::note_overruled() {
-  const Instant deadline = context_.now() + context_.pace.release_for_operator;
-  const Moves before = std::exchange(overruled_, {});
-  bool has_new = false;
-  for (const uint32_t index : table_.overruled()) {
-    if (!wants_to_be_asked(index) || additions_.has_let_go(index)) continue;
-    const int32_t primary = table_.in_force(index).value.primary;
-    const ownership::Candidates::List candidates = table_.candidates_of(index);
-    Waiting waiting{table_.tenure_began(index), primary, deadline};
-    if (!ownership::is_among(candidates, primary)) waiting.next = candidates.front().value;
-    const auto last = before.find(index);
-    if (last != before.end() && last->second.began == waiting.began) {
-      waiting.deadline = last->second.deadline;
-    } else {
-      has_new = true;
-    }
-    overruled_.emplace_hint(overruled_.end(), index, waiting);
-  }
-  return has_new;
-}
-
-// The daemon of a server that is in doubt may be serving, and would not hear of a new tenure. Nor
-// would one whose stream has broken. Each is soon back, or else fails over.
-std::vector<uint32_t> HandOvers::overruled_and_due(std::span<const Life> lives) {
-  note_overruled();
-  std::vector<uint32_t> due = table_.overruled();
-  std::erase_if(due, [&](uint32_t index) {
-    const auto waiting = overruled_.find(index);
-    return !is_sure(life_of(lives, table_.in_force(index).value.primary)) ||
-           stream_of_primary(index) == DaemonSign::Stream::kBroken ||
-           (waiting != overruled_.end() && context_.now() < waiting->second.deadline);
-  });
-  for (const uint32_t index : due) releases_overdue_ += overruled_.erase(index);
-  return due;
-}
-
-void HandOvers::note_release(const HandOverRequest& released) {
-  for (const HandOverRequest::Tenure tenure : released.tenures) {
-    if (tenure.has_fenced && is_known(tenure) && !is_over(released.primary, tenure))
-      additions_.note_let_go(tenure.index);
-  }
 }
 
 std::multimap<ServerId, ReleaseAsk> HandOvers::asks() const {
   constexpr size_t kMostMovesInAsk = 1 << 13;
   std::multimap<ServerId, ReleaseAsk> asks;
   std::map<ServerId, ReleaseAsk*> newest;
-  const auto add = [&](uint32_t index, const Waiting& move, bool needs_answer) {
+  for (const auto& [index, move] : waiting_) {
     const Duration left = std::max<Duration>(move.deadline - context_.now(), 0ns);
-    if (move.began != table_.tenure_began(index) || (left == 0ns && !needs_answer)) return;
+    if (move.began != table_.tenure_began(index) || left == 0ns) continue;
     const ServerId primary(table_.in_force(index).value.primary);
     ReleaseAsk*& ask = newest[primary];
     if (!ask || ask->moves.size() == kMostMovesInAsk)
-      ask = &asks.emplace(primary, ReleaseAsk{context_.pace.release, {}, needs_answer})->second;
+      ask = &asks.emplace(primary, ReleaseAsk{context_.pace.release})->second;
     ask->within = std::min(ask->within, left);
     ask->moves.push_back({context_.layout.shard_at(group_, index), table_.in_force(index).epoch,
                           ServerId(move.next)});
-  };
-  for (const Moves* moves : {&waiting_, &overruled_}) {
-    for (const auto& [index, move] : *moves) add(index, move, /*needs_answer=*/false);
-  }
-  newest.clear();
-  for (const auto& [index, wait] : additions_.waits()) {
-    const Waiting anew{wait.began, table_.in_force(index).value.primary, wait.deadline};
-    if (!wait.has_let_go) add(index, anew, /*needs_answer=*/true);
   }
   return asks;
 }
@@ -191,7 +140,7 @@ ownership::HandOver HandOvers::record_for(std::span<const HandOverRequest* const
       continue;
     }
     for (const uint32_t index : lasting_in(*request)) {
-      if (has_open_instance(index) && !additions_.holds_back(index))
+      if (has_open_instance(index))
         (request->resigns ? open[index].is_resigned : open[index].is_released) = true;
     }
   }
@@ -263,8 +212,7 @@ std::optional<Value> HandOvers::successor(uint32_t index, std::span<const Life> 
     return Value{planned->second.next};
   const Value present = table_.in_force(index).value;
   const ownership::Candidates::List candidates = table_.candidates_of(index);
-  const bool must_leave = life_of(lives, present.primary) >= Life::kDrained ||
-                          (table_.is_overruled(index) && !table_.allows({index, present}));
+  const bool must_leave = life_of(lives, present.primary) >= Life::kDrained;
   if (must_leave && rule.best_life(candidates) == Life::kAlive)
     return Value{rule.taker(candidates)};
   // The move has been called off, or another leader planned it. Only a new tenure lets the primary

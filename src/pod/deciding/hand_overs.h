@@ -8,7 +8,6 @@
 #include "pod/core/context.h"
 #include "pod/core/membership.h"
 #include "pod/core/tenure_messages.h"
-#include "pod/deciding/additions.h"
 
 namespace tenure::pod {
 
@@ -30,13 +29,6 @@ class HandOvers {
   bool has_deferred(uint32_t index) const { return waiting_.contains(index); }
   // Whether the last seal left out a move from a drained server.
   bool holds_up_drain() const { return holds_up_drain_; }
-  // An overruled tenure ends as a planned move does, though its shard may stay where it is. This
-  // begins the wait for each new one, and returns whether there is any to ask for.
-  bool note_overruled();
-  // The overruled tenures that a seal is to end, since no release is awaited.
-  std::vector<uint32_t> overruled_and_due(std::span<const Life> lives);
-  Additions& additions() { return additions_; }
-  void note_release(const HandOverRequest& released);
   // By primary, for all the tenures whose releases are awaited.
   std::multimap<ServerId, ReleaseAsk> asks() const;
 
@@ -84,8 +76,6 @@ class HandOvers {
   const ownership::Table& table_;
   Moves waiting_;
   Moves waited_;  // At the seal before the last.
-  Moves overruled_;
-  Additions additions_{context_, table_};
   bool holds_up_drain_ = false;
   uint64_t shards_handed_over_ = 0;
   uint64_t releases_overdue_ = 0;

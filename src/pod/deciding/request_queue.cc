@@ -47,7 +47,7 @@ size_t growths_in(const Request& request) {
 
 // The version of the pod map that a request for a Ruling rests on. Empty for any other request.
 std::optional<uint64_t> map_of_ruling(const Request& request) {
-  if (const auto* lists = std::get_if<ListsRequest>(&request)) return lists->lists.ticket;
+  if (const auto* lists = std::get_if<ListsRequest>(&request)) return lists->ticket;
   if (const auto* going = std::get_if<DepartureRequest>(&request)) return going->map_version;
   return std::nullopt;
 }
@@ -154,7 +154,6 @@ Instant RequestQueue::advance() {
     for (Incoming& incoming : std::exchange(in_record_, {})) unjudged_.push(std::move(incoming));
     answer_primaries();
   }
-  review_additions();
   ask_by_detours();
   release_reads();
   for (Incoming& incoming : std::exchange(unsorted_, {})) {
@@ -168,9 +167,8 @@ Instant RequestQueue::advance() {
     answer_some(readers_);
     answer_some(whole_tables_);
   }
-  if (leader_.idle()) answer_operators();
   Instant due = leader_.idle() ? write_next_record() : kNever;
-  due = std::min({due, detours_at_, assigner_.hand_overs().additions().due()});
+  due = std::min(due, detours_at_);
   if (!released_.empty() && next_hand_over_at_ > context_.now())
     due = std::min(due, next_hand_over_at_);
   publisher_.note_proposal();
@@ -336,7 +334,7 @@ void RequestQueue::sort(Incoming incoming) {
   } else if (std::holds_alternative<OutOfSyncRequest>(request)) {
     dropping_.push_back(std::move(incoming));
   } else if (std::holds_alternative<HandOverRequest>(request)) {
-    take_release(std::move(incoming));
+    released_.push_back(std::move(incoming));
   } else if (std::holds_alternative<OneShardRequest>(request)) {
     sort_shard_request(std::move(incoming));
   } else if (map_of_ruling(request)) {
@@ -435,13 +433,6 @@ void RequestQueue::answer_confirmed(Incoming incoming) {
 }
 
 void RequestQueue::respond(const Incoming& incoming, Reply reply) {
-  // Until then a primary may acknowledge writes without a server that the operator has added.
-  if (!std::holds_alternative<Busy>(reply) && !leader_.is_read_only() &&
-      awaits_overruled_tenure(table_, incoming.query.request)) {
-    overruling_.emplace_back(incoming, std::move(reply));
-    return;
-  }
-  call_off_additions(incoming.query.request);
   if (auto* values = std::get_if<Values>(&reply)) {
     const auto* propose = std::get_if<ProposeRequest>(&incoming.query.request);
     if (propose && propose->epoch > table_.settled())

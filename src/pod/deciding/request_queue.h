@@ -113,13 +113,7 @@ class RequestQueue {
   void answer_kept_resignations();
   void ask_for_releases();
   void ask_by_detours();
-  void answer_operators();
-  void take_release(Incoming incoming);
   void renew_released(ownership::Seal& seal);
-  // As Additions::admits(), for a request that waits until then. The first call sets that time.
-  bool admits_copy(uint32_t index, Instant& waits_until);
-  void call_off_additions(const Request& answered);
-  void review_additions();
 
   const Context& context_;
   Admission& admission_;
@@ -147,9 +141,7 @@ class RequestQueue {
   uint64_t shards_created_ = 0;
   uint64_t shards_deleted_ = 0;
   Instant next_hand_over_at_ = kLongAgo;
-  Instant detours_at_ = kNever;      // Releases that are still awaited then are asked for again.
-  bool may_have_overruled_ = false;  // By the last record.
-  bool may_have_ended_tenures_ = false;
+  Instant detours_at_ = kNever;  // Releases that are still awaited then are asked for again.
   uint64_t out_of_sync_decided_ = 0;
   Instant long_listings_since_ = kNever;
   Instant reads_held_until_ = kNever;
@@ -192,8 +184,6 @@ class RequestQueue {
   std::vector<Incoming> dropping_;
   std::vector<Incoming> dropping_in_record_;
   std::vector<Incoming> released_;
-  std::vector<Incoming> adding_;                        // Until their primaries have let go.
-  std::vector<std::pair<Incoming, Reply>> overruling_;  // Until the tenures have ended.
   std::deque<std::pair<uint64_t, Incoming>> awaiting_confirmation_;
   FairQueue confirmed_;
   HistoryReader history_;

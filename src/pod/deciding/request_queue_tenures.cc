@@ -60,11 +60,6 @@ bool RequestQueue::drop_copies() {
   return true;
 }
 
-void RequestQueue::take_release(Incoming incoming) {
-  assigner_.hand_overs().note_release(std::get<HandOverRequest>(incoming.query.request));
-  released_.push_back(std::move(incoming));
-}
-
 // A pod that fails over only at its ticks has no hand-overs.
 void RequestQueue::renew_released(ownership::Seal& seal) {
   if (context_.tuning.fails_over_early || released_.empty()) return;
@@ -76,50 +71,10 @@ void RequestQueue::renew_released(ownership::Seal& seal) {
       hand_overs.move_in_seal(released, assigner_.servers().lives, seal);
       continue;
     }
-    for (const uint32_t index : hand_overs.lasting_in(released)) {
-      if (!hand_overs.additions().holds_back(index)) seal.renewed.push_back(index);
-    }
+    std::ranges::copy(hand_overs.lasting_in(released), std::back_inserter(seal.renewed));
   }
   std::ranges::sort(seal.renewed);
   seal.renewed.erase(std::unique(seal.renewed.begin(), seal.renewed.end()), seal.renewed.end());
-}
-
-bool RequestQueue::admits_copy(uint32_t index, Instant& waits_until) {
-  // On slow disks a seal is always due, and so many records may pass before the change's next turn.
-  constexpr int kMostRecordsBetweenTurns = 16;
-  const Duration next_turn =
-      std::min(settle_time_, context_.tuning.patience) * kMostRecordsBetweenTurns;
-  waits_until =
-      std::min(waits_until, context_.now() + context_.pace.operator_waits_for_primary + next_turn);
-  return assigner_.hand_overs().additions().admits(index, waits_until);
-}
-
-// One that has waited in vain is likely to come again, so its waits run out by themselves.
-void RequestQueue::call_off_additions(const Request& answered) {
-  Additions& additions = assigner_.hand_overs().additions();
-  const auto was_waiting = [&](const auto* any) {
-    return any && any->waits_until != kNever && context_.now() < any->waits_until;
-  };
-  if (const auto* lists = std::get_if<ListsRequest>(&answered); was_waiting(lists)) {
-    for (const uint32_t index : lists->lists.lists.keys) additions.call_off(index);
-  } else if (const auto* change = std::get_if<ChangeSetsRequest>(&answered); was_waiting(change)) {
-    for (const ownership::SetRequest& request : change->requests) additions.call_off(request.index);
-  }
-}
-
-void RequestQueue::review_additions() {
-  Additions& additions = assigner_.hand_overs().additions();
-  const bool asks = additions.is_time_to_ask();
-  if (asks) {
-    // A release may be older than the wait, as under a new leader.
-    for (const Incoming& incoming : released_) {
-      assigner_.hand_overs().note_release(std::get<HandOverRequest>(incoming.query.request));
-      effort_ += weight_of(incoming.query.request);
-    }
-    ask_for_releases();
-  }
-  if (additions.take_news() || asks)
-    std::ranges::move(std::exchange(adding_, {}), std::back_inserter(unsorted_));
 }
 
 // Their primaries ask again after a pause, so the leader need not keep looking for takers.
@@ -184,14 +139,6 @@ void RequestQueue::ask_by_detours() {
       }
     }
   }
-}
-
-void RequestQueue::answer_operators() {
-  if (std::exchange(may_have_overruled_, false) && assigner_.hand_overs().note_overruled())
-    ask_for_releases();
-  if (!std::exchange(may_have_ended_tenures_, false)) return;
-  for (auto& [incoming, reply] : std::exchange(overruling_, {}))
-    respond(incoming, std::move(reply));
 }
 
 }  // namespace tenure::pod

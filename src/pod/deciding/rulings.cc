@@ -30,80 +30,55 @@ std::vector<Life> lives_without(std::span<const Life> lives, std::span<const Ser
 
 }  // namespace
 
-// A shard that has a later list is passed over, as if this list had come before that. So is a
-// created or deleted number that a rising total passes, and a set that has followed this very list.
-Judgement Rulings::judge(const ListsRequest& request, std::span<const Life> lives,
-                         const std::function<bool(uint32_t)>& admits) const {
-  const uint64_t ticket = request.lists.ticket;
-  const ownership::Lists& lists = request.lists.lists;
+// A shard that has had a later change is passed over, as if this one had come before that. So is a
+// created or deleted number that a rising total passes.
+Judgement Rulings::judge(const ListsRequest& request, std::span<const Life> lives) const {
+  const auto& [ticket, lists, rows_after] = request;
   TENURE_CHECK(ticket <= table_.roster().map_version);
-  ownership::NewLists record{.ticket = ticket, .binds_primaries = !planted(Bug::kListKeepsVersion)};
-  std::optional<uint32_t> awaited;
+  if (!lists.empty() && ticket <= table_.homes().last_forgotten_ticket())
+    return refusal("hundreds of later changes of homes have overtaken this one");
+  ownership::NewHomes record{.ticket = ticket, .sets_follow = !layout_.shape().keeps_sets};
   for (size_t place = 0; place < lists.size(); ++place) {
     const uint32_t index = lists.keys[place];
     const uint32_t shard = layout_.shard_at(group_, index);
-    if (table_.chosen().has_set(index) && !table_.chosen().takes_list(index, ticket) &&
-        index < table_.announced() && !std::ranges::binary_search(request.recorded, index) &&
-        !std::ranges::equal(table_.chosen().servers_of(index), lists.at(place))) {
-      if (table_.chosen().source_of(index) == ownership::CandidateStore::Source::kLeft)
-        return refusal("a replacement has changed the candidates of shard {} meanwhile", shard);
-      return refusal("shard {0} {1}", shard,
-                     table_.is_vacant(index)
-                         ? "has been deleted, and takes no list"
-                         : "has a set of copies in sync, which only `tenure shards --force` or a "
-                           "forced SetCandidates overrules");
-    }
-    if (!table_.chosen().takes_list(index, ticket)) continue;
+    const bool is_added = index >= table_.announced() && index < rows_after;
+    if (is_added && table_.chosen().has_set(index)) continue;
+    if (!is_added && !table_.has_shard(index))
+      return refusal("shard {} has been deleted, or was never created", shard);
+    if (!table_.takes_homes(index, ticket)) continue;
     if (const auto fit = check_new_copies(table_.roster(), lists.at(place), lives); !fit)
-      return refusal("the list of shard {} came too late ({})", shard, fit.error());
-    // After a loss an operator repeats old lists.
-    if (const auto blank = layout_.shape().keeps_sets && index < table_.size()
-                               ? blank_machine_in(layout_.map(), table_, index, lists.at(place),
-                                                  table_.is_in_doubt(index) ? 0 : ticket)
-                               : std::nullopt) {
-      return refusal(
-          "the list of shard {} may be from before server {} was given a blank machine. Leave it "
-          "out. If it has a good copy by now, use `tenure shards --force`",
-          shard, *blank);
-    }
-    // A value that was decided at once is final, so its server will be named whatever the list
-    // says.
-    for (const auto [primary, tag] :
-         index < table_.size() ? table_.values_ahead(index) : std::vector<ownership::Value>()) {
-      if (primary == ownership::kNoPrimary || ownership::is_among(lists.at(place), primary))
-        continue;
-      return refusal(
-          "the list of shard {} must wait for a coming epoch, in which a value that was decided at "
-          "once gives it to server {}",
-          shard, primary);
-    }
-    if (table_.has_shard(index) && adds_copy_in_doubt(table_, index, lists.at(place))) {
-      return refusal(
-          "shard {} is in doubt after a loss, and its last primary may still be writing without "
-          "the added copy: {}",
-          shard, ownership::kHowToAddInDoubt);
-    }
-    if (table_.has_shard(index) && keeps_and_adds(table_, index, lists.at(place))) {
-      if (is_orphan(table_, index)) {
-        return refusal(
-            "shard {} has lost its primary, whose daemon may still be writing without the added "
-            "copy. First start the process and the daemon of one of its servers, or, if all are "
-            "gone for good, name only new servers",
-            shard);
-      }
-      if (admits && !admits(index)) {
-        awaited = index;
-        continue;
-      }
+      return refusal("the homes of shard {} came too late ({})", shard, fit.error());
+    if (index < table_.size() && (record.sets_follow || table_.set_follows_homes(index, ticket))) {
+      if (auto bar = bar_to_set(index, lists.at(place), ticket)) return *std::move(bar);
     }
     record.lists.add(index, lists.at(place));
   }
-  if (!record.lists.empty()) return record;
-  if (!awaited) return Ruling{Ruling::Verdict::kDecided};
-  return Ruling{Ruling::Verdict::kUnanswered,
-                fmt::format("server {} has not let go of shard {}, which is to gain a copy ({})",
-                            table_.in_force(*awaited).value.primary,
-                            layout_.shard_at(group_, *awaited), ownership::kHowToLetGo)};
+  if (record.lists.empty()) return Ruling{Ruling::Verdict::kDecided};
+  return record;
+}
+
+std::optional<Ruling> Rulings::bar_to_set(uint32_t index, std::span<const ServerId> servers,
+                                          uint64_t ticket) const {
+  const uint32_t shard = layout_.shard_at(group_, index);
+  // After a loss an operator repeats old lists.
+  if (const auto blank = layout_.shape().keeps_sets
+                             ? blank_machine_in(layout_.map(), table_, index, servers,
+                                                table_.is_in_doubt(index) ? 0 : ticket)
+                             : std::nullopt) {
+    return refusal(
+        "the homes of shard {} may be from before server {} was given a blank machine. Leave it "
+        "out until `tenure resume` has ended the shard's doubt",
+        shard, *blank);
+  }
+  // A value that was decided at once is final, so its server will be named whatever the set says.
+  for (const auto [primary, tag] : table_.values_ahead(index)) {
+    if (primary == ownership::kNoPrimary || ownership::is_among(servers, primary)) continue;
+    return refusal(
+        "the homes of shard {} must wait for a coming epoch, in which a value that was decided at "
+        "once gives it to server {}",
+        shard, primary);
+  }
+  return std::nullopt;
 }
 
 Judgement Rulings::judge(const DepartureRequest& request, std::span<const Life> lives) const {

@@ -1,4 +1,4 @@
-// A leader's part in operators' changes of lists and of servers. It judges each request by its log,
+// A leader's part in operators' changes of homes and of servers. It judges each request by its log,
 // while no record is in flight, and so in order with every change of a set.
 #pragma once
 
@@ -17,9 +17,7 @@ class Rulings {
       : layout_(layout), group_(group), table_(table) {}
 
   // For both, the log must have followed the map that the request names. `lives` are by server.
-  // `admits` is asked about each shard that would keep some of its copies and gain others.
-  Judgement judge(const ListsRequest& request, std::span<const Life> lives = {},
-                  const std::function<bool(uint32_t index)>& admits = {}) const;
+  Judgement judge(const ListsRequest& request, std::span<const Life> lives = {}) const;
   Judgement judge(const DepartureRequest& request, std::span<const Life> lives) const;
 
   // Tells what would stand in the way of a change of servers, before it begins or ends.
@@ -28,6 +26,9 @@ class Rulings {
   void count_copies(std::span<const Life> lives, WallTime now, GroupStatus& status) const;
 
  private:
+  // Empty unless something keeps these servers from becoming the shard's set.
+  std::optional<Ruling> bar_to_set(uint32_t index, std::span<const ServerId> servers,
+                                   uint64_t ticket) const;
   Ruling judge_drain(const DepartureRequest& request, std::span<const Life> lives) const;
   Judgement judge_removal(const DepartureRequest& request, std::span<const Life> lives) const;
   Judgement judge_replacement(const DepartureRequest& request, std::span<const Life> lives) const;

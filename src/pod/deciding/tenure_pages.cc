@@ -96,8 +96,18 @@ void TenurePageWriter::add_set(Share& share, TenureNews::Kind kind, uint32_t ind
   const ownership::CandidateStore& chosen = table_.chosen();
   if (is_told_of_doubt(layout_, table_, index)) flags |= TenureShareWriter::kInDoubt;
   if (table_.is_new(index)) flags |= TenureShareWriter::kNew;
-  const TenureShareWriter::Set set{flags, chosen.version_of(index), began, table_.born(index)};
-  if (chosen.source_of(index) != ownership::CandidateStore::Source::kDrawn) {
+  TenureShareWriter::Set set{flags, chosen.version_of(index), began, table_.born(index)};
+  const bool is_drawn = chosen.source_of(index) == ownership::CandidateStore::Source::kDrawn;
+  ownership::ServerList homes;
+  using enum TenureShareWriter::HomesAre;
+  if (table_.homes().are_as_drawn(index, table_.draw())) {
+    set.homes_are = is_drawn ? kTheSet : kDrawn;
+  } else {
+    set.homes = homes = table_.homes_of(index);
+    const bool are_set = !is_drawn && std::ranges::equal(homes, chosen.servers_of(index));
+    set.homes_are = are_set ? kTheSet : kListed;
+  }
+  if (!is_drawn) {
     share.out.add_set(kind, index, set, chosen.servers_of(index));
   } else if (const auto drawn = table_.draw().drawn_ahead(index); !drawn.empty()) {
     share.out.add_set(kind, index, set, drawn);

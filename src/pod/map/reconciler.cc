@@ -87,6 +87,11 @@ Accepted Reconciler::change(CallId id, ChangeCall call, std::function<void(Chang
       drain->keep = std::max(drain->keep.value_or(0ns), context_.tuning.replace_after);
   }
   if (auto* restart = std::get_if<Restart>(&call.change)) restart->at = clock.time();
+  if (auto* reshard = std::get_if<Reshard>(&call.change)) {
+    std::vector<uint32_t> others = reshard->candidates.keys;
+    std::erase_if(others, [&](uint32_t shard) { return shard < reshard->shards; });
+    reshard->are_others_created = splitter_.check_shards(others).has_value();
+  }
   const auto pending = std::make_shared<PendingChange>(
       PendingChange{id, std::move(call), std::move(done), context_.now() + context_.tuning.patience,
                     clock.monotonic(), context_.now() + context_.pace.longest_roll_call()});
@@ -404,10 +409,11 @@ void Reconciler::set_lists(const Pending& pending, uint64_t ticket) {
            {Changed::Verdict::kUnavailable,
             fmt::format("{}, so only some of the lists may have been set", ruling.reason)});
   };
-  const std::shared_ptr<const ownership::Lists> lists(
-      pending, &std::get<Reshard>(pending->call.change).candidates);
+  const Reshard& reshard = std::get<Reshard>(pending->call.change);
+  const std::shared_ptr<const ownership::Lists> lists(pending, &reshard.candidates);
   if (is_abandoned(*pending)) return ruled({Ruling::Verdict::kRefused, "its time was up"});
-  if (auto accepted = splitter_.set_lists(call_ids_.next(), ticket, lists, ruled); !accepted) {
+  if (auto accepted = splitter_.set_lists(call_ids_.next(), ticket, reshard.shards, lists, ruled);
+      !accepted) {
     ruled({Ruling::Verdict::kRefused, accepted.error().message});
   }
 }
@@ -415,7 +421,7 @@ void Reconciler::set_lists(const Pending& pending, uint64_t ticket) {
 // Until a group has added the shards, it calls them vacant if a process with an older map asks. A
 // leader rules on lists, even on none, only once it has followed the map of their ticket.
 void Reconciler::await_growth(const Pending& pending, Changed decided) {
-  const ListsRequest none{{decided.map_version}};
+  const ListsRequest none{decided.map_version};
   const auto ruled = [this, pending, decided = std::move(decided)](const Ruling& ruling) {
     if (ruling.verdict == Ruling::Verdict::kDecided) return finish(pending, decided);
     if (is_worth_repeating(ruling, *pending)) return await_growth(pending, decided);

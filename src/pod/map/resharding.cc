@@ -29,7 +29,9 @@ Result<> check_drawn(const Layout& layout, const Reshard& reshard) {
   const ownership::Roster roster = roster_of(map);
   if (layout.shape().candidates == 0 || roster.exceptions.empty()) return {};
   std::vector<bool> has_list(reshard.shards);
-  for (const uint32_t shard : reshard.candidates.keys) has_list[shard] = true;
+  for (const uint32_t shard : reshard.candidates.keys) {
+    if (shard < reshard.shards) has_list[shard] = true;
+  }
   const auto is_in_service = [&](ServerId id) { return roster.is_in_service(id); };
   // Its old machine may still run, and would take the new shard's writes with it.
   const auto is_being_replaced = [&](ServerId id) {
@@ -65,10 +67,11 @@ Result<> check_reshard(const Layout& layout, const Reshard& reshard) {
   const uint32_t total = std::max(map.shards, reshard.shards);
   for (size_t place = 0; place < lists.size(); ++place) {
     const uint32_t shard = lists.keys[place];
-    if (shard >= total) return fail("there is no shard {}: the last is {}", shard, total - 1);
-    const size_t longest = ownership::longest_list(layout.index_of_shard(shard));
+    if (shard >= total && !reshard.are_others_created)
+      return fail("there is no shard {}: the last is {}", shard, total - 1);
+    const size_t longest = ownership::most_homes(layout.index_of_shard(shard));
     if (lists.at(place).size() > longest) {
-      return fail("shard {} can have at most {} candidates", shard, longest);
+      return fail("shard {} can have at most {} homes", shard, longest);
     }
   }
   return check_servers(map, lists);

@@ -58,14 +58,8 @@ void ServedRun::take(GroupId group, ByteView share, Epoch unsettled) {
 }
 
 void ServedRun::take(const ReleaseAsk& ask) {
-  for (const auto& [shard, epoch, next] : ask.moves) {
-    Tenures& tenures = stir_group_of(shard).tenures;
-    if (ask.needs_answer && tenures.would_release_too_soon(shard)) continue;
-    // It may be working through thousands, so it is reminded only once it is well overdue.
-    if (!ask.needs_answer ||
-        !tenures.has_release_due_after(shard, context_.now() - context_.pace.release))
-      tenures.ask_to_release(shard, epoch, next, context_.now(), ask.within);
-  }
+  for (const auto& [shard, epoch, next] : ask.moves)
+    stir_group_of(shard).tenures.ask_to_release(shard, epoch, next, context_.now(), ask.within);
 }
 
 void ServedRun::take(ServeRequest request, Instant died_at) {
@@ -104,9 +98,7 @@ void ServedRun::take(ServeRequest request, Instant died_at) {
   }
   std::vector<Releases::Tenure> released;
   for (const auto& [shard, token] : request.releases) {
-    Tenures& tenures = stir_group_of(shard).tenures;
-    if (tenures.take_release(shard, token, context_.self))
-      released.push_back({shard, token, tenures.at(shard).has_fenced});
+    if (stir_group_of(shard).tenures.take_release(shard, token)) released.push_back({shard, token});
   }
   if (!released.empty()) services_.releases.release(released);
 }

@@ -44,6 +44,7 @@ void Tenures::take(std::span<const TenureNews> page, Epoch unsettled, uint64_t m
     if (is_gain && begins_tenure(news, *tenure)) {
       gain(news, *tenure, map_version);
     } else if (tenure && tenure->is_held && news.began <= tenure->since) {
+      update_homes(news.shard, *tenure, news.set);
       update_set(news.shard, *tenure, news.set);
     }
   }
@@ -71,7 +72,6 @@ void Tenures::gain(const TenureNews& gain, Tenure& tenure, uint64_t map_version)
   tenure.since = gain.epoch;
   tenure.began_on = map_version;
   tenure.has_fenced = gain.set.born == gain.epoch;
-  tenure.was_released_too_soon &= tenure.is_held;
   tenure.is_held = true;
   tenure.checked_in = gain.is_own_copy_whole ? last_out_of_sync_ + 1 : kNoRequest;
   tenure.needs_no_takeover = gain.is_own_copy_whole;
@@ -184,8 +184,19 @@ void Tenures::note_change(uint32_t shard, Epoch token, uint64_t request, uint64_
       tenure.set.version == version ? request : std::max(request, last_out_of_sync_ + 1);
 }
 
-void Tenures::take_set(uint32_t shard, Epoch token, const CandidatesAnswer& set) {
-  if (find(shard, token)) update_set(shard, *tenures_.at(shard), set);
+void Tenures::take_set(uint32_t shard, Epoch token, CandidatesAnswer set) {
+  if (!find(shard, token)) return;
+  Tenure& tenure = *tenures_.at(shard);
+  set.homes = tenure.set.homes;
+  update_set(shard, tenure, set);
+}
+
+// A change of homes raises no version, and a primary's own change may have overtaken its page.
+void Tenures::update_homes(uint32_t shard, Tenure& tenure, const CandidatesAnswer& set) {
+  if (set.homes == tenure.set.homes || set.born != tenure.set.born) return;
+  tenure.set.homes = set.homes;
+  tenure.has_new_set = true;
+  note_untold(shard, tenure);
 }
 
 void Tenures::update_set(uint32_t shard, Tenure& tenure, const CandidatesAnswer& set) {
@@ -223,23 +234,9 @@ void Tenures::ask_to_release(uint32_t shard, Epoch epoch, ServerId next, Instant
   note_untold(shard, *tenure);
 }
 
-bool Tenures::has_release_due_after(uint32_t shard, Instant time) const {
+bool Tenures::take_release(uint32_t shard, Epoch token) {
   const auto ask = asks_.find(shard);
-  return ask != asks_.end() && ask->second.deadline > time;
-}
-
-bool Tenures::take_release(uint32_t shard, Epoch token, ServerId self) {
-  const auto ask = asks_.find(shard);
-  if (ask == asks_.end() || !find(shard, token) || std::exchange(ask->second.is_answered, true))
-    return false;
-  Tenure& tenure = *tenures_.at(shard);
-  tenure.was_released_too_soon = !tenure.has_fenced && ask->second.next == self;
-  return true;
-}
-
-bool Tenures::would_release_too_soon(uint32_t shard) const {
-  const Tenure* tenure = entry_of(shard);
-  return tenure && tenure->was_released_too_soon && !tenure->has_fenced;
+  return ask != asks_.end() && find(shard, token) && !std::exchange(ask->second.is_answered, true);
 }
 
 void Tenures::tell(std::vector<ServeEvent>& events, uint64_t& numbers, Instant now) {

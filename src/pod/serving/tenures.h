@@ -33,7 +33,6 @@ class Tenures {
     bool is_held = false;
     bool needs_no_takeover = false;  // It has had none, and `checked_in` rests on the pod's word.
     bool has_fenced = false;  // The daemon has taken it over, or the shard has had no other tenure.
-    bool was_released_too_soon = false;  // This tenure, or the one that it renews.
     bool has_new_skip = false;
     bool is_drop_refused = false;  // That is why it was skipped.
     bool has_new_set = false;
@@ -68,18 +67,15 @@ class Tenures {
   void note_takeover(uint32_t shard, Epoch token, uint64_t request);
   // That request has made this version of the set.
   void note_change(uint32_t shard, Epoch token, uint64_t request, uint64_t version);
-  // No set replaces one of a higher version.
-  void take_set(uint32_t shard, Epoch token, const CandidatesAnswer& set);
+  // No set replaces one of a higher version. The homes stay, since only pages bring those in order.
+  void take_set(uint32_t shard, Epoch token, CandidatesAnswer set);
   // Has the event told with the shard's set, in place of any such event that is still untold.
   void answer(ServeEvent verdict);
   // Does nothing unless the shard has been held since this epoch. It asks again only after the
   // deadline, since that move has then been called off.
   void ask_to_release(uint32_t shard, Epoch epoch, ServerId next, Instant now, Duration within);
-  bool has_release_due_after(uint32_t shard, Instant time) const;
   // Whether it is the first answer to that.
-  bool take_release(uint32_t shard, Epoch token, ServerId self);
-  // Whether to ask now would only bring one new tenure after another, each too short to fence.
-  bool would_release_too_soon(uint32_t shard) const;
+  bool take_release(uint32_t shard, Epoch token);
 
   bool has_news() const { return !untold_.empty(); }
   // Adds events while a response has room. `numbers` counts those of the run.
@@ -103,6 +99,7 @@ class Tenures {
   Tenure& make_entry(uint32_t shard);
   void gain(const TenureNews& gain, Tenure& tenure, uint64_t map_version);
   void lose(Epoch epoch, uint32_t shard);
+  void update_homes(uint32_t shard, Tenure& tenure, const CandidatesAnswer& set);
   void update_set(uint32_t shard, Tenure& tenure, const CandidatesAnswer& set);
   void replace_set(uint32_t shard, Tenure& tenure, const CandidatesAnswer& set);
   void note_untold(uint32_t shard, Tenure& tenure) {

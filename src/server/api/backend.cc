@@ -157,10 +157,17 @@ Backend::Handle Backend::ask(Caller caller, pod::VouchCall call, Done<std::vecto
 Backend::Handle Backend::ask(Caller caller, pod::ChangeCall call, Done<pod::Changed> done) {
   const auto* reshard = std::get_if<pod::Reshard>(&call.change);
   const size_t lists = reshard ? reshard->candidates.size() : 0;
-  return start(caller, lists * pod::kWeightOfList + weight_of(layout()->groups()), std::move(done),
-               [call = std::move(call)](pod::Node& node, auto answer) mutable {
-                 return node.change(std::move(call), std::move(answer));
-               });
+  Unannounced to_find;
+  if (reshard) {
+    to_find = unannounced(reshard->candidates.keys, call.deadline);
+    std::erase_if(to_find.shards, [&](uint32_t shard) { return shard < reshard->shards; });
+  }
+  return start(
+      caller, lists * pod::kWeightOfList + weight_of(layout()->groups()), std::move(done),
+      [call = std::move(call)](pod::Node& node, auto answer) mutable {
+        return node.change(std::move(call), std::move(answer));
+      },
+      std::move(to_find));
 }
 
 Backend::Handle Backend::ask(Caller caller, pod::LogCall call,

@@ -273,6 +273,7 @@ void fill_set(v1::GetCandidatesResponse::Candidates& out, const pod::CandidatesA
   out.set_is_new(set.is_new);
   out.set_vacant(set.is_vacant);
   for (const ServerId server : set.servers) out.add_servers(server.value);
+  for (const ServerId server : set.homes) out.add_homes(server.value);
 }
 
 v1::GetCandidatesResponse to_message(const pod::CandidateSets& sets) {
@@ -297,7 +298,8 @@ pod::SetCandidatesCall to_call(const v1::SetCandidatesRequest& request) {
                             entry.version(),
                             {},
                             Epoch(entry.lost_through()),
-                            entry.unchanged()});
+                            entry.unchanged(),
+                            entry.reset()});
     for (const uint32_t server : entry.servers()) call.entries.back().servers.emplace_back(server);
   }
   return call;

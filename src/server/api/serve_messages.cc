@@ -27,6 +27,10 @@ void add_to(v1::ServeEvent::Columns& columns, const pod::ServeEvent& event) {
   columns.add_ids(event.id);
   columns.add_sizes(event.set.servers.size());
   for (const ServerId server : event.set.servers) columns.add_servers(server.value);
+  if (event.set.homes == event.set.servers) return;
+  columns.mutable_home_sizes()->Resize(columns.shards_size() - 1, 0);
+  columns.add_home_sizes(event.set.homes.size() + 1);
+  for (const ServerId server : event.set.homes) columns.add_homes(server.value);
 }
 
 }  // namespace
@@ -89,6 +93,7 @@ void write_into(v1::ServeResponse& response, const pod::ServeNews& news, bool ha
     out.set_token(event.token.value);
     out.set_version(event.set.version);
     for (const ServerId server : event.set.servers) out.add_servers(server.value);
+    for (const ServerId server : event.set.homes) out.add_homes(server.value);
     out.set_lost_through(event.set.lost_through.value);
     out.set_in_doubt(event.set.in_doubt);
     out.set_born(event.set.born.value);

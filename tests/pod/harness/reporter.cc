@@ -161,6 +161,12 @@ void Reporter::report(GroupId group, const ownership::Change& change) {
           [](const OldMapRecord&) {},
           [](const Roster&) {},
           [&](const NewLists&) { transcript_.list("record: lists in group(s) {}", group.value); },
+          [&](const ownership::NewHomes&) {
+            transcript_.list("record: homes in group(s) {}", group.value);
+          },
+          [&](ownership::Succession) {
+            transcript_.list("record: succession in group(s) {}", group.value);
+          },
           [&](const Retirement&) {
             transcript_.list("record: retirement in group(s) {}", group.value);
           },
@@ -185,9 +191,14 @@ void Reporter::report(GroupId group, const ownership::Change& change) {
                 fmt::format("record: the doubts of {} shards end", ended.indexes.size()));
           },
           [&](const Growth&) { transcript_.list("record: growth of group(s) {}", group.value); },
-          [&](const ownership::ForcedSets& sets) {
-            report(group, ownership::Change(sets.of_primaries));
-            report(group, ownership::Change(sets.of_operators));
+          [](const ownership::OldSets&) {},
+          [](const ownership::ForcedSets&) {},
+          [&](const ownership::OperatorSets& sets) {
+            report(group, ownership::Change(sets.shrinks));
+            for (const auto& [index, server] : sets.resets) {
+              transcript_.say(fmt::format("record: shard {} is reset to {}",
+                                          layout_.shard_at(group, index), server));
+            }
           },
           [&](const std::vector<NewSet>& sets) {
             for (const auto& [index, servers] : sets) {

@@ -43,9 +43,9 @@ struct tenure_set {
   uint64_t lost_through;
   // Tells the shard from others that have had its number. Data kept under another is not its own.
   uint64_t born;
-  bool is_new;     // No primary has set it yet, though its version is above 0.
-  bool in_doubt;   // Nobody has compared the copies since then.
-  uint32_t count;  // 0: any server.
+  bool is_new;                           // No primary has changed it since it was made or reset.
+  bool in_doubt;                         // Nobody has compared the copies since then.
+  uint32_t count;                        // 0: any server.
   uint32_t servers[TENURE_MAX_SERVERS];  // In order of preference.
 };
 
@@ -56,13 +56,12 @@ enum tenure_kind {
   TENURE_GAINED = 1,
   TENURE_LOST = 2,      // The tenure of `shard` with `token` is over.
   TENURE_LOST_ALL = 3,  // Every tenure is over. Shards that stay are gained again, with new tokens.
-  TENURE_CHANGED = 4,   // `shard` has `set` now. An operator's change comes at the next tick.
+  TENURE_CHANGED = 4,   // `shard` has `set` and `homes` now. New homes raise no version.
   TENURE_DECIDED = 5,   // Likewise, and the change with `id` has been made.
   TENURE_REFUSED = 6,   // The change with `id` does not stand, for `reason`. `shard` has `set` now.
   // `shard` is to move to `server`. Finish its writes, stop serving it, and call tenure_release.
   // Otherwise it moves after `within_ms`. Once released it is lost, or gained anew if the move is
-  // called off. If `server` is this one, a copy is to be added, which waits for tenure_taken_over
-  // or a decided change as well.
+  // called off.
   TENURE_RELEASE = 7,
   TENURE_DEAD = 8,   // The process or the daemon of `server` is dead. This may be wrong.
   TENURE_ALIVE = 9,  // It is not. Every server is alive until you are told otherwise.
@@ -80,6 +79,10 @@ struct tenure_event {
   uint32_t within_ms;
   uint64_t id;
   const char* reason;  // Never NULL. It lasts until the next call of tenure_next.
+  // With `set`: where the shard's copies belong, in order of preference. Fill and add those that
+  // the set lacks, and drop its other servers once it has them all.
+  uint32_t home_count;  // 0: the shard has no homes.
+  uint32_t homes[TENURE_MAX_SERVERS];
 };
 
 // Begins a new run of the daemon, which ends any earlier one on that server. Call it once you can

@@ -13,10 +13,10 @@ namespace tenure::bench {
 // Stands in for one server's storage daemon in a local pod. It holds its tenures with the Serve
 // stream, through the C library, and releases at once whatever it is asked for.
 //
-// If it keeps sets, it also drops dead servers from them, and takes a shard's drawn candidates back
-// in once they are alive, whoever took them out. It has no copies to compare, so a takeover costs
-// it no time. Its own work must not show in the bench's figures: an event costs it one look-up in a
-// table that does not grow.
+// If it keeps sets, it also drops dead servers from them, adds the live homes that they lack, and
+// drops their other servers once they have every home. It has no copies to compare, so a takeover
+// costs it no time. Its own work must not show in the bench's figures: an event costs it one
+// look-up in a table that does not grow.
 class StandIn {
  public:
   struct Duties {
@@ -35,6 +35,7 @@ class StandIn {
     Epoch token;
     uint64_t version = 0;
     ownership::ServerList set;
+    ownership::ServerList homes;
     Instant grows_from;  // Its set is left as it is until then.
   };
 
@@ -45,12 +46,12 @@ class StandIn {
   // Returns whether it has asked for anything.
   bool drop_copies();
   void lose(uint32_t shard);
-  bool lacks_live_home(uint32_t shard, const Tenure& tenure) const;
+  bool lacks_live_home(const Tenure& tenure) const;
+  bool should_change(const Tenure& tenure) const;
   void refill_some();
-  // Returns whether it has asked for a larger set.
+  // Returns whether it has asked for another set.
   bool refill(uint32_t shard);
 
-  const ownership::Candidates& homes_;
   const Duties duties_;
   const std::unique_ptr<tenure_link, decltype(&tenure_close)> link_;
   std::optional<TenureFile> file_;
@@ -59,8 +60,8 @@ class StandIn {
   Instant woke_at_;
   absl::flat_hash_set<uint32_t> to_drop_;  // Servers.
   std::vector<bool> is_dead_ = std::vector<bool>(kMaxServers);
-  // A set that lacks a live home is in one of these two lists, unless a review is due or a larger
-  // set has been asked for.
+  // A set that should change is in one of these two lists, unless a review is due or the change
+  // has been asked for.
   std::deque<std::pair<Instant, uint32_t>> told_short_;  // When it may grow, and its shard.
   std::vector<uint32_t> found_short_;                    // By the last review.
   Instant review_at_ = kNever;                           // Of all sets, after a server's return.

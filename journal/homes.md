@@ -1,0 +1,49 @@
+# Homes in a group's log
+
+## The problem
+
+In 0.5.0 one list said both where a shard's copies belong and which of them are in sync. A study of that release's 367 bugs put 41 down to operators and primaries writing that one list, which was the largest single cause.
+A trial as a user showed the other side of it. The guide told each store to keep its shards' homes itself, so moving a copy needed a second consensus service, and a new rack stayed empty.
+
+Three mechanisms stood in for the missing fact:
+
+| Mechanism | What it did |
+|---|---|
+| Additions | An operator's new copy waited until the primary had taken the shard over and released it. The leader kept a wait for each shard, and asked again and again |
+| Overruled tenures | The table marked the tenure, a seal ended it, and the operator's answer was held until then |
+| Full sizes | A set guessed how large it should be, from how it had grown and whom it had dropped |
+
+[The rules and their model](copies.md) came first. This entry has what was built of rules 1, 2, 3 and 6. All three mechanisms are deleted.
+
+## What was built
+
+- **A store of homes beside the store of sets.** A row has 8 bytes, and holds three servers. Homes that equal the draw are not stored.
+- **Four records:** a primary's sets, homes, a succession, and an operator's shrinks and resets.
+- **A reset is a hop,** as a birth is. The record that makes the set also ends the tenure, so no mark is needed, and the last primary is never told of that set.
+- **Homes in every event.** A page of tenures says in two bits that they are the set, or the draw, or listed. Only listed ones take bytes.
+
+## Options that lost
+
+| Option | Why it lost |
+|---|---|
+| Keep the homes in the set's own row | A view reads only the set. A row of 32 bytes holds four servers, and could not hold both lists while a copy moves |
+| Rewrite every shard's homes when a server gets a new id | That stores homes for a sixteenth of the default pod at each replacement, and misses the shards that are added later. A succession is one entry for the group |
+| A version for the homes, with compare-and-set | An operator would have to read before each write, and a range of a million shards would fail on any one. The tickets that ordered lists already order homes |
+| Keep each shard's ticket for good | With 16 homes and unrelated tickets, the largest checkpoint no longer fitted in a write. A group now tells only the last 1,023 apart, and refuses a change that is older |
+| Let a change of homes raise the set's version | It would void a primary's request that is under way, and make every copy's stamp look old |
+| Take homes from the answer to a conflict too | That answer can overtake a page, and homes have no version to put them in order. Only pages bring them |
+| A record that adopts the homes at the upgrade | It needs a flag in the table, and a leader before any reader has homes. An old kind of record now moves the homes itself, and the primaries' sets got a new kind |
+| Let the pod's own homes become a set that no daemon has used | A store without daemons may have data there. Only an operator knows, so only an operator's homes do that |
+| `--force` sets the homes as well | A shrink would then end the alarm for the missing copy, and the primary would never fill it again |
+
+## The price
+
+- A store that has daemons, keeps `sets = true` and never adds a copy can now move a shard only by a reset.
+- A shard without homes is never short. In 0.5.0 its first set gave it a size.
+- The largest checkpoint has to hold both lists. So a shard beyond its group's first 65,536 numbers has at most 8 homes, where it had 16 candidates.
+
+## Wrong guesses
+
+- **We first took every forced set of one server for a reset.** A test of the block device failed: an operator had shrunk a set to one member whose disk was not mounted, and the set was then new, so the volume began blank.
+  A request that names one member is now a shrink unless it says `reset`.
+- **The two open bugs of slow disks were put down to additions.** Both come from the two pod maps that a change of homes writes.

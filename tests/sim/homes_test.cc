@@ -1,0 +1,18 @@
+// An operator changes homes, and shrinks and resets sets, while storage daemons follow the homes.
+
+#include "sim/scripts.h"
+
+namespace tenure::sim {
+namespace {
+
+TEST(HomesSeeds, AllPass) {
+  const SweepOptions options{.first_seed = 1, .last_seed = 100, .kind = Kind::kHomes};
+  const Summary summary = sweep(options);
+  expect_no_failure(options, summary);
+  for (const char* rare : {"homes that changed no set", "steps towards homes",
+                           "sets that an operator shrank", "sets that an operator reset"})
+    EXPECT_GT(summary.tally.at(rare), 10) << rare;
+}
+
+}  // namespace
+}  // namespace tenure::sim
