@@ -24,5 +24,23 @@ TEST_F(DaemonMonitorTest, APauseAfterARequestThatWasYetToBeTakenIsNoSilence) {
   EXPECT_EQ(daemons.due() - clock.now(), 15ms);
 }
 
+TEST_F(DaemonMonitorTest, PromptRequestsThatARestingProcessHasNotSeenAreNoLateness) {
+  Tuning tuning;
+  tuning.keepalive = true;
+  Membership membership{layout, pace, clock, self, 1};
+  DaemonRuns runs;
+  DaemonMonitor daemons{layout, tuning, clock, membership, self, runs};
+
+  KeepAliveCall request{50ms, self};
+  request.is_followed_up = true;
+  for (const Duration rest : {0ms, 16ms, 48ms}) {
+    now = {now.instant + rest, now.wall + rest};
+    clock.begin_step(now);
+    ASSERT_TRUE(daemons.take(request));
+  }
+  daemons.note_silence();
+  EXPECT_EQ(daemons.due() - clock.now(), 50ms);
+}
+
 }  // namespace
 }  // namespace tenure::pod

@@ -45,8 +45,10 @@ tl::expected<void, Rejection> DaemonMonitor::take(const KeepAliveCall& call) {
   // is given longer, or it would be suspected between any two calls.
   const Instant arrival = std::max(heard_, clock_.instant_of_past(clock_.time() - call.age));
   const Duration gap = own_.is_calling() ? arrival - heard_ : 0ns;
-  // An overdue call shows how late a live daemon can be.
-  if (own_.is_calling() && arrival > overdue_at_) note_lateness(arrival - overdue_at_);
+  // An overdue call shows how late a live daemon can be. After one that is followed up, this
+  // process hears only of the latest of several prompt calls, so the gap says nothing.
+  if (own_.is_calling() && !is_followed_up_ && arrival > overdue_at_)
+    note_lateness(arrival - overdue_at_);
   heard_ = arrival;
   ttl_ = call.ttl;
   overdue_at_ = heard_ + std::max(ttl_ / 2, gap * 5 / 4);
