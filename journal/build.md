@@ -271,3 +271,16 @@ No whole run was timed for these rows, since the machine was never free. The fig
 | A quarantine of 4 MB and not 64 | It saves 18%, and would miss a late use after a free |
 | Mending hot spots | The profile is flat. ASan's allocator has a fifth, and none of our functions has over 2.3% |
 | Shorter waits in the timed tests | A pod that is slow to suspect refuses a drain only after 7.5 s. That margin is what lets its tests pass on a bad host |
+
+## Tests under stalls
+
+`tools/stall` stops all or some of a test's processes for 50 to 1,500 ms, about a quarter of the time. Every Python suite ran under it once and most ran twice, beside builds and sweeps that filled the machine.
+Nine cases failed.
+
+| Failed | Cause | Mended in |
+|---|---|---|
+| One drain in `server-archive`, `--restart-map` twice, and `recover` twice | [Waits that a healthy pod could outlast](bugs/healthy-pod-refuses-a-drain.md) | The product |
+| `test_so_does_one_bad_disk_and_doctor_gives_the_command` | The list of disks to vouch for rightly changes after a takeover | The test asks for a majority of the sound disks |
+| The dashboard's test | An alert is rightly pending while memories are stalled | The test waits until it is quiet |
+| `test_a_drain_does_not_succeed_while_its_server_leads` | The server stalled and lost its groups, so the drain rightly succeeded | The test then demands a new ballot in each group, undrains, and goes on |
+| `test_no_program_outlives_the_bench` | It counts stopped programs, and saw one that the tool had stopped | Nothing: no host does that |
