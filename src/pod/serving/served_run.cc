@@ -118,6 +118,9 @@ Instant ServedRun::advance() {
 }
 
 void ServedRun::tell(std::vector<ServeEvent>& events, uint64_t& numbers) {
+  size_t expected = events.size();
+  for (const GroupId group : telling_) expected += groups_[group.value].tenures.shards_with_news();
+  events.reserve(std::min(expected, kMostServeEntries));
   while (!telling_.empty()) {
     auto next = telling_.lower_bound(next_to_tell_);
     if (next == telling_.end()) next = telling_.begin();

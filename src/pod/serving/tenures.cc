@@ -4,11 +4,14 @@
 #include <utility>
 
 #include "base/planted.h"
+#include "base/prefetch.h"
 
 namespace tenure::pod {
 namespace {
 
 constexpr size_t kMostEventsOfShard = 3;
+// A large server's entries are not in the processor's cache, so several are fetched side by side.
+constexpr size_t kFetchedAhead = 8;
 constexpr char kNotTakenOver[] = "take the shard over, and then call the server out of sync again";
 constexpr char kInDoubt[] =
     "the set is in doubt: compare every copy, and change it with lost_through";
@@ -27,34 +30,61 @@ bool begins_tenure(const TenureNews& gain, const Tenures::Tenure& tenure) {
          (!tenure.is_held || gain.is_renewed);
 }
 
+void prefetch_whole(const Tenures::Tenure* tenure) {
+  constexpr size_t kCacheLine = 64;
+  if (!tenure) return;
+  const char* const first = reinterpret_cast<const char*>(tenure);
+  for (size_t offset = 0; offset < sizeof *tenure; offset += kCacheLine) prefetch(first + offset);
+  prefetch(first + sizeof *tenure - 1);
+}
+
+// Calls visit(server) once for each that is among the first servers and not among the second. An
+// old list may name a server twice.
+void for_each_only_in(std::span<const ServerId> servers, std::span<const ServerId> others,
+                      auto visit) {
+  for (auto next = servers.begin(); next != servers.end(); ++next) {
+    if (!std::ranges::count(others, *next) && !std::count(servers.begin(), next, *next))
+      visit(*next);
+  }
+}
+
 }  // namespace
 
 void Tenures::take(std::span<const TenureNews> page, Epoch unsettled, uint64_t map_version) {
-  if (tenures_.empty()) tenures_.reserve(page.size());
-  // A large server's entries are not in the processor's cache, so all are fetched side by side.
-  for (const TenureNews& news : page) tenures_.prefetch(news.shard);
-  for (const TenureNews& news : page) __builtin_prefetch(entry_of(news.shard));
-  for (const TenureNews& news : page) {
+  const std::vector<Tenure*> entries = fetch_entries(page);
+  for (size_t place = 0; place < page.size(); ++place) {
+    if (place + kFetchedAhead < page.size()) prefetch_whole(entries[place + kFetchedAhead]);
+    const TenureNews& news = page[place];
+    Tenure* const tenure = entries[place];
     if (news.kind == TenureNews::Kind::kLost) {
-      lose(news.epoch, news.shard);
+      lose(news.epoch, *tenure);
       continue;
     }
     const bool is_gain = news.kind == TenureNews::Kind::kGained;
-    Tenure* const tenure = is_gain ? &make_entry(news.shard) : entry_of(news.shard);
     if (is_gain && begins_tenure(news, *tenure)) {
       gain(news, *tenure, map_version);
     } else if (tenure && tenure->is_held && news.began <= tenure->since) {
-      update_homes(news.shard, *tenure, news.set);
+      update_homes(*tenure, news.set);
       update_set(news.shard, *tenure, news.set);
     }
   }
   if (std::exchange(unsettled_, unsettled) == unsettled) return;
   absl::erase_if(lost_, [this](uint32_t shard) { return forget_if_over(shard); });
-  if (untold_.size() <= 2 * tenures_.size()) return;
-  // Shards keep coming and going while the daemon reads nothing.
-  std::ranges::sort(untold_);
-  untold_.erase(std::unique(untold_.begin(), untold_.end()), untold_.end());
-  std::erase_if(untold_, [this](uint32_t shard) { return !tenures_.contains(shard); });
+}
+
+// With room for the gains of a rack's death, so that the table need not grow in the middle of it.
+std::vector<Tenures::Tenure*> Tenures::fetch_entries(std::span<const TenureNews> page) {
+  if (tenures_.empty()) tenures_.reserve(page.size() * 3 / 2);
+  std::vector<Tenure*> entries;
+  entries.reserve(page.size());
+  for (size_t place = 0, fetched = 0; place < page.size(); ++place) {
+    while (fetched < std::min(page.size(), place + 2 * kFetchedAhead))
+      prefetch(tenures_, page[fetched++].shard);
+    const TenureNews& news = page[place];
+    entries.push_back(news.kind == TenureNews::Kind::kChanged ? entry_of(news.shard)
+                                                              : &make_entry(news.shard));
+  }
+  return entries;
 }
 
 Tenures::Tenure* Tenures::entry_of(uint32_t shard) const {
@@ -64,7 +94,15 @@ Tenures::Tenure* Tenures::entry_of(uint32_t shard) const {
 
 Tenures::Tenure& Tenures::make_entry(uint32_t shard) {
   std::unique_ptr<Tenure>& entry = tenures_[shard];
-  if (!entry) entry = std::make_unique<Tenure>();
+  if (entry) return *entry;
+  if (spare_.empty()) {
+    entry = std::make_unique<Tenure>();
+  } else {
+    entry = std::move(spare_.back());
+    spare_.pop_back();
+    *entry = {.is_untold = entry->is_untold};
+  }
+  entry->shard = shard;
   return *entry;
 }
 
@@ -80,11 +118,11 @@ void Tenures::gain(const TenureNews& gain, Tenure& tenure, uint64_t map_version)
   replace_set(gain.shard, tenure, gain.set);
   if (!verdicts_.empty()) verdicts_.erase(gain.shard);
   if (!asks_.empty()) asks_.erase(gain.shard);
-  note_untold(gain.shard, tenure);
+  note_untold(tenure);
 }
 
-void Tenures::lose(Epoch epoch, uint32_t shard) {
-  Tenure& tenure = make_entry(shard);
+void Tenures::lose(Epoch epoch, Tenure& tenure) {
+  const uint32_t shard = tenure.shard;
   if (epoch <= tenure.since) return;
   tenure.since = epoch;
   tenure.is_held = false;
@@ -92,31 +130,27 @@ void Tenures::lose(Epoch epoch, uint32_t shard) {
   verdicts_.erase(shard);
   asks_.erase(shard);
   lost_.insert(shard);
-  if (tenure.told != Epoch(0)) note_untold(shard, tenure);
+  if (tenure.told != Epoch(0)) note_untold(tenure);
 }
 
 void Tenures::replace_set(uint32_t shard, Tenure& tenure, const CandidatesAnswer& set) {
-  const auto has = [](const CandidatesAnswer& any, ServerId server) {
-    return std::ranges::count(any.servers, server) > 0;
-  };
-  for (const ServerId server : set.servers) {
-    Copies& copies = copies_[server];
+  for_each_only_in(set.servers, tenure.set.servers, [&](ServerId added) {
+    Copies& copies = copies_[added];
     ++copies.count;
-    if (has(tenure.set, server)) continue;
-    if (copies.shards.size() >= 2 * tenures_.size()) prune(server, copies.shards);
+    if (copies.shards.size() >= 2 * tenures_.size()) prune(added, copies.shards);
     copies.shards.push_back(shard);
-  }
-  for (const ServerId server : tenure.set.servers) {
-    const auto copies = copies_.find(server);
+  });
+  for_each_only_in(tenure.set.servers, set.servers, [&](ServerId dropped) {
+    const auto copies = copies_.find(dropped);
     if (--copies->second.count == 0) copies_.erase(copies);
-  }
+  });
   tenure.set = set;
 }
 
 void Tenures::prune(ServerId server, std::vector<uint32_t>& shards) const {
   std::ranges::sort(shards);
   shards.erase(std::unique(shards.begin(), shards.end()), shards.end());
-  for (const uint32_t shard : shards) tenures_.prefetch(shard);
+  for (const uint32_t shard : shards) prefetch(tenures_, shard);
   std::erase_if(shards, [&](uint32_t shard) {
     const Tenure* tenure = entry_of(shard);
     return !tenure || std::ranges::count(tenure->set.servers, server) == 0;
@@ -142,6 +176,7 @@ bool Tenures::forget_if_over(uint32_t shard) {
   const Tenure& tenure = *found->second;
   if (tenure.is_held) return true;
   if (tenure.since >= unsettled_ || tenure.told != Epoch(0)) return false;
+  spare_.push_back(std::move(found->second));
   tenures_.erase(found);
   return true;
 }
@@ -164,15 +199,15 @@ void Tenures::note_skipped(uint32_t shard, bool is_refused) {
   if (std::exchange(tenure.skipped_by, last_out_of_sync_) == last_out_of_sync_) return;
   tenure.has_new_skip = true;
   tenure.is_drop_refused = is_refused;
-  note_untold(shard, tenure);
+  note_untold(tenure);
 }
 
 void Tenures::note_takeover(uint32_t shard, Epoch token, uint64_t request) {
-  if (!find(shard, token)) return;
-  Tenure& tenure = *tenures_.at(shard);
-  tenure.needs_no_takeover = false;
-  tenure.has_fenced = true;
-  if (tenure.checked_in == kNoRequest) tenure.checked_in = tenure.taken_over_in = request;
+  Tenure* const tenure = entry_of(shard);
+  if (!tenure || !tenure->is_known_to_daemon() || tenure->since != token) return;
+  tenure->needs_no_takeover = false;
+  tenure->has_fenced = true;
+  if (tenure->checked_in == kNoRequest) tenure->checked_in = tenure->taken_over_in = request;
 }
 
 void Tenures::note_change(uint32_t shard, Epoch token, uint64_t request, uint64_t version) {
@@ -192,11 +227,11 @@ void Tenures::take_set(uint32_t shard, Epoch token, CandidatesAnswer set) {
 }
 
 // A change of homes raises no version, and a primary's own change may have overtaken its page.
-void Tenures::update_homes(uint32_t shard, Tenure& tenure, const CandidatesAnswer& set) {
+void Tenures::update_homes(Tenure& tenure, const CandidatesAnswer& set) {
   if (set.homes == tenure.set.homes || set.born != tenure.set.born) return;
   tenure.set.homes = set.homes;
   tenure.has_new_set = true;
-  note_untold(shard, tenure);
+  note_untold(tenure);
 }
 
 void Tenures::update_set(uint32_t shard, Tenure& tenure, const CandidatesAnswer& set) {
@@ -214,14 +249,14 @@ void Tenures::update_set(uint32_t shard, Tenure& tenure, const CandidatesAnswer&
   }
   replace_set(shard, tenure, set);
   tenure.has_new_set = true;
-  note_untold(shard, tenure);
+  note_untold(tenure);
 }
 
 void Tenures::answer(ServeEvent verdict) {
   const uint32_t shard = verdict.shard;
   if (!find(shard, verdict.token)) return;
   verdicts_[shard] = std::move(verdict);
-  note_untold(shard, *tenures_.at(shard));
+  note_untold(*tenures_.at(shard));
 }
 
 void Tenures::ask_to_release(uint32_t shard, Epoch epoch, ServerId next, Instant now,
@@ -231,7 +266,7 @@ void Tenures::ask_to_release(uint32_t shard, Epoch epoch, ServerId next, Instant
   Ask& ask = asks_[shard];
   if (ask.is_answered || now < ask.deadline) return;
   ask = {next, now + within};
-  note_untold(shard, *tenure);
+  note_untold(*tenure);
 }
 
 bool Tenures::take_release(uint32_t shard, Epoch token) {
@@ -241,10 +276,11 @@ bool Tenures::take_release(uint32_t shard, Epoch token) {
 
 void Tenures::tell(std::vector<ServeEvent>& events, uint64_t& numbers, Instant now) {
   while (!untold_.empty() && events.size() + kMostEventsOfShard <= kMostServeEntries) {
-    const uint32_t shard = untold_.front();
+    if (untold_.size() > kFetchedAhead) prefetch_whole(untold_[kFetchedAhead]);
+    Tenure& tenure = *untold_.front();
     untold_.pop_front();
-    if (Tenure* tenure = entry_of(shard); tenure && std::exchange(tenure->is_untold, false))
-      tell_of(shard, *tenure, events, numbers, now);
+    tenure.is_untold = false;
+    tell_of(tenure.shard, tenure, events, numbers, now);
   }
 }
 
@@ -252,11 +288,7 @@ void Tenures::tell_of(uint32_t shard, Tenure& tenure, std::vector<ServeEvent>& e
                       uint64_t& numbers, Instant now) {
   using enum ServeEvent::Kind;
   const auto add = [&](ServeEvent::Kind kind) -> ServeEvent& {
-    ServeEvent& event = events.emplace_back();
-    event.kind = kind;
-    event.shard = shard;
-    event.token = tenure.told;
-    event.set = tenure.set;
+    ServeEvent& event = events.emplace_back(kind, shard, tenure.told, tenure.set);
     event.number = ++numbers;
     return event;
   };
@@ -280,6 +312,7 @@ void Tenures::tell_of(uint32_t shard, Tenure& tenure, std::vector<ServeEvent>& e
     event.id = tenure.skipped_by;
     event.reason = reason_for_skip(tenure);
   }
+  if (!tenure.is_held) return;
   const auto ask = asks_.find(shard);
   if (ask == asks_.end() || std::exchange(ask->second.is_told, true)) return;
   ServeEvent& event = add(kRelease);

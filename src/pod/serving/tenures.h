@@ -30,6 +30,7 @@ class Tenures {
     uint64_t checked_in = kNoRequest;
     uint64_t taken_over_in = kNoRequest;  // Unless a change has done that.
     uint64_t skipped_by = kNoRequest;     // The last OutOfSync that has left the set alone.
+    uint32_t shard = 0;
     bool is_held = false;
     bool needs_no_takeover = false;  // It has had none, and `checked_in` rests on the pod's word.
     bool has_fenced = false;  // The daemon has taken it over, or the shard has had no other tenure.
@@ -78,6 +79,7 @@ class Tenures {
   bool take_release(uint32_t shard, Epoch token);
 
   bool has_news() const { return !untold_.empty(); }
+  size_t shards_with_news() const { return untold_.size(); }
   // Adds events while a response has room. `numbers` counts those of the run.
   void tell(std::vector<ServeEvent>& events, uint64_t& numbers, Instant now);
 
@@ -90,20 +92,22 @@ class Tenures {
   };
 
   struct Copies {
-    size_t count = 0;              // How often the sets name the server.
+    size_t count = 0;              // Of the sets that have the server.
     std::vector<uint32_t> shards;  // Those whose sets have it, and some whose sets have had it.
   };
 
+  // The entry of each one's shard, or null. A gain or a loss makes its entry.
+  std::vector<Tenure*> fetch_entries(std::span<const TenureNews> page);
   // Null if the shard has none.
   Tenure* entry_of(uint32_t shard) const;
   Tenure& make_entry(uint32_t shard);
   void gain(const TenureNews& gain, Tenure& tenure, uint64_t map_version);
-  void lose(Epoch epoch, uint32_t shard);
-  void update_homes(uint32_t shard, Tenure& tenure, const CandidatesAnswer& set);
+  void lose(Epoch epoch, Tenure& tenure);
+  void update_homes(Tenure& tenure, const CandidatesAnswer& set);
   void update_set(uint32_t shard, Tenure& tenure, const CandidatesAnswer& set);
   void replace_set(uint32_t shard, Tenure& tenure, const CandidatesAnswer& set);
-  void note_untold(uint32_t shard, Tenure& tenure) {
-    if (!std::exchange(tenure.is_untold, true)) untold_.push_back(shard);
+  void note_untold(Tenure& tenure) {
+    if (!std::exchange(tenure.is_untold, true)) untold_.push_back(&tenure);
   }
   void prune(ServerId server, std::vector<uint32_t>& shards) const;
   void tell_of(uint32_t shard, Tenure& tenure, std::vector<ServeEvent>& events, uint64_t& numbers,
@@ -117,8 +121,10 @@ class Tenures {
   absl::flat_hash_map<ServerId, Copies> copies_;  // Of the servers that some set has.
   absl::btree_map<uint32_t, ServeEvent> verdicts_;
   absl::btree_map<uint32_t, Ask> asks_;
-  // The shards that have news, the oldest first. Some may have been forgotten since.
-  std::deque<uint32_t> untold_;
+  // Those of shards that have been forgotten. They are used again, and never freed.
+  std::vector<std::unique_ptr<Tenure>> spare_;
+  // The entries whose `is_untold` is set, the oldest first. A spare one keeps its place.
+  std::deque<Tenure*> untold_;
   absl::btree_set<uint32_t> lost_;  // Each is kept while older news of it may still come.
   Epoch unsettled_;
   uint64_t last_out_of_sync_ = kNoRequest;
