@@ -228,6 +228,20 @@ struct Reloader {
   GrpcServer& grpc;
 };
 
+// What a process needs at once when it takes over its cell's groups, and its daemon gains as many
+// shards again as it holds. Nobody waits long for a process of a cell that has no groups.
+size_t heap_for_takeover(const pod::Layout& layout, ServerId self) {
+  constexpr size_t kBytesPerShardOfCell = 300;
+  constexpr size_t kBytesPerShardOfDaemon = 1000;
+  constexpr size_t kMostBytes = 64 << 20;
+  if (self.value >= layout.servers()) return 0;
+  size_t bytes = 0;
+  for (const GroupId group : layout.groups_in(layout.cell_of(self)))
+    bytes += layout.shards_in(group) * kBytesPerShardOfCell;
+  if (bytes > 0) bytes += layout.shape().shards / layout.servers() * kBytesPerShardOfDaemon;
+  return std::min(bytes, kMostBytes);
+}
+
 Result<> serve(const Config& config) {
   Result<Keys> first_keys = Keys::read(config);
   if (!first_keys) return tl::unexpected(first_keys.error());
@@ -272,6 +286,7 @@ Result<> serve(const Config& config) {
                config.listen_address().of(Port::kGrpc));
   trim_heap();
   grow_heap_by_huge_pages(layout->shape().shards);
+  keep_heap_warm(heap_for_takeover(*layout, config.server.id));
   announce_ready();
   (*driver)->run();
   const std::optional<fabric::Dismissal>& dismissal = (*driver)->dismissal();

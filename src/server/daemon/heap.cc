@@ -4,6 +4,16 @@
 #include <jemalloc/jemalloc.h>
 #include <sys/mman.h>
 
+#include <algorithm>
+#include <cstdlib>
+#include <span>
+#include <tuple>
+#include <utility>
+
+#include "base/priority.h"
+#include "base/thread.h"
+#include "base/time.h"
+
 // The sanitizers bring allocators of their own.
 #pragma weak mallctl
 
@@ -27,6 +37,32 @@ constexpr size_t kLeastHugePieceInLargePod = 4 << 20;
 
 size_t least_huge_piece = kLeastHugePiece;
 extent_hooks_t* plain_hooks = nullptr;
+// jemalloc prefers the free pages that it mapped first, so these are used before any later ones.
+std::span<char> warm_pages;
+
+// Gives back only what lies outside the warm pages. To return true tells jemalloc that some pages
+// are still there, so that it does not take them for zeros.
+bool purge(extent_hooks_t*, void* piece, size_t, size_t offset, size_t length, unsigned) {
+  char* const first = static_cast<char*>(piece) + offset;
+  char* const end = first + length;
+  char* const kept = std::clamp(warm_pages.data(), first, end);
+  char* const kept_end = std::clamp(warm_pages.data() + warm_pages.size(), first, end);
+  const auto give_back = [](char* from, char* to) {
+    return from == to || ::madvise(from, to - from, MADV_DONTNEED) == 0;
+  };
+  return !give_back(first, kept) || !give_back(kept_end, end) || kept != kept_end;
+}
+
+// It changes no byte, so the pages may be in use meanwhile. Many processes may start on one machine
+// at once, so it takes its time.
+void touch(std::span<char> pages) {
+  constexpr size_t kBytesAtOnce = 128 << 10;
+  make_thread_background();
+  for (size_t done = 0; done < pages.size(); done += kBytesAtOnce) {
+    ::madvise(&pages[done], std::min(kBytesAtOnce, pages.size() - done), MADV_POPULATE_WRITE);
+    std::this_thread::sleep_for(2ms);
+  }
+}
 
 void* map_piece(extent_hooks_t*, void* wanted, size_t size, size_t alignment, bool* zero,
                 bool* commit, unsigned arena) {
@@ -42,6 +78,24 @@ void trim_heap() {
   if (&mallctl == nullptr) return;
   mallctl("thread.tcache.flush", nullptr, nullptr, nullptr, 0);
   mallctl("arena.4096.purge", nullptr, nullptr, nullptr, 0);
+}
+
+void keep_heap_warm(size_t bytes) {
+  constexpr size_t kPage = 4096;
+  if (plain_hooks == nullptr || bytes < kPage) return;
+  bytes -= bytes % kPage;
+  // In small pages, since a fresh huge one can hold the process up.
+  const size_t least = std::exchange(least_huge_piece, SIZE_MAX);
+  void* const block = std::aligned_alloc(kPage, bytes);
+  least_huge_piece = least;
+  if (block == nullptr) return;
+  warm_pages = {static_cast<char*>(block), bytes};
+  std::free(block);
+  // Without that thread, each page is kept from its first use on.
+  std::ignore = start_detached([] {
+    enter_heap();
+    touch(warm_pages);
+  });
 }
 
 void enter_heap() {
@@ -60,6 +114,8 @@ void grow_heap_by_huge_pages(uint32_t shards) {
   if (mallctl(name.c_str(), &plain_hooks, &size, nullptr, 0) != 0) return;
   static extent_hooks_t hooks = *plain_hooks;
   hooks.alloc = map_piece;
+  hooks.purge_forced = purge;
+  hooks.purge_lazy = nullptr;
   extent_hooks_t* given = &hooks;
   mallctl(name.c_str(), nullptr, nullptr, &given, sizeof(void*));
 }

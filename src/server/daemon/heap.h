@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 
 namespace tenure::server {
@@ -14,8 +15,14 @@ void trim_heap();
 // transparent huge pages, this does nothing.
 void grow_heap_by_huge_pages(uint32_t shards);
 
-// After that, a new thread whose first use of the heap may be to free a large block must call this.
-// Otherwise jemalloc sets the thread up while it holds a lock, and waits for that lock for ever.
+// After that, this keeps so much of the same heap in RAM, whether or not it is in use. A takeover
+// would otherwise spend half of its time in page faults (journal/warm-heap.md). Another thread
+// touches the pages, within about a second.
+void keep_heap_warm(size_t bytes);
+
+// After those two, a new thread whose first use of the heap may be to free a large block must call
+// this. Otherwise jemalloc sets the thread up while it holds a lock, and waits for that lock for
+// ever.
 void enter_heap();
 
 }  // namespace tenure::server
