@@ -399,6 +399,9 @@ void Table::record(std::span<const ServerIncarnation> incarnations) {
 }
 
 void Table::change_sets(const std::vector<NewSet>& sets, AskedBy asked_by) {
+  // A set takes only a few bytes of its record, but as long to apply as to look at so many rows.
+  constexpr uint64_t kRowsVisitedPerSet = 24;
+  rows_visited_ += sets.size() * kRowsVisitedPerSet;
   for (const auto& [index, servers] : sets) {
     chosen_.put_set(index, chosen_.version_of(index) + 1, servers);
     chosen_.note_author(
