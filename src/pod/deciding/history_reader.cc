@@ -83,9 +83,11 @@ bool HistoryReader::answer_at_hand(const Incoming& incoming) {
 }
 
 // A large group's segment is as much work as several seals, and a rescuer may have the readers of a
-// whole pod. A watcher that is behind cannot wait, and nobody waits for slack that never comes.
+// whole pod. In a fault even a small one holds writes up. A watcher that is behind cannot wait, and
+// nobody waits for slack that never comes.
 bool HistoryReader::is_put_off() {
-  const bool is_heavy = table_.values().size() > kLargeGroup || admission_.is_rescuing();
+  const bool is_heavy =
+      table_.values().size() > kLargeGroup || admission_.is_rescuing() || admission_.is_in_fault();
   if (waiting_.empty() || !is_heavy || admission_.has_slack()) {
     put_off_until_ = kNever;
     return false;

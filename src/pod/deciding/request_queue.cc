@@ -261,12 +261,14 @@ FairQueue& RequestQueue::queue_for_news(const WatchRequest& watch) {
 }
 
 // A table that follows the records has its answer as soon as the group has decided. A listing of
-// the moves takes longer than the decision, so all of this process's groups decide first.
+// the moves takes longer than the decision, so all of this process's groups decide first. That does
+// not hold after an excusal: the daemons can work on this group while the others are decided.
 Instant RequestQueue::answer_long_listings() {
   const Instant now = context_.now();
   if (!long_listings_.empty()) {
     long_listings_since_ = std::min(long_listings_since_, now);
-    if (admission_.is_any_deciding() &&
+    const bool do_writes_wait = table_.set_news().in(table_.settled() + 1).urgent_count > 0;
+    if (!do_writes_wait && admission_.is_any_deciding() &&
         now < long_listings_since_ + context_.layout.shape().epoch) {
       return now + context_.pace.retry;
     }
