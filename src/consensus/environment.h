@@ -97,8 +97,14 @@ class Environment {
   virtual void peek(ServerId memory, memory::Read read, Lifetime::Watch caller, OnAnswer done) {
     post(memory, read, std::move(caller), std::move(done));
   }
-  // Does the work in a step that has time for it, unless the caller is gone by then.
-  virtual void defer(Lifetime::Watch /*caller*/, std::function<void()> work) { work(); }
+  // Does the work in a step that has time for it, unless the caller is gone by then. The work may
+  // run on another thread, beside that of other logs, so of this environment it may use only the
+  // stopwatch. `then` follows in the same step, on the usual thread.
+  virtual void defer(Lifetime::Watch /*caller*/, std::function<void()> work,
+                     std::function<void()> then) {
+    work();
+    then();
+  }
   // Hints, which safety never rests on.
   virtual Contact contact(ServerId memory) const = 0;
   virtual const memory::HostInfo& last_info(ServerId memory) const = 0;

@@ -25,24 +25,29 @@ class Replay : public std::enable_shared_from_this<Replay> {
     for (const Run& run : beyond) bytes_left_ += run.entries.size();
   }
 
-  void start() { bytes_left_ <= kBytesAtOnce ? apply_slice(kLongestAtOnce) : await_step(); }
+  void start() {
+    if (bytes_left_ <= kBytesAtOnce) apply_slice(kLongestAtOnce);
+    go_on();
+  }
 
  private:
-  void await_step() {
-    environment_.defer(caller_, [self = shared_from_this()] { self->apply_slice(kLongestSlice); });
+  void go_on() {
+    if (!makes_sense_ || bytes_left_ == 0) return done_(makes_sense_);
+    const auto self = shared_from_this();
+    environment_.defer(
+        caller_, [self] { self->apply_slice(kLongestSlice); }, [self] { self->go_on(); });
   }
 
   void apply_slice(Duration longest) {
     const Instant end = environment_.stopwatch() + longest;
     const uint64_t enough_work = machine_.work_in_bytes() + kBytesInSlice;
     for (const size_t before = bytes_left_; bytes_left_ > 0;) {
-      if (!apply_entry()) return done_(false);
-      const bool is_enough = before - bytes_left_ >= kBytesInSlice ||
-                             machine_.work_in_bytes() >= enough_work ||
-                             environment_.stopwatch() >= end;
-      if (is_enough && bytes_left_ > 0) return await_step();
+      makes_sense_ = apply_entry();
+      if (!makes_sense_ || before - bytes_left_ >= kBytesInSlice ||
+          machine_.work_in_bytes() >= enough_work || environment_.stopwatch() >= end) {
+        return;
+      }
     }
-    done_(true);
   }
 
   bool apply_entry() {
@@ -69,6 +74,7 @@ class Replay : public std::enable_shared_from_this<Replay> {
   std::function<void(bool)> done_;
   size_t bytes_left_;
   bool is_after_hole_ = false;
+  bool makes_sense_ = true;
 };
 
 }  // namespace

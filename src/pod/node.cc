@@ -6,9 +6,9 @@
 namespace tenure::pod {
 
 Node::Node(const Layout& layout, const Tuning& tuning, ServerId self, uint64_t seed, Now now,
-           Network& network, Observer& observer, Stopwatch stopwatch)
-    : parts_(
-          std::make_unique<Parts>(layout, tuning, self, seed, now, network, observer, stopwatch)) {}
+           Network& network, Observer& observer, Stopwatch stopwatch, Cores cores)
+    : parts_(std::make_unique<Parts>(layout, tuning, self, seed, now, network, observer, stopwatch,
+                                     cores)) {}
 
 Node::~Node() = default;
 

@@ -30,7 +30,7 @@ class Node {
   // The seed must differ each time that a process starts. The layout may be of any decided
   // map that has this server. The network and the observer must outlive the Node.
   Node(const Layout& layout, const Tuning& tuning, ServerId self, uint64_t seed, Now now,
-       Network& network, Observer& observer, Stopwatch stopwatch = stopped_watch);
+       Network& network, Observer& observer, Stopwatch stopwatch = stopped_watch, Cores cores = {});
   ~Node();
 
   void begin_step(Now now);

@@ -8,13 +8,13 @@ namespace tenure::pod {
 
 Node::Parts::Parts(const Layout& first_layout, const Tuning& given_tuning, ServerId self,
                    uint64_t seed, Now now, Network& network, Observer& observer,
-                   Stopwatch stopwatch)
+                   Stopwatch stopwatch, Cores cores)
     : layout(first_layout),
       tuning(given_tuning),
       network(network),
       observer(observer),
       clock(Pace(tuning), host_clocks, consensus::majority_of(layout.shape().replicas), now),
-      context{layout, tuning, clock, self, seed, stopwatch} {}
+      context{layout, tuning, clock, self, seed, stopwatch, cores} {}
 
 void Node::Parts::begin_step(Now now) {
   const Pulser::Outlook outlook = pulser.begin_step(now.instant);

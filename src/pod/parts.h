@@ -21,7 +21,7 @@ namespace tenure::pod {
 // turns in a step.
 struct Node::Parts {
   Parts(const Layout& layout, const Tuning& tuning, ServerId self, uint64_t seed, Now now,
-        Network& network, Observer& observer, Stopwatch stopwatch);
+        Network& network, Observer& observer, Stopwatch stopwatch, Cores cores);
 
   void begin_step(Now now);
   Instant end_step();

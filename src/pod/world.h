@@ -2,6 +2,9 @@
 // Nothing here may call back into the Node.
 #pragma once
 
+#include <functional>
+#include <span>
+
 #include <string_view>
 #include <vector>
 
@@ -37,6 +40,17 @@ class Network {
 using Stopwatch = Instant (*)();
 // In a simulation a step takes no time.
 inline Instant stopped_watch() { return {}; }
+
+inline void run_in_turn(std::span<const std::function<void()>> works) {
+  for (const std::function<void()>& work : works) work();
+}
+
+// Does several pieces of work in the middle of a step, and returns when all have ended. The pieces
+// share nothing, so no result depends on whether they ran side by side.
+struct Cores {
+  uint32_t count = 1;  // So many pieces take no longer than one.
+  void (*run)(std::span<const std::function<void()>> works) = run_in_turn;
+};
 
 using tenure::Event;
 

@@ -13,7 +13,12 @@ class SlowProcess : public Process {
   using Process::Process;
 
   Instant stopwatch() const override { return Instant(machine.words.size() * 1ms); }
-  void defer(Lifetime::Watch, std::function<void()> work) override { next = std::move(work); }
+  void defer(Lifetime::Watch, std::function<void()> work, std::function<void()> then) override {
+    next = [=] {
+      work();
+      then();
+    };
+  }
 
   std::function<void()> next;
 };

@@ -13,6 +13,7 @@
 #include "lab/sim/scheduler.h"
 #include "lab/sim/zone_oracle.h"
 #include "pod/layout.h"
+#include "pod/world.h"
 
 namespace tenure::sim {
 
@@ -38,6 +39,7 @@ class Harness {
   explicit Harness(Plan plan, Trace trace = {});
 
   const Plan plan;
+  pod::Cores cores;    // Of the processes that start from now on.
   pod::Layout layout;  // By the newest map that any process has gone by.
   std::vector<pod::Layout> earlier_layouts;
   ZoneOracle zones{layout.map(), plan.shape.replicas};

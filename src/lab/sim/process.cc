@@ -56,7 +56,8 @@ void Process::start() {
   tuning.machine = machine();
   node_ = std::make_unique<pod::Node>(pod::first_layout(first_layout_, kept_map_, id_), tuning, id_,
                                       harness_.rng.next(), clocks(), static_cast<Network&>(*this),
-                                      static_cast<Observer&>(*this));
+                                      static_cast<Observer&>(*this), pod::stopped_watch,
+                                      harness_.cores);
   node_->recall_runs(kept_runs_);
   node_->recall_waits(kept_waits_);
   wake_after(harness_.now());

@@ -23,6 +23,7 @@ struct Context {
   const ServerId self;
   const uint64_t seed;
   const Stopwatch stopwatch = stopped_watch;
+  const Cores cores{};
   const CellId home = layout.cell_of(self);
   const uint32_t incarnation = std::max<uint32_t>(mix(seed), 1);  // Of this run of the process.
   const Pace pace{tuning};

@@ -120,11 +120,35 @@ Instant CellState::advance_group_states() {
   Instant due = kNever;
   for (size_t turn = 0; turn < group_states_.size(); ++turn) {
     if (effort_left_ == 0) return context_.now();
+    const size_t worked_for = do_deferred_work();
     due = std::min(due, group_states_[next_slot_]->advance());
+    if (worked_for > 1) due = context_.now();
     effort_left_ -= std::min(effort_left_, group_states_[next_slot_]->take_effort());
+    if (worked_for > 0) effort_left_ = 0;
     next_slot_ = (next_slot_ + 1) % group_states_.size();
   }
   return due;
+}
+
+// A dead leader's groups are taken over together, and to replay their logs is most of that.
+size_t CellState::do_deferred_work() {
+  std::vector<std::function<void()>> works;
+  std::vector<std::pair<GroupState*, std::function<void()>>> thens;
+  for (size_t ahead = 0; ahead < group_states_.size() && works.size() < context_.cores.count;
+       ++ahead) {
+    GroupState& group_state = *group_states_[(next_slot_ + ahead) % group_states_.size()];
+    std::optional<GroupState::Deferred> deferred = group_state.take_deferred();
+    if (!deferred && works.empty()) return 0;
+    if (!deferred) continue;
+    works.push_back(std::move(deferred->work));
+    thens.emplace_back(&group_state, std::move(deferred->then));
+  }
+  context_.cores.run(works);
+  for (const auto& [group_state, then] : thens) {
+    then();
+    group_state->take_effort();  // This step pays for all of it.
+  }
+  return works.size();
 }
 
 std::vector<CellState::Claim> CellState::consider() {

@@ -62,6 +62,9 @@ class CellState {
  private:
   // In turn, for as long as the step has effort left.
   Instant advance_group_states();
+  // That of the group whose turn it is, if it has any, and beside it that of the groups that
+  // follow. Returns for how many groups it has worked.
+  size_t do_deferred_work();
   void open_group_states();
   std::vector<Claim> consider();
   // Returns the claim that stands on the group, if any.

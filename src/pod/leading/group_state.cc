@@ -18,8 +18,6 @@ constexpr Duration kTrustAlarmLasts = 1h;
 // A call may have to wait for a takeover and a few records, each of which takes up to four syncs.
 constexpr int kMostSyncsInCall = 16;
 constexpr size_t kMostStatusRequests = 1 << 14;
-// It is all that a step has.
-constexpr uint64_t kEffortOfDeferredWork = 1 << 16;
 
 bool has_long_to_wait(const ProposeRequest& propose, const Context& context) {
   const WallTime soon = context.clock.time() + context.pace.far_tick;
@@ -160,7 +158,6 @@ bool GroupState::has_slow_disk() const {
 
 Instant GroupState::advance() {
   if (!status_requests_.empty()) answer_status_requests();
-  if (!deferred_.empty()) do_deferred_work();
   if (now() < due_) return due_;
   due_ = kNever;
   settings_.former = former_.found();
@@ -177,22 +174,23 @@ uint64_t GroupState::take_effort() {
   return std::exchange(effort_, 0) + (term() ? term()->ledger.take_effort() : 0);
 }
 
-void GroupState::defer(Lifetime::Watch caller, std::function<void()> work) {
-  deferred_.emplace_back(std::move(caller), std::move(work));
+void GroupState::defer(Lifetime::Watch caller, std::function<void()> work,
+                       std::function<void()> then) {
+  deferred_.push_back({std::move(caller), std::move(work), std::move(then)});
 }
 
-void GroupState::do_deferred_work() {
-  const auto [caller, work] = std::move(deferred_.front());
+std::optional<GroupState::Deferred> GroupState::take_deferred() {
+  while (!deferred_.empty() && deferred_.front().caller.expired()) deferred_.pop_front();
+  if (deferred_.empty()) return std::nullopt;
+  Deferred oldest = std::move(deferred_.front());
   deferred_.pop_front();
   wake();
-  if (caller.expired()) return;
   // A takeover that is replaying its log makes progress, and another would have to begin again.
   if (term() && term()->leader.is_replaying()) {
     term()->stalls_at = kNever;
     services_.admission.note_deciding(group());
   }
-  effort_ += kEffortOfDeferredWork;
-  work();
+  return oldest;
 }
 
 // A leader passes over its shards for this, so a turn has one answer, for all who ask the same.

@@ -44,6 +44,15 @@ class GroupState : public consensus::Environment {
   void resign(std::string reason);
   void take(Incoming incoming);
 
+  // As in Environment::defer.
+  struct Deferred {
+    Lifetime::Watch caller;
+    std::function<void()> work;
+    std::function<void()> then;
+  };
+  // The oldest that has a caller. It is up to whoever takes it to do it, before the next advance().
+  std::optional<Deferred> take_deferred();
+
   // Makes the next advance() look at everything, as an answer from a memory does.
   void wake() { due_ = kLongAgo; }
   // Returns when to call again.
@@ -87,7 +96,6 @@ class GroupState : public consensus::Environment {
   Candidate new_candidate() const;
   void begin_term(consensus::TakeoverPlan plan);
   bool has_slow_disk() const;
-  void do_deferred_work();
   void campaign(Candidate& candidate);
   void serve();
   void end_term(const consensus::Leader::Ending& ending);
@@ -110,7 +118,8 @@ class GroupState : public consensus::Environment {
   Instant stopwatch() const override { return context_.stopwatch(); }
   void post(ServerId memory, memory::Verb verb, Lifetime::Watch caller, OnAnswer done) override;
   void peek(ServerId memory, memory::Read read, Lifetime::Watch caller, OnAnswer done) override;
-  void defer(Lifetime::Watch caller, std::function<void()> work) override;
+  void defer(Lifetime::Watch caller, std::function<void()> work,
+             std::function<void()> then) override;
   Contact contact(ServerId memory) const override {
     return is_far(memory) ? services_.relays.contact(memory)
                           : services_.memories.contact_for_groups(memory);
@@ -143,7 +152,7 @@ class GroupState : public consensus::Environment {
 
   std::vector<Incoming> status_requests_;
   // Of its term and of its previews, one piece each at most.
-  std::deque<std::pair<Lifetime::Watch, std::function<void()>>> deferred_;
+  std::deque<Deferred> deferred_;
   uint64_t effort_ = 0;
   Random random_ = context_.random_for(settings_.group.value);
   consensus::Campaign campaign_{*this, random_};
