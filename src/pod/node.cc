@@ -211,7 +211,8 @@ ServerStatus Node::own_status() const {
 }
 
 bool Node::is_waited_for() const {
-  return parts_->leads() || parts_->fanout_cache.has_subscribers();
+  const bool judges = parts_->home.monitor().as_of() && !parts_->home.board().is_calm();
+  return judges || parts_->leads() || parts_->fanout_cache.has_subscribers();
 }
 
 const VerdictLog& Node::verdicts() const { return parts_->membership.verdicts(); }

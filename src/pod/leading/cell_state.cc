@@ -88,7 +88,19 @@ CellState::Review CellState::review(bool news, Monitor::Reach best) {
   news |= context_.now() >= next_turn_;
   if (!board_.take_news() && !news && !monitor_.is_due()) return {};
   is_blind_ = board_.fitness() == Fitness::kUnfit;
+  board_.note_better_judge(has_better_judge());
   return {.findings = monitor_.review(best), .claims = consider()};
+}
+
+// If all members probed the silent and read every memory, a mass fault would fill a crowded machine
+// just when the takeovers need it. So that is left to the first in rank of those who still pulse.
+bool CellState::has_better_judge() const {
+  if (leads_any_group() || campaigns() || !board_.is_watched(context_.self) || !monitor_.as_of())
+    return false;
+  const std::vector<Contender> ranked = contenders();
+  const Contender& heir = *std::ranges::find_if(
+      ranked, [&](const Contender& any) { return board_.is_watched(any.process); });
+  return heir.process != context_.self && !heir.is_blind && !heir.is_outsider;
 }
 
 Instant CellState::advance() {

@@ -77,6 +77,7 @@ class CellState {
   std::vector<Contender> contenders() const;
   std::span<const uint64_t> rounds_of(ServerId process) const;
   bool is_mid_epoch() const;
+  bool has_better_judge() const;
 
   const Context& context_;
   const LeaderServices& services_;

@@ -119,13 +119,13 @@ bool Board::is_wanted(const View& view, bool has_turn) const {
   const auto is_followed_here = [&](const auto& entry) {
     const auto& [process, presence] = entry;
     return presence.seen_on == view.memory && read_at_ < absent_at(presence) &&
-           !is_watched(process);
+           !is_watched(process) && !is_left_to_judge(process);
   };
   if (std::ranges::any_of(presences_, is_followed_here)) return true;
   if (view.memory == watched_ && !is_watched(context_.self)) return true;
   const auto is_stray = [&](ServerId accessor) {
     return accessor.value < context_.layout.servers() && !is_watched(accessor) &&
-           !membership_.is_dead(accessor);
+           !membership_.is_dead(accessor) && !is_left_to_judge(accessor);
   };
   // To a loop that is late itself, every memory seems late, and a read would change nothing.
   const bool is_late =
@@ -137,7 +137,8 @@ bool Board::is_wanted(const View& view, bool has_turn) const {
 
 bool Board::lacks_member(bool counts_dead) const {
   return std::ranges::any_of(context_.layout.servers_in(cell_), [&](ServerId member) {
-    return !is_watched(member) && (counts_dead || !membership_.is_dead(member));
+    return !is_watched(member) && (counts_dead || !membership_.is_dead(member)) &&
+           !is_left_to_judge(member);
   });
 }
 
@@ -145,9 +146,20 @@ bool Board::is_watched(ServerId process) const {
   return std::ranges::count(watched_processes_, process) > 0;
 }
 
+bool Board::is_left_to_judge(ServerId process) const {
+  if (!has_better_judge_ || is_watched(process) || context_.layout.cell_of(process) != cell_)
+    return false;
+  if (membership_.is_dead(process)) return true;
+  // One that pulses only on other memories has to be followed there.
+  const auto presence = presences_.find(process);
+  return presence != presences_.end() && presence->second.seen_on == watched_ &&
+         context_.now() < presence->second.heard + context_.pace.lasting_suspicion;
+}
+
 bool Board::is_calm() const {
   return !lacks_member(false) && std::ranges::all_of(presences_, [&](const auto& entry) {
-    return is_watched(entry.first) || read_at_ >= absent_at(entry.second);
+    return is_watched(entry.first) || read_at_ >= absent_at(entry.second) ||
+           is_left_to_judge(entry.first);
   });
 }
 

@@ -63,6 +63,11 @@ class Board {
   bool has_read_all() const { return !std::ranges::count(views_, kLongAgo, &View::read_at); }
   // Whether the Pulser sees that process pulsing, and will wake the loop when it stops.
   bool is_watched(ServerId process) const;
+  // While it holds, a cell-mate that ranks above this process is pulsing, and judges the cell.
+  void note_better_judge(bool has_one) { has_better_judge_ = has_one; }
+  // Whether this process leaves it to that cell-mate to find out why a member is not watched. It
+  // does so until the cell-mate's verdict is overdue.
+  bool is_left_to_judge(ServerId process) const;
   // Whether the loop may leave this board to the Pulser.
   bool is_calm() const;
   // By how quickly enough memories answer to be a group's majority.
@@ -146,6 +151,7 @@ class Board {
   Instant majority_read_at_ = kLongAgo;
   Instant read_at_ = kLongAgo;
   bool news_ = false;
+  bool has_better_judge_ = false;
   bool is_congested_ = false;
   std::pair<uint64_t, ServerId> newest_map_;
   Lifetime lifetime_;

@@ -60,7 +60,8 @@ std::vector<Monitor::Finding> Monitor::review(Reach best) {
 
   read_due_ = as_of() ? kNever : detector_.next_read(kLongAgo);
   for (const auto& [process, presence] : board_.presences()) {
-    if (!is_present(presence) || board_.is_watched(process)) continue;
+    if (!is_present(presence) || board_.is_watched(process) || board_.is_left_to_judge(process))
+      continue;
     const Instant as_if_heard = board_.absent_at(presence) - context_.pace.suspicion;
     read_due_ = std::min(read_due_, detector_.next_read(as_if_heard));
   }
@@ -80,7 +81,7 @@ std::vector<Monitor::Finding> Monitor::review(Reach best) {
 
 Health Monitor::judge(ServerId process) {
   if (has_exited(process, membership_.incarnation_of(process))) return Health::kExited;
-  if (board_.is_watched(process)) return Health::kAlive;
+  if (board_.is_watched(process) || board_.is_left_to_judge(process)) return Health::kAlive;
   const Instant on_board = board_.heard(process);
   const Instant seen_until = std::max(board_.read_at(), context_.now() - context_.pace.overdue);
   if (seen_until - on_board >= context_.pace.overdue) {
@@ -129,6 +130,7 @@ bool Monitor::has_exited(ServerId process, uint32_t incarnation) const {
 
 bool Monitor::is_present(const Board::Presence& presence) const {
   const ServerId process = presence.beat.process;
+  if (board_.is_left_to_judge(process)) return membership_.health_of(process) == Health::kAlive;
   const Instant absent_at = board_.absent_at(presence);
   // Memories that answer late still show who is there, and contenders must see each other's claims.
   const auto was_in_last_read = [&] {
