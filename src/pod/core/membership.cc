@@ -225,8 +225,11 @@ void Membership::note_surprise(WallTime time) {
 }
 
 void Membership::cast_doubt(const Report& report, const Report& before, WallTime judged_by) {
-  if (before.sign.daemon.is_calling() && !report.sign.daemon.is_calling())
+  // A dead server's last sign still shows its daemon, which the restarted process has yet to hear.
+  if (before.sign.daemon.is_calling() && !report.sign.daemon.is_calling() &&
+      !is_death(before.health)) {
     death_heard_at_ = clock_.now();
+  }
   // A daemon that is late needs no such care: those that hung with it are suspect by now.
   const bool has_just_left = has_left(report) && !has_left(before);
   if (!has_just_left && (report.health <= before.health || is_death(before.health))) return;
