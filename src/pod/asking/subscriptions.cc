@@ -8,8 +8,14 @@ namespace {
 // Of one slice. Then it is more likely this process that is cut off.
 constexpr uint32_t kMostAvoided = 2;
 
+// Every slice costs every cell a connection, and two messages in each epoch. But the pages of a mass
+// failover must not all pass through one process.
+constexpr uint32_t kGroupsInSlice = 12;
+
 uint32_t cells_in_slice(const Layout& layout) {
-  return static_cast<uint32_t>(std::ceil(std::sqrt(layout.cells())));
+  const auto least = static_cast<uint32_t>(std::ceil(std::sqrt(layout.cells())));
+  const uint32_t slices = (layout.groups() + kGroupsInSlice - 1) / kGroupsInSlice;
+  return std::max(least, (layout.cells() + slices - 1) / slices);
 }
 
 }  // namespace
