@@ -98,7 +98,7 @@ struct Node::Parts {
   Releases releases{context, router, daemons};
   Subscriptions subscriptions{context, membership, batcher, prober, ring};
   Feeds feeds{context, router, subscriptions};
-  FanoutCache fanout_cache{context, batcher, feeds};
+  FanoutCache fanout_cache{context, membership, batcher, feeds};
   Watches watches{context, router, feeds, runs};
   DaemonStream daemon_stream{
       {{context, membership, call_ids, splitter}, watches, releases, router}, membership, daemons};

@@ -144,11 +144,18 @@ Instant FanoutCache::remind(const Path& path, Subscriber& subscriber) {
 }
 
 // An epoch's seals wait for each other, so that they take one message, but not for long after their
-// tick. Other news waits only if a delivery has just left. Meanwhile the reader goes on, so that a
-// failover which follows a seal is fetched at once.
+// tick. So do a death's failovers on their way to the servers of a crowded pod, since each of
+// those deliveries wakes a process, its gRPC thread and its daemon. Other news waits only if a
+// delivery has just left. Meanwhile the reader goes on, so that a failover which follows a seal is
+// fetched at once.
 void FanoutCache::gather(Subscriber& subscriber) {
   const Instant now = context_.now();
-  const Instant soonest = std::max(now, subscriber.answered_at + context_.pace.between_deliveries);
+  const Pace& pace = context_.pace;
+  const bool awaits_failovers =
+      !subscriber.subscription.line.slice && now < membership_.death_heard_at() + pace.timeout;
+  const Duration gap = subscriber.subscription.line.slice ? pace.between_deliveries
+                                                          : pace.between_deliveries_in_cell;
+  const Instant soonest = std::max(now, subscriber.answered_at + gap);
   std::vector<Delivery::Answer>& answers = subscriber.answers;
   const size_t first = answers.size();
   const auto visit = [&](Topic topic, Topic next, const GroupSet& groups, const SharedPage& page) {
@@ -184,6 +191,8 @@ void FanoutCache::gather(Subscriber& subscriber) {
         due = now;
       } else if (pages.empty()) {
         continue;
+      } else if (awaits_failovers) {
+        due = std::max(soonest, now + pace.crowding);
       }
     } else if (is_change) {
       const Instant tick = context_.clock.instant_of(context_.layout.tick_of(topic.epoch));

@@ -16,8 +16,8 @@ namespace tenure::pod {
 // (journal/runs-in-batches.md).
 class FanoutCache {
  public:
-  FanoutCache(const Context& context, Batcher& batcher, Feeds& feeds)
-      : context_(context), batcher_(batcher), feeds_(feeds) {}
+  FanoutCache(const Context& context, const Membership& membership, Batcher& batcher, Feeds& feeds)
+      : context_(context), membership_(membership), batcher_(batcher), feeds_(feeds) {}
 
   void take(const Path& from, Subscription subscription);
   void begin_step() { effort_in_step_ = 0; }
@@ -60,6 +60,7 @@ class FanoutCache {
   void deliver(const Path& path, Subscriber& subscriber);
 
   const Context& context_;
+  const Membership& membership_;
   Batcher& batcher_;
   Feeds& feeds_;
   std::map<Name, Subscriber> subscribers_;

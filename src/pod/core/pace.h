@@ -101,6 +101,11 @@ struct Pace {
   // 6 ms. Between two deliveries of a fan-out cache to one subscriber, unless the second ends an
   // epoch. Likewise between two requests of one watch for large tables.
   const Duration between_deliveries;
+  // 0 ms. By how much the beat is longer than usual, as it is where many servers share a core.
+  // Waking a process is dear there, so news for many waits about so long for more.
+  const Duration crowding = std::max<Duration>(beat - Tuning().heartbeat, 0ns);
+  // 6 ms. Between two deliveries of a cell's cache.
+  const Duration between_deliveries_in_cell = std::max(between_deliveries, crowding);
   // 640 ms. Between two questions to a host about itself and its accessors.
   const Duration between_infos;
   // 250 ms. The longest that an Inquiry waits for a process. It is longer than the timeout, since
