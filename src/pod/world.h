@@ -28,7 +28,7 @@ class Network {
   // Requests to one memory should arrive in order. If they do not, it costs a new grant.
   virtual void post(ServerId memory, memory::Request request) = 0;
   virtual void send(ServerId process, Bytes message) = 0;
-  // Need not wake the receiver. It is seen at the latest in the next step that is due there.
+  // Need not wake the receiver. It is seen at the latest in the next step there.
   virtual void leave(ServerId process, Bytes message) { send(process, std::move(message)); }
   // A message of at most kMaxSignalBytes, which needs no connection and waits behind no other.
   virtual void signal(ServerId process, Bytes message) = 0;

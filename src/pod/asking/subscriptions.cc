@@ -121,11 +121,14 @@ void Subscriptions::send(const Line& line, Open& open) {
     open.receipt_due = now + open.wait_for_receipt;
   }
   Epoch furthest;
+  // Nothing can have come for it yet, and the cache looks for it as soon as anything does.
+  bool may_wait = !subscription.wants_receipt && !cuts_.expects_failovers();
   for (const auto& [topic, groups] : open.needs) {
     const auto runs = open.runs.find(topic);
     subscription.needs.push_back(
         {topic, groups, runs == open.runs.end() ? std::vector<NewRun>() : runs->second});
     furthest = std::max(furthest, topic.epoch);
+    may_wait &= topic == Topic::changes(context_.current_epoch() + 1);
   }
   const Instant tick = context_.clock.instant_of(context_.layout.tick_of(furthest));
   subscription.within = context_.pace.delivery_within(tick - now);
@@ -133,7 +136,8 @@ void Subscriptions::send(const Line& line, Open& open) {
   subscription.offset = context_.clock.offset();
   // A repeat for want of a receipt does not put off the time at which the cache counts as silent.
   if (now >= open.again_at) open.again_at = now + subscription.within + context_.pace.timeout;
-  batcher_.send({*open.sent_to}, encode(Item(std::move(subscription))));
+  const Bytes item = encode(Item(std::move(subscription)));
+  may_wait ? batcher_.leave({*open.sent_to}, item) : batcher_.send({*open.sent_to}, item);
 }
 
 // Going round a fan-out cache that is merely busy would only make more work, so the first is given
