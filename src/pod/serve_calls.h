@@ -80,6 +80,8 @@ struct ServeSink {
   std::function<void(ServeNews)> news;
   // The stream is over. It has no rejection if the daemon has left.
   std::function<void(std::optional<Rejection>)> ended;
+  // More is waiting for Node::resume. Until this is called, that may be put off to the next step.
+  std::function<void()> has_more = [] {};
 };
 
 }  // namespace tenure::pod

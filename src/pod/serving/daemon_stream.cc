@@ -134,7 +134,16 @@ Instant DaemonStream::advance() {
     return kNever;
   }
   if (stream_ && stream_->has_room) tell();
+  if (stream_ && !stream_->has_room && may_have_news() &&
+      !std::exchange(stream_->has_asked_for_room, true)) {
+    stream_->sink.has_more();
+  }
   return std::min(due, abandon_at_);
+}
+
+bool DaemonStream::may_have_news() const {
+  return run_->has_news() || told_under_ != membership_.version() || has_old_tenures_ ||
+         place_.settled == Epoch();
 }
 
 void DaemonStream::tell() {
@@ -148,7 +157,7 @@ void DaemonStream::tell() {
   const bool begins = run_->has_begun() && place_.settled == Epoch();
   if (std::exchange(stream_->is_answered, true) && events.empty() && !begins) return;
   if (run_->has_begun()) place_.settled = std::max(place_.settled, run_->settled());
-  stream_->has_room = false;
+  stream_->has_room = stream_->has_asked_for_room = false;
   stream_->sink.news({std::move(events), encode(place_)});
 }
 

@@ -40,6 +40,7 @@ class DaemonStream {
     CallId id;
     ServeSink sink;
     bool has_room = true;
+    bool has_asked_for_room = false;
     bool is_answered = false;
   };
 
@@ -49,6 +50,7 @@ class DaemonStream {
   // When the last of these servers died, if a view may excuse them all. Otherwise long ago.
   Instant death_to_excuse(std::span<const ServerId> servers) const;
   void end(std::optional<Rejection> why);
+  bool may_have_news() const;
   void tell();
   void tell_of_servers(std::vector<ServeEvent>& events);
   bool may_be_in_restart() const;

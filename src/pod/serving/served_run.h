@@ -41,6 +41,7 @@ class ServedRun {
   // The newest epoch of any group, once it has begun.
   Epoch settled() const { return unsettled_ - 1; }
   // Its watch has reached epochs that were given up, so it must begin again.
+  bool has_news() const { return !telling_.empty(); }
   bool has_met_loss() const { return has_met_loss_; }
   // Why the run must stop, if it must.
   const std::optional<Rejection>& failure() const { return failure_; }

@@ -86,7 +86,8 @@ class ServeStream : public Rpc::Stream {
 
   void open(pod::ServeCall call) {
     ttl_ = call.ttl;
-    const pod::ServeSink sink{on_loop(&ServeStream::on_news), on_loop(&ServeStream::on_ended)};
+    const pod::ServeSink sink{on_loop(&ServeStream::on_news), on_loop(&ServeStream::on_ended),
+                              on_loop(&ServeStream::on_more)};
     api_.backend.for_daemon(Backend::Urgency::kNow,
                             [shared = shared_, call = std::move(call), sink,
                              opened = on_loop(&ServeStream::on_opened)](pod::Node& node) {
@@ -134,8 +135,19 @@ class ServeStream : public Rpc::Stream {
 
   void on_news(pod::ServeNews news) {
     write_into(response_, news, has_columns_);
-    rpc_.write(response_,
-               [this] { tell_node([](pod::Node& node, pod::CallId id) { node.resume(id); }); });
+    is_writing_ = true;
+    has_more_ = false;
+    rpc_.write(response_, [this] {
+      is_writing_ = false;
+      tell_node([](pod::Node& node, pod::CallId id) { node.resume(id); },
+                has_more_ ? Backend::Urgency::kNow : Backend::Urgency::kInNextStep);
+    });
+  }
+
+  // If the last response has been written, the Node only needs a step in which to hear of that.
+  void on_more() {
+    has_more_ = true;
+    if (!is_writing_) tell_node([](pod::Node&, pod::CallId) {});
   }
 
   void on_ended(std::optional<pod::Rejection> why) {
@@ -148,6 +160,8 @@ class ServeStream : public Rpc::Stream {
   std::optional<Duration> ttl_;  // From the hello on.
   uint64_t last_id_ = 0;
   bool has_columns_ = false;
+  bool is_writing_ = false;
+  bool has_more_ = false;  // The Node has, since the last response.
   Instant heard_;
   RpcLoop::Timer reminder_{api_.loop};
   std::deque<pod::ServeRequest> parts_;  // Of the last request, that the Node has yet to be given.
