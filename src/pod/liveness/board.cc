@@ -118,8 +118,12 @@ bool Board::is_wanted(const View& view, bool has_turn) const {
   if (is_congested_ && !has_turn) return false;
   const auto is_followed_here = [&](const auto& entry) {
     const auto& [process, presence] = entry;
-    return presence.seen_on == view.memory && read_at_ < absent_at(presence) &&
-           !is_watched(process) && !is_left_to_judge(process);
+    if (presence.seen_on != view.memory || is_watched(process) || is_left_to_judge(process))
+      return false;
+    // A late memory shows only pulses that are too old for presence, and no verdict waits for it.
+    const bool may_pulse_late = memories_.contact(view.memory) == Contact::kLate &&
+                                context_.now() < presence.heard + context_.pace.timeout;
+    return read_at_ < absent_at(presence) || may_pulse_late;
   };
   if (std::ranges::any_of(presences_, is_followed_here)) return true;
   if (view.memory == watched_ && !is_watched(context_.self)) return true;
@@ -137,8 +141,9 @@ bool Board::is_wanted(const View& view, bool has_turn) const {
 
 bool Board::lacks_member(bool counts_dead) const {
   return std::ranges::any_of(context_.layout.servers_in(cell_), [&](ServerId member) {
-    return !is_watched(member) && (counts_dead || !membership_.is_dead(member)) &&
-           !is_left_to_judge(member);
+    if (is_watched(member) || (!counts_dead && membership_.is_dead(member))) return false;
+    return !is_left_to_judge(member) ||
+           context_.now() >= heard(member) + context_.pace.lasting_suspicion;
   });
 }
 
