@@ -76,7 +76,7 @@ ServeParts to_parts(const v1::ServeRequest& request) {
   for (const auto& tenure : request.resignations()) {
     with_room().resignations.push_back({tenure.shard(), Epoch(tenure.token())});
   }
-  parts.needs_id = entries > 0;
+  parts.entries = entries;
   if (request.leaving()) with_room().leaving = true;
   if (request.id() != 0 || entries > 0) with_room().has_more = false;
   return parts;

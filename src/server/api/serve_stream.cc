@@ -1,6 +1,5 @@
 // A Serve stream. It checks and carries messages: the rules of a run are in pod/serving. The Node
-// hands over one response at a time, and the next request is read only once the Node has taken the
-// last.
+// hands over one response at a time. Requests are read only a little ahead of what it has taken.
 
 #include <atomic>
 
@@ -10,6 +9,12 @@
 
 namespace tenure::server {
 namespace {
+
+// A mass fault brings a small request for each dead server. If each waited for the Node to take the
+// last, each would wake both threads. So this many entries may be read ahead, in all.
+constexpr size_t kMostEntriesAhead = 256;
+// The Node is woken after so long, though the next request has not come in whole.
+constexpr Duration kLongestReadingAhead = 1ms;
 
 class ServeStream : public Rpc::Stream {
  public:
@@ -64,7 +69,7 @@ class ServeStream : public Rpc::Stream {
     if (parts.hello.has_value() == ttl_.has_value()) {
       return pod::invalid("the first request needs a hello, and only that");
     }
-    if (parts.needs_id && parts.id <= last_id_) {
+    if (parts.entries > 0 && parts.id <= last_id_) {
       return pod::invalid("a request that asks for something needs an `id` above the last, {}",
                           last_id_);
     }
@@ -81,7 +86,24 @@ class ServeStream : public Rpc::Stream {
     if (parts.hello) return open(*std::move(parts.hello));
     reminder_.cancel();
     if (parts_.empty()) say_well();
+    const size_t entries = entries_ahead_ + std::max<size_t>(parts.entries, 1);
+    if (parts_.size() == 1 && rpc_.unread_bytes() > 0 && entries <= kMostEntriesAhead) {
+      entries_ahead_ = entries;
+      pass_on_ahead();
+    }
     pass_on();
+  }
+
+  void pass_on_ahead() {
+    tell_node([part = std::move(parts_.front())](
+                  pod::Node& node, pod::CallId id) mutable { node.take(id, std::move(part)); },
+              Backend::Urgency::kInNextStep);
+    parts_.clear();
+    if (!waker_.is_set()) waker_.set(clock_now() + kLongestReadingAhead, [this] { wake_node(); });
+  }
+
+  void wake_node() {
+    tell_node([](pod::Node&, pod::CallId) {});
   }
 
   void open(pod::ServeCall call) {
@@ -125,6 +147,8 @@ class ServeStream : public Rpc::Stream {
     heard_ = clock_now();
     api_.daemon.expect_request_within(*ttl_, rpc_);
     if (parts_.empty()) return read();
+    entries_ahead_ = 0;
+    waker_.cancel();
     tell_node([part = std::move(parts_.front()), then = on_loop(&ServeStream::pass_on)](
                   pod::Node& node, pod::CallId id) mutable {
       node.take(id, std::move(part));
@@ -147,7 +171,7 @@ class ServeStream : public Rpc::Stream {
   // If the last response has been written, the Node only needs a step in which to hear of that.
   void on_more() {
     has_more_ = true;
-    if (!is_writing_) tell_node([](pod::Node&, pod::CallId) {});
+    if (!is_writing_) wake_node();
   }
 
   void on_ended(std::optional<pod::Rejection> why) {
@@ -164,6 +188,8 @@ class ServeStream : public Rpc::Stream {
   bool has_more_ = false;  // The Node has, since the last response.
   Instant heard_;
   RpcLoop::Timer reminder_{api_.loop};
+  RpcLoop::Timer waker_{api_.loop};
+  size_t entries_ahead_ = 0;  // Since the Node last said that it had taken a request.
   std::deque<pod::ServeRequest> parts_;  // Of the last request, that the Node has yet to be given.
   v1::ServeResponse response_;
 };
