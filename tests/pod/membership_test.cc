@@ -58,6 +58,18 @@ TEST_F(MembershipTest, ReportsComeToTheSameInAnyOrder) {
   } while (std::ranges::next_permutation(order).found);
 }
 
+TEST_F(MembershipTest, TheReturnOfADeadServerIsNoDeathThoughItsDaemonHasYetToCall) {
+  Report served = alive(p);
+  served.sign.daemon.state = DaemonSign::State::kOnTime;
+  membership.take(served);
+  membership.take(found(served, Health::kSilent));
+  const Instant died_at = membership.death_heard_at();
+  pass(1s);
+  membership.take(alive(p, 8));
+  EXPECT_FALSE(membership.is_dead(p));
+  EXPECT_EQ(membership.death_heard_at(), died_at);
+}
+
 TEST_F(MembershipTest, ADaemonsFormerStateNeverReturnsThoughBothSignsAreOfOneMoment) {
   Membership of_p(layout, pace, clock, p, 7);
   of_p.issue(DaemonSign{DaemonSign::State::kLate, 1});

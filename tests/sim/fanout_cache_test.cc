@@ -298,6 +298,28 @@ TEST(FanoutCaches, TellEveryServerOfItsFailoversInTime) {
   }
 }
 
+// The beat is that of a crowded machine, and the groups' memories answer after different times.
+TEST(FanoutCaches, PassAllOfADeathsFailoversToAServerInOneDelivery) {
+  Plan plan = watched_plan(104, 2000);
+  plan.shape.candidates = 0;
+  plan.shape.epoch = 3 * kWatchedEpoch;
+  OwnWatchers watchers(plan);
+  Harness& harness = watchers.harness;
+  Pod& pod = watchers.simulation.pod;
+  for (const ServerId id : harness.layout.servers_in(CellId(2))) pod.wire.slow(id, 3ms);
+  harness.run_until(harness.epoch() + 2, 100ms);
+  const auto mates = harness.layout.servers_in(CellId(4));
+  int deliveries = 0;
+  pod.hooks.sending = [&, tag = encode(pod::Item(pod::Delivery())).front()](
+                          Traffic traffic, ServerId, ServerId to, ByteView message) {
+    deliveries += traffic == Traffic::kMessage && to == mates[5] && message.starts_with(tag);
+  };
+  pod.process(ServerId(61)).crash();
+  harness.scheduler.run_for(2 * plan.tuning.timeout);
+  EXPECT_GT(watchers.owns[mates[5].value].gained_early, 0);
+  EXPECT_EQ(deliveries, 1);
+}
+
 // Server 103 is the fan-out cache of a slice. Server 8 is that of a cell, and leads its groups.
 TEST(FanoutCaches, ThatLoseTheirMessagesAsAServerDiesDelayNoFailover) {
   for (const uint32_t cut_off : {103, 8}) {

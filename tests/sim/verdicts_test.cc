@@ -175,6 +175,25 @@ TEST_P(CutBetweenTwoCells, CostsNoHealthyServerAShardThoughALeaderStops) {
   EXPECT_THAT(losers_within(2s), testing::ElementsAre(cell(0).front().value));
 }
 
+TEST_F(Judgements, AreLeftToTheFirstInRankWhoStillPulses) {
+  const Servers mates = cell(1);
+  std::set<ServerId> judges;
+  pod.hooks.verdict = [&](const pod::Report& verdict) { judges.insert(verdict.judge); };
+  crash({mates[0], mates[1], mates[4]});
+  EXPECT_THAT(losers_within(200ms),
+              testing::ElementsAre(mates[0].value, mates[1].value, mates[4].value));
+  EXPECT_THAT(judges, testing::ElementsAre(mates[2]));
+}
+
+TEST_F(Judgements, FallToTheNextInRankInTimeIfTheFirstDiesBeforeItsVerdict) {
+  const Servers mates = cell(1);
+  const Duration timeout = harness.plan.tuning.timeout;
+  crash({mates[0]});
+  run_for(timeout / 2);
+  crash({mates[1]});
+  EXPECT_THAT(losers_within(timeout), testing::Contains(mates[0].value));
+}
+
 TEST_F(Judgements, OfARescuerWaitForTheOnlyMemoryOnWhichAServerPulses) {
   Servers mates = cell(1);
   const ServerId lonely = mates.back();
@@ -187,6 +206,24 @@ TEST_F(Judgements, OfARescuerWaitForTheOnlyMemoryOnWhichAServerPulses) {
     EXPECT_THAT(losers_within(200ms), testing::IsEmpty());
     pod.wire.heal(cut);
     run_for(517ms);
+  }
+}
+
+// Its answers come too late for a verdict to wait for them, at every phase of the beat.
+TEST_F(Judgements, OfARescuerFollowAServerOnALateMemory) {
+  Servers mates = cell(1);
+  const ServerId lonely = mates.back();
+  mates.pop_back();
+  pod.wire.cut(around({lonely}, {.messages = false, .only_from = mates}));
+  run_for(1s);
+  for (int phase = 0; phase < 10; ++phase) {
+    pod.wire.slow(lonely, 15ms);
+    run_for(500ms);
+    pod.wire.slow(lonely, 16ms);
+    const auto cut = pod.wire.cut(around(cell(1), {.memory = false, .spares_connections = true}));
+    EXPECT_THAT(losers_within(200ms), testing::IsEmpty()) << phase;
+    pod.wire.heal(cut);
+    run_for(511ms);
   }
 }
 
