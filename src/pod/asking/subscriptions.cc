@@ -8,8 +8,8 @@ namespace {
 // Of one slice. Then it is more likely this process that is cut off.
 constexpr uint32_t kMostAvoided = 2;
 
-// Every slice costs every cell a connection, and two messages in each epoch. But the pages of a mass
-// failover must not all pass through one process.
+// Every slice costs every cell a connection, and two messages in each epoch. But the pages of a
+// mass failover must not all pass through one process.
 constexpr uint32_t kGroupsInSlice = 12;
 
 uint32_t cells_in_slice(const Layout& layout) {

@@ -104,6 +104,10 @@ struct Pace {
   // 0 ms. By how much the beat is longer than usual, as it is where many servers share a core.
   // Waking a process is dear there, so news for many waits about so long for more.
   const Duration crowding = std::max<Duration>(beat - Tuning().heartbeat, 0ns);
+  // 5 and 15 ms. `round` and `round_in_cell` while nobody has lately died or been suspected, as
+  // when hundreds of servers return.
+  const Duration calm_round = round + crowding / 2;
+  const Duration calm_round_in_cell = round_in_cell + crowding * 3;
   // 6 ms. Between two deliveries of a cell's cache.
   const Duration between_deliveries_in_cell = std::max(between_deliveries, crowding);
   // 640 ms. Between two questions to a host about itself and its accessors.

@@ -285,11 +285,13 @@ Instant Rounds::tend_links() {
     if (!follows && is_surprised() && membership_.gathering_ends() != kNever)
       return last_round + pace.round_after_exit;
     // A new leader holds its seal for only a round trip, in which proposals must come to it again.
-    if (!follows)
-      return last_round + (has_new_claim || follows_death() ? pace.quick_round : pace.round);
+    if (!follows && (has_new_claim || follows_death())) return last_round + pace.quick_round;
+    const bool is_calm = !follows_death() && !membership_.has_recent_suspects();
+    if (!follows) return last_round + (is_calm ? pace.calm_round : pace.round);
     if (has_new_claim) return last_to_followers + pace.quick_round;
     // No failover waits for a follower to hear of an exit, so the leaders get the cores first.
-    return is_surprised() ? link.news_since + pace.round : last_to_followers + pace.round_in_cell;
+    if (is_surprised()) return link.news_since + pace.round;
+    return last_to_followers + (is_calm ? pace.calm_round_in_cell : pace.round_in_cell);
   };
 
   Instant due = kNever;

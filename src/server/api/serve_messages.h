@@ -12,7 +12,7 @@ struct ServeParts {
   // None if the request only says that the daemon is well. Each is little work for the Node.
   std::vector<pod::ServeRequest> requests;
   uint64_t id = 0;
-  size_t entries = 0;  // Of all kinds. A request that has any needs an id.
+  size_t entries = 0;          // Of all kinds. A request that has any needs an id.
   bool wants_columns = false;  // By its hello.
   pod::Accepted sets;          // Whether every one is well formed.
 };

@@ -189,7 +189,7 @@ class ServeStream : public Rpc::Stream {
   Instant heard_;
   RpcLoop::Timer reminder_{api_.loop};
   RpcLoop::Timer waker_{api_.loop};
-  size_t entries_ahead_ = 0;  // Since the Node last said that it had taken a request.
+  size_t entries_ahead_ = 0;             // Since the Node last said that it had taken a request.
   std::deque<pod::ServeRequest> parts_;  // Of the last request, that the Node has yet to be given.
   v1::ServeResponse response_;
 };
