@@ -95,7 +95,8 @@ class Node {
   // Whether this process reaches enough of its cell's memories to lead.
   bool ready() const;
   Readiness readiness() const;
-  // Whether other processes wait for it: it leads or sets out to, or it is their fan-out cache.
+  // Whether other processes wait for it: it leads or sets out to, it is judging a silent cell-mate,
+  // or it is their fan-out cache.
   bool is_waited_for() const;
   // Its own server's, as it sees it.
   ServerStatus own_status() const;

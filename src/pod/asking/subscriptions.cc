@@ -121,7 +121,7 @@ void Subscriptions::send(const Line& line, Open& open) {
     open.receipt_due = now + open.wait_for_receipt;
   }
   Epoch furthest;
-  // Nothing can have come for it yet, and the cache looks for it as soon as anything does.
+  // In a calm the cache has nothing before the next tick, and finds this when news wakes it.
   bool may_wait = !subscription.wants_receipt && !cuts_.expects_failovers();
   for (const auto& [topic, groups] : open.needs) {
     const auto runs = open.runs.find(topic);

@@ -12,7 +12,8 @@ namespace tenure::pod {
 
 // Watches the processes of one cell: gathers evidence from the board, from probes and from their
 // memory hosts, and puts it to the failure detector.
-// Every process does so for its own cell all the time, so that timeouts never add up.
+// Every process counts the silences in its own cell all the time, so that timeouts never add up.
+// But it gathers no further evidence on those that Board::is_left_to_judge() names.
 class Monitor {
  public:
   // Graver than what the membership view has.
