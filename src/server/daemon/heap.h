@@ -16,8 +16,8 @@ void trim_heap();
 void grow_heap_by_huge_pages(uint32_t shards);
 
 // After that, this keeps so much of the same heap in RAM, whether or not it is in use. A takeover
-// would otherwise spend half of its time in page faults (journal/warm-heap.md). Another thread
-// touches the pages, within about a second.
+// would otherwise spend half of its time in page faults (journal/the-faults-own-path.md). Another
+// thread touches the pages, within about a second.
 void keep_heap_warm(size_t bytes);
 
 // After those two, a new thread whose first use of the heap may be to free a large block must call
