@@ -9,7 +9,7 @@ enable_testing()
 add_subdirectory(proto)
 
 # Each folder depends only on those before it.
-foreach(folder base memory consensus ownership pod fabric server client lab cli)
+foreach(folder base memory consensus ownership pod replica fabric server client lab cli)
   add_subdirectory(src/${folder})
 endforeach()
 

@@ -14,6 +14,7 @@ they were measured at the time, and the current ones are in [docs/performance.md
 | Must a failover wait for the tick? | No: it decides the next epoch at once | [Early failover](failure-detector.md) |
 | What does a failover write? | A view of the servers, and no list of shards | [Views](views.md) |
 | Who takes a dead server out of the sets? | The view that finds it dead | [Excusing](excusing.md), by [the rules for copies](copies.md) |
+| Who keeps the rules of the data path? | A library with no I/O, which hands its user jobs and messages | [The replica library](replica.md) |
 | Who leads? | Each process has a rank, and waits for its turn | [One rule for leading](one-rule-for-leading.md) |
 | Whose clock makes a tick? | Those of a majority of the memory hosts | [Clocks](clocks.md) |
 | How far is a disk trusted after a power cut? | Quorums allow for old copies | [Power cuts](power-cuts.md) |
@@ -32,7 +33,7 @@ Older entries use [older words](names.md#old-words-and-new). No entry is removed
 | Liveness | [Rounds](rounds.md) · [One rule for leading](one-rule-for-leading.md) · [One rule for delivery](delivery.md) · [Pulses](pulses.md) · [What it still misses](liveness-misses.md) |
 | Tuning | [Where the time of a write stall goes](where-the-time-goes.md) · [From a verdict to a write](the-faults-own-path.md) · [Its figures](tuning-figures.md) · [The figures of 0.4.0](final-figures.md) · [Deciding before listing](deciding-before-listing.md) · [Telling before sealing, and each miss](telling-before-sealing.md) · [From a verdict to a client](failover-hops.md) · [The client's transport](client-transport.md) · [What safety cost](cost-of-safety.md) |
 | For operators | [Creating shards](creating-shards.md) · [Zones](zones.md) · [Maintenance](maintenance.md) · [Accidents](accidents.md) |
-| For storage daemons | **[Views that excuse the dead](excusing.md)** · **[Homes, sets and tenures](copies.md)** · **[Homes in the log](homes.md)** · [Work that gives way](giving-way.md) · [Serve](serve.md) · [Copies out of sync](out-of-sync.md) · [Hand-overs](hand-overs.md) · **[Resigning](resigning.md)** |
+| For storage daemons | **[Views that excuse the dead](excusing.md)** · **[Homes, sets and tenures](copies.md)** · **[Homes in the log](homes.md)** · [Work that gives way](giving-way.md) · **[The replica library](replica.md)** · [Serve](serve.md) · [Copies out of sync](out-of-sync.md) · [Hand-overs](hand-overs.md) · **[Resigning](resigning.md)** |
 | The protocol | [Two buffers and a log](log-layout.md) · [Permissions, or plain Disk Paxos](permissions-or-disk-paxos.md) · [The pod map](pod-map.md) · [Repairing it](map-repair.md) · [Whose clock makes a tick](clocks.md) · [A power cut, and a machine that stays dead](power-cuts.md) · [What a recovery keeps](recovery.md) |
 | Failover | **[Early failover, and one failure detector](failure-detector.md)** · [The worst faults](rescue.md) · [Late seals](late-seals.md) · [Clients](client-failover.md) · [Refusals](refusals.md) · [Stale tables](stale-tables.md) · [Which memory graph](memory-graph.md) · [Copies in sync](in-sync-sets.md) · [Going home](going-home.md) · [Storage daemons](keepalive.md) · [Two runs, one token](runs.md) |
 | Cost | [Groups, leaders, durability and transport](groups-and-leaders.md) · [The hot paths](hot-paths.md) · [The slowest reads](tails.md) · [Every server watches its shards](exchanges.md) · [Watches share what they fetch](shared-watches.md) · [Four collapses](overload.md) · [Admission](admission.md) · [Flat memory](flat-memory.md) · [etcd beside it](etcd.md) · [A crowd at the last process](last-process.md) · [What a calm pod costs](calm-cost.md) · [One writer](one-writer.md) · [1,000 servers on one machine](thousand.md) |

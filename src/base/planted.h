@@ -6,6 +6,35 @@ namespace tenure {
 
 enum class Bug {
   kNone,
+  // These are in the replica library.
+  kCopyObeysOldToken,          // A copy obeys whoever asks.
+  kSessionOutlastsRun,         // A primary goes on using a copy that has restarted.
+  kTrustRestartedCopy,         // A takeover counts such a copy as having run all along.
+  kSkipComparingLastWrites,    // It keeps members whose last writes differ.
+  kCompareWholeStamps,         // It drops members that the last primary had yet to stamp.
+  kServeWhileSetIsNew,         // It needs no record though the set is new,
+  kDoubtTrustsMembers,         // or in doubt.
+  kFirstRecentMemberWins,      // Among restarted members, it waits for one with the set's version.
+  kRestartedMembersSuffice,    // It never asks the other servers,
+  kSearchAsksOnlyHomes,        // or asks only the homes,
+  kDoubtAsksOnlyHomes,         // or does so for a set in doubt.
+  kStampFromBeforeLossCounts,  // A stamp may have the set's version though a recovery lies between.
+  kNewestMustBeMember,         // A shard waits if its newest copy is outside the set.
+  kKeepEqualRestartedCopies,   // Restarted copies with one stamp count as having the same data.
+  kBlankSetBeginsEmpty,        // A used shard begins anew if no copy can be found.
+  kRecordBeforeFirstStamp,     // A new set is recorded while its disks are still blank.
+  kDeletedShardsDataStays,     // A shard takes over the data of the last one with its number.
+  kReadBeforeStamp,            // A primary stamps the members only by its writes.
+  kReadsAskNobody,             // A primary reads its own copy and asks no other.
+  kReadsSkipAddedCopy,         // It does not ask a copy that it has asked to add,
+  kWritesSkipAddedCopy,        // or does not wait for that copy's writes.
+  kAcknowledgeOnOneCopy,       // It ignores `min_copies`.
+  kRejoinUnfilled,             // It puts a copy back as it is, if it has itself written nothing.
+  kFillWithoutReadingSet,      // It fills a copy though it may have been deposed.
+  kDeriveSetFromDeath,         // It works out for itself whom the pod has excused.
+  kAdoptSetThatWasRead,        // It adopts a set that may be from after its tenure.
+  kEraseWithoutPrimarysWord,   // A copy that is neither a home nor a member erases itself.
+  // The rest are in the pod.
   kOverwriteOnlyCopy,      // A record is written over the newest one instead of beside it.
   kTrustLength,            // A record of the right length counts as complete.
   kGrantToProcess,         // A host checks who holds the grant, but not under which key.

@@ -30,7 +30,7 @@ def lint(tree, check, file, text):
     unit.write_text(f'#include "{neighbour}"\n#include "{tree / file}"\n')
     command = f"g++ -std=c++20 -O2 -o x.cc.o -c {unit}"
     run(*command.split())
-    for folder in ["memory", "consensus", "ownership", "pod"]:
+    for folder in ["memory", "consensus", "ownership", "pod", "replica"]:
         (tree / "build/src" / folder).mkdir(parents=True)
         run("ar", "rc", f"build/src/{folder}/libtenure_{folder}.a", *tree.glob("*.o"))
     entry = {"directory": str(tree), "command": command, "file": str(unit)}

@@ -39,6 +39,8 @@ void Daemon::call_again() {
 }
 
 void Daemon::call(bool leaving) {
+  // The Serve streams of the ReplicaDaemons take the place of these calls.
+  if (harness_.plan.kind == Kind::kReplicas) return;
   pod::KeepAliveCall call{harness_.plan.tuning.timeout, process_.id(), life_, leaving};
   call.keeps_sets = harness_.draws_keeper(process_.id(), life_);
   process_.call([this, call](pod::Node& node) {

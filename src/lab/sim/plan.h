@@ -134,12 +134,13 @@ enum class Kind : uint8_t {
   kStandoffs,  // A pileup in up to five cells, of the faults that mislead. Likewise.
   kExcusals,   // A storm of any kind, in a pod whose daemons keep their sets. Likewise.
   kHomes,      // The same, while an operator changes homes, and the daemons follow them.
+  kReplicas,   // A storm that also strikes storage daemons, which run the replica library.
 };
 
-inline constexpr Kind kKinds[] = {Kind::kRaces,   Kind::kClocks, Kind::kShipped,   Kind::kLasting,
-                                  Kind::kDaemons, Kind::kForks,  Kind::kPileups,   Kind::kRollbacks,
-                                  Kind::kZones,   Kind::kShards, Kind::kStandoffs, Kind::kExcusals,
-                                  Kind::kHomes};
+inline constexpr Kind kKinds[] = {
+    Kind::kRaces,     Kind::kClocks,   Kind::kShipped,   Kind::kLasting, Kind::kDaemons,
+    Kind::kForks,     Kind::kPileups,  Kind::kRollbacks, Kind::kZones,   Kind::kShards,
+    Kind::kStandoffs, Kind::kExcusals, Kind::kHomes,     Kind::kReplicas};
 inline constexpr size_t kKindsOfBurden = static_cast<size_t>(Burden::kRackReturns) + 1;
 inline constexpr size_t kPlainBurdens = static_cast<size_t>(Burden::kCrashLoop);
 inline constexpr size_t kKindsOfTrouble = static_cast<size_t>(Trouble::kDaemonsLeave) + 1;

@@ -44,7 +44,10 @@ void SetOracle::decided(uint32_t shard, const ownership::ServerList& servers, co
             std::none_of(first, end, drops_it_unchecked));
   });
   const bool is_drop = !kept.empty() && kept.size() < before.size() && kept == servers;
-  if (!is_drop && std::ranges::none_of(known.requests, is_entitled)) {
+  const bool is_interims = std::ranges::any_of(known.interims, [&](const Entry& entry) {
+    return entry.servers == servers && entry.version == known.set.version;
+  });
+  if (!is_drop && !is_interims && std::ranges::none_of(known.requests, is_entitled)) {
     harness_.fail("candidates",
                   "shard {} was given {} after version {}, which its primary did not ask", shard,
                   fmt::join(servers, ","), known.set.version);

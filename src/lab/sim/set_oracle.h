@@ -30,6 +30,8 @@ class SetOracle {
   ShardOracle shards;
 
   void asked(std::optional<ServerId> primary, const Entry& entry);
+  // No claim is followed here, so only the version is held against such a request.
+  void asked_as_interim(const Entry& entry) { shards_[entry.shard].interims.push_back(entry); }
   // That entitles the primary's process to take the server out of any set of that tenure.
   void asked_to_drop(uint32_t shard, Drop drop) { shards_[shard].drops.push_back(drop); }
   void gained_with_whole_copy(uint32_t shard, ServerId primary, Epoch token) {
@@ -101,6 +103,7 @@ class SetOracle {
     std::set<const Proposal*> listed_by;
     bool is_primarys = false;
     std::vector<std::pair<std::optional<ServerId>, Entry>> requests;
+    std::vector<Entry> interims;
     std::vector<Drop> drops;
     std::vector<ownership::CandidateSet> granted;
     std::vector<std::pair<ownership::CandidateSet, const Proposal*>> history;

@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "consensus/quorum.h"
 #include "lab/sim/pileup.h"
+#include "lab/sim/replica_run.h"
 #include "lab/sim/rollback.h"
 
 namespace tenure::sim {
@@ -294,6 +295,8 @@ Verdict run(Plan plan, Trace trace) {
       Pileup(simulation.pod, simulation.auditor, simulation.clients, simulation.human).go_through();
     } else if (harness.plan.kind == Kind::kRollbacks) {
       Rollback(simulation).go_through();
+    } else if (harness.plan.kind == Kind::kReplicas) {
+      ReplicaRun(simulation).go_through();
     } else if (harness.plan.incidents.empty()) {
       simulation.run_storm();
       simulation.examine();

@@ -6,6 +6,7 @@
 
 #include "base/clock.h"
 #include "base/cores.h"
+#include "lab/sim/replica_plan.h"
 #include "lab/sim/trace_text.h"
 
 namespace tenure::sim {
@@ -49,6 +50,8 @@ Plan SweepOptions::plan_for(uint64_t seed) const {
       return with_homes(draw_plan(seed, servers));
     case Kind::kExcusals:
       return with_excusals(draw_plan(seed, servers));
+    case Kind::kReplicas:
+      return draw_replica_plan(seed, servers);
     case Kind::kRollbacks:
       return with_rollback(draw_plan(seed, servers));
     case Kind::kZones:

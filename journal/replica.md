@@ -1,0 +1,151 @@
+# The replica library
+
+`src/replica` keeps rules 9 to 12 of [the design for copies](copies.md), so that a storage team need not. This entry has its interface, the choices within it, and how it is checked.
+
+## The problem
+
+[The guide to a data path](../docs/data-path.md) has ten steps and dozens of rules. A trial store took 22 rules, left three steps out, and stalled eight shards by mistake.
+The only whole implementation was the block device, which has a thread for each volume and has never run in the simulator. [The model](../spec/copies/README.md) checks the rules, but no code that keeps them.
+
+Three users were in mind: the block device, a key-value store on SQLite in about 150 lines of Python, and a benchmark with 250,000 shards.
+
+## The interface
+
+One `Replica` holds all the shards of one server. It has no I/O, no threads and no clock, and is driven in steps, as the `Node` is.
+
+```cpp
+Replica replica({.self = server, .seed = random});
+for (auto [shard, stamp] : stamps_on_disk) replica.load(shard, stamp);
+
+replica.begin_step(now);
+replica.write(call, shard, data);        // From a client. So is read().
+replica.receive(peer, header, data);     // From another server.
+replica.finish(job, result);             // From the disk.
+replica.take(events);                    // From the pod.
+Output& output = replica.end_step();     // Messages, jobs, answers, calls of the pod, notices.
+```
+
+| The user's duty | In the interface |
+|---|---|
+| Apply writes in order, with their stamps, and sync before answering | Jobs `kWrite` and `kRead`, and `finish` |
+| Store one small stamp for each shard | `Job::stamp`, which is 32 bytes, and `load`. Jobs `kStamp` and `kErase` |
+| Copy a shard's data when asked | Jobs `kReadPiece` and `kApplyPiece` |
+| Carry messages between servers, and authenticate them | `Output::messages` and `receive`. They may be lost, repeated or overtaken |
+| Pass requests to the pod, and its answers back | The plain structs of `pod_calls.h`. This needs no judgement, so a binding can do it once for all users |
+
+The user never sees a token, a set or a retry. A shard that waits brings a `Notice`, and `explain` turns that into the cause and an operator's next step.
+One duty is left that no library can take: a client that gives a write up and sends a later one must number them, since the first may still land. A write returns the result of applying it, so a store can refuse a repeat in its own data.
+
+### The options
+
+| Option | Why it lost or won |
+|---|---|
+| `begin`, `admit` and `end`, with the user sending each write | The first sketch. The user must then hold a write while the set changes, send it again, keep its order against a fill, and know when to stop. Those are the rules that the trial got wrong |
+| The library copies the data into its messages | The fewest duties, but a copy of each block for each peer |
+| Numbers that stand for the user's buffers | No copies, but the user must free each at the right time |
+| **Shared pointers that the library never reads through** | Chosen. No copies and nothing to free. A message is a header and a list of those |
+| A `resync(shard, server)` that the user does by itself | It needs a second channel, and the user must merge it with the writes that go on |
+| **Pieces that take their places among the writes** | Chosen. A small shard is one piece. The target's result goes to the reading of the next piece, so a block device can exchange checksums and send only what differs |
+
+## Where the code says more than the model
+
+The model has one write in flight, atomic fills and no messages. These choices bridge that.
+
+**Sessions.** A fence begins a session, whose number the copy draws. Every later message names it. That one check stands for "a primary uses only the run of a copy that it has fenced", and also voids the late messages of an earlier fill.
+A number for each peer's run was the other option. It is smaller, but runs have no order, so a late message from an old run could displace the present one.
+
+**A copy reports only what is synced,** and a report is its whole state. So nothing is lost with a report, and data is sent again only when a report shows that it is missing. A slow disk costs no repeats.
+
+**A write's stamp has the version from when it began.** The stamps under one token then form one rising sequence, whichever copy is behind.
+
+**A takeover keeps the best group of members that agree, and not the furthest.** Every member that has run all along has every answered write, and anybody may shrink a set, so any such group is safe: the model's primary may lose patience with the furthest.
+The best group is one that has `min_copies`, and then one that has the primary's own copy. Keeping the furthest would move the shard a second time whenever the new primary had missed the last write.
+
+**A primary reads and fills only from its own copy.** If that leaves the set, it finishes its calls and resigns. So it never has to take over twice in one tenure.
+That also ends the danger of filling a member in place, since a successor that writes no record has fenced the source. The library drops a restarted member first all the same.
+
+**A fill outlasts a change of the set.** The target keeps its session and gets every write, so it is as good as one that was filled a moment ago. A copy that is being added is asked for again in the same way.
+
+**A set grows to at most one more than its homes,** which is all that the pod allows in a very large group. A member that is no home makes room for one that is.
+
+**A new shard begins on all its members at once.** The model keeps one blank copy and fills the others, which would take three records for each new shard. Blank copies cannot be torn, so one record does.
+
+**The copy asks to be erased.** The primary does not know who has a left-over copy, as when that server was down during the move. A copy that finds itself neither a home nor a member asks, and the primary answers only after a round like a read's.
+
+**Waits are counted in ticks.** A primary that wakes from a pause has counted one tick, so it blames nobody.
+
+**Idle shards are tended in slow rounds,** of 1,024 rows a tick. Stamps, checks of copies that may have restarted, and lookups all happen there. A death therefore starts no pass over the table, and a failover's first writes have the disks to themselves.
+
+**A shard is claimed only when a client calls for it.** A group has room for 16,384 interim tenures, and an idle shard needs none.
+
+## The oracle
+
+Each simulated shard is two lists. A write appends its number, and every answer returns the whole list. So linearizability comes down to three checks: of any two answers one begins with the other, an answer has all that was answered before its call began, and a write is last in its own answer.
+The oracle also looks at the disks, to see that a write was on `min_copies` of them, and to keep the faults within the model's promise. [The simulator's reference](../src/lab/sim/README.md#the-replica-library-replicas) lists the faults and the checks of progress.
+
+## What catches each mistake
+
+27 bugs can be planted in the library. For each, the table gives the model's guard and how many seeds the simulator ran until it had found three failures, in a search of at most 500.
+`tests/planted` runs the simulator for those that it catches often. The others have scripts, which use the real library with a pod that does as it is told.
+
+| The bug | Guard | Seeds | In the tests |
+|---|---|---:|---|
+| A copy obeys whoever asks | The fence | Not counted | Simulator |
+| A primary goes on using a copy that has restarted | Sessions | 11 | Simulator |
+| A restarted copy counts as having run all along | `all_have_run_all_along` | 10 | Simulator |
+| Members are not compared | `equal_last_writes` | Not counted | Script |
+| Whole stamps are compared | `compares_only_last_writes` | None | Script |
+| A new set needs no record | `answered-while-new` | None | Script |
+| A set in doubt trusts its members | `doubt_needs_record` | 450 | Script |
+| One recent member ends the wait | `waits_for_all_members` | 33 | Simulator |
+| Only members are ever asked | `looks_at_stamps` | 10 | Simulator |
+| Only homes are asked | `asks_every_server` | 29 | Simulator |
+| The same, in doubt | `doubt_asks_every_server` | One in 500 | Script |
+| A stamp from before a recovery counts | `stamp_is_since_loss` | None | Script |
+| The newest copy must be a member | `takes_newest_anywhere` | 26 | Simulator |
+| Restarted copies with one stamp all stay | Torn writes | 140 | Script |
+| A blank set begins empty | Unmounted disks | 42 | Simulator |
+| The record comes before the first stamp | `stamps_blank_first` | None | Script |
+| A deleted shard's data stays | `born` | None | Script |
+| A read needs no stamp | `stamp_before_answer` | Not counted | Script |
+| A read asks nobody | The fence | 246 | Script |
+| A read leaves out a copy that is being added | `reads_ask_added` | None | Script |
+| A write does | `writes_reach_added` | 199 | Script |
+| One copy is enough | `min_copies` | 11 | Simulator |
+| A copy rejoins unfilled | `rejoins_by_filling` | 23 | Simulator |
+| A fill does not read the set | `fill_reads_set` | One in 500 | Script |
+| A set is worked out from a death | `events_give_sets` | 31 | Script |
+| A set that was read is adopted | `late-read` | One in 500, as a stall | Script |
+| A copy erases itself | `erases_on_primarys_word` | 33 | Simulator |
+
+Two guards of the model have no bug here. Without `writes_name_their_token` or the ban on filling a member in place, its runs need a deposed primary that fills from a copy other than its own.
+
+### What the first runs found
+
+- **A slow round charged a follower a whole round of silence** for a stamp that it had only just been sent. Idle shards dropped and filled their copies for ever. The check that copies come to rest found it at once.
+- **A fence ended a copy's need to look itself up,** so a left-over copy that a takeover had merely compared stayed for ten minutes. A real pod found that. The simulator had hidden it, since its lookups come every 300 ms.
+- **The oracle was wrong twice.** It judged an answer by homes that had come later in the same step. And it counted on a copy whose erasure had already been ordered when every member's disk went bad.
+  The model erases in one step, so it has no such moment. No protocol can close it, and the oracle now excuses a shard if a disk went bad between the copy's lookup and its erasure.
+
+## What it costs
+
+`build/benchmarks/replica_speed` gives one server 150,000 shards with three copies each, in random order, and counts the CPU time inside the library until all are writable. That is one round trip, with 84 bytes sent for each shard.
+The machine had 32 cores and a load of 40 to 80 throughout, so each figure is the range of a few runs.
+
+| Step | At the primary, ns a shard | At another copy |
+|---|---|---|
+| As first written, by the wall clock | 3,120 to 4,050 | 640 to 930 |
+| Rows are fetched ahead of their use | 1,340 to 2,000 | 280 to 530 |
+| 128 rows are found side by side, and only once | 730 to 1,230 | 160 to 310 |
+| The table lies in huge pages | 580 to 920 | 130 to 210 |
+
+Most of the time is spent waiting for memory: a row has about 550 bytes, and a failover visits it three times. The process grows by 93 MB when a server has a copy of 150,000 shards and has gained them all.
+A write costs the primary about 2 µs when all those shards are written at once, since calls are not fetched ahead.
+
+## What is left
+
+- **Members that differ cost two records and a fill** before writes resume, if fewer than `min_copies` agree. That is the usual case for a shard that had a write in flight. A copy that kept its last few writes could hand them over instead, but the model has no such step.
+- **After a power cut every shard keeps one copy and fills the others,** as rule 11 demands. A store whose writes are atomic could skip that for equal stamps.
+- **A shard that asks every server** holds 80 bytes for each until it has an answer from all. No limit applies, so a recovery in a pod of 1,000 servers needs 80 kB for each shard at its primary.
+- **Nothing erases the copies of a deleted shard,** until its number is used again.
+- **There are no leases,** so every read costs a round trip.

@@ -1,0 +1,167 @@
+#include "lab/sim/replica_daemon.h"
+
+namespace tenure::sim {
+
+replica::Servers ReplicaWorld::members_of(uint32_t shard) const {
+  const auto members = auditor.sets.candidates_of(shard);
+  return {members.begin(), members.end()};
+}
+
+ReplicaDaemon::ReplicaDaemon(ReplicaWorld& world, ServerId id) : world_(world), id_(id) { start(); }
+
+replica::Notice ReplicaDaemon::notice(uint32_t shard) const {
+  return running() && run_->notices.contains(shard) ? run_->notices.at(shard) : replica::Notice();
+}
+
+void ReplicaDaemon::start() {
+  if (running()) return;
+  harness_.note("d{} starts", id_);
+  harness_.draws_keeper(id_, ++life_);
+  replica::Options options = world_.plan.options;
+  options.self = id_;
+  options.seed = rng_.next();
+  run_ = std::make_unique<Run>(options);
+  const ReplicaOracle::Disk& disk = world_.disks[id_.value];
+  for (uint32_t shard = 0; shard < disk.size(); ++shard) {
+    if (!disk[shard].stamp.is_blank()) run_->replica.load(shard, disk[shard].stamp);
+  }
+  step_at(harness_.now());
+}
+
+void ReplicaDaemon::crash() {
+  if (!running()) return;
+  harness_.note("d{} crashes", id_);
+  for (const auto& [shard, jobs] : run_->jobs) {
+    if (!jobs.empty() && rng_.chance(0.7))
+      world_.disks[id_.value][shard].tear(jobs.front(), /*keeps_stamp=*/rng_.chance(0.5));
+  }
+  break_stream();
+  run_.reset();
+}
+
+void ReplicaDaemon::pause(int by) {
+  pauses_ += by;
+  if (running()) step_at(harness_.now());
+}
+
+void ReplicaDaemon::hang_disk(int by) { disk_hangs_ += by; }
+void ReplicaDaemon::deafen(int by) { deafness_ += by; }
+
+void ReplicaDaemon::call(uint32_t shard, uint32_t list, bool is_write, std::function<void()> done) {
+  if (!running()) return;
+  const ReplicaOracle::OpenCall open = world_.oracle.begin(shard, list, is_write);
+  const uint64_t id = ++last_call_;
+  run_->calls[id] = {open, std::move(done)};
+  deliver([=, this] {
+    const auto data = std::make_shared<const Bytes>(encode(open.call));
+    is_write ? run_->replica.write(id, shard, data) : run_->replica.read(id, shard, data);
+  });
+}
+
+void ReplicaDaemon::deliver(Input input) {
+  if (!running()) return;
+  run_->inbox.push_back(std::move(input));
+  step_at(harness_.now() + rng_.between(0ns, harness_.plan.conditions.step_delay));
+}
+
+void ReplicaDaemon::step_at(Instant when) {
+  if (when >= run_->next_step) return;
+  run_->next_step = when;
+  harness_.scheduler.at(when, in_this_run([this, when] {
+                          if (when != run_->next_step) return;
+                          run_->next_step = kNever;
+                          if (pauses_ == 0) step();
+                        }));
+}
+
+void ReplicaDaemon::step() {
+  if (run_->process_life != process_.life() && process_.running()) open_stream();
+  run_->replica.begin_step(harness_.now());
+  run_->fewest_homes.clear();
+  for (const Input& input : std::exchange(run_->inbox, {})) input();
+  replica::Output& output = run_->replica.end_step();
+
+  for (replica::Message& message : output.messages) carry(std::move(message));
+  for (replica::Job& job : output.jobs) {
+    const uint32_t shard = job.shard;
+    if (job.kind == replica::Job::Kind::kApplyPiece) world_.on_critical_moment(id_, shard);
+    std::deque<replica::Job>& jobs = run_->jobs[shard];
+    jobs.push_back(std::move(job));
+    if (jobs.size() == 1) work_on(shard);
+  }
+  for (const replica::Answer& given : output.answers) answer(given);
+  for (const replica::Notice& notice : output.notices) {
+    harness_.note("d{}: {}", id_, explain(notice));
+    run_->notices[notice.shard] = notice;
+  }
+  if (!output.stream.empty() || harness_.now() >= run_->last_request + ttl_ / 4)
+    send(output.stream);
+  if (!output.lookup.shards.empty()) look_up(output.lookup);
+  for (const replica::InterimCall& call : output.interim_calls) call_as_interim(call);
+  for (const replica::Nomination& nomination : output.nominations) nominate(nomination);
+  step_at(output.next_step);
+}
+
+void ReplicaDaemon::carry(replica::Message message) {
+  if (world_.cuts.contains({id_, message.to})) return;
+  ReplicaDaemon& peer = *world_.daemons.at(message.to.value);
+  world_.pod.wire.carry(Traffic::kMessage, id_, peer.id_, [&peer, from = id_, message] {
+    peer.deliver([&peer, from, message] {
+      if (const auto taken = peer.run_->replica.receive(from, message.header, message.data); !taken)
+        peer.harness_.fail("call", "{}", taken.error());
+    });
+  });
+}
+
+void ReplicaDaemon::work_on(uint32_t shard) {
+  const auto finish = [this, shard] {
+    if (disk_hangs_ > 0) return work_on(shard);
+    std::deque<replica::Job>& jobs = run_->jobs[shard];
+    const replica::Job job = std::move(jobs.front());
+    jobs.pop_front();
+    const auto done = world_.disks[id_.value][shard].do_job(job, world_.plan.fills_in_pieces);
+    if (job.stamp) note_stored(job);
+    deliver([this, id = job.id, done] { run_->replica.finish(id, done.result, done.is_last); });
+    if (!jobs.empty()) work_on(shard);
+  };
+  const Duration longest = disk_hangs_ > 0 ? 4ms : world_.plan.longest_job;
+  harness_.scheduler.after(rng_.between(longest / 4, longest), in_this_run(finish));
+}
+
+void ReplicaDaemon::note_stored(const replica::Job& job) {
+  const uint32_t shard = job.shard;
+  if (harness_.verbose() || job.kind != replica::Job::Kind::kWrite) {
+    constexpr const char* kVerbs[] = {"writes", "", "stamps", "erases", "", "has filled"};
+    harness_.note("d{} {} shard {}: token {}, version {}, write {} of token {}", id_,
+                  kVerbs[static_cast<int>(job.kind)], shard, job.stamp->token, job.stamp->version,
+                  job.stamp->last_write.count, job.stamp->last_write.token);
+  }
+  run_->stamped.insert(shard);
+  if (job.kind == replica::Job::Kind::kApplyPiece) harness_.count("replicas: fills");
+  const auto at_lookup = run_->bad_disks_at_lookup.extract(shard);
+  if (!job.stamp->is_blank()) return;
+  harness_.count("replicas: copies erased");
+  if (at_lookup)
+    world_.oracle.note_erasure(shard, id_, at_lookup.mapped(), world_.members_of(shard));
+}
+
+void ReplicaDaemon::answer(const replica::Answer& answer) {
+  const auto open = run_->calls.extract(answer.call);
+  if (!open) return harness_.fail("call", "d{} answered a call twice", id_);
+  const ReplicaOracle::OpenCall& call = open.mapped().call;
+  if (answer.outcome == replica::Outcome::kUnknown)
+    return harness_.count("replicas: writes of unknown outcome");
+  if (answer.outcome != replica::Outcome::kDone) return world_.oracle.refuse(call);
+  const WriteList list = decode<WriteList>(*answer.result).value();
+  if (harness_.verbose()) {
+    harness_.note("d{} answers call {} on list {} of shard {} with {} writes", id_, call.call.write,
+                  call.call.list, call.shard, list.size());
+  }
+  const replica::Set& set = run_->told.at(call.shard).set;
+  const size_t fewest = run_->fewest_homes.try_emplace(call.shard, SIZE_MAX).first->second;
+  world_.oracle.answer(call, list, set.members, std::min(fewest, set.homes.size()),
+                       world_.members_of(call.shard));
+  if (open.mapped().done) open.mapped().done();
+}
+
+}  // namespace tenure::sim

@@ -1,0 +1,221 @@
+#include "lab/sim/replica_faults.h"
+
+#include <fmt/ranges.h>
+
+namespace tenure::sim {
+namespace {
+
+constexpr size_t kMostSnapshots = 6;
+
+constexpr const char* kDataFaultNames[kKindsOfDataFault] = {
+    "restart",          "restart a set", "pause",        "pause a server",
+    "kill a process",   "hang a disk",   "cut",          "deafen",
+    "break a stream",   "move",          "change homes", "shrink",
+    "unmount all disks"};
+
+}  // namespace
+
+void ReplicaFaults::begin_storm() {
+  is_storming_ = true;
+  world_.on_critical_moment = [this](ServerId server, uint32_t shard) {
+    if (harness_.now() < next_aim_ || !rng_.chance(world_.plan.aimed)) return;
+    next_aim_ = harness_.now() + world_.plan.between_faults / 4;
+    harness_.scheduler.after(rng_.across(10us, 5ms), [=, this] {
+      strike(rng_.chance(0.5) ? server : rng_.among(world_.members_of(shard)), shard);
+    });
+  };
+  strike_at_random();
+  for (const ServerId server : pod_.servers()) take_snapshots(server);
+  if (world_.plan.loses_log)
+    harness_.scheduler.after(rng_.between(100ms, harness_.plan.storm.length / 4),
+                             [this] { lose_log(); });
+}
+
+void ReplicaFaults::end_storm() {
+  is_storming_ = false;
+  for (const auto& [number, undo] : std::exchange(undos_, {})) undo();
+  for (const auto& daemon : world_.daemons) daemon->start();
+}
+
+void ReplicaFaults::strike_at_random() {
+  harness_.scheduler.after(rng_.between(0ns, 2 * world_.plan.between_faults), [this] {
+    if (!is_storming_) return;
+    const ServerId server = rng_.among(pod_.servers());
+    strike(server, rng_.below(harness_.plan.shape.shards));
+    strike_at_random();
+  });
+}
+
+void ReplicaFaults::strike(ServerId server, uint32_t shard) {
+  if (!is_storming_) return;
+  const DataFault fault = rng_.among(world_.plan.faults);
+  const char* name = kDataFaultNames[static_cast<size_t>(fault)];
+  harness_.count(fmt::format("data fault: {}", name));
+  harness_.note("DATA FAULT {} (server {}, shard {})", name, server, shard);
+  ReplicaDaemon& struck = daemon(server);
+  Process& process = pod_.process(server);
+  switch (fault) {
+    case DataFault::kRestart:
+      return restart(server);
+    case DataFault::kRestartSet:
+      for (const ServerId member : world_.members_of(shard)) restart(member);
+      return;
+    case DataFault::kPause:
+      return for_a_while([&struck](int by) { struck.pause(by); });
+    case DataFault::kPauseServer:
+      process.pause();
+      undo_later([&process] { process.resume(); });
+      return for_a_while([&struck](int by) { struck.pause(by); });
+    case DataFault::kKillProcess:
+      if (!process.running()) return;
+      process.crash();
+      return undo_later([&process] { process.start(); });
+    case DataFault::kHangDisk:
+      return for_a_while([&struck](int by) { struck.hang_disk(by); });
+    case DataFault::kCut:
+      return cut(server);
+    case DataFault::kDeafen:
+      return for_a_while([&struck](int by) { struck.deafen(by); });
+    case DataFault::kBreakStream:
+      return struck.break_stream();
+    case DataFault::kMove:
+      for (uint32_t moved = 0; moved < harness_.plan.shape.shards; ++moved) {
+        if (moved != shard && !rng_.chance(0.4)) continue;
+        world_.clients.propose(pod_.any_process(), harness_.epoch() + 1, {moved},
+                               /*at_once=*/rng_.chance(0.5), /*strays=*/0);
+      }
+      return;
+    case DataFault::kChangeHomes:
+      return change_homes();
+    case DataFault::kShrink:
+      return shrink();
+    case DataFault::kUnmountAll:
+      return unmount_all();
+  }
+}
+
+void ReplicaFaults::undo_later(std::function<void()> undo) {
+  undos_.emplace(++undos_given_, std::move(undo));
+  harness_.scheduler.after(rng_.across(1ms, 8 * harness_.plan.tuning.timeout),
+                           [this, number = undos_given_] {
+                             if (const auto due = undos_.extract(number)) due.mapped()();
+                           });
+}
+
+void ReplicaFaults::for_a_while(const std::function<void(int)>& change) {
+  change(1);
+  undo_later([change] { change(-1); });
+}
+
+void ReplicaFaults::restart(ServerId server) {
+  if (are_disks_away_) return;
+  daemon(server).crash();
+  if (rng_.chance(world_.plan.bad_disks)) spoil_disk(server);
+  if (rng_.chance(0.4)) return daemon(server).start();
+  undo_later([this, server] { daemon(server).start(); });
+}
+
+void ReplicaFaults::spoil_disk(ServerId server) {
+  const std::deque<ReplicaOracle::Disk>& snapshots = snapshots_[server];
+  const bool is_blank = snapshots.empty() || rng_.chance(0.3);
+  const ReplicaOracle::Disk older =
+      is_blank ? ReplicaOracle::Disk(harness_.plan.shape.shards) : rng_.among(snapshots);
+  for (uint32_t shard = 0; shard < older.size(); ++shard) {
+    if (!world_.oracle.survives(shard, server, older[shard], world_.members_of(shard))) continue;
+    const replica::Stamp& stamp = older[shard].stamp;
+    harness_.note("shard {} of d{} goes back to token {}, version {}, write {}", shard, server,
+                  stamp.token, stamp.version, stamp.last_write.count);
+    harness_.count(stamp.is_blank() ? "replicas: blank copies" : "replicas: old copies");
+    world_.oracle.note_bad_disk(shard);
+    world_.disks[server.value][shard] = older[shard];
+  }
+}
+
+void ReplicaFaults::take_snapshots(ServerId server) {
+  harness_.scheduler.after(rng_.across(4ms, 256ms), [this, server] {
+    if (!is_storming_ || world_.plan.bad_disks == 0) return;
+    std::deque<ReplicaOracle::Disk>& snapshots = snapshots_[server];
+    if (snapshots.size() == kMostSnapshots)
+      snapshots.erase(snapshots.begin() + rng_.below(kMostSnapshots));
+    snapshots.push_back(world_.disks[server.value]);
+    take_snapshots(server);
+  });
+}
+
+// Every daemon runs for a while without any copy of the shards that have been used. Those must wait
+// for their disks, and so nothing is lost when the disks are back.
+void ReplicaFaults::unmount_all() {
+  if (std::exchange(are_disks_away_, true)) return;
+  for (const auto& daemon : world_.daemons) daemon->crash();
+  std::map<std::pair<size_t, uint32_t>, StoredCopy> away;
+  for (uint32_t shard = 0; shard < harness_.plan.shape.shards; ++shard) {
+    if (!world_.oracle.has_answers(shard)) continue;
+    for (size_t disk = 0; disk < world_.disks.size(); ++disk)
+      away[{disk, shard}] = std::exchange(world_.disks[disk][shard], {});
+  }
+  for (const auto& daemon : world_.daemons) daemon->start();
+  undo_later([this, away] {
+    are_disks_away_ = false;
+    for (const auto& daemon : world_.daemons) daemon->crash();
+    for (const auto& [place, copy] : away) world_.disks[place.first][place.second] = copy;
+    for (const auto& daemon : world_.daemons) daemon->start();
+  });
+}
+
+void ReplicaFaults::cut(ServerId server) {
+  const bool is_one_way = rng_.chance(0.3);
+  for (const ServerId other : rng_.sample(pod_.servers(), rng_.between(1, 6))) {
+    for (const auto& link : {std::pair(server, other), std::pair(other, server)}) {
+      if (is_one_way && rng_.chance(0.5)) continue;
+      const auto place = world_.cuts.insert(link);
+      undo_later([this, place] { world_.cuts.erase(place); });
+    }
+  }
+}
+
+void ReplicaFaults::change_homes() {
+  pod::Reshard reshard;
+  for (uint32_t shard = 0; shard < harness_.plan.shape.shards; ++shard) {
+    if (!rng_.chance(0.3)) continue;
+    const auto homes = rng_.sample(pod_.servers(), rng_.among({1, 2, 2, 3, 3, 3}));
+    harness_.note("shard {} is to have the homes {}", shard, fmt::join(homes, ","));
+    reshard.candidates.add(shard, homes);
+  }
+  if (!reshard.candidates.empty()) simulation_.human.change(pod_.any_process(), std::move(reshard));
+}
+
+void ReplicaFaults::shrink() {
+  for (uint32_t shard = 0; shard < harness_.plan.shape.shards; ++shard) {
+    replica::Servers members = world_.members_of(shard);
+    if (members.size() < 2 || !rng_.chance(0.3)) continue;
+    members.erase(members.begin() + rng_.below(members.size()));
+    simulation_.primaries.set(pod_.any_process(), std::nullopt,
+                              {shard, Epoch(), world_.auditor.sets.set_of(shard).version, members});
+  }
+}
+
+// One memory is off for a while, and then the others lose their disks. So the recovery gives up the
+// changes of sets that were made meanwhile.
+void ReplicaFaults::lose_log() {
+  const GroupId group(0);
+  const auto members = harness_.layout.first_memories(group);
+  const ServerId survivor = rng_.among(members);
+  harness_.note("m{} is off, and will be all that is left of the log", survivor);
+  pod_.memory(survivor).die(Death::kKilled);
+  harness_.scheduler.after(rng_.across(10ms, 320ms), [=, this] {
+    for (const ServerId id : harness_.layout.first_memories(group)) {
+      pod_.memory(id).die(Death::kKilled);
+      pod_.memory(id).start(id == survivor ? Back::kIntact : Back::kEmpty);
+    }
+    recover_log();
+  });
+}
+
+void ReplicaFaults::recover_log() {
+  const GroupId group(0);
+  if (world_.auditor.lost_through(group) != Epoch(0)) return;
+  pod_.recover(group, /*without_vouch=*/true);
+  harness_.scheduler.after(2 * harness_.plan.tuning.timeout, [this] { recover_log(); });
+}
+
+}  // namespace tenure::sim

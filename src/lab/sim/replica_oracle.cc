@@ -1,0 +1,95 @@
+#include "lab/sim/replica_oracle.h"
+
+#include <fmt/ranges.h>
+
+namespace tenure::sim {
+
+ReplicaOracle::OpenCall ReplicaOracle::begin(uint32_t shard, uint32_t list, bool is_write) {
+  const Shard& known = shards_[shard];
+  return {shard,
+          {list, is_write ? ++last_write_ : 0},
+          known.lists[list].answered.size(),
+          known.bad_disks};
+}
+
+bool ReplicaOracle::is_sound(const OpenCall& open, const WriteList& list) {
+  const WriteList& answered = shards_[open.shard].lists[open.call.list].answered;
+  const uint64_t write = open.call.write;
+  const auto is_wrong = [&](size_t place) {
+    return refused_.contains(list[place]) || std::ranges::count(list, list[place]) > 1;
+  };
+  bool is_right = (begins_with(list, answered) || begins_with(answered, list)) &&
+                  list.size() >= open.known + (write != 0 ? 1 : 0) &&
+                  (write == 0 || list.back() == write);
+  for (size_t place = answered.size(); place < list.size(); ++place) is_right &= !is_wrong(place);
+  if (is_right) return true;
+  harness_.fail("data", "{} of shard {} returned [{}] after the first {} of [{}] had been answered",
+                write != 0 ? fmt::format("write {}", write) : "a read", open.shard,
+                fmt::join(list, " "), open.known, fmt::join(answered, " "));
+  return false;
+}
+
+void ReplicaOracle::answer(const OpenCall& open, const WriteList& list,
+                           const replica::Servers& keepers, size_t homes,
+                           const replica::Servers& members) {
+  Shard& shard = shards_[open.shard];
+  if (shard.is_beyond_help || !is_sound(open, list)) return;
+  harness_.count(open.call.write != 0 ? "replicas: writes" : "replicas: reads");
+  harness_.absorb(list.size());
+  const auto holds = [&](const Disk& disk) {
+    return begins_with(disk[open.shard].lists[open.call.list], list);
+  };
+  const bool has_lost_disk = shard.bad_disks != open.bad_disks;
+  const size_t least = std::min<size_t>(harness_.plan.tuning.min_copies, homes);
+  if (open.call.write != 0 && !has_lost_disk &&
+      static_cast<size_t>(std::ranges::count_if(disks_, holds)) < least) {
+    return harness_.fail("data", "write {} of shard {} was acknowledged on fewer than {} disks",
+                         open.call.write, open.shard, least);
+  }
+
+  List& known = shard.lists[open.call.list];
+  if (list.size() <= known.answered.size()) return;
+  known = {list, keepers};
+  const auto server_holds = [&](ServerId server) { return holds(disks_[server.value]); };
+  if (has_lost_disk && std::ranges::none_of(keepers, server_holds) &&
+      std::ranges::none_of(members, server_holds)) {
+    harness_.count("excused: shards whose disks went bad under a write");
+    shard.is_beyond_help = true;
+  }
+}
+
+bool ReplicaOracle::survives(uint32_t shard, ServerId server, const StoredCopy& copy,
+                             const replica::Servers& members) const {
+  for (uint32_t list = 0; list < kListsInShard; ++list) {
+    const List& known = shards_[shard].lists[list];
+    const auto holds = [&](ServerId id) {
+      return begins_with((id == server ? copy : disks_[id.value][shard]).lists[list],
+                         known.answered);
+    };
+    if (std::ranges::none_of(known.keepers, holds) && std::ranges::none_of(members, holds))
+      return false;
+  }
+  return true;
+}
+
+void ReplicaOracle::note_erasure(uint32_t shard, ServerId server, uint32_t bad_disks,
+                                 const replica::Servers& members) {
+  if (shards_[shard].bad_disks == bad_disks || survives(shard, server, StoredCopy(), members))
+    return;
+  harness_.count("excused: shards whose disks went bad under an erasure");
+  shards_[shard].is_beyond_help = true;
+}
+
+void ReplicaOracle::note_reset(uint32_t shard, ServerId server) {
+  for (List& list : shards_[shard].lists) list.keepers = {server};
+}
+
+bool ReplicaOracle::has_all_answered(uint32_t shard, const StoredCopy& copy) const {
+  return std::ranges::equal(copy.lists, shards_[shard].lists, begins_with, {}, &List::answered);
+}
+
+bool ReplicaOracle::has_answers(uint32_t shard) const {
+  return !has_all_answered(shard, StoredCopy());
+}
+
+}  // namespace tenure::sim

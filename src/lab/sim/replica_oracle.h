@@ -1,0 +1,70 @@
+#pragma once
+
+#include "lab/sim/harness.h"
+#include "lab/sim/replica_store.h"
+
+namespace tenure::sim {
+
+// Judges the answers that clients get from the replica library. It fails the run if an acknowledged
+// write is lost or a read goes back, and knows nothing of fences, stamps or fills.
+//
+// No protocol survives the loss of every disk. As in spec/copies, a write is owed until faults have
+// destroyed it on every member of the set that first answered it, and on every present member.
+class ReplicaOracle {
+ public:
+  using Disk = std::vector<StoredCopy>;  // By shard.
+
+  struct OpenCall {
+    uint32_t shard = 0;
+    ListCall call;
+    size_t known = 0;  // How many writes of that list had been answered when it began.
+    uint32_t bad_disks = 0;
+  };
+
+  ReplicaOracle(Harness& harness, const std::vector<Disk>& disks)
+      : harness_(harness), disks_(disks), shards_(harness.plan.shape.shards) {}
+
+  OpenCall begin(uint32_t shard, uint32_t list, bool is_write);
+  // `keepers` and `homes` are as the pod told the server that answers, and `members` is the log's.
+  void answer(const OpenCall& open, const WriteList& list, const replica::Servers& keepers,
+              size_t homes, const replica::Servers& members);
+  // The call was turned away, so its write must never show.
+  void refuse(const OpenCall& open) { refused_.insert(open.call.write); }
+
+  // Whether the shard would still owe all its writes if that server's copy became this one.
+  bool survives(uint32_t shard, ServerId server, const StoredCopy& copy,
+                const replica::Servers& members) const;
+  void note_bad_disk(uint32_t shard) { ++shards_[shard].bad_disks; }
+  uint32_t bad_disks(uint32_t shard) const { return shards_[shard].bad_disks; }
+  // The members' disks may go bad while the word to erase another copy is on its way. The shard had
+  // had so many bad disks when that server began to ask about it.
+  void note_erasure(uint32_t shard, ServerId server, uint32_t bad_disks,
+                    const replica::Servers& members);
+  void note_reset(uint32_t shard, ServerId server);
+
+  bool has_all_answered(uint32_t shard, const StoredCopy& copy) const;
+  bool has_answers(uint32_t shard) const;
+  // Its last good disks went bad while a write or an erasure was on its way.
+  bool is_beyond_help(uint32_t shard) const { return shards_[shard].is_beyond_help; }
+
+ private:
+  struct List {
+    WriteList answered;
+    replica::Servers keepers;  // The set in which the last of those was first answered.
+  };
+  struct Shard {
+    std::array<List, kListsInShard> lists;
+    uint32_t bad_disks = 0;
+    bool is_beyond_help = false;
+  };
+
+  bool is_sound(const OpenCall& open, const WriteList& list);
+
+  Harness& harness_;
+  const std::vector<Disk>& disks_;
+  std::vector<Shard> shards_;
+  uint64_t last_write_ = 0;
+  std::set<uint64_t> refused_;
+};
+
+}  // namespace tenure::sim

@@ -1,0 +1,1 @@
+tenure_library(replica tenure_base)

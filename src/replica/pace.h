@@ -1,0 +1,35 @@
+#pragma once
+
+#include <algorithm>
+
+#include "replica/options.h"
+#include "replica/shard.h"
+
+namespace tenure::replica {
+
+// Every wait of the library, in ticks.
+struct Pace {
+  explicit Pace(const Options& options)
+      : patience(std::clamp<int64_t>(options.patience / options.tick, 2 * kBrief, 2'000)),
+        between_lookups(options.between_lookups / options.tick) {}
+
+  // At least one whole tick. A silent copy is then checked, or dropped if the pod calls it dead.
+  static constexpr Tick kBrief = 2;
+  // So many rows are tended in each tick, whether or not anything has happened to them.
+  static constexpr size_t kRowsPerTick = 1024;
+  // The waits of a fill double with each failure, so many times.
+  static constexpr uint8_t kMostDoublings = 4;
+
+  const Tick patience;
+  const Tick between_lookups;
+  // A primary that would keep too few copies may itself be the one that is cut off. So it resigns
+  // first, and drops them only if the shard is still its own after this long.
+  const Tick patience_of_last_copy = 2 * patience;
+  // A tenure that has been stuck for this long is left to the slow rounds.
+  const Tick longest_watch = 3 * patience;
+  const Tick between_rounds = patience;
+  const Tick between_pings = 2 * patience;
+  const Tick rivals_takeover = 2 * patience;
+};
+
+}  // namespace tenure::replica

@@ -1,0 +1,62 @@
+#include "replica/peers.h"
+
+#include <utility>
+
+namespace tenure::replica {
+namespace {
+
+template <typename Entry>
+[[gnu::flatten]] void append(Message& message, Tag tag, const Entry& entry, const Data& data) {
+  char bytes[1 + Codec<Entry>::kMostBytes];
+  char* end = bytes;
+  *end++ = static_cast<char>(tag);
+  put(end, entry);
+  message.header.append(bytes, end - bytes);
+  if (entry.has_data()) message.data.push_back(data);
+}
+
+}  // namespace
+
+Message& Peers::message_to(ServerId to) {
+  uint32_t& place = (*this)[to].message;
+  if (place == 0) {
+    messages_.push_back({to, encode(Greeting{.run = run_})});
+    place = messages_.size();
+  }
+  return messages_[place - 1];
+}
+
+void Peers::send(ServerId to, const Ask& ask, const Data& data) {
+  append(message_to(to), Tag::kAsk, ask, data);
+}
+
+void Peers::send(ServerId to, const Report& report, const Data& data) {
+  append(message_to(to), Tag::kReport, report, data);
+}
+
+void Peers::hear(ServerId from, const Greeting& greeting) {
+  Peer& peer = (*this)[from];
+  const uint64_t last_run = std::exchange(peer.run, greeting.run);
+  if (last_run != 0 && last_run != greeting.run) ++peer.changes;
+  peer.unanswered_pings = 0;
+  if (greeting.wants_reply) message_to(from);
+}
+
+void Peers::ping_the_needed(Tick now, Tick period, ServerId self) {
+  for (ServerId id; id.value < peers_.size(); ++id) {
+    Peer& peer = peers_[id.value];
+    if (!peer.is_needed || id == self || now - peer.pinged_at < period) continue;
+    peer.is_needed = false;
+    peer.pinged_at = now;
+    if (!peer.seems_away()) ++peer.unanswered_pings;
+    // Both greetings have one length.
+    const Bytes greeting = encode(Greeting{.run = run_, .wants_reply = true});
+    message_to(id).header.replace(0, greeting.size(), greeting);
+  }
+}
+
+void Peers::end_step() {
+  for (const Message& message : messages_) peers_[message.to.value].message = 0;
+}
+
+}  // namespace tenure::replica

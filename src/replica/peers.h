@@ -1,0 +1,48 @@
+#pragma once
+
+#include "replica/output.h"
+#include "replica/shard.h"
+
+namespace tenure::replica {
+
+struct Peer {
+  uint64_t run = 0;
+  Tick pinged_at = 0;
+  uint32_t message = 0;  // 1 more than the place of this step's message to it. 0: there is none.
+  // It rises when the peer restarts, dies or returns. Its idle copies are then checked.
+  uint8_t changes = 0;
+  uint8_t unanswered_pings = 0;
+  bool is_dead = false;    // By the pod's word, which may be wrong.
+  bool is_needed = false;  // Some tenure has named it since the last pings.
+
+  bool seems_away() const { return unanswered_pings >= 2; }
+};
+
+// The other servers, and this step's message to each.
+class Peers {
+ public:
+  Peers(uint64_t run, std::vector<Message>& messages) : run_(run), messages_(messages) {}
+
+  // The reference lasts until a peer with a higher id is named.
+  Peer& operator[](ServerId server) {
+    if (server.value >= peers_.size()) peers_.resize(server.value + 1);
+    return peers_[server.value];
+  }
+
+  void send(ServerId to, const Ask& ask, const Data& data);
+  void send(ServerId to, const Report& report, const Data& data);
+  void hear(ServerId from, const Greeting& greeting);
+  // Only a reply shows that a peer whose copies are all idle has restarted.
+  void ping_the_needed(Tick now, Tick period, ServerId self);
+  // The messages have been taken.
+  void end_step();
+
+ private:
+  Message& message_to(ServerId to);
+
+  const uint64_t run_;
+  std::vector<Message>& messages_;
+  std::vector<Peer> peers_;
+};
+
+}  // namespace tenure::replica

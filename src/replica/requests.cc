@@ -1,0 +1,56 @@
+#include "replica/requests.h"
+
+#include "replica/followers.h"
+
+namespace tenure::replica {
+
+Servers asked_for(const Tenure& tenure) {
+  Servers servers;
+  for (const ServerId home : tenure.set.homes) {
+    const Follower* follower = tenure.find(home);
+    if (follower != nullptr && follower->is_asked_for) servers.push_back(home);
+  }
+  for (const Follower& follower : tenure.followers) {
+    if (follower.is_asked_for && !has(servers, follower.server)) servers.push_back(follower.server);
+  }
+  return servers;
+}
+
+void ask_for_change(Context& context, Shard& shard) {
+  Tenure& tenure = shard.tenure;
+  tenure.is_asking = true;
+  tenure.asked_at = context.now;
+  tenure.asked_version = tenure.set.version;
+  context.watch(shard);
+  if (tenure.source == Tenure::Source::kClaim) {
+    if (const Servers members = asked_for(tenure); has(members, context.self))
+      context.output.interim_calls.push_back({shard.id, tenure.token, tenure.set, members});
+  } else if (tenure.source == Tenure::Source::kStream) {
+    context.output.stream.changes.push_back(
+        {shard.id, tenure.token, tenure.set.version, asked_for(tenure), tenure.set.lost_through});
+  }
+}
+
+void resign(Context& context, Shard& shard) {
+  Tenure& tenure = shard.tenure;
+  if (tenure.source == Tenure::Source::kStream && !std::exchange(tenure.has_resigned, true))
+    context.output.stream.resignations.push_back({shard.id, tenure.token});
+}
+
+void say_taken_over(Context& context, Shard& shard) {
+  Tenure& tenure = shard.tenure;
+  tenure.has_resigned = false;
+  if (tenure.source == Tenure::Source::kStream)
+    context.output.stream.taken_over.push_back({shard.id, tenure.token});
+}
+
+bool gives_way(Context& context, Shard& shard, size_t kept) {
+  const Tenure& tenure = shard.tenure;
+  if (tenure.source != Tenure::Source::kStream || kept >= copies_needed(context, tenure.set) ||
+      !has_unexplained_silence(context, tenure, context.pace.patience_of_last_copy))
+    return false;
+  resign(context, shard);
+  return true;
+}
+
+}  // namespace tenure::replica

@@ -1,0 +1,22 @@
+// What a primary asks of the pod about its own tenure.
+#pragma once
+
+#include "replica/context.h"
+
+namespace tenure::replica {
+
+// Asks that the set be those followers that are marked `is_asked_for`, with the homes first.
+void ask_for_change(Context& context, Shard& shard);
+// The servers of that change.
+Servers asked_for(const Tenure& tenure);
+
+// The process repeats a resignation until the tenure ends or it is withdrawn.
+void resign(Context& context, Shard& shard);
+// This also withdraws a resignation.
+void say_taken_over(Context& context, Shard& shard);
+
+// Whether a primary that would keep only so many copies should rather let another member try. It
+// then resigns.
+bool gives_way(Context& context, Shard& shard, size_t kept);
+
+}  // namespace tenure::replica

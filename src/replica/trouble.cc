@@ -1,0 +1,59 @@
+#include "replica/trouble.h"
+
+#include <fmt/ranges.h>
+
+namespace tenure::replica {
+
+std::string explain(const Notice& notice) {
+  const uint32_t shard = notice.shard;
+  const std::string servers = fmt::format("{}", fmt::join(notice.servers, ", "));
+  const std::string reset = fmt::format("`tenure shards {}=SERVER --force --reset`", shard);
+  switch (notice.trouble) {
+    case Trouble::kNone:
+      return fmt::format("shard {} waits no longer", shard);
+    case Trouble::kNoHomes:
+      return fmt::format("shard {0} has no homes. Name them, as in `tenure shards {0}=3,7,11`",
+                         shard);
+    case Trouble::kAwaitsMembers:
+      return fmt::format(
+          "shard {} waits for the daemons of servers {}, since the other copies in its set have "
+          "restarted and may be old. Start those daemons. If a server is gone for good, remove it "
+          "with `tenure server remove`",
+          shard, servers);
+    case Trouble::kAwaitsServers:
+      return fmt::format(
+          "shard {} waits for the daemons of servers {}, since any server may have its newest "
+          "copy. Start those daemons. If a server is gone for good, remove it with `tenure server "
+          "remove`",
+          shard, servers);
+    case Trouble::kAllBlank:
+      return fmt::format(
+          "every copy in the set of shard {} is blank. If their disks are only unmounted, mount "
+          "them and restart their daemons. If they are lost, {} goes on with what SERVER has, and "
+          "gives up all else. {}",
+          shard, reset,
+          servers.empty() ? "No server that has answered has a copy"
+                          : fmt::format("Server {} has the newest copy so far", servers));
+    case Trouble::kEarlierShard:
+      return fmt::format(
+          "servers {} have copies from before shard {} was created and before a recovery. They may "
+          "be of a deleted shard, or of a lost one that this is to replace. Stop those daemons, "
+          "and either delete the copies, or keep them by setting the token of their stamps to the "
+          "shard's `born`",
+          servers, shard);
+    case Trouble::kTooFewCopies:
+      return fmt::format(
+          "shard {0} takes no writes, since it has fewer than `min_copies` copies in sync. Start "
+          "the daemons of servers {1}, or give it other homes with `tenure shards {0}=...`",
+          shard, servers);
+    case Trouble::kChangeRefused:
+      return fmt::format(
+          "the pod refuses to make servers {} the set of shard {}. If one of them has been "
+          "removed, take it out of the shard's homes. Otherwise a value that was decided at once "
+          "names another server, and the change goes through after that epoch",
+          servers, shard);
+  }
+  return {};
+}
+
+}  // namespace tenure::replica

@@ -1,0 +1,75 @@
+// What Replicas say to each other. A message's header is a Greeting, and then any number of Asks
+// and Reports, each after a byte that says which it is. Those that have data take it in that order.
+#pragma once
+
+#include "replica/stamp.h"
+
+namespace tenure::replica {
+
+inline constexpr uint8_t kMessageVersion = 1;
+
+struct Greeting {
+  uint8_t version = kMessageVersion;
+  uint64_t run = 0;  // Only a hint that the sender has restarted: safety rests on sessions.
+  bool wants_reply = false;
+  TENURE_FIELDS(version, run, wants_reply)
+};
+
+enum class Tag : uint8_t { kAsk = 1, kReport };
+
+// A fence begins a *session* at a copy, and ends the one before. The copy draws its number, so a
+// session never outlasts the copy's run, and no late message counts in a later one.
+using Session = uint64_t;
+
+// From a primary to a copy.
+struct Ask {
+  enum class Kind : uint8_t {
+    kFence,      // `number` rises with each new fence under one token.
+    kCheck,      // Does the session last? `number` is the round, which the report repeats.
+    kWrite,      // `number` is how many pieces come before it in this session.
+    kStamp,      // Likewise.
+    kPiece,      // `number` is its own. It follows the write that `stamp` names.
+    kLastPiece,  // Likewise.
+    kBegin,      // The shard begins empty.
+    kErase,      // Rule 12. `session` is that of the copy's request.
+    kLookUp,     // The copy has left the set and is no home, so it may wish to be erased.
+  };
+
+  Kind kind{};
+  uint32_t shard = 0;
+  Session session = 0;
+  uint64_t number = 0;
+  Stamp stamp;  // Every kind has its token.
+
+  bool has_data() const {
+    return kind == Kind::kWrite || kind == Kind::kPiece || kind == Kind::kLastPiece;
+  }
+  TENURE_FIELDS(kind, shard, session, number, stamp)
+};
+
+// From a copy to a primary. It tells only of what is synced.
+struct Report {
+  enum class Kind : uint8_t {
+    kAtRest,  // The copy obeys, and has done all that it has admitted.
+    kAtWork,  // It obeys, and has more jobs.
+    kCutOff,  // It has not got that session.
+    kDeposed,
+    kMayErase,  // It asks for the word of rule 12. This has no token.
+  };
+
+  Kind kind{};
+  uint32_t shard = 0;
+  Epoch token;
+  Session session = 0;
+  uint32_t fence = 0;  // The number of the fence that began the session.
+  uint32_t pieces = 0;
+  uint64_t round = 0;
+  Stamp stamp;  // In the middle of a fill, only the count of the last write.
+  bool has_run_all_along = false;
+
+  // In the middle of a fill, the result of the last piece comes with it.
+  bool has_data() const { return pieces > 0 && stamp.is_blank(); }
+  TENURE_FIELDS(kind, shard, token, session, fence, pieces, round, stamp, has_run_all_along)
+};
+
+}  // namespace tenure::replica

@@ -1,0 +1,151 @@
+// Dropping, filling, adding and erasing copies.
+#include <gmock/gmock.h>
+
+#include "replica/stage/stage.h"
+
+namespace tenure::replica {
+namespace {
+
+using testing::ElementsAre;
+
+TEST(ReplicaCopies, AnIdleMemberThatHasRestartedIsDroppedAndThenFilled) {
+  Stage stage;
+  stage.write(kA);
+  stage.restart(kC, {});
+  ASSERT_TRUE(stage.until([&] { return stage.records == 1; }));
+  EXPECT_THAT(stage.members(), ElementsAre(kA, kB));
+  EXPECT_EQ(stage.fills, 0);
+  stage.rest();
+  EXPECT_THAT(stage.members(), ElementsAre(kA, kB, kC));
+  EXPECT_EQ(stage.copy(kC).lists[0], stage.acknowledged);
+}
+
+TEST(ReplicaCopies, AMemberThatThePodCallsDeadStaysWhileItAnswers) {
+  Stage stage;
+  stage.tell(kA, Event::Kind::kDead, kC);
+  for (int i = 0; i < 100; ++i) ASSERT_TRUE(stage.write(kA));
+  stage.rest();
+  EXPECT_EQ(stage.records, 0);
+}
+
+TEST(ReplicaCopies, ALostWriteIsSentAgainAndCostsNoCopy) {
+  Stage stage;
+  stage.cut(kA, kC);
+  const uint64_t write = stage.begin_write(kA);
+  stage.pass(100ms);
+  stage.heal();
+  EXPECT_TRUE(stage.write(kA));
+  EXPECT_EQ(stage.outcome(write), Outcome::kDone);
+  EXPECT_EQ(stage.records, 0);
+}
+
+TEST(ReplicaCopies, WritesGoOnWhileACopyIsFilled) {
+  Stage stage({kA, kB});
+  stage.fills_in_pieces = stage[kC].has_hung_disk = true;
+  stage.set_homes({kA, kB, kC});
+  ASSERT_TRUE(stage.until([&] { return !stage[kC].jobs.empty(); }));
+  for (int i = 0; i < 20; ++i) ASSERT_TRUE(stage.write(kA));
+  stage[kC].has_hung_disk = false;
+  while (stage.members().size() < 3) ASSERT_TRUE(stage.write(kA));
+  EXPECT_EQ(stage.fills, 1);
+  EXPECT_EQ(stage.copy(kC).lists[0], stage.acknowledged);
+}
+
+TEST(ReplicaCopies, OnlySoManyAreFilledAtATime) {
+  Stage stage({kA, kB}, {.most_fills = 3}, 20);
+  stage[kC].has_hung_disk = true;
+  stage.set_homes({kA, kB, kC});
+  stage.pass(100ms);
+  EXPECT_EQ(stage[kC].jobs.size(), 3);
+  stage[kC].has_hung_disk = false;
+  stage.pass(100ms);
+  EXPECT_EQ(stage.fills, 20);
+}
+
+TEST(ReplicaCopies, AShardMovesToItsNewHomesAndOnlyThenLeavesTheOld) {
+  Stage stage({kA, kB});
+  stage.write(kA);
+  stage.crash(kD);
+  stage.set_homes({kC, kD});
+  stage.rest();
+  EXPECT_THAT(stage.members(), ElementsAre(kC, kA, kB));
+  stage.restart(kD);
+  ASSERT_TRUE(stage.until([&] { return stage[kA].resignations == 1; }));
+  EXPECT_THAT(stage.members(), ElementsAre(kC, kD));
+  stage.give_to(kC);
+  stage.rest();
+  EXPECT_EQ(stage.read(kC), stage.acknowledged);
+  for (const ServerId former : {kA, kB}) {
+    EXPECT_TRUE(stage.copy(former).stamp.is_blank());
+    EXPECT_TRUE(stage.copy(former).lists[0].empty());
+  }
+}
+
+TEST(ReplicaCopies, ASetGrowsToOnlyOneMoreThanItsHomes) {
+  Stage stage({kA, kB, kC});
+  stage.set_homes({kD});
+  ASSERT_TRUE(stage.until([&] { return stage.records == 1; }));
+  EXPECT_THAT(stage.members(), ElementsAre(kD, kA));
+}
+
+TEST(ReplicaCopies, ALeftOverCopyStaysWhileAMemberIsSilent) {
+  Stage stage({kA, kB, kC});
+  stage.write(kA);
+  stage.crash(kC);
+  stage.set_homes({kA, kB});
+  stage.rest();
+  stage.crash(kB);
+  stage.restart(kC);
+  stage.rest();
+  EXPECT_EQ(stage.copy(kC).lists[0], stage.acknowledged);
+}
+
+TEST(ReplicaCopies, ALeftOverCopyIsErasedThoughATakeoverHasFencedIt) {
+  Stage stage;
+  stage.crash(kC);
+  stage.set_homes({kA, kB});
+  stage.rest();
+  stage.restart(kC);
+  stage.recover(stage.row().set);
+  stage.give_to(kA);
+  stage.rest();
+  EXPECT_TRUE(stage.copy(kC).stamp.is_blank());
+}
+
+TEST(ReplicaCopies, ARefusedAdditionDoesNotHoldWritesUpForGood) {
+  Stage stage({kA, kB});
+  stage.refuses_changes = true;
+  stage.set_homes({kA, kB, kC});
+  ASSERT_TRUE(stage.until([&] { return stage[kA].notice.trouble == Trouble::kChangeRefused; }));
+  stage.crash(kC);
+  stage.refuses_changes = false;
+  EXPECT_TRUE(stage.write(kA));
+  EXPECT_THAT(stage.members(), ElementsAre(kA, kB));
+}
+
+TEST(ReplicaCalls, AShardTakesOnlySoManyAtATime) {
+  Stage stage({kA, kB}, {.most_open_calls = 2});
+  stage[kB].has_hung_disk = true;
+  const uint64_t calls[] = {stage.begin_write(kA), stage.begin_write(kA), stage.begin_write(kA)};
+  stage.pass(5ms);
+  stage[kB].has_hung_disk = false;
+  EXPECT_EQ(stage.outcome(calls[2]), Outcome::kBusy);
+  EXPECT_THAT(stage.read(kA).value(), ElementsAre(calls[0], calls[1]));
+}
+
+TEST(ReplicaMessages, ThoseThatAreDamagedAreRefused) {
+  Replica primary({.self = kA, .seed = 1});
+  Replica copy({.self = kB, .seed = 5});
+  primary.begin_step({});
+  primary.take(Event{Event::Kind::kGained, 0, Epoch(1), {1, {kA, kB}, {kA, kB}}});
+  const Bytes header = primary.end_step().messages.at(0).header;
+  copy.begin_step({});
+  EXPECT_THAT(copy.receive(kA, header.substr(0, header.size() - 1), {}).error(),
+              testing::HasSubstr("damaged"));
+  EXPECT_THAT(copy.receive(kA, "\x7f" + header.substr(1), {}).error(),
+              testing::HasSubstr("another version"));
+  EXPECT_TRUE(copy.end_step().messages.empty());
+}
+
+}  // namespace
+}  // namespace tenure::replica

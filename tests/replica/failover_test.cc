@@ -1,0 +1,169 @@
+// What a failover costs, counted in hops, messages and records.
+#include <gmock/gmock.h>
+
+#include "replica/stage/stage.h"
+
+namespace tenure::replica {
+namespace {
+
+using testing::ElementsAre;
+using testing::UnorderedElementsAre;
+
+TEST(ReplicaFailover, AGainIsWritableAfterOneRoundTripAndNoRecord) {
+  Stage stage;
+  stage.write(kA);
+  stage.crash(kA);
+  stage.shrink({kB, kC});
+  stage.give_to(kB);
+  const uint64_t early = stage.begin_write(kB);
+  stage.pass(2ms);  // The event comes, and the fence arrives.
+  EXPECT_FALSE(stage[kB].replica->is_writable(0));
+  stage.pass(1ms);
+  EXPECT_TRUE(stage[kB].replica->is_writable(0));
+  EXPECT_EQ(stage[kB].taken_over, 1);
+  stage.pass(3ms);  // There, to the disk, and back.
+  EXPECT_EQ(stage.outcome(early), Outcome::kDone);
+  EXPECT_EQ(stage.records, 0);
+}
+
+TEST(ReplicaFailover, AllFencesForOnePeerTravelInOneMessage) {
+  Stage stage({kA, kB, kC}, {}, 500);
+  stage[kB].messages = stage[kC].messages = 0;
+  for (uint32_t shard = 0; shard < 500; ++shard) stage.give_to(kB, shard);
+  stage.pass(3ms);
+  for (uint32_t shard = 0; shard < 500; ++shard) ASSERT_TRUE(stage[kB].replica->is_writable(shard));
+  EXPECT_EQ(stage[kB].messages, 2);
+  EXPECT_EQ(stage[kC].messages, 1);
+}
+
+TEST(ReplicaFailover, AWriteThatWaitsForADeadCopyGoesOnOnceThatIsExcused) {
+  Stage stage;
+  stage.crash(kC);
+  const uint64_t write = stage.begin_write(kA);
+  stage.pass(50ms);
+  EXPECT_EQ(stage.outcome(write), std::nullopt);
+  stage.tell(kA, Event::Kind::kDead, kC);
+  stage.shrink({kA, kB});
+  stage.pass(4ms);
+  EXPECT_EQ(stage.outcome(write), Outcome::kDone);
+  EXPECT_EQ(stage.records, 0);
+}
+
+TEST(ReplicaFailover, MembersThatDifferAreWritableWithoutWaitingForATick) {
+  Stage stage;
+  stage.cut(kA, kB);
+  stage.begin_write(kA);
+  stage.pass(5ms);
+  stage.crash(kA);
+  stage.shrink({kB, kC});
+  stage.give_to(kB);
+  const uint64_t write = stage.begin_write(kB);
+  stage.tell(kB, Event::Kind::kDead, kA);
+  stage.pass(16ms);
+  EXPECT_EQ(stage.outcome(write), Outcome::kDone);
+  EXPECT_EQ(stage.records, 2);
+  EXPECT_THAT(stage.copy(kC).lists[0], ElementsAre(write));
+}
+
+TEST(ReplicaFailover, IdleShardsAreStampedLater) {
+  Stage stage;
+  stage.give_to(kB);
+  stage.pass(100ms);
+  EXPECT_LT(stage.copy(kC).stamp.token, stage.row().token);
+  stage.rest();
+  for (const ServerId server : {kA, kB, kC})
+    EXPECT_EQ(stage.copy(server).stamp.token, stage.row().token);
+}
+
+TEST(ReplicaFailover, AReleaseFinishesItsWritesFirst) {
+  Stage stage;
+  stage[kC].has_hung_disk = true;
+  const uint64_t begun = stage.begin_write(kA);
+  stage.pass(2ms);
+  stage.tell(kA, Event::Kind::kRelease, kB);
+  const uint64_t late = stage.begin_write(kA);
+  stage.pass(20ms);
+  EXPECT_EQ(stage.outcome(late), Outcome::kNotPrimary);
+  EXPECT_EQ(stage[kA].releases, 0);
+  stage[kC].has_hung_disk = false;
+  stage.pass(2ms);
+  EXPECT_EQ(stage.outcome(begun), Outcome::kDone);
+  EXPECT_EQ(stage[kA].releases, 1);
+  stage.give_to(kB);
+  EXPECT_TRUE(stage.write(kB));
+  EXPECT_EQ(stage.records, 0);
+}
+
+TEST(ReplicaFailover, APrimaryWhoseDiskHangsLeavesTheSetAndResigns) {
+  Stage stage;
+  stage[kA].has_hung_disk = true;
+  EXPECT_FALSE(stage.write(kA));
+  stage.pass(10ms);
+  EXPECT_THAT(stage.members(), ElementsAre(kB, kC));
+  EXPECT_EQ(stage[kA].resignations, 1);
+}
+
+TEST(ReplicaFailover, APrimaryThatIsCutOffResignsBeforeItKeepsOnlyItsOwnCopy) {
+  Stage stage;
+  stage.cut(kA, kB);
+  stage.cut(kA, kC);
+  stage.begin_write(kA);
+  ASSERT_TRUE(stage.until([&] { return stage[kA].resignations == 1; }));
+  EXPECT_EQ(stage.members().size(), 3);
+  stage.rest();  // Nobody has taken the shard.
+  EXPECT_THAT(stage.members(), ElementsAre(kA));
+}
+
+TEST(ReplicaFailover, APausedPrimaryBlamesNobodyForItsPause) {
+  Stage stage;
+  const uint64_t write = stage.begin_write(kA);
+  stage.pass(1ms);
+  stage[kA].is_paused = stage[kC].is_paused = true;
+  stage.rest();
+  stage[kA].is_paused = false;
+  stage.pass(100ms);
+  stage[kC].is_paused = false;
+  stage.rest();
+  EXPECT_EQ(stage.outcome(write), Outcome::kDone);
+  EXPECT_EQ(stage.records, 0);
+}
+
+TEST(ReplicaWithoutAProcess, TheLastPrimaryServesOnAndClaimsTheShardToDropACopy) {
+  Stage stage;
+  for (const ServerId server : {kA, kB, kC}) stage[server].has_process = false;
+  stage.lose_primary();
+  EXPECT_TRUE(stage.write(kA));
+  EXPECT_EQ(stage.row().interim, std::nullopt);
+  stage.crash(kC);
+  stage.write(kA);
+  EXPECT_TRUE(stage.write(kA));
+  EXPECT_EQ(stage.row().interim, kA);
+  EXPECT_THAT(stage.members(), ElementsAre(kA, kB));
+}
+
+TEST(ReplicaWithoutAProcess, AMemberThatClientsCallBecomesTheInterimPrimary) {
+  Stage stage;
+  stage.write(kA);
+  for (const ServerId server : {kA, kB, kC}) stage[server].has_process = false;
+  stage.crash(kA);
+  stage.lose_primary();
+  stage.rest();
+  EXPECT_FALSE(stage.write(kB));
+  stage.pass(5ms);
+  EXPECT_TRUE(stage.write(kB));
+  EXPECT_EQ(stage.read(kB), stage.acknowledged);
+  EXPECT_THAT(stage.members(), UnorderedElementsAre(kB, kC));
+}
+
+TEST(ReplicaInDoubt, TheLastPrimaryProposesOneWithNoClientAndNoOperator) {
+  Stage stage;
+  stage.write(kA);
+  stage.recover(stage.row().set);
+  stage.rest();
+  EXPECT_FALSE(stage.row().set.is_in_doubt);
+  EXPECT_TRUE(stage.row().set.is_at_home());
+  EXPECT_EQ(stage.read(stage.row().primary.value()), stage.acknowledged);
+}
+
+}  // namespace
+}  // namespace tenure::replica

@@ -1,0 +1,281 @@
+#include "replica/stage/scripts.h"
+
+#include "base/check.h"
+#include "replica/stage/stage.h"
+
+namespace tenure::replica {
+namespace {
+
+constexpr Options kOneCopyWillDo{.min_copies = 1};
+
+bool has_every_write(Stage& stage, ServerId primary) {
+  return stage.read(primary) == stage.acknowledged;
+}
+
+// The server may refuse or wait, but must not answer with older data.
+bool reads_nothing_old(Stage& stage, ServerId server) {
+  return stage.read(server).value_or(stage.acknowledged) == stage.acknowledged;
+}
+
+// The shard moves to each server that the takeovers choose.
+ServerId give_to_a_member(Stage& stage) {
+  do {
+    stage.give_to(stage.members().front());
+    stage.rest();
+  } while (!has(stage.members(), *stage.row().primary));
+  return *stage.row().primary;
+}
+
+// A write reaches only A and B, and is read from B. It must outlast B.
+bool a_write_that_was_read_stays() {
+  Stage stage({kA, kB, kC}, kOneCopyWillDo);
+  stage.cut(kA, kC);
+  stage.begin_write(kA);
+  stage.pass(5ms);
+  stage.crash(kA);
+  stage.shrink({kB, kC});
+  stage.give_to(kB);
+  const auto first = stage.read(kB);
+  stage.rest();
+  stage.crash(kB);
+  stage.shrink({kC});
+  stage.give_to(kC);
+  return first && stage.read(kC) == first;
+}
+
+bool members_that_differ_only_in_their_stamps_all_stay() {
+  Stage stage;
+  stage.write(kA);
+  stage.give_to(kB);
+  TENURE_CHECK(stage.until([&] { return stage[kB].replica->is_writable(0); }));
+  stage.cut(kB, kC);
+  stage.begin_read(kB);
+  stage.pass(5ms);
+  stage.heal();
+  TENURE_CHECK(stage.copy(kA).stamp != stage.copy(kC).stamp);
+  stage.give_to(kC);
+  return has_every_write(stage, kC) && stage.records == 0;
+}
+
+bool a_set_that_was_reset_is_new_only_until_it_is_used() {
+  Stage stage({kA}, kOneCopyWillDo);
+  stage.reset_to(kA);
+  TENURE_CHECK(stage.write(kA));
+  stage.restart(kA, {});
+  stage.give_to(kA);
+  return reads_nothing_old(stage, kA);
+}
+
+// The set goes back to one whose members have run all along, and have missed a write.
+bool a_set_in_doubt_is_compared_with_every_server() {
+  Stage stage({kA, kB}, kOneCopyWillDo);
+  const Set earlier = stage.row().set;
+  stage.cut(kA, kB);
+  stage.set_homes({kC});
+  TENURE_CHECK(stage.until([&] { return stage.members() == Servers{kC}; }));
+  stage[kA].is_paused = stage[kB].is_paused = true;
+  stage.give_to(kC);
+  TENURE_CHECK(stage.write(kC));
+  stage.recover(earlier);
+  stage.heal();
+  stage.crash(kC);
+  stage.pass(1s);
+  stage[kA].is_paused = stage[kB].is_paused = false;
+  stage.restart(kC);
+  return has_every_write(stage, give_to_a_member(stage));
+}
+
+// The recovery makes the log use the version of A's snapshot again.
+bool a_stamp_from_before_a_recovery_is_not_recent() {
+  Stage stage({kA, kB}, kOneCopyWillDo);
+  Set earlier = stage.row().set;
+  while (stage.row().set.version < earlier.version + 3) stage.shrink({kA, kB});
+  stage.rest();
+  const sim::StoredCopy snapshot = stage.copy(kA);
+  stage.recover(earlier);
+  give_to_a_member(stage);
+  TENURE_CHECK(stage.write(kA) && stage.members().size() == 2);
+  stage.shrink({kA});
+  TENURE_CHECK(stage.row().set.version == snapshot.stamp.version);
+  stage.restart(kA, snapshot);
+  return has_every_write(stage, give_to_a_member(stage));
+}
+
+// The power fails, and B has the stamp of a write but not its data.
+bool restarted_copies_with_one_stamp_are_made_equal() {
+  Stage stage({kA, kB}, kOneCopyWillDo);
+  stage[kB].has_hung_disk = true;
+  stage.begin_write(kA);
+  stage.pass(5ms);
+  stage.copy(kB).tear(stage[kB].jobs.at(0), /*keeps_stamp=*/true);
+  stage.restart(kA);
+  stage.restart(kB);
+  const auto first = stage.read(give_to_a_member(stage));
+  stage.give_to(kB);
+  return first && stage.read(kB) == first;
+}
+
+bool a_new_shard_outlasts_the_primary_that_began_it() {
+  Stage stage({kA, kB}, kOneCopyWillDo);
+  stage.restart(kA, {});
+  stage.restart(kB, {});
+  stage.row().set.is_new = true;
+  stage.give_to(kA);
+  TENURE_CHECK(stage.until([&] { return stage.records == 1; }));
+  stage.restart(kA);
+  return stage.write(give_to_a_member(stage));
+}
+
+bool a_shard_with_a_used_number_begins_empty() {
+  Stage stage;
+  TENURE_CHECK(stage.write(kA));
+  stage.lose_primary();
+  Set& set = stage.row().set;
+  set.born = stage.row().token;
+  set.is_new = true;
+  ++set.version;
+  return stage.read(give_to_a_member(stage)) == Stage::WriteList();
+}
+
+// An operator gives up A's last write, and a client sees that it is gone.
+bool a_reset_holds_once_a_client_has_seen_it() {
+  Stage stage({kA, kB}, kOneCopyWillDo);
+  stage.cut(kA, kB);
+  TENURE_CHECK(stage.write(kA));
+  stage.restart(kA);
+  stage.reset_to(kB);
+  const auto first = stage.read(kB);
+  stage.heal();
+  stage.restart(kB);
+  return first && stage.read(give_to_a_member(stage)) == first;
+}
+
+bool a_deposed_primary_reads_nothing_old() {
+  Stage stage;
+  stage[kA].is_paused = true;
+  stage.give_to(kB);
+  stage.shrink({kB, kC});
+  stage.cut(kA, kB);
+  TENURE_CHECK(stage.write(kB));
+  stage[kA].inbox.clear();
+  stage[kA].is_paused = false;
+  return reads_nothing_old(stage, kA);
+}
+
+// A has asked to add B, and has not heard that this was decided. B then goes on alone.
+void add_copy_unheard(Stage& stage) {
+  stage.set_homes({kA, kB});
+  TENURE_CHECK(stage.until([&] { return stage.records == 1; }));
+  stage[kA].is_deaf = true;
+  stage.cut(kA, kB);
+}
+
+bool reads_ask_a_copy_that_is_being_added() {
+  Stage stage({kA}, kOneCopyWillDo);
+  add_copy_unheard(stage);
+  stage.give_to(kB);
+  stage.shrink({kB});
+  TENURE_CHECK(stage.write(kB));
+  return reads_nothing_old(stage, kA);
+}
+
+bool writes_reach_a_copy_that_is_being_added() {
+  Stage stage({kA}, kOneCopyWillDo);
+  add_copy_unheard(stage);
+  stage.write(kA);
+  stage.give_to(kB);
+  stage.shrink({kB});
+  return stage.read(kB).value().size() >= stage.acknowledged.size();
+}
+
+// A never learns that C has taken over and added B. Then B restarts blank, within A's reach.
+bool a_deposed_primary_fills_nothing() {
+  Stage stage({kA, kC}, kOneCopyWillDo);
+  stage.cut(kA, kB);
+  stage.cut(kA, kC);
+  stage.set_homes({kA, kB, kC});
+  stage.pass(5ms);
+  stage[kA].is_paused = true;
+  stage.give_to(kC);
+  stage.shrink({kC});
+  stage.rest();
+  TENURE_CHECK(stage.write(kC) && has(stage.members(), kB));
+  stage[kC].is_paused = true;
+  stage.restart(kB, {});
+  stage.heal();
+  stage.cut(kA, kC);
+  stage[kA].is_paused = false;
+  stage.pass(200ms);
+  stage.restart(kC);
+  stage.give_to(kB);
+  stage.rest();
+  return has_every_write(stage, give_to_a_member(stage));
+}
+
+// A reads a set that was made after B's tenure, and B has yet to use the one before.
+bool a_set_that_was_read_gets_into_no_stamp() {
+  Stage stage({kA, kB}, kOneCopyWillDo);
+  stage.tell(kA, Event::Kind::kLostAll);
+  stage[kB].is_paused = true;
+  stage.cut(kA, kB);
+  stage.give_to(kB);
+  stage.shrink({kA});
+  stage.lose_primary();
+  stage.rest();
+  const sim::StoredCopy snapshot = stage.copy(kA);
+  stage.heal();
+  stage[kB].is_paused = false;
+  TENURE_CHECK(stage.write(kB));
+  stage.restart(kA, snapshot);
+  return has_every_write(stage, give_to_a_member(stage));
+}
+
+// The pod calls C dead, but leaves it in the set.
+bool a_death_changes_no_set() {
+  Stage stage;
+  stage.refuses_changes = true;
+  stage.cut(kA, kC);
+  stage.tell(kA, Event::Kind::kDead, kC);
+  stage.write(kA);
+  stage.crash(kA);
+  stage.shrink({kC});
+  stage.give_to(kC);
+  return has_every_write(stage, kC);
+}
+
+constexpr Script kScripts[] = {
+    {"ADeathChangesNoSet", a_death_changes_no_set, Bug::kDeriveSetFromDeath},
+    {"AWriteThatWasReadStays", a_write_that_was_read_stays, Bug::kSkipComparingLastWrites},
+    {"MembersThatDifferOnlyInTheirStampsAllStay", members_that_differ_only_in_their_stamps_all_stay,
+     Bug::kCompareWholeStamps},
+    {"ASetThatWasResetIsNewOnlyUntilItIsUsed", a_set_that_was_reset_is_new_only_until_it_is_used,
+     Bug::kServeWhileSetIsNew},
+    {"ASetInDoubtTrustsNoMember", a_set_in_doubt_is_compared_with_every_server,
+     Bug::kDoubtTrustsMembers},
+    {"ASetInDoubtIsComparedWithEveryServer", a_set_in_doubt_is_compared_with_every_server,
+     Bug::kDoubtAsksOnlyHomes},
+    {"AStampFromBeforeARecoveryIsNotRecent", a_stamp_from_before_a_recovery_is_not_recent,
+     Bug::kStampFromBeforeLossCounts},
+    {"RestartedCopiesWithOneStampAreMadeEqual", restarted_copies_with_one_stamp_are_made_equal,
+     Bug::kKeepEqualRestartedCopies},
+    {"ANewShardOutlastsThePrimaryThatBeganIt", a_new_shard_outlasts_the_primary_that_began_it,
+     Bug::kRecordBeforeFirstStamp},
+    {"AShardWithAUsedNumberBeginsEmpty", a_shard_with_a_used_number_begins_empty,
+     Bug::kDeletedShardsDataStays},
+    {"AResetHoldsOnceAClientHasSeenIt", a_reset_holds_once_a_client_has_seen_it,
+     Bug::kReadBeforeStamp},
+    {"ADeposedPrimaryReadsNothingOld", a_deposed_primary_reads_nothing_old, Bug::kReadsAskNobody},
+    {"ReadsAskACopyThatIsBeingAdded", reads_ask_a_copy_that_is_being_added,
+     Bug::kReadsSkipAddedCopy},
+    {"WritesReachACopyThatIsBeingAdded", writes_reach_a_copy_that_is_being_added,
+     Bug::kWritesSkipAddedCopy},
+    {"ADeposedPrimaryFillsNothing", a_deposed_primary_fills_nothing, Bug::kFillWithoutReadingSet},
+    {"ASetThatWasReadGetsIntoNoStamp", a_set_that_was_read_gets_into_no_stamp,
+     Bug::kAdoptSetThatWasRead},
+};
+
+}  // namespace
+
+std::span<const Script> scripts() { return kScripts; }
+
+}  // namespace tenure::replica

@@ -1,0 +1,113 @@
+// Each notice names its cause and a next step, and each test takes that step.
+#include <gmock/gmock.h>
+
+#include "replica/stage/stage.h"
+
+namespace tenure::replica {
+namespace {
+
+using testing::HasSubstr;
+
+std::string await_notice(Stage& stage, ServerId primary, Trouble trouble) {
+  stage.rest();
+  EXPECT_EQ(stage[primary].notice.trouble, trouble);
+  return explain(stage[primary].notice);
+}
+
+void expect_service(Stage& stage, ServerId primary) {
+  EXPECT_TRUE(stage.write(primary));
+  EXPECT_EQ(stage.read(primary), stage.acknowledged);
+  await_notice(stage, primary, Trouble::kNone);
+}
+
+TEST(ReplicaTrouble, AShardWithoutHomesServesOnceItHasSome) {
+  Stage stage(Servers{});
+  EXPECT_THAT(await_notice(stage, kA, Trouble::kNoHomes), HasSubstr("tenure shards 0="));
+  stage.row().set.members = {kA, kB};
+  stage.set_homes({kA, kB});
+  expect_service(stage, kA);
+}
+
+TEST(ReplicaTrouble, RestartedMembersWaitForTheOthers) {
+  Stage stage;
+  stage.write(kA);
+  stage.restart(kA);
+  stage.restart(kB);
+  stage.crash(kC);
+  stage.give_to(kA);
+  EXPECT_THAT(await_notice(stage, kA, Trouble::kAwaitsMembers), HasSubstr("servers 2, since"));
+  stage.restart(kC);
+  expect_service(stage, kA);
+}
+
+TEST(ReplicaTrouble, MembersWithoutTheSetsVersionWaitForEveryServerUntilItIsRemoved) {
+  Stage stage({kA, kB});
+  stage.write(kA);
+  stage.shrink({kA});
+  stage.restart(kA);
+  stage.crash(kD);
+  stage.give_to(kA);
+  EXPECT_THAT(await_notice(stage, kA, Trouble::kAwaitsServers), HasSubstr("servers 3, since"));
+  std::erase(stage.in_service, kD);
+  expect_service(stage, kA);
+}
+
+TEST(ReplicaTrouble, BlankMembersWaitForTheirDisks) {
+  Stage stage({kA, kB});
+  stage.write(kA);
+  const sim::StoredCopy unmounted = stage.copy(kB);
+  stage.restart(kA, {});
+  stage.restart(kB, {});
+  stage.give_to(kA);
+  EXPECT_THAT(await_notice(stage, kA, Trouble::kAllBlank), HasSubstr("No server"));
+  stage.restart(kB, unmounted);
+  ASSERT_TRUE(stage.until([&] { return stage[kA].resignations == 1; }));
+  stage.give_to(kB);
+  expect_service(stage, kB);
+}
+
+TEST(ReplicaTrouble, BlankMembersNameTheCopyToResetTo) {
+  Stage stage({kA, kB});
+  stage.write(kA);
+  stage.shrink({kA});
+  stage.restart(kA, {});
+  stage.give_to(kA);
+  EXPECT_THAT(await_notice(stage, kA, Trouble::kAllBlank), HasSubstr("Server 1 has the newest"));
+  stage.reset_to(kB);
+  expect_service(stage, kB);
+}
+
+TEST(ReplicaTrouble, AShardThatIsCreatedAgainAfterARecoveryErasesNothingUnasked) {
+  Stage stage({kA, kB});
+  stage.write(kA);
+  stage.recover(stage.row().set);
+  Set& set = stage.row().set;
+  set.born = stage.row().token;
+  set.is_new = true;
+  set.is_in_doubt = false;
+  stage.give_to(kA);
+  EXPECT_THAT(await_notice(stage, kA, Trouble::kEarlierShard), HasSubstr("servers 0, 1 have"));
+  for (const ServerId server : {kA, kB}) {
+    stage.copy(server).stamp.token = set.born;
+    stage.restart(server);
+  }
+  stage.give_to(kA);
+  expect_service(stage, kA);
+}
+
+TEST(ReplicaTrouble, WithTooFewCopiesReadsGoOnAndWritesWaitForAnotherHome) {
+  Stage stage({kA, kB});
+  stage.write(kA);
+  stage.crash(kB);
+  stage.tell(kA, Event::Kind::kDead, kB);
+  EXPECT_THAT(await_notice(stage, kA, Trouble::kTooFewCopies), HasSubstr("servers 1, or"));
+  const uint64_t write = stage.begin_write(kA);
+  EXPECT_EQ(stage.read(kA), stage.acknowledged);
+  EXPECT_EQ(stage.outcome(write), std::nullopt);
+  stage.set_homes({kA, kC});
+  stage.acknowledged.push_back(write);
+  expect_service(stage, kA);
+}
+
+}  // namespace
+}  // namespace tenure::replica
