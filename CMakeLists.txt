@@ -14,6 +14,7 @@ foreach(folder base memory consensus ownership pod replica fabric server client 
 endforeach()
 
 add_subdirectory(clients/c)
+add_subdirectory(clients/replica)
 add_subdirectory(benchmarks)
 add_subdirectory(examples)
 

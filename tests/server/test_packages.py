@@ -52,7 +52,7 @@ def test_the_dist_folder_needs_only_the_c_library(dist, tmp_path):
 
 
 def test_the_package_depends_on_debians_libraries_and_carries_none(package):
-    assert not list(package.rglob("*.so*"))
+    assert [found.name for found in package.rglob("*.so*")] == ["libtenure-replica.so"]
     depends = re.search("^Depends: (.*)", (package / "DEBIAN/control").read_text(), re.M)[1]
     names = {each.split()[0] for each in depends.split(", ")}
     assert names >= {"libssl3", "libnghttp2-14", "libsodium23", "libgrpc29", "libprotobuf32"}

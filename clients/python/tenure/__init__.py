@@ -3,6 +3,7 @@
 from .client import Client
 from .keep_alive import KeepAlive
 from .primaries import Primaries
+from .replica import Replica, Store
 from .serving import Serving
 from .tenure_pb2 import ChangeRequest, ChangeResponse, ServeEvent
 from .values import (
@@ -39,12 +40,14 @@ __all__ = [
     "OutcomeUnknown",
     "Owner",
     "Primaries",
+    "Replica",
     "ServeEvent",
     "Serving",
     "SetAnswer",
     "Settled",
     "Shard",
     "Stalled",
+    "Store",
     "Value",
     "Verdict",
     "Watch",

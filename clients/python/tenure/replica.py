@@ -1,0 +1,229 @@
+"""Replicated shards for a storage daemon, over the C library. docs/replica.md is the guide."""
+
+import contextlib
+import ctypes
+import functools
+import itertools
+import logging
+import os
+import queue
+import secrets
+import threading
+import time
+from collections.abc import Callable, Iterable
+from concurrent.futures import Future
+from typing import Any, Protocol
+
+import grpc
+
+from . import replica_abi as abi
+from .client import Client
+from .replica_abi import Do
+from .replica_pod import PodLink
+from .values import Error
+
+_MOST_INPUTS = 4096
+_LOOK_AGAIN_S = 0.1
+_ERRORS = {
+    1: (grpc.StatusCode.FAILED_PRECONDITION, "nothing has happened: ask the shard's primary"),
+    2: (grpc.StatusCode.RESOURCE_EXHAUSTED, "nothing has happened: the shard is busy"),
+    3: (grpc.StatusCode.UNKNOWN, "the write may have taken effect, or may yet"),
+}
+
+
+class Store(Protocol):
+    """This server's copies. All that is done between two commits must land whole or not at all."""
+
+    def stamps(self) -> Iterable[tuple[int, bytes]]:
+        """Each shard that has a stamp, with that stamp."""
+
+    def set_stamp(self, shard: int, stamp: bytes) -> None:
+        """Keeps these 32 bytes in place of the shard's last."""
+
+    def write(self, shard: int, data: bytes) -> bytes:
+        """Applies a client's write, with the same effect at every copy, and returns its result."""
+
+    def read(self, shard: int, query: bytes) -> bytes:
+        """Answers a client's read, from all that has been written, committed or not."""
+
+    def dump(self, shard: int) -> bytes:
+        """All the shard's data."""
+
+    def restore(self, shard: int, dump: bytes | None) -> None:
+        """Replaces the shard's data with a dump, or with nothing."""
+
+    def commit(self) -> None:
+        """Returns once everything is synced."""
+
+
+class Replica:
+    """All the shards of one server. `run` does the work, and any thread may call the rest.
+
+    `send(server, message)` carries a message to `receive` at that server. It must not wait, and may
+    lose the message. `min_copies` is the pod's. Only one Replica at a time may use a store.
+    """
+
+    def __init__(
+        self,
+        client: Client,
+        server: int,
+        store: Store,
+        send: Callable[[int, bytes], object],
+        *,
+        ttl: float = 1.0,
+        min_copies: int = 2,
+        patience: float = 0.5,
+        library: str | os.PathLike[str] | None = None,
+    ) -> None:
+        self._library = abi.load(library)
+        self._options = abi.Options(server, secrets.randbits(64), min_copies, int(patience * 1000))
+        self._open_link = functools.partial(PodLink, client, server, ttl, self._hand_over)
+        self._server, self._store, self._send = server, store, send
+        self._inputs: queue.Queue[Callable[[], object]] = queue.Queue(_MOST_INPUTS)
+        self._calls: dict[int, Future[bytes]] = {}
+        self._numbers = itertools.count()
+        self._closed = threading.Event()
+        self._handle = None
+
+    def write(self, shard: int, data: bytes) -> Future[bytes]:
+        """Yields what Store.write has returned, once enough copies have committed it.
+
+        It raises Error with FAILED_PRECONDITION if this server is not the primary, with
+        RESOURCE_EXHAUSTED if the shard is busy, and with UNKNOWN if the write may have happened.
+        """
+        return self._begin_call("write", shard, data)
+
+    def read(self, shard: int, query: bytes) -> Future[bytes]:
+        """Yields what Store.read has returned. It sees every write that was answered before."""
+        return self._begin_call("read", shard, query)
+
+    def receive(self, sender: int, message: bytes) -> None:
+        """You must be sure who sent it."""
+
+        def take() -> None:
+            if error := self._use("receive", sender, message, len(message)):
+                logging.getLogger("tenure").warning("%s", error.decode())
+
+        if sender == self._server or not 0 <= sender < 4096:
+            raise ValueError(f"{sender} is not another server's id")
+        self._put(take)
+
+    def run(self) -> None:
+        """Serves until `close`. It raises what the store raises, or Error if a newer run begins."""
+        with contextlib.ExitStack() as stack:
+            self._handle = self._library.tenure_replica_open(ctypes.byref(self._options))
+            stack.callback(self._end)
+            for shard, stamp in self._store.stamps():
+                self._use("load", shard, ctypes.byref(abi.Stamp.from_buffer_copy(stamp)))
+            link = self._open_link()
+            stack.enter_context(link.serving)
+            name = "tenure-replica-events"
+            threading.Thread(target=self._pass_events, args=(link,), name=name, daemon=True).start()
+            while not self._closed.is_set():
+                self._take_inputs(wait=not self._do_actions(link))
+
+    def close(self) -> None:
+        """Ends `run`, which fails the server's shards over."""
+        self._closed.set()
+
+    def _use(self, function: str, *arguments: Any) -> Any:
+        return getattr(self._library, f"tenure_replica_{function}")(self._handle, *arguments)
+
+    def _put(self, work: Callable[[], object]) -> None:
+        while not self._closed.is_set():
+            with contextlib.suppress(queue.Full):
+                return self._inputs.put(work, timeout=_LOOK_AGAIN_S)
+
+    def _hand_over(self, function: str, *arguments: Any) -> None:
+        self._put(functools.partial(self._use, function, *arguments))
+
+    def _begin_call(self, function: str, shard: int, data: bytes) -> Future[bytes]:
+        if not isinstance(data, bytes) or not 0 <= shard < 1 << 32:
+            raise ValueError("give the number of a shard, and bytes")
+        future: Future[bytes] = Future()
+        future.set_running_or_notify_cancel()
+        number = next(self._numbers)
+        self._calls[number] = future
+        self._hand_over(function, number, shard, data, len(data))
+        if self._closed.is_set():
+            self._answer(number, max(_ERRORS), b"")
+        return future
+
+    def _answer(self, number: int, outcome: int, result: bytes) -> None:
+        future = self._calls.pop(number, None)
+        if future and outcome in _ERRORS:
+            future.set_exception(Error(*_ERRORS[outcome]))
+        elif future:
+            future.set_result(result)
+
+    def _end(self) -> None:
+        self._closed.set()
+        self._use("close")
+        for number in list(self._calls):
+            self._answer(number, max(_ERRORS), b"")
+
+    def _pass_events(self, link: PodLink) -> None:
+        """Asking for events says that the daemon is well, so it waits for `run` each time."""
+        taken = threading.Semaphore(0)
+
+        def take(events: list[abi.Event], error: Error | None = None) -> None:
+            if error:
+                raise error
+            for event in events:
+                self._use("event", ctypes.byref(event))
+            taken.release()
+
+        try:
+            while not self._closed.is_set():
+                self._put(functools.partial(take, link.next_events()))
+                while not taken.acquire(timeout=_LOOK_AGAIN_S) and not self._closed.is_set():
+                    pass
+        except Error as error:
+            self._put(functools.partial(take, [], error))
+
+    def _take_inputs(self, wait: bool) -> None:
+        wait_s = self._use("due_us") / 1e6 - time.monotonic() if wait else 0
+        try:
+            first = self._inputs.get(timeout=max(wait_s, 0))
+        except queue.Empty:
+            return
+        for work in [first, *(self._inputs.get() for _ in range(self._inputs.qsize()))]:
+            work()
+
+    def _do_actions(self, link: PodLink) -> bool:
+        """Returns whether it has finished any jobs. They share one commit."""
+        action = abi.Action()
+        results = []
+        while self._use("next", time.monotonic_ns() // 1000, ctypes.byref(action)):
+            data = ctypes.string_at(action.data, action.size)
+            if action.kind == Do.SEND:
+                self._send(action.server, data)
+            elif action.kind == Do.ANSWER:
+                self._answer(action.id, action.outcome, data)
+            elif action.kind == Do.LOG:
+                logging.getLogger("tenure").warning("%s", data.decode())
+            elif Do.WRITE <= action.kind <= Do.APPLY_PIECE:
+                results.append((action.id, self._do_job(action, data)))
+            else:
+                link.add(action, data)
+        link.flush()
+        if results:
+            self._store.commit()
+        for job, result in results:
+            self._use("finish", job, result, len(result), True)
+        return bool(results)
+
+    def _do_job(self, job: abi.Action, data: bytes) -> bytes:
+        """A fill is always one piece, so every write has a stamp."""
+        result = b""
+        if job.kind == Do.WRITE:
+            result = self._store.write(job.shard, data)
+        elif job.kind == Do.READ:
+            result = self._store.read(job.shard, data)
+        elif job.kind == Do.READ_PIECE:
+            result = self._store.dump(job.shard)
+        elif job.kind in (Do.APPLY_PIECE, Do.ERASE):
+            self._store.restore(job.shard, data if job.kind == Do.APPLY_PIECE else None)
+        if job.has_stamp:
+            self._store.set_stamp(job.shard, bytes(job.stamp))
+        return result

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <tenure/replica.h>
+
+#include <deque>
+
+#include "replica/output.h"
+
+namespace tenure::replica {
+
+// The library's output as a queue of C actions. It keeps their bytes for as long as replica.h says.
+class Actions {
+ public:
+  bool empty() const { return queue_.empty(); }
+  void add(Output& output);
+  tenure_action pop();
+  void forget(JobId job) { data_of_jobs_.erase(job); }
+
+ private:
+  struct Queued {
+    tenure_action action;
+    Data data;
+    std::vector<uint32_t> shards;
+  };
+
+  void add(const tenure_action& action, Data data = {}) {
+    queue_.push_back({action, std::move(data)});
+  }
+  void add(const Job& job);
+  void add_requests(Output& output);
+
+  std::deque<Queued> queue_;
+  Queued last_{};
+  absl::flat_hash_map<JobId, Data> data_of_jobs_;
+};
+
+// The `data` of a TENURE_DO_SEND is a list of the header and each piece of data.
+using Frame = std::vector<Bytes>;
+
+// Reads the `data` of a TENURE_DO_CALL_AS_INTERIM.
+InterimCall interim_call_from(ByteView data);
+
+}  // namespace tenure::replica

@@ -1,0 +1,211 @@
+"""The installed replica library and its Python binding, against real pods."""
+
+import copy
+import json
+import os
+import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import grpc
+import pytest
+import tenure
+from local_pod import PATIENCE_S, eventually
+
+SHARDS = range(6)
+
+
+@pytest.fixture(scope="module")
+def installed(tmp_path_factory):
+    build = Path(os.environ["TENURE_BUILD"])
+    if "TENURE_SANITIZE:STRING=\n" not in (build / "CMakeCache.txt").read_text():
+        pytest.skip("Python cannot load a library that needs a sanitizer")
+    folder = tmp_path_factory.mktemp("installed")
+    subprocess.run(
+        ["cmake", "--install", build, "--component", "serve", "--prefix", folder], check=True
+    )
+    return folder
+
+
+class Lists:
+    """Each shard is a list. A write appends a text, unless a repeat has, and a read returns all."""
+
+    def __init__(self, disk):
+        self.disk = disk
+        self.shards = copy.deepcopy(disk)
+
+    def of(self, shard):
+        return self.shards.setdefault(shard, {"stamp": None, "list": []})
+
+    def stamps(self):
+        return [(shard, kept["stamp"]) for shard, kept in self.shards.items() if kept["stamp"]]
+
+    def set_stamp(self, shard, stamp):
+        self.of(shard)["stamp"] = stamp
+
+    def write(self, shard, data):
+        if data.decode() not in self.of(shard)["list"]:
+            self.of(shard)["list"].append(data.decode())
+        return self.dump(shard)
+
+    def read(self, shard, query):
+        return self.dump(shard)
+
+    def dump(self, shard):
+        return json.dumps(self.of(shard)["list"]).encode()
+
+    def restore(self, shard, dump):
+        self.of(shard)["list"] = json.loads(dump or "[]")
+
+    def commit(self):
+        self.disk.update(copy.deepcopy(self.shards))
+
+
+class Daemons:
+    def __init__(self, pod, library):
+        self.pod, self.library = pod, library
+        self.disks = {server: {} for server in range(len(pod.json["servers"]))}
+        self.running = {}
+        self.expected = {shard: [] for shard in SHARDS}
+        self.post = ThreadPoolExecutor(1)
+
+    def start(self, server):
+        def deliver(to, message):
+            if receiver := self.running.get(to):
+                receiver[0].receive(server, message)
+
+        def send(to, message):
+            self.post.submit(deliver, to, message)
+
+        client = tenure.Client.for_dir(self.pod.dir)
+        replica = tenure.Replica(
+            client, server, Lists(self.disks[server]), send, library=self.library
+        )
+        thread = threading.Thread(target=replica.run)
+        self.running[server] = replica, thread, client
+        thread.start()
+
+    def stop(self, server):
+        replica, thread, client = self.running.pop(server)
+        assert thread.is_alive()
+        replica.close()
+        thread.join(PATIENCE_S)
+        client.close()
+
+    def stop_all(self):
+        for server in list(self.running):
+            self.stop(server)
+
+    def call(self, name, shard, data):
+        def try_each():
+            for replica, *_ in self.running.values():
+                try:
+                    return [json.loads(getattr(replica, name)(shard, data).result(PATIENCE_S))]
+                except tenure.Error as error:
+                    assert error.code != grpc.StatusCode.RESOURCE_EXHAUSTED
+
+        return eventually(try_each, f"shard {shard} takes a {name}")[0]
+
+    def use_every_shard(self):
+        for shard, expected in self.expected.items():
+            assert self.call("read", shard, b"") == expected
+            expected.append(f"write {len(expected)}")
+            assert self.call("write", shard, expected[-1].encode()) == expected
+
+    def await_copies(self):
+        """Until each shard's set is its homes, which have its data, and no other server has any."""
+
+        def are_at_home():
+            with tenure.Client.for_dir(self.pod.dir) as client:
+                sets, homes = client.candidates(SHARDS), client.homes(SHARDS)
+            return list(map(sorted, sets)) == list(map(sorted, homes)) and all(
+                disk.get(shard, {"list": []})["list"]
+                == (self.expected[shard] if server in homes[shard] else [])
+                for shard in SHARDS
+                for server, disk in self.disks.items()
+            )
+
+        eventually(are_at_home, "every copy is at home")
+
+
+@pytest.fixture
+def daemons(make_pod, installed):
+    pod = make_pod(shards=len(SHARDS), candidates=3)
+    daemons = Daemons(pod, installed / "lib/libtenure-replica.so")
+    for server in daemons.disks:
+        daemons.start(server)
+    try:
+        daemons.use_every_shard()
+        daemons.await_copies()
+        yield daemons
+    finally:
+        daemons.stop_all()
+
+
+def test_shards_outlast_a_server_whose_copies_are_filled_when_it_returns_blank(daemons):
+    daemons.stop(1)
+    daemons.pod.processes[1].kill()
+    daemons.use_every_shard()
+    daemons.disks[1].clear()
+    daemons.pod.restart_dead()
+    daemons.start(1)
+    daemons.use_every_shard()
+    daemons.await_copies()
+
+
+def test_copies_follow_the_homes(daemons):
+    daemons.pod.cli("shards", f"0-{SHARDS[-1]}=3,4")
+    daemons.use_every_shard()
+    daemons.await_copies()
+
+
+def test_shards_whose_members_have_no_process_get_interim_primaries(daemons):
+    daemons.pod.cli("shards", f"0-{SHARDS[-1]}=0,1,2")
+    daemons.await_copies()
+    for server in 0, 1, 2:
+        daemons.pod.processes[server].kill()
+    daemons.stop(0)
+    daemons.use_every_shard()
+    with tenure.Client.for_dir(daemons.pod.dir) as client:
+        assert all(0 not in members for members in client.candidates(SHARDS))
+
+
+def test_a_restored_pod_goes_on_from_the_newest_copies_with_no_operator(daemons, restore, tmp_path):
+    daemons.pod.cli("shards", f"0-{SHARDS[-1]}=0,1")
+    daemons.await_copies()
+    daemons.pod.cli("backup", tmp_path / "backup")
+    daemons.pod.cli("shards", f"0-{SHARDS[-1]}=2,3")
+    daemons.await_copies()
+    daemons.use_every_shard()
+    daemons.stop_all()
+    daemons.pod, _ = restore(daemons.pod)
+    try:
+        for server in daemons.disks:
+            daemons.start(server)
+        daemons.use_every_shard()
+        daemons.await_copies()
+    finally:
+        daemons.stop_all()
+
+
+def test_a_c_program_builds_with_the_installed_library_and_is_told_where_to_turn(
+    installed, tmp_path
+):
+    (tmp_path / "main.c").write_text(
+        """#include <tenure/replica.h>
+        int main(void) {
+          struct tenure_replica* replica = tenure_replica_open(&(struct tenure_replica_options){0});
+          struct tenure_action action;
+          tenure_replica_write(replica, 7, 0, "x", 1);
+          if (!tenure_replica_receive(replica, 1, "x", 1)) return 1;
+          if (!tenure_replica_next(replica, 0, &action)) return 2;
+          tenure_replica_close(replica);
+          return action.id == 7 && action.outcome == TENURE_NOT_PRIMARY ? 0 : 3;
+        }
+        """
+    )
+    script = """cc -std=c99 -pedantic -Wall -Wextra -Werror main.c \
+        $(pkg-config --cflags --libs tenure-replica) && ./a.out"""
+    found = os.environ | {"PKG_CONFIG_PATH": str(installed / "lib/pkgconfig")}
+    subprocess.run(script, shell=True, check=True, cwd=tmp_path, env=found)
