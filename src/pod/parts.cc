@@ -299,8 +299,10 @@ void Node::Parts::review() {
     membership.issue(*of_daemons.sign);
     rounds.note_finding();
   }
-  const std::pair faults(membership.suspected_at(), membership.death_heard_at());
-  if (std::exchange(faults_seen_, faults) != faults) admission.note_fault();
+  if (std::exchange(suspicion_seen_, membership.suspected_at()) != membership.suspected_at())
+    admission.note_suspicion();
+  if (std::exchange(death_seen_, membership.death_heard_at()) != membership.death_heard_at())
+    admission.note_death();
   const bool has_news = std::exchange(news_seen_, news()) != news();
   if (has_news) {
     // The last process of a pod needs all of the timeout to take the other cells over.

@@ -139,7 +139,8 @@ struct Node::Parts {
   uint64_t beats_ = 0;
   uint64_t changes_seen_ = 0;
   uint64_t news_seen_ = 0;
-  std::pair<WallTime, Instant> faults_seen_{WallTime(), kLongAgo};  // A suspicion, and a death.
+  WallTime suspicion_seen_;
+  Instant death_seen_ = kLongAgo;
 };
 
 }  // namespace tenure::pod

@@ -183,7 +183,7 @@ TEST_F(AdmissionTest, AFaultLastsWhileItMakesWorkAndLeavesNoSlack) {
   pass(epoch / 2);
   admission.note_beat(0ns);
   ASSERT_TRUE(admission.has_slack());
-  admission.note_fault();
+  admission.note_death();
   EXPECT_FALSE(admission.has_slack());
   for (int turn = 0; turn < 10; ++turn) {
     pass(tuning.timeout - 1ms);
@@ -195,10 +195,36 @@ TEST_F(AdmissionTest, AFaultLastsWhileItMakesWorkAndLeavesNoSlack) {
   EXPECT_TRUE(admission.admit_growths(GroupId(0), 1));
 }
 
+// A crowded pod has suspects all the time, and they must leave the bucket full for a death.
+TEST_F(AdmissionTest, NoWorkProlongsAMereSuspicion) {
+  admission.note_suspicion();
+  pass(tuning.timeout - 1ms);
+  admission.note_rush();
+  EXPECT_TRUE(admission.is_in_fault());
+  pass(1ms);
+  EXPECT_FALSE(admission.is_in_fault());
+}
+
+TEST_F(AdmissionTest, TakesFewGrowthsInAnEpochWhileSealsAreLate) {
+  const auto growths_after_seal_of = [&](Duration late) {
+    pass(late);
+    admission.note_unfinished_epoch();
+    size_t taken = 0;
+    for (; taken < 100'000 && admission.admit_growths(GroupId(0), 1024); taken += 1024)
+      admission.note_growths_answered(GroupId(0), 1024);
+    pass(epoch - late);
+    return taken;
+  };
+  EXPECT_GE(growths_after_seal_of(10ms), 100'000);
+  EXPECT_EQ(growths_after_seal_of(150ms), 4096);
+  EXPECT_EQ(growths_after_seal_of(10ms), 4096);
+  EXPECT_GE(growths_after_seal_of(10ms), 100'000);
+}
+
 TEST_F(AdmissionTest, FaultsThatNeverEndLeaveHalfOfTheTime) {
   Duration calm{};
   for (Duration passed{}; passed < 10s; passed += 1ms) {
-    if (passed % 10ms == 0ns) admission.note_fault();
+    if (passed % 10ms == 0ns) admission.note_death();
     if (!admission.is_in_fault()) calm += 1ms;
     pass(1ms);
   }

@@ -62,6 +62,43 @@ TEST_F(HistoryReaderTest, SlicesASegmentByTimeAndFinishesItThoughWatchesGoToTheF
   EXPECT_FALSE(reader.is_held_up(read));
 }
 
+TEST_F(HistoryReaderTest, OfALargeGroupTurnsReadsAwayOnlyWhileItsThreadIsScarce) {
+  constexpr uint32_t kShards = 1 << 15;
+  consensus::Cell cell;
+  consensus::Process& process = cell.process(0);
+  ASSERT_TRUE(process.take_over());
+  ownership::Table newest(kShards);
+  for (Epoch epoch(1); epoch <= Epoch(5); ++epoch) {
+    const Bytes seal = encode(ownership::Change(ownership::Seal{epoch}));
+    ASSERT_TRUE(newest.apply(seal) && process.append(seal));
+  }
+
+  for (const bool is_scarce : {true, false}) {
+    ownership::Ledger ledger(kShards, {});
+    ASSERT_TRUE(ledger.restore(newest.snapshot()));
+    const Tuning tuning{};
+    const Context context{layout, tuning, clock, self, 1};
+    Admission admission(layout, tuning, clock);
+    uint64_t effort = 0;
+    Publisher publisher(context, {}, *process.leader, ledger.table(), effort);
+    std::optional<Reply> answer;
+    HistoryReader reader(context, admission, {}, *process.leader, ledger, publisher, effort,
+                         [&](const Incoming&, Reply reply) { answer = std::move(reply); });
+    reader.answer({.query = {.request = ReadRequest{Epoch(3), {0}}}});
+    // There is never any slack. That alone may be the doing of a slow disk.
+    for (int step = 0; step < 100 && !answer; ++step) {
+      pass(tuning.heartbeat);
+      admission.note_rush();
+      admission.note_beat(is_scarce ? tuning.timeout / 2 : 0ns);
+      reader.advance();
+      cell.run();
+    }
+    ASSERT_TRUE(answer);
+    EXPECT_TRUE(is_scarce ? std::holds_alternative<Busy>(*answer)
+                          : std::holds_alternative<Values>(*answer));
+  }
+}
+
 TEST_F(HistoryReaderTest, KeepsAnOldReleasesRefusalInTheLastEpochBeforeACheckpoint) {
   Shape shape = layout.shape();
   shape.ancestors_format = 3;

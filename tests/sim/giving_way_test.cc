@@ -182,6 +182,41 @@ TEST_F(LateView, IsWaitedForByTheDaemonsDropsWhateverOtherNewsHasCome) {
   EXPECT_EQ(copies_on(kVictim, kOwn), 0);
 }
 
+TEST_F(LateView, OvertakesGrowthsThatTheLeaderThenNeverSees) {
+  pod::ServeRequest request;
+  for (const auto& [shard, tenure] : runs_[kOwn.value]->held) {
+    ownership::ServerList servers = tenure.set.servers;
+    if (!std::ranges::count(servers, kVictim) || std::ranges::count(servers, kAdded)) continue;
+    servers.push_back(kAdded);
+    request.changes.push_back({shard, tenure.token, tenure.set.version, servers});
+  }
+  const auto overtaken = std::ssize(request.changes);
+  ASSERT_GT(overtaken, 8);
+  silence(kVictim);
+  harness_.scheduler.run_for(pace_.timeout);
+  ASSERT_EQ(copies_on(kVictim, kOwn), 0);
+  int64_t sent = 0;
+  const auto checks = pod_.hooks.sending;
+  pod_.hooks.sending = [&](Traffic traffic, ServerId from, ServerId to, ByteView message) {
+    checks(traffic, from, to, message);
+    if (traffic != Traffic::kMessage) return;
+    has<pod::Query>(message, [&](const pod::Query& query) {
+      if (const auto* change = std::get_if<pod::ChangeSetsRequest>(&query.request)) {
+        for (const ownership::SetRequest& set : change->requests)
+          sent += std::ranges::count(set.servers, kVictim);
+      }
+      return false;
+    });
+  };
+  daemons_[kOwn.value].send(*runs_[kOwn.value], std::move(request));
+  let_epochs_pass(3);
+  pod_.hooks.sending = checks;
+  EXPECT_EQ(sent, 0);
+  EXPECT_EQ(std::ranges::count(runs_[kOwn.value]->events, pod::ServeEvent::Kind::kRefused,
+                               &pod::ServeEvent::kind),
+            overtaken);
+}
+
 // A checkpoint falls due after most seals. In each epoch a process is suspected just before that.
 TEST(Checkpoints, WaitWhileAVerdictMayBeAboutToFall) {
   Plan plan = lasting_plan(1, 8);

@@ -26,6 +26,8 @@ constexpr size_t kMostCounted = 1024;
 constexpr double kModestShare = 0.25;
 // So many take a leader about 10 ms, which is less than lies between a suspicion and its verdict.
 constexpr size_t kEnoughGrowthsInHand = 2048;
+// A slow disk makes seals late too, and sets must still grow.
+constexpr size_t kEnoughGrowthsInLateEpoch = 4096;
 // A longer timeout does not make a fault more work.
 constexpr Duration kLongestLullInFault = 125ms;
 
@@ -84,7 +86,13 @@ bool Admission::admit_growths(GroupId group, size_t sets) {
   });
   size_t in_hand = 0;
   for (const auto& [any, growths] : growths_) in_hand += growths.sets;
-  if (is_in_fault() || in_hand >= kEnoughGrowthsInHand) return false;
+  follow_clock();
+  const bool is_late = std::max(seals_late_, seals_were_late_) > goal();
+  if (is_in_fault() || in_hand >= kEnoughGrowthsInHand ||
+      (is_late && growths_since_tick_ >= kEnoughGrowthsInLateEpoch)) {
+    return false;
+  }
+  growths_since_tick_ += sets;
   Growths& own = growths_[group];
   own = {own.sets + sets, clock_.now()};
   return true;
@@ -102,6 +110,10 @@ bool Admission::has_slack() const {
          since_tick() < layout_.shape().epoch * kSlackEnds;
 }
 
+bool Admission::is_short_of_time() const {
+  return is_in_fault() || std::max(beats_late_, beats_were_late_) > tuning_.heartbeat;
+}
+
 void Admission::note_deciding(GroupId group) {
   deciding_[group] = clock_.now();
   note_rush();
@@ -109,12 +121,18 @@ void Admission::note_deciding(GroupId group) {
 
 void Admission::note_rush() {
   rushed_at_ = clock_.now();
-  if (is_in_fault()) prolong_fault();
+  if (is_in_fault() && has_fault_a_death_) prolong_fault();
+}
+
+void Admission::note_death() {
+  prolong_fault();
+  has_fault_a_death_ = true;
 }
 
 // It is a leaky bucket: each moment of a fault is repaid by itself and by one moment of calm.
 void Admission::prolong_fault() {
   const Instant now = clock_.now();
+  has_fault_a_death_ &= is_in_fault();
   fault_ends_ = std::max(fault_ends_, now);
   faults_repaid_at_ = std::max(faults_repaid_at_, now);
   const Duration lull = std::min(tuning_.timeout, kLongestLullInFault);
@@ -158,8 +176,9 @@ void Admission::follow_clock() {
   }
   current_ = current;
   modest_used_.clear();
+  growths_since_tick_ = 0;
   seals_were_late_ = std::exchange(seals_late_, {});
-  beats_late_ = {};
+  beats_were_late_ = std::exchange(beats_late_, {});
 }
 
 Duration Admission::since_tick() const {

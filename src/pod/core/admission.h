@@ -37,11 +37,15 @@ class Admission {
   // Whether a modest caller's request may go ahead, though one of those has said no.
   bool admit_modest(Modesty modesty, size_t weight);
   // Whether to take on so many changes that only add copies. Few are in hand at a time, since a
-  // seal or a failover may have to wait behind all of them. Those that are taken must be answered.
+  // seal or a failover may have to wait behind all of them. While seals are late, few are taken in
+  // an epoch. Those that are taken must be answered.
   bool admit_growths(GroupId group, size_t sets);
   void note_growths_answered(GroupId group, size_t sets);
   // Whether this is the part of the epoch in which heavy work is unlikely to be in a seal's way.
   bool has_slack() const;
+
+  // Whether the thread itself is what the process lacks: a fault has it, or its beats run late.
+  bool is_short_of_time() const;
 
   // A group is deciding while it replays its log, or has a seal or a failover in flight. The groups
   // share one thread, so long listings and checkpoints wait until none is.
@@ -55,11 +59,11 @@ class Admission {
   // Reads take a third of the thread of a process that carries a whole pod, so they wait too.
   bool holds_reads() const;
 
-  // A server has been suspected, or found dead.
-  void note_fault() { prolong_fault(); }
-  // From then until this process has neither decided nor listed anything for a timeout, or for
-  // 125 ms. That lasts no longer than a call's patience, and takes at most half of the time while
-  // faults keep coming.
+  void note_suspicion() { prolong_fault(); }
+  void note_death();
+  // For a timeout after a suspicion, and after a death until this process has neither decided nor
+  // listed anything for as long. A timeout counts as 125 ms at most. That lasts no longer than a
+  // call's patience, and takes at most half of the time while faults keep coming.
   bool is_in_fault() const { return clock_.now() < fault_ends_; }
 
  private:
@@ -96,11 +100,14 @@ class Admission {
   Epoch current_;
   Duration seals_late_{};
   Duration beats_late_{};
-  Duration seals_were_late_{};  // In the epoch before.
+  Duration seals_were_late_{};  // These two are of the epoch before.
+  Duration beats_were_late_{};
   std::map<GroupId, Instant> deciding_;
   Instant rushed_at_ = kLongAgo;
   std::map<GroupId, Growths> growths_;  // Taken, and not yet answered.
+  size_t growths_since_tick_ = 0;
   Instant fault_ends_ = kLongAgo;
+  bool has_fault_a_death_ = false;
   // By then, other work will have had as much time as faults have taken from it.
   Instant faults_repaid_at_ = kLongAgo;
 };

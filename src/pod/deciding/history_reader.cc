@@ -96,6 +96,21 @@ bool HistoryReader::is_put_off() {
   return !is_watch(waiting_.front()) && context_.now() < put_off_until_;
 }
 
+// One segment of a large group takes as long as its failover. So reads that have waited for slack
+// in vain are turned away while the thread is scarce, or a leader that is behind would stay behind.
+void HistoryReader::shed() {
+  if (table_.values().size() <= kLargeGroup || context_.now() < put_off_until_ ||
+      !admission_.is_short_of_time()) {
+    return;
+  }
+  std::erase_if(waiting_, [&](const Incoming& incoming) {
+    if (is_watch(incoming) || incoming.query.is_modest()) return false;
+    respond_(incoming, Busy{context_.layout.shape().epoch});
+    return true;
+  });
+  if (waiting_.empty()) reading_since_ = kNever;
+}
+
 bool HistoryReader::recall() {
   const uint64_t end = end_of_slice(effort_);
   while (!waiting_.empty() && answer_at_hand(waiting_.front())) {
@@ -103,7 +118,9 @@ bool HistoryReader::recall() {
     reading_since_ = kNever;
     if (effort_ >= end) return true;
   }
-  if (is_put_off() || waiting_.empty()) return false;
+  if (is_put_off()) return false;
+  shed();
+  if (waiting_.empty()) return false;
   // Whoever has gone to the front meanwhile must not make the segment begin again.
   const Epoch epoch = recalling_.value_or(epoch_of(waiting_.front().query.request));
   const Archive::Segment segment = leader_.archive().segment_reaching(epoch.value);

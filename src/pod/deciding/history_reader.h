@@ -30,6 +30,7 @@ class HistoryReader {
  private:
   bool answer_at_hand(const Incoming& incoming);
   bool is_put_off();
+  void shed();
   // Returns whether it has answered, or has more to read in the next step.
   bool recall();
 

@@ -229,14 +229,29 @@ bool SetChanges::adds_blank_machine(const Entry& entry) const {
   });
 }
 
-// A daemon may carry a change from one version of the set to the next, but not into a new tenure.
-std::vector<uint32_t> SetChanges::refuse_blank_machines(std::vector<uint32_t> shards) {
+// A fault overtakes much of a backlog, and the leader has better things to do than to say so.
+bool SetChanges::is_overtaken(const Change& change) const {
+  const Entry& entry = change.entry;
+  const Tenures::Tenure* tenure = tenures_.find(entry.shard, entry.epoch);
+  // A change that the pod may have had, now or in an earlier request, may have made that version.
+  return tenure && tenure->set.version > entry.version && !change.is_sent && !change.has_replaced &&
+         !std::ranges::is_permutation(entry.servers, tenure->set.servers);
+}
+
+std::vector<uint32_t> SetChanges::refuse_hopeless(std::vector<uint32_t> shards) {
   const Context& context = services_.context;
   const size_t refused = std::erase_if(shards, [&](uint32_t shard) {
-    const Entry& entry = changes_.at(shard).entry;
-    if (!adds_blank_machine(entry)) return false;
-    tenures_.ask_to_release(shard, entry.epoch, context.self, context.now(), context.pace.release);
-    conclude(shard, ServeEvent::Kind::kRefused, kBlankMachine);
+    const Change& change = changes_.at(shard);
+    // A daemon may carry a change from one version of the set to the next, but not into a new
+    // tenure.
+    if (adds_blank_machine(change.entry)) {
+      tenures_.ask_to_release(shard, change.entry.epoch, context.self, context.now(),
+                              context.pace.release);
+      conclude(shard, ServeEvent::Kind::kRefused, kBlankMachine);
+      return true;
+    }
+    if (!is_overtaken(change)) return false;
+    conclude(shard, ServeEvent::Kind::kRefused, kOtherVersion);
     return true;
   });
   if (refused > 0) wake_();
@@ -272,7 +287,9 @@ void SetChanges::pace_growths(size_t sent, bool were_taken) {
   const Context& context = services_.context;
   if (!were_taken) {
     growths_in_call_ = std::max(sent / 2, kFewestGrowthsInCall);
-    next_growth_at_ = context.now() + context.pace.between_growths;
+    // Hundreds of processes may be asking, and even to turn them away takes the leader's time.
+    const int pauses = sent <= kFewestGrowthsInCall ? kPausesAfterSmallestRefusal : 1;
+    next_growth_at_ = context.now() + context.pace.between_growths * pauses;
   } else if (sent == growths_in_call_) {
     growths_in_call_ = std::min(sent * 2, kMostGrowthsInCall);
     next_growth_at_ = context.now();
@@ -282,14 +299,15 @@ void SetChanges::pace_growths(size_t sent, bool were_taken) {
 Accepted SetChanges::send_changes(size_t& effort) {
   SetCandidatesCall call{.can_wait = is_turn_of_growths()};
   absl::flat_hash_map<uint32_t, uint64_t> ids;  // By shard.
-  for (const uint32_t shard : refuse_blank_machines(shards_to_send(call.can_wait))) {
+  std::vector<uint32_t> shards = shards_to_send(call.can_wait);
+  effort += shards.size() * kWeightOfList;
+  for (const uint32_t shard : refuse_hopeless(std::move(shards))) {
     Change& change = changes_.at(shard);
     call.entries.push_back(change.entry);
     ids[shard] = change.id;
     change.is_sent = true;
   }
   if (call.entries.empty()) return {};
-  effort += call.entries.size() * kWeightOfList;
   const Context& context = services_.context;
   if (call.can_wait) next_growth_at_ = context.now() + context.pace.between_growths;
   return send(

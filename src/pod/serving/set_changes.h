@@ -50,6 +50,7 @@ class SetChanges {
   };
 
   static constexpr size_t kFewestGrowthsInCall = 16;
+  static constexpr int kPausesAfterSmallestRefusal = 4;
   static constexpr size_t kFirstGrowthsInCall = 128;
   static constexpr size_t kMostGrowthsInCall = 1024;
 
@@ -59,8 +60,9 @@ class SetChanges {
   Instant end_of_wait_for_view() const;
   bool would_view_shrink_a_set() const;
   bool adds_blank_machine(const Entry& entry) const;
-  // Returns the other shards.
-  std::vector<uint32_t> refuse_blank_machines(std::vector<uint32_t> shards);
+  bool is_overtaken(const Change& change) const;
+  // Refuses the changes of these shards that need no word from the leader, and returns the others.
+  std::vector<uint32_t> refuse_hopeless(std::vector<uint32_t> shards);
   // A drop of these copies has to wait for such changes, so they become urgent.
   void hasten_changes_that_may_add(const Copies& copies);
   bool is_turn_of_growths();
