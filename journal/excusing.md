@@ -66,7 +66,7 @@ These runs are of 0a06b21c, which has the same pod as that commit, in turn with 
 | `dense-writable`, 10 s | 1,063 (36), 349 (0.7), 332 (0.3) | 16, 10, 8 | 152 (0.4), 167 (0.2), 150 (0.4) | 0 |
 | `dense-writable`, the full 25 s | 1,165 (172), 377 (20), 341 (0.4) | 55, 20, 26 | 269 (20), 205 (0.8), 219 (0.4) | 0 |
 
-**A full dense run is about 55 ms worse than a short one.** It has seven faults instead of three, and we have not traced which of them is slow, or why.
+**A full dense run is about 55 ms worse than a short one.** It has seven faults instead of three, and [those that hit a leader](giving-way.md#why-a-full-run-of-dense-writable-is-slower) are slow.
 The short dense runs are also about 15 ms slower than those of d4c38a8f. Their seeds and hosts differ, so we cannot say whether the later commit costs that.
 
 ## Where the time goes now

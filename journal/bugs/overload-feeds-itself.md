@@ -120,3 +120,7 @@ In every run the worst settle ends within 5 ms of the plain watches' failover, w
 
 **Not done.** Nothing new keeps healthy servers' shards when the host takes the CPUs away, and the script was not run again. Three sightings have no new evidence: a successor that sealed nothing for 3 s at a load of 110,
 `daemon_late` among 48 daemons in one program, and the collapse of `flood` on a busy machine. We saw one `daemon_late`, undone after 32 ms, in a run from which the host took 236 s.
+
+## In 0.6.0
+
+Wrong verdicts on storage daemons, and five loops in the return of a dense pod, are [traced and mended in part](../giving-way.md). The bug stays open: a full run of `dense-rack` still misses epochs, and its leaders fall behind. The script was not run again.
