@@ -42,6 +42,23 @@ groups:
           summary: "{{ $value }} shards of {{ $labels.job }} have no primary."
           runbook: docs/runbook.md#tenureshardswithoutprimary
 
+      - alert: TenureShardsNotTakenOver
+        expr: tenure_shards_not_taken_over > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "The storage daemon of {{ $labels.instance }} has not taken over {{ $value }} of its shards."
+          runbook: docs/runbook.md#tenureshardsnottakenover
+
+      # A shard that every member resigns goes from one to the next, so this is of the whole pod.
+      - alert: TenureShardsResigned
+        expr: sum by (job) (max_over_time(tenure_shards_resigned[1m])) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Shards of {{ $labels.job }} are resigned, and no other copy can serve them."
+          runbook: docs/runbook.md#tenureshardsresigned
+
       - alert: TenureSetsShort
         expr: sum by (job) (max by (job, group) (tenure_group_unplanned_short_sets)) > 0
         for: 15m

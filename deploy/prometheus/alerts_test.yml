@@ -350,6 +350,30 @@ tests:
               summary: "42 shards of tenure have no primary."
               runbook: docs/runbook.md#tenureshardswithoutprimary
 
+  # A slow takeover and a resignation that finds a taker pass. One shard then goes round for good.
+  - interval: 1m
+    input_series:
+      - {series: 'tenure_shards_not_taken_over{job="tenure", instance="a"}', values: 0 900 0x8 3x20}
+      - {series: 'tenure_shards_resigned{job="tenure", instance="a"}', values: 0 900 0x7 1 0 1 0 1 0}
+      - {series: 'tenure_shards_resigned{job="tenure", instance="b"}', values: 0x10 1 0 1 0 1}
+    alert_rule_test:
+      - {eval_time: 3m, alertname: TenureShardsNotTakenOver}
+      - {eval_time: 3m, alertname: TenureShardsResigned}
+      - eval_time: 15m
+        alertname: TenureShardsNotTakenOver
+        exp_alerts:
+          - exp_labels: {severity: "critical", job: "tenure", instance: "a"}
+            exp_annotations:
+              summary: "The storage daemon of a has not taken over 3 of its shards."
+              runbook: docs/runbook.md#tenureshardsnottakenover
+      - eval_time: 15m
+        alertname: TenureShardsResigned
+        exp_alerts:
+          - exp_labels: {severity: "critical", job: "tenure"}
+            exp_annotations:
+              summary: "Shards of tenure are resigned, and no other copy can serve them."
+              runbook: docs/runbook.md#tenureshardsresigned
+
   - interval: 1m
     input_series:
       - {series: 'tenure_group_short_sets{job="tenure", instance="a", group="0"}', values: 30x60}

@@ -160,9 +160,11 @@ Survey examine(const v1::StatusResponse& status, const client::Options& options,
   } else {
     std::ranges::move(paths.get(), std::back_inserter(findings));
   }
+  const std::ptrdiff_t causes = std::ssize(findings);
   std::ranges::move(diagnose(status), std::back_inserter(findings));
   Survey of_servers = survey_keys(status, options);
   std::ranges::move(of_servers.findings, std::back_inserter(findings));
+  std::ranges::stable_sort(findings | std::views::drop(causes), std::greater(), &Finding::severity);
   return {std::move(findings), std::move(of_servers.dismissed)};
 }
 

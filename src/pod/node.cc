@@ -188,7 +188,8 @@ Readiness Node::readiness() const {
                       .time = parts_->clock.time(),
                       .uptime = parts_->clock.uptime(),
                       .ahead = parts_->feeds.lags().ahead(),
-                      .behind = parts_->feeds.lags().behind()};
+                      .behind = parts_->feeds.lags().behind(),
+                      .unserved = unserved()};
   for (const GroupId group : layout().groups_in(parts_->context.home)) {
     const std::optional<ServerId> leader = parts_->routes.leader_of(group);
     const bool can_mail = ready() && parts_->batcher.can_mail_to(parts_->context.home);
@@ -203,6 +204,8 @@ Readiness Node::readiness() const {
   }
   return readiness;
 }
+
+Unserved Node::unserved() const { return parts_->daemon_stream.unserved(); }
 
 ServerStatus Node::own_status() const {
   const std::vector<ServerStatus> cell = parts_->home.server_statuses();

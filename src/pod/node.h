@@ -99,6 +99,7 @@ class Node {
   // or it is their fan-out cache.
   bool is_waited_for() const;
   // Its own server's, as it sees it.
+  Unserved unserved() const;
   ServerStatus own_status() const;
   const VerdictLog& verdicts() const;
   // By the newest map that it knows of.

@@ -141,6 +141,20 @@ struct PodStatus {
   std::vector<GroupId> unanswered;  // No process has answered for these in time.
 };
 
+// A tenure that has gone without a takeover for longer than this is reported.
+inline constexpr Duration kLateTakeover = 5s;
+
+// The tenures that this server's storage daemon holds on Serve, and does not serve.
+struct Unserved {
+  struct Tally {
+    uint32_t count = 0;
+    uint32_t example = 0;  // A shard, unless the count is 0.
+  };
+
+  Tally not_taken_over;  // For longer than kLateTakeover.
+  Tally resigned;
+};
+
 struct Readiness {
   bool ready = false;                   // It reaches enough of its cell's memories to lead.
   std::vector<GroupId> near_groups;     // Those of its cell whose leaders it can ask.
@@ -151,6 +165,7 @@ struct Readiness {
   std::vector<std::pair<GroupId, Epoch>> ahead;
   // Of those that are watched here, the ones that a wrong clock holds back, and by how much.
   std::vector<std::pair<GroupId, Duration>> behind;
+  Unserved unserved;
 };
 
 }  // namespace tenure::pod

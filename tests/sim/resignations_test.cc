@@ -166,6 +166,48 @@ TEST_F(Resigning, OneOfAnEarlierTenureDoesNothing) {
   EXPECT_EQ(tenure(a_).token, token);
 }
 
+class UnservedTenures : public Resigning {
+ protected:
+  pod::Unserved told() { return pod_.process(b_).node().unserved(); }
+  void gain_without_takeover() {
+    run(b_).takes_over = false;
+    resign(a_);
+    harness_.scheduler.run_for(pod::kLateTakeover);
+    ASSERT_EQ(told().not_taken_over.count, 0);
+    let_epochs_pass(3);
+    ASSERT_EQ(told().not_taken_over.count, 1);
+    EXPECT_EQ(told().not_taken_over.example, kShard);
+  }
+};
+
+TEST_F(UnservedTenures, AreCountedUntilTheDaemonReportsATakeover) {
+  gain_without_takeover();
+  send(b_, {.taken_over = {{kShard, tenure(b_).token}}});
+  EXPECT_EQ(told().not_taken_over.count, 0);
+}
+
+TEST_F(UnservedTenures, AreCountedUntilAChangeOfTheSetIsDecided) {
+  gain_without_takeover();
+  const ServedDaemons::Tenure held = tenure(b_);
+  send(b_, {.changes = {{kShard, held.token, held.set.version + 1, held.set.servers}}});
+  EXPECT_EQ(told().not_taken_over.count, 1);
+  send(b_, {.changes = {{kShard, held.token, held.set.version, held.set.servers}}});
+  EXPECT_EQ(told().not_taken_over.count, 0);
+}
+
+TEST_F(UnservedTenures, AreCountedAsResignedOnceTheyAreUntilTheyMove) {
+  gain_without_takeover();
+  for (const ServerId id : {a_, c_}) pod_.process(id).crash();
+  let_epochs_pass(3);
+  resign(b_);
+  EXPECT_EQ(told().not_taken_over.count, 0);
+  EXPECT_EQ(told().resigned.count, 1);
+  EXPECT_EQ(told().resigned.example, kShard);
+  pod_.process(c_).start();
+  let_epochs_pass(10);
+  EXPECT_EQ(told().resigned.count, 0);
+}
+
 class ResigningWhereFailoversWaitForTicks : public Resigning {
  protected:
   ResigningWhereFailoversWaitForTicks() : Resigning(with_ticks(plan())) {}
@@ -190,6 +232,20 @@ class ResigningWithoutCandidates : public Resigning {
     return plan;
   }
 };
+
+using UnservedWithoutCandidates = ResigningWithoutCandidates;
+
+TEST_F(UnservedWithoutCandidates, AreCountedOnlyOnceTheDaemonHasReportedATakeover) {
+  DaemonRun& silent = daemons_[a_.value].start_run();
+  silent.takes_over = false;
+  runs_[a_.value] = &silent;
+  harness_.scheduler.run_for(pod::kLateTakeover * 3);
+  EXPECT_EQ(pod_.process(a_).node().unserved().not_taken_over.count, 0);
+  ASSERT_GT(silent.held.size(), 1);
+  const auto& [shard, held] = *silent.held.begin();
+  send(a_, {.taken_over = {{shard, held.token}}});
+  EXPECT_EQ(pod_.process(a_).node().unserved().not_taken_over.count, silent.held.size() - 1);
+}
 
 TEST_F(ResigningWithoutCandidates, FindsTheOneServerThatCanServe) {
   const ServerId sound((a_.value + 1) % pod_.servers().size());

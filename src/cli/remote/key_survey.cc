@@ -9,6 +9,7 @@
 #include "base/clock.h"
 #include "cli/remote/ping.h"
 #include "cli/remote/text.h"
+#include "cli/remote/unserved_survey.h"
 
 namespace tenure::cli {
 namespace {
@@ -137,8 +138,15 @@ std::map<uint32_t, std::future<Pinged>> ping_all(const v1::StatusResponse& statu
 
 Survey survey_keys(const v1::StatusResponse& status, const client::Options& options) {
   KeySurvey survey;
-  for (auto& [server, reply] : ping_all(status, options)) survey.add(server, reply.get());
-  return {survey.findings(), survey.dismissed};
+  UnservedSurvey unserved;
+  for (auto& [server, asked] : ping_all(status, options)) {
+    const Pinged reply = asked.get();
+    survey.add(server, reply);
+    if (reply) unserved.add(server, *reply);
+  }
+  std::vector<Finding> findings = unserved.findings();
+  std::ranges::move(survey.findings(), std::back_inserter(findings));
+  return {std::move(findings), survey.dismissed};
 }
 
 std::map<uint32_t, Settings> survey_settings(const v1::StatusResponse& status,

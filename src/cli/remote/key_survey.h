@@ -16,7 +16,7 @@ struct Survey {
   std::set<std::string> dismissed;
 };
 
-// Asks every process that is up, all at once. Its findings are all warnings.
+// Asks every process that is up, all at once. It also finds the shards that are not served.
 Survey survey_keys(const v1::StatusResponse& status, const client::Options& options);
 
 using Settings = std::map<std::string, std::string>;  // As in a PingResponse.

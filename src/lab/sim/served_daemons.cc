@@ -121,8 +121,9 @@ void ServedDaemons::note_entitlements(Run& run, const pod::ServeRequest& request
   };
   const auto mark_resigned = [&](uint32_t shard, Epoch token, bool is_resigned) {
     const auto held = run.held.find(shard);
-    if (held != run.held.end() && held->second.token == token)
-      held->second.is_resigned = is_resigned;
+    if (held == run.held.end() || held->second.token != token) return;
+    held->second.is_resigned = is_resigned;
+    held->second.is_reported = true;
   };
   for (const auto& [shard, token] : request.taken_over) {
     take_over(shard, token);
@@ -280,15 +281,32 @@ std::string ServedDaemons::complaint() const {
     return run.call && run.process_life == process_.life();
   });
   if (served == runs_.rend()) return fmt::format("no run of d{} is served", process_.id());
+  std::set<GroupId> on_time;
   // Whether a group rightly has no leader, or is late, is for the LivenessChecker to say.
   for (const Process& process : pod_.processes) {
     if (!process.running()) continue;
     for (const pod::GroupStatus& led : process.node().led_groups()) {
       if (auditor_.settled(led.id) + 1 < harness_.epoch()) continue;
+      on_time.insert(led.id);
       if (std::string found = complaint(*served, led.id); !found.empty()) return found;
     }
   }
-  return {};
+  // While a group decides nothing, the daemon may keep tenures of which a new process never hears.
+  return on_time.size() == harness_.layout.groups() ? complaint_of_counts(*served) : std::string();
+}
+
+// The daemon cannot tell whether a change that it has asked for has been decided.
+std::string ServedDaemons::complaint_of_counts(const Run& run) const {
+  const pod::Unserved told = process_.node().unserved();
+  const auto count = [&](auto is_one) {
+    return std::ranges::count_if(run.held, [&](const auto& held) { return is_one(held.second); });
+  };
+  if (told.resigned.count == count([](const Tenure& one) { return one.is_resigned; }) &&
+      told.not_taken_over.count <= count([](const Tenure& one) { return !one.is_reported; })) {
+    return {};
+  }
+  return fmt::format("d{} is wrongly said to have {} shards resigned and {} not taken over",
+                     process_.id(), told.resigned.count, told.not_taken_over.count);
 }
 
 bool ServedDaemons::has_taker(uint32_t shard) const {

@@ -19,6 +19,7 @@ class ServedDaemons {
     Epoch token;
     pod::CandidatesAnswer set;
     bool is_taken_over = false;  // It has said so, or has asked for a change of the set.
+    bool is_reported = false;    // It has said that it is taken over, or resigned.
     bool is_resigned = false;    // And has not been taken over since.
   };
   struct Run {
@@ -75,6 +76,7 @@ class ServedDaemons {
   void check(const pod::ServeEvent& event);
   void take(Run& run, const pod::ServeEvent& event);
   std::string complaint(const Run& run, GroupId group) const;
+  std::string complaint_of_counts(const Run& run) const;
   bool has_taker(uint32_t shard) const;
 
   Pod& pod_;

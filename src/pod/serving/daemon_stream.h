@@ -20,6 +20,7 @@ class DaemonStream {
   void take(CallId id, ServeRequest request);
   void resume(CallId id);
   void cancel(CallId id);
+  Unserved unserved() const { return run_ ? run_->unserved() : Unserved(); }
 
   void begin_step();
   // Returns when to call again.

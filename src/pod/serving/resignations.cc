@@ -14,26 +14,22 @@ Resignations::~Resignations() {
 }
 
 void Resignations::add(uint32_t shard, Epoch token) {
-  if (!tenures_.find(shard, token) || std::exchange(tokens_[shard], token) == token) return;
+  if (!tenures_.find(shard, token) || stands(shard, token)) return;
+  tenures_.note_resignation(shard, token);
+  tokens_[shard] = token;
   unsent_.insert(shard);
   repeat_at_ = std::min(repeat_at_, context_.now() + context_.pace.between_resignations);
 }
 
-void Resignations::withdraw(uint32_t shard, Epoch token) {
-  if (!has(shard, token)) return;
-  tokens_.erase(shard);
-  unsent_.erase(shard);
-}
-
-bool Resignations::has(uint32_t shard, Epoch token) const {
-  const auto found = tokens_.find(shard);
-  return found != tokens_.end() && found->second == token;
+bool Resignations::stands(uint32_t shard, Epoch token) const {
+  const Tenures::Tenure* tenure = tenures_.find(shard, token);
+  return tenure && tenure->service == Service::kResigned;
 }
 
 Instant Resignations::advance(size_t& effort) {
   if (context_.now() >= repeat_at_) {
     effort += tokens_.size();
-    absl::erase_if(tokens_, [&](const auto& one) { return !tenures_.find(one.first, one.second); });
+    absl::erase_if(tokens_, [&](const auto& one) { return !stands(one.first, one.second); });
     unsent_.clear();
     for (const auto& [shard, token] : tokens_) {
       if (!planted(Bug::kResignationIsSentOnce)) unsent_.insert(unsent_.end(), shard);
@@ -47,9 +43,12 @@ Instant Resignations::advance(size_t& effort) {
 void Resignations::send_some(size_t& effort) {
   HandOverRequest request{.primary = context_.self, .resigns = true};
   auto next = unsent_.begin();
-  for (; next != unsent_.end() && request.tenures.size() < HandOverRequest::kMostTenures; ++next)
-    request.tenures.push_back({context_.layout.index_of_shard(*next), tokens_.at(*next)});
+  for (; next != unsent_.end() && request.tenures.size() < HandOverRequest::kMostTenures; ++next) {
+    if (const Epoch token = tokens_.at(*next); stands(*next, token))
+      request.tenures.push_back({context_.layout.index_of_shard(*next), token});
+  }
   unsent_.erase(unsent_.begin(), next);
+  if (request.tenures.empty()) return;
   effort += kWeightOfQuery + request.tenures.size();
   const auto take_answer = [this, number = ++requests_](Reply& reply) {
     return std::holds_alternative<Ruling>(reply) && unanswered_.erase(number) > 0;

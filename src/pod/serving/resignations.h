@@ -6,10 +6,10 @@
 namespace tenure::pod {
 
 // The tenures in one group that the daemon has resigned. A leader keeps no resignation for which it
-// has no taker, so each is sent again after a pause, until it is withdrawn or the tenure is over.
+// has no taker, so each is sent again after a pause, until the tenure is taken over or has ended.
 class Resignations {
  public:
-  Resignations(const Context& context, Router& router, GroupId group, const Tenures& tenures)
+  Resignations(const Context& context, Router& router, GroupId group, Tenures& tenures)
       : context_(context), router_(router), group_(group), tenures_(tenures) {}
   Resignations(const Resignations&) = delete;
   Resignations& operator=(const Resignations&) = delete;
@@ -17,21 +17,19 @@ class Resignations {
 
   // Does nothing for a tenure that is over, or is resigned already.
   void add(uint32_t shard, Epoch token);
-  // A request that has been sent may still move the shard.
-  void withdraw(uint32_t shard, Epoch token);
-  bool has(uint32_t shard, Epoch token) const;
 
   // Returns when to call again.
   Instant advance(size_t& effort);
 
  private:
+  bool stands(uint32_t shard, Epoch token) const;
   void send_some(size_t& effort);
 
   const Context& context_;
   Router& router_;
   const GroupId group_;
-  const Tenures& tenures_;
-  absl::btree_map<uint32_t, Epoch> tokens_;  // By shard. Some of these tenures may be over.
+  Tenures& tenures_;
+  absl::btree_map<uint32_t, Epoch> tokens_;  // By shard. Some may no longer stand.
   absl::btree_set<uint32_t> unsent_;         // Shards.
   std::map<uint64_t, QueryId> unanswered_;   // By the number of the request.
   uint64_t requests_ = 0;

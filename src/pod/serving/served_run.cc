@@ -68,12 +68,12 @@ void ServedRun::take(ServeRequest request, Instant died_at) {
     changes.add(request.id, std::move(change));
   }
   for (const auto& [shard, token] : request.taken_over) {
-    Group& group = groups_[context_.layout.group_of_shard(shard).value];
-    group.tenures.note_takeover(shard, token, request.id);
-    group.resignations.withdraw(shard, token);
+    groups_[context_.layout.group_of_shard(shard).value].tenures.note_takeover(shard, token,
+                                                                               request.id);
   }
-  for (const auto& [shard, token] : request.resignations)
+  for (const auto& [shard, token] : request.resignations) {
     stir_group_of(shard).resignations.add(shard, token);
+  }
   takes_shards_over_ |= !request.changes.empty() || !request.taken_over.empty();
   // Such a daemon would wait for ever for sets that never change.
   const auto would_skip = [&](Group& group) {

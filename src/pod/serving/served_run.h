@@ -43,6 +43,7 @@ class ServedRun {
   // Its watch has reached epochs that were given up, so it must begin again.
   bool has_news() const { return !telling_.empty(); }
   bool has_met_loss() const { return has_met_loss_; }
+  Unserved unserved() const;  // In unserved.cc.
   // Why the run must stop, if it must.
   const std::optional<Rejection>& failure() const { return failure_; }
 

@@ -107,6 +107,8 @@ Tenures::Tenure& Tenures::make_entry(uint32_t shard) {
 }
 
 void Tenures::gain(const TenureNews& gain, Tenure& tenure, uint64_t map_version) {
+  counts_.change(tenure.service, Service::kServed, tenure.since);
+  counts_.change(tenure.service, Service::kAwaited, gain.epoch);
   tenure.since = gain.epoch;
   tenure.began_on = map_version;
   tenure.has_fenced = gain.set.born == gain.epoch;
@@ -124,6 +126,7 @@ void Tenures::gain(const TenureNews& gain, Tenure& tenure, uint64_t map_version)
 void Tenures::lose(Epoch epoch, Tenure& tenure) {
   const uint32_t shard = tenure.shard;
   if (epoch <= tenure.since) return;
+  counts_.change(tenure.service, Service::kServed, tenure.since);
   tenure.since = epoch;
   tenure.is_held = false;
   replace_set(shard, tenure, {});
@@ -207,6 +210,7 @@ void Tenures::note_takeover(uint32_t shard, Epoch token, uint64_t request) {
   if (!tenure || !tenure->is_known_to_daemon() || tenure->since != token) return;
   tenure->needs_no_takeover = false;
   tenure->has_fenced = true;
+  counts_.change(tenure->service, Service::kServed, token);
   if (tenure->checked_in == kNoRequest) tenure->checked_in = tenure->taken_over_in = request;
 }
 
@@ -215,6 +219,7 @@ void Tenures::note_change(uint32_t shard, Epoch token, uint64_t request, uint64_
   Tenure& tenure = *tenures_.at(shard);
   tenure.needs_no_takeover = false;
   tenure.has_fenced = true;
+  if (tenure.service == Service::kAwaited) counts_.change(tenure.service, Service::kServed, token);
   tenure.checked_in =
       tenure.set.version == version ? request : std::max(request, last_out_of_sync_ + 1);
 }

@@ -10,6 +10,8 @@
 
 #include "pod/core/tenure_news.h"
 #include "pod/serve_calls.h"
+#include "pod/serving/service_counts.h"
+#include "pod/status.h"
 
 namespace tenure::pod {
 
@@ -31,6 +33,7 @@ class Tenures {
     uint64_t taken_over_in = kNoRequest;  // Unless a change has done that.
     uint64_t skipped_by = kNoRequest;     // The last OutOfSync that has left the set alone.
     uint32_t shard = 0;
+    Service service = Service::kServed;
     bool is_held = false;
     bool needs_no_takeover = false;  // It has had none, and `checked_in` rests on the pod's word.
     bool has_fenced = false;  // The daemon has taken it over, or the shard has had no other tenure.
@@ -77,6 +80,13 @@ class Tenures {
   void ask_to_release(uint32_t shard, Epoch epoch, ServerId next, Instant now, Duration within);
   // Whether it is the first answer to that.
   bool take_release(uint32_t shard, Epoch token);
+
+  // These two are in unserved.cc.
+  void note_resignation(uint32_t shard, Epoch token);
+  // Adds the tenures in that state. One that is awaited counts only if its token is before
+  // `before`.
+  void add_unserved(Service service, Epoch before, Unserved::Tally& tally) const;
+  bool has_copies() const { return !copies_.empty(); }
 
   bool has_news() const { return !untold_.empty(); }
   size_t shards_with_news() const { return untold_.size(); }
@@ -126,6 +136,8 @@ class Tenures {
   // The entries whose `is_untold` is set, the oldest first. A spare one keeps its place.
   std::deque<Tenure*> untold_;
   absl::btree_set<uint32_t> lost_;  // Each is kept while older news of it may still come.
+  ServiceCounts counts_;
+  mutable std::array<uint32_t, 2> examples_{};  // The last awaited and resigned shards reported.
   Epoch unsettled_;
   uint64_t last_out_of_sync_ = kNoRequest;
 };

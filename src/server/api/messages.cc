@@ -244,6 +244,12 @@ v1::PingResponse ping_response(const v1::PingRequest& request, const pod::Readin
     out.set_keys_digest(keys->digest);
     out.set_reload_failed(backend.keys.reload_failed);
     out.set_process_dir_trouble(backend.process_dir_trouble());
+    const auto fill = [](v1::PingResponse::Unserved& told, pod::Unserved::Tally tally) {
+      told.set_count(tally.count);
+      told.set_example(tally.example);
+    };
+    fill(*out.mutable_not_taken_over(), readiness.unserved.not_taken_over);
+    fill(*out.mutable_resigned(), readiness.unserved.resigned);
     out.set_dismissed(last_dismissal(backend.config.server));
     out.set_turned_away(just_turned_away(backend.config.server));
     out.set_pod_key_waits(keys->pod_key_waits);

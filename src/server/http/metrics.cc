@@ -282,6 +282,12 @@ std::string render_metrics(const Backend& backend, const GrpcServer& grpc, const
     page.gauge("tenure_daemon_up", "1 if its storage daemon calls KeepAlive on time.",
                daemon->is_calling());
   }
+  page.gauge("tenure_shards_not_taken_over",
+             "Shards that its storage daemon gained over 5 s ago, and has not taken over.",
+             node.unserved.not_taken_over.count);
+  page.gauge("tenure_shards_resigned",
+             "Shards that its storage daemon has resigned, and still holds.",
+             node.unserved.resigned.count);
   // The file outlives the host.
   const auto memory = fabric::GaugeFile::open(backend.config.server.memory_gauges());
   if (memory && node.server.memory_up) add_memory(page, **memory);

@@ -13,6 +13,7 @@ struct NodeView {
   pod::ServerStatus server;
   std::vector<pod::Death> verdicts;
   pod::VerdictLog::Counts verdict_counts;
+  pod::Unserved unserved;
 };
 
 // In Prometheus's text format: this process, the groups that it leads, and its server's memory

@@ -139,7 +139,8 @@ void Routes::look(Page& page) {
                         node.map_status(),
                         node.own_status(),
                         node.verdicts().newest(),
-                        node.verdicts().counts()};
+                        node.verdicts().counts(),
+                        node.unserved()};
     answer(view, thread_cpu_time() - before);
   });
   if (page.looking) return;
