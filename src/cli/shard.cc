@@ -6,6 +6,7 @@
 #include "base/bytes.h"
 #include "cli/remote/output.h"
 #include "cli/remote/text.h"
+#include "cli/shard.h"
 #include "cli/target.h"
 #include "ownership/lists.h"
 
@@ -189,12 +190,14 @@ Command::Run define(CLI::App& command) {
   sub("create", "Create a shard, and give it a primary at once", define_create);
   sub("delete", "Delete a shard. Its history stays, and its number becomes free", define_delete);
   sub("show", "Show a shard's primary, token, set and homes", define_show);
+  sub("list", "List shards, or those with some primary, home or trouble",
+      [](CLI::App& one, const auto&) { return define_list(one); });
   command.require_subcommand(1);
   command.footer("`create` and `delete` need an admin token. To add many, see `tenure shards`.");
   return [&command, runs] { return runs.at(command.get_subcommands().front())(); };
 }
 
-const Command kShard("shard", Section::kOperator, "Create, delete or show one shard", define);
+const Command kShard("shard", Section::kOperator, "Create, delete, show or list shards", define);
 
 }  // namespace
 }  // namespace tenure::cli::shard_command

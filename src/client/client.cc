@@ -119,6 +119,11 @@ Reply<v1::ShardResponse> Client::shard(uint32_t number, Timeout timeout) {
   return call_and_wait(sessions_->main(), method::kGetShard, request, timeout);
 }
 
+Reply<v1::ListShardsResponse> Client::list_shards(const v1::ListShardsRequest& request,
+                                                  Timeout timeout) {
+  return call_and_wait(sessions_->main(), method::kListShards, request, timeout);
+}
+
 Reply<v1::StatusResponse> Client::status(Timeout timeout) {
   return call_and_wait(sessions_->main(), method::kStatus, v1::StatusRequest(), timeout);
 }

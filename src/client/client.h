@@ -71,6 +71,9 @@ class Client {
   Reply<v1::ShardResponse> delete_shard(const v1::DeleteShardRequest& request,
                                         Timeout timeout = {});
   Reply<v1::ShardResponse> shard(uint32_t number, Timeout timeout = {});
+  // One page. Repeat it while it has `unavailable_groups`, and then ask for its `next`.
+  Reply<v1::ListShardsResponse> list_shards(const v1::ListShardsRequest& request,
+                                            Timeout timeout = {});
   Reply<v1::StatusResponse> status(Timeout timeout = {});
   Reply<v1::PingResponse> ping(Timeout timeout = {});
   Reply<v1::RecoverResponse> recover(const v1::RecoverRequest& request, Timeout timeout = {});

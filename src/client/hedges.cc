@@ -1,4 +1,7 @@
 #include "client/hedges.h"
+
+#include <array>
+#include <numeric>
 #include "base/recovery_words.h"
 
 namespace tenure::client {
@@ -35,6 +38,18 @@ bool fits(const v1::ReadRequest& request, const v1::Answers& answers) {
 
 bool fits(const v1::GetCandidatesRequest& request, const v1::GetCandidatesResponse& response) {
   return response.candidates_size() == request.shards_size();
+}
+
+bool fits(const v1::ListShardsRequest& request, const v1::ListShardsResponse& page) {
+  const auto sum = [](const auto& sizes) {
+    return std::accumulate(sizes.begin(), sizes.end(), int64_t{0});
+  };
+  const std::array sizes{page.borns_size(),    page.primaries_size(), page.tags_size(),
+                         page.tokens_size(),   page.versions_size(),  page.is_short_size(),
+                         page.in_doubt_size(), page.set_sizes_size(), page.home_sizes_size()};
+  return std::ranges::count(sizes, page.shards_size()) == std::ssize(sizes) &&
+         sum(page.set_sizes()) == page.sets_size() && sum(page.home_sizes()) == page.homes_size() &&
+         (!page.has_next() || page.next() > request.first());
 }
 
 bool fits(const v1::SetCandidatesRequest& request, const v1::SetCandidatesResponse& response) {
@@ -166,6 +181,8 @@ int lacks(const v1::ShardResponse& response) {
 }
 
 int lacks(const v1::VouchResponse& response) { return response.unheard_groups_size(); }
+
+int lacks(const v1::ListShardsResponse& response) { return response.unavailable_groups_size(); }
 
 int lacks(const v1::RebalanceResponse& response) { return response.unheard_groups_size(); }
 

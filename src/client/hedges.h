@@ -24,6 +24,7 @@ bool fits(const v1::ProposeRequest& request, const v1::Answers& answers);
 bool fits(const v1::ReadRequest& request, const v1::Answers& answers);
 bool fits(const v1::GetCandidatesRequest& request, const v1::GetCandidatesResponse& response);
 bool fits(const v1::SetCandidatesRequest& request, const v1::SetCandidatesResponse& response);
+bool fits(const v1::ListShardsRequest& request, const v1::ListShardsResponse& page);
 bool fits(const google::protobuf::Message& request, const google::protobuf::Message& response);
 
 // Empty if the first answer leaves nothing open.
@@ -48,6 +49,7 @@ size_t merge(v1::SetCandidatesResponse& first, const v1::SetCandidatesResponse& 
 // An operator's call has no entries. It is repeated whole, and the answer that lacks less is taken.
 int lacks(const v1::ChangeResponse& response);
 int lacks(const v1::ShardResponse& response);
+int lacks(const v1::ListShardsResponse& response);
 int lacks(const v1::VouchResponse& response);
 int lacks(const v1::RebalanceResponse& response);
 int lacks(const v1::ReadLogResponse& response);

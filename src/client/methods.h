@@ -36,5 +36,7 @@ inline constexpr Method<v1::DeleteShardRequest, v1::ShardResponse> kDeleteShard{
     "/tenure.v1.Tenure/DeleteShard"};
 inline constexpr Method<v1::GetShardRequest, v1::ShardResponse> kGetShard{
     "/tenure.v1.Tenure/GetShard"};
+inline constexpr Method<v1::ListShardsRequest, v1::ListShardsResponse> kListShards{
+    "/tenure.v1.Tenure/ListShards"};
 
 }  // namespace tenure::client::method

@@ -61,6 +61,11 @@ Node::Accepted Node::shard(const ShardCall& call, Done<ShardAnswer> done) {
       [&](CallId id) { return parts_->splitter.shard(id, call, std::move(done)); });
 }
 
+Node::Accepted Node::list_shards(const ListShardsCall& call, Done<ShardListing> done) {
+  return parts_->accept(
+      [&](CallId id) { return parts_->splitter.list_shards(id, call, std::move(done)); });
+}
+
 Node::Accepted Node::find_shards(std::span<const uint32_t> shards, Instant deadline,
                                  std::function<void()> done) {
   return parts_->accept([&](CallId id) {

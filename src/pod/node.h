@@ -8,6 +8,7 @@
 #include "pod/core/tenure_messages.h"
 #include "pod/core/verdict_log.h"
 #include "pod/layout.h"
+#include "pod/list_calls.h"
 #include "pod/serve_calls.h"
 #include "pod/status.h"
 #include "pod/world.h"
@@ -54,6 +55,7 @@ class Node {
   Accepted get_candidates(GetCandidatesCall call, Done<CandidateSets> done);
   Accepted set_candidates(SetCandidatesCall call, Done<SetAnswers> done);
   Accepted shard(const ShardCall& call, Done<ShardAnswer> done);
+  Accepted list_shards(const ListShardsCall& call, Done<ShardListing> done);
   // The map does not announce shards that were created by request, and a call that names one of
   // which this process has not heard is rejected. This asks their groups, and so comes first.
   Accepted find_shards(std::span<const uint32_t> shards, Instant deadline,

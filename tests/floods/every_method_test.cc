@@ -253,6 +253,9 @@ class EveryMethod : public testing::Test, public FloodedPod {
     const auto get_shard = [](pod::Node& node, uint32_t number) {
       return node.shard({kShow, number}, kIgnore);
     };
+    const auto list_shards = [](pod::Node& node, uint32_t) {
+      return node.list_shards({}, kIgnore);
+    };
     const auto create_shard = [this](pod::Node& node, uint32_t number) {
       return node.shard(
           {kCreate, kShards + number, ownership::RequestId(number + 1)},
@@ -263,6 +266,7 @@ class EveryMethod : public testing::Test, public FloodedPod {
       return node.shard({.kind = kDelete, .shard = kShards + number, .born = born}, kIgnore);
     };
     return {{"GetShard", "", kCalls, 100, get_shard},
+            {"ListShards", "", 256, 100, list_shards},
             {"CreateShard", "", kCalls, 100, create_shard},
             {"DeleteShard", "", kCalls, 100, delete_shard},
             {"Status", "", kCalls, 1000, status},

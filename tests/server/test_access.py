@@ -20,6 +20,7 @@ NEEDS = {
     "Serve": "write_token",
     "SetCandidates": "write_token",
     "GetShard": "read_token",
+    "ListShards": "read_token",
     **dict.fromkeys(["CreateShard", "DeleteShard"], "token"),
     **dict.fromkeys(["Recover", "Vouch", "Change", "Rebalance", "Describe", "ReadLog"], "token"),
 }

@@ -5,7 +5,7 @@ import os
 import ssl
 import threading
 import time
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -19,11 +19,19 @@ from .link import Link
 from .runs import Run, runs_of_program
 from .servers import Servers
 from .serving import Serving
-from .shards import CHANGES_NOTHING, MOST_NEW_IDS, candidates_of, new_request_id, shard_of
+from .shards import (
+    CHANGES_NOTHING,
+    MOST_NEW_IDS,
+    candidates_of,
+    new_request_id,
+    shard_of,
+    shards_in,
+)
 from .values import (
     Answer,
     Candidates,
     Error,
+    ListedShard,
     NewCandidates,
     Outcome,
     OutcomeUnknown,
@@ -270,6 +278,33 @@ class Client:
         """The shard that has this number now, if any does."""
         answer = self._ask_about_shard("GetShard", pb.GetShardRequest(shard=number))
         return shard_of(answer) if answer.exists else None
+
+    def list_shards(
+        self,
+        *,
+        primary: int | None = None,
+        home: int | None = None,
+        short: bool = False,
+        first: int = 0,
+    ) -> Iterator[ListedShard]:
+        """The shards from number `first` on that pass every filter. `primary` may be NO_PRIMARY.
+
+        It fetches a page at a time, and raises Error if a group does not answer within the timeout.
+        """
+        request = pb.ListShardsRequest(first=first, primary=primary, home=home, only_short=short)
+        while True:
+            deadline = time.monotonic() + self._timeout
+            page = self._call("ListShards", request, pb.ListShardsResponse, deadline)
+            while page.unavailable_groups:
+                if time.monotonic() + _REPEAT_PAUSE_S >= deadline:
+                    why = f"groups {sorted(page.unavailable_groups)} are busy or unavailable"
+                    raise Error(grpc.StatusCode.DEADLINE_EXCEEDED, why)
+                time.sleep(_REPEAT_PAUSE_S)
+                page = self._call("ListShards", request, pb.ListShardsResponse, deadline)
+            yield from shards_in(page)
+            if not page.HasField("next"):
+                return
+            request.first = page.next
 
     def keep_alive(
         self,

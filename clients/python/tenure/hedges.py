@@ -128,6 +128,8 @@ def _lacks(response: Any) -> int:
         return int(response.verdict == response.UNAVAILABLE and not response.overtaken)
     if isinstance(response, pb.ShardResponse):
         return int(response.verdict == response.UNAVAILABLE)
+    if isinstance(response, pb.ListShardsResponse):
+        return len(response.unavailable_groups)
     if isinstance(response, (pb.VouchResponse, pb.RebalanceResponse)):
         return len(response.unheard_groups)
     return 0

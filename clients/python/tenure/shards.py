@@ -1,11 +1,13 @@
-"""What the answers of CreateShard, DeleteShard and GetShard mean."""
+"""What the answers of CreateShard, DeleteShard, GetShard and ListShards mean."""
 
 import secrets
+from collections.abc import Iterable, Iterator
+from itertools import islice
 
 import grpc
 
 from . import tenure_pb2 as pb
-from .values import Candidates, Error, Shard
+from .values import Candidates, Error, ListedShard, Shard
 
 # Every server turns such a call away before it has done anything.
 CHANGES_NOTHING = (
@@ -28,6 +30,20 @@ def new_request_id() -> int:
 
 def candidates_of(told: pb.GetCandidatesResponse.Candidates) -> Candidates:
     return Candidates(list(told.servers), told.version, told.lost_through)
+
+
+def _lists(sizes: Iterable[int], end_to_end: Iterable[int]) -> Iterator[list[int]]:
+    servers = iter(end_to_end)
+    return (list(islice(servers, size)) for size in sizes)
+
+
+def shards_in(page: pb.ListShardsResponse) -> Iterator[ListedShard]:
+    columns = (
+        *(page.shards, page.borns, page.primaries, page.tags, page.tokens),
+        *(_lists(page.set_sizes, page.sets), page.versions, _lists(page.home_sizes, page.homes)),
+        *(page.is_short, page.in_doubt),
+    )
+    return map(ListedShard._make, zip(*columns, strict=True))
 
 
 def shard_of(answer: pb.ShardResponse) -> Shard:

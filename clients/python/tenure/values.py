@@ -113,6 +113,21 @@ class Shard(NamedTuple):
     homes: list[int]  # Where its copies belong, in order of preference.
 
 
+class ListedShard(NamedTuple):
+    """Its fields are as in Shard and Candidates."""
+
+    number: int
+    born: int
+    primary: int
+    tag: int
+    token: int
+    servers: list[int]  # Its set.
+    version: int
+    homes: list[int]
+    is_short: bool  # Its set has fewer live members than it has homes.
+    in_doubt: bool
+
+
 class Error(Exception):
     """A call has no answer. After DEADLINE_EXCEEDED or CANCELLED a proposal may yet win."""
 

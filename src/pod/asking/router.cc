@@ -108,6 +108,7 @@ Router::Open Router::open_for(Query query, Instant not_before, OnReply on_reply)
                       std::holds_alternative<ReadRequest>(request) ||
                       std::holds_alternative<WatchRequest>(request) ||
                       std::holds_alternative<GetSetsRequest>(request) ||
+                      std::holds_alternative<ListShardsRequest>(request) ||
                       std::holds_alternative<OneShardRequest>(request) ||
                       std::holds_alternative<RebalanceRequest>(request) ||
                       std::holds_alternative<OutOfSyncRequest>(request) ||

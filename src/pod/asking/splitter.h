@@ -36,6 +36,9 @@ class Splitter {
   void note_shard(uint32_t shard);
   // Whether a call may name these numbers.
   Accepted check_shards(std::span<const uint32_t> shards) const;
+  // In splitter_listing.cc.
+  Accepted list_shards(CallId id, const ListShardsCall& call,
+                       std::function<void(ShardListing)> done);
 
   // In splitter_rulings.cc. Each yields kDecided only if every group that it concerns has decided.
   // The change adds shards until there are `total`, or none if that is 0.

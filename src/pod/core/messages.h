@@ -10,6 +10,7 @@
 #include "pod/core/tenure_messages.h"
 #include "pod/core/watch_messages.h"
 #include "pod/core/watermark_messages.h"
+#include "pod/list_calls.h"
 #include "pod/status.h"
 
 namespace tenure::pod {
@@ -157,7 +158,7 @@ using Request =
     std::variant<ProposeRequest, ReadRequest, WatchRequest, StatusRequest, RecoverRequest,
                  CellStatusRequest, LogRequest, VouchRequest, MapRequest, GetSetsRequest,
                  ChangeSetsRequest, RebalanceRequest, ListsRequest, DepartureRequest,
-                 OutOfSyncRequest, HandOverRequest, OneShardRequest>;
+                 OutOfSyncRequest, HandOverRequest, OneShardRequest, ListShardsRequest>;
 
 // The leader has no time for such requests, and has done nothing about this one.
 struct Busy {
@@ -197,7 +198,7 @@ struct Unavailable {
 using Reply =
     std::variant<Unavailable, Values, WatchReply, GroupStatus, Recovery, std::vector<ServerStatus>,
                  LogPiece, Busy, Delayed, std::optional<MapStatus>, CandidateSets, SetAnswers,
-                 Imbalance, Ruling, ShardAnswer>;
+                 Imbalance, Ruling, ShardAnswer, GroupListing>;
 
 using QueryId = Strong<struct QueryTag, uint64_t>;
 

@@ -59,12 +59,14 @@ size_t entries_of(const Request& request) {
                  [](const ChangeSetsRequest& change) { return change.requests.size(); },
                  [](const HandOverRequest& released) { return released.tenures.size(); },
                  [](const ListsRequest& lists) { return lists.lists.size(); },
+                 [](const ListShardsRequest& list) { return size_t{list.count}; },
                  [](const auto&) { return size_t{0}; }},
       request);
 }
 
 size_t weight_of(const Request& request) {
   const bool has_lists = std::holds_alternative<GetSetsRequest>(request) ||
+                         std::holds_alternative<ListShardsRequest>(request) ||
                          std::holds_alternative<ListsRequest>(request) ||
                          std::holds_alternative<ChangeSetsRequest>(request);
   return kWeightOfQuery + entries_of(request) * (has_lists ? kWeightOfList : 1);
@@ -80,6 +82,8 @@ bool is_valid(const Request& request, uint32_t shards) {
     return lists->ticket > 0 && lists->lists.is_sound(ownership::kMaxShardsPerGroup, kMaxServers);
   if (const auto* drop = std::get_if<OutOfSyncRequest>(&request)) return drop->entry.is_sound();
   if (const auto* one = std::get_if<OneShardRequest>(&request)) return one->shard.is_sound();
+  if (const auto* list = std::get_if<ListShardsRequest>(&request))
+    return list->count <= kMostRowsInPage;
   // Epoch 0 stands for the newest, which only a read or a watch can ask for.
   if (const auto* watch = std::get_if<WatchRequest>(&request)) {
     return watch->topic.stage < Topic::Stage::kLost &&
@@ -161,6 +165,27 @@ CandidateSets sets_of(const Layout& layout, const ownership::Table& table,
   sets.reserve(get.indexes.size());
   for (const uint32_t index : get.indexes) sets.emplace_back(set_of(layout, table, index));
   return sets;
+}
+
+GroupListing listing_of(const Layout& layout, const ownership::Table& table,
+                        const ListShardsRequest& list, std::span<const Life> lives) {
+  const auto& [primary, home, only_short] = list.filter;
+  std::vector<ListedShard> found;
+  for (uint32_t index = list.first; index < table.size() && index - list.first < list.count;
+       ++index) {
+    const ownership::Value value = table.in_force(index).value;
+    if (table.is_vacant(index) || (primary && value.primary != *primary) ||
+        (home && std::ranges::count(table.homes_of(index), *home) == 0)) {
+      continue;
+    }
+    const bool is_short = ownership::is_short(table, index, lives);
+    if (only_short && !is_short) continue;
+    const Epoch token =
+        value.primary == ownership::kNoPrimary ? Epoch() : table.tenure_began(index);
+    found.push_back(
+        {table.draw().shard_of(index), value, token, set_of(layout, table, index), is_short});
+  }
+  return {table.size(), encode(found)};
 }
 
 std::optional<ServerId> blank_machine_in(const PodMap& map, const ownership::Table& table,

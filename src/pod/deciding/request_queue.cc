@@ -415,6 +415,9 @@ void RequestQueue::answer_confirmed(Incoming incoming) {
     answer_shard_request(std::move(incoming));
   } else if (const auto* get = std::get_if<GetSetsRequest>(&request)) {
     respond(incoming, sets_of(context_.layout, table_, *get));
+  } else if (const auto* list = std::get_if<ListShardsRequest>(&request)) {
+    const std::vector<Life> lives = table_.roster().apply_to(eligibility_.view().lives);
+    respond(incoming, listing_of(context_.layout, table_, *list, lives));
   } else if (const auto* change = std::get_if<ChangeSetsRequest>(&request)) {
     effort_ += effort_to_judge(table_, *change);
     auto verdicts = verdicts_on(context_.layout.map(), table_, *change, eligibility_.view().lives);

@@ -134,6 +134,14 @@ Backend::Handle Backend::ask(Caller caller, pod::ShardCall call, Done<pod::Shard
                });
 }
 
+Backend::Handle Backend::ask(Caller caller, pod::ListShardsCall call,
+                             Done<pod::ShardListing> done) {
+  return start(caller, weight_of(pod::kMostShardsInPage, pod::kWeightOfList), std::move(done),
+               [call = std::move(call)](pod::Node& node, auto answer) {
+                 return node.list_shards(call, std::move(answer));
+               });
+}
+
 Backend::Handle Backend::ask(Caller caller, pod::RebalanceCall call, Done<pod::Imbalance> done) {
   return start(
       caller, layout()->servers() + weight_of(layout()->groups()), std::move(done),

@@ -42,6 +42,7 @@ class Backend {
   Handle ask(Caller caller, pod::GetCandidatesCall call, Done<pod::CandidateSets> done);
   Handle ask(Caller caller, pod::SetCandidatesCall call, Done<pod::SetAnswers> done);
   Handle ask(Caller caller, pod::ShardCall call, Done<pod::ShardAnswer> done);
+  Handle ask(Caller caller, pod::ListShardsCall call, Done<pod::ShardListing> done);
   Handle ask(Caller caller, pod::RebalanceCall call, Done<pod::Imbalance> done);
   Handle ask(Caller caller, pod::RecoverCall call, Done<pod::Recovery> done);
   Handle ask(Caller caller, pod::VouchCall call, Done<std::vector<GroupId>> done);

@@ -22,6 +22,7 @@ GrpcServer::GrpcServer(Backend& backend, Poller poller, Descriptor doorbell)
           {"/tenure.v1.Tenure/CreateShard", Role::kAdmin, serve_create_shard},
           {"/tenure.v1.Tenure/DeleteShard", Role::kAdmin, serve_delete_shard},
           {"/tenure.v1.Tenure/GetShard", Role::kRead, serve_get_shard},
+          {"/tenure.v1.Tenure/ListShards", Role::kRead, serve_list_shards},
           {"/tenure.v1.Tenure/Status", Role::kRead, serve_status},
           {"/tenure.v1.Tenure/TryPaths", Role::kRead, serve_try_paths},
           {"/tenure.v1.Tenure/Begin", Role::kRead, serve_begin},

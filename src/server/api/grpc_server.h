@@ -40,7 +40,7 @@ class GrpcServer {
   Buffers buffers_{loop_};
   Encodings encodings_{loop_, buffers_};
   Api api_;
-  std::array<Method, 24> methods_;
+  std::array<Method, 25> methods_;
   // Calls count from their arrival, whether or not a request ever follows. Those that prove no role
   // count only on their own connection, so they take no other's place.
   Places client_calls_{kMaxCalls};

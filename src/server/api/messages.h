@@ -25,6 +25,8 @@ pod::ShardCall to_call(const v1::DeleteShardRequest& request);
 pod::ShardCall to_call(const v1::GetShardRequest& request);
 v1::ShardResponse to_message(const pod::ShardAnswer& answer);
 
+pod::ListShardsCall to_call(const v1::ListShardsRequest& request);
+v1::ListShardsResponse to_message(const pod::ShardListing& listing);
 v1::RebalanceResponse to_message(const pod::Imbalance& imbalance);
 pod::VouchCall to_call(const v1::VouchRequest& request);
 v1::VouchResponse to_message(const std::vector<GroupId>& unheard);

@@ -219,6 +219,17 @@ void serve_delete_shard(Api& api, Rpc& rpc) { serve_shard<v1::DeleteShardRequest
 
 void serve_get_shard(Api& api, Rpc& rpc) { serve_shard<v1::GetShardRequest>(api, rpc); }
 
+void serve_list_shards(Api& api, Rpc& rpc) {
+  if (refuse_if_behind(api, rpc)) return;
+  rpc.read<v1::ListShardsRequest>([&](const v1::ListShardsRequest& request) {
+    const Respond<pod::ShardListing> aside = [](Api&, Rpc& asker, const auto& listing) {
+      asker.reply_aside([listing] { return to_message(*listing); });
+    };
+    ask_about_shards(api, rpc, to_call(request), pod::kMostShardsInPage * pod::kWeightOfList,
+                     aside);
+  });
+}
+
 void serve_status(Api& api, Rpc& rpc) {
   rpc.read<v1::StatusRequest>([&](const v1::StatusRequest&) {
     await_reply<std::shared_ptr<const pod::PodStatus>>(api, rpc, answer, [&](auto done) {

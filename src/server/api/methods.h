@@ -33,6 +33,7 @@ void serve_create_shard(Api& api, Rpc& rpc);
 void serve_delete_shard(Api& api, Rpc& rpc);
 void serve_get_shard(Api& api, Rpc& rpc);
 void serve_status(Api& api, Rpc& rpc);
+void serve_list_shards(Api& api, Rpc& rpc);
 void serve_ping(Api& api, Rpc& rpc);
 void serve_try_paths(Api& api, Rpc& rpc);
 void serve_begin(Api& api, Rpc& rpc);
