@@ -48,6 +48,7 @@ class Changing {
   Result<Status> await(uint64_t version, const std::function<std::string(const Status&)>& lacking);
   // Waits until no server is joining or leaving, and no group is moving.
   Result<Status> await_rest(uint64_t version);
+  Duration longest_wait() const { return std::chrono::duration_cast<Duration>(flags_.wait_s * 1s); }
 
   const Target target;
   // Set before an error that is the fault of the input.

@@ -192,12 +192,16 @@ Command::Run define(CLI::App& command) {
   sub("show", "Show a shard's primary, token, set and homes", define_show);
   sub("list", "List shards, or those with some primary, home or trouble",
       [](CLI::App& one, const auto&) { return define_list(one); });
+  sub("move", "Make a server a shard's first home, and hand the shard over to it",
+      [](CLI::App& one, const auto&) { return define_move(one); });
   command.require_subcommand(1);
-  command.footer("`create` and `delete` need an admin token. To add many, see `tenure shards`.");
+  command.footer(
+      "`create`, `delete` and `move` need an admin token. To add many, see `tenure shards`.");
   return [&command, runs] { return runs.at(command.get_subcommands().front())(); };
 }
 
-const Command kShard("shard", Section::kOperator, "Create, delete, show or list shards", define);
+const Command kShard("shard", Section::kOperator, "Create, delete, show, list or move shards",
+                     define);
 
 }  // namespace
 }  // namespace tenure::cli::shard_command

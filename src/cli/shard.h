@@ -6,5 +6,6 @@
 namespace tenure::cli::shard_command {
 
 Command::Run define_list(CLI::App& command);
+Command::Run define_move(CLI::App& command);
 
 }  // namespace tenure::cli::shard_command

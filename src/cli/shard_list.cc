@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include <future>
+#include <span>
 #include <thread>
 
 #include "base/clock.h"

@@ -101,6 +101,17 @@ void even_out(const Table& table, const HomingInput& input, std::vector<Assignme
 
 }  // namespace
 
+Candidates::List members_by_preference(const Table& table, uint32_t index) {
+  Candidates::List members = table.candidates_of(index);
+  const ServerList homes = table.homes_of(index);
+  const ServerList resigners = table.resigners_of(index);
+  const auto rank = [&](ServerId id) {
+    return std::pair(std::ranges::count(resigners, id), std::ranges::find(homes, id));
+  };
+  if (!std::ranges::is_sorted(members, {}, rank)) std::ranges::stable_sort(members, {}, rank);
+  return members;
+}
+
 std::vector<Assignment> moves_home(const Table& table, const HomingInput& input) {
   std::vector<Assignment> moves;
   if (!table.is_decision()) return moves;

@@ -6,6 +6,10 @@
 
 namespace tenure::ownership {
 
+// The shard's candidates in the order in which a planned move tries them: that of its homes, then
+// the other members, and last those that have resigned it.
+Candidates::List members_by_preference(const Table& table, uint32_t index);
+
 struct HomingInput {
   std::span<const Life> lives;  // By server. Only one that is kAlive gains shards.
   uint32_t turn = 0;            // As in a View.

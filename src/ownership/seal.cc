@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "ownership/homing.h"
 
 namespace tenure::ownership {
 namespace {
@@ -125,10 +126,11 @@ class Draft {
       const Life life = life_of(servers_.lives, value.primary);
       if (decided_in == epoch_ || life == Life::kDead || chosen_.has(index)) continue;
       if (checks_candidates && !table_.allows({index, value})) {
-        plan(
-            {index, {view.fills_vacancies ? rule.taker(table_.candidates_of(index)) : kNoPrimary}});
+        plan({index,
+              {view.fills_vacancies ? rule.taker(members_by_preference(table_, index))
+                                    : kNoPrimary}});
       } else if (life >= Life::kDrained) {
-        const Candidates::List candidates = table_.candidates_of(index);
+        const Candidates::List candidates = members_by_preference(table_, index);
         if (rule.best_life(candidates) == Life::kAlive)
           plan_hand_over({index, {rule.taker(candidates)}});
       }

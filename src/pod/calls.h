@@ -220,7 +220,8 @@ struct ShardCounts {
 };
 
 struct RebalanceCall {
-  bool confirmed = false;  // False: only report what would move.
+  bool confirmed = false;         // False: only report what would move.
+  std::optional<uint32_t> shard;  // Only this one.
 };
 
 // What going home would change, in one group or in all that answered.

@@ -59,7 +59,7 @@ TEST(WireVersion, RisesWhenAMessageChangesItsForm) {
               ownership::Change, ownership::Excusal, ownership::Snapshot, memory::Request,
               memory::Reply, memory::HostInfo, fabric::Introduction, fabric::Dismissal>("protocol");
   EXPECT_EQ(std::pair(int{fabric::kWireVersion}, checksum(form, 0)),
-            std::pair(8, 6449948057424656572UL))
+            std::pair(8, 17596310841897797673UL))
       << "Raise kWireVersion, unless no release has had this one yet. Then note both numbers here.";
 }
 

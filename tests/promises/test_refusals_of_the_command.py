@@ -12,6 +12,7 @@ from local_pod import eventually, tenure
 CALLS = [
     *("status", "doctor", "read 0", "history", "propose 0 1", "watch --epochs 1", "shards 0=1"),
     *("shard show 0", "shard create", "shard delete 0 --born 0", "backup file", "begin"),
+    *("shard list", "shard move 0 1"),
     *("vouch 0", "recover", "resume", "rebalance", "restart begin", "restart end"),
     *("server list", "server ok-to-stop 1", "server drain 1", "server undrain 1", "server add"),
     *("server remove 1", "server replace 1", "server zone 1=1", "server weight 1=2"),

@@ -166,6 +166,63 @@ TEST_F(Resigning, OneOfAnEarlierTenureDoesNothing) {
   EXPECT_EQ(tenure(a_).token, token);
 }
 
+// The shard's homes are C, B and A, and nothing goes home by itself.
+class MovingOneShard : public Resigning {
+ protected:
+  MovingOneShard() : Resigning(without_failback(plan())) {
+    pod::Reshard reshard;
+    reshard.candidates.add(kShard, ownership::ServerList{c_, b_, a_});
+    simulation_.human.change(pod_.process(a_), reshard);
+    let_epochs_pass(10);
+  }
+  static Plan without_failback(Plan plan) {
+    plan.tuning.failback_after = {};
+    return plan;
+  }
+  void send_home() {
+    pod_.process(a_).call([](pod::Node& node) {
+      EXPECT_TRUE(node.rebalance({.confirmed = true, .shard = kShard}, [](const auto&) {}));
+    });
+    let_epochs_pass(1);
+  }
+};
+
+TEST_F(MovingOneShard, WaitsForItsReleaseEvenIfAClientHasPlacedIt) {
+  simulation_.clients.propose(pod_.process(a_), harness_.epoch() + 1, {kShard}, false, 0, a_);
+  let_epochs_pass(2);
+  run(a_).releases = false;
+  send_home();
+  let_epochs_pass(1);
+  ASSERT_EQ(primary(), a_);
+  EXPECT_EQ(run(a_).events.back().kind, pod::ServeEvent::Kind::kRelease);
+  send(a_, {.releases = {{kShard, tenure(a_).token}}});
+  EXPECT_EQ(primary(), c_);
+}
+
+TEST_F(MovingOneShard, GoesAheadWithoutAReleaseThoughItIsAskedForAgainAndAgain) {
+  run(a_).releases = false;
+  for (int tries = 0; tries < 10; ++tries) send_home();
+  EXPECT_EQ(primary(), c_);
+}
+
+TEST_F(MovingOneShard, DoesNothingWhileTheFirstHomeIsNotInTheSet) {
+  send(a_, {.changes = {{kShard, tenure(a_).token, tenure(a_).set.version, {a_, b_}}}});
+  const Epoch token = tenure(a_).token;
+  for (int tries = 0; tries < 10; ++tries) send_home();
+  EXPECT_EQ(tenure(a_).token, token);
+}
+
+TEST_F(MovingOneShard, AResignationFollowsTheOrderOfTheHomes) {
+  resign(a_);
+  EXPECT_EQ(primary(), c_);
+}
+
+TEST_F(MovingOneShard, ADrainFollowsTheOrderOfTheHomes) {
+  simulation_.human.change(pod_.process(b_), pod::Drain{.servers = {a_}, .drained = true});
+  let_epochs_pass(10);
+  EXPECT_EQ(primary(), c_);
+}
+
 class UnservedTenures : public Resigning {
  protected:
   pod::Unserved told() { return pod_.process(b_).node().unserved(); }

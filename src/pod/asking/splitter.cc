@@ -246,20 +246,22 @@ Accepted Splitter::rebalance(CallId id, RebalanceCall call, std::function<void(I
   if (!accepted) return accepted;
   for (ServerId server; server.value < layout.servers(); ++server) pod->shares.push_back({server});
   for (GroupId group; group.value < layout.groups(); ++group) {
+    if (call.shard && layout.group_of_shard(*call.shard) != group) continue;
+    RebalanceRequest request{call.confirmed};
+    if (call.shard) request.index = layout.index_of_shard(*call.shard);
     pod->unheard.push_back(group);
-    ask(id, group, RebalanceRequest{call.confirmed}, kLongAgo,
-        [pod = pod.get(), group](Reply& reply) {
-          const auto* part = std::get_if<Imbalance>(&reply);
-          if (!part) return;
-          std::erase(pod->unheard, group);
-          pod->shards_to_move += part->shards_to_move;
-          pod->moves_made += part->moves_made;
-          for (const auto& [server, now, after] : part->shares) {
-            if (server.value >= pod->shares.size()) continue;
-            pod->shares[server.value].now += now;
-            pod->shares[server.value].after += after;
-          }
-        });
+    ask(id, group, request, kLongAgo, [pod = pod.get(), group](Reply& reply) {
+      const auto* part = std::get_if<Imbalance>(&reply);
+      if (!part) return;
+      std::erase(pod->unheard, group);
+      pod->shards_to_move += part->shards_to_move;
+      pod->moves_made += part->moves_made;
+      for (const auto& [server, now, after] : part->shares) {
+        if (server.value >= pod->shares.size()) continue;
+        pod->shares[server.value].now += now;
+        pod->shares[server.value].after += after;
+      }
+    });
   }
   return {};
 }

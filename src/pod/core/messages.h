@@ -110,7 +110,8 @@ struct Ruling {
 
 struct RebalanceRequest {
   bool confirmed = false;
-  TENURE_FIELDS(confirmed)
+  std::optional<uint32_t> index;  // Only this shard.
+  TENURE_FIELDS(confirmed, index)
 };
 
 struct StatusRequest {

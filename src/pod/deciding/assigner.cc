@@ -62,8 +62,10 @@ ownership::Seal Assigner::seal(Epoch epoch, Proposals proposals) {
   return seal;
 }
 
-Imbalance Assigner::rebalance(bool confirmed) {
-  Imbalance imbalance = failback_.rebalance(lives(), confirmed);
+Imbalance Assigner::rebalance(const RebalanceRequest& request) {
+  if (request.index)
+    return {.shards_to_move = hand_overs_.send_home(*request.index, lives(), request.confirmed)};
+  Imbalance imbalance = failback_.rebalance(lives(), request.confirmed);
   imbalance.moves_made = moves_home_sealed_ + hand_overs_.shards_handed_over();
   return imbalance;
 }

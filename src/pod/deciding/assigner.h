@@ -40,7 +40,7 @@ class Assigner {
   // The servers that an announced restart keeps shards for, and that have yet to be given them
   // anew.
   std::vector<ServerId> awaited_in_restart() const;
-  Imbalance rebalance(bool confirmed);
+  Imbalance rebalance(const RebalanceRequest& request);
 
   ownership::Servers servers() const;
   // The version of the pod map by which it made its last seal that held up no drain.

@@ -4,6 +4,7 @@
 
 #include "base/planted.h"
 #include "base/random.h"
+#include "ownership/homing.h"
 
 namespace tenure::pod {
 
@@ -20,6 +21,18 @@ std::vector<Assignment> HandOvers::begin_seal(std::span<const Life> lives) {
       moves_home.push_back({index, {move.next}});
   }
   return moves_home;
+}
+
+bool HandOvers::send_home(uint32_t index, std::span<const Life> lives, bool confirmed) {
+  const std::optional<ServerId> home = table_.is_decision() && table_.has_shard(index)
+                                           ? table_.preferred_primary(index)
+                                           : std::nullopt;
+  if (!home || *home == ServerId(table_.in_force(index).value.primary)) return false;
+  const Waiting move{table_.tenure_began(index), static_cast<int32_t>(home->value), kNever,
+                     /*goes_home=*/true, /*is_operators=*/true};
+  if (!is_still_due(index, move, lives)) return false;
+  if (confirmed) waiting_.try_emplace(index, move);
+  return true;
 }
 
 DaemonSign::Stream HandOvers::stream_of_primary(uint32_t index) const {
@@ -41,7 +54,9 @@ bool HandOvers::defers(Assignment move, std::span<const Life> lives) {
                   context_.now() + context_.pace.release, life < Life::kDrained};
   if (const auto last = waited_.find(move.index);
       last != waited_.end() && last->second.began == waiting.began) {
-    if (!planted(Bug::kHandOverWaitsForEver)) waiting.deadline = last->second.deadline;
+    if (!planted(Bug::kHandOverWaitsForEver))
+      waiting.deadline = std::min(waiting.deadline, last->second.deadline);
+    waiting.is_operators = last->second.is_operators;
     // The primary may be preparing the server that it was told of.
     if (is_still_due(move.index, last->second, lives)) waiting.next = last->second.next;
   }
@@ -65,7 +80,7 @@ bool HandOvers::is_still_due(uint32_t index, const Waiting& move,
   if (!move.goes_home) return life >= Life::kDrained;
   return (table_.candidates_of(index).empty() ||
           table_.preferred_primary(index) == ServerId(move.next)) &&
-         !table_.is_clients(index) && table_.values_ahead(index).empty();
+         (move.is_operators || !table_.is_clients(index)) && table_.values_ahead(index).empty();
 }
 
 std::multimap<ServerId, ReleaseAsk> HandOvers::asks() const {
@@ -186,7 +201,7 @@ void HandOvers::move_in_seal(const HandOverRequest& resigned, std::span<const Li
 // but only once the tenure has lasted a while: every disk may have failed.
 std::optional<Value> HandOvers::taker_of_resigned(uint32_t index,
                                                   std::span<const Life> lives) const {
-  const ownership::Candidates::List members = table_.candidates_of(index);
+  const ownership::Candidates::List members = members_by_preference(table_, index);
   const ownership::ServerList resigners = table_.resigners_of(index);
   const int32_t primary = table_.in_force(index).value.primary;
   // Shards that any server may hold begin their searches at different servers.
@@ -211,7 +226,7 @@ std::optional<Value> HandOvers::successor(uint32_t index, std::span<const Life> 
   if (planned != waiting_.end() && is_still_due(index, planned->second, lives))
     return Value{planned->second.next};
   const Value present = table_.in_force(index).value;
-  const ownership::Candidates::List candidates = table_.candidates_of(index);
+  const ownership::Candidates::List candidates = members_by_preference(table_, index);
   const bool must_leave = life_of(lives, present.primary) >= Life::kDrained;
   if (must_leave && rule.best_life(candidates) == Life::kAlive)
     return Value{rule.taker(candidates)};

@@ -24,6 +24,9 @@ class HandOvers {
 
   // Returns the moves home that were waiting, and should be planned again.
   std::vector<ownership::Assignment> begin_seal(std::span<const Life> lives);
+  // Whether the shard can go to its first home now. If `confirmed`, the next seal plans that, even
+  // if a client has placed the shard or that server has resigned it.
+  bool send_home(uint32_t index, std::span<const Life> lives, bool confirmed);
   // Whether the seal should leave this move out.
   bool defers(ownership::Assignment move, std::span<const Life> lives);
   bool has_deferred(uint32_t index) const { return waiting_.contains(index); }
@@ -56,6 +59,7 @@ class HandOvers {
     int32_t next = 0;
     Instant deadline;
     bool goes_home = false;  // Otherwise its primary is drained.
+    bool is_operators = false;
   };
   using Moves = absl::btree_map<uint32_t, Waiting>;  // By index.
 

@@ -410,7 +410,7 @@ void RequestQueue::answer_confirmed(Incoming incoming) {
     watch->topic.epoch = table_.settled() + (table_.is_decision() ? 0 : 1);
     sort(std::move(incoming));
   } else if (const auto* rebalance = std::get_if<RebalanceRequest>(&request)) {
-    respond(incoming, assigner_.rebalance(rebalance->confirmed));
+    respond(incoming, assigner_.rebalance(*rebalance));
   } else if (std::holds_alternative<OneShardRequest>(request)) {
     answer_shard_request(std::move(incoming));
   } else if (const auto* get = std::get_if<GetSetsRequest>(&request)) {

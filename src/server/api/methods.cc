@@ -291,7 +291,8 @@ void serve_change(Api& api, Rpc& rpc) {
 void serve_rebalance(Api& api, Rpc& rpc) {
   rpc.read<v1::RebalanceRequest>([&](const v1::RebalanceRequest& request) {
     log_call(rpc, for_log(request));
-    const pod::RebalanceCall call{request.confirmed()};
+    pod::RebalanceCall call{request.confirmed()};
+    if (request.has_shard()) call.shard = request.shard();
     ask<pod::Imbalance>(api, rpc, call);
   });
 }
