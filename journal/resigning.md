@@ -39,3 +39,14 @@ The first version of rule 8 ended a resignation only with a change of the set, o
 A resignation now also ends with the run of the daemon that made it. The model has that step too, and still holds both promises.
 
 A group remembers 65,536 resignations, so that its checkpoint always fits in one write. A shard that any server may hold remembers 15, and then lets them lapse.
+
+## A whole server at once
+
+Resigning is meant for one disk's shards. As a trial, a daemon in a pod of 16 servers and 5 million shards resigned all that it held. Other work had loaded the 32 cores to about 90 runnable threads, and each case ran once.
+
+| Case | Resigned | All that had a taker had moved after | The latest epoch at a watch, after its tick |
+|---|---|---|---|
+| Four other processes dead | 409,798, of which 58,900 had no taker | 1.7 s | 319 ms |
+| The 3.7 s after that, while those 58,900 were repeated | | | 22 ms |
+
+So that much at once can make an epoch late, since nothing paces resignations as a failback is paced. It has not been profiled. A daemon that can serve nothing should leave, which costs each group one small record.

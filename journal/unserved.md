@@ -32,6 +32,7 @@ These were compared by argument. A token is an epoch, so it gives the tenure's a
 
 ## What it does not see
 
+A process that has restarted knows no tenures of a group that has decided nothing since.
 A daemon that has taken a shard over, and later stops serving it, looks well until it resigns. So does one on `KeepAlive`, which reports no takeovers.
 The age goes by the tick of the token, so a group whose log is ahead of time is reported later by as much.
 
