@@ -2,6 +2,8 @@
 
 ## Found or mended for 0.6.0
 
+- [a-return-counts-as-a-death](a-return-counts-as-a-death.md)
+- [rescuer-condemns-a-server-on-a-late-memory](rescuer-condemns-a-server-on-a-late-memory.md)
 - [healthy-pod-refuses-a-drain](healthy-pod-refuses-a-drain.md)
 - [shards-go-home-to-the-second-candidate](shards-go-home-to-the-second-candidate.md)
 - [added-copy-passes-a-shard-in-doubt](added-copy-passes-a-shard-in-doubt.md)
