@@ -39,6 +39,7 @@ Each figure is from one traced or profiled run of three to five faults, so only 
 
 **The warm heap showed no gain in the stall** on a calm host. We kept it because page faults were 45% of a replay on a busy one, where a fresh page must come from the host.
 It costs a process of the default pod 18 MB, and never more than 64 MiB. A process whose cell has no groups keeps none.
+At first large pods had it too. The RAM of 1,000 servers on one machine then rose from 11 to 24 GB, and two such pods never started. So a pod of a million shards or more keeps none.
 
 **The side-by-side replay gained in one run of two.** In the other, the groups' logs arrived over several steps, and nine rounds took 130 ms. We did not trace why. A round lasts as long as its slowest slice, and a dense checkpoint is one slice of about 20 ms.
 The new leader gives no verdict during a round, so the other cells heard of the death up to 30 ms late.

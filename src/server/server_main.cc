@@ -229,12 +229,13 @@ struct Reloader {
 };
 
 // What a process needs at once when it takes over its cell's groups, and its daemon gains as many
-// shards again as it holds. Nobody waits long for a process of a cell that has no groups.
+// shards again as it holds. Nobody waits long for a process of a cell that has no groups. A
+// large pod would need too much, and has huge pages for this.
 size_t heap_for_takeover(const pod::Layout& layout, ServerId self) {
   constexpr size_t kBytesPerShardOfCell = 300;
   constexpr size_t kBytesPerShardOfDaemon = 1000;
   constexpr size_t kMostBytes = 64 << 20;
-  if (self.value >= layout.servers()) return 0;
+  if (self.value >= layout.servers() || layout.shape().shards >= kShardsOfLargePod) return 0;
   size_t bytes = 0;
   for (const GroupId group : layout.groups_in(layout.cell_of(self)))
     bytes += layout.shards_in(group) * kBytesPerShardOfCell;

@@ -30,9 +30,8 @@ namespace {
 // memory back, one fresh huge page holds it up for 10 ms or more: see
 // journal/real-machines-redesign.md.
 constexpr size_t kLeastHugePiece = 16 << 20;
-// In a pod this large every leader outgrows that in a mass failover, and in small pages it would
-// miss its epoch. The heap has used 11 MiB when the pieces reach this size.
-constexpr uint32_t kShardsOfLargePod = 1'000'000;
+// In a large pod every leader outgrows that in a mass failover, and in small pages it would miss
+// its epoch. The heap has used 11 MiB when the pieces reach this size.
 constexpr size_t kLeastHugePieceInLargePod = 4 << 20;
 
 size_t least_huge_piece = kLeastHugePiece;

@@ -9,6 +9,8 @@ namespace tenure::server {
 // a megabyte of them, and jemalloc lets go of pages only in a program that keeps allocating.
 void trim_heap();
 
+inline constexpr uint32_t kShardsOfLargePod = 1'000'000;
+
 // Lets the calling thread's heap grow by huge pages, once it is large. A process that takes over a
 // whole pod touches hundreds of megabytes at once, which takes three times as long in small pages.
 // A heap that stays small pays nothing (journal/packed-columns.md). Without jemalloc, or without
