@@ -22,6 +22,23 @@ Three mechanisms stood in for the missing fact:
 - **A reset is a hop,** as a birth is. The record that makes the set also ends the tenure, so no mark is needed, and the last primary is never told of that set.
 - **Homes in every event.** A page of tenures says in two bits that they are the set, or the draw, or listed. Only listed ones take bytes.
 
+## What homes cost
+
+These are of a loop that writes and reads a page of 100,000 entries, in a pod of 48 servers with three homes to a shard. Each is the least CPU time of 15 rounds, on a machine that was busy, so differences below 10 ns mean nothing.
+We did not time a whole failover with and without homes.
+
+| A shard whose | Leader, ns | Process, ns | Bytes in a page | Bytes of homes in a checkpoint |
+|---|---|---|---|---|
+| Homes and set are drawn | 43 | 40 | 12 | 0 |
+| Homes are drawn, and set has lost a server | 44 | 83, or 141 with zones | 10 | 0 |
+| Homes are its own, and equal its set | 35 to 47 | 30 | 12 | 2.3 |
+| Homes are its own, and set has lost a server | 65 | 34 | 17 | 2.3 |
+
+A ticket adds at most 1.3 bytes to a checkpoint, and 4,096 servers double the rest.
+
+**The second row misses the aim,** which was that drawn homes make no event dearer. The leader pays nothing, but the process draws the homes, and the event on the stream has four more bytes. That is 1 to 3% of the 4 µs that a shard's failover takes in all.
+The leader could list them from its own draw instead, which would move the cost to where a failover is slowest. The third row first took 57 to 60 ns, when the leader built a list to compare.
+
 ## Options that lost
 
 | Option | Why it lost |
@@ -46,4 +63,4 @@ Three mechanisms stood in for the missing fact:
 
 - **We first took every forced set of one server for a reset.** A test of the block device failed: an operator had shrunk a set to one member whose disk was not mounted, and the set was then new, so the volume began blank.
   A request that names one member is now a shrink unless it says `reset`.
-- **The two open bugs of slow disks were put down to additions.** Both come from the two pod maps that a change of homes writes.
+- **The two open bugs of slow disks were put down to additions.** Both came from the pod maps that a change of homes writes. [One](bugs/added-copy-outlasts-its-command-on-slow-disks.md) ended when the second map went.

@@ -4,6 +4,7 @@
 
 - [a-return-counts-as-a-death](a-return-counts-as-a-death.md)
 - [rescuer-condemns-a-server-on-a-late-memory](rescuer-condemns-a-server-on-a-late-memory.md)
+- [added-copy-outlasts-its-command-on-slow-disks](added-copy-outlasts-its-command-on-slow-disks.md)
 - [healthy-pod-refuses-a-drain](healthy-pod-refuses-a-drain.md)
 - [shards-go-home-to-the-second-candidate](shards-go-home-to-the-second-candidate.md)
 - [added-copy-passes-a-shard-in-doubt](added-copy-passes-a-shard-in-doubt.md)
@@ -46,7 +47,7 @@
 
 ## Found or mended for 0.5.0
 
-[a-client-named-ca-destroys-the-pods-authority](a-client-named-ca-destroys-the-pods-authority.md) · [a-life-of-zero-gives-two-runs-one-epoch](a-life-of-zero-gives-two-runs-one-epoch.md) · [a-reader-fails-writes-before-an-orderly-disconnect](a-reader-fails-writes-before-an-orderly-disconnect.md) · [a-strangers-scrapes-make-epochs-late](a-strangers-scrapes-make-epochs-late.md) · [added-copy-outlasts-its-command-on-slow-disks](added-copy-outlasts-its-command-on-slow-disks.md) · [added-copy-passes-a-daemon-without-serve](added-copy-passes-a-daemon-without-serve.md) · [added-copy-passes-a-shard-in-doubt](added-copy-passes-a-shard-in-doubt.md) · [added-copy-passes-an-unfenced-predecessor](added-copy-passes-an-unfenced-predecessor.md) · [added-copy-passes-an-unread-release](added-copy-passes-an-unread-release.md) · [added-shard-is-called-vacant-and-refuses-its-candidate](added-shard-is-called-vacant-and-refuses-its-candidate.md) · [added-shard-is-still-called-vacant-at-another-server](added-shard-is-still-called-vacant-at-another-server.md) · [added-shard-stays-vacant-in-tables](added-shard-stays-vacant-in-tables.md) · [addition-is-answered-while-the-daemon-reconnects](addition-is-answered-while-the-daemon-reconnects.md) · [addition-moves-groups-onto-drained-servers](addition-moves-groups-onto-drained-servers.md) · [additions-search-the-map-that-they-erase-from](additions-search-the-map-that-they-erase-from.md) · [advice-of-recover-lists-a-blank-machine-again](advice-of-recover-lists-a-blank-machine-again.md) · [announced-restart-moves-shards-that-clients-placed](announced-restart-moves-shards-that-clients-placed.md) · [announced-restart-shrinks-sets-to-one-copy](announced-restart-shrinks-sets-to-one-copy.md) · [announced-restart-still-undoes-a-move-decided-at-once](announced-restart-still-undoes-a-move-decided-at-once.md) · [announced-restart-undoes-a-move-decided-at-once](announced-restart-undoes-a-move-decided-at-once.md) · [audit-takes-a-twin-request-for-a-late-one](audit-takes-a-twin-request-for-a-late-one.md) · [backup-check-miscounts-created-shards](backup-check-miscounts-created-shards.md) · [backup-confirms-a-new-drain](backup-confirms-a-new-drain.md) · [backup-hangs-under-flock-of-its-folder](backup-hangs-under-flock-of-its-folder.md) · [backup-replaces-the-end-of-a-whole-chain](backup-replaces-the-end-of-a-whole-chain.md) · [bare-watches-give-two-runs-one-epoch](bare-watches-give-two-runs-one-epoch.md) · [bench-counts-a-called-off-move-as-a-failover](bench-counts-a-called-off-move-as-a-failover.md) · [bench-ends-its-own-daemons-to-change-sets](bench-ends-its-own-daemons-to-change-sets.md) · [bench-excuses-needless-new-tokens](bench-excuses-needless-new-tokens.md) · [binary-secret-is-cut-at-its-first-zero](binary-secret-is-cut-at-its-first-zero.md) · [blank-replacement-lets-a-removal-take-the-last-copy](blank-replacement-lets-a-removal-take-the-last-copy.md) · [blind-rescuer-keeps-a-dead-cell-from-being-rescued](blind-rescuer-keeps-a-dead-cell-from-being-rescued.md) · [c-link-ends-for-good-at-another-pods-tls-process](c-link-ends-for-good-at-another-pods-tls-process.md) · [c-link-waits-for-ever-in-a-handshake](c-link-waits-for-ever-in-a-handshake.md) · [cell-that-goes-dark-behind-a-cut-is-condemned-late](cell-that-goes-dark-behind-a-cut-is-condemned-late.md) · [change-asked-before-the-swap-adds-the-blank-machine](change-asked-before-the-swap-adds-the-blank-machine.md) · [changes-of-the-map-stop-a-slower-groups-epochs](changes-of-the-map-stop-a-slower-groups-epochs.md) · [close-after-a-broken-stream-keeps-the-shards](close-after-a-broken-stream-keeps-the-shards.md) · [confirm-gives-up-a-group-that-was-never-shown](confirm-gives-up-a-group-that-was-never-shown.md) · [confirm-goes-by-the-preview-of-an-earlier-incident](confirm-goes-by-the-preview-of-an-earlier-incident.md) · [copy-without-unbegun-passes-for-the-original-folder](copy-without-unbegun-passes-for-the-original-folder.md) · [cpp-table-has-an-owner-for-shards-that-do-not-exist](cpp-table-has-an-owner-for-shards-that-do-not-exist.md) · [cpp-table-is-silent-on-shards-that-a-recovery-took](cpp-table-is-silent-on-shards-that-a-recovery-took.md) · [crash-just-after-a-leap-decides-an-epoch-again](crash-just-after-a-leap-decides-an-epoch-again.md) · [crash-loop-keeps-others-out-while-memories-are-late](crash-loop-keeps-others-out-while-memories-are-late.md) · [crash-loop-of-one-process-keeps-healthy-ones-from-leading](crash-loop-of-one-process-keeps-healthy-ones-from-leading.md) · [created-shards-stop-every-takeover](created-shards-stop-every-takeover.md) · [cut-between-two-cells-takes-healthy-servers-shards-in-a-third](cut-between-two-cells-takes-healthy-servers-shards-in-a-third.md) · [cut-cell-names-a-blank-machine](cut-cell-names-a-blank-machine.md) · [cut-leader-condemns-a-healthy-server-again-and-again](cut-leader-condemns-a-healthy-server-again-and-again.md) · [cut-off-daemon-outwaits-two-slow-ones](cut-off-daemon-outwaits-two-slow-ones.md) · [cut-off-interim-primary-drops-both-good-copies](cut-off-interim-primary-drops-both-good-copies.md) · [daemon-acknowledges-without-a-server-that-an-operator-added](daemon-acknowledges-without-a-server-that-an-operator-added.md) · [daemon-of-a-replaced-server-calls-the-old-address](daemon-of-a-replaced-server-calls-the-old-address.md) · [dark-cell-keeps-its-shards-while-memories-are-late](dark-cell-keeps-its-shards-while-memories-are-late.md) · [dead-cell-keeps-its-shards-on-a-slow-network](dead-cell-keeps-its-shards-on-a-slow-network.md) · [dead-client-takes-its-successors-write-for-its-own](dead-client-takes-its-successors-write-for-its-own.md) · [dead-client-ties-with-a-newcomer-after-a-stall](dead-client-ties-with-a-newcomer-after-a-stall.md) · [dead-clients-queue-shuts-out-its-successor](dead-clients-queue-shuts-out-its-successor.md) · [dead-clients-write-behind-reads-replaces-its-successors](dead-clients-write-behind-reads-replaces-its-successors.md) · [dead-clients-write-lands-after-its-successor-has-read](dead-clients-write-lands-after-its-successor-has-read.md) · [dead-clients-write-replaces-a-quick-successors](dead-clients-write-replaces-a-quick-successors.md) · [dead-clients-write-replaces-a-rewritten-block](dead-clients-write-replaces-a-rewritten-block.md) · [dead-clients-write-waits-out-a-later-one](dead-clients-write-waits-out-a-later-one.md) · [dead-primary-keeps-its-shards-while-datagrams-are-blocked](dead-primary-keeps-its-shards-while-datagrams-are-blocked.md) · [dead-primary-keeps-its-shards-while-no-message-crosses-cells](dead-primary-keeps-its-shards-while-no-message-crosses-cells.md) · [deaf-server-is-condemned-again-and-again](deaf-server-is-condemned-again-and-again.md) · [decided-first-set-stays-new-after-a-replacement](decided-first-set-stays-new-after-a-replacement.md) · [decided-list-is-ignored-after-a-replacement](decided-list-is-ignored-after-a-replacement.md) · [deleted-log-of-a-departed-group-costs-every-vote](deleted-log-of-a-departed-group-costs-every-vote.md) · [deletion-of-a-just-added-shard-is-confirmed-and-lost](deletion-of-a-just-added-shard-is-confirmed-and-lost.md) · [denied-call-has-taken-effect](denied-call-has-taken-effect.md) · [denied-creation-makes-a-shard](denied-creation-makes-a-shard.md) · [doctor-is-content-while-creations-are-refused](doctor-is-content-while-creations-are-refused.md) · [doctor-names-no-vouch-between-two-tries](doctor-names-no-vouch-between-two-tries.md) · [doctor-promises-a-refill-of-lost-history](doctor-promises-a-refill-of-lost-history.md) · [doctor-says-a-zones-loss-stops-nothing](doctor-says-a-zones-loss-stops-nothing.md) · [documents-contradict-each-other](documents-contradict-each-other.md) · [drain-and-list-together-take-the-last-copy](drain-and-list-together-take-the-last-copy.md) · [drain-counts-on-a-joining-server](drain-counts-on-a-joining-server.md) · [drain-gives-up-the-only-disk-with-history](drain-gives-up-the-only-disk-with-history.md) · [drain-succeeds-while-the-server-leads](drain-succeeds-while-the-server-leads.md) · [drain-takes-history-of-a-full-disk](drain-takes-history-of-a-full-disk.md) · [drain-takes-the-only-whole-member](drain-takes-the-only-whole-member.md) · [drained-server-gains-a-shard](drained-server-gains-a-shard.md) · [drawn-copies-share-a-rack-in-a-pod-with-zones](drawn-copies-share-a-rack-in-a-pod-with-zones.md) · [dropping-a-table-in-a-cut-pod-crashes-the-program](dropping-a-table-in-a-cut-pod-crashes-the-program.md) · [earlier-folder-dismisses-a-successor](earlier-folder-dismisses-a-successor.md) · [edited-address-is-down-until-peers-restart](edited-address-is-down-until-peers-restart.md) · [edited-keepalive-is-not-refused](edited-keepalive-is-not-refused.md) · [equal-copies-test-overwrote-the-only-good-file](equal-copies-test-overwrote-the-only-good-file.md) · [fabric-rig-waits-for-a-stale-request](fabric-rig-waits-for-a-stale-request.md) · [failed-replace-has-evicted-a-healthy-server](failed-replace-has-evicted-a-healthy-server.md) · [failed-shards-force-has-changed-other-sets](failed-shards-force-has-changed-other-sets.md) · [failover-stops-writes-while-two-copies-live](failover-stops-writes-while-two-copies-live.md) · [fault-picks-no-added-server](fault-picks-no-added-server.md) · [fault-undo-starts-a-stale-standby](fault-undo-starts-a-stale-standby.md) · [filter-of-request-ids-fills-up](filter-of-request-ids-fills-up.md) · [first-list-is-answered-before-the-primary-knows](first-list-is-answered-before-the-primary-knows.md) · [first-set-undoes-a-decided-list](first-set-undoes-a-decided-list.md) · [flapping-copy-stops-the-next-takeover](flapping-copy-stops-the-next-takeover.md) · [flapping-judge-is-never-believed](flapping-judge-is-never-believed.md) · [forced-list-after-a-loss-is-told-to-use-force](forced-list-after-a-loss-is-told-to-use-force.md) · [forced-replace-before-resume-leaves-the-blank-machine-in-sets](forced-replace-before-resume-leaves-the-blank-machine-in-sets.md) · [forced-replace-leaves-the-blank-machine-in-sets](forced-replace-leaves-the-blank-machine-in-sets.md) · [forced-set-passes-a-broken-stream](forced-set-passes-a-broken-stream.md) · [forced-set-passes-a-primary-whose-process-has-just-hung](forced-set-passes-a-primary-whose-process-has-just-hung.md) · [forced-set-passes-a-silent-link](forced-set-passes-a-silent-link.md) · [forced-sets-that-wait-block-all-later-set-changes](forced-sets-that-wait-block-all-later-set-changes.md) · [forgetful-process-releases-for-its-daemon](forgetful-process-releases-for-its-daemon.md) · [full-process-dir-hides-a-leap](full-process-dir-hides-a-leap.md) · [gateway-forgets-that-its-volume-went-back](gateway-forgets-that-its-volume-went-back.md) · [group-does-not-finish-its-move](group-does-not-finish-its-move.md) · [groups-of-a-cut-rescuer-never-get-a-leader](groups-of-a-cut-rescuer-never-get-a-leader.md) · [healed-cut-of-a-rack-takes-healthy-servers-shards](healed-cut-of-a-rack-takes-healthy-servers-shards.md) · [held-change-adds-a-blank-machine](held-change-adds-a-blank-machine.md) · [held-first-write-passes-a-slow-primary](held-first-write-passes-a-slow-primary.md) · [held-list-adds-a-blank-machine](held-list-adds-a-blank-machine.md) · [held-write-passes-for-a-turn](held-write-passes-for-a-turn.md) · [held-write-replaces-a-detached-successors](held-write-replaces-a-detached-successors.md) · [held-write-replaces-an-attached-successors](held-write-replaces-an-attached-successors.md) · [hung-python-daemon-keeps-its-shards](hung-python-daemon-keeps-its-shards.md) · [incremental-on-a-latest-link-loses-its-base](incremental-on-a-latest-link-loses-its-base.md) · [interim-primaries-share-a-token](interim-primaries-share-a-token.md) · [interim-primary-hears-nothing-of-the-pod](interim-primary-hears-nothing-of-the-pod.md) · [interim-primary-never-takes-its-rival-back](interim-primary-never-takes-its-rival-back.md) · [interim-slow-after-heal](interim-slow-after-heal.md) · [interrupted-change-of-lists-stays-half-done](interrupted-change-of-lists-stays-half-done.md) · [keepalive-call-moves-shards-in-a-pod-without-keepalive](keepalive-call-moves-shards-in-a-pod-without-keepalive.md) · [kept-watermark-stops-a-recovered-group](kept-watermark-stops-a-recovered-group.md) · [killed-clients-write-beats-its-successor](killed-clients-write-beats-its-successor.md) · [killed-clients-write-lands-seconds-later](killed-clients-write-lands-seconds-later.md) · [large-pod-keeps-its-network-congested](large-pod-keeps-its-network-congested.md) · [large-pod-misses-an-epoch-in-small-pages](large-pod-misses-an-epoch-in-small-pages.md) · [last-primary-serves-a-deleted-shard](last-primary-serves-a-deleted-shard.md) · [last-primary-without-process-takes-no-copy-back](last-primary-without-process-takes-no-copy-back.md) · [late-change-of-a-set-adds-a-blank-machine](late-change-of-a-set-adds-a-blank-machine.md) · [late-first-seal-after-a-recovery-strips-a-proposals-tag](late-first-seal-after-a-recovery-strips-a-proposals-tag.md) · [late-list-adds-a-blank-machine](late-list-adds-a-blank-machine.md) · [late-repeat-of-a-creation-makes-a-shard](late-repeat-of-a-creation-makes-a-shard.md) · [later-out-of-sync-overtakes-and-leaves-the-bad-copy](later-out-of-sync-overtakes-and-leaves-the-bad-copy.md) · [leaders-that-keep-freezing-miss-epochs](leaders-that-keep-freezing-miss-epochs.md) · [leads-about-linux-and-the-units](leads-about-linux-and-the-units.md) · [leaving-is-lost-over-tls](leaving-is-lost-over-tls.md) · [list-names-a-server-that-may-be-stopped](list-names-a-server-that-may-be-stopped.md) · [lists-keep-a-removal-from-finishing](lists-keep-a-removal-from-finishing.md) · [live-page-says-what-is-not-so](live-page-says-what-is-not-so.md) · [live-process-is-dead-for-good-in-containers](live-process-is-dead-for-good-in-containers.md) · [lone-loop-rescues-stuck-cells-late](lone-loop-rescues-stuck-cells-late.md) · [lone-survivor-of-a-thousand-is-late](lone-survivor-of-a-thousand-is-late.md) · [long-timeout-leaves-followers-of-a-cut-leader-without-news](long-timeout-leaves-followers-of-a-cut-leader-without-news.md) · [longer-list-after-a-replacement-is-confirmed-and-lost](longer-list-after-a-replacement-is-confirmed-and-lost.md) · [lost-created-shard-comes-back-as-a-plain-one](lost-created-shard-comes-back-as-a-plain-one.md) · [lost-shard-makes-its-healthy-group-unavailable](lost-shard-makes-its-healthy-group-unavailable.md) · [malformed-serve-request-takes-effect](malformed-serve-request-takes-effect.md) · [map-keeps-a-dead-memory-while-every-run-is-short](map-keeps-a-dead-memory-while-every-run-is-short.md) · [margin-waits-for-a-dead-leader](margin-waits-for-a-dead-leader.md) · [mistyped-lost-shard-replaces-a-real-one](mistyped-lost-shard-replaces-a-real-one.md) · [moved-copy-leaves-its-set-short-for-good](moved-copy-leaves-its-set-short-for-good.md) · [moving-clocks-pass-a-recoverys-bounds](moving-clocks-pass-a-recoverys-bounds.md) · [moving-shards-by-their-sets-stops-the-next-takeover](moving-shards-by-their-sets-stops-the-next-takeover.md) · [new-address-drops-the-last-live-copy](new-address-drops-the-last-live-copy.md) · [new-authority-by-the-manual-cuts-off-every-daemon](new-authority-by-the-manual-cuts-off-every-daemon.md) · [new-backup-of-an-old-pod-is-no-way-back](new-backup-of-an-old-pod-is-no-way-back.md) · [new-copies-count-on-a-dead-server](new-copies-count-on-a-dead-server.md) · [new-copies-rest-on-a-drained-and-a-dead-server](new-copies-rest-on-a-drained-and-a-dead-server.md) · [new-gateway-waits-in-silence-at-old-daemons](new-gateway-waits-in-silence-at-old-daemons.md) · [new-pod-takes-the-map-that-a-restore-left](new-pod-takes-the-map-that-a-restore-left.md) · [new-request-id-passes-for-a-forgotten-one](new-request-id-passes-for-a-forgotten-one.md) · [new-run-after-a-restore-passes-for-the-first](new-run-after-a-restore-passes-for-the-first.md) · [no-alarm-for-the-last-copy-of-a-list](no-alarm-for-the-last-copy-of-a-list.md) · [no-run-is-served-in-seed-155](no-run-is-served-in-seed-155.md) · [no-target-holds-failover-by-a-watch](no-target-holds-failover-by-a-watch.md) · [no-verdict-while-every-memory-is-late](no-verdict-while-every-memory-is-late.md) · [old-and-new-daemon-end-each-other-after-a-reboot](old-and-new-daemon-end-each-other-after-a-reboot.md) · [old-copies-and-false-words](old-copies-and-false-words.md) · [old-copies-pass-before-another-cell-answers](old-copies-pass-before-another-cell-answers.md) · [old-daemons-stream-answers-other-calls](old-daemons-stream-answers-other-calls.md) · [old-epochs-of-large-groups-are-never-read](old-epochs-of-large-groups-are-never-read.md) · [old-hole-and-one-down-memory-stop-every-backup](old-hole-and-one-down-memory-stop-every-backup.md) · [old-list-undoes-an-eviction](old-list-undoes-an-eviction.md) · [old-out-of-sync-drops-a-copy-that-has-rejoined](old-out-of-sync-drops-a-copy-that-has-rejoined.md) · [old-process-dir-lets-a-recovery-decide-an-epoch-again](old-process-dir-lets-a-recovery-decide-an-epoch-again.md) · [old-read-is-given-up-during-its-replay](old-read-is-given-up-during-its-replay.md) · [old-replace-dismisses-a-healthy-server-and-fails](old-replace-dismisses-a-healthy-server-and-fails.md) · [old-table-ends-its-successor-after-a-reboot](old-table-ends-its-successor-after-a-reboot.md) · [one-daemon-call-makes-a-process-spin-for-good](one-daemon-call-makes-a-process-spin-for-good.md) · [one-dead-group-bars-forcing-a-created-shard-of-another](one-dead-group-bars-forcing-a-created-shard-of-another.md) · [one-old-read-after-creations-stalls-every-leader](one-old-read-after-creations-stalls-every-leader.md) · [one-shard-without-a-primary-fills-the-disks](one-shard-without-a-primary-fills-the-disks.md) · [only-writer-gets-an-io-error-on-its-former-path](only-writer-gets-an-io-error-on-its-former-path.md) · [only-writer-gets-eio-after-a-reboot](only-writer-gets-eio-after-a-reboot.md) · [oracle-miscounts-sets-after-a-recovery](oracle-miscounts-sets-after-a-recovery.md) · [out-of-sync-is-dropped-without-skipped](out-of-sync-is-dropped-without-skipped.md) · [out-of-sync-never-drops-a-drawn-copy-in-a-large-group](out-of-sync-never-drops-a-drawn-copy-in-a-large-group.md) · [out-of-sync-of-a-new-run-leaves-only-its-blank-disk](out-of-sync-of-a-new-run-leaves-only-its-blank-disk.md) · [out-of-sync-of-an-old-daemon-is-ignored](out-of-sync-of-an-old-daemon-is-ignored.md) · [overlapping-backups-in-containers-destroy-the-backup](overlapping-backups-in-containers-destroy-the-backup.md) · [page-of-tenures-has-no-bound](page-of-tenures-has-no-bound.md) · [paused-daemon-holds-a-volume-without-processes](paused-daemon-holds-a-volume-without-processes.md) · [paused-gateway-writes-for-a-dead-client](paused-gateway-writes-for-a-dead-client.md) · [planned-move-sends-no-release-over-a-cut](planned-move-sends-no-release-over-a-cut.md) · [primary-with-a-dead-data-link-drops-both-good-copies](primary-with-a-dead-data-link-drops-both-good-copies.md) · [process-aborts-when-its-daemon-restarts-in-a-pause](process-aborts-when-its-daemon-restarts-in-a-pause.md) · [process-crashes-if-a-host-dies-while-a-hole-is-searched](process-crashes-if-a-host-dies-while-a-hole-is-searched.md) · [process-makes-a-moved-pods-folder-again](process-makes-a-moved-pods-folder-again.md) · [process-restart-stops-a-volume-whose-group-has-no-majority](process-restart-stops-a-volume-whose-group-has-no-majority.md) · [processes-abort-when-no-thread-can-start](processes-abort-when-no-thread-can-start.md) · [promise-check-blames-raised-versions](promise-check-blames-raised-versions.md) · [proofs-that-a-recovery-outgrew](proofs-that-a-recovery-outgrew.md) · [proposal-after-a-creation-loses](proposal-after-a-creation-loses.md) · [proposal-for-a-shard-that-is-being-added-crashes-a-restored-leader](proposal-for-a-shard-that-is-being-added-crashes-a-restored-leader.md) · [proposals-for-many-epochs-make-a-failover-too-large-to-write](proposals-for-many-epochs-make-a-failover-too-large-to-write.md) · [python-drops-an-out-of-sync-before-leaving](python-drops-an-out-of-sync-before-leaving.md) · [python-leave-hangs-in-a-signal-handler](python-leave-hangs-in-a-signal-handler.md) · [python-says-any-server-for-a-deleted-shard](python-says-any-server-for-a-deleted-shard.md) · [python-table-has-an-owner-for-shards-that-do-not-exist](python-table-has-an-owner-for-shards-that-do-not-exist.md) · [python-token-with-newline](python-token-with-newline.md) · [queued-serve-change-adds-a-blank-machine](queued-serve-change-adds-a-blank-machine.md) · [readers-starve-the-only-writer](readers-starve-the-only-writer.md) · [reads-wait-behind-a-write-that-waits-for-a-second-copy](reads-wait-behind-a-write-that-waits-for-a-second-copy.md) · [rebalance-gives-up-on-timely-releases-and-blames-clients](rebalance-gives-up-on-timely-releases-and-blames-clients.md) · [rebalance-in-a-restart-moves-shards-after-it-has-ended](rebalance-in-a-restart-moves-shards-after-it-has-ended.md) · [recover-confirm-gives-up-more-than-was-shown](recover-confirm-gives-up-more-than-was-shown.md) · [recovery-after-fast-clocks-decides-an-epoch-again](recovery-after-fast-clocks-decides-an-epoch-again.md) · [recovery-gives-added-shards-to-a-blank-machine](recovery-gives-added-shards-to-a-blank-machine.md) · [recovery-keeps-a-blank-machine-beside-a-removed-server](recovery-keeps-a-blank-machine-beside-a-removed-server.md) · [recovery-loses-lists-from-before-the-upgrade](recovery-loses-lists-from-before-the-upgrade.md) · [recovery-misses-the-epochs-of-a-silent-rescuer](recovery-misses-the-epochs-of-a-silent-rescuer.md) · [recovery-on-a-server-lets-the-pod-begin-again](recovery-on-a-server-lets-the-pod-begin-again.md) · [recovery-passes-over-the-last-fast-clock](recovery-passes-over-the-last-fast-clock.md) · [recovery-past-a-bad-sector-gives-shards-to-a-blank-machine](recovery-past-a-bad-sector-gives-shards-to-a-blank-machine.md) · [recovery-past-a-bad-sector-turns-a-created-shard-plain](recovery-past-a-bad-sector-turns-a-created-shard-plain.md) · [recovery-puts-a-blank-machine-back-in-a-set](recovery-puts-a-blank-machine-back-in-a-set.md) · [recovery-trusts-a-stale-process-dir](recovery-trusts-a-stale-process-dir.md) · [recovery-waits-long-for-a-silent-process](recovery-waits-long-for-a-silent-process.md) · [recovery-with-slow-clocks-decides-an-epoch-again](recovery-with-slow-clocks-decides-an-epoch-again.md) · [recovery-without-dir-lets-the-pod-begin-again](recovery-without-dir-lets-the-pod-begin-again.md) · [refill-of-an-old-copy-leaves-no-trace](refill-of-an-old-copy-leaves-no-trace.md) · [refusal-of-the-last-release-is-taken-back](refusal-of-the-last-release-is-taken-back.md) · [refused-change-is-repeated-and-adds-a-blank-machine](refused-change-is-repeated-and-adds-a-blank-machine.md) · [refused-drop-is-repeated-in-silence](refused-drop-is-repeated-in-silence.md) · [refused-proposal-is-later-told-that-it-has-won](refused-proposal-is-later-told-that-it-has-won.md) · [refused-proposal-is-later-told-that-it-won](refused-proposal-is-later-told-that-it-won.md) · [refused-proposals-fill-the-log](refused-proposals-fill-the-log.md) · [release-is-asked-for-only-once](release-is-asked-for-only-once.md) · [released-shard-is-held-back](released-shard-is-held-back.md) · [removal-takes-the-copy-that-a-drain-counts-on](removal-takes-the-copy-that-a-drain-counts-on.md) · [removed-server-in-a-list-blocks-out-of-sync](removed-server-in-a-list-blocks-out-of-sync.md) · [repeat-of-decided-lists-is-refused](repeat-of-decided-lists-is-refused.md) · [repeated-change-adds-a-blank-machine](repeated-change-adds-a-blank-machine.md) · [repeated-list-after-a-recovery-keeps-the-blank-machine](repeated-list-after-a-recovery-keeps-the-blank-machine.md) · [replace-counts-on-a-copy-that-died-before-the-command](replace-counts-on-a-copy-that-died-before-the-command.md) · [replace-counts-on-a-daemon-that-hung-before-the-command](replace-counts-on-a-daemon-that-hung-before-the-command.md) · [replace-erases-history-that-remove-protects](replace-erases-history-that-remove-protects.md) · [replace-makes-resume-and-lists-refuse-storage-without-sets](replace-makes-resume-and-lists-refuse-storage-without-sets.md) · [replace-takes-the-last-live-copy-of-a-list](replace-takes-the-last-live-copy-of-a-list.md) · [replacement-that-keeps-data-passes-for-a-blank-one](replacement-that-keeps-data-passes-for-a-blank-one.md) · [rescuer-condemns-a-healthy-server-before-it-has-read-the-board](rescuer-condemns-a-healthy-server-before-it-has-read-the-board.md) · [rescuer-holds-a-read-of-history-too-long](rescuer-holds-a-read-of-history-too-long.md) · [restart-end-succeeds-after-its-time-ran-out](restart-end-succeeds-after-its-time-ran-out.md) · [restarting-daemon-swells-the-leader-and-stalls-takeovers](restarting-daemon-swells-the-leader-and-stalls-takeovers.md) · [restore-forgets-drains-and-replacements](restore-forgets-drains-and-replacements.md) · [restore-that-starts-late-decides-epochs-again](restore-that-starts-late-decides-epochs-again.md) · [restore-turns-a-told-decision-into-a-refusal](restore-turns-a-told-decision-into-a-refusal.md) · [restored-pod-sends-daemons-to-the-wrong-server](restored-pod-sends-daemons-to-the-wrong-server.md) · [restored-pod-without-one-server-demands-a-recovery](restored-pod-without-one-server-demands-a-recovery.md) · [resume-after-begin-overlooks-created-shards](resume-after-begin-overlooks-created-shards.md) · [returning-cell-is-taken-over-twice](returning-cell-is-taken-over-twice.md) · [returning-copy-stops-a-volume-while-the-pod-is-away](returning-copy-stops-a-volume-while-the-pod-is-away.md) · [rolling-upgrade-cannot-read-a-map-with-a-drain](rolling-upgrade-cannot-read-a-map-with-a-drain.md) · [seals-wait-for-news-and-miss-epochs](seals-wait-for-news-and-miss-epochs.md) · [second-run-passes-for-the-first-and-leaves-only-its-blank-disk](second-run-passes-for-the-first-and-leaves-only-its-blank-disk.md) · [server-beyond-a-broken-ring-is-unavailable](server-beyond-a-broken-ring-is-unavailable.md) · [server-hidden-from-its-hub-is-condemned](server-hidden-from-its-hub-is-condemned.md) · [server-hidden-from-two-judges-is-condemned](server-hidden-from-two-judges-is-condemned.md) · [set-that-grew-loses-a-copy-without-an-alarm](set-that-grew-loses-a-copy-without-an-alarm.md) · [shard-created-during-a-replacement-lacks-a-copy](shard-created-during-a-replacement-lacks-a-copy.md) · [shard-goes-to-a-removed-server](shard-goes-to-a-removed-server.md) · [shard-goes-to-a-server-that-a-decided-list-dropped](shard-goes-to-a-server-that-a-decided-list-dropped.md) · [shard-keeps-a-dead-primary-after-wrong-clocks](shard-keeps-a-dead-primary-after-wrong-clocks.md) · [shards-added-after-resume-are-in-doubt](shards-added-after-resume-are-in-doubt.md) · [shards-reports-a-list-that-a-first-set-overtook](shards-reports-a-list-that-a-first-set-overtook.md) · [shards-total-reports-candidates-that-it-did-not-set](shards-total-reports-candidates-that-it-did-not-set.md) · [short-file-wipes-the-good-copies](short-file-wipes-the-good-copies.md) · [short-stall-kills-daemons-on-serve](short-stall-kills-daemons-on-serve.md) · [simulator-reads-back-before-a-verdict-is-due](simulator-reads-back-before-a-verdict-is-due.md) · [slow-disks-let-no-operator-add-a-copy](slow-disks-let-no-operator-add-a-copy.md) · [slow-disks-let-set-changes-starve-creations](slow-disks-let-set-changes-starve-creations.md) · [slow-disks-start-a-duel-of-leaders](slow-disks-start-a-duel-of-leaders.md) · [slow-restore-decides-epochs-again](slow-restore-decides-epochs-again.md) · [small-traps-of-the-commands](small-traps-of-the-commands.md) · [some-options-still-read-a-leading-zero-as-octal](some-options-still-read-a-leading-zero-as-octal.md) · [spare-that-is-drained-gives-drains-a-majority](spare-that-is-drained-gives-drains-a-majority.md) · [spared-file-is-wiped-once-the-volume-has-caught-up](spared-file-is-wiped-once-the-volume-has-caught-up.md) · [stalls-in-the-last-sweep](stalls-in-the-last-sweep.md) · [standby-begun-in-two-batches-decides-epochs-again](standby-begun-in-two-batches-decides-epochs-again.md) · [standby-begun-without-a-groups-majority-decides-epochs-again](standby-begun-without-a-groups-majority-decides-epochs-again.md) · [standby-that-attaches-in-an-outage-is-shut-out](standby-that-attaches-in-an-outage-is-shut-out.md) · [standby-that-has-begun-decides-epochs-again](standby-that-has-begun-decides-epochs-again.md) · [standby-with-a-removed-server-decides-epochs-again](standby-with-a-removed-server-decides-epochs-again.md) · [stuck-process-gains-shards](stuck-process-gains-shards.md) · [stuck-rescuer-keeps-its-groups](stuck-rescuer-keeps-its-groups.md) · [successor-forgotten-after-cut](successor-forgotten-after-cut.md) · [table-ends-at-a-passing-refusal-while-keep-alive-goes-on](table-ends-at-a-passing-refusal-while-keep-alive-goes-on.md) · [table-misses-shards-added-before-a-takeover](table-misses-shards-added-before-a-takeover.md) · [table-on-a-detour-stalls-in-a-cell-that-is-ahead](table-on-a-detour-stalls-in-a-cell-that-is-ahead.md) · [tables-stall-on-slow-disks-under-load](tables-stall-on-slow-disks-under-load.md) · [tests-fail-while-the-host-stalls](tests-fail-while-the-host-stalls.md) · [tests-take-each-others-ports](tests-take-each-others-ports.md) · [thousands-separator-moves-other-shards](thousands-separator-moves-other-shards.md) · [three-tests-hold-by-chance](three-tests-hold-by-chance.md) · [torn-write-gives-the-only-writer-io-errors](torn-write-gives-the-only-writer-io-errors.md) · [total-with-force-overwrites-created-shards-and-says-they-stay](total-with-force-overwrites-created-shards-and-says-they-stay.md) · [turn-after-a-gateway-stall-gets-eio](turn-after-a-gateway-stall-gets-eio.md) · [turn-at-a-stalled-gateway-fails](turn-at-a-stalled-gateway-fails.md) · [two-callers-without-a-shell-share-one-drain](two-callers-without-a-shell-share-one-drain.md) · [two-changes-in-c-share-one-id](two-changes-in-c-share-one-id.md) · [unread-watches-of-a-reader-cost-writers-their-calls](unread-watches-of-a-reader-cost-writers-their-calls.md) · [unread-watches-of-a-reader-take-two-gigabytes](unread-watches-of-a-reader-take-two-gigabytes.md) · [unreleased-shard-waits-longer-than-a-second](unreleased-shard-waits-longer-than-a-second.md) · [upgrade-cannot-read-a-group-that-deleted-a-shard](upgrade-cannot-read-a-group-that-deleted-a-shard.md) · [upgrade-makes-a-healthy-set-short-for-good](upgrade-makes-a-healthy-set-short-for-good.md) · [upgrade-shrinks-the-full-size-of-sets](upgrade-shrinks-the-full-size-of-sets.md) · [upgrade-takes-back-a-refusal-of-the-last-epoch](upgrade-takes-back-a-refusal-of-the-last-epoch.md) · [upgraded-pod-keeps-the-old-rollbacks](upgraded-pod-keeps-the-old-rollbacks.md) · [upgraded-pod-that-was-once-restored-drops-no-copy](upgraded-pod-that-was-once-restored-drops-no-copy.md) · [visitors-depose-a-slow-leader](visitors-depose-a-slow-leader.md) · [visitors-keep-taking-over-a-lost-log](visitors-keep-taking-over-a-lost-log.md) · [volume-goes-back-to-one-old-file](volume-goes-back-to-one-old-file.md) · [volume-ignores-an-operators-set-and-loses-a-write](volume-ignores-an-operators-set-and-loses-a-write.md) · [volume-without-its-processes-misses-a-forced-set](volume-without-its-processes-misses-a-forced-set.md) · [vouch-gives-up-between-two-tries](vouch-gives-up-between-two-tries.md) · [wait-in-sync-passes-over-a-set-that-grew](wait-in-sync-passes-over-a-set-that-grew.md) · [waiting-volumes-use-up-the-ports-of-a-healthy-one](waiting-volumes-use-up-the-ports-of-a-healthy-one.md) · [waits-begin-again-when-every-machine-reboots](waits-begin-again-when-every-machine-reboots.md) · [watch-behind-leaders-without-connections-is-late](watch-behind-leaders-without-connections-is-late.md) · [woken-cell-tells-the-blank-daemon-of-a-tenure](woken-cell-tells-the-blank-daemon-of-a-tenure.md) · [woken-leaders-old-news-voids-a-files-reach](woken-leaders-old-news-voids-a-files-reach.md) · [woken-leaders-old-news-vouches-for-blank-processes](woken-leaders-old-news-vouches-for-blank-processes.md) · [writes-before-a-disconnection-fail-in-a-takeover](writes-before-a-disconnection-fail-in-a-takeover.md) · [writes-before-an-orderly-disconnect-fail](writes-before-an-orderly-disconnect-fail.md) · [writes-of-a-host-that-lost-power-replace-its-successors](writes-of-a-host-that-lost-power-replace-its-successors.md) · [young-pod-asks-a-test-for-words](young-pod-asks-a-test-for-words.md)
+[a-client-named-ca-destroys-the-pods-authority](a-client-named-ca-destroys-the-pods-authority.md) · [a-life-of-zero-gives-two-runs-one-epoch](a-life-of-zero-gives-two-runs-one-epoch.md) · [a-reader-fails-writes-before-an-orderly-disconnect](a-reader-fails-writes-before-an-orderly-disconnect.md) · [a-strangers-scrapes-make-epochs-late](a-strangers-scrapes-make-epochs-late.md) · [added-copy-passes-a-daemon-without-serve](added-copy-passes-a-daemon-without-serve.md) · [added-copy-passes-a-shard-in-doubt](added-copy-passes-a-shard-in-doubt.md) · [added-copy-passes-an-unfenced-predecessor](added-copy-passes-an-unfenced-predecessor.md) · [added-copy-passes-an-unread-release](added-copy-passes-an-unread-release.md) · [added-shard-is-called-vacant-and-refuses-its-candidate](added-shard-is-called-vacant-and-refuses-its-candidate.md) · [added-shard-is-still-called-vacant-at-another-server](added-shard-is-still-called-vacant-at-another-server.md) · [added-shard-stays-vacant-in-tables](added-shard-stays-vacant-in-tables.md) · [addition-is-answered-while-the-daemon-reconnects](addition-is-answered-while-the-daemon-reconnects.md) · [addition-moves-groups-onto-drained-servers](addition-moves-groups-onto-drained-servers.md) · [additions-search-the-map-that-they-erase-from](additions-search-the-map-that-they-erase-from.md) · [advice-of-recover-lists-a-blank-machine-again](advice-of-recover-lists-a-blank-machine-again.md) · [announced-restart-moves-shards-that-clients-placed](announced-restart-moves-shards-that-clients-placed.md) · [announced-restart-shrinks-sets-to-one-copy](announced-restart-shrinks-sets-to-one-copy.md) · [announced-restart-still-undoes-a-move-decided-at-once](announced-restart-still-undoes-a-move-decided-at-once.md) · [announced-restart-undoes-a-move-decided-at-once](announced-restart-undoes-a-move-decided-at-once.md) · [audit-takes-a-twin-request-for-a-late-one](audit-takes-a-twin-request-for-a-late-one.md) · [backup-check-miscounts-created-shards](backup-check-miscounts-created-shards.md) · [backup-confirms-a-new-drain](backup-confirms-a-new-drain.md) · [backup-hangs-under-flock-of-its-folder](backup-hangs-under-flock-of-its-folder.md) · [backup-replaces-the-end-of-a-whole-chain](backup-replaces-the-end-of-a-whole-chain.md) · [bare-watches-give-two-runs-one-epoch](bare-watches-give-two-runs-one-epoch.md) · [bench-counts-a-called-off-move-as-a-failover](bench-counts-a-called-off-move-as-a-failover.md) · [bench-ends-its-own-daemons-to-change-sets](bench-ends-its-own-daemons-to-change-sets.md) · [bench-excuses-needless-new-tokens](bench-excuses-needless-new-tokens.md) · [binary-secret-is-cut-at-its-first-zero](binary-secret-is-cut-at-its-first-zero.md) · [blank-replacement-lets-a-removal-take-the-last-copy](blank-replacement-lets-a-removal-take-the-last-copy.md) · [blind-rescuer-keeps-a-dead-cell-from-being-rescued](blind-rescuer-keeps-a-dead-cell-from-being-rescued.md) · [c-link-ends-for-good-at-another-pods-tls-process](c-link-ends-for-good-at-another-pods-tls-process.md) · [c-link-waits-for-ever-in-a-handshake](c-link-waits-for-ever-in-a-handshake.md) · [cell-that-goes-dark-behind-a-cut-is-condemned-late](cell-that-goes-dark-behind-a-cut-is-condemned-late.md) · [change-asked-before-the-swap-adds-the-blank-machine](change-asked-before-the-swap-adds-the-blank-machine.md) · [changes-of-the-map-stop-a-slower-groups-epochs](changes-of-the-map-stop-a-slower-groups-epochs.md) · [close-after-a-broken-stream-keeps-the-shards](close-after-a-broken-stream-keeps-the-shards.md) · [confirm-gives-up-a-group-that-was-never-shown](confirm-gives-up-a-group-that-was-never-shown.md) · [confirm-goes-by-the-preview-of-an-earlier-incident](confirm-goes-by-the-preview-of-an-earlier-incident.md) · [copy-without-unbegun-passes-for-the-original-folder](copy-without-unbegun-passes-for-the-original-folder.md) · [cpp-table-has-an-owner-for-shards-that-do-not-exist](cpp-table-has-an-owner-for-shards-that-do-not-exist.md) · [cpp-table-is-silent-on-shards-that-a-recovery-took](cpp-table-is-silent-on-shards-that-a-recovery-took.md) · [crash-just-after-a-leap-decides-an-epoch-again](crash-just-after-a-leap-decides-an-epoch-again.md) · [crash-loop-keeps-others-out-while-memories-are-late](crash-loop-keeps-others-out-while-memories-are-late.md) · [crash-loop-of-one-process-keeps-healthy-ones-from-leading](crash-loop-of-one-process-keeps-healthy-ones-from-leading.md) · [created-shards-stop-every-takeover](created-shards-stop-every-takeover.md) · [cut-between-two-cells-takes-healthy-servers-shards-in-a-third](cut-between-two-cells-takes-healthy-servers-shards-in-a-third.md) · [cut-cell-names-a-blank-machine](cut-cell-names-a-blank-machine.md) · [cut-leader-condemns-a-healthy-server-again-and-again](cut-leader-condemns-a-healthy-server-again-and-again.md) · [cut-off-daemon-outwaits-two-slow-ones](cut-off-daemon-outwaits-two-slow-ones.md) · [cut-off-interim-primary-drops-both-good-copies](cut-off-interim-primary-drops-both-good-copies.md) · [daemon-acknowledges-without-a-server-that-an-operator-added](daemon-acknowledges-without-a-server-that-an-operator-added.md) · [daemon-of-a-replaced-server-calls-the-old-address](daemon-of-a-replaced-server-calls-the-old-address.md) · [dark-cell-keeps-its-shards-while-memories-are-late](dark-cell-keeps-its-shards-while-memories-are-late.md) · [dead-cell-keeps-its-shards-on-a-slow-network](dead-cell-keeps-its-shards-on-a-slow-network.md) · [dead-client-takes-its-successors-write-for-its-own](dead-client-takes-its-successors-write-for-its-own.md) · [dead-client-ties-with-a-newcomer-after-a-stall](dead-client-ties-with-a-newcomer-after-a-stall.md) · [dead-clients-queue-shuts-out-its-successor](dead-clients-queue-shuts-out-its-successor.md) · [dead-clients-write-behind-reads-replaces-its-successors](dead-clients-write-behind-reads-replaces-its-successors.md) · [dead-clients-write-lands-after-its-successor-has-read](dead-clients-write-lands-after-its-successor-has-read.md) · [dead-clients-write-replaces-a-quick-successors](dead-clients-write-replaces-a-quick-successors.md) · [dead-clients-write-replaces-a-rewritten-block](dead-clients-write-replaces-a-rewritten-block.md) · [dead-clients-write-waits-out-a-later-one](dead-clients-write-waits-out-a-later-one.md) · [dead-primary-keeps-its-shards-while-datagrams-are-blocked](dead-primary-keeps-its-shards-while-datagrams-are-blocked.md) · [dead-primary-keeps-its-shards-while-no-message-crosses-cells](dead-primary-keeps-its-shards-while-no-message-crosses-cells.md) · [deaf-server-is-condemned-again-and-again](deaf-server-is-condemned-again-and-again.md) · [decided-first-set-stays-new-after-a-replacement](decided-first-set-stays-new-after-a-replacement.md) · [decided-list-is-ignored-after-a-replacement](decided-list-is-ignored-after-a-replacement.md) · [deleted-log-of-a-departed-group-costs-every-vote](deleted-log-of-a-departed-group-costs-every-vote.md) · [deletion-of-a-just-added-shard-is-confirmed-and-lost](deletion-of-a-just-added-shard-is-confirmed-and-lost.md) · [denied-call-has-taken-effect](denied-call-has-taken-effect.md) · [denied-creation-makes-a-shard](denied-creation-makes-a-shard.md) · [doctor-is-content-while-creations-are-refused](doctor-is-content-while-creations-are-refused.md) · [doctor-names-no-vouch-between-two-tries](doctor-names-no-vouch-between-two-tries.md) · [doctor-promises-a-refill-of-lost-history](doctor-promises-a-refill-of-lost-history.md) · [doctor-says-a-zones-loss-stops-nothing](doctor-says-a-zones-loss-stops-nothing.md) · [documents-contradict-each-other](documents-contradict-each-other.md) · [drain-and-list-together-take-the-last-copy](drain-and-list-together-take-the-last-copy.md) · [drain-counts-on-a-joining-server](drain-counts-on-a-joining-server.md) · [drain-gives-up-the-only-disk-with-history](drain-gives-up-the-only-disk-with-history.md) · [drain-succeeds-while-the-server-leads](drain-succeeds-while-the-server-leads.md) · [drain-takes-history-of-a-full-disk](drain-takes-history-of-a-full-disk.md) · [drain-takes-the-only-whole-member](drain-takes-the-only-whole-member.md) · [drained-server-gains-a-shard](drained-server-gains-a-shard.md) · [drawn-copies-share-a-rack-in-a-pod-with-zones](drawn-copies-share-a-rack-in-a-pod-with-zones.md) · [dropping-a-table-in-a-cut-pod-crashes-the-program](dropping-a-table-in-a-cut-pod-crashes-the-program.md) · [earlier-folder-dismisses-a-successor](earlier-folder-dismisses-a-successor.md) · [edited-address-is-down-until-peers-restart](edited-address-is-down-until-peers-restart.md) · [edited-keepalive-is-not-refused](edited-keepalive-is-not-refused.md) · [equal-copies-test-overwrote-the-only-good-file](equal-copies-test-overwrote-the-only-good-file.md) · [fabric-rig-waits-for-a-stale-request](fabric-rig-waits-for-a-stale-request.md) · [failed-replace-has-evicted-a-healthy-server](failed-replace-has-evicted-a-healthy-server.md) · [failed-shards-force-has-changed-other-sets](failed-shards-force-has-changed-other-sets.md) · [failover-stops-writes-while-two-copies-live](failover-stops-writes-while-two-copies-live.md) · [fault-picks-no-added-server](fault-picks-no-added-server.md) · [fault-undo-starts-a-stale-standby](fault-undo-starts-a-stale-standby.md) · [filter-of-request-ids-fills-up](filter-of-request-ids-fills-up.md) · [first-list-is-answered-before-the-primary-knows](first-list-is-answered-before-the-primary-knows.md) · [first-set-undoes-a-decided-list](first-set-undoes-a-decided-list.md) · [flapping-copy-stops-the-next-takeover](flapping-copy-stops-the-next-takeover.md) · [flapping-judge-is-never-believed](flapping-judge-is-never-believed.md) · [forced-list-after-a-loss-is-told-to-use-force](forced-list-after-a-loss-is-told-to-use-force.md) · [forced-replace-before-resume-leaves-the-blank-machine-in-sets](forced-replace-before-resume-leaves-the-blank-machine-in-sets.md) · [forced-replace-leaves-the-blank-machine-in-sets](forced-replace-leaves-the-blank-machine-in-sets.md) · [forced-set-passes-a-broken-stream](forced-set-passes-a-broken-stream.md) · [forced-set-passes-a-primary-whose-process-has-just-hung](forced-set-passes-a-primary-whose-process-has-just-hung.md) · [forced-set-passes-a-silent-link](forced-set-passes-a-silent-link.md) · [forced-sets-that-wait-block-all-later-set-changes](forced-sets-that-wait-block-all-later-set-changes.md) · [forgetful-process-releases-for-its-daemon](forgetful-process-releases-for-its-daemon.md) · [full-process-dir-hides-a-leap](full-process-dir-hides-a-leap.md) · [gateway-forgets-that-its-volume-went-back](gateway-forgets-that-its-volume-went-back.md) · [group-does-not-finish-its-move](group-does-not-finish-its-move.md) · [groups-of-a-cut-rescuer-never-get-a-leader](groups-of-a-cut-rescuer-never-get-a-leader.md) · [healed-cut-of-a-rack-takes-healthy-servers-shards](healed-cut-of-a-rack-takes-healthy-servers-shards.md) · [held-change-adds-a-blank-machine](held-change-adds-a-blank-machine.md) · [held-first-write-passes-a-slow-primary](held-first-write-passes-a-slow-primary.md) · [held-list-adds-a-blank-machine](held-list-adds-a-blank-machine.md) · [held-write-passes-for-a-turn](held-write-passes-for-a-turn.md) · [held-write-replaces-a-detached-successors](held-write-replaces-a-detached-successors.md) · [held-write-replaces-an-attached-successors](held-write-replaces-an-attached-successors.md) · [hung-python-daemon-keeps-its-shards](hung-python-daemon-keeps-its-shards.md) · [incremental-on-a-latest-link-loses-its-base](incremental-on-a-latest-link-loses-its-base.md) · [interim-primaries-share-a-token](interim-primaries-share-a-token.md) · [interim-primary-hears-nothing-of-the-pod](interim-primary-hears-nothing-of-the-pod.md) · [interim-primary-never-takes-its-rival-back](interim-primary-never-takes-its-rival-back.md) · [interim-slow-after-heal](interim-slow-after-heal.md) · [interrupted-change-of-lists-stays-half-done](interrupted-change-of-lists-stays-half-done.md) · [keepalive-call-moves-shards-in-a-pod-without-keepalive](keepalive-call-moves-shards-in-a-pod-without-keepalive.md) · [kept-watermark-stops-a-recovered-group](kept-watermark-stops-a-recovered-group.md) · [killed-clients-write-beats-its-successor](killed-clients-write-beats-its-successor.md) · [killed-clients-write-lands-seconds-later](killed-clients-write-lands-seconds-later.md) · [large-pod-keeps-its-network-congested](large-pod-keeps-its-network-congested.md) · [large-pod-misses-an-epoch-in-small-pages](large-pod-misses-an-epoch-in-small-pages.md) · [last-primary-serves-a-deleted-shard](last-primary-serves-a-deleted-shard.md) · [last-primary-without-process-takes-no-copy-back](last-primary-without-process-takes-no-copy-back.md) · [late-change-of-a-set-adds-a-blank-machine](late-change-of-a-set-adds-a-blank-machine.md) · [late-first-seal-after-a-recovery-strips-a-proposals-tag](late-first-seal-after-a-recovery-strips-a-proposals-tag.md) · [late-list-adds-a-blank-machine](late-list-adds-a-blank-machine.md) · [late-repeat-of-a-creation-makes-a-shard](late-repeat-of-a-creation-makes-a-shard.md) · [later-out-of-sync-overtakes-and-leaves-the-bad-copy](later-out-of-sync-overtakes-and-leaves-the-bad-copy.md) · [leaders-that-keep-freezing-miss-epochs](leaders-that-keep-freezing-miss-epochs.md) · [leads-about-linux-and-the-units](leads-about-linux-and-the-units.md) · [leaving-is-lost-over-tls](leaving-is-lost-over-tls.md) · [list-names-a-server-that-may-be-stopped](list-names-a-server-that-may-be-stopped.md) · [lists-keep-a-removal-from-finishing](lists-keep-a-removal-from-finishing.md) · [live-page-says-what-is-not-so](live-page-says-what-is-not-so.md) · [live-process-is-dead-for-good-in-containers](live-process-is-dead-for-good-in-containers.md) · [lone-loop-rescues-stuck-cells-late](lone-loop-rescues-stuck-cells-late.md) · [lone-survivor-of-a-thousand-is-late](lone-survivor-of-a-thousand-is-late.md) · [long-timeout-leaves-followers-of-a-cut-leader-without-news](long-timeout-leaves-followers-of-a-cut-leader-without-news.md) · [longer-list-after-a-replacement-is-confirmed-and-lost](longer-list-after-a-replacement-is-confirmed-and-lost.md) · [lost-created-shard-comes-back-as-a-plain-one](lost-created-shard-comes-back-as-a-plain-one.md) · [lost-shard-makes-its-healthy-group-unavailable](lost-shard-makes-its-healthy-group-unavailable.md) · [malformed-serve-request-takes-effect](malformed-serve-request-takes-effect.md) · [map-keeps-a-dead-memory-while-every-run-is-short](map-keeps-a-dead-memory-while-every-run-is-short.md) · [margin-waits-for-a-dead-leader](margin-waits-for-a-dead-leader.md) · [mistyped-lost-shard-replaces-a-real-one](mistyped-lost-shard-replaces-a-real-one.md) · [moved-copy-leaves-its-set-short-for-good](moved-copy-leaves-its-set-short-for-good.md) · [moving-clocks-pass-a-recoverys-bounds](moving-clocks-pass-a-recoverys-bounds.md) · [moving-shards-by-their-sets-stops-the-next-takeover](moving-shards-by-their-sets-stops-the-next-takeover.md) · [new-address-drops-the-last-live-copy](new-address-drops-the-last-live-copy.md) · [new-authority-by-the-manual-cuts-off-every-daemon](new-authority-by-the-manual-cuts-off-every-daemon.md) · [new-backup-of-an-old-pod-is-no-way-back](new-backup-of-an-old-pod-is-no-way-back.md) · [new-copies-count-on-a-dead-server](new-copies-count-on-a-dead-server.md) · [new-copies-rest-on-a-drained-and-a-dead-server](new-copies-rest-on-a-drained-and-a-dead-server.md) · [new-gateway-waits-in-silence-at-old-daemons](new-gateway-waits-in-silence-at-old-daemons.md) · [new-pod-takes-the-map-that-a-restore-left](new-pod-takes-the-map-that-a-restore-left.md) · [new-request-id-passes-for-a-forgotten-one](new-request-id-passes-for-a-forgotten-one.md) · [new-run-after-a-restore-passes-for-the-first](new-run-after-a-restore-passes-for-the-first.md) · [no-alarm-for-the-last-copy-of-a-list](no-alarm-for-the-last-copy-of-a-list.md) · [no-run-is-served-in-seed-155](no-run-is-served-in-seed-155.md) · [no-target-holds-failover-by-a-watch](no-target-holds-failover-by-a-watch.md) · [no-verdict-while-every-memory-is-late](no-verdict-while-every-memory-is-late.md) · [old-and-new-daemon-end-each-other-after-a-reboot](old-and-new-daemon-end-each-other-after-a-reboot.md) · [old-copies-and-false-words](old-copies-and-false-words.md) · [old-copies-pass-before-another-cell-answers](old-copies-pass-before-another-cell-answers.md) · [old-daemons-stream-answers-other-calls](old-daemons-stream-answers-other-calls.md) · [old-epochs-of-large-groups-are-never-read](old-epochs-of-large-groups-are-never-read.md) · [old-hole-and-one-down-memory-stop-every-backup](old-hole-and-one-down-memory-stop-every-backup.md) · [old-list-undoes-an-eviction](old-list-undoes-an-eviction.md) · [old-out-of-sync-drops-a-copy-that-has-rejoined](old-out-of-sync-drops-a-copy-that-has-rejoined.md) · [old-process-dir-lets-a-recovery-decide-an-epoch-again](old-process-dir-lets-a-recovery-decide-an-epoch-again.md) · [old-read-is-given-up-during-its-replay](old-read-is-given-up-during-its-replay.md) · [old-replace-dismisses-a-healthy-server-and-fails](old-replace-dismisses-a-healthy-server-and-fails.md) · [old-table-ends-its-successor-after-a-reboot](old-table-ends-its-successor-after-a-reboot.md) · [one-daemon-call-makes-a-process-spin-for-good](one-daemon-call-makes-a-process-spin-for-good.md) · [one-dead-group-bars-forcing-a-created-shard-of-another](one-dead-group-bars-forcing-a-created-shard-of-another.md) · [one-old-read-after-creations-stalls-every-leader](one-old-read-after-creations-stalls-every-leader.md) · [one-shard-without-a-primary-fills-the-disks](one-shard-without-a-primary-fills-the-disks.md) · [only-writer-gets-an-io-error-on-its-former-path](only-writer-gets-an-io-error-on-its-former-path.md) · [only-writer-gets-eio-after-a-reboot](only-writer-gets-eio-after-a-reboot.md) · [oracle-miscounts-sets-after-a-recovery](oracle-miscounts-sets-after-a-recovery.md) · [out-of-sync-is-dropped-without-skipped](out-of-sync-is-dropped-without-skipped.md) · [out-of-sync-never-drops-a-drawn-copy-in-a-large-group](out-of-sync-never-drops-a-drawn-copy-in-a-large-group.md) · [out-of-sync-of-a-new-run-leaves-only-its-blank-disk](out-of-sync-of-a-new-run-leaves-only-its-blank-disk.md) · [out-of-sync-of-an-old-daemon-is-ignored](out-of-sync-of-an-old-daemon-is-ignored.md) · [overlapping-backups-in-containers-destroy-the-backup](overlapping-backups-in-containers-destroy-the-backup.md) · [page-of-tenures-has-no-bound](page-of-tenures-has-no-bound.md) · [paused-daemon-holds-a-volume-without-processes](paused-daemon-holds-a-volume-without-processes.md) · [paused-gateway-writes-for-a-dead-client](paused-gateway-writes-for-a-dead-client.md) · [planned-move-sends-no-release-over-a-cut](planned-move-sends-no-release-over-a-cut.md) · [primary-with-a-dead-data-link-drops-both-good-copies](primary-with-a-dead-data-link-drops-both-good-copies.md) · [process-aborts-when-its-daemon-restarts-in-a-pause](process-aborts-when-its-daemon-restarts-in-a-pause.md) · [process-crashes-if-a-host-dies-while-a-hole-is-searched](process-crashes-if-a-host-dies-while-a-hole-is-searched.md) · [process-makes-a-moved-pods-folder-again](process-makes-a-moved-pods-folder-again.md) · [process-restart-stops-a-volume-whose-group-has-no-majority](process-restart-stops-a-volume-whose-group-has-no-majority.md) · [processes-abort-when-no-thread-can-start](processes-abort-when-no-thread-can-start.md) · [promise-check-blames-raised-versions](promise-check-blames-raised-versions.md) · [proofs-that-a-recovery-outgrew](proofs-that-a-recovery-outgrew.md) · [proposal-after-a-creation-loses](proposal-after-a-creation-loses.md) · [proposal-for-a-shard-that-is-being-added-crashes-a-restored-leader](proposal-for-a-shard-that-is-being-added-crashes-a-restored-leader.md) · [proposals-for-many-epochs-make-a-failover-too-large-to-write](proposals-for-many-epochs-make-a-failover-too-large-to-write.md) · [python-drops-an-out-of-sync-before-leaving](python-drops-an-out-of-sync-before-leaving.md) · [python-leave-hangs-in-a-signal-handler](python-leave-hangs-in-a-signal-handler.md) · [python-says-any-server-for-a-deleted-shard](python-says-any-server-for-a-deleted-shard.md) · [python-table-has-an-owner-for-shards-that-do-not-exist](python-table-has-an-owner-for-shards-that-do-not-exist.md) · [python-token-with-newline](python-token-with-newline.md) · [queued-serve-change-adds-a-blank-machine](queued-serve-change-adds-a-blank-machine.md) · [readers-starve-the-only-writer](readers-starve-the-only-writer.md) · [reads-wait-behind-a-write-that-waits-for-a-second-copy](reads-wait-behind-a-write-that-waits-for-a-second-copy.md) · [rebalance-gives-up-on-timely-releases-and-blames-clients](rebalance-gives-up-on-timely-releases-and-blames-clients.md) · [rebalance-in-a-restart-moves-shards-after-it-has-ended](rebalance-in-a-restart-moves-shards-after-it-has-ended.md) · [recover-confirm-gives-up-more-than-was-shown](recover-confirm-gives-up-more-than-was-shown.md) · [recovery-after-fast-clocks-decides-an-epoch-again](recovery-after-fast-clocks-decides-an-epoch-again.md) · [recovery-gives-added-shards-to-a-blank-machine](recovery-gives-added-shards-to-a-blank-machine.md) · [recovery-keeps-a-blank-machine-beside-a-removed-server](recovery-keeps-a-blank-machine-beside-a-removed-server.md) · [recovery-loses-lists-from-before-the-upgrade](recovery-loses-lists-from-before-the-upgrade.md) · [recovery-misses-the-epochs-of-a-silent-rescuer](recovery-misses-the-epochs-of-a-silent-rescuer.md) · [recovery-on-a-server-lets-the-pod-begin-again](recovery-on-a-server-lets-the-pod-begin-again.md) · [recovery-passes-over-the-last-fast-clock](recovery-passes-over-the-last-fast-clock.md) · [recovery-past-a-bad-sector-gives-shards-to-a-blank-machine](recovery-past-a-bad-sector-gives-shards-to-a-blank-machine.md) · [recovery-past-a-bad-sector-turns-a-created-shard-plain](recovery-past-a-bad-sector-turns-a-created-shard-plain.md) · [recovery-puts-a-blank-machine-back-in-a-set](recovery-puts-a-blank-machine-back-in-a-set.md) · [recovery-trusts-a-stale-process-dir](recovery-trusts-a-stale-process-dir.md) · [recovery-waits-long-for-a-silent-process](recovery-waits-long-for-a-silent-process.md) · [recovery-with-slow-clocks-decides-an-epoch-again](recovery-with-slow-clocks-decides-an-epoch-again.md) · [recovery-without-dir-lets-the-pod-begin-again](recovery-without-dir-lets-the-pod-begin-again.md) · [refill-of-an-old-copy-leaves-no-trace](refill-of-an-old-copy-leaves-no-trace.md) · [refusal-of-the-last-release-is-taken-back](refusal-of-the-last-release-is-taken-back.md) · [refused-change-is-repeated-and-adds-a-blank-machine](refused-change-is-repeated-and-adds-a-blank-machine.md) · [refused-drop-is-repeated-in-silence](refused-drop-is-repeated-in-silence.md) · [refused-proposal-is-later-told-that-it-has-won](refused-proposal-is-later-told-that-it-has-won.md) · [refused-proposal-is-later-told-that-it-won](refused-proposal-is-later-told-that-it-won.md) · [refused-proposals-fill-the-log](refused-proposals-fill-the-log.md) · [release-is-asked-for-only-once](release-is-asked-for-only-once.md) · [released-shard-is-held-back](released-shard-is-held-back.md) · [removal-takes-the-copy-that-a-drain-counts-on](removal-takes-the-copy-that-a-drain-counts-on.md) · [removed-server-in-a-list-blocks-out-of-sync](removed-server-in-a-list-blocks-out-of-sync.md) · [repeat-of-decided-lists-is-refused](repeat-of-decided-lists-is-refused.md) · [repeated-change-adds-a-blank-machine](repeated-change-adds-a-blank-machine.md) · [repeated-list-after-a-recovery-keeps-the-blank-machine](repeated-list-after-a-recovery-keeps-the-blank-machine.md) · [replace-counts-on-a-copy-that-died-before-the-command](replace-counts-on-a-copy-that-died-before-the-command.md) · [replace-counts-on-a-daemon-that-hung-before-the-command](replace-counts-on-a-daemon-that-hung-before-the-command.md) · [replace-erases-history-that-remove-protects](replace-erases-history-that-remove-protects.md) · [replace-makes-resume-and-lists-refuse-storage-without-sets](replace-makes-resume-and-lists-refuse-storage-without-sets.md) · [replace-takes-the-last-live-copy-of-a-list](replace-takes-the-last-live-copy-of-a-list.md) · [replacement-that-keeps-data-passes-for-a-blank-one](replacement-that-keeps-data-passes-for-a-blank-one.md) · [rescuer-condemns-a-healthy-server-before-it-has-read-the-board](rescuer-condemns-a-healthy-server-before-it-has-read-the-board.md) · [rescuer-holds-a-read-of-history-too-long](rescuer-holds-a-read-of-history-too-long.md) · [restart-end-succeeds-after-its-time-ran-out](restart-end-succeeds-after-its-time-ran-out.md) · [restarting-daemon-swells-the-leader-and-stalls-takeovers](restarting-daemon-swells-the-leader-and-stalls-takeovers.md) · [restore-forgets-drains-and-replacements](restore-forgets-drains-and-replacements.md) · [restore-that-starts-late-decides-epochs-again](restore-that-starts-late-decides-epochs-again.md) · [restore-turns-a-told-decision-into-a-refusal](restore-turns-a-told-decision-into-a-refusal.md) · [restored-pod-sends-daemons-to-the-wrong-server](restored-pod-sends-daemons-to-the-wrong-server.md) · [restored-pod-without-one-server-demands-a-recovery](restored-pod-without-one-server-demands-a-recovery.md) · [resume-after-begin-overlooks-created-shards](resume-after-begin-overlooks-created-shards.md) · [returning-cell-is-taken-over-twice](returning-cell-is-taken-over-twice.md) · [returning-copy-stops-a-volume-while-the-pod-is-away](returning-copy-stops-a-volume-while-the-pod-is-away.md) · [rolling-upgrade-cannot-read-a-map-with-a-drain](rolling-upgrade-cannot-read-a-map-with-a-drain.md) · [seals-wait-for-news-and-miss-epochs](seals-wait-for-news-and-miss-epochs.md) · [second-run-passes-for-the-first-and-leaves-only-its-blank-disk](second-run-passes-for-the-first-and-leaves-only-its-blank-disk.md) · [server-beyond-a-broken-ring-is-unavailable](server-beyond-a-broken-ring-is-unavailable.md) · [server-hidden-from-its-hub-is-condemned](server-hidden-from-its-hub-is-condemned.md) · [server-hidden-from-two-judges-is-condemned](server-hidden-from-two-judges-is-condemned.md) · [set-that-grew-loses-a-copy-without-an-alarm](set-that-grew-loses-a-copy-without-an-alarm.md) · [shard-created-during-a-replacement-lacks-a-copy](shard-created-during-a-replacement-lacks-a-copy.md) · [shard-goes-to-a-removed-server](shard-goes-to-a-removed-server.md) · [shard-goes-to-a-server-that-a-decided-list-dropped](shard-goes-to-a-server-that-a-decided-list-dropped.md) · [shard-keeps-a-dead-primary-after-wrong-clocks](shard-keeps-a-dead-primary-after-wrong-clocks.md) · [shards-added-after-resume-are-in-doubt](shards-added-after-resume-are-in-doubt.md) · [shards-reports-a-list-that-a-first-set-overtook](shards-reports-a-list-that-a-first-set-overtook.md) · [shards-total-reports-candidates-that-it-did-not-set](shards-total-reports-candidates-that-it-did-not-set.md) · [short-file-wipes-the-good-copies](short-file-wipes-the-good-copies.md) · [short-stall-kills-daemons-on-serve](short-stall-kills-daemons-on-serve.md) · [simulator-reads-back-before-a-verdict-is-due](simulator-reads-back-before-a-verdict-is-due.md) · [slow-disks-let-no-operator-add-a-copy](slow-disks-let-no-operator-add-a-copy.md) · [slow-disks-let-set-changes-starve-creations](slow-disks-let-set-changes-starve-creations.md) · [slow-disks-start-a-duel-of-leaders](slow-disks-start-a-duel-of-leaders.md) · [slow-restore-decides-epochs-again](slow-restore-decides-epochs-again.md) · [small-traps-of-the-commands](small-traps-of-the-commands.md) · [some-options-still-read-a-leading-zero-as-octal](some-options-still-read-a-leading-zero-as-octal.md) · [spare-that-is-drained-gives-drains-a-majority](spare-that-is-drained-gives-drains-a-majority.md) · [spared-file-is-wiped-once-the-volume-has-caught-up](spared-file-is-wiped-once-the-volume-has-caught-up.md) · [stalls-in-the-last-sweep](stalls-in-the-last-sweep.md) · [standby-begun-in-two-batches-decides-epochs-again](standby-begun-in-two-batches-decides-epochs-again.md) · [standby-begun-without-a-groups-majority-decides-epochs-again](standby-begun-without-a-groups-majority-decides-epochs-again.md) · [standby-that-attaches-in-an-outage-is-shut-out](standby-that-attaches-in-an-outage-is-shut-out.md) · [standby-that-has-begun-decides-epochs-again](standby-that-has-begun-decides-epochs-again.md) · [standby-with-a-removed-server-decides-epochs-again](standby-with-a-removed-server-decides-epochs-again.md) · [stuck-process-gains-shards](stuck-process-gains-shards.md) · [stuck-rescuer-keeps-its-groups](stuck-rescuer-keeps-its-groups.md) · [successor-forgotten-after-cut](successor-forgotten-after-cut.md) · [table-ends-at-a-passing-refusal-while-keep-alive-goes-on](table-ends-at-a-passing-refusal-while-keep-alive-goes-on.md) · [table-misses-shards-added-before-a-takeover](table-misses-shards-added-before-a-takeover.md) · [table-on-a-detour-stalls-in-a-cell-that-is-ahead](table-on-a-detour-stalls-in-a-cell-that-is-ahead.md) · [tables-stall-on-slow-disks-under-load](tables-stall-on-slow-disks-under-load.md) · [tests-fail-while-the-host-stalls](tests-fail-while-the-host-stalls.md) · [tests-take-each-others-ports](tests-take-each-others-ports.md) · [thousands-separator-moves-other-shards](thousands-separator-moves-other-shards.md) · [three-tests-hold-by-chance](three-tests-hold-by-chance.md) · [torn-write-gives-the-only-writer-io-errors](torn-write-gives-the-only-writer-io-errors.md) · [total-with-force-overwrites-created-shards-and-says-they-stay](total-with-force-overwrites-created-shards-and-says-they-stay.md) · [turn-after-a-gateway-stall-gets-eio](turn-after-a-gateway-stall-gets-eio.md) · [turn-at-a-stalled-gateway-fails](turn-at-a-stalled-gateway-fails.md) · [two-callers-without-a-shell-share-one-drain](two-callers-without-a-shell-share-one-drain.md) · [two-changes-in-c-share-one-id](two-changes-in-c-share-one-id.md) · [unread-watches-of-a-reader-cost-writers-their-calls](unread-watches-of-a-reader-cost-writers-their-calls.md) · [unread-watches-of-a-reader-take-two-gigabytes](unread-watches-of-a-reader-take-two-gigabytes.md) · [unreleased-shard-waits-longer-than-a-second](unreleased-shard-waits-longer-than-a-second.md) · [upgrade-cannot-read-a-group-that-deleted-a-shard](upgrade-cannot-read-a-group-that-deleted-a-shard.md) · [upgrade-makes-a-healthy-set-short-for-good](upgrade-makes-a-healthy-set-short-for-good.md) · [upgrade-shrinks-the-full-size-of-sets](upgrade-shrinks-the-full-size-of-sets.md) · [upgrade-takes-back-a-refusal-of-the-last-epoch](upgrade-takes-back-a-refusal-of-the-last-epoch.md) · [upgraded-pod-keeps-the-old-rollbacks](upgraded-pod-keeps-the-old-rollbacks.md) · [upgraded-pod-that-was-once-restored-drops-no-copy](upgraded-pod-that-was-once-restored-drops-no-copy.md) · [visitors-depose-a-slow-leader](visitors-depose-a-slow-leader.md) · [visitors-keep-taking-over-a-lost-log](visitors-keep-taking-over-a-lost-log.md) · [volume-goes-back-to-one-old-file](volume-goes-back-to-one-old-file.md) · [volume-ignores-an-operators-set-and-loses-a-write](volume-ignores-an-operators-set-and-loses-a-write.md) · [volume-without-its-processes-misses-a-forced-set](volume-without-its-processes-misses-a-forced-set.md) · [vouch-gives-up-between-two-tries](vouch-gives-up-between-two-tries.md) · [wait-in-sync-passes-over-a-set-that-grew](wait-in-sync-passes-over-a-set-that-grew.md) · [waiting-volumes-use-up-the-ports-of-a-healthy-one](waiting-volumes-use-up-the-ports-of-a-healthy-one.md) · [waits-begin-again-when-every-machine-reboots](waits-begin-again-when-every-machine-reboots.md) · [watch-behind-leaders-without-connections-is-late](watch-behind-leaders-without-connections-is-late.md) · [woken-cell-tells-the-blank-daemon-of-a-tenure](woken-cell-tells-the-blank-daemon-of-a-tenure.md) · [woken-leaders-old-news-voids-a-files-reach](woken-leaders-old-news-voids-a-files-reach.md) · [woken-leaders-old-news-vouches-for-blank-processes](woken-leaders-old-news-vouches-for-blank-processes.md) · [writes-before-a-disconnection-fail-in-a-takeover](writes-before-a-disconnection-fail-in-a-takeover.md) · [writes-before-an-orderly-disconnect-fail](writes-before-an-orderly-disconnect-fail.md) · [writes-of-a-host-that-lost-power-replace-its-successors](writes-of-a-host-that-lost-power-replace-its-successors.md) · [young-pod-asks-a-test-for-words](young-pod-asks-a-test-for-words.md)
 
 ## Found or mended for 0.4.0
 

@@ -180,8 +180,9 @@ Result<uint64_t> set_homes(std::vector<v1::ChangeRequest> calls, Changing& chang
   }
   uint64_t version = 0;
   for (v1::ChangeRequest& call : calls) {
+    const bool is_first = &call == calls.data();
     const auto decided = changing.decide(std::move(call));
-    if (!decided && &call == calls.data()) return tl::unexpected(decided.error());
+    if (!decided && is_first) return tl::unexpected(decided.error());
     if (!decided) {
       return fail("the first of the lists have been set, and the next were answered: {}",
                   decided.error());

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
 #include <array>
 
 #include "base/prefetch.h"
@@ -37,6 +38,18 @@ class Homes {
   // Whether they are drawn, and none of them has a successor.
   bool are_as_drawn(uint32_t index, const GroupDraw& draw) const {
     return is_drawn(index) && (successors_.empty() || !has_successor_among(draw.of(index)));
+  }
+  // Whether they are these servers, and were not drawn.
+  bool are_given_as(uint32_t index, std::span<const ServerId> servers) const {
+    if (index >= size()) return false;
+    const Row& row = rows_[index];
+    if (row.count != servers.size()) return false;
+    if (row.count > row.servers.size())
+      return std::ranges::equal(with_successors(stored(index)), servers);
+    bool are_same = true;
+    for (size_t place = 0; place < servers.size(); ++place)
+      are_same &= successor_of(ServerId(row.servers[place])) == servers[place];
+    return are_same;
   }
   // The server itself, if it has none.
   ServerId successor_of(ServerId server) const {

@@ -153,6 +153,7 @@ def test_a_group_without_a_leader_is_not_taken_to_have_no_created_shards(
 ):
     pod = make_pod(**SLOW_TO_SUSPECT)
     tenure("shard", "create", "--dir", pod.dir, 200, "--candidates", "0,1,2")
+    eventually(lambda: pod.read(shards=[200]).primaries[0] >= 0, "its first epoch has settled")
     pod.set_as_primary(200, [1, 2])
     pod.cli("backup", tmp_path / "backup")
     restored, _ = restore(pod)

@@ -489,6 +489,49 @@ TEST_P(Served, AnOldDaemonThatTakesNothingOverIsEndedAndNotLeftWaiting) {
   own().start_run();
 }
 
+class HomesOnSlowDisks : public Served {
+ protected:
+  static Plan syncing(Plan given) {
+    given.sync_writes = true;
+    return given;
+  }
+  HomesOnSlowDisks() : Served(syncing(plan())) {}
+
+  uint64_t sealed_by(GroupId group) {
+    for (const Process& process : pod_.processes) {
+      for (const pod::GroupStatus& led : process.node().led_groups()) {
+        if (led.id == group) return led.map_version;
+      }
+    }
+    return 0;
+  }
+};
+
+TEST_P(HomesOnSlowDisks, TakeOneMapAndCountAsInForceOnlyAfterTheNextSeal) {
+  for (Memory& memory : pod_.memories) memory.slow_disk(500ms);
+  harness_.scheduler.run_for(5s);
+  const auto [shard, tenure] = *run().held.begin();
+  const GroupId group = harness_.layout.group_of_shard(shard);
+  const ownership::ServerList homes = grown_set(shard);
+  const uint64_t ticket = harness_.layout.map().version + 1;
+  std::optional<pod::Changed> answer;
+  list(shard, homes, [&](const pod::Changed& changed) { answer = changed; });
+  const Instant limit = harness_.now() + 7500ms;
+  while (simulation_.auditor.sets.homes_of(shard) != homes && harness_.now() < limit)
+    harness_.scheduler.run_for(1ms);
+  EXPECT_LT(sealed_by(group), ticket);
+  harness_.scheduler.run_for(limit - harness_.now());
+  ASSERT_TRUE(answer && answer->verdict == pod::Changed::Verdict::kDecided);
+  EXPECT_EQ(answer->map_version, ticket);
+  EXPECT_EQ(sealed_by(group), ticket);
+  EXPECT_EQ(run().held.at(shard).set.homes, homes);
+  EXPECT_EQ(run().held.at(shard).token, tenure.token);
+  for (Memory& memory : pod_.memories) memory.slow_disk(0ns);
+  let_epochs_pass(10);
+}
+
+INSTANTIATE_TEST_SUITE_P(Pods, HomesOnSlowDisks, testing::Values(8));
+
 TEST_P(Served, ADrainAsksADaemonWhoseProcessIsCutOffFromMessages) {
   std::vector<bool> picked(pod_.servers().size());
   picked[kOwn.value] = true;

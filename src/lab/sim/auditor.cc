@@ -164,9 +164,14 @@ void Auditor::interpret(GroupId group, const ownership::Change& change, const Pr
   if (std::holds_alternative<ownership::Refusals>(change)) {
     return harness_.count("records of refusals");
   }
-  const auto* earlies = std::get_if<std::vector<ownership::Early>>(&change);
-  if (!earlies) return;
-  for (const auto& [epoch, values] : *earlies) {
+  if (const auto* earlies = std::get_if<std::vector<ownership::Early>>(&change))
+    decide_early(group, *earlies, decided);
+}
+
+void Auditor::decide_early(GroupId group, std::span<const ownership::Early> earlies,
+                           const Proposal& decided) {
+  Audit& audit = audits_[group.value];
+  for (const auto& [epoch, values] : earlies) {
     if (epoch <= audit.settled) harness_.fail("agreement", "epoch {} was decided again", epoch);
     for (const auto& [index, value] : values) {
       if (!audit.early.insert({{epoch, index}, {value, &decided, true}}).second) continue;

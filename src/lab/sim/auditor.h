@@ -140,6 +140,8 @@ class Auditor {
   void interpret(GroupId group, const Proposal& decided);
   void interpret(GroupId group, const ownership::Change& change, const Proposal& decided);
   void note_late_evictions(GroupId group, const ownership::Evictions& evictions);
+  void decide_early(GroupId group, std::span<const ownership::Early> earlies,
+                    const Proposal& decided);
   void check_named(Instance instance, ownership::Value value);
   void check_given(Instance instance, ownership::Value value);
   void check_released(GroupId group, ownership::Assignment given, bool is_clients);

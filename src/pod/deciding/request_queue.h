@@ -38,6 +38,7 @@ class RequestQueue {
   std::optional<WallTime> ticks_time() const { return ticks_.time(); }
   Duration settle_time() const { return settle_time_; }
   // Of the pod map by which it sealed the last settled epoch. 0 if it was not this leader that did.
+  // It is below the ticket of any homes that no seal has followed yet.
   uint64_t map_version() const { return settled_by_map_; }
   uint64_t shards_failed_over() const { return shards_failed_over_; }
   ShardCounts shard_counts() const {

@@ -102,10 +102,9 @@ void TenurePageWriter::add_set(Share& share, TenureNews::Kind kind, uint32_t ind
   using enum TenureShareWriter::HomesAre;
   if (table_.homes().are_as_drawn(index, table_.draw())) {
     set.homes_are = is_drawn ? kTheSet : kDrawn;
-  } else {
+  } else if (is_drawn || !table_.homes().are_given_as(index, chosen.servers_of(index))) {
     set.homes = homes = table_.homes_of(index);
-    const bool are_set = !is_drawn && std::ranges::equal(homes, chosen.servers_of(index));
-    set.homes_are = are_set ? kTheSet : kListed;
+    set.homes_are = kListed;
   }
   if (!is_drawn) {
     share.out.add_set(kind, index, set, chosen.servers_of(index));

@@ -289,8 +289,9 @@ Result<PodMap> Reconciler::judge(PendingChange& pending, const Layout& newest,
   return map;
 }
 
-// Lists take two maps. The first only stamps their shards, and its version is their ticket. The
-// second follows the groups' decisions, so that new shards are born with their lists.
+// A first map only stamps the shards, and its version is the ticket of their homes. If the change
+// adds shards, a second follows the groups' decisions, so that new shards are born with their
+// homes.
 Result<PodMap> Reconciler::judge_lists(PendingChange& pending, const Layout& newest) const {
   using enum PendingChange::Hitch;
   const Change& change = pending.call.change;
@@ -361,7 +362,7 @@ void Reconciler::conclude(const Pending& pending, Changed changed) {
   }
   if (changed.verdict != Changed::Verdict::kDecided) return finish(pending, std::move(changed));
   const Change& change = pending->call.change;
-  if (sets_lists(change) && !pending->has_set_lists) return set_lists(pending, changed.map_version);
+  if (sets_lists(change) && !pending->has_set_lists) return set_lists(pending, std::move(changed));
   if (std::holds_alternative<Replace>(change) && !pending->is_out_of_sets) {
     return evict(pending, std::move(changed));
   }
@@ -399,12 +400,14 @@ bool Reconciler::is_worth_repeating(const Ruling& ruling, const PendingChange& p
          context_.clock.monotonic() + context_.tuning.patience * 3 / 2 < deadline;
 }
 
-void Reconciler::set_lists(const Pending& pending, uint64_t ticket) {
+void Reconciler::set_lists(const Pending& pending, Changed stamped) {
   pending->has_begun = true;
-  const auto ruled = [this, pending, ticket](const Ruling& ruling) {
+  const uint64_t ticket = stamped.map_version;
+  const auto ruled = [this, pending, stamped = std::move(stamped)](const Ruling& ruling) {
     pending->has_set_lists = ruling.verdict == Ruling::Verdict::kDecided;
-    if (pending->has_set_lists) return begin(pending);
-    if (is_worth_repeating(ruling, *pending)) return set_lists(pending, ticket);
+    const bool adds_shards = std::get<Reshard>(pending->call.change).shards > 0;
+    if (pending->has_set_lists) return adds_shards ? begin(pending) : finish(pending, stamped);
+    if (is_worth_repeating(ruling, *pending)) return set_lists(pending, stamped);
     finish(pending,
            {Changed::Verdict::kUnavailable,
             fmt::format("{}, so only some of the lists may have been set", ruling.reason)});

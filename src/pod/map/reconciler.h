@@ -76,7 +76,7 @@ class Reconciler {
   Result<PodMap> judge_lists(PendingChange& pending, const Layout& newest) const;
   bool is_worth_repeating(const Ruling& ruling, const PendingChange& pending) const;
   bool gives_way(PendingChange& pending, const Layout& newest) const;
-  void set_lists(const Pending& pending, uint64_t ticket);
+  void set_lists(const Pending& pending, Changed stamped);
   void await_growth(const Pending& pending, Changed decided);
   void evict(const Pending& pending, Changed decided);
   void confirm_drain(const Pending& pending, uint64_t map_version, std::vector<ServerId> servers);
