@@ -63,4 +63,5 @@ The leader could list them from its own draw instead, which would move the cost 
 
 - **We first took every forced set of one server for a reset.** A test of the block device failed: an operator had shrunk a set to one member whose disk was not mounted, and the set was then new, so the volume began blank.
   A request that names one member is now a shrink unless it says `reset`.
+- **We put the failure of the simulator's seed 203 down to homes beyond a hole in the log.** That run decides no homes for its shard. The guess was a real flaw all the same: a hole may take the record which shows that a set is in use, and the homes then became a set that the shard never had. Beyond a hole they now change no set.
 - **The two open bugs of slow disks were put down to additions.** Both came from the pod maps that a change of homes writes. [One](bugs/added-copy-outlasts-its-command-on-slow-disks.md) ended when the second map went.

@@ -290,9 +290,13 @@ void Table::apply_after_hole(ByteView bytes) {
       for (Early& early : *earlies) early.values.clear();
     }
     // What an OutOfSync or an excusal does depends on primaries and sets that the hole may have
-    // changed.
+    // changed. So does whether new homes become a set.
     if (auto* view = std::get_if<View>(&*change)) view->excusal.reset();
-    if (!std::holds_alternative<std::vector<OutOfSync>>(*change)) apply(*change);
+    if (const auto* homes = std::get_if<NewHomes>(&*change)) {
+      change_homes(*homes, /*is_after_hole=*/true);
+    } else if (!std::holds_alternative<std::vector<OutOfSync>>(*change)) {
+      apply(*change);
+    }
   }
   is_decision_ = false;
   restored_at_ = settled_;

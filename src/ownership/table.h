@@ -341,7 +341,7 @@ class Table {
   void change_sets(const OperatorSets& sets);
   void shrink_set(uint32_t index, std::span<const ServerId> servers);
   void note_operators_set(uint32_t index);
-  void change_homes(const NewHomes& change);
+  void change_homes(const NewHomes& change, bool is_after_hole = false);
   void take_succession(Succession succession);
   // These three work out the homes of a log from before format 5. The sets have yet to be changed.
   void follow_old_sets(std::span<const NewSet> sets);

@@ -50,14 +50,15 @@ bool Table::set_follows_homes(uint32_t index, uint64_t ticket) const {
   return ticket > 0 && (!has_had_daemon() || planted(Bug::kHomesChangeSet)) && !is_primarys(index);
 }
 
-void Table::change_homes(const NewHomes& change) {
+void Table::change_homes(const NewHomes& change, bool is_after_hole) {
   for (size_t place = 0; place < change.lists.size(); ++place) {
     const uint32_t index = change.lists.keys[place];
     if (!takes_homes(index, change.ticket)) continue;
     homes_.put(index, change.lists.at(place), draw_);
     homes_.raise_ticket(index, change.ticket);
     if (!planted(Bug::kHomesUntold)) note_set(index);
-    if (!change.sets_follow && !set_follows_homes(index, change.ticket)) continue;
+    if (!change.sets_follow && (is_after_hole || !set_follows_homes(index, change.ticket)))
+      continue;
     const ServerList homes = homes_.of(index, draw_);
     // Until a storage daemon has begun, nobody can have built a request on the candidates.
     const bool raises_version = has_shard(index) && !planted(Bug::kListKeepsVersion) &&

@@ -86,6 +86,14 @@ TEST_F(HomesOfShard, ThatThePodChoosesNeverNameABlankServerAsACopy) {
   EXPECT_EQ(table.set_of(0).servers, drawn);
 }
 
+TEST_F(HomesOfShard, BecomeNoSetBeyondAHoleThatMayHaveHadADaemonsRun) {
+  apply(next_seal());
+  table.apply_after_hole(encode(Change(NewHomes{1, {{0, {ServerId(5)}}}})));
+  lose_records();
+  EXPECT_EQ(table.homes_of(0), ids({5}));
+  EXPECT_EQ(table.set_of(0).servers, drawn);
+}
+
 TEST_F(HomesOfShard, AreNotUndoneByALateChange) {
   ticket = 7;
   rehome(ids({0, 1}));

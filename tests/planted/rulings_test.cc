@@ -26,7 +26,7 @@ using PlantedReplacement = PlantedIn<ReplacedServer>;
 TEST_F(PlantedLists, LateListWinsIsCaught) {
   planted_bug = Bug::kLateListWins;
   send_a_list_late();
-  EXPECT_EQ(failed_check(), "candidates");
+  EXPECT_EQ(failed_check(), "homes");
 }
 
 TEST_F(PlantedLostList, ResumeWithOldListsIsCaught) {

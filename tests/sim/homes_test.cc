@@ -14,5 +14,10 @@ TEST(HomesSeeds, AllPass) {
     EXPECT_GT(summary.tally.at(rare), 10) << rare;
 }
 
+TEST(HomesSeeds, AResetPutsNoValueInForceThatNamesADrainedServer) {
+  const SweepOptions options{.first_seed = 655, .last_seed = 655, .kind = Kind::kHomes};
+  expect_no_failure(options, sweep(options));
+}
+
 }  // namespace
 }  // namespace tenure::sim

@@ -144,8 +144,10 @@ void SetOracle::go_back(uint32_t shard, const ownership::Table& checkpoint,
   }
   const bool is_left = set.version > 0 && checkpoint.chosen().source_of(index) ==
                                               ownership::CandidateStore::Source::kLeft;
-  if (set.version > 0 && !may_resume_with(shard, set, is_left))
-    harness_.fail("recovery", "shard {} resumes with candidates that it never had", shard);
+  if (set.version > 0 && !may_resume_with(shard, set, is_left)) {
+    harness_.fail("recovery", "shard {} resumes with {} at version {}, which it never had", shard,
+                  fmt::join(set.servers, ","), set.version);
+  }
   if (set.version > 0 && !record_of(shard, set)) {
     if (is_left) shards_[shard].left_by.insert(&recovery);
     shards_[shard].history.emplace_back(set, &recovery);
