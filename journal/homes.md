@@ -65,3 +65,11 @@ The leader could list them from its own draw instead, which would move the cost 
   A request that names one member is now a shrink unless it says `reset`.
 - **We put the failure of the simulator's seed 203 down to homes beyond a hole in the log.** That run decides no homes for its shard. The guess was a real flaw all the same: a hole may take the record which shows that a set is in use, and the homes then became a set that the shard never had. Beyond a hole they now change no set.
 - **The two open bugs of slow disks were put down to additions.** Both came from the pod maps that a change of homes writes. [One](bugs/added-copy-outlasts-its-command-on-slow-disks.md) ended when the second map went.
+
+## Failures that are not explained
+
+Two of about 1,300 seeds of the kind `homes` failed for reasons that seem to lie outside this work. Neither is mended, and a seed stops showing its failure when the protocol changes.
+
+- **Seed 203: a shard resumed with its last set, at a version that was two too low.** The recovery skipped two records of copies out of sync beyond a hole, as it should. The oracle saw no hole, so some member had the missing record.
+  An earlier reading of the same disks had its hole later. We do not know why the last reading did without that member.
+- **Seed 229, before resigning was added: a removal was never answered,** in a pod with `keepalive`. Our guess is that its roll call waited for the daemon of a server that was drained meanwhile, which it no longer asks. No other kind has both daemons that fail and changes of servers.
