@@ -214,6 +214,8 @@ void ReplicaFaults::lose_log() {
 void ReplicaFaults::recover_log() {
   const GroupId group(0);
   if (world_.auditor.lost_through(group) != Epoch(0)) return;
+  // The pod map's log may have gone back too, and the refusal then asks for a restart of the map.
+  if (pod_.is_map_in_doubt) simulation_.human.nudge();
   pod_.recover(group, /*without_vouch=*/true);
   harness_.scheduler.after(2 * harness_.plan.tuning.timeout, [this] { recover_log(); });
 }

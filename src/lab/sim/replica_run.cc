@@ -70,7 +70,13 @@ void ReplicaRun::await_service() {
   await([&](uint32_t shard) -> std::string {
     const replica::Servers homes = world_.homes_of(shard);
     const size_t living = std::ranges::count_if(homes, is_running);
-    if (living == 0 || std::ranges::all_of((*served)[shard], std::identity())) return {};
+    if (std::ranges::all_of((*served)[shard], std::identity())) return {};
+    // A view may excuse servers whose processes alone have died, and leave a member whose daemon
+    // has died unnoticed. The shard then has none of its copies, whichever homes live.
+    if (std::ranges::none_of(world_.members_of(shard), is_running)) {
+      if (living > 0) harness_.count("excused: looks at shards whose members are all dead");
+      return {};
+    }
     const bool takes_writes =
         living >= std::min<size_t>(homes.size(), world_.plan.options.min_copies);
     for (uint32_t list = 0; list < kListsInShard; ++list) {
