@@ -15,6 +15,12 @@ size_t live_copies_among(std::span<const ServerId> servers, std::span<const Life
 }  // namespace
 
 bool is_short(const Table& table, uint32_t index, std::span<const Life> lives) {
+  // A status asks this of every shard, and most sets are full. That shows without copying a list.
+  const bool has_drawn_homes = table.homes().is_drawn(index);
+  if (has_drawn_homes && live_copies_among(table.chosen().servers_of(index), lives) >=
+                             table.draw().candidates.count()) {
+    return false;
+  }
   const Candidates::List members = table.candidates_of(index);
   return !members.empty() && live_copies_among(members, lives) < table.homes_of(index).size();
 }
