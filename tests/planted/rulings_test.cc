@@ -58,7 +58,8 @@ TEST_F(PlantedLastStep, SetDespiteRetirementIsCaught) {
 TEST_F(PlantedReplacement, SetGainsReplacedIsCaught) {
   planted_bug = Bug::kSetGainsReplaced;
   replace_x();
-  simulation_->primaries.set(pod().processes[0], std::nullopt, {kShard, Epoch(0), 2, {y_, x_}});
+  const Epoch epoch = simulation_->auditor.settled(GroupId(0));
+  simulation_->primaries.set(pod().processes[0], y_, {kShard, epoch, 2, {y_, x_}});
   run_for(1s);
   EXPECT_EQ(failed_check(), "candidates");
 }
