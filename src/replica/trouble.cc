@@ -16,9 +16,9 @@ std::string explain(const Notice& notice) {
                          shard);
     case Trouble::kAwaitsMembers:
       return fmt::format(
-          "shard {} waits for the daemons of servers {}, since the other copies in its set have "
-          "restarted and may be old. Start those daemons. If a server is gone for good, remove it "
-          "with `tenure server remove`",
+          "shard {0} waits for the daemons of servers {1}, since the other copies in its set have "
+          "restarted and may be old. Start those daemons. If a server is gone for good, shrink the "
+          "set to the others with `tenure shards {0}=OTHERS --force`",
           shard, servers);
     case Trouble::kAwaitsServers:
       return fmt::format(
