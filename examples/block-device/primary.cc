@@ -43,7 +43,7 @@ std::vector<uint32_t> servers_of(const tenure_set& set) {
 std::string ask_for_files(uint32_t shard, uint32_t best_server) {
   return fmt::format(
       "copies that it may need have old or empty files. Put theirs back, or give up any writes "
-      "that they alone had with `tenure shards {}={} --force`",
+      "that they alone had with `tenure shards {}={} --force --reset`",
       shard, best_server);
 }
 

@@ -48,7 +48,7 @@ std::string what_holds_removals(const v1::StatusResponse& status) {
     if (!group.has_stranded_shard()) continue;
     return fmt::format(
         "servers that are leaving have the last live copy in sync of shard {0}. They stay until it "
-        "has another, or `tenure shards {0}=SERVER --force` gives that up. `tenure server "
+        "has another, or `tenure shards {0}=SERVER --force --reset` gives that up. `tenure server "
         "undrain` calls their removal off. After a recovery or a restore, see `tenure resume`",
         group.stranded_shard());
   }

@@ -99,10 +99,17 @@ Result<> check_list(uint32_t shard, std::span<const ServerId> servers, const Set
   }
   const auto is_member = [&](ServerId id) { return std::ranges::count(set->servers(), id.value); };
   if (!servers.empty() && std::ranges::all_of(servers, is_member)) return {};
-  if (set->servers().empty() || servers.size() == 1) return check_new_copies(pod.roster, servers);
+  if (set->servers().empty() || flags.reset) return check_new_copies(pod.roster, servers);
+  // The server may have left the set since the operator looked, and then lacks writes.
+  if (servers.size() == 1) {
+    return fail(
+        "server {} is not in the set of shard {}, which is {}, so it may lack writes. Name members "
+        "to shrink the set, or add --reset to give those writes up and go on from that server",
+        servers.front(), shard, fmt::join(set->servers(), ","));
+  }
   return fail(
       "that would add a server to the set of shard {}, which is {}, and only its primary can do "
-      "that. Leave out --force to make these its homes, or name one server to reset the set to it",
+      "that. Leave out --force to make these its homes, or name one server with --reset",
       shard, fmt::join(set->servers(), ","));
 }
 
@@ -294,11 +301,11 @@ Command::Run define(CLI::App& command) {
   command.add_option("--total", flags->total, "Add shards until there are this many");
   command.add_option("--file", flags->file, "A file with one SHARDS=SERVERS on each line");
   // SetCandidatesRequest in tenure.proto says why this is off, and when to give it.
-  CLI::Option* force =
-      command.add_flag("--force", flags->force,
-                       "Change the sets, and not the homes: shrink each, or name one server");
+  CLI::Option* force = command.add_flag(
+      "--force", flags->force, "Change the sets, and not the homes: shrink each to these members");
   command
-      .add_flag("--reset", flags->reset, "Begin anew from that one server, even if it is a member")
+      .add_flag("--reset", flags->reset,
+                "Go on from one server, and give up the writes that it lacks")
       ->needs(force);
   command.footer(
       "Servers are listed in order of preference, and `any` means no homes. Each shard's primary\n"

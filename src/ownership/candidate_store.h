@@ -16,6 +16,8 @@ class Author {
   // Nobody's request: the pod has made the version, or its author is not known.
   Author() = default;
   static Author an_operator() { return Author(1); }
+  // An operator's request too, but one that has also ended the tenure.
+  static Author a_reset() { return Author(UINT64_MAX); }
   // The primary, or interim primary, whose tenure has this token.
   static Author tenure(Epoch token) { return Author(token.value + 2); }
   friend bool operator==(Author, Author) = default;

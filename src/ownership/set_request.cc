@@ -84,8 +84,10 @@ bool is_repeat(const Table& table, bool is_by_primary, const SetRequest& request
                const CandidateSet& set) {
   if (set.version == 0 || set.version - 1 != request.version || set.servers != request.servers)
     return false;
-  const Author asker = is_by_primary ? table.present_tenure(request.index) : Author::an_operator();
-  return table.chosen().author_of(request.index) == asker || planted(Bug::kEqualSetIsRepeat);
+  if (planted(Bug::kEqualSetIsRepeat)) return true;
+  const Author author = table.chosen().author_of(request.index);
+  if (is_by_primary) return author == table.present_tenure(request.index);
+  return author == Author::a_reset() || (author == Author::an_operator() && !request.resets);
 }
 
 // An empty set stands for every server.

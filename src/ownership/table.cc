@@ -433,6 +433,7 @@ void Table::change_sets(const OperatorSets& sets) {
     if (is_vacant(index)) continue;  // Only a hole in the log lets that happen.
     chosen_.put_new_set(index, {&server, 1});
     note_operators_set(index);
+    chosen_.note_author(index, Author::a_reset());
     end_doubt(index);
     const Value given{roster_.serves(server) ? static_cast<int32_t>(server.value) : kNoPrimary};
     if (!planted(Bug::kResetKeepsTenure))

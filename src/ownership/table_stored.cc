@@ -26,7 +26,7 @@ std::optional<Rows> old_rows(const Snapshot& snapshot) {
 }
 
 // A tenure that is over can repeat no request, so a checkpoint needs no tokens.
-enum class StoredAuthor : uint8_t { kOther, kPresentTenure, kOperator };
+enum class StoredAuthor : uint8_t { kOther, kPresentTenure, kOperator, kReset };
 
 Bytes stored_authors(const Table& table) {
   const uint32_t rows = std::min(table.size(), table.chosen().size());
@@ -36,6 +36,7 @@ Bytes stored_authors(const Table& table) {
     const Author author = table.chosen().author_of(index);
     if (author == Author()) return StoredAuthor::kOther;
     if (author == Author::an_operator()) return StoredAuthor::kOperator;
+    if (author == Author::a_reset()) return StoredAuthor::kReset;
     return author == table.present_tenure(index) ? StoredAuthor::kPresentTenure
                                                  : StoredAuthor::kOther;
   });
@@ -49,7 +50,8 @@ bool restore_authors(ByteView bytes, const Table& table, CandidateStore& chosen)
   get_packed(in, std::min(table.size(), chosen.size()), [&](uint32_t index, uint32_t number) {
     const auto stored = static_cast<StoredAuthor>(number);
     if (stored == StoredAuthor::kOther) return;
-    if (stored > StoredAuthor::kOperator || !chosen.has_set(index)) return in.fail();
+    if (stored > StoredAuthor::kReset || !chosen.has_set(index)) return in.fail();
+    if (stored == StoredAuthor::kReset) return chosen.note_author(index, Author::a_reset());
     chosen.note_author(index, stored == StoredAuthor::kOperator ? Author::an_operator()
                                                                 : table.present_tenure(index));
   });

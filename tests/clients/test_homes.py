@@ -42,6 +42,10 @@ def test_daemons_move_every_copy_to_new_homes_and_refill_a_set_that_was_reset(po
         )
 
         token = client.shard(7).token
+        # A shrink to a copy that has left the set would give writes up, so it is no shrink.
+        refusal = pod.cli("shards", "7=0", "--force", check=False)
+        assert refusal.returncode == 1 and "add --reset" in refusal.stderr
+        assert client.candidates([7]) == [[3, 4]] and client.shard(7).token == token
         pod.cli("shards", "7=3", "--force", "--reset")
         assert client.shard(7).token > token
         eventually(lambda: client.candidates([7]) == [[3, 4]], "the other home is back")

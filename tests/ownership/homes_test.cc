@@ -227,6 +227,17 @@ TEST_F(OperatorsSet, ThatIsResetIsNewAndEndsTheTenureEvenOfThatServer) {
   EXPECT_EQ(verdict_on(table, drawn[0], {0, Epoch(2), 2, drawn}), std::nullopt);
 }
 
+TEST_F(OperatorsSet, ThatIsResetIsNoRepeatOfAShrinkToTheSameServer) {
+  start_daemons();
+  const SetRequest reset{.servers = {drawn[0]}, .resets = true};
+  Table shrunk = table;
+  shrunk.apply(OperatorSets{{{0, reset.servers}}});
+  EXPECT_EQ(verdict_on(shrunk, std::nullopt, reset), SetVerdict::kConflict);
+  apply(OperatorSets{{}, {{0, drawn[0]}}});
+  ASSERT_TRUE(table.restore(table.snapshot()));
+  EXPECT_EQ(verdict_on(table, std::nullopt, reset), SetVerdict::kDecided);
+}
+
 TEST_F(OperatorsSet, ThatIsResetIsBeyondDoubtAndHasItsPrimaryAtOnce) {
   start_daemons();
   lose_records();

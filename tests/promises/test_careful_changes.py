@@ -153,8 +153,8 @@ def test_a_command_that_is_refused_has_changed_nothing(make_pod, tmp_path):
     keep(pod, 7, [3, 1])
     before = pod.status().map_version
     for words, code, error in (
-        (["shards", "--force", "7=2", "8000=1"], 1, "there is no shard 8000"),
-        (["shards", "--force", "7=2", "--total", 10], 1, "none can be taken away"),
+        (["shards", "--force", "--reset", "7=2", "8000=1"], 1, "there is no shard 8000"),
+        (["shards", "--force", "--reset", "7=2", "--total", 10], 1, "none can be taken away"),
         (["shards", "1=1", "1=2"], 2, "two lists"),
         (["shards", "--total", 310, "--file", tmp_path], 2, "cannot read"),
         (["shards", "--total", 310, "--file", ""], 2, "empty"),

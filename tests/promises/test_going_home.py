@@ -96,7 +96,7 @@ def test_an_operator_overrules_a_primary_only_by_force(make_pod):
     eventually(is_refused, "the last copy's server may not go")
     pod.cli("shards", f"7={other}")
     assert candidates(pod, 7) == [primary]
-    pod.cli("shards", f"7={other}", "--force")
+    pod.cli("shards", f"7={other}", "--force", "--reset")
     assert pod.settles([7]) == [(other, 0)]
 
 

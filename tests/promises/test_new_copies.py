@@ -66,7 +66,7 @@ def test_resume_gives_no_shard_to_a_replaced_only_candidate_without_force(make_p
     refusal = pod.cli("resume", "--confirm", check=False)
     assert refusal.returncode == 1 and "`tenure shards 0=SERVERS --force`" in refusal.stderr
     pod.cli("resume", "--confirm", "1-199")
-    pod.cli("shards", "0=1", "--force", *restarting_map(pod))
+    pod.cli("shards", "0=1", "--force", "--reset", *restarting_map(pod))
     eventually(lambda: pod.settles([0]) == [(1, 0)], "the good copy is the primary")
 
 
@@ -84,7 +84,7 @@ def test_a_removed_server_in_its_list_does_not_hide_that_a_blank_machine_is_the_
     refusal = pod.cli("resume", "--confirm", check=False)
     assert refusal.returncode == 1 and "`tenure shards 0=SERVERS --force`" in refusal.stderr
     pod.cli("resume", "--confirm", "1-199")
-    pod.cli("shards", "0=1", "--force", *restarting_map(pod))
+    pod.cli("shards", "0=1", "--force", "--reset", *restarting_map(pod))
     eventually(lambda: pod.settles([0]) == [(1, 0)], "the good copy is the primary")
 
 

@@ -57,7 +57,7 @@ void look_at_removals(std::vector<Finding>& findings, const v1::StatusResponse& 
       fmt::format("the removal waits, since it would take the last live copy in sync of shard {}",
                   group->stranded_shard()),
       fmt::format("Let its primary add another copy, or call the removal off with `tenure server "
-                  "undrain`. `tenure shards {}=SERVER --force` gives that copy up.",
+                  "undrain`. `tenure shards {}=SERVER --force --reset` gives that copy up.",
                   group->stranded_shard()));
 }
 

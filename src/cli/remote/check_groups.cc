@@ -201,7 +201,7 @@ Finding describe_vacancies(const v1::StatusResponse& status) {
   if (group == status.groups().end()) {
     return {Severity::kCritical, what + ": none of their candidates can take them",
             "Bring back what is named below, `tenure server undrain` a candidate that is drained, "
-            "or give up their copies with `tenure shards SHARD=SERVER --force`."};
+            "or give up their copies with `tenure shards SHARD=SERVER --force --reset`."};
   }
   return {
       Severity::kCritical,

@@ -18,7 +18,7 @@ Result<> check_last_copies(const Withdrawal& taken, const PodStatus& status) {
   const std::string_view otherwise =
       is_replaced ? "If its data moves to the new machine, add --keeps-data. With --force, what "
                     "only this server has is given up"
-                  : "Only `tenure shards --force` gives up a last copy";
+                  : "Only `tenure shards --force --reset` gives up a last copy";
   for (const GroupStatus& group : status.groups) {
     if (const auto shard = group.last_copies.at_risk()) {
       return fail(
