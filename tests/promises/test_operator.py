@@ -150,6 +150,12 @@ def test_creating_and_deleting_a_shard(pod):
         succeeds(tenure, "shard", *words, "--dir", pod.dir)
 
 
+def test_moving_a_shard(pod):
+    succeeds(tenure, "shards", "7=1,2", "--dir", pod.dir)
+    succeeds(tenure, "shard", "move", 7, 2, "--dir", pod.dir)
+    assert pod.settles([7])[0][0] == 2
+
+
 def test_making_a_pod_for_real_machines(pod, start_machine, tmp_path):
     pod.down()  # It lends its ports.
     servers = [f'{{ address = "localhost:{port_of(pod, i)}", rack = {i} }}' for i in range(3)]
