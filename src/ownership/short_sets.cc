@@ -12,17 +12,22 @@ size_t live_copies_among(std::span<const ServerId> servers, std::span<const Life
                                [&](ServerId id) { return life_of(lives, id) != Life::kDead; });
 }
 
+// Nobody has said how many copies a shard without homes should have, but its members should live.
+size_t copies_wanted(size_t homes, size_t members) { return homes > 0 ? homes : members; }
+
 }  // namespace
 
 bool is_short(const Table& table, uint32_t index, std::span<const Life> lives) {
   // A status asks this of every shard, and most sets are full. That shows without copying a list.
-  const bool has_drawn_homes = table.homes().is_drawn(index);
-  if (has_drawn_homes && live_copies_among(table.chosen().servers_of(index), lives) >=
-                             table.draw().candidates.count()) {
+  const std::span chosen = table.chosen().servers_of(index);
+  if (table.homes().is_drawn(index) &&
+      live_copies_among(chosen, lives) >=
+          copies_wanted(table.draw().candidates.count(), chosen.size())) {
     return false;
   }
   const Candidates::List members = table.candidates_of(index);
-  return !members.empty() && live_copies_among(members, lives) < table.homes_of(index).size();
+  return !members.empty() && live_copies_among(members, lives) <
+                                 copies_wanted(table.homes_of(index).size(), members.size());
 }
 
 ShortSets find_short_sets(const Table& table, std::span<const Life> lives,
@@ -48,7 +53,7 @@ ShortSets find_short_sets(const Table& table, std::span<const Life> lives,
       copies_after_maintenance += size_t{is_expected_back(id)};
       if (id.value < absences.size()) ++absences[id.value];
     }
-    found.unplanned += copies_after_maintenance < homes.size();
+    found.unplanned += copies_after_maintenance < copies_wanted(homes.size(), members.size());
     found.all.add({1, table.draw().shard_of(index)});
     found.with_one_copy += live_copies_among(members, lives) <= 1;
   }

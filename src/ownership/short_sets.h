@@ -6,6 +6,7 @@
 namespace tenure::ownership {
 
 // Whether the shard's set has fewer servers that may be alive than the shard has homes.
+// Without homes: whether any of its members is dead.
 bool is_short(const Table& table, uint32_t index, std::span<const Life> lives);
 
 struct ShortSets {

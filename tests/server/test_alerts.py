@@ -148,6 +148,7 @@ def test_a_drain_silences_the_alert_only_for_sets_that_lack_its_own_server(make_
         return firing([eventually(counted, f"{unplanned} of {short} are unplanned")] * 17)
 
     pod.becomes_whole()
+    pod.cli("shards", "7=0,1,3")
     keep(pod, 7, [0, 1, 3])
     keep(pod, 8, [0, 1, 2, 3])
     server(pod, "drain", 3, "--for", "168h")
@@ -161,6 +162,7 @@ def test_a_drain_silences_the_alert_only_for_sets_that_lack_its_own_server(make_
 def test_sets_that_outlast_the_time_of_their_drain_raise_the_alert(make_pod):
     pod = make_pod(**SLOW_TO_SUSPECT)
     pod.becomes_whole()
+    pod.cli("shards", "7=0,1,3")
     keep(pod, 7, [0, 1, 3])
     server(pod, "drain", 3, "--for", "0")
     keep(pod, 7, [0, 1])
