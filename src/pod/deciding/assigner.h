@@ -45,6 +45,8 @@ class Assigner {
   ownership::Servers servers() const;
   // The version of the pod map by which it made its last seal that held up no drain.
   uint64_t sealed_by_map() const { return sealed_by_map_; }
+  // The next failover() looks for shards to move, though the servers' lives are as they were.
+  void look_again() { checked_under_ = {}; }
 
  private:
   // All that can give a shard the need for a failover, or the chance of one, but for a return.
