@@ -59,3 +59,36 @@ The new leader gives no verdict during a round, so the other cells heard of the 
 - **The prefetches of the last change had never run.** GCC takes a function that only prefetches for one without effects, and drops the calls. The disassembly showed it. `base/prefetch.h` prevents that.
 - **We blamed the late verdicts on the failure detector.** A cell's last verdict was late because its new leader was replaying logs.
 - **We expected one row and prefetches to take a leader's pass to 8 ms.** It takes 27. A set still costs about 100 ns, and we have no counters on these machines to say why.
+
+## In turn with 0.5.0
+
+These are of 20145ab5 and 0880c872, in turn on the same seeds, without the trace. The first two workloads had three faults in 13 s, and the others ran for 8 to 12 s.
+Each figure is a run's worst, in ms, with its stolen seconds in brackets. No run had a violation.
+
+| | 0.5.0 | Missed epochs | Now | Missed epochs |
+|---|---|---|---|---|
+| `production-writable` | 1,291 (98), 502 (17), 469 (0.3) | 13, 2, 0 | 109 (6.2), 105 (15), 129 (22) | 0, 0, 3 |
+| `dense-writable` | 724 (104), 360 (4.6), 369 (0.6) | 19, 16, 15 | 156 (6.6), 155 (8.1), 353 (59) | 0 |
+| `majority-dies` | 63 (0.5), 67 (0.9), 66 (0.2) | 0 | 65 (0.1), 66 (0.3), 81 (0.7) | 0 |
+| `lone-survivor` | 91 (1.0), 88 (0.2), 92 (0.3) | 0 | 104 (0.5), 88 (0.3), 96 (0.6) | 0 |
+| `thousand` | 499 (11), 939 (14), 687 (20) | 2, 4, 2 | 345 (11), 308 (6.0), 340 (3.2) | 1, 0, 0 |
+
+**The third dense run had 156,496 needless failovers,** which is about one server's shards. No other run had any.
+
+An earlier series, of 1d897e7e, met hosts that stole up to 1,199 s. Its one calm round took 101 ms in `production-writable` and 117 in `dense-writable`, with 0.4 s stolen in each.
+In its starved rounds both releases collapsed: the new one stalled for up to 1,686 ms, and had up to 233,500 needless failovers. Its calm `lone-survivor` runs took 82 and 74 ms, against 90 and 101.
+
+A bare pod of 48 now takes 900 MB where it took 375. That is the warm heap, which has still shown no gain in a stall. It should go unless a longer comparison shows one.
+
+In one calm traced run of `production-writable`, the time went like this. The limit is 60 ms.
+
+| Phase | Half | The last |
+|---|---|---|
+| New leaders lead | 40 to 45 | 42 to 60 |
+| Verdicts | 50 to 58 | 60 to 64 |
+| Views are written | 60 to 68 | 61 to 75 |
+| They are decided, on synced disks | 67 to 77 | 72 to 89 |
+| Processes have their pages | 82 to 91 | 94 to 109 |
+| Every shard is writable | | 97 to 111 |
+
+The ranges are over five faults. After the decision the leaders are busy, with sending and with their own daemons' gains.
