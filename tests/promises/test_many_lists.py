@@ -81,7 +81,7 @@ def test_a_set_is_found_though_the_server_asked_has_yet_to_hear_of_its_shard(mak
         command = "shards", "--server", address, "--token", pod.json["token"], "150=3"
         tenure(*command)
         assert lists_of(pod, [150]) == [[1]]
-        tenure(*command, "--force")
+        tenure(*command, "--force", "--reset")
     finally:
         late.stop(0)
     assert lists_of(pod, [150]) == [[3]]
