@@ -1,5 +1,6 @@
 // The page is made from the commands' own flags, so it cannot fall behind.
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
@@ -59,16 +60,15 @@ std::string sections_for(const CLI::App& parent, const std::string& path) {
 }
 
 Command::Run define(CLI::App& command) {
-  command.footer("For example: tenure manual | man -l -");
+  command.footer(
+      fmt::format("For example: {} manual | man -l -", command.get_parent()->get_name()));
   return [&app = *command.get_parent()] {
-    fmt::print(R"(.TH TENURE 1 "" "Tenure {}"
+    fmt::print(R"(.TH {} 1 "" "Tenure {}"
 .SH NAME
-tenure \- use, operate and test a Tenure pod
+{} \- {}
 .SH SYNOPSIS
-.B tenure
+.B {}
 .IR COMMAND " [" OPTIONS ]
-.SH DESCRIPTION
-{}
 .SH COMMANDS
 {}.SH EXIT STATUS
 {}
@@ -76,8 +76,9 @@ tenure \- use, operate and test a Tenure pod
 .BR tenure\-server (8),
 .I /usr/share/doc/tenure/docs/
 )",
-               server::program_version(), escaped(app.get_description()),
-               sections_for(app, "tenure"), escaped(app.get_footer()));
+               absl::AsciiStrToUpper(app.get_name()), server::program_version(), app.get_name(),
+               app.get_description(), app.get_name(), sections_for(app, app.get_name()),
+               escaped(app.get_footer()));
     return Exit::kOk;
   };
 }

@@ -13,7 +13,7 @@ def build(root, programs, work):
         [root / "tools/make-dist", programs, work / "dist"], check=True, stdout=subprocess.DEVNULL
     )
     subprocess.run(
-        ["dpkg-deb", "--extract", *work.glob("dist/*.deb"), work / "package"], check=True
+        ["dpkg-deb", "--extract", *work.glob("dist/tenure_*.deb"), work / "package"], check=True
     )
     examples = work / "package/usr/share/doc/tenure/examples"
     commands = 'cc "$0/serve-c/serve.c" -o serve-c $(pkg-config --cflags --libs tenure-serve) && "$0/serve-go/build" serve-go'

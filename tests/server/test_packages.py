@@ -31,13 +31,32 @@ def dist(tmp_path_factory):
 @pytest.fixture(scope="module")
 def package(dist):
     """Its files, with its scripts in DEBIAN/."""
-    (deb,) = dist.glob("*.deb")
+    (deb,) = dist.glob("tenure_*.deb")
     output("dpkg-deb", "--raw-extract", deb, dist / "package")
     return dist / "package"
 
 
+@pytest.fixture(scope="module")
+def with_lab(dist):
+    """The files of both packages."""
+    for deb in dist.glob("*.deb"):
+        output("dpkg-deb", "--extract", deb, dist / "both")
+    return dist / "both"
+
+
+def test_the_bench_and_the_simulator_say_what_to_install_and_then_run(package, with_lab, tmp_path):
+    scenario = tmp_path / "small.toml"
+    scenario.write_text("seconds = 1\n[pod]\nservers = 3\nreplicas = 3\nshards = 9\n")
+    for words in ["sim", "--seeds", "1"], ["bench", scenario]:
+        alone = subprocess.run([package / "usr/bin/tenure", *words], capture_output=True, text=True)
+        assert alone.returncode == 2 and "Install the package tenure-lab" in alone.stderr
+        output(with_lab / "usr/bin/tenure", *words, env={}, timeout=PATIENCE_S)
+    symbols = output("nm", "--demangle", TENURE)
+    assert not re.findall(r"tenure::(?:sim::|etcd::|bench::run\()", symbols)
+
+
 def test_the_dist_folder_needs_only_the_c_library(dist, tmp_path):
-    (folder,) = dist.glob("tenure-*")
+    (folder,) = dist.glob("tenure-[0-9]*")
     folder = folder.rename(tmp_path / "moved")
     c_library = output("dpkg-query", "-L", "libc6")
     for program in (folder / "bin").iterdir():
@@ -62,9 +81,9 @@ def test_the_package_depends_on_debians_libraries_and_carries_none(package):
         assert (package / re.search(r"ExecStart=/(\S+)", unit.read_text())[1]).exists()
 
 
-def test_the_manual_has_every_command_and_flag(package):
+def test_the_manual_has_every_command_and_flag(with_lab):
     def page(name):
-        command = "man", "--warnings", "--nh", "-M", package / "usr/share/man", name
+        command = "man", "--warnings", "--nh", "-M", with_lab / "usr/share/man", name
         done = subprocess.run(command, capture_output=True, text=True, check=True)
         assert not done.stderr
         return done.stdout
@@ -77,7 +96,10 @@ def test_the_manual_has_every_command_and_flag(package):
     sections = dict(re.findall(r"^   tenure (.*)\n((?:\n|    .*\n)*)", page("tenure"), re.M))
     assert set(sections) > {"up", "init", "server add", "certificate client"}
     assert set(sections) > set(re.findall(r"^  ([a-z]+)  ", tenure("--help").stdout, re.M))
-    for words, section in sections.items():
+    in_the_lab = dict(
+        re.findall(r"^   tenure-lab (.*)\n((?:\n|    .*\n)*)", page("tenure-lab"), re.M)
+    )
+    for words, section in (sections | in_the_lab).items():
         listed = re.findall(r"^  (--\S+)", tenure(*words.split(), "--help").stdout, re.M)
         assert flags_in(" ".join(listed)) <= flags_in(section), words
 
