@@ -51,6 +51,17 @@ bool is_port(std::string_view text) {
   return error == std::errc() && end == text.end();
 }
 
+Tried<> find_host(Endpoint& endpoint, bool waits) {
+  const size_t colon = endpoint.address.rfind(':');
+  std::string host = endpoint.address.substr(0, colon);
+  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
+  const std::string port = colon == std::string::npos ? "" : endpoint.address.substr(colon + 1);
+  if (host.empty() || !is_port(port)) return trouble("write the address as host:port");
+  if (endpoint.server_name.empty()) endpoint.server_name = host;
+  endpoint.resolver = std::make_unique<Resolver>(host, port, waits);
+  return {};
+}
+
 void set_option(int socket, int level, int name, int value) {
   ::setsockopt(socket, level, name, &value, sizeof value);
 }
@@ -64,21 +75,21 @@ Tried<Endpoint> Endpoint::from(const tenure_options& options) {
                            [](char c) { return c > ' ' && c <= '~'; })) {
     return trouble("the token or pod_id has a space or a character that is not ASCII");
   }
-  const size_t colon = endpoint.address.rfind(':');
-  std::string host = endpoint.address.substr(0, colon);
-  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
-  const std::string port = colon == std::string::npos ? "" : endpoint.address.substr(colon + 1);
-  if (host.empty() || !is_port(port)) return trouble("write the address as host:port");
-  if (endpoint.server_name.empty()) endpoint.server_name = host;
-  endpoint.resolver = std::make_unique<Resolver>(host, port);
+  if (Tried<> found = find_host(endpoint, /*waits=*/true); !found)
+    return tl::unexpected(found.error());
 
   if ((options.cert_file == nullptr) != (options.key_file == nullptr) ||
       (options.cert_file != nullptr && options.ca_file == nullptr)) {
     return trouble("cert_file and key_file go together, and need ca_file");
   }
   if (options.ca_file == nullptr) return endpoint;
-  endpoint.tls.reset(SSL_CTX_new(TLS_client_method()));
+  endpoint.tls.reset(SSL_CTX_new(TLS_client_method()), SSL_CTX_free);
   return set_up_tls(options, endpoint.tls.get()).map([&] { return std::move(endpoint); });
+}
+
+Tried<Endpoint> Endpoint::sibling(std::string other_address) const {
+  Endpoint other{.address = std::move(other_address), .token = token, .pod_id = pod_id, .tls = tls};
+  return find_host(other, /*waits=*/false).map([&] { return std::move(other); });
 }
 
 // A child of the daemon may still have the socket, and closing it would then not end its events.

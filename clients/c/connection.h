@@ -36,13 +36,15 @@ using Owned = std::unique_ptr<T, void (*)(T*)>;
 // Where the process is, and how each end proves itself. All that may wait is done to make this.
 struct Endpoint {
   static Tried<Endpoint> from(const tenure_options& options);
+  // Another process of the same pod. This never waits.
+  Tried<Endpoint> sibling(std::string other_address) const;
 
   std::string address;
   std::string token;
   std::string pod_id;
   std::string server_name;
   std::unique_ptr<Resolver> resolver;
-  Owned<SSL_CTX> tls{nullptr, SSL_CTX_free};
+  std::shared_ptr<SSL_CTX> tls;
 };
 
 // A TCP connection, with or without TLS, that never waits. Its socket is in the `poller`, an epoll

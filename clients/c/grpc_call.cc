@@ -85,7 +85,7 @@ struct GrpcCall::Callbacks {
     return 0;
   }
 
-  static ssize_t give(nghttp2_session*, int32_t, uint8_t* room, size_t size, uint32_t*,
+  static ssize_t give(nghttp2_session*, int32_t, uint8_t* room, size_t size, uint32_t* flags,
                       nghttp2_data_source*, void* user) {
     GrpcCall& call = self(user);
     if (call.requests_.empty()) return NGHTTP2_ERR_DEFERRED;
@@ -94,6 +94,7 @@ struct GrpcCall::Callbacks {
     if (call.requests_given_ == call.requests_.size()) {
       call.requests_.clear();
       call.requests_given_ = 0;
+      if (call.is_single_) *flags |= NGHTTP2_DATA_FLAG_EOF;
     }
     return static_cast<ssize_t>(size);
   }
@@ -118,21 +119,39 @@ Tried<> GrpcCall::open(const Endpoint& endpoint, size_t attempt) {
   const nghttp2_settings_entry window{NGHTTP2_SETTINGS_INITIAL_WINDOW_SIZE, kWindowBytes};
   nghttp2_submit_settings(session_.get(), NGHTTP2_FLAG_NONE, &window, 1);
   nghttp2_session_set_local_window_size(session_.get(), NGHTTP2_FLAG_NONE, 0, kWindowBytes);
+  return connection_.open(endpoint, attempt);
+}
 
+Tried<> GrpcCall::begin_stream(const Endpoint& endpoint, std::string_view method) {
+  return begin(endpoint, method, "");
+}
+
+Tried<> GrpcCall::begin_single(const Endpoint& endpoint, std::string_view method,
+                               std::string_view request, std::chrono::milliseconds timeout) {
+  return begin(endpoint, method, std::to_string(timeout.count()) + "m").map([&] { add(request); });
+}
+
+Tried<> GrpcCall::begin(const Endpoint& endpoint, std::string_view method,
+                        const std::string& timeout) {
+  is_single_ = !timeout.empty();
+  is_over_ = false;
+  for (std::string* text : {&http_status_, &content_type_, &status_, &message_}) text->clear();
+  const std::string path = "/tenure.v1.Tenure/" + std::string(method);
   const std::string bearer = "Bearer " + endpoint.token;
   std::vector fields{field(":method", "POST"),
                      field(":scheme", endpoint.tls ? "https" : "http"),
-                     field(":path", "/tenure.v1.Tenure/Serve"),
+                     field(":path", path),
                      field(":authority", endpoint.address),
                      field("content-type", "application/grpc"),
                      field("te", "trailers")};
+  if (is_single_) fields.push_back(field("grpc-timeout", timeout));
   if (!endpoint.token.empty()) fields.push_back(field("authorization", bearer));
   if (!endpoint.pod_id.empty()) fields.push_back(field("tenure-pod", endpoint.pod_id));
   const nghttp2_data_provider body{.read_callback = Callbacks::give};
   stream_ =
       nghttp2_submit_request(session_.get(), nullptr, fields.data(), fields.size(), &body, nullptr);
   if (stream_ < 0) return trouble(nghttp2_strerror(stream_));
-  return connection_.open(endpoint, attempt);
+  return {};
 }
 
 void GrpcCall::add(std::string_view request) {
@@ -165,6 +184,12 @@ Tried<std::optional<std::string_view>> GrpcCall::read() {
       is_over_ = true;
     }
   }
+}
+
+bool GrpcCall::is_quiet() {
+  return connection_.receive()
+      .map([](const std::string& bytes) { return bytes.empty(); })
+      .value_or(false);
 }
 
 bool GrpcCall::is_grpc() const {

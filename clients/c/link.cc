@@ -1,8 +1,6 @@
 #include "link.h"
 
 #include <poll.h>
-#include <sys/epoll.h>
-#include <sys/timerfd.h>
 
 #include <algorithm>
 #include <random>
@@ -24,22 +22,17 @@ Link::Link(const tenure_options& options)
     : server_(options.server),
       keeps_sets_(options.keeps_sets),
       ttl_(options.ttl_ms),
-      period_(std::max<Clock::duration>(Clock::duration(ttl_) / kRequestsPerTtl, kLeastPause)),
-      poller_(::epoll_create1(EPOLL_CLOEXEC)),
-      timer_(::timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC)) {
+      period_(std::max<Clock::duration>(Clock::duration(ttl_) / kRequestsPerTtl, kLeastPause)) {
   std::random_device device;
   nonce_ = std::uniform_int_distribution<uint64_t>(1)(device);
-  epoll_event interest{.events = EPOLLIN};
-  const bool can_poll =
-      poller_ && timer_ && ::epoll_ctl(poller_.get(), EPOLL_CTL_ADD, timer_.get(), &interest) == 0;
-  Tried<Endpoint> endpoint = can_poll ? Endpoint::from(options) : trouble(last_error());
+  Tried<Endpoint> endpoint = poller_.open().and_then([&] { return Endpoint::from(options); });
   has_ended_ = !endpoint;
   if (endpoint) {
     endpoint_ = *std::move(endpoint);
   } else {
     error_ = endpoint.error().why;
   }
-  set_timer({});
+  poller_.set_timer({});
 }
 
 int Link::next(tenure_event& event) try {
@@ -49,7 +42,7 @@ int Link::next(tenure_event& event) try {
     if (events_.next(event)) return 1;
     if (!exchange()) break;
   }
-  set_timer(has_ended_ ? Clock::time_point() : due_);
+  poller_.set_timer(has_ended_ ? Clock::time_point() : due_);
   return has_ended_ ? -1 : 0;
 } catch (const protozero::exception&) {
   hang_up({"its response is malformed", Trouble::Kind::kFinal});
@@ -58,7 +51,8 @@ int Link::next(tenure_event& event) try {
 
 Tried<> Link::dial() {
   dialed_at_ = Clock::now();
-  return call_.emplace(poller_.get()).open(endpoint_, attempts_).map([this] {
+  const auto begin = [this] { return call_->begin_stream(endpoint_, "Serve"); };
+  return call_.emplace(poller_.descriptor()).open(endpoint_, attempts_).and_then(begin).map([this] {
     call_->add(
         hello(server_, ttl_.count(), resume_, requests_.last_taken_id(), nonce_, keeps_sets_));
   });
@@ -118,14 +112,6 @@ void Link::hang_up(const Trouble& trouble) {
   due_ = Clock::now() + std::min<Clock::duration>(period_, kMostBetweenAttempts);
 }
 
-// Setting it also takes back an expiry, so it is never read.
-void Link::set_timer(Clock::time_point due) {
-  if (std::exchange(timer_due_, due) == due) return;
-  const std::chrono::nanoseconds time = std::max<Clock::duration>(due.time_since_epoch(), 1ns);
-  const itimerspec setting{.it_value = {time / 1s, (time % 1s).count()}};
-  ::timerfd_settime(timer_.get(), TFD_TIMER_ABSTIME, &setting, nullptr);
-}
-
 // If too much waits it is given up. The process then finds that it has missed some, and begins
 // anew.
 Requests& Link::requests_due_now() {
@@ -133,7 +119,7 @@ Requests& Link::requests_due_now() {
     requests_.take();
     if (!has_ended_) hang_up({"it takes no requests"});
   }
-  set_timer({});
+  poller_.set_timer({});
   return requests_;
 }
 
@@ -155,7 +141,7 @@ void Link::resign(uint32_t shard, uint64_t token) { requests_due_now().resign(sh
 // Hello could end a newer run.
 void Link::leave() {
   const Clock::time_point deadline = Clock::now() + std::min<Clock::duration>(ttl_, kTimeToLeave);
-  set_timer(deadline);
+  poller_.set_timer(deadline);
   if (call_) say_farewell(deadline);
   const bool is_heard = call_ && call_->has_ended_well();
   if (!is_heard && !has_ended_ && !resume_.empty() && dial()) say_farewell(deadline);

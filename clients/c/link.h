@@ -1,9 +1,8 @@
 #pragma once
 
-#include <chrono>
-
 #include "grpc_call.h"
 #include "messages.h"
+#include "poller.h"
 
 namespace tenure::serve {
 
@@ -13,7 +12,8 @@ class Link {
  public:
   explicit Link(const tenure_options& options);
 
-  int descriptor() const { return poller_.get(); }
+  int descriptor() const { return poller_.descriptor(); }
+  const Endpoint& endpoint() const { return endpoint_; }
   int next(tenure_event& event);
   const char* error() const { return error_.empty() ? nullptr : error_.c_str(); }
 
@@ -22,11 +22,11 @@ class Link {
   void out_of_sync(uint32_t server);
   void release(uint32_t shard, uint64_t token);
   void resign(uint32_t shard, uint64_t token);
+  // Keeps the descriptor readable, for a caller that stops before `next` has returned 0.
+  void wake() { poller_.set_timer({}); }
   void leave();
 
  private:
-  using Clock = std::chrono::steady_clock;
-
   Requests& requests_due_now();
   Tried<> dial();
   void say_farewell(Clock::time_point deadline);
@@ -35,14 +35,12 @@ class Link {
   Tried<> send();
   Tried<bool> receive();
   void hang_up(const Trouble& trouble);
-  void set_timer(Clock::time_point due);
 
   const uint32_t server_;
   const bool keeps_sets_;
   const std::chrono::milliseconds ttl_;
   const Clock::duration period_;  // Between two requests.
-  const Descriptor poller_;
-  const Descriptor timer_;
+  Poller poller_;
   Endpoint endpoint_;
   uint64_t nonce_ = 0;
 
@@ -51,7 +49,6 @@ class Link {
   size_t attempts_ = 0;
   bool is_answered_ = false;  // On this call.
   Clock::time_point due_;     // Of the next request, or of the next attempt.
-  std::optional<Clock::time_point> timer_due_;
   bool has_ended_ = false;
   std::string error_ = "the process has not answered yet";
 

@@ -20,10 +20,16 @@ Resolver::Addresses resolve(const std::string& host, const std::string& port, in
 
 }  // namespace
 
-Resolver::Resolver(std::string host, std::string port)
+Resolver::Resolver(std::string host, std::string port, bool waits)
     : host_(std::move(host)), port_(std::move(port)) {
   known_->addresses = resolve(host_, port_, AI_NUMERICHOST);
-  if (!known_->addresses) look_up(host_, port_, *known_);
+  if (known_->addresses) return;
+  if (waits) {
+    look_up(host_, port_, *known_);
+  } else {
+    known_->addresses = tl::unexpected(EAI_AGAIN);
+    known_->next_look_up = Clock::now();
+  }
 }
 
 Resolver::Addresses Resolver::addresses() {

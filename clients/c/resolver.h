@@ -17,8 +17,8 @@ class Resolver {
   // Or the error of getaddrinfo().
   using Addresses = tl::expected<std::shared_ptr<const addrinfo>, int>;
 
-  // It waits for the first look-up.
-  Resolver(std::string host, std::string port);
+  // Unless it `waits` for the first look-up, a name has no addresses at first.
+  Resolver(std::string host, std::string port, bool waits);
 
   // Never waits. If the host is a name, and the last look-up is a second old, this begins another
   // for later calls. That has a thread, since getaddrinfo() cannot be polled.

@@ -14,6 +14,8 @@ class Actions {
  public:
   bool empty() const { return queue_.empty(); }
   void add(Output& output);
+  void add_log(std::string text, uint32_t shard = 0);
+  void add_note(const tenure_event& event);
   tenure_action pop();
   void forget(JobId job) { data_of_jobs_.erase(job); }
 
@@ -21,14 +23,13 @@ class Actions {
   struct Queued {
     tenure_action action;
     Data data;
-    std::vector<uint32_t> shards;
+    std::unique_ptr<tenure_event> event;
   };
 
   void add(const tenure_action& action, Data data = {}) {
     queue_.push_back({action, std::move(data)});
   }
   void add(const Job& job);
-  void add_requests(Output& output);
 
   std::deque<Queued> queue_;
   Queued last_{};
@@ -37,8 +38,5 @@ class Actions {
 
 // The `data` of a TENURE_DO_SEND is a list of the header and each piece of data.
 using Frame = std::vector<Bytes>;
-
-// Reads the `data` of a TENURE_DO_CALL_AS_INTERIM.
-InterimCall interim_call_from(ByteView data);
 
 }  // namespace tenure::replica

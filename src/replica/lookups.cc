@@ -61,7 +61,7 @@ void nominate(Context& context, const Found& found, uint64_t turn) {
   const Servers& members = found.set.members;
   const bool suits = members.empty() || has(members, context.self);
   const ServerId primary = suits ? context.self : members[turn % members.size()];
-  context.output.nominations.push_back({found.shard, primary, found.set.lost_through});
+  context.output.nominations.push_back({found.shard, primary, found.set.lost_through, found.epoch});
 }
 
 void ask_to_be_erased(Context& context, Shard& shard, ServerId primary) {

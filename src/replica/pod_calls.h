@@ -117,6 +117,7 @@ struct Nomination {
   uint32_t shard = 0;
   ServerId primary;
   Epoch lost_through;
+  Epoch read_at;  // The epoch of the lookup that has found the shard without a primary.
 };
 
 }  // namespace tenure::replica

@@ -78,20 +78,19 @@ class Daemons:
         def send(to, message):
             self.post.submit(deliver, to, message)
 
-        client = tenure.Client.for_dir(self.pod.dir)
-        replica = tenure.Replica(
-            client, server, Lists(self.disks[server]), send, library=self.library
-        )
+        # It is told only of its own process, and must learn of the others before that dies.
+        options = {"library": self.library, "other_addresses": []}
+        store = Lists(self.disks[server])
+        replica = tenure.Replica.for_dir(self.pod.dir, server, store, send, **options)
         thread = threading.Thread(target=replica.run)
-        self.running[server] = replica, thread, client
+        self.running[server] = replica, thread
         thread.start()
 
     def stop(self, server):
-        replica, thread, client = self.running.pop(server)
+        replica, thread = self.running.pop(server)
         assert thread.is_alive()
         replica.close()
         thread.join(PATIENCE_S)
-        client.close()
 
     def stop_all(self):
         for server in list(self.running):
@@ -189,23 +188,47 @@ def test_a_restored_pod_goes_on_from_the_newest_copies_with_no_operator(daemons,
         daemons.stop_all()
 
 
-def test_a_c_program_builds_with_the_installed_library_and_is_told_where_to_turn(
-    installed, tmp_path
+def test_a_c_program_needs_only_the_installed_library_to_keep_a_shard(
+    installed, make_pod, tmp_path
 ):
     (tmp_path / "main.c").write_text(
-        """#include <tenure/replica.h>
-        int main(void) {
-          struct tenure_replica* replica = tenure_replica_open(&(struct tenure_replica_options){0});
+        """#include <poll.h>
+        #include <string.h>
+        #include <tenure/replica.h>
+        int main(int count, char** words) {
+          struct tenure_replica_options options = {.pod = {.address = "nowhere"}};
+          struct tenure_replica* replica = tenure_replica_open(&options);
           struct tenure_action action;
-          tenure_replica_write(replica, 7, 0, "x", 1);
-          if (!tenure_replica_receive(replica, 1, "x", 1)) return 1;
-          if (!tenure_replica_next(replica, 0, &action)) return 2;
+          if (tenure_replica_next(replica, &action) != -1) return 1;
+          if (!strstr(tenure_replica_error(replica), "host:port")) return 2;
           tenure_replica_close(replica);
-          return action.id == 7 && action.outcome == TENURE_NOT_PRIMARY ? 0 : 3;
+
+          options.pod = (struct tenure_options){.address = words[1], .ttl_ms = 60000};
+          options.pod.token = words[count - 1];
+          replica = tenure_replica_open(&options);
+          if (!tenure_replica_receive(replica, 1, "x", 1)) return 3;
+          for (;;) {
+            int got;
+            tenure_replica_write(replica, 7, 0, "x", 1);
+            while ((got = tenure_replica_next(replica, &action)) > 0) {
+              if (action.kind >= TENURE_DO_WRITE)
+                tenure_replica_finish(replica, action.id, "done", 4, true);
+              if (action.kind != TENURE_DO_ANSWER || action.outcome != TENURE_DONE) continue;
+              got = action.id == 7 && action.size == 4 && !memcmp(action.data, "done", 4);
+              tenure_replica_close(replica);
+              return got ? 0 : 4;
+            }
+            if (got < 0) return 5;
+            poll(&(struct pollfd){.fd = tenure_replica_fd(replica), .events = POLLIN}, 1, -1);
+          }
         }
         """
     )
     script = """cc -std=c99 -pedantic -Wall -Wextra -Werror main.c \
-        $(pkg-config --cflags --libs tenure-replica) && ./a.out"""
+        $(pkg-config --cflags --libs tenure-replica)"""
     found = os.environ | {"PKG_CONFIG_PATH": str(installed / "lib/pkgconfig")}
     subprocess.run(script, shell=True, check=True, cwd=tmp_path, env=found)
+    pod = make_pod(shards=1)
+    pod.cli("shards", "0=0")
+    command = [tmp_path / "a.out", pod.json["servers"][0]["grpc"], pod.json["token"]]
+    subprocess.run(command, check=True, timeout=PATIENCE_S)

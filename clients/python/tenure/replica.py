@@ -4,23 +4,27 @@ import contextlib
 import ctypes
 import functools
 import itertools
+import json
 import logging
 import os
 import queue
-import secrets
+import select
+import socket
 import threading
-import time
-from collections.abc import Callable, Iterable
+import weakref
+from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import Future
+from pathlib import Path
 from typing import Any, Protocol
 
 import grpc
 
 from . import replica_abi as abi
-from .client import Client
 from .replica_abi import Do
-from .replica_pod import PodLink
+from .tenure_pb2 import ServeEvent
 from .values import Error
+
+_Path = str | os.PathLike[str]
 
 _MOST_INPUTS = 4096
 _LOOK_AGAIN_S = 0.1
@@ -60,30 +64,74 @@ class Replica:
     """All the shards of one server. `run` does the work, and any thread may call the rest.
 
     `send(server, message)` carries a message to `receive` at that server. It must not wait, and may
-    lose the message. `min_copies` is the pod's. Only one Replica at a time may use a store.
+    lose the message. `address` is that of the server's own process, and the other options are those
+    of <tenure/replica.h>, with times in seconds. `on_event` is shown each event of the pod. Only one
+    Replica at a time may use a store.
     """
 
     def __init__(
         self,
-        client: Client,
+        address: str,
         server: int,
         store: Store,
         send: Callable[[int, bytes], object],
         *,
+        other_addresses: Sequence[str] = (),
+        token: str | None = None,
+        pod_id: str | None = None,
+        ca_file: _Path | None = None,
+        cert_file: _Path | None = None,
+        key_file: _Path | None = None,
         ttl: float = 1.0,
         min_copies: int = 2,
         patience: float = 0.5,
-        library: str | os.PathLike[str] | None = None,
+        on_event: Callable[[ServeEvent], object] | None = None,
+        library: _Path | None = None,
     ) -> None:
         self._library = abi.load(library)
-        self._options = abi.Options(server, secrets.randbits(64), min_copies, int(patience * 1000))
-        self._open_link = functools.partial(PodLink, client, server, ttl, self._hand_over)
-        self._server, self._store, self._send = server, store, send
+        texts = token, pod_id, ca_file, None, cert_file, key_file
+        encoded = (os.fsencode(text) if text else None for text in texts)
+        self._options = abi.Options(
+            abi.LinkOptions(address.encode(), server, round(ttl * 1000), *encoded),
+            ",".join(other_addresses).encode(),
+            min_copies,
+            round(patience * 1000),
+            tells_events=on_event is not None,
+        )
+        self._store, self._send, self._on_event = store, send, on_event
+        # They are closed with this object, so no thread can ring a descriptor that has been reused.
+        self._bell, self._bell_push = socket.socketpair()
+        for end in self._bell, self._bell_push:
+            end.setblocking(False)
+            weakref.finalize(self, end.close)
         self._inputs: queue.Queue[Callable[[], object]] = queue.Queue(_MOST_INPUTS)
         self._calls: dict[int, Future[bytes]] = {}
         self._numbers = itertools.count()
         self._closed = threading.Event()
         self._handle = None
+
+    @classmethod
+    def for_dir(
+        cls,
+        directory: _Path,
+        server: int,
+        store: Store,
+        send: Callable[[int, bytes], object],
+        **options: Any,
+    ) -> "Replica":
+        """A replica on that server of the pod whose pod.json is in the directory."""
+        pod = json.loads(Path(directory, "pod.json").read_bytes())
+        servers = enumerate(pod["servers"])
+        addresses = {id: one["grpc"] for id, one in servers if not one.get("removed")}
+        if server not in addresses:
+            raise ValueError(f"the pod.json in {directory} has no server {server}")
+        known = {
+            "other_addresses": list(addresses.values()),
+            "token": pod["token"],
+            "pod_id": pod.get("pod_id"),
+            "ca_file": pod.get("ca_file") and Path(directory, pod["ca_file"]),
+        }
+        return cls(addresses[server], server, store, send, **known | options)
 
     def write(self, shard: int, data: bytes) -> Future[bytes]:
         """Yields what Store.write has returned, once enough copies have committed it.
@@ -104,7 +152,7 @@ class Replica:
             if error := self._use("receive", sender, message, len(message)):
                 logging.getLogger("tenure").warning("%s", error.decode())
 
-        if sender == self._server or not 0 <= sender < 4096:
+        if sender == self._options.pod.server or not 0 <= sender < 4096:
             raise ValueError(f"{sender} is not another server's id")
         self._put(take)
 
@@ -115,12 +163,16 @@ class Replica:
             stack.callback(self._end)
             for shard, stamp in self._store.stamps():
                 self._use("load", shard, ctypes.byref(abi.Stamp.from_buffer_copy(stamp)))
-            link = self._open_link()
-            stack.enter_context(link.serving)
-            name = "tenure-replica-events"
-            threading.Thread(target=self._pass_events, args=(link,), name=name, daemon=True).start()
+            ready = select.poll()
+            ready.register(self._use("fd"), select.POLLIN)
+            ready.register(self._bell, select.POLLIN)
             while not self._closed.is_set():
-                self._take_inputs(wait=not self._do_actions(link))
+                if not self._do_actions():
+                    ready.poll()
+                with contextlib.suppress(BlockingIOError):
+                    self._bell.recv(_MOST_INPUTS)
+                for _ in range(self._inputs.qsize()):
+                    self._inputs.get()()
 
     def close(self) -> None:
         """Ends `run`, which fails the server's shards over."""
@@ -132,10 +184,10 @@ class Replica:
     def _put(self, work: Callable[[], object]) -> None:
         while not self._closed.is_set():
             with contextlib.suppress(queue.Full):
-                return self._inputs.put(work, timeout=_LOOK_AGAIN_S)
-
-    def _hand_over(self, function: str, *arguments: Any) -> None:
-        self._put(functools.partial(self._use, function, *arguments))
+                self._inputs.put(work, timeout=_LOOK_AGAIN_S)
+                with contextlib.suppress(BlockingIOError):
+                    self._bell_push.send(b"!")
+                return
 
     def _begin_call(self, function: str, shard: int, data: bytes) -> Future[bytes]:
         if not isinstance(data, bytes) or not 0 <= shard < 1 << 32:
@@ -144,7 +196,7 @@ class Replica:
         future.set_running_or_notify_cancel()
         number = next(self._numbers)
         self._calls[number] = future
-        self._hand_over(function, number, shard, data, len(data))
+        self._put(functools.partial(self._use, function, number, shard, data, len(data)))
         if self._closed.is_set():
             self._answer(number, max(_ERRORS), b"")
         return future
@@ -162,39 +214,11 @@ class Replica:
         for number in list(self._calls):
             self._answer(number, max(_ERRORS), b"")
 
-    def _pass_events(self, link: PodLink) -> None:
-        """Asking for events says that the daemon is well, so it waits for `run` each time."""
-        taken = threading.Semaphore(0)
-
-        def take(events: list[abi.Event], error: Error | None = None) -> None:
-            if error:
-                raise error
-            for event in events:
-                self._use("event", ctypes.byref(event))
-            taken.release()
-
-        try:
-            while not self._closed.is_set():
-                self._put(functools.partial(take, link.next_events()))
-                while not taken.acquire(timeout=_LOOK_AGAIN_S) and not self._closed.is_set():
-                    pass
-        except Error as error:
-            self._put(functools.partial(take, [], error))
-
-    def _take_inputs(self, wait: bool) -> None:
-        wait_s = self._use("due_us") / 1e6 - time.monotonic() if wait else 0
-        try:
-            first = self._inputs.get(timeout=max(wait_s, 0))
-        except queue.Empty:
-            return
-        for work in [first, *(self._inputs.get() for _ in range(self._inputs.qsize()))]:
-            work()
-
-    def _do_actions(self, link: PodLink) -> bool:
+    def _do_actions(self) -> bool:
         """Returns whether it has finished any jobs. They share one commit."""
         action = abi.Action()
         results = []
-        while self._use("next", time.monotonic_ns() // 1000, ctypes.byref(action)):
+        while (got := self._use("next", ctypes.byref(action))) > 0:
             data = ctypes.string_at(action.data, action.size)
             if action.kind == Do.SEND:
                 self._send(action.server, data)
@@ -204,9 +228,10 @@ class Replica:
                 logging.getLogger("tenure").warning("%s", data.decode())
             elif Do.WRITE <= action.kind <= Do.APPLY_PIECE:
                 results.append((action.id, self._do_job(action, data)))
-            else:
-                link.add(action, data)
-        link.flush()
+            elif action.kind == Do.NOTE and self._on_event:
+                self._on_event(abi.message_of(action.event.contents))
+        if got < 0:
+            raise Error(grpc.StatusCode.INVALID_ARGUMENT, self._use("error").decode())
         if results:
             self._store.commit()
         for job, result in results:

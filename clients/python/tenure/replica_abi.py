@@ -5,26 +5,36 @@ import enum
 import os
 from typing import Any
 
+from .tenure_pb2 import ServeEvent
+
 MOST_SERVERS = 16
 Servers = c.c_uint32 * MOST_SERVERS
 
 
 class Do(enum.IntEnum):
-    SEND, ANSWER, LOG = 1, 2, 3
+    SEND, ANSWER, LOG, NOTE = 1, 2, 3, 4
     WRITE, READ, STAMP, ERASE, READ_PIECE, APPLY_PIECE = 10, 11, 12, 13, 14, 15
-    CHANGE_SET, TAKEN_OVER, RELEASE, RESIGN = 20, 21, 22, 23
-    LOOK_UP, CALL_AS_INTERIM, PROPOSE = 30, 31, 32
 
 
 def _fields(kind: Any, names: str) -> list[tuple[str, Any]]:
     return [(name, kind) for name in names.split()]
 
 
+class LinkOptions(c.Structure):
+    _fields_ = [
+        ("address", c.c_char_p),
+        *_fields(c.c_uint32, "server ttl_ms"),
+        *_fields(c.c_char_p, "token pod_id ca_file server_name cert_file key_file"),
+        ("keeps_sets", c.c_bool),
+    ]
+
+
 class Options(c.Structure):
     _fields_ = [
-        ("server", c.c_uint32),
-        ("seed", c.c_uint64),
+        ("pod", LinkOptions),
+        ("other_addresses", c.c_char_p),
         *_fields(c.c_uint32, "min_copies patience_ms most_fills"),
+        ("tells_events", c.c_bool),
     ]
 
 
@@ -61,33 +71,23 @@ class Action(c.Structure):
         ("data", c.c_void_p),
         ("size", c.c_size_t),
         ("outcome", c.c_uint32),
-        *_fields(c.c_bool, "has_stamp wants_servers"),
+        ("has_stamp", c.c_bool),
         ("stamp", Stamp),
-        ("token", c.c_uint64),
-        ("set", Set),
-        ("shards", c.POINTER(c.c_uint32)),
-        ("shard_count", c.c_size_t),
+        ("event", c.POINTER(Event)),
     ]
 
 
-class Found(c.Structure):
-    _fields_ = [
-        ("shard", c.c_uint32),
-        ("primary", c.c_int32),
-        ("epoch", c.c_uint64),
-        ("set", Set),
-        ("vacant", c.c_bool),
-        ("home_count", c.c_uint32),
-        ("homes", Servers),
-    ]
-
-
-def set_and_homes(message: Any) -> dict[str, Any]:
-    """Those fields of an Event or a Found, from a ServeEvent or from Candidates."""
-    numbers = message.version, message.lost_through, message.born
-    marks = message.is_new, message.in_doubt
-    members = Set(*numbers, *marks, len(message.servers), Servers(*message.servers))
-    return {"set": members, "home_count": len(message.homes), "homes": Servers(*message.homes)}
+def message_of(event: Event) -> ServeEvent:
+    members = event.set
+    return ServeEvent(
+        **{name: getattr(event, name) for name in "kind shard token server within_ms".split()},
+        **{name: getattr(members, name) for name in "version lost_through born".split()},
+        is_new=members.is_new,
+        in_doubt=members.in_doubt,
+        servers=members.servers[: members.count],
+        homes=event.homes[: event.home_count],
+        reason=event.reason,
+    )
 
 
 def load(path: str | os.PathLike[str] | None) -> c.CDLL:
@@ -101,15 +101,13 @@ def load(path: str | os.PathLike[str] | None) -> c.CDLL:
         "open": [any_, any_],
         "load": [None, any_, u32, any_],
         "close": [None, any_],
-        "next": [c.c_bool, any_, u64, any_],
-        "due_us": [u64, any_],
+        "fd": [c.c_int, any_],
+        "next": [c.c_int, any_, any_],
+        "error": [c.c_char_p, any_],
         "write": [None, any_, u64, u32, any_, size],
         "read": [None, any_, u64, u32, any_, size],
         "receive": [c.c_char_p, any_, u32, any_, size],
         "finish": [None, any_, u64, any_, size, c.c_bool],
-        "event": [None, any_, any_],
-        "found": [None, any_, u64, any_, size, any_, size],
-        "judged": [None, any_, any_, size, u32],
     }
     for name, (result, *arguments) in signatures.items():
         function = getattr(library, f"tenure_replica_{name}")

@@ -8,7 +8,6 @@ import traceback
 from contextlib import suppress
 from pathlib import Path
 import tenure
-from tenure.serving import Serving
 from wire import Peers, digest, listen, noter, notes_in
 
 SET_FIELDS = "version", "lost_through", "in_doubt", "born", "is_new"
@@ -66,19 +65,17 @@ class Store:
         self.steps = []
 
 
-def next_event(link, *timeout, original=Serving.next_event):
-    if event := original(link, *timeout):
-        kind = tenure.ServeEvent.Kind.Name(event.kind)
-        fields = {name: getattr(event, name) for name in ("shard", "token", "server", *SET_FIELDS)}
-        note(kind, servers=list(event.servers), homes=list(event.homes), **fields)
-        if kind == "LOST_ALL":
-            held.clear()
-        elif kind == "LOST":
-            held.pop(event.shard)
-        elif kind not in ("DEAD", "ALIVE"):
-            row = [event.shard, event.token, list(event.servers), list(event.homes)]
-            held[event.shard] = row + [fields[name] for name in SET_FIELDS]
-    return event
+def note_event(event):
+    kind = tenure.ServeEvent.Kind.Name(event.kind)
+    fields = {name: getattr(event, name) for name in ("shard", "token", "server", *SET_FIELDS)}
+    note(kind, servers=list(event.servers), homes=list(event.homes), **fields)
+    if kind == "LOST_ALL":
+        held.clear()
+    elif kind == "LOST":
+        held.pop(event.shard)
+    elif kind not in ("DEAD", "ALIVE"):
+        row = [event.shard, event.token, list(event.servers), list(event.homes)]
+        held[event.shard] = row + [fields[name] for name in SET_FIELDS]
 
 
 async def main():
@@ -108,15 +105,16 @@ async def main():
             await asyncio.sleep(1)
         os._exit(1)
 
-    client, store = tenure.Client.for_dir(work / "pod"), Store(work / f"{server}.disk")
+    store = Store(work / f"{server}.disk")
     chosen = {name: options[name] for name in ("ttl", "min_copies", "library")}
-    replica = tenure.Replica(client, server, store, send, **chosen)
+    replica = tenure.Replica.for_dir(
+        work / "pod", server, store, send, on_event=note_event, **chosen
+    )
     async with await listen(work / f"{server}.sock", answer):
         await asyncio.gather(end_with_parent(), asyncio.to_thread(replica.run))
 
 
 note("begin", server=server, library="replica", keeps_sets=True)
-Serving.next_event = next_event
 logging.basicConfig(filename=work / f"{server}.log", format="%(asctime)s %(name)s %(message)s")
 try:
     asyncio.new_event_loop().run_until_complete(main())

@@ -1,9 +1,11 @@
-// Replicated shards for a storage daemon: the primary-copy protocol, with no I/O, threads or clock.
+// Replicated shards for a storage daemon: the primary-copy protocol, and its link with the pod.
 // Build with `pkg-config --cflags --libs tenure-replica`. docs/replica.md is the guide.
 //
-// Hand it what happens, and then call tenure_replica_next until that returns false, doing each
-// action. One thread at a time may use it, and one replica at a time may use a server's disk. It
-// copies the bytes that it is given.
+// Hand it what happens, and then call tenure_replica_next until that returns 0, doing each action.
+// It makes every call of the pod itself. You keep the disk, and carry its messages between servers.
+// Only tenure_replica_open and tenure_replica_close ever wait, and its only threads are those that
+// look up names, as in serve.h. One thread at a time may use it, and one replica at a time may use
+// a server's disk. It copies the bytes that it is given.
 #ifndef TENURE_REPLICA_H
 #define TENURE_REPLICA_H
 
@@ -16,14 +18,17 @@ extern "C" {
 
 struct tenure_replica;
 
-// A 0 in any but the first two chooses the default.
+// Only `pod` is needed, and a 0 in any other field chooses the default. The strings are copied.
 struct tenure_replica_options {
-  uint32_t server;
-  uint64_t seed;        // Random, and different each time that the daemon starts.
+  struct tenure_options pod;  // This server's own process. `keeps_sets` is implied.
+  // "host:port,host:port" of other processes. The replica learns them all from the first process
+  // that answers, so it needs these only to serve if it starts while its own process is down.
+  const char* other_addresses;
   uint32_t min_copies;  // The pod's. 2.
   // How long a copy may be silent before it is dropped, unless the pod has called it dead. 500.
   uint32_t patience_ms;
   uint32_t most_fills;  // At a time, from this server. 16.
+  bool tells_events;    // Return each event of the pod as a TENURE_DO_NOTE.
 };
 
 // Store one for each shard. A copy that has none, or one whose token is 0, is blank.
@@ -45,7 +50,8 @@ enum tenure_action_kind {
   // Carry `data` to tenure_replica_receive at `server`. It may be lost, repeated or overtaken.
   TENURE_DO_SEND = 1,
   TENURE_DO_ANSWER = 2,  // The call `id` has `outcome`, and its result is `data`.
-  TENURE_DO_LOG = 3,     // `data` says why `shard` waits and what an operator can do.
+  TENURE_DO_LOG = 3,     // Log `data`. It says what waits or has failed, and what to do about it.
+  TENURE_DO_NOTE = 4,    // The pod has said `event`. The replica has already acted on it.
 
   // Jobs, for this server's copy of `shard`. Store the `stamp` with each that `has_stamp`. Do the
   // jobs of one shard in order, and finish them in that order, each once it is synced. Never finish
@@ -58,29 +64,11 @@ enum tenure_action_kind {
   TENURE_DO_STAMP = 12,  // There is only the stamp to store.
   TENURE_DO_ERASE = 13,  // Delete the data. The old stamp must go first, and the new come last.
   // The result is piece number `piece` of the copy. A small shard is one piece. `data` is the
-  // result
-  // of applying the piece before, and is empty for the first.
+  // result of applying the piece before, and is empty for the first.
   TENURE_DO_READ_PIECE = 14,
   // Piece 1 begins a fill, and gives up any earlier one. The last piece has a stamp, and makes the
   // filled copy the shard's. Until then the disk must hold all that the old stamp stands for.
-  TENURE_DO_APPLY_PIECE = 15,
-
-  // Call the function of serve.h that has this name, with `shard`, `token` and perhaps `set`.
-  TENURE_DO_CHANGE_SET = 20,
-  TENURE_DO_TAKEN_OVER = 21,
-  TENURE_DO_RELEASE = 22,
-  TENURE_DO_RESIGN = 23,
-
-  // Calls of tenure.proto, to any process of the pod. One that fails needs no answer.
-  //
-  // For `shards`: Read with `early`, then GetCandidates with `partial`, and then Status if
-  // `wants_servers`. Keep to that order, and pass `id` and the results to tenure_replica_found.
-  TENURE_DO_LOOK_UP = 30,
-  // SetCandidates with `interim`, for `shard`, `token` and `set`. If the set has no servers, the
-  // entry says `unchanged`. Pass `data` and the verdict to tenure_replica_judged.
-  TENURE_DO_CALL_AS_INTERIM = 31,
-  // Propose `server` for `shard` in the coming epoch, with `set.lost_through`.
-  TENURE_DO_PROPOSE = 32
+  TENURE_DO_APPLY_PIECE = 15
 };
 
 // A job's `data` lasts until it is finished. All other pointers last until the next action.
@@ -89,41 +77,34 @@ struct tenure_action {
   uint32_t shard;
   uint32_t server;
   uint32_t piece;
-  uint64_t id;  // Of a call, a job or a lookup.
+  uint64_t id;  // Of a call or a job.
   const char* data;
   size_t size;
   enum tenure_outcome outcome;
   bool has_stamp;
-  bool wants_servers;
   struct tenure_stamp stamp;
-  uint64_t token;
-  struct tenure_set set;
-  const uint32_t* shards;
-  size_t shard_count;
+  const struct tenure_event* event;
 };
 
-// What a lookup has found of one shard.
-struct tenure_found {
-  uint32_t shard;
-  int32_t primary;  // -1: none.
-  uint64_t epoch;   // Of the read.
-  struct tenure_set set;
-  bool vacant;
-  uint32_t home_count;
-  uint32_t homes[TENURE_MAX_SERVERS];
-};
-
+// It never returns NULL: tenure_replica_next reports errors. That function's first call begins a
+// new run of the daemon, which ends any earlier one on this server.
 struct tenure_replica* tenure_replica_open(const struct tenure_replica_options* options);
 // Once for each copy on the disk, before any other call.
 void tenure_replica_load(struct tenure_replica* replica, uint32_t shard,
                          const struct tenure_stamp* stamp);
+// Has the shards fail over at once, and frees the replica. It waits for up to the ttl, or a second.
 void tenure_replica_close(struct tenure_replica* replica);
 
-// Returns whether there is an action. `now_us` is any monotonic time in microseconds. Call it again
-// by tenure_replica_due_us at the latest.
-bool tenure_replica_next(struct tenure_replica* replica, uint64_t now_us,
-                         struct tenure_action* action);
-uint64_t tenure_replica_due_us(const struct tenure_replica* replica);
+// Whenever this is readable, call tenure_replica_next until that returns 0. It never changes.
+int tenure_replica_fd(const struct tenure_replica* replica);
+
+// Returns 1 with an action, 0 if there is none now, or -1 if the replica has ended for good, as
+// when a newer run has begun. It also tells the pod that the daemon is well, so call it from the
+// loop that serves the data.
+int tenure_replica_next(struct tenure_replica* replica, struct tenure_action* action);
+
+// Why the replica has ended, or why it has no link with its own process now. NULL if all is well.
+const char* tenure_replica_error(const struct tenure_replica* replica);
 
 // From clients. Each `call` gets one TENURE_DO_ANSWER. Reads and writes are linearizable.
 void tenure_replica_write(struct tenure_replica* replica, uint64_t call, uint32_t shard,
@@ -138,16 +119,6 @@ const char* tenure_replica_receive(struct tenure_replica* replica, uint32_t from
 // `is_last` counts only for a TENURE_DO_READ_PIECE.
 void tenure_replica_finish(struct tenure_replica* replica, uint64_t job, const void* result,
                            size_t size, bool is_last);
-
-// Every event of a link that was opened with `keeps_sets`.
-void tenure_replica_event(struct tenure_replica* replica, const struct tenure_event* event);
-// Leave out the shards whose groups did not answer. `servers` are all that have not been removed.
-void tenure_replica_found(struct tenure_replica* replica, uint64_t id,
-                          const struct tenure_found* found, size_t count, const uint32_t* servers,
-                          size_t server_count);
-// `verdict` is numbered as in SetCandidatesResponse.
-void tenure_replica_judged(struct tenure_replica* replica, const void* data, size_t size,
-                           uint32_t verdict);
 
 #ifdef __cplusplus
 }

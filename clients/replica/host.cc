@@ -1,0 +1,160 @@
+#include "host.h"
+
+#include <sys/epoll.h>
+
+#include <array>
+#include <random>
+
+#include "base/check.h"
+#include "base/huge_pages.h"
+
+namespace tenure::replica {
+namespace {
+
+using serve::Clock;
+
+// A user who works through many actions is well, and the pod must hear that.
+constexpr auto kMostBetweenHearings = 1ms;
+// The first shards of a large failover are fenced while the rest are still being read.
+constexpr size_t kMostEventsInStep = 4096;
+
+uint64_t random_number() {
+  std::random_device device;
+  return std::uniform_int_distribution<uint64_t>(1)(device);
+}
+
+Options core_options(const tenure_replica_options& given) {
+  Options options{
+      .self = ServerId(given.pod.server), .seed = random_number(), .advise = prefer_huge_pages};
+  if (given.min_copies != 0) options.min_copies = given.min_copies;
+  if (given.patience_ms != 0) options.patience = std::chrono::milliseconds(given.patience_ms);
+  if (given.most_fills != 0) options.most_fills = given.most_fills;
+  return options;
+}
+
+tenure_options keeping_sets(tenure_options options) {
+  options.keeps_sets = true;
+  return options;
+}
+
+Event event_from_c(const tenure_event& event) {
+  const tenure_set& set = event.set;
+  return {static_cast<Event::Kind>(event.kind),
+          event.shard,
+          Epoch(event.token),
+          {.version = set.version,
+           .members = Servers(set.servers, set.servers + set.count),
+           .homes = Servers(event.homes, event.homes + event.home_count),
+           .lost_through = Epoch(set.lost_through),
+           .born = Epoch(set.born),
+           .is_new = set.is_new || set.version == 0,
+           .is_in_doubt = set.in_doubt},
+          ServerId(event.server)};
+}
+
+}  // namespace
+
+Host::Host(const tenure_replica_options& options)
+    : server_(options.pod.server),
+      tells_events_(options.tells_events),
+      core_(core_options(options)),
+      link_(keeping_sets(options.pod)),
+      caller_(server_, random_number()) {
+  if (const serve::Tried<> opened = open(options); !opened) error_ = opened.error().why;
+  has_ended_ = !error_.empty();
+  poller_.set_timer({});
+  core_.begin_step({});
+}
+
+serve::Tried<> Host::open(const tenure_replica_options& options) {
+  if (serve::Tried<> opened = poller_.open(); !opened) return opened;
+  if (link_.endpoint().resolver == nullptr) return serve::trouble(link_.error());
+  const char* const others = options.other_addresses != nullptr ? options.other_addresses : "";
+  if (serve::Tried<> opened = caller_.open(link_.endpoint(), others); !opened) return opened;
+  for (const int inner : {link_.descriptor(), caller_.descriptor()}) {
+    epoll_event interest{.events = EPOLLIN, .data = {.fd = inner}};
+    if (::epoll_ctl(descriptor(), EPOLL_CTL_ADD, inner, &interest) < 0)
+      return serve::trouble(last_error());
+  }
+  return {};
+}
+
+void Host::finish(JobId job, Data result, bool is_last) {
+  core().finish(job, std::move(result), is_last);
+  actions_.forget(job);
+}
+
+int Host::next(tenure_action& action) {
+  while (!has_ended_) {
+    const Clock::time_point now = Clock::now();
+    if (actions_.empty() || now >= heard_at_ + kMostBetweenHearings) hear_pod(now);
+    if (has_ended_) break;
+    if (!actions_.empty()) {
+      action = actions_.pop();
+      return 1;
+    }
+    if (!has_input_ && now < tick_due_) {
+      poller_.set_timer(tick_due_);
+      return 0;
+    }
+    take_step(now);
+    if (actions_.empty()) continue;
+    action = actions_.pop();
+    return 1;
+  }
+  return -1;
+}
+
+void Host::hear_pod(Clock::time_point now) {
+  heard_at_ = now;
+  std::array<epoll_event, 3> ready{};
+  const int count = ::epoll_wait(descriptor(), ready.data(), ready.size(), 0);
+  for (const epoll_event& one : std::span(ready).first(std::max(count, 0))) {
+    if (one.data.fd == link_.descriptor()) take_events();
+    if (one.data.fd != caller_.descriptor()) continue;
+    PodCaller::News news = caller_.advance();
+    for (const LookupAnswer& answer : news.found) core().take(answer);
+    for (const auto& [call, verdict] : news.judged) core().take(call, verdict);
+    if (!news.trouble.empty()) actions_.add_log(std::move(news.trouble));
+  }
+}
+
+void Host::take_events() {
+  events_.clear();
+  int got = 0;
+  for (tenure_event event; events_.size() < kMostEventsInStep && (got = link_.next(event)) > 0;) {
+    events_.push_back(event_from_c(event));
+    if (tells_events_) actions_.add_note(event);
+  }
+  if (got > 0) link_.wake();
+  has_ended_ = got < 0;
+  if (!events_.empty()) core().take(events_);
+}
+
+// A tick belongs to the first step that begins once it is due.
+void Host::take_step(Clock::time_point now) {
+  Output& output = core_.end_step();
+  const Clock::time_point due(output.next_step.time_since_epoch());
+  ask(output.stream);
+  caller_.add(output);
+  actions_.add(output);
+  has_input_ = now >= due;
+  tick_due_ = due;
+  core_.begin_step(Instant(now.time_since_epoch()));
+}
+
+void Host::ask(const StreamRequest& request) {
+  for (const SetChange& change : request.changes) {
+    tenure_set set{.version = change.version,
+                   .lost_through = change.lost_through.value,
+                   .count = static_cast<uint32_t>(change.members.size())};
+    TENURE_CHECK(set.count <= TENURE_MAX_SERVERS);
+    std::ranges::transform(change.members, set.servers, &ServerId::value);
+    link_.change_set(change.shard, change.token.value, set);
+  }
+  for (const auto& [shard, token] : request.taken_over) link_.taken_over(shard, token.value);
+  for (const auto& [shard, token] : request.releases) link_.release(shard, token.value);
+  for (const auto& [shard, token] : request.resignations) link_.resign(shard, token.value);
+}
+
+}  // namespace tenure::replica

@@ -1,0 +1,52 @@
+#pragma once
+
+#include "actions.h"
+#include "link.h"
+#include "pod_caller.h"
+#include "replica/replica.h"
+
+namespace tenure::replica {
+
+// A Replica with its clock, its Serve stream and its other calls of the pod. tenure/replica.h
+// states the contract. A step is always open for the user's inputs, and `next` ends it.
+class Host {
+ public:
+  explicit Host(const tenure_replica_options& options);
+
+  ServerId server() const { return server_; }
+  int descriptor() const { return poller_.descriptor(); }
+  const char* error() const { return error_.empty() ? link_.error() : error_.c_str(); }
+
+  // For an input, which the next call of `next` then acts on.
+  Replica& core() {
+    has_input_ = true;
+    return core_;
+  }
+  void finish(JobId job, Data result, bool is_last);
+  int next(tenure_action& action);
+  void leave() { link_.leave(); }
+
+ private:
+  serve::Tried<> open(const tenure_replica_options& options);
+  void hear_pod(serve::Clock::time_point now);
+  void take_events();
+  void take_step(serve::Clock::time_point now);
+  void ask(const StreamRequest& request);
+
+  const ServerId server_;
+  const bool tells_events_;
+  Replica core_;
+  Actions actions_;
+  serve::Poller poller_;  // It has those of the next two.
+  serve::Link link_;
+  PodCaller caller_;
+
+  std::vector<Event> events_;  // Only to keep the room.
+  bool has_input_ = true;
+  bool has_ended_ = false;
+  serve::Clock::time_point tick_due_;
+  serve::Clock::time_point heard_at_;
+  std::string error_;  // Of the options.
+};
+
+}  // namespace tenure::replica
