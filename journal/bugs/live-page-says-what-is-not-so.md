@@ -5,7 +5,7 @@
 | Showed | Cause | Fix |
 |---|---|---|
 | A created shard's number gave another shard's history | The field dropped what lay beyond the map's total | It takes any input, and says when no shard has it |
-| "Every group is settling", while `tenure status` counted half | The page had a rule of its own | The server sets `Group.settling` by the commands' rule, in `src/server/settling` |
+| "Every group is settling", while `tenure status` counted half | The page had a rule of its own | The server sets `Group.settling` by the commands' rule, in `src/server/diagnosis` |
 | No shard lacked a primary while no leader answered for 625 | It summed only what leaders told | It names the rest |
 | Hundreds of shards "failed over" in an announced restart | A new token on the same server counted | `shards_failed_over` counts moves from one server to another |
 | Neither a restart nor a drain showed, nor a memory that hangs | It did not read those fields | It does |

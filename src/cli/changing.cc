@@ -5,12 +5,12 @@
 #include <thread>
 
 #include "base/clock.h"
-#include "cli/remote/diagnosis.h"
 #include "cli/remote/full_status.h"
 #include "cli/remote/output.h"
 #include "cli/remote/text.h"
 #include "pod/settings.h"
 #include "server/config/pod_file.h"
+#include "server/diagnosis/diagnosis.h"
 
 namespace tenure::cli {
 namespace {

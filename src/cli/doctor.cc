@@ -6,15 +6,15 @@
 #include <thread>
 
 #include "cli/remote/beginning.h"
-#include "cli/remote/diagnosis.h"
 #include "cli/remote/key_survey.h"
 #include "cli/remote/output.h"
 #include "cli/remote/path_survey.h"
 #include "cli/remote/protocol_survey.h"
 #include "cli/remote/steady_status.h"
 #include "cli/remote/text.h"
-#include "cli/remote/zones.h"
 #include "cli/target.h"
+#include "server/diagnosis/diagnosis.h"
+#include "server/diagnosis/zones.h"
 
 namespace tenure::cli::doctor_command {
 namespace {
@@ -82,6 +82,27 @@ void print_priority(const v1::StatusResponse& status) {
       "as the timeout moves shards. Start tenure-server with LimitRTPRIO=1, as the shipped unit "
       "does, or after `ulimit -r 1`.\n",
       name_all("server", servers));
+}
+
+Json zones_json(const v1::StatusResponse& status) {
+  Json zones = Json::array();
+  for (const ZoneLoss& loss : zone_losses(status)) {
+    zones.push_back({{"zone", loss.zone},
+                     {"servers", loss.servers},
+                     {"loss_stops_groups", loss.stopped_groups},
+                     {"loss_stops_shards", loss.stopped_shards},
+                     {"loss_stops_map", loss.stops_map}});
+  }
+  return zones;
+}
+
+std::string zones_text(const v1::StatusResponse& status) {
+  std::vector<Row> rows = {{"ZONE", "SERVERS", "SHARDS", "WHAT"}};
+  for (const ZoneLoss& loss : zone_losses(status)) {
+    rows.push_back({std::to_string(loss.zone), std::to_string(loss.servers.size()),
+                    std::to_string(loss.stopped_shards), name_stopped(loss)});
+  }
+  return rows.size() == 1 ? "" : "\nThe loss of a whole zone would now stop:\n" + table(rows);
 }
 
 Json report_on(const v1::StatusResponse& status, const Survey& survey) {

@@ -2,12 +2,12 @@
 #include <future>
 #include <map>
 
-#include "cli/remote/diagnosis.h"
 #include "cli/remote/output.h"
 #include "cli/remote/text.h"
 #include "cli/target.h"
 #include "client/coming_epoch.h"
 #include "pod/calls.h"
+#include "server/diagnosis/diagnosis.h"
 
 namespace tenure::cli::propose_command {
 namespace {

@@ -1,11 +1,11 @@
 #include <numeric>
 
 #include "cli/changing.h"
-#include "cli/remote/diagnosis.h"
 #include "cli/remote/status_lag.h"
 #include "cli/remote/text.h"
 #include "pod/calls.h"
 #include "pod/change_calls.h"
+#include "server/diagnosis/diagnosis.h"
 
 namespace tenure::cli::restart_command {
 namespace {

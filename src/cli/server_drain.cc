@@ -2,13 +2,13 @@
 #include <sys/utsname.h>
 #include <unistd.h>
 
-#include "cli/remote/diagnosis.h"
 #include "cli/remote/output.h"
 #include "cli/remote/shard_numbers.h"
 #include "cli/remote/status_lag.h"
 #include "cli/remote/text.h"
 #include "cli/server.h"
 #include "server/config/secrets.h"
+#include "server/diagnosis/diagnosis.h"
 
 namespace tenure::cli {
 namespace {

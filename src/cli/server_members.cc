@@ -3,11 +3,11 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
-#include "cli/remote/diagnosis.h"
 #include "cli/remote/key_survey.h"
 #include "cli/remote/status_lag.h"
 #include "cli/remote/text.h"
 #include "cli/server.h"
+#include "server/diagnosis/diagnosis.h"
 #include "server/launch/join.h"
 #include "server/launch/local_pod.h"
 #include "server/launch/pod_json.h"

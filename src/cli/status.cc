@@ -1,11 +1,11 @@
 #include <algorithm>
 #include <map>
 
-#include "cli/remote/diagnosis.h"
 #include "cli/remote/output.h"
 #include "cli/remote/shard_numbers.h"
 #include "cli/remote/text.h"
 #include "cli/target.h"
+#include "server/diagnosis/diagnosis.h"
 
 namespace tenure::cli::status_command {
 namespace {

@@ -2,7 +2,7 @@ find_package(OpenSSL REQUIRED GLOBAL)
 
 add_subdirectory(colocation)
 add_subdirectory(config)
-add_subdirectory(settling)
+add_subdirectory(diagnosis)
 add_subdirectory(tls)
 add_subdirectory(daemon)
 add_subdirectory(api)

@@ -1,8 +1,8 @@
-#include "cli/remote/diagnosis.h"
+#include "server/diagnosis/diagnosis.h"
 
 #include <gmock/gmock.h>
 
-#include "cli/remote/zones.h"
+#include "server/diagnosis/zones.h"
 
 namespace tenure::cli {
 namespace {
@@ -60,7 +60,7 @@ TEST(Diagnosis, CountsTheShardsWhoseCopiesAllLieInAZone) {
   last.set_shard(17);
   EXPECT_EQ(zone_losses(status).at(0).stopped_shards, 0);
   EXPECT_EQ(zone_losses(status).at(1).stopped_shards, 9);
-  EXPECT_THAT(zones_text(status), HasSubstr("such as 17"));
+  EXPECT_THAT(name_stopped(zone_losses(status).at(1)), HasSubstr("such as 17"));
 }
 
 TEST(Diagnosis, NamesTheServerThatAMoveWaitsFor) {

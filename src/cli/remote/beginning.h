@@ -6,8 +6,8 @@
 #include <map>
 
 #include "base/result.h"
-#include "cli/remote/diagnosis.h"
 #include "client/options.h"
+#include "server/diagnosis/diagnosis.h"
 
 namespace tenure::cli {
 

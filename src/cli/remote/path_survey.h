@@ -5,8 +5,8 @@
 #include <map>
 #include <set>
 
-#include "cli/remote/diagnosis.h"
 #include "client/options.h"
+#include "server/diagnosis/diagnosis.h"
 
 namespace tenure::cli {
 

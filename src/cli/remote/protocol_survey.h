@@ -1,8 +1,8 @@
 // Programs whose protocols differ refuse each other, so a pod's status shows them as down.
 #pragma once
 
-#include "cli/remote/diagnosis.h"
 #include "client/options.h"
+#include "server/diagnosis/diagnosis.h"
 
 namespace tenure::cli {
 

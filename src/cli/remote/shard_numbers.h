@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "server/settling/settling.h"
+#include "server/diagnosis/settling.h"
 
 namespace tenure::cli {
 

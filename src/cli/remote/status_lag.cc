@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "cli/remote/diagnosis.h"
+#include "server/diagnosis/diagnosis.h"
 
 namespace tenure::cli {
 

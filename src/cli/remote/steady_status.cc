@@ -4,7 +4,7 @@
 #include <thread>
 
 #include "base/clock.h"
-#include "cli/remote/diagnosis.h"
+#include "server/diagnosis/diagnosis.h"
 
 namespace tenure::cli {
 namespace {

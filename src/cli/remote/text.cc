@@ -46,17 +46,6 @@ void drop_default_labels(std::vector<Row>& rows) {
   }
 }
 
-std::string ranges(std::vector<uint32_t> numbers) {
-  std::ranges::sort(numbers);
-  std::string text;
-  for (size_t first = 0, last = 0; first < numbers.size(); first = ++last) {
-    while (last + 1 < numbers.size() && numbers[last + 1] <= numbers[last] + 1) ++last;
-    text += fmt::format("{}{}", text.empty() ? "" : ",", numbers[first]);
-    if (numbers[last] != numbers[first]) text += fmt::format("-{}", numbers[last]);
-  }
-  return text.empty() ? "-" : text;
-}
-
 Result<std::vector<uint32_t>> parse_ranges(std::string_view text, size_t most) {
   std::vector<uint32_t> numbers;
   for (size_t begin = 0; begin <= text.size();) {
@@ -90,10 +79,6 @@ Result<std::vector<uint32_t>> parse_shards(std::string_view text, size_t most) {
       "'{}' seems to have a comma within a number. Write 250000 for 250,000, and list shards in "
       "rising order, with no leading zeros",
       text);
-}
-
-std::string name_all(std::string_view noun, const std::vector<uint32_t>& numbers) {
-  return fmt::format("{}{} {}", noun, numbers.size() == 1 ? "" : "s", ranges(numbers));
 }
 
 std::string primary_text(int32_t primary) { return primary < 0 ? "none" : std::to_string(primary); }

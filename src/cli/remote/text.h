@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "server/diagnosis/wording.h"
 
 namespace tenure::cli {
 
@@ -17,15 +18,11 @@ std::string table(const std::vector<Row>& rows);
 // Takes out the columns ZONE and WEIGHT, each if it has only the default.
 void drop_default_labels(std::vector<Row>& rows);
 
-// As "0-3,7", or "-" for none.
-std::string ranges(std::vector<uint32_t> numbers);
-// The numbers in such a list, in its order.
+// The numbers in a list such as "0-3,7", in its order.
 Result<std::vector<uint32_t>> parse_ranges(std::string_view text, size_t most);
 // For shards that are to change. It refuses what looks like "250,017" or "250,100-259,999".
 Result<std::vector<uint32_t>> parse_shards(std::string_view text, size_t most);
 
-// As "group 3" or "groups 3-5".
-std::string name_all(std::string_view noun, const std::vector<uint32_t>& numbers);
 std::string primary_text(int32_t primary);
 
 }  // namespace tenure::cli

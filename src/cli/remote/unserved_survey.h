@@ -1,7 +1,7 @@
 // Only a server's own process knows which shards its storage daemon holds and does not serve.
 #pragma once
 
-#include "cli/remote/diagnosis.h"
+#include "server/diagnosis/diagnosis.h"
 #include "tenure.pb.h"
 
 namespace tenure::cli {

@@ -14,4 +14,4 @@ target_link_libraries(tenure_standard_proto PUBLIC tenure_messages)
 
 pkg_check_modules(NGHTTP2 REQUIRED IMPORTED_TARGET GLOBAL libnghttp2)
 tenure_library(api tenure_config tenure_daemon tenure_fabric tenure_pod tenure_standard_proto PkgConfig::NGHTTP2
-               tenure_settling tenure_tls OpenSSL::SSL)
+               tenure_diagnosis tenure_tls OpenSSL::SSL)

@@ -7,7 +7,7 @@
 #include "server/api/messages.h"
 #include "server/config/version.h"
 #include "server/daemon/dismissal.h"
-#include "server/settling/settling.h"
+#include "server/diagnosis/settling.h"
 
 namespace tenure::server {
 namespace {

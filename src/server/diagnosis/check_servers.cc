@@ -4,10 +4,10 @@
 #include <map>
 #include <set>
 
-#include "cli/remote/checks.h"
-#include "cli/remote/text.h"
+#include "server/diagnosis/checks.h"
+#include "server/diagnosis/wording.h"
 
-namespace tenure::cli {
+namespace tenure {
 namespace {
 
 using Group = v1::StatusResponse::Group;
@@ -121,4 +121,4 @@ void look_at_servers(std::vector<Finding>& findings, const v1::StatusResponse& s
   look_for_absentees(findings, status);
 }
 
-}  // namespace tenure::cli
+}  // namespace tenure

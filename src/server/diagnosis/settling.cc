@@ -1,4 +1,4 @@
-#include "server/settling/settling.h"
+#include "server/diagnosis/settling.h"
 
 #include <algorithm>
 

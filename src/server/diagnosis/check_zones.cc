@@ -3,12 +3,11 @@
 #include <algorithm>
 #include <map>
 
-#include "cli/remote/checks.h"
-#include "cli/remote/shard_numbers.h"
-#include "cli/remote/text.h"
-#include "cli/remote/zones.h"
+#include "server/diagnosis/checks.h"
+#include "server/diagnosis/wording.h"
+#include "server/diagnosis/zones.h"
 
-namespace tenure::cli {
+namespace tenure {
 namespace {
 
 int count_in(const ZoneLoss& zone, const google::protobuf::RepeatedField<uint32_t>& memories) {
@@ -30,6 +29,8 @@ std::string name_logs(const std::vector<uint32_t>& groups, bool with_map) {
   return name_all("group", groups) + (with_map ? " and the pod map's log" : "");
 }
 
+}  // namespace
+
 std::string name_stopped(const ZoneLoss& loss) {
   std::string logs = name_logs(loss.stopped_groups, loss.stops_map);
   if (!loss.shard_without_copy) return logs;
@@ -37,8 +38,6 @@ std::string name_stopped(const ZoneLoss& loss) {
                      loss.stopped_groups.empty() && !loss.stops_map ? "" : logs + ", and ",
                      *loss.shard_without_copy);
 }
-
-}  // namespace
 
 std::vector<ZoneLoss> zone_losses(const v1::StatusResponse& status) {
   std::map<uint32_t, std::vector<uint32_t>> zones;
@@ -94,25 +93,4 @@ void look_at_zones(std::vector<Finding>& findings, const v1::StatusResponse& sta
   }
 }
 
-Json zones_json(const v1::StatusResponse& status) {
-  Json zones = Json::array();
-  for (const ZoneLoss& loss : zone_losses(status)) {
-    zones.push_back({{"zone", loss.zone},
-                     {"servers", loss.servers},
-                     {"loss_stops_groups", loss.stopped_groups},
-                     {"loss_stops_shards", loss.stopped_shards},
-                     {"loss_stops_map", loss.stops_map}});
-  }
-  return zones;
-}
-
-std::string zones_text(const v1::StatusResponse& status) {
-  std::vector<Row> rows = {{"ZONE", "SERVERS", "SHARDS", "WHAT"}};
-  for (const ZoneLoss& loss : zone_losses(status)) {
-    rows.push_back({std::to_string(loss.zone), std::to_string(loss.servers.size()),
-                    std::to_string(loss.stopped_shards), name_stopped(loss)});
-  }
-  return rows.size() == 1 ? "" : "\nThe loss of a whole zone would now stop:\n" + table(rows);
-}
-
-}  // namespace tenure::cli
+}  // namespace tenure

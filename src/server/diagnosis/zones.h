@@ -1,10 +1,9 @@
 // What the loss of a whole zone would stop, by a pod's status. No I/O.
 #pragma once
 
-#include "cli/remote/diagnosis.h"
-#include "cli/remote/output.h"
+#include "server/diagnosis/diagnosis.h"
 
-namespace tenure::cli {
+namespace tenure {
 
 // Of its processes and its memories together, on top of what is down already. It names only what
 // works now.
@@ -19,8 +18,7 @@ struct ZoneLoss {
 
 // Empty for a pod of one zone.
 std::vector<ZoneLoss> zone_losses(const v1::StatusResponse& status);
-Json zones_json(const v1::StatusResponse& status);
-// Empty likewise.
-std::string zones_text(const v1::StatusResponse& status);
+// As "groups 0-3 and the pod map's log".
+std::string name_stopped(const ZoneLoss& loss);
 
-}  // namespace tenure::cli
+}  // namespace tenure

@@ -1,10 +1,10 @@
 #include <algorithm>
 #include <utility>
 
-#include "cli/remote/checks.h"
-#include "cli/remote/text.h"
+#include "server/diagnosis/checks.h"
+#include "server/diagnosis/wording.h"
 
-namespace tenure::cli {
+namespace tenure {
 namespace {
 
 using Group = v1::StatusResponse::Group;
@@ -65,4 +65,4 @@ void look_at_map_log(std::vector<Finding>& findings, const v1::StatusResponse& s
   if (!status.map_log().trouble().empty()) findings.push_back(describe_map_log(status));
 }
 
-}  // namespace tenure::cli
+}  // namespace tenure

@@ -2,10 +2,10 @@
 #include <map>
 #include <utility>
 
-#include "cli/remote/checks.h"
-#include "cli/remote/text.h"
+#include "server/diagnosis/checks.h"
+#include "server/diagnosis/wording.h"
 
-namespace tenure::cli {
+namespace tenure {
 namespace {
 
 using Group = v1::StatusResponse::Group;
@@ -123,4 +123,4 @@ void look_at_changes(std::vector<Finding>& findings, const v1::StatusResponse& s
   look_at_removals(findings, status);
 }
 
-}  // namespace tenure::cli
+}  // namespace tenure

@@ -4,11 +4,10 @@
 #include <utility>
 
 #include "base/status_words.h"
-#include "cli/remote/checks.h"
-#include "cli/remote/shard_numbers.h"
-#include "cli/remote/text.h"
+#include "server/diagnosis/checks.h"
+#include "server/diagnosis/wording.h"
 
-namespace tenure::cli {
+namespace tenure {
 namespace {
 
 using Group = v1::StatusResponse::Group;
@@ -281,4 +280,4 @@ void look_at_groups(std::vector<Finding>& findings, const v1::StatusResponse& st
   }
 }
 
-}  // namespace tenure::cli
+}  // namespace tenure

@@ -4,9 +4,9 @@
 #include <functional>
 #include <string_view>
 
-#include "cli/remote/diagnosis.h"
+#include "server/diagnosis/diagnosis.h"
 
-namespace tenure::cli {
+namespace tenure {
 
 // Groups that are stopped or weakened, and shards without a primary.
 void look_at_groups(std::vector<Finding>& findings, const v1::StatusResponse& status);
@@ -37,4 +37,4 @@ std::string slow_disk_remedy(const std::vector<uint32_t>& servers);
 // The servers to name in one `tenure vouch` that resumes every log that waits.
 std::string heirs_in(const v1::StatusResponse& status);
 
-}  // namespace tenure::cli
+}  // namespace tenure

@@ -1,4 +1,5 @@
-// What a pod's status means for its operator. No I/O.
+// What a pod's status means for its operator. The commands and the live page both go by this
+// folder, so that they cannot disagree. No I/O.
 #pragma once
 
 #include <cstdint>
@@ -6,9 +7,9 @@
 #include <string>
 #include <vector>
 
-#include "server/settling/settling.h"
+#include "server/diagnosis/settling.h"
 
-namespace tenure::cli {
+namespace tenure {
 
 struct Finding {
   enum class Severity { kWarning, kCritical };  // Critical: some shards are not being served.
@@ -32,4 +33,4 @@ std::vector<Finding> diagnose(const v1::StatusResponse& status);
 // That of servers which are down, and may have history that a group lacks.
 std::optional<Finding> find_removal_held_by_history(const v1::StatusResponse& status);
 
-}  // namespace tenure::cli
+}  // namespace tenure

@@ -1,14 +1,14 @@
-#include "cli/remote/diagnosis.h"
+#include "server/diagnosis/diagnosis.h"
 
 #include <algorithm>
 #include <functional>
 #include <set>
 #include <utility>
 
-#include "cli/remote/checks.h"
-#include "cli/remote/text.h"
+#include "server/diagnosis/checks.h"
+#include "server/diagnosis/wording.h"
 
-namespace tenure::cli {
+namespace tenure {
 namespace {
 
 using Group = v1::StatusResponse::Group;
@@ -55,4 +55,4 @@ std::vector<Finding> diagnose(const v1::StatusResponse& status) {
   return findings;
 }
 
-}  // namespace tenure::cli
+}  // namespace tenure

@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
-#include "cli/remote/checks.h"
-#include "cli/remote/text.h"
+#include "server/diagnosis/checks.h"
+#include "server/diagnosis/wording.h"
 
-namespace tenure::cli {
+namespace tenure {
 
 std::string short_sets_text(const v1::StatusResponse& status) {
   uint64_t all = 0;
@@ -44,4 +44,4 @@ void look_at_maintenance(std::vector<Finding>& findings, const v1::StatusRespons
        "or make others, and add them."});
 }
 
-}  // namespace tenure::cli
+}  // namespace tenure

@@ -1,0 +1,1 @@
+tenure_library(diagnosis tenure_base tenure_messages)

@@ -1,1 +1,0 @@
-tenure_library(settling tenure_base tenure_messages)
