@@ -4,7 +4,7 @@ import itertools
 import re
 
 import tenure_pb2 as pb
-from local_pod import eventually
+from local_pod import SLOW_TO_SUSPECT, TENURE, eventually
 from scrapes import firing, scrape, total
 from test_malformed_serve import SERVER, change, pod, serve
 from test_runbook import doctor_says
@@ -65,3 +65,13 @@ def test_a_shard_is_reported_until_its_primary_serves_it_or_another_can(pod, ser
     requests.put(pb.ServeRequest(id=next(ids), taken_over=[tenure_of(with_record)]))
     assert alerts_once(pod, 0, 0) == set()
     assert "storage daemon" not in pod.cli("doctor", check=False).stdout
+
+
+def test_the_stand_in_daemon_reports_its_takeovers(make_pod, spawn):
+    pod = make_pod(keepalive="true", **SLOW_TO_SUSPECT)
+    for id in pod.servers:
+        spawn([TENURE, "serve", id, "--dir", pod.dir, "--ttl-ms", 60_000])
+    eventually(lambda: min(pod.read().primaries) >= 0, "every shard has a primary")
+    overdue = pod.epoch_now() + 7000 // pod.shape.epoch_ms
+    eventually(lambda: pod.epoch_now() > overdue, "the time for a takeover has passed")
+    eventually(lambda: pod.cli("doctor", check=False).returncode == 0, "doctor is content")

@@ -33,7 +33,8 @@ std::vector<Finding> UnservedSurvey::findings() const {
                      remedy});
   };
   report(not_taken_over_, "has not taken over",
-         "Read its log. Start any copy that it waits for, or restart it if it is stuck. See "
+         "Read its log. Start any copy that it waits for, or restart it if it is stuck. If it "
+         "serves them, have it report each takeover. See "
          "TenureShardsNotTakenOver in docs/runbook.md.");
   report(resigned_, "has resigned and still holds",
          "Start or undrain another member of the set, which `tenure shard show` gives, or mend the "
