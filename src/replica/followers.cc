@@ -70,6 +70,13 @@ void remind(Context& context, Shard& shard, Follower& follower) {
   check(context, shard, follower);
 }
 
+Servers members_and_homes(const Set& set) {
+  Servers all = set.members;
+  std::ranges::copy_if(set.homes, std::back_inserter(all),
+                       [&](ServerId home) { return !has(set.members, home); });
+  return all;
+}
+
 }  // namespace
 
 Follower& fence(Context& context, Shard& shard, ServerId server, Follower::Role role) {
@@ -155,6 +162,7 @@ void note_report(Shard& shard, Follower& follower, const Report& report) {
 bool count_silence(Context& context, Shard& shard, bool is_slow_round) {
   Tenure& tenure = shard.tenure;
   bool is_any_due = false;
+  bool has_silent_member = false;
   for (Follower& follower : tenure.followers) {
     const bool owes = lacks_something(tenure, follower) || follower.round < follower.sent_round;
     if (!owes || follower.is_cut_off) continue;
@@ -165,6 +173,13 @@ bool count_silence(Context& context, Shard& shard, bool is_slow_round) {
     if (is_slow_round || std::has_single_bit(follower.silence) ||
         follower.silence % (context.pace.patience / 4) == 0)
       remind(context, shard, follower);
+    has_silent_member |= follower.role == Follower::Role::kMember;
+  }
+  if (has_silent_member) {
+    for (const ServerId server : members_and_homes(tenure.set)) {
+      if (server != context.self)
+        context.peers.probe(server, context.now, context.pace.between_probes);
+    }
   }
   return is_any_due;
 }
@@ -184,6 +199,16 @@ bool has_unexplained_silence(Context& context, const Tenure& tenure, Tick for_at
     return follower.role == Follower::Role::kMember && follower.server != context.self &&
            !follower.is_cut_off && !context.peers[follower.server].is_dead &&
            follower.silence >= context.pace.patience && follower.silence < for_at_most;
+  });
+}
+
+size_t servers_within_reach(Context& context, const Tenure& tenure) {
+  const Tick lately = context.pace.life_of_reply;
+  return std::ranges::count_if(members_and_homes(tenure.set), [&](ServerId server) {
+    const Follower* follower = tenure.find(server);
+    if (follower != nullptr && follower->silence >= lately) return false;
+    const std::optional<Tick> replied_at = context.peers[server].replied_at;
+    return server == context.self || (replied_at && context.since(*replied_at) <= lately);
   });
 }
 

@@ -25,6 +25,9 @@ bool is_stamped(const Tenure& tenure, const Follower& follower);
 bool is_given_up(Context& context, const Follower& follower);
 // Whether one of those that are given up may be well, since the pod has not called it dead.
 bool has_unexplained_silence(Context& context, const Tenure& tenure, Tick for_at_most);
+// Counts the members and homes that could keep a copy for this primary, by their replies to pings.
+// It means something only while a member is silent, since the pings are sent then.
+size_t servers_within_reach(Context& context, const Tenure& tenure);
 
 uint32_t copies_needed(const Context& context, const Set& set);
 

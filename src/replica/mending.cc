@@ -136,7 +136,7 @@ void mend_set(Context& context, Shard& shard) {
   }
 
   if (wanted.empty() || (!has_own_copy && is_ready_to_leave(tenure))) return resign(context, shard);
-  if (is_due && gives_way(context, shard, wanted.size())) return;
+  if (is_due && gives_way(context, shard)) return;
   if (tenure.has_resigned && has_own_copy) say_taken_over(context, shard);
   seek_fill(context, shard);
   if (!is_due) tenure.was_refused = false;

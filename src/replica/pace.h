@@ -22,7 +22,11 @@ struct Pace {
 
   const Tick patience;
   const Tick between_lookups;
-  // A primary that would keep too few copies may itself be the one that is cut off. So it resigns
+  // While a copy is silent its primary pings the shard's other servers so often, and counts those
+  // as within reach that have replied so lately.
+  const Tick between_probes = patience / 4;
+  const Tick life_of_reply = patience / 2;
+  // A primary that reaches too few of them may itself be the one that is cut off. So it resigns
   // first, and drops them only if the shard is still its own after this long.
   const Tick patience_of_last_copy = 2 * patience;
   // A tenure that has been stuck for this long is left to the slow rounds.

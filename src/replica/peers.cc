@@ -34,12 +34,22 @@ void Peers::send(ServerId to, const Report& report, const Data& data) {
   append(message_to(to), Tag::kReport, report, data);
 }
 
-void Peers::hear(ServerId from, const Greeting& greeting) {
+void Peers::hear(ServerId from, const Greeting& greeting, Tick now) {
   Peer& peer = (*this)[from];
   const uint64_t last_run = std::exchange(peer.run, greeting.run);
   if (last_run != 0 && last_run != greeting.run) ++peer.changes;
   peer.unanswered_pings = 0;
+  if (greeting.is_reply) peer.replied_at = now;
+  peer.is_owed_reply |= greeting.wants_reply;
   if (greeting.wants_reply) message_to(from);
+}
+
+void Peers::probe(ServerId server, Tick now, Tick period) {
+  Peer& peer = (*this)[server];
+  if (peer.probed_at && now - *peer.probed_at < period) return;
+  peer.probed_at = now;
+  peer.is_pinged = true;
+  message_to(server);
 }
 
 void Peers::ping_the_needed(Tick now, Tick period, ServerId self) {
@@ -49,14 +59,22 @@ void Peers::ping_the_needed(Tick now, Tick period, ServerId self) {
     peer.is_needed = false;
     peer.pinged_at = now;
     if (!peer.seems_away()) ++peer.unanswered_pings;
-    // Both greetings have one length.
-    const Bytes greeting = encode(Greeting{.run = run_, .wants_reply = true});
-    message_to(id).header.replace(0, greeting.size(), greeting);
+    peer.is_pinged = true;
+    message_to(id);
   }
 }
 
 void Peers::end_step() {
-  for (const Message& message : messages_) peers_[message.to.value].message = 0;
+  for (Message& message : messages_) {
+    Peer& peer = peers_[message.to.value];
+    peer.message = 0;
+    if (!peer.is_pinged && !peer.is_owed_reply) continue;
+    // All greetings of one run have one length.
+    const Bytes greeting = encode(Greeting{.run = run_,
+                                           .wants_reply = std::exchange(peer.is_pinged, false),
+                                           .is_reply = std::exchange(peer.is_owed_reply, false)});
+    message.header.replace(0, greeting.size(), greeting);
+  }
 }
 
 }  // namespace tenure::replica

@@ -8,6 +8,11 @@ namespace tenure::replica {
 struct Peer {
   uint64_t run = 0;
   Tick pinged_at = 0;
+  // Of the pings that a primary sends when a copy is silent, and of the last reply to any ping.
+  std::optional<Tick> probed_at;
+  std::optional<Tick> replied_at;
+  bool is_pinged = false;  // These two are for this step's greeting.
+  bool is_owed_reply = false;
   uint32_t message = 0;  // 1 more than the place of this step's message to it. 0: there is none.
   // It rises when the peer restarts, dies or returns. Its idle copies are then checked.
   uint8_t changes = 0;
@@ -31,10 +36,12 @@ class Peers {
 
   void send(ServerId to, const Ask& ask, const Data& data);
   void send(ServerId to, const Report& report, const Data& data);
-  void hear(ServerId from, const Greeting& greeting);
+  void hear(ServerId from, const Greeting& greeting, Tick now);
   // Only a reply shows that a peer whose copies are all idle has restarted.
   void ping_the_needed(Tick now, Tick period, ServerId self);
-  // The messages have been taken.
+  // Pings it, unless that was done within the period.
+  void probe(ServerId server, Tick now, Tick period);
+  // Writes the greetings. The messages are then the user's.
   void end_step();
 
  private:

@@ -196,7 +196,7 @@ Result<> Replica::receive(ServerId from, ByteView header, std::span<const Data> 
   get(in, greeting);
   if (!in.ok() || greeting.version != kMessageVersion)
     return fail("server {} has another version of the replica library. Upgrade the older", from);
-  context.peers.hear(from, greeting);
+  context.peers.hear(from, greeting, context.now);
   std::vector<Entry>& entries = context.entries;
   while (!in.rest().empty()) {
     size_t count = 0;

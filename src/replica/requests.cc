@@ -44,10 +44,11 @@ void say_taken_over(Context& context, Shard& shard) {
     context.output.stream.taken_over.push_back({shard.id, tenure.token});
 }
 
-bool gives_way(Context& context, Shard& shard, size_t kept) {
+bool gives_way(Context& context, Shard& shard) {
   const Tenure& tenure = shard.tenure;
-  if (tenure.source != Tenure::Source::kStream || kept >= copies_needed(context, tenure.set) ||
-      !has_unexplained_silence(context, tenure, context.pace.patience_of_last_copy))
+  if (tenure.source != Tenure::Source::kStream ||
+      !has_unexplained_silence(context, tenure, context.pace.patience_of_last_copy) ||
+      servers_within_reach(context, tenure) >= copies_needed(context, tenure.set))
     return false;
   resign(context, shard);
   return true;

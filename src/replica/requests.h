@@ -15,8 +15,8 @@ void resign(Context& context, Shard& shard);
 // This also withdraws a resignation.
 void say_taken_over(Context& context, Shard& shard);
 
-// Whether a primary that would keep only so many copies should rather let another member try. It
-// then resigns.
-bool gives_way(Context& context, Shard& shard, size_t kept);
+// Whether a primary should let another member try rather than drop a silent one, since it reaches
+// too few servers to take writes. It then resigns.
+bool gives_way(Context& context, Shard& shard);
 
 }  // namespace tenure::replica

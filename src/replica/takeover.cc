@@ -126,8 +126,7 @@ void keep_trusted_members(Context& context, Shard& shard) {
     if (best == nullptr || rank > best_rank)
       std::tie(best, best_rank) = std::tuple(&follower, rank);
   }
-  if (!gives_way(context, shard, std::get<size_t>(best_rank)))
-    record(context, shard, agrees_with(*best));
+  if (!gives_way(context, shard)) record(context, shard, agrees_with(*best));
 }
 
 // The record ends `is_new`, so a failover just after it would leave a used set of blank disks.

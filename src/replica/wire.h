@@ -6,13 +6,14 @@
 
 namespace tenure::replica {
 
-inline constexpr uint8_t kMessageVersion = 1;
+inline constexpr uint8_t kMessageVersion = 2;
 
 struct Greeting {
   uint8_t version = kMessageVersion;
   uint64_t run = 0;  // Only a hint that the sender has restarted: safety rests on sessions.
   bool wants_reply = false;
-  TENURE_FIELDS(version, run, wants_reply)
+  bool is_reply = false;
+  TENURE_FIELDS(version, run, wants_reply, is_reply)
 };
 
 enum class Tag : uint8_t { kAsk = 1, kReport };

@@ -114,6 +114,29 @@ TEST(ReplicaFailover, APrimaryThatIsCutOffResignsBeforeItKeepsOnlyItsOwnCopy) {
   EXPECT_THAT(stage.members(), ElementsAre(kA));
 }
 
+TEST(ReplicaFailover, APrimaryThatIsCutOffKeepsNoCopyMerelyBecauseThatFellSilentLater) {
+  Stage stage;
+  stage.cut(kA, kB);
+  stage.begin_write(kA);
+  stage.pass(30ms);
+  stage.cut(kA, kC);
+  stage.begin_write(kA);
+  ASSERT_TRUE(stage.until([&] { return stage[kA].resignations == 1; }));
+  EXPECT_EQ(stage.members().size(), 3);
+}
+
+// The two members would otherwise resign the shard to each other for as long as the cut lasts.
+TEST(ReplicaFailover, AMemberThatReachesAnotherHomeGoesOnWithoutTheOneThatIsCutOff) {
+  Stage stage;
+  stage.cut(kA, kB);
+  stage.cut(kA, kC);
+  stage.shrink({kA, kB});
+  stage.give_to(kB);
+  EXPECT_TRUE(stage.write(kB));
+  EXPECT_THAT(stage.members(), ElementsAre(kB, kC));
+  EXPECT_EQ(stage[kB].resignations, 0);
+}
+
 TEST(ReplicaFailover, APausedPrimaryBlamesNobodyForItsPause) {
   Stage stage;
   const uint64_t write = stage.begin_write(kA);
