@@ -19,4 +19,4 @@ if(TENURE_SANITIZE STREQUAL "thread")
 endif()
 
 # Folders of tests that replace the allocator, repeat the simulator, or run no C++ of their own.
-set(TENURE_NOT_SANITIZED "aged|floods|planted|spec|lint|web|etcd|rdma")
+set(TENURE_NOT_SANITIZED "aged|floods|kv|planted|spec|lint|web|etcd|rdma")

@@ -104,6 +104,20 @@ def test_the_manual_has_every_command_and_flag(with_lab):
         assert flags_in(" ".join(listed)) <= flags_in(section), words
 
 
+def test_its_key_value_store_runs_as_its_readme_says(package, tmp_path):
+    folder = package / "usr/share/doc/tenure/examples/kv"
+    (commands,) = re.findall(r"^```sh\n(.*?)^```", (folder / "README.md").read_text(), re.M | re.S)
+    installed = {
+        "PATH": f"{package}/usr/bin:/usr/bin:/bin",
+        "PYTHONPATH": f"{package}/usr/lib/python3/dist-packages",
+        "LD_LIBRARY_PATH": f"{package}/usr/lib",
+    }
+    script = commands.replace("/usr/share/", f"{package}/usr/share/")
+    script = f"trap 'kill $(jobs -p) || true; tenure down --dir pod' EXIT; set -em\n{script}"
+    said = output("bash", "-c", script, env=installed, cwd=tmp_path)
+    assert re.findall("^(?:blue|green)$", said, re.M) == ["blue", "blue", "green"]
+
+
 def test_its_examples_in_c_and_go_take_turns_as_a_servers_daemon_and_share_no_token(
     package, machines, spawn, tmp_path
 ):

@@ -1,0 +1,9 @@
+#include "base/planted.h"
+
+namespace {
+
+[[gnu::constructor]] void take_fence_out() {
+  tenure::planted_bug = tenure::Bug::kCopyObeysOldToken;
+}
+
+}  // namespace
