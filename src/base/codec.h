@@ -7,9 +7,9 @@
 //   variant                    varint index, then the value
 //   struct                     its fields, in order
 //
-// A struct that is stored, and that is the last thing in its bytes, may gain fields at its end. It
-// says how many it had at first, as kFirstFields, and bytes that end after those, or after any
-// later field, are still read.
+// A struct that outlasts a release, and that is the last thing in its bytes, may gain fields at its
+// end. It says how many it had at first, as kFirstFields, and bytes that end after those, or after
+// any later field, are still read.
 //
 // Decoding allocates only in proportion to the bytes that it is given. An enum may decode to a
 // value that has no name.
@@ -66,6 +66,15 @@ std::optional<T> decode(ByteView bytes) {
   tenure::get(in, value);
   if (!in.ok() || !in.rest().empty()) return std::nullopt;
   return value;
+}
+
+// For a struct that a later release may have given more fields, which are passed over.
+template <typename T>
+std::optional<T> decode_known_fields(ByteView bytes) {
+  Reader in(bytes);
+  T value{};
+  tenure::get(in, value);
+  return in.ok() ? std::optional(std::move(value)) : std::nullopt;
 }
 
 template <typename T>

@@ -6,6 +6,7 @@
 #include "cli/target.h"
 #include "server/backup/file.h"
 #include "server/config/pod_file.h"
+#include "server/config/release.h"
 
 namespace tenure::cli::backup_command {
 namespace {
@@ -174,6 +175,8 @@ class Backup {
     if (!map) return fail("the pod's map is unreadable; use the release that the pod runs");
     const auto status = client_.status();
     if (!status) return fail("{}", explain(status.error()));
+    if (status->record_format() != server::this_release().format)
+      return fail("the pod was upgraded meanwhile; run the `tenure` of its new release");
     map_may_be_old = !is_newest && !is_known_to_all(*status, map->version);
     const bool has_archives = std::ranges::any_of(
         status->servers(), [](const auto& server) { return server.archived_bytes() > 0; });
@@ -233,11 +236,11 @@ Exit run(const Flags& flags, Target target) {
   if (!status) return complain(status.error());
   // The file would bear this program's format. An older pod's release would refuse it, and a newer
   // pod's records would pass for readable.
-  if (status->record_format() != pod::kNewestFormat) {
+  if (status->record_format() != server::this_release().format) {
     return complain(Exit::kFailed,
                     fmt::format("no backup was made: the pod writes format {}, and this program "
                                 "format {}. Use the `tenure` of the release that the pod runs",
-                                status->record_format(), pod::kNewestFormat));
+                                status->record_format(), server::this_release().format));
   }
   const auto pod = target.client.describe();
   if (!pod) return complain(pod.error());

@@ -11,6 +11,7 @@
 #include "base/result.h"
 #include "base/time.h"
 #include "fabric/directory.h"
+#include "fabric/frame.h"
 
 namespace tenure::fabric {
 
@@ -42,6 +43,7 @@ enum class Spin : uint8_t {
 struct Config {
   PodId pod;
   ServerId self;
+  uint16_t protocol = kWireVersion;      // Between processes.
   std::vector<ServerEndpoints> servers;  // By id.
   Directory directory;
   // Of the machines that have had this server's id, a later one has a higher number.

@@ -23,6 +23,11 @@ struct Context {
   // A memory host is not told of servers that are added, and goes by the pod's key alone.
   uint32_t ids_admitted() const { return half == Half::kMemory ? kMaxServers : servers(); }
   const Endpoint& endpoint() const { return config.servers[config.self.value].of(half); }
+  uint16_t protocol_with(Half listener) const {
+    return listener == Half::kMemory ? kHostProtocol : config.protocol;
+  }
+  // Datagrams have no handshake, so those of another protocol fail their signatures instead.
+  SecretKey datagram_key() const { return key.derive(fmt::format("protocol {}", config.protocol)); }
   bool on_this_machine(const SocketAddress& peer) const;
 
   // Logs a warning, but not often. Says whether it did.

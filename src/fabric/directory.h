@@ -52,6 +52,8 @@ struct Start {
 
 // The first frame that each end of a link sends. A dialer repeats it when its directory changes.
 struct Introduction {
+  static constexpr size_t kFirstFields = 8;
+
   std::string address;  // As the sender's own files have it.
   uint64_t machine = 0;
   Start start;
@@ -69,6 +71,8 @@ struct Introduction {
 
 // Tells a program that it is not the server which it takes itself for, and must stop.
 struct Dismissal {
+  static constexpr size_t kFirstFields = 2;
+
   bool is_clone = false;  // Otherwise it has been replaced or removed.
   std::string why;        // Names both machines.
   TENURE_FIELDS(is_clone, why)

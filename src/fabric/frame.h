@@ -8,8 +8,11 @@
 
 namespace tenure::fabric {
 
-// Programs that differ in this cannot talk. Any change of a message needs a new one.
+// Processes that differ in this cannot talk. Any change of a message between them needs a new one.
 inline constexpr uint16_t kWireVersion = 8;
+// Of every link with a memory host, and of every call back: the frames, the introductions and
+// memory/verbs.h. Those only gain fields, so this stays, and hosts serve processes of any release.
+inline constexpr uint16_t kHostProtocol = 1001;
 
 // Both buffers of a group fit in one, and so does the largest page of tenures.
 inline constexpr size_t kMaxFrameBytes = 160 << 20;

@@ -129,7 +129,7 @@ class HostDriver::Parts {
   }
 
   std::optional<memory::Request> request_in(const Arrival& arrival) {
-    auto request = decode<memory::Request>(arrival.frame.payload);
+    auto request = decode_known_fields<memory::Request>(arrival.frame.payload);
     if (!request)
       context->complain(fmt::format("process {} sent a malformed request", arrival.from));
     return request;

@@ -104,7 +104,8 @@ std::optional<Result<>> PathTrials::dial(ServerId server, Half half, SocketAddre
   if (!socket) return fail("{}", last_error());
   discard_on_close(socket);
   const Handshake::Terms terms{config.pod, server, half,
-                               address.is_unix() ? Carrier::kRings : Carrier::kTcp};
+                               address.is_unix() ? Carrier::kRings : Carrier::kTcp,
+                               context_.protocol_with(half)};
   attempt.link = std::make_unique<Link>(context_, handlers_, std::move(socket), address,
                                         Handshake::as_dialer(context_.key, terms, config.self));
   return std::nullopt;
@@ -116,7 +117,8 @@ std::optional<Result<>> PathTrials::probe(ServerId server, Kind kind, const Sock
   if (now < attempt.sent_at + kBetweenTrialProbes) return std::nullopt;
   attempt.sent_at = now;
   const Config& config = context_.config;
-  Bytes datagram = Echo(context_.key, config.self, config.machine, mark_ + kind).probe(server, now);
+  Bytes datagram =
+      Echo(context_.datagram_key(), config.self, config.machine, mark_ + kind).probe(server, now);
   // The peer reads no more than a probe's bytes, but gets those only if the whole has arrived.
   if (kind == BrokenPath::kLargeDatagrams) datagram.resize(SignalGuard::kMaxDatagramBytes);
   if (signals_.send_datagram(address, datagram) || would_block()) return std::nullopt;

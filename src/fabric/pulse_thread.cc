@@ -47,7 +47,7 @@ PulseThread::PulseThread(std::unique_ptr<Context> context, Context& main, Descri
       pulser_(pulser),
       gaps_(main.gauges->pulse_gap),
       main_loop_(main.loop),
-      echo_(context_->key, self_, context_->config.machine, context_->start.id),
+      echo_(context_->datagram_key(), self_, context_->config.machine, context_->start.id),
       probes_(std::move(probes)) {
   pulser_.share_under(mutex_);
 }
@@ -131,7 +131,7 @@ void PulseThread::on_reply(Arrival reply, Instant now) {
   const Duration delay =
       context_->config.memory_cost + context_->faults.lateness(reply.from, Half::kMemory);
   if (now - reply.frame.stamp < delay) return;
-  if (auto decoded = decode<memory::Reply>(reply.frame.payload)) {
+  if (auto decoded = decode_known_fields<memory::Reply>(reply.frame.payload)) {
     pulser_.on_reply(reply.from, *std::move(decoded));
   }
 }

@@ -143,7 +143,7 @@ void Transport::on_message(Arrival message, Instant now) {
 
 void Transport::deliver_replies(Instant now, Receiver receiver) {
   while (const std::optional<Arrival> arrival = replies_.pop(now)) {
-    std::optional<memory::Reply> reply = decode<memory::Reply>(arrival->frame.payload);
+    std::optional<memory::Reply> reply = decode_known_fields<memory::Reply>(arrival->frame.payload);
     if (!reply) {
       context_.complain(fmt::format("memory {} sent a malformed reply", arrival->from));
       continue;

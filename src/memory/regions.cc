@@ -180,7 +180,10 @@ void Regions::tear(const Write& write) {
 
 Status Regions::check(const Grant& grant) const {
   const std::optional<Key> highest = store_.highest_key(grant.space);
-  if (grant.incarnation != incarnation_ || grant.key <= highest.value_or(Key{})) {
+  const Key last = highest.value_or(Key{});
+  if (grant.incarnation != incarnation_ ||
+      std::tie(grant.key.major, grant.key.minor) <= std::tie(last.major, last.minor) ||
+      grant.key.generation < last.generation) {
     return Status::kRefused;
   }
   if (!highest && store_.spaces() >= kMaxSpaces) return Status::kInvalid;

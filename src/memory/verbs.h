@@ -1,4 +1,8 @@
 // All that a process can ask of a memory host: read, write and change-permission.
+//
+// Hosts and processes of different releases work together, so nothing here may change its form or
+// its meaning. Request, Reply and HostInfo may gain fields at their ends, which a reader that does
+// not know them passes over.
 #pragma once
 
 #include <array>
@@ -69,8 +73,11 @@ struct Address {
 struct Key {
   uint64_t major = 0;
   uint64_t minor = 0;
+  // A grant needs a generation as high as any before it, and a higher (major, minor) besides. The
+  // generation must not make up for a low ballot, since a takeover orders records by ballot alone.
+  uint64_t generation = 0;
   friend auto operator<=>(const Key&, const Key&) = default;
-  TENURE_FIELDS(major, minor)
+  TENURE_FIELDS(major, minor, generation)
 };
 
 // Names the grant under which an operation runs. A grant's operations are numbered from 0, and the
@@ -166,6 +173,8 @@ inline constexpr uint32_t kLanes = 2;
 // The operations of a request are applied in order, and answered by one reply. A request or its
 // reply may be lost or late, and then the sender hears nothing.
 struct Request {
+  static constexpr size_t kFirstFields = 3;
+
   std::vector<Op> ops;
   Lane lane = Lane::kGroups;
   bool wants_reply = true;  // Like an unsignalled write on a card, one that does not gets none.
@@ -173,6 +182,8 @@ struct Request {
 };
 
 struct Reply {
+  static constexpr size_t kFirstFields = 4;
+
   Incarnation incarnation;
   std::vector<Completion> completions;
   WallTime time;               // By the host's clock, as the reply left.
@@ -219,6 +230,8 @@ struct Buffer {
 };
 
 struct HostInfo {
+  static constexpr size_t kFirstFields = 16;
+
   Incarnation incarnation;
   // Earlier incarnations whose every acknowledged write this one holds, unless its disk was rolled
   // back unseen. A start that is kUnwitnessed adds one, kKept keeps them, and any other clears
@@ -255,10 +268,7 @@ struct HostInfo {
 
 // Zeros may follow the encoding.
 inline std::optional<HostInfo> parse_info(ByteView bytes) {
-  Reader in(bytes);
-  HostInfo info;
-  get(in, info);
-  return in.ok() ? std::optional(std::move(info)) : std::nullopt;
+  return decode_known_fields<HostInfo>(bytes);
 }
 
 }  // namespace tenure::memory

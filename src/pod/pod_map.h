@@ -10,6 +10,7 @@
 #include "consensus/placement.h"
 #include "memory/verbs.h"
 #include "ownership/roster.h"
+#include "pod/generation.h"
 
 namespace tenure::pod {
 
@@ -119,10 +120,11 @@ struct PodMap {
   // numbered here as if the map that says so had first named it.
   std::vector<Machine> blank_machines;
   std::vector<NewDrain> new_drains;
+  Switch last_switch;
   friend bool operator==(const PodMap&, const PodMap&) = default;
   TENURE_FIELDS(version, shards, servers, groups, map_replicas, old_lists, format, stamps, swaps,
                 machines, unused, leaving_alive, moved_in, has_lists, drains, restart, labels,
-                drain_owners, blank_machines, new_drains)
+                drain_owners, blank_machines, new_drains, last_switch)
 
   bool may_belong_to(PodId pod) const { return stamps.pod == PodId() || stamps.pod == pod; }
   bool is_copying_old_lists() const { return !old_lists.empty() && !has_lists; }

@@ -87,8 +87,8 @@ Access Rig::change(memory::Store& target, uint64_t step) const {
   const bool of_key = random.chance(0.05);
   const Bytes data(1 + random.below(1 + random.below(most_change_bytes)), 1 + step % 255);
   for (;; std::this_thread::yield()) {
-    const Access access =
-        of_key ? target.raise_key(space, {step, 1}) : target.write({space, region, offset}, data);
+    const Access access = of_key ? target.raise_key(space, {step, 1, step / 2})
+                                 : target.write({space, region, offset}, data);
     if (access != Access::kBusy) return access;
   }
 }

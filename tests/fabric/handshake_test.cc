@@ -65,7 +65,7 @@ TEST(Handshake, BothEndsSayWhatIsWrong) {
     EXPECT_THAT(meeting.dialer.error, HasSubstr(error));
     EXPECT_THAT(meeting.listener.error, HasSubstr(error));
   };
-  const auto [pod, server, half, carrier] = kTerms;
+  const auto [pod, server, half, carrier, protocol] = kTerms;
   expect(pod_key('t'), kTerms, "secret");
   expect(pod_key(), {PodId(0xdef), server, half, carrier}, "belongs to pod");
   expect(pod_key(), {pod, ServerId(3), half, carrier}, "memory of server 3");
@@ -75,9 +75,25 @@ TEST(Handshake, BothEndsSayWhatIsWrong) {
 
 TEST(Handshake, RefusesAnotherVersion) {
   Meeting meeting;
-  meeting.hold([](Bytes& hello) { hello[4] = 9; });
+  meeting.hold([](Bytes& hello) { hello.replace(4, 2, {'\x09', '\0'}); });
   EXPECT_THAT(meeting.listener.error,
-              HasSubstr("wire version 9, not " + std::to_string(kWireVersion)));
+              HasSubstr("wire version 9, not " + std::to_string(kHostProtocol)));
+}
+
+TEST(Handshake, AProcessTakesItsOwnProtocolAndCallsBackOfAnyRelease) {
+  const auto errors_of = [](uint16_t protocol) {
+    Handshake::Terms terms{kTerms.pod, kTerms.listener, Half::kProcess, Carrier::kTcp, protocol};
+    const Handshake dialer = Handshake::as_dialer(pod_key(), terms, ServerId(1));
+    terms.protocol = kWireVersion;
+    Meeting meeting{{dialer}, {Handshake::as_listener(pod_key(), terms, kServers)}};
+    meeting.hold();
+    return std::pair(meeting.dialer.error, meeting.listener.error);
+  };
+  const std::pair<std::string, std::string> none;
+  EXPECT_EQ(errors_of(kWireVersion), none);
+  EXPECT_EQ(errors_of(kHostProtocol), none);
+  EXPECT_THAT(errors_of(kWireVersion + 1).first, HasSubstr("another protocol"));
+  EXPECT_THAT(errors_of(kWireVersion + 1).second, HasSubstr("another protocol"));
 }
 
 TEST(Handshake, RefusesAServerThatThePodLacks) {

@@ -39,7 +39,7 @@ Bytes without_tag(const Bytes& datagram) {
 }  // namespace
 
 void run(ByteView input) {
-  const auto key = pod_key().derive(fmt::format("signals of version {}", fabric::kWireVersion));
+  const auto key = pod_key().derive("signals");
   SignalGuard guard(pod_key(), kSelf, kServers, kStart);
   const Bytes signal = signal_from(kPeer, kSelf);
   TENURE_CHECK(key.verify(without_tag(signal), signal.substr(signal.size() - fabric::kTagBytes)));

@@ -18,6 +18,17 @@ TEST_F(Permissions, AGrantNeedsAKeyAboveAllBefore) {
   EXPECT_EQ(status(kOwner, grant(1, Space(4))), kOk);
 }
 
+TEST_F(Permissions, NoGrantFollowsOneOfALaterGeneration) {
+  const auto grant_for = [&](Key key) { return ask(kOwner, Grant{kSpace, kIncarnation, key}); };
+  EXPECT_EQ(grant_for({5, 0, 1}).status, kOk);
+  EXPECT_EQ(grant_for({4, 0, 2}).status, kRefused) << "a generation makes up for no low ballot";
+  EXPECT_EQ(grant_for({5, 0, 2}).status, kRefused);
+  EXPECT_EQ(grant_for({6, 0, 2}).status, kOk);
+  const Completion earlier = grant_for({99, 0, 1});
+  EXPECT_EQ(earlier.status, kRefused);
+  EXPECT_EQ(earlier.highest_key, (Key{6, 0, 2}));
+}
+
 TEST_F(Permissions, AnotherIncarnationIsRefused) {
   EXPECT_EQ(status(kOwner, Grant{kSpace, Incarnation(1), {1, 0}}), kRefused);
   ask(kOwner, grant(1));

@@ -56,11 +56,37 @@ struct Form<std::optional<T>> {
 TEST(WireVersion, RisesWhenAMessageChangesItsForm) {
   const std::string form =
       form_of<Item, Beat, PodMap, LogPiece, consensus::Preview, consensus::Record,
-              ownership::Change, ownership::Excusal, ownership::Snapshot, memory::Request,
-              memory::Reply, memory::HostInfo, fabric::Introduction, fabric::Dismissal>("protocol");
+              ownership::Change, ownership::Excusal, ownership::Snapshot>("protocol");
   EXPECT_EQ(std::pair(int{fabric::kWireVersion}, checksum(form, 0)),
-            std::pair(8, 17596310841897797673UL))
+            std::pair(8, 3727954036559059311UL))
       << "Raise kWireVersion, unless no release has had this one yet. Then note both numbers here.";
+}
+
+// Of the fields that the struct had when the hosts' protocol began.
+template <typename T>
+std::string first_form_of() {
+  using Fields = decltype(std::declval<T&>().fields());
+  return []<size_t... kAt>(std::index_sequence<kAt...>) {
+    return form_of<std::remove_reference_t<std::tuple_element_t<kAt, Fields>>...>("struct");
+  }
+  (std::make_index_sequence<T::kFirstFields>());
+}
+
+TEST(HostProtocol, OnlyGainsFields) {
+  const std::string form = first_form_of<memory::Request>() + first_form_of<memory::Reply>() +
+                           first_form_of<memory::HostInfo>() +
+                           first_form_of<fabric::Introduction>() +
+                           first_form_of<fabric::Dismissal>();
+  EXPECT_EQ(std::pair(int{fabric::kHostProtocol}, checksum(form, 0)),
+            std::pair(1001, 14925543139385941087UL))
+      << "Hosts of other releases could not read this. Add a field at the end instead.";
+}
+
+TEST(HostProtocol, PassesOverTheFieldsOfALaterRelease) {
+  const memory::Request request{{{memory::OpId(7), memory::Attach{}}}, memory::Lane::kBoard};
+  const auto read = decode_known_fields<memory::Request>(encode(request) + encode(Bytes("later")));
+  ASSERT_TRUE(read);
+  EXPECT_EQ(encode(*read), encode(request));
 }
 
 }  // namespace

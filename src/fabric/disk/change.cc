@@ -11,6 +11,7 @@ namespace {
 // Damage costs a whole change, so a long write is kept as several.
 constexpr uint64_t kChunkBytes = 64 << 10;
 constexpr uint64_t kWindowBytes = 256 << 10;
+constexpr size_t kKeyDataBytes = offsetof(memory::Key, generation);
 
 struct Head {
   uint64_t checksum;  // Of the rest of the head, and of the data.
@@ -41,7 +42,7 @@ std::optional<Head> parse_head(ByteView bytes) {
 bool within_limits(const Change& change) {
   switch (change.kind) {
     case Change::Kind::kKey:
-      return change.data.size() == sizeof(memory::Key);
+      return change.data.size() == kKeyDataBytes;
     case Change::Kind::kLap:
       return change.data.empty();
     case Change::Kind::kLogSynced:
@@ -61,7 +62,7 @@ Change Change::of_write(memory::Address to, ByteView data) {
 }
 
 Change Change::of_key(memory::Space space, const memory::Key& key) {
-  return {Kind::kKey, space, 0, bytes_of(key)};
+  return {Kind::kKey, space, key.generation, bytes_of(key).substr(0, kKeyDataBytes)};
 }
 
 Change Change::of_log_synced(memory::Space space, uint64_t size, const uint64_t& stamp) {
@@ -78,7 +79,7 @@ memory::Address Change::address() const {
 
 memory::Key Change::key() const {
   Reader in(data);
-  return {in.fixed<uint64_t>(), in.fixed<uint64_t>()};
+  return {in.fixed<uint64_t>(), in.fixed<uint64_t>(), offset};
 }
 
 uint64_t Change::number() const { return Reader(data).fixed<uint64_t>(); }

@@ -19,7 +19,7 @@ struct Change {
     kBuffer0 = 1,  // `data` is written at `offset` of that region.
     kBuffer1,
     kLog,
-    kKey,        // `data` is the space's highest key.
+    kKey,        // `data` is the space's highest key, and `offset` its generation.
     kLap,        // The witness goes on in its other half.
     kLogSynced,  // The log was synced at the size `offset`. `data` is the stamp that it got.
     kArchived,   // The log is in the archive from `offset`. `data` is the length.

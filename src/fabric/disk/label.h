@@ -11,8 +11,10 @@
 namespace tenure::disk {
 
 inline constexpr uint64_t kLabelBytes = 512;
-// A host takes no write until its journal has been written anew, with this version. So an earlier
-// release refuses every memory that may hold a record which it cannot read.
+// A host takes no write until its journal has been written anew, with this version. So releases
+// before 0.6.0 refuse every memory that may hold a record which they cannot read. Later processes
+// are kept from such records by the generation of the grants, and this number stays as it is when
+// records change. To raise it would bar the way back from an upgrade.
 inline constexpr uint32_t kFormatVersion = 5;
 inline constexpr uint32_t kOldestFormatVersion = 2;  // That of 0.1.0 to 0.3.0, which is still read.
 
@@ -36,7 +38,7 @@ Result<std::optional<Bytes>> read_label_bytes(const Site& site, ByteView magic, 
 template <typename Body>
 Result<std::optional<Body>> read_label(const Site& site, ByteView magic, const File& file) {
   return read_label_bytes(site, magic, file).map([](const std::optional<Bytes>& body) {
-    return body ? decode<Body>(*body) : std::nullopt;
+    return body ? decode_known_fields<Body>(*body) : std::nullopt;
   });
 }
 

@@ -42,7 +42,7 @@ struct Gauges {
   Counter requests_posted;
   Counter messages_sent;
   Counter signals_sent;
-  Counter memory_protocol;  // That which its own memory host last spoke. 0: it has yet to.
+  Counter memory_protocol;  // That of its own memory host, if it was refused. Otherwise 0.
   Counter& count_of(pod::Event event) { return events.at(static_cast<size_t>(event)); }
   const Counter& count_of(pod::Event event) const { return events.at(static_cast<size_t>(event)); }
   std::array<Counter, 32> events;

@@ -126,7 +126,8 @@ void Dialer::dial(Attempt& attempt, Instant now) {
   if (!socket) return give_up(now + kRedialPause);
 
   const Handshake::Terms terms{config.pod, peer_, half_,
-                               address.is_unix() ? Carrier::kRings : Carrier::kTcp};
+                               address.is_unix() ? Carrier::kRings : Carrier::kTcp,
+                               context_.protocol_with(half_)};
   attempt = {std::make_unique<Link>(context_, handlers_, std::move(socket), address,
                                     Handshake::as_dialer(context_.key, terms, config.self)),
              now};

@@ -54,7 +54,7 @@ Result<> Handshake::feed(ByteView bytes) {
 
 void Handshake::say_hello() {
   put_fixed(hello_, Hello{kMagic,
-                          kWireVersion,
+                          terms_.protocol,
                           terms_.half,
                           terms_.carrier,
                           terms_.pod.value,
@@ -67,17 +67,18 @@ void Handshake::say_hello() {
 Result<> Handshake::hear_hello() {
   const auto hello = Reader(input_).fixed<Hello>();
   if (hello.magic != kMagic) return fail("it does not speak Tenure's fabric; check the ports");
-  peer_version_ = hello.version;
   if (!dialing_) {
     dialer_ = ServerId(hello.dialer);
+    if (hello.version == kHostProtocol) terms_.protocol = kHostProtocol;
     say_hello();
   }
 
-  if (hello.version != kWireVersion) {
+  if (hello.version != terms_.protocol) {
+    refused_protocol_ = hello.version;
     return fail(
         "it speaks wire version {}, not {}, so it runs a release with another protocol; run the "
         "same release on every server",
-        hello.version, kWireVersion);
+        hello.version, terms_.protocol);
   }
   if (hello.pod != terms_.pod.value) {
     return fail("it belongs to pod {:016x}, not {:016x}; check the addresses in both pods",

@@ -20,6 +20,8 @@ class Handshake {
     ServerId listener;
     Half half;  // Of the listener. A memory host dials only to call back.
     Carrier carrier;
+    // A listener takes kHostProtocol as well, in which programs of any release call a process back.
+    uint16_t protocol = kHostProtocol;
   };
 
   static constexpr size_t kHelloBytes = 40;
@@ -37,7 +39,7 @@ class Handshake {
   Carrier carrier() const { return terms_.carrier; }
   Half peer_half() const { return dialing_ ? terms_.half : Half::kProcess; }
   bool heard_hello() const { return input_.size() >= kHelloBytes; }
-  uint16_t peer_version() const { return peer_version_; }  // 0 until it has said hello.
+  uint16_t refused_protocol() const { return refused_protocol_; }  // 0 unless the peer has another.
 
   // Once nothing more is wanted.
   ServerId peer() const { return dialing_ ? terms_.listener : dialer_; }
@@ -55,7 +57,7 @@ class Handshake {
   bool dialing_ = false;
   ServerId dialer_;
   uint32_t servers_ = 0;
-  uint16_t peer_version_ = 0;
+  uint16_t refused_protocol_ = 0;
   Bytes hello_;
   Bytes input_;
   Bytes output_;

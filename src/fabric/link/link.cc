@@ -44,7 +44,7 @@ void Link::greet() {
 
     const Result<> heard = handshake_->feed({bytes.data(), static_cast<size_t>(size)});
     if (peer_half_ == Half::kMemory && handshake_->peer() == context_.config.self) {
-      context_.gauges->memory_protocol.set(handshake_->peer_version());
+      context_.gauges->memory_protocol.set(handshake_->refused_protocol());
     }
     const bool said = say(handshake_->take_output());
     if (!heard) return refuse(heard.error());
@@ -154,7 +154,8 @@ void Link::take(Frame frame) {
     return;
   }
   if (frame.kind == Frame::Kind::kIntroduction) {
-    if (auto said = decode<Introduction>(frame.payload)) take_introduction(*std::move(said));
+    if (auto said = decode_known_fields<Introduction>(frame.payload))
+      take_introduction(*std::move(said));
     return;
   }
   const Instant now = clock_now();
@@ -187,7 +188,7 @@ void Link::take_introduction(Introduction introduction) {
 // A dismissal is acknowledged by an empty one. Only then is it reported, since the link of a
 // program that has just been restarted looks like a clone's.
 void Link::take_dismissal(ByteView payload) {
-  if (auto dismissal = decode<Dismissal>(payload)) {
+  if (auto dismissal = decode_known_fields<Dismissal>(payload)) {
     received_dismissal_ = *std::move(dismissal);
     send_soon(Frame::Kind::kDismissal, {});
   } else if (dismissal_) {

@@ -89,7 +89,7 @@ void Listener::reply(ServerId process, uint64_t route, Bytes payload, Instant no
 
 void Listener::accept_at(Port& port) {
   const Handshake::Terms terms{context_.config.pod, context_.config.self, context_.half,
-                               port.carrier};
+                               port.carrier, context_.protocol_with(context_.half)};
   std::erase_if(greeting_, [](const auto& link) { return link->ended(); });
 
   for (int accepted = 0; accepted < kAcceptsPerTurn; ++accepted) {

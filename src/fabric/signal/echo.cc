@@ -1,13 +1,11 @@
 #include "fabric/signal/echo.h"
 
-#include <fmt/core.h>
-
 #include "base/check.h"
 
 namespace tenure::fabric {
 
 Echo::Echo(const SecretKey& pod_key, ServerId self, uint64_t machine, uint64_t start)
-    : key_(pod_key.derive(fmt::format("probes of version {}", kWireVersion))),
+    : key_(pod_key.derive("probes")),
       self_(static_cast<uint16_t>(self.value)),
       machine_(machine),
       start_(start) {

@@ -29,7 +29,7 @@ struct SignalGuard::Header {
 
 SignalGuard::SignalGuard(const SecretKey& pod_key, ServerId self, uint32_t servers, Instant now,
                          uint64_t machine)
-    : key_(pod_key.derive(fmt::format("signals of version {}", kWireVersion))),
+    : key_(pod_key.derive("signals")),
       self_(static_cast<uint16_t>(self.value)),
       machine_(machine),
       servers_(servers),

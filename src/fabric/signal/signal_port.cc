@@ -14,7 +14,7 @@ constexpr int kReceivesPerTurn = 16;
 SignalPort::SignalPort(Context& context, std::function<void(Arrival, Instant now)> arrived)
     : context_(context),
       arrived_(std::move(arrived)),
-      guard_(context.key, context.config.self, context.servers(), clock_now(),
+      guard_(context.datagram_key(), context.config.self, context.servers(), clock_now(),
              context.config.machine) {}
 
 Result<> SignalPort::listen() {

@@ -38,7 +38,8 @@ class SignalPort {
   Poller::Watch watch_{context_.loop.poller(), [this] { on_ready(); }};
   Descriptor probe_socket_;
   SignalGuard guard_;
-  Echo echo_{context_.key, context_.config.self, context_.config.machine, context_.start.id};
+  Echo echo_{context_.datagram_key(), context_.config.self, context_.config.machine,
+             context_.start.id};
 };
 
 }  // namespace tenure::fabric

@@ -5,6 +5,7 @@
 #include "pod/map/changes.h"
 #include "pod/record_format.h"
 #include "server/api/columns.h"
+#include "server/config/release.h"
 #include "server/config/version.h"
 #include "server/daemon/dismissal.h"
 
@@ -237,7 +238,7 @@ v1::PingResponse ping_response(const v1::PingRequest& request, const pod::Readin
   out.set_genesis_unix_ns(shape.genesis.time_since_epoch().count());
   out.set_shards(shape.shards);
   out.set_groups(layout->groups());
-  out.set_protocol(fabric::kWireVersion);
+  out.set_protocol(this_release().protocol);
   out.set_memory_protocol(backend.gauges().memory_protocol.get());
   if (request.keys()) {
     const auto keys = backend.keys.get();

@@ -2,9 +2,9 @@
 
 #include "base/clock.h"
 #include "pod/map/sparing_logs.h"
-#include "pod/record_format.h"
 #include "server/api/columns.h"
 #include "server/api/messages.h"
+#include "server/config/release.h"
 #include "server/config/version.h"
 #include "server/daemon/dismissal.h"
 #include "server/diagnosis/settling.h"
@@ -198,7 +198,7 @@ v1::StatusResponse to_message(const pod::PodStatus& status, const Backend& backe
   out.set_now_unix_ns(wall_now().time_since_epoch() / 1ns);
   out.set_version(program_version());
   out.set_map_version(layout->map().version);
-  out.set_record_format(pod::kNewestFormat);
+  out.set_record_format(this_release().format);
   for (ServerId id; id.value < layout->servers(); ++id) {
     // It may have been added since the status was asked for.
     describe(*out.add_servers(),

@@ -4,9 +4,9 @@
 
 #include <deque>
 
-#include "fabric/disk/label.h"
 #include "server/backup/locks.h"
 #include "server/config/pod_file.h"
+#include "server/config/release.h"
 #include "server/config/secrets.h"
 
 namespace tenure::backup {
@@ -14,6 +14,7 @@ namespace {
 
 constexpr ByteView kMagic = "tenure:B";
 constexpr uint32_t kFormatVersion = 1;
+constexpr uint32_t kOldestOfEntries = 2;  // As releases 0.1.0 to 0.3.0 marked theirs.
 constexpr uint64_t kHeadBytes = 16;
 constexpr uint64_t kFrameHeadBytes = 12;
 constexpr uint64_t kMaxPartBytes = 2 * uint64_t{memory::kMaxOpBytes};
@@ -24,11 +25,11 @@ constexpr size_t kLongestChain = 400;
 Bytes make_head() {
   Bytes head(kMagic);
   put_fixed(head, kFormatVersion);
-  put_fixed(head, disk::kFormatVersion);
+  put_fixed(head, server::this_release().format);
   return head;
 }
 
-// Yields the version of the memories' files.
+// Yields the format of the entries.
 Result<uint32_t> check_head(const server::Path& path, ByteView head) {
   if (head.size() < kHeadBytes || !head.starts_with(kMagic)) {
     return fail("{} is not a backup; `tenure backup` makes one", path.string());
@@ -36,10 +37,12 @@ Result<uint32_t> check_head(const server::Path& path, ByteView head) {
   Reader in(head.substr(kMagic.size()));
   const auto version = in.fixed<uint32_t>();
   const auto of_entries = in.fixed<uint32_t>();
-  if (version == kFormatVersion && disk::is_readable(of_entries)) return of_entries;
+  const uint32_t newest = server::this_release().format;
+  if (version == kFormatVersion && of_entries >= kOldestOfEntries && of_entries <= newest)
+    return of_entries;
   return fail(
       "{} has version {}.{}, but this program reads up to {}.{}; use the release that wrote it",
-      path.string(), version, of_entries, kFormatVersion, disk::kFormatVersion);
+      path.string(), version, of_entries, kFormatVersion, newest);
 }
 
 // One file, read a part at a time.
@@ -213,7 +216,7 @@ std::optional<server::Path> name_to_keep(const server::Path& path, const Invento
   // What cannot be read now may be sound, or may be no backup at all.
   if (!own) return kept_name(path, server::random_id());
   // Only a backup of an earlier format leads back to an earlier release.
-  if (old->version < disk::kFormatVersion) return kept_name(path, old->sum);
+  if (old->version < server::this_release().format) return kept_name(path, old->sum);
   // An incremental one counts with any bases that it still has, which do not come as far alone.
   const Inventory theirs = old->base
                                ? open_chain(path)

@@ -9,6 +9,7 @@
 
 #include "base/descriptor.h"
 #include "fabric/socket.h"
+#include "server/config/release.h"
 #include "server/config/version.h"
 #include "server/daemon/dismissal.h"
 #include "server/daemon/log.h"
@@ -92,6 +93,7 @@ fabric::Config fabric_config(const Config& config, Half half) {
   fabric::Config fabric{
       .pod = config.pod.id,
       .self = config.server.id,
+      .protocol = this_release().protocol,
       .machine = config.machine,
       .on_dismissing =
           [server = config.server](const fabric::Dismissal& dismissal) {
