@@ -53,6 +53,7 @@ void begin_waiting_calls(Context& context, Shard& shard) {
   if (waiting.empty()) return;
   if (!takes_calls(context, shard.tenure)) return refuse_waiting_calls(context, shard);
   const bool may_write = may_begin_write(context, shard);
+  if (!std::exchange(shard.tenure.traffic->has_waiting_read, false) && !may_write) return;
   auto kept = waiting.begin();
   for (Call& call : waiting) {
     if (may_write || call.kind != Call::Kind::kWrite) {
@@ -153,6 +154,7 @@ void submit(Context& context, Shard& shard, Call call) {
                           ? traffic->size()
                           : traffic->reads.size();
   if (open >= context.options.most_open_calls) return answer(context, call, Outcome::kBusy);
+  traffic->has_waiting_read |= call.kind != Call::Kind::kWrite;
   traffic->waiting.push_back(std::move(call));
 }
 
@@ -191,6 +193,7 @@ void refuse_waiting_calls(Context& context, Shard& shard) {
   Traffic::Calls& waiting = shard.tenure.traffic->waiting;
   for (Call& call : waiting) answer(context, call, Outcome::kNotPrimary);
   waiting.clear();
+  shard.tenure.traffic->has_waiting_read = false;
   drop_traffic_if_empty(context, shard.tenure);
 }
 
@@ -212,6 +215,10 @@ bool has_begun_calls(const Tenure& tenure) {
   const Traffic& traffic = *tenure.traffic;
   return !traffic.reads.empty() ||
          (!traffic.writes.empty() && traffic.writes.back().count > traffic.acknowledged);
+}
+
+bool has_open_read(const Tenure& tenure) {
+  return tenure.traffic && (!tenure.traffic->reads.empty() || tenure.traffic->has_waiting_read);
 }
 
 bool may_begin_write(const Context& context, const Shard& shard) {

@@ -17,6 +17,7 @@ void refuse_waiting_calls(Context& context, Shard& shard);
 void abandon_begun_calls(Context& context, Shard& shard);
 
 bool has_begun_calls(const Tenure& tenure);
+bool has_open_read(const Tenure& tenure);
 bool may_begin_write(const Context& context, const Shard& shard);
 // Whether it has every write that any answer may have shown.
 bool has_all_answered(const Tenure& tenure, const Follower& follower);

@@ -141,6 +141,10 @@ void mend_set(Context& context, Shard& shard) {
   seek_fill(context, shard);
   if (!is_due) tenure.was_refused = false;
   if (!is_due || is_asked) return;
+  if (gives_pod_its_turn(context, shard)) {
+    tenure.may_need_change = true;
+    return;
+  }
   if (tenure.was_refused && context.since(tenure.asked_at) < context.pace.patience) return;
   for (Follower& follower : tenure.followers) {
     follower.is_asked_for = has(wanted, follower.server);

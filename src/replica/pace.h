@@ -29,6 +29,8 @@ struct Pace {
   // A primary that reaches too few of them may itself be the one that is cut off. So it resigns
   // first, and drops them only if the shard is still its own after this long.
   const Tick patience_of_last_copy = 2 * patience;
+  // After it has called a server dead, the pod gets this long to take that one out of the sets.
+  const Tick pods_turn = patience / 4;
   // A tenure that has been stuck for this long is left to the slow rounds.
   const Tick longest_watch = 3 * patience;
   const Tick between_rounds = patience;

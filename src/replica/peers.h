@@ -8,6 +8,7 @@ namespace tenure::replica {
 struct Peer {
   uint64_t run = 0;
   Tick pinged_at = 0;
+  Tick dead_at = 0;  // When the pod last called it dead.
   // Of the pings that a primary sends when a copy is silent, and of the last reply to any ping.
   std::optional<Tick> probed_at;
   std::optional<Tick> replied_at;

@@ -90,6 +90,7 @@ void route_event(Context& context, const Event& event, Shard* shard) {
   } else if (event.kind == kDead || event.kind == kAlive) {
     Peer& peer = context.peers[event.server];
     peer.is_dead = event.kind == kDead;
+    if (peer.is_dead) peer.dead_at = context.now;
     ++peer.changes;
     if (!peer.is_dead) peer.unanswered_pings = 0;
     if (peer.is_dead && planted(Bug::kDeriveSetFromDeath))

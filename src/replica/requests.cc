@@ -1,5 +1,6 @@
 #include "replica/requests.h"
 
+#include "replica/calls.h"
 #include "replica/followers.h"
 
 namespace tenure::replica {
@@ -42,6 +43,25 @@ void say_taken_over(Context& context, Shard& shard) {
   tenure.has_resigned = false;
   if (tenure.source == Tenure::Source::kStream)
     context.output.stream.taken_over.push_back({shard.id, tenure.token});
+}
+
+bool gives_pod_its_turn(Context& context, Shard& shard) {
+  const Tenure& tenure = shard.tenure;
+  const auto is_alive = [&](ServerId server) { return !context.peers[server].is_dead; };
+  const auto has_just_died = [&](ServerId server) {
+    return !is_alive(server) &&
+           context.since(context.peers[server].dead_at) < context.pace.pods_turn;
+  };
+  const Set& set = tenure.set;
+  if (tenure.source != Tenure::Source::kStream || std::ranges::none_of(set.members, has_just_died))
+    return false;
+  const bool is_excusable =
+      std::ranges::count_if(set.members, is_alive) >= context.options.min_copies;
+  const bool could_write =
+      std::ranges::count_if(set.homes, is_alive) >= copies_needed(context, set);
+  if (!is_excusable && (could_write || has_open_read(tenure))) return false;
+  context.watch(shard);
+  return true;
 }
 
 bool gives_way(Context& context, Shard& shard) {

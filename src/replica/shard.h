@@ -80,8 +80,9 @@ struct Traffic {
   Calls waiting;
   Calls writes;  // Their counts are consecutive. An answered one stays while a fill needs it.
   Calls reads;
-  uint64_t acknowledged = 0;  // The count of the last write that has been answered,
-  uint64_t seen = 0;          // and of the last that any answer may have shown.
+  uint64_t acknowledged = 0;      // The count of the last write that has been answered,
+  uint64_t seen = 0;              // and of the last that any answer may have shown.
+  bool has_waiting_read = false;  // Or a request to be erased.
 
   size_t size() const { return waiting.size() + writes.size() + reads.size(); }
 };

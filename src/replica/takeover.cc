@@ -126,7 +126,8 @@ void keep_trusted_members(Context& context, Shard& shard) {
     if (best == nullptr || rank > best_rank)
       std::tie(best, best_rank) = std::tuple(&follower, rank);
   }
-  if (!gives_way(context, shard)) record(context, shard, agrees_with(*best));
+  if (!gives_pod_its_turn(context, shard) && !gives_way(context, shard))
+    record(context, shard, agrees_with(*best));
 }
 
 // The record ends `is_new`, so a failover just after it would leave a used set of blank disks.

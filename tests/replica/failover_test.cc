@@ -94,6 +94,33 @@ TEST(ReplicaFailover, AReleaseFinishesItsWritesFirst) {
   EXPECT_EQ(stage.records, 0);
 }
 
+// Otherwise every shard with a write in flight asks for a record that the excusal then voids.
+TEST(ReplicaFailover, APrimaryAsksToDropADeadCopyOnlyOnceThePodHasHadItsTurn) {
+  Stage stage;
+  stage.crash(kC);
+  const uint64_t write = stage.begin_write(kA);
+  stage.pass(50ms);
+  stage.tell(kA, Event::Kind::kDead, kC);
+  stage.pass(100ms);
+  EXPECT_EQ(stage.records, 0);
+  stage.pass(50ms);
+  EXPECT_EQ(stage.outcome(write), Outcome::kDone);
+}
+
+TEST(ReplicaFailover, ADropThatThePodWillNotMakeWaitsOnlyWhileItWouldHelpNoCall) {
+  Stage stage;
+  stage.begin_write(kA);
+  for (const ServerId server : {kB, kC}) {
+    stage.crash(server);
+    stage.tell(kA, Event::Kind::kDead, server);
+  }
+  stage.pass(50ms);
+  EXPECT_EQ(stage.records, 0);
+  const uint64_t read = stage.begin_read(kA);
+  stage.pass(10ms);
+  EXPECT_EQ(stage.outcome(read), Outcome::kDone);
+}
+
 TEST(ReplicaFailover, APrimaryWhoseDiskHangsLeavesTheSetAndResigns) {
   Stage stage;
   stage[kA].has_hung_disk = true;
