@@ -47,6 +47,19 @@ One duty is left that no library can take: a client that gives a write up and se
 | A `resync(shard, server)` that the user does by itself | It needs a second channel, and the user must merge it with the writes that go on |
 | **Pieces that take their places among the writes** | Chosen. A small shard is one piece. The target's result goes to the reading of the next piece, so a block device can exchange checksums and send only what differs |
 
+### Who calls the pod
+
+At first the C interface returned the pod's calls as actions too. The link of `serve.h` could make only four of the seven, so a C user needed a gRPC client, and the Python binding had 130 lines that made them again.
+
+| Option | Why it lost or won |
+|---|---|
+| Three more functions in `serve.h`, and a few lines of glue | Every user writes the same glue, with the rule about the order of a lookup's calls |
+| The C++ client inside the library | It brings gRPC, Protocol Buffers and their threads into the daemon |
+| **The C library owns the link, and makes single calls with the same small HTTP/2 code** | Chosen. The user polls one descriptor, and Python only wraps it. `src/replica` still has no I/O |
+
+Each series of calls begins with a `Ping`. That costs a round trip, but finds a silent process in 100 ms where a call may rightly take 2 s, and it lists the other processes.
+A proposal counts its epoch from the one that the lookup has read, so the library needs no third copy of the clients' rule for the coming epoch.
+
 ## Where the code says more than the model
 
 The model has one write in flight, atomic fills and no messages. These choices bridge that.
