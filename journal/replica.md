@@ -4,7 +4,7 @@
 
 ## The problem
 
-[The guide to a data path](../docs/data-path.md) has ten steps and dozens of rules. A trial store took 22 rules, left three steps out, and stalled eight shards by mistake.
+[The guide to a data path](../docs/data-path-rules.md) has ten steps and dozens of rules. A trial store took 22 rules, left three steps out, and stalled eight shards by mistake.
 The only whole implementation was the block device, which has a thread for each volume and has never run in the simulator. [The model](../spec/copies/README.md) checks the rules, but no code that keeps them.
 
 Three users were in mind: the block device, a key-value store on SQLite in about 150 lines of Python, and a benchmark with 250,000 shards.

@@ -209,7 +209,7 @@ A second review, which had written none of these, checked what the first had lef
 
 | What | Faults | Record, and what it was held to |
 |---|---|---|
-| [The block device](../docs/data-path.md): `tests/outside/volumes.py --seconds 200`, with seed 71, and with seed 72 and `-- --failback-after-ms=300 --epoch-ms=50` | 2,250 that overlap: processes, memory hosts, daemons and gateways killed or paused, links cut, and 296 copies made old or empty | 448,230 blocks written and 977,382 read. None lost, stale or torn, and every copy back in sync after each storm |
+| [The block device](../docs/data-path-rules.md): `tests/outside/volumes.py --seconds 200`, with seed 71, and with seed 72 and `-- --failback-after-ms=300 --epoch-ms=50` | 2,250 that overlap: processes, memory hosts, daemons and gateways killed or paused, links cut, and 296 copies made old or empty | 448,230 blocks written and 977,382 read. None lost, stale or torn, and every copy back in sync after each storm |
 | Both libraries, as 65 runs of six storage daemons | 190 kills and pauses of up to five at once, and 19 lone daemons that hang | 5,998 tenures, 1,202 of them heard before their tick. Each token rose, and its epoch reads as that server's. No `exclusive` tables shared one. 30,876 sets decided, one for each version, and no primary outside its set |
 | [The archive](../docs/recovery.md#archiving-old-history), and a chain of 20 [backups](../docs/recovery.md#backups) taken meanwhile | 33: kills, 4 of them in a move; pauses; empty and old disks; archives away. Then every memory replaced, two archives rotten and a third emptied | 11.3 million values compared with their first answer, in the pod and in its restore. A chain with one bit changed or one file missing restored nothing |
 | [Upgrades](../docs/maintenance.md#upgrading) to a made-up next release, down, and up again; and from 0.1.0 | 21 rolling restarts; 16 mass kills in the mixed pod; an old process after the last step, also alone | 1.7 million values compared. No epoch was missed in the rolling restarts, and the old process stopped |

@@ -1,4 +1,4 @@
-"""A replicated storage daemon that follows docs/data-path.md step by step.
+"""A replicated storage daemon that follows docs/data-path-rules.md step by step.
 
 A shard holds the number of its writes and the name of the last. A write returns both, so a lost
 write or a second primary shows as two writes with one number. A copy is a record in a file, which

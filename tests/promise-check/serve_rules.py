@@ -33,7 +33,7 @@ def tenures(record, held_at=None):
 
 
 def needs_no_takeover(record, server, gain, drop):
-    """The one exception of docs/data-path.md, for this GAINED and this OutOfSync. Every condition comes from the record."""
+    """The one exception of docs/data-path-rules.md, for this GAINED and this OutOfSync. Every condition comes from the record."""
     first_run = next(run for run in record.served if run.server == server)
     return (
         gain.version == 0

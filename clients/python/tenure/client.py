@@ -326,7 +326,7 @@ class Client:
         """Likewise, on the one stream that also brings the daemon its tenures.
 
         With `keeps_sets` the pod takes servers that die out of the daemon's sets unasked. Give it
-        only if you keep the rules in docs/data-path.md, "Let the pod drop dead copies".
+        only if you keep the rules in docs/data-path-rules.md, "Let the pod drop dead copies".
         """
         return Serving(self._link, address or self._listed(server), server, ttl, keeps_sets)
 

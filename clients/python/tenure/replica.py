@@ -1,4 +1,4 @@
-"""Replicated shards for a storage daemon, over the C library. docs/replica.md is the guide."""
+"""Replicated shards for a storage daemon, over the C library. docs/data-path.md is the guide."""
 
 import contextlib
 import ctypes

@@ -1,4 +1,4 @@
-"""One run of a storage daemon that follows docs/data-path.md. A shard's data is a list of writes, to which clients append.
+"""One run of a storage daemon that follows docs/data-path-rules.md. A shard's data is a list of writes, to which clients append.
 
 Shards without homes in homes.json hold no data. The daemon takes them over at once, and tops their sets up to three servers.
 """

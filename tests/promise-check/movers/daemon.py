@@ -1,4 +1,4 @@
-"""One run of a storage daemon that follows docs/data-path.md. A shard's data is a list of writes, to which clients append.
+"""One run of a storage daemon that follows docs/data-path-rules.md. A shard's data is a list of writes, to which clients append.
 
 It brings each set to its homes, deletes the copies that are left over, and resigns while its disk is sick.
 A run of release 0.5.0 knows no homes: it keeps those of homes.json, and takes each shard over with a record.

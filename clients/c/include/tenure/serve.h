@@ -1,5 +1,5 @@
 // A storage daemon's link with its own server's process: the `Serve` stream of tenure.proto.
-// Build with `pkg-config --cflags --libs tenure-serve`. docs/data-path.md is the guide.
+// Build with `pkg-config --cflags --libs tenure-serve`. docs/data-path-rules.md has the rules.
 //
 // Only tenure_open and tenure_close ever wait. The link connects again by itself for as long as the
 // process is away. If its address has a name, it meanwhile looks that up again, on a short-lived
@@ -32,7 +32,7 @@ struct tenure_options {
   const char* cert_file;    // With `key_file`: a certificate in place of the token.
   const char* key_file;
   // The pod takes servers that die out of your sets unasked, so writes resume with the failover.
-  // Set it only if you keep the rules in docs/data-path.md, "Let the pod drop dead copies".
+  // Set it only if you keep the rules in docs/data-path-rules.md, "Let the pod drop dead copies".
   bool keeps_sets;
 };
 

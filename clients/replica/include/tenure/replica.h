@@ -1,5 +1,5 @@
 // Replicated shards for a storage daemon: the primary-copy protocol, and its link with the pod.
-// Build with `pkg-config --cflags --libs tenure-replica`. docs/replica.md is the guide.
+// Build with `pkg-config --cflags --libs tenure-replica`. docs/data-path.md is the guide.
 //
 // Hand it what happens, and then call tenure_replica_next until that returns 0, doing each action.
 // It makes every call of the pod itself. You keep the disk, and carry its messages between servers.
