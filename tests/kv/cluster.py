@@ -61,6 +61,7 @@ class Cluster(contextlib.ExitStack):
             self.example = importlib.import_module("kv")
 
     def tell_state(self):
+        print("the daemons run:", [daemon.running() for daemon in self.daemons])
         print(
             "at the end:", self.client.read(SHARDS), self.client.candidates(SHARDS), self.answered
         )
@@ -79,7 +80,12 @@ class Cluster(contextlib.ExitStack):
         ]
         disk = self.folder / f"disk-{server}"
         disk.mkdir()
-        command = ["env", f"LD_LIBRARY_PATH={self.library_folder}", self.folder / "kv/kvd.py"]
+        command = [
+            "env",
+            "PYTHONFAULTHANDLER=1",
+            f"LD_LIBRARY_PATH={self.library_folder}",
+            self.folder / "kv/kvd.py",
+        ]
         command += [self.pod.dir, str(server), disk / "kv.db", "--addresses", *ways]
         daemon = Program(
             {"pid": None, "command": command, "dir": disk}, self.pod.dir / f"kv-{server}.log"
