@@ -62,6 +62,18 @@ std::optional<TenureShare> read_tenures(ByteView share, const Layout& layout, Gr
   return in.ok() ? std::optional(std::move(read)) : std::nullopt;
 }
 
+bool append_tenures(Bytes& share, ByteView next) {
+  if (!share.empty() && !next.empty()) {
+    Reader in(next);
+    in.varint();
+    in.varint();
+    if (!share.starts_with(next.substr(0, next.size() - in.rest().size()))) return false;
+    next = in.rest();
+  }
+  share.append(next);
+  return true;
+}
+
 void TenureShareWriter::begin(uint32_t witness, Epoch lost_through) {
   char* out = with_room();
   put_varint(out, witness);

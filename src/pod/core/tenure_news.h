@@ -48,6 +48,10 @@ struct TenureShare {
 // Empty unless the bytes are a share of that group.
 std::optional<TenureShare> read_tenures(ByteView share, const Layout& layout, GroupId group);
 
+// Lengthens a share by the one that follows it, so that the two are read as one. Either may be
+// empty. Returns false, and changes nothing, if they differ in their witness or their loss.
+bool append_tenures(Bytes& share, ByteView next);
+
 // Writes one server's share. A mass failover has millions of entries, so each is put through a bare
 // pointer.
 class TenureShareWriter {

@@ -21,6 +21,11 @@ class FairQueue {
     queue.pop_front();
     return first;
   }
+  // Offers each to `takes`, and keeps those for which that returns false.
+  void offer(auto takes) {
+    std::erase_if(modest_, takes);
+    std::erase_if(others_, takes);
+  }
 
  private:
   std::deque<Incoming> modest_;

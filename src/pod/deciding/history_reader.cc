@@ -61,6 +61,10 @@ bool HistoryReader::answer_at_hand(const Incoming& incoming) {
   const Request& request = incoming.query.request;
   const Epoch epoch = epoch_of(request);
   const auto* watch = std::get_if<WatchRequest>(&request);
+  if (watch && publisher_.has_page_for(*watch)) {
+    respond_(incoming, publisher_.answer(table_, *watch));
+    return true;
+  }
   // Just after a checkpoint the table has the last epoch's values, though not its moves.
   // Nor does it know whether an earlier release began the segment in which that epoch settled.
   const bool needs_segment =

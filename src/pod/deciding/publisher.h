@@ -6,6 +6,7 @@
 #include "pod/core/context.h"
 #include "pod/core/messages.h"
 #include "pod/core/page.h"
+#include "pod/deciding/tenure_page_chain.h"
 
 namespace tenure::pod {
 
@@ -27,6 +28,10 @@ class Publisher {
   bool has_news_for(const WatchRequest& watch) const;
   // Whether the answer needs the table that knows the watch's epoch. Any other takes the newest.
   bool needs_history(const WatchRequest& watch) const;
+  // Whether it is a daemon's watch, and its page has been written. To answer it then costs a copy.
+  bool has_page_for(const WatchRequest& watch) const;
+  // It rises whenever has_page_for() may have become true.
+  uint64_t pages_for_daemons() const { return chain_.count(); }
   Reply answer(const ownership::Table& table, const WatchRequest& watch);
 
  private:
@@ -49,6 +54,8 @@ class Publisher {
   };
 
   uint64_t branch() const;
+  WatchReply answer_from_chain(const ownership::Table& table, const WatchRequest& watch);
+  WatchReply answer_from_page(const ownership::Table& table, const WatchRequest& watch);
   Written write(const ownership::Table& table, Channel channel, Topic topic);
   // Empty if they are not at hand, or the cursor is not of this log.
   std::optional<ownership::Records> records_after(ownership::Cursor cursor) const;
@@ -63,6 +70,7 @@ class Publisher {
   consensus::Position news_end_;
   std::deque<Written> written_;  // Since then, the newest first.
   std::deque<Segment> earlier_;  // The oldest first.
+  TenurePageChain chain_;
 };
 
 }  // namespace tenure::pod

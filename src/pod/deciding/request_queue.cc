@@ -176,6 +176,7 @@ Instant RequestQueue::advance() {
 
   // Old segments take work, so one is read at a time, and a seal never waits behind many.
   const bool recalling = history_.advance();
+  share_new_pages();
   const bool all_answered = watchers_.empty() && sealed_.empty() && readers_.empty() &&
                             whole_tables_.empty() && unjudged_.empty() && confirmed_.empty();
   const bool awaits_sorting = leader_.idle() && !in_record_.empty();
@@ -244,6 +245,7 @@ void RequestQueue::await_seal(Incoming incoming) {
 FairQueue& RequestQueue::queue_for(const Incoming& incoming) {
   const auto* watch = std::get_if<WatchRequest>(&incoming.query.request);
   if (!watch) return readers_;
+  if (publisher_.has_page_for(*watch)) return watchers_;
   const Topic& topic = watch->topic;
   // After a mass failover, the next seal may come before a watcher has found its new leader.
   const bool is_news = topic.stage != Topic::Stage::kWhole && topic.epoch + 1 >= table_.settled();
@@ -252,7 +254,7 @@ FairQueue& RequestQueue::queue_for(const Incoming& incoming) {
 
 FairQueue& RequestQueue::queue_for_news(const WatchRequest& watch) {
   const Epoch epoch = watch.topic.epoch;
-  if (watch.channel.has_records()) return watchers_;
+  if (watch.channel.has_records() || publisher_.has_page_for(watch)) return watchers_;
   if (epoch <= table_.settled())
     return table_.move_count_in(epoch) < kMovesInLongListing ? watchers_ : long_listings_;
   const bool has_sets = watch.channel.kind == Channel::Kind::kTenures;
@@ -287,6 +289,21 @@ void RequestQueue::answer_some(FairQueue& queue) {
     } else {
       history_.answer(std::move(incoming));
     }
+  }
+}
+
+// To write a page uses up the group's turn. The other daemons that want it must not wait for the
+// next, which comes after every other group has written a page of its own.
+void RequestQueue::share_new_pages() {
+  const uint64_t pages = publisher_.pages_for_daemons();
+  if (std::exchange(pages_shared_, pages) == pages) return;
+  for (FairQueue* queue : {&watchers_, &long_listings_, &whole_tables_}) {
+    queue->offer([this](const Incoming& incoming) {
+      const auto& watch = std::get<WatchRequest>(incoming.query.request);
+      if (!publisher_.has_page_for(watch)) return false;
+      respond(incoming, publisher_.answer(table_, watch));
+      return true;
+    });
   }
 }
 

@@ -63,6 +63,7 @@ class RequestQueue {
   // Returns when to call again.
   Instant answer_long_listings();
   void answer_some(FairQueue& queue);
+  void share_new_pages();
   void answer_some_confirmed();
   void release_reads();
   void judge_some();
@@ -146,6 +147,7 @@ class RequestQueue {
   uint64_t out_of_sync_decided_ = 0;
   Instant long_listings_since_ = kNever;
   Instant reads_held_until_ = kNever;
+  uint64_t pages_shared_ = 0;
   uint64_t seals_in_a_row_ = 0;
   uint64_t turns_between_seals_ = 0;
   bool followed_last_ = false;
