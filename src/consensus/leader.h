@@ -36,6 +36,10 @@ class Leader {
   bool leading() const { return phase_ == Phase::kLeading; }
   // Whether the machine has been given only part of the log.
   bool is_replaying() const { return is_replaying_; }
+  // Whether it is still asking the memories for the log that it will replay.
+  bool awaits_log() const {
+    return phase_ == Phase::kTaking || (phase_ == Phase::kLoading && !is_replaying_);
+  }
   const std::optional<Ending>& ending() const { return ending_; }
   // Set while the takeover looks in vain for entries that a lagging memory needs.
   std::optional<Starvation> starvation() const;

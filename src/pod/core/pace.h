@@ -184,6 +184,8 @@ struct Pace {
   const Duration wait_for_excusal = timeout;
   // 448 ms. The same while the daemon has a set in the group that a view would shrink.
   const Duration longest_wait_for_excusal = timeout * 8;
+  // A new leader that has one group's log waits so long for the others, to replay them together.
+  const Duration gathering_logs = std::min<Duration>(timeout / 4, 15ms);
   // 56 ms. Between two calls to one group that only add copies to a daemon's sets.
   const Duration between_growths = std::min<Duration>(timeout, 100ms);
   // 1 s. A planned move waits no longer for its primary to release the shard.

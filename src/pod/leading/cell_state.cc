@@ -132,14 +132,26 @@ Instant CellState::advance_group_states() {
   Instant due = kNever;
   for (size_t turn = 0; turn < group_states_.size(); ++turn) {
     if (effort_left_ == 0) return context_.now();
-    const size_t worked_for = do_deferred_work();
+    const size_t worked_for = deferred_work_due() <= context_.now() ? do_deferred_work() : 0;
     due = std::min(due, group_states_[next_slot_]->advance());
     if (worked_for > 1) due = context_.now();
     effort_left_ -= std::min(effort_left_, group_states_[next_slot_]->take_effort());
     if (worked_for > 0) effort_left_ = 0;
     next_slot_ = (next_slot_ + 1) % group_states_.size();
   }
-  return due;
+  return std::min(due, deferred_work_due());
+}
+
+// The Node reads no answers during a round of that work. If a round began with the first log to
+// arrive, each of the others would get a round of its own, and they would be replayed in turn.
+Instant CellState::deferred_work_due() {
+  if (std::ranges::none_of(group_states_, &GroupState::has_deferred))
+    return gathers_logs_until_ = kNever;
+  if (context_.cores.count == 1 || std::ranges::none_of(group_states_, &GroupState::awaits_log))
+    return context_.now();
+  gathers_logs_until_ =
+      std::min(gathers_logs_until_, context_.now() + context_.pace.gathering_logs);
+  return std::max(gathers_logs_until_, context_.now());
 }
 
 // A dead leader's groups are taken over together, and to replay their logs is most of that.

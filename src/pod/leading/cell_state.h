@@ -62,6 +62,7 @@ class CellState {
  private:
   // In turn, for as long as the step has effort left.
   Instant advance_group_states();
+  Instant deferred_work_due();
   // That of the group whose turn it is, if it has any, and beside it that of the groups that
   // follow. Returns for how many groups it has worked.
   size_t do_deferred_work();
@@ -92,6 +93,7 @@ class CellState {
   uint64_t effort_left_ = 0;  // In this step.
   uint64_t membership_seen_ = 0;
   Instant next_turn_ = kNever;
+  Instant gathers_logs_until_ = kNever;
   bool is_blind_ = true;
   bool leads_cell_ = false;
   bool has_overdue_group_ = true;

@@ -167,7 +167,7 @@ Instant GroupState::advance() {
       begin_recovery(*std::move(confirmed));
   }
   if (term()) serve();
-  return status_requests_.empty() && deferred_.empty() ? due_ : now();
+  return status_requests_.empty() ? due_ : now();
 }
 
 uint64_t GroupState::take_effort() {

@@ -52,6 +52,9 @@ class GroupState : public consensus::Environment {
   };
   // The oldest that has a caller. It is up to whoever takes it to do it, before the next advance().
   std::optional<Deferred> take_deferred();
+  // Whether it has a ballot, and has yet to read the log under that.
+  bool awaits_log() const { return term() && term()->leader.awaits_log(); }
+  bool has_deferred() const { return !deferred_.empty(); }
 
   // Makes the next advance() look at everything, as an answer from a memory does.
   void wake() { due_ = kLongAgo; }
