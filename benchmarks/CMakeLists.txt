@@ -14,6 +14,7 @@ tenure_benchmark(drop_candidates tenure_bench_pod)
 tenure_benchmark(last_process tenure_client tenure_launch)
 tenure_benchmark(replica_failover tenure_client tenure_launch tenure-replica)
 target_sources(replica_failover PRIVATE replica_failover_daemon.cc)
+tenure_benchmark(leader_speed tenure_pod tenure_allocator)
 tenure_benchmark(table_speed tenure_ownership tenure_allocator)
 tenure_benchmark(view_speed tenure_ownership tenure_allocator)
 

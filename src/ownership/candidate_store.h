@@ -63,6 +63,9 @@ class CandidateStore {
   void prefetch(uint32_t index) const {
     if (index < size()) tenure::prefetch(&rows_[index]);
   }
+  void prefetch_author(uint32_t index) const {
+    if (index < authors_.size()) tenure::prefetch(&authors_[index]);
+  }
   // It has every server of every row, except those that excuse() has taken over from the draw.
   const RowsByServer& rows_by_server() const { return rows_by_server_; }
   Source source_of(uint32_t index) const { return row_at(index).source; }

@@ -150,7 +150,7 @@ CandidateSet Table::set_of(uint32_t index) const {
 
 Author Table::present_tenure(uint32_t index) const {
   const std::optional<Epoch> claimed =
-      in_force(index).value.primary == kNoPrimary ? interims_.token_of(index) : std::nullopt;
+      primary_in_force(index) == kNoPrimary ? interims_.token_of(index) : std::nullopt;
   return Author::tenure(claimed.value_or(tenure_began(index)));
 }
 
@@ -406,7 +406,9 @@ void Table::change_sets(const std::vector<NewSet>& sets, AskedBy asked_by) {
   // A set takes only a few bytes of its record, but as long to apply as to look at so many rows.
   constexpr uint64_t kRowsVisitedPerSet = 24;
   rows_visited_ += sets.size() * kRowsVisitedPerSet;
-  for (const auto& [index, servers] : sets) {
+  constexpr size_t kFetchedAhead = 8;
+  for (size_t ahead = kFetchedAhead; const auto& [index, servers] : sets) {
+    if (ahead < sets.size()) prefetch_for_change(sets[ahead++].index);
     chosen_.put_set(index, chosen_.version_of(index) + 1, servers);
     chosen_.note_author(
         index, asked_by == AskedBy::kOperator ? Author::an_operator() : present_tenure(index));

@@ -150,6 +150,13 @@ class Table {
     chosen_.prefetch(index);
     homes_.prefetch(index);
   }
+  // The same for all that is read or written when its set is changed. Any index may be given.
+  void prefetch_for_change(uint32_t index) const {
+    if (index >= size()) return;
+    prefetch(index);
+    rows_.prefetch(index);
+    chosen_.prefetch_author(index);
+  }
   // A shard's last failover, or else its value in the last settled epoch.
   InForce in_force(uint32_t index) const {
     return hops_.count_of(index) > 0 ? hops_.last_of(index) : InForce{settled_, rows_[index]};

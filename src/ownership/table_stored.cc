@@ -171,7 +171,9 @@ bool Table::restore(Snapshot snapshot) {
   has_first_process_ = std::move(snapshot.has_first_process);
   has_first_process_.resize(incarnations_.size());
   for (const uint32_t index : snapshot.ended) ended_[index] = tenure_began(index);
-  for (uint32_t index = 0; index < chosen_.size(); ++index) look_for_outsider(index);
+  for (uint32_t index = 0; index < chosen_.size(); ++index) {
+    if (chosen_.source_of(index) != CandidateStore::Source::kDrawn) look_for_outsider(index);
+  }
   old_map_version_ = snapshot.old_map_version;
   before_hole_.reset();
   chosen_.follow_map(roster_.map_version);

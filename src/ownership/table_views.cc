@@ -184,7 +184,14 @@ bool Table::names_outsider(uint32_t index) const {
          (!early_.empty() && std::ranges::any_of(values_ahead(index), is_outsider));
 }
 
+// A restore asks this of every row, and nearly all have one value, which names a member.
 void Table::look_for_outsider(uint32_t index) {
+  if (early_.empty() && index < size()) {
+    const ServerId primary(primary_in_force(index));
+    bool is_member = false;
+    for (const ServerId id : chosen_.servers_of(index)) is_member |= id == primary;
+    if (is_member && !is_vacant(index)) return;
+  }
   if (names_outsider(index)) with_outsiders_.insert(index);
 }
 

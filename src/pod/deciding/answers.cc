@@ -202,6 +202,10 @@ std::optional<ServerId> blank_machine_in(const PodMap& map, const ownership::Tab
 std::optional<ownership::SetVerdict> verdict_on(const PodMap& map, const ownership::Table& table,
                                                 const ChangeSetsRequest& change, size_t place,
                                                 std::span<const Life> lives) {
+  // Every caller goes through the requests in order, and their rows are not in the cache.
+  constexpr size_t kFetchedAhead = 4;
+  if (place + kFetchedAhead < change.requests.size())
+    table.prefetch_for_change(change.requests[place + kFetchedAhead].index);
   const ownership::SetRequest& request = change.requests[place];
   const auto verdict = verdict_on(table, change.primary, request, change.known_loss(place));
   if (verdict) return verdict;
