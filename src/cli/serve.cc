@@ -1,6 +1,7 @@
 #include "cli/local/interrupt.h"
 #include "cli/target.h"
 #include "lab/bench/pod/stand_in.h"
+#include "server/daemon/heap.h"
 
 namespace tenure::cli::serve_command {
 namespace {
@@ -18,6 +19,7 @@ Exit serve(const Flags& flags) {
   if (!pod) return complain(Exit::kBadInput, pod.error());
   const Result<std::string> address = pod->grpc_of(ServerId(flags.server));
   if (!address) return complain(Exit::kBadInput, address.error());
+  server::grow_heap_by_huge_pages(pod->layout().shape().shards);
   bench::StandIn daemon(*pod, ServerId(flags.server), *address, flags.ttl_ms * 1ms, flags.duties);
   while (!interrupt.came()) {
     if (const Result<> stepped = daemon.step(); !stepped)
