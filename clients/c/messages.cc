@@ -61,17 +61,17 @@ void read_servers(protozero::pbf_reader& in, ServerArray servers, uint32_t& coun
   }
 }
 
-uint64_t pop(auto& column) {
-  if (column.empty()) throw protozero::invalid_length_exception();
-  const uint64_t first = column.front();
-  column.drop_front();
+// A number of one byte needs no call.
+[[gnu::always_inline]] inline uint64_t pop(std::string_view& column) {
+  const char* next = column.data();
+  const uint64_t first = protozero::decode_varint(&next, next + column.size());
+  column.remove_prefix(next - column.data());
   return first;
 }
 
 // Returns the count.
-uint32_t pop_servers(auto& column, uint64_t count, ServerArray servers) {
+uint32_t pop_servers(std::string_view& column, uint64_t count, ServerArray servers) {
   if (count > servers.size()) throw protozero::invalid_length_exception();
-  std::ranges::fill(servers, 0);
   for (uint32_t& server : servers.first(count)) server = pop(column);
   return count;
 }
@@ -192,16 +192,20 @@ std::string Events::begin(std::string_view response) {
 
 bool Events::next(tenure_event& event) {
   if (!columns_.shards.empty()) {
-    step_in_columns();
+    event = last_;
+    step_in_columns(event);
   } else if (unread_.next(of_response::kEvents, protozero::pbf_wire_type::length_delimited)) {
     last_ = {};
     reason_.clear();
     columns_ = {};
     for (protozero::pbf_reader in = unread_.get_message(); in.next();) read_field(in);
+    event = last_;
+    // Those in the columns have lists of their own, which may be shorter.
+    std::ranges::fill(last_.set.servers, 0);
+    std::ranges::fill(last_.homes, 0);
   } else {
     return false;
   }
-  event = last_;
   event.reason = reason_.c_str();
   if (event.id != 0) event.id = id_of_change(event.id, event.shard);
   return true;
@@ -243,29 +247,32 @@ void Events::read_columns(protozero::pbf_reader in) {
   // In the order of their numbers in tenure.proto, which begin at 1.
   const std::array columns{&columns_.shards,  &columns_.tokens,     &columns_.versions,
                            &columns_.borns,   &columns_.ids,        &columns_.sizes,
-                           &columns_.servers, &columns_.home_sizes, &columns_.homes};
+                           &columns_.servers, &columns_.home_sizes, &columns_.homes,
+                           &columns_.are_new};
   while (in.next()) {
     if (in.tag() <= columns.size() &&
         in.has_wire_type(protozero::pbf_wire_type::length_delimited)) {
-      *columns[in.tag() - 1] = in.get_packed_uint64();
+      const protozero::data_view bytes = in.get_view();
+      *columns[in.tag() - 1] = {bytes.data(), bytes.size()};
     } else {
       in.skip();
     }
   }
 }
 
-void Events::step_in_columns() {
-  last_.shard = pop(columns_.shards);
-  last_.token = pop(columns_.tokens);
-  last_.set.version = pop(columns_.versions);
-  last_.set.born = pop(columns_.borns);
-  last_.id = pop(columns_.ids);
-  last_.set.count = pop_servers(columns_.servers, pop(columns_.sizes), last_.set.servers);
-  if (const uint64_t size = columns_.home_sizes.empty() ? 0 : pop(columns_.home_sizes); size > 0) {
-    last_.home_count = pop_servers(columns_.homes, size - 1, last_.homes);
+void Events::step_in_columns(tenure_event& event) {
+  event.shard = pop(columns_.shards);
+  event.token = pop(columns_.tokens);
+  event.set.version = pop(columns_.versions);
+  event.set.born = pop(columns_.borns);
+  event.set.is_new = pop(columns_.are_new) != 0;
+  event.id = pop(columns_.ids);
+  event.set.count = pop_servers(columns_.servers, pop(columns_.sizes), event.set.servers);
+  if (const uint64_t size = pop(columns_.home_sizes); size > 0) {
+    event.home_count = pop_servers(columns_.homes, size - 1, event.homes);
   } else {
-    last_.home_count = last_.set.count;
-    std::ranges::copy(last_.set.servers, last_.homes);
+    event.home_count = event.set.count;
+    std::ranges::copy(event.set.servers, event.homes);
   }
 }
 

@@ -56,19 +56,19 @@ class Events {
   bool next(tenure_event& event);
 
  private:
-  using Column = protozero::iterator_range<protozero::pbf_reader::const_uint64_iterator>;
+  using Column = std::string_view;  // The varints that are still to be read.
   struct Columns {
-    Column shards, tokens, versions, borns, ids, sizes, servers, home_sizes, homes;
+    Column shards, tokens, versions, borns, ids, sizes, servers, home_sizes, homes, are_new;
   };
 
   void read_field(protozero::pbf_reader& in);
   void read_columns(protozero::pbf_reader in);
-  void step_in_columns();
+  void step_in_columns(tenure_event& event);
 
   std::string response_;
   protozero::pbf_reader unread_;  // Of that.
   Columns columns_;               // What is left of the last event's.
-  tenure_event last_{};           // With the id of the request, and not of the change.
+  tenure_event last_{};  // That event. It has the id of the request, and not of the change.
   std::string reason_;
 };
 

@@ -1,9 +1,8 @@
 // The Serve stream of proto/tenure.proto in plain structs. That file says what each field means.
 #pragma once
 
-#include <string_view>
-
 #include "pod/calls.h"
+#include "pod/serve_events.h"
 
 namespace tenure::pod {
 
@@ -44,34 +43,8 @@ struct ServeRequest {
   }
 };
 
-struct ServeEvent {
-  // Numbered as in the client API.
-  enum class Kind : uint8_t {
-    kGained = 1,
-    kLost,
-    kLostAll,
-    kChanged,
-    kDecided,
-    kRefused,
-    kRelease,
-    kDead,
-    kAlive,
-    kSkipped
-  };
-
-  Kind kind{};
-  uint32_t shard = 0;
-  Epoch token;
-  CandidatesAnswer set;
-  ServerId server;
-  uint64_t id = 0;
-  std::string_view reason;  // A constant.
-  Duration within{};
-  uint64_t number = 0;
-};
-
 struct ServeNews {
-  std::vector<ServeEvent> events;
+  ServeEvents events;
   Bytes resume;
 };
 

@@ -69,7 +69,7 @@ constexpr Planting kPlantings[] = {
     {"ServeHidesRenewal", Bug::kServeHidesRenewal},
     {"ServeDropsUnseen", Bug::kServeDropsUnseen},
     {"ServeHidesOperator", Bug::kServeHidesOperator},
-    {"ServeTellsLaterSet", Bug::kServeTellsLaterSet, Kind::kExcusals},
+    {"ServeTellsLaterSet", Bug::kServeTellsLaterSet, Kind::kShards, 880},
     {"ExcuseKeepsVersion", Bug::kExcuseKeepsVersion, Kind::kExcusals},
     {"ExcuseForUnaware", Bug::kExcuseForUnaware, Kind::kExcusals},
     {"ExcuseTooMany", Bug::kExcuseTooMany, Kind::kExcusals},

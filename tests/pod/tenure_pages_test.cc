@@ -4,6 +4,7 @@
 
 #include "fabric/frame.h"
 #include "pod/deciding/listings.h"
+#include "pod/deciding/tenure_page_chain.h"
 #include "pod/shapes.h"
 
 namespace tenure::pod {
@@ -11,6 +12,27 @@ namespace {
 
 using Kind = TenureNews::Kind;
 using Told = std::vector<std::pair<Kind, uint32_t>>;
+
+struct TenureShare {
+  uint32_t witness = 0;
+  std::vector<TenureNews> news;
+};
+
+// Empty if the share is damaged.
+std::optional<TenureShare> read_tenures(ByteView share, const Layout& layout, GroupId group) {
+  TenureShareReader in(share, layout, group);
+  TenureShare read{in.witness()};
+  for (auto some = in.next(); !some.empty(); some = in.next()) {
+    for (TenureNews news : some) {
+      if (news.kind != TenureNews::Kind::kLost && news.has_drawn_homes) {
+        const auto drawn = layout.candidates().of(news.shard);
+        news.set.homes.assign(drawn.begin(), drawn.end());
+      }
+      read.news.push_back(news);
+    }
+  }
+  return in.is_damaged() ? std::nullopt : std::optional(read);
+}
 
 // Server 2 has the first two rows of group 0, and server 3 has the third.
 class PageOfTenures : public testing::Test {
@@ -124,6 +146,41 @@ TEST_F(PageOfTenures, ACheckpointKeepsTheDaemonsPlaceAmongTheSets) {
   change_set(0, {ServerId(2)});
   seal();
   EXPECT_EQ(next_page(2), (Told{{Kind::kChanged, 0}}));
+}
+
+TEST_F(PageOfTenures, ALateDaemonGetsThePagesThatOthersHadInOneAnswer) {
+  TenurePageChain chain;
+  const auto write_page = [&](Instant until) {
+    TenurePageWriter writer(layout_, table_, {}, Epoch());
+    uint64_t effort = 0;
+    const Topic topic = std::exchange(topic_, list_tenures(table_, topic_, writer, effort));
+    chain.add(topic, topic_, std::make_shared<Page>(GroupId(0), writer.finish()), until);
+  };
+  const Topic first = topic_;
+  fail_over(2, 2);
+  write_page(Instant(1s));
+  const Topic second = topic_;
+  seal();
+  write_page(Instant(2s));
+  change_set(1, {ServerId(2)});
+  seal();
+  write_page(Instant(3s));
+
+  const auto told_from = [&](Topic topic) {
+    const WatchReply reply = chain.answer(topic, std::array{2});
+    EXPECT_EQ(reply.next, topic_);
+    Page page(GroupId(0), reply.page);
+    const TenureShare share = read_tenures(page.share_of(2), layout_, GroupId(0)).value();
+    Told told;
+    for (const TenureNews& news : share.news)
+      told.emplace_back(news.kind, layout_.index_of_shard(news.shard));
+    return told;
+  };
+  EXPECT_EQ(told_from(first), (Told{{Kind::kGained, 2}, {Kind::kChanged, 1}}));
+  EXPECT_EQ(told_from(second), (Told{{Kind::kChanged, 1}}));
+  EXPECT_EQ(chain.answer(first, std::array{1, 2}).next, second);
+  chain.forget_old(Instant(1500ms));
+  EXPECT_TRUE(!chain.has(first) && chain.has(second));
 }
 
 TEST_F(PageOfTenures, AShareThatIsCutShortIsRefusedOrHasOnlyItsFirstEntries) {

@@ -49,7 +49,7 @@ void ReplicaDaemon::read_news(uint64_t stream, const pod::ServeNews& news) {
   deliver([=, this] {
     if (run_->stream != stream) return;
     run_->resume = news.resume;
-    for (const pod::ServeEvent& event : news.events) take(event);
+    for (const pod::ServeEvent& event : news.events.unpacked()) take(event);
     if (run_->process_life == process_.life())
       process_.call([call = **run_->stream_call](pod::Node& node) { node.resume(call); });
   });

@@ -166,7 +166,7 @@ void ServedDaemons::open(Run& run) {
   const uint64_t stream = ++run.stream;
   pod::ServeSink sink;
   sink.news = [this, &run, stream](const pod::ServeNews& news) {
-    for (const pod::ServeEvent& event : news.events) check(event);
+    for (const pod::ServeEvent& event : news.events.unpacked()) check(event);
     const Duration delay = is_wild_ && rng_.chance(0.5) ? rng_.between(0ns, ttl_) : 10us;
     harness_.scheduler.after(delay, [this, &run, stream, news] { read(run, stream, news); });
   };
@@ -213,7 +213,7 @@ void ServedDaemons::read(Run& run, uint64_t stream, pod::ServeNews news) {
   }
   run.resume = std::move(news.resume);
   pod::ServeRequest answer;
-  for (const pod::ServeEvent& event : news.events) {
+  for (const pod::ServeEvent& event : news.events.unpacked()) {
     take(run, event);
     const bool is_stuck =
         is_wild_ && mix(event.token.value + event.shard) % kOneStuckTakeoverIn == 0;

@@ -11,55 +11,63 @@ constexpr size_t kBytesOfUsualEntry = 11;
 
 void read_servers(Reader& in, uint64_t count, ownership::ServerList& servers) {
   if (count > ownership::kMaxCandidates) return in.fail();
-  while (servers.size() < count) servers.emplace_back(in.fixed<uint16_t>());
-}
-
-void read_set(Reader& in, uint32_t word, Epoch lost_through, const Layout& layout,
-              TenureNews& news) {
-  using Writer = TenureShareWriter;
-  news.is_renewed = (word & Writer::kRenewed) != 0;
-  news.is_own_copy_whole = (word & Writer::kOwnCopyWhole) != 0;
-  CandidatesAnswer& set = news.set;
-  set.lost_through = lost_through;
-  set.in_doubt = (word & Writer::kInDoubt) != 0;
-  set.is_new = (word & Writer::kNew) != 0;
-  const uint64_t version_and_homes = in.varint();
-  set.version = version_and_homes >> Writer::kVersionShift;
-  news.began = Epoch(in.varint());
-  if ((word & Writer::kBorn) != 0) set.born = Epoch(in.varint());
-  read_servers(in, word % (1 << Writer::kIndexShift) >> Writer::kCountShift, set.servers);
-  const auto homes_are = Writer::HomesAre(version_and_homes % (1 << Writer::kVersionShift));
-  if (homes_are == Writer::HomesAre::kTheSet) {
-    set.homes = set.servers;
-  } else if (homes_are == Writer::HomesAre::kDrawn) {
-    for (const ServerId home : layout.candidates().of(news.shard)) set.homes.push_back(home);
-  } else {
-    read_servers(in, in.varint(), set.homes);
-  }
+  for (; count > 0; --count) servers.emplace_back(in.fixed<uint16_t>());
 }
 
 }  // namespace
 
-std::optional<TenureShare> read_tenures(ByteView share, const Layout& layout, GroupId group) {
-  Reader in(share);
-  TenureShare read;
-  get(in, read.witness);
-  const Epoch lost_through(in.varint());
-  read.news.reserve(share.size() / kBytesOfUsualEntry);
-  for (Epoch epoch; !in.rest().empty();) {
-    const auto word = in.fixed<uint32_t>();
+TenureShareReader::TenureShareReader(ByteView share, const Layout& layout, GroupId group)
+    : in_(share), layout_(layout), group_(group) {
+  get(in_, witness_);
+  lost_through_ = Epoch(in_.varint());
+}
+
+size_t TenureShareReader::entries_expected() const {
+  return in_.rest().size() / kBytesOfUsualEntry;
+}
+
+[[gnu::flatten]] std::span<TenureNews> TenureShareReader::next() {
+  size_t count = 0;
+  while (count < entries_.size() && !in_.rest().empty()) {
+    const auto word = in_.fixed<uint32_t>();
     const auto kind = static_cast<TenureNews::Kind>(word & kKindOfTenureEntry);
     if (kind == kEpochEntry) {
-      epoch = Epoch(in.varint());
+      epoch_ = Epoch(in_.varint());
       continue;
     }
-    TenureNews& news = read.news.emplace_back();
+    TenureNews& news = entries_[count];
     news.kind = kind;
-    news.shard = layout.shard_at(group, word >> TenureShareWriter::kIndexShift);
-    news.epoch = epoch;
-    if (kind != TenureNews::Kind::kLost) read_set(in, word, lost_through, layout, news);
+    news.shard = layout_.shard_at(group_, word >> TenureShareWriter::kIndexShift);
+    news.epoch = epoch_;
+    news.is_renewed = (word & TenureShareWriter::kRenewed) != 0;
+    news.is_own_copy_whole = (word & TenureShareWriter::kOwnCopyWhole) != 0;
+    news.set.servers.clear();
+    news.set.homes.clear();
+    if (kind != TenureNews::Kind::kLost) read_set(word, news);
+    count += size_t{in_.ok()};
   }
-  return in.ok() ? std::optional(std::move(read)) : std::nullopt;
+  return std::span(entries_).first(count);
+}
+
+void TenureShareReader::read_set(uint32_t word, TenureNews& news) {
+  using Writer = TenureShareWriter;
+  using enum Writer::HomesAre;
+  CandidatesAnswer& set = news.set;
+  set.lost_through = lost_through_;
+  set.in_doubt = (word & Writer::kInDoubt) != 0;
+  set.is_new = (word & Writer::kNew) != 0;
+  const uint64_t version_and_homes = in_.varint();
+  set.version = version_and_homes >> Writer::kVersionShift;
+  news.began = Epoch(in_.varint());
+  set.born = Epoch((word & Writer::kBorn) != 0 ? in_.varint() : 0);
+  read_servers(in_, word % (1 << Writer::kIndexShift) >> Writer::kCountShift, set.servers);
+  const auto homes_are = Writer::HomesAre(version_and_homes % (1 << Writer::kVersionShift));
+  news.has_drawn_homes = homes_are == kDrawn || homes_are == kDrawnLikeTheSet;
+  if (homes_are == kListed) {
+    read_servers(in_, in_.varint(), set.homes);
+  } else if (homes_are != kDrawn) {
+    for (const ServerId server : set.servers) set.homes.push_back(server);
+  }
 }
 
 bool append_tenures(Bytes& share, ByteView next) {

@@ -30,6 +30,9 @@ struct TenureNews {
   // The server has been a candidate from the start, and its daemon has never restarted. So its
   // copy has every acknowledged write, and the daemon may drop others without a takeover.
   bool is_own_copy_whole = false;
+  // The homes are those that were drawn for the shard. To draw them takes longer than to read the
+  // entry, so `set.homes` is then empty unless they are the set.
+  bool has_drawn_homes = false;
   uint32_t shard = 0;
   Epoch epoch;
   // The set is the one that the leader had when it answered, in the tenure that began in this
@@ -38,15 +41,32 @@ struct TenureNews {
   CandidatesAnswer set;
 };
 
-struct TenureShare {
+// Reads one server's share a few entries at a time, so that they stay in the processor's cache.
+class TenureShareReader {
+ public:
+  static constexpr size_t kEntriesAtOnce = 32;
+
+  TenureShareReader(ByteView share, const Layout& layout, GroupId group);
+
   // The log misses runs that end between two seals, so `is_own_copy_whole` counts only if the
   // server's process has met no other run either. This incarnation of it would have. 0: none.
-  uint32_t witness = 0;
-  std::vector<TenureNews> news;
-};
+  uint32_t witness() const { return witness_; }
+  size_t entries_expected() const;
+  // They last until the next call. Empty at the end of the share, or at an entry that is damaged.
+  std::span<TenureNews> next();
+  bool is_damaged() const { return !in_.ok(); }
 
-// Empty unless the bytes are a share of that group.
-std::optional<TenureShare> read_tenures(ByteView share, const Layout& layout, GroupId group);
+ private:
+  void read_set(uint32_t word, TenureNews& news);
+
+  Reader in_;
+  const Layout& layout_;
+  const GroupId group_;
+  uint32_t witness_ = 0;
+  Epoch lost_through_;
+  Epoch epoch_;
+  std::array<TenureNews, kEntriesAtOnce> entries_;
+};
 
 // Lengthens a share by the one that follows it, so that the two are read as one. Either may be
 // empty. Returns false, and changes nothing, if they differ in their witness or their loss.
@@ -62,7 +82,7 @@ class TenureShareWriter {
   static constexpr size_t kMostBytesOfEntry =
       sizeof(uint32_t) + 4 * kMaxVarintBytes + 2 * ownership::kMaxCandidates * sizeof(uint16_t);
   // Homes that are the set, or were drawn, take no room.
-  enum class HomesAre : uint8_t { kTheSet, kDrawn, kListed };
+  enum class HomesAre : uint8_t { kTheSet, kDrawn, kListed, kDrawnLikeTheSet };
   static constexpr int kVersionShift = 2;
 
   struct Set {

@@ -36,7 +36,7 @@ TenurePageWriter::Share& TenurePageWriter::begun_share(int32_t server) {
   return share;
 }
 
-void TenurePageWriter::write_deferred() {
+[[gnu::flatten]] void TenurePageWriter::write_deferred() {
   for (const Entry& entry : std::span(deferred_).first(std::exchange(deferred_count_, 0))) {
     if (entry.kind == Kind::kChanged) {
       write_change(entry.index);
@@ -101,7 +101,7 @@ void TenurePageWriter::add_set(Share& share, TenureNews::Kind kind, uint32_t ind
   ownership::ServerList homes;
   using enum TenureShareWriter::HomesAre;
   if (table_.homes().are_as_drawn(index, table_.draw())) {
-    set.homes_are = is_drawn ? kTheSet : kDrawn;
+    set.homes_are = is_drawn ? kDrawnLikeTheSet : kDrawn;
   } else if (is_drawn || !table_.homes().are_given_as(index, chosen.servers_of(index))) {
     set.homes = homes = table_.homes_of(index);
     set.homes_are = kListed;

@@ -147,13 +147,13 @@ bool DaemonStream::may_have_news() const {
 }
 
 void DaemonStream::tell() {
-  std::vector<ServeEvent> events;
+  ServeEvents events(place_.events);
   // No sooner, since the daemon can serve under its old tokens until then.
-  if (run_->has_begun() && std::exchange(has_old_tenures_, false)) {
-    events.push_back({.kind = ServeEvent::Kind::kLostAll, .number = ++place_.events});
-  }
+  if (run_->has_begun() && std::exchange(has_old_tenures_, false))
+    events.add(ServeEvent::Kind::kLostAll);
   tell_of_servers(events);
-  run_->tell(events, place_.events);
+  run_->tell(events);
+  place_.events = events.last_number();
   const bool begins = run_->has_begun() && place_.settled == Epoch();
   if (std::exchange(stream_->is_answered, true) && events.empty() && !begins) return;
   if (run_->has_begun()) place_.settled = std::max(place_.settled, run_->settled());
@@ -161,7 +161,7 @@ void DaemonStream::tell() {
   stream_->sink.news({std::move(events), encode(place_)});
 }
 
-void DaemonStream::tell_of_servers(std::vector<ServeEvent>& events) {
+void DaemonStream::tell_of_servers(ServeEvents& events) {
   using enum ServeEvent::Kind;
   if (std::exchange(told_under_, membership_.version()) == membership_.version()) return;
   told_dead_.resize(context_.layout.servers(), false);
@@ -173,7 +173,7 @@ void DaemonStream::tell_of_servers(std::vector<ServeEvent>& events) {
       continue;
     }
     if (std::exchange(told_dead_[server.value], dead) == dead) continue;
-    events.push_back({.kind = dead ? kDead : kAlive, .server = server, .number = ++place_.events});
+    events.add(dead ? kDead : kAlive, {.server = server});
   }
 }
 

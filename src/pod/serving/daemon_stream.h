@@ -53,7 +53,7 @@ class DaemonStream {
   void end(std::optional<Rejection> why);
   bool may_have_news() const;
   void tell();
-  void tell_of_servers(std::vector<ServeEvent>& events);
+  void tell_of_servers(ServeEvents& events);
   bool may_be_in_restart() const;
   bool is_dead(ServerId server) const;
 

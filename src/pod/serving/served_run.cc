@@ -43,34 +43,52 @@ ServedRun::Group& ServedRun::stir(GroupId group) {
 
 void ServedRun::take(GroupId group, ByteView share, Epoch unsettled) {
   unsettled_ = std::max(unsettled_, unsettled);
-  std::optional<TenureShare> read = read_tenures(share, context_.layout, group);
-  if (!read) return;
+  TenureShareReader in(share, context_.layout, group);
+  if (in.is_damaged()) return;
   // The log's incarnation is the process's, and 1 more for each run that it knows of.
-  const bool is_first_run = (read->witness != 0 && read->witness - context_.incarnation <= 1 &&
+  const bool is_first_run = (in.witness() != 0 && in.witness() - context_.incarnation <= 1 &&
                              services_.watches.runs().has_only_one()) ||
                             planted(Bug::kServeDropsUnseen);
-  for (TenureNews& news : read->news) {
-    if (news.kind == TenureNews::Kind::kGained) services_.of_sets.splitter.note_shard(news.shard);
-    news.is_own_copy_whole &= is_first_run;
+  Group& own = stir(group);
+  own.changes.note_share();
+  own.tenures.expect(in.entries_expected());
+  for (std::span<TenureNews> entries = in.next(); !entries.empty(); entries = in.next()) {
+    for (TenureNews& news : entries) {
+      if (news.kind == TenureNews::Kind::kGained) services_.of_sets.splitter.note_shard(news.shard);
+      news.is_own_copy_whole &= is_first_run;
+    }
+    own.tenures.take(entries, context_.layout.map().version);
   }
-  stir(group).changes.note_share();
-  stir(group).tenures.take(read->news, unsettled, context_.layout.map().version);
+  if (!in.is_damaged()) own.tenures.note_unsettled(unsettled);
+}
+
+// The tenures of several entries are fetched into the processor's cache side by side.
+void ServedRun::for_each_fetched(auto& entries, auto visit) {
+  constexpr size_t kFetchedAtOnce = 32;
+  for (std::span rest(entries); !rest.empty();) {
+    const auto some = rest.first(std::min(rest.size(), kFetchedAtOnce));
+    for (const auto& entry : some) tenures_of(entry.shard).prefetch_place(entry.shard);
+    for (const auto& entry : some) tenures_of(entry.shard).prefetch_tenure(entry.shard);
+    for (auto& entry : some) visit(entry);
+    rest = rest.subspan(some.size());
+  }
 }
 
 void ServedRun::take(const ReleaseAsk& ask) {
-  for (const auto& [shard, epoch, next] : ask.moves)
-    stir_group_of(shard).tenures.ask_to_release(shard, epoch, next, context_.now(), ask.within);
+  for_each_fetched(ask.moves, [&](const ReleaseAsk::Move& move) {
+    stir_group_of(move.shard)
+        .tenures.ask_to_release(move.shard, move.epoch, move.next, context_.now(), ask.within);
+  });
 }
 
 void ServedRun::take(ServeRequest request, Instant died_at) {
-  for (SetCandidatesCall::Entry& change : request.changes) {
+  for_each_fetched(request.changes, [&](SetCandidatesCall::Entry& change) {
     SetChanges& changes = stir_group_of(change.shard).changes;
     changes.add(request.id, std::move(change));
-  }
-  for (const auto& [shard, token] : request.taken_over) {
-    groups_[context_.layout.group_of_shard(shard).value].tenures.note_takeover(shard, token,
-                                                                               request.id);
-  }
+  });
+  for_each_fetched(request.taken_over, [&](ServeRequest::Tenure one) {
+    tenures_of(one.shard).note_takeover(one.shard, one.token, request.id);
+  });
   for (const auto& [shard, token] : request.resignations) {
     stir_group_of(shard).resignations.add(shard, token);
   }
@@ -97,9 +115,10 @@ void ServedRun::take(ServeRequest request, Instant died_at) {
     if (!groups_[group.value].tenures.empty()) stir(group).changes.add(copies, died_at);
   }
   std::vector<Releases::Tenure> released;
-  for (const auto& [shard, token] : request.releases) {
-    if (stir_group_of(shard).tenures.take_release(shard, token)) released.push_back({shard, token});
-  }
+  for_each_fetched(request.releases, [&](ServeRequest::Tenure one) {
+    if (stir_group_of(one.shard).tenures.take_release(one.shard, one.token))
+      released.push_back({one.shard, one.token});
+  });
   if (!released.empty()) services_.releases.release(released);
 }
 
@@ -117,16 +136,13 @@ Instant ServedRun::advance() {
   return due;
 }
 
-void ServedRun::tell(std::vector<ServeEvent>& events, uint64_t& numbers) {
-  size_t expected = events.size();
-  for (const GroupId group : telling_) expected += groups_[group.value].tenures.shards_with_news();
-  events.reserve(std::min(expected, kMostServeEntries));
+void ServedRun::tell(ServeEvents& events) {
   while (!telling_.empty()) {
     auto next = telling_.lower_bound(next_to_tell_);
     if (next == telling_.end()) next = telling_.begin();
     next_to_tell_ = *next + 1;
     Tenures& tenures = groups_[next->value].tenures;
-    tenures.tell(events, numbers, context_.now());
+    tenures.tell(events, context_.now());
     if (tenures.has_news()) return;
     telling_.erase(next);
   }

@@ -33,8 +33,8 @@ class ServedRun {
   void begin_step() { effort_in_step_ = 0; }
   // Returns when to call again.
   Instant advance();
-  // Adds events while a response has room. `numbers` counts those of the run.
-  void tell(std::vector<ServeEvent>& events, uint64_t& numbers);
+  // Adds events while a response has room.
+  void tell(ServeEvents& events);
 
   // Whether some group has ended the tenures of before this beginning.
   bool has_begun() const { return unsettled_ != Epoch(); }
@@ -50,7 +50,8 @@ class ServedRun {
  private:
   struct Group {
     Group(const Services& services, GroupId id, std::function<void()> wake)
-        : changes(services.of_sets, tenures, std::move(wake)),
+        : tenures(services.of_sets.context.layout.candidates()),
+          changes(services.of_sets, tenures, std::move(wake)),
           resignations(services.of_sets.context, services.router, id, tenures) {}
 
     Tenures tenures;
@@ -60,6 +61,10 @@ class ServedRun {
 
   void take(GroupId group, ByteView share, Epoch unsettled);
   void take(const ReleaseAsk& ask);
+  void for_each_fetched(auto& entries, auto visit);
+  Tenures& tenures_of(uint32_t shard) {
+    return groups_[context_.layout.group_of_shard(shard).value].tenures;
+  }
   // The shard's group, which is given a turn.
   Group& stir_group_of(uint32_t shard) { return stir(context_.layout.group_of_shard(shard)); }
   Group& stir(GroupId group);

@@ -5,7 +5,7 @@
 namespace tenure::pod {
 
 void Tenures::note_resignation(uint32_t shard, Epoch token) {
-  if (find(shard, token)) counts_.change(entry_of(shard)->service, Service::kResigned, token);
+  if (find(shard, token)) counts_.change(row_of(shard).service, Service::kResigned, token);
 }
 
 // The search is repeated only once the last example is served.
@@ -13,15 +13,14 @@ void Tenures::add_unserved(Service service, Epoch before, Unserved::Tally& tally
   const uint32_t count =
       service == Service::kAwaited ? counts_.awaited_before(before) : counts_.resigned();
   if (count == 0 || std::exchange(tally.count, tally.count + count) > 0) return;
-  const auto is_one = [&](const Tenure* tenure) {
-    return tenure && tenure->service == service &&
-           (service == Service::kResigned || tenure->since < before);
+  const auto is_one = [&](const Tenure& tenure) {
+    return tenure.service == service && (service == Service::kResigned || tenure.since < before);
   };
   uint32_t& example = examples_[service == Service::kResigned];
-  for (auto next = tenures_.begin(); !is_one(entry_of(example)); ++next) {
-    TENURE_CHECK(next != tenures_.end());
-    example = next->first;
-  }
+  const Tenure* found = rows_.find(example);
+  if (!found || !is_one(*found)) found = rows_.find_if(is_one);
+  TENURE_CHECK(found != nullptr);
+  example = found->shard;
   tally.example = example;
 }
 

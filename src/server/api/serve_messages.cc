@@ -1,6 +1,7 @@
 #include "server/api/serve_messages.h"
 
 #include <algorithm>
+#include <protozero/pbf_writer.hpp>
 
 #include "pod/asking/list_check.h"
 
@@ -12,25 +13,44 @@ ServerId server_numbered(uint32_t number) {
   return ServerId(std::min<uint32_t>(number, kMaxServers));
 }
 
-bool fits_in_columns_of(const pod::ServeEvent& first, const pod::ServeEvent& event) {
-  return event.kind == first.kind && event.set.lost_through == first.set.lost_through &&
-         event.set.in_doubt == first.set.in_doubt && event.set.is_new == first.set.is_new &&
-         event.server == first.server && event.within == first.within &&
-         event.reason == first.reason;
+using v1::ServeEvent;
+
+// Like the generated code, it leaves out the fields that are 0.
+void write_fields(protozero::pbf_writer& out, const pod::ServeEvent& event) {
+  const auto number = [&](int field, uint64_t value) {
+    if (value != 0) out.add_uint64(field, value);
+  };
+  const auto list = [&](int field, std::span<const ServerId> servers) {
+    protozero::packed_field_uint32 packed(out, field);
+    for (const ServerId server : servers) packed.add_element(server.value);
+  };
+  number(ServeEvent::kKindFieldNumber, static_cast<uint8_t>(event.kind));
+  number(ServeEvent::kShardFieldNumber, event.shard);
+  number(ServeEvent::kTokenFieldNumber, event.token.value);
+  number(ServeEvent::kVersionFieldNumber, event.set.version);
+  list(ServeEvent::kServersFieldNumber, event.set.servers);
+  list(ServeEvent::kHomesFieldNumber, event.set.homes);
+  number(ServeEvent::kLostThroughFieldNumber, event.set.lost_through.value);
+  number(ServeEvent::kInDoubtFieldNumber, uint64_t{event.set.in_doubt});
+  number(ServeEvent::kBornFieldNumber, event.set.born.value);
+  number(ServeEvent::kIsNewFieldNumber, uint64_t{event.set.is_new});
+  number(ServeEvent::kServerFieldNumber, event.server.value);
+  number(ServeEvent::kIdFieldNumber, event.id);
+  number(ServeEvent::kWithinMsFieldNumber, event.within / 1ms);
+  number(ServeEvent::kNumberFieldNumber, event.number);
+  if (!event.reason.empty())
+    out.add_string(ServeEvent::kReasonFieldNumber, event.reason.data(), event.reason.size());
 }
 
-void add_to(v1::ServeEvent::Columns& columns, const pod::ServeEvent& event) {
-  columns.add_shards(event.shard);
-  columns.add_tokens(event.token.value);
-  columns.add_versions(event.set.version);
-  columns.add_borns(event.set.born.value);
-  columns.add_ids(event.id);
-  columns.add_sizes(event.set.servers.size());
-  for (const ServerId server : event.set.servers) columns.add_servers(server.value);
-  if (event.set.homes == event.set.servers) return;
-  columns.mutable_home_sizes()->Resize(columns.shards_size() - 1, 0);
-  columns.add_home_sizes(event.set.homes.size() + 1);
-  for (const ServerId server : event.set.homes) columns.add_homes(server.value);
+void write_columns(protozero::pbf_writer& event, const pod::ServeEvents& events, size_t run) {
+  using Events = pod::ServeEvents;
+  static_assert(Events::kColumns == int{ServeEvent::Columns::kAreNewFieldNumber});
+  if (events.column_of(run, Events::kShards).empty()) return;
+  protozero::pbf_writer out(event, ServeEvent::kMoreFieldNumber);
+  for (uint8_t column = 0; column < Events::kColumns; ++column) {
+    const ByteView bytes = events.column_of(run, Events::Column(column));
+    if (!bytes.empty()) out.add_bytes(column + 1, bytes.data(), bytes.size());
+  }
 }
 
 }  // namespace
@@ -82,30 +102,23 @@ ServeParts to_parts(const v1::ServeRequest& request) {
   return parts;
 }
 
-void write_into(v1::ServeResponse& response, const pod::ServeNews& news, bool has_columns) {
-  response.Clear();
-  response.set_resume(news.resume);
-  for (auto next = news.events.begin(); next != news.events.end();) {
-    const pod::ServeEvent& event = *next++;
-    v1::ServeEvent& out = *response.add_events();
-    out.set_kind(static_cast<v1::ServeEvent::Kind>(event.kind));
-    out.set_shard(event.shard);
-    out.set_token(event.token.value);
-    out.set_version(event.set.version);
-    for (const ServerId server : event.set.servers) out.add_servers(server.value);
-    for (const ServerId server : event.set.homes) out.add_homes(server.value);
-    out.set_lost_through(event.set.lost_through.value);
-    out.set_in_doubt(event.set.in_doubt);
-    out.set_born(event.set.born.value);
-    out.set_is_new(event.set.is_new);
-    out.set_server(event.server.value);
-    out.set_id(event.id);
-    if (!event.reason.empty()) out.set_reason(std::string(event.reason));
-    out.set_within_ms(event.within / 1ms);
-    out.set_number(event.number);
-    for (; has_columns && next != news.events.end() && fits_in_columns_of(event, *next); ++next)
-      add_to(*out.mutable_more(), *next);
+std::string encode_response(const pod::ServeNews& news, bool has_columns) {
+  std::string bytes;
+  protozero::pbf_writer response(bytes);
+  response.add_bytes(v1::ServeResponse::kResumeFieldNumber, news.resume);
+  if (!has_columns) {
+    for (const pod::ServeEvent& event : news.events.unpacked()) {
+      protozero::pbf_writer out(response, v1::ServeResponse::kEventsFieldNumber);
+      write_fields(out, event);
+    }
+    return bytes;
   }
+  for (size_t run = 0; run < news.events.runs(); ++run) {
+    protozero::pbf_writer out(response, v1::ServeResponse::kEventsFieldNumber);
+    write_fields(out, news.events.first_of(run));
+    write_columns(out, news.events, run);
+  }
+  return bytes;
 }
 
 }  // namespace tenure::server

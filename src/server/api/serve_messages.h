@@ -19,7 +19,7 @@ struct ServeParts {
 
 ServeParts to_parts(const v1::ServeRequest& request);
 
-// It reuses what the response has allocated.
-void write_into(v1::ServeResponse& response, const pod::ServeNews& news, bool has_columns);
+// The bytes of a v1::ServeResponse.
+std::string encode_response(const pod::ServeNews& news, bool has_columns);
 
 }  // namespace tenure::server

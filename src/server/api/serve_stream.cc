@@ -158,10 +158,9 @@ class ServeStream : public Rpc::Stream {
   }
 
   void on_news(pod::ServeNews news) {
-    write_into(response_, news, has_columns_);
     is_writing_ = true;
     has_more_ = false;
-    rpc_.write(response_, [this] {
+    rpc_.write_encoded({api_.buffers.keep(encode_response(news, has_columns_))}, [this] {
       is_writing_ = false;
       tell_node([](pod::Node& node, pod::CallId id) { node.resume(id); },
                 has_more_ ? Backend::Urgency::kNow : Backend::Urgency::kInNextStep);
@@ -191,7 +190,6 @@ class ServeStream : public Rpc::Stream {
   RpcLoop::Timer waker_{api_.loop};
   size_t entries_ahead_ = 0;             // Since the Node last said that it had taken a request.
   std::deque<pod::ServeRequest> parts_;  // Of the last request, that the Node has yet to be given.
-  v1::ServeResponse response_;
 };
 
 }  // namespace
