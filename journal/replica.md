@@ -98,7 +98,7 @@ The oracle also looks at the disks, to see that a write was on `min_copies` of t
 
 ## What catches each mistake
 
-27 bugs can be planted in the library. For each, the table gives the model's guard and how many seeds the simulator ran until it had found three failures, in a search of at most 500.
+29 bugs can be planted in the library. For each, the table gives the model's guard and how many seeds the simulator ran until it had found three failures, in a search of at most 500.
 `tests/planted` runs the simulator for those that it catches often. The others have scripts, which use the real library with a pod that does as it is told.
 
 | The bug | Guard | Seeds | In the tests |
@@ -118,6 +118,8 @@ The oracle also looks at the disks, to see that a write was on `min_copies` of t
 | The newest copy must be a member | `takes_newest_anywhere` | 26 | Simulator |
 | Restarted copies with one stamp all stay | Torn writes | 140 | Script |
 | A blank set begins empty | Unmounted disks | 42 | Simulator |
+| An old copy is served beside blank ones | Unmounted disks | Not counted | Script |
+| A silent member is passed over, and stays in the set | The set | Not counted | Script |
 | The record comes before the first stamp | `stamps_blank_first` | None | Script |
 | A deleted shard's data stays | `born` | None | Script |
 | A read needs no stamp | `stamp_before_answer` | Not counted | Script |
@@ -141,6 +143,18 @@ Two guards of the model have no bug here. Without `writes_name_their_token` or t
   The model erases in one step, so it has no such moment. No protocol can close it, and the oracle now excuses a shard if a disk went bad between the copy's lookup and its erasure.
 - **The check of progress was wrong twice,** in 2 of 3,500 seeds. In one the simulated operator did not restart the pod map, as a refused recovery told it to. In the other, with `min_copies = 1`, two processes and a third server's daemon died together.
   A view excused the two servers whose daemons lived, and left the dead one. Rule 4 allows that, so the check now asks for a live member and not a live home. But that shard waits though two good copies answer.
+
+### What the block device's tests found
+
+They stage faults that the simulator's oracle excuses, or that its steady calls hide.
+
+- **A blank copy counted as an answer,** unless all were blank. After a recovery, with the two good disks not yet mounted, a dropped copy was served and then filled them. So was a snapshot beside two unmounted members.
+  The first fix made any blank member or home stop a takeover by stamps. Then a power cut that cost one disk stopped all its shards, and so did a restore from before a move, whose old homes are rightly blank.
+  So the library waits only if `min_copies` disks are blank and fewer copies are recent. The block device has always promised the stricter rule, which also catches two snapshots beside one blank disk, and asks for it with `waits_for_every_disk`.
+- **An idle primary never noticed a dead link.** If its clients were cut off with the copies, no call came to show it, and it kept the shard for ever. A peer that misses two pings now has its copies checked.
+- **A home whose process alone had died was never filled again.** The pod excuses only the deaths of the last second, so a peer that is heard from after that counts as alive.
+- **An interim primary that was cut off dropped both good copies at once.** It now ends its tenure once for each version of the set, so that the others get a turn.
+- **The slow rounds were as far apart as the patience is long,** which may be 20 s. They now begin at least every 500 ms.
 
 ## What it costs
 

@@ -22,12 +22,14 @@ enum class Bug {
   kNewestMustBeMember,         // A shard waits if its newest copy is outside the set.
   kKeepEqualRestartedCopies,   // Restarted copies with one stamp count as having the same data.
   kBlankSetBeginsEmpty,        // A used shard begins anew if no copy can be found.
+  kBlankDiskIsAnAnswer,        // It goes on from an old copy while the others are blank.
   kRecordBeforeFirstStamp,     // A new set is recorded while its disks are still blank.
   kDeletedShardsDataStays,     // A shard takes over the data of the last one with its number.
   kReadBeforeStamp,            // A primary stamps the members only by its writes.
   kReadsAskNobody,             // A primary reads its own copy and asks no other.
   kReadsSkipAddedCopy,         // It does not ask a copy that it has asked to add,
   kWritesSkipAddedCopy,        // or does not wait for that copy's writes.
+  kSilentMemberStaysInSet,     // It goes on without a silent member, and does not tell the pod.
   kAcknowledgeOnOneCopy,       // It ignores `min_copies`.
   kRejoinUnfilled,             // It puts a copy back as it is, if it has itself written nothing.
   kFillWithoutReadingSet,      // It fills a copy though it may have been deposed.

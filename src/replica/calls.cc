@@ -75,7 +75,7 @@ struct Confirmed {
 Confirmed confirmed_by_all(const Context& context, const Tenure& tenure) {
   Confirmed all;
   for (const Follower& follower : tenure.followers) {
-    if (!follower.holds_answers_up()) continue;
+    if (!follower.holds_answers_up() || is_wrongly_passed_over(context, follower)) continue;
     const bool is_added = follower.role == Follower::Role::kJoining;
     if (!is_added || !planted(Bug::kWritesSkipAddedCopy)) {
       all.count = std::min(all.count, follower.stamp.last_write.count);

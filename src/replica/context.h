@@ -69,6 +69,10 @@ struct Context {
 
   Tick since(Tick then) const { return now - then; }
 
+  bool serves(uint32_t id, const Set& set) const {
+    return !options.serves || options.serves(id, set.born);
+  }
+
   // The shard's row, which is made if need be.
   Shard& shard(uint32_t id) {
     const auto [row, is_new] = table.find_or_add(id);

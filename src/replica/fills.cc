@@ -14,7 +14,7 @@ bool is_short_of_copies(const Context& context, const Tenure& tenure) {
 
 Tick doubled(Tick ticks, uint8_t times) { return ticks << std::min(times, Pace::kMostDoublings); }
 
-// The pod excuses a dead server again and again, so one is filled only if writes wait for it. A
+// The pod may excuse a dead server again, so one is filled only if writes wait for it. A
 // member that has restarted is no target until it has been dropped.
 std::optional<ServerId> choose_target(Context& context, const Tenure& tenure) {
   const bool is_urgent = is_short_of_copies(context, tenure);

@@ -194,6 +194,11 @@ bool is_given_up(Context& context, const Follower& follower) {
   return follower.silence >= Pace::kBrief && context.peers[follower.server].is_dead;
 }
 
+bool is_wrongly_passed_over(const Context& context, const Follower& follower) {
+  return planted(Bug::kSilentMemberStaysInSet) && !follower.is_cut_off &&
+         follower.silence >= context.pace.patience;
+}
+
 bool has_unexplained_silence(Context& context, const Tenure& tenure, Tick for_at_most) {
   return std::ranges::any_of(tenure.followers, [&](const Follower& follower) {
     return follower.role == Follower::Role::kMember && follower.server != context.self &&

@@ -30,5 +30,7 @@ bool has_unexplained_silence(Context& context, const Tenure& tenure, Tick for_at
 size_t servers_within_reach(Context& context, const Tenure& tenure);
 
 uint32_t copies_needed(const Context& context, const Set& set);
+// Only with a planted bug.
+bool is_wrongly_passed_over(const Context& context, const Follower& follower);
 
 }  // namespace tenure::replica

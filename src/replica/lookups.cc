@@ -81,7 +81,7 @@ void take_found(Context& context, Shard& shard, const LookupAnswer& answer, cons
                             !has(set.members, context.self) && !has(set.homes, context.self) &&
                             !set.homes.empty();
   shard.needs_lookup = !found.is_vacant && (set.is_in_doubt || is_left_over);
-  if (found.is_vacant) return;
+  if (found.is_vacant || !context.serves(shard.id, set)) return;
   if (is_left_over && !shard.tenure.exists() &&
       (found.primary || planted(Bug::kEraseWithoutPrimarysWord)))
     ask_to_be_erased(context, shard, found.primary.value_or(context.self));

@@ -45,7 +45,8 @@ void regroup_followers(Context& context, Shard& shard) {
 Servers wanted_members(Context& context, const Tenure& tenure) {
   Servers wanted;
   for (const Follower& follower : tenure.followers) {
-    if (follower.role == Role::kMember && !is_given_up(context, follower))
+    if (follower.role == Role::kMember &&
+        (!is_given_up(context, follower) || is_wrongly_passed_over(context, follower)))
       wanted.push_back(follower.server);
   }
   if (wanted.empty()) return wanted;

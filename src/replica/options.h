@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "base/ids.h"
 #include "base/time.h"
 
@@ -24,6 +26,15 @@ struct Options {
   // At a time, from this server. As many again may be for shards that lack `min_copies`.
   uint32_t most_fills = 16;
   uint32_t most_open_calls = 1024;  // For each shard.
+
+  // Once every member has restarted, one blank member or home makes the shard wait for an operator.
+  // That also catches old snapshots beside an unmounted disk. It is off because a power cut that
+  // costs one disk then stops all of that server's shards (journal/replica.md). Turn it on where
+  // disks are put back from snapshots, and a wait is better than a loss.
+  bool waits_for_every_disk = false;
+
+  // Whether this server may be the primary of that shard. Empty: it may be that of any.
+  std::function<bool(uint32_t shard, Epoch born)> serves;
 
   // Give it prefer_huge_pages of base/huge_pages.h, which takes about a fifth off a large failover
   // (journal/replica.md). It is off by default only because the library makes no system call.

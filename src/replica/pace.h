@@ -11,7 +11,9 @@ namespace tenure::replica {
 struct Pace {
   explicit Pace(const Options& options)
       : patience(std::clamp<int64_t>(options.patience / options.tick, 2 * kBrief, 2'000)),
-        between_lookups(options.between_lookups / options.tick) {}
+        between_lookups(options.between_lookups / options.tick),
+        between_rounds(std::min<Tick>(patience, std::max<Tick>(kBrief, 500ms / options.tick))),
+        excusal(1s / options.tick) {}
 
   // At least one whole tick. A silent copy is then checked, or dropped if the pod calls it dead.
   static constexpr Tick kBrief = 2;
@@ -33,9 +35,10 @@ struct Pace {
   const Tick pods_turn = patience / 4;
   // A tenure that has been stuck for this long is left to the slow rounds.
   const Tick longest_watch = 3 * patience;
-  const Tick between_rounds = patience;
-  const Tick between_pings = 2 * patience;
+  const Tick between_rounds;
+  const Tick between_pings = 2 * between_rounds;
   const Tick rivals_takeover = 2 * patience;
+  const Tick excusal;  // The pod excuses only servers that have died within this time.
 };
 
 }  // namespace tenure::replica

@@ -58,6 +58,7 @@ void Peers::ping_the_needed(Tick now, Tick period, ServerId self) {
     if (!peer.is_needed || id == self || now - peer.pinged_at < period) continue;
     peer.is_needed = false;
     peer.pinged_at = now;
+    if (peer.unanswered_pings == 1) ++peer.changes;
     if (!peer.seems_away()) ++peer.unanswered_pings;
     peer.is_pinged = true;
     message_to(id);

@@ -15,10 +15,11 @@ struct Peer {
   bool is_pinged = false;  // These two are for this step's greeting.
   bool is_owed_reply = false;
   uint32_t message = 0;  // 1 more than the place of this step's message to it. 0: there is none.
-  // It rises when the peer restarts, dies or returns. Its idle copies are then checked.
+  // It rises when the peer restarts, dies, returns or falls silent. Its idle copies are then
+  // checked.
   uint8_t changes = 0;
   uint8_t unanswered_pings = 0;
-  bool is_dead = false;    // By the pod's word, which may be wrong.
+  bool is_dead = false;    // By the pod's word, until it is heard from well after that.
   bool is_needed = false;  // Some tenure has named it since the last pings.
 
   bool seems_away() const { return unanswered_pings >= 2; }
@@ -38,7 +39,7 @@ class Peers {
   void send(ServerId to, const Ask& ask, const Data& data);
   void send(ServerId to, const Report& report, const Data& data);
   void hear(ServerId from, const Greeting& greeting, Tick now);
-  // Only a reply shows that a peer whose copies are all idle has restarted.
+  // Only a reply shows that a peer whose copies are all idle has restarted, or is cut off.
   void ping_the_needed(Tick now, Tick period, ServerId self);
   // Pings it, unless that was done within the period.
   void probe(ServerId server, Tick now, Tick period);

@@ -28,6 +28,7 @@ bool may_release(const Context& context, const Tenure& tenure) {
 
 // The pod takes no change from an interim primary that would leave its own copy out.
 bool must_step_down(const Context& context, const Tenure& tenure) {
+  if (tenure.steps_down) return true;
   if (tenure.source != Tenure::Source::kClaim || !tenure.is_asking) return false;
   const Follower* own = tenure.find(context.self);
   return own == nullptr || !own->is_asked_for;
@@ -82,8 +83,8 @@ void tell_trouble(Context& context, Shard& shard) {
   Tenure& tenure = shard.tenure;
   if (tenure.trouble == Trouble::kNone && context.since(tenure.stirred_at) < context.pace.patience)
     return;
-  Notice notice =
-      tenure.is_serving() ? trouble_of_serving(context, shard) : trouble_of_takeover(shard);
+  Notice notice = tenure.is_serving() ? trouble_of_serving(context, shard)
+                                      : trouble_of_takeover(context, shard);
   uint16_t digest = 0;
   for (const ServerId server : notice.servers) digest = mix(digest + server.value + 1);
   if (tenure.trouble == notice.trouble && tenure.trouble_digest == digest) return;

@@ -82,7 +82,9 @@ void lapse_all_tenures(Context& context) {
 
 void route_event(Context& context, const Event& event, Shard* shard) {
   using enum Event::Kind;
-  if (event.kind == kGained) {
+  if (event.kind == kGained && !context.serves(event.shard, event.set)) {
+    if (shard != nullptr && shard->tenure.exists()) end_tenure(context, *shard);
+  } else if (event.kind == kGained) {
     begin_tenure(context, shard != nullptr ? *shard : context.shard(event.shard), event.token,
                  event.set, Tenure::Source::kStream);
   } else if (event.kind == kLostAll) {
@@ -198,6 +200,9 @@ Result<> Replica::receive(ServerId from, ByteView header, std::span<const Data> 
   if (!in.ok() || greeting.version != kMessageVersion)
     return fail("server {} has another version of the replica library. Upgrade the older", from);
   context.peers.hear(from, greeting, context.now);
+  // Only its process has died, and the pod will not excuse it for that again.
+  if (Peer& peer = context.peers[from]; context.since(peer.dead_at) >= context.pace.excusal)
+    peer.is_dead = false;
   std::vector<Entry>& entries = context.entries;
   while (!in.rest().empty()) {
     size_t count = 0;

@@ -4,6 +4,24 @@
 #include "replica/followers.h"
 
 namespace tenure::replica {
+namespace {
+
+// The pod says nothing of daemons without a process, so silent members get one turn at each set.
+bool sits_a_round_out(const Context& context, Shard& shard) {
+  Tenure& tenure = shard.tenure;
+  Tick silence = 0;
+  for (const Follower& follower : tenure.followers) {
+    if (follower.role == Follower::Role::kMember && !follower.is_cut_off)
+      silence = std::max<Tick>(silence, follower.silence);
+  }
+  if (silence < Pace::kBrief || shard.gave_way_at == tenure.set.version + 1)
+    return tenure.steps_down;
+  tenure.steps_down = silence >= context.pace.patience;
+  if (tenure.steps_down) shard.gave_way_at = tenure.set.version + 1;
+  return true;
+}
+
+}  // namespace
 
 Servers asked_for(const Tenure& tenure) {
   Servers servers;
@@ -65,11 +83,12 @@ bool gives_pod_its_turn(Context& context, Shard& shard) {
 }
 
 bool gives_way(Context& context, Shard& shard) {
-  const Tenure& tenure = shard.tenure;
-  if (tenure.source != Tenure::Source::kStream ||
-      !has_unexplained_silence(context, tenure, context.pace.patience_of_last_copy) ||
+  Tenure& tenure = shard.tenure;
+  if (tenure.source == Tenure::Source::kLapsed ||
       servers_within_reach(context, tenure) >= copies_needed(context, tenure.set))
     return false;
+  if (tenure.source == Tenure::Source::kClaim) return sits_a_round_out(context, shard);
+  if (!has_unexplained_silence(context, tenure, context.pace.patience_of_last_copy)) return false;
   resign(context, shard);
   return true;
 }

@@ -21,7 +21,7 @@ void say_taken_over(Context& context, Shard& shard);
 bool gives_pod_its_turn(Context& context, Shard& shard);
 
 // Whether a primary should let another member try rather than drop a silent one, since it reaches
-// too few servers to take writes. It then resigns.
+// too few servers to take writes. It then resigns, or ends its interim tenure.
 bool gives_way(Context& context, Shard& shard);
 
 }  // namespace tenure::replica

@@ -143,6 +143,7 @@ struct Tenure {
   bool has_resigned = false;
   bool is_releasing = false;
   bool releases_to_self = false;
+  bool steps_down = false;  // An interim tenure gives way to the other members.
 
   bool exists() const { return token != Epoch(0); }
   bool is_serving() const { return phase == Phase::kServing; }
@@ -162,6 +163,8 @@ struct Tenure {
 
 struct Shard {
   Tick looked_up_at = 0;
+  // 1 more than the version of the set under which it last gave way as an interim primary.
+  uint64_t gave_way_at = 0;
   uint32_t id = 0;
   bool is_in_use = false;   // Otherwise its row is free.
   bool is_watched = false;  // It is tended at every tick.

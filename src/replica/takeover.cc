@@ -68,11 +68,27 @@ const Follower* newest_copy(const Tenure& tenure, ServerId self, bool among_memb
   return newest;
 }
 
-// A blank disk may only be unmounted, so an operator must say what became of it.
-bool are_all_blank(const Tenure& tenure) {
+// A blank disk may only be unmounted, and then have the newest copy. So an operator must say what
+// became of the members', and of the homes' if any server may have that copy. Fewer than
+// `min_copies` of them cannot have been alone with an acknowledged write.
+bool is_a_disk_missing(const Context& context, const Tenure& tenure) {
   const Set& set = tenure.set;
   if ((set.is_new && !set.is_in_doubt) || planted(Bug::kBlankSetBeginsEmpty)) return false;
-  return stamp_of(set, *newest_copy(tenure, {}, !set.is_in_doubt)).is_blank();
+  if (stamp_of(set, *newest_copy(tenure, {}, !set.is_in_doubt)).is_blank()) return true;
+  if (planted(Bug::kBlankDiskIsAnAnswer)) return false;
+  const bool compares_all = compares_all_servers(tenure);
+  const Stamp newest = stamp_of(set, *newest_copy(tenure, {}, !compares_all));
+  size_t blank = 0;
+  size_t recent = 0;
+  for (const Follower& follower : tenure.followers) {
+    const Stamp stamp = stamp_of(set, follower);
+    const bool counts = is_member(follower) || (compares_all && has(set.homes, follower.server));
+    if (counts && follower.has_answered() && stamp.is_blank()) ++blank;
+    if (stamp.token == newest.token && stamp.version == newest.version) ++recent;
+  }
+  if (context.options.waits_for_every_disk) return blank > 0;
+  const size_t needed = copies_needed(context, set);
+  return blank >= needed && recent < needed;
 }
 
 void begin_serving(Context& context, Shard& shard) {
@@ -164,7 +180,7 @@ void keep_newest_copy(Context& context, Shard& shard) {
   }
   if (compares_all && !std::ranges::all_of(tenure.followers, &Follower::has_answered)) return;
   const auto is_unclear = [&](const Follower& one) { return may_be_of_lost_shard(set, one); };
-  if (are_all_blank(tenure)) return;
+  if (is_a_disk_missing(context, tenure)) return;
 
   const Follower& newest = *newest_copy(tenure, context.self, /*among_members=*/!compares_all);
   if (stamp_of(set, newest).is_blank()) {
@@ -245,14 +261,14 @@ void fence_restarted_copies(Context& context, Shard& shard) {
   }
 }
 
-Notice trouble_of_takeover(const Shard& shard) {
+Notice trouble_of_takeover(const Context& context, const Shard& shard) {
   const Tenure& tenure = shard.tenure;
   const auto listing = [&](Trouble trouble, auto is_listed) {
     Notice notice{shard.id, trouble};
     for (const Follower& follower : tenure.followers) {
       if (is_listed(follower)) notice.servers.push_back(follower.server);
     }
-    if (notice.servers.empty() && trouble != Trouble::kAllBlank) notice.trouble = Trouble::kNone;
+    if (notice.servers.empty() && trouble != Trouble::kBlankDisk) notice.trouble = Trouble::kNone;
     return notice;
   };
   const auto is_silent = [](const Follower& follower) { return follower.silence >= Pace::kBrief; };
@@ -265,10 +281,11 @@ Notice trouble_of_takeover(const Shard& shard) {
   }
   const bool have_all_answered =
       tenure.knows_servers && std::ranges::all_of(tenure.followers, &Follower::has_answered);
-  if (are_all_blank(tenure) && tenure.knows_servers &&
+  if (is_a_disk_missing(context, tenure) &&
+      (tenure.knows_servers || !compares_all_servers(tenure)) &&
       (have_all_answered || !tenure.set.is_in_doubt)) {
     const Follower* newest = newest_copy(tenure, {}, /*among_members=*/false);
-    return listing(Trouble::kAllBlank, [&](const Follower& one) {
+    return listing(Trouble::kBlankDisk, [&](const Follower& one) {
       return &one == newest && !stamp_of(tenure.set, one).is_blank();
     });
   }

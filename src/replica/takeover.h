@@ -16,6 +16,6 @@ void fence_restarted_copies(Context& context, Shard& shard);
 
 // Whether rule 11 wants the stamp of every server in service.
 bool compares_all_servers(const Tenure& tenure);
-Notice trouble_of_takeover(const Shard& shard);
+Notice trouble_of_takeover(const Context& context, const Shard& shard);
 
 }  // namespace tenure::replica

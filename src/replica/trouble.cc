@@ -26,10 +26,12 @@ std::string explain(const Notice& notice) {
           "copy. Start those daemons. If a server is gone for good, remove it with `tenure server "
           "remove`",
           shard, servers);
-    case Trouble::kAllBlank:
+    case Trouble::kBlankDisk:
       return fmt::format(
-          "every copy in the set of shard {} is blank. If their disks are only unmounted, mount "
-          "them and restart their daemons. If they are lost, {} goes on with what SERVER has, and "
+          "shard {} waits, since a server that may have had its newest copy is blank. If its disk "
+          "is "
+          "only unmounted, mount that and restart its daemon. If it is lost, {} goes on with what "
+          "SERVER has, and "
           "gives up all else. {}",
           shard, reset,
           servers.empty() ? "No server that has answered has a copy"

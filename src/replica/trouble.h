@@ -12,8 +12,8 @@ enum class Trouble : uint8_t {
   kNoHomes,
   kAwaitsMembers,  // No member that has answered has run all along, and others have not answered.
   kAwaitsServers,  // Any server may have the newest copy, and some have not answered.
-  kAllBlank,
-  kEarlierShard,  // A copy is of a shard that had this number before, and a recovery lies between.
+  kBlankDisk,      // A member or a home that may have had the newest copy is blank.
+  kEarlierShard,   // A copy is of a shard that had this number before, and a recovery lies between.
   kTooFewCopies,
   kChangeRefused,
 };
@@ -21,7 +21,8 @@ enum class Trouble : uint8_t {
 struct Notice {
   uint32_t shard = 0;
   Trouble trouble = Trouble::kNone;
-  // Those that it waits for. With kAllBlank, it is the server with the newest copy, if any has one.
+  // Those that it waits for. With kBlankDisk, it is the server with the newest copy, if any has
+  // one.
   Servers servers;
 };
 

@@ -20,6 +20,23 @@ TEST(ReplicaCopies, AnIdleMemberThatHasRestartedIsDroppedAndThenFilled) {
   EXPECT_EQ(stage.copy(kC).lists[0], stage.acknowledged);
 }
 
+TEST(ReplicaCopies, AnIdlePrimaryThatIsCutOffResigns) {
+  Stage stage;
+  stage.rest();
+  stage.cut(kA, kB);
+  stage.cut(kA, kC);
+  EXPECT_TRUE(stage.until([&] { return stage[kA].resignations == 1; }));
+}
+
+TEST(ReplicaCopies, AHomeWhoseProcessAloneIsDeadIsFilledAgain) {
+  Stage stage;
+  stage.tell(kA, Event::Kind::kDead, kC);
+  stage.shrink({kA, kB});
+  stage.pass(900ms);
+  EXPECT_EQ(stage.members().size(), 2);
+  EXPECT_TRUE(stage.until([&] { return stage.members().size() == 3; }));
+}
+
 TEST(ReplicaCopies, AMemberThatThePodCallsDeadStaysWhileItAnswers) {
   Stage stage;
   stage.tell(kA, Event::Kind::kDead, kC);

@@ -205,6 +205,42 @@ TEST(ReplicaWithoutAProcess, AMemberThatClientsCallBecomesTheInterimPrimary) {
   EXPECT_THAT(stage.members(), UnorderedElementsAre(kB, kC));
 }
 
+TEST(ReplicaWithoutAProcess, NoMemberClaimsAShardThatARivalIsTakingOver) {
+  Stage stage;
+  stage.write(kA);
+  for (const ServerId server : {kA, kB, kC}) stage[server].has_process = false;
+  stage.crash(kA);
+  stage.lose_primary();
+  stage.rest();
+  stage.begin_write(kB);
+  ASSERT_TRUE(stage.until([&] { return stage.row().interim == kB; }));
+  // B waits a whole patience for A, and C has only been fenced meanwhile.
+  for (int call = 0; call < 45; ++call) {
+    stage.pass(10ms);
+    stage.begin_write(kC);
+    ASSERT_EQ(stage.row().interim, kB);
+  }
+  EXPECT_TRUE(stage.write(kB));
+}
+
+// Clients call the members in turn, and A first.
+TEST(ReplicaWithoutAProcess, AMemberThatIsCutOffGivesTheOthersATurn) {
+  for (const bool do_others_live : {true, false}) {
+    Stage stage;
+    stage.write(kA);
+    for (const ServerId server : {kA, kB, kC}) stage[server].has_process = false;
+    stage.lose_primary();
+    for (const ServerId other : {kB, kC})
+      do_others_live ? stage.cut(kA, other) : stage.crash(other);
+    for (int turn = 0; turn < 20 && stage.members().size() == 3; ++turn) {
+      stage.read(kA);
+      if (do_others_live) stage.read(kB);
+      stage.pass(200ms);
+    }
+    EXPECT_EQ(stage.members(), do_others_live ? (Servers{kB, kC}) : Servers{kA});
+  }
+}
+
 TEST(ReplicaInDoubt, TheLastPrimaryProposesOneWithNoClientAndNoOperator) {
   Stage stage;
   stage.write(kA);

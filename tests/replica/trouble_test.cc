@@ -59,7 +59,7 @@ TEST(ReplicaTrouble, BlankMembersWaitForTheirDisks) {
   stage.restart(kA, {});
   stage.restart(kB, {});
   stage.give_to(kA);
-  EXPECT_THAT(await_notice(stage, kA, Trouble::kAllBlank), HasSubstr("No server"));
+  EXPECT_THAT(await_notice(stage, kA, Trouble::kBlankDisk), HasSubstr("No server"));
   stage.restart(kB, unmounted);
   ASSERT_TRUE(stage.until([&] { return stage[kA].resignations == 1; }));
   stage.give_to(kB);
@@ -72,7 +72,7 @@ TEST(ReplicaTrouble, BlankMembersNameTheCopyToResetTo) {
   stage.shrink({kA});
   stage.restart(kA, {});
   stage.give_to(kA);
-  EXPECT_THAT(await_notice(stage, kA, Trouble::kAllBlank), HasSubstr("Server 1 has the newest"));
+  EXPECT_THAT(await_notice(stage, kA, Trouble::kBlankDisk), HasSubstr("Server 1 has the newest"));
   stage.reset_to(kB);
   expect_service(stage, kB);
 }

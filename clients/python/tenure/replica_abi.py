@@ -35,6 +35,9 @@ class Options(c.Structure):
         ("other_addresses", c.c_char_p),
         *_fields(c.c_uint32, "min_copies patience_ms most_fills"),
         ("tells_events", c.c_bool),
+        ("serves", c.c_void_p),
+        ("context", c.c_void_p),
+        ("waits_for_every_disk", c.c_bool),
     ]
 
 

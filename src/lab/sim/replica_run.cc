@@ -126,10 +126,12 @@ std::string ReplicaRun::complain_of_copies(uint32_t shard) const {
 void ReplicaRun::follow_advice(uint32_t shard) {
   const replica::Servers members = world_.members_of(shard);
   const auto is_blank = [&](ServerId id) { return world_.disks[id.value][shard].stamp.is_blank(); };
-  if (!std::ranges::all_of(members, is_blank)) return;
+  if (std::ranges::none_of(members, is_blank) &&
+      std::ranges::none_of(world_.homes_of(shard), is_blank))
+    return;
   for (const auto& daemon : world_.daemons) {
     const replica::Notice notice = daemon->notice(shard);
-    if (notice.trouble != replica::Trouble::kAllBlank) continue;
+    if (notice.trouble != replica::Trouble::kBlankDisk) continue;
     // Time enough for every server to have answered.
     Instant& since = advice_followed_at_.try_emplace(shard, harness_.now()).first->second;
     if (harness_.now() < since + kTimeToMend / 8) return;

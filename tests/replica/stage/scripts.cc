@@ -6,7 +6,7 @@
 namespace tenure::replica {
 namespace {
 
-constexpr Options kOneCopyWillDo{.min_copies = 1};
+const Options kOneCopyWillDo{.min_copies = 1};
 
 bool has_every_write(Stage& stage, ServerId primary) {
   return stage.read(primary) == stage.acknowledged;
@@ -243,7 +243,51 @@ bool a_death_changes_no_set() {
   return has_every_write(stage, kC);
 }
 
+// The pod forgets that A was dropped, and the others come back with their disks not yet mounted.
+bool a_set_in_doubt_waits_for_unmounted_disks() {
+  Stage stage;
+  const Set earlier = stage.row().set;
+  stage.shrink({kB, kC});
+  stage.crash(kA);
+  stage.give_to(kB);
+  TENURE_CHECK(stage.write(kB));
+  stage.restart(kB, {});
+  stage.restart(kC, {});
+  stage.restart(kA);
+  stage.recover(earlier);
+  stage.give_to(kA);
+  return reads_nothing_old(stage, kA);
+}
+
+bool a_snapshot_beside_a_blank_member_is_not_served() {
+  Stage stage({kA, kB}, {.waits_for_every_disk = true});
+  const sim::StoredCopy snapshot = stage.copy(kA);
+  TENURE_CHECK(stage.write(kA));
+  stage.restart(kA, snapshot);
+  stage.restart(kB, {});
+  stage.give_to(kA);
+  return reads_nothing_old(stage, kA);
+}
+
+// A silent member stays in the set while its primary goes on, and is then made the primary.
+bool a_silent_member_leaves_the_set_before_a_write_is_answered() {
+  Stage stage({kA, kB, kC}, kOneCopyWillDo);
+  stage.cut(kA, kC);
+  TENURE_CHECK(stage.write(kA));
+  if (!has(stage.members(), kC)) return true;
+  stage.crash(kA);
+  stage.crash(kB);
+  stage.give_to(kC);
+  return reads_nothing_old(stage, kC);
+}
+
 constexpr Script kScripts[] = {
+    {"ASetInDoubtWaitsForUnmountedDisks", a_set_in_doubt_waits_for_unmounted_disks,
+     Bug::kBlankDiskIsAnAnswer},
+    {"ASnapshotBesideABlankMemberIsNotServed", a_snapshot_beside_a_blank_member_is_not_served,
+     Bug::kBlankDiskIsAnAnswer},
+    {"ASilentMemberLeavesTheSetBeforeAWriteIsAnswered",
+     a_silent_member_leaves_the_set_before_a_write_is_answered, Bug::kSilentMemberStaysInSet},
     {"ADeathChangesNoSet", a_death_changes_no_set, Bug::kDeriveSetFromDeath},
     {"AWriteThatWasReadStays", a_write_that_was_read_stays, Bug::kSkipComparingLastWrites},
     {"MembersThatDifferOnlyInTheirStampsAllStay", members_that_differ_only_in_their_stamps_all_stay,

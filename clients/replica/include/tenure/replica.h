@@ -29,6 +29,13 @@ struct tenure_replica_options {
   uint32_t patience_ms;
   uint32_t most_fills;  // At a time, from this server. 16.
   bool tells_events;    // Return each event of the pod as a TENURE_DO_NOTE.
+  // Whether this server may be the primary of that shard, which was `born` in that epoch. If not,
+  // its calls are answered with TENURE_NOT_PRIMARY. It must not use the replica. NULL: it may.
+  bool (*serves)(void* context, uint32_t shard, uint64_t born);
+  void* context;
+  // Once every member has restarted, even one blank disk makes a shard wait for an operator. That
+  // also catches old snapshots beside a disk that is not mounted.
+  bool waits_for_every_disk;
 };
 
 // Store one for each shard. A copy that has none, or one whose token is 0, is blank.
