@@ -7,6 +7,8 @@
 namespace tenure::sim {
 namespace {
 
+using Fate = SetOracle::Fate;
+
 class OraclesAfterALoss : public testing::Test {
  protected:
   static constexpr uint32_t kRows = 2;
@@ -39,7 +41,20 @@ class OraclesAfterALoss : public testing::Test {
       ASSERT_TRUE(table_.apply(encode(ownership::Change(lists))));
     }
     ASSERT_EQ(table_.set_of(0).version, version);
-    sets_.go_back(0, table_, record_, [](const Proposal&) { return false; });
+    sets_.go_back(0, table_, record_, [](const Proposal&) { return Fate::kRead; });
+  }
+
+  // The log gave shard 0 two sets. The recovery has only the second, and so as version 1.
+  void resume_with_second_set(Fate of_first, Fate of_second) {
+    const ownership::ServerList second{ServerId(1)};
+    const Proposal first_record;
+    sets_.put(0, {ServerId(1), ServerId(2)}, first_record);
+    sets_.put(0, second, record_);
+    ASSERT_TRUE(table_.apply(encode(ownership::Change(ownership::Seal{.epoch = Epoch(1)}))));
+    ASSERT_TRUE(
+        table_.apply(encode(ownership::Change(std::vector<ownership::NewSet>{{0, second}}))));
+    sets_.go_back(0, table_, record_,
+                  [&](const Proposal& by) { return &by == &record_ ? of_second : of_first; });
   }
 
  private:
@@ -57,6 +72,21 @@ TEST_F(OraclesAfterALoss, AcceptAListInItsOwnVersion) {
 
 TEST_F(OraclesAfterALoss, CatchAListInAVersionThatItNeverHad) {
   resume_with_list_of_version(2);
+  EXPECT_EQ(failed(), "recovery");
+}
+
+TEST_F(OraclesAfterALoss, AcceptASetFromABufferBeyondAHole) {
+  resume_with_second_set(Fate::kLost, Fate::kEither);
+  EXPECT_EQ(failed(), "nothing");
+}
+
+TEST_F(OraclesAfterALoss, CatchALowVersionWithoutAHole) {
+  resume_with_second_set(Fate::kRead, Fate::kEither);
+  EXPECT_EQ(failed(), "recovery");
+}
+
+TEST_F(OraclesAfterALoss, CatchASetThatNoDiskHad) {
+  resume_with_second_set(Fate::kLost, Fate::kLost);
   EXPECT_EQ(failed(), "recovery");
 }
 

@@ -63,8 +63,12 @@ void Auditor::note_holes(GroupId group, const Proposal& recovery) {
   Audit& audit = audits_[group.value];
   if (!audit.recoveries.insert(&recovery).second) return;
   for (const auto& [position, decided] : audit.log_oracle.decided()) {
-    if (is_in_hole(group, *decided, recovery))
-      audit.holes.emplace(recovery.record.position, decided);
+    if (!is_in_hole(group, *decided, recovery)) continue;
+    audit.holes.emplace(recovery.record.position, decided);
+    for (const consensus::Member& member : recovery.record.before) {
+      if (StoredLog(pod_, group).has(pod_.memory(member.memory), decided->record))
+        audit.buffered.emplace(recovery.record.position, decided);
+    }
   }
 }
 
@@ -414,18 +418,23 @@ void Auditor::check_sets(GroupId group, const ownership::Table& checkpoint, cons
     return is_in_hole(group, decided, by) || audit.holes.contains({record.position, &decided});
   };
   // Beyond a hole, nobody can tell which sets an OutOfSync or an excusal changed.
-  const auto is_lost = [&](const Proposal& decided) {
+  const auto fate_of = [&](const Proposal& decided) {
     const auto is_earlier_hole = [&](const auto& other) {
       return other.first < decided.record.position && is_missed(*other.second);
     };
-    return is_missed(decided) || (audit.derives_sets.contains(&decided) &&
-                                  std::ranges::any_of(audit.log_oracle.decided(), is_earlier_hole));
+    using enum SetOracle::Fate;
+    if (audit.derives_sets.contains(&decided) &&
+        std::ranges::any_of(audit.log_oracle.decided(), is_earlier_hole)) {
+      return kLost;
+    }
+    if (!is_missed(decided)) return kRead;
+    return audit.buffered.contains({record.position, &decided}) ? kEither : kLost;
   };
   // A recovery may also go back on shards that were added, and a later one may find them again.
   const size_t rows = std::max<size_t>(audit.values.size(), checkpoint.size());
   for (uint32_t index = 0; index < rows; ++index) {
     const uint32_t shard = harness_.layout.shard_at(group, index);
-    if (record.starts_branch()) sets.go_back(shard, checkpoint, by, is_lost);
+    if (record.starts_branch()) sets.go_back(shard, checkpoint, by, fate_of);
     if (sets.agrees_with(checkpoint, shard)) continue;
     return harness_.fail("agreement", "a checkpoint has other candidates for shard {} than the log",
                          shard);

@@ -121,8 +121,10 @@ class Auditor {
     std::deque<ownership::Early> failovers;
     std::set<const Proposal*> derives_sets;  // The records of copies out of sync, and excusals.
     std::set<const Proposal*> recoveries;    // Every try, decided or not.
-    // The records that no member had when a recovery was tried at that position.
+    // The records that no member's log had when a recovery was tried at that position.
     std::set<std::pair<consensus::Position, const Proposal*>> holes;
+    // Those of them that lay in a member's buffer, from which the recovery may have taken them.
+    std::set<std::pair<consensus::Position, const Proposal*>> buffered;
     std::vector<Instant> given_at;       // By index: when its primary's tenure was put in force.
     std::map<int32_t, uint32_t> runs;    // By server: how many of its runs the log has noted.
     std::vector<uint32_t> given_to_run;  // By index: that count when its tenure was put in force.

@@ -122,7 +122,7 @@ bool SetOracle::agrees_with(const ownership::Table& table, uint32_t shard) const
 
 void SetOracle::go_back(uint32_t shard, const ownership::Table& checkpoint,
                         const Proposal& recovery,
-                        const std::function<bool(const Proposal&)>& is_in_hole) {
+                        const std::function<Fate(const Proposal&)>& fate_of) {
   const uint32_t index = harness_.layout.index_of_shard(shard);
   const CandidateSet set = numbered_set(checkpoint, index);
   const bool is_set = checkpoint.chosen().has_set(index);
@@ -133,8 +133,9 @@ void SetOracle::go_back(uint32_t shard, const ownership::Table& checkpoint,
     bool has_row = shard < harness_.plan.shape.shards;
     bool is_birth = true;
     for (const auto& [had, by] : std::vector(history)) {
-      const bool is_read = !is_in_hole(*by);
-      if (is_read && had.servers == set.servers && had.version > set.version &&
+      const Fate fate = fate_of(*by);
+      const bool is_read = fate == Fate::kRead;
+      if (fate != Fate::kLost && had.servers == set.servers && had.version > set.version &&
           had.version <= set.version + uncounted) {
         history.emplace_back(set, by);
       }

@@ -16,6 +16,9 @@ class SetOracle {
  public:
   using Entry = pod::SetCandidatesCall::Entry;
   using IsInTenure = std::function<bool(ServerId primary, Epoch)>;
+  // What a recovery makes of a decided record. It takes one that is only in buffers if the disks
+  // show that it won.
+  enum class Fate { kRead, kLost, kEither };
   struct Drop {
     ServerId primary;
     Epoch token;
@@ -63,7 +66,7 @@ class SetOracle {
   // A recovery may go back to any that the shard has had. Its version falls short by no more than
   // the changes before it that lie in holes, which nobody can count.
   void go_back(uint32_t shard, const ownership::Table& checkpoint, const Proposal& recovery,
-               const std::function<bool(const Proposal&)>& is_in_hole);
+               const std::function<Fate(const Proposal&)>& fate_of);
 
   bool has_any() const { return !shards_.empty(); }
   bool has_set(uint32_t shard) const {
