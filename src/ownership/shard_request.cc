@@ -68,11 +68,13 @@ bool can_hold_copy(const Roster& roster, ServerId server) {
 }
 
 // A row that the pod map has added since the loss, and that nobody has held or answered for, may
-// stand where the lost records had created a shard. No tenure of it has ever begun.
+// stand where the lost records had created a shard. No tenure of it has ever begun, nor has one
+// been promised: a value that was decided at once would come into force for the other shard.
 bool yields_to_lost_shard(const Table& table, const ShardRequest& request) {
   return request.index && *request.index >= table.first_shards() && table.withholds_all() &&
          table.is_withheld(*request.index) && table.tenure_began(*request.index) == Epoch() &&
-         request.known_loss == table.last_loss()->lost_through;
+         request.known_loss == table.last_loss()->lost_through &&
+         table.values_ahead(*request.index).empty();
 }
 
 bool lies_in_one_zone(const ServerList& set, const Labels& zones) {

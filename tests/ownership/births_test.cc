@@ -277,6 +277,16 @@ TEST_F(Turnovers, GiveNoNumberThatThePodWasMadeWithToALostShard) {
   EXPECT_EQ(create(2, 9, Epoch(80)).kind, Said::kDecided);
 }
 
+TEST_F(Turnovers, GiveNoRowThatIsPromisedToAServerToALostShard) {
+  table = Table::unrestored(8, {});
+  table.write_off(Epoch(80), true);
+  table.apply(Growth{10});
+  seal();
+  apply(std::vector<Early>{{table.settled() + 20, {{9, {3}}}}});
+  EXPECT_EQ(create(1, 9, Epoch(80)).kind, Said::kConflict);
+  EXPECT_EQ(create(2, 8, Epoch(80)).kind, Said::kDecided);
+}
+
 TEST(ABirth, WithThreeCandidatesTakes17Bytes) {
   const Birth birth{104'000, RequestId(UINT64_MAX), {ServerId(47), ServerId(1), ServerId(2)}, 47};
   EXPECT_EQ(encode(Change(Births{birth})).size(), 17);
