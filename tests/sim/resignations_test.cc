@@ -281,6 +281,17 @@ TEST_F(ResigningWhereFailoversWaitForTicks, MovesTheShardForGood) {
   EXPECT_FALSE(run(a_).held.contains(kShard));
 }
 
+TEST_F(ResigningWhereFailoversWaitForTicks, WaitsForNoValueThatWasDecidedFarAhead) {
+  const Epoch promised = harness_.epoch() + 60;
+  simulation_.clients.propose(pod_.process(a_), promised, {kShard}, /*at_once=*/true, /*strays=*/0,
+                              a_);
+  let_epochs_pass(1);
+  ASSERT_TRUE(simulation_.auditor.is_decided_ahead(kShard));
+  resign(a_);
+  let_epochs_pass(3);
+  EXPECT_EQ(primary(), b_);
+}
+
 class ResigningWithoutCandidates : public Resigning {
  protected:
   ResigningWithoutCandidates() : Resigning(without_candidates(plan())) {}

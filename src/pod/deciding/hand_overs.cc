@@ -183,9 +183,15 @@ ownership::HandOver HandOvers::record_for(std::span<const HandOverRequest* const
 void HandOvers::move_in_seal(const HandOverRequest& resigned, std::span<const Life> lives,
                              ownership::Seal& seal) const {
   const std::ptrdiff_t planned = std::ssize(seal.changes);
+  // Later promises hold nothing up, or a shard could go unserved for as long as a client looks
+  // ahead.
+  const std::vector<Epoch> promised = table_.early_epochs();
   for (const uint32_t index : lasting_in(resigned)) {
     const std::optional<Value> taker = taker_of_resigned(index, lives);
-    if (!taker || !has_open_instance(index) || !table_.values_ahead(index).empty() ||
+    const auto settles_promise = [&](Epoch epoch) {
+      return epoch <= seal.epoch && table_.early_value(epoch, index);
+    };
+    if (!taker || !has_open_instance(index) || std::ranges::any_of(promised, settles_promise) ||
         std::ranges::binary_search(std::span(seal.changes).first(planned), index, {},
                                    &Assignment::index)) {
       continue;
