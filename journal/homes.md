@@ -66,10 +66,20 @@ The leader could list them from its own draw instead, which would move the cost 
 - **We put the failure of the simulator's seed 203 down to homes beyond a hole in the log.** That run decides no homes for its shard. The guess was a real flaw all the same: a hole may take the record which shows that a set is in use, and the homes then became a set that the shard never had. Beyond a hole they now change no set.
 - **The two open bugs of slow disks were put down to additions.** Both came from the pod maps that a change of homes writes. [One](bugs/added-copy-outlasts-its-command-on-slow-disks.md) ended when the second map went.
 
-## Failures that are not explained
+## Failures of the simulator
 
-Two of about 1,300 seeds of the kind `homes` failed for reasons that seem to lie outside this work. Neither is mended, and a seed stops showing its failure when the protocol changes.
+Two of about 1,300 seeds of the kind `homes` failed for reasons that lie outside this work. A seed stops showing its failure when the protocol changes, so the first was run again on 645b6acc with the two later commits that it had been seen with.
 
-- **Seed 203: a shard resumed with its last set, at a version that was two too low.** The recovery skipped two records of copies out of sync beyond a hole, as it should. The oracle saw no hole, so some member had the missing record.
-  An earlier reading of the same disks had its hole later. We do not know why the last reading did without that member.
+- **Seed 203: a shard resumed with its last set, at a version that was two too low.** The product was right, and the oracle wrong. One early record had rotted on both disks that had it, so the recovery rightly skipped two records of copies out of sync beyond that hole.
+  The record of the last set lay in no log, but only in buffers which showed that it had won, and the recovery took it from there. The oracle looked only in logs, and so took it for lost. It now allows for both fates of such a record, and for no other.
+  No write can be lost by a low version: the set is in doubt, and no stamp from before the loss counts for its version. We had guessed that the recovery passed over a member, and it had read them all.
 - **Seed 229, before resigning was added: a removal was never answered,** in a pod with `keepalive`. Our guess is that its roll call waited for the daemon of a server that was drained meanwhile, which it no longer asks. No other kind has both daemons that fail and changes of servers.
+
+A later sweep of d707dc37 ran 4,000 new seeds of `homes`, 2,500 each of `excusals` and `rollbacks`, and 2,000 each of `replicas` and `forks`. Eight failed.
+
+| Seeds | Failure | Cause |
+|---|---|---|
+| 100480 of `excusals` | A number was given twice | [A bug](bugs/lost-shard-is-created-under-a-promise.md) |
+| 103459 | A daemon kept a shard that it had resigned | A bug. Where failovers wait for ticks, a resignation waited for every value that was decided ahead, so for up to 64 epochs. It now waits only for one that the same seal settles |
+| 101865, 102095, 102808, 102868, 103686 | A shard stayed with a drained server | The check took a server whose storage daemon was down for one that could take the shard |
+| 100713 | A shard stayed with a server that had left its set | The primary had dropped itself 3 ms before the check, and was to lose the shard at the next tick. The pod is now not at rest until it has |

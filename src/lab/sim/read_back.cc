@@ -49,8 +49,8 @@ void ReadBack::read(GroupId group, Epoch epoch, Outcome expected) {
 void ReadBack::check_standing(Instance instance, ServerId primary) {
   const pod::Layout& layout = harness_.layout;
   const auto could_take = [&](const Process& other) {
-    return other.running() && other.node().ready() && layout.is_serving(other.id()) &&
-           auditor_.sets.allows(instance.shard, other.id());
+    return other.running() && other.node().ready() && pod_.daemon(other.id()).is_well() &&
+           layout.is_serving(other.id()) && auditor_.sets.allows(instance.shard, other.id());
   };
   if (!auditor_.sets.allows(instance.shard, primary)) {
     harness_.fail("stall", "{} stays with {}, which is a candidate no longer", instance, primary);

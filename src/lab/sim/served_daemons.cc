@@ -341,6 +341,8 @@ std::string ServedDaemons::complaint(const Run& run, GroupId group) const {
     if (held == run.held.end()) continue;
     if (held->second.set.homes != auditor_.sets.homes_of(shard))
       return fmt::format("d{} has old homes of shard {}", process_.id(), shard);
+    if (!auditor_.sets.allows(shard, process_.id()) && !auditor_.is_decided_ahead(shard))
+      return fmt::format("d{} keeps shard {}, whose set it has left", process_.id(), shard);
     if (run.follows_homes && !auditor_.is_decided_ahead(shard) &&
         !step_towards_homes(held->second.set).empty()) {
       return fmt::format("d{} cannot bring the set of shard {} to its homes", process_.id(), shard);
