@@ -132,6 +132,7 @@ enum class Bug {
   kForgetHomes,           // A checkpoint leaves the homes out.
   kOperatorAddsCopy,      // An operator may add a server to a set.
   kShrinkEndsNew,         // A new set passes for a primary's once an operator has shrunk it.
+  kShrinkBecomesReset,    // A shrink to one server that has been dropped resets the set to it.
   kResetKeepsTenure,      // A tenure goes on though an operator has reset its set.
   kDrainedIsLastResort,   // A drained server gains the shards that have no other live candidate.
   kUnsharedWatches,       // Each watch asks the leaders for itself.

@@ -51,8 +51,8 @@ std::string why_lost(client::Client& client, uint32_t shard, const Flags& flags,
     return fmt::format(
         "shard {0} has no primary, and a recovery or a restore may have left it in doubt. If "
         "server {1} will compare all copies before it serves, add --lost-through {2}. Otherwise "
-        "name the good copies with `tenure shards {0}=SERVERS --force`, or, if it never had a set, "
-        "run `tenure resume`",
+        "name the good copies with `tenure shards {0}=SERVERS --force`, and then run `tenure "
+        "resume {0} --force`. If it never had a set, run `tenure resume`",
         shard, flags.primary, set.lost_through());
   }
   return fmt::format(

@@ -125,7 +125,8 @@ void print_doubt(const Recoveries& recoveries, uint32_t groups_in_pod) {
       "Unless the pod has `sets = false` and no lists, they get no primaries by themselves.\n"
       "First repeat any `tenure shards` that you ran in those epochs. Then, if storage never\n"
       "calls SetCandidates, end that wait with `tenure resume`. Otherwise let the data path\n"
-      "compare its copies, or name the good ones with `tenure shards SHARD=SERVERS --force`.\n",
+      "compare its copies, or name the good ones with `tenure shards SHARD=SERVERS --force`,\n"
+      "and then run `tenure resume SHARD --force`.\n",
       groups_in_pod, ranges(groups));
 }
 

@@ -127,7 +127,8 @@ Result<> restore(const Flags& flags, const Contents& contents) {
         "Candidates are as old as the backup, and so in doubt. Unless the pod has `sets = false`,\n"
         "no shard gets a primary by itself. If storage never calls SetCandidates, end that wait\n"
         "with `tenure resume` once the pod runs. Otherwise let the data path compare its copies,\n"
-        "or name the good ones with `tenure shards SHARD=SERVERS --force`.\n"
+        "or name the good ones with `tenure shards SHARD=SERVERS --force`, and then run\n"
+        "`tenure resume SHARD --force`.\n"
         "Do so too for the shards of any server that was replaced after the backup.\n"
         "A minute after this command began, its start needs --after-epoch again.\n"
         "Stop the original if it still runs, and give clients the new pod.json.\n\n",

@@ -199,7 +199,8 @@ Exit resume(const Flags& flags, const Target& target) {
         fmt::format("nothing has changed: shard {} has a set that its storage has made. So a "
                     "copy that was dropped may be a candidate again. Let the storage daemons "
                     "compare their copies, or name the good ones with `tenure shards "
-                    "SHARD=SERVERS --force`. For shards that never had sets, run `tenure resume "
+                    "SHARD=SERVERS --force` and then repeat this for those shards with --force. "
+                    "For shards that never had sets, run `tenure resume "
                     "SHARDS`. With --force a copy that is out of date may take over",
                     *survey->with_set));
   }
@@ -208,7 +209,8 @@ Exit resume(const Flags& flags, const Target& target) {
   if (!target.json) {
     fmt::print(
         "{} shards are in doubt. This is your word that storage changed the candidates of none of\n"
-        "them in the epochs that were lost. That is so if it never calls SetCandidates.\n"
+        "them in the epochs that were lost, or that you have shrunk those to their good copies.\n"
+        "The first is so if it never calls SetCandidates.\n"
         "It is also your word that any shards created or added in them have been made again,\n"
         "and, after a restore, that no candidate's machine has been replaced since the backup.\n"
         "If it is false, a copy that is out of date or blank may become a primary.\n",
@@ -229,7 +231,7 @@ Command::Run define(CLI::App& command) {
   const auto flags = std::make_shared<Flags>();
   command.add_option("SHARDS", flags->shards, "Such as 0-99,200. Default: all");
   command.add_flag("--confirm", flags->confirmed, "Give your word without being asked");
-  // Off, since a dropped copy may then serve. Give it if no set changed in the lost epochs. There
+  // Off, since a dropped copy may then serve. Give it if every member has every write. There
   // is no gain to measure (journal/bugs/restore-names-a-copy-that-a-first-set-dropped.md).
   command.add_flag("--force", flags->force, "Even if some have sets, which then hold as they are");
   command.add_option("--wait", flags->wait_s, "How long to wait for groups to settle again")

@@ -18,6 +18,12 @@ using SetEntry = v1::SetCandidatesRequest::Entry;
 constexpr char kWithheldNote[] =
     "\nSome shards have had no primary since a recovery or a restore: see `tenure resume`.";
 
+constexpr char kInDoubtNote[] =
+    "\nA set that was in doubt stays so, as that of shard {0} does. Let the storage daemons "
+    "compare "
+    "their copies. Or, if each server that you named has every write, say so with `tenure resume "
+    "{0} --force`.";
+
 constexpr char kCreatedNote[] =
     "\nSome of those numbers may have been taken by `tenure shard create`. They stay as they were.";
 
@@ -41,8 +47,9 @@ struct PodFacts {
 struct Steps {
   ownership::Lists homes;
   size_t passed_over = 0;  // Of those: created and deleted numbers, which a rising total passes.
-  std::vector<SetEntry> sets;    // To shrink or reset.
-  std::vector<SetEntry> doubts;  // To end.
+  std::vector<SetEntry> sets;             // To shrink or reset.
+  std::vector<SetEntry> doubts;           // To end, in a pod without sets.
+  std::optional<uint32_t> left_in_doubt;  // A shard whose set is shrunk.
 };
 
 // A Ping may tell of an old map, which may lack shards and servers.
@@ -127,6 +134,9 @@ void add_steps(Steps& steps, uint32_t shard, std::span<const ServerId> servers, 
     SetEntry& change = steps.sets.emplace_back(entry);
     for (const ServerId id : servers) change.add_servers(id.value);
     change.set_reset(flags.reset);
+    // The members that stay may be stale, and only the doubt has every copy compared.
+    if (set->in_doubt() && !flags.reset) steps.left_in_doubt = shard;
+    return;
   }
   if (!set->in_doubt()) return;
   entry.set_unchanged(true);
@@ -231,24 +241,6 @@ Result<> force(std::span<const SetEntry> entries, client::Client& client) {
   return {};
 }
 
-// A reset has ended its shard's doubt already, and a primary may have changed that set since.
-Result<> end_doubts(std::span<const SetEntry> entries, client::Client& client) {
-  std::vector<SetEntry> left;
-  while (!entries.empty()) {
-    const auto some = entries.first(std::min(entries.size(), server::kMaxRequestEntries));
-    v1::GetCandidatesRequest get;
-    for (const SetEntry& entry : some) get.add_shards(entry.shard());
-    const auto sets = client.candidates(get);
-    if (!sets) return fail("{}", explain(sets.error()));
-    for (int i = 0; i < sets->candidates_size(); ++i) {
-      const Set& set = sets->candidates(i);
-      if (set.in_doubt()) left.emplace_back(some[i]).set_version(set.version());
-    }
-    entries = entries.subspan(some.size());
-  }
-  return force(left, client);
-}
-
 // A creation can take one of these numbers until its group has added them.
 bool may_any_be_taken(uint32_t first, uint32_t end, client::Client& client) {
   const auto is_taken = [](const auto& set) { return set.vacant() || set.born() != 0; };
@@ -268,7 +260,7 @@ Result<std::string> carry_out(Steps steps, const Flags& flags, const PodFacts& p
   const Result<uint64_t> version =
       set_homes(split(steps.homes, flags.total, pod.map.shards), changing);
   return version.and_then([&](uint64_t) { return force(steps.sets, client); })
-      .and_then([&] { return end_doubts(steps.doubts, client); })
+      .and_then([&] { return force(steps.doubts, client); })
       .and_then([&] { return changing.await(*version, [](const auto&) { return ""; }); })
       .map([&](const v1::StatusResponse& status) {
         std::string said = fmt::format("The pod has {} shards.", shards_in(status));
@@ -277,8 +269,12 @@ Result<std::string> carry_out(Steps steps, const Flags& flags, const PodFacts& p
         if (!steps.sets.empty())
           said += fmt::format(" Sets were changed for {}, whose homes stay.", steps.sets.size());
         if (may_any_be_taken(pod.map.shards, flags.total, client)) said += kCreatedNote;
-        if (std::ranges::any_of(status.groups(), &v1::StatusResponse::Group::has_withheld_shard))
+        if (steps.left_in_doubt) {
+          said += fmt::format(kInDoubtNote, *steps.left_in_doubt);
+        } else if (std::ranges::any_of(status.groups(),
+                                       &v1::StatusResponse::Group::has_withheld_shard)) {
           said += kWithheldNote;
+        }
         return said;
       });
 }

@@ -87,7 +87,7 @@ bool is_repeat(const Table& table, bool is_by_primary, const SetRequest& request
   if (planted(Bug::kEqualSetIsRepeat)) return true;
   const Author author = table.chosen().author_of(request.index);
   if (is_by_primary) return author == table.present_tenure(request.index);
-  return author == Author::a_reset() || (author == Author::an_operator() && !request.resets);
+  return author == (request.resets ? Author::a_reset() : Author::an_operator());
 }
 
 // An empty set stands for every server.
@@ -153,8 +153,9 @@ std::optional<SetVerdict> verdict_on(const Table& table, std::optional<ServerId>
 }
 
 bool is_reset(const Table& table, const SetRequest& request) {
-  return !request.unchanged && request.servers.size() == 1 &&
-         (request.resets || !is_shrink(table.set_of(request.index).servers, request.servers));
+  if (request.unchanged || request.servers.size() != 1) return false;
+  return request.resets || (planted(Bug::kShrinkBecomesReset) &&
+                            !is_shrink(table.set_of(request.index).servers, request.servers));
 }
 
 }  // namespace tenure::ownership

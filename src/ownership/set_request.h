@@ -14,7 +14,7 @@ struct SetRequest {
   // looked at.
   bool unchanged = false;
   std::optional<uint64_t> interim_life;  // Of the run, if the tenure is an interim one.
-  bool resets = false;  // An operator's one server is to reset the set, even if it is a member.
+  bool resets = false;  // An operator's one server is to reset the set. Otherwise it is a shrink.
   TENURE_FIELDS(index, epoch, version, servers, unchanged, interim_life, resets)
 
   Claim claim_of(ServerId server) const { return {index, epoch, server, interim_life.value()}; }
@@ -40,7 +40,7 @@ inline size_t most_members(uint32_t index) {
 std::optional<SetVerdict> verdict_on(const Table& table, std::optional<ServerId> primary,
                                      const SetRequest& request, Epoch known_loss = {});
 
-// For an operator's request. One server that is no member can only be a reset.
+// For an operator's request. Its servers never tell, since a member may just have been dropped.
 bool is_reset(const Table& table, const SetRequest& request);
 
 }  // namespace tenure::ownership

@@ -69,6 +69,8 @@ def test_a_shard_in_doubt_gains_no_copy_while_its_last_primary_may_serve(pod, ha
     pod.processes[4].start()
     eventually(lambda: pod.status().servers[4].process_up, "it is back")
     pod.cli("shards", "0=4,3", "--force")
+    assert candidates(pod, 0).in_doubt
+    pod.cli("resume", 0, "--force", "--confirm")
     eventually(lambda: pod.settles([0])[0][0] == 4, "the shard has a primary again")
     assert pod.set_as_primary(0, [4, 3, 2]) == pb.SetCandidatesResponse.DECIDED
 

@@ -106,7 +106,8 @@ def test_only_an_admin_overrules_a_primary(pod, client):
         with pytest.raises(tenure.Error) as failure:
             change(writer, 0, [stranger], 0, 0, force=True)
     assert failure.value.code == grpc.StatusCode.PERMISSION_DENIED
-    assert change(client, 0, [stranger], 0, 0, force=True) == (Verdict.DECIDED, 1)
+    assert change(client, 0, [stranger], 0, 0, force=True) == (Verdict.REFUSED, 0)
+    assert change(client, 0, [stranger], 0, 0, force=True, reset=True) == (Verdict.DECIDED, 1)
     awaits_holder(client, stranger)
 
 

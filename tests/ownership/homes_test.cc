@@ -188,16 +188,18 @@ TEST_F(OperatorsSet, AddsNoServer) {
   start_daemons();
   set(ids({0, 1, 2}));
   EXPECT_EQ(operator_asks(ids({2, 0})), std::nullopt);
-  EXPECT_EQ(operator_asks(ids({5})), std::nullopt);
-  for (const ServerList& more : {ids({0, 1, 2, 3}), ids({0, 3}), ids({3, 4}), ids({})})
+  EXPECT_EQ(verdict_on(table, std::nullopt, {.version = 1, .servers = ids({5}), .resets = true}),
+            std::nullopt);
+  for (const ServerList& more : {ids({5}), ids({0, 1, 2, 3}), ids({0, 3}), ids({3, 4}), ids({})})
     EXPECT_EQ(operator_asks(more), SetVerdict::kRefused);
 }
 
-TEST_F(OperatorsSet, OfOneMemberIsAResetOnlyIfItSaysSo) {
+TEST_F(OperatorsSet, OfOneServerIsAResetOnlyIfItSaysSo) {
   set(ids({0, 1}));
   EXPECT_FALSE(is_reset(table, {.servers = ids({1})}));
   EXPECT_TRUE(is_reset(table, {.servers = ids({1}), .resets = true}));
-  EXPECT_TRUE(is_reset(table, {.servers = ids({2})}));
+  EXPECT_FALSE(is_reset(table, {.servers = ids({2})}));
+  EXPECT_TRUE(is_reset(table, {.servers = ids({2}), .resets = true}));
 }
 
 TEST_F(OperatorsSet, ThatShrinksKeepsBothMarksAndTheTenure) {
@@ -236,6 +238,8 @@ TEST_F(OperatorsSet, ThatIsResetIsNoRepeatOfAShrinkToTheSameServer) {
   apply(OperatorSets{{}, {{0, drawn[0]}}});
   ASSERT_TRUE(table.restore(table.snapshot()));
   EXPECT_EQ(verdict_on(table, std::nullopt, reset), SetVerdict::kDecided);
+  EXPECT_EQ(verdict_on(table, std::nullopt, {.servers = reset.servers}), SetVerdict::kConflict)
+      << "DECIDED would tell the shrink's sender that no write was given up";
 }
 
 TEST_F(OperatorsSet, ThatIsResetIsBeyondDoubtAndHasItsPrimaryAtOnce) {

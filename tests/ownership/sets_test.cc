@@ -267,7 +267,9 @@ TEST_F(Orphan, InDoubtMayOnlyShrinkOrGetOneServerFromAnOperator) {
   EXPECT_EQ(force(list_of({2, 3})), SetVerdict::kRefused) << "the lost set may have had either";
   EXPECT_EQ(force({}), SetVerdict::kRefused);
   EXPECT_EQ(force(list_of({1, 0})), std::nullopt);
-  EXPECT_EQ(force(list_of({2})), std::nullopt);
+  EXPECT_EQ(
+      verdict_on(table, std::nullopt, {.version = 1, .servers = list_of({2}), .resets = true}),
+      std::nullopt);
 
   apply(ForcedSets{.of_operators = {{0, list_of({2})}}});
   lives[2] = Life::kDead;

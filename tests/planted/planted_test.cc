@@ -103,6 +103,7 @@ constexpr Planting kPlantings[] = {
     {"ForgetHomes", Bug::kForgetHomes, Kind::kHomes},
     {"OperatorAddsCopy", Bug::kOperatorAddsCopy, Kind::kHomes},
     {"ShrinkEndsNew", Bug::kShrinkEndsNew, Kind::kHomes},
+    {"ShrinkBecomesReset", Bug::kShrinkBecomesReset, Kind::kHomes},
     {"ResetKeepsTenure", Bug::kResetKeepsTenure, Kind::kHomes},
     {"DrainedIsLastResort", Bug::kDrainedIsLastResort, Kind::kRaces, 0, true},
     {"ForgetSets", Bug::kForgetSets},

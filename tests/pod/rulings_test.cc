@@ -44,8 +44,10 @@ class RulingsTest : public testing::Test {
     return status;
   }
   std::optional<SetVerdict> verdict_on(ServerList servers, std::optional<ServerId> primary = {}) {
-    return ownership::verdict_on(table, primary,
-                                 {0, Epoch(1), table.set_of(0).version, std::move(servers)});
+    ownership::SetRequest request{0, Epoch(1), table.set_of(0).version, std::move(servers)};
+    request.resets = !primary && request.servers.size() == 1 &&
+                     !table.allows({0, {static_cast<int32_t>(request.servers[0].value)}});
+    return ownership::verdict_on(table, primary, request);
   }
   // One record must be enough.
   Ruling::Verdict settle(const std::function<Judgement()>& judge) {

@@ -140,6 +140,7 @@ def test_a_forced_replacement_leaves_every_set_and_ends_no_doubt(make_pod, resto
     restored, _ = restore(pod)
     restored.settles()
     restored.cli("shards", "8=3,1", "--force")
+    restored.cli("resume", 8, "--force", "--confirm")
     eventually(
         lambda: not server(restored, "replace", 3, "--force", check=False).returncode, "it is"
     )

@@ -116,7 +116,11 @@ def test_doctor_names_the_way_on_for_shards_that_a_restore_left_in_doubt(
     restored.cli("resume", "0-6,8-199", "--confirm")
     eventually(lambda: "such as shard 7" in advice(), "doctor names it")
     assert "`tenure shards SHARD=SERVERS --force`" in advice()
-    restored.cli("shards", f"7={primary}", "--force")
+    assert "`tenure resume SHARD --force`" in advice()
+    assert "`tenure resume 7 --force`" in restored.cli("shards", f"7={primary}", "--force").stdout
+    [shrunk] = restored.call("GetCandidates", pb.GetCandidatesRequest(shards=[7])).candidates
+    assert shrunk.in_doubt and restored.settles([7]) == [(-1, 0)], "the member may be stale"
+    restored.cli("resume", 7, "--force", "--confirm")
     assert restored.settles([7]) == [(primary, 0)]
     eventually(lambda: "no primary" not in advice(), "doctor is content")
 
@@ -147,4 +151,5 @@ def test_a_backup_has_the_sets(make_pod, restore, tmp_path):
     known = {"lost_through": listed.lost_through}
     eventually(lambda: confirms(7, **known) == verdicts.DECIDED, "it knows of the loss")
     restored.cli("shards", f"8={primary}", "--force")
+    restored.cli("resume", 8, "--force", "--confirm")
     eventually(lambda: confirms(8) == verdicts.DECIDED, "an operator has ended the doubt")

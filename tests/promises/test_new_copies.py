@@ -7,8 +7,8 @@ from test_resume import candidates, recover_from_lost_disks
 DECIDED, CONFLICT = pb.SetCandidatesResponse.DECIDED, pb.SetCandidatesResponse.CONFLICT
 
 
-def force(pod, shard, version, servers):
-    entry = {"shard": shard, "version": version, "servers": servers}
+def force(pod, shard, version, servers, reset=False):
+    entry = {"shard": shard, "version": version, "servers": servers, "reset": reset}
     request = pb.SetCandidatesRequest(force=True, entries=[entry])
     return pod.call("SetCandidates", request).verdicts[0]
 
@@ -27,9 +27,9 @@ def test_a_change_that_is_repeated_after_a_replacement_adds_no_blank_machine(mak
     pod.settles()
     assert [force(pod, shard, 0, [1]) for shard in (0, 1)] == [DECIDED, DECIDED]
     replace(pod, 3)
-    assert [force(pod, 0, 1, [3]) for _ in range(2)] == [CONFLICT, CONFLICT]
+    assert [force(pod, 0, 1, [3], reset=True) for _ in range(2)] == [CONFLICT, CONFLICT]
     now = candidates(pod, 0)
-    assert now.servers == [1] and force(pod, 0, now.version, [3]) == DECIDED
+    assert now.servers == [1] and force(pod, 0, now.version, [3], reset=True) == DECIDED
 
 
 def test_a_list_from_before_a_replacement_adds_no_blank_machine(make_pod):

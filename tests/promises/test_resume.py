@@ -96,7 +96,7 @@ def test_a_restore_names_no_copy_that_a_first_set_dropped(make_pod, restore, tmp
     restored.cli("resume", "2-199", "--confirm")
     assert [primary == NOBODY for primary, _ in restored.settles()] == [True] * 2 + [False] * 198
     restored.cli("shards", "0=1", "--force")
-    restored.cli("resume", "1", "--confirm", "--force")
+    restored.cli("resume", "0-1", "--confirm", "--force")
     assert restored.settles([0, 1]) == [(1, 0), (2, 0)]
     assert candidates(restored, 1).servers == [2, 4]
 

@@ -26,8 +26,10 @@ class LastCopies : public PodMap {
     const uint64_t version = simulation_->auditor.sets.set_of(kShard).version;
     const Epoch epoch = primary ? simulation_->auditor.settled(GroupId(0)) : Epoch(0);
     const auto verdict = std::make_shared<std::optional<SetVerdict>>();
-    simulation_->primaries.set(pod().processes[0], primary,
-                               {kShard, epoch, version, std::move(servers)},
+    pod::SetCandidatesCall::Entry entry{kShard, epoch, version, std::move(servers)};
+    entry.resets = !primary && entry.servers.size() == 1 &&
+                   !simulation_->auditor.sets.allows(kShard, entry.servers[0]);
+    simulation_->primaries.set(pod().processes[0], primary, entry,
                                [verdict](pod::SetAnswer answer) { *verdict = answer.verdict; });
     EXPECT_TRUE(run_until([&] { return verdict->has_value(); }));
     return verdict->value_or(SetVerdict::kUnavailable);

@@ -162,7 +162,8 @@ TEST_F(LastCopies, AChangeOfASetThatOutlastsAReplacementAddsNoBlankMachine) {
   Cut alone{.picked = std::vector(16, false)};
   alone.picked[z_.value] = true;
   const auto cut = pod().wire.cut(alone);
-  simulation_->primaries.set(pod().process(z_), std::nullopt, {kShard, Epoch(0), 1, {x_}},
+  simulation_->primaries.set(pod().process(z_), std::nullopt,
+                             {.shard = kShard, .version = 1, .servers = {x_}, .resets = true},
                              [verdict](pod::SetAnswer answer) { *verdict = answer.verdict; });
   ASSERT_EQ(decide(0, pod::Replace{x_}).verdict, kDecided);
   ASSERT_TRUE(run_until([&] { return map().machine_of(x_) > 0 && !map().awaits_swap(x_); }));
@@ -183,7 +184,8 @@ TEST_F(LastCopies, AChangeOfASetThatIsRepeatedAfterAReplacementAddsNoBlankMachin
       << "the old machine may run until the new one starts";
   for (const ServerId via : {y_, z_, y_}) {
     run_for(1s);
-    simulation_->primaries.set(pod().process(via), std::nullopt, {kShard, Epoch(0), 1, {x_}});
+    simulation_->primaries.set(pod().process(via), std::nullopt,
+                               {.shard = kShard, .version = 1, .servers = {x_}, .resets = true});
   }
   run_for(1s);
   EXPECT_EQ(simulation_->auditor.sets.set_of(kShard), (ownership::CandidateSet{2, {y_}}));

@@ -141,7 +141,9 @@ def test_what_a_release_without_records_of_refusals_refused_stays_refused(unpack
     outsiders = check_refusals(pod, record)
 
     sets = pod.candidates(record["shards"])
-    resets = [dict(shard=s, version=sets[s][1], servers=[id]) for s, id in outsiders.items()]
+    resets = [
+        dict(shard=s, version=sets[s][1], servers=[id], reset=True) for s, id in outsiders.items()
+    ]
     request = pb.SetCandidatesRequest(force=True, entries=resets)
     eventually(
         lambda: pb.SetCandidatesResponse.DECIDED in pod.call("SetCandidates", request).verdicts,

@@ -203,21 +203,26 @@ class Client:
         }
 
     def set_candidates(
-        self, primary: int, changes: Mapping[int, NewCandidates], *, force: bool = False
+        self,
+        primary: int,
+        changes: Mapping[int, NewCandidates],
+        *,
+        force: bool = False,
+        reset: bool = False,
     ) -> dict[int, SetAnswer]:
         """For a primary that keeps its shards' candidates the set of copies that are in sync.
 
         The program must have made a table for that primary (see Primaries). The call is made in the
         run that this client began last, or else that the program did, and goes to its process.
-        With `force` and an admin token it shrinks each set, or resets it if it names one server.
-        `primary` and the fencing tokens are then not looked at.
+        With `force` and an admin token it shrinks each set, and `primary` and the fencing tokens
+        are not looked at. With `reset` as well, each set is reset to its one server, which gives up
+        the writes that this server lacks.
         """
         request = pb.SetCandidatesRequest(primary=primary, force=force)
         for shard, change in changes.items():
             servers, token, version, lost = NewCandidates(*change)
-            request.entries.add(
-                shard=shard, epoch=token, version=version, servers=servers, lost_through=lost
-            )
+            entry = request.entries.add(shard=shard, epoch=token, version=version, servers=servers)
+            entry.lost_through, entry.reset = lost, reset
         client = self
         if not force and (run := self._run_of(primary)):
             request.life, client = run.life, self._at(run.address)

@@ -83,6 +83,10 @@ void SetChanger::act_as(Tenure tenure, uint32_t shard, const pod::CandidatesAnsw
     entry.servers[rng.below(servers.size())] = tenure.primary;
   }
   auto primary = rng.chance(0.95) ? std::optional(tenure.primary) : std::nullopt;
+  // An operator who names one outsider means a reset, or takes it for a member and must be refused.
+  const bool is_mistaken = harness_.plan.load.rehomings > 0 && set.version % 4 == 3;
+  entry.resets = !primary && !is_mistaken && count == 1 && !set.servers.empty() &&
+                 !std::ranges::count(set.servers, entry.servers[0]);
   // Most of an operator's random sets would add a server, and be refused.
   if (harness_.plan.load.rehomings > 0 && set.servers.size() > 1 && rng.chance(0.2)) {
     const auto rest =
@@ -222,7 +226,13 @@ ownership::Lists SetChanger::give_up_last_copies() {
     for (const ServerId id : held.servers) {
       if (id != *heir && auditor_.is_promised(shard, id)) list.push_back(id);
     }
-    if (list.size() == 1) set(pod_.any_process(), std::nullopt, {shard, {}, held.version, list});
+    if (list.size() == 1) {
+      set(pod_.any_process(), std::nullopt,
+          {.shard = shard,
+           .version = held.version,
+           .servers = list,
+           .resets = !std::ranges::count(held.servers, *heir)});
+    }
     for (const ServerId id : held.servers) {
       const std::optional<Epoch> token = auditor_.tenure_began(shard, id);
       if (token && list.size() > 1)

@@ -63,7 +63,7 @@ void SetOracle::decided_for_operator(uint32_t shard, const ownership::ServerList
   const auto is_entitled = [&](const auto& request) {
     const auto& [primary, entry] = request;
     return !primary && entry.servers == servers && entry.version == known.set.version &&
-           is_reset == (entry.resets || (servers.size() == 1 && !allows(shard, servers[0])));
+           is_reset == entry.resets;
   };
   const bool adds_none =
       servers.empty()

@@ -209,7 +209,8 @@ Finding describe_vacancies(const v1::StatusResponse& status) {
       "If storage never calls SetCandidates, run `tenure resume`. If it does, start the storage "
       "daemons, if those compare their copies and propose a primary. "
       "Otherwise find each shard's good copies, and name them with "
-      "`tenure shards SHARD=SERVERS --force`. `tenure read` shows which shards have none."};
+      "`tenure shards SHARD=SERVERS --force`. Then run `tenure resume SHARD --force`. "
+      "`tenure read` shows which shards have none."};
 }
 
 // While shards are withheld, the finding about those says what to do.

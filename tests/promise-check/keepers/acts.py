@@ -239,6 +239,19 @@ def announced_restart(s):
     until(lambda: not s.command("restart end"), 30, 1)
 
 
+def propose_in_doubt(s):
+    if not s.look():
+        return "the pod does not answer"
+    waiting = {n: one for n, one in s.sets.items() if s.primaries[n] == tenure.NO_PRIMARY}
+    waiting = {n: one for n, one in waiting.items() if one["in_doubt"]}
+    with suppress(tenure.Error):
+        values = {n: tenure.Value(s.rng.choice(one["servers"])) for n, one in waiting.items()}
+        losses = {n: one["lost_through"] for n, one in waiting.items()}
+        if waiting:
+            s.client.propose(s.client.coming_epoch() + 1, values, lost_through=losses)
+    return waiting
+
+
 @act
 def recovery(s):
     """A server is excused, and then most memories lose their disks. More servers die while the shards are in doubt."""
@@ -253,24 +266,11 @@ def recovery(s):
     sleep(3)
     word = f"--map-is-newest={len(s.pod.servers)}"
     until(lambda: not s.command("recover", "--confirm", "--without-vouch", word), 30, 1)
-
-    def propose():
-        if not s.look():
-            return "the pod does not answer"
-        waiting = {n: one for n, one in s.sets.items() if s.primaries[n] == tenure.NO_PRIMARY}
-        waiting = {n: one for n, one in waiting.items() if one["in_doubt"]}
-        with suppress(tenure.Error):
-            values = {n: tenure.Value(s.rng.choice(one["servers"])) for n, one in waiting.items()}
-            losses = {n: one["lost_through"] for n, one in waiting.items()}
-            if waiting:
-                s.client.propose(s.client.coming_epoch() + 1, values, lost_through=losses)
-        return waiting
-
     s.strike("kill", "daemon", some(s, 1, 1))
-    propose()
+    propose_in_doubt(s)
     s.strike("kill", "daemon", some(s, 1, 1))
     linger(s, 1, 2)
     s.revive("daemon", s.founders)
-    until(propose, 30, 0.5)
+    until(lambda: propose_in_doubt(s), 30, 0.5)
     s.note("resumed")
     s.command("resume", "--confirm", "--force")

@@ -346,6 +346,35 @@ def reset_after_the_same_shrink(s):
 
 
 @named
+def shrink_of_a_set_in_doubt(s):
+    """With --servers 5. A recovery puts a stale copy back in its sets, and an operator takes a dead member out of them."""
+    sleep(3)
+    s.look()
+    stale, gone, _ = s.sets[0]["servers"]
+    shards = [n for n, one in s.sets.items() if {stale, gone} <= set(one["servers"])]
+    s.strike("kill", "memory", s.founders[:2])
+    s.strike("pause", "daemon", [stale])
+    until(lambda: not s.look() or any(stale in s.sets[n]["servers"] for n in shards), 20)
+    sleep(3)
+    s.strike("kill", "memory", s.founders[2:])
+    s.strike("kill", "daemon", [gone])
+    for server in s.founders[2:]:
+        s.pod.damage(("memory", server), "empty", s.rng)
+    s.revive("memory", s.founders)
+    s.revive("daemon", [stale])
+    sleep(3)
+    word = f"--map-is-newest={len(s.founders)}"
+    until(lambda: not s.command("recover", "--confirm", "--without-vouch", word), 30, 1)
+    until(lambda: not s.look(), 40)
+    others = {n: [server for server in s.sets[n]["servers"] if server != gone] for n in shards}
+    words = *(f"{n}={listed(rest)}" for n, rest in others.items()), "--force", "--restart-map", word
+    until(lambda: not s.command("shards", *words), 40, 1)
+    sleep(3)
+    s.revive("daemon", [gone])
+    until(lambda: kept.propose_in_doubt(s), 30, 0.5)
+
+
+@named
 def shards_added_after_a_removal(s):
     (victim,) = some(s, 1, 1)
     rehome_without(s, victim)
