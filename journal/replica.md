@@ -74,6 +74,17 @@ A number for each peer's run was the other option. It is smaller, but runs have 
 **A takeover keeps the best group of members that agree, and not the furthest.** Every member that has run all along has every answered write, and anybody may shrink a set, so any such group is safe: the model's primary may lose patience with the furthest.
 The best group is one that has `min_copies`, and then one that has the primary's own copy. Keeping the furthest would move the shard a second time whenever the new primary had missed the last write.
 
+**Members that differ catch up first.** A primary may die with its last writes on only some members. At first that cost two records and a fill of the whole shard, during which writes waited if fewer than `min_copies` agreed.
+Now each copy keeps the data of its last writes until their primary says, at its next tick, that every copy has them. A successor recalls those from the furthest member and passes them on with their old stamps.
+The model needs no new step for that, since it is the run in which the last primary's messages arrived before the fences. In the tests' hops of 1 ms, the first write takes at most 10 where it took 16, with no record and no fill.
+If the writes are forgotten, or a member has not caught up after a quarter of the patience, that member is fenced anew and the takeover goes on as before. Without that fence a write could land after the member had been judged, and pass for the successor's first.
+
+| Who forgets the data, and when | Why it lost or won |
+|---|---|
+| One ring of a fixed size for all shards | It needs no message. But the other shards go on writing while the dead primary is waited for, so under load they push out just the writes that are wanted |
+| Each write says how far all copies have come | No message either, but every idle shard holds its last write, which is 2 GB for 2,000 volumes with writes of 1 MB |
+| **The primary says so at its next tick** | Chosen. A copy holds a tick's worth of writes, for one small entry in a message for each shard that was written |
+
 **A primary reads and fills only from its own copy.** If that leaves the set, it finishes its calls and resigns. So it never has to take over twice in one tenure.
 That also ends the danger of filling a member in place, since a successor that writes no record has fenced the source. The library drops a restarted member first all the same.
 
@@ -107,6 +118,7 @@ The oracle also looks at the disks, to see that a write was on `min_copies` of t
 | A primary goes on using a copy that has restarted | Sessions | 11 | Simulator |
 | A restarted copy counts as having run all along | `all_have_run_all_along` | 10 | Simulator |
 | Members are not compared | `equal_last_writes` | Not counted | Script |
+| A member is judged while an old write is on its way to it | | Not counted | Script |
 | Whole stamps are compared | `compares_only_last_writes` | None | Script |
 | A new set needs no record | `answered-while-new` | None | Script |
 | A set in doubt trusts its members | `doubt_needs_record` | 450 | Script |
@@ -173,7 +185,6 @@ A write costs the primary about 2 µs when all those shards are written at once,
 
 ## What is left
 
-- **Members that differ cost two records and a fill** before writes resume, if fewer than `min_copies` agree. That is the usual case for a shard that had a write in flight. A copy that kept its last few writes could hand them over instead, but the model has no such step.
 - **After a power cut every shard keeps one copy and fills the others,** as rule 11 demands. A store whose writes are atomic could skip that for equal stamps.
 - **A shard that asks every server** holds 80 bytes for each until it has an answer from all. No limit applies, so a recovery in a pod of 1,000 servers needs 80 kB for each shard at its primary.
 - **Nothing erases the copies of a deleted shard,** until its number is used again.

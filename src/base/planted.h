@@ -12,6 +12,7 @@ enum class Bug {
   kTrustRestartedCopy,         // A takeover counts such a copy as having run all along.
   kSkipComparingLastWrites,    // It keeps members whose last writes differ.
   kCompareWholeStamps,         // It drops members that the last primary had yet to stamp.
+  kLateWriteOutlastsCatchUp,   // It judges a member while an old write may be on its way to it.
   kServeWhileSetIsNew,         // It needs no record though the set is new,
   kDoubtTrustsMembers,         // or in doubt.
   kFirstRecentMemberWins,      // Among restarted members, it waits for one with the set's version.

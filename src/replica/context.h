@@ -6,6 +6,7 @@
 #include "base/random.h"
 #include "replica/pace.h"
 #include "replica/peers.h"
+#include "replica/recent_writes.h"
 #include "replica/table.h"
 
 namespace tenure::replica {
@@ -47,6 +48,7 @@ struct Context {
   Output output;
   Table table{options};
   Peers peers{mix(options.seed) | 1, output.messages};
+  RecentWrites recent_writes{options.most_open_calls};
 
   Tick now = 0;
   bool is_in_step = false;

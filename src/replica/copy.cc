@@ -62,10 +62,35 @@ uint64_t count_before(const Ask& ask) {
   return ask.stamp.last_write.count - (ask.kind == Ask::Kind::kWrite ? 1 : 0);
 }
 
+void store_write(Context& context, Shard& shard, const Stamp& stamp, const Data& data) {
+  context.recent_writes.add(shard.id, {shard.copy.stamp.last_write, stamp, data}, context.now);
+  store(context, shard, Job::Kind::kWrite, stamp, data);
+}
+
+// It must not make a restarted copy pass for one that has run all along.
+void admit_late_write(Context& context, Shard& shard, const Ask& ask, const Data& data) {
+  const Copy& copy = shard.copy;
+  const WriteId& write = ask.stamp.last_write;
+  const Stamp stamp{write.token, ask.stamp.version, write};
+  if (copy.has_run_all_along && stamp > copy.stamp &&
+      copy.stamp.last_write == WriteId{Epoch(ask.number), write.count - 1})
+    store_write(context, shard, stamp, data);
+}
+
+void report_recent_writes(Context& context, const Shard& shard, ServerId to, uint64_t count) {
+  const auto writes = context.recent_writes.between(shard.id, count, shard.copy.stamp.last_write);
+  for (const RecentWrites::Write& write : writes) {
+    Report report = report_of(shard, Report::Kind::kRecalled, 0, write.stamp);
+    report.round = write.previous.token.value;
+    context.peers.send(to, report, write.data);
+  }
+  if (writes.empty()) context.peers.send(to, report_of(shard, Report::Kind::kForgotten, 0, {}), {});
+}
+
 void admit_write(Context& context, Shard& shard, const Ask& ask, const Data& data) {
   Copy& copy = shard.copy;
   if (ask.number != copy.pieces || count_before(ask) != copy.count) return;
-  if (!copy.is_half_filled) return store(context, shard, Job::Kind::kWrite, ask.stamp, data);
+  if (!copy.is_half_filled) return store_write(context, shard, ask.stamp, data);
   ++copy.count;
   add_job(context, shard, Job::Kind::kWrite, data);
 }
@@ -107,6 +132,10 @@ std::optional<Report> admit(Context& context, Shard& shard, ServerId from, const
   if (token < copy.token && !planted(Bug::kCopyObeysOldToken))
     return Report{Report::Kind::kDeposed, shard.id, token};
 
+  if (ask.kind == kSettled) {
+    if (ask.session == copy.session) context.recent_writes.settle(shard.id, ask.number);
+    return std::nullopt;
+  }
   if (ask.kind == kLookUp || ask.kind == kErase) {
     if (ask.kind == kErase) admit_erasure(context, shard, from, ask);
     shard.needs_lookup |= ask.kind == kLookUp;
@@ -131,6 +160,8 @@ std::optional<Report> admit(Context& context, Shard& shard, ServerId from, const
 
   if (ask.kind == kCheck) copy.round = std::max(copy.round, ask.number);
   if (ask.kind == kWrite) admit_write(context, shard, ask, data);
+  if (ask.kind == kLateWrite) admit_late_write(context, shard, ask, data);
+  if (ask.kind == kRecall) report_recent_writes(context, shard, from, ask.number);
   if (ask.kind == kStamp) admit_stamp(context, shard, ask);
   if (ask.kind == kPiece || ask.kind == kLastPiece) admit_piece(context, shard, ask, data);
   if (ask.kind == kBegin && copy.stamp.token < token)

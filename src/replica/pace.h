@@ -33,6 +33,10 @@ struct Pace {
   const Tick patience_of_last_copy = 2 * patience;
   // After it has called a server dead, the pod gets this long to take that one out of the sets.
   const Tick pods_turn = patience / 4;
+  // After this long, members that are still behind at a takeover are dropped and filled.
+  const Tick longest_catch_up = std::max(patience / 4, kBrief);
+  // A copy keeps its last writes for a successor this long, if their primary says no more.
+  const Tick life_of_recent_write = 20 * patience;
   // A tenure that has been stuck for this long is left to the slow rounds.
   const Tick longest_watch = 3 * patience;
   const Tick between_rounds;

@@ -1,6 +1,7 @@
 #include "replica/primary.h"
 
 #include "replica/calls.h"
+#include "replica/catch_up.h"
 #include "replica/fills.h"
 #include "replica/followers.h"
 #include "replica/mending.h"
@@ -171,6 +172,10 @@ void take_report(Context& context, Shard& shard, ServerId from, const Report& re
   }
   Follower* follower = tenure.find(from);
   if (follower == nullptr) return;
+  if (report.kind == Report::Kind::kRecalled || report.kind == Report::Kind::kForgotten) {
+    if (report.session == follower->session) take_recalled(context, shard, report, data);
+    return advance(context, shard);
+  }
   note_report(shard, *follower, report);
   if (follower->role == Follower::Role::kFilling && report.has_data() &&
       report.session == follower->session && report.pieces == tenure.fill->piece)
@@ -196,6 +201,7 @@ void tend(Context& context, Shard& shard, bool is_slow_round) {
   tenure.may_need_change |= tenure.was_refused || tenure.failed_fills > 0;
   advance(context, shard);
   if (!tenure.exists()) return;
+  tell_settled(context, shard);
   keep_in_touch_with_pod(context, shard);
   tell_trouble(context, shard);
   const bool is_stirring =

@@ -114,6 +114,7 @@ void continue_slow_round(Context& context) {
     if (context.since(context.round_began_at) < context.pace.between_rounds) return;
     context.next_row = 0;
     context.round_began_at = context.now;
+    context.recent_writes.forget_before(context.now - context.pace.life_of_recent_write);
     context.peers.ping_the_needed(context.now, context.pace.between_pings, context.self);
   }
   const size_t end = std::min(table.size(), context.next_row + Pace::kRowsPerTick);

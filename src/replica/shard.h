@@ -52,7 +52,8 @@ struct Follower {
   bool is_asked_for : 1 = false;       // It is in the last change that the primary has asked for.
   // Some change of the present version of the set would add it. That may be decided at any time.
   bool may_be_added : 1 = false;
-  uint64_t sent_count = 0;  // Of the last write that is on its way.
+  bool is_catching_up : 1 = false;  // It may be sent writes of an earlier primary.
+  uint64_t sent_count = 0;          // Of the last write that is on its way.
   uint64_t sent_round = 0;
 
   bool has_answered() const { return session != 0; }
@@ -107,8 +108,9 @@ struct Fill {
 struct Tenure {
   enum class Phase : uint8_t {
     kFencing,
-    kBeginning,  // The blank members of a new set get their first stamps.
-    kRecording,  // The takeover's change of the set awaits its verdict.
+    kCatchingUp,  // The members that lack the last primary's last writes get them.
+    kBeginning,   // The blank members of a new set get their first stamps.
+    kRecording,   // The takeover's change of the set awaits its verdict.
     kServing,
   };
   enum class Source : uint8_t {
@@ -121,11 +123,12 @@ struct Tenure {
   Set set;
   WriteId last_write;
   uint64_t round = 0;
+  uint64_t settled = 0;  // The count through which it has said that every copy has the writes.
   uint64_t asked_version = 0;  // The one that its last change was to replace.
   absl::InlinedVector<Follower, 3> followers;
   std::unique_ptr<Traffic> traffic;
   std::unique_ptr<Fill> fill;
-  Tick asked_at = 0;    // When it last asked for a change, or that was refused.
+  Tick asked_at = 0;    // When it last asked for a change or recalled writes, or was refused.
   Tick stirred_at = 0;  // When it began or its set changed, or it was asked to release the shard.
   Tick fill_failed_at = 0;
   uint32_t fences = 0;
@@ -135,6 +138,7 @@ struct Tenure {
   Trouble trouble = Trouble::kNone;  // As last told,
   uint16_t trouble_digest = 0;       // with a digest of the servers that the notice named.
   bool is_asking = false;
+  bool has_caught_up = false;  // Or has tried to. It does so only once.
   bool was_refused = false;
   bool has_asked_for_servers = false;
   bool knows_servers = false;  // The followers include every server in service.

@@ -1,6 +1,7 @@
 #include "replica/takeover.h"
 
 #include "base/planted.h"
+#include "replica/catch_up.h"
 #include "replica/followers.h"
 #include "replica/requests.h"
 
@@ -113,6 +114,26 @@ void record(Context& context, Shard& shard, auto is_kept) {
   ask_for_change(context, shard);
 }
 
+// Returns whether the trusted members differ, and have begun to catch up.
+bool catches_up(Context& context, Shard& shard) {
+  Tenure& tenure = shard.tenure;
+  Follower* furthest = nullptr;
+  Follower* hindmost = nullptr;
+  for (Follower& one : tenure.followers) {
+    if (!is_trusted_member(tenure.set, one)) continue;
+    const auto rank = [&](const Follower& of) {
+      return std::pair(of.stamp.last_write, of.server == context.self);
+    };
+    if (furthest == nullptr || rank(one) > rank(*furthest)) furthest = &one;
+    if (hindmost == nullptr || rank(one) < rank(*hindmost)) hindmost = &one;
+  }
+  if (tenure.has_caught_up || furthest == nullptr || have_same_data(*furthest, *hindmost))
+    return false;
+  for (Follower& one : tenure.followers) one.is_catching_up = is_trusted_member(tenure.set, one);
+  begin_catch_up(context, shard, *furthest, *hindmost);
+  return true;
+}
+
 // Rule 9. Each member that has run all along has every answered write, so any group of them that
 // agree will do. The best one takes writes without a fill, and then has the primary's own copy.
 void keep_trusted_members(Context& context, Shard& shard) {
@@ -142,6 +163,7 @@ void keep_trusted_members(Context& context, Shard& shard) {
     if (best == nullptr || rank > best_rank)
       std::tie(best, best_rank) = std::tuple(&follower, rank);
   }
+  if (catches_up(context, shard)) return;
   if (!gives_pod_its_turn(context, shard) && !gives_way(context, shard))
     record(context, shard, agrees_with(*best));
 }
@@ -209,7 +231,10 @@ bool compares_all_servers(const Tenure& tenure) {
 
 void advance_takeover(Context& context, Shard& shard) {
   Tenure& tenure = shard.tenure;
-  if (tenure.phase == Tenure::Phase::kRecording || tenure.set.members.empty()) return;
+  if (tenure.phase == Tenure::Phase::kCatchingUp) advance_catch_up(context, shard);
+  if (tenure.phase == Tenure::Phase::kCatchingUp || tenure.phase == Tenure::Phase::kRecording ||
+      tenure.set.members.empty())
+    return;
   if (tenure.followers.size() < tenure.set.members.size() || tenure.may_need_change) {
     tenure.may_need_change = false;
     for (const ServerId server : tenure.set.members) {

@@ -34,6 +34,11 @@ struct Ask {
     kBegin,      // The shard begins empty.
     kErase,      // Rule 12. `session` is that of the copy's request.
     kLookUp,     // The copy has left the set and is no home, so it may wish to be erased.
+    kSettled,    // Every copy has the writes through the count in `number`.
+    kRecall,     // Report each write that follows the count in `number`.
+    // An earlier primary's write, with the version and the id that it had. `number` is the token of
+    // the write before it.
+    kLateWrite,
   };
 
   Kind kind{};
@@ -43,7 +48,8 @@ struct Ask {
   Stamp stamp;  // Every kind has its token.
 
   bool has_data() const {
-    return kind == Kind::kWrite || kind == Kind::kPiece || kind == Kind::kLastPiece;
+    return kind == Kind::kWrite || kind == Kind::kLateWrite || kind == Kind::kPiece ||
+           kind == Kind::kLastPiece;
   }
   TENURE_FIELDS(kind, shard, session, number, stamp)
 };
@@ -56,6 +62,9 @@ struct Report {
     kCutOff,  // It has not got that session.
     kDeposed,
     kMayErase,  // It asks for the word of rule 12. This has no token.
+    // For a kRecall: one write, with its stamp. `round` is the token of the write before it.
+    kRecalled,
+    kForgotten,  // The copy has not kept them all.
   };
 
   Kind kind{};
@@ -69,7 +78,7 @@ struct Report {
   bool has_run_all_along = false;
 
   // In the middle of a fill, the result of the last piece comes with it.
-  bool has_data() const { return pieces > 0 && stamp.is_blank(); }
+  bool has_data() const { return kind == Kind::kRecalled || (pieces > 0 && stamp.is_blank()); }
   TENURE_FIELDS(kind, shard, token, session, fence, pieces, round, stamp, has_run_all_along)
 };
 

@@ -49,20 +49,51 @@ TEST(ReplicaFailover, AWriteThatWaitsForADeadCopyGoesOnOnceThatIsExcused) {
   EXPECT_EQ(stage.records, 0);
 }
 
-TEST(ReplicaFailover, MembersThatDifferAreWritableWithoutWaitingForATick) {
-  Stage stage;
+// A's last writes reach only C.
+Stage::WriteList leave_b_behind(Stage& stage) {
   stage.cut(kA, kB);
-  stage.begin_write(kA);
-  stage.pass(5ms);
+  const Stage::WriteList writes{stage.begin_write(kA), stage.begin_write(kA)};
+  stage.pass(15ms);
   stage.crash(kA);
   stage.shrink({kB, kC});
+  return writes;
+}
+
+TEST(ReplicaFailover, MembersThatDifferCatchUpWithNoRecordAndNoFill) {
+  for (const ServerId successor : {kB, kC}) {
+    Stage stage;
+    Stage::WriteList writes = leave_b_behind(stage);
+    stage.give_to(successor);
+    writes.push_back(stage.begin_write(successor));
+    stage.tell(successor, Event::Kind::kDead, kA);
+    stage.pass(10ms);
+    EXPECT_EQ(stage.outcome(writes.back()), Outcome::kDone);
+    EXPECT_EQ(stage.records + stage.fills, 0);
+    for (const ServerId server : {kB, kC}) EXPECT_EQ(stage.copy(server).lists[0], writes);
+  }
+}
+
+TEST(ReplicaFailover, MembersWhoseWritesAreForgottenAreWritableWithoutWaitingForATick) {
+  Stage stage;
+  leave_b_behind(stage);
+  stage.pass(15s);
   stage.give_to(kB);
   const uint64_t write = stage.begin_write(kB);
   stage.tell(kB, Event::Kind::kDead, kA);
-  stage.pass(16ms);
+  stage.pass(18ms);
   EXPECT_EQ(stage.outcome(write), Outcome::kDone);
   EXPECT_EQ(stage.records, 2);
   EXPECT_THAT(stage.copy(kC).lists[0], ElementsAre(write));
+}
+
+TEST(ReplicaFailover, NoCopyKeepsTheDataOfAWriteThatAllHave) {
+  Stage stage;
+  const Data data = std::make_shared<const Bytes>(encode(sim::ListCall{0, 1000}));
+  stage[kA].inbox.push_back([&] { stage[kA].replica->write(1000, 0, data); });
+  stage.pass(2ms);
+  EXPECT_GT(data.use_count(), 1);
+  stage.pass(30ms);
+  EXPECT_EQ(data.use_count(), 1);
 }
 
 TEST(ReplicaFailover, IdleShardsAreStampedLater) {

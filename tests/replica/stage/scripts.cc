@@ -43,6 +43,26 @@ bool a_write_that_was_read_stays() {
   return first && stage.read(kC) == first;
 }
 
+// A's last write reaches only D. B and C are given it, but their disks are slow to say so. They
+// must not count as lacking it, or it passes for B's first write.
+bool a_write_that_lands_late_is_no_new_one() {
+  Stage stage({kA, kB, kC, kD});
+  stage.cut(kA, kB);
+  stage.cut(kA, kC);
+  stage.begin_write(kA);
+  stage.pass(5ms);
+  stage.crash(kA);
+  stage.shrink({kB, kC, kD});
+  stage[kB].has_hung_disk = stage[kC].has_hung_disk = true;
+  stage.give_to(kB);
+  const uint64_t write = stage.begin_write(kB);
+  stage.pass(200ms);
+  stage[kB].has_hung_disk = stage[kC].has_hung_disk = false;
+  stage.rest();
+  const auto list = stage.read(kB);
+  return stage.outcome(write) == Outcome::kDone && list && list->back() == write;
+}
+
 bool members_that_differ_only_in_their_stamps_all_stay() {
   Stage stage;
   stage.write(kA);
@@ -290,6 +310,8 @@ constexpr Script kScripts[] = {
      a_silent_member_leaves_the_set_before_a_write_is_answered, Bug::kSilentMemberStaysInSet},
     {"ADeathChangesNoSet", a_death_changes_no_set, Bug::kDeriveSetFromDeath},
     {"AWriteThatWasReadStays", a_write_that_was_read_stays, Bug::kSkipComparingLastWrites},
+    {"AWriteThatLandsLateIsNoNewOne", a_write_that_lands_late_is_no_new_one,
+     Bug::kLateWriteOutlastsCatchUp},
     {"MembersThatDifferOnlyInTheirStampsAllStay", members_that_differ_only_in_their_stamps_all_stay,
      Bug::kCompareWholeStamps},
     {"ASetThatWasResetIsNewOnlyUntilItIsUsed", a_set_that_was_reset_is_new_only_until_it_is_used,
