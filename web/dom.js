@@ -26,11 +26,20 @@ export function show(parent, ...children) {
   while (parent.childNodes.length > children.length) parent.lastChild.remove();
 }
 
+const DAY_MS = 86_400_000;
+
+export function timeOf(unixMs) {
+  const date = new Date(unixMs);
+  const isOld = Date.now() - unixMs > DAY_MS;
+  const text = isOld ? date.toLocaleDateString("en-GB") : date.toLocaleTimeString("en-GB");
+  return html("time", { title: date.toISOString() }, text);
+}
+
 export const number = (value) => value.toLocaleString("en");
 
 export const count = (n, one, many = `${one}s`) => `${number(n)} ${n === 1 ? one : many}`;
 
-// Such as "servers 0–7, 9 and 12 more". The ids are in order.
+// Such as "servers 0–7, 9 and 12 other servers". The ids are in order.
 export function named(ids, one, many = `${one}s`, mostRuns = 6) {
   const runs = [];
   for (const id of ids) {
@@ -41,5 +50,5 @@ export function named(ids, one, many = `${one}s`, mostRuns = 6) {
     .slice(0, mostRuns)
     .map((run) => (run.length > 2 ? `${run[0]}–${run.at(-1)}` : run.join(", ")));
   const more = runs.slice(mostRuns).flat().length;
-  return `${ids.length === 1 ? one : many} ${shown.join(", ")}${more ? ` and ${more} more` : ""}`;
+  return `${ids.length === 1 ? one : many} ${shown.join(", ")}${more ? ` and ${count(more, `other ${one}`, `other ${many}`)}` : ""}`;
 }

@@ -1,14 +1,13 @@
-// Asks the pod for its status, again and again, and hands it to each part of the page.
+// Asks the pod for its overview, again and again, and hands it to each part of the page.
 
 import { Chart } from "./chart.js";
 import { Connection, Unauthorized } from "./connection.js";
 import { byId, html, show } from "./dom.js";
-import { interpret } from "./pod.js";
+import { indexed } from "./pod.js";
 import { Racks } from "./racks.js";
 import { ShardHistory } from "./shard.js";
-import { showSummary, showVerdict } from "./summary.js";
+import { showHeadline, showSummary } from "./summary.js";
 import { Timeline } from "./timeline.js";
-import { showVerdicts } from "./verdicts.js";
 
 const LEAST_PERIOD_MS = 100;
 const RETRY_MS = 500;
@@ -25,7 +24,6 @@ function draw(pod) {
   showSummary(pod);
   racks.update(pod);
   timeline.update(pod);
-  showVerdicts(pod);
   chart.update(pod, timeline.events);
   shardHistory.update(pod);
   const server = html("a", { href: connection.link }, `server ${pod.answeredBy}`);
@@ -33,27 +31,29 @@ function draw(pod) {
 }
 
 function drawFailure(error, lastPod) {
+  const warn = (text) => showHeadline({ tone: "bad", text });
   if (error instanceof Unauthorized) {
     document.body.dataset.state = "locked";
-    showVerdict("warn", token ? "The pod refused that token" : "No token");
+    showHeadline({ tone: "warn", text: token ? "The pod refused that token" : "No token" });
   } else if (lastPod) {
     document.body.dataset.state = "lost";
     const time = new Date(lastPod.seenAt).toLocaleTimeString("en-GB");
-    showVerdict("bad", `No server answers. This is the pod at ${time}; still trying`);
+    timeline.noteSilence();
+    warn(`No server answers. This is the pod at ${time}; still trying`);
   } else {
-    showVerdict("bad", `This server does not answer (${error.message.trim()}); still trying`);
+    warn(`This server does not answer (${error.message.trim()}); still trying`);
   }
 }
 
-// A status costs the pod a query for each group, so a large pod is asked less often.
+// An overview costs the pod a query for each group, so a large pod is asked less often.
 const periodMsOf = (pod) => Math.max(LEAST_PERIOD_MS, pod.groups.length);
 
 // A token that is refused is tried again, since the servers may yet be given it.
 async function follow() {
   for (let pod; token || document.body.dataset.state !== "locked";) {
-    const status = await connection.status().catch((error) => drawFailure(error, pod));
-    if (status) draw((pod = interpret(status)));
-    await new Promise((resolve) => setTimeout(resolve, status ? periodMsOf(pod) : RETRY_MS));
+    const overview = await connection.overview().catch((error) => drawFailure(error, pod));
+    if (overview) draw((pod = indexed(overview)));
+    await new Promise((resolve) => setTimeout(resolve, overview ? periodMsOf(pod) : RETRY_MS));
   }
 }
 

@@ -5,9 +5,12 @@ import { MAX_ACCESSORS, cellsOf, groupBy, idsOf } from "./pod.js";
 
 const MOST_SERVERS_WITH_WORDS = 96;
 const MOST_COLUMNS = 56;
+const MEMORY_PHRASES = { up: "", hangs: "hangs", "disk failing": "has a failing disk" };
 
 function processOf(server) {
-  if (!server.process_up) return ["down", server.awaited_in_restart ? "restarting" : "process down"];
+  if (server.process === "not started") return ["absent", "not started"];
+  if (server.process === "restarting") return ["down", "restarting"];
+  if (server.process !== "up") return ["down", `process ${server.process}`];
   const rescued = cellsOf(server.rescues);
   if (rescued.length === 1) return ["rescues", `rescues cell ${rescued[0]}`];
   if (rescued.length > 1) return ["rescues", `rescues ${rescued.length} cells`];
@@ -15,42 +18,41 @@ function processOf(server) {
   return ["up", `cell ${server.cell}`];
 }
 
-function memoryOf(server) {
-  if (!server.memory_up) return ["down", "memory down"];
-  if (server.memory_hangs) return ["down", "memory hangs"];
-  const places = `${server.remote_accessors.length}/${MAX_ACCESSORS}`;
-  return [server.disk_failing ? "failing" : "up", places];
+function memoryOf({ memory, accessors }) {
+  if (memory === "not started") return ["absent", memory];
+  if (memory === "disk failing") return ["failing", memory];
+  if (memory !== "up") return ["down", `memory ${memory}`];
+  return ["up", `${accessors.length}/${MAX_ACCESSORS}`];
 }
 
-function primariesOf(server) {
-  if (server.daemonFault) return ["down", `daemon ${server.daemonFault}`];
-  const shards = count(server.primaries, "shard");
-  if (server.isDrained) return ["held", server.primaries ? `drained, ${shards}` : "drained"];
-  return ["held", shards];
+function primariesOf({ standing, primaries, daemon, isDaemonDown }) {
+  if (isDaemonDown) return ["down", `daemon ${daemon}`];
+  const shards = count(primaries, "shard");
+  if (standing === "serving") return ["held", shards];
+  return ["aside", primaries ? `${standing}, ${shards}` : standing];
 }
 
 function describe(server) {
-  const { leads, rescues } = server;
+  const { leads, rescues, standing, missingFromSets } = server;
   const process = [
-    server.process_up ? "is up" : "is down",
+    `is ${server.process}`,
     leads.length > 0 && `leads ${named(idsOf(leads), "group")}`,
     rescues.length > 0 && `rescues ${named(cellsOf(rescues), "cell")}`,
   ];
-  const accessors = server.remote_accessors.toSorted((a, b) => a - b);
-  const whose = named(accessors, "server", "servers", MAX_ACCESSORS);
+  const accessors = server.accessors.toSorted((a, b) => a - b);
   const memory = [
-    server.memory_up ? `has ${accessors.length} of ${MAX_ACCESSORS} accessors` : "is down",
-    accessors.length > 0 && whose,
-    server.memory_up && server.memory_hangs && "and hangs",
-    server.disk_failing && "and its disk is failing",
+    MEMORY_PHRASES[server.memory] ?? `is ${server.memory}`,
+    accessors.length > 0 && `has ${accessors.length} of ${MAX_ACCESSORS} accessors`,
+    accessors.length > 0 && named(accessors, "server", "servers", MAX_ACCESSORS),
   ];
   const list = (parts) => parts.filter(Boolean).join(", ");
   return (
     `Server ${server.id}, in rack ${server.rack} and cell ${server.cell}, ` +
-    `is ${server.isDrained ? "drained, and " : ""}the primary of ` +
+    `is ${standing === "serving" ? "" : `${standing}, and `}the primary of ` +
     `${count(server.primaries, "shard")}. ` +
     `Its process ${list(process)}. Its memory ${list(memory)}.` +
-    (server.hasDaemon ? ` Its storage daemon: ${server.daemonFault ?? "on time"}.` : "")
+    (server.daemon === "-" ? "" : ` Its storage daemon: ${server.daemon}.`) +
+    (missingFromSets ? ` It is missing from ${count(missingFromSets, "short set")}.` : "")
   );
 }
 
@@ -80,7 +82,7 @@ export class Racks {
   update(pod) {
     if (!this.#pod || placesOf(pod) !== placesOf(this.#pod)) this.#build(pod);
     this.#pod = pod;
-    const chosen = pod.server(this.#chosen);
+    const chosen = pod.servers.find(({ id }) => id === this.#chosen);
     const most = Math.max(1, ...pod.servers.map((server) => server.primaries));
     const cells = chosen && [chosen.cell, ...cellsOf(chosen.rescues)];
     for (const server of pod.servers) {
@@ -90,9 +92,9 @@ export class Racks {
       primaries.style.setProperty("--share", server.primaries / most);
       paint(process, "process", processOf(server));
       paint(memory, "memory", memoryOf(server));
-      memory.style.setProperty("--accessors", server.remote_accessors.length);
+      memory.style.setProperty("--accessors", server.accessors.length);
       const related =
-        !chosen || cells.includes(server.cell) || chosen.remote_accessors.includes(server.id);
+        !chosen || cells.includes(server.cell) || chosen.accessors.includes(server.id);
       tile.classList.toggle("chosen", server === chosen);
       tile.classList.toggle("unrelated", !related);
     }
@@ -100,7 +102,7 @@ export class Racks {
   }
 
   #showCaption() {
-    const server = this.#pod.server(this.#pointedAt ?? this.#chosen);
+    const server = this.#pod.servers.find(({ id }) => id === (this.#pointedAt ?? this.#chosen));
     show(byId("server"), server ? describe(server) : overview(this.#pod));
   }
 

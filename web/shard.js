@@ -1,12 +1,16 @@
-// One shard's primaries over a window of epochs, which follows the newest or looks back.
+// One shard's homes and set, and its primaries over a window of epochs, which follows the newest or looks back.
 
 import { byId, html, number, show } from "./dom.js";
 
 const WINDOW_EPOCHS = 150;
-const NO_SHARD = Symbol();
+const NO_SHARD = Symbol("no shard");
+// A read gives the same answer for both.
+const NONE = Symbol("no shard, or no primary");
 
 function tenureOf(primary) {
-  if (primary === NO_SHARD) return { text: "no shard", attributes: { class: "quiet" } };
+  if (typeof primary === "symbol") {
+    return { text: primary.description, attributes: { class: "quiet" } };
+  }
   if (primary === undefined) return { text: "unavailable", attributes: { class: "quiet" } };
   if (primary < 0) return { text: "no primary", attributes: { class: "bad" } };
   // The golden ratio keeps the hues of near servers apart. Red is kept for trouble.
@@ -18,8 +22,8 @@ export class ShardHistory {
   #pod;
   // NaN while the field holds no shard's number.
   #shard = 0;
-  // False if its shard was deleted, or has yet to be created.
-  #exists = true;
+  // Its entry in /api/candidates, once that has come.
+  #copies = null;
   // By epoch. A decision never changes, so each is fetched once.
   #primaries = new Map();
   // Null while the window follows the newest epoch.
@@ -32,7 +36,7 @@ export class ShardHistory {
     this.#connection = connection;
     byId("shard").oninput = ({ target }) => {
       this.#shard = target.checkValidity() ? target.valueAsNumber : NaN;
-      this.#exists = true;
+      this.#copies = null;
       this.#primaries = new Map();
       this.#failover = null;
       this.#drawNothing("");
@@ -53,8 +57,8 @@ export class ShardHistory {
     }
     if (this.#fetching) return;
     this.#fetching = true;
-    // The next status finds another server, and this is tried again.
-    await Promise.allSettled([this.#fetchMissing(), this.#fetchFailover()]);
+    // The next overview finds another server, and this is tried again.
+    await Promise.allSettled([this.#fetchMissing(), this.#fetchCopies(), this.#fetchFailover()]);
     this.#fetching = false;
     if (shard === this.#shard) this.#draw();
   }
@@ -84,12 +88,19 @@ export class ShardHistory {
       if (epoch < epochs[0] || epoch > epochs.at(-1)) primaries.delete(epoch);
     }
     const missing = epochs.filter((epoch) => !primaries.has(epoch));
-    if (missing.length === 0 || this.#group.state === "refusing") return;
+    if (missing.length === 0 || !this.#group.isSettling) return;
     const query = `shard=${this.#shard}&from=${missing[0]}&count=${missing.at(-1) - missing[0] + 1}`;
     const answers = await this.#connection.get(`/api/history?${query}`);
     answers.outcomes.forEach((outcome, i) => {
       if (outcome === "OUTCOME_DECIDED") primaries.set(missing[0] + i, answers.primaries[i]);
     });
+  }
+
+  async #fetchCopies() {
+    const shard = this.#shard;
+    if (!this.#group.isSettling) return;
+    const [copies] = (await this.#connection.get(`/api/candidates?shard=${shard}`)).candidates;
+    if (shard === this.#shard && !copies.unavailable) this.#copies = copies;
   }
 
   async #fetchFailover() {
@@ -100,21 +111,17 @@ export class ShardHistory {
       return { epoch: isDecided ? Number(answers.epochs[0]) : NaN, primary: answers.primaries[0] };
     };
     this.#failover = null;
-    if (this.#pinnedEnd !== null || this.#group.state === "refusing") return;
+    if (this.#pinnedEnd !== null || !this.#group.isSettling) return;
     const current = await read(1);
-    const exists =
-      current.primary >= 0 ||
-      Number.isNaN(current.epoch) ||
-      !(await this.#connection.get(`/api/candidates?shard=${shard}`)).candidates[0].vacant;
-    if (shard === this.#shard) this.#exists = exists;
-    // The status may lag, so only a read that comes after can say that the epoch has not settled.
+    // The overview may lag, so only a read that comes after can say that the epoch has not settled.
     const isEarly = current.epoch > this.#end && current.epoch > (await read(0)).epoch;
-    if (exists && isEarly && shard === this.#shard) this.#failover = current;
+    if (isEarly && shard === this.#shard) this.#failover = current;
   }
 
   #drawNothing(why) {
     show(byId("tenures"));
     show(byId("shard-axis"));
+    show(byId("copies"));
     show(byId("shard-now"), why);
   }
 
@@ -126,17 +133,44 @@ export class ShardHistory {
       if (runs.length > 0 && runs.at(-1).primary === primary) runs.at(-1).to = epoch;
       else runs.push({ primary, from: epoch, to: epoch });
     }
-    if (!this.#exists && runs.at(-1)?.primary < 0) runs.at(-1).primary = NO_SHARD;
-    show(byId("tenures"), ...runs.map(barOf), ...(this.#failover ? [earlyBarOf(this.#failover)] : []));
+    const exists = !this.#copies?.vacant;
+    const bars = runs.map((run, i) => barOf({ ...run, primary: this.#holderOf(run, i, runs) }));
+    if (exists && this.#failover) bars.push(earlyBarOf(this.#failover));
+    show(byId("tenures"), ...bars);
+    show(byId("copies"), exists && this.#copies ? copiesOf(this.#copies, this.#pod) : "");
     const ends = epochs.length > 0 ? [epochs[0], epochs.at(-1)] : [];
     show(byId("shard-axis"), ...ends.map((epoch) => html("span", {}, `epoch ${number(epoch)}`)));
     const { id, memories, state } = this.#group;
-    const warning = state === "well" ? "" : ` (${state})`;
+    const warning = state === "ok" ? "" : ` (${state})`;
     const place = `in group ${id}${warning}, on memories ${memories.join(", ")}`;
-    show(byId("shard-now"), this.#exists ? place : "No shard has this number");
+    show(byId("shard-now"), exists ? place : "No shard has this number");
     byId("older").disabled = !(epochs[0] > 1);
     byId("newer").disabled = byId("newest").disabled = this.#pinnedEnd === null;
   }
+
+  // Only a run in which the shard is known to have existed is shown as a lack of a primary.
+  #holderOf({ primary, to }, place, runs) {
+    if (!(primary < 0)) return primary;
+    if (!this.#copies) return NONE;
+    const isPresent = this.#pinnedEnd === null && place === runs.length - 1;
+    if (this.#copies.vacant) return isPresent ? NO_SHARD : NONE;
+    const born = Number(this.#copies.born);
+    if (to < born) return to === born - 1 ? NO_SHARD : NONE;
+    return isPresent || place > 0 || born > 0 ? primary : NONE;
+  }
+}
+
+function copiesOf({ homes, servers, in_doubt: isInDoubt }, pod) {
+  const withState = (id) => {
+    const process = pod.all[id]?.process ?? "up";
+    return process === "up" ? id : `${id} (${process})`;
+  };
+  const lacking = servers.length > 0 ? homes.filter((home) => !servers.includes(home)) : [];
+  return (
+    `Homes: ${homes.join(", ") || "none"}. ` +
+    `Set: ${servers.map(withState).join(", ") || "any server"}${isInDoubt ? ", in doubt" : ""}.` +
+    (lacking.length > 0 ? ` It lacks ${lacking.join(", ")}.` : "")
+  );
 }
 
 function barOf({ primary, from, to }) {

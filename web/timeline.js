@@ -1,46 +1,73 @@
-// Failovers, takeovers and faults, found by comparing each status with what was known before.
+// How the states that the server tells have changed since the page was opened.
 
-import { byId, count, html, named, number, show } from "./dom.js";
+import { byId, count, html, named, show, timeOf } from "./dom.js";
 import { cellsOf, distinct, groupBy, idsOf } from "./pod.js";
 
 const MOST_EVENTS = 300;
 const MOST_LEADERS_APART = 8;
 
-function faultsBetween(before, pod) {
-  const halves = [
-    ["process_up", "process", "processes"],
-    ["memory_up", "memory", "memories"],
+// One event for all the servers whose `key` has come to the same state.
+function changesOf(key, before, pod, eventOf) {
+  const changes = pod.all
+    .filter((server) => server[key] !== before.all[server.id]?.[key])
+    .map((server) => ({ id: server.id, event: eventOf(server, before.all[server.id]) }))
+    .filter(({ event }) => event);
+  return [...groupBy(changes, ({ event }) => event.word).values()].map((same) => {
+    const { tone, one, many, word } = same[0].event;
+    const detail = `(${named(idsOf(same), "server", "servers", 3)})`;
+    return { tone, title: `${count(same.length, one, many)} ${word}`, detail };
+  });
+}
+
+function standingEvent({ standing }, old) {
+  if (standing !== "serving") return { tone: "warn", one: "server", word: standing };
+  const isNew = !old || old.standing === "joining";
+  return { tone: "good", one: "server", word: isNew ? "added" : "back in service" };
+}
+
+// A program that starts as its server is added, or stops as that is removed, has had no fault.
+const programEvent = (key, many) => (server, old) => {
+  const isPlanned = ({ standing }) => standing === "joining" || standing === "removed";
+  if (!old || isPlanned(old) || isPlanned(server)) return null;
+  if (server[key] === "up") return { tone: "good", one: key, many, word: "back" };
+  // It may have heard of its removal before the server that answers has.
+  if (server.standing === "leaving" && server[key] === "down") return null;
+  const word = { hangs: "hanging", "disk failing": "on a failing disk" }[server[key]];
+  return { tone: "bad", one: key, many, word: word ?? server[key] };
+};
+
+function changesBetween(before, pod) {
+  const tone = pod.restart === "ran out" ? "bad" : "warn";
+  const restart = { tone, title: `Restart ${pod.restart}`, detail: "" };
+  return [
+    ...changesOf("process", before, pod, programEvent("process", "processes")),
+    ...changesOf("memory", before, pod, programEvent("memory", "memories")),
+    ...changesOf("standing", before, pod, standingEvent),
+    ...(pod.restart === before.restart ? [] : [restart]),
   ];
-  return halves.flatMap(([key, one, many]) =>
-    [true, false].flatMap((up) => {
-      const changed = pod.servers.filter(
-        (s) => s[key] === up && before.server(s.id)?.[key] === !up,
-      );
-      if (changed.length === 0) return [];
-      return {
-        tone: up ? "good" : "bad",
-        title: `${count(changed.length, one, many)} ${up ? "back" : "down"}`,
-        detail: `on ${named(idsOf(changed), "server", "servers", 3)}`,
-      };
-    }),
-  );
 }
 
 export class Timeline {
   // Newest first.
   events = [];
   #before;
-  // By group: its last status that had a leader.
+  // By group: its last state with a leader.
   #led = new Map();
-  // By group: the ballot of its last status, and how many shards had failed over under that.
+  // By group: the ballot of its last state, and how many shards had failed over under that.
   #counted = new Map();
 
+  // No server has answered, so the groups will have resumed rather than been taken over.
+  noteSilence() {
+    for (const group of this.#led.values()) group.hasPaused = true;
+  }
+
   update(pod) {
-    const faults = this.#before ? faultsBetween(this.#before, pod) : [];
-    const found = [...this.#failovers(pod), ...this.#takeovers(pod), ...faults];
+    if (pod.mayBeCutOff) return;
+    const changes = this.#before ? changesBetween(this.#before, pod) : [];
+    const found = [...this.#failovers(pod), ...this.#takeovers(pod), ...changes];
     this.#before = pod;
     if (found.length === 0) return;
-    const stamped = found.map((event) => ({ ...event, at: pod.seenAt, epoch: pod.epoch }));
+    const stamped = found.map((event) => ({ ...event, at: pod.seenAt }));
     this.events = [...stamped, ...this.events].slice(0, MOST_EVENTS);
     show(byId("timeline"), ...this.events.map(lineOf));
   }
@@ -62,14 +89,19 @@ export class Timeline {
 
   #takeovers(pod) {
     const taken = [];
-    for (const group of pod.groups.filter(({ state }) => state !== "refusing")) {
+    const resumed = [];
+    for (const group of pod.groups.filter(({ isSettling }) => isSettling)) {
       const old = this.#led.get(group.id);
-      if (old && BigInt(group.ballot) <= BigInt(old.ballot)) continue;
-      if (old) taken.push({ ...group, former: old.leader });
-      this.#led.set(group.id, group);
+      if (old && BigInt(group.ballot) < BigInt(old.ballot)) continue;
+      this.#led.set(group.id, { ...group });
+      if (!old || group.ballot === old.ballot) continue;
+      const hasResumed = old.hasPaused || old.leader === group.leader;
+      (hasResumed ? resumed : taken).push({ ...group, former: old.leader });
     }
-    const isHome = (group) => pod.server(group.leader)?.cell === group.cell;
+    const isHome = (group) => pod.all[group.leader]?.cell === group.cell;
+    const title = `${count(resumed.length, "group")} resumed`;
     return [
+      ...(resumed.length > 0 ? [{ tone: "good", title, detail: "" }] : []),
       ...eventsOf(
         taken.filter((group) => !isHome(group)),
         "rescues",
@@ -96,13 +128,5 @@ function eventsOf(taken, tone, verb) {
   });
 }
 
-function lineOf({ tone, title, detail, at, epoch }) {
-  const time = new Date(at).toLocaleTimeString("en-GB");
-  return html(
-    "li",
-    { class: tone },
-    html("time", { title: `Seen in epoch ${number(epoch)}` }, time),
-    html("b", {}, title),
-    ` ${detail}`,
-  );
-}
+const lineOf = ({ tone, title, detail, at }) =>
+  html("li", { class: tone }, timeOf(at), html("b", {}, title), ` ${detail}`);

@@ -6,6 +6,7 @@
 #include "cli/remote/text.h"
 #include "cli/target.h"
 #include "server/diagnosis/diagnosis.h"
+#include "server/diagnosis/states.h"
 
 namespace tenure::cli::status_command {
 namespace {
@@ -22,25 +23,6 @@ struct Flags {
 
 std::string list(const auto& numbers) { return ranges({numbers.begin(), numbers.end()}); }
 
-std::string state_of(const Status& status, const Status::Group& group) {
-  if (!group.trouble().empty()) return group.trouble();
-  if (group.leader() < 0) return "no leader";
-  if (awaits_lost_epochs(status, group)) return "waits out the epochs that were written off";
-  if (is_stalled(status, group)) return "not settling";
-  if (group.shards_without_primary() > 0) {
-    return fmt::format("{} shards have no primary", group.shards_without_primary());
-  }
-  if (group.resumed_on_trust()) return "resumed after a power cut without one of its memories";
-  return static_cast<int>(group.whole_memories()) < group.memories_size() ? "degraded" : "ok";
-}
-
-std::string state_of_map(const Status& status) {
-  const Status::MapLog& log = status.map_log();
-  if (!status.has_map_log()) return "its log has not been looked at yet";
-  return fmt::format("{} of {} memories voting{}", log.voting_size(), status.replicas(),
-                     log.has_quorum() ? "" : ", and no quorum");
-}
-
 // As "47 of 48".
 std::string servers_where(const Status& status, auto condition) {
   int all = 0;
@@ -51,16 +33,6 @@ std::string servers_where(const Status& status, auto condition) {
     some += std::invoke(condition, server);
   }
   return fmt::format("{} of {}", some, all);
-}
-
-bool has_daemons(const Status& status) {
-  return std::ranges::any_of(status.servers(), [](const Status::Server& server) {
-    return server.daemon() != v1::DAEMON_UNKNOWN;
-  });
-}
-
-bool daemon_calls(const Status::Server& server) {
-  return server.daemon() == v1::DAEMON_ON_TIME || server.daemon() == v1::DAEMON_STARTING;
 }
 
 std::string daemons_in(const Status& status) {
@@ -95,9 +67,8 @@ std::string state_of_shards(const Status& status) {
   for (const Status::Server& server : status.servers()) held += server.primaries();
   const uint32_t without = shards_without_primary(status);
   std::string text = fmt::format("{} have a primary, {} have none", held, without);
-  if (held + without < shards_in(status)) {
-    text += fmt::format(", and no leader answers for {}", shards_in(status) - held - without);
-  }
+  if (const uint64_t unanswered = shards_unanswered(status); unanswered > 0)
+    text += fmt::format(", and no leader answers for {}", unanswered);
   if (held == 0) return text;
   const auto& busiest = *std::ranges::max_element(status.servers(), {}, &Status::Server::primaries);
   return text + fmt::format("; server {} holds the most, {}", busiest.id(), busiest.primaries());
@@ -106,13 +77,14 @@ std::string state_of_shards(const Status& status) {
 void print_summary(const Status& status) {
   const Settling settling = settling_in(status);
   std::vector<Row> rows = {
-      {"pod", fmt::format("{}, {} shards, as server {} sees it", status.pod_id(), shards_in(status),
-                          status.answered_by())},
+      {"pod",
+       fmt::format("{}, {} shards, as server {} sees it{}", status.pod_id(), shards_in(status),
+                   status.answered_by(), may_be_cut_off(status) ? ", which may be cut off" : "")},
       {"epoch", fmt::format("{}, one every {} ms", current_epoch(status), status.epoch_ms())},
       {"groups", fmt::format("{} of {} settling, the slowest in {:.1f} ms", settling.groups,
                              status.groups_size(), settling.slowest_ms)},
       {"shards", state_of_shards(status)},
-      {"pod map", fmt::format("version {}, {}", status.map_version(), state_of_map(status))},
+      {"pod map", fmt::format("version {}, {}", status.map_version(), map_state(status))},
       {"processes", servers_where(status, &Status::Server::process_up) + " up"},
       {"memories", servers_where(status, &Status::Server::memory_up) + " up"}};
   if (has_daemons(status)) rows.push_back({"daemons", daemons_in(status) + " on time"});
@@ -133,9 +105,9 @@ void print_racks(const Status& status) {
     Rack& rack = racks[{server.zone(), server.rack()}];
     rack.servers.push_back(server.id());
     rack.primaries += server.primaries();
-    if (!server.process_up()) rack.processes_down.push_back(server.id());
-    if (!server.memory_up()) rack.memories_down.push_back(server.id());
-    if (server.process_up() && !daemon_calls(server)) rack.daemons_down.push_back(server.id());
+    if (is_process_down(server)) rack.processes_down.push_back(server.id());
+    if (is_memory_down(server)) rack.memories_down.push_back(server.id());
+    if (is_daemon_down(server)) rack.daemons_down.push_back(server.id());
     if (server.disk_failing()) rack.disks_failing.push_back(server.id());
   }
   std::vector<Row> rows = {{"ZONE", "RACK", "SERVERS", "PRIMARIES", "PROCESSES DOWN",
@@ -156,14 +128,12 @@ void print_servers(const Status& status) {
   std::vector<Row> rows = {{"SERVER", "ZONE", "RACK", "CELL", "ADDRESS", "WEIGHT", "PRIMARIES",
                             "PROCESS", "MEMORY", "ACCESSORS", "LEADS", "DAEMON"}};
   for (const Status::Server& server : status.servers()) {
-    const char* memory = server.memory_hangs() ? "hangs" : "up";
-    if (server.disk_failing()) memory = "disk failing";
-    rows.push_back(
-        {std::to_string(server.id()), std::to_string(server.zone()), std::to_string(server.rack()),
-         std::to_string(server.cell()), server.grpc(), std::to_string(server.weight()),
-         std::to_string(server.primaries()), server.process_up() ? "up" : "down",
-         server.memory_up() ? memory : "down", list(server.remote_accessors()),
-         ranges(leads[static_cast<int32_t>(server.id())]), daemon_text(server.daemon())});
+    rows.push_back({std::to_string(server.id()), std::to_string(server.zone()),
+                    std::to_string(server.rack()), std::to_string(server.cell()), server.grpc(),
+                    std::to_string(server.weight()), std::to_string(server.primaries()),
+                    process_state(server), memory_state(server), list(server.remote_accessors()),
+                    ranges(leads[static_cast<int32_t>(server.id())]),
+                    daemon_text(server.daemon())});
   }
   drop_default_labels(rows);
   print_table(status, rows);
@@ -174,7 +144,7 @@ void print_groups(const Status& status, bool all) {
       {"GROUP", "LEADER", "MEMORIES", "VOTING", "WHOLE", "EPOCH", "SETTLE MS", "STATE"}};
   size_t left_out = 0;
   for (const Status::Group& group : status.groups()) {
-    const std::string state = state_of(status, group);
+    const std::string state = group_state(status, group);
     if (!all && state == "ok") continue;
     if (!all && rows.size() > kMostAilingGroups) {
       ++left_out;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/check.h"
+#include "base/status_words.h"
 #include "consensus/tail.h"
 
 namespace tenure::consensus {
@@ -184,10 +185,7 @@ std::string PreVote::lack_of_quorum() const {
           "it waits for absent memories: {}. It resumes without them after replace_after_ms{}",
           memories, vouch);
     case Verdict::Kind::kHopeless:
-      return fmt::format(
-          "too many votes are lost: {}. It stays unavailable until an operator runs `tenure "
-          "recover`{}",
-          memories, vouch);
+      return fmt::format("too many votes are lost: {}{}{}", memories, kAwaitsRecovery, vouch);
     case Verdict::Kind::kTooFew:
       break;
   }
@@ -203,8 +201,8 @@ std::string PreVote::trouble() const {
       return "the log since the last checkpoint is damaged on every memory that answers. Bring "
              "back those that do not";
     case Tail::kLost:
-      return "the log since the last checkpoint is damaged on every memory. It stays unavailable "
-             "until an operator runs `tenure recover`";
+      return fmt::format("the log since the last checkpoint is damaged on every memory{}",
+                         kAwaitsRecovery);
     case Tail::kNotTried:
     case Tail::kLoaded:
       break;

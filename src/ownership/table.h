@@ -143,6 +143,9 @@ class Table {
   // How many moves they all have.
   size_t hop_count() const { return hops_.count(); }
   size_t hops_between_servers() const { return hops_.count_between_servers(); }
+  // How many shards the seals that it has applied have moved from one server to another by their
+  // views, apart from those of drained servers.
+  uint64_t orphans_moved_by_seals() const { return orphans_moved_by_seals_; }
   // Begins to fetch what a look-up of the shard's tenure and set reads.
   void prefetch(uint32_t index) const {
     rows_.prefetch_tenure(index);
@@ -416,6 +419,7 @@ class Table {
   std::map<Epoch, std::pair<uint32_t, uint32_t>> additions_;
   SetNews set_news_;
   uint64_t rows_visited_ = 0;
+  uint64_t orphans_moved_by_seals_ = 0;
 };
 
 template <typename Visit>

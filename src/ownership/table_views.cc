@@ -303,6 +303,13 @@ void Table::place_orphans(const Seal& seal) {
     rows = those_that_move(*this, *seal.view, sweep, rows, takers);
     if (may_any_stay && !sweep.may_deal())
       rows = keep_if(rows, takers, [&](uint32_t row, uint16_t) { return !stays(row); });
+    for (size_t place = 0; place < rows.size(); ++place) {
+      const uint16_t former = rows_.primaries()[rows[place]];
+      const Life life = seal.view->of(former).life;
+      const bool is_drained = life == Life::kDrained || life == Life::kDoubtfulDrained;
+      orphans_moved_by_seals_ +=
+          former != Rows::kNone && takers[place] != Rows::kNone && !is_drained;
+    }
     give(seal.epoch, rows, takers);
   }
 }

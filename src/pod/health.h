@@ -109,6 +109,9 @@ struct Death {
   WallTime time;                  // When this process gave the verdict, or heard of it.
   std::optional<WallTime> ended;  // When the victim, or its successor, next showed life.
   bool was_undone = false;        // That was the same run: it had only stalled, or been cut off.
+  // Its server was being removed. A process stops when it hears that its removal is over, and may
+  // hear so before its judges, so this is no death if the server has since been removed.
+  bool was_leaving = false;
 
   bool is_daemons() const { return cause >= Cause::kDaemonLate; }
   std::string_view reason() const { return kCauseNames[static_cast<size_t>(cause)]; }

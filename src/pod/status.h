@@ -35,7 +35,7 @@ struct GroupStatus {
   std::vector<ServerId> awaiting_vouch;
   // It lately went on after a power cut without one of its memories. See consensus::Trust.
   bool resumed_on_trust = false;
-  uint64_t shards_failed_over = 0;  // Ahead of their ticks, by this leader since it took over.
+  uint64_t shards_failed_over = 0;  // By this leader since it took over, in views and in seals.
   TenureCounts tenures;
   ownership::LastCopies last_copies;  // Of the servers that were asked about, or that are leaving.
   // These two take a pass over the shards, so they are counted only on request.

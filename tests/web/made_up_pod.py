@@ -1,12 +1,15 @@
 """Serves web/ with a status of any size, where a real pod would need a large machine."""
 
 import json
+import os
+import subprocess
 import threading
 from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from urllib.parse import parse_qs, urlparse
 
 WEB = Path(__file__).parents[2] / "web"
+OVERVIEW_OF = Path(os.environ["TENURE_BUILD"]) / "tests/web/overview-of"
 CELL = 8
 
 
@@ -28,7 +31,8 @@ class MadeUpPod(ThreadingHTTPServer):
         return {
             "pod_id": "made-up",
             "epoch_ms": 200,
-            "shards": 250_000,
+            "memories_time_unix_ns": str(1000 * 200_000_000),
+            "shards": 250 * (len(servers) - len(dead)),
             "replicas": 5,
             "answered_by": 0,
             "servers": [self._server(id, dead) for id in servers],
@@ -61,8 +65,7 @@ class MadeUpPod(ThreadingHTTPServer):
             "whole_memories": 5,
             "settled_epoch": "1000",
             "sealed": True,
-            "settling": True,
-            "shards": 250,
+            "whole": memories,
             "settle_us": "20000",
             "trouble": self.trouble,
         }
@@ -74,10 +77,16 @@ class Handler(SimpleHTTPRequestHandler):
 
     def do_GET(self):
         url = urlparse(self.path)
+        if url.path == "/readyz":
+            self.send_response(200)
+            return self.end_headers()
         if not url.path.startswith("/api/"):
             return super().do_GET()
-        if url.path == "/api/status":
-            answer = self.server.status()
+        if url.path == "/api/overview":
+            status = json.dumps(self.server.status())
+            answer = json.loads(subprocess.check_output(OVERVIEW_OF, input=status, text=True))
+        elif url.path == "/api/candidates":
+            answer = {"candidates": [{"servers": [10, 11], "homes": [10, 11, 12], "born": "0"}]}
         elif url.path == "/api/read":
             answer = {"outcomes": ["OUTCOME_DECIDED"], "epochs": ["1000"], "primaries": [10]}
         else:

@@ -1,6 +1,7 @@
 """The page at full size, on a made-up status."""
 
 import random
+import re
 
 import pytest
 from local_pod import eventually
@@ -57,3 +58,28 @@ def test_text_from_the_pod_is_never_markup(page):
     pod.trouble = "<img id=injected>"
     eventually(lambda: pod.trouble in page.text("#troubles"), "the trouble shows")
     assert not page.texts("#injected")
+
+
+def test_a_long_list_of_servers_does_not_end_in_what_looks_like_an_id(page):
+    pod = open_page(page)
+    pod.dead = set(range(2, 20, 2))
+    expected = "9 processes down (servers 2, 4, 6 and 6 other servers)"
+    eventually(lambda: expected in page.text("#timeline"), "the timeline has them")
+
+
+@pytest.mark.parametrize("scheme", ["light", "dark"])
+def test_the_text_on_every_tile_has_the_contrast_that_wcag_asks(page, scheme):
+    def luminance(colour):
+        shares = [int(part) / 255 for part in re.findall(r"\d+", colour)[:3]]
+        linear = [s / 12.92 if s <= 0.04045 else ((s + 0.055) / 1.055) ** 2.4 for s in shares]
+        return sum(weight * s for weight, s in zip((0.2126, 0.7152, 0.0722), linear)) + 0.05
+
+    feature = {"name": "prefers-color-scheme", "value": scheme}
+    page.driver.execute_cdp_cmd("Emulation.setEmulatedMedia", {"features": [feature]})
+    pod = open_page(page)
+    pod.dead = set(pod.cell_of(8))
+    eventually(lambda: page.servers_with(".rescues"), "a rescuer shows")
+    colours = "[getComputedStyle(e).color, getComputedStyle(e).backgroundColor]"
+    for pair in page.each(".server .process, .server .memory", colours):
+        darker, lighter = sorted(map(luminance, pair))
+        assert lighter / darker >= 4.5, pair

@@ -70,14 +70,19 @@ def test_says_so_when_no_server_answers_and_recovers(page, pod):
 def test_says_which_groups_are_degraded_or_refusing_and_why(page, pod):
     open_page(page, pod)
     pod.memories[4].kill()
-    eventually(lambda: "Groups 0–4 degraded: memory 4 " in page.text("#troubles"), "it is degraded")
+    eventually(
+        lambda: "groups 0-4: not every memory is whole (group 0: memory 4 "
+        in page.text("#troubles"),
+        "it is degraded",
+    )
     eventually(lambda: page.servers_with(".down") == [4], "the memory shows as down")
 
     pod.memories[3].kill()
     pod.memories[2].kill()
     eventually(lambda: page.text("#verdict").startswith("5 groups refusing"), "it refuses")
     eventually(
-        lambda: f"refusing: {pod.status().groups[0].trouble}" in page.text("#troubles"),
+        lambda: f"groups 0-4: no majority of memories (group 0: {pod.status().groups[0].trouble})"
+        in page.text("#troubles"),
         "the reason shows",
     )
     assert page.texts("#chart .refusing")
@@ -135,8 +140,8 @@ def test_says_who_was_declared_dead_even_before_it_was_opened(page, make_pod):
     pod.processes[3].resume()
     page.open(pod.json["servers"][0]["http"], pod.json["read_token"])
     for line in (
-        r"Server 4 exited by the verdict of server [0-3]",
-        r"Server 3 silent for [\d,]+ ms by the verdict of server [0-2], but alive after [\d,]+ ms",
+        r"Server 4: exited by the verdict of server [0-3]",
+        r"Server 3: silent for \d+ ms by the verdict of server [0-2]; alive after all: .* [\d.]+ s",
     ):
         eventually(lambda: re.search(line, page.text("#deaths")), line)
 
@@ -163,7 +168,7 @@ def test_shows_a_storage_daemon_that_is_late(page, make_pod):
         call(server, 60_000)
     open_page(page, pod)
     call(3, 10)
-    verdict = "Every group is settling, with 1 of 5 daemons down"
+    verdict = "Every group is settling, with 1 daemon down"
     eventually(lambda: page.text("#verdict") == verdict, "the page shows the fault")
     assert page.texts("#server-3 .primaries.down") == ["daemon late"]
     assert page.text("#daemons b") == "4"

@@ -4,6 +4,7 @@ import re
 import signal
 import time
 
+import pytest
 import tenure_pb2 as pb
 from local_pod import SLOW_TO_SUSPECT, eventually, tenure
 from test_real_pod import open_page
@@ -27,10 +28,13 @@ def test_follows_shards_that_are_created_and_deleted(page, make_pod):
         return "".join(page.each("#tenures li:not(.early)", "e.title")[-1:])
 
     eventually(lambda: newest().endswith("server 3"), "its own history shows")
+    assert not page.texts("#tenures .bad")
 
     tenure("shard", "delete", made.shard, "--born", made.born, "--dir", pod.dir)
     shows(page, "#without-primary", f"0 of {total}$")
     eventually(lambda: newest().endswith("no shard"), "it shows as deleted")
+
+    assert not page.texts("#tenures .bad")
 
     for text, answer in (10**6, "No shard has this number"), ("1.5", "Type a shard's number"):
         page.type("#shard", text)
@@ -122,8 +126,9 @@ def test_asks_for_a_token_whenever_the_pod_refuses_its_own(page, pod):
     eventually(lambda: state() == ["live"], "it finds that its token is good again")
 
 
-def test_refuses_a_token_that_no_browser_can_send(page, pod):
-    page.open(pod.json["servers"][0]["http"], f"\u201c{pod.json['read_token']}\u201d")
+@pytest.mark.parametrize("form", ["\u201c{}\u201d", "{:x<9000}"], ids=["quoted", "long"])
+def test_refuses_a_token_that_no_browser_can_send(page, pod, form):
+    page.open(pod.json["servers"][0]["http"], form.format(pod.json["read_token"]))
     shows(page, "#verdict", "The pod refused that token")
     assert page.element("#sign-in").is_displayed()
 
@@ -132,9 +137,9 @@ def test_says_that_the_dead_have_started_again(page, make_pod):
     pod = make_pod(**SLOW_TO_SUSPECT)
     open_page(page, pod)
     pod.processes[4].kill()
-    shows(page, "#deaths .bad", "Server 4 exited")
+    shows(page, "#deaths .bad", "Server 4: exited .* still dead")
     pod.processes[4].start()
-    shows(page, "#deaths .warn", "Server 4 exited .* and started again")
+    shows(page, "#deaths .warn", "Server 4: exited .*; started ")
 
 
 def test_a_process_dates_a_death_before_its_own_start_by_the_last_sign(make_pod):

@@ -82,16 +82,6 @@ std::string outcome_text(v1::Outcome outcome) {
   }
 }
 
-std::string standing_text(v1::Standing standing) {
-  return absl::AsciiStrToLower(absl::StripPrefix(v1::Standing_Name(standing), "STANDING_"));
-}
-
-std::string daemon_text(v1::DaemonState state) {
-  if (state == v1::DAEMON_UNKNOWN) return "-";
-  if (state == v1::DAEMON_ON_TIME) return "on time";
-  return absl::AsciiStrToLower(absl::StripPrefix(v1::DaemonState_Name(state), "DAEMON_"));
-}
-
 void print_answers(std::span<const uint32_t> shards, const v1::Answers& answers, bool json) {
   Json objects = Json::array();
   std::vector<Row> rows = {{"SHARD", "EPOCH", "OUTCOME", "PRIMARY", "TAG"}};

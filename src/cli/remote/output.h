@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 #include <span>
 
+#include "server/diagnosis/states.h"
 #include "tenure.pb.h"
 
 namespace tenure::cli {
@@ -17,10 +18,6 @@ bool has_printed_json();
 
 // As "decided", "undecided", "unavailable" or "refused".
 std::string outcome_text(v1::Outcome outcome);
-// As "serving", "drained" and so on.
-std::string standing_text(v1::Standing standing);
-// As "on time" or "late". "-" if there is nothing to say.
-std::string daemon_text(v1::DaemonState state);
 // One row or JSON object for each shard.
 void print_answers(std::span<const uint32_t> shards, const v1::Answers& answers, bool json);
 

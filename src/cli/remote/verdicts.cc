@@ -1,7 +1,5 @@
 #include "cli/remote/verdicts.h"
 
-#include <absl/strings/ascii.h>
-
 #include <algorithm>
 #include <future>
 
@@ -15,8 +13,6 @@ constexpr Duration kWitnessPatience = 2s;
 int64_t end_of(const Verdict& verdict) {
   return verdict.ended_unix_ns() == 0 ? INT64_MAX : verdict.ended_unix_ns();
 }
-
-bool is_daemons(const Verdict& verdict) { return verdict.reason() >= Verdict::DAEMON_LATE; }
 
 bool is_same_death(const Verdict& one, const Verdict& other) {
   if (one.server() != other.server() || one.run() != other.run() ||
@@ -79,24 +75,6 @@ const Verdict* cause_of_move(const Verdicts& verdicts, const v1::PingResponse& p
            std::max(end_of(verdict), verdict.unix_ns()) > tick - 2 * epoch_ns;
   });
   return cause == verdicts.rend() ? nullptr : &*cause;
-}
-
-std::string reason_text(const Verdict& verdict) {
-  std::string reason = absl::AsciiStrToLower(Verdict::Reason_Name(verdict.reason()));
-  std::ranges::replace(reason, '_', ' ');
-  if (verdict.reason() == Verdict::EXITED || is_daemons(verdict)) return reason;
-  if (verdict.last_sign_unix_ns() == 0) return "never seen";
-  return fmt::format("{} for {} ms", reason,
-                     (verdict.unix_ns() - verdict.last_sign_unix_ns()) / 1'000'000);
-}
-
-std::string sequel_text(const Verdict& verdict) {
-  if (verdict.ended_unix_ns() == 0) return "still dead";
-  if (!verdict.undone() && verdict.ended_unix_ns() <= verdict.unix_ns()) return "started at once";
-  const auto since = [&](int64_t unix_ns) { return (verdict.ended_unix_ns() - unix_ns) / 1e9; };
-  return verdict.undone() ? fmt::format("alive after all: it was away for {:.3f} s",
-                                        since(verdict.last_sign_unix_ns()))
-                          : fmt::format("started {:.3f} s later", since(verdict.unix_ns()));
 }
 
 }  // namespace tenure::cli

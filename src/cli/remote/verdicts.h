@@ -3,6 +3,7 @@
 
 #include "cli/remote/output.h"
 #include "client/client.h"
+#include "server/diagnosis/states.h"
 
 namespace tenure::cli {
 
@@ -18,10 +19,5 @@ void merge(Verdicts& verdicts, const v1::StatusResponse& witness);
 // The verdict that took a shard from this server in this epoch, if one did.
 const Verdict* cause_of_move(const Verdicts& verdicts, const v1::PingResponse& pod, int32_t from,
                              uint64_t epoch);
-
-// As "silent for 57 ms".
-std::string reason_text(const Verdict& verdict);
-// What became of its victim, as "back after 0.412 s".
-std::string sequel_text(const Verdict& verdict);
 
 }  // namespace tenure::cli

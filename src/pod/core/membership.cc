@@ -214,7 +214,8 @@ void Membership::record(const Report& report, WallTime judged_by) {
   if (run != 0 && run != report.sign.incarnation) restarted_.push_back(report.server);
   if (outlives_verdict(report, before)) entries_[report.server.value].returned_at = clock_.now();
   if (has_just_died(report, before)) entries_[report.server.value].died_at = clock_.now();
-  verdicts_.note(before, report, clock_.time(), entries_.size());
+  verdicts_.note(before, report, layout_.map().standing_of(report.server), clock_.time(),
+                 entries_.size());
   cast_doubt(report, before, judged_by);
 }
 

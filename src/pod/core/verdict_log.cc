@@ -20,9 +20,15 @@ WallTime time_of(const Sign& sign, WallTime now) { return std::min(sign.stamp, n
 
 }  // namespace
 
-void VerdictLog::note(const Report& before, const Report& after, WallTime now, size_t servers) {
+void VerdictLog::note(const Report& before, const Report& after, ownership::Standing standing,
+                      WallTime now, size_t servers) {
+  using enum ownership::Standing;
+  if (standing == kJoining || standing == kRemoved) return;
+  const size_t known = verdicts_.size();
   note_process(before, after, now);
   note_daemon(after.server, before.sign, after.sign, now);
+  for (size_t added = known; added < verdicts_.size(); ++added)
+    verdicts_[added].was_leaving = standing == kLeaving;
   while (verdicts_.size() > std::max(kLeastVerdictsKept, servers)) verdicts_.pop_front();
 }
 

@@ -4,6 +4,7 @@
 #include <utility>
 #include <vector>
 
+#include "ownership/roster.h"
 #include "pod/health.h"
 
 namespace tenure::pod {
@@ -22,8 +23,10 @@ class VerdictLog {
   VerdictLog(ServerId self, Duration timeout, WallTime now)
       : self_(self), timeout_(timeout), began_(now) {}
 
-  // The view of a pod of that many servers has replaced one report by another.
-  void note(const Report& before, const Report& after, WallTime now, size_t servers);
+  // The view of a pod of that many servers has replaced one report by another. A server that is
+  // joining or has been removed is not expected to run, so it has no deaths.
+  void note(const Report& before, const Report& after, ownership::Standing standing, WallTime now,
+            size_t servers);
 
   std::vector<Death> newest() const { return {verdicts_.begin(), verdicts_.end()}; }
   const Counts& counts() const { return counts_; }

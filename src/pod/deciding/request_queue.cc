@@ -151,6 +151,8 @@ Instant RequestQueue::advance() {
     if (const auto before = std::exchange(moves_before_view_, std::nullopt)) {
       shards_failed_over_ += table_.hops_between_servers() - *before;
     }
+    if (const auto before = std::exchange(moves_before_seal_, std::nullopt))
+      shards_failed_over_ += table_.orphans_moved_by_seals() - *before;
     for (Incoming& incoming : std::exchange(in_record_, {})) unjudged_.push(std::move(incoming));
     answer_primaries();
   }

@@ -139,6 +139,7 @@ class RequestQueue {
   uint64_t settled_by_map_ = 0;
   std::optional<Epoch> seal_waiting_;        // For the record of early values that went before it.
   std::optional<size_t> moves_before_view_;  // Of the table, while a view is in flight.
+  std::optional<uint64_t> moves_before_seal_;
   uint64_t shards_failed_over_ = 0;
   uint64_t shards_created_ = 0;
   uint64_t shards_deleted_ = 0;

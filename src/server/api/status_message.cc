@@ -211,7 +211,10 @@ v1::StatusResponse to_message(const pod::PodStatus& status, const Backend& backe
   }
   describe_maintenance(out, status, layout->map());
   if (status.map) describe(*out.mutable_map_log(), *status.map);
-  for (const pod::Death& verdict : status.verdicts) describe(*out.add_verdicts(), verdict);
+  for (const pod::Death& verdict : status.verdicts) {
+    if (!verdict.was_leaving || !layout->is_removed(verdict.server))
+      describe(*out.add_verdicts(), verdict);
+  }
   const WallTime memories_time = time_of_most_leaders(status);
   WallTime pod_time = memories_time - least_lag(status);
   for (const auto& group : status.groups) {

@@ -1,3 +1,5 @@
+#include <absl/strings/str_replace.h>
+
 #include <algorithm>
 #include <functional>
 #include <map>
@@ -148,7 +150,9 @@ Finding describe(const v1::StatusResponse& status, Ailment ailment,
 
   switch (ailment) {
     case Ailment::kNeedsRecovery:
-      return {Severity::kCritical, say("refusing, because decisions may have been lost"),
+      return {Severity::kCritical,
+              absl::StrReplaceAll(say("refusing, because decisions may have been lost"),
+                                  {{std::string(kAwaitsRecovery), ""}}),
               (down.empty() ? "Run" : start + ", if it can be done. Then run") +
                   " `tenure recover` to see what is known and what could be lost."};
     case Ailment::kAwaitsVouch:

@@ -78,8 +78,9 @@ void add_group(MetricsPage& page, const pod::Layout& layout, const pod::GroupSta
              std::max(in_seconds(lag), 0.0), labels);
   page.gauge("tenure_group_ahead_seconds", "Until the tick of the newest settled epoch.",
              in_seconds(group.log_ahead), labels);
-  page.counter("tenure_group_shards_failed_over_total", "Ahead of their ticks, under this ballot.",
-               group.shards_failed_over, labels);
+  page.counter("tenure_group_shards_failed_over_total",
+               "Ahead of their ticks or at them, under this ballot.", group.shards_failed_over,
+               labels);
   page.gauge("tenure_group_shards", "Its shards that exist.", group.counts.shards, labels);
   page.counter("tenure_group_shards_created_total", "By request, under this ballot.",
                group.counts.created, labels);

@@ -8,6 +8,7 @@
 
 #include "base/clock.h"
 #include "server/api/messages.h"
+#include "server/diagnosis/overview.h"
 #include "server/http/metrics.h"
 
 namespace tenure::server {
@@ -190,10 +191,13 @@ void Routes::serve_api(const Request& request, Respond respond) {
   if (request.path == "/api/read") return serve_epochs(request, "epoch", std::move(respond));
   if (request.path == "/api/history") return serve_epochs(request, "from", std::move(respond));
   if (request.path == "/api/candidates") return serve_candidates(request, std::move(respond));
-  if (request.path != "/api/status") return respond({404, "not found\n"});
-  backend_.status({}, [this, respond](auto reply) {
-    http_.post([this, respond, reply = std::move(reply)] {
-      respond(reply ? as_json(to_message(**reply, backend_)) : as_error(reply.error()));
+  const bool is_for_page = request.path == "/api/overview";
+  if (!is_for_page && request.path != "/api/status") return respond({404, "not found\n"});
+  backend_.status({}, [this, respond, is_for_page](auto reply) {
+    http_.post([this, respond, is_for_page, reply = std::move(reply)] {
+      if (!reply) return respond(as_error(reply.error()));
+      const v1::StatusResponse status = to_message(**reply, backend_);
+      respond(is_for_page ? Response{200, overview_of(status), kJson} : as_json(status));
     });
   });
 }
