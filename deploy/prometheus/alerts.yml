@@ -114,8 +114,11 @@ groups:
           summary: "The clock of {{ $labels.instance }} is wrong by {{ $value }} s."
           runbook: docs/runbook.md#tenureclockwrong
 
+      # A process may find a loss as it starts, so that no scrape sees its count rise.
       - alert: TenureHistoryLost
-        expr: increase(tenure_events_total{event="history_lost"}[1h]) > 0
+        expr: |
+          increase(tenure_events_total{event="history_lost"}[1h]) > 0
+            or (tenure_events_total{event="history_lost"} > 0 unless tenure_events_total offset 1h)
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} found epochs that no memory holds."
