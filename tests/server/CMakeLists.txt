@@ -1,4 +1,5 @@
 tenure_tests(server tenure_launch tenure_config tenure_daemon)
+set(PARTS_server-alerts_of_machines 2)
 set(PARTS_server-archive 3)
 set(PARTS_server-beginning 3)
 set(PARTS_server-old_machines 2)

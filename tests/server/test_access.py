@@ -63,7 +63,13 @@ def test_a_refused_proposal_never_wins(pod):
 
 def test_http_shows_the_pod_only_to_a_token(pod):
     address = pod.json["servers"][0]["http"]
-    for path in "/api/status", "/api/servers", "/api/read?shard=0", "/api/history?shard=0&from=1":
+    for path in (
+        "/api/overview",
+        "/api/status",
+        "/api/servers",
+        "/api/read?shard=0",
+        "/api/history?shard=0&from=1",
+    ):
         assert [get(address, path, token)[0] for token in (None, "guess")] == [401, 401]
         assert get(address, path, pod.json["read_token"])[0] == 200
     for path in "/", "/metrics":

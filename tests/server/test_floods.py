@@ -181,7 +181,7 @@ def test_what_waits_behind_an_unread_response_counts_against_its_reader(make_pod
         eventually(have_been_shed, "most of the watches have been ended")
 
 
-@pytest.mark.parametrize("path", ["/metrics", "/api/status"])
+@pytest.mark.parametrize("path", ["/metrics", "/api/status", "/api/overview"])
 def test_scrapes_get_a_small_share_of_a_leaders_thread(make_pod, path):
     """A crowded machine can only make that share smaller."""
     pod = make_pod(shards=1 << 18, epoch_ms=1000, **SLOW_TO_SUSPECT)

@@ -1,3 +1,4 @@
+set(PARTS_web-operations 2)
 tenure_pytests(web)
 
 # So that a made-up status reaches the page by the server's own code.
