@@ -284,3 +284,14 @@ Nine cases failed.
 | The dashboard's test | An alert is rightly pending while memories are stalled | The test waits until it is quiet |
 | `test_a_drain_does_not_succeed_while_its_server_leads` | The server stalled and lost its groups, so the drain rightly succeeded | The test then demands a new ballot in each group, undrains, and goes on |
 | `test_no_program_outlives_the_bench` | It counts stopped programs, and saw one that the tool had stopped | Nothing: no host does that |
+
+## The lab as a program of its own
+
+`tenure` linked the simulator, the bench and the driver for etcd, so every server carried them, and
+every change to them linked it again. They are now in `tenure-lab`, and `tenure bench` and `tenure sim`
+execute the one beside `tenure`. It is not looked for on the `PATH`, where a lab of another release
+would start other daemons.
+
+`tenure fault` and `tenure serve` could have moved too, and `tenure` would then link nothing of the
+bench. They stayed, since the quick start uses `fault` and should need one package. So `tenure` still
+waits for the bench's libraries to compile, though the linker drops the bench's runner.

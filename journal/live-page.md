@@ -39,3 +39,8 @@ left out once the server is removed.
 
 A wrong guess: showing doctor's findings as they are would do. At 1,000 servers one list of the dead
 filled the screen, so the page shortens lists of more than 24 runs.
+
+An open page costs its server's thread what `/api/status` does. With 262,144 shards that have sets, and
+a caller that asks without pause for 3 s, the leader's thread was busy for 2.3 to 3.3% of the time with
+no caller, 4.4 to 5.3% with `/metrics`, 6.7 to 6.9% with `/api/status` and 6.0 to 6.7% with
+`/api/overview`. Those are three runs on a crowded machine. The test's limit is 20%.
