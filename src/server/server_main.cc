@@ -228,18 +228,21 @@ struct Reloader {
   GrpcServer& grpc;
 };
 
-// What a process needs at once when it takes over its cell's groups, and its daemon gains as many
-// shards again as it holds. Nobody waits long for a process of a cell that has no groups. A
-// large pod would need too much, and has huge pages for this.
-size_t heap_for_takeover(const pod::Layout& layout, ServerId self) {
-  constexpr size_t kBytesPerShardOfCell = 300;
-  constexpr size_t kBytesPerShardOfDaemon = 1000;
-  constexpr size_t kMostBytes = 64 << 20;
-  if (self.value >= layout.servers() || layout.shape().shards >= kShardsOfLargePod) return 0;
+// What a process needs at once when it takes over its cell's groups, and its daemon gains shards.
+// In a large pod that is too much for all, so only the cell's first two keep it ready: one of them
+// usually leads, and the other is its heir. Nobody waits long for a cell that has no groups.
+size_t heap_for_takeover(const pod::Layout& layout, ServerId self, bool has_daemons) {
+  constexpr size_t kMostBytes = 256 << 20;
+  if (self.value >= layout.servers()) return 0;
+  const bool is_large = layout.shape().shards >= kShardsOfLargePod;
+  const auto members = layout.servers_in(layout.cell_of(self));
+  if (is_large && std::ranges::find(members, self) - members.begin() >= 2) return 0;
+  const size_t bytes_per_shard_of_cell = has_daemons ? 100 : 25;
+  const size_t bytes_per_shard_of_daemon = has_daemons ? 400 : 0;
   size_t bytes = 0;
   for (const GroupId group : layout.groups_in(layout.cell_of(self)))
-    bytes += layout.shards_in(group) * kBytesPerShardOfCell;
-  if (bytes > 0) bytes += layout.shape().shards / layout.servers() * kBytesPerShardOfDaemon;
+    bytes += layout.shards_in(group) * bytes_per_shard_of_cell;
+  if (bytes > 0) bytes += layout.shape().shards / layout.servers() * bytes_per_shard_of_daemon;
   return std::min(bytes, kMostBytes);
 }
 
@@ -287,7 +290,7 @@ Result<> serve(const Config& config) {
                config.listen_address().of(Port::kGrpc));
   trim_heap();
   grow_heap_by_huge_pages(layout->shape().shards);
-  keep_heap_warm(heap_for_takeover(*layout, config.server.id));
+  keep_heap_warm(heap_for_takeover(*layout, config.server.id, config.pod.options.keepalive));
   announce_ready();
   (*driver)->run();
   const std::optional<fabric::Dismissal>& dismissal = (*driver)->dismissal();

@@ -83,8 +83,9 @@ void keep_heap_warm(size_t bytes) {
   constexpr size_t kPage = 4096;
   if (plain_hooks == nullptr || bytes < kPage) return;
   bytes -= bytes % kPage;
-  // In small pages, since a fresh huge one can hold the process up.
-  const size_t least = std::exchange(least_huge_piece, SIZE_MAX);
+  // A small pod gets small pages, since a fresh huge one can hold the process up.
+  const size_t least = least_huge_piece;
+  if (least == kLeastHugePiece) least_huge_piece = SIZE_MAX;
   void* const block = std::aligned_alloc(kPage, bytes);
   least_huge_piece = least;
   if (block == nullptr) return;
