@@ -2,7 +2,7 @@
 
 This entry has the rules for a shard's copies, and how a model changed them. It describes a design, which was written and searched before any code.
 [`spec/copies`](../spec/copies/README.md) has the model, its promises, and the bounds that were searched.
-The product has [rules 4 and 5](excusing.md), and [rules 1, 2, 3 and 6](homes.md). [The replica library](replica.md) keeps rules 9 to 12.
+The product has [rules 4 and 5](excusing.md), [rules 1, 2, 3 and 6](homes.md), and [rule 7](moving-copies.md). [The replica library](replica.md) keeps rules 9 to 12.
 
 ## The problem
 

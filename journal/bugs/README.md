@@ -5,6 +5,8 @@
 - [two-members-resign-to-each-other](two-members-resign-to-each-other.md)
 - [shrink-ends-a-doubt-and-loses-writes](shrink-ends-a-doubt-and-loses-writes.md)
 - [lost-shard-is-created-under-a-promise](lost-shard-is-created-under-a-promise.md)
+- [removed-server-stays-in-sets](../moving-copies.md#the-rules)
+- [lists-hold-a-removal-up-on-slow-disks](../moving-copies.md#homes-that-come-back-to-back)
 - [a-return-counts-as-a-death](a-return-counts-as-a-death.md)
 - [rescuer-condemns-a-server-on-a-late-memory](rescuer-condemns-a-server-on-a-late-memory.md)
 - [added-copy-outlasts-its-command-on-slow-disks](added-copy-outlasts-its-command-on-slow-disks.md)

@@ -10,4 +10,4 @@
 
 **Cost.** In such a pod the operator has to name them.
 
-**Test.** `ChangesTest.NoShardIsAddedWhoseCandidatesAreAllGone`.
+**Test.** `ChangesTest.NoShardIsAddedWhoseCandidatesAreAllDrained`.

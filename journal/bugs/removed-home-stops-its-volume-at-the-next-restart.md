@@ -8,6 +8,6 @@
 
 **Fix.** After a refusal the primary asks which homes the pod bars. If it would keep no other, it refills the other members first.
 
-**Test.** `test_a_volume_goes_on_from_a_home_that_was_removed`.
+**Test.** `test_a_volume_goes_on_without_a_home_that_was_removed`.
 
 **Cost.** In that case nothing is served until the copies have been compared.

@@ -40,7 +40,7 @@ Each has an act, which `run --seconds 0.01 --acts NAME` stages. Findings 2, 4 an
 5. **A removed member is awaited for ever** (`removed_member_of_restarted_copies`). All daemons restart, and one machine is gone. The library says to remove it, but its id stays in the sets, and 39 of 96 shards wait on.
    A shrink to the other members does end the wait (`removed_member_and_a_shrink`).
 
-Findings 1 and 3 have since been mended: a reset needs `--reset`, and the log records whether a shrink or a reset made a set. Findings 2 and 5 are the known issue `removed-server-stays-in-sets`. Finding 4 concerned only the work on new ids, which is not in the product yet.
+Findings 1 and 3 have since been mended: a reset needs `--reset`, and the log records whether a shrink or a reset made a set. Findings 2 and 5 were that a removed server stayed in sets, which [is mended too](../moving-copies.md). Finding 4 concerned only the work on new ids, which is not in the product yet.
 
 Rule 5 of the guide also lacks the exception for a new set that [rule 11](../copies.md) has. A daemon that follows the guide would wait for every server after a reset, and might go on from another copy than the one named. That is from reading, and was not run.
 

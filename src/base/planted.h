@@ -83,6 +83,8 @@ enum class Bug {
   kLateListWins,          // An operator's list takes the place of one with a later ticket.
   kResumeWithOldLists,    // A recovery that may have lost lists withholds no shard for that.
   kRetireLastCopy,        // A group lets a server be removed though it has a last copy.
+  kRemoveUnfilled,        // A server is removed before its shards' sets are full without it.
+  kRemovedStaysInSets,    // A removed server is taken out of no set.
   kDrainByStaleStatus,    // A drain is judged by what the groups said before its rival was decided.
   kRestartMovesShards,    // In an announced restart, a tenure that has ended goes to any candidate.
   kSetDespiteRetirement,  // A set may come to rely on a server that its group has let go.

@@ -15,7 +15,19 @@
 namespace tenure::cli {
 namespace {
 
-constexpr Duration kLookEvery = 50ms;
+// Each look costs every leader a pass over its shards, so a long wait has fewer.
+Duration pause_after(Duration waited) { return std::clamp<Duration>(waited / 20, 50ms, 1s); }
+
+// A process listens for a newer map before it restarts the map's log. In a pod with a long timeout,
+// that alone could take all of the command's time.
+Duration wait_before_restart(client::Client& client) {
+  const auto pod = client.ping();
+  if (!pod) return 0s;
+  return pod::tuning_for(pod->servers_size(), pod->epoch_ms() * 1ms, {}, pod->timeout_ms() * 1ms)
+      .patience;
+}
+
+}  // namespace
 
 std::string what_is_in_flux(const v1::StatusResponse& status) {
   if (std::string held = what_holds_removals(status); !held.empty()) return held;
@@ -32,17 +44,6 @@ std::string what_is_in_flux(const v1::StatusResponse& status) {
   return {};
 }
 
-// A process listens for a newer map before it restarts the map's log. In a pod with a long timeout,
-// that alone could take all of the command's time.
-Duration wait_before_restart(client::Client& client) {
-  const auto pod = client.ping();
-  if (!pod) return 0s;
-  return pod::tuning_for(pod->servers_size(), pod->epoch_ms() * 1ms, {}, pod->timeout_ms() * 1ms)
-      .patience;
-}
-
-}  // namespace
-
 std::string what_holds_removals(const v1::StatusResponse& status) {
   for (const auto& group : status.groups()) {
     if (!group.has_stranded_shard()) continue;
@@ -52,7 +53,8 @@ std::string what_holds_removals(const v1::StatusResponse& status) {
         "undrain` calls their removal off. After a recovery or a restore, see `tenure resume`",
         group.stranded_shard());
   }
-  const std::optional<Finding> held = find_removal_held_by_history(status);
+  std::optional<Finding> held = find_removal_held_by_history(status);
+  if (!held) held = find_removal_held_by_copies(status);
   return held ? fmt::format("{}. {}", held->what, held->remedy) : std::string();
 }
 
@@ -161,8 +163,9 @@ Result<Changing::Status> Changing::await(uint64_t version,
     const std::string lack = lacking(now);
     return lack.empty() ? Result<Status>(now) : fail("{}", lack);
   };
-  const auto give_up = clock_now() + flags_.wait_s * 1s;
-  for (;; std::this_thread::sleep_for(kLookEvery)) {
+  const Instant began = clock_now();
+  const auto give_up = began + flags_.wait_s * 1s;
+  for (;; std::this_thread::sleep_for(pause_after(clock_now() - began))) {
     const auto reply = target.client.status();
     const Result<Status> now = reply.map_error([](const auto& error) { return explain(error); });
     // No wait would make the pod take this token.

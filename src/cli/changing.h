@@ -11,6 +11,8 @@ namespace tenure::cli {
 
 // Empty if no shard or group does.
 std::string what_holds_removals(const v1::StatusResponse& status);
+// Empty unless a server is joining or leaving, or a group is moving.
+std::string what_is_in_flux(const v1::StatusResponse& status);
 
 // Declares --map-is-newest, which takes the number of servers.
 CLI::Option* add_word_about_map(CLI::App& command, uint32_t& servers);

@@ -1,3 +1,5 @@
+#include "cli/rebalance.h"
+
 #include <fmt/format.h>
 #include <unistd.h>
 
@@ -6,7 +8,6 @@
 #include "base/clock.h"
 #include "cli/remote/output.h"
 #include "cli/remote/text.h"
-#include "cli/target.h"
 #include "pod/settings.h"
 
 namespace tenure::cli::rebalance_command {
@@ -15,11 +16,6 @@ namespace {
 constexpr Duration kLookEvery = 200ms;
 constexpr uint64_t kBarWidth = 40;
 constexpr uint64_t kEpochsWithoutGain = 16;
-
-struct Flags {
-  bool confirmed = false;
-  double wait_s = 600;
-};
 
 std::string unheard_text(const v1::RebalanceResponse& plan) {
   return name_all("group", {plan.unheard_groups().begin(), plan.unheard_groups().end()});
@@ -39,13 +35,6 @@ void print_preview(const v1::RebalanceResponse& plan) {
   if (!plan.unheard_groups().empty()) {
     fmt::print("That leaves out {}, for which no leader answers.\n", unheard_text(plan));
   }
-}
-
-void show_progress(uint64_t left, uint64_t total, bool is_last) {
-  if (total == 0 || !isatty(STDERR_FILENO)) return;
-  const std::string bar((total - left) * kBarWidth / total, '#');
-  fmt::print(stderr, "\r[{:.<{}}] {} of {} shards{}", bar, kBarWidth, total - left, total,
-             is_last ? "\n" : "");
 }
 
 // That of the group which is furthest behind. Empty if the pod does not say.
@@ -95,7 +84,7 @@ Exit carry_out(uint64_t total, const Flags& flags, Target target) {
         gained_in && epoch && *epoch > *gained_in + most_epochs_without_gain(*status);
     const bool is_done = all_heard && (left == 0 || is_in_vain);
     const bool is_last = is_done || clock_now() >= give_up;
-    show_progress(left, total, is_last);
+    show_progress(left, total, "shards", is_last);
     if (!is_last) continue;
 
     if (target.json) print_json({{"moved", total - left}, {"left", to_json(*plan)}});
@@ -136,6 +125,8 @@ Exit rebalance(const Flags& flags, Target target) {
 Command::Run define(CLI::App& command) {
   const auto flags = std::make_shared<Flags>();
   command.add_flag("--confirm", flags->confirmed, "Move them without being asked");
+  command.add_flag("--copies", flags->copies,
+                   "Even out the shards' homes, and not their primaries");
   command.add_option("--wait", flags->wait_s, "How long to wait for the shards to move")
       ->check(unlisted(CLI::Range(0.0, 1e7)))
       ->type_name("SECONDS")
@@ -143,12 +134,25 @@ Command::Run define(CLI::App& command) {
   command.footer(
       "Shards that the pod placed go to their first candidates, or are spread evenly where any\n"
       "server will do. At most a 64th of them move in an epoch. Values that clients chose stay.\n"
-      "With `failback_after_ms` the pod does this by itself. It needs an admin token.");
-  return on_named_pod(command, [flags](Target target) { return rebalance(*flags, target); });
+      "With `failback_after_ms` the pod does this by itself. It needs an admin token.\n\n"
+      "With --copies it moves the fewest homes that even the servers' loads, as after adding a "
+      "rack,\n"
+      "and replaces those on servers that are gone. Their primaries then fill the new homes.");
+  return on_named_pod(command, [flags](Target target) {
+    return flags->copies ? rebalance_copies(*flags, target) : rebalance(*flags, target);
+  });
 }
 
 const Command kRebalance("rebalance", Section::kOperator,
-                         "Send shards home after failovers, with a preview", define);
+                         "Send shards home, or even out copies, with a preview", define);
 
 }  // namespace
+
+void show_progress(uint64_t left, uint64_t total, std::string_view things, bool is_last) {
+  if (total == 0 || !isatty(STDERR_FILENO)) return;
+  const std::string bar((total - left) * kBarWidth / total, '#');
+  fmt::print(stderr, "\r[{:.<{}}] {} of {} {}{}", bar, kBarWidth, total - left, total, things,
+             is_last ? "\n" : "");
+}
+
 }  // namespace tenure::cli::rebalance_command

@@ -93,6 +93,9 @@ tl::expected<size_t, grpc::Status> end_doubts(std::vector<Entry> entries, Instan
         ended += answer->verdicts(i) == v1::SetCandidatesResponse::DECIDED;
         if (answer->verdicts(i) == v1::SetCandidatesResponse::UNAVAILABLE)
           unavailable.push_back(request.entries(i));
+        // The pod may have taken a removed server out meanwhile, which ends no doubt.
+        if (answer->verdicts(i) == v1::SetCandidatesResponse::CONFLICT)
+          unavailable.emplace_back(request.entries(i)).set_version(answer->versions(i));
       }
     }
     if (unavailable.empty() || clock_now() >= deadline) return ended;

@@ -126,7 +126,8 @@ Command::Run define_add(CLI::App& command) {
 Command::Run define_remove(CLI::App& command) {
   const auto force = std::make_shared<bool>();
   // ChangeRequest.force_removal in tenure.proto says why this is off, and when to give it.
-  command.add_flag("--force", *force, "Even if one is down, and may have history that is lacking");
+  command.add_flag("--force", *force,
+                   "Wait for no new copies, nor for history that only a server which is down has");
   return define_for_ids(command, [force](Changing& changing, const Ids& ids) {
     return remove(changing, ids, *force);
   });
@@ -170,7 +171,8 @@ Command::Run define(CLI::App& command) {
   sub("drain", "Move primaries and leadership off servers, for maintenance", define_drain);
   sub("undrain", "Let drained or leaving servers gain primaries again", define_undrain);
   sub("add", "Add servers, and give them their share of the groups", define_add);
-  sub("remove", "Move all history off servers, and take them out for good", define_remove);
+  sub("remove", "Move all copies and history off servers, and take them out for good",
+      define_remove);
   sub("replace", "Put a blank machine in a server's place", define_replace);
   sub("zone", "Say which servers can fail together", define_relabel, LabelPart::kZone);
   sub("weight", "Give servers larger or smaller shares of the primaries", define_relabel,

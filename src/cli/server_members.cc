@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
+#include "base/clock.h"
 #include "cli/remote/key_survey.h"
 #include "cli/remote/status_lag.h"
 #include "cli/remote/text.h"
@@ -308,6 +309,46 @@ Result<std::string> replace_as_aimed(Changing& changing, const Replacement& want
   });
 }
 
+// Empty once no set has a removed server beside another.
+std::string what_sets_lack(const Status& status) {
+  for (const Status::Group& group : status.groups()) {
+    if (!group.has_copy_moves() || group.copy_moves().sets_with_removed() > 0)
+      return fmt::format("group {} has yet to take removed servers out of its sets", group.id());
+  }
+  return {};
+}
+
+// It tells how many shards are left, and what they wait for if none has been filled of late.
+Result<Status> await_removal(Changing& changing, uint64_t version) {
+  constexpr Duration kBetweenReports = 5s;
+  Instant report_at = clock_now() + kBetweenReports;
+  uint64_t reported = 0;
+  bool has_explained = false;
+  return changing.await(version, [&](const Status& status) {
+    const std::string in_flux = what_is_in_flux(status);
+    const uint64_t left = count_unfilled_shards(status);
+    if (reported == 0) reported = left;
+    if (left > 0 && clock_now() >= report_at) {
+      report_at = clock_now() + kBetweenReports;
+      const bool is_stalled = std::exchange(reported, left) <= left;
+      if (!is_stalled) fmt::print(stderr, "{} shards have yet to get their new copies.\n", left);
+      if (is_stalled && !has_explained) fmt::print(stderr, "No progress: {}\n", in_flux);
+      has_explained = is_stalled;
+    }
+    return in_flux.empty() ? what_sets_lack(status) : in_flux;
+  });
+}
+
+std::string note_on_short_sets(const Status& status) {
+  uint64_t count = 0;
+  for (const Status::Group& group : status.groups()) count += group.short_sets();
+  if (count == 0) return {};
+  return fmt::format(
+      " {} shards lack copies until their primaries have filled their homes: see `tenure shard "
+      "list --short`.",
+      count);
+}
+
 Result<std::string> remove_as_aimed(Changing& changing, const Ids& ids, bool force) {
   v1::ChangeRequest request;
   request.set_force_removal(force);
@@ -318,15 +359,15 @@ Result<std::string> remove_as_aimed(Changing& changing, const Ids& ids, bool for
   const auto before = changing.status();
   if (!before) return tl::unexpected(before.error());
   const auto after = changing.decide(request).and_then(
-      [&](const auto& decided) { return changing.await_rest(decided.map_version()); });
+      [&](const auto& decided) { return await_removal(changing, decided.map_version()); });
   if (!after) return tl::unexpected(after.error());
   for (const uint32_t id : ids) {
     if (after->servers(id).standing() == v1::STANDING_REMOVED) continue;
     return fail("server {} stays: somebody has undrained it, which calls its removal off", id);
   }
 
-  const std::string done =
-      fmt::format("Removed {}. {}", name_all("server", ids), moves_between(*before, *after));
+  const std::string done = fmt::format("Removed {}. {}{}", name_all("server", ids),
+                                       moves_between(*before, *after), note_on_short_sets(*after));
   if (!LocalPod::is_in(changing.target.dir))
     return done + " Their daemons can be stopped for good.";
   return LocalPod::open(changing.target.dir).and_then([&](LocalPod pod) -> Result<std::string> {

@@ -29,15 +29,6 @@ struct ListFlags {
   uint64_t limit = UINT64_MAX;
 };
 
-// A group that is busy or changing its leader answers a later try.
-client::Reply<Page> fetch(client::Client& client, const v1::ListShardsRequest& request) {
-  const Instant give_up = clock_now() + client.options().call_timeout;
-  for (;; std::this_thread::sleep_for(kBetweenTriesOfPage)) {
-    client::Reply<Page> page = client.list_shards(request);
-    if (!page || page->unavailable_groups().empty() || clock_now() >= give_up) return page;
-  }
-}
-
 // Millions of lines leave no time for a Json, or for fitting the columns to all of their entries.
 void add_json(fmt::memory_buffer& out, const Page& page, int place, Servers set, Servers homes) {
   fmt::format_to(fmt::appender(out),
@@ -87,7 +78,7 @@ v1::ListShardsRequest request_for(const ListFlags& flags) {
 Exit list(const ListFlags& flags, const Target& target) {
   v1::ListShardsRequest request = request_for(flags);
   const auto fetch_next = [&] {
-    return std::async(std::launch::async, fetch, std::ref(target.client), request);
+    return std::async(std::launch::async, fetch_page, std::ref(target.client), request);
   };
   uint64_t room = flags.limit;
   bool needs_heading = !target.json;
@@ -117,6 +108,14 @@ Exit list(const ListFlags& flags, const Target& target) {
 }
 
 }  // namespace
+
+client::Reply<Page> fetch_page(client::Client& client, const v1::ListShardsRequest& request) {
+  const Instant give_up = clock_now() + client.options().call_timeout;
+  for (;; std::this_thread::sleep_for(kBetweenTriesOfPage)) {
+    client::Reply<Page> page = client.list_shards(request);
+    if (!page || page->unavailable_groups().empty() || clock_now() >= give_up) return page;
+  }
+}
 
 Command::Run define_list(CLI::App& command) {
   const auto flags = std::make_shared<ListFlags>();

@@ -22,6 +22,7 @@ inline Life life_of(std::span<const Life> lives, ServerId server) {
 struct Tally {
   uint32_t count = 0;
   uint32_t first = 0;
+  friend bool operator==(Tally, Tally) = default;
   TENURE_FIELDS(count, first)
 
   void add(Tally more) {

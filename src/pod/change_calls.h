@@ -35,7 +35,8 @@ struct Add {
 
 struct Remove {
   std::vector<ServerId> servers;
-  bool force = false;  // Even if one that is down may have history that a group lacks.
+  // Even if one that is down may have history that a group lacks. Nor does it wait for new copies.
+  bool force = false;
 };
 
 // Another machine, with an empty memory, is about to take this server's id and its place.

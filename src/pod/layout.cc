@@ -90,6 +90,7 @@ bool is_sound(const PodMap& map) {
          map.labels.listed.size() <= servers &&
          std::ranges::all_of(map.labels.listed, &Label::is_sound) &&
          std::ranges::all_of(map.map_replicas, is_member) &&
+         std::ranges::all_of(map.leaving_with_copies, is_member) &&
          std::ranges::all_of(map.swaps, is_member, &PodMap::Swap::server) &&
          std::ranges::all_of(map.servers,
                              [&](const PodMap::Server& server) {

@@ -38,23 +38,48 @@ ownership::NewLists missing_old_lists(const Layout& layout, GroupId group,
   return missing;
 }
 
-// A change that failed may have left lists for shards that are only now added. One whose servers
-// have all been removed since gives way to the draw. The next ticket is enough for that, and leaves
-// every later change free to follow.
-ownership::NewLists draws_for_dead_lists(const ownership::Table& table, uint32_t shards) {
-  const ownership::CandidateStore& chosen = table.chosen();
-  const auto is_removed = [&](ServerId id) { return table.roster().is_removed(id); };
-  ownership::NewLists draws;
-  for (uint32_t index = table.announced();
-       index < std::min(shards, chosen.size()) && draws.lists.size() < kMostListsFromMap; ++index) {
-    const auto servers = chosen.servers_of(index);
-    if (chosen.ticket_of(index) == 0 || servers.empty() ||
-        !std::ranges::all_of(servers, is_removed))
+// The draw knows only the pod's first servers, and a change that failed may have left homes too.
+// Homes for a shard that has yet to be added become its set, so it is born with all its copies.
+ownership::NewHomes homes_for_new_rows(const PodMap& map, const ownership::Table& table,
+                                       uint32_t end) {
+  ownership::HomePicker picker(places_for_homes(map), table.draw().group.value + end);
+  const auto goes = std::bind_front(&ownership::HomePicker::goes, &picker);
+  ownership::NewHomes record;
+  for (uint32_t index = table.announced(); index < end; ++index) {
+    const ownership::CandidateStore& chosen = table.chosen();
+    const bool is_drawn = chosen.source_of(index) == ownership::CandidateStore::Source::kDrawn;
+    if (chosen.has_set(index) || !(is_drawn ? std::ranges::any_of(table.draw().of(index), goes)
+                                            : std::ranges::any_of(chosen.servers_of(index), goes)))
       continue;
-    if (draws.lists.empty()) draws.ticket = chosen.ticket_of(index) + 1;
-    if (draws.ticket == chosen.ticket_of(index) + 1) draws.lists.add(index, table.draw().of(index));
+    ownership::ServerList homes = table.homes().of(index, table.draw());
+    for (ServerId& home : homes) {
+      if (goes(home)) home = picker.pick(homes, home).value_or(home);
+    }
+    homes.erase(std::remove_if(homes.begin(), homes.end(), goes), homes.end());
+    record.lists.add(index, homes);
   }
-  return draws;
+  return record;
+}
+
+ownership::Change next_growth(const PodMap& map, const ownership::Table& table, uint32_t rows) {
+  // Until an operator has answered for the whole group, the shards that are added may have existed.
+  // A set that has a server which never had their data would then pass for theirs.
+  const bool are_new = !table.withholds_all() && !table.has_shard_in_doubt();
+  if (are_new && (map.has(Standing::kLeaving) || map.has(Standing::kRemoved))) {
+    rows = std::min<size_t>(rows, table.announced() + kMostListsFromMap);
+    ownership::NewHomes homes = homes_for_new_rows(map, table, rows);
+    if (!homes.lists.empty()) return homes;
+  }
+  return ownership::Growth{rows, are_new};
+}
+
+// Retirements last until the map changes in more than its tickets.
+ownership::Roster next_roster(const PodMap& map, const ownership::Roster& last) {
+  ownership::Roster roster = roster_of(map);
+  if (map.last_change_but_homes() > last.map_version) return roster;
+  for (ownership::Roster::Entry& entry : roster.exceptions)
+    entry.is_retired = entry.standing == Standing::kLeaving && last.of(entry.server).is_retired;
+  return roster;
 }
 
 // A group that had no leader during a forced replacement, or that has since lost the records of
@@ -83,6 +108,15 @@ ownership::Roster roster_of(const PodMap& map) {
   return roster;
 }
 
+std::vector<ownership::HomePicker::Server> places_for_homes(const PodMap& map) {
+  std::vector<ownership::HomePicker::Server> places;
+  for (ServerId id; id.value < map.servers.size(); ++id) {
+    places.push_back({map.servers[id.value].rack, map.labels.of(id), map.stays(id),
+                      map.standing_of(id) == Standing::kServing && !map.awaits_swap(id)});
+  }
+  return places;
+}
+
 std::optional<ownership::Change> next_record_from(const Layout& layout, GroupId group,
                                                   const ownership::Table& table) {
   const PodMap& map = layout.map();
@@ -94,15 +128,10 @@ std::optional<ownership::Change> next_record_from(const Layout& layout, GroupId 
     }
     if (auto evictions = missing_evictions(layout, table, table.map_version()))
       return *std::move(evictions);
-    return roster_of(map);
+    return next_roster(map, table.roster());
   }
-  if (table.announced() < layout.shards_in(group)) {
-    ownership::NewLists draws = draws_for_dead_lists(table, layout.shards_in(group));
-    if (!draws.lists.empty()) return draws;
-    // Once an operator has answered for the whole group, the shards that are added are new.
-    return ownership::Growth{layout.shards_in(group),
-                             !table.withholds_all() && !table.has_shard_in_doubt()};
-  }
+  if (table.announced() < layout.shards_in(group))
+    return next_growth(map, table, layout.shards_in(group));
   return std::nullopt;
 }
 
@@ -120,8 +149,8 @@ void write_off(const Layout& layout, GroupId group, ownership::Table& table, Epo
   const PodMap& map = layout.map();
   const uint64_t followed = table.map_before_hole().value_or(table.map_version());
   std::optional<ownership::Change> change;
-  while ((change = next_record_from(layout, group, table)) &&
-         !std::holds_alternative<ownership::Growth>(*change))
+  while (map.version > table.roster().map_version &&
+         (change = next_record_from(layout, group, table)))
     table.apply(*change);
   if (map.version >= table.map_version()) {
     // A Retirement may have been lost too, and the next map may rest on it.
@@ -135,11 +164,8 @@ void write_off(const Layout& layout, GroupId group, ownership::Table& table, Epo
   table.write_off(through, layout.shape().keeps_sets || has_lists);
   // The lost records may have created shards with these numbers. So they are added after the loss,
   // which lets such a shard be created again in their place.
-  while ((change = next_record_from(layout, group, table))) {
-    // A table that has lost all its rows has none in doubt, though nobody has answered for them.
-    if (auto* growth = std::get_if<ownership::Growth>(&*change)) growth->is_beyond_doubt = false;
-    table.apply(*change);
-  }
+  if (map.version >= table.map_version() && table.announced() < layout.shards_in(group))
+    table.apply(ownership::Change(ownership::Growth{layout.shards_in(group)}));
   // They may also have been drawn before a replacement.
   while (auto evictions = missing_evictions(layout, table, followed))
     table.apply(ownership::Change(*std::move(evictions)));

@@ -2,12 +2,15 @@
 // shard reads the map itself.
 #pragma once
 
+#include "ownership/home_picker.h"
 #include "ownership/table.h"
 #include "pod/layout.h"
 
 namespace tenure::pod {
 
 ownership::Roster roster_of(const PodMap& map);
+// By server. No homes have been counted, and only those that serve are ready.
+std::vector<ownership::HomePicker::Server> places_for_homes(const PodMap& map);
 
 // The next record that the log needs to be up to date with this map. Empty if it needs none, or has
 // followed a newer map. The lists of a map of format 1 or 2 come first, so a roster shows that the

@@ -93,6 +93,13 @@ struct PodMap {
     friend bool operator==(const NewDrain&, const NewDrain&) = default;
     TENURE_FIELDS(server, since, is_forced)
   };
+  // The maps after one version, through another, did nothing but give out tickets for homes.
+  struct Tickets {
+    uint64_t after = 0;
+    uint64_t through = 0;
+    friend bool operator==(const Tickets&, const Tickets&) = default;
+    TENURE_FIELDS(after, through)
+  };
 
   uint64_t version = 0;
   uint32_t shards = 0;  // As announced to callers. Each group's log grows to its share.
@@ -121,13 +128,21 @@ struct PodMap {
   std::vector<Machine> blank_machines;
   std::vector<NewDrain> new_drains;
   Switch last_switch;
+  // Those that are leaving, and stay until their shards' sets are full without them.
+  std::vector<ServerId> leaving_with_copies;
+  Tickets last_tickets;
   friend bool operator==(const PodMap&, const PodMap&) = default;
   TENURE_FIELDS(version, shards, servers, groups, map_replicas, old_lists, format, stamps, swaps,
                 machines, unused, leaving_alive, moved_in, has_lists, drains, restart, labels,
-                drain_owners, blank_machines, new_drains, last_switch)
+                drain_owners, blank_machines, new_drains, last_switch, leaving_with_copies,
+                last_tickets)
 
   bool may_belong_to(PodId pod) const { return stamps.pod == PodId() || stamps.pod == pod; }
   bool is_copying_old_lists() const { return !old_lists.empty() && !has_lists; }
+  // The steps of a change of servers go by this version, so no stream of homes can hold them up.
+  uint64_t last_change_but_homes() const {
+    return last_tickets.through == version ? last_tickets.after : version;
+  }
   Standing standing_of(ServerId server) const { return servers[server.value].standing; }
   bool stays(ServerId server) const { return standing_of(server) < Standing::kLeaving; }
   bool awaits_swap(ServerId server) const;

@@ -59,6 +59,9 @@ struct Tuning {
   // A view takes dead servers out of a set only if at least so many live ones stay in it. A checked
   // drain leaves each shard as many.
   uint32_t min_copies = 2;
+  // A server is given no new home while so many of its homes have yet to be filled. In a removal
+  // each group has an equal share of that, and at least one.
+  uint32_t max_fills = 128;
   // How long a pod that is starting waits for one more daemon, before it does without the rest.
   Duration cold_start = 5s;
   // How long a server must have served without a break before shards go home to it. 0: never.

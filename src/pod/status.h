@@ -13,6 +13,17 @@ struct TenureCounts {
   TENURE_FIELDS(out_of_sync, handed_over, overdue)
 };
 
+// What a group has yet to do about the copies on servers that are leaving or removed.
+struct CopyMoves {
+  uint32_t homes_to_replace = 0;   // Shards that have such a server among their homes.
+  uint32_t sets_with_removed = 0;  // Not counting those that have no other member.
+  // Shards whose sets are not yet full without PodMap::leaving_with_copies. They hold those up.
+  ownership::Tally unfilled;
+  std::optional<ServerId> unfilled_home;  // One that the set of `unfilled.first` lacks.
+  friend bool operator==(const CopyMoves&, const CopyMoves&) = default;
+  TENURE_FIELDS(homes_to_replace, sets_with_removed, unfilled, unfilled_home)
+};
+
 struct GroupStatus {
   GroupId id;
   std::optional<ServerId> leader;
@@ -65,13 +76,14 @@ struct GroupStatus {
   std::vector<ownership::ZoneTally> last_zones;
   std::vector<ServerId> awaited_in_restart;  // On request: those whose shards wait for them.
   ShardCounts counts;
+  std::optional<CopyMoves> copy_moves;  // Empty until its leader has looked, by its present map.
   TENURE_FIELDS(id, leader, ballot, memories, voting, whole, filled, settled_epoch, settle_time,
                 trouble, needs_recovery, map_version, needs_old_members, sealed, log_ahead,
                 awaiting_vouch, resumed_on_trust, shards_failed_over, tenures, last_copies,
                 holdings, shards_without_primary, shown_settled, has_retired, led, highest_listed,
                 log_behind, withheld, drained_named_ahead, has_unread_history, leaders_time,
                 ticks_time, copies_from, has_lost_history, merged_zones, short_sets, last_zones,
-                awaited_in_restart, counts)
+                awaited_in_restart, counts, copy_moves)
 };
 
 struct ServerStatus {

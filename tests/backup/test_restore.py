@@ -244,7 +244,7 @@ def test_a_changed_pod_map_is_restored(make_pod, restore, file):
     pod = make_pod(servers=10, candidates=3, min_copies=1, **SLOW_TO_SUSPECT)
     before = pod.decided(1)
     pod.cli("shards", "--total", 300, "7=9,3")
-    for change in ("add", "--count", 3), ("remove", 8), ("drain", 3):
+    for change in ("add", "--count", 3), ("remove", 8, "--force"), ("drain", 3):
         tenure("server", change[0], "--dir", pod.dir, *change[1:])
     pod.processes[8].release(), pod.memories[8].release()
     pod.shards = range(300)

@@ -568,13 +568,13 @@ def test_a_daemon_reads_no_request_while_a_reply_is_unsent(rig, register):
 
 @pytest.fixture
 def rig_without_3(make_pod, tmp_path):
-    """That server is removed, and its copy is still in sync: none is dropped for being slow."""
+    """That server is removed by force, so it has left the set, though its daemon runs on."""
     rig = Rig(make_pod(servers=6, keepalive=True, timeout_ms=TIMEOUT_MS), tmp_path, [HOMES])
     rig.config["copy_timeout_ms"] = 1000 * int(PATIENCE_S)
     try:
         rig.start()
         rig.mend()
-        tenure("server", "remove", "--dir", rig.pod.dir, "3")
+        tenure("server", "remove", "--dir", rig.pod.dir, "3", "--force")
         for program in rig.pod.processes[3], rig.pod.memories[3]:
             program.stop()
         yield rig
@@ -582,22 +582,19 @@ def rig_without_3(make_pod, tmp_path):
         rig.stop()
 
 
-@pytest.mark.parametrize("disks", ["kept", "lost"])
-def test_a_volume_goes_on_from_a_home_that_was_removed(rig_without_3, disks):
+def test_a_volume_goes_on_without_a_home_that_was_removed(rig_without_3):
     rig = rig_without_3
     register = Register(rig, VOLUME)
     register.write()
-    assert rig.candidates(VOLUME) == HOMES
+    assert rig.candidates(VOLUME) == [1, 2]
     for server in 1, 2:
         rig.freeze(server)
     for server in 1, 2:
         rig.daemons[server].kill()
-        if disks == "lost":
-            rig.file(server, VOLUME).unlink()
     for server in 1, 2:
         rig.daemons[server].start()
     register.check()
-    eventually(lambda: rig.candidates(VOLUME) == HOMES, "the others are in sync")
+    eventually(lambda: rig.candidates(VOLUME) == [1, 2], "the others are in sync")
     rig.daemons[3].kill()
     register.check()
 
@@ -616,12 +613,9 @@ def test_a_home_that_was_removed_keeps_no_other_from_rejoining(rig_without_3):
     register.check()
 
 
-@pytest.mark.parametrize("members", ["1,2,3", "1,2"])
-def test_a_volume_in_doubt_goes_on_from_a_home_that_was_removed(rig_without_3, members):
+def test_a_volume_in_doubt_goes_on_from_a_home_that_was_removed(rig_without_3):
     rig, pod = rig_without_3, rig_without_3.pod
     register = Register(rig, VOLUME)
-    if "3" not in members:
-        pod.cli("shards", f"{VOLUME}={members}", "--force")
     register.write()
     pod.decided(pod.epoch_now() + 2)
     processes = pod.processes[:3] + pod.processes[4:]

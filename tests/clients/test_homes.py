@@ -15,11 +15,11 @@ def pod(make_pod):
 
 
 @contextlib.contextmanager
-def stand_ins(pod):
+def stand_ins(pod, ttl_ms=60_000):
     with contextlib.ExitStack() as daemons:
         for server in pod.servers:
             words = TENURE, "serve", server, "--dir", pod.dir, "--keep-sets"
-            daemon = subprocess.Popen([*map(str, words), "--ttl-ms=60000"])
+            daemon = subprocess.Popen([*map(str, words), f"--ttl-ms={ttl_ms}"])
             daemons.enter_context(daemon)
             daemons.callback(daemon.kill)
         yield

@@ -4,6 +4,7 @@
 #include "sim/blank_run_scripts.h"
 #include "sim/last_copy_scripts.h"
 #include "sim/list_scripts.h"
+#include "sim/removal_scripts.h"
 
 namespace tenure::sim {
 namespace {
@@ -22,6 +23,21 @@ using PlantedLostList = PlantedIn<LostList>;
 using PlantedLastStep = PlantedIn<LastStep>;
 using PlantedBlankRun = PlantedIn<BlankRun>;
 using PlantedReplacement = PlantedIn<ReplacedServer>;
+using PlantedRemoval = PlantedIn<RemovedHome>;
+
+TEST_F(PlantedRemoval, RemoveUnfilledIsCaught) {
+  planted_bug = Bug::kRemoveUnfilled;
+  decide(0, pod::Remove{{kLeaver}});
+  run_for(5s);
+  EXPECT_EQ(failed_check(), "fewer copies");
+}
+
+TEST_F(PlantedRemoval, RemovedStaysInSetsIsCaught) {
+  planted_bug = Bug::kRemovedStaysInSets;
+  decide(0, pod::Remove{{kLeaver}, true});
+  run_for(5s);
+  EXPECT_THAT(simulation_->human.complaint(), testing::HasSubstr("server 7, which is removed"));
+}
 
 TEST_F(PlantedLists, LateListWinsIsCaught) {
   planted_bug = Bug::kLateListWins;

@@ -22,6 +22,7 @@ class ChangesTest : public testing::Test {
       GroupStatus& group = status.groups.emplace_back(GroupStatus{id});
       group.memories = group.voting = group.filled = layout.first_memories(id);
       group.led = true;
+      group.copy_moves.emplace();
     }
   }
 
@@ -314,7 +315,7 @@ TEST_F(CellsOfFewRacks, LoseTheirGroupsToOneThatNoRackCanStop) {
   EXPECT_EQ(sent_to_third(map), map.groups.size());
 }
 
-TEST_F(ChangesTest, NoShardIsAddedWhoseCandidatesAreAllGone) {
+TEST_F(ChangesTest, NoShardIsAddedWhoseCandidatesAreAllDrained) {
   Shape shape = shape_of(12);
   shape.shards = 12;
   shape.candidates = 1;
@@ -326,9 +327,11 @@ TEST_F(ChangesTest, NoShardIsAddedWhoseCandidatesAreAllGone) {
   };
   begin(giving(0, 12));
   EXPECT_EQ(refusal_of(Reshard{200}), "");
-  begin(Remove{{first}});
+  begin(Drain{{first}});
   EXPECT_THAT(refusal_of(Reshard{200}), HasSubstr("`tenure shards --total 200 12-199=SERVERS`"));
   begin(giving(12, 200));
+  begin(Remove{{first}});
+  EXPECT_EQ(refusal_of(Reshard{400}), "") << "the groups put another in its place";
 }
 
 TEST_F(ChangesTest, NoServerIsRemovedWhileAGroupCopiesFromItsFormerCells) {

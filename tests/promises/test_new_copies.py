@@ -73,7 +73,7 @@ def test_resume_gives_no_shard_to_a_replaced_only_candidate_without_force(make_p
 def test_a_removed_server_in_its_list_does_not_hide_that_a_blank_machine_is_the_only_copy(make_pod):
     pod = make_pod(**SLOW_TO_SUSPECT | dict(servers=6))
     pod.cli("shards", "0=3,5")
-    tenure("server", "remove", "--dir", pod.dir, 5)
+    tenure("server", "remove", "--dir", pod.dir, 5, "--force")
     replace(pod, 3, "--force")
     del pod.processes[5], pod.memories[5]
     pod.servers = range(5)

@@ -11,12 +11,14 @@ TEST_F(LastCopies, NoSetComesToRelyOnAServerThatIsLeaving) {
   ASSERT_EQ(set({x_, y_}), SetVerdict::kDecided);
   begin_removal_of_x();
   EXPECT_EQ(set({x_}), SetVerdict::kRefused);
-  EXPECT_EQ(set_as_primary({x_, z_}), SetVerdict::kDecided);
+  ASSERT_FALSE(is_removed(x_));
+  EXPECT_EQ(set({x_, z_}, primary()), SetVerdict::kDecided);
   ASSERT_TRUE(run_until([&] { return is_removed(x_); }));
   run_for(200ms);
-  EXPECT_EQ(set_as_primary({x_, y_}), SetVerdict::kDecided) << "it may linger";
+  EXPECT_THAT(simulation_->auditor.sets.set_of(kShard).servers, testing::ElementsAre(z_));
+  EXPECT_EQ(set_as_primary({z_, y_}), SetVerdict::kDecided);
   EXPECT_EQ(set({y_}), SetVerdict::kDecided);
-  EXPECT_EQ(set_as_primary({y_, x_}), SetVerdict::kRefused) << "but not return";
+  EXPECT_EQ(set_as_primary({y_, x_}), SetVerdict::kRefused) << "it cannot return";
 }
 
 TEST_F(LastCopies, ARemovalWaitsWhileTheOtherCopyIsDown) {

@@ -165,6 +165,21 @@ class StoredPod:
     def standings(self):
         return [pb.Standing.Name(server.standing) for server in self.status().servers]
 
+    def taken_out(self):
+        """The servers that this release takes out of the sets, once it has done so."""
+
+        def is_done(group):
+            return group.HasField("copy_moves") and group.copy_moves.sets_with_removed == 0
+
+        eventually(
+            lambda: all(map(is_done, self.status().groups)), "the removed have left the sets"
+        )
+        if "\nsets = false" in self.call("Describe", pb.DescribeRequest()).pod_toml:
+            return set()
+        return {
+            id for id, standing in enumerate(self.standings()) if standing == "STANDING_REMOVED"
+        }
+
     def births(self, numbers):
         """Each number's `born`, or None if no shard has it."""
         reply = self.call("GetCandidates", pb.GetCandidatesRequest(shards=range(numbers)))
@@ -228,3 +243,9 @@ def check_epochs(pod, record):
         eventually(
             lambda: pod.digest(epoch, record["shards"]) == digest, f"epoch {epoch} is as it was"
         )
+
+
+def without(removed, servers, version):
+    """A removed server leaves a set that has another member, and each raises the version."""
+    rest = [id for id in servers if id not in removed] or servers
+    return rest, version + len(set(servers) - set(rest))

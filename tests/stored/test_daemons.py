@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 import tenure_pb2 as pb
 from local_pod import eventually
-from stored_pod import check_epochs, keep_ram, recorded
+from stored_pod import check_epochs, keep_ram, recorded, without
 
 LIST_RECORDS = Path(os.environ["TENURE_BUILD"], "tests/stored/list-records")
 OLDER_CASES = {3, 5, 11}  # Of docs/formats.md. The pods of earlier releases have those.
@@ -66,6 +66,18 @@ def check_answers(pod, record):
         assert pod.call("Propose", pb.ProposeRequest(**request)).outcomes == [pb.OUTCOME_REFUSED]
 
 
+def stored_sets(pod, record):
+    """As this release leaves them: a set that loses a removed server stays as new as it was."""
+    removed = pod.taken_out()
+
+    def as_left(one):
+        servers, version = without(removed, one["servers"], one["version"])
+        is_new = one["is_new"] or (one["version"] == 0 and version > 0)
+        return one | {"servers": servers, "version": version, "is_new": is_new}
+
+    return list(map(as_left, record["sets"]))
+
+
 def check_claims(pod, claims):
     """The interim primary still has its tenures, and no other run can have their tokens."""
     for server in claims["without_process"]:
@@ -89,7 +101,8 @@ def test_the_pod_gives_every_answer_that_it_gave(rebooted, unpack, pod_in):
     for _ in "as it was stored", "as this release has written it":
         pod.start()
         check_answers(pod, record)
-        assert pod.sets(record["shards"]) == record["sets"]
+        wanted = stored_sets(pod, record)
+        assert pod.sets(record["shards"]) == wanted
         check_claims(pod, record["claims"])
         pod.stop()
 
@@ -106,4 +119,5 @@ def test_a_backup_restores_every_answer(backup, unpack, pod_in):
     def undoubted(sets):
         return [one | {"in_doubt": False, "lost_through": 0} for one in sets]
 
-    assert undoubted(pod.sets(record["shards"])) == undoubted(record["sets"])
+    wanted = stored_sets(pod, record)
+    assert undoubted(pod.sets(record["shards"])) == undoubted(wanted)

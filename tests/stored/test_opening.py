@@ -3,7 +3,7 @@
 import pytest
 import tenure_pb2 as pb
 from local_pod import eventually
-from stored_pod import check_epochs, keep_ram, recorded
+from stored_pod import check_epochs, keep_ram, recorded, without
 
 RELEASES = ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"]
 SERVING, LEAVING, REMOVED = "STANDING_SERVING", "STANDING_LEAVING", "STANDING_REMOVED"
@@ -18,13 +18,16 @@ def check_candidates(pod, record):
     """A server that was leaving may be in the lists or not."""
     leaving = {id for id, standing in enumerate(record["standings"]) if standing == LEAVING}
 
-    def staying(candidates):
-        return [
-            ([id for id in servers if id not in leaving], version)
-            for servers, version in candidates
-        ]
-
-    assert staying(pod.candidates(record["shards"])) == staying(record["candidates"])
+    removed = pod.taken_out()
+    now = pod.candidates(record["shards"])
+    for shard, ((servers, version), stored) in enumerate(
+        zip(now, record["candidates"], strict=True)
+    ):
+        wanted, least = without(removed, *stored)
+        assert [id for id in servers if id not in leaving] == [
+            id for id in wanted if id not in leaving
+        ], shard
+        assert least <= version <= least + len(removed & leaving - set(stored[0])), shard
     found = pod.call("GetCandidates", pb.GetCandidatesRequest(shards=range(record["shards"])))
     for shard, one in enumerate(found.candidates):
         if shard in record.get("homes", {}):
@@ -127,7 +130,8 @@ def test_a_stored_pod_gives_every_answer_that_it_gave(release, kind, rebooted, u
     # Homes change no set that a storage daemon may have used.
     if not (may_have_daemons and record["candidates"][5][0]):
         record["listed_in"] = {5: pod.settled()}
-        record["candidates"][5] = [[2, 0], int(may_have_daemons)]
+        version = without(pod.taken_out(), *record["candidates"][5])[1]
+        record["candidates"][5] = [[2, 0], version + 1 if version else int(may_have_daemons)]
     record["homes"] = {5: [2, 0]}
     pod.stop()
     check_pod(pod, record)

@@ -37,6 +37,7 @@ void AnswerChecker::check_origin(Instance instance, Value value) {
   if (value.primary != ownership::kNoPrimary && !allows(harness_.layout) &&
       !listed_.contains({instance.shard, ServerId(value.primary)}) &&
       !listed_any_.contains(instance.shard) &&
+      !harness_.born_with.contains({instance.shard, ServerId(value.primary)}) &&
       std::ranges::none_of(harness_.earlier_layouts, allows)) {
     return harness_.fail("validity", "{} decided {}, which is no candidate", instance, value);
   }

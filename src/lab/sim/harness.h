@@ -45,6 +45,8 @@ class Harness {
   ZoneOracle zones{layout.map(), plan.shape.replicas};
   // In any of them: a restart of the map may forget some.
   uint32_t most_shards = plan.shape.shards;
+  // The servers that the pod has chosen for shards before it added them, in place of drawn ones.
+  std::set<std::pair<uint32_t, ServerId>> born_with;
   bool map_was_restarted = false;
   Scheduler scheduler;
   Rng rng;

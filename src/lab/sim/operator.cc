@@ -190,6 +190,15 @@ void Operator::nudge() {
   change(pod_.any_process(), pod::Drain{});
 }
 
+// As `tenure server remove` advises once nothing has been filled for a while. Only some runs have
+// daemons that follow the homes, and even there a new home may be dead for good.
+bool Operator::gives_up_on_fills() {
+  if (!sets_.has_unfilled_set()) return false;
+  const int timeouts = harness_.plan.load.rehomings > 0 ? 12 : 2;
+  force_after_ = std::min(force_after_, harness_.now() + harness_.plan.tuning.timeout * timeouts);
+  return harness_.now() >= force_after_;
+}
+
 std::string Operator::complaint(bool changes_must_finish) {
   const pod::PodMap& map = harness_.layout.map();
   std::string complaint;
@@ -207,6 +216,7 @@ std::string Operator::complaint(bool changes_must_finish) {
   }
   if (complaint.empty() && changes_must_finish && map.is_in_flux())
     complaint = "a change is not finished:" + unfinished_in(map);
+  if (complaint.empty() && changes_must_finish) complaint = sets_.find_removed_in_sets();
   if (complaint.empty() && auditor_.newest_version() > map.version)
     complaint = "a decided map is unknown";
   if (!complaint.empty() && harness_.now() >= overrule_after_) {
@@ -217,6 +227,8 @@ std::string Operator::complaint(bool changes_must_finish) {
     const std::optional<ServerId> drained = drained_in_way_of_removal(harness_.layout);
     if (drained && open_calls_.use_count() == 1)
       change(pod_.any_process(), pod::Drain{{*drained}, false});
+    if (!map.leaving_with_copies.empty() && open_calls_.use_count() == 1 && gives_up_on_fills())
+      change(pod_.any_process(), pod::Remove{map.leaving_with_copies, true});
   }
   if (!complaint.empty() || pod_.is_map_in_doubt) nudge();
   return complaint.empty() && open_calls_.use_count() > 1 ? "a change is unanswered" : complaint;

@@ -26,6 +26,7 @@ class Operator {
  private:
   void bring_back_machines();
   void cut_wait_short();
+  bool gives_up_on_fills();
   pod::Change draw_change();
   pod::Change draw_homes();
   std::vector<ServerId> some_servers(uint32_t most);
@@ -39,6 +40,7 @@ class Operator {
   uint32_t addresses_given_ = 0;
   Instant nudge_after_ = kLongAgo;
   Instant overrule_after_ = kLongAgo;
+  Instant force_after_ = kNever;
 };
 
 }  // namespace tenure::sim

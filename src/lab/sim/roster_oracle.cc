@@ -9,6 +9,7 @@ namespace tenure::sim {
 using ownership::Roster;
 
 void RosterOracle::decided(const ownership::Change& change, uint32_t shards, const Proposal& by) {
+  note_full_sets(shards);
   const Overloaded take{[&](const Roster& next) {
                           check_against_map(next);
                           check_removals(next, shards);
@@ -18,9 +19,11 @@ void RosterOracle::decided(const ownership::Change& change, uint32_t shards, con
                         [&](const ownership::Retirement& retirement) {
                           harness_.count("retirements");
                           check_doubts();
+                          check_copies_replaced(retirement.servers, shards);
                           roster_.retire(retirement.servers);
                         },
                         [&](const ownership::Evictions& evictions) { evict(evictions, by); },
+                        [&](const ownership::NewHomes& homes) { check_own_homes(homes, shards); },
                         [&](const std::vector<ownership::NewSet>& sets) {
                           for (const ownership::NewSet& set : sets) {
                             check_gains(set);
@@ -95,6 +98,66 @@ void RosterOracle::check_doubts() {
   }
 }
 
+void RosterOracle::note_full_sets(uint32_t shards) {
+  const std::vector<ServerId> leaving = roster_.leaving();
+  std::erase_if(spared_by_,
+                [&](const auto& one) { return !std::ranges::count(leaving, one.first); });
+  const auto stays = [&](ServerId id) { return id.value >= roster_.servers || roster_.stays(id); };
+  for (const ServerId leaver : leaving) {
+    std::vector<bool>& is_spared = spared_by_[leaver];
+    is_spared.resize(shards);
+    for (uint32_t index = 0; index < shards; ++index) {
+      if (is_spared[index]) continue;
+      const uint32_t shard = harness_.layout.shard_at(group_, index);
+      const auto set = sets_.candidates_of(shard);
+      is_spared[index] = !std::ranges::count(set, leaver) ||
+                         std::ranges::count_if(set, stays) >= std::ssize(sets_.homes_of(shard));
+    }
+  }
+}
+
+// A set that has been full may have lost another member since, which is not the removal's doing.
+void RosterOracle::check_copies_replaced(std::span<const ServerId> retired, uint32_t shards) {
+  const pod::PodMap& map = harness_.layout.map();
+  if (map.last_change_but_homes() > roster_.map_version || map.version < roster_.map_version)
+    return;
+  for (const ServerId id : retired) {
+    if (!std::ranges::count(map.leaving_with_copies, id)) continue;
+    harness_.count("servers retired with their copies replaced");
+    for (uint32_t index = 0; index < shards; ++index) {
+      if (spared_by_.at(id)[index]) continue;
+      return harness_.fail("fewer copies", "server {} was retired before shard {} had a new copy",
+                           id, harness_.layout.shard_at(group_, index));
+    }
+  }
+}
+
+// The pod puts servers that stay in the places of those that do not, and changes nothing else. Only
+// a shard that has yet to be added may end up with fewer homes.
+void RosterOracle::check_own_homes(const ownership::NewHomes& record, uint32_t shards) {
+  const auto stays = [&](ServerId id) { return id.value >= roster_.servers || roster_.stays(id); };
+  for (size_t place = 0; record.ticket == 0 && place < record.lists.size(); ++place) {
+    const uint32_t shard = harness_.layout.shard_at(group_, record.lists.keys[place]);
+    const ownership::ServerList before = sets_.homes.of(shard);
+    const std::span<const ServerId> after = record.lists.at(place);
+    const auto is_kept = [&](ServerId id) { return !stays(id) || std::ranges::count(after, id); };
+    const auto is_fit = [&](ServerId id) {
+      return std::ranges::count(after, id) == 1 &&
+             (roster_.stays(id) || std::ranges::count(before, id));
+    };
+    const bool exists = record.lists.keys[place] < shards && !sets_.shards.is_vacant(shard);
+    for (const ServerId id : after) {
+      if (!exists) harness_.born_with.emplace(shard, id);
+    }
+    harness_.count(exists ? "homes that the pod replaced" : "homes that the pod gave new shards");
+    if (std::ranges::all_of(before, is_kept) && std::ranges::all_of(after, is_fit) &&
+        (after.size() == before.size() || !exists))
+      continue;
+    harness_.fail("homes", "the pod changed the homes of shard {} from {} to {}", shard,
+                  fmt::join(before, ","), fmt::join(after, ","));
+  }
+}
+
 void RosterOracle::check_removals(const Roster& next, uint32_t shards) {
   const auto is_removed = [&](ServerId id) { return next.is_removed(id); };
   const auto goes_now = [&](ServerId id) {
@@ -163,7 +226,8 @@ void RosterOracle::evict(const ownership::Evictions& evictions, const Proposal& 
   const auto names_new_machine = [&](const pod::Layout& layout) {
     return has_new_machine(layout, server);
   };
-  const bool is_asked_for = roster_.of(server).awaits_swap && sets_.is_being_replaced(server);
+  const bool is_asked_for = roster_.is_removed(server) ||
+                            (roster_.of(server).awaits_swap && sets_.is_being_replaced(server));
   if (!is_asked_for && !names_new_machine(harness_.layout) &&
       std::ranges::none_of(harness_.earlier_layouts, names_new_machine)) {
     return harness_.fail("candidates", "server {} was evicted, though nobody replaces it", server);

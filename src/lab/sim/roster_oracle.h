@@ -5,8 +5,8 @@
 namespace tenure::sim {
 
 // The Auditor's record of how servers stand in one group's log. It fails the run if a roster
-// differs from its map, if a server is removed with a shard's last copy, or if a set gains a server
-// that it must not.
+// differs from its map, if a server is removed with a shard's last copy or before its copies are
+// replaced, if the pod changes homes without need, or if a set gains a server that it must not.
 class RosterOracle {
  public:
   RosterOracle(Harness& harness, SetOracle& sets, GroupId group)
@@ -31,6 +31,9 @@ class RosterOracle {
   bool has_doubt_among(uint32_t shards) const;
   void grow(ownership::Growth growth, uint32_t shards);
   void check_doubts();
+  void note_full_sets(uint32_t shards);
+  void check_copies_replaced(std::span<const ServerId> retired, uint32_t shards);
+  void check_own_homes(const ownership::NewHomes& record, uint32_t shards);
   void check_removals(const ownership::Roster& next, uint32_t shards);
   void check_gains(const ownership::NewSet& set);
   void check_replacements(const ownership::Roster& next, uint32_t shards);
@@ -45,6 +48,9 @@ class RosterOracle {
   uint32_t shards_at_loss_ = 0;
   uint32_t announced_ = 0;
   std::set<uint32_t> beyond_doubt_;  // By index.
+  // For each server that is leaving, by index: whether the set has been full without it, or has not
+  // had it, at any time since.
+  std::map<ServerId, std::vector<bool>> spared_by_;
 };
 
 }  // namespace tenure::sim

@@ -197,7 +197,7 @@ ownership::Lists SetChanger::give_up_last_copies() {
   const ownership::Roster roster = pod::roster_of(map);
   const auto is_in_service = [&](ServerId id) { return roster.is_in_service(id); };
   const auto is_other_copy = [&](ServerId id) {
-    return is_in_service(id) && pod_.process(id).running();
+    return is_in_service(id) && pod_.process(id).running() && pod_.daemon(id).is_well();
   };
   const std::vector<ServerId> servers = pod_.servers();
   const auto heir = std::ranges::find_if(servers, is_other_copy);
@@ -241,6 +241,37 @@ ownership::Lists SetChanger::give_up_last_copies() {
     }
   }
   return lists;
+}
+
+bool SetChanger::has_unfilled_set() const {
+  const pod::PodMap& map = harness_.layout.map();
+  const auto stays = [&](ServerId id) { return id.value >= map.servers.size() || map.stays(id); };
+  const auto is_awaited = [&](ServerId id) {
+    return std::ranges::count(map.leaving_with_copies, id);
+  };
+  for (uint32_t shard = 0; shard < harness_.most_shards; ++shard) {
+    const auto set = auditor_.sets.candidates_of(shard);
+    const ownership::ServerList homes = auditor_.sets.homes_of(shard);
+    if (std::ranges::count_if(set, stays) < std::ssize(homes) &&
+        (std::ranges::any_of(set, is_awaited) || std::ranges::any_of(homes, is_awaited)))
+      return true;
+  }
+  return false;
+}
+
+std::string SetChanger::find_removed_in_sets() const {
+  const pod::Layout& layout = harness_.layout;
+  if (!layout.shape().keeps_sets || !layout.map().has(pod::Standing::kRemoved)) return {};
+  const auto is_removed = [&](ServerId id) { return layout.is_removed(id); };
+  for (uint32_t shard = 0; shard < layout.map().shards; ++shard) {
+    const auto set = auditor_.sets.candidates_of(shard);
+    for (const ServerId id : set) {
+      if (id.value < layout.servers() && is_removed(id) && !auditor_.is_promised(shard, id) &&
+          !std::ranges::all_of(set, is_removed))
+        return fmt::format("the set of shard {} has server {}, which is removed", shard, id);
+    }
+  }
+  return {};
 }
 
 SetChanger::Told SetChanger::told_of(uint32_t shard) {

@@ -42,6 +42,10 @@ class SetChanger {
   // As an operator does for the shards that hold a removal up. A pod that keeps no sets needs
   // lists instead, which are returned.
   ownership::Lists give_up_last_copies();
+  // Whether a shard that has a leaving server in its set or its homes is short without it.
+  bool has_unfilled_set() const;
+  // Empty unless some set has a removed server beside another.
+  std::string find_removed_in_sets() const;
 
  private:
   struct Tenure {

@@ -8,6 +8,7 @@
 #include "consensus/leader.h"
 #include "ownership/ledger.h"
 #include "pod/deciding/assigner.h"
+#include "pod/deciding/copy_mover.h"
 #include "pod/deciding/fair_queue.h"
 #include "pod/deciding/history_reader.h"
 #include "pod/deciding/publisher.h"
@@ -45,6 +46,7 @@ class RequestQueue {
     return {table_.size(), table_.shard_count(), shards_created_, shards_deleted_,
             table_.withholds_all() ? table_.last_loss()->lost_through : Epoch()};
   }
+  std::optional<CopyMoves> copy_moves() const { return copy_mover_.moves(); }
   TenureCounts tenure_counts() const {
     const HandOvers& hand_overs = assigner_.hand_overs();
     return {out_of_sync_decided_, hand_overs.shards_handed_over(), hand_overs.releases_overdue()};
@@ -102,6 +104,7 @@ class RequestQueue {
   Instant write_by_roster();
   bool fail_over();
   bool rule();
+  bool move_copies();
   bool change_sets();
   bool refuse();
   ownership::Refusals take_refusals();
@@ -132,6 +135,7 @@ class RequestQueue {
   Ticks ticks_;
   const Referee referee_{context_.layout, table_, ticks_};
   const Rulings rulings_{context_.layout, group_, table_};
+  CopyMover copy_mover_{context_.layout, context_.tuning, table_, effort_};
   Publisher publisher_{context_, group_, leader_, table_, effort_};
   std::pair<uint64_t, uint32_t> roster_noted_;  // Its version, and the rows that were announced.
   Epoch settled_;

@@ -96,12 +96,15 @@ Ruling Rulings::judge_drain(const DepartureRequest& request, std::span<const Lif
   return refusal("shard {} has just lost a copy that it would need", stranded.first);
 }
 
-// The next roster ends a retirement, so one counts only for the very map that the request names.
+// The next change of servers ends a retirement, so one counts only for the map that it names.
 Judgement Rulings::judge_removal(const DepartureRequest& request,
                                  std::span<const Life> lives) const {
   const ownership::Roster& roster = table_.roster();
   ownership::Change record = ownership::Retirement{request.removed};
-  if (request.map_version != roster.map_version || !table_.can_follow(record)) return out_of_date();
+  const bool is_current = request.map_version == roster.map_version ||
+                          (request.map_version == layout_.map().last_change_but_homes() &&
+                           roster.map_version <= layout_.map().version);
+  if (!is_current || !table_.can_follow(record)) return out_of_date();
   const ownership::LastCopies last = find_last_copies(table_, lives, request.removed);
   if (const auto shard = last.at_risk(); shard && !planted(Bug::kRetireLastCopy))
     return refusal("shard {} would have no copy left", *shard);

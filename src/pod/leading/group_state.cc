@@ -201,6 +201,7 @@ void GroupState::answer_status_requests() {
     const ownership::Table& table = term()->ledger.table();
     Rulings(context_.layout, group(), table)
         .report(asked, services_.eligibility.wary_lives(), answer);
+    answer.copy_moves = term()->request_queue.copy_moves();
     effort_ += table.values().size();
   }
   std::erase_if(status_requests_, [&](const Incoming& incoming) {

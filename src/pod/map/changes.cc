@@ -43,6 +43,7 @@ Result<> make(PodMap& map, const Layout& layout, const Drain& drain, const PodSt
       map.servers[id.value].standing = drain.drained ? Standing::kDrained : Standing::kServing;
       if (!drain.drained && !map.awaits_new_machine(id)) forget_swap(map, id);
       std::erase(map.leaving_alive, id);
+      std::erase(map.leaving_with_copies, id);
     }
   });
 }
@@ -151,6 +152,9 @@ void keep_zones(PodMap& map, const Layout& layout, const PodStatus& status, std:
 
 Result<> make(PodMap& map, const Layout& layout, const Remove& remove, const PodStatus& status) {
   if (auto known = check_members(map, remove.servers, Standing::kRemoved); !known) return known;
+  for (const ServerId id : remove.servers) {
+    if (remove.force) std::erase(map.leaving_with_copies, id);
+  }
   if (std::ranges::none_of(remove.servers, [&](ServerId id) { return map.stays(id); })) return {};
   // One that does not work may be just what holds a move up.
   const auto can_wait = [&](ServerId id) { return map.stays(id) && works(id, status); };
@@ -162,6 +166,11 @@ Result<> make(PodMap& map, const Layout& layout, const Remove& remove, const Pod
   for (const ServerId id : remove.servers) {
     // The check of this change has put the proof off for exactly these.
     if (is_memory_up(id, status) && map.stays(id)) map.leaving_alive.push_back(id);
+    // A server that is down is no copy now, and a primary may be waiting for it to go.
+    const bool is_up = is_memory_up(id, status) ||
+                       (id.value < status.servers.size() && status.servers[id.value].process_up);
+    if (is_up && map.stays(id) && !remove.force && layout.shape().keeps_sets)
+      map.leaving_with_copies.push_back(id);
     map.servers[id.value].standing = std::max(map.standing_of(id), Standing::kLeaving);
   }
 

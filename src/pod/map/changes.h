@@ -35,7 +35,7 @@ struct Progress {
 // `map_memories` are those of the map's own log.
 Progress carry_on(const Layout& layout, const PodStatus& status,
                   std::span<const ServerId> map_memories);
-// Every group must have retired them under this very map.
+// Every group must have retired them since this map's last_change_but_homes().
 void remove_servers(PodMap& map, std::span<const ServerId> servers);
 
 // The map as a machine leaves it that has started: it names that machine, and awaits it no longer.

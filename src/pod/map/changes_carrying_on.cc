@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/planted.h"
 #include "pod/map/changes.h"
 #include "pod/map/goals.h"
 #include "pod/map/sparing_logs.h"
@@ -29,6 +30,7 @@ void remove_servers(PodMap& map, std::span<const ServerId> servers) {
     map.servers[id.value].standing = Standing::kRemoved;
     std::erase(map.map_replicas, id);
     std::erase(map.leaving_alive, id);
+    std::erase(map.leaving_with_copies, id);
     forget_swap(map, id);
   }
 }
@@ -47,12 +49,16 @@ Progress carry_on(const Layout& layout, const PodStatus& status,
   for (const GroupStatus& report : status.groups) {
     PodMap::Group& group = map.groups[report.id.value];
     // A leader with an older map could yet choose a memory that is leaving.
-    const bool is_current = report.led && report.map_version >= map.version;
+    const bool is_current = report.led && report.map_version >= map.last_change_but_homes();
     are_all_current &= is_current;
     holds_removals |= !is_current || report.last_copies.at_risk() || report.last_copies.promised ||
                       report.has_unread_history;
     has_retired |= is_current && report.has_retired;
     for (const ServerId id : removals_held_by(report, layout, status)) needed[id.value] = true;
+    const bool lacks_copies = !report.copy_moves || report.copy_moves->unfilled.count > 0;
+    if (lacks_copies && !planted(Bug::kRemoveUnfilled)) {
+      for (const ServerId id : map.leaving_with_copies) needed[id.value] = true;
+    }
     const auto has_arrived = [&](ServerId id) {
       return id.value < needed.size() && map.stays(id) && layout.cell_of(id) == group.goal;
     };

@@ -1,516 +1,15 @@
+// What the reconciler does with no call: it finishes changes, and looks after the map's own log.
+
 #include "pod/map/reconciler.h"
 
 #include "base/check.h"
-#include "base/planted.h"
 #include "pod/map/changes.h"
-#include "pod/map/drains.h"
 #include "pod/map/goals.h"
-#include "pod/map/resharding.h"
-#include "pod/map/sparing_logs.h"
-#include "pod/map/stamps.h"
 
 namespace tenure::pod {
-namespace {
-
-constexpr size_t kMostChangesWaiting = 64;
-constexpr uint64_t kListsBetweenPauses = 16;
-
-constexpr char kOvertakenReason[] =
-    "what it changes has been changed by another call since this one was made, or by an earlier "
-    "try of this one, so this try did nothing. Repeat it if it is still wanted";
-
-bool sets_lists(const Change& change) {
-  const auto* reshard = std::get_if<Reshard>(&change);
-  return reshard && !reshard->candidates.empty() && !reshard->only_check_from;
-}
-
-// As when the first try was made by the very process that it has dismissed.
-bool is_done_by_another_try(const ChangeCall& call, const PodMap& newest) {
-  const Replace& replace = std::get<Replace>(call.change);
-  const PodMap::Machine named{replace.server, newest.machine_of(replace.server)};
-  // One that keeps the data has taken the server out of no set.
-  if (!replace.keeps_data && !std::ranges::count(newest.blank_machines, named)) return false;
-  return !replace.only_prepares && newest.awaits_new_machine(replace.server) &&
-         newest.machine_of(replace.server) > call.made_on + 1 &&
-         (replace.address.empty() ||
-          replace.address == newest.servers[replace.server.value].address);
-}
-
-// Each try counts its time from its own arrival, so the tries of one call differ a little.
-bool is_drained_by_another_try(const Change& change, const PodMap& newest) {
-  const auto* drain = std::get_if<Drain>(&change);
-  return drain && drain->drained && std::ranges::all_of(drain->servers, [&](ServerId id) {
-           const PodMap::Drain* last = newest.last_drain_of(id);
-           return newest.standing_of(id) == Standing::kDrained && last &&
-                  drain->keep == last->kept_until - last->began;
-         });
-}
-
-// Null unless the groups must be asked what the change would make of their shards' zones. As for a
-// new shard, that matters only in a pod that can bear the loss of a zone.
-const Relabel* checked_zones_in(const Change& change, const Layout& layout) {
-  const auto* relabel = std::get_if<Relabel>(&change);
-  const auto has_zone = [](const Relabel::Entry& entry) { return entry.zone.has_value(); };
-  const bool is_checked = relabel && !relabel->force && layout.zones() > 2 &&
-                          std::ranges::any_of(relabel->entries, has_zone);
-  return is_checked ? relabel : nullptr;
-}
-
-bool needs_status(const Change& change, const Layout& layout) {
-  return !withdrawal_in(change).servers.empty() || std::holds_alternative<Add>(change) ||
-         checked_zones_in(change, layout);
-}
-
-bool counts_on_copies(const Change& change) {
-  const auto* replace = std::get_if<Replace>(&change);
-  return !replace || !(replace->force || replace->keeps_data);
-}
-
-// Empty for a change that takes no server away.
-std::vector<ServerId> others_out_of_service(const PodMap& map, const Change& change) {
-  const std::vector<ServerId> taken = withdrawal_in(change).servers;
-  if (taken.empty()) return {};
-  std::vector<ServerId> others = out_of_service(map);
-  std::erase_if(others, [&](ServerId id) { return std::ranges::count(taken, id) > 0; });
-  return others;
-}
-
-}  // namespace
-
-Accepted Reconciler::change(CallId id, ChangeCall call, std::function<void(Changed)> done) {
-  if (pending_.size() >= kMostChangesWaiting) return overloaded("changes");
-  const Clock& clock = context_.clock;
-  if (auto* drain = std::get_if<Drain>(&call.change)) {
-    drain->at = clock.time();
-    // A memory that is only just back has been away for too long, and would be replaced at once.
-    if (!drain->drained)
-      drain->keep = std::max(drain->keep.value_or(0ns), context_.tuning.replace_after);
-  }
-  if (auto* restart = std::get_if<Restart>(&call.change)) restart->at = clock.time();
-  if (auto* reshard = std::get_if<Reshard>(&call.change)) {
-    std::vector<uint32_t> others = reshard->candidates.keys;
-    std::erase_if(others, [&](uint32_t shard) { return shard < reshard->shards; });
-    reshard->are_others_created = splitter_.check_shards(others).has_value();
-  }
-  const auto pending = std::make_shared<PendingChange>(
-      PendingChange{id, std::move(call), std::move(done), context_.now() + context_.tuning.patience,
-                    clock.monotonic(), context_.now() + context_.pace.longest_roll_call()});
-  pending->out_of_service = others_out_of_service(context_.layout.map(), pending->call.change);
-  pending_[id] = pending;
-  needs_status(pending->call.change, context_.layout) ? to_look_at_.push_back(pending)
-                                                      : begin(pending);
-  return {};
-}
-
-void Reconciler::cancel(CallId id) {
-  if (const auto found = pending_.find(id); found != pending_.end()) {
-    found->second->is_cancelled = true;
-  }
-}
-
-// The groups have the last word on last copies. This look is so that a change which they would hold
-// up is refused before it has changed anything. They are asked about it only after the roll call,
-// since that costs every leader a pass over its shards.
-void Reconciler::look_at(const Pending& pending) {
-  const Change& change = pending->call.change;
-  std::vector<ServerId> taken = withdrawal_in(change).servers;
-  StatusRequest request{.finds_highest_listed = std::holds_alternative<Add>(change),
-                        .calls_roll = !taken.empty()};
-  if (const Relabel* relabel = checked_zones_in(change, context_.layout))
-    request.labels = labels_after(context_.layout.map(), *relabel);
-  std::vector<ServerId> unheard = pending->roll_call.unheard_copies(context_.layout.servers());
-  if (pending->has_called_roll) {
-    request.going = taken;
-    if (std::holds_alternative<Drain>(change)) request.min_copies = context_.tuning.min_copies;
-    std::ranges::set_union(pending->out_of_service, unheard, std::back_inserter(request.uncounted));
-  }
-  const auto seen = [=, this](PodStatus status) {
-    // The first status may have had to wait for links, which leaves no less time for judging.
-    if (!std::exchange(pending->has_looked, true))
-      pending->judge_by = context_.now() + context_.tuning.patience;
-    pending->lacks_answers = lacks_answers(status, context_.layout, membership_);
-    if (!taken.empty()) {
-      RollCall& roll_call = pending->roll_call;
-      roll_call.note(status);
-      if (context_.tuning.keepalive && counts_on_copies(pending->call.change))
-        await_daemons(*pending, status);
-      const bool is_late = !may_wait(*pending, pending->judge_by);
-      const bool awaits_any = roll_call.awaits_any(status, membership_);
-      const bool is_complete = is_late || !awaits_any;
-      const std::vector<ServerId> unheard_now = roll_call.unheard_copies(status.servers.size());
-      const bool has_news =
-          is_late ? !std::ranges::includes(unheard, unheard_now) : unheard != unheard_now;
-      if (!std::exchange(pending->has_called_roll, is_complete) || !is_complete || has_news)
-        return to_look_at_.push_back(pending);
-      pending->lacks_answers |= awaits_any || unheard != unheard_now;
-      for (GroupStatus& group : status.groups) roll_call.strike_unheard(group, taken);
-    }
-    pending->status = std::move(status);
-    awaits_better_status(*pending) ? to_look_at_.push_back(pending) : begin(pending);
-  };
-  if (!splitter_.status(call_ids_.next(), seen, request)) to_look_at_.push_back(pending);
-}
-
-// A daemon may call only a few times a minute, so that wait does not use up the time for judging.
-void Reconciler::await_daemons(PendingChange& pending, const PodStatus& status) {
-  std::vector<ServerId> uncounted = withdrawal_in(pending.call.change).servers;
-  std::ranges::copy(pending.out_of_service, std::back_inserter(uncounted));
-  pending.roll_call.ask_daemons(mix(context_.incarnation) + pending.id.value, status, uncounted,
-                                context_, batcher_);
-  const Instant now = context_.clock.monotonic();
-  const Duration waited = now - pending.arrived_at;
-  if (pending.roll_call.daemons_yet_to_call(status).empty() || pending.is_cancelled ||
-      waited > kMostTtl || now + context_.tuning.patience * 2 >= pending.call.deadline) {
-    return;
-  }
-  pending.judge_by = context_.now() + context_.tuning.patience;
-  pending.look_after = context_.now() + std::min(waited / 4, context_.pace.between_reviews());
-}
-
-void Reconciler::take(ServerId from, const DaemonHearing& hearing) {
-  for (const auto& [id, pending] : pending_) pending->roll_call.note(from, hearing);
-}
-
-// A group that is just changing its leader is no reason to refuse, so it is given a while. So is
-// one that has yet to hear whether a copy lives. A member that is catching up passes by itself too,
-// so a drain is refused only if the harm lasts.
-bool Reconciler::awaits_better_status(PendingChange& pending) const {
-  const Change& change = pending.call.change;
-  const std::vector<GroupStatus>& groups = pending.status.groups;
-  const bool are_all_led = std::ranges::all_of(groups, &GroupStatus::led);
-  if (std::holds_alternative<Drain>(change)) {
-    const Instant until = pending.judge_by + (are_all_led ? 0ns : context_.tuning.patience);
-    pending.look_after = context_.now() + context_.pace.between_reviews();
-    return may_wait(pending, until) && !begin_change(context_.layout, change, pending.status);
-  }
-  const auto* replace = std::get_if<Replace>(&change);
-  const bool awaits_news =
-      !(replace && replace->force) && std::ranges::any_of(groups, [](const GroupStatus& group) {
-        const ownership::LastCopies& last = group.last_copies;
-        return last.unsure.count > 0 && last.stranded.count == 0;
-      });
-  const bool awaits_epoch = replace && std::ranges::any_of(groups, [](const GroupStatus& group) {
-                              return group.last_copies.promised_copy.has_value();
-                            });
-  // A new leader takes a moment to learn which members are whole.
-  const auto awaits_proof = [&] { return !check_groups(context_.layout, change, pending.status); };
-  return may_wait(pending, pending.judge_by) &&
-         (!are_all_led || awaits_news || awaits_epoch || awaits_proof());
-}
-
-void Reconciler::begin(const Pending& pending) {
-  MapLog::MapProposal proposal;
-  proposal.amend = [this, pending](const Layout& newest, auto& health) {
-    return judge(*pending, newest, health);
-  };
-  proposal.done = [this, pending](Changed changed) { conclude(pending, std::move(changed)); };
-  proposal.is_abandoned = [this, pending] { return is_abandoned(*pending); };
-  // A later try would take the log over anew, and so be as early as this one.
-  proposal.awaits_members = [this, pending, until = kNever](
-                                const Layout& newest, const consensus::Health& health) mutable {
-    until = std::min(until, context_.now() + context_.tuning.patience);
-    return context_.now() < until && has_share_left(*pending, 8) &&
-           lacks_answers(health, pending->status) &&
-           !check_map_log(newest.map(), pending->call.change, pending->status, health);
-  };
-  if (pending->call.restart_map) proposal.word_for_restart = pending->call.servers_in_newest_map;
-  log_.propose(std::move(proposal));
-}
-
-// The last quarter of the caller's time is for one more look, so that it is told the reason.
-bool Reconciler::may_wait(const PendingChange& pending, Instant until) const {
-  return context_.now() < until && has_share_left(pending, 4);
-}
-
-// Whether the caller still has more than one part in so many of its time.
-bool Reconciler::has_share_left(const PendingChange& pending, int parts) const {
-  const Instant deadline = pending.call.deadline;
-  return !pending.is_cancelled &&
-         (deadline == kNever ||
-          deadline - context_.clock.monotonic() > (deadline - pending.arrived_at) / parts);
-}
-
-// The caller's clock has gone on through any pause of this process.
-bool Reconciler::is_abandoned(const PendingChange& pending) const {
-  return pending.is_cancelled || context_.clock.monotonic() >= pending.call.deadline;
-}
-
-Result<PodMap> Reconciler::judge(PendingChange& pending, const Layout& newest,
-                                 consensus::Health map_log) const {
-  using enum PendingChange::Hitch;
-  pending.hitch = kNone;
-  pending.judged_on = newest.map().version;
-  if (sets_lists(pending.call.change)) return judge_lists(pending, newest);
-  Change change = pending.call.change;
-  const PodStatus& status = pending.status;
-  // To name a new machine shuts the old one out, which may yet turn out to have a last copy. So
-  // that comes last, and with it the stamp, by which this call would overtake itself and its
-  // repeats.
-  auto* replace = std::get_if<Replace>(&change);
-  pending.owes_machine = false;
-  if (replace && is_done_by_another_try(pending.call, newest.map())) {
-    pending.is_out_of_sets = true;
-    return newest.map();
-  }
-  pending.is_out_of_sets &= replace && newest.map().awaits_swap(replace->server);
-  pending.owes_machine = replace && !replace->only_prepares && !pending.is_out_of_sets;
-  if (pending.owes_machine) replace->only_prepares = true;
-  // The map's log puts changes in order, and each is judged without the servers of all that come
-  // before it. So if a rival has been decided since the groups were asked, they are asked again.
-  const std::vector<ServerId> out = others_out_of_service(newest.map(), change);
-  if (std::exchange(pending.out_of_service, out) != out && !planted(Bug::kDrainByStaleStatus)) {
-    pending.hitch = kStaleStatus;
-    return fail("other servers were drained or undrained while this was checked. Try again");
-  }
-  Result<PodMap> map = begin_change(newest, change, status);
-  if (!map) return map;
-  const auto* reshard = std::get_if<Reshard>(&change);
-  if (reshard && reshard->only_check_from) return newest.map();
-  const bool lacks_members = lacks_answers(map_log, status);
-  pending.roll_call.strike_unheard(map_log, withdrawal_in(change).servers);
-  if (auto spared = check_map_log(newest.map(), change, status, map_log); !spared) {
-    pending.hitch = kTooSoon;
-    pending.lacks_answers |= lacks_members;
-    return tl::unexpected(spared.error());
-  }
-  if (*map != newest.map() && is_overtaken(newest.map(), change, pending.call.made_on)) {
-    if (is_drained_by_another_try(change, newest.map())) return newest.map();
-    pending.hitch = kOvertaken;
-    return fail("{}", kOvertakenReason);
-  }
-  if (*map == newest.map()) return map;
-  // The other change may be just about to end.
-  if (auto alone = check_alone(newest.map(), change, status); !alone) {
-    pending.hitch = kTooSoon;
-    return tl::unexpected(alone.error());
-  }
-  if (pending.owes_machine) return map;
-  stamp_change(*map, newest.shape().pod, change);
-  return map;
-}
-
-// A first map only stamps the shards, and its version is the ticket of their homes. If the change
-// adds shards, a second follows the groups' decisions, so that new shards are born with their
-// homes.
-Result<PodMap> Reconciler::judge_lists(PendingChange& pending, const Layout& newest) const {
-  using enum PendingChange::Hitch;
-  const Change& change = pending.call.change;
-  PodMap map = newest.map();
-  if (pending.has_set_lists) {
-    // A group that has sealed by the version that the caller is told has thus applied the lists.
-    ++map.version;
-    return add_shards(map, newest, std::get<Reshard>(change)).map([&] { return map; });
-  }
-  const uint64_t made_on = pending.call.made_on;
-  const bool is_late = is_overtaken(map, change, made_on);
-  // An earlier try of this call may have set some of them.
-  pending.has_begun |= is_late;
-  if (auto accepted = begin_change(newest, change, {}); !accepted) return accepted;
-  if (auto fit = check_copies(map, std::get<Reshard>(change), membership_.lives(), made_on); !fit)
-    return tl::unexpected(fit.error());
-  if (is_late && !repeats_last_lists(map, change)) {
-    pending.hitch = kOvertaken;
-    return fail("{}. An earlier try may have set some of the lists", kOvertakenReason);
-  }
-  if (map.is_copying_old_lists()) {
-    pending.hitch = kTooSoon;
-    return fail(
-        "the groups are still copying the lists of an earlier release. Try again once each has a "
-        "leader; `tenure doctor` names any that has none");
-  }
-  if (gives_way(pending, newest)) {
-    pending.hitch = kTooSoon;
-    return fail("a change of servers is under way. Try again");
-  }
-  map.has_lists = true;
-  stamp_change(map, newest.shape().pod, change);
-  return map;
-}
-
-// A change of servers takes a step only if the map has stayed as it was seen. So now and then, all
-// lists that have the time leave it a pause.
-bool Reconciler::gives_way(PendingChange& pending, const Layout& newest) const {
-  const Duration patience = context_.tuning.patience;
-  const Instant until = pending.judge_by - patience / 2;
-  if (!newest.is_in_flux() || (newest.map().version / 2 + 1) % kListsBetweenPauses != 0 ||
-      context_.now() >= until || context_.clock.monotonic() + patience >= pending.call.deadline)
-    return false;
-  pending.look_after = until;
-  return true;
-}
-
-void Reconciler::conclude(const Pending& pending, Changed changed) {
-  using enum PendingChange::Hitch;
-  const auto hitch = changed.verdict == Changed::Verdict::kRefused ? pending->hitch : kNone;
-  // Each such turn means that another change has been decided, so the rivals all come to an end.
-  if (hitch == kStaleStatus) return to_look_at_.push_back(pending);
-  // Whoever is slow to answer may still be well. It is given until the failure detector misses it.
-  if (changed.verdict == Changed::Verdict::kRefused && pending->lacks_answers &&
-      may_wait(*pending, pending->give_up_at)) {
-    pending->judge_by = context_.now() + context_.tuning.patience;
-    pending->look_after = context_.now() + context_.pace.between_reviews();
-    return to_look_at_.push_back(pending);
-  }
-  if (hitch == kTooSoon && may_wait(*pending, pending->judge_by)) {
-    return to_look_at_.push_back(pending);
-  }
-  // An earlier try may be the very change that has overtaken it, so it is no refusal.
-  if (hitch == kOvertaken) {
-    changed.verdict = Changed::Verdict::kUnavailable;
-    changed.map_version = pending->judged_on;
-    changed.overtaken = true;
-  }
-  if (changed.verdict != Changed::Verdict::kDecided) return finish(pending, std::move(changed));
-  const Change& change = pending->call.change;
-  if (sets_lists(change) && !pending->has_set_lists) return set_lists(pending, std::move(changed));
-  if (std::holds_alternative<Replace>(change) && !pending->is_out_of_sets) {
-    return evict(pending, std::move(changed));
-  }
-  if (const auto* drain = std::get_if<Drain>(&change)) {
-    std::vector<ServerId> servers = unconfirmed_in(*decode<PodMap>(changed.map), *drain);
-    if (!servers.empty()) return confirm_drain(pending, changed.map_version, std::move(servers));
-  }
-  const auto* reshard = std::get_if<Reshard>(&change);
-  // The groups were formatted with the shards of map 0.
-  if (reshard && reshard->shards > 0 && !reshard->only_check_from && changed.map_version > 0)
-    return await_growth(pending, std::move(changed));
-  finish(pending, std::move(changed));
-}
-
-void Reconciler::finish(const Pending& pending, Changed changed) {
-  const std::vector<ServerId> slow = pending->roll_call.daemons_yet_to_call(pending->status);
-  if (changed.verdict == Changed::Verdict::kRefused && !slow.empty()) {
-    changed.reason += fmt::format(
-        ". The storage daemon of server {} has not called since this was asked, so its copies do "
-        "not count. If it calls seldom, give a longer --timeout",
-        slow.front());
-  }
-  if (changed.verdict == Changed::Verdict::kRefused && pending->has_begun) {
-    changed.verdict = Changed::Verdict::kUnavailable;
-  }
-  pending_.erase(pending->id);
-  pending->done(std::move(changed));
-}
-
-// A group may be changing its leader. The caller must still be told in time if it stays silent.
-bool Reconciler::is_worth_repeating(const Ruling& ruling, const PendingChange& pending) const {
-  const Instant deadline = pending.call.deadline;
-  return ruling.verdict == Ruling::Verdict::kUnanswered && deadline != kNever &&
-         !pending.is_cancelled &&
-         context_.clock.monotonic() + context_.tuning.patience * 3 / 2 < deadline;
-}
-
-void Reconciler::set_lists(const Pending& pending, Changed stamped) {
-  pending->has_begun = true;
-  const uint64_t ticket = stamped.map_version;
-  const auto ruled = [this, pending, stamped = std::move(stamped)](const Ruling& ruling) {
-    pending->has_set_lists = ruling.verdict == Ruling::Verdict::kDecided;
-    const bool adds_shards = std::get<Reshard>(pending->call.change).shards > 0;
-    if (pending->has_set_lists) return adds_shards ? begin(pending) : finish(pending, stamped);
-    if (is_worth_repeating(ruling, *pending)) return set_lists(pending, stamped);
-    finish(pending,
-           {Changed::Verdict::kUnavailable,
-            fmt::format("{}, so only some of the lists may have been set", ruling.reason)});
-  };
-  const Reshard& reshard = std::get<Reshard>(pending->call.change);
-  const std::shared_ptr<const ownership::Lists> lists(pending, &reshard.candidates);
-  if (is_abandoned(*pending)) return ruled({Ruling::Verdict::kRefused, "its time was up"});
-  if (auto accepted = splitter_.set_lists(call_ids_.next(), ticket, reshard.shards, lists, ruled);
-      !accepted) {
-    ruled({Ruling::Verdict::kRefused, accepted.error().message});
-  }
-}
-
-// Until a group has added the shards, it calls them vacant if a process with an older map asks. A
-// leader rules on lists, even on none, only once it has followed the map of their ticket.
-void Reconciler::await_growth(const Pending& pending, Changed decided) {
-  const ListsRequest none{decided.map_version};
-  const auto ruled = [this, pending, decided = std::move(decided)](const Ruling& ruling) {
-    if (ruling.verdict == Ruling::Verdict::kDecided) return finish(pending, decided);
-    if (is_worth_repeating(ruling, *pending)) return await_growth(pending, decided);
-    finish(pending, {Changed::Verdict::kUnavailable,
-                     fmt::format("the total is decided, but {}, and so may lack its new shards. "
-                                 "Repeat this once every group has a leader",
-                                 ruling.reason)});
-  };
-  if (auto accepted = splitter_.ask_every_group(call_ids_.next(), none, ruled); !accepted)
-    ruled({Ruling::Verdict::kRefused, "some group could not be asked"});
-}
-
-// A blank machine must not pass for a copy in sync, so a replacement is not decided before this.
-void Reconciler::evict(const Pending& pending, Changed decided) {
-  pending->has_begun = true;
-  const Replace& replace = std::get<Replace>(pending->call.change);
-  const DepartureRequest request{decided.map_version,
-                                 {},
-                                 replace.server,
-                                 replace.force,
-                                 pending->roll_call.unheard_copies(context_.layout.servers())};
-  const auto ruled = [this, pending, force = replace.force,
-                      decided = std::move(decided)](const Ruling& ruling) {
-    using enum Ruling::Verdict;
-    pending->is_out_of_sets =
-        ruling.verdict == kDecided || (force && ruling.verdict == kUnanswered);
-    if (pending->is_out_of_sets) {
-      return pending->owes_machine ? begin(pending) : finish(pending, decided);
-    }
-    const Instant until = ruling.verdict == kUnanswered ? pending->give_up_at : kLongAgo;
-    if (may_wait(*pending, std::max(until, pending->judge_by)))
-      return to_look_at_.push_back(pending);
-    finish(pending,
-           {Changed::Verdict::kUnavailable,
-            fmt::format("the server may still be in some set of copies in sync, since {}. No "
-                        "blank machine may take its place yet. Drain it, and try again",
-                        ruling.reason)});
-  };
-  if (is_abandoned(*pending)) return ruled({Ruling::Verdict::kRefused, "its time was up"});
-  if (replace.keeps_data) return ruled({Ruling::Verdict::kDecided});
-  if (auto accepted = splitter_.ask_every_group(call_ids_.next(), request, ruled); !accepted) {
-    ruled({Ruling::Verdict::kRefused, accepted.error().message});
-  }
-}
-
-// A list, a set or a new shard may have come to rest on the servers between the check and the
-// moment at which its group followed the drain. None can afterwards, so each group looks once more
-// then.
-void Reconciler::confirm_drain(const Pending& pending, uint64_t map_version,
-                               std::vector<ServerId> servers) {
-  pending->has_begun = true;
-  const auto ruled = [=, this](const Ruling& ruling) {
-    if (is_worth_repeating(ruling, *pending)) return confirm_drain(pending, map_version, servers);
-    const auto give_up = [=, this](std::string_view outcome) {
-      finish(pending, {Changed::Verdict::kUnavailable,
-                       fmt::format("{}, so stop no server: the drain {}", ruling.reason, outcome)});
-    };
-    if (ruling.verdict == Ruling::Verdict::kUnanswered) return give_up("is not confirmed");
-    const bool stands = ruling.verdict == Ruling::Verdict::kDecided;
-    const auto amend = [=, this](const Layout& newest, const consensus::Health&) -> Result<PodMap> {
-      if (stands) return with_drain_confirmed(newest.map(), servers, map_version);
-      return with_drain_called_off(newest.map(), servers, map_version, context_.clock.time());
-    };
-    log_.propose({amend, [=, this](Changed changed) {
-                    if (stands) return finish(pending, std::move(changed));
-                    const bool is_over = changed.verdict == Changed::Verdict::kDecided;
-                    give_up(is_over ? "has been called off" : "is not confirmed");
-                  }});
-  };
-  const DepartureRequest request{
-      .map_version = map_version,
-      .unheard = pending->roll_call.unheard_copies(context_.layout.servers()),
-      .drained = servers,
-      .min_copies = context_.tuning.min_copies};
-  if (auto accepted = splitter_.ask_every_group(call_ids_.next(), request, ruled); !accepted)
-    finish(pending, {Changed::Verdict::kUnavailable, accepted.error().message});
-}
 
 void Reconciler::beat(bool leads_cell, const memory::HostInfo& own_memory) {
-  for (const Pending& pending : std::exchange(to_look_at_, {})) {
-    if (context_.now() < pending->look_after) {
-      to_look_at_.push_back(pending);
-      continue;
-    }
-    needs_status(pending->call.change, context_.layout) ? look_at(pending) : begin(pending);
-  }
+  look_at_pending();
   is_first_ = leads_cell && ring_.proxy_for(CellId(0)) == context_.self;
   const bool stands_in = stand_in_.beat(map_replica_watch_.status());
   map_replica_watch_.beat(is_first_ || stands_in, own_memory);
@@ -577,12 +76,17 @@ bool Reconciler::is_in_charge() const {
 void Reconciler::carry_on_with(PodStatus status, std::vector<ServerId> lost_spares, bool spreads,
                                bool is_in_charge) {
   TENURE_CHECK(busy_);
-  const uint64_t seen = context_.layout.map().version;
+  const uint64_t seen = context_.layout.map().last_change_but_homes();
+  // Each look costs every leader a pass over its shards, and copies may take hours to fill.
+  const bool awaits_fills = std::ranges::any_of(status.groups, [](const GroupStatus& group) {
+    return group.copy_moves && group.copy_moves->unfilled.count > 0;
+  });
+  rest_ = awaits_fills ? context_.tuning.patience : context_.tuning.timeout;
   const auto removable = std::make_shared<std::vector<ServerId>>();
   const auto amend = [=, status = std::move(status), lost_spares = std::move(lost_spares)](
                          const Layout& newest, const consensus::Health& health) {
     removable->clear();
-    if (newest.map().version != seen) return newest.map();
+    if (newest.map().last_change_but_homes() != seen) return newest.map();
     Progress progress =
         is_in_charge ? carry_on(newest, status, health.memories) : Progress{newest.map()};
     PodMap& map = progress.map;
@@ -599,17 +103,18 @@ void Reconciler::carry_on_with(PodStatus status, std::vector<ServerId> lost_spar
   // nothing.
   log_.propose({amend, [=, this](const Changed& changed) {
                   const bool is_as_seen =
-                      changed.verdict == Changed::Verdict::kDecided && changed.map_version == seen;
+                      changed.verdict == Changed::Verdict::kDecided &&
+                      decode<PodMap>(changed.map)->last_change_but_homes() == seen;
                   is_as_seen && !removable->empty() ? retire(*removable, seen) : rest();
                 }});
 }
 
-// A retirement lasts until the next map, so only that map may remove the servers. If a group
-// refuses, the next look at the status shows the others' retirements, and ends them.
+// A retirement lasts until the next change but of homes, so only that may remove the servers. If a
+// group refuses, the next look at the status shows the others' retirements, and ends them.
 void Reconciler::retire(std::vector<ServerId> servers, uint64_t map_version) {
   const auto remove = [=](const Layout& newest, const consensus::Health&) {
     PodMap map = newest.map();
-    if (map.version == map_version) remove_servers(map, servers);
+    if (map.last_change_but_homes() == map_version) remove_servers(map, servers);
     return map;
   };
   const auto ruled = [=, this](const Ruling& ruling) {
@@ -623,7 +128,7 @@ void Reconciler::retire(std::vector<ServerId> servers, uint64_t map_version) {
 
 void Reconciler::rest() {
   busy_ = false;
-  look_after_ = context_.now() + context_.tuning.timeout;
+  look_after_ = context_.now() + rest_;
 }
 
 }  // namespace tenure::pod

@@ -63,6 +63,8 @@ class Reconciler {
   };
   using Pending = std::shared_ptr<PendingChange>;
 
+  // In reconciler_calls.cc.
+  void look_at_pending();
   void look_at(const Pending& pending);
   void await_daemons(PendingChange& pending, const PodStatus& status);
   bool awaits_better_status(PendingChange& pending) const;
@@ -74,13 +76,15 @@ class Reconciler {
                        consensus::Health map_log) const;
   void conclude(const Pending& pending, Changed changed);
   Result<PodMap> judge_lists(PendingChange& pending, const Layout& newest) const;
+  void finish(const Pending& pending, Changed changed);
+
+  // In reconciler_rulings.cc.
   bool is_worth_repeating(const Ruling& ruling, const PendingChange& pending) const;
-  bool gives_way(PendingChange& pending, const Layout& newest) const;
   void set_lists(const Pending& pending, Changed stamped);
   void await_growth(const Pending& pending, Changed decided);
   void evict(const Pending& pending, Changed decided);
   void confirm_drain(const Pending& pending, uint64_t map_version, std::vector<ServerId> servers);
-  void finish(const Pending& pending, Changed changed);
+
   void announce_machine();
   bool is_time_to_spread();
   bool is_in_charge() const;
@@ -104,6 +108,7 @@ class Reconciler {
   const std::string address_ = context_.layout.map().servers[context_.self.value].address;
   Instant announce_after_ = kLongAgo;
   bool busy_ = false;
+  Duration rest_{};  // Between the present look and the next.
   Instant look_after_ = kLongAgo;
   Instant spread_after_ = kLongAgo;
   MapReplicaWatch map_replica_watch_{context_, log_};

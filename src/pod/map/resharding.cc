@@ -23,7 +23,8 @@ Result<> check_servers(const PodMap& map, const ownership::Lists& lists,
   return {};
 }
 
-// Candidates are drawn among the first servers, whatever has become of those.
+// Candidates are drawn among the first servers, whatever has become of those. The groups put others
+// in the places of any that are leaving or removed.
 Result<> check_drawn(const Layout& layout, const Reshard& reshard) {
   const PodMap& map = layout.map();
   const ownership::Roster roster = roster_of(map);
@@ -32,7 +33,9 @@ Result<> check_drawn(const Layout& layout, const Reshard& reshard) {
   for (const uint32_t shard : reshard.candidates.keys) {
     if (shard < reshard.shards) has_list[shard] = true;
   }
-  const auto is_in_service = [&](ServerId id) { return roster.is_in_service(id); };
+  const auto is_in_service = [&](ServerId id) {
+    return roster.is_in_service(id) || !map.stays(id);
+  };
   // Its old machine may still run, and would take the new shard's writes with it.
   const auto is_being_replaced = [&](ServerId id) {
     return map.awaits_swap(id) && !map.awaits_new_machine(id);
@@ -44,9 +47,8 @@ Result<> check_drawn(const Layout& layout, const Reshard& reshard) {
     if (std::ranges::any_of(drawn, is_in_service) && std::ranges::none_of(drawn, is_being_replaced))
       continue;
     return fail(
-        "the candidates that are drawn for some new shards, such as {}, are all leaving or "
-        "removed, "
-        "or drained, or one is being replaced. Wait for that to end, or give others in the same "
+        "the candidates that are drawn for some new shards, such as {}, are all drained, or "
+        "one is being replaced. Wait for that to end, or give others in the same "
         "command: `tenure shards --total {} {}-{}=SERVERS`",
         shard, reshard.shards, first, reshard.shards - 1);
   }

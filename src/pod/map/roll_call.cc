@@ -26,7 +26,11 @@ void RollCall::ask_daemons(uint64_t id, const PodStatus& status,
                            Batcher& batcher) {
   id_ = id;
   for (const ServerStatus& server : status.servers) {
-    if (std::ranges::count(uncounted, server.id) > 0) continue;
+    // It may have been asked before it was drained, and could now never be heard.
+    if (std::ranges::count(uncounted, server.id) > 0) {
+      daemons_.erase(server.id);
+      continue;
+    }
     Daemon& daemon = daemons_.try_emplace(server.id, Daemon{context.now()}).first->second;
     if (daemon.is_heard || !server.daemon || !server.daemon->is_calling()) continue;
     daemon.needs_connection |=

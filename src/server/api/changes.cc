@@ -158,7 +158,7 @@ int longest_list_in(const Request& request) {
 
 // The last format that gave the pod map a new field. Whoever reads that format can read the map.
 constexpr uint32_t kFormatOfMap = 5;
-static_assert(std::tuple_size_v<decltype(pod::PodMap().fields())> == 21,
+static_assert(std::tuple_size_v<decltype(pod::PodMap().fields())> == 23,
               "Set kFormatOfMap to kNewestFormat, and give programs that step in the changelog.");
 
 }  // namespace

@@ -93,6 +93,14 @@ void describe(v1::StatusResponse::Group& out, const pod::GroupStatus& group,
     last.set_shards(shards.count);
     last.set_shard(shards.first);
   }
+  if (const auto& moves = group.copy_moves) {
+    v1::StatusResponse::CopyMoves& left = *out.mutable_copy_moves();
+    left.set_homes_to_replace(moves->homes_to_replace);
+    left.set_sets_with_removed(moves->sets_with_removed);
+    left.set_unfilled_shards(moves->unfilled.count);
+    left.set_unfilled_shard(moves->unfilled.first);
+    if (moves->unfilled_home) left.set_unfilled_home(moves->unfilled_home->value);
+  }
   fill(out.mutable_holds_removal_of(), pod::removals_held_by(group, layout, status));
   out.set_leader(group.leader ? static_cast<int32_t>(group.leader->value) : -1);
   out.set_ballot(group.ballot);

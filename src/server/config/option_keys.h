@@ -57,6 +57,8 @@ void for_each_option(Visit visit, Options&... options) {
       K{"pod", "min_copies",
         "The fewest copies in sync that a drain, or dropping dead servers, leaves a shard", 1, 16},
       options.min_copies...);
+  visit(K{"pod", "max_fills", "Copies that removals and rebalances fill at once at each server", 1},
+        options.max_fills...);
   visit(K{"pod", "groups", "Fewer groups fail over sooner; 0: chosen to suit the pod"},
         options.groups...);
   visit(K{"pod", "groups_per_cell", "In place of groups, for the same number in every cell"},

@@ -45,6 +45,7 @@ struct PodOptions {
   uint32_t failback_after_ms = 0;
   // As in pod::Tuning. It concerns only daemons that say that they keep their sets.
   uint32_t min_copies = 2;
+  uint32_t max_fills = 128;  // As in pod::Tuning.
   // A server loses its shards when its storage daemon dies, and not only when its process does: in
   // 57 to 70 ms for 25 of 48, with a ttl of 50. Off, since no server is then a primary until its
   // daemon calls KeepAlive. Turn it on once every daemon does (journal/keepalive.md).

@@ -64,6 +64,7 @@ struct PodFile {
     tuning.failback_after = options.failback_after_ms * 1ms;
     tuning.keepalive = options.keepalive;
     tuning.min_copies = options.min_copies;
+    tuning.max_fills = options.max_fills;
     return tuning;
   }
 };

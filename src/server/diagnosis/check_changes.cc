@@ -63,6 +63,49 @@ void look_at_removals(std::vector<Finding>& findings, const v1::StatusResponse& 
 
 }  // namespace
 
+uint64_t count_unfilled_shards(const v1::StatusResponse& status) {
+  uint64_t count = 0;
+  for (const Group& group : status.groups()) count += group.copy_moves().unfilled_shards();
+  return count;
+}
+
+std::optional<Finding> find_removal_held_by_copies(const v1::StatusResponse& status) {
+  const auto is_down = [&](uint32_t id) {
+    return std::cmp_less(id, status.servers_size()) && !status.servers(id).process_up();
+  };
+  // A shard that waits for a server which is down is the one to name.
+  const auto urgency = [&](const Group& group) {
+    const auto& moves = group.copy_moves();
+    return std::tuple(moves.unfilled_shards() > 0, moves.has_unfilled_home(),
+                      is_down(moves.unfilled_home()));
+  };
+  const uint64_t count = count_unfilled_shards(status);
+  if (count == 0) return std::nullopt;
+  const auto& moves = std::ranges::max_element(status.groups(), {}, urgency)->copy_moves();
+  const uint32_t shard = moves.unfilled_shard();
+  const uint32_t home = moves.unfilled_home();
+  const std::string leaving = ranges(servers_where(
+      status, [](const Server& server) { return server.standing() == v1::STANDING_LEAVING; }));
+  std::string way_on = fmt::format(
+      "Shard {0} has no new home yet. If too few servers stay, give it fewer with `tenure shards "
+      "{0}=SERVERS`.",
+      shard);
+  if (moves.has_unfilled_home() && is_down(home)) {
+    way_on = fmt::format("Shard {} needs server {}, which is down: start it, or remove it too.",
+                         shard, home);
+  } else if (moves.has_unfilled_home()) {
+    way_on = fmt::format(
+        "The storage daemon of shard {}'s primary has yet to fill server {} and add it to the set. "
+        "If no daemon does that, start one that follows the homes.",
+        shard, home);
+  }
+  return Finding{
+      Severity::kWarning, fmt::format("the removal waits for new copies of {} shards", count),
+      fmt::format("{0} `tenure server remove {1} --force` goes on with fewer copies, and "
+                  "`tenure server undrain {1}` calls the removal off.",
+                  way_on, leaving)};
+}
+
 std::optional<Finding> find_removal_held_by_history(const v1::StatusResponse& status) {
   for (const Group& group : status.groups()) {
     if (group.holds_removal_of().empty()) continue;
@@ -119,6 +162,7 @@ std::optional<Finding> find_removal_held_by_history(const v1::StatusResponse& st
 
 void look_at_changes(std::vector<Finding>& findings, const v1::StatusResponse& status) {
   if (const auto held = find_removal_held_by_history(status)) findings.push_back(*held);
+  if (const auto held = find_removal_held_by_copies(status)) findings.push_back(*held);
   look_at_moves(findings, status);
   look_at_removals(findings, status);
 }

@@ -32,5 +32,8 @@ std::vector<Finding> diagnose(const v1::StatusResponse& status);
 
 // That of servers which are down, and may have history that a group lacks.
 std::optional<Finding> find_removal_held_by_history(const v1::StatusResponse& status);
+// Empty unless some shards' sets are not yet full without the servers that are leaving.
+std::optional<Finding> find_removal_held_by_copies(const v1::StatusResponse& status);
+uint64_t count_unfilled_shards(const v1::StatusResponse& status);
 
 }  // namespace tenure

@@ -1,0 +1,43 @@
+# Moving copies
+
+## The problem
+
+A trial of 0.5.0 as a storage team would use it could not retire a rack. Two planned removals exited with 0 and left a quarter of the shards on one copy, and a new rack stayed empty.
+A removed server also stayed in every set, so a primary whose other copies had restarted waited for it for good.
+
+[Homes](homes.md) gave the pod a place to say where a copy belongs. This entry has the rules by which the pod moves them itself, which are rule 7 of [the design](copies.md).
+
+## The rules
+
+1. A home on a server that is leaving or removed is replaced, by the rule of `HomePicker`.
+2. A removed server leaves every set that has another member.
+3. A server that was up when it was told to leave stays until its shards' sets are full without it, unless the operator forces it.
+
+The first two are conditions and not steps. Each leader looks for rows that break them, a slice at a time, and keeps nothing else. So one piece of code covers a removal, a change of leader, a recovery that brings old sets back,
+and a pod that an earlier release left with removed servers in its sets. A pod that has never lost a server makes no pass at all.
+
+## Options that lost
+
+| Option | Why it lost |
+|---|---|
+| Take the server out of the sets in the records before the roster, so that the roster proves it | It needs a second case for shards that are added later, a third for recoveries and a fourth for old logs. A removed server is dead in every view, so it does no harm for the epoch that it lingers |
+| Derive the change of sets from the roster, as a view derives an excusal | An old roster must decide what it did, so it would be a new kind of record, and one that a hole in the log makes ambiguous. Evictions already said exactly this |
+| Let the pod's own homes become the set where no daemon has begun | The removal would then end at once in a pod without daemons, but a server without the data would be a candidate |
+| Wait for new copies of a server that is down, too | It is no copy, so its going makes no shard shorter. And a primary that waits for all members would never fill anything, so the removal could not end |
+| Ask whether the server is up at each look, and not once | A leaver that reboots would then be removed in mid-copy |
+| Let `--force` give up a last copy in a removal | In 0.5.0 that flag gave up only history, and it is now also the way on for a pod whose daemons fill nothing. A script that has it must not lose a shard |
+| New homes in a pod with `sets = false` | They would be candidates at once, and only the operator knows which servers can reach the data. `rebalance --copies` shows them first |
+| If the best new home is at its limit, take the next best | The servers that fill fastest would end up with the most copies |
+| Let each leader even out its own group | By calculation, the draw leaves each server about 17 homes off its share in each of the default pod's 48 groups, and about 120 in the whole pod. So the groups would move about 16,000 copies where 2,300 even the pod. The command lists the whole pod, and so plans the fewest |
+
+The price of the last choice is that a rebalance stops when its command does. It keeps no state, so a repeat goes on.
+
+## Homes that come back to back
+
+Every change of homes takes a map for its ticket, and every step of a removal needed a map that stayed as it was seen. On slow disks a stream of homes therefore held a removal up for good.
+The first remedy had made every sixteenth change wait. Now the map records which versions did nothing but give out tickets, and the steps and the retirements go by the last other one. The pause is deleted.
+
+## A roll call that never ended
+
+With `keepalive`, a change of servers waits for the next call of every storage daemon whose copies it counts on. It does not ask the daemons of drained servers. But it went on waiting for one that it had asked before that server was drained,
+for up to a minute, since the daemon was on time and could now never be heard. That needs a daemon which hangs during the first look and is back for the second, and a drain in between. `RollCalls` sets that scene, and a drained server now leaves the roll.

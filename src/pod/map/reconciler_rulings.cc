@@ -1,0 +1,119 @@
+// The steps of an operator's call that the groups decide, after its first map.
+
+#include "pod/map/drains.h"
+#include "pod/map/reconciler.h"
+
+namespace tenure::pod {
+
+// A group may be changing its leader. The caller must still be told in time if it stays silent.
+bool Reconciler::is_worth_repeating(const Ruling& ruling, const PendingChange& pending) const {
+  const Instant deadline = pending.call.deadline;
+  return ruling.verdict == Ruling::Verdict::kUnanswered && deadline != kNever &&
+         !pending.is_cancelled &&
+         context_.clock.monotonic() + context_.tuning.patience * 3 / 2 < deadline;
+}
+
+void Reconciler::set_lists(const Pending& pending, Changed stamped) {
+  pending->has_begun = true;
+  const uint64_t ticket = stamped.map_version;
+  const auto ruled = [this, pending, stamped = std::move(stamped)](const Ruling& ruling) {
+    pending->has_set_lists = ruling.verdict == Ruling::Verdict::kDecided;
+    const bool adds_shards = std::get<Reshard>(pending->call.change).shards > 0;
+    if (pending->has_set_lists) return adds_shards ? begin(pending) : finish(pending, stamped);
+    if (is_worth_repeating(ruling, *pending)) return set_lists(pending, stamped);
+    finish(pending,
+           {Changed::Verdict::kUnavailable,
+            fmt::format("{}, so only some of the lists may have been set", ruling.reason)});
+  };
+  const Reshard& reshard = std::get<Reshard>(pending->call.change);
+  const std::shared_ptr<const ownership::Lists> lists(pending, &reshard.candidates);
+  if (is_abandoned(*pending)) return ruled({Ruling::Verdict::kRefused, "its time was up"});
+  if (auto accepted = splitter_.set_lists(call_ids_.next(), ticket, reshard.shards, lists, ruled);
+      !accepted) {
+    ruled({Ruling::Verdict::kRefused, accepted.error().message});
+  }
+}
+
+// Until a group has added the shards, it calls them vacant if a process with an older map asks. A
+// leader rules on lists, even on none, only once it has followed the map of their ticket.
+void Reconciler::await_growth(const Pending& pending, Changed decided) {
+  const ListsRequest none{decided.map_version};
+  const auto ruled = [this, pending, decided = std::move(decided)](const Ruling& ruling) {
+    if (ruling.verdict == Ruling::Verdict::kDecided) return finish(pending, decided);
+    if (is_worth_repeating(ruling, *pending)) return await_growth(pending, decided);
+    finish(pending, {Changed::Verdict::kUnavailable,
+                     fmt::format("the total is decided, but {}, and so may lack its new shards. "
+                                 "Repeat this once every group has a leader",
+                                 ruling.reason)});
+  };
+  if (auto accepted = splitter_.ask_every_group(call_ids_.next(), none, ruled); !accepted)
+    ruled({Ruling::Verdict::kRefused, "some group could not be asked"});
+}
+
+// A blank machine must not pass for a copy in sync, so a replacement is not decided before this.
+void Reconciler::evict(const Pending& pending, Changed decided) {
+  pending->has_begun = true;
+  const Replace& replace = std::get<Replace>(pending->call.change);
+  const DepartureRequest request{decided.map_version,
+                                 {},
+                                 replace.server,
+                                 replace.force,
+                                 pending->roll_call.unheard_copies(context_.layout.servers())};
+  const auto ruled = [this, pending, force = replace.force,
+                      decided = std::move(decided)](const Ruling& ruling) {
+    using enum Ruling::Verdict;
+    pending->is_out_of_sets =
+        ruling.verdict == kDecided || (force && ruling.verdict == kUnanswered);
+    if (pending->is_out_of_sets) {
+      return pending->owes_machine ? begin(pending) : finish(pending, decided);
+    }
+    const Instant until = ruling.verdict == kUnanswered ? pending->give_up_at : kLongAgo;
+    if (may_wait(*pending, std::max(until, pending->judge_by)))
+      return to_look_at_.push_back(pending);
+    finish(pending,
+           {Changed::Verdict::kUnavailable,
+            fmt::format("the server may still be in some set of copies in sync, since {}. No "
+                        "blank machine may take its place yet. Drain it, and try again",
+                        ruling.reason)});
+  };
+  if (is_abandoned(*pending)) return ruled({Ruling::Verdict::kRefused, "its time was up"});
+  if (replace.keeps_data) return ruled({Ruling::Verdict::kDecided});
+  if (auto accepted = splitter_.ask_every_group(call_ids_.next(), request, ruled); !accepted) {
+    ruled({Ruling::Verdict::kRefused, accepted.error().message});
+  }
+}
+
+// A list, a set or a new shard may have come to rest on the servers between the check and the
+// moment at which its group followed the drain. None can afterwards, so each group looks once more
+// then.
+void Reconciler::confirm_drain(const Pending& pending, uint64_t map_version,
+                               std::vector<ServerId> servers) {
+  pending->has_begun = true;
+  const auto ruled = [=, this](const Ruling& ruling) {
+    if (is_worth_repeating(ruling, *pending)) return confirm_drain(pending, map_version, servers);
+    const auto give_up = [=, this](std::string_view outcome) {
+      finish(pending, {Changed::Verdict::kUnavailable,
+                       fmt::format("{}, so stop no server: the drain {}", ruling.reason, outcome)});
+    };
+    if (ruling.verdict == Ruling::Verdict::kUnanswered) return give_up("is not confirmed");
+    const bool stands = ruling.verdict == Ruling::Verdict::kDecided;
+    const auto amend = [=, this](const Layout& newest, const consensus::Health&) -> Result<PodMap> {
+      if (stands) return with_drain_confirmed(newest.map(), servers, map_version);
+      return with_drain_called_off(newest.map(), servers, map_version, context_.clock.time());
+    };
+    log_.propose({amend, [=, this](Changed changed) {
+                    if (stands) return finish(pending, std::move(changed));
+                    const bool is_over = changed.verdict == Changed::Verdict::kDecided;
+                    give_up(is_over ? "has been called off" : "is not confirmed");
+                  }});
+  };
+  const DepartureRequest request{
+      .map_version = map_version,
+      .unheard = pending->roll_call.unheard_copies(context_.layout.servers()),
+      .drained = servers,
+      .min_copies = context_.tuning.min_copies};
+  if (auto accepted = splitter_.ask_every_group(call_ids_.next(), request, ruled); !accepted)
+    finish(pending, {Changed::Verdict::kUnavailable, accepted.error().message});
+}
+
+}  // namespace tenure::pod
