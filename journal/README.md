@@ -27,7 +27,7 @@ Older entries use [older words](names.md#old-words-and-new). No entry is removed
 | Subject | Entries |
 |---|---|
 | Where we started | [Why this needs several machines](why-several-machines.md) · [The baseline](baseline.md) |
-| Safe by default | [One release at a time](one-release-at-a-time.md) · [Safe defaults](safe-defaults.md) · [Watermarks](watermarks.md) · [The operator's word](operators-word.md) · [Telling machines apart](machines.md) |
+| Safe by default | [One release at a time](one-release-at-a-time.md) · [Switching releases](switching-releases.md) · [Safe defaults](safe-defaults.md) · [Watermarks](watermarks.md) · [The operator's word](operators-word.md) · [Telling machines apart](machines.md) |
 | Format 3 | **[The records and messages](records-and-messages.md)** · [Candidates in the log](candidates-in-the-log.md) |
 | Failover by the server | [Views](views.md) · [Packed columns](packed-columns.md) · [Watch pages](watch-pages.md) · [Folding clients](folding-clients.md) · [Fewer groups](fewer-groups.md) · [Starting 1,000 daemons](runs-in-batches.md) · [Where their time goes](crowded-thousand.md) · [The figures](redesign-figures.md) |
 | Liveness | [Rounds](rounds.md) · [One rule for leading](one-rule-for-leading.md) · [One rule for delivery](delivery.md) · [Pulses](pulses.md) · [What it still misses](liveness-misses.md) |

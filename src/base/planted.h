@@ -170,6 +170,7 @@ enum class Bug {
   kOnlookerKeepsPlace,   // An outsider that leads nothing never yields the spare place.
   kSlowJudgeIsBlind,     // A judge whose own memories are slow gives no verdict on a dark cell.
   kVerdictOutlastsCut,   // What a judge found behind a cut still counts when that has healed.
+  kNoFence,              // A later generation in a key stops neither a grant nor an old process.
   kIgnoreKeptMap,        // A process starts from its first files, whatever map it has kept.
   kReadNewestRecord,     // Over full disks, the newest record that is found counts as decided.
   kIgnoreWatermark,      // A takeover adopts less than its process knows to be decided.

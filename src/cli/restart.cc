@@ -1,6 +1,7 @@
+#include "cli/restart.h"
+
 #include <numeric>
 
-#include "cli/changing.h"
 #include "cli/remote/status_lag.h"
 #include "cli/remote/text.h"
 #include "pod/calls.h"
@@ -8,13 +9,9 @@
 #include "server/diagnosis/diagnosis.h"
 
 namespace tenure::cli::restart_command {
-namespace {
 
 using Status = v1::StatusResponse;
 
-constexpr Duration kUsualLength = 1min;
-
-// Returns once every group goes by it.
 Result<Status> announce(Changing& changing, uint64_t length_ms) {
   v1::ChangeRequest request;
   request.mutable_restart()->set_for_ms(length_ms);
@@ -22,6 +19,26 @@ Result<Status> announce(Changing& changing, uint64_t length_ms) {
     return changing.await(decided.map_version(), [](const Status&) { return ""; });
   });
 }
+
+Result<Status> await_servers(Changing& changing, std::vector<uint32_t>& awaited) {
+  StatusLag lag;
+  const auto lacking = [&](const Status& status) -> std::string {
+    std::vector<uint32_t> all(status.servers_size());
+    std::iota(all.begin(), all.end(), 0);
+    if (!lag.is_past(status, all)) return "a process that has just stopped would not show yet";
+    if (status.restart_left_ms() == 0) return {};
+    awaited.clear();
+    for (const Status::Server& server : status.servers()) {
+      if (server.awaited_in_restart()) awaited.push_back(server.id());
+    }
+    return awaited.empty() ? "" : fmt::format("shards wait for {}", name_all("server", awaited));
+  };
+  return changing.await(0, lacking);
+}
+
+namespace {
+
+constexpr Duration kUsualLength = 1min;
 
 Result<std::string> begin(Changing& changing, uint64_t length_ms) {
   return announce(changing, length_ms).and_then([](const Status& status) -> Result<std::string> {
@@ -35,36 +52,27 @@ Result<std::string> begin(Changing& changing, uint64_t length_ms) {
 }
 
 Result<std::string> end(Changing& changing) {
-  StatusLag lag;
   std::vector<uint32_t> awaited;
-  const auto lacking = [&](const Status& status) -> std::string {
-    std::vector<uint32_t> all(status.servers_size());
-    std::iota(all.begin(), all.end(), 0);
-    if (!lag.is_past(status, all)) return "a process that has just stopped would not show yet";
-    if (status.restart_left_ms() == 0) return {};
-    awaited.clear();
-    for (const Status::Server& server : status.servers()) {
-      if (server.awaited_in_restart()) awaited.push_back(server.id());
-    }
-    return awaited.empty() ? "" : fmt::format("shards wait for {}", name_all("server", awaited));
-  };
-  return changing.await(0, lacking).and_then([&](const Status& status) -> Result<std::string> {
-    if (!awaited.empty()) {
-      return fail(
-          "the restart is over, and the shards of {} could not wait any longer. See `tenure "
-          "doctor`",
-          name_all("server", awaited));
-    }
-    if (status.restart_ran_out()) {
-      return fail(
-          "the time for the restart ran out, so the shards of any server that was late have moved. "
-          "See `tenure doctor`, and then run `tenure restart end --now` and `tenure rebalance`");
-    }
-    if (status.restart_left_ms() == 0) return "No restart is under way.";
-    return announce(changing, 0).map([](const Status&) {
-      return std::string("Every server has its shards back, and shards fail over again.");
-    });
-  });
+  return await_servers(changing, awaited)
+      .and_then([&](const Status& status) -> Result<std::string> {
+        if (!awaited.empty()) {
+          return fail(
+              "the restart is over, and the shards of {} could not wait any longer. See `tenure "
+              "doctor`",
+              name_all("server", awaited));
+        }
+        if (status.restart_ran_out()) {
+          return fail(
+              "the time for the restart ran out, so the shards of any server that was late have "
+              "moved. "
+              "See `tenure doctor`, and then run `tenure restart end --now` and `tenure "
+              "rebalance`");
+        }
+        if (status.restart_left_ms() == 0) return "No restart is under way.";
+        return announce(changing, 0).map([](const Status&) {
+          return std::string("Every server has its shards back, and shards fail over again.");
+        });
+      });
 }
 
 Command::Run define(CLI::App& command) {

@@ -24,6 +24,7 @@ struct Settings {
   PodId pod;
   GroupId group;
   ServerId self;
+  uint64_t generation = 0;  // For the keys of its grants.
   uint32_t replicas = 0;
   std::vector<Site> cell;         // Every memory that the group may use.
   std::vector<ServerId> removed;  // From the pod, and so silent for good.

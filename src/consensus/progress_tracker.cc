@@ -119,7 +119,7 @@ std::optional<Ballot> ProgressTracker::tend(bool won) {
     } else if (is_due && environment_.contact(progress.memory) != Contact::kSilent) {
       TENURE_CHECK(!progress.scrub);
       const bool just_back = progress.attempt > 0;
-      const memory::Key key{ballot_.value, progress.attempt++};
+      const memory::Key key{ballot_.value, progress.attempt++, environment_.settings().generation};
       progress.replica = std::make_unique<Replica>(environment_, progress.memory, incarnation, key);
       progress.scrub =
           std::make_unique<Scrub>(environment_, *progress.replica, progress.memory, just_back);

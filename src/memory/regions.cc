@@ -1,6 +1,7 @@
 #include "memory/regions.h"
 
 #include "base/check.h"
+#include "base/planted.h"
 
 namespace tenure::memory {
 namespace {
@@ -183,7 +184,7 @@ Status Regions::check(const Grant& grant) const {
   const Key last = highest.value_or(Key{});
   if (grant.incarnation != incarnation_ ||
       std::tie(grant.key.major, grant.key.minor) <= std::tie(last.major, last.minor) ||
-      grant.key.generation < last.generation) {
+      (grant.key.generation < last.generation && !planted(Bug::kNoFence))) {
     return Status::kRefused;
   }
   if (!highest && store_.spaces() >= kMaxSpaces) return Status::kInvalid;

@@ -387,6 +387,7 @@ struct LogCall {
 
 // A part of a group's decided log, for a backup.
 struct LogPiece {
+  // The `tenure` of another release reads it before an upgrade, so it only gains fields.
   Bytes entries;  // None if the history from here to `next` is lost.
   consensus::Position next;
   consensus::Position end;  // Beyond every record that had been reported when the call began.
@@ -395,7 +396,8 @@ struct LogPiece {
   bool may_end_early = false;
   // Most members lack that history, but one that does not answer may have it.
   bool may_be_elsewhere = false;
-  TENURE_FIELDS(entries, next, end, forks, may_end_early, may_be_elsewhere)
+  consensus::Position last_checkpoint;
+  TENURE_FIELDS(entries, next, end, forks, may_end_early, may_be_elsewhere, last_checkpoint)
 };
 
 }  // namespace tenure::pod

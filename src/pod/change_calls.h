@@ -2,6 +2,7 @@
 #pragma once
 
 #include "pod/calls.h"
+#include "pod/generation.h"
 
 namespace tenure::pod {
 
@@ -64,6 +65,10 @@ struct Restart {
 
   Duration length{};  // 0: the restart is over.
   WallTime at;        // Set by the process that takes the call.
+  // If not 0, the processes make way for those of this protocol, within a restart that has been
+  // announced already.
+  uint16_t protocol = 0;
+  std::optional<Switch> switches;  // Set by the process that takes the call.
 };
 
 // Changes what is given, and leaves the rest. No drawn candidate changes with it.

@@ -50,7 +50,7 @@ Instant Node::Parts::end_step() {
     memories.flush();
     batcher.flush();
   } while (batcher.receive_local() || news() != news_seen_);
-  due = clock.to_monotonic(std::min({due, more_to_send, plan_next_beat()}));
+  due = clock.to_monotonic(std::min({due, more_to_send, plan_next_beat(), switch_watch.advance()}));
   pulser.end_step(due, clock.offset());
   return due;
 }

@@ -11,6 +11,7 @@
 #include "pod/map/map_check.h"
 #include "pod/map/reconciler.h"
 #include "pod/map/recovery_gate.h"
+#include "pod/map/switching.h"
 #include "pod/node.h"
 #include "pod/serving/daemon_stream.h"
 #include "pod/wait_keeper.h"
@@ -110,6 +111,7 @@ struct Node::Parts {
   MapCheck map_check{context, map_log};
   Reconciler reconciler{context, membership, call_ids, ring, splitter, map_log, batcher};
   RecoveryGate recovery_gate{context, call_ids, splitter, map_check, map_cache};
+  SwitchWatch switch_watch{context, memories, observer};
   WaitKeeper wait_keeper{context, observer, waits, map_log};
 
  private:

@@ -7,6 +7,7 @@
 
 #include "base/label.h"
 #include "base/time.h"
+#include "pod/generation.h"
 #include "pod/record_format.h"
 
 namespace tenure::pod {
@@ -35,9 +36,10 @@ struct Shape {
   uint32_t format = kNewestFormat;            // That of the release which formatted the pod.
   uint32_t draw_rule = 1;                     // See ownership::Candidates.
   uint32_t ancestors_format = kNewestFormat;  // That of the first pod of its lineage. 0: unknown.
+  uint16_t protocol = kFirstProtocol;         // That of the release which formatted the pod.
 };
 
-// How a pod paces itself. Only `rollbacks` and the two versions of the map bear on safety.
+// How a pod paces itself. Only `rollbacks`, `machine` and `generation` bear on safety.
 struct Tuning {
   Duration heartbeat = 10ms;
   // Silence after which a process counts as dead.
@@ -78,6 +80,8 @@ struct Tuning {
   size_t first_quota = 360'000;
   // The number of the machine that this process runs on: see PodMap::Machine.
   uint64_t machine = 0;
+  // This process's, for all of its run. See ReleaseWait.
+  Generation generation;
   // Of this process, for Status. It rides in every beat, so it must be short.
   std::string_view program_version;
 };

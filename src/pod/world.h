@@ -10,6 +10,7 @@
 
 #include "base/event.h"
 #include "memory/verbs.h"
+#include "pod/generation.h"
 #include "pod/health.h"
 
 namespace tenure::pod {
@@ -78,6 +79,8 @@ class Observer {
   virtual void on_map_forgotten() = 0;
   // Likewise, and its own server is among them. What it knows may be the last copy, and must stay.
   virtual void on_left_out_of_map() { on_map_forgotten(); }
+  // The pod has switched releases. This process should stop, and one of that generation start.
+  virtual void on_superseded(Generation) {}
 };
 
 }  // namespace tenure::pod

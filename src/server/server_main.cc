@@ -16,6 +16,7 @@
 #include "server/daemon/heap.h"
 #include "server/daemon/kept_file.h"
 #include "server/daemon/log.h"
+#include "server/daemon/making_way.h"
 #include "server/daemon/reach_file.h"
 #include "server/daemon/run_file.h"
 #include "server/http/http_server.h"
@@ -84,12 +85,10 @@ Result<> check_format(const pod::PodMap& map) {
       map.format, pod::kNewestFormat);
 }
 
-Result<pod::Layout> first_layout(const Config& config, const pod::Layout& given,
-                                 const KeptFile& kept_map) {
+pod::Layout first_layout(const Config& config, const pod::Layout& given, const KeptFile& kept_map) {
   const auto map = decode<pod::PodMap>(kept_map.read().value_or(""));
   const pod::Layout newest = pod::first_layout(given, map, config.server.id);
-  const pod::Layout& layout = has_place_in(newest, config) ? newest : given;
-  return check_format(layout.map()).map([&] { return layout; });
+  return has_place_in(newest, config) ? newest : given;
 }
 
 // Keeps the order of the storage daemon's runs, and the process's waits and reaches, for the next
@@ -174,7 +173,15 @@ class MapFollower : public RunKeeper {
     driver->stop();
   }
 
+  void on_superseded(pod::Generation later) override {
+    spdlog::info("event=superseded pods_protocol={}",
+                 pod::protocol_of(later, config_.pod.protocol));
+    superseded_by = later;
+    driver->stop();
+  }
+
   CurrentLayout current;
+  std::optional<pod::Generation> superseded_by;
   fabric::ProcessDriver* driver = nullptr;  // Set before it runs.
 
  private:
@@ -256,17 +263,20 @@ Result<> serve(const Config& config) {
   KeptFile kept_map(config.server.newest_map(), config.pod.id.value);
   const auto given = CurrentLayout::from(config);
   if (!given) return tl::unexpected(given.error());
-  const auto layout = first_layout(config, *given, kept_map);
-  if (!layout) return tl::unexpected(layout.error());
+  const pod::Layout layout = first_layout(config, *given, kept_map);
   pod::Tuning tuning = config.pod.tuning();
+  const auto generation = await_own_release(layout, fabric_by(layout, config), tuning.timeout);
+  if (!generation) return tl::unexpected(generation.error());
+  if (auto readable = check_format(layout.map()); !readable) return readable;
+  tuning.generation = *generation;
   tuning.program_version = program_version();
   tuning.machine = pod::machine_in_folder(given->map(), config.server.id);
 
   auto reaches = ReachFile::open(config.server.process_reaches(), config.pod.id, config.machine);
   if (!reaches) return tl::unexpected(reaches.error());
-  MapFollower events(config, *layout, kept_map, *std::move(reaches));
+  MapFollower events(config, layout, kept_map, *std::move(reaches));
   const auto driver = open_patiently([&] {
-    return fabric::ProcessDriver::open(fabric_by(*layout, config), *layout, tuning, events);
+    return fabric::ProcessDriver::open(fabric_by(layout, config), layout, tuning, events);
   });
   if (!driver) return tl::unexpected(driver.error());
   events.driver = driver->get();
@@ -285,16 +295,24 @@ Result<> serve(const Config& config) {
   run_on_thread("http", routes);
   const Reloader reloader{config, keys, **grpc};
   run_on_thread("reload", reloader);
-  const StopOnSignals stopper([&] { (*driver)->stop(); });
+  std::atomic<bool> is_told_to_stop = false;
+  const StopOnSignals stopper([&] {
+    is_told_to_stop = true;
+    (*driver)->stop();
+  });
   spdlog::info("event=started version={} pod={} grpc={}", program_version(), to_text(config.pod.id),
                config.listen_address().of(Port::kGrpc));
   trim_heap();
-  grow_heap_by_huge_pages(layout->shape().shards);
-  keep_heap_warm(heap_for_takeover(*layout, config.server.id, config.pod.options.keepalive));
+  grow_heap_by_huge_pages(layout.shape().shards);
+  keep_heap_warm(heap_for_takeover(layout, config.server.id, config.pod.options.keepalive));
   announce_ready();
   (*driver)->run();
   const std::optional<fabric::Dismissal>& dismissal = (*driver)->dismissal();
   const int status = dismissal ? accept_dismissal(*dismissal) : 0;
+  if (events.superseded_by && !dismissal) {
+    end_at_stop_signals();
+    if (!is_told_to_stop) make_way_for(*events.superseded_by);
+  }
 
   // A process has nothing to save, and clients must cope with its death at any moment. So this is
   // all there is to stopping, and no client that has stopped reading can hold it up.

@@ -12,7 +12,7 @@ namespace {
 SweepOptions search_among(Kind kind) {
   SweepOptions options{.first_seed = 1, .last_seed = 20'000, .most_failures = 1, .kind = kind};
   if (kind == Kind::kRaces || kind == Kind::kClocks || kind == Kind::kShards ||
-      kind == Kind::kExcusals || kind == Kind::kHomes)
+      kind == Kind::kExcusals || kind == Kind::kUpgrades || kind == Kind::kHomes)
     return options;
   // These are dear, so few are begun in vain.
   options.last_seed = 100;
@@ -63,6 +63,7 @@ constexpr Planting kPlantings[] = {
     {"OldRunWatchesOn", Bug::kOldRunWatchesOn},
     {"OldRunKeepsTenure", Bug::kOldRunKeepsTenure},
     {"OldRunChangesSets", Bug::kOldRunChangesSets},
+    {"NoFence", Bug::kNoFence, Kind::kUpgrades},
     {"ForgetRuns", Bug::kForgetRuns},
     {"AnyRunResumes", Bug::kAnyRunResumes},
     {"ServeResumesPastGap", Bug::kServeResumesPastGap},

@@ -181,6 +181,25 @@ def test_its_python_client_needs_no_build(package):
     assert output(sys.executable, "-Bc", script, env=found).startswith(f"1 {package}")
 
 
+def test_it_keeps_the_program_of_its_protocol_when_another_package_replaces_that(dist, tmp_path):
+    (deb,) = dist.glob("tenure_*.deb")
+    root = tmp_path / "root"
+    output("dpkg-deb", "--raw-extract", deb, root)
+    # Nothing outside that folder is touched.
+    for name in "getent", "install", "systemctl":
+        (tmp_path / name).symlink_to("/bin/true")
+    settings = {"DPKG_ROOT": root, "PATH": f"{tmp_path}:/usr/bin"}
+    for _ in range(2):
+        output(root / "DEBIAN/postinst", "configure", env=settings)
+    release = output(root / "usr/bin/tenure-server", "--release")
+    (root / "usr/bin/tenure-server").unlink()
+    output(root / "DEBIAN/postrm", "upgrade", "2.0", env=settings)
+    kept = root / f"usr/lib/tenure/protocol-{release.split()[1]}/tenure-server"
+    assert output(kept, "--release") == release
+    output(root / "DEBIAN/postrm", "remove", env=settings)
+    assert not kept.parent.parent.exists()
+
+
 def test_its_daemons_serve_its_client_library_and_stop_when_it_is_removed(
     package, formatted, tmp_path
 ):

@@ -365,7 +365,7 @@ LivenessChecker::Complaint LivenessChecker::complain_of_refusing(GroupId group) 
 }
 
 void LivenessChecker::ask_status() {
-  if (asked_ && asked_->life() == asked_life_) return;
+  if (asked_ && asked_->running() && asked_->life() == asked_life_) return;
   asked_ = &pod_.any_process();
   asked_life_ = asked_->life();
   asked_->call([this](pod::Node& node) {

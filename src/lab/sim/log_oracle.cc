@@ -225,6 +225,7 @@ const Proposal* LogOracle::acknowledged(ServerId id, const memory::Write& write)
   Proposal& proposal = find_or_add(std::move(*accepted));
   const Memory& memory = pod_.memory(id);
   proposal.acknowledgements.push_back({{id, memory.incarnation()}, memory.losses()});
+  if (write.guard) proposal.generation = write.guard->key.generation;
 
   const Record& record = proposal.record;
   const auto known = proposals_.decided.find(record.position);
@@ -260,6 +261,9 @@ void LogOracle::decide(Proposal& proposal) {
     } else if (position != last.end()) {
       return harness_.fail("agreement", "group {} decided a record at {} when its log ended at {}",
                            group_, position, last.end());
+    } else if (proposal.generation < last_decided().generation) {
+      return harness_.fail("fence", "in group {}, generation {:x} decided after generation {:x}",
+                           group_, proposal.generation, last_decided().generation);
     }
   }
   // A recovery keeps the members that answer, wherever they are.

@@ -32,10 +32,25 @@ void MapAuditor::interpret(const Proposal& decided) {
   }
   const auto [known, is_new] = decided_.try_emplace(map->version, *map);
   if (is_new) harness_.count("pod maps decided");
+  const bool is_switch = generations_.insert(map->last_switch.generation).second;
+  if (is_switch) harness_.count("switches decided");
+  if (is_switch && (map->is_in_flux() || !map->swaps.empty()))
+    harness_.fail("switch", "pod map {} switches releases during a change", map->version);
   harness_.zones.decided(*map);
   if (known->second != *map) {
     harness_.fail("agreement", "two pod maps were decided as version {}", map->version);
   }
+}
+
+void MapAuditor::check_generation(ServerId process, const memory::Grant& grant) {
+  const pod::Generation generation(grant.key.generation);
+  const uint16_t protocol = pod_.process(process).launcher().protocol();
+  if (generations_.contains(generation) &&
+      pod::protocol_of(generation, harness_.plan.shape.protocol) == protocol) {
+    return;
+  }
+  harness_.fail("switch", "p{}, of protocol {}, asks for a grant in generation {:x}", process,
+                protocol, generation);
 }
 
 void MapAuditor::check_adopted(ServerId process, const pod::PodMap& map) {

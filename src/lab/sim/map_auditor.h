@@ -10,12 +10,15 @@ namespace tenure::sim {
 // that no process goes by a map that was not decided there.
 class MapAuditor {
  public:
-  explicit MapAuditor(Pod& pod) : harness_(pod.harness), log_oracle_(pod, pod::kMapGroup) {}
+  explicit MapAuditor(Pod& pod)
+      : pod_(pod), harness_(pod.harness), log_oracle_(pod, pod::kMapGroup) {}
 
   const Proposal* posted(const memory::Write& write);
   void asked(const memory::Grant& grant);
   void acknowledged(ServerId memory, const memory::Write& write);
   void check_adopted(ServerId process, const pod::PodMap& map);
+  // That a map has decided its generation, and that the program which posts it has that protocol.
+  void check_generation(ServerId process, const memory::Grant& grant);
 
   uint64_t newest_version() const { return decided_.empty() ? 0 : decided_.rbegin()->first; }
   const LogOracle& log_oracle() const { return log_oracle_; }
@@ -24,10 +27,12 @@ class MapAuditor {
  private:
   void interpret(const Proposal& decided);
 
+  Pod& pod_;
   Harness& harness_;
   LogOracle log_oracle_;
   std::map<uint64_t, pod::PodMap> decided_;  // By version.
   std::set<consensus::Ballot> ballots_;
+  std::set<pod::Generation> generations_{pod::Generation()};
 };
 
 }  // namespace tenure::sim

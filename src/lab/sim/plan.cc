@@ -282,6 +282,28 @@ Plan with_homes(Plan plan) {
   return plan;
 }
 
+Plan with_upgrades(Plan plan) {
+  Rng rng(mix(plan.seed) + 58);
+  if (const double choice = rng.fraction(); choice < 0.2) {
+    plan = with_changes(std::move(plan));
+  } else if (choice < 0.25) {
+    plan = with_disasters(std::move(plan));
+  } else if (choice < 0.4) {
+    plan = with_daemons(std::move(plan));
+  } else if (choice < 0.5) {
+    plan = with_wild_clocks(std::move(plan));
+  } else if (choice < 0.7) {
+    plan = with_excusals(std::move(plan));
+  }
+  plan.kind = Kind::kUpgrades;
+  plan.storm.switches = rng.between(1, 4);
+  // As with changes: the only copies of a decided map could lie there.
+  plan.storm.memories_left_dead = 0;
+  // A switch and its restart take several times the patience.
+  plan.storm.length = std::max(plan.storm.length, plan.tuning.patience * 8);
+  return plan;
+}
+
 Plan with_disasters(Plan plan) {
   plan = with_changes(std::move(plan));
   plan.kind = Kind::kForks;

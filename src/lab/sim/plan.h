@@ -134,13 +134,14 @@ enum class Kind : uint8_t {
   kStandoffs,  // A pileup in up to five cells, of the faults that mislead. Likewise.
   kExcusals,   // A storm of any kind, in a pod whose daemons keep their sets. Likewise.
   kHomes,      // The same, while an operator changes homes, and the daemons follow them.
+  kUpgrades,   // A storm of any kind, while an operator switches the pod between releases.
   kReplicas,   // A storm that also strikes storage daemons, which run the replica library.
 };
 
 inline constexpr Kind kKinds[] = {
-    Kind::kRaces,     Kind::kClocks,   Kind::kShipped,   Kind::kLasting, Kind::kDaemons,
-    Kind::kForks,     Kind::kPileups,  Kind::kRollbacks, Kind::kZones,   Kind::kShards,
-    Kind::kStandoffs, Kind::kExcusals, Kind::kHomes,     Kind::kReplicas};
+    Kind::kRaces,     Kind::kClocks,   Kind::kShipped,   Kind::kLasting,  Kind::kDaemons,
+    Kind::kForks,     Kind::kPileups,  Kind::kRollbacks, Kind::kZones,    Kind::kShards,
+    Kind::kStandoffs, Kind::kExcusals, Kind::kHomes,     Kind::kUpgrades, Kind::kReplicas};
 inline constexpr size_t kKindsOfBurden = static_cast<size_t>(Burden::kRackReturns) + 1;
 inline constexpr size_t kPlainBurdens = static_cast<size_t>(Burden::kCrashLoop);
 inline constexpr size_t kKindsOfTrouble = static_cast<size_t>(Trouble::kDaemonsLeave) + 1;
@@ -177,6 +178,7 @@ struct Storm {
   uint32_t processes_left_dead = 0;
   uint32_t memories_left_dead = 0;
   uint32_t changes = 0;    // Of the pod, by an operator.
+  uint32_t switches = 0;   // Of releases. See Upgrades.
   uint32_t disasters = 0;  // At most. See Disasters.
   // Once the pod has come to rest, a cut begins that never heals. Only if nothing is left dead.
   bool lasting_cut = false;
@@ -252,6 +254,7 @@ Plan with_disasters(Plan plan);
 Plan with_turnover(Plan plan);
 Plan with_excusals(Plan plan);
 Plan with_homes(Plan plan);
+Plan with_upgrades(Plan plan);
 // With a Rollback in place of the storm.
 Plan with_rollback(Plan plan);
 // The same, with wild clocks among the faults.

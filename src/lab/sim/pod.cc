@@ -147,19 +147,23 @@ void Pod::carry_message(Traffic traffic, ServerId from, ServerId to, Bytes messa
   if (hooks.loses(message)) return;
   harness.absorb(checksum(message, 0));
   const uint64_t machine = process(from).machine();
+  const uint16_t protocol = process(from).launcher().protocol();
   wire.carry(traffic, from, to, [=, this, message = std::move(message)]() mutable {
     // As the fabric does. Memory hosts here take every machine, like real ones that have just
     // started.
     Process& receiver = process(to);
     if (receiver.running() && machine < receiver.node().layout().map().machine_of(from)) return;
-    receiver.receive(from, std::move(message));
+    if (protocol == receiver.launcher().protocol()) receiver.receive(from, std::move(message));
   });
 }
 
 void Pod::carry_probe(ServerId from, ServerId to) {
   ++volume_.messages;
   hooks.sending(Traffic::kSignal, from, to, {});
-  wire.carry(Traffic::kSignal, from, to, [=, this] { process(to).receive_probe(from); });
+  wire.carry(Traffic::kSignal, from, to, [=, this] {
+    if (process(from).launcher().protocol() == process(to).launcher().protocol())
+      process(to).receive_probe(from);
+  });
 }
 
 void Pod::carry_request(ServerId from, uint64_t life, ServerId to, memory::Request request) {

@@ -42,8 +42,16 @@ Now Process::clocks() const {
 
 uint64_t Process::machine() const { return first_layout_.map().machine_of(id_); }
 
-void Process::start() {
-  if (running_ || harness_.is_forgotten(id_) || harness_.layout.is_removed(id_)) return;
+void Process::start(pod::Generation handed_on) {
+  if (running_ || launcher_.is_waiting()) return;
+  if (harness_.is_forgotten(id_) || harness_.layout.is_removed(id_)) return;
+  is_between_programs_ = false;
+  launcher_.launch(pod::first_layout(first_layout_, kept_map_, id_), handed_on,
+                   std::bind_front(&Process::run, this));
+}
+
+void Process::run(pod::Generation generation) {
+  if (harness_.is_forgotten(id_) || harness_.layout.is_removed(id_)) return;
   TENURE_CHECK(!stepping_);
   harness_.note("p{} starts", id_);
   harness_.on_fault();
@@ -54,6 +62,7 @@ void Process::start() {
   uptime_at_genesis_ = harness_.rng.across(1ms, 1000h);
   pod::Tuning tuning = harness_.plan.tuning;
   tuning.machine = machine();
+  tuning.generation = generation_ = generation;
   node_ = std::make_unique<pod::Node>(pod::first_layout(first_layout_, kept_map_, id_), tuning, id_,
                                       harness_.rng.next(), clocks(), static_cast<Network&>(*this),
                                       static_cast<Observer&>(*this), pod::stopped_watch,
@@ -66,6 +75,8 @@ void Process::start() {
 }
 
 void Process::crash() {
+  launcher_.abandon();
+  is_between_programs_ = false;
   if (!running_) return;
   harness_.note("p{} dies", id_);
   harness_.on_fault();
@@ -79,7 +90,7 @@ void Process::crash() {
 }
 
 void Process::exit() {
-  if (!running_) return;
+  if (!running_) return crash();
   exited_ = node_->incarnation();
   const auto leads = [](const Process& any) {
     return any.running_ && !any.node_->led_groups().empty();
@@ -159,7 +170,9 @@ void Process::pulse() {
 }
 
 void Process::receive(ServerId from, memory::Reply reply) {
-  if (!pod::Pulser::awaits(reply)) {
+  if (launcher_.is_waiting()) {
+    launcher_.receive(reply);
+  } else if (!pod::Pulser::awaits(reply)) {
     enqueue(Answer{from, std::move(reply)});
   } else if (running_) {
     pulse_inbox_.push_back({from, std::move(reply)});
@@ -351,6 +364,22 @@ void Process::on_map_forgotten() {
   empty_disk();
   crash();
   harness_.scheduler.after(harness_.plan.tuning.timeout, [this] { start(); });
+}
+
+// The daemon ends its step, and replaces its program.
+void Process::on_superseded(pod::Generation later) {
+  if (!running_) return;
+  const bool has_map = node_->layout().map().last_switch.generation == later;
+  harness_.count(has_map ? "made way by the map" : "made way by a key");
+  harness_.scheduler.after(0ns, [this, later, life = life_] {
+    if (life != life_) return;
+    exit();
+    is_between_programs_ = true;
+    const Duration starting = harness_.rng.across(1ms, harness_.plan.tuning.timeout);
+    harness_.scheduler.after(starting, [this, later] {
+      if (is_between_programs_) start(later);
+    });
+  });
 }
 
 void Process::on_event(Event event, GroupId group, std::string_view detail) {

@@ -4,6 +4,7 @@
 #include <variant>
 #include <vector>
 
+#include "lab/sim/launcher.h"
 #include "lab/sim/wire.h"
 #include "pod/node.h"
 
@@ -47,7 +48,11 @@ class Process : pod::Network, pod::Observer {
     kept_waits_.clear();
   }
   void put_on_disk(pod::PodMap map) { kept_map_ = std::move(map); }
-  void start();
+  pod::Generation generation() const { return generation_; }
+  bool is_between_programs() const { return is_between_programs_; }
+  Launcher& launcher() { return launcher_; }
+  // It does not run yet if it must wait for its release.
+  void start(pod::Generation handed_on = {});
   // In the middle of a step too: then the rest of the step's effects never leave.
   void crash();
   // The same, but its kernel knows, and its connections close.
@@ -104,8 +109,10 @@ class Process : pod::Network, pod::Observer {
   void on_runs(const std::vector<pod::DaemonRun>& runs) override;
   void on_map(const pod::Layout& layout) override;
   void on_map_forgotten() override;
+  void on_superseded(pod::Generation later) override;
   void on_waits(ByteView waits) override { kept_waits_ = waits; }
 
+  void run(pod::Generation generation);
   void carry(Traffic traffic, ServerId to, Bytes message);
   bool should_hold(ServerId memory, const memory::Request& request);
   void enqueue(Input input);
@@ -123,6 +130,7 @@ class Process : pod::Network, pod::Observer {
   Pod& pod_;
   Harness& harness_;
   ServerId id_;
+  Launcher launcher_{pod_, id_};
   pod::Layout first_layout_;             // All that its configuration says.
   std::optional<pod::PodMap> kept_map_;  // On its disk.
   bool keeps_disk_;
@@ -130,6 +138,8 @@ class Process : pod::Network, pod::Observer {
   Bytes kept_waits_;  // Even through a power cut, so that safety is seen not to rest on their loss.
   std::unique_ptr<pod::Node> node_;
   bool running_ = false;
+  pod::Generation generation_;
+  bool is_between_programs_ = false;
   bool stepping_ = false;
   uint64_t life_ = 0;
   Instant started_at_;

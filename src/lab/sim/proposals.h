@@ -21,6 +21,7 @@ struct Proposal {
   Instant read_by;  // Its takeover was over by then, so no later heir counts.
   // An operator has since restarted the log, which frees the memories to forget this.
   bool superseded = false;
+  uint64_t generation = 0;  // Of the grants under which it was last acknowledged.
 };
 
 // Every proposal that has been made in one log.

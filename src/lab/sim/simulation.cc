@@ -43,6 +43,7 @@ void Simulation::on_posting(ServerId process, ServerId memory, const memory::Ver
   const auto cue = [&](Cue moment) { nemesis_.cue(moment, process, memory); };
   if (const auto* grant = std::get_if<memory::Grant>(&verb)) {
     if (grant->space.value == pod::kMapGroup.value) map_auditor.asked(*grant);
+    map_auditor.check_generation(process, *grant);
     cue(Cue::kGrant);
   } else if (std::holds_alternative<memory::Attach>(verb)) {
     if (is_known && harness.layout.cell_of(process) != harness.layout.cell_of(memory))
@@ -170,6 +171,7 @@ void Simulation::run_storm() {
   nemesis_.begin_storm();
   disasters_.begin_storm();
   human.begin_changes();
+  upgrades.begin_storm();
   harness.scheduler.run_for(harness.plan.storm.length);
   disasters_.end_storm();
   nemesis_.end_storm();
@@ -191,7 +193,9 @@ void Simulation::examine() {
     for (const ServedDaemons& daemons : served_) {
       if (std::string complaint = daemons.complaint(); !complaint.empty()) return complaint;
     }
+    if (std::string complaint = upgrades.complaint(); !complaint.empty()) return complaint;
     if (harness.plan.storm.changes > 0) return human.complaint(!is_leaver_promised());
+    if (harness.plan.storm.switches > 0) return human.complaint();
     if (pod.is_map_in_doubt) human.nudge();
     return std::string();
   });

@@ -10,6 +10,7 @@
 #include "lab/sim/run_watchers.h"
 #include "lab/sim/served_daemons.h"
 #include "lab/sim/set_changer.h"
+#include "lab/sim/upgrades.h"
 #include "lab/sim/watcher.h"
 
 namespace tenure::sim {
@@ -29,6 +30,7 @@ class Simulation {
   Releasers releasers{pod, auditor};
   Provisioner provisioner{pod, auditor, clients};
   Operator human{pod, map_auditor, primaries};
+  Upgrades upgrades{pod, human};
 
   // Every server follows its own shards from now on, and must be on time in the examination.
   const std::deque<Watcher>& start_server_watchers();

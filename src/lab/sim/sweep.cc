@@ -48,6 +48,8 @@ Plan SweepOptions::plan_for(uint64_t seed) const {
       return with_turnover(draw_plan(seed, servers));
     case Kind::kHomes:
       return with_homes(draw_plan(seed, servers));
+    case Kind::kUpgrades:
+      return with_upgrades(draw_plan(seed, servers));
     case Kind::kExcusals:
       return with_excusals(draw_plan(seed, servers));
     case Kind::kReplicas:

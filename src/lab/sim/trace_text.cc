@@ -96,7 +96,7 @@ std::string_view name(Burden burden) {
 std::string_view name(Kind kind) {
   return look_up<Kind, std::size(kKinds)>(
       {"races", "clocks", "shipped", "lasting", "daemons", "forks", "pileups", "rollbacks", "zones",
-       "shards", "standoffs", "excusals", "homes", "replicas"},
+       "shards", "standoffs", "excusals", "homes", "upgrades", "replicas"},
       kind);
 }
 

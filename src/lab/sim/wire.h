@@ -52,6 +52,7 @@ class Wire {
 
   void add_server() { links_.emplace_back(); }
   void set_stormy(bool stormy) { stormy_ = stormy; }
+  bool is_stormy() const { return stormy_; }
   CutId cut(Cut cut);
   void heal(CutId cut);
   bool is_parted(ServerId process, ServerId memory) const {

@@ -12,6 +12,7 @@ namespace tenure::pod {
 struct Context {
   Instant now() const { return clock.now(); }
   Epoch current_epoch() const { return layout.epoch_at(clock.time()); }
+  uint16_t protocol() const { return protocol_of(tuning.generation, layout.shape().protocol); }
   // A stream of its own for a part that is made now. `salt` tells apart those made together.
   Random random_for(uint64_t salt) const {
     return Random(mix(seed + salt) + now().time_since_epoch().count());

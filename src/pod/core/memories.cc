@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/overloaded.h"
+#include "base/planted.h"
 
 namespace tenure::pod {
 namespace {
@@ -212,6 +213,12 @@ void Memories::flush_if_heavy() {
 }
 
 void Memories::on_reply(ServerId memory, memory::Reply reply) {
+  for (const memory::Completion& completion : reply.completions) {
+    const Generation generation(completion.highest_key.generation);
+    if (planted(Bug::kNoFence)) break;
+    newest_generation_ = std::max(newest_generation_, generation);
+    if (generation > tuning_.generation) return;
+  }
   const auto found = links_.find(memory);
   if (found == links_.end()) return;
   Link& link = found->second;

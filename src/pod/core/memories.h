@@ -69,6 +69,9 @@ class Memories {
   void refresh_info(ServerId memory, Duration within);
   // Rises whenever a host tells of an exit.
   uint64_t exits_heard() const { return exits_heard_; }
+  // The highest in any key that a host has told of. A reply that shows a later one than this
+  // process's own is dropped, since its bytes may be of a format that this release would misread.
+  Generation newest_generation() const { return newest_generation_; }
 
  private:
   struct Pending {
@@ -136,6 +139,7 @@ class Memories {
   memory::OpId last_id_;
   absl::node_hash_map<ServerId, Link> links_;
   uint64_t exits_heard_ = 0;
+  Generation newest_generation_;
   bool is_congested_ = false;
   std::vector<Outgoing> outgoing_;
   std::vector<Pending> orphans_;  // Of places that were given up.

@@ -38,7 +38,8 @@ std::optional<Reply> LogExporter::copy(Job& job) {
   LogPiece piece{.next = from,
                  .end = leader_.decided_end(),
                  .forks = log.id.forks,
-                 .may_end_early = !confirmed};
+                 .may_end_early = !confirmed,
+                 .last_checkpoint = log.tail_start};
   if (from < log.tail_start) return copy_from_memories(job, std::move(piece));
   if (from >= piece.end) return confirmed ? piece : copy_rest(job, std::move(piece));
 

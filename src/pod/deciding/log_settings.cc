@@ -20,6 +20,7 @@ consensus::Settings settings_for(const Context& context, GroupId group) {
       .pod = layout.shape().pod,
       .group = group,
       .self = context.self,
+      .generation = context.tuning.generation.value,
       .replicas = layout.shape().replicas,
       .retry_after = context.pace.beat,
       .takeover_limit = context.tuning.patience * 4,

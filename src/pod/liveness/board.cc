@@ -28,6 +28,12 @@ size_t majority_among(size_t memories, const Layout& layout) {
   return consensus::majority_of(std::min<size_t>(layout.shape().replicas, memories));
 }
 
+// The board has no handshake, so beats of another protocol fail their checksums instead. Mail is
+// read only from a slot whose beat has passed.
+PodId seed_of_beats(const Context& context) {
+  return context.layout.shape().pod + (context.protocol() - kFirstProtocol);
+}
+
 }  // namespace
 
 Board::Board(const Context& context, const Membership& membership, Memories& memories,
@@ -241,7 +247,7 @@ void Board::compose_beat() {
   own_.sign = membership_.own();
   own_.sign.stamp = {};
   own_.is_real_time = pulser_.is_real_time();
-  encoded_beat_ = encode_beat(own_, context_.layout.shape().pod);
+  encoded_beat_ = encode_beat(own_, seed_of_beats(context_));
   if (is_home()) pulser_.set_beat(encoded_beat_, membership_.own());
 }
 
@@ -352,7 +358,7 @@ void Board::take(View& view, Instant posted, ByteView board, std::span<const Ins
 void Board::take(View& view, uint32_t place, const Slot& slot, Instant not_before) {
   const Layout& layout = context_.layout;
   const Clock& clock = context_.clock;
-  std::optional<Beat> beat = parse_beat(slot.beat, layout.shape().pod);
+  std::optional<Beat> beat = parse_beat(slot.beat, seed_of_beats(context_));
   // Every machine has at least the map of its folder, and none beats by one that replaces it.
   if (!beat || beat->map_version + 1 < layout.map().machine_of(beat->process)) return;
   const ServerId process = beat->process;

@@ -10,6 +10,7 @@
 #include "pod/map/goals.h"
 #include "pod/map/resharding.h"
 #include "pod/map/sparing_stops.h"
+#include "pod/map/switching.h"
 
 namespace tenure::pod {
 namespace {
@@ -241,6 +242,7 @@ Result<> make(PodMap& map, const Layout& layout, const Relabel& relabel, const P
 }
 
 Result<> make(PodMap& map, const Layout&, const Restart& restart, const PodStatus&) {
+  if (restart.switches) return begin_switch(map, restart);
   map.restart.reset();
   if (restart.length > 0ns) map.restart = {restart.at, restart.length};
   return {};

@@ -83,8 +83,9 @@ void MapCache::tend_notices(CellId cell, bool responsible) {
     }
     const Incarnation incarnation = memories_.last_info(memory).incarnation;
     if (notice.incarnation != incarnation) notice = {incarnation};
-    const bool settled = notice.version && *notice.version <= version() &&
-                         (!responsible || *notice.version == version());
+    const bool settled =
+        notice.version && *notice.version <= version() &&
+        (!responsible || (*notice.version == version() && !notice.lacks_generation));
     if (settled || context_.now() < notice.busy_until) continue;
     notice.busy_until = context_.now() + context_.tuning.timeout;
     read_heads(memory, responsible);
@@ -105,13 +106,26 @@ void MapCache::read_heads(ServerId memory, bool responsible) {
           const Head newest = (*heads)[second];
           notices_[memory].version = newest.version;
           notices_[memory].busy_until = kLongAgo;
+          notices_[memory].lacks_generation =
+              Generation(answer.highest_key.generation) < context_.tuning.generation;
+          const bool is_behind = newest.version < map_for_notices().version;
+          if (responsible && notices_[memory].lacks_generation && !is_behind) mark(memory, answer);
           if (newest.version > version() || (responsible && newest.version == version())) {
             read_map(memory, second ? Region::kBuffer1 : Region::kBuffer0, newest, responsible);
-          } else if (responsible && newest.version < map_for_notices().version) {
+          } else if (responsible && is_behind) {
             write_map(memory, second ? Region::kBuffer0 : Region::kBuffer1, answer);
           }
         });
   }
+}
+
+// A process that waits for its release learns the generation from the notices' keys.
+void MapCache::mark(ServerId memory, const Answer& found) {
+  const memory::Key key{found.highest_key.major, found.highest_key.minor + 1,
+                        context_.tuning.generation.value};
+  memories_.post(memory, Memories::kGroupLane, memory::Grant{kNoticeSpace, found.incarnation, key},
+                 {}, {});
+  notices_[memory].busy_until = context_.now() + context_.tuning.timeout;
 }
 
 // A notice that is damaged is written again, or the damage would add up until none was left.
@@ -145,7 +159,7 @@ void MapCache::write_map(ServerId memory, Region buffer, const Answer& found) {
   put_fixed<uint64_t>(head, body.size());
   put_fixed(head, checksum(body, context_.layout.shape().pod.value));
 
-  const memory::Key key{map.version, found.highest_key.minor + 1};
+  const memory::Key key{map.version, found.highest_key.minor + 1, context_.tuning.generation.value};
   const auto post = [&](memory::Verb verb, Lifetime::Watch caller = {}, OnAnswer done = {}) {
     memories_.post(memory, Memories::kGroupLane, std::move(verb), caller, std::move(done));
   };

@@ -40,9 +40,11 @@ class MapCache {
     Incarnation incarnation;
     std::optional<uint64_t> version;  // Empty until it has been read.
     Instant busy_until = kLongAgo;
+    bool lacks_generation = false;  // Its key is of an earlier one than this process's.
   };
 
   void read_heads(ServerId memory, bool responsible);
+  void mark(ServerId memory, const Answer& found);
   void read_map(ServerId memory, memory::Region buffer, Head head, bool responsible);
   void write_map(ServerId memory, memory::Region buffer, const Answer& found);
   const PodMap& map_for_notices() const { return bequest_ ? *bequest_ : context_.layout.map(); }

@@ -6,6 +6,7 @@
 #include "pod/deciding/recovery.h"
 #include "pod/map/operators_word.h"
 #include "pod/map/stamps.h"
+#include "pod/map/switching.h"
 
 namespace tenure::pod {
 namespace {
@@ -239,6 +240,8 @@ void MapLog::consider() {
   if (proposal.awaits_members && proposal.awaits_members(newest(), health)) return;
   Result<PodMap> map = proposal.amend(newest(), health);
   if (map && *map == newest().map()) return conclude(Verdict::kDecided);
+  if (is_superseded_by(newest().map(), context_))
+    return conclude(Verdict::kUnavailable, kSwitchIsUnderWay);
   const auto next = map.and_then([&](PodMap& amended) {
     stamp_pod(amended, settings_.pod);
     amended.version = newest().map().version + 1;
@@ -313,6 +316,8 @@ void MapLog::write_off() {
   map.version = std::max(map.version + 1, consensus::round_of(leader_->ballot()));
   // The maps that were lost may have moved any group.
   map.moved_in.clear();
+  // Or switched the pod to this very release.
+  map.last_switch.generation = std::max(map.last_switch.generation, context_.tuning.generation);
   Result<Layout> restarted = context_.layout.with(std::move(map));
   TENURE_CHECK(restarted.has_value());
   logged_ = *std::move(restarted);

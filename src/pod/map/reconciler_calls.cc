@@ -7,6 +7,7 @@
 #include "pod/map/resharding.h"
 #include "pod/map/sparing_logs.h"
 #include "pod/map/stamps.h"
+#include "pod/map/switching.h"
 
 namespace tenure::pod {
 namespace {
@@ -84,7 +85,10 @@ Accepted Reconciler::change(CallId id, ChangeCall call, std::function<void(Chang
     if (!drain->drained)
       drain->keep = std::max(drain->keep.value_or(0ns), context_.tuning.replace_after);
   }
-  if (auto* restart = std::get_if<Restart>(&call.change)) restart->at = clock.time();
+  if (auto* restart = std::get_if<Restart>(&call.change)) {
+    restart->at = clock.time();
+    if (restart->protocol != 0) restart->switches = switch_to(restart->protocol, context_);
+  }
   if (auto* reshard = std::get_if<Reshard>(&call.change)) {
     std::vector<uint32_t> others = reshard->candidates.keys;
     std::erase_if(others, [&](uint32_t shard) { return shard < reshard->shards; });

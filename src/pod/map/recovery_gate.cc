@@ -1,6 +1,7 @@
 #include "pod/map/recovery_gate.h"
 
 #include "pod/map/operators_word.h"
+#include "pod/map/switching.h"
 
 namespace tenure::pod {
 namespace {
@@ -60,6 +61,7 @@ void RecoveryGate::advance() {
 }
 
 std::optional<std::string> RecoveryGate::doubt_about_map(const Waiting& waiting) {
+  if (is_superseded_by(context_.layout.map(), context_)) return kSwitchIsUnderWay;
   const bool is_checked = checked_map_ && checked_map_->version == context_.layout.map().version &&
                           (waiting.since <= checked_map_->began ||
                            context_.clock.monotonic() < checked_map_->is_recent_until);

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "pod/map/stamps.h"
+#include "server/config/installed.h"
 
 namespace tenure::server {
 namespace {
@@ -95,6 +96,24 @@ Result<pod::Change> to_change(const Request::Restart& request) {
   return pod::Restart{request.for_ms() * 1ms};
 }
 
+// A switch to a release that is not there, or that could not read the logs, would stop the pod.
+Result<pod::Change> to_change(const Request::Upgrade& request, bool restarts_map) {
+  if (restarts_map) return fail("a pod whose map must be restarted cannot switch releases yet");
+  if (request.restart_ms() == 0 || request.restart_ms() > pod::Restart::kLongest / 1ms)
+    return fail("an upgrade's restart_ms must be 1 to {}", pod::Restart::kLongest / 1ms);
+  const std::optional<Installed> installed = last_examined();
+  const Release wanted = request.protocol() == this_release().protocol ? this_release()
+                         : installed                                   ? installed->release
+                                                                       : Release();
+  if (wanted.protocol != request.protocol() || wanted.format < this_release().format) {
+    return fail(
+        "this server has not found a release installed that has protocol {} and reads format {}. "
+        "Run `tenure upgrade`",
+        request.protocol(), this_release().format);
+  }
+  return pod::Restart{.length = request.restart_ms() * 1ms, .protocol = wanted.protocol};
+}
+
 pod::Relabel to_change(const Request::Relabel& request) {
   pod::Relabel relabel{.force = request.force()};
   for (const Request::Label& label : request.labels()) {
@@ -139,6 +158,8 @@ Result<pod::Change> to_change(const Request& request, const Backend& backend) {
       return to_change(request.restart());
     case Request::kRelabel:
       return to_change(request.relabel());
+    case Request::kUpgrade:
+      return to_change(request.upgrade(), request.restart_map());
     case Request::CHANGE_NOT_SET:
       break;
   }

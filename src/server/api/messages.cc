@@ -5,7 +5,7 @@
 #include "pod/map/changes.h"
 #include "pod/record_format.h"
 #include "server/api/columns.h"
-#include "server/config/release.h"
+#include "server/config/installed.h"
 #include "server/config/version.h"
 #include "server/daemon/dismissal.h"
 
@@ -133,8 +133,34 @@ v1::DescribeResponse describe_response(const Backend& backend) {
   out.set_map(encode(layout->map()));
   out.set_groups(layout->groups());
   out.set_keys_digest(backend.keys.get()->digest);
+  out.set_protocol(this_release().protocol);
+  out.set_format(this_release().format);
   out.set_now_unix_ns(wall_now().time_since_epoch() / 1ns);
   return out;
+}
+
+v1::DescribeResponse installed_response(const Config& config) {
+  v1::DescribeResponse response;
+  v1::DescribeResponse::Installed& out = *response.mutable_installed();
+  const Result<Installed> installed = examine_installed(config.file);
+  const Result<std::string> pod_toml =
+      installed.and_then([&](const Installed&) { return Config::load(config.file); })
+          .and_then([&](const Config& next) -> Result<std::string> {
+            if (next.secrets.pod_key == config.secrets.pod_key)
+              return read_file(config.server.pod_file);
+            return fail(
+                "secrets.toml has a new key of the pod, which the memory hosts lack. Put the old "
+                "one back, or restart the whole pod first");
+          });
+  if (!pod_toml) {
+    out.set_trouble(pod_toml.error());
+    return response;
+  }
+  out.set_protocol(installed->release.protocol);
+  out.set_format(installed->release.format);
+  out.set_version(installed->version);
+  out.set_pod_toml(*pod_toml);
+  return response;
 }
 
 v1::RecoverResponse to_message(const pod::Recovery& recovery) {

@@ -41,6 +41,8 @@ void append(std::string& response, const Bytes& records);
 void append(std::string& response, const ownership::Candidates& drawn);
 
 v1::DescribeResponse describe_response(const Backend& backend);
+// It runs another program, so it must keep off the loop's thread.
+v1::DescribeResponse installed_response(const Config& config);
 v1::PingResponse ping_response(const v1::PingRequest& request, const pod::Readiness& readiness,
                                const Backend& backend);
 

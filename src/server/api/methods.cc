@@ -298,8 +298,10 @@ void serve_rebalance(Api& api, Rpc& rpc) {
 }
 
 void serve_describe(Api& api, Rpc& rpc) {
-  rpc.read<v1::DescribeRequest>(
-      [&](const v1::DescribeRequest&) { rpc.reply(describe_response(api.backend)); });
+  rpc.read<v1::DescribeRequest>([&](const v1::DescribeRequest& request) {
+    if (!request.installed()) return rpc.reply(describe_response(api.backend));
+    rpc.reply_aside([&config = api.backend.config] { return installed_response(config); });
+  });
 }
 
 void serve_read_log(Api& api, Rpc& rpc) {

@@ -58,6 +58,7 @@ std::string fingerprint(const PodFile& pod) {
   if (!pod.cells.empty()) put(bytes, pod.cells);
   if (pod.format > 3) put(bytes, options.keepalive);
   if (pod.draw_rule > 1) put(bytes, pod.draw_rule);
+  if (pod.protocol != pod::kFirstProtocol) put(bytes, std::vector{pod.protocol});
   return fmt::format("{:016x}", checksum(bytes, pod.id.value));
 }
 
@@ -182,6 +183,9 @@ void read_formatted(Section& root, PodFile& pod) {
   read_birth(section, pod.id, pod.genesis);
   pod.format = 1;  // The files of older pods do not say.
   section.get("format", pod.format, 1, INT32_MAX);
+  uint32_t protocol = pod::kFirstProtocol;
+  section.get("protocol", protocol, pod::kFirstProtocol, UINT16_MAX);
+  pod.protocol = protocol;
   std::vector<uint32_t> cells;
   section.get("cells", cells);
   pod.cells = std::vector<CellId>(cells.begin(), cells.end());
@@ -285,6 +289,7 @@ std::string PodFile::to_toml() const {
   }
   text += "\n[formatted]\n" + birth_to_toml(id, genesis);
   if (format > 1) text += fmt::format("format = {}\n", format);
+  if (protocol != pod::kFirstProtocol) text += fmt::format("protocol = {}\n", protocol);
   if (!cells.empty()) text += fmt::format("cells = [{}]\n", fmt::join(cells, ", "));
   if (draw_rule > 1) text += fmt::format("draw_rule = {}\n", draw_rule);
   return text + fmt::format("fingerprint = \"{}\"\n", fingerprint(*this));
@@ -320,7 +325,8 @@ pod::Shape PodFile::shape() const {
           .epoch = std::chrono::milliseconds(options.epoch_ms),
           .format = format,
           .draw_rule = draw_rule,
-          .ancestors_format = lineage ? lineage->format : format};
+          .ancestors_format = lineage ? lineage->format : format,
+          .protocol = protocol};
 }
 
 Result<> check_same(const PodFile& wanted, const PodFile& actual) {

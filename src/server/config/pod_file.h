@@ -39,9 +39,10 @@ struct PodFile {
 
   PodId id;
   WallTime genesis;
-  uint32_t format = pod::kNewestFormat;  // Of records, when the pod was formatted.
-  std::vector<CellId> cells;             // As in pod::Shape.
-  uint32_t draw_rule = 1;                // Likewise.
+  uint32_t format = pod::kNewestFormat;     // Of records, when the pod was formatted.
+  uint16_t protocol = pod::kFirstProtocol;  // Of its processes, likewise.
+  std::vector<CellId> cells;                // As in pod::Shape.
+  uint32_t draw_rule = 1;                   // Likewise.
   std::optional<Lineage> lineage;
 
   static Result<PodFile> read_plan(const Path& file);

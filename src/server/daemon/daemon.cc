@@ -9,7 +9,7 @@
 
 #include "base/descriptor.h"
 #include "fabric/socket.h"
-#include "server/config/release.h"
+#include "server/config/installed.h"
 #include "server/config/version.h"
 #include "server/daemon/dismissal.h"
 #include "server/daemon/log.h"
@@ -51,6 +51,10 @@ int run_daemon(int argc, char** argv, const char* name, const char* summary, Ste
   bool verbose = false;
   bool only_check = false;
   app.set_version_flag("--version", fmt::format("{} {}", name, program_version()));
+  app.add_flag_callback(
+         "--release", [] { throw CLI::CallForVersion(describe_this_release(), 0); },
+         "Print the numbers by which an upgrade tells releases apart")
+      ->trigger_on_parse();
   app.add_option("--config", config_file, "The server.toml that `tenure init` or `up` wrote")
       ->required();
   app.add_flag("--check", only_check, "Only check the configuration");
@@ -137,6 +141,10 @@ StopOnSignals::StopOnSignals(std::function<void()> stop) {
 
 StopOnSignals::~StopOnSignals() {
   for (const int number : kStopSignals) std::signal(number, SIG_IGN);
+}
+
+void end_at_stop_signals() {
+  for (const int number : kStopSignals) std::signal(number, SIG_DFL);
 }
 
 void announce_ready() {

@@ -34,6 +34,9 @@ class StopOnSignals {
   ~StopOnSignals();
 };
 
+// From now on those signals simply end the program.
+void end_at_stop_signals();
+
 // Tells systemd, or `tenure up`, that the daemon is listening.
 void announce_ready();
 

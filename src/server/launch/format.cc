@@ -10,6 +10,7 @@
 #include "pod/core/pace.h"
 #include "pod/format.h"
 #include "server/config/beginning.h"
+#include "server/config/release.h"
 #include "server/launch/certificates.h"
 #include "server/launch/new_folder.h"
 #include "server/launch/pod_json.h"
@@ -109,6 +110,7 @@ Result<> write_pod(const PodFile& pod, const pod::Layout& layout, const Path& ou
 
 Result<pod::Layout> settle_plan(PodFile& pod, const Past* past) {
   pod.id = PodId(random_id());
+  pod.protocol = this_release().protocol;
   pod.options = with_groups_chosen(pod.options);
   pod.options.rollbacks = rollbacks_of(pod.options);
   return (past ? pod::Layout::make(pod.shape()) : pod::Layout::make_new(pod.shape()))

@@ -171,6 +171,12 @@ Result<> LocalPod::await_epoch(Duration patience, const std::function<bool()>& i
     settled = status.and_then([&](const auto& status) { return check_settled(status, wanted); });
     if (settled) break;
   }
+  const std::string said = settled ? "" : last_line_of(servers().front().process.log);
+  if (said.find("event=awaiting_release") != std::string::npos) {
+    return fail(
+        "this pod last ran another release. Start it with that one, put this release's programs in "
+        "their place, and run `tenure upgrade`");
+  }
   return settled;
 }
 

@@ -1,0 +1,45 @@
+#pragma once
+
+#include "pod/layout.h"
+
+namespace tenure::pod {
+
+// What a process does before it makes its Node. It may run only in a generation that the pod has
+// decided, and that names its own protocol. Until it knows of one, it writes nothing, and only
+// reads the keys of the notices in its cell. It needs no map for that, which it might not be able
+// to read.
+class ReleaseWait {
+ public:
+  // `handed_on` is what its last run found before it made way, or else 0.
+  ReleaseWait(const Layout& layout, ServerId self, uint16_t own_protocol, Generation handed_on)
+      : formatted_with_(layout.shape().protocol),
+        own_protocol_(own_protocol),
+        generation_(std::max(layout.map().last_switch.generation, handed_on)) {
+    if (self.value >= layout.servers()) return;
+    std::ranges::copy(layout.servers_in(layout.cell_of(self)), std::back_inserter(memories_));
+  }
+
+  bool is_over() const { return pods_protocol() == own_protocol_; }
+  // The newest that it knows of. If the pod has gone further, the Node finds out.
+  Generation generation() const { return generation_; }
+  uint16_t pods_protocol() const { return protocol_of(generation_, formatted_with_); }
+
+  // It posts that request to each of these, once in a timeout.
+  std::span<const ServerId> memories() const { return memories_; }
+  static memory::Request request() {
+    const memory::Read read{{kNoticeSpace, memory::Region::kBuffer0}, 1};
+    return {{{{}, memory::Attach{}}, {{}, memory::Reconnect{}}, {{}, read}}, memory::Lane::kBoard};
+  }
+  void on_reply(const memory::Reply& reply) {
+    for (const memory::Completion& completion : reply.completions)
+      generation_ = std::max(generation_, Generation(completion.highest_key.generation));
+  }
+
+ private:
+  uint16_t formatted_with_;
+  uint16_t own_protocol_;
+  Generation generation_;
+  std::vector<ServerId> memories_;
+};
+
+}  // namespace tenure::pod

@@ -1,0 +1,115 @@
+#include "server/daemon/making_way.h"
+
+#include <absl/strings/numbers.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <climits>
+
+#include "fabric/transport.h"
+#include "pod/map/release_wait.h"
+#include "server/config/installed.h"
+#include "server/daemon/daemon.h"
+#include "server/daemon/dismissal.h"
+#include "server/daemon/log.h"
+
+namespace tenure::server {
+namespace {
+
+// Only a process sets it, for its own next program.
+constexpr char kHandedOn[] = "TENURE_GENERATION_HANDED_ON";
+constexpr Duration kBetweenComplaints = 1min;
+
+pod::Generation generation_handed_on() {
+  const char* text = std::getenv(kHandedOn);
+  uint64_t number = 0;
+  return pod::Generation(text != nullptr && absl::SimpleAtoi(text, &number) ? number : 0);
+}
+
+[[noreturn]] void end_with(int status) {
+  stop_log();
+  std::_Exit(status);
+}
+
+[[noreturn]] void turn_into(const Path& program, pod::Generation generation) {
+  spdlog::info("event=replacing_program program={:?}", program.string());
+  stop_log();
+  const std::string command = read_file("/proc/self/cmdline").value_or("");
+  std::vector<const char*> arguments{installed_program().c_str()};
+  for (size_t end = command.find('\0'); end != std::string::npos && end + 1 < command.size();
+       end = command.find('\0', end + 1)) {
+    arguments.push_back(&command[end + 1]);
+  }
+  arguments.push_back(nullptr);
+  // Other threads may be reading the environment, so it is copied.
+  const std::string handed_on = fmt::format("{}={}", kHandedOn, generation);
+  std::vector<const char*> settings{handed_on.c_str()};
+  for (char** setting = environ; *setting != nullptr; ++setting) {
+    if (!std::string_view(*setting).starts_with(kHandedOn)) settings.push_back(*setting);
+  }
+  settings.push_back(nullptr);
+  ::close_range(STDERR_FILENO + 1, UINT_MAX, CLOSE_RANGE_CLOEXEC);
+  ::execve(program.c_str(), const_cast<char**>(arguments.data()),
+           const_cast<char**>(settings.data()));
+  fmt::print(stderr, "cannot run {}: {}; install the package again\n", program.string(),
+             last_error());
+  std::_Exit(EXIT_FAILURE);
+}
+
+// Where the Debian package leaves the program of each protocol that it has ever installed.
+Path kept_program(uint16_t protocol) {
+  return installed_program().parent_path().parent_path() /
+         fmt::format("lib/tenure/protocol-{}/tenure-server", protocol);
+}
+
+bool can_run(const Path& program) { return ::access(program.c_str(), X_OK) == 0; }
+
+void try_other_programs(const pod::ReleaseWait& wait) {
+  if (!runs_installed_program() && can_run(installed_program()))
+    turn_into(installed_program(), wait.generation());
+  if (const Path kept = kept_program(wait.pods_protocol()); can_run(kept))
+    turn_into(kept, wait.generation());
+}
+
+}  // namespace
+
+Result<pod::Generation> await_own_release(const pod::Layout& layout, fabric::Config fabric,
+                                          Duration between_looks) {
+  pod::ReleaseWait wait(layout, fabric.self, this_release().protocol, generation_handed_on());
+  if (wait.is_over()) return wait.generation();
+
+  fabric.gauges_file.clear();
+  const auto opened = fabric::Context::open(fabric, Half::kProcess);
+  if (!opened) return tl::unexpected(opened.error());
+  fabric::Context& context = **opened;
+  fabric::Transport transport(context);
+  // Memory hosts call back before they admit it.
+  if (auto listening = open_patiently([&] { return transport.listen(); }); !listening)
+    return tl::unexpected(listening.error());
+  announce_ready();
+  const auto on_reply = [&](ServerId, const memory::Reply& reply) { wait.on_reply(reply); };
+  const auto on_message = [](ServerId, ByteView) {};
+  Instant complain_at = kLongAgo;
+  while (!wait.is_over()) {
+    for (const ServerId memory : wait.memories()) transport.post(memory, wait.request());
+    for (const Instant until = clock_now() + between_looks; clock_now() < until;) {
+      context.loop.wait(std::min(until, transport.next_due()));
+      transport.deliver(clock_now(), {on_reply, on_message});
+      if (context.dismissal) end_with(accept_dismissal(*context.dismissal));
+      if (wait.is_over()) return wait.generation();
+    }
+    try_other_programs(wait);
+    if (clock_now() < complain_at) continue;
+    complain_at = clock_now() + kBetweenComplaints;
+    spdlog::warn(
+        "event=awaiting_release protocol={} pods_protocol={} detail=\"this process waits, since "
+        "the pod runs another release. Install the pod's release here, or switch the pod to this "
+        "one with `tenure upgrade`. It goes on by itself after either\"",
+        this_release().protocol, wait.pods_protocol());
+  }
+  return wait.generation();
+}
+
+void make_way_for(pod::Generation generation) { turn_into(installed_program(), generation); }
+
+}  // namespace tenure::server
