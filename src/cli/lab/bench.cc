@@ -6,6 +6,7 @@
 #include "cli/target.h"
 #include "lab/bench/pod/local_system.h"
 #include "lab/bench/pod/remote_system.h"
+#include "lab/bench/pod/tenure_file.h"
 #include "lab/bench/run.h"
 #include "lab/etcd/system.h"
 
@@ -24,6 +25,7 @@ struct Flags {
   std::string html;
   std::string dir;
   std::string pod;
+  std::string notes;
   uint32_t clock_error_ms = 50;
   bool quiet = false;
   std::optional<etcd::Options> etcd;  // Empty: Tenure.
@@ -71,7 +73,9 @@ Result<bench::Report> run_on_given_pod(scenario::Scenario scenario, const client
   for (auto& [from, load] : scenario.phases) {
     load.moves_per_epoch = std::min(load.moves_per_epoch, (*system)->geometry().shards);
   }
-  return bench::run(scenario, **system, flags.run);
+  bench::RunOptions run = flags.run;
+  if (!flags.notes.empty()) run.tenure_notes = [&] { return bench::read_tenure_files(flags.notes); };
+  return bench::run(scenario, **system, run);
 }
 
 // So that a long run does not end with nowhere to put its report. It changes nothing.
@@ -154,10 +158,14 @@ Command::Run define(CLI::App& command) {
       ->type_name("N")
       ->capture_default_str()
       ->needs(pod);
-  command
+  CLI::Option* faults = command
       .add_option("--faults", flags->run.fault_record, "Your own record of the faults done to it")
       ->type_name("FILE")
       ->needs(pod);
+  command.add_option("--notes", flags->notes, "The notes of its `tenure serve`, to time write stalls")
+      ->type_name("DIR")
+      ->check(CLI::ExistingDirectory)
+      ->needs(faults);
   command.add_option("--dir", flags->dir, "Make the pod here, and keep its files and logs")
       ->type_name("DIR")
       ->excludes(pod);

@@ -294,9 +294,10 @@ class Run {
     report_.checker_lag = evaluators_.recorder().worst_lag();
     report_.checkers_held_up = evaluators_.recorder().has_held_up();
     add_measures(report_, geometry_, window_, evaluators_.tallies(), faults, end);
-    if (internals) {
-      add_write_stalls(report_, geometry_, internals->tenure_notes(), scenario_.keep_sets, faults,
-                       core_samples, end);
+    if (internals || options_.tenure_notes) {
+      add_write_stalls(report_, geometry_,
+                       internals ? internals->tenure_notes() : options_.tenure_notes(),
+                       scenario_.keep_sets, faults, core_samples, end);
     }
     // A record of faults may begin before the run.
     std::erase_if(report_.faults, [](const FaultReport& fault) { return fault.at < 0ms; });

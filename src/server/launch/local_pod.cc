@@ -211,12 +211,11 @@ Result<LocalPod> LocalPod::open_without_servers(const Path& given, Lifetime life
       new State{dir, lifetime, std::move(config->pod), config->secrets, *std::move(layout)}));
 }
 
-Result<std::string> LocalPod::grpc_of(ServerId server) const {
-  const Path file = folder_of(dir(), server.value) / "server.toml";
+Result<Config> LocalPod::config_of(const Path& dir, ServerId server) {
+  const Path file = folder_of(dir, server.value) / "server.toml";
   if (std::error_code ignored; !fs::exists(file, ignored))
-    return fail("the pod has no server {}", server);
-  return Config::load(file).map(
-      [](const Config& config) { return config.own_address().of(Port::kGrpc); });
+    return fail("{} is no local pod that has a server {}", dir.string(), server);
+  return Config::load(file);
 }
 
 Result<> LocalPod::read_servers() {

@@ -66,10 +66,9 @@ class LocalPod {
   // The pod that is in `dir`, running or not.
   static Result<LocalPod> open(const std::filesystem::path& dir,
                                Lifetime lifetime = Lifetime::kDetached);
-  // The same with servers() empty, for a program of which every server has one. If each read every
-  // server's files and looked for their programs, a pod of 1,000 would take minutes to start.
-  static Result<LocalPod> open_without_servers(const std::filesystem::path& dir,
-                                               Lifetime lifetime = Lifetime::kDetached);
+  // Reads only that server's files. If a program of which every server has one opened the pod, a
+  // pod of 1,000 would take minutes to start.
+  static Result<Config> config_of(const std::filesystem::path& dir, ServerId server);
 
   LocalPod(LocalPod&&) noexcept;
   ~LocalPod();
@@ -79,7 +78,6 @@ class LocalPod {
   const pod::Layout& layout() const;  // As it was formatted.
   const pod::Tuning& tuning() const;
   const std::vector<LocalServer>& servers() const;
-  Result<std::string> grpc_of(ServerId server) const;  // From that server's own files.
   const Tokens& tokens() const;
   // The certificate that clients must trust. Empty without TLS.
   std::filesystem::path ca_file() const;
@@ -137,6 +135,7 @@ class LocalPod {
  private:
   struct State;
   explicit LocalPod(std::unique_ptr<State> state);
+  static Result<LocalPod> open_without_servers(const std::filesystem::path& dir, Lifetime lifetime);
   static Result<LocalPod> format(const std::filesystem::path& wanted, PodFile pod, const Past* past,
                                  Lifetime lifetime, uint16_t first_port);
   // Those beyond the ones that are known.

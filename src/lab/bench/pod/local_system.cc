@@ -140,7 +140,7 @@ void LocalSystem::halt() {
   machines_->kill_everything();
 }
 
-std::vector<TenureNotes> LocalSystem::tenure_notes() { return read_tenure_files(pod_); }
+std::vector<TenureNotes> LocalSystem::tenure_notes() { return read_tenure_files(pod_.dir()); }
 
 void LocalSystem::read_back(GroupId group, ServerId memory, bool accepted,
                             const StoredVisitor& visitor) {

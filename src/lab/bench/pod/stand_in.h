@@ -7,12 +7,12 @@
 #include <deque>
 
 #include "lab/bench/pod/tenure_file.h"
+#include "server/config/server_file.h"
 
 namespace tenure::bench {
 
-// Stands in for one server's storage daemon in a local pod. It holds its tenures with the Serve
-// stream, through the C library, and at once reports each takeover and releases whatever it is
-// asked for.
+// Stands in for one server's storage daemon. It holds its tenures with the Serve stream, through the
+// C library, and at once reports each takeover and releases whatever it is asked for.
 //
 // If it keeps sets, it also drops dead servers from them, adds the live homes that they lack, and
 // drops their other servers once they have every home. It has no copies to compare, so a takeover
@@ -25,7 +25,8 @@ class StandIn {
     bool keeps_notes = false;  // It writes down all that it is told, for the bench.
   };
 
-  StandIn(const server::LocalPod& pod, ServerId server, const std::string& address, Duration ttl,
+  // Its notes go into `folder`.
+  StandIn(const server::Config& config, const std::filesystem::path& folder, Duration ttl,
           Duties duties);
 
   // Waits for news, for at most a third of the ttl. Fails once the pod has ended this run.

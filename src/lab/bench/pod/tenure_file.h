@@ -1,19 +1,19 @@
 #pragma once
 
 #include <condition_variable>
+#include <filesystem>
 #include <mutex>
 #include <thread>
 
 #include "lab/bench/tenure_log.h"
-#include "server/launch/local_pod.h"
 
 namespace tenure::bench {
 
-// One run of a stand-in writes its notes into a file in the pod's folder. A thread does that, so
-// that a slow disk cannot make the daemon late.
+// One run of a stand-in writes its notes into a file of its own. A thread does that, so that a slow
+// disk cannot make the daemon late. The file goes by the wall clock, so another machine can read it.
 class TenureFile {
  public:
-  TenureFile(const server::LocalPod& pod, ServerId server);
+  TenureFile(const std::filesystem::path& folder, ServerId server);
   void add(TenureNotes notes);
 
  private:
@@ -24,6 +24,6 @@ class TenureFile {
 };
 
 // Of all runs, in order of time. A run that was killed may lack the notes of its last moment.
-std::vector<TenureNotes> read_tenure_files(const server::LocalPod& pod);
+std::vector<TenureNotes> read_tenure_files(const std::filesystem::path& folder);
 
 }  // namespace tenure::bench
