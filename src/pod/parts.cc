@@ -111,7 +111,7 @@ void Node::Parts::deliver(const Path& from, Item item) {
             if (!from.via) take(from.to, reply);
           },
           [&](MapStatus& seen) { reconciler.stand_in().take(std::move(seen)); },
-          [&](MapNews& news) { map_cache.take(from, news); }, [](Forwarded&) {}},
+          [&](MapNews& news) { map_cache.take(from, news); }, [](Forwarded&) {}, [](Passed&) {}},
       item);
 }
 

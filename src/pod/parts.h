@@ -93,11 +93,11 @@ struct Node::Parts {
                   return std::make_unique<CellState>(context, services, prober, pulser, cell);
                 }};
 
-  Router router{context, membership, routes, batcher, prober, ring};
+  Subscriptions subscriptions{context, membership, batcher, prober, ring};
+  Router router{context, membership, routes, subscriptions, batcher, prober, ring};
   Splitter splitter{context, membership, admission, router, watermarks};
   SharedStatus shared_status{context, call_ids, splitter};
   Releases releases{context, router, daemons};
-  Subscriptions subscriptions{context, membership, batcher, prober, ring};
   Feeds feeds{context, router, subscriptions};
   FanoutCache fanout_cache{context, membership, batcher, feeds};
   Watches watches{context, router, feeds, runs};

@@ -17,19 +17,28 @@ constexpr size_t kEffortOfRequest = 128;
 constexpr size_t kMostBytesOfOrphans = 4 << 20;
 constexpr size_t kLeastBytesOfOrphan = 1 << 10;
 
+std::optional<ServerId> primary_that_asks(const Request& request) {
+  if (const auto* change = std::get_if<ChangeSetsRequest>(&request)) return change->primary;
+  if (const auto* drop = std::get_if<OutOfSyncRequest>(&request)) return drop->entry.primary;
+  if (const auto* release = std::get_if<HandOverRequest>(&request)) return release->primary;
+  return std::nullopt;
+}
+
 }  // namespace
 
 // Ids start at random, so that an answer to an earlier life of this process matches nothing.
 Router::Router(const Context& context, const Membership& membership, const Routes& routes,
-               Batcher& batcher, Prober& prober, Ring& ring)
+               const Subscriptions& subscriptions, Batcher& batcher, Prober& prober, Ring& ring)
     : context_(context),
       membership_(membership),
       routes_(routes),
+      subscriptions_(subscriptions),
       batcher_(batcher),
       prober_(prober),
       ring_(ring),
       last_id_(mix(context.seed + 1) >> 1),
-      absences_(context.layout.groups()) {}
+      absences_(context.layout.groups()),
+      passages_(context.layout.groups()) {}
 
 QueryId Router::ask(GroupId group, Request request, Instant not_before, OnReply on_reply,
                     Modesty modesty) {
@@ -116,6 +125,7 @@ Router::Open Router::open_for(Query query, Instant not_before, OnReply on_reply)
                       std::holds_alternative<ChangeSetsRequest>(request) ||
                       std::holds_alternative<LogRequest>(request);
   open.is_watch = std::holds_alternative<WatchRequest>(request);
+  open.uses_caches = has_fanout_caches(context_) && primary_that_asks(request) == context_.self;
   const auto* propose = std::get_if<ProposeRequest>(&request);
   const bool is_for_tick = propose && !propose->at_once;
   // Under load, proposers are answered for much of an epoch after the tick. Asking again then would
@@ -127,11 +137,12 @@ Router::Open Router::open_for(Query query, Instant not_before, OnReply on_reply)
 }
 
 void Router::on_response(const Path& from, Response response) {
-  if (!from.via) connections_.on_response(from.to);
+  if (from.is_direct()) connections_.on_response(from.to);
   const auto entry = open_.find(response.id);
   if (entry == open_.end()) return;
   // The group has a leader, though perhaps none that can be heard from here.
   if (entry->second.needs_leader) absences_[entry->second.group->value].since = kNever;
+  if (from.hops && entry->second.group) passages_[entry->second.group->value] = {};
   answer(response.id, std::move(response.reply));
 }
 
@@ -195,7 +206,11 @@ bool Router::send_if_due(Open& open) {
   // Any other way than straight to a leader has to be probed at every beat.
   const bool is_straight =
       route && route->ballot != Ballot() && *route == Route{{route->path.to}, route->ballot};
-  quiet_until_ = is_straight ? std::min({quiet_until_, open.late_at, open.ends_at}) : kLongAgo;
+  if (may_use_caches(open) && (!route || route->path.hops)) {
+    if (route) quiet_until_ = std::min(quiet_until_, open.again_at);
+  } else {
+    quiet_until_ = is_straight ? std::min({quiet_until_, open.late_at, open.ends_at}) : kLongAgo;
+  }
   if (is_straight && open.is_watch) watched_leaders_.insert(route->path.to);
   quiet_until_unslowed_ = std::min(quiet_until_unslowed_, open.again_by_unslowed);
   return is_due;
@@ -212,6 +227,7 @@ void Router::send(Open& open, const Route& route) {
   open.again_at = now + rest + open.wait;
   if (!open.is_watch)
     open.again_by_unslowed = context_.clock.unslowed() + rest + context_.pace.longest_repeat();
+  if (route.path.hops) note_passage(*open.group, route.ballot);
   const WallTime time = context_.clock.time();
   const Duration until_beat = context_.pace.last_beat(time) + context_.pace.beat - time;
   if (route.refers) {
@@ -224,6 +240,23 @@ void Router::send(Open& open, const Route& route) {
   }
 }
 
+bool Router::may_use_caches(const Open& open) const {
+  return open.uses_caches && context_.now() >= passages_[open.group->value].avoided_until;
+}
+
+// A leader that is overloaded holds up its cell's progress too, and must not be dialled by all.
+void Router::note_passage(GroupId group, Ballot ballot) {
+  const Instant now = context_.now();
+  const Pace& pace = context_.pace;
+  Passage& passage = passages_[group.value];
+  if (passage.ballot != ballot || now > passage.sent_at + pace.patience) passage = {ballot, now};
+  passage.sent_at = now;
+  const Instant overdue_at = passage.unanswered_since + pace.longest_repeat();
+  if (now < overdue_at || routes_.advanced_at(context_.layout.cell_of(group)) < overdue_at) return;
+  passage.avoided_until = now + pace.detour();
+  is_review_due_ = true;
+}
+
 Instant Router::late_after(Instant not_before) const {
   const Instant now = context_.now();
   const Duration epoch = context_.layout.shape().epoch;
@@ -232,6 +265,12 @@ Instant Router::late_after(Instant not_before) const {
 
 std::optional<Router::Route> Router::route_for(const Open& open) {
   const auto claim = open.group ? routes_.claim_on(*open.group) : std::nullopt;
+  if (may_use_caches(open)) {
+    if (!claim) return std::nullopt;
+    const ServerId leader = consensus::proposer_of(*claim);
+    if (const auto hops = subscriptions_.hops_to(leader, *open.group))
+      return Route{{leader, {}, hops}, *claim};
+  }
   const bool is_late = context_.now() >= open.late_at;
   CellId cell = open.needs_leader ? context_.layout.cell_of(*open.group) : open.cell;
   if (claim) {

@@ -4,6 +4,7 @@
 
 #include "pod/asking/connection_checks.h"
 #include "pod/asking/cut_checks.h"
+#include "pod/asking/subscriptions.h"
 #include "pod/core/membership.h"
 #include "pod/core/routes.h"
 #include "pod/delivery/batcher.h"
@@ -20,13 +21,18 @@ namespace tenure::pod {
 // next cell, which takes the board's one spare place. A request is referred once at most. Where
 // mail and the proxy both fail, a call's request is answered Unavailable, and its client goes to a
 // nearer server. The leader of a watch is also probed after each death (see CutChecks).
+//
+// A storage daemon has shards in every group, and all daemons ask at once. So in a pod with fan-out
+// caches, what a server says of its own shards goes through those, and brings no dial and no probe.
+// It takes the ways above only for a group that leaves it unanswered while its cell is in order
+// (journal/changes-through-caches.md).
 class Router {
  public:
   // Returns false to have the request asked again later.
   using OnReply = std::function<bool(Reply&)>;
 
   Router(const Context& context, const Membership& membership, const Routes& routes,
-         Batcher& batcher, Prober& prober, Ring& ring);
+         const Subscriptions& subscriptions, Batcher& batcher, Prober& prober, Ring& ring);
 
   // No answer is expected before `not_before`.
   QueryId ask(GroupId group, Request request, Instant not_before, OnReply on_reply,
@@ -61,6 +67,7 @@ class Router {
     std::optional<GroupId> group;
     bool needs_leader = true;
     bool is_watch = false;  // A failover may answer it at any moment.
+    bool uses_caches = false;
     Duration first_wait{};
     Bytes item;
     OnReply on_reply;
@@ -86,10 +93,19 @@ class Router {
     Instant since = kNever;
     Instant checked = kLongAgo;
   };
+  // Of one group's requests through the caches.
+  struct Passage {
+    Ballot ballot;
+    Instant unanswered_since = kNever;
+    Instant sent_at = kLongAgo;
+    Instant avoided_until = kLongAgo;
+  };
 
   Open open_for(Query query, Instant not_before, OnReply on_reply) const;
   Instant late_after(Instant not_before) const;
   std::optional<Route> route_for(const Open& open);
+  bool may_use_caches(const Open& open) const;
+  void note_passage(GroupId group, Ballot ballot);
   std::optional<Route> referral_for(CellId cell);
   Path path_to(ServerId process, bool is_cut_off = false);
   std::optional<Path> connection_to(ServerId process);
@@ -108,6 +124,7 @@ class Router {
   const Context& context_;
   const Membership& membership_;
   const Routes& routes_;
+  const Subscriptions& subscriptions_;
   Batcher& batcher_;
   Prober& prober_;
   Ring& ring_;
@@ -117,6 +134,7 @@ class Router {
   QueryId last_id_;
   std::map<QueryId, Open> open_;
   std::vector<Absence> absences_;
+  std::vector<Passage> passages_;
   std::map<CellId, Visit> visits_;
   size_t bytes_of_orphans_ = 0;
   uint64_t news_seen_ = 0;

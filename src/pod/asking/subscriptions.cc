@@ -55,6 +55,17 @@ void Subscriptions::remove(const Channel& channel, bool by_slice, Topic topic,
   }
 }
 
+std::optional<Hops> Subscriptions::hops_to(ServerId leader, GroupId group) const {
+  const Layout& layout = context_.layout;
+  const ServerId self = context_.self;
+  ServerId first = fanout_cache_of_cell();
+  ServerId last = fanout_cache_of_slice(layout.cell_of(group).value / cells_in_slice(layout));
+  if (leader == self || leader == first || last == self) return std::nullopt;
+  if (last == leader) last = first;
+  if (first == self) first = last;
+  return first == self ? std::nullopt : std::optional(Hops{first, last});
+}
+
 void Subscriptions::note_delivery(ServerId from, const Line& line) {
   note_receipt(from, line);
   avoided_.erase(from);

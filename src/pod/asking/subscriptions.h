@@ -40,6 +40,10 @@ class Subscriptions {
            const std::vector<NewRun>& runs);
   void remove(const Channel& channel, bool by_slice, Topic topic, const GroupSet& groups);
 
+  // The way by which this process hears of the group, from the caches to that leader. Empty if it
+  // is itself the last of them.
+  std::optional<Hops> hops_to(ServerId leader, GroupId group) const;
+
   void note_delivery(ServerId from, const Line& line);
   void note_receipt(ServerId from, const Line& line);
   // Returns when to call again.

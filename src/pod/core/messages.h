@@ -240,6 +240,24 @@ struct Forwarded {
   TENURE_FIELDS(from, via, to, message)
 };
 
+// The two processes that pass a message on, beginning with the one next to its sender. They may be
+// the same.
+struct Hops {
+  ServerId first;
+  ServerId last;
+  friend auto operator<=>(const Hops&, const Hops&) = default;
+  TENURE_FIELDS(first, last)
+};
+
+// A message that uses the connections of the fan-out caches. They neither read it nor remember it.
+struct Passed {
+  ServerId from;
+  Hops hops;
+  ServerId to;
+  Bytes message;
+  TENURE_FIELDS(from, hops, to, message)
+};
+
 using RelayedOpId = Strong<struct RelayedOpTag, uint64_t>;
 
 // An operation that a neighbour of the memory is asked to perform there.
@@ -291,13 +309,21 @@ struct DaemonHearing {
 using Item =
     std::variant<Round, Query, Response, Forwarded, Referral, RelayedOp, RelayedOpDone, MapNews,
                  Subscription, Delivery, MapStatus, WatermarkRequest, WatermarkNews, ProbeReply,
-                 ReleaseAsk, DaemonQuery, DaemonHearing, Receipt>;
+                 ReleaseAsk, DaemonQuery, DaemonHearing, Receipt, Passed>;
 
 // How to reach a process.
 struct Path {
   ServerId to;
   std::optional<ServerId> via;
+  std::optional<Hops> hops;  // In place of `via`.
   friend auto operator<=>(const Path&, const Path&) = default;
+
+  bool is_direct() const { return !via && !hops; }
+  // Each path has its own.
+  uint64_t number() const {
+    const uint64_t rest = hops ? (hops->first.value + 1) << 16 | hops->last.value : 0;
+    return rest << 32 | (via ? via->value + 1 : 0) << 16 | to.value;
+  }
 };
 
 // A query, and the way back to whoever asked it.

@@ -180,10 +180,9 @@ struct Pace {
   // 1 s. For so long after a death, views take the server out of the sets. A server may be put back
   // while only its process is dead, and must then stay in.
   const Duration newly_dead = std::max(patience, timeout * 4);
-  // 56 ms. For so long after a death, a daemon's own word to drop the server waits for that view.
-  const Duration wait_for_excusal = timeout;
-  // 448 ms. The same while the daemon has a set in the group that a view would shrink.
-  const Duration longest_wait_for_excusal = timeout * 8;
+  // 448 ms. For so long after a death, a daemon's own word to drop the server waits for that view,
+  // if the daemon has a set in the group that a view would shrink.
+  const Duration wait_for_excusal = timeout * 8;
   // A new leader that has one group's log waits so long for the others, to replay them together.
   const Duration gathering_logs = std::min<Duration>(timeout / 4, 15ms);
   // 56 ms. Between two calls to one group that only add copies to a daemon's sets.

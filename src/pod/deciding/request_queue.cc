@@ -17,8 +17,7 @@ constexpr size_t kMovesInLongListing = 1 << 12;
 constexpr size_t kMovesInLargeFailover = 1 << 8;
 
 std::pair<uint64_t, uint64_t> key_of(const Incoming& incoming) {
-  const auto& [to, via] = incoming.from;
-  return {incoming.query.id.value, uint64_t{via ? via->value + 1 : 0} << 32 | to.value};
+  return {incoming.query.id.value, incoming.from.number()};
 }
 
 bool is_at_once(const Incoming& incoming) {

@@ -17,7 +17,7 @@ void Batcher::send(const Path& path, ByteView item) {
 }
 
 void Batcher::leave(const Path& path, ByteView item) {
-  if (path.via || path.to == context_.self) return send(path, item);
+  if (!path.is_direct() || path.to == context_.self) return send(path, item);
   dispatch_if_full(path, unhurried_[path.to].append(item));
 }
 
@@ -41,6 +41,10 @@ void Batcher::flush() {
     if (!message.empty()) network_.leave(process, std::move(message));
   }
   unhurried_.clear();
+  // These join the messages for their first hops.
+  for (auto& [path, message] : outgoing_) {
+    if (path.hops && !message.empty()) dispatch(path, std::exchange(message, {}));
+  }
   for (auto& [path, message] : outgoing_) {
     if (!message.empty()) dispatch(path, std::move(message));
   }
@@ -50,6 +54,7 @@ void Batcher::flush() {
 void Batcher::dispatch(const Path& path, Bytes message) {
   TENURE_CHECK(path.to.value < context_.layout.servers());
   if (path.to == context_.self) return to_self_.push_back(std::move(message));
+  if (path.hops) return pass(path.hops->first, {context_.self, *path.hops, path.to, std::move(message)});
   if (!path.via) return network_.send(path.to, std::move(message));
 
   const Bytes forwarded =
@@ -67,11 +72,30 @@ void Batcher::receive(const Path& from, ByteView message) {
     get(in, item);
     if (!in.ok()) return;
     if (auto* forwarded = std::get_if<Forwarded>(&item)) {
-      if (!from.via) forward(std::move(*forwarded), false);
+      if (from.is_direct()) forward(std::move(*forwarded), false);
+    } else if (auto* passed = std::get_if<Passed>(&item)) {
+      if (from.is_direct()) take(std::move(*passed));
     } else {
       deliver_(from, std::move(item));
     }
   }
+}
+
+void Batcher::pass(ServerId next, Passed passed) {
+  const Path path{next};
+  Bytes& message = outgoing_[path];
+  put(message, Item(std::move(passed)));
+  if (message.size() >= kFullMessageBytes) network_.send(next, std::exchange(message, {}));
+}
+
+void Batcher::take(Passed passed) {
+  const ServerId from = passed.from;
+  const ServerId to = passed.to;
+  const auto [first, last] = passed.hops;
+  if (std::max({from, first, last, to}).value >= context_.layout.servers()) return;
+  if (to == context_.self) return receive({from, {}, Hops{last, first}}, passed.message);
+  if (last == context_.self) return pass(to, std::move(passed));
+  if (first == context_.self) pass(last, std::move(passed));
 }
 
 bool Batcher::receive_local() {

@@ -11,7 +11,7 @@
 namespace tenure::pod {
 
 // Carries queries and responses: gathers a step's worth for each process into one message, and
-// sends it directly, by mail round a cut, or to this very process.
+// sends it directly, through the fan-out caches, by mail round a cut, or to this very process.
 class Batcher {
  public:
   using Deliver = std::function<void(const Path& from, Item item)>;
@@ -45,6 +45,8 @@ class Batcher {
   void dispatch_if_full(const Path& path, Bytes& message);
   void dispatch(const Path& path, Bytes message);
   void forward(Forwarded forwarded, bool from_mail);
+  void pass(ServerId next, Passed passed);
+  void take(Passed passed);
 
   const Context& context_;
   Network& network_;

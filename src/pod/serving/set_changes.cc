@@ -67,7 +67,7 @@ void SetChanges::add(uint64_t id, Entry entry) {
 // A change that is under way may add a server that no set has yet.
 void SetChanges::add(const Copies& out_of_sync, Instant died_at) {
   const Context& context = services_.context;
-  const bool awaits_view = context.now() < died_at + context.pace.longest_wait_for_excusal;
+  const bool awaits_view = context.now() < died_at + context.pace.wait_for_excusal;
   if (awaits_view && awaiting_view_.empty()) first_death_ = died_at;
   expects_view_ = false;
   for (const auto& [server, said] : out_of_sync) {
@@ -81,8 +81,7 @@ void SetChanges::add(const Copies& out_of_sync, Instant died_at) {
 // deaths of a mass fault may take several views, so the first does not end the wait.
 Instant SetChanges::end_of_wait_for_view() const {
   if (awaiting_view_.empty()) return kNever;
-  const Pace& pace = services_.context.pace;
-  return first_death_ + (expects_view_ ? pace.longest_wait_for_excusal : pace.wait_for_excusal);
+  return expects_view_ ? first_death_ + services_.context.pace.wait_for_excusal : kLongAgo;
 }
 
 // By the conditions of docs/protocol.md, as far as this process can tell. A mistake costs only
@@ -113,8 +112,8 @@ Instant SetChanges::due() const {
 }
 
 Accepted SetChanges::advance(size_t& effort) {
-  if (!expects_view_ && end_of_wait_for_view() <= services_.context.now())
-    expects_view_ = would_view_shrink_a_set();
+  if (due() > services_.context.now()) return {};
+  expects_view_ = expects_view_ || would_view_shrink_a_set();
   if (due() > services_.context.now()) return {};
   // No OutOfSync overtakes an earlier one, or it could leave only the copy that was given up first.
   if (std::min(put_off_until_, end_of_wait_for_view()) <= services_.context.now() ||
