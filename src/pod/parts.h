@@ -99,7 +99,7 @@ struct Node::Parts {
   SharedStatus shared_status{context, call_ids, splitter};
   Releases releases{context, router, daemons};
   Feeds feeds{context, router, subscriptions};
-  FanoutCache fanout_cache{context, membership, batcher, feeds};
+  FanoutCache fanout_cache{context, membership, batcher, subscriptions, feeds};
   Watches watches{context, router, feeds, runs};
   DaemonStream daemon_stream{
       {{context, membership, call_ids, splitter}, watches, releases, router}, membership, daemons};

@@ -20,6 +20,17 @@ void ConnectionChecks::check(ServerId process) {
   batcher_.send({process}, encode(Item(Query{.request = MapRequest{}})));
 }
 
+void ConnectionChecks::on_response(ServerId from) {
+  doubts_.erase(from);
+  responded_at_[from] = context_.now();
+}
+
+bool ConnectionChecks::has_responded_since(ServerId process, Instant since) const {
+  const auto last = responded_at_.find(process);
+  return last != responded_at_.end() && last->second > since &&
+         context_.now() < last->second + context_.pace.between_checks() * kChecksUntilFailure;
+}
+
 bool ConnectionChecks::fails(ServerId process) const {
   const auto doubt = doubts_.find(process);
   return doubt != doubts_.end() && doubt->second.checks == kChecksUntilFailure &&

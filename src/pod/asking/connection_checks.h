@@ -15,7 +15,9 @@ class ConnectionChecks {
   // For as long as it matters, like a probe.
   void check(ServerId process);
   // Any response that came straight from it.
-  void on_response(ServerId from) { doubts_.erase(from); }
+  void on_response(ServerId from);
+  // Whether one has come since then, and lately enough to show that the connection still works.
+  bool has_responded_since(ServerId process, Instant since) const;
   bool fails(ServerId process) const;
 
  private:
@@ -27,6 +29,7 @@ class ConnectionChecks {
   const Context& context_;
   Batcher& batcher_;
   std::map<ServerId, Doubt> doubts_;
+  std::map<ServerId, Instant> responded_at_;
 };
 
 }  // namespace tenure::pod

@@ -36,7 +36,7 @@ void FanoutCache::take(const Path& from, Subscription subscription) {
   subscriber.is_answered = false;
   subscriber.arrived = context_.clock.monotonic();
   subscriber.subscription = std::move(subscription);
-  const Channel channel = widen(name.second);
+  const Channel channel = widen(name);
   const bool is_same = std::exchange(subscriber.channel, channel) == channel;
   repeat_beginnings(subscriber, needs);
   if (!subscriber.answers.empty()) subscriber.due = context_.now();
@@ -74,9 +74,11 @@ bool FanoutCache::is_sound(const Subscription& subscription) const {
 }
 
 // The cell-mates of a subscription's primary are about to ask for the same, and so are other cells.
-Channel FanoutCache::widen(const Line& line) const {
+// But no other cell comes to a process that is its own last resort, and hundreds may be so at once.
+Channel FanoutCache::widen(const Name& name) const {
+  const auto& [from, line] = name;
   const auto& [kind, primaries] = line.channel;
-  if (line.slice) return {kind};
+  if (line.slice) return from.to == context_.self && subscriptions_.avoids_any() ? line.channel : Channel{kind};
   const Layout& layout = context_.layout;
   const ServerId primary(primaries.size() == 1 ? primaries.front() : ownership::kNoPrimary);
   if (primary.value >= layout.servers() || layout.is_removed(primary)) return line.channel;

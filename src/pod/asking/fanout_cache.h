@@ -16,8 +16,9 @@ namespace tenure::pod {
 // (journal/runs-in-batches.md).
 class FanoutCache {
  public:
-  FanoutCache(const Context& context, const Membership& membership, Batcher& batcher, Feeds& feeds)
-      : context_(context), membership_(membership), batcher_(batcher), feeds_(feeds) {}
+  FanoutCache(const Context& context, const Membership& membership, Batcher& batcher,
+              const Subscriptions& subscriptions, Feeds& feeds)
+      : context_(context), membership_(membership), batcher_(batcher), subscriptions_(subscriptions), feeds_(feeds) {}
 
   void take(const Path& from, Subscription subscription);
   void begin_step() { effort_in_step_ = 0; }
@@ -50,7 +51,7 @@ class FanoutCache {
   };
 
   bool is_sound(const Subscription& subscription) const;
-  Channel widen(const Line& line) const;
+  Channel widen(const Name& name) const;
   static Feeds::Key key_for(const Subscriber& subscriber, Topic topic);
   static void want(Subscriber& subscriber, const Needs& needs);
   static void repeat_beginnings(Subscriber& subscriber, Needs& needs);
@@ -62,6 +63,7 @@ class FanoutCache {
   const Context& context_;
   const Membership& membership_;
   Batcher& batcher_;
+  const Subscriptions& subscriptions_;
   Feeds& feeds_;
   std::map<Name, Subscriber> subscribers_;
   Name next_turn_;  // Where the last step ran out of time.

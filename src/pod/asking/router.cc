@@ -276,7 +276,12 @@ std::optional<Router::Route> Router::route_for(const Open& open) {
   if (claim) {
     const ServerId leader = consensus::proposer_of(*claim);
     if (is_late) prober_.probe(leader);
-    if (is_late && prober_.answers(leader)) connections_.check(leader);
+    if (is_late && (open.is_watch || prober_.answers(leader))) connections_.check(leader);
+    // On a full network datagrams are the first to be lost, and mail would send each page 15 times.
+    if (open.is_watch && prober_.ignores(leader) &&
+        connections_.has_responded_since(leader, prober_.ignores_since(leader))) {
+      return Route{{leader}, *claim};
+    }
     if (!prober_.ignores(leader)) return route_by_connection(open, leader, *claim);
     cell = context_.layout.cell_of(leader);
   }

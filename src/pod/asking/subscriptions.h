@@ -43,6 +43,7 @@ class Subscriptions {
   // The way by which this process hears of the group, from the caches to that leader. Empty if it
   // is itself the last of them.
   std::optional<Hops> hops_to(ServerId leader, GroupId group) const;
+  bool avoids_any() const { return !avoided_.empty(); }
 
   void note_delivery(ServerId from, const Line& line);
   void note_receipt(ServerId from, const Line& line);

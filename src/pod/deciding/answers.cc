@@ -89,7 +89,7 @@ bool is_valid(const Request& request, uint32_t shards) {
     return watch->topic.stage < Topic::Stage::kLost &&
            watch->topic.is_number() == (watch->topic.epoch == Epoch(0)) &&
            (watch->topic.stage == Topic::Stage::kNewRuns ? watch->channel.names_servers()
-                                                         : watch->channel.primaries.size() <= 1);
+                                                         : watch->channel.primaries.size() <= kCellSize);
   }
   const auto* propose = std::get_if<ProposeRequest>(&request);
   return is_within(request, shards) && !(propose && propose->epoch == Epoch(0));

@@ -9,6 +9,7 @@ namespace tenure::pod {
 namespace {
 
 constexpr uint64_t kSetsScannedPerEffort = 8;
+constexpr size_t kMostDetours = 2;
 
 }  // namespace
 
@@ -124,7 +125,14 @@ void RequestQueue::ask_for_releases() {
 void RequestQueue::ask_by_detours() {
   if (context_.now() < detours_at_) return;
   detours_at_ = kNever;
-  for (auto& [primary, ask] : assigner_.hand_overs().asks()) {
+  auto asks = assigner_.hand_overs().asks();
+  // Each costs some 200 packets, and a large pod whose releases are all late is busy enough.
+  const bool is_large = context_.layout.cells() > context_.tuning.most_cells_without_fanout_cache;
+  while (is_large && asks.size() > kMostDetours) {
+    const uint64_t place = mix(table_.settled().value + asks.size()) % asks.size();
+    asks.erase(std::next(asks.begin(), static_cast<ptrdiff_t>(place)));
+  }
+  for (auto& [primary, ask] : asks) {
     effort_ += ask.moves.size();
     const Bytes item = encode(Item(std::move(ask)));
     const CellId cell = context_.layout.cell_of(primary);

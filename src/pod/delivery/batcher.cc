@@ -9,6 +9,7 @@ namespace {
 
 // A message this long leaves at once, so that its receiver can start on it.
 constexpr size_t kFullMessageBytes = 64 << 10;
+constexpr size_t kLargePageBytes = 16 << 10;
 
 }  // namespace
 
@@ -22,6 +23,7 @@ void Batcher::leave(const Path& path, ByteView item) {
 }
 
 void Batcher::respond(const Incoming& incoming, Reply reply) {
+  if (is_needless_copy(incoming, reply)) return;
   Response response{incoming.query.id, std::move(reply), watermarks_.of(incoming.query.group)};
   // A lone survivor sends itself pages about every shard of the pod, and those are not copied. It
   // also has thousands of small answers in one step, which take far less memory when encoded.
@@ -30,6 +32,23 @@ void Batcher::respond(const Incoming& incoming, Reply reply) {
   Bytes& message = outgoing_[incoming.from];
   put(message, Item(std::move(response)));
   dispatch_if_full(incoming.from, message);
+}
+
+// A large page is late because it is large. Its asker then repeats the request and tries other ways,
+// and to answer each would make the page later still.
+bool Batcher::is_needless_copy(const Incoming& incoming, const Reply& reply) {
+  const auto* news = std::get_if<WatchReply>(&reply);
+  if (!news || news->page.size() < kLargePageBytes) return false;
+  const Instant now = context_.now();
+  if (now >= forget_pages_at_) {
+    forget_pages_at_ = now + context_.pace.patience;
+    std::erase_if(large_pages_, [&](const auto& one) { return one.second.again_at + context_.pace.patience < now; });
+  }
+  LargePage& page = large_pages_[{incoming.from.to, incoming.query.id}];
+  if (now < page.again_at) return true;
+  page.wait = std::clamp(page.wait * 2, context_.pace.timeout, context_.pace.patience);
+  page.again_at = now + page.wait;
+  return false;
 }
 
 void Batcher::dispatch_if_full(const Path& path, Bytes& message) {

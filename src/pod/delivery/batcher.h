@@ -42,6 +42,12 @@ class Batcher {
   bool receive_local();
 
  private:
+  struct LargePage {
+    Instant again_at = kLongAgo;
+    Duration wait{};
+  };
+
+  bool is_needless_copy(const Incoming& incoming, const Reply& reply);
   void dispatch_if_full(const Path& path, Bytes& message);
   void dispatch(const Path& path, Bytes message);
   void forward(Forwarded forwarded, bool from_mail);
@@ -58,6 +64,8 @@ class Batcher {
   std::map<ServerId, Bytes> unhurried_;
   std::vector<Bytes> to_self_;
   std::vector<Response> responses_to_self_;  // These are never encoded.
+  std::map<std::pair<ServerId, QueryId>, LargePage> large_pages_;  // Those that were lately sent.
+  Instant forget_pages_at_ = kLongAgo;
 };
 
 }  // namespace tenure::pod
