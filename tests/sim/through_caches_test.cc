@@ -10,7 +10,7 @@ namespace {
 class ThroughCaches : public CellsOfEight {
  protected:
   static constexpr uint32_t kServers = 104;
-  static constexpr ServerId kFollower{21};
+  static constexpr ServerId kFollower{13};  // In a cell without groups.
 
   static Plan plan_with(uint32_t min_copies) {
     Plan plan = calm_plan(1, kServers, 5, 60 * kServers);
@@ -30,6 +30,7 @@ class ThroughCaches : public CellsOfEight {
       runs_.push_back(
           &daemons_.emplace_back(pod, simulation.auditor, simulation.clients, id).start_run());
     }
+    EXPECT_TRUE(harness.layout.groups_in(harness.layout.cell_of(kFollower)).empty());
     run_for(1s);
     for (const ServerId id : pod.servers()) {
       pod::ServeRequest request;

@@ -185,7 +185,8 @@ class Host:
 
 def run(plan: Plan) -> int:
     options, host = plan.options, Host(plan)
-    os.setpriority(os.PRIO_PROCESS, 0, OWN_NICE)
+    with suppress(PermissionError):
+        os.setpriority(os.PRIO_PROCESS, 0, OWN_NICE)
     most_files = min(OPEN_FILES, resource.getrlimit(resource.RLIMIT_NOFILE)[1])
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     ask(options.hub, "up")
