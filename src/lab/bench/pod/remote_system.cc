@@ -61,7 +61,7 @@ Result<> learn_candidates(client::Client& client, Geometry& geometry) {
     const auto reply = client.candidates(request, kPatience);
     if (!reply) return fail("cannot learn the candidates: {}", reply.error().error_message());
     for (const auto& list : reply->candidates()) {
-      std::ranges::copy(list.servers(), std::back_inserter(geometry.candidates));
+      std::ranges::copy(list.homes(), std::back_inserter(geometry.candidates));
     }
   }
   if (geometry.candidates.size() != size_t{geometry.shards} * geometry.candidates_per_shard ||
