@@ -38,7 +38,8 @@ Command::Run define(CLI::App& command) {
   const auto flags = std::make_shared<Flags>();
   CLI::Option* id = command.add_option("id", flags->server, "The server whose daemon it is");
   id->needs(add_pod_folder(command, flags->dir, "The local pod"));
-  command.add_option("--config", flags->config, "In place of both: the server.toml of this machine")
+  command
+      .add_option("--config", flags->config, "In place of both: the server.toml of this machine")
       ->type_name("FILE")
       ->excludes(id);
   command.add_option("--ttl-ms", flags->ttl_ms, "The silence after which it loses its shards")
@@ -46,8 +47,9 @@ Command::Run define(CLI::App& command) {
       ->capture_default_str();
   command.add_flag("--keep-sets", flags->duties.keeps_sets,
                    "Drop dead servers from its shards' sets, and bring the sets to their homes");
-  command.add_flag("--keep-notes", flags->duties.keeps_notes,
-                   "Write all that it is told into the pod's or the server's folder, for the bench");
+  command.add_flag(
+      "--keep-notes", flags->duties.keeps_notes,
+      "Write all that it is told into the pod's or the server's folder, for the bench");
   command.footer("It ends the run of any other daemon of that server. The bench starts these.");
   return [flags] { return serve(*flags); };
 }

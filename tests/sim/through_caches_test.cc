@@ -1,5 +1,5 @@
-// In a large pod, the daemons' changes use the connections of the fan-out caches, and a page that is
-// late is not sent many times over.
+// In a large pod, the daemons' changes use the connections of the fan-out caches, and a page that
+// is late is not sent many times over.
 
 #include "sim/cells_of_eight.h"
 

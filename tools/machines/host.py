@@ -40,7 +40,7 @@ def ask(hub: str, path: str, data: bytes | None = None) -> bytes:
 
 def clock_error(hub: str) -> tuple[float, float]:
     """The least round trip to the hub, and how far this clock was ahead by that one."""
-    samples = []
+    samples: list[tuple[float, float]] = []
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as port:
         port.connect((hub, HUB_PORT))
         port.settimeout(0.2)

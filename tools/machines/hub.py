@@ -82,7 +82,9 @@ class Hub(ThreadingHTTPServer):
     def serves(self) -> bool:
         asked = subprocess.run(self.tenure("status", "--json", "--dir", self.pod), stdout=-1)
         servers = json.loads(asked.stdout or "{}").get("servers", [])
-        return bool(sum(server.get("primaries", 0) for server in servers) == self.plan.settings["shards"])
+        return bool(
+            sum(server.get("primaries", 0) for server in servers) == self.plan.settings["shards"]
+        )
 
     @functools.cache
     def gather(self) -> dict[str, Record]:
@@ -195,8 +197,8 @@ def run(plan: Plan) -> int:
     sys.stdout = open(sys.stdout.fileno(), "w", buffering=1, closefd=False)
     hub, out = Hub(plan), plan.options.out
     out.mkdir(parents=True, exist_ok=True)
-    for serve in hub.serve_forever, tell_time:
-        threading.Thread(target=serve, daemon=True).start()
+    threading.Thread(target=hub.serve_forever, daemon=True).start()
+    threading.Thread(target=tell_time, daemon=True).start()
     has_started = hub.start_pod()
     if not has_started:
         print("The pod did not start.")

@@ -74,7 +74,8 @@ Result<bench::Report> run_on_given_pod(scenario::Scenario scenario, const client
     load.moves_per_epoch = std::min(load.moves_per_epoch, (*system)->geometry().shards);
   }
   bench::RunOptions run = flags.run;
-  if (!flags.notes.empty()) run.tenure_notes = [&] { return bench::read_tenure_files(flags.notes); };
+  if (!flags.notes.empty())
+    run.tenure_notes = [&] { return bench::read_tenure_files(flags.notes); };
   return bench::run(scenario, **system, run);
 }
 
@@ -159,10 +160,12 @@ Command::Run define(CLI::App& command) {
       ->capture_default_str()
       ->needs(pod);
   CLI::Option* faults = command
-      .add_option("--faults", flags->run.fault_record, "Your own record of the faults done to it")
-      ->type_name("FILE")
-      ->needs(pod);
-  command.add_option("--notes", flags->notes, "The notes of its `tenure serve`, to time write stalls")
+                            .add_option("--faults", flags->run.fault_record,
+                                        "Your own record of the faults done to it")
+                            ->type_name("FILE")
+                            ->needs(pod);
+  command
+      .add_option("--notes", flags->notes, "The notes of its `tenure serve`, to time write stalls")
       ->type_name("DIR")
       ->check(CLI::ExistingDirectory)
       ->needs(faults);

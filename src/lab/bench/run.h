@@ -12,7 +12,8 @@ struct RunOptions {
   // For a pod that the bench did not start: a file that says which faults were done to it. It is
   // read when the run is over.
   std::string fault_record;
-  // For such a pod: what its stand-in daemons were told. It is called after that file has been read.
+  // For such a pod: what its stand-in daemons were told. It is called after that file has been
+  // read.
   std::function<std::vector<TenureNotes>()> tenure_notes;
   // False for a stand-in that only measures the bench, and is not asked for old epochs.
   bool keeps_history = true;

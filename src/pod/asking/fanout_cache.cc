@@ -78,7 +78,8 @@ bool FanoutCache::is_sound(const Subscription& subscription) const {
 Channel FanoutCache::widen(const Name& name) const {
   const auto& [from, line] = name;
   const auto& [kind, primaries] = line.channel;
-  if (line.slice) return from.to == context_.self && subscriptions_.avoids_any() ? line.channel : Channel{kind};
+  if (line.slice)
+    return from.to == context_.self && subscriptions_.avoids_any() ? line.channel : Channel{kind};
   const Layout& layout = context_.layout;
   const ServerId primary(primaries.size() == 1 ? primaries.front() : ownership::kNoPrimary);
   if (primary.value >= layout.servers() || layout.is_removed(primary)) return line.channel;

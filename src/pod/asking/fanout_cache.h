@@ -18,7 +18,11 @@ class FanoutCache {
  public:
   FanoutCache(const Context& context, const Membership& membership, Batcher& batcher,
               const Subscriptions& subscriptions, Feeds& feeds)
-      : context_(context), membership_(membership), batcher_(batcher), subscriptions_(subscriptions), feeds_(feeds) {}
+      : context_(context),
+        membership_(membership),
+        batcher_(batcher),
+        subscriptions_(subscriptions),
+        feeds_(feeds) {}
 
   void take(const Path& from, Subscription subscription);
   void begin_step() { effort_in_step_ = 0; }

@@ -164,7 +164,8 @@ void Subscriptions::avoid_if_silent(Open& open) {
 // One whose deliveries still come has lost only its datagrams.
 void Subscriptions::avoid_if_cut_off(ServerId fanout_cache) {
   const auto last = delivered_at_.find(fanout_cache);
-  const Instant since = std::min(membership_.death_heard_at(), context_.now() - context_.pace.timeout);
+  const Instant since =
+      std::min(membership_.death_heard_at(), context_.now() - context_.pace.timeout);
   if (last != delivered_at_.end() && last->second >= since) return;
   cuts_.check(fanout_cache);
   if (context_.now() >= cuts_.cut_off_at(fanout_cache))

@@ -88,8 +88,9 @@ bool is_valid(const Request& request, uint32_t shards) {
   if (const auto* watch = std::get_if<WatchRequest>(&request)) {
     return watch->topic.stage < Topic::Stage::kLost &&
            watch->topic.is_number() == (watch->topic.epoch == Epoch(0)) &&
-           (watch->topic.stage == Topic::Stage::kNewRuns ? watch->channel.names_servers()
-                                                         : watch->channel.primaries.size() <= kCellSize);
+           (watch->topic.stage == Topic::Stage::kNewRuns
+                ? watch->channel.names_servers()
+                : watch->channel.primaries.size() <= kCellSize);
   }
   const auto* propose = std::get_if<ProposeRequest>(&request);
   return is_within(request, shards) && !(propose && propose->epoch == Epoch(0));

@@ -34,15 +34,17 @@ void Batcher::respond(const Incoming& incoming, Reply reply) {
   dispatch_if_full(incoming.from, message);
 }
 
-// A large page is late because it is large. Its asker then repeats the request and tries other ways,
-// and to answer each would make the page later still.
+// A large page is late because it is large. Its asker then repeats the request and tries other
+// ways, and to answer each would make the page later still.
 bool Batcher::is_needless_copy(const Incoming& incoming, const Reply& reply) {
   const auto* news = std::get_if<WatchReply>(&reply);
   if (!news || news->page.size() < kLargePageBytes) return false;
   const Instant now = context_.now();
   if (now >= forget_pages_at_) {
     forget_pages_at_ = now + context_.pace.patience;
-    std::erase_if(large_pages_, [&](const auto& one) { return one.second.again_at + context_.pace.patience < now; });
+    std::erase_if(large_pages_, [&](const auto& one) {
+      return one.second.again_at + context_.pace.patience < now;
+    });
   }
   LargePage& page = large_pages_[{incoming.from.to, incoming.query.id}];
   if (now < page.again_at) return true;
@@ -73,7 +75,8 @@ void Batcher::flush() {
 void Batcher::dispatch(const Path& path, Bytes message) {
   TENURE_CHECK(path.to.value < context_.layout.servers());
   if (path.to == context_.self) return to_self_.push_back(std::move(message));
-  if (path.hops) return pass(path.hops->first, {context_.self, *path.hops, path.to, std::move(message)});
+  if (path.hops)
+    return pass(path.hops->first, {context_.self, *path.hops, path.to, std::move(message)});
   if (!path.via) return network_.send(path.to, std::move(message));
 
   const Bytes forwarded =

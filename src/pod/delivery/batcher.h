@@ -63,7 +63,7 @@ class Batcher {
   std::map<Path, Bytes> outgoing_;
   std::map<ServerId, Bytes> unhurried_;
   std::vector<Bytes> to_self_;
-  std::vector<Response> responses_to_self_;  // These are never encoded.
+  std::vector<Response> responses_to_self_;                        // These are never encoded.
   std::map<std::pair<ServerId, QueryId>, LargePage> large_pages_;  // Those that were lately sent.
   Instant forget_pages_at_ = kLongAgo;
 };

@@ -11,8 +11,8 @@
 
 namespace tenure::bench {
 
-// Stands in for one server's storage daemon. It holds its tenures with the Serve stream, through the
-// C library, and at once reports each takeover and releases whatever it is asked for.
+// Stands in for one server's storage daemon. It holds its tenures with the Serve stream, through
+// the C library, and at once reports each takeover and releases whatever it is asked for.
 //
 // If it keeps sets, it also drops dead servers from them, adds the live homes that they lack, and
 // drops their other servers once they have every home. It has no copies to compare, so a takeover

@@ -10,7 +10,8 @@
 namespace tenure::bench {
 
 // One run of a stand-in writes its notes into a file of its own. A thread does that, so that a slow
-// disk cannot make the daemon late. The file goes by the wall clock, so another machine can read it.
+// disk cannot make the daemon late. The file goes by the wall clock, so another machine can read
+// it.
 class TenureFile {
  public:
   TenureFile(const std::filesystem::path& folder, ServerId server);
