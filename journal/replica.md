@@ -166,6 +166,7 @@ They stage faults that the simulator's oracle excuses, or that its steady calls 
 - **An idle primary never noticed a dead link.** If its clients were cut off with the copies, no call came to show it, and it kept the shard for ever. A peer that misses two pings now has its copies checked.
 - **A home whose process alone had died was never filled again.** The pod excuses only the deaths of the last second, so a peer that is heard from after that counts as alive.
 - **An interim primary that was cut off dropped both good copies at once.** It now ends its tenure once for each version of the set, so that the others get a turn.
+- **A primary whose process hung went on serving a deleted shard,** since its stream neither ended nor said anything. One tenure is now looked up every ten slow rounds, and all of them while that shows a shard with no primary.
 - **The slow rounds were as far apart as the patience is long,** which may be 20 s. They now begin at least every 500 ms.
 
 ## What it costs

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <limits>
 
 #include "base/random.h"
 #include "replica/pace.h"
@@ -55,6 +56,9 @@ struct Context {
   bool is_tick_due = false;
   size_t next_row = 0;  // Of the slow round.
   Tick round_began_at = 0;
+  Tick sampled_at = 0;  // When a tenure from the stream was last looked up,
+  // and when such a shard was last found to have no primary.
+  Tick stream_was_behind_at = std::numeric_limits<Tick>::min();
   std::vector<Shard*> watched;
 
   std::vector<Entry> entries =

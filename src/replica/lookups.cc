@@ -39,6 +39,8 @@ void follow_tenure(Context& context, Shard& shard, const LookupAnswer& answer, c
   } else if (has_ended(context, tenure, found)) {
     return end_tenure(context, shard);
   }
+  if (tenure.source == Tenure::Source::kStream && found.epoch > tenure.token && !found.primary)
+    context.stream_was_behind_at = context.now;
   if (tenure.fill) note_set_read(context, shard, answer.id, found.set);
   // The servers were listed after the read, and so after the tenure began.
   if (tenure.phase == Tenure::Phase::kFencing && !answer.servers.empty() &&

@@ -43,6 +43,7 @@ struct Pace {
   const Tick between_pings = 2 * between_rounds;
   const Tick rivals_takeover = 2 * patience;
   const Tick excusal;  // The pod excuses only servers that have died within this time.
+  const Tick between_samples = 10 * between_rounds;
 };
 
 }  // namespace tenure::replica

@@ -72,10 +72,14 @@ void keep_in_touch_with_pod(Context& context, Shard& shard) {
   const bool is_overdue = tenure.is_asking && context.since(tenure.asked_at) >= patience;
   if (is_overdue && tenure.source == Tenure::Source::kClaim) ask_for_change(context, shard);
   const bool is_stuck = !tenure.is_serving() && context.since(tenure.stirred_at) >= patience;
+  // Nor does the stream of a process that hangs. One tenure is looked up now and then to find that.
+  const bool is_stream_suspect = shard.looked_up_at <= context.stream_was_behind_at ||
+                                 context.since(context.sampled_at) >= context.pace.between_samples;
   if (context.since(shard.looked_up_at) < patience ||
-      (!is_overdue && !is_stuck && !tenure.has_resigned &&
+      (!is_overdue && !is_stuck && !tenure.has_resigned && !is_stream_suspect &&
        tenure.source == Tenure::Source::kStream))
     return;
+  if (tenure.source == Tenure::Source::kStream) context.sampled_at = context.now;
   context.output.lookup.wants_servers |= !tenure.is_serving() && compares_all_servers(tenure);
   context.look_up(shard);
 }

@@ -272,6 +272,20 @@ TEST(ReplicaWithoutAProcess, AMemberThatIsCutOffGivesTheOthersATurn) {
   }
 }
 
+TEST(ReplicaWithoutAProcess, TheLastPrimaryHearsOfTheEndOfEachTenureThoughItsStreamIsSilent) {
+  Stage stage({kA, kB, kC}, {}, 2);
+  stage[kA].is_deaf = true;
+  stage.lose_primary();
+  stage.rest();
+  stage.rest();
+  EXPECT_TRUE(stage[kA].replica->is_writable(1));
+  stage[kB].is_deaf = true;
+  stage.give_to(kB, 1);
+  stage.pass(2s);
+  EXPECT_TRUE(stage[kA].replica->is_writable(0));
+  EXPECT_FALSE(stage[kA].replica->is_writable(1));
+}
+
 TEST(ReplicaInDoubt, TheLastPrimaryProposesOneWithNoClientAndNoOperator) {
   Stage stage;
   stage.write(kA);
