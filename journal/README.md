@@ -40,7 +40,7 @@ Older entries use [older words](names.md#old-words-and-new). No entry is removed
 | Memory hosts | [Their rules](memory-rules.md) · [As unkind as a card](cards.md) · [Their storage](memory-storage.md) · [Slow disks](slow-disks.md) · [The scrub](scrub.md) · [Full disks](full-disks.md) · [Late mounts](late-mounts.md) · [The archive](archive.md) |
 | The fabric | [Rings against TCP](rings-against-tcp.md) · [The event loop](loop.md) · [Callbacks and their owners](callbacks.md) · [Reconnecting](reconnecting.md) · [Authentication](authentication.md) |
 | Running it | [gRPC over nghttp2](nghttp2.md) · [Debian's libraries](debian-libraries.md) · [Keys](keys.md) · [Local pods](local-pods.md) · [Copied folders](copied-folders.md) · [The live page](live-page.md) · [Seeing verdicts](seeing-verdicts.md) · [Separate machines](real-machines.md) · [The redesign on them](real-machines-redesign.md) · [Their clocks, power and disks](faults-on-machines.md) · [The default timeout](default-timeout.md) · [Backups](backup.md) |
-| Using it | [A block device](block-device.md) · [Its writer numbers](writer-numbers.md) |
+| Using it | [A block device](block-device.md) · [Its move onto the library](block-device-on-the-library.md) · [Its writer numbers](writer-numbers.md) |
 | Evidence | [Bugs, and what found them](bugs.md) · [The limits of 0.2.0](limits.md) · [Checks that were changed](separate-review.md) · [The simulator](simulator.md) · [Its stalls](stalls.md) · [Its stopwatch](timed-simulation.md) · [The model](model.md) · [The bench](bench.md) · [What it could not see](stricter-bench.md) · [Fuzzers and lint](checks.md) · [Assertions, and tests near the code](unit-tests.md) · [The build, and a trial on a fresh machine](build.md) · [Names](names.md) · [Less](less.md) |
 
 ## Bugs and reviews

@@ -1,5 +1,7 @@
 # A block device
 
+This is how the example was first built. [It now runs on the replica library](block-device-on-the-library.md).
+
 **The problem.** The only example of a data path kept its blocks in RAM, could not be restarted, and knew nothing of copies that lag. So
 nobody had measured what a user waits for, which is a write, and a team that copied it would have lost data. The new one had to be right
 under every fault that the pod itself survives, and small enough to read in an hour. [The guide](../docs/data-path-rules.md) has the rules. These

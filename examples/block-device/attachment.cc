@@ -30,8 +30,8 @@ bool is_gateway_stopping() {
 
 }  // namespace
 
-Attachment::Attachment(const Config& config, Export& shared, const tenure::client::Primaries& table)
-    : export_(shared), route_(config, shared.volume, table, [](const std::string& trouble) {
+Attachment::Attachment(const Config& config, Export& shared, Directory& directory)
+    : export_(shared), route_(config, shared.volume, directory, [](const std::string& trouble) {
         nbdkit_error("%s", trouble.c_str());
       }) {}
 
@@ -48,13 +48,13 @@ bool Attachment::open(uint64_t key) {
 }
 
 std::optional<Message> Attachment::read(uint64_t offset, uint32_t length) {
-  return call({{.kind = Kind::kClientRead, .offset = offset, .length = length}});
+  return call({{.kind = Kind::kRead, .offset = offset, .length = length}});
 }
 
 bool Attachment::write(uint64_t offset, const std::string& data) {
   if (!follows_) fail("takes no write from a connection on which one has failed. Open it anew");
   while (const std::optional<Writer> before = std::exchange(follows_, std::nullopt)) {
-    const auto reply = call({{.kind = Kind::kClientWrite,
+    const auto reply = call({{.kind = Kind::kWrite,
                               .offset = offset,
                               .length = static_cast<uint32_t>(data.size()),
                               .writer = *before,
@@ -78,7 +78,7 @@ std::optional<Message> Attachment::call(const Message& request) {
   std::unique_lock lock(export_.mutex);
   const Version seen = export_.newest;
   lock.unlock();
-  const bool is_write = request.header.kind == Kind::kClientWrite;
+  const bool is_write = request.header.kind == Kind::kWrite;
   auto reply = route_.call(
       request, [&](Clock::duration pause) { return waits_to_try_again(pause, is_write); });
   if (!reply) return fail("does not answer, and its client has left");

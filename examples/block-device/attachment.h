@@ -27,7 +27,7 @@ struct Export {
 // told what is wrong.
 class Attachment {
  public:
-  Attachment(const Config& config, Export& shared, const tenure::client::Primaries& table);
+  Attachment(const Config& config, Export& shared, Directory& directory);
 
   uint64_t bytes() const { return export_.volume.bytes; }
 

@@ -1,12 +1,10 @@
 #include "config.h"
 
 #include <arpa/inet.h>
-#include <tenure/serve.h>
 
 #include <filesystem>
 #include <fstream>
 #include <nlohmann/json.hpp>
-#include <set>
 #include <stdexcept>
 
 namespace block {
@@ -67,23 +65,12 @@ Config Config::read(const std::string& file) {
       .keepalive_ttl = std::chrono::milliseconds(all.value("keepalive_ttl_ms", kDefaultTimeoutMs)),
       .copy_timeout = std::chrono::milliseconds(all.value("copy_timeout_ms", kDefaultTimeoutMs)),
       .least_copies = all.value("least_copies", kDefaultLeastCopies)};
+  if (config.least_copies == 0) throw std::runtime_error("`least_copies` must be at least 1");
   read_pod(path(file).parent_path() / all.at("pod"), config);
   for (const json& address : all.at("daemons")) config.daemons.push_back(parse_address(address));
   for (const json& volume : all.at("volumes")) {
-    const std::vector<uint32_t> homes = volume.at("homes");
-    const std::set<uint32_t> distinct(homes.begin(), homes.end());
-    if (homes.empty() || homes.size() > TENURE_MAX_SERVERS || distinct.size() < homes.size() ||
-        *distinct.rbegin() >= config.daemons.size()) {
-      throw std::runtime_error("the homes of " + volume.dump() +
-                               " must be 1 to 16 different daemons");
-    }
-    if (config.least_copies == 0 || config.least_copies > homes.size()) {
-      throw std::runtime_error(
-          "`least_copies`, which is 2 unless given, must be from 1 to the number of homes of " +
-          volume.dump());
-    }
-    config.volumes.push_back({uint32_t(config.volumes.size()), volume.at("bytes"), homes,
-                              volume.value("born", uint64_t{0})});
+    config.volumes.push_back(
+        {uint32_t(config.volumes.size()), volume.at("bytes"), volume.value("born", uint64_t{0})});
   }
   return config;
 }

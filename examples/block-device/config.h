@@ -4,29 +4,22 @@
 #include <netinet/in.h>
 #include <tenure/client.h>
 
-#include <algorithm>
 #include <chrono>
 #include <string>
 #include <vector>
 
 namespace block {
 
-inline bool contains(const std::vector<uint32_t>& servers, uint32_t server) {
-  return std::ranges::count(servers, server) > 0;
-}
-
-// Volume v is the pod's shard v.
+// Volume v is the pod's shard v, and its copies are on that shard's homes.
 struct Volume {
   uint32_t id = 0;
   uint64_t bytes = 0;
-  std::vector<uint32_t> homes;  // The servers that keep its copies, in order of preference.
-  uint64_t born = 0;            // Tells its shard from others that have had the number.
+  uint64_t born = 0;  // Tells its shard from others that have had the number.
 
   // A volume never opens the files of another that had its number.
   std::string file_name() const {
     return "volume-" + std::to_string(id) + (born == 0 ? "" : "-born-" + std::to_string(born));
   }
-  bool has_home(uint32_t server) const { return contains(homes, server); }
 };
 
 struct Config {
@@ -37,10 +30,10 @@ struct Config {
   std::string secret;  // Whoever has it may read and write every volume.
   // A daemon that has been silent for this long loses its volumes to other primaries.
   std::chrono::milliseconds keepalive_ttl{};
-  // A copy that answers this much later than another is dropped from those in sync.
+  // A copy that has been silent for this long is dropped from those in sync.
   std::chrono::milliseconds copy_timeout{};
-  // A write waits until this many copies are in sync. With 1, the loss of one disk can lose writes
-  // that were acknowledged.
+  // A write waits until this many copies, or all its homes, are in sync. With 1, the loss of one
+  // disk can lose writes that were acknowledged.
   uint32_t least_copies = 0;
 
   // Each daemon has its own, so that whoever takes a dead one's port cannot pass a caller on.

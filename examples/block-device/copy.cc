@@ -1,158 +1,221 @@
 #include "copy.h"
 
-#include <fcntl.h>
-#include <openssl/sha.h>
-#include <sys/file.h>
-#include <unistd.h>
+#include <spdlog/spdlog.h>
 
-#include <chrono>
-#include <cstdio>
-#include <filesystem>
 #include <utility>
+
+#include "packing.h"
 
 namespace block {
 namespace {
 
-using Clock = std::chrono::steady_clock;
+// Empty: the request is to change nothing. A try may turn up at any time, also after later writes
+// of its own connection, or under another writer.
+std::optional<Writer> writer_after(const Header& request, const Writer& present) {
+  if (request.kind == Kind::kWrite && request.writer == present) {
+    return present.after_write_by(request.connection);
+  }
+  // Only the key counts, so that a writer which never pauses cannot keep a preempt out.
+  if (request.kind == Kind::kPreempt && request.writer.key == present.key) {
+    return present.after_preempt(request.new_key);
+  }
+  return std::nullopt;
+}
 
-constexpr uint64_t kDataStart = 4096;  // In the file. The label lies before it.
-// For an earlier request. Behind a disk that hangs, callers would pile up until the daemon is full.
-constexpr std::chrono::seconds kLongestQueueing{1};
-
-// The start of the file. It lies in one sector, so a power cut keeps all of it or none. Earlier
-// releases wrote only its first part, and left the rest zero.
-struct Label {
-  Version version;
-  Writer writer;
-};
-
-std::string digest_of(const std::string& data) {
-  std::string digest(SHA256_DIGEST_LENGTH, '\0');
-  SHA256(reinterpret_cast<const uint8_t*>(data.data()), data.size(),
-         reinterpret_cast<uint8_t*>(digest.data()));
-  return digest;
+void set_stamp(Label& label, const tenure_stamp& stamp) {
+  label.version = {.epoch = stamp.token, .writes = stamp.write_count, .set = stamp.version};
+  label.write_token = stamp.write_token;
 }
 
 }  // namespace
 
-Copy::Copy(const Volume& volume, std::string path)
-    : path_(std::move(path)), file_(open(path_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600)) {
-  check(file_ >= 0 && flock(file_, LOCK_EX | LOCK_NB) == 0);
-  check(pread(file_, &version_, sizeof version_, 0) >= 0);
-  const off_t size = kDataStart + volume.bytes;
-  is_short_ = version_ != Version{} && lseek(file_, 0, SEEK_END) < size;
+Copy::Copy(const Volume& volume, const std::filesystem::path& folder)
+    : volume_(volume),
+      path_(folder / volume.file_name()),
+      new_path_(folder / (volume.file_name() + ".new")),
+      file_(VolumeFile::open(path_)) {
+  std::filesystem::remove(new_path_);
+  if (!file_) return;
+  const Label label = file_->read_label();
+  if (label.version.epoch == 0) return;
+  is_short_ = file_->bytes() < volume.bytes;
   if (is_short_) {
-    version_ = {};
+    spdlog::warn(
+        "{} is shorter than its volume, so it counts as blank. Put the whole one back, or extend "
+        "it "
+        "with `truncate` if you have raised `bytes`. Then start this daemon again",
+        path_.string());
     return;
   }
-  errno = posix_fallocate(file_, 0, size);
-  check(errno == 0 && fsync(file_) == 0);
-  // After a sync that failed, Linux keeps the pages that never reached the disk, and calls them
-  // clean. They would pass every comparison, until the day that they leave the cache.
-  errno = posix_fadvise(file_, 0, 0, POSIX_FADV_DONTNEED);
-  check(errno == 0);
-  sync_folder();
-  Label label;
-  check(pread(file_, &label, sizeof label, 0) == sizeof label);
-  version_ = label.version;
-  writer_ = label.writer;
-  highest_epoch_ = version_.epoch;
-  take_word_of_loss();  // One that was left here may be about another day's loss.
+  label_ = label;
+  // An operator who gives an older shard's file this volume's name wants its data.
+  label_.version.epoch = std::max(label.version.epoch, volume.born);
 }
 
-Copy::~Copy() { close(file_); }
+tenure_stamp Copy::stamp() const {
+  return {label_.version.epoch, label_.version.set, label_.write_token, label_.version.writes};
+}
 
-Message Copy::serve(const Message& request, uint64_t connection) {
-  const std::unique_lock lock(mutex_, kLongestQueueing);
-  if (!lock) return {{.kind = Kind::kRefused}};
-  const Header& asked = request.header;
-  if (asked.kind == Kind::kFence) return fence(asked.version.epoch, connection);
-  // Epochs alone would let in what the same primary sent on a connection that it has given up.
-  if (connection != obeyed_ || is_short_) return {{.kind = Kind::kRefused}};
-  if (asked.kind == Kind::kSpare) {
-    const int file = creat(mark().c_str(), 0600);
-    check(file >= 0 && close(file) == 0);
-    sync_folder();
+Copy::Result Copy::carry_out(const tenure_action& job) {
+  const std::string_view data(job.data, job.size);
+  if (job.kind == TENURE_DO_APPLY_PIECE) return {apply_piece(job)};
+  if (job.kind == TENURE_DO_WRITE && !job.has_stamp) {
+    write_while_filled(data);
+    return {};
   }
-
-  Message reply{{.kind = Kind::kDone}};
-  if (asked.kind == Kind::kRead) reply.data = read(asked.offset, asked.length);
-  if (asked.kind == Kind::kDigest) reply.data = digest_of(read(asked.offset, asked.length));
-  if (asked.kind == Kind::kWrite) write(asked, request.data);
-  used_at_ = Clock::now();
-  return reply;
-}
-
-Message Copy::fence(uint64_t epoch, uint64_t connection) {
-  if (epoch < highest_epoch_)
-    return {{.kind = Kind::kRefused, .version = {.epoch = highest_epoch_}}};
-  highest_epoch_ = epoch;
-  obeyed_ = connection;
-  fenced_at_ = Clock::now();
-  if (take_word_of_loss()) is_lost_ = true;
-  Message reply{{.kind = Kind::kDone,
-                 .offset = last_offset_,
-                 .length = last_length_,
-                 .restarted = restarted_,
-                 .version = version_,
-                 .writer = writer_}};
-  if (is_lost_) reply.data = kDiskIsLost;
-  if (is_short_ || access(mark().c_str(), F_OK) == 0) reply.data = kFileIsSpared;
-  return reply;
-}
-
-// By this file an operator says that the disk which the copy had before will not come back.
-bool Copy::take_word_of_loss() const { return unlink((path_ + ".lost").c_str()) == 0; }
-
-// The name of an empty file that says that this one is spared. It has the version, so that it says
-// nothing of a file that takes this one's place.
-std::string Copy::mark() const {
-  return path_ + ".spared-" + std::to_string(version_.epoch) + "-" +
-         std::to_string(version_.writes);
-}
-
-void Copy::sync_folder() const {
-  const int folder = open(std::filesystem::absolute(path_).parent_path().c_str(), O_RDONLY);
-  check(fsync(folder) == 0 && close(folder) == 0);
-}
-
-std::string Copy::read(uint64_t offset, uint32_t length) const {
-  std::string data(length, '\0');
-  check(pread(file_, data.data(), length, kDataStart + offset) == length);
-  return data;
-}
-
-// A crash may keep any part of this write, which nobody has been told is done. With `label_first`
-// it keeps none of the bytes without the label.
-void Copy::write(const Header& asked, const std::string& data) {
-  const Version version = asked.version;
-  restarted_ = version == Version{};
-  if (version.writes != version_.writes) {
-    last_offset_ = asked.offset;
-    last_length_ = restarted_ ? 0 : data.size();
+  give_up_fill();
+  if (job.kind == TENURE_DO_WRITE) return {write(job.stamp, data)};
+  if (job.kind == TENURE_DO_READ) return {read(data)};
+  if (job.kind == TENURE_DO_READ_PIECE) {
+    auto piece = read_piece(file(), {label_, file().bytes(), inherited_, history_}, data);
+    return {std::move(piece.data), piece.is_last};
   }
-  if (!restarted_) {
-    version_ = version;
-    writer_ = asked.writer;
+  if (job.kind == TENURE_DO_ERASE) {
+    erase(job.stamp);
+  } else {
+    take_stamp(job.stamp);
+    store_label();
   }
-  if (asked.label_first) {
-    write_label();
-    check(fdatasync(file_) == 0);
-  }
-  check(pwrite(file_, data.data(), data.size(), kDataStart + asked.offset) == std::ssize(data));
-  if (!asked.label_first) write_label();
-  check(fdatasync(file_) == 0);
+  return {};
 }
 
-void Copy::write_label() const {
-  const Label label{version_, writer_};
-  check(pwrite(file_, &label, sizeof label, 0) == sizeof label);
+// A crash may keep any part of this write, which nobody has been told is done.
+std::string Copy::write(const tenure_stamp& stamp, std::string_view data) {
+  const auto request = take<Header>(data);
+  const std::optional<Writer> next = writer_after(request, label_.writer);
+  if (!next) data = {};
+  take_stamp(stamp);
+  label_.writer = next.value_or(label_.writer);
+  label_.unanswered = request.unanswered;
+  may_be_noted_ |= request.follows_opening != 0;
+  if (!data.empty() && std::exchange(may_be_noted_, false)) store_label();
+  file().write(request.offset, data);
+  store_label();
+
+  history_.push_back({stamp.write_token, stamp.write_count, {request.offset, data.size()}});
+  if (history_.size() > kLongestHistory) history_.pop_front();
+  if (next) return reply(Kind::kDone);
+  // Only the primary's result is used, and its daemon has seen that its own file is long enough.
+  if (request.offset + request.length > file().bytes()) return {};
+  return reply(Kind::kOtherWriter, file().read(request.offset, request.length));
 }
 
-void Copy::check(bool succeeded) const {
-  if (succeeded) return;
-  std::perror(path_.c_str());
-  std::_Exit(1);
+// The last piece syncs it.
+void Copy::write_while_filled(std::string_view data) {
+  const auto request = take<Header>(data);
+  Writer& writer = filling_.value().writer;  // NOLINT(bugprone-unchecked-optional-access)
+  if (const std::optional<Writer> next = writer_after(request, writer)) {
+    writer = *next;
+    file_of_fill().write(request.offset, data);
+  }
+}
+
+std::string Copy::read(std::string_view data) {
+  const auto request = take<Header>(data);
+  may_be_noted_ |= request.is_opening();
+  return reply(Kind::kDone, file().read(request.offset, request.length));
+}
+
+// With a stamp, the volume begins empty. Without, this server has no more use for it.
+void Copy::erase(const tenure_stamp& stamp) {
+  label_ = {};
+  history_.clear();
+  if (stamp.token == 0) {
+    if (file_) file_->remove();
+    return file_.reset();
+  }
+  take_stamp(stamp);
+  history_.emplace_back();
+  replace_file(VolumeFile::create(new_path_, volume_.bytes), is_short_);
+}
+
+// Whatever a fill writes in place is at least as new as the old label says. But a file with writes
+// that the volume lacks may be all that is left of those, so it is not touched.
+void Copy::begin_fill(const Source& source) {
+  give_up_fill();
+  const uint64_t bytes = std::max(source.bytes, volume_.bytes);
+  std::optional<VolumeFile> new_file;
+  if (label_.version.epoch == 0 || source.lacks_writes_of(label_)) {
+    new_file = VolumeFile::create(new_path_, bytes);
+    history_.clear();
+  } else if (file().bytes() < bytes) {
+    file().make_room(bytes);
+  }
+  filling_.emplace(Fill(source, std::exchange(history_, {})), source.label.writer,
+                   std::move(new_file));
+}
+
+std::string Copy::apply_piece(const tenure_action& job) {
+  const std::string_view piece(job.data, job.size);
+  if (job.piece == 1) begin_fill(Source::of(piece));
+  Filling& filling = filling_.value();  // NOLINT(bugprone-unchecked-optional-access)
+  std::string wanted = filling.fill.apply(file_of_fill(), piece);
+  if (!job.has_stamp) return wanted;
+
+  const bool is_worth_sparing = is_short_ || label_.version.epoch != 0;
+  Source source = Source::of(piece);
+  label_ = source.label;
+  set_stamp(label_, job.stamp);
+  history_ = std::move(source.history);
+  may_be_noted_ = true;
+  if (filling.new_file) {
+    replace_file(std::move(*filling.new_file), is_worth_sparing);
+  } else {
+    store_label();
+  }
+  filling_.reset();
+  return {};
+}
+
+// A primary says which writes follow an opening that it has seen. A new one has seen none, and an
+// opening may have passed a write that waited for the set to change.
+void Copy::take_stamp(const tenure_stamp& stamp) {
+  const Version old = label_.version;
+  if (stamp.token != old.epoch) inherited_ = old.writes;
+  may_be_noted_ |= stamp.token != old.epoch || stamp.version != old.set;
+  set_stamp(label_, stamp);
+}
+
+void Copy::store_label() {
+  file().write_label(label_);
+  file().sync();
+}
+
+void Copy::replace_file(VolumeFile new_file, bool spares_the_old) {
+  new_file.write_label(label_);
+  new_file.sync();
+  if (spares_the_old) {
+    spdlog::warn(
+        "{} had writes that the volume lacks, or was cut short. It is kept as {}: delete that once "
+        "you have no use for it",
+        path_.string(), file().link_beside(".spared-").string());
+  }
+  new_file.rename(path_);
+  file_ = std::move(new_file);
+  is_short_ = false;
+}
+
+void Copy::give_up_fill() {
+  if (filling_ && filling_->new_file) filling_->new_file->remove();
+  filling_.reset();
+}
+
+std::string Copy::reply(Kind kind, std::string_view data) const {
+  std::string result;
+  put(result, Header{.kind = kind,
+                     .inherited = inherited_,
+                     .version = label_.version,
+                     .writer = label_.writer});
+  return result.append(data);
+}
+
+VolumeFile& Copy::file() {
+  if (!file_) throw std::logic_error("the library has given a job to a blank copy");
+  return *file_;
+}
+
+VolumeFile& Copy::file_of_fill() {
+  return filling_ && filling_->new_file ? *filling_->new_file : file();
 }
 
 }  // namespace block

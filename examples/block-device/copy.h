@@ -1,62 +1,69 @@
 #pragma once
 
-#include <atomic>
-#include <chrono>
-#include <mutex>
+#include <tenure/replica.h>
+
+#include <filesystem>
+#include <optional>
 #include <string>
 
 #include "config.h"
+#include "fill.h"
 #include "wire.h"
 
 namespace block {
 
-// One server's copy of one volume: a file with its version, its writer and its bytes. It knows
-// nothing of the pod, and obeys whichever primary has shown it the highest epoch. Any thread may
-// call it.
+// One server's copy of one volume, which does the library's jobs for it. It knows nothing of the
+// pod, of primaries or of other copies. One thread at a time may use it.
 //
-// Its file may be an old one, or empty, and it cannot tell. So from its start until a primary has
-// given it a version, it says that it has `restarted`. So it does while it is being refilled.
-//
-// If the disk fails it ends the program, which the pod and the other daemons know how to handle.
+// A write or a query is a gateway's Header followed by its data, and so is the result.
 class Copy {
  public:
-  // Creates the file if it is missing.
-  Copy(const Volume& volume, std::string path);
-  Copy(const Copy&) = delete;
-  ~Copy();
+  struct Result {
+    std::string data;
+    bool is_last = false;  // Of the pieces of a fill.
+  };
 
-  // `connection` is not 0, and is never used for another connection.
-  Message serve(const Message& request, uint64_t connection);
-  // When a primary last had it read or write, as one that is in charge does all the time.
-  std::chrono::steady_clock::time_point used_at() const { return used_at_; }
-  // When a primary last began to take it over.
-  std::chrono::steady_clock::time_point fenced_at() const { return fenced_at_; }
+  // It has no file until the library gives it a stamp.
+  Copy(const Volume& volume, const std::filesystem::path& folder);
+
+  tenure_stamp stamp() const;
+  // Returns once the job is synced. If it throws, the copy must be given no other.
+  Result carry_out(const tenure_action& job);
 
  private:
-  Message fence(uint64_t epoch, uint64_t connection);
-  bool take_word_of_loss() const;
-  std::string read(uint64_t offset, uint32_t length) const;
-  void write(const Header& asked, const std::string& data);
-  void write_label() const;
-  std::string mark() const;
-  void sync_folder() const;
-  void check(bool succeeded) const;
+  // A copy that is being filled keeps its label until it is whole.
+  struct Filling {
+    Fill fill;
+    Writer writer;                       // The volume's, at this place among the writes.
+    std::optional<VolumeFile> new_file;  // Empty: the old file is filled in place.
+  };
 
-  const std::string path_;
-  const int file_;
-  std::atomic<std::chrono::steady_clock::time_point> used_at_ = std::chrono::steady_clock::now();
-  std::atomic<std::chrono::steady_clock::time_point> fenced_at_;
+  std::string write(const tenure_stamp& stamp, std::string_view request);
+  void write_while_filled(std::string_view request);
+  std::string read(std::string_view request);
+  void erase(const tenure_stamp& stamp);
+  void begin_fill(const Source& source);
+  std::string apply_piece(const tenure_action& job);
+  void take_stamp(const tenure_stamp& stamp);
+  void store_label();
+  void replace_file(VolumeFile new_file, bool spares_the_old);
+  void give_up_fill();
+  std::string reply(Kind kind, std::string_view data = {}) const;
+  VolumeFile& file();
+  VolumeFile& file_of_fill();
 
-  std::timed_mutex mutex_;
-  Version version_;
-  Writer writer_;             // The one that goes with that version.
-  uint64_t last_offset_ = 0;  // Of the last write that the version counts.
-  uint32_t last_length_ = 0;  // 0: unknown.
-  bool restarted_ = true;
-  bool is_short_ = false;  // Its file has a version, and lacks a part of the volume.
-  bool is_lost_ = false;   // An operator has said so of its former disk, since it started.
-  uint64_t highest_epoch_ = 0;
-  uint64_t obeyed_ = 0;  // The connection that showed that epoch last.
+  const Volume& volume_;
+  const std::filesystem::path path_;
+  const std::filesystem::path new_path_;
+  std::optional<VolumeFile> file_;
+  Label label_;            // It is blank if there is no file, or that is short.
+  bool is_short_ = false;  // The file has a label, and lacks a part of the volume.
+  History history_;
+  uint64_t inherited_ = 0;  // The count of writes when the label got its present token.
+  // A connection may have noted the label's writer as it opened. No crash may then change the
+  // volume's bytes and leave that value, so the next write makes its label durable first.
+  bool may_be_noted_ = true;
+  std::optional<Filling> filling_;
 };
 
 }  // namespace block

@@ -1,39 +1,28 @@
 // block-daemon CONFIG SERVER FOLDER: one server's storage. It keeps its copies in FOLDER, and is
 // the primary of those volumes for which the pod names it. Any signal may end it at any moment.
+//
+// The replica library decides everything about copies. One thread hands it what comes from the
+// network and the disk, and passes its actions on to those two.
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
-#include <sys/socket.h>
-#include <tenure/client.h>
+#include <tenure/replica.h>
 
 #include <algorithm>
-#include <atomic>
-#include <filesystem>
-#include <map>
-#include <semaphore>
-#include <system_error>
-#include <thread>
+#include <functional>
+#include <unordered_map>
 
 #include "config.h"
-#include "copy.h"
-#include "interim.h"
-#include "primary.h"
+#include "disk.h"
+#include "network.h"
+#include "packing.h"
 
 namespace block {
 namespace {
 
-using namespace std::chrono_literals;
-using tenure::client::Client;
-
-// Each connection has a thread. A failover may bring those of a volume's primary and of all its
-// gateways to any one of its homes.
-constexpr int kConnectionsPerCopy = 64;
-constexpr int kSpareConnections = 1000;
-constexpr auto kComplaintPause = 10s;
-// A handshake ends after this long, or once this many newer connections have come. So strangers
-// cannot hold all the places.
-constexpr auto kLongestHandshake = 2s;
-constexpr uint64_t kMostHandshakes = kSpareConnections / 2;
-constexpr int kHandshakeLookMs = 100;  // Seldom, or their threads would take all the cores.
+// For each volume. A try that its gateway has given up stays open until the volume answers.
+constexpr uint16_t kMostOpenWrites = 16;
+constexpr uint16_t kMostOpenReads = 256;
 
 // With no destructors, since other threads may be at work.
 [[noreturn]] void exit_with(const std::string& why) {
@@ -41,145 +30,174 @@ constexpr int kHandshakeLookMs = 100;  // Seldom, or their threads would take al
   std::_Exit(2);
 }
 
-// The usual limit is 1,024.
-void allow_most_files() {
+// Returns how many that is. The usual limit is 1,024.
+size_t allow_most_files() {
   rlimit files{};
   getrlimit(RLIMIT_NOFILE, &files);
   files.rlim_cur = files.rlim_max;
   setrlimit(RLIMIT_NOFILE, &files);
+  return files.rlim_cur;
 }
 
-int bind_to(const sockaddr_in& address) {
-  const int listener = socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
-  const int on = 1;
-  setsockopt(listener, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
-  if (bind(listener, reinterpret_cast<const sockaddr*>(&address), sizeof address) < 0) {
-    throw std::system_error(errno, std::generic_category(), "cannot listen at its address");
-  }
-  return listener;
-}
-
-std::unique_ptr<Client> open_client(const tenure::client::Options& options) {
-  auto client = Client::open(options);
-  if (!client) throw std::runtime_error(client.error());
-  return std::move(*client);
-}
-
-std::unique_ptr<Client> open_own_process(tenure::client::Options options, uint32_t server) {
-  options.servers = {options.servers.at(server)};
-  options.learn_servers = false;
-  return open_client(options);
-}
-
-// It is seldom used, and every daemon has one, so it keeps few connections.
-std::unique_ptr<Client> open_any_process(tenure::client::Options options, uint32_t server) {
-  options.preferred = server;
-  options.standbys = 2;
-  return open_client(options);
-}
+const char* or_null(const std::string& text) { return text.empty() ? nullptr : text.c_str(); }
 
 class Daemon {
  public:
+  // A second start fails on the address or the folder, and so does not end the first's run.
   Daemon(const Config& config, uint32_t server, const std::filesystem::path& folder)
       : config_(config),
-        server_(server),
-        listener_(bind_to(config.daemons.at(server))),
-        own_process_(open_own_process(config.pod, server)),
-        any_process_(open_any_process(config.pod, server)) {
+        // The other half is for the copies and the other daemons.
+        network_(config, server, allow_most_files() / 2,
+                 std::bind_front(&Daemon::take_request, this),
+                 std::bind_front(&Daemon::take_message, this)),
+        disk_(config.volumes, folder),
+        replica_(open_replica(server)),
+        traffic_(config.volumes.size()) {
     for (const Volume& volume : config.volumes) {
-      if (!volume.has_home(server)) continue;
-      copies_.try_emplace(volume.id, volume, folder / volume.file_name());
-      primaries_.try_emplace(volume.id, config, volume, server, *own_process_, *any_process_,
-                             tenures_);
-      room_.release(kConnectionsPerCopy);
+      const tenure_stamp stamp = disk_.stamp(volume.id);
+      if (stamp.token != 0) tenure_replica_load(replica_, volume.id, &stamp);
     }
   }
 
   [[noreturn]] void run() {
-    if (listen(listener_, kSpareConnections) < 0) throw std::runtime_error("cannot listen");
-    std::thread(&Daemon::accept_connections, this).detach();
-    for (auto& entry : primaries_) {
-      std::thread([this, &entry] {
-        for (;; tenures_.await_news(entry.first, Primary::kTendPause)) entry.second.tend();
-      }).detach();
+    network_.listen();
+    network_.wake_for(tenure_replica_fd(replica_));
+    network_.wake_for(disk_.fd());
+    for (;; network_.turn()) {
+      for (const auto& [job, result] : disk_.take_done()) {
+        tenure_replica_finish(replica_, job, result.data.data(), result.data.size(),
+                              result.is_last);
+      }
+      tenure_action action{};
+      int found = 0;
+      while ((found = tenure_replica_next(replica_, &action)) > 0) carry_out(action);
+      if (found < 0) {
+        exit_with(fmt::format("the pod has ended its run: {}", tenure_replica_error(replica_)));
+      }
     }
-    std::thread([this] {
-      Interim(config_, server_, *any_process_, tenures_, copies_).run();
-    }).detach();
-    // Only now that it can serve does it ask to be a primary.
-    exit_with("the pod has ended its run: " + tenures_.run());
   }
 
  private:
-  [[noreturn]] void accept_connections() {
-    for (std::chrono::steady_clock::time_point complain_at;;) {
-      while (!room_.try_acquire_for(kComplaintPause)) {
-        spdlog::warn("all places for connections are taken: attach volumes to fewer gateways");
-      }
-      try {
-        accept_one();
-      } catch (const std::system_error& error) {
-        room_.release();
-        if (const auto now = std::chrono::steady_clock::now(); now >= complain_at) {
-          spdlog::warn("cannot take a connection: {}. Allow more files and threads", error.what());
-          complain_at = now + kComplaintPause;
-        }
-        std::this_thread::sleep_for(Primary::kTendPause);
-      }
+  struct Traffic {
+    uint16_t open_writes = 0;
+    uint16_t open_reads = 0;
+    uint64_t openings = 0;
+    uint64_t openings_told = 0;  // Every copy has had a write that came after so many.
+  };
+  struct Call {
+    uint32_t volume = 0;
+    bool is_write = false;
+    uint64_t openings = 0;  // Of its volume, when it came.
+  };
+
+  tenure_replica* open_replica(uint32_t server) {
+    const std::string others = fmt::format("{}", fmt::join(config_.pod.servers, ","));
+    const tenure_replica_options options{
+        .pod = {.address = config_.pod.servers.at(server).c_str(),
+                .server = server,
+                .ttl_ms = static_cast<uint32_t>(config_.keepalive_ttl.count()),
+                .token = or_null(config_.pod.token),
+                .pod_id = or_null(config_.pod.pod_id),
+                .ca_file = or_null(config_.ca_file)},
+        .other_addresses = others.c_str(),
+        .min_copies = config_.least_copies,
+        .patience_ms = static_cast<uint32_t>(config_.copy_timeout.count()),
+        .serves = [](void* self, uint32_t shard,
+                     uint64_t born) { return static_cast<Daemon*>(self)->serves(shard, born); },
+        .context = this,
+        .waits_for_every_disk = true};
+    return tenure_replica_open(&options);
+  }
+
+  // A shard with another birth is not the volume that the files and the clients belong to.
+  bool serves(uint32_t shard, uint64_t born) {
+    if (shard >= config_.volumes.size()) return false;
+    const Volume& volume = config_.volumes[shard];
+    if (born != volume.born && std::exchange(other_births_[shard], born) != born) {
+      spdlog::warn(
+          "the shard of volume {3} was born in epoch {0}, not {4}. Give the volume `\"born\": "
+          "{0}`, "
+          "and start its daemons and gateways again. It is then empty, unless you first rename "
+          "each {1} to {2}",
+          born, volume.file_name(), Volume{.id = shard, .born = born}.file_name(), shard,
+          volume.born);
     }
+    return born == volume.born;
   }
 
-  void accept_one() {
-    const int socket = accept4(listener_, nullptr, nullptr, SOCK_CLOEXEC);
-    if (socket < 0) throw std::system_error(errno, std::generic_category());
-    auto connection = Connection::accepted(socket, config_.key_of(server_));
-    std::thread([this, connection = std::move(connection), id = ++connections_]() mutable {
-      converse(std::move(connection), id);
-      room_.release();
-    }).detach();
-  }
-
-  void converse(Connection connection, uint64_t id) {
-    const auto deadline = std::chrono::steady_clock::now() + kLongestHandshake;
-    auto request = connection.try_receive();
-    for (; !connection.trusted(); request = connection.try_receive()) {
-      const bool is_late = std::chrono::steady_clock::now() > deadline;
-      if (is_late || connection.broken() || connections_ - id >= kMostHandshakes) return;
-      Connection::wait({&connection}, kHandshakeLookMs);
-    }
-    if (!request) request = connection.receive();
-    for (; request; request = connection.receive()) connection.send(serve(*request, id));
-  }
-
-  Message serve(const Message& request, uint64_t connection) {
+  std::optional<Kind> refusal_of(const Message& request) const {
     const Header& asked = request.header;
-    if (!copies_.contains(asked.volume)) return {{.kind = Kind::kRefused}};
-    if (const uint64_t born = config_.volumes[asked.volume].born; asked.born != born) {
-      return {{.kind = asked.born < born ? Kind::kDeleted : Kind::kRefused}};
+    const size_t data_bytes = asked.kind == Kind::kWrite ? asked.length : 0;
+    if (asked.kind > Kind::kPreempt || asked.volume >= config_.volumes.size() ||
+        asked.length > kMostBytes || request.data.size() != data_bytes) {
+      return Kind::kRefused;
     }
-    const uint64_t bytes = config_.volumes[asked.volume].bytes;
-    const uint64_t length = std::max<uint64_t>(asked.length, request.data.size());
-    if (length > kMostBytes) return {{.kind = Kind::kRefused}};
-    if (asked.offset > bytes || length > bytes - asked.offset) {
-      return {{.kind = Kind::kBeyondEnd}};
+    const Volume& volume = config_.volumes[asked.volume];
+    if (asked.born != volume.born)
+      return asked.born < volume.born ? Kind::kDeleted : Kind::kRefused;
+    if (asked.offset > volume.bytes || asked.length > volume.bytes - asked.offset) {
+      return Kind::kBeyondEnd;
     }
-    if (asked.kind == Kind::kClientRead || asked.kind == Kind::kClientWrite ||
-        asked.kind == Kind::kPreempt) {
-      return primaries_.at(asked.volume).serve(request);
+    const Traffic& traffic = traffic_[asked.volume];
+    const bool is_busy = asked.kind == Kind::kRead ? traffic.open_reads == kMostOpenReads
+                                                   : traffic.open_writes == kMostOpenWrites;
+    return is_busy ? std::optional(Kind::kRefused) : std::nullopt;
+  }
+
+  // A caller has one request at a time, so its id serves as that of the call.
+  void take_request(uint64_t caller, const Message& request) {
+    if (const auto refusal = refusal_of(request)) return network_.reply(caller, {*refusal});
+    Header header = request.header;
+    Traffic& traffic = traffic_[header.volume];
+    const bool is_write = header.kind != Kind::kRead;
+    if (header.is_opening()) ++traffic.openings;
+    header.follows_opening = traffic.openings > traffic.openings_told ? 1 : 0;
+    header.unanswered = traffic.open_writes;
+    ++(is_write ? traffic.open_writes : traffic.open_reads);
+    calls_[caller] = {header.volume, is_write, traffic.openings};
+    std::string call;
+    put(call, header);
+    call += request.data;
+    const auto submit = is_write ? tenure_replica_write : tenure_replica_read;
+    submit(replica_, caller, header.volume, call.data(), call.size());
+  }
+
+  void answer(const tenure_action& action) {
+    const Call call = calls_.extract(action.id).mapped();
+    Traffic& traffic = traffic_[call.volume];
+    --(call.is_write ? traffic.open_writes : traffic.open_reads);
+    if (action.outcome != TENURE_DONE) return network_.reply(action.id, {Kind::kRefused});
+    if (call.is_write) traffic.openings_told = std::max(traffic.openings_told, call.openings);
+    std::string_view result(action.data, action.size);
+    const auto header = take<Header>(result);
+    network_.reply(action.id, header, result);
+  }
+
+  void take_message(uint32_t server, std::string_view message) {
+    const char* error = tenure_replica_receive(replica_, server, message.data(), message.size());
+    if (error != nullptr) spdlog::warn("{}", error);
+  }
+
+  void carry_out(const tenure_action& action) {
+    const std::string_view data(action.data, action.size);
+    if (action.kind == TENURE_DO_SEND) {
+      network_.send(action.server, data);
+    } else if (action.kind == TENURE_DO_ANSWER) {
+      answer(action);
+    } else if (action.kind == TENURE_DO_LOG) {
+      spdlog::warn("{}", data);
+    } else if (action.kind >= TENURE_DO_WRITE && action.kind <= TENURE_DO_APPLY_PIECE) {
+      disk_.begin(action);
     }
-    return copies_.at(asked.volume).serve(request, connection);
   }
 
   const Config& config_;
-  const uint32_t server_;
-  const int listener_;  // A second start fails on this, and so does not end the first's run.
-  const std::unique_ptr<Client> own_process_;
-  const std::unique_ptr<Client> any_process_;
-  Tenures tenures_{config_, server_};
-  std::map<uint32_t, Copy> copies_;
-  std::map<uint32_t, Primary> primaries_;
-  std::atomic<uint64_t> connections_ = 0;  // That it has accepted so far.
-  std::counting_semaphore<> room_{kSpareConnections};
+  Network network_;
+  Disk disk_;
+  tenure_replica* const replica_;
+  std::vector<Traffic> traffic_;                                        // By volume.
+  std::unordered_map<uint64_t, Call> calls_;                            // By caller.
+  std::unordered_map<uint32_t, std::optional<uint64_t>> other_births_;  // As last logged.
 };
 
 }  // namespace
@@ -192,9 +210,8 @@ int main(int argc, char** argv) try {
   if (server >= std::min(config.daemons.size(), config.pod.servers.size())) {
     throw std::runtime_error("both the pod and `daemons` must have that server");
   }
-  block::allow_most_files();
-  std::filesystem::create_directories(argv[3]);
-  block::Daemon(config, server, argv[3]).run();
+  // It is never destroyed, since the disk's threads use it to the end.
+  (new block::Daemon(config, server, std::filesystem::absolute(argv[3])))->run();
 } catch (const std::exception& error) {
   block::exit_with(error.what());
 }

@@ -2,8 +2,6 @@
 // writer may have to add a key. A client's connection outlasts any change of the primary.
 #define NBDKIT_API_VERSION 2
 #include <nbdkit-plugin.h>
-#include <tenure/client.h>
-#include <tenure/primaries.h>
 
 #include <algorithm>
 #include <cstring>
@@ -20,13 +18,9 @@
 namespace block {
 namespace {
 
-using tenure::client::Client;
-using tenure::client::Primaries;
-
 struct Gateway {
   Config config;
-  std::unique_ptr<Client> pod;
-  std::unique_ptr<Primaries> table;
+  std::optional<Directory> directory;
   std::map<uint32_t, Export> exports;
   // nbdkit closes no handle once it is stopping, and their threads use all of the above.
   std::mutex attachments_mutex;
@@ -48,17 +42,14 @@ int configure(const char* key, const char* value) try {
 }
 
 // No sooner, since the client has threads.
-int after_fork() {
-  auto pod = Client::open(gateway->config.pod);
-  if (!pod) return complain(pod.error());
-  gateway->pod = std::move(*pod);
-  auto table = Primaries::follow(*gateway->pod);
-  if (!table) return complain("cannot reach the pod: " + table.error().error_message());
-  gateway->table = std::move(*table);
+int after_fork() try {
+  gateway->directory.emplace(gateway->config);
   for (const Volume& volume : gateway->config.volumes) {
     gateway->exports.try_emplace(volume.id, volume);
   }
   return 0;
+} catch (const std::exception& error) {
+  return complain(error.what());
 }
 
 int list_exports(int /*readonly*/, int /*is_tls*/, nbdkit_exports* exports) {
@@ -76,7 +67,7 @@ void* open_export(int /*readonly*/) {
     return nullptr;
   }
   auto attachment = std::make_unique<Attachment>(gateway->config, gateway->exports.at(name->volume),
-                                                 *gateway->table);
+                                                 *gateway->directory);
   if (!attachment->open(name->key)) return nullptr;
   void* const handle = attachment.get();
   const std::lock_guard lock(gateway->attachments_mutex);

@@ -1,8 +1,5 @@
 // block-preempt CONFIG VOLUME: takes a volume from every connection that could write to it, and
 // prints the export name under which its next writer must open it. It waits while writes do.
-#include <tenure/client.h>
-#include <tenure/primaries.h>
-
 #include <iostream>
 #include <stdexcept>
 #include <thread>
@@ -13,9 +10,6 @@
 
 namespace block {
 namespace {
-
-using tenure::client::Client;
-using tenure::client::Primaries;
 
 constexpr std::chrono::seconds kQuietWait{2};  // After this long it says what it is waiting for.
 
@@ -40,14 +34,11 @@ Writer ask(Route& route, const Header& request) {
 }
 
 uint64_t preempt(const Config& config, const Volume& volume) {
-  const auto pod = Client::open(config.pod);
-  if (!pod) throw std::runtime_error(pod.error());
-  const auto table = Primaries::follow(**pod);
-  if (!table) throw std::runtime_error("cannot reach the pod: " + table.error().error_message());
-  Route route(config, volume, **table, say);
+  Directory directory(config);
+  Route route(config, volume, directory, say);
 
   // It names the key that it replaces, so that a try which turns up late undoes no later preempt.
-  const Writer before = ask(route, {.kind = Kind::kClientRead});
+  const Writer before = ask(route, {.kind = Kind::kRead});
   const uint64_t key = draw_id();
   if (ask(route, {.kind = Kind::kPreempt, .writer = before, .new_key = key}).key != key) {
     throw std::runtime_error(

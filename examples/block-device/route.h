@@ -1,7 +1,5 @@
 #pragma once
 
-#include <tenure/primaries.h>
-
 #include <chrono>
 #include <functional>
 #include <optional>
@@ -9,6 +7,7 @@
 #include <utility>
 
 #include "config.h"
+#include "directory.h"
 #include "wire.h"
 
 namespace block {
@@ -21,8 +20,8 @@ class Route {
 
   using Log = std::function<void(const std::string&)>;
 
-  Route(const Config& config, const Volume& volume, const tenure::client::Primaries& table, Log log)
-      : config_(config), volume_(volume), table_(table), log_(std::move(log)) {}
+  Route(const Config& config, const Volume& volume, Directory& directory, Log log)
+      : config_(config), volume_(volume), directory_(directory), log_(std::move(log)) {}
 
   // Repeats the request until a primary answers. Between two tries it calls `wait`, which sleeps
   // for that long or returns false to give up. A write may then have been done, or may yet be.
@@ -32,17 +31,17 @@ class Route {
  private:
   // Empty: there was a refusal or no answer.
   std::optional<Message> try_once(Message request);
-  int32_t primary() const;
+  int32_t guess();
 
   const Config& config_;
   const Volume& volume_;
-  const tenure::client::Primaries& table_;
+  Directory& directory_;
   const Log log_;
   bool has_met_stranger_ = false;
-  int32_t named_ = -1;  // By the table, at the last try.
-  int32_t server_ = -1;
+  int32_t named_ = -1;   // By the table, at the last try.
+  int32_t server_ = -1;  // Of the last try.
+  bool has_answered_ = false;
   Connection connection_;
-  size_t guess_ = 0;            // Among the homes: the last that served, or the next to try.
   Clock::duration patience_{};  // With a guess. It grows until one answers in time.
 };
 

@@ -39,7 +39,7 @@ class Testbed:
         self.config = settings | {
             "pod": str(pod_dir / "pod.json"),
             "daemons": [f"{host}:{PORT}" for host in self.hosts],
-            "volumes": [{"bytes": volume_bytes, "homes": servers} for servers in homes],
+            "volumes": [{"bytes": volume_bytes} for _ in homes],
         }
         self.daemons, self.gateways = [], []
         choices = [f"{v}={','.join(map(str, servers))}" for v, servers in enumerate(homes)]

@@ -22,6 +22,8 @@ struct Frame {
   uint64_t data_bytes = 0;
 };
 
+// One message of the library has the writes of many volumes.
+constexpr size_t kMostLibraryBytes = size_t{4} << 30;
 constexpr size_t kChallengeBytes = 32;
 constexpr size_t kAnswerBytes = 32;
 constexpr int kProbeAfterS = 5;  // So that a peer that has lost power frees its place in a minute.
@@ -30,7 +32,7 @@ constexpr int kProbeAfterS = 5;  // So that a peer that has lost power frees its
 // rises when `Frame` changes, so that programs which would misread each other never talk.
 std::string answer(const std::string& key, bool is_dialer, const std::string& own_challenge,
                    const std::string& other_challenge) {
-  const std::string text = (is_dialer ? "dialer" : "daemon 3") + own_challenge + other_challenge;
+  const std::string text = (is_dialer ? "dialer" : "daemon 4") + own_challenge + other_challenge;
   std::string hash(kAnswerBytes, '\0');
   if (!HMAC(EVP_sha256(), key.data(), key.size(), reinterpret_cast<const uint8_t*>(text.data()),
             text.size(), reinterpret_cast<uint8_t*>(hash.data()), nullptr)) {
@@ -86,10 +88,11 @@ void Connection::close() {
   if (!broken()) ::close(std::exchange(socket_, -1));
 }
 
-void Connection::send(const Message& message) {
-  const Frame frame{message.header, message.data.size()};
+void Connection::send(const Header& header, std::string_view data) {
+  if (broken()) return;
+  const Frame frame{header, data.size()};
   std::string& queue = trusted() ? unsent_ : held_;
-  queue.append(reinterpret_cast<const char*>(&frame), sizeof frame).append(message.data);
+  queue.append(reinterpret_cast<const char*>(&frame), sizeof frame).append(data);
   flush();
 }
 
@@ -135,28 +138,32 @@ std::optional<Message> Connection::take_message() {
   Frame frame;
   if (!trusted() || received_.size() < sizeof frame) return std::nullopt;
   std::memcpy(&frame, received_.data(), sizeof frame);
-  if (frame.data_bytes > kMostBytes) close();
+  const bool is_of_library = frame.header.kind == Kind::kOfLibrary;
+  if (frame.data_bytes > (is_of_library ? kMostLibraryBytes : kMostBytes)) close();
   if (broken() || received_.size() < sizeof frame + frame.data_bytes) return std::nullopt;
   Message message{frame.header, received_.substr(sizeof frame, frame.data_bytes)};
   received_.erase(0, sizeof frame + frame.data_bytes);
   return message;
 }
 
-std::optional<Message> Connection::receive(const std::function<bool()>& give_up) {
-  while (true) {
+std::optional<Message> Connection::receive(std::chrono::steady_clock::time_point deadline,
+                                           int alarm) {
+  using std::chrono::milliseconds;
+  for (bool has_rung = false;;) {
     if (auto message = try_receive()) return message;
-    if (broken() || (give_up && give_up())) return std::nullopt;
-    wait({this}, give_up ? 1 : -1);
+    const auto left = std::chrono::ceil<milliseconds>(deadline - std::chrono::steady_clock::now());
+    if (broken() || has_rung || left <= milliseconds(0)) return std::nullopt;
+    const short events = unsent_.empty() ? POLLIN : POLLOUT;
+    std::array<pollfd, 2> both{
+        {{.fd = socket_, .events = events}, {.fd = alarm, .events = POLLIN}}};
+    poll(both.data(), both.size(), static_cast<int>(left.count()));
+    has_rung = both[1].revents != 0;
   }
 }
 
-void Connection::wait(const std::vector<Connection*>& connections, int timeout_ms) {
-  std::vector<pollfd> sockets;
-  for (const Connection* connection : connections) {
-    const short events = connection->unsent_.empty() ? POLLIN : POLLOUT;
-    sockets.push_back({.fd = connection->socket_, .events = events});
-  }
-  poll(sockets.data(), sockets.size(), timeout_ms);
+std::string about_stranger(uint32_t server) {
+  return "the daemon of server " + std::to_string(server) +
+         " has another secret, or is of another release. Give all daemons and gateways the same";
 }
 
 }  // namespace block

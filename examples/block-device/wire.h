@@ -1,89 +1,63 @@
-// What gateways and storage daemons say to each other: requests and replies over TCP, one at a
-// time, between two ends that have shown each other that they hold the key.
+// What gateways and storage daemons say to each other over TCP, once both ends have shown that they
+// hold the key.
 #pragma once
 
 #include <netinet/in.h>
 
-#include <compare>
+#include <chrono>
 #include <cstdint>
-#include <functional>
 #include <optional>
 #include <string>
-#include <tuple>
+#include <string_view>
 #include <utility>
-#include <vector>
 
-#include "writer.h"
+#include "label.h"
 
 namespace block {
 
 inline constexpr uint32_t kMostBytes = 256 << 10;  // In one read or write.
 
-// How far a copy has come. Every copy begins at zero. It lies in the copy's file as it does here.
-struct Version {
-  uint64_t epoch = 0;   // The token of the last primary that changed it or took it over.
-  uint64_t writes = 0;  // How many the volume has had, under all its primaries.
-  uint64_t set = 0;     // The pod's version of the last set of candidates that it was in.
-
-  friend bool operator==(Version, Version) = default;
-  friend auto operator<=>(Version a, Version b) {
-    return std::tie(a.epoch, a.set, a.writes) <=> std::tie(b.epoch, b.set, b.writes);
-  }
-};
-
-// The data of a reply to a fence, once an operator has given up the copy's former disk,
-inline constexpr char kDiskIsLost[] = "lost";
-// or a primary has found writes in its file that the volume lacks. A file that is cut short is
-// spared too, and its version is given as zero.
-inline constexpr char kFileIsSpared[] = "spared";
-
 enum class Kind : uint32_t {
-  // From a gateway to a primary. A write is done only if it names the present `writer`.
-  kClientRead,  // Of no bytes, it is an opening: its connection notes the writer in the reply.
-  kClientWrite,
-  // From a primary to a copy.
-  // Obey only this connection, whose primary has `version.epoch`. Gives the version, and the place
-  // of the last write that it counts, if the copy knows that.
-  kFence,
-  kRead,    // Of no bytes, it only shows that the primary has not been fenced out.
-  kDigest,  // Gives a hash of the bytes.
-  kWrite,   // Store the bytes, if any, and the version and writer, unless the version is 0.
+  // From a gateway to a primary.
+  kRead,     // Of no bytes, it is an opening: its connection notes the writer in the reply.
+  kWrite,    // It is done only if it names the present `writer`.
+  kPreempt,  // Raise the writer number, if `writer.key` is the present key.
   // Replies.
   kDone,
-  kRefused,
+  kRefused,  // Ask again, here or elsewhere. A write may have been done.
   // Nothing was written, since the request did not name the present writer. Gives the bytes that
   // the write would have replaced.
   kOtherWriter,
-  // A reply: the volume's number now belongs to one that was born later.
-  kDeleted,
-  // From a primary to a copy: mark its file as one that must not be refilled.
-  kSpare,
-  // From block-preempt to a primary: raise the writer number, if `writer.key` is the present key.
-  kPreempt,
-  // A reply: the request goes beyond the end of the volume, as that daemon has it.
-  kBeyondEnd,
+  kDeleted,    // The volume's number now belongs to one that was born later.
+  kBeyondEnd,  // The request goes beyond the end of the volume, as that daemon has it.
+  // From one daemon to another, with no reply. The data is a message of the replica library.
+  kOfLibrary,
 };
 
 // It travels as it lies in memory, so all machines must have one byte order.
 struct Header {
   Kind kind = Kind::kRefused;
-  uint32_t volume = 0;  // In a request.
+  union {
+    uint32_t volume = 0;  // In a request.
+    uint32_t sender;      // In kOfLibrary.
+  };
   union {
     uint64_t offset = 0;
-    uint64_t inherited;  // In a primary's reply: the count of writes that its tenure began with.
+    uint64_t inherited;  // In a reply: the count of writes that the primary's tenure began with.
   };
-  uint32_t length = 0;  // To read, or to digest.
+  uint32_t length = 0;
+  // A primary fills these two in before it hands a write to the copies.
+  uint16_t follows_opening = 0;  // 1: a connection may have noted the writer that it replaces.
+  uint16_t unanswered = 0;       // How many earlier writes have yet to be answered.
+  Version version;               // In a reply.
+  uint64_t born = 0;             // In a request: that of the volume.
+  Writer writer;                 // In a reply the present one, and in a request the one to follow.
   union {
-    uint32_t restarted = 0;  // In the reply to kFence: 1 if its files may be old. See copy.h.
-    uint32_t label_first;    // In kWrite: 1 if the version and writer must be durable first.
-  };
-  Version version;
-  uint64_t born = 0;  // In a request: that of the volume.
-  Writer writer;      // It goes with `version`. A request to a primary has the one to be followed.
-  union {
-    uint64_t connection = 0;  // In kClientWrite: the id of the client's connection.
+    uint64_t connection = 0;  // In kWrite: the id of the client's connection.
     uint64_t new_key;         // In kPreempt.
   };
+
+  bool is_opening() const { return kind == Kind::kRead && length == 0; }
 };
 
 struct Message {
@@ -106,16 +80,16 @@ class Connection {
   ~Connection() { close(); }
 
   bool broken() const { return socket_ < 0; }
+  int descriptor() const { return socket_; }
+  size_t unsent_bytes() const { return held_.size() + unsent_.size(); }
   bool trusted() const { return stage_ == Stage::kTrusted; }
   // The other end has answered the challenge wrongly: it has another secret, or another `Header`.
   bool met_stranger() const { return stage_ == Stage::kRejected; }
   // These two never wait. Nothing is received while anything is unsent, which bounds the queues.
-  void send(const Message& message);
+  void send(const Header& header, std::string_view data);
   std::optional<Message> try_receive();
-  // Waits until a message comes or the connection breaks. `give_up` is asked every millisecond.
-  std::optional<Message> receive(const std::function<bool()>& give_up = {});
-  // Waits until try_receive() has work to do on one of them. -1: for any length of time.
-  static void wait(const std::vector<Connection*>& connections, int timeout_ms);
+  // Waits until a message comes, the connection breaks, or the descriptor `alarm` is readable.
+  std::optional<Message> receive(std::chrono::steady_clock::time_point deadline, int alarm = -1);
 
  private:
   enum class Stage { kChallenged, kAnswered, kTrusted, kRejected };
@@ -135,5 +109,8 @@ class Connection {
   std::string unsent_;
   std::string received_;
 };
+
+// For the log, once a connection to that server's daemon has met a stranger.
+std::string about_stranger(uint32_t server);
 
 }  // namespace block

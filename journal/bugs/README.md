@@ -2,6 +2,7 @@
 
 ## Found or mended for 0.6.0
 
+- [interim-slow-after-heal](interim-slow-after-heal.md)
 - [two-members-resign-to-each-other](two-members-resign-to-each-other.md)
 - [shrink-ends-a-doubt-and-loses-writes](shrink-ends-a-doubt-and-loses-writes.md)
 - [lost-shard-is-created-under-a-promise](lost-shard-is-created-under-a-promise.md)

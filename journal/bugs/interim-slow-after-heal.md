@@ -1,11 +1,9 @@
-# An interim primary is slow to return
+# A volume without processes stayed silent after its daemons were back
 
-**Open.** It is probably worse since [interim primaries keep out of each other's way](cut-off-interim-primary-drops-both-good-copies.md), which stays, since that bug stopped the volume for good.
+**Seen.** The processes of a volume's homes were dead, and its daemons restarted one by one over several seconds. A write then waited up to 12 s more.
 
-**Found by** a model's attempt to break that fix at 9d9b309d.
+**Cause.** In the block device's own protocol, a daemon that had given up as the interim primary sat out four pauses, and each pause doubled with every failure.
 
-**Showed.** With no process on any home, the daemons restarted one by one. A write then waited 9.7 s in three runs of three, and over 5 s in one of three before that fix.
+**Fix.** That protocol is gone. In the replica library a claimant keeps its tenure while it waits for the other members, and its pauses do not grow.
 
-**Cause,** by reading. One that gave up on dead daemons counts as having passed the volume on, and sits out four pauses of up to 2 s.
-
-**Left to try.** It could sit out only for a member that was silent, and not for one that refused the connection.
+**Test.** `test_a_write_goes_on_once_daemons_that_restart_one_by_one_are_all_back`.

@@ -16,6 +16,7 @@ from pathlib import Path
 
 import nbd
 import tenure_pb2 as pb
+from advice import advised_copy
 from local_pod import PATIENCE_S, eventually
 
 EXAMPLE = Path(__file__).resolve().parents[2] / "examples/block-device"
@@ -27,11 +28,12 @@ BUILD = Path(os.environ["TENURE_BUILD"])
 VOLUME_BYTES = 1 << 20
 DATA_START = 4096  # In a copy's file.
 TIMEOUT_MS = 300  # The pod's, a daemon's and a copy's.
+SILENCE_S = 5 * TIMEOUT_MS / 1000  # A volume that waits answers nothing, and this is a refusal.
 # As in wire.h.
 FRAME = struct.Struct("IIQIIQQQ48xQ")  # The padding is `born`, `writer` and `connection`.
 WRITER_FRAME = struct.Struct("II8xI36xQQQQQQ")  # The same, with its `writer` and `connection`.
 VERSION = struct.Struct("QQQ")  # A copy's epoch, writes and set.
-CLIENT_READ, CLIENT_WRITE, DONE, REFUSED, OTHER_WRITER = 0, 1, 6, 7, 8
+CLIENT_READ, CLIENT_WRITE, PREEMPT, DONE, REFUSED, OTHER_WRITER = range(6)
 NO_WRITER = 0, 0, 0, 0  # A new volume's id, number, sequence and key, as in writer.h.
 
 
@@ -113,6 +115,17 @@ def block_of(number):
 def write_frame(volume, number, follows):
     """The first write of a connection whose id is 1."""
     return WRITER_FRAME.pack(CLIENT_WRITE, volume, BLOCK, *follows, 1, BLOCK) + block_of(number)
+
+
+def read_frame(volume):
+    return FRAME.pack(CLIENT_READ, volume, 0, BLOCK, 0, 0, 0, 0, 0)
+
+
+def reply_from(connection):
+    """Its kind, writer and data."""
+    reply = connection.makefile("rb")
+    kind, _, _, *writer, _, size = WRITER_FRAME.unpack(reply.read(FRAME.size))
+    return kind, tuple(writer), reply.read(size)
 
 
 def number_in(block):
@@ -282,20 +295,18 @@ class Rig(Testbed):
         self._erased.add((server, volume))
 
     def _admit_erasures(self, volume):
-        """A primary may wait for a blank disk only if no file has a note of the present set, or if
-        the disk is a member's and every member has restarted."""
-        asked = re.findall(rf"servers (\[.*\]) have empty .* volume-{volume}\.lost", self.log())
-        lost = {s for some in asked for s in json.loads(some) if (s, volume) in self._erased}
-        files = [self.file(server, volume) for server in self.homes[volume]]
-        if not lost or not all(file.exists() and file.stat().st_size for file in files):
+        """A primary may wait for a blank disk only if every member has restarted."""
+        has_run_on = any(self.daemons[s].pid in self._pids for s in self.candidates(volume))
+        if has_run_on or not any((server, volume) in self._erased for server in self.homes[volume]):
             return
-        request = pb.GetCandidatesRequest(shards=[volume], partial=True)
-        present = self.pod.call("GetCandidates", request, 0).candidates[0]
-        if any(VERSION.unpack_from(file.read_bytes())[2] >= present.version for file in files):
-            has_run_on = any(self.daemons[s].pid in self._pids for s in present.servers)
-            lost &= set() if has_run_on else set(present.servers)
-        for server in lost:
-            self.file(server, volume).with_suffix(".lost").touch()
+        newest = advised_copy(self.log(), volume, [each.dir for each in self.daemons])
+        if newest is not None:
+            self.pod.cli("shards", f"{volume}={newest}", "--force", "--reset", check=False)
+            self._erased = {each for each in self._erased if each[1] != volume}
+
+    def set_version(self, volume):
+        request = pb.GetCandidatesRequest(shards=[volume])
+        return self.pod.call("GetCandidates", request, 0).candidates[0].version
 
     def candidates(self, volume, via=0):
         request = pb.GetCandidatesRequest(shards=[volume], partial=True)
@@ -315,29 +326,28 @@ class Rig(Testbed):
         """Of all daemons."""
         return "".join(log.read_text() for log in self.folder.glob("daemon-*.log"))
 
-    def follow_advice(self):
-        """Runs the last command that a daemon's log has asked for."""
+    def give_up_lost_disks(self, volume=0, flags=()):
+        """Goes on from the copy that a daemon's log names, or from a blank home if it names none."""
 
-        def last():
-            return max((line for line in self.log().splitlines() if "`tenure " in line), default="")
+        def follow_advice():
+            """The pod may change the set meanwhile, and the command then asks to be repeated."""
+            folders = [daemon.dir for daemon in self.daemons]
+            newest = advised_copy(self.log(), volume, folders, if_none=self.homes[volume][0])
+            reset = "shards", f"{volume}={newest}", "--force", "--reset", *flags
+            return newest is not None and self.pod.cli(*reset, check=False).returncode == 0
 
-        self.pod.cli(*eventually(last, "it asks for an operator").split("`")[1].split()[1:])
+        eventually(follow_advice, "an operator has done as the log says")
 
-    def give_up_lost_disks(self):
-        """Makes the files that a daemon's log has last asked for."""
-        advice = r"servers (\[.*\]) have empty files.*`touch (\S+)`"
+    def spared(self, server, volume):
+        """The files that its daemon has set aside."""
+        return [
+            each.read_bytes() for each in self.daemons[server].dir.glob(f"volume-{volume}.spared-*")
+        ]
 
-        def lines():
-            return re.findall(advice, "\n".join(sorted(self.log().splitlines())))
-
-        servers, name = eventually(lines, "it asks for the disks")[-1]
-        for server in json.loads(servers):
-            (self.daemons[server].dir / name).touch()
-
-    def dial(self, server, secret=None):
+    def dial(self, server, secret=None, timeout_s=PATIENCE_S):
         """A connection to its daemon, on which the handshake has been made."""
         secret = secret or json.loads((self.pod.dir / "pod.json").read_text())["write_token"]
-        connection = socket.create_connection((self.hosts[server], PORT), PATIENCE_S)
+        connection = socket.create_connection((self.hosts[server], PORT), timeout_s)
         own = os.urandom(32)
         connection.sendall(own)
         with connection.makefile("rb") as stream:
@@ -348,11 +358,9 @@ class Rig(Testbed):
 
     def ask(self, server, volume, write=None, follows=NO_WRITER, secret=None):
         """As a gateway would, whoever is primary. Returns the reply's kind, writer and data."""
-        read = FRAME.pack(CLIENT_READ, volume, 0, BLOCK, 0, 0, 0, 0, 0)
-        with contextlib.suppress(ConnectionError, struct.error):
-            with self.dial(server, secret) as connection:
-                connection.sendall(read if write is None else write_frame(volume, write, follows))
-                reply = connection.makefile("rb")
-                kind, _, _, *writer, _, size = WRITER_FRAME.unpack(reply.read(FRAME.size))
-                return kind, tuple(writer), reply.read(size)
+        frame = read_frame(volume) if write is None else write_frame(volume, write, follows)
+        with contextlib.suppress(ConnectionError, TimeoutError, struct.error):
+            with self.dial(server, secret, SILENCE_S) as connection:
+                connection.sendall(frame)
+                return reply_from(connection)
         return REFUSED, NO_WRITER, b""

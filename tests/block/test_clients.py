@@ -1,6 +1,8 @@
 """Clients of one volume die, leave and take turns."""
 
 import contextlib
+import multiprocessing.connection
+import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -8,11 +10,12 @@ from pathlib import Path
 import nbd
 import pytest
 from local_pod import PATIENCE_S, SLOW_TO_SUSPECT, eventually
-from rig import BLOCK, PORT, REFUSED, Disk, Register, Rig
-from rig import block_of, name_from, number_in, under
+from rig import BLOCK, FRAME, NO_WRITER, PORT, REFUSED, Disk, Register, Rig
+from rig import block_of, name_from, number_in, under, write_frame
 from test_one_volume import HOMES, VOLUME, gateway_behind_traps, kill_at_once, primary_and_others
 
 PAUSE_S = 1  # For a request that is not answered to get as far as it can.
+MOST_OPEN_WRITES = 16  # As in daemon.cc.
 
 
 @pytest.fixture
@@ -58,7 +61,6 @@ def test_queued_writes_of_a_silent_client_do_not_replace_its_successors(rig, gat
     leave_one_copy(rig)
     for number in range(2, 18):
         silent.aio_pwrite(block_of(number), 0)
-    eventually(lambda: "writes wait until" in rig.log(), "its writes wait")
     time.sleep(PAUSE_S)
 
     uri = (rig.uris if gateway == "same" else rig.other_uris)[VOLUME]
@@ -197,7 +199,7 @@ def test_a_killed_clients_waiting_write_gives_way_to_its_successor(rig, act):
     dead.pwrite(block_of(1), 0)
     leave_one_copy(rig)
     dead.aio_pwrite(block_of(77), 0)
-    eventually(lambda: "writes wait until" in rig.log(), "its write waits")
+    time.sleep(PAUSE_S)
     del dead
     time.sleep(PAUSE_S)
     preempt = rig.begin_preempt(VOLUME)
@@ -216,17 +218,19 @@ def test_a_waiting_write_holds_up_no_other_connection(rig):
     writer.pwrite(block_of(1), 0)
     leave_one_copy(rig)
     writer.aio_pwrite(block_of(2), BLOCK)
-    eventually(lambda: "writes wait until" in rig.log(), "the write waits")
+    time.sleep(PAUSE_S)
     assert Disk(rig.uris[VOLUME]).read() == 1
 
 
 def test_tries_do_not_pile_up_behind_a_primary_that_waits(rig):
     primary, hung, _ = primary_and_others(rig)
     rig.freeze(hung)
-    # Both at once, since the primary waits for the copy only a second longer than a try may queue.
-    with ThreadPoolExecutor() as pool:
-        tries = [pool.submit(rig.ask, primary, VOLUME) for _ in range(2)]
-    assert REFUSED in [each.result()[0] for each in tries]
+    with contextlib.ExitStack() as stack:
+        tries = [stack.enter_context(rig.dial(primary)) for _ in range(MOST_OPEN_WRITES + 1)]
+        for each in tries:
+            each.sendall(write_frame(VOLUME, 1, NO_WRITER))
+        answered, *_ = multiprocessing.connection.wait(tries, PATIENCE_S)
+        assert FRAME.unpack(answered.recv(FRAME.size, socket.MSG_WAITALL))[0] == REFUSED
 
 
 def test_a_volume_that_waits_holds_no_ports(unstarted):

@@ -5,14 +5,16 @@ import time
 
 import nbd
 import pytest
-import tenure_pb2 as pb
+from advice import ASKS_FOR_DISKS
 from local_pod import SLOW_TO_SUSPECT, eventually
-from rig import BLOCK, DATA_START, DONE, FRAME, Disk, block_of, in_background, number_in
-from test_one_volume import FENCE, HOMES, PIECE, VOLUME
+from rig import BLOCK, DATA_START, DONE, Disk, block_of, in_background, number_in
+from test_clients import attach
+from test_one_volume import HOMES, PIECE, VOLUME
 from test_one_volume import kill_at_once, primary_and_others, version_of
 
 PIECES = 64
 TIMEOUT_S = 3
+LONGEST_HISTORY = 128  # As in fill.h.
 
 
 @pytest.fixture
@@ -27,18 +29,13 @@ def drop(rig, server):
     eventually(lambda: server not in rig.candidates(VOLUME), "it is dropped")
 
 
-def set_version(rig):
-    request = pb.GetCandidatesRequest(shards=[VOLUME])
-    return rig.pod.call("GetCandidates", request, 0).candidates[0].version
-
-
 def test_an_operator_cannot_add_a_dead_copy(rig, register):
     _, dead, _ = primary_and_others(rig)
     drop(rig, dead)
-    before = set_version(rig)
+    before = rig.set_version(VOLUME)
     assert rig.pod.cli("shards", f"{VOLUME}=1,2,3", "--force", check=False).returncode == 1
     rig.pod.cli("shards", f"{VOLUME}=1,2,3")
-    assert set_version(rig) == before and dead not in rig.candidates(VOLUME)
+    assert rig.set_version(VOLUME) == before and dead not in rig.candidates(VOLUME)
     register.write()
     register.check()
 
@@ -49,7 +46,10 @@ def test_files_get_a_note_of_an_operators_set(rig, register):
     drop(rig, dead)
     rest = rig.candidates(VOLUME)
     rig.pod.cli("shards", f"{VOLUME}={rest[1]},{rest[0]}", "--force")
-    eventually(lambda: rig.candidates(VOLUME) == rest, "the primary has gone by the new set")
+    forced = rig.set_version(VOLUME)
+    eventually(
+        lambda: all(version_of(rig, s)[2] >= forced for s in rest), "the files have the note"
+    )
     register.check()
     kill_at_once(rig, rest)
     for server in rest:
@@ -69,7 +69,7 @@ def test_snapshots_are_not_served_beside_a_blank_member(rig, register, old, disk
 
     def asks_for_an_operator():
         assert all(rig.ask(server, VOLUME)[0] != DONE for server in HOMES)
-        return f"servers {blank} have empty files" in rig.log()
+        return ASKS_FOR_DISKS in rig.log()
 
     eventually(asks_for_an_operator, "it asks for an operator")
     if disks == "lost":
@@ -94,7 +94,7 @@ def test_a_file_that_is_cut_short_is_neither_served_nor_changed(rig, register, r
 
     def asks_for_an_operator():
         assert all(rig.ask(server, VOLUME)[0] != DONE for server in HOMES)
-        return f"server {HOMES[0]} is shorter" in rig.log()
+        return f"{file} is shorter" in rig.log() and ASKS_FOR_DISKS in rig.log()
 
     eventually(asks_for_an_operator, "it asks for an operator")
     assert file.read_bytes() == whole[:DATA_START]
@@ -111,25 +111,13 @@ def test_a_spared_file_stays_so_through_writes_and_restarts(rig, register):
     file = rig.file(ahead, VOLUME)
     with file.open("r+b") as head:
         head.write(struct.pack("QQQ", epoch, writes + 2, set_then))
-    had = rig.contents(ahead, VOLUME)
-    rig.daemons[ahead].start()
-    eventually(lambda: "move the files" in rig.log(), "it is spared")
+    had = file.read_bytes()
+    rig.mend()
     for _ in range(5):
         register.write()
     kill_at_once(rig, [primary, ahead])
-    warnings = rig.log().count("move the files")
-    for server in primary, ahead:
-        rig.daemons[server].start()
-
-    def is_spared_again():
-        assert ahead not in rig.candidates(VOLUME)
-        return rig.log().count("move the files") > warnings
-
-    eventually(is_spared_again, "the next primary spares it")
-    assert rig.contents(ahead, VOLUME) == had
-    rig.daemons[ahead].kill()
-    file.rename(file.with_suffix(".kept"))
     rig.mend()
+    assert rig.spared(ahead, VOLUME) == [had]
     register.check()
 
 
@@ -171,25 +159,18 @@ def test_a_file_is_spared_though_the_volume_has_passed_it_unseen(rig, register):
         other.write(99)
     drop(rig, late)
     rig.file(late, VOLUME).write_bytes(whole)
-    rig.daemons[late].start()
-    eventually(
-        lambda: "move the files" in rig.log() or late in rig.candidates(VOLUME), "it is seen"
-    )
-    assert rig.file(late, VOLUME).read_bytes() == whole
+    rig.mend()
+    assert rig.spared(late, VOLUME) == [whole]
 
 
 def test_a_failover_keeps_the_second_copy_though_it_is_slow_to_connect(rig, register):
     primary, *others = primary_and_others(rig)
     for link in rig.links.values():
         link.connects_in_s = TIMEOUT_S / 5
-
-    def sets_of_one():
-        return sum(rig.log().count(f"in sync on [{server}]") for server in others)
-
-    before = sets_of_one()
+    before = rig.set_version(VOLUME)
     rig.daemons[primary].kill()
     register.write()
-    assert sets_of_one() == before
+    assert (rig.set_version(VOLUME), rig.candidates(VOLUME)) == (before + 1, others)
 
 
 def test_a_copy_that_lacks_only_the_last_write_is_not_compared_from_end_to_end(rig, register):
@@ -204,9 +185,26 @@ def test_a_copy_that_lacks_only_the_last_write_is_not_compared_from_end_to_end(r
     in_background(rig.ask, primary, VOLUME, number, writer)
     eventually(lambda: version_of(rig, ahead) > version_of(rig, behind), "the copies differ")
     rig.daemons[primary].kill()
+    assert Disk(rig.other_uris[VOLUME]).read() == number
     eventually(lambda: rig.candidates(VOLUME) == [ahead, behind], "both are in sync")
     contents = rig.contents(behind, VOLUME)
     assert (number_in(contents[:BLOCK]), contents[-1:]) == (number, b"!")
+
+
+@pytest.mark.parametrize("missed", [3, 200])
+def test_nor_is_one_that_was_dropped_for_a_few_writes(rig, register, missed):
+    primary, _, stalled = primary_and_others(rig)
+    with rig.file(stalled, VOLUME).open("r+b") as file:
+        file.seek(-1, 2)
+        file.write(b"!")
+    writer = attach(rig.uris[VOLUME])
+    rig.freeze(stalled)
+    for block in range(1, missed + 1):
+        writer.pwrite(block_of(block), block * BLOCK)
+    assert stalled not in rig.candidates(VOLUME)
+    rig.mend()
+    own, good = (rig.contents(server, VOLUME) for server in (stalled, primary))
+    assert own[:-1] == good[:-1] and (own[-1:] == b"!") == (missed < LONGEST_HISTORY)
 
 
 @pytest.mark.parametrize("in_sync", [3, 2])
@@ -275,7 +273,5 @@ def test_a_read_asks_a_copy_whose_addition_has_had_no_answer(rig, register):
     slow.unlink()
     eventually(lambda: version_of(rig, added) == version_of(rig, primary), "it is refilled")
     eventually(lambda: rig.ask(primary, VOLUME)[0] == DONE, "reads go on")
-    with rig.dial(added) as rival:
-        rival.sendall(FRAME.pack(FENCE, VOLUME, 0, 0, 0, version_of(rig, added)[0] + 1, 0, 0, 0))
-        assert FRAME.unpack(rival.makefile("rb").read(FRAME.size))[0] == DONE
+    rig.freeze(added)
     assert rig.ask(primary, VOLUME)[0] != DONE

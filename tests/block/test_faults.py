@@ -11,6 +11,7 @@ import itertools
 import os
 import random
 import shutil
+import struct
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -20,7 +21,7 @@ import pytest
 import tenure_pb2 as pb
 from local_pod import eventually
 from rig import BUILD, DONE, OTHER_WRITER, TIMEOUT_MS, VOLUME_BYTES, Disk, Register, Rig
-from rig import DATA_START, WrongData, in_background, number_in
+from rig import DATA_START, WrongData, in_background, number_in, read_frame, reply_from
 
 ROUNDS = int(os.environ.get("BLOCK_ROUNDS", 6))
 SEED = int(os.environ.get("BLOCK_SEED", 1))
@@ -102,11 +103,17 @@ def check_what_it_answers(rig, register, server):
 def a_primary_wakes_with_an_old_write_in_hand(rig, register):
     old, *_ = primary_and_others(rig)
     register.write()
-    rig.pod.processes[old].pause()
-    rig.freeze(old)
-    register.write()  # The gateway sends it to the old primary first.
-    register.write()
-    rig.daemons[old].resume()  # Without its process, it still thinks that it is the primary.
+    with rig.dial(old) as reader:
+        rig.pod.processes[old].pause()
+        rig.freeze(old)
+        register.write()  # The gateway sends it to the old primary first.
+        register.write()
+        reader.sendall(read_frame(STAGED))
+        rig.daemons[old].resume()  # Without its process, it still thinks that it is the primary.
+        with contextlib.suppress(ConnectionError, struct.error):  # Its handshake may have run out.
+            kind, _, data = reply_from(reader)
+            if kind == DONE:
+                register.expect(number_in(data))
     eventually(lambda: old in rig.candidates(STAGED), "its copy is back in sync")
     check_what_it_answers(rig, register, old)
 
@@ -361,13 +368,7 @@ def test_a_gateway_gives_an_error_if_every_copy_has_lost_its_writes(rig):
         rig.file(server, STAGED).unlink()
     for server in HOMES[STAGED]:
         rig.daemons[server].start()
-
-    def is_begun_anew():
-        rig.give_up_lost_disks()
-        time.sleep(FAILOVER_S)
-        return any(rig.ask(server, STAGED)[0] == DONE for server in HOMES[STAGED])
-
-    eventually(is_begun_anew, "an operator has given the writes up")
+    rig.give_up_lost_disks(STAGED)
     rig.mend()
     with pytest.raises(nbd.Error, match="Input/output error"):
         Disk(rig.uris[STAGED]).read()

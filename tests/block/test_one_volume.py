@@ -16,14 +16,20 @@ from pathlib import Path
 import nbd
 import pytest
 import tenure_pb2 as pb
-from local_pod import PATIENCE_S, eventually, tenure
+from advice import ASKS_FOR_DISKS
+from local_pod import PATIENCE_S, eventually
 from rig import CLIENT_READ, DATA_START, DONE, FRAME, NO_WRITER, PORT, REFUSED, TIMEOUT_MS
 from rig import Disk, Link, Register, Rig, block_of, number_in, write_frame
 
 HOMES = [1, 2, 3]
 VOLUME = 0
-FENCE = 2  # As in wire.h.
 PIECE = 256 << 10
+# The library's words in a daemon's log.
+AWAITS_MEMBERS = "have restarted and may be old"
+AWAITS_SERVERS = "any server may have its newest copy"
+LACKS_COPIES = "takes no writes"
+# The pod takes no dead server out of a set of three, so a set changes only when a test says so.
+NO_EXCUSALS = {"min_copies": 3}
 
 
 @pytest.fixture
@@ -69,13 +75,14 @@ def test_a_last_copy_whose_disk_has_gone_back_is_not_served_and_wipes_nothing(ri
         return words in rig.log()
 
     rig.daemons[last].start()
-    eventually(lambda: refuses_with("waiting for all the homes"), "it waits for the others")
+    eventually(
+        lambda: refuses_with(AWAITS_SERVERS if disk == "old" else ASKS_FOR_DISKS), "it waits"
+    )
     for server in others:
         rig.daemons[server].start()
     if disk == "empty":
+        eventually(lambda: refuses_with("has the newest copy"), "it has seen the others")
         rig.give_up_lost_disks()
-    eventually(lambda: refuses_with("--force"), "it asks for an operator")
-    rig.follow_advice()
     rig.mend()
     register.check()
 
@@ -93,7 +100,7 @@ def test_a_last_copy_whose_disk_is_not_mounted_yet_keeps_what_it_alone_had(rig, 
     def is_served():
         return any(rig.ask(server, VOLUME)[0] == DONE for server in HOMES)
 
-    eventually(lambda: "`touch " in rig.log() or is_served(), "it asks for an operator")
+    eventually(lambda: ASKS_FOR_DISKS in rig.log() or is_served(), "it asks for an operator")
     rig.daemons[last].kill()
     disk.rename(file)
     rig.mend()
@@ -112,21 +119,19 @@ def test_a_volume_none_of_whose_disks_is_mounted_waits_for_them(rig, register, t
     files = {server: rig.file(server, VOLUME) for server in HOMES}
     for server, file in files.items():
         file.rename(file.with_suffix(".away"))
-        file.with_suffix(".lost").touch()  # From before the start, so it says nothing.
         if twist == "an old file beneath" and server == dropped:
             file.write_bytes(old)
         rig.daemons[server].start()
 
     def asks_for_an_operator():
         assert all(rig.ask(server, VOLUME)[0] != DONE for server in HOMES)
-        return "`touch " in rig.log()
+        return ASKS_FOR_DISKS in rig.log()
 
     eventually(asks_for_an_operator, "it asks for an operator")
     if twist == "a new set":
         # To the primary this is what a replacement of the others looks like.
         rig.pod.cli("shards", f"{VOLUME}={primary_and_others(rig)[0]}", "--force")
-        for _ in range(20):
-            time.sleep(0.05)
+        for _ in range(3):
             asks_for_an_operator()
     for server, file in files.items():
         rig.daemons[server].kill()
@@ -138,9 +143,9 @@ def test_a_volume_none_of_whose_disks_is_mounted_waits_for_them(rig, register, t
 
 def start_alone(rig, server):
     """After all have been killed. As the primary, it has then seen its own file."""
-    waits = rig.log().count("waiting for those")
+    waits = rig.log().count(AWAITS_MEMBERS)
     rig.daemons[server].start()
-    eventually(lambda: rig.log().count("waiting for those") > waits, "it waits for the others")
+    eventually(lambda: rig.log().count(AWAITS_MEMBERS) > waits, "it waits for the others")
 
 
 def listens(rig, server):
@@ -161,32 +166,29 @@ def change_set_unanswered(rig, primary):
     eventually(is_decided, "the set changes")
 
 
-def test_a_takeover_that_loses_its_answer_beside_a_blank_disk_goes_on(rig, register):
-    """It changes the set only once the blank member is given up, and needs no second word."""
-    first, blank, _ = primary_and_others(rig)
+def test_a_takeover_beside_a_blank_disk_needs_only_one_word(rig, register):
+    _, blank, _ = primary_and_others(rig)
     kill_at_once(rig, HOMES)
     rig.file(blank, VOLUME).unlink()
-    start_alone(rig, first)
-    rig.daemons[blank].start()
-    eventually(lambda: listens(rig, blank), "its daemon runs")
-    word = rig.file(blank, VOLUME).with_suffix(".lost")
-    word.touch()
-    eventually(lambda: not word.exists(), "its daemon takes the word")
-    change_set_unanswered(rig, first)
+    for server in HOMES:
+        rig.daemons[server].start()
+    rig.give_up_lost_disks()
     rig.mend()
     register.check()
 
 
+@pytest.mark.parametrize("pace", [NO_EXCUSALS])
 def test_a_set_that_no_file_has_noted_waits_for_word_of_a_blank_disk(rig, register):
     first, blank, _ = primary_and_others(rig)
     kill_at_once(rig, HOMES)
     rig.erase(blank, VOLUME)
     change_set_unanswered(rig, first)
     rig.mend()
-    assert f"servers [{blank}] have empty files" in rig.log()
+    assert ASKS_FOR_DISKS in rig.log()
     register.check()
 
 
+@pytest.mark.parametrize("pace", [NO_EXCUSALS])
 def test_an_old_file_is_not_served_though_the_set_changes(rig, register):
     _, dropped, _ = primary_and_others(rig)
     file = rig.file(dropped, VOLUME)
@@ -202,12 +204,13 @@ def test_an_old_file_is_not_served_though_the_set_changes(rig, register):
 
     def waits():
         assert rig.ask(dropped, VOLUME)[0] != DONE
-        return "waiting for all the homes" in rig.log()
+        return AWAITS_SERVERS in rig.log()
 
     eventually(waits, "it waits for the others")
 
 
 @pytest.mark.parametrize("seen_by", ["itself", "another primary"])
+@pytest.mark.parametrize("pace", [NO_EXCUSALS])
 def test_a_snapshot_of_the_last_set_is_not_served_after_a_late_change(rig, register, seen_by):
     """A primary chose to keep only one copy, which then restarted from a snapshot. A takeover sees
     that file while it is still of the present set, and only then does the pod decide the change."""
@@ -231,30 +234,25 @@ def test_a_snapshot_of_the_last_set_is_not_served_after_a_late_change(rig, regis
         kind, _, data = rig.ask(kept, VOLUME)
         if kind == DONE:
             register.expect(number_in(data))
-        return "waiting for all the homes" in rig.log()
+        return AWAITS_SERVERS in rig.log()
 
     eventually(waits, "it waits for the others")
     rig.mend()
     register.check()
 
 
-def test_a_file_with_writes_that_the_volume_lacks_is_not_refilled(rig, register):
+@pytest.mark.parametrize("is_whole", [True, False])
+def test_a_file_with_writes_that_the_volume_lacks_is_set_aside_unchanged(rig, register, is_whole):
     _, ahead, _ = primary_and_others(rig)
     rig.daemons[ahead].kill()
     register.check()
     epoch, writes, set_version = version_of(rig, ahead)
-    file = rig.file(ahead, VOLUME)
     found = struct.pack("QQQ", epoch, writes + 2, set_version).ljust(DATA_START, b"\0")
-    found += block_of(99)
-    file.write_bytes(found)
-    rig.daemons[ahead].start()
-    eventually(
-        lambda: "move the files" in rig.log() or ahead in rig.candidates(VOLUME), "it is seen"
-    )
-    assert file.read_bytes().startswith(found)
-    rig.daemons[ahead].kill()
-    file.unlink()
+    found += block_of(99).ljust(rig.volume_bytes if is_whole else 0, b"\0")
+    rig.file(ahead, VOLUME).write_bytes(found)
     rig.mend()
+    assert rig.spared(ahead, VOLUME) == [found] and "It is kept as" in rig.log()
+    assert len({rig.contents(server, VOLUME) for server in HOMES}) == 1
     register.check()
 
 
@@ -323,16 +321,30 @@ def test_copies_that_are_slow_to_connect_rejoin_in_the_end(rig, register, restar
     register.check()
 
 
-def test_callers_do_not_pile_up_behind_a_disk_that_hangs(rig, register):
-    _, hung, _ = primary_and_others(rig)
-    rig.restart_on_a_bad_disk(hung)
-    rig.mend()
-    rig.file(hung, VOLUME).with_suffix(".hangs").touch()
-    register.write()
+@pytest.mark.parametrize("victim", ["the primary", "another copy"])
+def test_a_file_that_hangs_takes_no_more_threads_and_stops_no_other_volume(
+    make_pod, make_rig, victim
+):
+    rig = make_rig(
+        make_pod(keepalive=True, timeout_ms=TIMEOUT_MS, failback_after_ms=0), 2 * [HOMES]
+    )
+    register, other = Register(rig, VOLUME), Register(rig, VOLUME + 1)
+    for server in HOMES:
+        rig.restart_on_a_bad_disk(server)
+        rig.mend()
+    hung = primary_and_others(rig)[victim != "the primary"]
 
-    with rig.dial(hung) as connection:
-        connection.sendall(FRAME.pack(FENCE, VOLUME, 0, 0, 0, 0, 0, 0, 0))
-        assert FRAME.unpack(connection.makefile("rb").read(FRAME.size))[0] == REFUSED
+    def threads():
+        return len(list(Path(f"/proc/{rig.daemons[hung].pid}/task").iterdir()))
+
+    before = threads()
+    rig.file(hung, VOLUME).with_suffix(".hangs").touch()
+    for _ in range(50):
+        register.write()
+        other.write()
+    eventually(lambda: rig.candidates(VOLUME + 1) == HOMES, "the other volume has all its copies")
+    assert hung not in rig.candidates(VOLUME) and threads() == before
+    register.check()
 
 
 @pytest.mark.parametrize("pace", [{"durability": "disk"}])
@@ -556,7 +568,13 @@ def test_a_secret_counts_beyond_a_zero_byte(make_pod, tmp_path):
 def test_a_daemon_reads_no_request_while_a_reply_is_unsent(rig, register):
     primary, *_ = primary_and_others(rig)
     reads = FRAME.pack(CLIENT_READ, VOLUME, 0, PIECE, 0, 0, 0, 0, 0) * 200
-    write = write_frame(VOLUME, 99, follows=rig.ask(primary, VOLUME)[1])
+    write = write_frame(
+        VOLUME,
+        99,
+        follows=eventually(lambda: (r := rig.ask(primary, VOLUME))[0] == DONE and r, "it serves")[
+            1
+        ],
+    )
     with rig.dial(primary) as greedy:
         greedy.sendall(reads + write)
         reader = Disk(rig.other_uris[VOLUME])
@@ -564,78 +582,3 @@ def test_a_daemon_reads_no_request_while_a_reply_is_unsent(rig, register):
             register.expect(reader.read())
         greedy.makefile("rb").read(200 * (FRAME.size + PIECE) + FRAME.size)
     assert reader.read() == 99
-
-
-@pytest.fixture
-def rig_without_3(make_pod, tmp_path):
-    """That server is removed by force, so it has left the set, though its daemon runs on."""
-    rig = Rig(make_pod(servers=6, keepalive=True, timeout_ms=TIMEOUT_MS), tmp_path, [HOMES])
-    rig.config["copy_timeout_ms"] = 1000 * int(PATIENCE_S)
-    try:
-        rig.start()
-        rig.mend()
-        tenure("server", "remove", "--dir", rig.pod.dir, "3", "--force")
-        for program in rig.pod.processes[3], rig.pod.memories[3]:
-            program.stop()
-        yield rig
-    finally:
-        rig.stop()
-
-
-def test_a_volume_goes_on_without_a_home_that_was_removed(rig_without_3):
-    rig = rig_without_3
-    register = Register(rig, VOLUME)
-    register.write()
-    assert rig.candidates(VOLUME) == [1, 2]
-    for server in 1, 2:
-        rig.freeze(server)
-    for server in 1, 2:
-        rig.daemons[server].kill()
-    for server in 1, 2:
-        rig.daemons[server].start()
-    register.check()
-    eventually(lambda: rig.candidates(VOLUME) == [1, 2], "the others are in sync")
-    rig.daemons[3].kill()
-    register.check()
-
-
-def test_a_home_that_was_removed_keeps_no_other_from_rejoining(rig_without_3):
-    rig = rig_without_3
-    register = Register(rig, VOLUME)
-    for server in 3, 2:
-        rig.daemons[server].kill()
-        register.write()
-    refusals = rig.log().count("did not confirm")
-    rig.daemons[3].start()
-    eventually(lambda: rig.log().count("did not confirm") > refusals, "the pod refuses that home")
-    rig.daemons[2].start()
-    eventually(lambda: rig.candidates(VOLUME) == [1, 2], "the other home is back")
-    register.check()
-
-
-def test_a_volume_in_doubt_goes_on_from_a_home_that_was_removed(rig_without_3):
-    rig, pod = rig_without_3, rig_without_3.pod
-    register = Register(rig, VOLUME)
-    register.write()
-    pod.decided(pod.epoch_now() + 2)
-    processes = pod.processes[:3] + pod.processes[4:]
-    victims = rig.daemons[1:3] + processes + pod.memories[:3]
-    for act in "pause", "kill":
-        for victim in victims:
-            getattr(victim, act)()
-    for memory in pod.memories[:3]:
-        memory.wipe()
-    for victim in reversed(victims):
-        victim.start()
-    recover = [
-        "recover",
-        "--confirm",
-        "--without-vouch",
-        "--after-epoch",
-        1,
-        "--map-is-newest",
-        len(processes),
-    ]
-    eventually(lambda: all(g.needs_recovery for g in pod.status().groups), "every group refuses")
-    eventually(lambda: pod.cli(*recover, check=False).returncode == 0, "it is recovered")
-    register.check()

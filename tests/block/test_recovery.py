@@ -3,6 +3,7 @@
 import time
 
 import pytest
+from advice import ASKS_FOR_DISKS
 from local_pod import eventually
 from rig import (
     BLOCK,
@@ -126,7 +127,7 @@ def test_equal_copies_in_doubt_are_served_though_one_disk_is_slow(rig, leaves_on
     rig.restart_on_a_bad_disk(KEPT[0])
     rig.daemons[KEPT[1]].start()
     register.check()
-    assert "differ" not in rig.log()
+    assert ASKS_FOR_DISKS not in rig.log()
 
 
 def test_a_copy_that_a_takeover_left_out_is_not_believed_either(rig):
@@ -145,8 +146,7 @@ def test_copies_in_doubt_wait_for_members_whose_disks_are_not_mounted(rig):
         file.rename(file.with_suffix(".away"))
         rig.daemons[server].start()
     check_what_is_answered(rig, register)
-    logs = [rig.folder / f"daemon-{server}.log" for server in HOMES]
-    eventually(lambda: any("empty files" in log.read_text() for log in logs), "it asks for help")
+    eventually(lambda: ASKS_FOR_DISKS in rig.log(), "it asks for help")
     for server, file in files.items():
         rig.daemons[server].kill()
         file.with_suffix(".away").rename(file)
@@ -182,12 +182,12 @@ def test_copies_in_doubt_wait_for_a_blank_home_that_the_set_lacks(rig, disk):
 
     def asks_for_an_operator():
         assert all(rig.ask(server, VOLUME)[0] != DONE for server in HOMES)
-        return f"servers [{last}] have empty files" in rig.log()
+        return ASKS_FOR_DISKS in rig.log()
 
     eventually(asks_for_an_operator, "it asks for an operator")
     assert rig.candidates(VOLUME) == others
     if disk == "lost":
-        rig.give_up_lost_disks()
+        rig.give_up_lost_disks(flags=["--restart-map", "--map-is-newest", len(pod.servers)])
         register.acknowledged -= 1
     else:
         rig.daemons[last].kill()
@@ -196,22 +196,21 @@ def test_copies_in_doubt_wait_for_a_blank_home_that_the_set_lacks(rig, disk):
     register.check()
 
 
-def test_copies_in_doubt_that_have_one_version_and_differ_wait_for_an_operator(rig):
+def test_a_copy_in_doubt_that_has_a_writes_label_without_its_bytes_is_not_believed(rig):
+    """As if it had lost power in the last write. It was dropped before that was acknowledged, so its
+    label has the version of the old set."""
     register = drop_a_copy_and_make_the_pod_forget(rig)
     rig.daemons[DROPPED].kill()
-    version = newest_kept_file(rig)[:DATA_START]
-    rig.file(DROPPED, VOLUME).write_bytes(version + rig.contents(DROPPED, VOLUME))
+    label = bytearray(newest_kept_file(rig)[:DATA_START])
+    epoch, _, set_version = VERSION.unpack_from(rig.file(DROPPED, VOLUME).read_bytes())
+    VERSION.pack_into(label, 0, epoch, VERSION.unpack_from(label)[1], set_version)
+    rig.file(DROPPED, VOLUME).write_bytes(label + rig.contents(DROPPED, VOLUME))
     for server in HOMES:
         rig.daemons[server].start()
-    logs = [rig.folder / f"daemon-{server}.log" for server in HOMES]
-    eventually(lambda: any("version differ" in log.read_text() for log in logs), "it asks for help")
     check_what_is_answered(rig, register)
-    rig.daemons[DROPPED].kill()
-    rig.file(DROPPED, VOLUME).unlink()
-    rig.daemons[DROPPED].start()
-    rig.give_up_lost_disks()
     rig.mend()
     register.check()
+    assert len({rig.contents(server, VOLUME) for server in HOMES}) == 1
 
 
 def test_a_volume_whose_first_set_is_lost_does_not_begin_blank(rig):
@@ -231,7 +230,7 @@ def test_a_volume_whose_first_set_is_lost_does_not_begin_blank(rig):
 
     def asks_for_the_disks():
         assert all(rig.ask(server, VOLUME)[0] != DONE for server in HOMES)
-        return f"servers {HOMES} have empty files" in rig.log()
+        return ASKS_FOR_DISKS in rig.log()
 
     eventually(asks_for_the_disks, "it asks for the disks")
     for server, file in zip(HOMES, files):

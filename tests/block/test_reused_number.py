@@ -7,6 +7,7 @@ import nbd
 import pytest
 from local_pod import eventually, tenure
 from rig import DONE, TIMEOUT_MS, Disk
+from test_one_volume import version_of
 
 HOMES = [1, 2, 3]
 VOLUME = 0
@@ -60,8 +61,8 @@ def test_old_files_are_served_only_once_an_operator_has_renamed_them(rig):
     born = create_again(rig)
 
     def advice():
-        tokens = re.findall(r"epoch (\d+): in sync", rig.log())
-        assert max(map(int, tokens)) < born, "the new shard was taken over with the old files"
+        tokens = [version_of(rig, server)[0] for server in HOMES]
+        assert max(tokens) < born, "the new shard was taken over with the old files"
         return re.search(r'`"born": (\d+)`.*rename each (\S+) to (\S+)\n', rig.log())
 
     advised, *names = eventually(advice, "a daemon asks for an operator").groups()

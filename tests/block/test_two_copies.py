@@ -1,14 +1,13 @@
 """Unless it is told to, the block device acknowledges no write that only one disk has."""
 
-import json
 import random
-import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from local_pod import eventually
-from rig import BLOCK, BUILD, TIMEOUT_MS, Disk, Register, number_in
+from rig import BLOCK, TIMEOUT_MS, Disk, Register, number_in
+from test_one_volume import LACKS_COPIES
 
 HOMES = [1, 2, 3]
 VOLUME = 0
@@ -46,7 +45,7 @@ def test_a_write_waits_for_a_second_copy_while_reads_go_on(rig, background, how)
     eventually(lambda: write.done() or rig.candidates(VOLUME) == [last], "one copy is left")
     time.sleep(FAILOVER_S)
     assert not write.done()
-    assert "writes wait until 2 copies" in rig.log()
+    eventually(lambda: LACKS_COPIES in rig.log(), "it says why")
     assert Disk(rig.other_uris[VOLUME]).read() >= register.acknowledged
 
     rig.daemons[first].start() if how == "kill" else rig.daemons[first].resume()
@@ -71,7 +70,6 @@ def test_the_loss_of_the_last_copy_in_sync_loses_no_acknowledged_write(rig, back
     for server in HOMES:
         rig.daemons[server].start()
     rig.give_up_lost_disks()
-    rig.follow_advice()
     write.result()
     register.check()
 
@@ -95,13 +93,14 @@ def test_every_acknowledged_write_is_on_two_disks_while_daemons_fail(rig, backgr
     register.check()
 
 
-def test_a_volume_with_one_home_is_refused_unless_that_is_asked_for(make_pod, tmp_path):
-    config = {
-        "pod": str(make_pod().dir / "pod.json"),
-        "daemons": ["127.0.0.1:1"],
-        "volumes": [{"bytes": BLOCK, "homes": [0]}],
-    }
-    (file := tmp_path / "volumes.json").write_text(json.dumps(config))
-    command = [BUILD / "examples/block-device/block-daemon", file, "0", tmp_path / "copies"]
-    refused = subprocess.run(command, capture_output=True, text=True, timeout=60)
-    assert refused.returncode != 0 and "least_copies" in refused.stdout + refused.stderr
+def test_a_volume_takes_writes_on_one_copy_only_once_it_has_one_home(rig, background):
+    register = Register(rig, VOLUME)
+    last = eventually(lambda: {rig.primary(VOLUME)} - {-1}, "there is a primary").pop()
+    for server in set(HOMES) - {last}:
+        rig.daemons[server].kill()
+    write = background.submit(register.write)
+    eventually(lambda: LACKS_COPIES in rig.log(), "it says why the write waits")
+    assert not write.done()
+    rig.pod.cli("shards", f"{VOLUME}={last}")
+    write.result()
+    register.check()

@@ -8,13 +8,14 @@ import pytest
 import tenure_pb2 as pb
 import test_faults
 from local_pod import SLOW_TO_SUSPECT, eventually, tenure
-from rig import DONE, FRAME, TIMEOUT_MS, Disk, Register, Rig, under
-from test_one_volume import FENCE, HOMES, VOLUME, kill_at_once, primary_and_others, version_of
+from rig import DONE, TIMEOUT_MS, Disk, Register, Rig, under
+from test_one_volume import HOMES, NO_EXCUSALS, VOLUME
+from test_one_volume import kill_at_once, primary_and_others, version_of
 
 
 @pytest.fixture
 def rig(make_pod, make_rig):
-    pod = make_pod(keepalive=True, timeout_ms=TIMEOUT_MS, failback_after_ms=0)
+    pod = make_pod(keepalive=True, timeout_ms=TIMEOUT_MS, failback_after_ms=0, **NO_EXCUSALS)
     return make_rig(pod, [HOMES], least_copies=None)
 
 
@@ -77,15 +78,11 @@ def test_a_primary_that_was_left_with_one_copy_brings_the_others_back(rig, regis
 def test_a_copy_returns_though_a_rival_has_left_its_fence_there(rig, register):
     *_, victim = primary_and_others(rig)
     strike_processes(rig)
-    rig.freeze(victim)
-    await_set(rig, set(HOMES) - {victim})
     rig.cut(victim)
-    rig.daemons[victim].resume()
-    token = rig.pod.epoch_now() + 2
-    rig.pod.decided(token)
-    with rig.dial(victim) as rival:
-        rival.sendall(FRAME.pack(FENCE, VOLUME, 0, 0, 0, token, 0, 0, 0))
-        assert rival.recv(1)
+    for _ in range(3):  # It claims the volume, and fences no copy but its own.
+        assert rig.ask(victim, VOLUME)[0] != DONE or rig.candidates(VOLUME) == [victim]
+        time.sleep(TIMEOUT_MS / 1000)
+    register.check()
     rig.mend_links()
     await_set(rig, HOMES)
     register.check()
@@ -126,66 +123,37 @@ def test_a_write_does_not_wait_out_a_silent_home(rig, register):
     eventually(is_passed_over, "the gateway tries another home before that")
 
 
-def test_a_daemon_that_is_cut_off_again_gives_the_others_their_turn_again(rig, register):
-    def passes(server):
-        return (rig.folder / f"daemon-{server}.log").read_text().count("live and do not answer")
-
+def test_a_daemon_that_is_cut_off_gives_the_others_their_turn_each_time(rig, register):
     def cut_off_the_primary():
         """On a crowded machine it may have been replaced, or the others may miss their turn."""
+        register.write()
         (server, *_) = eventually(lambda: serving(rig), "a daemon serves")
-        before = passes(server)
         rig.cut(server)
-        eventually(lambda: 0 < len(rig.candidates(VOLUME)) < len(HOMES), "the set shrinks")
-        has_helped = passes(server) > before and server not in rig.candidates(VOLUME)
+        register.check()
+        has_helped = set(rig.candidates(VOLUME)) == set(HOMES) - {server}
         rig.mend_links()
+        register.write()
         await_set(rig, HOMES)
         return has_helped and [server]
 
     await_interim(rig, register)
-    [loner] = eventually(cut_off_the_primary, "a daemon has passed the volume on")
-    register.write()
-    before = passes(loner)
-    for server in set(HOMES) - {loner}:
+    losers = []
+    while len(losers) == len(set(losers)):
+        losers += eventually(cut_off_the_primary, "a daemon has passed the volume on")
+    for server in set(HOMES) - {losers[-1]}:
         rig.freeze(server)
-    register.check()
-    assert passes(loner) > before
-
-
-def test_no_daemon_claims_a_volume_that_a_rival_is_taking_over(rig, register):
-    pause_s = 2 * TIMEOUT_MS / 1000  # Under the first of interim.cc.
-
-    def fence(server, token):
-        with rig.dial(server) as rival:
-            rival.sendall(FRAME.pack(FENCE, VOLUME, 0, 0, 0, token, 0, 0, 0))
-            return FRAME.unpack(rival.makefile("rb").read(FRAME.size))[0] == DONE
-
-    def is_left_alone():
-        """On a crowded machine the fences may be too far apart to tell."""
-        (primary, *_) = eventually(lambda: serving(rig), "a daemon serves")
-        token, times = rig.pod.epoch_now(), [time.monotonic()]
-        rig.daemons[primary].kill()
-        while times[-1] < times[0] + 4 and all(fence(s, token) for s in set(HOMES) - {primary}):
-            time.sleep(0.05)
-            times.append(time.monotonic())
-        is_undisturbed = times[-1] >= times[0] + 4
-        times.append(time.monotonic())
-        is_steady = all(b - a < pause_s / 2 for a, b in itertools.pairwise(times))
-        assert is_undisturbed or not is_steady or len(times) == 2
-        rig.daemons[primary].start()
-        register.write()
-        await_set(rig, HOMES)
-        return is_undisturbed
-
-    await_interim(rig, register)
-    eventually(is_left_alone, "the rival has kept its fence")
     register.check()
 
 
 def test_an_interim_primary_follows_an_operators_set(rig, register):
     *_, kept = await_interim(rig, register)
     rig.pod.cli("shards", f"{VOLUME}={kept}", "--force")
-    await_set(rig, HOMES)
-    register.check()
+
+    def is_whole_again():
+        register.check()  # Only a client's call makes a daemon claim the volume.
+        return set(rig.candidates(VOLUME)) == set(HOMES)
+
+    eventually(is_whole_again, "the others are back")
 
 
 def test_an_interim_primary_notes_no_set_that_it_has_only_read(rig, register):
@@ -205,7 +173,7 @@ def test_an_interim_primary_notes_no_set_that_it_has_only_read(rig, register):
         return {version_of(rig, server)[2] for server in HOMES}
 
     forced = eventually(change_the_version_only, "an operator makes the same set again")
-    eventually(lambda: max(noted()) >= forced, "a primary has gone on")
+    eventually(lambda: register.check() or max(noted()) >= forced, "a primary has gone on")
     assert forced not in noted()
     register.check()
 
@@ -244,6 +212,27 @@ def test_daemons_that_have_all_restarted_go_on(rig, register):
         rig.daemons[server].start()
     register.check()
     register.write()
+
+
+def test_a_write_goes_on_once_daemons_that_restart_one_by_one_are_all_back(rig, register):
+    """However long they took, a daemon's wait for its turn has not grown. A crowded machine gets
+    another try."""
+    strike_processes(rig)
+    disk = Disk(rig.uris[VOLUME])
+
+    def is_prompt():
+        disk.write(1)
+        await_set(rig, HOMES)
+        kill_at_once(rig, HOMES)
+        write = disk.begin_write(2)
+        for server in HOMES:
+            time.sleep(2 if server != HOMES[0] else 0)
+            rig.daemons[server].start()
+        began = time.monotonic()
+        disk.finish(write)
+        return time.monotonic() - began < 5
+
+    eventually(lambda: is_prompt() and is_prompt(), "writes resume without a long wait")
 
 
 def test_an_interim_primary_is_replaced_once_a_process_returns(rig, register):

@@ -3,12 +3,11 @@
 import nbd
 import pytest
 from local_pod import PATIENCE_S, eventually
-from rig import DONE, OTHER_WRITER, TIMEOUT_MS, WRITER_FRAME, Disk, block_of, name_from, under
+from rig import DONE, OTHER_WRITER, PREEMPT, TIMEOUT_MS, WRITER_FRAME
+from rig import Disk, block_of, name_from, under
 from test_clients import is_written
 from test_one_volume import HOMES, VOLUME, gateway_behind_traps, kill_at_once, primary_and_others
 from test_turns import Detour, Gate
-
-PREEMPT = 11  # As in wire.h.
 
 
 @pytest.fixture

@@ -8,10 +8,8 @@ import json
 import logging
 import os
 import random
-import re
 import shutil
 import signal
-import struct
 import subprocess
 import sys
 import tempfile
@@ -21,9 +19,11 @@ from contextlib import suppress
 from pathlib import Path
 
 os.environ["GRPC_ENABLE_FORK_SUPPORT"] = "0"  # Children only ever exec.
+sys.path.append(str(Path(__file__).resolve().parents[1] / "block"))
 
 import grpc
 
+from advice import advised_copy
 from blocks import BLOCK, Disk, Refused, violations
 from clients import generate_messages
 from pod import Pod, Program
@@ -111,7 +111,7 @@ class Run:
                     addresses[to] = await link.open(host, 10900 + to)
             own = self.folder / f"{kind}-{me}"
             config = {"pod": "pod/pod.json", "daemons": addresses}
-            config["volumes"] = [{"bytes": BLOCKS * BLOCK, "homes": homes} for homes in HOMES]
+            config["volumes"] = [{"bytes": BLOCKS * BLOCK} for _ in HOMES]
             config["least_copies"] = self.options.least_copies
             config["keepalive_ttl_ms"] = config["copy_timeout_ms"] = TIMEOUT_MS
             (file := own.with_suffix(".json")).write_text(json.dumps(config))
@@ -170,22 +170,21 @@ class Run:
         return []
 
     async def admit_erasures(self) -> None:
-        """A primary may wait for a blank disk only if no file has a note of the present set, or if
-        the disk is a member's and every member has restarted."""
+        """A primary may wait for a blank disk only if every member has restarted."""
+        folders = [self.folder / f"daemon-{server}" for server in SERVERS]
         while True:
             await asyncio.sleep(1)
             log = "".join(each.read_text() for each in self.folder.glob("daemon-*.log"))
             for volume, present in enumerate(await self.sets()):
-                files = {s: self.folder / f"daemon-{s}/volume-{volume}" for s in HOMES[volume]}
-                asked = re.findall(rf"servers (\[.*\]) have empty .* volume-{volume}\.lost", log)
-                lost = {s for some in asked for s in json.loads(some) if (s, volume) in self.erased}
-                with suppress(FileNotFoundError, struct.error):  # Its daemon is still starting.
-                    noted = (struct.unpack_from("16xQ", f.read_bytes())[0] for f in files.values())
-                    if lost and max(noted) >= present.version:
-                        runs = {self.daemons[server].process for server in present.servers}
-                        lost &= set() if runs & self.runs else set(present.servers)
-                    for server in lost:
-                        files[server].with_suffix(".lost").touch()
+                runs = {self.daemons[server].process for server in present.servers}
+                is_erased = any((server, volume) in self.erased for server in HOMES[volume])
+                if present.unavailable or runs & self.runs or not is_erased:
+                    continue
+                if (newest := advised_copy(log, volume, folders)) is not None:
+                    reset = "shards", f"{volume}={newest}", "--force", "--reset"
+                    with suppress(RuntimeError):  # The set has just changed.
+                        await asyncio.to_thread(self.pod.run, *reset)
+                        self.faults["reset by an operator"] += 1
 
     async def mend(self) -> None:
         """Undoes every fault, and waits until all is read and every copy is in sync."""

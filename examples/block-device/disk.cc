@@ -1,0 +1,82 @@
+#include "disk.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/eventfd.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <thread>
+#include <utility>
+
+namespace block {
+namespace {
+
+constexpr int kThreads = 16;  // So many syncs are under way at a time.
+
+}  // namespace
+
+Disk::Disk(const std::vector<Volume>& volumes, const std::filesystem::path& folder)
+    : bell_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)) {
+  std::filesystem::create_directories(folder);
+  const int lock = open(folder.c_str(), O_RDONLY | O_CLOEXEC);
+  if (flock(lock, LOCK_EX | LOCK_NB) != 0) {
+    throw std::runtime_error("cannot lock " + folder.string() +
+                             ". Give each daemon its own folder");
+  }
+  // The last run may have ended between a renaming and its sync.
+  if (fsync(lock) != 0) throw std::runtime_error("cannot sync " + folder.string());
+  for (const Volume& volume : volumes) lanes_.emplace_back(Copy(volume, folder));
+  for (int thread = 0; thread < kThreads; ++thread) std::thread(&Disk::work, this).detach();
+}
+
+void Disk::begin(const tenure_action& job) {
+  if (job.shard >= lanes_.size()) {
+    return spdlog::warn(
+        "this server is a home of volume {}, which its configuration lacks. Add it, and start this "
+        "daemon again",
+        job.shard);
+  }
+  Lane& lane = lanes_[job.shard];
+  std::unique_lock lock(mutex_);
+  lane.jobs.push_back(job);
+  if (lane.jobs.size() > 1) return;
+  ready_.push_back(&lane);
+  lock.unlock();
+  has_work_.notify_one();
+}
+
+std::vector<Disk::Done> Disk::take_done() {
+  eventfd_t rings = 0;
+  eventfd_read(bell_, &rings);
+  const std::lock_guard lock(mutex_);
+  return std::exchange(done_, {});
+}
+
+void Disk::work() {
+  for (std::unique_lock lock(mutex_);;) {
+    has_work_.wait(lock, [this] { return !ready_.empty(); });
+    Lane& lane = *ready_.front();
+    ready_.pop_front();
+    const tenure_action job = lane.jobs.front();
+    lock.unlock();
+    std::optional<Copy::Result> result;
+    try {
+      result = lane.copy.carry_out(job);
+    } catch (const std::exception& error) {
+      spdlog::error("volume {} has no copy here until this daemon is started again, since {}",
+                    job.shard, error.what());
+    }
+    lock.lock();
+    if (!result) continue;
+    lane.jobs.pop_front();
+    if (!lane.jobs.empty()) ready_.push_back(&lane);
+    done_.push_back({job.id, std::move(*result)});
+    if (done_.size() > 1) continue;
+    lock.unlock();
+    eventfd_write(bell_, 1);
+    lock.lock();
+  }
+}
+
+}  // namespace block

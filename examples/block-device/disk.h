@@ -1,0 +1,51 @@
+#pragma once
+
+#include <tenure/replica.h>
+
+#include <condition_variable>
+#include <deque>
+#include <filesystem>
+#include <mutex>
+#include <vector>
+
+#include "copy.h"
+
+namespace block {
+
+// A server's copies, and a few threads that do the library's jobs on them: those of one volume in
+// order, and those of different volumes side by side. It lasts until the program ends.
+class Disk {
+ public:
+  struct Done {
+    uint64_t job = 0;
+    Copy::Result result;
+  };
+
+  // Throws if another daemon uses the folder.
+  Disk(const std::vector<Volume>& volumes, const std::filesystem::path& folder);
+
+  // Only before the first job.
+  tenure_stamp stamp(uint32_t volume) const { return lanes_[volume].copy.stamp(); }
+
+  // A job that cannot be done is logged, and never finished, so that its copy is dropped.
+  void begin(const tenure_action& job);
+  int fd() const { return bell_; }  // It is readable when take_done() has something.
+  std::vector<Done> take_done();
+
+ private:
+  struct Lane {
+    Copy copy;
+    std::deque<tenure_action> jobs;  // The first is in `ready_` or under way, or it has failed.
+  };
+
+  [[noreturn]] void work();
+
+  const int bell_;
+  std::deque<Lane> lanes_;  // By volume.
+  std::mutex mutex_;        // It guards the lanes' jobs, and all that follows.
+  std::condition_variable has_work_;
+  std::deque<Lane*> ready_;
+  std::vector<Done> done_;
+};
+
+}  // namespace block
