@@ -152,7 +152,10 @@ Two guards of the model have no bug here. Without `writes_name_their_token` or t
 - **A slow round charged a follower a whole round of silence** for a stamp that it had only just been sent. Idle shards dropped and filled their copies for ever. The check that copies come to rest found it at once.
 - **A fence ended a copy's need to look itself up,** so a left-over copy that a takeover had merely compared stayed for ten minutes. A real pod found that. The simulator had hidden it, since its lookups come every 300 ms.
 - **The oracle was wrong twice.** It judged an answer by homes that had come later in the same step. And it counted on a copy whose erasure had already been ordered when every member's disk went bad.
-  The model erases in one step, so it has no such moment. No protocol can close it, and the oracle now excuses a shard if a disk went bad between the copy's lookup and its erasure.
+  The model erases in one step, so it has no such moment. No protocol can close it. The oracle first excused a shard if any disk had gone bad between the copy's lookup and its erasure, which would also have hidden an erasure that was wrong.
+  Now it excuses none. Instead, the faults do not count on a copy that has heard that it is left over, so they spare a member.
+- **A removal can take the last good copy,** as 1 of 1,500 seeds showed once removals were dealt. One member's disk was blank, which nobody knew yet. An operator shrank the set to that member, and removed the other.
+  A removal waits only for the sets that have the leaving server, and not for a short set that has dropped it. That is the loss of every disk, so the simulator now counts a removal as the loss of that one. But the pod could do better, by waiting for such sets too.
 - **The check of progress was wrong twice,** in 2 of 3,500 seeds. In one the simulated operator did not restart the pod map, as a refused recovery told it to. In the other, with `min_copies = 1`, two processes and a third server's daemon died together.
   A view excused the two servers whose daemons lived, and left the dead one. Rule 4 allows that, so the check now asks for a live member and not a live home. But that shard waits though two good copies answer.
 

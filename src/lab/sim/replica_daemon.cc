@@ -7,6 +7,21 @@ replica::Servers ReplicaWorld::members_of(uint32_t shard) const {
   return {members.begin(), members.end()};
 }
 
+Process& ReplicaWorld::informed_process() {
+  const auto is_informed = [this](const Process& process) {
+    return !process.running() || process.node().layout().servers() == pod.harness.layout.servers();
+  };
+  Process& drawn = pod.any_process();
+  const auto other = std::ranges::find_if(pod.processes, is_informed);
+  return is_informed(drawn) || other == pod.processes.end() ? drawn : *other;
+}
+
+ReplicaDaemon& ReplicaWorld::daemon(ServerId server) {
+  while (daemons.size() <= server.value)
+    daemons.push_back(std::make_unique<ReplicaDaemon>(*this, ServerId(daemons.size())));
+  return *daemons[server.value];
+}
+
 ReplicaDaemon::ReplicaDaemon(ReplicaWorld& world, ServerId id) : world_(world), id_(id) { start(); }
 
 replica::Notice ReplicaDaemon::notice(uint32_t shard) const {
@@ -14,7 +29,7 @@ replica::Notice ReplicaDaemon::notice(uint32_t shard) const {
 }
 
 void ReplicaDaemon::start() {
-  if (running()) return;
+  if (running() || harness_.layout.is_removed(id_)) return;
   harness_.note("d{} starts", id_);
   harness_.draws_keeper(id_, ++life_);
   replica::Options options = world_.plan.options;
@@ -35,8 +50,15 @@ void ReplicaDaemon::crash() {
     if (!jobs.empty() && rng_.chance(0.7))
       world_.disks[id_.value][shard].tear(jobs.front(), /*keeps_stamp=*/rng_.chance(0.5));
   }
+  for (uint32_t shard = 0; shard < harness_.plan.shape.shards; ++shard)
+    world_.oracle.note_left_over(shard, id_, false);
   break_stream();
   run_.reset();
+}
+
+void ReplicaDaemon::leave_for_good() {
+  crash();
+  std::ranges::fill(world_.disks[id_.value], StoredCopy());
 }
 
 void ReplicaDaemon::pause(int by) {
@@ -75,6 +97,7 @@ void ReplicaDaemon::step_at(Instant when) {
 }
 
 void ReplicaDaemon::step() {
+  if (harness_.layout.is_removed(id_)) return leave_for_good();
   if (run_->process_life != process_.life() && process_.running()) open_stream();
   run_->replica.begin_step(harness_.now());
   run_->fewest_homes.clear();
@@ -85,6 +108,9 @@ void ReplicaDaemon::step() {
   for (replica::Job& job : output.jobs) {
     const uint32_t shard = job.shard;
     if (job.kind == replica::Job::Kind::kApplyPiece) world_.on_critical_moment(id_, shard);
+    if (job.kind == replica::Job::Kind::kWrite && job.stamp && run_->told.contains(shard) &&
+        job.stamp->token < run_->told[shard].token)
+      harness_.count("replicas: writes that a new primary lacked");
     std::deque<replica::Job>& jobs = run_->jobs[shard];
     jobs.push_back(std::move(job));
     if (jobs.size() == 1) work_on(shard);
@@ -104,7 +130,7 @@ void ReplicaDaemon::step() {
 
 void ReplicaDaemon::carry(replica::Message message) {
   if (world_.cuts.contains({id_, message.to})) return;
-  ReplicaDaemon& peer = *world_.daemons.at(message.to.value);
+  ReplicaDaemon& peer = world_.daemon(message.to);
   world_.pod.wire.carry(Traffic::kMessage, id_, peer.id_, [&peer, from = id_, message] {
     peer.deliver([&peer, from, message] {
       if (const auto taken = peer.run_->replica.receive(from, message.header, message.data); !taken)
@@ -138,11 +164,8 @@ void ReplicaDaemon::note_stored(const replica::Job& job) {
   }
   run_->stamped.insert(shard);
   if (job.kind == replica::Job::Kind::kApplyPiece) harness_.count("replicas: fills");
-  const auto at_lookup = run_->bad_disks_at_lookup.extract(shard);
-  if (!job.stamp->is_blank()) return;
-  harness_.count("replicas: copies erased");
-  if (at_lookup)
-    world_.oracle.note_erasure(shard, id_, at_lookup.mapped(), world_.members_of(shard));
+  if (job.stamp->is_blank()) harness_.count("replicas: copies erased");
+  world_.oracle.note_left_over(shard, id_, false);
 }
 
 void ReplicaDaemon::answer(const replica::Answer& answer) {

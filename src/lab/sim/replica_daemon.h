@@ -17,7 +17,7 @@ struct ReplicaWorld {
   Auditor& auditor;
   Clients& clients;
   ReplicaPlan plan = replica_plan_of(pod.harness.plan);
-  std::vector<ReplicaOracle::Disk> disks{pod.processes.size(),
+  std::vector<ReplicaOracle::Disk> disks{pod.processes.size() + kMostRemovals,
                                          ReplicaOracle::Disk(pod.harness.plan.shape.shards)};
   ReplicaOracle oracle{pod.harness, disks};
   std::vector<std::unique_ptr<ReplicaDaemon>> daemons;
@@ -25,6 +25,10 @@ struct ReplicaWorld {
   // A daemon asks for a change of this shard's set, or begins to apply a piece of it.
   std::function<void(ServerId, uint32_t shard)> on_critical_moment = [](ServerId, uint32_t) {};
 
+  // That of an added server starts when it is first needed.
+  ReplicaDaemon& daemon(ServerId server);
+  // A process that has yet to hear of a new server rightly rejects a call that names it.
+  Process& informed_process();
   // By the group's log.
   replica::Servers members_of(uint32_t shard) const;
   replica::Servers homes_of(uint32_t shard) const { return auditor.sets.homes_of(shard); }
@@ -74,8 +78,6 @@ class ReplicaDaemon {
     std::map<uint32_t, replica::Event> told;  // By shard: its last token and set.
     std::map<uint32_t, replica::Notice> notices;
     std::set<uint32_t> stamped;
-    // By shard: ReplicaOracle::bad_disks at the first lookup since its stamp was last stored.
-    std::map<uint32_t, uint32_t> bad_disks_at_lookup;
     // By shard: the fewest homes that it has had earlier in this step, if an event has come.
     std::map<uint32_t, size_t> fewest_homes;
 
@@ -83,7 +85,8 @@ class ReplicaDaemon {
     uint64_t last_id = 0;
     uint64_t stream = 0;        // It rises when one ends, and what was on its way is then lost.
     uint64_t process_life = 0;  // At which the stream is open.
-    std::shared_ptr<std::optional<pod::CallId>> stream_call;
+    std::shared_ptr<std::optional<pod::CallId>> stream_call =
+        std::make_shared<std::optional<pod::CallId>>();
     Instant last_request = kLongAgo;
   };
 
@@ -94,6 +97,7 @@ class ReplicaDaemon {
       if (life == life_ && running()) function(std::forward<decltype(arguments)>(arguments)...);
     };
   }
+  void leave_for_good();
   void deliver(Input input);
   void step_at(Instant when);
   void step();
@@ -111,6 +115,7 @@ class ReplicaDaemon {
   void look_up(const replica::Lookup& lookup);
   void call_as_interim(const replica::InterimCall& call);
   void nominate(const replica::Nomination& nomination);
+  void note_left_over(const replica::LookupAnswer& answer);
   void note_asked(const pod::SetCandidatesCall::Entry& entry);
 
   ReplicaWorld& world_;

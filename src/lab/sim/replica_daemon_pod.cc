@@ -122,9 +122,14 @@ void ReplicaDaemon::send(const replica::StreamRequest& asked) {
   });
 }
 
+void ReplicaDaemon::note_left_over(const replica::LookupAnswer& answer) {
+  for (const replica::LookupAnswer::Entry& found : answer.entries) {
+    if (!replica::has(found.set.members, id_) && !replica::has(found.set.homes, id_))
+      world_.oracle.note_left_over(found.shard, id_, true);
+  }
+}
+
 void ReplicaDaemon::look_up(const replica::Lookup& lookup) {
-  for (const uint32_t shard : lookup.shards)
-    run_->bad_disks_at_lookup.try_emplace(shard, world_.oracle.bad_disks(shard));
   Process& via = world_.pod.any_process();
   const auto finish = [=, this](const pod::Answers& read, const pod::CandidateSets& sets) {
     replica::LookupAnswer answer{lookup.id};
@@ -137,7 +142,10 @@ void ReplicaDaemon::look_up(const replica::Lookup& lookup) {
                                 replicas_set(*sets[place]), sets[place]->is_vacant});
     }
     if (lookup.wants_servers) answer.servers = world_.pod.servers();
-    deliver([this, answer] { run_->replica.take(answer); });
+    deliver([this, answer] {
+      note_left_over(answer);
+      run_->replica.take(answer);
+    });
   };
   const auto get_sets = [=, &via, finish = in_this_run(finish)](const pod::Answers& read) {
     via.call([=](pod::Node& node) {

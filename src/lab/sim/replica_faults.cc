@@ -8,10 +8,10 @@ namespace {
 constexpr size_t kMostSnapshots = 6;
 
 constexpr const char* kDataFaultNames[kKindsOfDataFault] = {
-    "restart",          "restart a set", "pause",        "pause a server",
-    "kill a process",   "hang a disk",   "cut",          "deafen",
-    "break a stream",   "move",          "change homes", "shrink",
-    "unmount all disks"};
+    "restart",           "restart a set", "pause",        "pause a server",
+    "kill a process",    "hang a disk",   "cut",          "deafen",
+    "break a stream",    "move",          "change homes", "shrink",
+    "unmount all disks", "drain"};
 
 }  // namespace
 
@@ -26,6 +26,7 @@ void ReplicaFaults::begin_storm() {
   };
   strike_at_random();
   for (const ServerId server : pod_.servers()) take_snapshots(server);
+  add_and_remove(world_.plan.removals);
   if (world_.plan.loses_log)
     harness_.scheduler.after(rng_.between(100ms, harness_.plan.storm.length / 4),
                              [this] { lose_log(); });
@@ -47,7 +48,7 @@ void ReplicaFaults::strike_at_random() {
 }
 
 void ReplicaFaults::strike(ServerId server, uint32_t shard) {
-  if (!is_storming_) return;
+  if (!is_storming_ || harness_.layout.is_removed(server)) return;
   const DataFault fault = rng_.among(world_.plan.faults);
   const char* name = kDataFaultNames[static_cast<size_t>(fault)];
   harness_.count(fmt::format("data fault: {}", name));
@@ -69,7 +70,9 @@ void ReplicaFaults::strike(ServerId server, uint32_t shard) {
     case DataFault::kKillProcess:
       if (!process.running()) return;
       process.crash();
-      return undo_later([&process] { process.start(); });
+      return undo_later([this, &process] {
+        if (!harness_.layout.is_removed(process.id())) process.start();
+      });
     case DataFault::kHangDisk:
       return for_a_while([&struck](int by) { struck.hang_disk(by); });
     case DataFault::kCut:
@@ -81,7 +84,7 @@ void ReplicaFaults::strike(ServerId server, uint32_t shard) {
     case DataFault::kMove:
       for (uint32_t moved = 0; moved < harness_.plan.shape.shards; ++moved) {
         if (moved != shard && !rng_.chance(0.4)) continue;
-        world_.clients.propose(pod_.any_process(), harness_.epoch() + 1, {moved},
+        world_.clients.propose(world_.informed_process(), harness_.epoch() + 1, {moved},
                                /*at_once=*/rng_.chance(0.5), /*strays=*/0);
       }
       return;
@@ -91,6 +94,8 @@ void ReplicaFaults::strike(ServerId server, uint32_t shard) {
       return shrink();
     case DataFault::kUnmountAll:
       return unmount_all();
+    case DataFault::kDrain:
+      return drain(server);
   }
 }
 
@@ -189,9 +194,74 @@ void ReplicaFaults::shrink() {
     replica::Servers members = world_.members_of(shard);
     if (members.size() < 2 || !rng_.chance(0.3)) continue;
     members.erase(members.begin() + rng_.below(members.size()));
-    simulation_.primaries.set(pod_.any_process(), std::nullopt,
+    simulation_.primaries.set(world_.informed_process(), std::nullopt,
                               {shard, Epoch(), world_.auditor.sets.set_of(shard).version, members});
   }
+}
+
+// An undrain would also call a removal off, and the oracle could not tell when.
+void ReplicaFaults::drain(ServerId server) {
+  using Check = pod::Drain::Check;
+  if (server == leaver_) return;
+  simulation_.human.change(pod_.any_process(),
+                           pod::Drain{{server}, true, rng_.among({Check::kNone, Check::kFirst})});
+  undo_later([this, server] {
+    if (server != leaver_)
+      simulation_.human.change(pod_.any_process(), pod::Drain{{server}, false});
+  });
+}
+
+// The pod cannot see that a disk has gone bad, and anybody may take the server out of a set at any
+// time. So a removal counts as the loss of that disk, and keeps to the same limit.
+bool ReplicaFaults::can_go(ServerId server) const {
+  for (uint32_t shard = 0; shard < harness_.plan.shape.shards; ++shard) {
+    if (!world_.oracle.survives(shard, server, StoredCopy(), world_.members_of(shard)))
+      return false;
+  }
+  return !are_disks_away_;
+}
+
+// The new server takes the old one's place under an id of its own, with a blank disk.
+void ReplicaFaults::add_and_remove(uint32_t times) {
+  if (times == 0) return;
+  harness_.scheduler.after(rng_.between(0ns, harness_.plan.storm.length / 3), [=, this] {
+    if (!is_storming_) return;
+    if (leaver_ && !harness_.layout.is_removed(*leaver_)) return add_and_remove(times);
+    if (pod_.servers().size() <= 3 || rng_.chance(0.5)) {
+      const pod::Add add{{{RackId(rng_.below(3)), fmt::format("new-{}", times)}}};
+      simulation_.human.change(pod_.any_process(), add);
+    }
+    remove_one(times);
+  });
+}
+
+void ReplicaFaults::remove_one(uint32_t times) {
+  harness_.scheduler.after(rng_.across(4ms, 128ms), [=, this] {
+    if (!is_storming_) return;
+    const std::vector<ServerId> servers = pod_.servers();
+    daemon(servers.back());
+    const ServerId server = rng_.among(servers);
+    if (servers.size() <= 3 || harness_.layout.map().is_in_flux() || !can_go(server))
+      return remove_one(times);
+    leaver_ = server;
+    world_.oracle.note_removal(server);
+    simulation_.human.change(pod_.any_process(), pod::Remove{{server}});
+    add_and_remove(times - 1);
+  });
+}
+
+bool ReplicaFaults::undrain_all() {
+  const pod::PodMap& map = harness_.layout.map();
+  std::vector<ServerId> drained;
+  for (const ServerId server : pod_.servers()) {
+    daemon(server);
+    if (map.standing_of(server) == pod::Standing::kDrained) drained.push_back(server);
+  }
+  if (!drained.empty() && harness_.now() >= next_change_) {
+    next_change_ = harness_.now() + harness_.plan.tuning.patience;
+    simulation_.human.change(pod_.any_process(), pod::Drain{drained, false});
+  }
+  return !drained.empty();
 }
 
 // One memory is off for a while, and then the others lose their disks. So the recovery gives up the

@@ -14,6 +14,8 @@ class ReplicaFaults {
 
   void begin_storm();
   void end_storm();
+  // A drain may be decided long after its undrain. Returns whether any server was still drained.
+  bool undrain_all();
 
  private:
   void strike_at_random();
@@ -29,10 +31,14 @@ class ReplicaFaults {
   void cut(ServerId server);
   void change_homes();
   void shrink();
+  void drain(ServerId server);
+  void add_and_remove(uint32_t times);
+  void remove_one(uint32_t times);
+  bool can_go(ServerId server) const;
   void lose_log();
   void recover_log();
 
-  ReplicaDaemon& daemon(ServerId server) { return *world_.daemons[server.value]; }
+  ReplicaDaemon& daemon(ServerId server) { return world_.daemon(server); }
 
   ReplicaWorld& world_;
   Simulation& simulation_;
@@ -43,6 +49,8 @@ class ReplicaFaults {
   bool are_disks_away_ = false;
   Instant next_aim_ = kLongAgo;
   std::map<ServerId, std::deque<ReplicaOracle::Disk>> snapshots_;
+  std::optional<ServerId> leaver_;  // Of the last removal that was asked for.
+  Instant next_change_ = kLongAgo;
   uint64_t undos_given_ = 0;
   std::map<uint64_t, std::function<void()>> undos_;
 };

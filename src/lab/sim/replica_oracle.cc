@@ -50,7 +50,9 @@ void ReplicaOracle::answer(const OpenCall& open, const WriteList& list,
   List& known = shard.lists[open.call.list];
   if (list.size() <= known.answered.size()) return;
   known = {list, keepers};
-  const auto server_holds = [&](ServerId server) { return holds(disks_[server.value]); };
+  const auto server_holds = [&](ServerId server) {
+    return counts_on(open.shard, server) && holds(disks_[server.value]);
+  };
   if (has_lost_disk && std::ranges::none_of(keepers, server_holds) &&
       std::ranges::none_of(members, server_holds)) {
     harness_.count("excused: shards whose disks went bad under a write");
@@ -63,7 +65,8 @@ bool ReplicaOracle::survives(uint32_t shard, ServerId server, const StoredCopy& 
   for (uint32_t list = 0; list < kListsInShard; ++list) {
     const List& known = shards_[shard].lists[list];
     const auto holds = [&](ServerId id) {
-      return begins_with((id == server ? copy : disks_[id.value][shard]).lists[list],
+      return counts_on(shard, id) &&
+             begins_with((id == server ? copy : disks_[id.value][shard]).lists[list],
                          known.answered);
     };
     if (std::ranges::none_of(known.keepers, holds) && std::ranges::none_of(members, holds))
@@ -72,12 +75,12 @@ bool ReplicaOracle::survives(uint32_t shard, ServerId server, const StoredCopy& 
   return true;
 }
 
-void ReplicaOracle::note_erasure(uint32_t shard, ServerId server, uint32_t bad_disks,
-                                 const replica::Servers& members) {
-  if (shards_[shard].bad_disks == bad_disks || survives(shard, server, StoredCopy(), members))
-    return;
-  harness_.count("excused: shards whose disks went bad under an erasure");
-  shards_[shard].is_beyond_help = true;
+void ReplicaOracle::note_left_over(uint32_t shard, ServerId server, bool is_left_over) {
+  is_left_over ? void(left_over_.emplace(shard, server)) : void(left_over_.erase({shard, server}));
+}
+
+bool ReplicaOracle::counts_on(uint32_t shard, ServerId server) const {
+  return !left_over_.contains({shard, server}) && !leaving_.contains(server);
 }
 
 void ReplicaOracle::note_reset(uint32_t shard, ServerId server) {

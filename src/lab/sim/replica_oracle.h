@@ -35,16 +35,15 @@ class ReplicaOracle {
   bool survives(uint32_t shard, ServerId server, const StoredCopy& copy,
                 const replica::Servers& members) const;
   void note_bad_disk(uint32_t shard) { ++shards_[shard].bad_disks; }
-  uint32_t bad_disks(uint32_t shard) const { return shards_[shard].bad_disks; }
-  // The members' disks may go bad while the word to erase another copy is on its way. The shard had
-  // had so many bad disks when that server began to ask about it.
-  void note_erasure(uint32_t shard, ServerId server, uint32_t bad_disks,
-                    const replica::Servers& members);
+  // A copy that may be erased at any moment is not counted on, so the faults leave another. That is
+  // so once the pod has told its daemon that it is left over, or once its server is to be removed.
+  void note_left_over(uint32_t shard, ServerId server, bool is_left_over);
+  void note_removal(ServerId server) { leaving_.insert(server); }
   void note_reset(uint32_t shard, ServerId server);
 
   bool has_all_answered(uint32_t shard, const StoredCopy& copy) const;
   bool has_answers(uint32_t shard) const;
-  // Its last good disks went bad while a write or an erasure was on its way.
+  // Its last good disks went bad while a write was on its way.
   bool is_beyond_help(uint32_t shard) const { return shards_[shard].is_beyond_help; }
 
  private:
@@ -59,12 +58,15 @@ class ReplicaOracle {
   };
 
   bool is_sound(const OpenCall& open, const WriteList& list);
+  bool counts_on(uint32_t shard, ServerId server) const;
 
   Harness& harness_;
   const std::vector<Disk>& disks_;
   std::vector<Shard> shards_;
   uint64_t last_write_ = 0;
   std::set<uint64_t> refused_;
+  std::set<std::pair<uint32_t, ServerId>> left_over_;  // Shards and servers.
+  std::set<ServerId> leaving_;
 };
 
 }  // namespace tenure::sim

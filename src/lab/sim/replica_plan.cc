@@ -67,6 +67,7 @@ ReplicaPlan replica_plan_of(const Plan& plan) {
   drawn.aimed = rng.among({0.0, 0.02, 0.1});
   drawn.fills_in_pieces = rng.chance(0.5);
   drawn.loses_log = loses_log(plan.seed);
+  if (rng.chance(0.4)) drawn.removals = rng.between(1, kMostRemovals);
   return drawn;
 }
 

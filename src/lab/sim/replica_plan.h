@@ -20,8 +20,10 @@ enum class DataFault : uint8_t {
   kChangeHomes,
   kShrink,
   kUnmountAll,
+  kDrain,
 };
-inline constexpr size_t kKindsOfDataFault = static_cast<size_t>(DataFault::kUnmountAll) + 1;
+inline constexpr size_t kKindsOfDataFault = static_cast<size_t>(DataFault::kDrain) + 1;
+inline constexpr size_t kMostRemovals = 2;
 
 // The part of a run of kind `replicas` that the Plan has no fields for.
 struct ReplicaPlan {
@@ -35,6 +37,7 @@ struct ReplicaPlan {
   double aimed = 0;      // The chance of a fault when a daemon changes a set or fills a copy.
   bool fills_in_pieces = false;
   bool loses_log = false;  // The group's log goes back in the storm, and is recovered.
+  uint32_t removals = 0;   // Of servers, one after another. Mostly a new one is added first.
 };
 
 Plan draw_replica_plan(uint64_t seed, std::optional<uint32_t> servers = {});

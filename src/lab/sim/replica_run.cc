@@ -12,8 +12,7 @@ constexpr Duration kBetweenLooks = 10ms;
 }  // namespace
 
 ReplicaRun::ReplicaRun(Simulation& simulation) : simulation_(simulation) {
-  for (const ServerId id : pod_.servers())
-    world_.daemons.push_back(std::make_unique<ReplicaDaemon>(world_, id));
+  world_.daemon(pod_.servers().back());
 }
 
 void ReplicaRun::go_through() {
@@ -22,6 +21,7 @@ void ReplicaRun::go_through() {
   faults_.begin_storm();
   simulation_.run_storm();
   faults_.end_storm();
+  await_changes();
   await_service();
   await_homes();
   kill_for_good();
@@ -50,6 +50,7 @@ void ReplicaRun::call_at_random() {
 void ReplicaRun::await(const Complaint& complain) {
   const Instant deadline = harness_.now() + kTimeToMend;
   while (!harness_.failure()) {
+    faults_.undrain_all();
     std::string first;
     for (uint32_t shard = 0; shard < harness_.plan.shape.shards; ++shard) {
       if (world_.oracle.is_beyond_help(shard)) continue;
@@ -62,11 +63,24 @@ void ReplicaRun::await(const Complaint& complain) {
   }
 }
 
+// A removal may have to wait for an operator's word about a blank disk.
+void ReplicaRun::await_changes() {
+  const Instant deadline = harness_.now() + kTimeToMend;
+  while (faults_.undrain_all() || harness_.layout.map().is_in_flux()) {
+    if (harness_.now() >= deadline)
+      return harness_.fail("stall", "a change of servers does not end");
+    simulation_.human.nudge();
+    for (uint32_t shard = 0; shard < harness_.plan.shape.shards; ++shard) follow_advice(shard);
+    harness_.scheduler.run_for(kBetweenLooks);
+    if (harness_.failure()) return;
+  }
+}
+
 // Each list must be read, and written too if enough homes are alive.
 void ReplicaRun::await_service() {
   using Served = std::array<bool, kListsInShard>;
   const auto served = std::make_shared<std::vector<Served>>(harness_.plan.shape.shards);
-  const auto is_running = [this](ServerId id) { return world_.daemons[id.value]->running(); };
+  const auto is_running = [this](ServerId id) { return world_.daemon(id).running(); };
   await([&](uint32_t shard) -> std::string {
     const replica::Servers homes = world_.homes_of(shard);
     const size_t living = std::ranges::count_if(homes, is_running);
@@ -137,10 +151,13 @@ void ReplicaRun::follow_advice(uint32_t shard) {
     if (harness_.now() < since + kTimeToMend / 8) return;
     since = harness_.now();
     const ServerId chosen = notice.servers.empty() ? members.front() : notice.servers.front();
+    // The pod resets no set to a server that is leaving, so that removal is called off.
+    if (harness_.layout.map().standing_of(chosen) == pod::Standing::kLeaving)
+      return simulation_.human.change(pod_.any_process(), pod::Drain{{chosen}, false});
     harness_.count("replicas: resets by an operator");
     world_.oracle.note_reset(shard, chosen);
 
-    simulation_.primaries.set(pod_.any_process(), std::nullopt,
+    simulation_.primaries.set(world_.informed_process(), std::nullopt,
                               {.shard = shard,
                                .version = world_.auditor.sets.set_of(shard).version,
                                .servers = {chosen},

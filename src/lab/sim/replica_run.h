@@ -21,6 +21,7 @@ class ReplicaRun {
   void call_at_random();
   // Each of these fails the run if it does not come about.
   void await(const Complaint& complain);
+  void await_changes();
   void await_service();
   void await_homes();
   std::string complain_of_copies(uint32_t shard) const;
