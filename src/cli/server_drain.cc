@@ -280,7 +280,12 @@ Result<std::string> undrain(Changing& changing, const Ids& ids, bool awaits_sync
   const auto await_sync = [&](const std::string& done) -> Result<std::string> {
     if (!awaits_sync) return done;
     return changing.await(0, [&](const Status& status) { return still_out_of_sync(status, ids); })
-        .map([&](const Status&) { return done + " Every copy there is in sync."; });
+        .map([&](const Status& status) {
+          // The pod does not know where the copies of a shard without homes belong.
+          const std::string sets = short_sets_text(status);
+          return fmt::format("{} Every shard that has a home there has it in its set.{}", done,
+                             sets.empty() ? "" : fmt::format(" Other sets: {}.", sets));
+        });
   };
   return await_kept_memories(changing, ids, awaited, before)
       .and_then([&] { return undrain_and_await(changing, ids, awaited); })

@@ -12,25 +12,30 @@ size_t live_copies_among(std::span<const ServerId> servers, std::span<const Life
                                [&](ServerId id) { return life_of(lives, id) != Life::kDead; });
 }
 
-// Nobody has said how many copies a shard without homes should have, but its members should live.
-size_t copies_wanted(size_t homes, size_t members) { return homes > 0 ? homes : members; }
+// Nobody has said how many copies a shard without homes should have, but its members should live,
+// and be as many as the pod needs. An empty set stands for every server.
+size_t copies_wanted(size_t homes, size_t members, size_t min_copies) {
+  return homes > 0 || members == 0 ? homes : std::max(members, min_copies);
+}
 
 }  // namespace
 
-bool is_short(const Table& table, uint32_t index, std::span<const Life> lives) {
+bool is_short(const Table& table, uint32_t index, std::span<const Life> lives,
+              uint32_t min_copies) {
   // A status asks this of every shard, and most sets are full. That shows without copying a list.
   const std::span chosen = table.chosen().servers_of(index);
   if (table.homes().is_drawn(index) &&
       live_copies_among(chosen, lives) >=
-          copies_wanted(table.draw().candidates.count(), chosen.size())) {
+          copies_wanted(table.draw().candidates.count(), chosen.size(), min_copies)) {
     return false;
   }
   const Candidates::List members = table.candidates_of(index);
-  return !members.empty() && live_copies_among(members, lives) <
-                                 copies_wanted(table.homes_of(index).size(), members.size());
+  return !members.empty() &&
+         live_copies_among(members, lives) <
+             copies_wanted(table.homes_of(index).size(), members.size(), min_copies);
 }
 
-ShortSets find_short_sets(const Table& table, std::span<const Life> lives,
+ShortSets find_short_sets(const Table& table, std::span<const Life> lives, uint32_t min_copies,
                           std::span<const ServerId> in_maintenance) {
   const auto is_expected_back = [&](ServerId id) {
     return std::ranges::binary_search(in_maintenance, id);
@@ -42,7 +47,7 @@ ShortSets find_short_sets(const Table& table, std::span<const Life> lives,
   ShortSets found;
   std::vector<uint32_t> absences(lives.size());
   for (uint32_t index = 0; index < end; ++index) {
-    if (!is_short(table, index, lives)) continue;
+    if (!is_short(table, index, lives, min_copies)) continue;
     const Candidates::List members = table.candidates_of(index);
     const ServerList homes = table.homes_of(index);
     size_t copies_after_maintenance = std::ranges::count_if(members, [&](ServerId id) {
@@ -53,7 +58,8 @@ ShortSets find_short_sets(const Table& table, std::span<const Life> lives,
       copies_after_maintenance += size_t{is_expected_back(id)};
       if (id.value < absences.size()) ++absences[id.value];
     }
-    found.unplanned += copies_after_maintenance < copies_wanted(homes.size(), members.size());
+    found.unplanned +=
+        copies_after_maintenance < copies_wanted(homes.size(), members.size(), min_copies);
     found.all.add({1, table.draw().shard_of(index)});
     found.with_one_copy += live_copies_among(members, lives) <= 1;
   }

@@ -6,8 +6,8 @@
 namespace tenure::ownership {
 
 // Whether the shard's set has fewer servers that may be alive than the shard has homes.
-// Without homes: whether any of its members is dead.
-bool is_short(const Table& table, uint32_t index, std::span<const Life> lives);
+// Without homes: whether any of its members is dead, or it has fewer than `min_copies`.
+bool is_short(const Table& table, uint32_t index, std::span<const Life> lives, uint32_t min_copies);
 
 struct ShortSets {
   struct Absentee {
@@ -24,7 +24,7 @@ struct ShortSets {
 };
 
 // `in_maintenance` is sorted.
-ShortSets find_short_sets(const Table& table, std::span<const Life> lives,
+ShortSets find_short_sets(const Table& table, std::span<const Life> lives, uint32_t min_copies,
                           std::span<const ServerId> in_maintenance = {});
 
 }  // namespace tenure::ownership

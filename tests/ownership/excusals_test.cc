@@ -60,8 +60,8 @@ TEST_F(Excusals, TheSetIsShortOfItsHomes) {
   apply(NewHomes{1, {{0, {ServerId(0), ServerId(1), ServerId(2)}}}});
   kill({2});
   kill({0});
-  EXPECT_THAT(find_short_sets(table, lives).absentees, testing::SizeIs(2));
-  EXPECT_EQ(find_short_sets(table, lives).with_one_copy, 1);
+  EXPECT_THAT(find_short_sets(table, lives, 2).absentees, testing::SizeIs(2));
+  EXPECT_EQ(find_short_sets(table, lives, 2).with_one_copy, 1);
 }
 
 TEST_F(Excusals, NoneLeavesUnlessEnoughStay) {

@@ -133,18 +133,30 @@ TEST_F(HomesOfShard, SayWhetherItsSetIsShort) {
   start_daemons();
   rehome(ids({0, 1, 2}));
   set(ids({3, 4, 5}));
-  EXPECT_FALSE(is_short(table, 0, lives));
+  EXPECT_FALSE(is_short(table, 0, lives, 2));
   lives[3] = Life::kDead;
-  EXPECT_TRUE(is_short(table, 0, lives));
+  EXPECT_TRUE(is_short(table, 0, lives, 2));
   rehome(ids({4, 5}));
-  EXPECT_FALSE(is_short(table, 0, lives));
+  EXPECT_FALSE(is_short(table, 0, lives, 2));
   lives[3] = Life::kAlive;
   rehome(ids({0, 3, 4, 5}));
-  const ShortSets found = find_short_sets(table, lives);
+  const ShortSets found = find_short_sets(table, lives, 2);
   EXPECT_EQ(found.all.count, 1);
   ASSERT_EQ(found.absentees.size(), 1);
   EXPECT_EQ(found.absentees[0].server, ServerId(0));
-  EXPECT_EQ(find_short_sets(table, lives, ids({0})).unplanned, 0);
+  EXPECT_EQ(find_short_sets(table, lives, 2, ids({0})).unplanned, 0);
+}
+
+TEST_F(HomesOfShard, ThatAreNoneLeaveItsSetShortBelowMinCopies) {
+  start_daemons();
+  rehome({});
+  set(ids({0, 1}));
+  EXPECT_FALSE(is_short(table, 0, lives, 2));
+  set(ids({0}));
+  EXPECT_FALSE(is_short(table, 0, lives, 1));
+  const ShortSets found = find_short_sets(table, lives, 2);
+  EXPECT_EQ(found.unplanned, 1);
+  EXPECT_EQ(found.with_one_copy, 1);
 }
 
 TEST_F(HomesOfShard, SendItBackToTheFirstOnceThatIsInTheSet) {

@@ -107,7 +107,7 @@ TEST_F(RulingsTest, AListIsHeldToTheRulesOfASet) {
   lives[kY.value] = Life::kDead;
   EXPECT_EQ(replace_x(), kRefused);
   GroupStatus status;
-  rulings.count_copies(lives, WallTime(), status);
+  rulings.count_copies(lives, /*min_copies=*/2, WallTime(), status);
   EXPECT_EQ(status.short_sets.with_one_copy, 1);
   lives[kY.value] = Life::kAlive;
   EXPECT_EQ(replace_x(), kDecided);

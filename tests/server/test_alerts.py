@@ -169,6 +169,13 @@ def test_sets_that_outlast_the_time_of_their_drain_raise_the_alert(make_pod):
     eventually(lambda: SETS_SHORT in firing([scrape(pod)] * 17), "the alert fires")
 
 
+def test_a_shard_without_homes_that_is_down_to_one_copy_raises_both_alerts(make_pod):
+    pod = make_pod(**SLOW_TO_SUSPECT)
+    keep(pod, 7, [0, 1, 3])
+    keep(pod, 7, [0])
+    await_alerts(pod, "TenureLastCopy", "TenureSetsShort", minutes=17)
+
+
 def await_alerts(pod, *names, minutes=12):
     """Until the pod's present state, if it lasted so long, would raise all of these."""
 

@@ -435,7 +435,8 @@ void RequestQueue::answer_confirmed(Incoming incoming) {
     respond(incoming, sets_of(context_.layout, table_, *get));
   } else if (const auto* list = std::get_if<ListShardsRequest>(&request)) {
     const std::vector<Life> lives = table_.roster().apply_to(eligibility_.view().lives);
-    respond(incoming, listing_of(context_.layout, table_, *list, lives));
+    respond(incoming,
+            listing_of(context_.layout, table_, *list, lives, context_.tuning.min_copies));
   } else if (const auto* change = std::get_if<ChangeSetsRequest>(&request)) {
     effort_ += effort_to_judge(table_, *change);
     auto verdicts = verdicts_on(context_.layout.map(), table_, *change, eligibility_.view().lives);

@@ -152,14 +152,15 @@ void Rulings::report(const StatusRequest& request, std::span<const Life> lives,
     status.merged_zones = find_merged_zones(table_, layout_.map().labels, *request.labels);
 }
 
-void Rulings::count_copies(std::span<const Life> lives, WallTime now, GroupStatus& status) const {
+void Rulings::count_copies(std::span<const Life> lives, uint32_t min_copies, WallTime now,
+                           GroupStatus& status) const {
   std::vector<ServerId> in_maintenance;
   for (const PodMap::Drain& drain : layout_.map().drains) {
     if (layout_.map().keeps_memory_of(drain.server, now)) in_maintenance.push_back(drain.server);
   }
   std::ranges::sort(in_maintenance);
   if (layout_.shape().keeps_sets)
-    status.short_sets = find_short_sets(table_, lives, in_maintenance);
+    status.short_sets = find_short_sets(table_, lives, min_copies, in_maintenance);
   if (layout_.zones() > 1)
     status.last_zones = find_last_zones(table_, in_service(lives), layout_.map().labels);
 }

@@ -23,7 +23,8 @@ class Rulings {
   // Tells what would stand in the way of a change of servers, before it begins or ends.
   void report(const StatusRequest& request, std::span<const Life> lives, GroupStatus& status) const;
   // Tells which shards lack copies, and which have all that are left in one zone.
-  void count_copies(std::span<const Life> lives, WallTime now, GroupStatus& status) const;
+  void count_copies(std::span<const Life> lives, uint32_t min_copies, WallTime now,
+                    GroupStatus& status) const;
 
  private:
   // Empty unless something keeps these servers from becoming the shard's set.

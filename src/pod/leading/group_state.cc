@@ -261,7 +261,8 @@ GroupStatus GroupState::status(bool counts_primaries) const {
     status.drained_named_ahead = drained_named_ahead(context_.layout, term()->ledger.table());
     status.awaited_in_restart = term()->assigner.awaited_in_restart();
     Rulings(context_.layout, group(), term()->ledger.table())
-        .count_copies(services_.eligibility.view().lives, context_.clock.time(), status);
+        .count_copies(services_.eligibility.view().lives, context_.tuning.min_copies,
+                      context_.clock.time(), status);
   }
   status.resumed_on_trust = now() < trust_alarm_until_;
   if (term()) {
