@@ -59,7 +59,7 @@ A copy **has run all along** if it has not restarted since a primary last stampe
     That also holds for a copy that was excused a moment ago. A member that has restarted is dropped first, and is never filled while it is in the set.
 11. **If no member has run all along, wait for all members.** Wait for every server in service too, unless the set is new, or a member's stamp has the set's version and a token above `lost_through`.
     If the set is in doubt, wait for every server in service, whichever have run all along. Then change the set to the newest copy of those, member or not, and fill the others from it.
-    If every member is blank, wait for an operator, since their disks may only be unmounted. In doubt, do so only if every copy is blank. Wait too if `min_copies` of the members, or of the homes where every server is asked, are blank, and fewer copies have the newest token and version. A new set may begin blank: give the chosen copy a stamp before the change.
+    If every member is blank, wait for an operator, since their disks may only be unmounted. In doubt, do so only if every copy is blank. Wait too if `min_copies` of the members, or of the members and homes if the set is in doubt, are blank, and fewer copies have the newest token and version. A new set may begin blank: give the chosen copy a stamp before the change.
 12. **A copy is deleted only on a primary's word,** when its set equals the homes and every member has its stamp. A copy that has seen a higher token refuses.
 
 ### Why that is safe

@@ -58,10 +58,12 @@ bool should_claim(const Context& context, const Shard& shard, const Found& found
          (tenure.is_asking || tenure.has_resigned);
 }
 
-// The pod names only members, and this server may be none since the set went back.
-void nominate(Context& context, const Found& found, uint64_t turn) {
+// The pod names only members, and this server may be none since the set went back. It may also be
+// drained, so it names itself only once, and then any member.
+void nominate(Context& context, Shard& shard, const Found& found, uint64_t turn) {
   const Servers& members = found.set.members;
-  const bool suits = members.empty() || has(members, context.self);
+  const bool is_first = !std::exchange(shard.has_nominated, true);
+  const bool suits = members.empty() || (is_first && has(members, context.self));
   const ServerId primary = suits ? context.self : members[turn % members.size()];
   context.output.nominations.push_back({found.shard, primary, found.set.lost_through, found.epoch});
 }
@@ -88,10 +90,11 @@ void take_found(Context& context, Shard& shard, const LookupAnswer& answer, cons
       (found.primary || planted(Bug::kEraseWithoutPrimarysWord)))
     ask_to_be_erased(context, shard, found.primary.value_or(context.self));
   if (!found.primary && set.is_in_doubt) {
-    nominate(context, found, mix(answer.id));
+    nominate(context, shard, found, mix(answer.id));
   } else if (!found.primary && should_claim(context, shard, found)) {
     context.output.interim_calls.push_back({shard.id, found.epoch, set});
   }
+  shard.has_nominated &= set.is_in_doubt;
   shard.is_called_for = false;
 }
 

@@ -70,10 +70,12 @@ void derive_sets_without(Context& context, ServerId dead) {
   }
 }
 
-// Each may go on serving with its whole set while its group is down.
+// Each may go on serving with its whole set while its group is down. The cause may be a recovery,
+// after which somebody must propose a primary for every shard, also one whose last primary is gone.
 void lapse_all_tenures(Context& context) {
   for (size_t place = 0; place < context.table.size(); ++place) {
     Shard& shard = context.table.at(place);
+    shard.needs_lookup |= shard.is_in_use && !shard.copy.stamp.is_blank();
     if (!shard.tenure.exists() || shard.tenure.source != Tenure::Source::kStream) continue;
     shard.tenure.source = Tenure::Source::kLapsed;
     shard.looked_up_at = context.now;

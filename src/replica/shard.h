@@ -176,6 +176,7 @@ struct Shard {
   bool awaits_urgent_fill = false;
   bool needs_lookup = false;   // It may be in doubt, or its copy may be left over.
   bool is_called_for = false;  // A client has come since the last lookup, and found no primary.
+  bool has_nominated = false;  // Since its set was last found to be beyond doubt.
   Copy copy;
   Tenure tenure;
 };

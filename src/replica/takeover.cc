@@ -70,8 +70,9 @@ const Follower* newest_copy(const Tenure& tenure, ServerId self, bool among_memb
 }
 
 // A blank disk may only be unmounted, and then have the newest copy. So an operator must say what
-// became of the members', and of the homes' if any server may have that copy. Fewer than
-// `min_copies` of them cannot have been alone with an acknowledged write.
+// became of the members', and of the homes' if the set is in doubt. Otherwise each member has had
+// every acknowledged write, and a blank home is most likely a new one. Fewer than `min_copies`
+// disks cannot have been alone with such a write.
 bool is_a_disk_missing(const Context& context, const Tenure& tenure) {
   const Set& set = tenure.set;
   if ((set.is_new && !set.is_in_doubt) || planted(Bug::kBlankSetBeginsEmpty)) return false;
@@ -79,11 +80,13 @@ bool is_a_disk_missing(const Context& context, const Tenure& tenure) {
   if (planted(Bug::kBlankDiskIsAnAnswer)) return false;
   const bool compares_all = compares_all_servers(tenure);
   const Stamp newest = stamp_of(set, *newest_copy(tenure, {}, !compares_all));
+  const bool counts_homes =
+      context.options.waits_for_every_disk ? compares_all : set.is_in_doubt && compares_all;
   size_t blank = 0;
   size_t recent = 0;
   for (const Follower& follower : tenure.followers) {
     const Stamp stamp = stamp_of(set, follower);
-    const bool counts = is_member(follower) || (compares_all && has(set.homes, follower.server));
+    const bool counts = is_member(follower) || (counts_homes && has(set.homes, follower.server));
     if (counts && follower.has_answered() && stamp.is_blank()) ++blank;
     if (stamp.token == newest.token && stamp.version == newest.version) ++recent;
   }

@@ -286,6 +286,37 @@ TEST(ReplicaWithoutAProcess, TheLastPrimaryHearsOfTheEndOfEachTenureThoughItsStr
   EXPECT_FALSE(stage[kA].replica->is_writable(1));
 }
 
+// After a power cut two members never return, and their removal gives the shard two new homes.
+TEST(ReplicaFailover, NewHomesDoNotPassForLostDisks) {
+  Stage stage({kA, kB});
+  stage.write(kA);
+  stage.crash(kB);
+  stage.restart(kA);
+  stage.in_service = {kA, kC, kD};
+  stage.row().set.homes = {kA, kC, kD};
+  stage.shrink({kA});
+  stage.give_to(kA);
+  EXPECT_TRUE(stage.write(kA));
+  EXPECT_EQ(stage.read(kA), stage.acknowledged);
+}
+
+TEST(ReplicaInDoubt, ALastPrimaryThatIsDrainedProposesAnotherMember) {
+  Stage stage;
+  stage.write(kA);
+  stage.drained = {kA};
+  stage.recover(stage.row().set);
+  EXPECT_TRUE(stage.until([&] { return !stage.row().set.is_in_doubt; }));
+}
+
+TEST(ReplicaInDoubt, AMemberProposesOneIfTheLastPrimaryIsGone) {
+  Stage stage;
+  stage.write(kA);
+  stage.crash(kA);
+  stage.recover(stage.row().set);
+  stage.tell(kB, Event::Kind::kLostAll);
+  EXPECT_TRUE(stage.until([&] { return stage.row().primary.has_value(); }));
+}
+
 TEST(ReplicaInDoubt, TheLastPrimaryProposesOneWithNoClientAndNoOperator) {
   Stage stage;
   stage.write(kA);

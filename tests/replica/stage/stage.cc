@@ -202,7 +202,8 @@ void Stage::act_as_pod(ServerId server, const Output& output) {
   daemon.resignations += output.stream.resignations.size();
   for (const InterimCall& call : output.interim_calls) take(server, call);
   for (const Nomination& nomination : output.nominations) {
-    if (!row(nomination.shard).primary) give_to(nomination.primary, nomination.shard);
+    if (!row(nomination.shard).primary && !has(drained, nomination.primary))
+      give_to(nomination.primary, nomination.shard);
   }
   if (output.lookup.shards.empty()) return;
   LookupAnswer answer{output.lookup.id};

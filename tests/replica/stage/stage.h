@@ -89,6 +89,7 @@ class Stage {
   size_t records = 0;  // Changes of sets that primaries have made.
   size_t fills = 0;
   std::vector<ServerId> in_service{kA, kB, kC, kD};
+  Servers drained;  // No proposal of these wins.
 
  private:
   void hop();
