@@ -2,6 +2,8 @@
 
 **Mended in the simulator for a network with room for twice the calm traffic. Open below that, and not tried on separate machines.**
 
+[One scheduler](../packet-scheduler.md) has since replaced the congestion mode that is described here, and the calm traffic is less than half of what it was.
+
 **Found by** a model's runs of [1,000 servers on 250 VMs](../real-machines-redesign.md#1000-servers-keep-their-network-congested), which never came out of their start.
 
 **Cause.** Loss looks like deaths. A process that cannot read its board takes itself for the last of its cell, so all of them speak for a cell, go to the rescue and tend the map.

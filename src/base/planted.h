@@ -169,6 +169,7 @@ enum class Bug {
   kAnyClaimIsProgress,   // The ranks count from a group's last claim, and not its last decision.
   kOnlookerKeepsPlace,   // An outsider that leads nothing never yields the spare place.
   kSlowJudgeIsBlind,     // A judge whose own memories are slow gives no verdict on a dark cell.
+  kSilenceInTime,        // A judge condemns a process whose probes it has had to leave out.
   kVerdictOutlastsCut,   // What a judge found behind a cut still counts when that has healed.
   kNoFence,              // A later generation in a key stops neither a grant nor an old process.
   kIgnoreKeptMap,        // A process starts from its first files, whatever map it has kept.

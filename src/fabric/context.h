@@ -56,6 +56,7 @@ struct Context {
   // Of a process: the servers whose link has closed, or whose host has told of an exit, since its
   // last step.
   std::set<ServerId> closed;
+  Instant next_redial = kLongAgo;  // The first turn that no Dialer of this thread has yet.
   Instant next_complaint = kLongAgo;
   Instant next_refusal = kLongAgo;  // That is logged.
 };

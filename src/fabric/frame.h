@@ -39,6 +39,8 @@ struct Frame {
   Instant stamp;
   Kind kind = Kind::kPlain;
   Bytes payload;
+  // Only for its sender: another follows on the same link at once, and the two may share a packet.
+  bool is_followed = false;
 };
 
 // A stamp from the wire, made safe to subtract from.

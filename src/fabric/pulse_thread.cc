@@ -100,6 +100,8 @@ Instant PulseThread::pulse(Instant now) {
                                         std::bind_front(&PulseThread::on_reply, this));
     }
     Frame frame{.stamp = now, .kind = Frame::Kind::kUnhurried};
+    const auto& [watched, last] = turn.requests.back();
+    frame.is_followed = last.wants_reply && memory == watched && !request.wants_reply;
     frame.payload.reserve(kUsualFrameBytes);
     put(frame.payload, request);
     dialer->send(std::move(frame), now);

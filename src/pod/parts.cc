@@ -61,8 +61,8 @@ Instant Node::Parts::plan_next_beat() {
   const uint64_t changes = news() - beats_ + layout.map().version;
   if (std::exchange(changes_seen_, changes) != changes)
     restless_until_ = std::max(restless_until_, clock.now() + pace.timeout);
-  const bool rests = clock.now() >= restless_until_ && !leads() && home.monitor().as_of() &&
-                     home.board().is_calm();
+  const bool rests = clock.now() >= restless_until_ && !leads() && !scheduler.has_waiting() &&
+                     home.monitor().as_of() && home.board().is_calm();
   wakes_for_beat_ = std::max(next_beat_, pace.last_beat(last_beat_ + (rests ? pace.rest : 0ns)));
   return clock.instant_of(wakes_for_beat_);
 }
@@ -165,7 +165,7 @@ void Node::Parts::beat() {
     observer.on_death_news(verdict);
   }
   eligibility.beat(clock.now());
-  heed_congestion();
+  scheduler.beat(shares());
   prober.beat();
   rounds.beat();
   watermarks.beat();
@@ -183,25 +183,33 @@ void Node::Parts::beat() {
   if (!home.leads_any_group() && rescue.rescued_cells().empty()) relays.borrow_clocks();
   tend_notices();
   map_check.beat();
-  // In a congested pod, everyone takes itself for the last, and would tend the map.
-  const bool holds_back = congestion.is_likely() && !home.leads_any_group();
+  // Processes that cannot read their board all take themselves for the last, and would tend the
+  // map. Their verdicts wait longer too, since whatever has blinded them may still be losing
+  // packets.
+  const bool holds_back = home.is_blind() && scheduler.has_waiting() && shares() == 0;
+  reconciler.note_blindness(holds_back);
+  if (holds_back) home.monitor().note_false_alarm();
   reconciler.beat(leads_own_cell() && !holds_back, memories.last_info(context.self));
   wait_keeper.beat();
 }
 
-// Verdicts wait longer too, since a wrong one is more news and more failovers.
-void Node::Parts::heed_congestion() {
-  for_each_cell_state([&](CellState& cell_state) { congestion.look_at(cell_state.cell()); });
-  congestion.conclude();
-  const bool is_congested = congestion.is_likely();
-  for_each_cell_state(
-      [&](CellState& cell_state) { cell_state.board().note_congestion(is_congested); });
-  memories.note_congestion(is_congested);
-  prober.note_congestion(is_congested);
-  rounds.note_congestion(is_congested);
-  rescue.note_congestion(is_congested);
-  reconciler.note_congestion(is_congested);
-  if (is_congested) home.monitor().note_false_alarm();
+// A leader has one for its own cell, and a second while it reads its own pulse at every beat, which
+// shows that little is being lost. It has one for each other cell whose board it reads, and one for
+// each cell's worth of partners. A process that reads no board has none, whatever it takes itself
+// for.
+uint32_t Node::Parts::shares() {
+  const auto has_sight = [](CellState& cell_state) {
+    return !cell_state.is_blind() || cell_state.board().is_in_reach();
+  };
+  if (!home.leads_cell() || !has_sight(home)) followed_at_ = clock.now();
+  const bool leads_home =
+      home.leads_any_group() || clock.now() >= followed_at_ + context.pace.timeout;
+  if (!home.board().is_watched(context.self)) missed_own_pulse_at_ = clock.now();
+  const bool is_steady = clock.now() >= missed_own_pulse_at_ + context.pace.timeout;
+  uint32_t shares = leads_home && has_sight(home) ? 1 + is_steady : 0;
+  for (const auto& [cell, rescued] : rescue.rescued_cells())
+    shares += !rescued.cell_state->is_blind();
+  return shares > 0 ? shares + rounds.partners() / kCellSize : 0;
 }
 
 void Node::Parts::clear_stale_routes() {
@@ -308,7 +316,7 @@ void Node::Parts::review() {
     // The last process of a pod needs all of the timeout to take the other cells over.
     const bool is_heir = !home.leads_cell() && home.monitor().is_left_alone();
     rescue.review(is_heir || leads_own_cell(), is_heir || membership.has_recent_suspects(),
-                  router.cells_to_visit());
+                  home.is_blind(), router.cells_to_visit());
   }
   Monitor::Reach best;
   for_each_cell_state([&](CellState& cell_state) {

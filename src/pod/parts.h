@@ -6,7 +6,6 @@
 #include "pod/asking/splitter.h"
 #include "pod/asking/watches.h"
 #include "pod/leading/rescue.h"
-#include "pod/liveness/congestion.h"
 #include "pod/liveness/rounds.h"
 #include "pod/map/map_check.h"
 #include "pod/map/reconciler.h"
@@ -74,23 +73,27 @@ struct Node::Parts {
   Admission admission{layout, tuning, clock};
   CallIds call_ids;
 
-  Memories memories{tuning, clock, host_clocks, network, mix(context.seed + 2)};
+  PacketScheduler scheduler{context.pace, clock, context.self};
+  Memories memories{tuning, clock, host_clocks, network, scheduler, mix(context.seed + 2)};
   Watermarks watermarks{context, network, observer};
   Batcher batcher{context, network, memories, watermarks, std::bind_front(&Parts::deliver, this)};
-  Prober prober{layout, context.pace, clock, context.self};
+  Prober prober{layout, context.pace, clock, scheduler, context.self};
   Ring ring{layout, membership, prober, context.home};
   Rounds rounds{
-      context, membership, routes, network, prober, ring, [this](ServerId mate, ByteView round) {
-        batcher.send({mate, mate}, round);
-      }};
-  Relays relays{context, routes, memories, batcher, ring};
+      context,   membership,
+      routes,    network,
+      scheduler, prober,
+      ring,      [this](ServerId mate, ByteView round) {
+        batcher.send({mate, mate}, round); }};
+  Relays relays{context, routes, memories, batcher, scheduler, ring};
 
   std::map<GroupId, consensus::Waits> waits;
   const LeaderServices services{membership, daemons, routes,   eligibility, admission, memories,
                                 batcher,    relays,  observer, waits,       watermarks};
-  CellState home{context, services, prober, pulser, context.home};
+  CellState home{context, services, prober, pulser, scheduler, context.home};
   Rescue rescue{context, membership, routes, prober, ring, [this](CellId cell) {
-                  return std::make_unique<CellState>(context, services, prober, pulser, cell);
+                  return std::make_unique<CellState>(context, services, prober, pulser, scheduler,
+                                                     cell);
                 }};
 
   Subscriptions subscriptions{context, membership, batcher, prober, ring};
@@ -103,8 +106,6 @@ struct Node::Parts {
   Watches watches{context, router, feeds, runs};
   DaemonStream daemon_stream{
       {{context, membership, call_ids, splitter}, watches, releases, router}, membership, daemons};
-
-  Congestion congestion{context, memories, prober};
 
   MapCache map_cache{context, memories, observer, batcher};
   MapLog map_log{context, relays, map_cache, watermarks};
@@ -120,7 +121,7 @@ struct Node::Parts {
   void take(const CellState::Review& review);
   void take(ServerId from, const ProbeReply& reply);
   void beat();
-  void heed_congestion();
+  uint32_t shares();
   Instant plan_next_beat();
   void clear_stale_routes();
   void tend_notices();
@@ -136,6 +137,8 @@ struct Node::Parts {
   WallTime last_beat_ = context.pace.last_beat(clock.time());
   WallTime next_beat_ = last_beat_ + context.pace.beat;
   WallTime wakes_for_beat_ = next_beat_;  // Later, if it rests.
+  Instant followed_at_ = clock.now();     // When it last did not lead its cell, or was blind.
+  Instant missed_own_pulse_at_ = clock.now();
   Instant restless_until_ = kLongAgo;
   ServerId last_restarted_;
   uint64_t beats_ = 0;

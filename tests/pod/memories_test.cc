@@ -19,7 +19,8 @@ TEST(Memories, OperationsTimeOutWhenTheirPlaceIsGivenUp) {
   HostClocks hosts(1s);
   Clock clock(Pace(tuning), hosts, 3, {Instant(1h), WallTime(2h)});
   DeafNetwork network;
-  Memories memories(tuning, clock, hosts, network, 1);
+  PacketScheduler scheduler{Pace(tuning), clock, ServerId(1)};
+  Memories memories(tuning, clock, hosts, network, scheduler, 1);
   Lifetime caller;
   int timed_out = 0;
   memories.post(ServerId(8), Memories::kGroupLane, memory::Read{}, caller.watch(),
@@ -40,6 +41,7 @@ class Attaches : public testing::Test, DeafNetwork {
     for (const Instant end = now.instant + length; now.instant < end;) {
       now = {now.instant + tuning.heartbeat, now.wall + tuning.heartbeat};
       clock.begin_step(now);
+      scheduler.beat(0);
       memories.tend(ServerId(0));
       memories.flush();
       for (const memory::Request& request : std::exchange(posted, {})) {
@@ -60,7 +62,8 @@ class Attaches : public testing::Test, DeafNetwork {
   Now now{Instant(1h), WallTime(2h)};
   HostClocks hosts{1s};
   Clock clock{Pace(tuning), hosts, 3, now};
-  Memories memories{tuning, clock, hosts, *this, 1};
+  PacketScheduler scheduler{Pace(tuning), clock, ServerId(1)};
+  Memories memories{tuning, clock, hosts, *this, scheduler, 1};
   std::vector<memory::Request> posted;
 };
 
@@ -68,13 +71,6 @@ TEST_F(Attaches, OneThatIsLostCostsOneMore) {
   const int calm = run_for(10s, [](int) { return false; });
   ASSERT_EQ(memories.contact(ServerId(0)), Contact::kPrompt);
   EXPECT_LE(run_for(10s, [](int number) { return number % 2 == 1; }), 2 * calm);
-}
-
-TEST_F(Attaches, ASilentMemoryGetsOneInATimeoutWhileTheNetworkIsCongested) {
-  memories.note_congestion(true);
-  const auto all = [](int) { return true; };
-  run_for(1s, all);
-  EXPECT_EQ(run_for(tuning.timeout * 20, all), 20);
 }
 
 }  // namespace

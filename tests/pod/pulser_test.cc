@@ -66,6 +66,26 @@ TEST_F(PulserTest, WritesToEveryMemoryAndWantsOneReply) {
   EXPECT_EQ(turn.due, now + 10ms);
 }
 
+TEST_F(PulserTest, InAFullCellReachesTheWatchedMemoryAtEveryBeatAndEachOtherBeforeASuspicion) {
+  const Pace usual{Tuning{.heartbeat = 10ms, .timeout = 150ms}};
+  Pulser of_eight{usual, {now, WallTime(2h)}};
+  of_eight.set_beat(encode_beat({}, PodId(7)), {});
+  std::vector<ServerId> memories;
+  for (ServerId id; id.value < 8; ++id) memories.push_back(id);
+  of_eight.set_memories(memories, ServerId(2));
+  std::vector<Instant> pulsed_at(8, now);
+  for (int i = 0; i < 50; ++i) {
+    now += usual.beat;
+    const Pulser::Turn next = of_eight.step(now);
+    EXPECT_EQ(next.requests.size(), 4);
+    for (const auto& [memory, request] : next.requests) {
+      if (!request.wants_reply) pulsed_at[memory.value] = now;
+    }
+    EXPECT_EQ(pulsed_at[2], now);
+    EXPECT_LT(now + usual.beat - std::ranges::min(pulsed_at), usual.suspicion);
+  }
+}
+
 TEST_F(PulserTest, LetsTheLoopSleepWhileNothingChanges) {
   for (int i = 0; i < 100; ++i) EXPECT_FALSE(pulse());
   EXPECT_EQ(step_loop().pulsing, Pulser::Places(1));

@@ -10,6 +10,7 @@ class RingTest : public PassingTime {
  protected:
   // One beat in which the predecessors are watched, and all answer but those of the silent cells.
   std::vector<CellId> beat(const std::set<uint32_t>& silent, bool in_trouble = false) {
+    scheduler.beat(1);
     prober.beat();
     std::vector<CellId> predecessors;
     const RingWalk walk{.self = self, .leads_cell = true, .in_trouble = in_trouble};
@@ -27,7 +28,8 @@ class RingTest : public PassingTime {
   }
 
   Membership membership{layout, pace, clock, self, 1};
-  Prober prober{layout, pace, clock, self};
+  PacketScheduler scheduler{pace, clock, self};
+  Prober prober{layout, pace, clock, scheduler, self};
   Ring ring{layout, membership, prober, CellId(0)};
   std::vector<ServerId> probes;
 };
@@ -119,7 +121,7 @@ TEST_F(RingTest, OneThatIsUnfitAtHomeFindsThatNoLaterCellCanRescue) {
 
 TEST_F(RingTest, ASingleProbeCountsAsIgnoredHoweverManyBeatsTheTimeoutHas) {
   const Pace slow{Tuning{.heartbeat = 10ms, .timeout = 30s}};
-  Prober patient(layout, slow, clock, self);
+  Prober patient(layout, slow, clock, scheduler, self);
   patient.probe(ServerId(1));
   pass(slow.reply_wait + slow.beat);
   patient.advance();
@@ -131,7 +133,9 @@ TEST(Prober, SendsNoMoreThanItsBudgetInABeat) {
   const Pace pace{Tuning()};
   const HostClocks hosts(1s);
   const Clock clock(pace, hosts, 3, {});
-  Prober prober(layout, pace, clock, ServerId(0));
+  PacketScheduler scheduler(pace, clock, ServerId(0));
+  scheduler.beat(1);
+  Prober prober(layout, pace, clock, scheduler, ServerId(0));
   for (ServerId id; id.value < layout.servers(); ++id) prober.probe(id);
   EXPECT_EQ(prober.take_due().size(), 256);
 }

@@ -6,15 +6,11 @@ namespace tenure::fabric {
 namespace {
 
 constexpr Duration kRedialPause = 10ms;
-// A peer that has been silent for long is tried less often, or silence on a congested network would
-// add to the congestion. Its return is then noticed up to this much later.
-constexpr Duration kLongestBackOff = 100ms;
-constexpr int kSilenceToBackOff = 8;
-// Well above a delayed acknowledgement, which takes 40 ms.
-constexpr Duration kLeastSilence = 120ms;
-constexpr Duration kLongestSilence = 2s;
-// A link that falls silent this soon after the last one did is more likely congested than dead.
-constexpr Duration kRelapseWithin = 5s;
+// The kernel repeats what a link has lost, and backs off by itself, so loss closes no link. After
+// this long its next try may be far off, and a new link finds a peer that returns sooner.
+constexpr Duration kLongestSilence = 500ms;
+// A thread may repeat so many dials at once, and then one in each heartbeat.
+constexpr int kRedialsAtOnce = 8;
 constexpr Duration kPauseAfterStranger = 500ms;
 constexpr Duration kEagerPatience = 25ms;
 constexpr Duration kPatience = 2s;
@@ -44,10 +40,9 @@ Dialer::Dialer(Context& context, ServerId peer, Half half,
       waiting_(kLongestWaitForLink, context.gauges->frames_dropped) {}
 
 void Dialer::send(Frame frame, Instant now) {
-  if (now - std::exchange(used_at_, now) > kPatience) dialing_since_ = now;
+  used_at_ = now;
   if (link_) {
-    dialing_since_ = now;
-    close_if_silent(now);
+    is_redialing_ = link_->close_if_silent(now, kLongestSilence);
     // The peer may hang before it stops, and the address may lead to the right one by now.
     if (link_->is_dismissed() && now - adopted_at_ > kPatience) link_->close();
     if (!link_->ended()) return link_->send(std::move(frame), now);
@@ -65,20 +60,21 @@ void Dialer::introduce() {
                     .is_for_pulses = context_.is_for_pulses});
 }
 
-void Dialer::close_if_silent(Instant now) {
-  if (now - closed_at_ > kRelapseWithin) longest_silence_ = kLeastSilence;
-  if (!link_->close_if_silent(now, longest_silence_)) return;
-  closed_at_ = now;
-  longest_silence_ = std::min(longest_silence_ * 2, kLongestSilence);
-}
-
-Duration Dialer::back_off(Instant now) const {
-  return std::min((now - dialing_since_) / kSilenceToBackOff, kLongestBackOff);
+// Turns are given out in the order of asking, so a peer that is down keeps no other waiting for
+// long. What stays on this machine crosses no network.
+bool Dialer::has_turn(const SocketAddress& address, Instant now) {
+  if (!is_redialing_ || context_.on_this_machine(address)) return true;
+  if (!turn_) {
+    const Duration gap = context_.config.heartbeat;
+    turn_ = std::max(context_.next_redial, now - gap * (kRedialsAtOnce - 1));
+    context_.next_redial = *turn_ + gap;
+  }
+  return now >= *turn_;
 }
 
 void Dialer::pursue(Instant now) {
   review(patient_, kPatience, now);
-  review(eager_, greeting(eager_.link) ? kPatience : std::max(kEagerPatience, back_off(now)), now);
+  review(eager_, greeting(eager_.link) ? kPatience : kEagerPatience, now);
   waiting_.drop_old(now);
   if (waiting_.empty()) return;
 
@@ -116,6 +112,9 @@ void Dialer::dial(Attempt& attempt, Instant now) {
   }
 
   SocketAddress address = *found;
+  if (!has_turn(address, now)) return;
+  turn_.reset();
+  is_redialing_ = true;
   Descriptor socket;
   if (const auto rings = SocketAddress::of_rings(config, endpoint);
       rings && context_.on_this_machine(address)) {
@@ -147,6 +146,8 @@ void Dialer::adopt(Link& opened) {
   eager_.link.reset();
   const Instant now = clock_now();
   adopted_at_ = now;
+  turn_.reset();
+  is_redialing_ = false;
   introduce();
   while (auto frame = waiting_.pop(now)) link_->send(std::move(*frame), now);
   idleness_timer_.set(used_at_ + kLongestIdle);

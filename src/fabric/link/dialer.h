@@ -24,8 +24,7 @@ class Dialer {
     Instant began = kLongAgo;
   };
 
-  void close_if_silent(Instant now);
-  Duration back_off(Instant now) const;
+  bool has_turn(const SocketAddress& address, Instant now);
   void pursue(Instant now);
   void review(Attempt& attempt, Duration patience, Instant now);
   void dial(Attempt& attempt, Instant now);
@@ -41,9 +40,8 @@ class Dialer {
   std::unique_ptr<Link> link_;
   Instant adopted_at_;
   Instant used_at_ = kLongAgo;
-  Instant dialing_since_;
-  Instant closed_at_ = kLongAgo;  // For silence.
-  Duration longest_silence_{};
+  bool is_redialing_ = false;    // The last attempt, or the last link, has had no answer.
+  std::optional<Instant> turn_;  // For the next attempt then.
   Loop::Timer idleness_timer_;
 
   // When packets are being lost, the kernel repeats a SYN only after a second. So one attempt gives

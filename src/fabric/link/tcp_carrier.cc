@@ -13,7 +13,8 @@ constexpr Duration kCheckPeriod = 40ms;
 }  // namespace
 
 void TcpCarrier::send(Frame frame, Instant now) {
-  if (outflow_.push(std::move(frame), now)) flush();
+  const int flags = frame.is_followed ? MSG_MORE : 0;
+  if (outflow_.push(std::move(frame), now)) flush(flags);
 }
 
 void TcpCarrier::on_socket_ready() {
@@ -33,9 +34,9 @@ void TcpCarrier::read() {
   }
 }
 
-void TcpCarrier::flush() {
+void TcpCarrier::flush(int flags) {
   const auto write = [&](ByteView bytes) -> std::optional<size_t> {
-    const ssize_t sent = ::send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+    const ssize_t sent = ::send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL | flags);
     if (sent < 0 && !would_block()) return std::nullopt;
     return std::max<ssize_t>(sent, 0);
   };

@@ -20,7 +20,7 @@ class TcpCarrier {
 
  private:
   void read();
-  void flush();
+  void flush(int flags = 0);
 
   CarrierOwner& link_;
   Outflow& outflow_;

@@ -9,6 +9,10 @@ bool is_memory(Traffic traffic) {
   return traffic == Traffic::kRequest || traffic == Traffic::kReply;
 }
 
+uint64_t link_of(Traffic traffic, ServerId from, ServerId to) {
+  return uint64_t{from.value} << 32 | to.value << 2 | static_cast<int>(traffic);
+}
+
 bool picks(const Cut& cut, ServerId id) {
   return id.value < cut.picked.size() && cut.picked[id.value];
 }
@@ -51,10 +55,16 @@ bool Wire::severed(Traffic traffic, ServerId from, ServerId to) const {
   });
 }
 
+void Wire::count(Traffic traffic, ServerId from, ServerId to, bool arrives) {
+  if (traffic == Traffic::kSignal) return packets->note_datagram(from);
+  packets->note_frame(from, to, link_of(traffic, from, to), traffic == Traffic::kReply, arrives,
+                      harness_.now());
+}
+
 Wire::Fate Wire::decide(Traffic traffic, ServerId from, ServerId to) {
   const Conditions& conditions = harness_.plan.conditions;
   Rng& rng = harness_.rng;
-  const uint64_t link = uint64_t{from.value} << 32 | to.value << 2 | static_cast<int>(traffic);
+  const uint64_t link = link_of(traffic, from, to);
   harness_.absorb(link);
   if (severed(traffic, from, to)) return {};
   const Link& own = links_[from.value];

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "lab/sim/harness.h"
+#include "lab/sim/packet_count.h"
 
 namespace tenure::sim {
 
@@ -41,6 +42,7 @@ class Wire {
   template <typename Deliver>
   void carry(Traffic traffic, ServerId from, ServerId to, Deliver deliver) {
     const Fate fate = decide(traffic, from, to);
+    if (packets && from != to) count(traffic, from, to, fate.arrives.has_value());
     clear_at_ =
         std::max({clear_at_, fate.arrives.value_or(clear_at_), fate.again.value_or(clear_at_)});
     if (fate.again) harness_.scheduler.at(*fate.again, deliver);
@@ -63,6 +65,8 @@ class Wire {
   // Whether a fault of the links has picked the server. A cut of half the pod picks both halves.
   bool afflicts(ServerId server) const;
 
+  std::optional<PacketCount> packets;  // Counted only if a test has set it.
+
  private:
   struct Fate {
     std::optional<Instant> arrives;
@@ -70,6 +74,7 @@ class Wire {
   };
 
   Fate decide(Traffic traffic, ServerId from, ServerId to);
+  void count(Traffic traffic, ServerId from, ServerId to, bool arrives);
   bool severed(Traffic traffic, ServerId from, ServerId to) const;
 
   Harness& harness_;

@@ -35,11 +35,12 @@ bool is_under_grant(const memory::Verb& verb) {
 }  // namespace
 
 Memories::Memories(const Tuning& tuning, const Clock& clock, HostClocks& host_clocks,
-                   Network& network, uint64_t first_id)
+                   Network& network, PacketScheduler& scheduler, uint64_t first_id)
     : tuning_(tuning),
       clock_(clock),
       host_clocks_(host_clocks),
       network_(network),
+      scheduler_(scheduler),
       born_(clock.now()),
       first_id_(first_id >> 1),
       last_id_(first_id_) {}
@@ -63,7 +64,7 @@ void Memories::tend(ServerId memory) {
       std::max(pace_.operation, std::min(link.slowest * 3, pace_.longest_operation));
   if (link.unanswered_since < now - wait) link.attached = false;
   expire(link, now - wait);
-  if (now - link.attach_asked >= between_attaches(link)) attach(memory, link);
+  if (now - link.attach_asked >= between_attaches(link)) attach_in_turn(memory, link);
   if (link.attached && now >= link.probe_after) probe(memory, link);
 }
 
@@ -76,17 +77,30 @@ Duration Memories::between_attaches(const Link& link) const {
   });
   const bool overdue = oldest != link.pending.end() && now - posted_at(oldest->first) > pace_.beat;
   if (link.attached && !overdue) return pace_.between_infos;
-  return is_congested_ ? pace_.timeout : pace_.overdue;
+  return pace_.overdue;
 }
 
 void Memories::refresh_info(ServerId memory, Duration within) {
   const auto found = links_.find(memory);
   if (found == links_.end() || !found->second.attached) return;
-  if (clock_.now() - found->second.attach_asked >= within) attach(memory, found->second);
+  if (clock_.now() - found->second.attach_asked >= within) attach_in_turn(memory, found->second);
+}
+
+void Memories::attach_in_turn(ServerId memory, Link& link) {
+  using enum PacketScheduler::Urgency;
+  const bool was_refused =
+      !link.attached && link.answered_at >= link.attach_asked && link.answered_at != kLongAgo;
+  const bool is_first = !was_refused && link.attaches_unanswered < pace_.attaches_before_verdict;
+  if (scheduler_.may_send({PacketScheduler::Errand::kAttach, memory.value},
+                          is_first ? kFirst : kRepeat)) {
+    return attach(memory, link);
+  }
+  link.attach_left_out = clock_.now();
 }
 
 void Memories::attach(ServerId memory, Link& link) {
   link.attach_asked = clock_.now();
+  ++link.attaches_unanswered;
   post(memory, kBoardLane, memory::Attach{}, lifetime_.watch(), [=, this, &link](Answer& answer) {
     auto info = answer.ok() ? memory::parse_info(answer.data) : std::nullopt;
     if (!info) return;
@@ -231,6 +245,7 @@ void Memories::on_reply(ServerId memory, memory::Reply reply) {
     if (completion.id <= first_id_ || completion.id > last_id_) continue;
     link.unanswered_since = kNever;
     link.answered_at = clock_.now();
+    link.attaches_unanswered = 0;
     const auto pending = link.pending.find(completion.id);
     // A wait for the disk says nothing of the way there, and must not put off noticing a death.
     if (pending == link.pending.end() || pending->second.at_host == kLongAgo) {
@@ -315,12 +330,30 @@ bool Memories::answers_within(ServerId memory, Duration limit) const {
 }
 
 bool Memories::is_in_reach(ServerId memory) const {
-  return answered_at(memory) > clock_.now() - pace_.timeout;
+  const auto found = links_.find(memory);
+  if (found == links_.end() || found->second.answered_at == kLongAgo) return false;
+  const Link& link = found->second;
+  const Instant now = clock_.now();
+  if (link.answered_at > now - pace_.timeout) return true;
+  // While attaches are left out, answers are far apart. Then only one that is overdue counts.
+  const Instant overdue_since = now - pace_.timeout - link.board_latency;
+  return link.attach_left_out > overdue_since && link.unanswered_since > overdue_since;
+}
+
+bool Memories::has_had_its_attaches(ServerId memory) const {
+  const auto link = links_.find(memory);
+  return link == links_.end() || link->second.attach_left_out < clock_.now() - pace_.timeout ||
+         link->second.attaches_unanswered >= pace_.attaches_before_verdict;
 }
 
 Instant Memories::answered_at(ServerId memory) const {
   const auto link = links_.find(memory);
   return link == links_.end() ? kLongAgo : link->second.answered_at;
+}
+
+Instant Memories::left_out_at(ServerId memory) const {
+  const auto link = links_.find(memory);
+  return link == links_.end() ? kLongAgo : link->second.attach_left_out;
 }
 
 Instant Memories::ailing_since(ServerId memory) const {

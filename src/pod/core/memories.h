@@ -7,6 +7,7 @@
 
 #include "consensus/environment.h"
 #include "pod/core/clock.h"
+#include "pod/core/packet_scheduler.h"
 #include "pod/world.h"
 
 namespace tenure::pod {
@@ -28,15 +29,13 @@ class Memories {
 
   // `first_id` must differ from life to life, so that no reply to an earlier one is taken for new.
   Memories(const Tuning& tuning, const Clock& clock, HostClocks& host_clocks, Network& network,
-           uint64_t first_id);
+           PacketScheduler& scheduler, uint64_t first_id);
 
   // A memory that works is heard from at least this often.
   static Duration longest_quiet(const Tuning& tuning);
 
   // Once a beat for each memory in use: asks for a place there if it has none, and times out.
   void tend(ServerId memory);
-  // While it holds, a memory that does not answer is asked less often.
-  void note_congestion(bool is_congested) { is_congested_ = is_congested; }
   // Gives the place up. Operations in flight time out at the next beat.
   void leave(ServerId memory);
 
@@ -59,9 +58,15 @@ class Memories {
   Contact contact_for_groups(ServerId memory) const;
   // Whether this process has a place there, and is answered so quickly.
   bool answers_within(ServerId memory, Duration limit) const;
-  // Whether it has said anything within the timeout, even that it has no place to give.
+  // Whether it has said anything within the timeout, even that it has no place to give. One that
+  // owes no answer, and waits for the scheduler to be asked again, stays in reach.
   bool is_in_reach(ServerId memory) const;
+  // Whether its silence may count against its cell: either no attach was left out within the last
+  // timeout, or it has ignored a timeout's worth.
+  bool has_had_its_attaches(ServerId memory) const;
   Instant answered_at(ServerId memory) const;
+  // When an attach last had to wait for the scheduler.
+  Instant left_out_at(ServerId memory) const;
   // Since when it has owed this process an answer and given none, or its disk has failed; or now.
   Instant ailing_since(ServerId memory) const;
   const memory::HostInfo& last_info(ServerId memory) const;
@@ -95,6 +100,8 @@ class Memories {
     int probes_unanswered = 0;       // In a row.
     memory::HostInfo info;
     Instant attach_asked = kLongAgo;
+    Instant attach_left_out = kLongAgo;
+    int64_t attaches_unanswered = 0;  // Since it last said anything.
     Instant unanswered_since = kNever;
     Instant failing_since = kNever;
     Instant answered_at = kLongAgo;
@@ -116,6 +123,7 @@ class Memories {
 
   void post(ServerId memory, memory::Verb verb, Pending pending);
   Duration between_attaches(const Link& link) const;
+  void attach_in_turn(ServerId memory, Link& link);
   void attach(ServerId memory, Link& link);
   void probe(ServerId memory, Link& link);
   void close_requests(ServerId memory, Lane lane);
@@ -134,13 +142,13 @@ class Memories {
   const Clock& clock_;
   HostClocks& host_clocks_;
   Network& network_;
+  PacketScheduler& scheduler_;
   Instant born_;
   memory::OpId first_id_;
   memory::OpId last_id_;
   absl::node_hash_map<ServerId, Link> links_;
   uint64_t exits_heard_ = 0;
   Generation newest_generation_;
-  bool is_congested_ = false;
   std::vector<Outgoing> outgoing_;
   std::vector<Pending> orphans_;  // Of places that were given up.
   // Freed at the next flush, since counting the votes should not wait for that.

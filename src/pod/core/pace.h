@@ -117,6 +117,13 @@ struct Pace {
   const Duration inquiry;
   // 20 ms. A process whose threads have both stood still for longer than this has been paused.
   const Duration pause = beat * 2;
+  // 2, or 4 with a timeout of 150 ms. From one pulse to the next on a memory that is not watched.
+  const int64_t beats_between_pulses = std::max<int64_t>((suspicion - beat / 2) / beat, 1);
+  // 3. A judge that had to leave probes out sends so many before a verdict. They are those of one
+  // that probes in every beat from the first missed pulse until the timeout.
+  const int64_t probes_before_verdict = std::max<int64_t>(timeout / beat - 2, 1);
+  // 2. The same for a memory, which is asked in every other beat, before its cell counts as dark.
+  const int64_t attaches_before_verdict = std::max<int64_t>(probes_before_verdict / 2, 2);
   // 19 ms. Between two pulses of a process on the board of another cell.
   const Duration outsiders_pulse = timeout / 3;
   // 56 ms. A loop whose step is so late is stuck: another leads in its place, but no shard moves.

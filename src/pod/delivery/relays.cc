@@ -5,6 +5,8 @@
 namespace tenure::pod {
 namespace {
 
+using enum PacketScheduler::Urgency;
+
 constexpr long kMostRelayedOpsInHand = 4096;
 // Two for the writes that were being saved when it came, and two for its own.
 constexpr int kMostSyncsInRelayedOp = 4;
@@ -26,22 +28,25 @@ bool may_relay(const memory::Verb& verb) {
 
 // Ids differ from life to life, so that an answer to an earlier one matches nothing.
 Relays::Relays(const Context& context, const Routes& routes, Memories& memories, Batcher& batcher,
-               Ring& ring)
+               PacketScheduler& scheduler, Ring& ring)
     : context_(context),
       routes_(routes),
       memories_(memories),
       batcher_(batcher),
+      scheduler_(scheduler),
       ring_(ring),
       last_id_(mix(context.incarnation) >> 1) {}
 
 void Relays::want(ServerId memory) {
   const auto [way, is_new] = ways_.try_emplace(memory);
   way->second.wanted_until = context_.now() + context_.pace.relay_wanted;
-  if (is_new && !is_at_hand(memory)) probe(memory, memory);
+  if (is_new) way->second.wanted_since = context_.now();
+  if (is_new && !is_at_hand(memory)) search(memory, memory, kFirst);
 }
 
 void Relays::beat() {
   const Instant now = context_.now();
+  asked_in_beat_.clear();
   std::erase_if(ways_, [&](const auto& entry) { return entry.second.wanted_until < now; });
   for (auto& [memory, way] : ways_) tend(memory, way);
   give_up([&](const Pending& pending) {
@@ -78,6 +83,8 @@ void Relays::tend(ServerId memory, Way& way) {
   if (is_at_hand(memory)) return drop_relay(memory, way);
   if (way.relay && now - way.answered < context_.pace.suspicion) return probe(memory, *way.relay);
 
+  const Instant sought_since = std::max(way.wanted_since, way.answered);
+  const auto urgency = now - sought_since < context_.pace.time_to_reach ? kFirst : kRepeat;
   // Neighbours that are merely late must not be given more to do at each beat.
   for (const ServerId neighbour : layout.servers_in(cell)) {
     const auto is_awaited = [&](const auto& entry) {
@@ -86,16 +93,16 @@ void Relays::tend(ServerId memory, Way& way) {
              now - pending.sent < context_.pace.timeout;
     };
     if (neighbour == way.relay.value_or(memory) || std::ranges::none_of(pending_, is_awaited))
-      probe(memory, neighbour);
+      search(memory, neighbour, urgency);
   }
   ring_.watch(cell);
   // If the cell is only cut off, that one takes no group there, but has a place all the same.
   if (const auto proxy = ring_.proxy_for(cell); proxy && ring_.is_silent(cell)) {
-    probe(memory, *proxy);
+    search(memory, *proxy, urgency);
   }
   for (const GroupId group : layout.groups_in(cell)) {
     const auto leader = routes_.leader_of(group);
-    if (leader && layout.cell_of(*leader) != cell) return probe(memory, *leader);
+    if (leader && layout.cell_of(*leader) != cell) return search(memory, *leader, urgency);
   }
 }
 
@@ -103,6 +110,16 @@ void Relays::tend(ServerId memory, Way& way) {
 void Relays::drop_relay(ServerId memory, Way& way) {
   if (!std::exchange(way.relay, std::nullopt)) return;
   give_up([&](const Pending& pending) { return pending.memory == memory; });
+}
+
+// What goes to one neighbour in a beat shares a packet.
+void Relays::search(ServerId memory, ServerId neighbour, PacketScheduler::Urgency urgency) {
+  if (neighbour == context_.self) return;
+  if (asked_in_beat_.contains(neighbour) ||
+      scheduler_.may_send({PacketScheduler::Errand::kRelay, neighbour.value}, urgency)) {
+    asked_in_beat_.insert(neighbour);
+    probe(memory, neighbour);
+  }
 }
 
 void Relays::probe(ServerId memory, ServerId neighbour) {

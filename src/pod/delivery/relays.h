@@ -16,7 +16,7 @@ namespace tenure::pod {
 class Relays {
  public:
   Relays(const Context& context, const Routes& routes, Memories& memories, Batcher& batcher,
-         Ring& ring);
+         PacketScheduler& scheduler, Ring& ring);
 
   // Keeps a way to the memory open for a few beats.
   void want(ServerId memory);
@@ -36,6 +36,7 @@ class Relays {
  private:
   struct Way {
     Instant wanted_until;
+    Instant wanted_since;
     std::optional<ServerId> relay;
     Instant answered = kLongAgo;  // By the memory, through that relay.
     memory::HostInfo info;
@@ -50,6 +51,7 @@ class Relays {
   };
 
   void tend(ServerId memory, Way& way);
+  void search(ServerId memory, ServerId neighbour, PacketScheduler::Urgency urgency);
   void probe(ServerId memory, ServerId neighbour);
   void send(ServerId relay, ServerId memory, memory::Verb verb, Lifetime::Watch caller,
             OnAnswer done);
@@ -61,8 +63,10 @@ class Relays {
   const Routes& routes_;
   Memories& memories_;
   Batcher& batcher_;
+  PacketScheduler& scheduler_;
   Ring& ring_;
   std::map<ServerId, Way> ways_;
+  std::set<ServerId> asked_in_beat_;
   Instant clocks_borrowed_ = kLongAgo;
   RelayedOpId last_id_;
   std::map<RelayedOpId, Pending> pending_;

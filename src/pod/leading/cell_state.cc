@@ -18,12 +18,12 @@ constexpr double kHandoverUntil = 0.625;
 }  // namespace
 
 CellState::CellState(const Context& context, const LeaderServices& services, Prober& prober,
-                     Pulser& pulser, CellId cell)
+                     Pulser& pulser, PacketScheduler& scheduler, CellId cell)
     : context_(context),
       services_(services),
       prober_(prober),
       cell_(cell),
-      board_(context, services.membership, services.memories, pulser, cell,
+      board_(context, services.membership, services.memories, pulser, scheduler, cell,
              services.batcher.mail(cell)),
       monitor_(context, services.membership, services.memories, prober, cell, board_) {
   open_group_states();

@@ -24,7 +24,7 @@ class CellState {
   };
 
   CellState(const Context& context, const LeaderServices& services, Prober& prober, Pulser& pulser,
-            CellId cell);
+            PacketScheduler& scheduler, CellId cell);
 
   // A step's work is shared among all the `cells` in which this process is present.
   void begin_step(size_t cells);

@@ -10,19 +10,20 @@ namespace {
 
 // When every cell seems silent, this process may be starved, or the network congested. So it looks
 // at a few boards at a time, and does not add to the load all at once. Each cell whose groups it
-// has had to take earns one more. Each that it has lately tried in vain, beyond the first few,
-// costs one.
+// has had to take earns one more. A process that cannot read its own board only scans the ring
+// slowly, in case it is the last.
 constexpr ptrdiff_t kMostUnproven = 8;
-constexpr ptrdiff_t kLeastUnproven = 2;
+constexpr ptrdiff_t kMostUnprovenIfBlind = 3;
 constexpr uint32_t kCellsWalkedPerStep = 32;
 
 }  // namespace
 
-void Rescue::review(bool leads_cell, bool in_trouble, std::vector<CellId> proxied) {
+void Rescue::review(bool leads_cell, bool in_trouble, bool is_blind, std::vector<CellId> proxied) {
   const Layout& layout = context_.layout;
   const Instant now = context_.now();
   cells_.resize(layout.cells());
   unanswered_at_.resize(layout.cells(), kLongAgo);
+  left_in_vain_.resize(layout.cells(), kLongAgo);
   Turns turns;
   // A pod that is starting has cells that are not there yet.
   if (layout.is_starting_at(context_.clock.time()) || layout.is_removed(context_.self)) {
@@ -44,7 +45,7 @@ void Rescue::review(bool leads_cell, bool in_trouble, std::vector<CellId> proxie
     entry =
         stays(entry->first, entry->second, turns) ? std::next(entry) : rescued_cells_.erase(entry);
   }
-  set_out(turns);
+  set_out(turns, is_blind);
 }
 
 Rescue::Turns Rescue::walk_ring(const RingWalk& walk) {
@@ -129,6 +130,7 @@ bool Rescue::stays(CellId cell, RescuedCell& rescued_cell, const Turns& turns) {
     cells_[cell.value] = {.came_at = came_at,
                           .back_at = now + pace.visit * static_cast<int>(ranks)};
   }
+  left_in_vain_[cell.value] = cell_state->hears_any_memory() ? kLongAgo : came_at;
   unanswered_at_[cell.value] =
       cell_state->hears_any_memory() || now < came_at + pace.timeout ? kLongAgo : now;
   return false;
@@ -143,12 +145,13 @@ bool Rescue::is_awaited_across_cut(const Board& board) {
   });
 }
 
-ptrdiff_t Rescue::room_for_more() const {
-  const Instant lately = context_.now() - context_.pace.longest_margin;
-  const ptrdiff_t in_vain =
-      std::ranges::count_if(unanswered_at_, [&](Instant left) { return left > lately; });
-  ptrdiff_t room = std::clamp(2 * kMostUnproven - in_vain, kLeastUnproven, kMostUnproven);
-  if (is_congested_) room = kLeastUnproven;
+ptrdiff_t Rescue::room_for_more(bool is_blind) const {
+  ptrdiff_t room = kMostUnproven;
+  if (is_blind) {
+    const Instant lately = context_.now() - context_.tuning.patience;
+    room = kMostUnprovenIfBlind -
+           std::ranges::count_if(left_in_vain_, [&](Instant came_at) { return came_at > lately; });
+  }
   for (const auto& [cell, rescued_cell] : rescued_cells_) {
     CellState& cell_state = *rescued_cell.cell_state;
     room -= !cell_state.monitor().as_of() || !cell_state.hears_any_memory();
@@ -157,7 +160,7 @@ ptrdiff_t Rescue::room_for_more() const {
   return room;
 }
 
-void Rescue::set_out(const Turns& turns) {
+void Rescue::set_out(const Turns& turns, bool is_blind) {
   const Instant now = context_.now();
   std::vector<std::pair<CellId, bool>> goals;
   const auto add = [&](CellId cell, bool has_waited) {
@@ -167,7 +170,7 @@ void Rescue::set_out(const Turns& turns) {
   };
   for (const CellId cell : turns.first) add(cell, false);
   for (const CellId cell : turns.later) add(cell, true);
-  ptrdiff_t room = goals.empty() ? 0 : room_for_more();
+  ptrdiff_t room = goals.empty() ? 0 : room_for_more(is_blind);
   if (room <= 0) return;
   // Cells that never answer must not keep it from one that would.
   std::ranges::stable_sort(goals, {}, [&](auto goal) { return unanswered_at_[goal.first.value]; });

@@ -36,9 +36,8 @@ class Rescue {
 
   // After any news, and at each beat. `leads_cell`: its own. `in_trouble`: others have just died.
   // `proxied`: the cells whose mail it has to carry.
-  void review(bool leads_cell, bool in_trouble, std::vector<CellId> proxied);
-  // While it holds, it tries as few cells at a time as after many failures.
-  void note_congestion(bool is_congested) { is_congested_ = is_congested; }
+  // `is_blind`: it cannot read its own board.
+  void review(bool leads_cell, bool in_trouble, bool is_blind, std::vector<CellId> proxied);
   const std::map<CellId, RescuedCell>& rescued_cells() const { return rescued_cells_; }
   // On a mere visit, or across a cut, it judges only those whom nobody else seems to judge.
   Health gravest_finding(ServerId process) const;
@@ -64,8 +63,8 @@ class Rescue {
   bool is_awaited_across_cut(const Board& board);
   bool would_be_refuted(ServerId suspect) const;
   bool only_listens(CellState& cell_state) const;
-  ptrdiff_t room_for_more() const;
-  void set_out(const Turns& turns);
+  ptrdiff_t room_for_more(bool is_blind) const;
+  void set_out(const Turns& turns, bool is_blind);
   bool has_other_rescuer(CellId cell);
   Instant in_order_at(CellId cell) const { return std::max(began_, routes_.advanced_at(cell)); }
 
@@ -79,10 +78,10 @@ class Rescue {
   std::map<CellId, RescuedCell> rescued_cells_;
   std::vector<CellWatch> cells_;
   std::vector<Instant> unanswered_at_;  // By cell: when it last left, having heard no memory.
+  std::vector<Instant> left_in_vain_;   // Likewise: when it had come, however short its stay.
   std::map<CellId, Instant> backs_off_until_;
   Instant began_ = context_.now();
   Instant whole_walk_at_ = began_;
-  bool is_congested_ = false;
 };
 
 }  // namespace tenure::pod

@@ -37,11 +37,12 @@ PodId seed_of_beats(const Context& context) {
 }  // namespace
 
 Board::Board(const Context& context, const Membership& membership, Memories& memories,
-             Pulser& pulser, CellId cell, Mail& mail)
+             Pulser& pulser, PacketScheduler& scheduler, CellId cell, Mail& mail)
     : context_(context),
       membership_(membership),
       memories_(memories),
       pulser_(pulser),
+      scheduler_(scheduler),
       cell_(cell),
       mail_(mail),
       own_{.process = context.self,
@@ -112,7 +113,8 @@ void Board::beat() {
     if (has_place(views_[turn_])) break;
   }
   for (View& view : views_) {
-    if (is_wanted(view, &view == &views_[turn_])) read(view);
+    const bool has_turn = &view == &views_[turn_];
+    if (has_place(view) && is_wanted(view, has_turn) && may_read(view, has_turn)) read(view);
   }
   news_ = true;
 }
@@ -121,7 +123,6 @@ void Board::beat() {
 // for members who are missing and outsiders that hold a place, or to learn that a late memory is
 // prompt.
 bool Board::is_wanted(const View& view, bool has_turn) const {
-  if (is_congested_ && !has_turn) return false;
   const auto is_followed_here = [&](const auto& entry) {
     const auto& [process, presence] = entry;
     if (presence.seen_on != view.memory || is_watched(process) || is_left_to_judge(process))
@@ -276,10 +277,9 @@ Instant Board::advance(Instant read_due) {
   // Reads may be lost, so they are posted again after a beat.
   const auto ask_at = [&] {
     if (read_due <= read_at_) return kNever;
-    if (is_congested_) return std::max(read_due, all_asked_at_ + context_.pace.timeout);
     return all_asked_at_ < read_due ? read_due : all_asked_at_ + context_.pace.beat;
   };
-  const bool asks_all = ask_at() <= now;
+  const bool asks_all = ask_at() <= now && may_read_all(all_asked_at_ > read_at_);
   if (asks_all) all_asked_at_ = now;
   bool has_new_place = false;
   for (View& view : views_) {
@@ -289,7 +289,38 @@ Instant Board::advance(Instant read_due) {
     if (asks_all || is_new) read(view);
   }
   if (has_new_place) follow_places();
-  return news_ ? now : std::min(ask_at(), counted_at);
+  // What has to wait for its turn gets that at a beat.
+  return news_ ? now : std::min(ask_at() > now ? ask_at() : kNever, counted_at);
+}
+
+// The look at one memory after another is a single wish, whichever memory it has come to.
+bool Board::may_read(View& view, bool has_turn) {
+  using enum PacketScheduler::Urgency;
+  const uint32_t target = has_turn ? kMaxServers + cell_.value : view.memory.value;
+  const bool may = scheduler_.may_send({PacketScheduler::Errand::kRead, target},
+                                       view.read_at < view.asked_at ? kRepeat : kFirst);
+  if (!may) view.left_out_at = context_.now();
+  return may;
+}
+
+bool Board::may_have_missed_pulses(Instant heard) const {
+  const Pace& pace = context_.pace;
+  return std::ranges::any_of(views_, [&](const View& view) {
+    if (!has_place(view))
+      return !memories_.is_in_reach(view.memory) && !memories_.has_had_its_attaches(view.memory);
+    const Instant left_out_at = std::max(view.left_out_at, memories_.left_out_at(view.memory));
+    return left_out_at >= context_.now() - pace.timeout &&
+           view.read_at < heard + pace.timeout - pace.overdue;
+  });
+}
+
+// All are asked or none, since a process may pulse on the very one that was left out.
+bool Board::may_read_all(bool is_repeat) {
+  using enum PacketScheduler::Urgency;
+  const auto places = std::ranges::count_if(views_, std::bind_front(&Board::has_place, this));
+  return places == 0 ||
+         scheduler_.may_send({PacketScheduler::Errand::kWholeRead, cell_.value},
+                             is_repeat ? kRepeat : kForVerdict, static_cast<int>(places));
 }
 
 // It pulses there too, unless it sees that the Pulser does.

@@ -8,7 +8,7 @@
 
 namespace tenure::pod {
 
-// Heartbeats through memory. The processes attached to a cell pulse into all of its memories, and
+// Heartbeats through memory. The processes attached to a cell pulse into its memories in turn, and
 // read each other's pulses there, whatever has happened to messages. So any one memory shows all
 // who live and can reach it, and any two processes that could both lead a group see each other.
 //
@@ -33,7 +33,7 @@ class Board {
   };
 
   Board(const Context& context, const Membership& membership, Memories& memories, Pulser& pulser,
-        CellId cell, Mail& mail);
+        PacketScheduler& scheduler, CellId cell, Mail& mail);
   ~Board();
 
   // Follows the context's layout, in which the cell had these groups before.
@@ -41,8 +41,6 @@ class Board {
   // At the start of each step, in its own cell.
   void take(const Pulser::Outlook& outlook);
   void beat();
-  // While it holds, the memories are read together at most once in a timeout.
-  void note_congestion(bool is_congested) { is_congested_ = is_congested; }
   // What its beat is to say.
   void note_claims(const std::vector<uint64_t>& rounds, uint64_t stalled, uint64_t unproven,
                    bool is_blind);
@@ -61,6 +59,9 @@ class Board {
   Instant read_at() const { return read_at_; }
   // Whether every memory has been read at least once.
   bool has_read_all() const { return !std::ranges::count(views_, kLongAgo, &View::read_at); }
+  // Whether a process that has shown no pulse since then may be pulsing on a memory which this
+  // process has had no room to ask.
+  bool may_have_missed_pulses(Instant heard) const;
   // Whether the Pulser sees that process pulsing, and will wake the loop when it stops.
   bool is_watched(ServerId process) const;
   // While it holds, a cell-mate that ranks above this process is pulsing, and judges the cell.
@@ -104,8 +105,9 @@ class Board {
   };
   struct View {
     ServerId memory;
-    Instant asked_at = kLongAgo;  // Since this process last got a place there.
-    Instant read_at = kLongAgo;   // When the last read that was answered had been posted.
+    Instant asked_at = kLongAgo;     // Since this process last got a place there.
+    Instant read_at = kLongAgo;      // When the last read that was answered had been posted.
+    Instant left_out_at = kLongAgo;  // When a read last had to wait for the scheduler.
     std::array<Seen, memory::kPlaces> slots{};
   };
 
@@ -119,6 +121,8 @@ class Board {
   void compose_beat();
   memory::Write next_pulse();
   void pulse_everywhere();
+  bool may_read(View& view, bool has_turn);
+  bool may_read_all(bool is_repeat);
   void read(View& view);
   void take(View& view, Instant posted, ByteView board, std::span<const Instant> not_before);
   void take(View& view, uint32_t place, const Slot& slot, Instant not_before);
@@ -130,6 +134,7 @@ class Board {
   const Membership& membership_;
   Memories& memories_;
   Pulser& pulser_;
+  PacketScheduler& scheduler_;
   CellId cell_;
   Mail& mail_;
   std::vector<View> views_;
@@ -152,7 +157,6 @@ class Board {
   Instant read_at_ = kLongAgo;
   bool news_ = false;
   bool has_better_judge_ = false;
-  bool is_congested_ = false;
   std::pair<uint64_t, ServerId> newest_map_;
   Lifetime lifetime_;
 };

@@ -48,6 +48,7 @@ class FailureDetector {
   // A restart is work for everyone, and so a warning of stalls. Sixteen count as a false alarm.
   void note_restart(Instant now);
 
+  bool can_judge() const { return sight_ != Sight::kBlind; }
   Health judge(const Evidence& evidence) const;
   // Every beat before this moment has been seen, as far as any can be. Empty if it is too soon.
   std::optional<Instant> as_of() const;

@@ -26,7 +26,7 @@ std::vector<Report> IndirectProbes::take_refuted() {
     const WallTime stamp = membership_.report_of(suspicion.server).sign.stamp;
     if (!prober_.answers(suspicion.server) ||
         stamp < suspicion.sign.stamp + context_.pace.overdue) {
-      prober_.probe(suspicion.server);
+      prober_.probe_for_verdict(suspicion.server);
       return false;
     }
     refuted.push_back(suspicion);

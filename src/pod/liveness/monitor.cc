@@ -22,7 +22,7 @@ FailureDetector::Sight Monitor::look(Reach best) {
   const bool is_unwell =
       !best.is_late &&
       best.fitness >= (planted(Bug::kSlowJudgeIsBlind) ? Fitness::kSlow : Fitness::kUnfit);
-  if (is_clear || is_crowded_out_ || is_late || is_unwell) {
+  if (is_clear || is_crowded_out_ || is_late || is_unwell || !has_asked_silent_memories()) {
     unreached_since_ = kNever;
     if (context_.now() >= prompt_or_unreached_at_ + context_.pace.hung) return Sight::kLate;
     return is_clear ? Sight::kClear : Sight::kBlind;
@@ -32,6 +32,12 @@ FailureDetector::Sight Monitor::look(Reach best) {
   const bool may_be_slow =
       best.fitness != Fitness::kPrompt && context_.now() < unreached_since_ + wait;
   return may_be_slow ? Sight::kBlind : Sight::kDark;
+}
+
+bool Monitor::has_asked_silent_memories() const {
+  return std::ranges::all_of(context_.layout.servers_in(cell_), [&](ServerId memory) {
+    return memories_.is_in_reach(memory) || memories_.has_had_its_attaches(memory);
+  });
 }
 
 // A few memories may be all that is left of a cell, so a process that reaches only those must
@@ -83,27 +89,30 @@ Health Monitor::judge(ServerId process) {
   if (has_exited(process, membership_.incarnation_of(process))) return Health::kExited;
   if (board_.is_watched(process) || board_.is_left_to_judge(process)) return Health::kAlive;
   const Instant on_board = board_.heard(process);
-  const Instant seen_until = std::max(board_.read_at(), context_.now() - context_.pace.overdue);
-  if (seen_until - on_board >= context_.pace.overdue) {
-    prober_.probe(process);
-    if (prober_.ignores(process)) memories_.refresh_info(process, context_.pace.timeout);
-  }
-
   // The first signs that come when a cut heals are second-hand, and may be older than the timeout.
   const Instant heard =
       std::max({on_board, membership_.heard(process), membership_.returned_at(process)});
+  const Instant seen_until = std::max(board_.read_at(), context_.now() - context_.pace.overdue);
+  if (seen_until - on_board >= context_.pace.overdue) {
+    detector_.can_judge() ? prober_.probe_for_verdict(process, heard) : prober_.probe(process);
+    if (prober_.ignores(process)) memories_.refresh_info(process, context_.pace.timeout);
+  }
+
   read_due_ = std::min(read_due_, detector_.next_read(heard));
   // No refutation would come in time, so the silence must outlast the slowest hearsay.
   if (is_dark_among_late_ && context_.now() < heard + context_.pace.late_silence())
     return Health::kAlive;
-  const Health health =
-      detector_.judge({.heard = heard, .ignores_probes = prober_.ignores(process)});
+  const bool ignores_probes =
+      planted(Bug::kSilenceInTime) ? prober_.ignores(process) : prober_.has_had_its_probes(process);
+  const Health health = detector_.judge({.heard = heard, .ignores_probes = ignores_probes});
   // A rescuer has no warm-up, and the process may pulse only on a memory that it has yet to read.
   // The cell was overdue when the rescuer set out, so this wait makes no true verdict late.
   const bool is_hasty = context_.now() < began_ + context_.pace.timeout - context_.pace.overdue &&
                         !board_.has_read_all();
-  return health == Health::kSilent && (is_hasty || lives_behind_cut(process)) ? Health::kSuspect
-                                                                              : health;
+  return health == Health::kSilent &&
+                 (is_hasty || board_.may_have_missed_pulses(heard) || lives_behind_cut(process))
+             ? Health::kSuspect
+             : health;
 }
 
 // Its silence here proves nothing, since others have heard it well after that began. The suspicion

@@ -58,6 +58,7 @@ class Monitor {
   FailureDetector::Sight look(Reach best);
   bool is_attaching() const { return context_.now() < began_ + context_.pace.suspicion; }
   bool is_rejoining() const { return minority_ && board_.answering() > *minority_; }
+  bool has_asked_silent_memories() const;
   void follow_minority();
   Health judge(ServerId process);
   Instant heard_here(ServerId process) const;

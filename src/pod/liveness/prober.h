@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "pod/core/clock.h"
+#include "pod/core/packet_scheduler.h"
 #include "pod/layout.h"
 
 namespace tenure::pod {
@@ -13,18 +14,20 @@ namespace tenure::pod {
 // whoever acts on its word must keep asking, once a beat.
 //
 // However much is asked, a process gets one probe in a beat, and fewer once it has been silent for
-// the timeout. There is a limit on the sum too: being late must never make more work.
-// Nor must the lateness of others, so while replies are slow it waits longer for them.
+// the timeout or if the scheduler has no room. A probe that is left out changes no finding: silence
+// is counted in probes that were sent. While replies are slow it waits longer for them.
 class Prober {
  public:
-  Prober(const Layout& layout, const Pace& pace, const Clock& clock, ServerId self);
+  Prober(const Layout& layout, const Pace& pace, const Clock& clock, PacketScheduler& scheduler,
+         ServerId self);
   // Follows the layout.
   void rearrange() { peers_.resize(layout_.servers()); }
   void beat();
-  // While it holds, everyone gets fewer probes, and whoever ignores one far fewer.
-  void note_congestion(bool is_congested) { is_congested_ = is_congested; }
 
-  void probe(ServerId process);
+  void probe(ServerId process) { ask(process, false); }
+  // For a judge that could condemn the process, or for one that may spare it. These go first.
+  // Probes from before its last sign of life, which was `heard` by any way, count for nothing.
+  void probe_for_verdict(ServerId process, Instant heard = kLongAgo);
   // Those who are to be sent a probe now.
   std::vector<ServerId> take_due() { return std::exchange(due_, {}); }
   void on_reply(ServerId from);
@@ -39,37 +42,52 @@ class Prober {
   Instant answered_at(ServerId process) const { return peers_[process.value].answered_at; }
   // Of one that ignores probes: since when.
   Instant ignores_since(ServerId process) const { return peers_[process.value].deadline; }
-  // When any process had last been answering without a gap for `Pace::forgiving`.
-  Instant steady_at() const { return steady_at_; }
+  // Whether it ignores probes, and has had all that a verdict takes: either none was left out
+  // within the last timeout, or a judge has since sent a timeout's worth.
+  bool has_had_its_probes(ServerId process) const;
   // Rises whenever a process begins to answer or to ignore.
   uint64_t version() const { return version_; }
 
  private:
   struct Peer {
-    uint64_t wanted_in = 0;       // Which beat.
-    Instant asked_at = kLongAgo;  // The first time since its last answer.
+    uint64_t probed_in = 0;  // Which beat.
+    Instant wanted_at = kLongAgo;
+    Duration unforgotten{};           // The Prober's, at that time.
+    Instant wanted_since = kLongAgo;  // Without a gap of a timeout.
+    Instant left_out_at = kLongAgo;   // When it was last wanted, and got no probe in that beat.
+    Instant waited_at = kLongAgo;     // The same, for want of room.
+    Duration round_trip{};            // The longest since `wanted_since`.
+    Instant judged_at = kLongAgo;     // When it was last wanted for a verdict.
+    Instant heard = kLongAgo;         // As the judge said then.
+    int64_t probes_for_verdict = 0;   // Since its last answer, and without such a gap.
+    Instant asked_at = kLongAgo;      // The first time since its last answer.
     Instant probed_at = kLongAgo;
     Instant answered_at = kLongAgo;
-    Instant answers_since = kLongAgo;
     Instant deadline = kNever;  // For an answer, if one is owed.
     bool ignores = false;
+    bool waits_for_turn = false;
   };
+
+  void ask(ServerId process, bool is_for_verdict);
+  PacketScheduler::Urgency urgency_of(const Peer& peer, bool is_for_verdict) const;
+  // Whether its last probe had to wait for the scheduler, or its next one does.
+  bool has_waited(const Peer& peer) const;
+  void send(ServerId process, Peer& peer);
 
   const Layout& layout_;
   const Pace pace_;
   const Clock& clock_;
+  PacketScheduler& scheduler_;
   const ServerId self_;
   std::vector<Peer> peers_;
   std::set<std::pair<Instant, ServerId>> deadlines_;  // Those that are still to come.
   std::vector<ServerId> due_;
   Duration slowest_round_trip_{};
   uint64_t beat_ = 1;
+  Instant beat_at_ = clock_.now();
+  Duration unforgotten_{};  // The time so far that does not count towards forgetting.
   uint32_t sent_in_beat_ = 0;
-  uint64_t long_silent_in_beat_ = 0;  // Of those that it has been asked to probe.
-  uint64_t back_off_beats_;           // From one probe of such a process to the next.
   uint64_t version_ = 0;
-  Instant steady_at_ = kLongAgo;
-  bool is_congested_ = false;
 };
 
 }  // namespace tenure::pod

@@ -6,6 +6,12 @@
 #include "pod/core/messages.h"
 
 namespace tenure::pod {
+namespace {
+
+// Besides the watched memory, so that a pulse outlasts the loss of that and one more.
+constexpr size_t kLeastPulsedInTurn = 2;
+
+}  // namespace
 
 Pulser::Pulser(const Pace& pace, Now now)
     : pace_(pace),
@@ -55,7 +61,14 @@ Pulser::Turn Pulser::step(Instant now) {
     turn.requests.emplace_back(memory, memory::Request{{}, memory::Lane::kBoard, wants_reply})
         .second.ops.push_back(std::move(op));
   };
-  for (const ServerId memory : memories_) post(memory, {{}, write}, false);
+  const size_t others = memories_.size() - watched_.has_value();
+  const size_t beats = pace_.beats_between_pulses;
+  const size_t in_turn = std::max((others + beats - 1) / beats, kLeastPulsedInTurn);
+  size_t place = pulsed_in_turn_;
+  pulsed_in_turn_ += in_turn;
+  for (const ServerId memory : memories_) {
+    if (memory == watched_ || place++ % others < in_turn) post(memory, {{}, write}, false);
+  }
   if (watched_) post(*watched_, {read_id_, read_of_board()}, true);
   return turn;
 }

@@ -16,8 +16,9 @@ namespace tenure::pod {
 // Proves that a process lives, apart from its work. It is the mind of the pulse thread, and the
 // only part of a Node that two threads call. It does no I/O, and every call takes a moment.
 //
-// At each heartbeat it writes a pulse into every memory of the cell, and reads the board of one,
-// the *watched* memory. It wakes the main loop only if that board shows something other than it
+// At each heartbeat it writes a pulse into one memory of the cell, the *watched* one, and reads the
+// board there. The other memories get pulses in turn, just often enough that none shows a living
+// process as a suspect. It wakes the main loop only if the watched board shows other things than it
 // did a pulse ago. So a loop that has seen everyone pulsing may sleep until it is woken.
 //
 // It also keeps the time in which the process counts silence. That time stands still while the
@@ -121,6 +122,7 @@ class Pulser {
   Sign sign_;
   WallTime stamp_ = WallTime::min();
   std::vector<ServerId> memories_;
+  size_t pulsed_in_turn_ = 0;  // So far.
 
   std::optional<ServerId> watched_;
   memory::OpId read_id_ = kFirstReadId;  // Of the last read, whose reply alone counts.

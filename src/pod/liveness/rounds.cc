@@ -9,6 +9,7 @@ namespace tenure::pod {
 namespace {
 
 using Kind = Round::Kind;
+using Urgency = PacketScheduler::Urgency;
 
 Bytes encode_row(const CellRow& row, bool with_details) {
   if (with_details) return encode(row);
@@ -36,11 +37,12 @@ Bytes encode_round(const Round& head, std::span<const Bytes> rows) {
 }  // namespace
 
 Rounds::Rounds(const Context& context, Membership& membership, Routes& routes, Network& network,
-               Prober& prober, Ring& ring, Mailer mailer)
+               PacketScheduler& scheduler, Prober& prober, Ring& ring, Mailer mailer)
     : context_(context),
       membership_(membership),
       routes_(routes),
       network_(network),
+      scheduler_(scheduler),
       prober_(prober),
       ring_(ring),
       mailer_(std::move(mailer)),
@@ -172,12 +174,8 @@ Instant Rounds::advance(std::vector<Post> posts, bool leads) {
   call_suspects();
   report_refutations();
   const Instant roll_due = call_roll();
-  Instant links_due = last_tended_ + context_.pace.timeout;
-  if (!is_congested_ || context_.now() >= links_due) {
-    last_tended_ = context_.now();
-    links_due = tend_links();
-  }
-  is_congested_ ? to_greet_.clear() : greet();
+  const Instant links_due = tend_links();
+  greet();
   has_beaten_ = has_finding_ = false;
   return std::min(roll_due, links_due);
 }
@@ -193,6 +191,7 @@ void Rounds::choose_partners() {
     chosen = partners_.choose();
     silent = partners_.silent_neighbours();
   }
+  partner_count_ = static_cast<uint32_t>(chosen.size());
 
   // Processes often exit together. Whoever hears of an exit asks its own cell's hosts.
   if (has_finding_ && is_surprised() && last_greeting_ < context_.now() - context_.pace.timeout)
@@ -270,7 +269,7 @@ Instant Rounds::call_roll() {
       continue;
     }
     last_roll_call_ = now;
-    network_.probe(process);
+    if (may_send_aside(Urgency::kForVerdict)) network_.probe(process);
   }
   return kNever;
 }
@@ -304,8 +303,11 @@ Instant Rounds::tend_links() {
     const Instant turn = has_news ? next_turn(link, follows) : kNever;
     tend(process, link, now >= turn);
     if (!is_open(link)) continue;
-    due = std::min({due, now < turn ? turn : kNever, link.check_at, link.probe_at,
-                    link.is_chosen ? link.refresh_at : kNever});
+    // What is due by now is waiting for the scheduler, which gives turns at beats.
+    for (const Instant next :
+         {turn, link.check_at, link.probe_at, link.is_chosen ? link.refresh_at : kNever}) {
+      if (next > now) due = std::min(due, next);
+    }
   }
   std::erase_if(links_, [&](const auto& entry) { return !is_open(entry.second); });
   return due;
@@ -322,7 +324,20 @@ void Rounds::tend(ServerId process, Link& link, bool has_turn) {
   }
   const bool refreshes = link.is_chosen && now >= link.refresh_at;
   const bool tells_leader = has_finding_ && !leads_ && is_mate(process) && link.is_chosen;
-  if (refreshes || tells_leader || (is_open(link) && now >= link.check_at)) {
+  if (tells_leader) link.check_at = now;
+  const bool has_news = (has_turn || !link.owed.empty()) && has_rows_for(process, link);
+  const bool checks = refreshes || (is_open(link) && now >= link.check_at);
+  if (has_news || checks) {
+    const bool is_awaited = tells_leader || (has_news && follows_death());
+    const bool is_first = !prober_.ignores(process) &&
+                          (has_news || refreshes || link.check_wait <= context_.pace.round);
+    if (!may_send(process, is_awaited ? Urgency::kForVerdict
+                           : is_first ? Urgency::kFirst
+                                      : Urgency::kRepeat)) {
+      return;
+    }
+  }
+  if (checks) {
     send(process, link, refreshes ? Kind::kRefresh : Kind::kCheck, refreshes);
     if (refreshes) link.refresh_at = now + refresh_period(process);
     link.check_wait = std::min(link.check_wait * 2, context_.pace.refresh);
@@ -331,6 +346,23 @@ void Rounds::tend(ServerId process, Link& link, bool has_turn) {
   } else if (has_turn || !link.owed.empty()) {
     send(process, link, Kind::kNews, false);
   }
+}
+
+bool Rounds::has_rows_for(ServerId process, const Link& link) const {
+  const bool follows = is_follower(process);
+  return !link.owed.empty() || std::ranges::any_of(vector_.entries(), [&](const auto& entry) {
+    return entry.source != process &&
+           (follows ? entry.editions.outline : entry.editions.news) > link.news_sent;
+  });
+}
+
+bool Rounds::may_send(ServerId process, Urgency urgency) {
+  return scheduler_.may_send({PacketScheduler::Errand::kRound, process.value}, urgency);
+}
+
+// For a packet that only saves time. If there is no room for it now, it is not sent at all.
+bool Rounds::may_send_aside(Urgency urgency) {
+  return scheduler_.may_send({PacketScheduler::Errand::kAside}, urgency);
 }
 
 // Pulses and answers to probes come from one thread, whose core a hypervisor may withhold. The
@@ -343,13 +375,15 @@ void Rounds::call_suspects() {
         std::exchange(called_[mate], report.sign.stamp) == report.sign.stamp) {
       continue;
     }
-    network_.signal(mate, encode_round(head(Kind::kCheck), {}));
+    if (may_send_aside(Urgency::kForVerdict))
+      network_.signal(mate, encode_round(head(Kind::kCheck), {}));
   }
 }
 
 void Rounds::call_condemned(ServerId process, bool by_connection) {
   Instant& called_at = condemned_called_at_.try_emplace(process, kLongAgo).first->second;
-  if (called_at > context_.now() - context_.pace.suspicion) return;
+  if (called_at > context_.now() - context_.pace.suspicion || !may_send_aside(Urgency::kFirst))
+    return;
   called_at = context_.now();
   send(process, head(Kind::kCheck), {}, by_connection);
 }
@@ -362,7 +396,9 @@ void Rounds::report_refutations() {
     const auto mates = context_.layout.servers_in(context_.layout.cell_of(suspicion.server));
     const bool is_by_mate = std::ranges::count(mates, suspicion.judge) > 0;
     for (const ServerId judge : is_by_mate ? mates : std::span(&suspicion.judge, 1)) {
-      if (judge != suspicion.server && !membership_.is_dead(judge)) send(judge, round, {}, false);
+      if (judge != suspicion.server && !membership_.is_dead(judge) &&
+          may_send_aside(Urgency::kForVerdict))
+        send(judge, round, {}, false);
     }
   }
 }
@@ -375,7 +411,8 @@ void Rounds::greet() {
   const std::array row{encode(own)};
   for (const CellId cell : std::exchange(to_greet_, {})) {
     for (const ServerId member : context_.layout.servers_in(cell)) {
-      if (membership_.health_of(member) == Health::kAlive && !links_.contains(member))
+      if (membership_.health_of(member) == Health::kAlive && !links_.contains(member) &&
+          may_send_aside(Urgency::kFirst))
         send(member, head(Kind::kGreeting), row, false);
     }
   }

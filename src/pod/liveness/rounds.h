@@ -27,13 +27,11 @@ class Rounds {
   using Mailer = std::function<void(ServerId cell_mate, ByteView message)>;
 
   Rounds(const Context& context, Membership& membership, Routes& routes, Network& network,
-         Prober& prober, Ring& ring, Mailer mailer);
+         PacketScheduler& scheduler, Prober& prober, Ring& ring, Mailer mailer);
 
   // Follows the layout.
   void rearrange();
   void beat() { has_beaten_ = true; }
-  // While it holds, all that is due goes out together, once in a timeout.
-  void note_congestion(bool is_congested) { is_congested_ = is_congested; }
   // Any bytes may have been decoded into it.
   void take(ServerId from, Round round);
   // To one that has asked this process about a group which another leads.
@@ -42,6 +40,8 @@ class Rounds {
   void note_finding() { has_finding_ = true; }
   // `leads`: its own cell. Returns when to call again.
   Instant advance(std::vector<Post> posts, bool leads);
+  // With how many other cells it exchanges the vector by its own choice.
+  uint32_t partners() const { return partner_count_; }
 
  private:
   using Edition = LivenessVector::Edition;
@@ -84,6 +84,9 @@ class Rounds {
   Instant call_roll();
   Instant tend_links();
   void tend(ServerId process, Link& link, bool has_turn);
+  bool has_rows_for(ServerId process, const Link& link) const;
+  bool may_send(ServerId process, PacketScheduler::Urgency urgency);
+  bool may_send_aside(PacketScheduler::Urgency urgency);
   void greet();
   Round head(Round::Kind kind) const;
   void send(ServerId process, Link& link, Round::Kind kind, bool with_all_rows);
@@ -93,6 +96,7 @@ class Rounds {
   Membership& membership_;
   Routes& routes_;
   Network& network_;
+  PacketScheduler& scheduler_;
   Prober& prober_;
   const Ring& ring_;
   const Mailer mailer_;
@@ -111,9 +115,8 @@ class Rounds {
   Instant last_round_to_followers_ = kLongAgo;
   Instant last_roll_call_ = kLongAgo;
   Instant last_greeting_ = kLongAgo;
-  Instant last_tended_ = kLongAgo;
   WallTime roll_called_for_;
-  bool is_congested_ = false;
+  uint32_t partner_count_ = 0;
   bool leads_ = false;
   bool has_beaten_ = false;
   bool has_finding_ = false;

@@ -111,14 +111,18 @@ LivenessVector::Outcome LivenessVector::take(CellRow row, ServerId from, bool ha
   const CellRow& known = entry.row;
   const auto order = std::pair(row.number(), row.judge) <=> std::pair(known.number(), known.judge);
   const bool is_outdated = order < 0 && hash_of(row, context_.pace, true) != entry.gist;
-  if (order == 0 || (order < 0 && !is_outdated)) return Outcome::kTaken;
+  // An outsider that hears nothing of a cell keeps renewing its own row, whose signs grow old.
+  const bool may_have_later_signs = order < 0 && known.judge == context_.self && !known.has_sight &&
+                                    context_.layout.cell_of(row.judge) == row.cell &&
+                                    row.cell != context_.home;
+  if (order == 0 || (order < 0 && !is_outdated && !may_have_later_signs)) return Outcome::kTaken;
 
   if (row.details.empty() && row.digest == known.digest) row.details = known.details;
   const bool is_whole = row.details.size() == row.members.size();
-  if (is_outdated) {
+  if (order < 0) {
     // Two judges may write at once, and the older row may have a verdict that the other lacks.
     if (is_whole && !context_.clock.is_future(time_of(row.time))) take_members(row, false);
-    return Outcome::kOutdated;
+    return is_outdated ? Outcome::kOutdated : Outcome::kTaken;
   }
   if (!is_whole) return Outcome::kLacksDetails;
 

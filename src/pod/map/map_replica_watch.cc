@@ -36,7 +36,7 @@ void MapReplicaWatch::beat(bool is_on_duty, const memory::HostInfo& own_memory) 
     heirs_ = Heirs::kWait;
   }
   // Hundreds may have begun a look while each took itself for the last.
-  if (is_congested_ && !is_on_duty) return;
+  if (is_blind_ && !is_on_duty) return;
   // A look and a wait may both be longer than a reconciler lasts, so each is seen through.
   if (is_on_duty || calling_since_ || !useless_since_.empty() || heirs_ != Heirs::kNone) {
     look();

@@ -21,8 +21,8 @@ class MapReplicaWatch {
 
   // `is_on_duty`: as the reconciler, or as its stand-in.
   void beat(bool is_on_duty, const memory::HostInfo& own_memory);
-  // While it holds, only a process that is on duty looks.
-  void note_congestion(bool is_congested) { is_congested_ = is_congested; }
+  // While this process cannot read its board and its asks have to wait, it looks only on duty.
+  void note_blindness(bool is_blind) { is_blind_ = is_blind; }
 
   // By the last pre-vote. Empty unless this process is on duty.
   std::optional<MapStatus> status() const { return is_on_duty_ ? status_ : std::nullopt; }
@@ -47,7 +47,7 @@ class MapReplicaWatch {
   const Context& context_;
   MapLog& log_;
   bool is_on_duty_ = false;
-  bool is_congested_ = false;
+  bool is_blind_ = false;
   // In a new pod no wait can have begun, and the servers are given time to start.
   bool has_seen_all_well_ = context_.current_epoch() == Epoch(0);
   Instant pre_vote_at_ =

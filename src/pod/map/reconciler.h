@@ -32,7 +32,7 @@ class Reconciler {
   void cancel(CallId id);
   void take(ServerId from, const DaemonHearing& hearing);
   void beat(bool leads_cell, const memory::HostInfo& own_memory);
-  void note_congestion(bool is_congested) { map_replica_watch_.note_congestion(is_congested); }
+  void note_blindness(bool is_blind) { map_replica_watch_.note_blindness(is_blind); }
   std::optional<MapStatus> map_status() const;  // Empty unless this process is the reconciler.
   StandIn& stand_in() { return stand_in_; }
 
