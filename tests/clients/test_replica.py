@@ -7,11 +7,14 @@ import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from types import SimpleNamespace
 
 import grpc
 import pytest
 import tenure
 from local_pod import PATIENCE_S, eventually
+from local_pod import tenure as tenure_command
+from program import Program
 
 SHARDS = range(6)
 
@@ -70,7 +73,7 @@ class Daemons:
         self.expected = {shard: [] for shard in SHARDS}
         self.post = ThreadPoolExecutor(1)
 
-    def start(self, server):
+    def start(self, server, others=()):
         def deliver(to, message):
             if receiver := self.running.get(to):
                 receiver[0].receive(server, message)
@@ -78,8 +81,8 @@ class Daemons:
         def send(to, message):
             self.post.submit(deliver, to, message)
 
-        # It is told only of its own process, and must learn of the others before that dies.
-        options = {"library": self.library, "other_addresses": []}
+        # Unless it is given others, it must learn of them before its own process dies.
+        options = {"library": self.library, "other_addresses": others}
         store = Lists(self.disks[server])
         replica = tenure.Replica.for_dir(self.pod.dir, server, store, send, **options)
         thread = threading.Thread(target=replica.run)
@@ -168,6 +171,31 @@ def test_shards_whose_members_have_no_process_get_interim_primaries(daemons):
     daemons.use_every_shard()
     with tenure.Client.for_dir(daemons.pod.dir) as client:
         assert all(0 not in members for members in client.candidates(SHARDS))
+
+
+def test_daemons_that_start_without_their_processes_claim_shards_through_others_over_tls(
+    installed, tmp_path
+):
+    shape = "--servers=5", "--racks=5", f"--shards={len(SHARDS)}", "--durability=memory"
+    tenure_command("up", "--dir", tmp_path, "--detach", "--tls", *shape)
+    pod = SimpleNamespace(dir=tmp_path, json=json.loads((tmp_path / "pod.json").read_text()))
+    daemons = Daemons(pod, installed / "lib/libtenure-replica.so")
+    try:
+        tenure_command("shards", "--dir", tmp_path, f"0-{SHARDS[-1]}=0,1,2")
+        homes, others = pod.json["servers"][:3], [one["grpc"] for one in pod.json["servers"]]
+        # The pod takes no claim of a shard that has never had a daemon.
+        for server in daemons.disks:
+            daemons.start(server)
+        daemons.use_every_shard()
+        daemons.stop_all()
+        for home in homes:
+            Program(home["process"], None).kill()
+        for server in daemons.disks:
+            daemons.start(server, others)
+        daemons.use_every_shard()
+    finally:
+        daemons.stop_all()
+        tenure_command("down", "--dir", tmp_path)
 
 
 def test_a_restored_pod_goes_on_from_the_newest_copies_with_no_operator(daemons, restore, tmp_path):
