@@ -209,11 +209,22 @@ struct Reloader {
         continue;
       }
       take(*std::move(fresh));
-      const Result<> sound = load_config(config.file).and_then(check);
+      const Result<> sound = load_config(config.file).and_then([&](const Config& on_disk) {
+        return check(on_disk).map([&] { compare_with(on_disk); });
+      });
       keys.reload_failed = !sound;
       if (!sound) spdlog::error("event=check_failed detail={:?}", sound.error());
       spdlog::info("event=reloaded");
     }
+  }
+
+  void compare_with(const Config& on_disk) const {
+    std::vector<std::string> names = settings_not_in_force(config, on_disk);
+    if (!names.empty()) {
+      spdlog::warn("event=settings_not_in_force names={} detail=\"restart both daemons\"",
+                   fmt::join(names, ","));
+    }
+    keys.note_settings_not_in_force(std::move(names));
   }
 
   void take(Keys fresh) const {

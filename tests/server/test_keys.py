@@ -161,6 +161,21 @@ def test_a_pod_key_that_is_not_in_use_is_named_and_not_passed_on(machines, tmp_p
     assert "pod_key" in added.stderr
 
 
+def test_a_reload_names_each_setting_that_is_not_in_force_until_a_restart(machines):
+    machine = machines[0]
+    machine.edit("pod.toml", "min_copies = .*", "min_copies = 1")
+    machine.edit("server.toml", "^pod = ", 'daemon_hosts = ["127.0.0.99"]\npod = ')
+    assert machine.reload() == "event=reloaded" and machine.events("settings_not_in_force")
+    await_findings(machines, "server 0: edits of min_copies, daemon_hosts are not in force")
+    machine.edit("pod.toml", "min_copies = .*", "min_copies = 2")
+    machine.reload()
+    await_findings(machines, "server 0: edits of daemon_hosts are not in force")
+    machine.process.terminate()
+    machine.process.wait()
+    machine.process = machine.start("server")
+    await_findings(machines)
+
+
 def sign_anew(machines, machine, days):
     (machine.dir / "names").write_text(f"subjectAltName=IP:127.0.0.{2 + machines.index(machine)}")
     for command in (

@@ -57,6 +57,8 @@ struct KeySurvey {
       if (unwritable.empty()) why_unwritable = reply->process_dir_trouble();
       unwritable.push_back(server);
     }
+    if (!reply->settings_not_in_force().empty())
+      edited[fmt::format("{}", fmt::join(reply->settings_not_in_force(), ", "))].push_back(server);
     if (reply->pod_key_waits()) rekeyed.push_back(server);
     const std::chrono::sys_seconds end{std::chrono::seconds(reply->certificate_expiry_unix_s())};
     const auto now = std::chrono::floor<std::chrono::seconds>(wall_now());
@@ -103,6 +105,11 @@ struct KeySurvey {
            "Give every server the same pod.toml, and restart those that had another, one at a "
            "time: see docs/deploy.md.");
     }
+    for (const auto& [names, servers] : edited) {
+      warn(servers,
+           fmt::format("edits of {} are not in force, since a reload takes only keys", names),
+           "Restart both daemons, one server at a time. Or undo the edits, and reload.");
+    }
     warn(stale, "its last reload failed, so it may have old keys, and may not start again",
          "`tenure-server --check` there names the file. Mend it, and reload.");
     warn(unwritable, fmt::format("it cannot write its process_dir ({})", why_unwritable),
@@ -119,7 +126,7 @@ struct KeySurvey {
   std::vector<uint32_t> shut, refusing, stale, unwritable, rekeyed, expiring;
   std::set<std::string> dismissed;
   std::string why_shut, why_unwritable;  // The first of each.
-  std::map<std::string, std::vector<uint32_t>> by_digest, turned_away;
+  std::map<std::string, std::vector<uint32_t>> by_digest, turned_away, edited;
   std::map<Settings, std::vector<uint32_t>> by_settings;
 };
 

@@ -162,6 +162,16 @@ std::shared_ptr<const Keys> CurrentKeys::get() const {
   return keys_;
 }
 
+std::vector<std::string> CurrentKeys::settings_not_in_force() const {
+  const std::lock_guard lock(mutex_);
+  return settings_not_in_force_;
+}
+
+void CurrentKeys::note_settings_not_in_force(std::vector<std::string> names) {
+  const std::lock_guard lock(mutex_);
+  settings_not_in_force_ = std::move(names);
+}
+
 void CurrentKeys::set(Keys keys) {
   auto fresh = std::make_shared<const Keys>(std::move(keys));
   const std::lock_guard lock(mutex_);

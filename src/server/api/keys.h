@@ -49,9 +49,13 @@ class CurrentKeys {
 
   // The last reload found a file unsound. If that was a file of keys, these are older than it.
   std::atomic<bool> reload_failed = false;
+  // By the last reload that found the files sound.
+  std::vector<std::string> settings_not_in_force() const;
+  void note_settings_not_in_force(std::vector<std::string> names);
 
  private:
   mutable std::mutex mutex_;
+  std::vector<std::string> settings_not_in_force_;
   std::shared_ptr<const Keys> keys_;
 };
 

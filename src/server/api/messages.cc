@@ -279,6 +279,8 @@ v1::PingResponse ping_response(const v1::PingRequest& request, const pod::Readin
     fill(*out.mutable_resigned(), readiness.unserved.resigned);
     out.set_dismissed(last_dismissal(backend.config.server));
     out.set_turned_away(just_turned_away(backend.config.server));
+    for (std::string& name : backend.keys.settings_not_in_force())
+      out.add_settings_not_in_force(std::move(name));
     out.set_pod_key_waits(keys->pod_key_waits);
     if (keys->expiry) out.set_certificate_expiry_unix_s(keys->expiry->time_since_epoch().count());
     const auto settings = backend.config.pod.settings();

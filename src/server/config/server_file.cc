@@ -65,6 +65,26 @@ Path newest_map_of(const Config& config) {
 
 }  // namespace
 
+std::vector<std::string> settings_not_in_force(const Config& running, const Config& on_disk) {
+  std::vector<std::string> names;
+  const auto in_force = running.pod.settings();
+  for (const auto& [name, value] : on_disk.pod.settings()) {
+    if (in_force.at(name) != value) names.push_back(name);
+  }
+  const auto compare = [&](const char* name, auto field) {
+    if (running.server.*field != on_disk.server.*field) names.emplace_back(name);
+  };
+  compare("cell", &ServerFile::cell);
+  compare("listen", &ServerFile::listen);
+  compare("allow_plaintext", &ServerFile::allow_plaintext);
+  compare("daemon_hosts", &ServerFile::daemon_hosts);
+  compare("memory_dir", &ServerFile::memory_dir);
+  compare("archive_dir", &ServerFile::archive_dir);
+  compare("archive_keep_mib", &ServerFile::archive_keep_mib);
+  compare("process_dir", &ServerFile::process_dir);
+  return names;
+}
+
 Path lasting_name_of_map(PodId pod, ServerId id, uint64_t version) {
   return fmt::format("{}.{}", stem_of_lasting_maps(pod, id), version);
 }

@@ -78,6 +78,10 @@ struct Config {
   Address listen_address() const;
 };
 
+// The keys of pod.toml and server.toml that differ, of those which only a start of the daemons
+// reads.
+std::vector<std::string> settings_not_in_force(const Config& running, const Config& on_disk);
+
 // A new machine's folder has its map under this name too, which no earlier folder of that server
 // can overwrite.
 Path lasting_name_of_map(PodId pod, ServerId id, uint64_t version);
