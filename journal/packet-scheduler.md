@@ -15,6 +15,12 @@ These are single runs on a machine of 32 cores that other work kept busy. At 96 
 | 48 servers, cap 2,100, before | Not within 8 s | | | 1,418 in an earlier run |
 | The same, with the scheduler's first rates | 2.3 s | 1.9 s | 0 | 651 |
 | 96 servers, cap 900, with those | 3.5 s | 3.3 s | 0 | 250 |
+| **48 servers, cap 2,100, as built** | 2.8 s | 1.1 s | 0 | 642 |
+| **96 servers, cap 900, as built** | 1.8 s | 1.6 s | 0 | 245 |
+| 48 servers at a third of the pace, cap 700, as `make test` runs it: before | Not within 30 s | Not within 30 s | 0 | |
+| The same, as built | 2.7 s | 2.3 s | 0 | 254 |
+
+No shard moved in any run that recovered. We did not time the scheduler, the fewer pulses and the dials apart. A draft also ran on [250 VMs](thousand-on-machines.md).
 
 ## The rates
 
@@ -51,3 +57,11 @@ The simulator ran 128 servers with a timeout of 56 ms, an outage of a second, an
 - **Dials take turns in the fabric.** The pulse thread dials too, and the scheduler belongs to the main loop.
 - **A long silence is still probed once in 8 beats.** The scheduler would allow more, and a crowded machine would pay for that.
 - **Not under the scheduler:** questions about watermarks, clients' requests and subscriptions, and the logs' own operations.
+
+## What is still open
+
+**Fixed rates need a fixed amount of room.** With the default timeout, 128 simulated servers and room for twice their new calm traffic, which is 9.6 packets in a beat, a late draft still lost 14% of its packets after 5 s.
+With the 8% to spare of `DISABLED_CongestedNetwork` it sent three times what fits, and gave wrong verdicts. So [the known issue](bugs/large-pod-keeps-its-network-congested.md) stays, for networks that narrow.
+The next step would be rates that shrink with the measured loss. The second share of a leader that loses no pulses is a beginning of that.
+
+The manual's limit of 40 packets in a beat is no proof. The simulator's worst second had 33, at a loss of 10%.
