@@ -54,3 +54,8 @@ The mended builds have a draft of the scheduler for background packets, and lack
 
 The bench's own figure for the failover of 501 was 5.2 s in both runs, which is until the victims were back. The daemons had all their gains after 1.2 and 1.1 s.
 The bench waits for every shard with a live home, and the only live home of 226 and 304 shards had not been put back in their sets since earlier deaths.
+
+## A second pod, with two cores for each server
+
+Those VMs lost half a core for each that they used, so the first question is still open. [The manual](../docs/deploy.md#choosing-machines) asks for two cores a server, which is 250 VMs of 8 cores.
+Their hosts should then hold half as many of our servers. **Do the stalls meet their targets there, and does the finished scheduler start and recover as its draft did?**
