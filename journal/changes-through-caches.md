@@ -43,7 +43,17 @@ when 25 of 48 servers died, the daemons had their gains after 240 ms and were wr
 
 ## What it gained
 
-Each row is one run of 192 servers on 48 VMs of 4 cores, and each had other VMs. We did not time the changes apart, and the last two rows also have a draft of the scheduler for background packets. So only the end of the collapse is shown.
+On one machine of 32 cores we ran `thousand-writable` for 8 s, with a rack away for 2 s, in turn with 986c7950. Neither build had the scheduler. The failover is no faster, and **the return no longer collapses.**
+
+| Seed | Writable, ms: before, after | Sets full after the return, s | Longest stall, s | Missed epochs | Stolen, s |
+|---|---|---|---|---|---|
+| 5421 | No report in 48 s, 680 | 3.7 after | 0.7 after | 9 after | 99, 5.9 |
+| 5422 | 673, 657 | 19.8, 3.3 | 16.8, 1.6 | 20, 5 | 5.4, 2.2 |
+| 5423 | 626, 546 | 18.9, 2.8 | 12.2, 1.5 | 19, 2 | 3.5, 0.2 |
+
+The target is 360 ms. We did not trace the stalls of 1.5 s. On separate machines, [the caches of the slices are now the busiest processes](thousand-on-machines.md#the-caches-of-the-slices).
+
+Each row below is one run of 192 servers on 48 VMs of 4 cores, and each had other VMs. We did not time the changes apart, and the last two rows also have a draft of the scheduler for background packets. So only the end of the collapse is shown.
 
 | Build | Missed epochs | Most mail in a second |
 |---|---|---|

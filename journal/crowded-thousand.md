@@ -114,5 +114,5 @@ So the default timeout stays at 260 ms. **A timeout above the epoch's length nee
 - **A rack's death wakes all 960 survivors about eight times.** Each failover, each seal and each round of deaths is a response to the daemon.
 - **A restart still keeps 30 cores busy.** Each new process asks 71 others for watermarks, and the news of returns wakes every daemon about 18 times a second.
 - **Changes of sets go straight from each process to every leader.** With `keep_sets`, one daemon that was wrongly found late during the start made all others ask all 48 leaders. The answers were late, so each probed each leader at every beat: 100,000 probes a second.
-  The pod never recovered, in three starts of five. Two later starts, with the longer grace for daemons, succeeded. The feedback itself is not mended, and such changes should go through the caches.
+  The pod never recovered, in three starts of five. Two later starts, with the longer grace for daemons, succeeded. The feedback itself is not mended, and such changes should go through the caches. [They now do](changes-through-caches.md).
 - **A start on a fresh virtual machine can fail.** Three pods gave no report within a minute, while the host withheld 97 to 352 s. Two of them were of f21abc77, which takes 24 GB for 1,000 servers where the build before it took 11.
