@@ -77,6 +77,7 @@ In both pods of 250 VMs, the VM that sent the most was nearly always one of the 
 In the second pod, the servers of one such VM had 112 wrong verdicts outside the faults, counting each judge, while its host took up to five of its cores. Each brings failovers and sets to grow. So **passing all changes through four processes has moved the overload there.**
 
 The run with 11 slices had at most 66,000 after a rack's return, and 123,000 after that of 501. It is one run, on chosen VMs and with `min_copies = 1`.
+On that evidence a slice now has at most 12 cells, which gives 1,000 servers those 11 slices. A pod whose servers share their cores keeps 4, [which cost it fewer steps](crowded-thousand.md#what-each-change-gained). **No pod has run on separate machines since.**
 
 What to try next:
 

@@ -11,11 +11,16 @@ constexpr uint32_t kMostAvoided = 2;
 // Every slice costs every cell a connection, and two messages in each epoch. But the pages of a
 // mass failover must not all pass through one process.
 constexpr uint32_t kGroupsInSlice = 12;
+// On a machine of its own, a cache's limit is the packets that it can send. Where servers share
+// their cores, each further cache only adds steps. See journal/thousand-on-machines.md.
+constexpr uint32_t kMostCellsInSlice = 12;
 
-uint32_t cells_in_slice(const Layout& layout) {
+uint32_t cells_in_slice(const Context& context) {
+  const Layout& layout = context.layout;
   const auto least = static_cast<uint32_t>(std::ceil(std::sqrt(layout.cells())));
   const uint32_t slices = (layout.groups() + kGroupsInSlice - 1) / kGroupsInSlice;
-  return std::max(least, (layout.cells() + slices - 1) / slices);
+  const uint32_t cells = (layout.cells() + slices - 1) / slices;
+  return std::max(least, context.pace.crowding > 0ns ? cells : std::min(cells, kMostCellsInSlice));
 }
 
 }  // namespace
@@ -30,7 +35,7 @@ void Subscriptions::add(const Channel& channel, bool by_slice, Topic topic, cons
   };
   if (!by_slice) return add_to(std::nullopt, groups);
   const Layout& layout = context_.layout;
-  const uint32_t cells = cells_in_slice(layout);
+  const uint32_t cells = cells_in_slice(context_);
   std::vector<GroupSet> shares(cells);
   for (const GroupId group : groups.list()) shares[layout.cell_of(group).value / cells].add(group);
   for (uint32_t slice = 0; slice < shares.size(); ++slice) {
@@ -59,7 +64,7 @@ std::optional<Hops> Subscriptions::hops_to(ServerId leader, GroupId group) const
   const Layout& layout = context_.layout;
   const ServerId self = context_.self;
   ServerId first = fanout_cache_of_cell();
-  ServerId last = fanout_cache_of_slice(layout.cell_of(group).value / cells_in_slice(layout));
+  ServerId last = fanout_cache_of_slice(layout.cell_of(group).value / cells_in_slice(context_));
   if (leader == self || leader == first || last == self) return std::nullopt;
   if (last == leader) last = first;
   if (first == self) first = last;
@@ -191,7 +196,7 @@ ServerId Subscriptions::fanout_cache_of_cell() const {
 // by the time that the failovers come.
 ServerId Subscriptions::fanout_cache_of_slice(uint32_t slice) const {
   const Layout& layout = context_.layout;
-  const uint32_t end = std::min((slice + 1) * cells_in_slice(layout), layout.cells());
+  const uint32_t end = std::min((slice + 1) * cells_in_slice(context_), layout.cells());
   uint32_t avoided = 0;
   for (uint32_t back = 1; back <= layout.cells(); ++back) {
     const CellId cell((end + layout.cells() - back) % layout.cells());

@@ -21,7 +21,7 @@ inline Duration linger(const Context& context) {
 // A message is most likely to be lost on a new connection. So a cache that has not been heard of
 // lately is asked for a receipt, and the subscription is repeated after a beat without one.
 //
-// The cells fall into slices of about a dozen groups, but no more slices than there are cells in
+// The cells fall into slices of a dozen groups at most, but no more slices than there are cells in
 // each. Any process can act as any cache, so if two choose differently it costs only work. A cell's
 // cache is its leader, and a slice's is its last live process that is not a leader. One that is
 // alive but does not answer is avoided until it does. The last resort is this process itself.
