@@ -32,6 +32,10 @@ All ran on one idle AMD EPYC VM with 32 vCPUs, old and new in turn, with the see
 
 In the second row the daemons knew of all their new shards after 90 to 94 ms, so the library and the daemons' own work take about 33 ms of the 124.
 
+A later turn compared the second row's library with one that also lets members catch up, and puts off the drops that help no call. The host stole 1 to 19 s in each half second, and 3 of the 18 runs did not end within their 20 s, so **it shows no time that can be trusted.**
+The newer library took 177, 418 and 226 ms with `min_copies = 1`, 164 and 370 with 2, and 421 and 283 with `--production`. The older took 731 and 294; 1,404, 2,255 and 260; and 889, 279 and 377.
+In no run of the newer did a shard wait for a record of its own. In the older, the 1 and 70 shards that did so with `min_copies = 2` were the ones that took over a second. Why two records and a fill took that long was not found.
+
 ## The bottleneck
 
 The first guess was members that differ, since those cost two records and a fill. But at 96,000 writes a second, only a handful of shards have a write that has reached one copy and not the other.

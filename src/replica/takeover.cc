@@ -80,13 +80,11 @@ bool is_a_disk_missing(const Context& context, const Tenure& tenure) {
   if (planted(Bug::kBlankDiskIsAnAnswer)) return false;
   const bool compares_all = compares_all_servers(tenure);
   const Stamp newest = stamp_of(set, *newest_copy(tenure, {}, !compares_all));
-  const bool counts_homes =
-      context.options.waits_for_every_disk ? compares_all : set.is_in_doubt && compares_all;
   size_t blank = 0;
   size_t recent = 0;
   for (const Follower& follower : tenure.followers) {
     const Stamp stamp = stamp_of(set, follower);
-    const bool counts = is_member(follower) || (counts_homes && has(set.homes, follower.server));
+    const bool counts = is_member(follower) || (set.is_in_doubt && has(set.homes, follower.server));
     if (counts && follower.has_answered() && stamp.is_blank()) ++blank;
     if (stamp.token == newest.token && stamp.version == newest.version) ++recent;
   }

@@ -288,16 +288,18 @@ TEST(ReplicaWithoutAProcess, TheLastPrimaryHearsOfTheEndOfEachTenureThoughItsStr
 
 // After a power cut two members never return, and their removal gives the shard two new homes.
 TEST(ReplicaFailover, NewHomesDoNotPassForLostDisks) {
-  Stage stage({kA, kB});
-  stage.write(kA);
-  stage.crash(kB);
-  stage.restart(kA);
-  stage.in_service = {kA, kC, kD};
-  stage.row().set.homes = {kA, kC, kD};
-  stage.shrink({kA});
-  stage.give_to(kA);
-  EXPECT_TRUE(stage.write(kA));
-  EXPECT_EQ(stage.read(kA), stage.acknowledged);
+  for (const bool is_strict : {false, true}) {
+    Stage stage({kA, kB}, {.waits_for_every_disk = is_strict});
+    stage.write(kA);
+    stage.crash(kB);
+    stage.restart(kA);
+    stage.in_service = {kA, kC, kD};
+    stage.row().set.homes = {kA, kC, kD};
+    stage.shrink({kA});
+    stage.give_to(kA);
+    EXPECT_TRUE(stage.write(kA));
+    EXPECT_EQ(stage.read(kA), stage.acknowledged);
+  }
 }
 
 TEST(ReplicaInDoubt, ALastPrimaryThatIsDrainedProposesAnotherMember) {

@@ -237,6 +237,7 @@ bool a_set_that_was_read_gets_into_no_stamp() {
   Stage stage({kA, kB}, kOneCopyWillDo);
   stage.tell(kA, Event::Kind::kLostAll);
   stage[kB].is_paused = true;
+  stage[kB].gets_lookups = false;  // Only A is to read the later set.
   stage.cut(kA, kB);
   stage.give_to(kB);
   stage.shrink({kA});
@@ -246,6 +247,7 @@ bool a_set_that_was_read_gets_into_no_stamp() {
   stage.heal();
   stage[kB].is_paused = false;
   TENURE_CHECK(stage.write(kB));
+  stage[kB].gets_lookups = true;
   stage.restart(kA, snapshot);
   return has_every_write(stage, give_to_a_member(stage));
 }

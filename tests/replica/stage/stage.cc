@@ -205,7 +205,7 @@ void Stage::act_as_pod(ServerId server, const Output& output) {
     if (!row(nomination.shard).primary && !has(drained, nomination.primary))
       give_to(nomination.primary, nomination.shard);
   }
-  if (output.lookup.shards.empty()) return;
+  if (output.lookup.shards.empty() || !daemon.gets_lookups) return;
   LookupAnswer answer{output.lookup.id};
   ++epoch_;
   for (const uint32_t shard : output.lookup.shards)

@@ -31,6 +31,7 @@ class Stage {
     bool is_paused = false;
     bool is_deaf = false;  // Its news waits.
     bool has_process = true;
+    bool gets_lookups = true;
     bool has_hung_disk = false;
     Notice notice;
     size_t messages = 0;  // These four count what it has sent.
