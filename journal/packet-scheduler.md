@@ -22,6 +22,17 @@ These are single runs on a machine of 32 cores that other work kept busy. At 96 
 
 No shard moved in any run that recovered. We did not time the scheduler, the fewer pulses and the dials apart. A draft also ran on [250 VMs](thousand-on-machines.md).
 
+## Failovers
+
+The slowest failover of each run in milliseconds, at a timeout of 56. Old and new took turns on a quiet machine of 32 cores, with runs of 10 s and seeds 7100 to 7102. The host stole at most 1.3 s of a run.
+The new build also had the first passing of daemons' changes through the caches. No run had a violation, a missed epoch or a needless failover.
+
+| Scenario | Before | After |
+|---|---|---|
+| `majority-dies` | 80, 65, 78 | 64, 66, 63 |
+| `lone-survivor` | 86, 84, 79 | 92, 81, 76 |
+| `crash` | 29, 33, 33 | 30, 37, 29 |
+
 ## The rates
 
 The simulator ran 128 servers with a timeout of 56 ms, an outage of a second, and room for twice the calm traffic, which is 13.8 packets for each server in a beat.
