@@ -73,7 +73,7 @@ Two of about 1,300 seeds of the kind `homes` failed for reasons that lie outside
 - **Seed 203: a shard resumed with its last set, at a version that was two too low.** The product was right, and the oracle wrong. One early record had rotted on both disks that had it, so the recovery rightly skipped two records of copies out of sync beyond that hole.
   The record of the last set lay in no log, but only in buffers which showed that it had won, and the recovery took it from there. The oracle looked only in logs, and so took it for lost. It now allows for both fates of such a record, and for no other.
   No write can be lost by a low version: the set is in doubt, and no stamp from before the loss counts for its version. We had guessed that the recovery passed over a member, and it had read them all.
-- **Seed 229, before resigning was added: a removal was never answered,** in a pod with `keepalive`. Our guess is that its roll call waited for the daemon of a server that was drained meanwhile, which it no longer asks. No other kind has both daemons that fail and changes of servers. That wait was there, and [is mended](moving-copies.md#a-roll-call-that-never-ended).
+- **Seed 229, before resigning was added: a removal was never answered,** in a pod with `keepalive`. Our guess is that its roll call waited for the daemon of a server that was drained meanwhile, which it no longer asks. No other kind has both daemons that fail and changes of servers. The code had such a wait, and it [is mended](moving-copies.md#a-roll-call-that-never-ended).
 
 A later sweep of d707dc37 ran 4,000 new seeds of `homes`, 2,500 each of `excusals` and `rollbacks`, and 2,000 each of `replicas` and `forks`. Eight failed.
 

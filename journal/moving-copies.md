@@ -32,6 +32,22 @@ and a pod that an earlier release left with removed servers in its sets. A pod t
 
 The price of the last choice is that a rebalance stops when its command does. It keeps no state, so a repeat goes on.
 
+## A recovery to a set of removed servers
+
+A recovery or a restore can bring back a set whose members have all been removed since. The copies are then on servers that only the lost records named, and no member is left to be primary and compare them.
+The leader first gave such a shard new homes. A tester took those for the place of the data, reset the set to one, and the blank copy overwrote the good ones. It now gets none until it is reset.
+The shard still waits for an operator, who must find the newest copy. A better answer would let any server be proposed for it, since the replica library compares all servers after a loss.
+
+## A new id for a blank machine: not landed
+
+[A patch](alternatives/new-id-on-replace.patch) on d7ca2770 gives a blank machine a new id that takes over its predecessor's place and homes, and deletes the dating of requests against replacements. Its own section of this page gives the design.
+
+**It loses data as it stands.** After `server replace --force` the leader resets a set that had only the old server to the blank successor. That makes the set new, so the replica library begins empty, and overwrites former members whose disks still had every write.
+The simulator's oracle had been taught to allow that reset, and a tester on a real pod found it. The pod must never reset a set by itself: delete `heir_of_last_copy`, and leave the set to an operator, as a removal does.
+
+Also open: `SuccessorsThatHaveYetToStartLeaveEveryLogAMajority` fails, since the pod refuses a second replacement that the test expects to pass. Eight tests on real pods failed while `pod.json` did not mark the old server as removed, and the patch's mend for that has not run.
+Nor have `tests/promise-check`, `tests/stored` and the tests of upgrades. 900 seeds of `homes` ran, and one failed on an oracle that the patch has since changed.
+
 ## Homes that come back to back
 
 Every change of homes takes a map for its ticket, and every step of a removal needed a map that stayed as it was seen. On slow disks a stream of homes therefore held a removal up for good.
@@ -41,3 +57,10 @@ The first remedy had made every sixteenth change wait. Now the map records which
 
 With `keepalive`, a change of servers waits for the next call of every storage daemon whose copies it counts on. It does not ask the daemons of drained servers. But it went on waiting for one that it had asked before that server was drained,
 for up to a minute, since the daemon was on time and could now never be heard. That needs a daemon which hangs during the first look and is back for the second, and a drain in between. `RollCalls` sets that scene, and a drained server now leaves the roll.
+
+`RollCalls` was written with the mend, and has not been run without it. Before these rules, a removal never ended in seeds 51, 104993 and 105903 of `homes`, and in seed 595 a shard stayed with a server that had left its set.
+None was traced to its cause. They pass now, but a change of the code shifts every seed, so that proves little.
+
+## What is not measured
+
+The time that a rack of the default pod takes to retire, and whether an epoch is missed meanwhile. The largest real pod that has retired one had 12 servers and 24 shards.

@@ -194,6 +194,23 @@ TEST_F(CopyMoverTest, ARemovedServerLeavesEverySetThatHasAnotherAndEndsNoDoubt) 
   }
 }
 
+TEST_F(CopyMoverTest, AShardInDoubtWithNoMemberLeftGetsNoHomesUntilItIsReset) {
+  const uint32_t index = index_with(kLeaver);
+  const ServerList before = table.homes_of(index);
+  tuning.max_fills = 1000;
+  table.apply(ownership::Change(std::vector<ownership::NewSet>{{index, {kLeaver}}}));
+  write_off(layout, kGroup, table, Epoch(5));
+  stand_rack(Standing::kRemoved);
+  run_epochs(20);
+  EXPECT_EQ(table.homes_of(index), before);
+
+  ServerId found;
+  while (std::ranges::count(before, found) > 0) ++found;
+  table.apply(ownership::Change(ownership::OperatorSets{.resets = {{index, found}}}));
+  run_epochs(20);
+  EXPECT_THAT(table.homes_of(index), testing::AllOf(Contains(found), Not(Contains(kLeaver))));
+}
+
 TEST_F(CopyMoverTest, ShardsThatAreAddedLaterAreBornWithAllTheirCopies) {
   retire_rack();
   stand_rack(Standing::kRemoved);

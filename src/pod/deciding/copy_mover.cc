@@ -77,11 +77,13 @@ void CopyMover::look_at(uint32_t index, Pass& pass) const {
     ++pass.fills[home.value];
     unfilled_home = home;
   }
+  const size_t going = std::ranges::count_if(set, goes);
   if (std::ranges::any_of(homes, goes)) {
     ++pass.moves.homes_to_replace;
-    if (pass.homeless.size() < kMostHomesInPass) pass.homeless.push_back(index);
+    // Lost records may have moved its copies anywhere, and new homes would pass for their place.
+    const bool is_astray = going == set.size() && table_.is_in_doubt(index);
+    if (!is_astray && pass.homeless.size() < kMostHomesInPass) pass.homeless.push_back(index);
   }
-  const size_t going = std::ranges::count_if(set, goes);
   if (going > 0 && removed_member_of(index)) {
     ++pass.moves.sets_with_removed;
     if (pass.with_removed.size() < kMostEvictionsInPass) pass.with_removed.push_back(index);
