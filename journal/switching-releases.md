@@ -25,7 +25,7 @@ Running two releases side by side had caused 13 bugs. But Tenure survives the si
 | | **Beside the ballot: both must not fall** | A host only refuses more, so the proof of a takeover stands as it is |
 | What the key holds | The protocol | It could never fall, so there would be no way back |
 | | A count of switches | A process would need the map to know what the count means, and an old release may be unable to read that map |
-| | **The count, above the protocol** | A key says by itself which release the pod runs |
+| | **The format, the count and the protocol** | A key says by itself which release the pod runs |
 | How the new program starts | The old one exits, and its unit starts the new | The unit waits 1 s, which is five epochs. A local pod has no unit |
 | | **The process replaces its program** | It keeps its pid, and hands the generation on in its environment |
 | When the old ones leave | Each as it gets the map | The first would leave before it had passed the map on |
@@ -39,7 +39,8 @@ Running two releases side by side had caused 13 bugs. But Tenure survives the si
 
 A host still stores a key as 16 bytes. The generation lies in the offset of that change, which was always 0, so old disks read as generation 0.
 
-The map does not note the newest format. Formats never fall, so the running release's is the highest that has been written.
+**A wrong guess:** that the way back could always be a switch. A separate review installed a release that passed the check and died as it ran. Nothing could decide the switch back, in the very case that going back is for.
+So `--take-back` lets a waiting process begin a generation by itself, and the generation came to hold the format, by which that process knows that it can read the logs.
 
 ## The test
 
@@ -47,3 +48,17 @@ An earlier entry says that a test between two builds of the same sources proves 
 `server/config/release.cc` is compiled twice more, and linked with the same objects. That cannot show that a real later release reads this one's records, which is what `tests/stored` and `tenure upgrade --check` are for.
 
 A switch with a new key in `secrets.toml` would have shut every process out of its memories, since the hosts keep the old key. The check now refuses that.
+
+Of the first 3,280 storms, 20 failed, none of them on safety. In 19 the checks were at fault: they asked a dead process for ever, took a pod for at rest just before its switch, or wanted a map whose only copies lay on memories that stayed dead.
+In the next 3,500, two failed long after their switches were over, and are not explained: a daemon's resignation never reached its process, and a recovery resumed a created shard with a set that the oracle did not know.
+
+## Figures
+
+All are of a machine that was busy with other work, with TLS, TCP and synced disks.
+
+| Pod | Load | Outcome of a switch there and back |
+|---|---|---|
+| 8 servers, 20,000 shards, by `tools/time-upgrade` | Stand-in daemons, and the bench's reads | Each command took under 3 s. No shard moved. The bench saw no missed epoch, and a watcher heard epochs at most 501 and 297 ms apart |
+| 8 servers, 250,000 shards | The block device as it was before the replica library, with 16 volumes at 100 writes a second each | The longest writes took 26 and 38 ms. None was lost, and no volume moved |
+
+Six tries with 48 servers gave no figure: most of that machine's cores were stolen, and five failed before any switch, while the last ran out of time.

@@ -100,7 +100,10 @@ Result<std::string> check(Changing& changing, const Running& pod) {
 
 Result<> decide_switch(Changing& changing, uint64_t length_ms) {
   if (auto announced = restart_command::announce(changing, length_ms); !announced)
-    return tl::unexpected(announced.error());
+    return fail(
+        "no switch was decided, since not every group took the restart that comes before "
+        "it ({}). See `tenure doctor`, and then run this again",
+        announced.error());
   v1::ChangeRequest request;
   request.mutable_upgrade()->set_protocol(this_release().protocol);
   request.mutable_upgrade()->set_restart_ms(length_ms);
@@ -144,9 +147,19 @@ Result<std::string> finish(Changing& changing) {
 }
 
 Result<std::string> run(Changing& changing, const Flags& flags) {
-  const Result<Running> pod = look_at_pod(changing);
-  if (!pod) return tl::unexpected(pod.error());
   const uint16_t own = this_release().protocol;
+  Result<Running> pod = look_at_pod(changing);
+  if (pod && pod->release.protocol == own && pod->decided_protocol() != own && !flags.only_checks) {
+    // The pod may have been taken back. Any change, even an empty one, puts that into its map.
+    v1::ChangeRequest no_change;
+    no_change.mutable_shards();
+    pod = changing.decide(no_change)
+              .and_then([&](const v1::ChangeResponse& decided) {
+                return changing.await(decided.map_version(), [](const Status&) { return ""; });
+              })
+              .and_then([&](const Status&) { return look_at_pod(changing); });
+  }
+  if (!pod) return tl::unexpected(pod.error());
   if (pod->decided_protocol() == own) {
     if (pod->release.protocol == own && !pod->has_unfinished_switch()) {
       return fmt::format(

@@ -68,6 +68,7 @@ struct Restart {
   // If not 0, the processes make way for those of this protocol, within a restart that has been
   // announced already.
   uint16_t protocol = 0;
+  uint32_t format = 0;             // Of that release.
   std::optional<Switch> switches;  // Set by the process that takes the call.
 };
 

@@ -84,7 +84,7 @@ TEST(UpgradesSeeds, AllPass) {
   const Summary summary = sweep(options);
   expect_no_failure(options, summary);
   for (const char* rare : {"switches decided", "made way by the map", "made way by a key",
-                           "waits that a notice ended"})
+                           "waits that a notice ended", "pods taken back"})
     EXPECT_GT(summary.tally.at(rare), 10) << rare;
 }
 

@@ -1,8 +1,10 @@
 """Whatever fails during a switch, no answer changes, and the pod ends on one release."""
 
+import subprocess
+
 import pytest
 from local_pod import eventually
-from releases import LONG_RESTART, NEXT, PRESENT
+from releases import LONG_RESTART, NEXT, PRESENT, WITH_NEW_FORMAT
 from traffic import HOT_SHARDS, traffic
 
 # The command waits this long for a server that has failed.
@@ -107,6 +109,28 @@ def test_an_old_leader_that_wakes_after_the_switch_decides_nothing(machines, rel
         pod.processes[leader].resume()
         machines.logs(f"server={leader} event=superseded")
         machines.all_come_to_run(releases[-1])
+    pod.read_back()
+
+
+@pytest.mark.parametrize("release", [NEXT, WITH_NEW_FORMAT], ids=["same_format", "new_format"])
+def test_a_release_that_does_not_work_is_taken_back_unless_its_format_is_new(machines, release):
+    pod = machines.pod
+    with traffic(pod):
+        machines.install(release)
+        machines.upgrade(release, "--one-way", *LONG_RESTART)
+    machines.install(PRESENT)
+    pod.restart_processes()
+    machines.logs("event=awaiting_release", times=len(pod.servers))
+    subprocess.run([*pod.processes[3].command, "--take-back"], check=True)
+    if release is WITH_NEW_FORMAT:
+        machines.logs("event=take_back_refused")
+        machines.install(release)
+    else:
+        machines.all_come_to_run(PRESENT)
+        assert "nothing to switch" in machines.upgrade(PRESENT)
+        machines.install(release)
+        machines.upgrade(release, *LONG_RESTART)
+    machines.all_come_to_run(release)
     pod.read_back()
 
 

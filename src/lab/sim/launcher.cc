@@ -35,6 +35,13 @@ void Launcher::look(uint64_t launch_number) {
   harness_.scheduler.after(harness_.plan.tuning.timeout, [=, this] { look(launch_number); });
 }
 
+void Launcher::take_back() {
+  if (!wait_->take_back(pod::kNewestFormat)) return;
+  harness_.count("pods taken back");
+  pod_.taken_back.insert(wait_->generation());
+  run_(std::exchange(wait_, std::nullopt)->generation());
+}
+
 void Launcher::receive(const memory::Reply& reply) {
   wait_->on_reply(reply);
   if (!wait_->is_over()) return;

@@ -26,6 +26,8 @@ class Launcher {
   bool is_waiting() const { return wait_.has_value(); }
   bool has_waited_for(Duration length) const { return wait_ && harness_.now() >= since_ + length; }
   uint16_t awaited_protocol() const { return wait_->pods_protocol(); }
+  // As `tenure-server --take-back`, for a process that waits.
+  void take_back();
   void receive(const memory::Reply& reply);
 
  private:

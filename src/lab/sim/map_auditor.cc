@@ -32,7 +32,8 @@ void MapAuditor::interpret(const Proposal& decided) {
   }
   const auto [known, is_new] = decided_.try_emplace(map->version, *map);
   if (is_new) harness_.count("pod maps decided");
-  const bool is_switch = generations_.insert(map->last_switch.generation).second;
+  const bool is_switch = generations_.insert(map->last_switch.generation).second &&
+                         !pod_.taken_back.contains(map->last_switch.generation);
   if (is_switch) harness_.count("switches decided");
   if (is_switch && (map->is_in_flux() || !map->swaps.empty()))
     harness_.fail("switch", "pod map {} switches releases during a change", map->version);
@@ -45,7 +46,7 @@ void MapAuditor::interpret(const Proposal& decided) {
 void MapAuditor::check_generation(ServerId process, const memory::Grant& grant) {
   const pod::Generation generation(grant.key.generation);
   const uint16_t protocol = pod_.process(process).launcher().protocol();
-  if (generations_.contains(generation) &&
+  if ((generations_.contains(generation) || pod_.taken_back.contains(generation)) &&
       pod::protocol_of(generation, harness_.plan.shape.protocol) == protocol) {
     return;
   }

@@ -40,7 +40,8 @@ class Pod {
   Suspicion suspicion{harness};
   uint64_t ballots = 0;  // Taken so far.
   std::map<GroupId, uint64_t> ballots_in;
-  bool is_map_in_doubt = false;  // The last recovery was refused for that.
+  bool is_map_in_doubt = false;          // The last recovery was refused for that.
+  std::set<pod::Generation> taken_back;  // Those that an operator has begun without a map.
   std::deque<Process> processes;
   std::deque<Memory> memories;
   std::deque<Daemon> daemons;

@@ -1,6 +1,13 @@
 #include "lab/sim/upgrades.h"
 
 namespace tenure::sim {
+namespace {
+
+pod::Generation generation_in_map_of(const Process& process) {
+  return process.node().layout().map().last_switch.generation;
+}
+
+}  // namespace
 
 void Upgrades::begin_storm() {
   const Storm& storm = harness_.plan.storm;
@@ -23,8 +30,10 @@ void Upgrades::upgrade() {
 
 void Upgrades::switch_to(uint16_t protocol, Duration restart) {
   const auto decide_switch = [=, this] {
-    const pod::ChangeCall call{.change = pod::Restart{.length = restart, .protocol = protocol},
-                               .made_on = UINT64_MAX};
+    const pod::ChangeCall call{
+        .change =
+            pod::Restart{.length = restart, .protocol = protocol, .format = pod::kNewestFormat},
+        .made_on = UINT64_MAX};
     pod_.any_process().call([=, this](pod::Node& node) {
       std::ignore = node.change(call, [this](const pod::Changed& changed) {
         if (changed.verdict == pod::Changed::Verdict::kRefused) harness_.count("switches refused");
@@ -38,10 +47,8 @@ void Upgrades::switch_to(uint16_t protocol, Duration restart) {
 
 std::string Upgrades::complaint() const {
   for (Process& process : pod_.processes) {
-    const bool is_to_make_way =
-        process.running() &&
-        process.generation() < process.node().layout().map().last_switch.generation;
-    if (is_to_make_way || process.is_between_programs() || process.launcher().is_waiting())
+    const bool differs = process.running() && process.generation() != generation_in_map_of(process);
+    if (differs || process.is_between_programs() || process.launcher().is_waiting())
       return fmt::format("p{} does not run the pod's release", process.id());
   }
   return {};
@@ -52,8 +59,15 @@ void Upgrades::heed_logs() {
   const Duration timeout = harness_.plan.tuning.timeout;
   for (Process& process : pod_.processes) {
     Launcher& launcher = process.launcher();
+    if (launcher.is_waiting() && pod_.wire.is_stormy() && rng_.chance(0.005)) launcher.take_back();
     if (launcher.has_waited_for(pod_.wire.is_stormy() ? 8 * timeout : timeout))
       launcher.install(launcher.awaited_protocol());
+    // After taking the pod back, the operator has that noted in the map.
+    if (!pod_.wire.is_stormy() && process.running() && harness_.now() >= note_after_ &&
+        process.generation() > generation_in_map_of(process)) {
+      note_after_ = harness_.now() + harness_.plan.tuning.patience * 2;
+      human_.change(process, pod::Drain{});
+    }
   }
   harness_.scheduler.after(timeout / 2, [this] { heed_logs(); });
 }

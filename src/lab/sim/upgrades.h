@@ -24,6 +24,7 @@ class Upgrades {
   Pod& pod_;
   Harness& harness_;
   Operator& human_;
+  Instant note_after_ = kLongAgo;
   Rng rng_{mix(harness_.plan.seed) + 57};
 };
 

@@ -239,6 +239,9 @@ void MapLog::consider() {
   const consensus::Health health = leader_->health();
   if (proposal.awaits_members && proposal.awaits_members(newest(), health)) return;
   Result<PodMap> map = proposal.amend(newest(), health);
+  // An operator may have taken the pod back, or a restart of this log have lost the switch.
+  if (map)
+    map->last_switch.generation = std::max(map->last_switch.generation, context_.tuning.generation);
   if (map && *map == newest().map()) return conclude(Verdict::kDecided);
   if (is_superseded_by(newest().map(), context_))
     return conclude(Verdict::kUnavailable, kSwitchIsUnderWay);
@@ -316,8 +319,6 @@ void MapLog::write_off() {
   map.version = std::max(map.version + 1, consensus::round_of(leader_->ballot()));
   // The maps that were lost may have moved any group.
   map.moved_in.clear();
-  // Or switched the pod to this very release.
-  map.last_switch.generation = std::max(map.last_switch.generation, context_.tuning.generation);
   Result<Layout> restarted = context_.layout.with(std::move(map));
   TENURE_CHECK(restarted.has_value());
   logged_ = *std::move(restarted);

@@ -87,7 +87,8 @@ Accepted Reconciler::change(CallId id, ChangeCall call, std::function<void(Chang
   }
   if (auto* restart = std::get_if<Restart>(&call.change)) {
     restart->at = clock.time();
-    if (restart->protocol != 0) restart->switches = switch_to(restart->protocol, context_);
+    if (restart->protocol != 0)
+      restart->switches = switch_to(restart->protocol, restart->format, context_);
   }
   if (auto* reshard = std::get_if<Reshard>(&call.change)) {
     std::vector<uint32_t> others = reshard->candidates.keys;

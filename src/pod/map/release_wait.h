@@ -13,6 +13,7 @@ class ReleaseWait {
   // `handed_on` is what its last run found before it made way, or else 0.
   ReleaseWait(const Layout& layout, ServerId self, uint16_t own_protocol, Generation handed_on)
       : formatted_with_(layout.shape().protocol),
+        first_format_(layout.shape().format),
         own_protocol_(own_protocol),
         generation_(std::max(layout.map().last_switch.generation, handed_on)) {
     if (self.value >= layout.servers()) return;
@@ -23,6 +24,14 @@ class ReleaseWait {
   // The newest that it knows of. If the pod has gone further, the Node finds out.
   Generation generation() const { return generation_; }
   uint16_t pods_protocol() const { return protocol_of(generation_, formatted_with_); }
+  // On an operator's word, when the pod's release cannot decide: ends the wait with a generation of
+  // its own, which shuts that release out as a switch would. False unless the formats are the same.
+  // If a newer format has come unseen, its generation is the higher, and the Node makes way.
+  bool take_back(uint32_t own_format) {
+    if (format_of(generation_, first_format_) != own_format) return false;
+    generation_ = generation_after(generation_, own_protocol_, own_format);
+    return true;
+  }
 
   // It posts that request to each of these, once in a timeout.
   std::span<const ServerId> memories() const { return memories_; }
@@ -37,6 +46,7 @@ class ReleaseWait {
 
  private:
   uint16_t formatted_with_;
+  uint32_t first_format_;
   uint16_t own_protocol_;
   Generation generation_;
   std::vector<ServerId> memories_;

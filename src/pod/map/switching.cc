@@ -13,14 +13,14 @@ Duration time_for_seal(const Context& context) {
 
 }  // namespace
 
-Switch switch_to(uint16_t protocol, const Context& context) {
+Switch switch_to(uint16_t protocol, uint32_t format, const Context& context) {
   const Generation own = context.tuning.generation;
   if (protocol == context.protocol()) return {own};
   const Duration notice = notice_of_switch(context.tuning);
   const WallTime earliest = context.clock.time() + notice;
   const WallTime tick = context.layout.tick_of(context.layout.epoch_at(earliest) + 1);
   const bool is_far_from_tick = tick - earliest > notice;
-  return {generation_after(own, protocol),
+  return {generation_after(own, protocol, format),
           is_far_from_tick ? earliest : tick + time_for_seal(context)};
 }
 
@@ -38,7 +38,8 @@ Result<> begin_switch(PodMap& map, const Restart& restart) {
   if (map.restart_left_at(restart.at) == 0ns)
     return fail("no restart has been announced, or its time is over. Run `tenure upgrade`");
   map.last_switch = *restart.switches;
-  map.restart = {restart.at, restart.length};
+  // Its length counts from the switch.
+  map.restart = {restart.at, restart.length + std::max(map.last_switch.at - restart.at, 0ns)};
   return {};
 }
 

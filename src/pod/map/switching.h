@@ -16,7 +16,7 @@ inline bool is_superseded_by(const PodMap& map, const Context& context) {
 inline constexpr char kSwitchIsUnderWay[] = "the pod is switching to another release. Try again";
 
 // The switch that this process would decide now.
-Switch switch_to(uint16_t protocol, const Context& context);
+Switch switch_to(uint16_t protocol, uint32_t format, const Context& context);
 
 // Why the pod may not switch releases now.
 Result<> check_may_switch(const PodMap& map);

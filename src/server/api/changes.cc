@@ -111,7 +111,8 @@ Result<pod::Change> to_change(const Request::Upgrade& request, bool restarts_map
         "Run `tenure upgrade`",
         request.protocol(), this_release().format);
   }
-  return pod::Restart{.length = request.restart_ms() * 1ms, .protocol = wanted.protocol};
+  return pod::Restart{
+      .length = request.restart_ms() * 1ms, .protocol = wanted.protocol, .format = wanted.format};
 }
 
 pod::Relabel to_change(const Request::Relabel& request) {

@@ -58,6 +58,9 @@ struct ServerFile {
   Path daemon_runs() const { return ram_dir / fmt::format("process-{}.runs", id); }
   Path process_waits() const { return ram_dir / fmt::format("process-{}.waits", id); }
   Path process_reaches() const { return ram_dir / fmt::format("process-{}.reaches", id); }
+  // An operator asks a process that waits for its release to take the pod back to that one.
+  Path take_back() const { return ram_dir / fmt::format("process-{}.take-back", id); }
+  static constexpr std::chrono::minutes kTakeBackLasts{1};
   Path last_dismissal() const { return ram_dir / fmt::format("server-{}.dismissal", id); }
   Path memory_gauges() const { return ram_dir / fmt::format("memory-{}.gauges", id); }
   Path process_gauges() const { return ram_dir / fmt::format("process-{}.gauges", id); }

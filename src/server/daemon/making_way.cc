@@ -64,6 +64,21 @@ Path kept_program(uint16_t protocol) {
 
 bool can_run(const Path& program) { return ::access(program.c_str(), X_OK) == 0; }
 
+// A request that no process has taken up must not undo a later upgrade.
+bool is_asked_to_take_back(const ServerFile& server) {
+  std::error_code error;
+  const auto written = std::filesystem::last_write_time(server.take_back(), error);
+  return !error && std::filesystem::remove(server.take_back(), error) &&
+         std::filesystem::file_time_type::clock::now() - written < ServerFile::kTakeBackLasts;
+}
+
+void take_back(pod::ReleaseWait& wait) {
+  if (wait.take_back(this_release().format)) return spdlog::warn("event=taking_pod_back");
+  spdlog::error(
+      "event=take_back_refused detail=\"the pod's release has another format. Install a mended one "
+      "of that format, or restore a backup\"");
+}
+
 void try_other_programs(const pod::ReleaseWait& wait) {
   if (!runs_installed_program() && can_run(installed_program()))
     turn_into(installed_program(), wait.generation());
@@ -73,8 +88,8 @@ void try_other_programs(const pod::ReleaseWait& wait) {
 
 }  // namespace
 
-Result<pod::Generation> await_own_release(const pod::Layout& layout, fabric::Config fabric,
-                                          Duration between_looks) {
+Result<pod::Generation> await_own_release(const ServerFile& server, const pod::Layout& layout,
+                                          fabric::Config fabric, Duration between_looks) {
   pod::ReleaseWait wait(layout, fabric.self, this_release().protocol, generation_handed_on());
   if (wait.is_over()) return wait.generation();
 
@@ -98,13 +113,16 @@ Result<pod::Generation> await_own_release(const pod::Layout& layout, fabric::Con
       if (context.dismissal) end_with(accept_dismissal(*context.dismissal));
       if (wait.is_over()) return wait.generation();
     }
+    if (runs_installed_program() && is_asked_to_take_back(server)) take_back(wait);
+    if (wait.is_over()) break;
     try_other_programs(wait);
     if (clock_now() < complain_at) continue;
     complain_at = clock_now() + kBetweenComplaints;
     spdlog::warn(
         "event=awaiting_release protocol={} pods_protocol={} detail=\"this process waits, since "
         "the pod runs another release. Install the pod's release here, or switch the pod to this "
-        "one with `tenure upgrade`. It goes on by itself after either\"",
+        "one with `tenure upgrade`. If the pod's release does not work, see Going back in "
+        "docs/maintenance.md\"",
         this_release().protocol, wait.pods_protocol());
   }
   return wait.generation();

@@ -40,8 +40,9 @@ std::optional<Finding> describe_versions(const v1::StatusResponse& status) {
     what += fmt::format("; {} on {}", version, name_all("server", {ids.begin(), ids.end()}));
   }
   return Finding{Severity::kWarning, what,
-                 "Finish the upgrade: restart both daemons of each server that is behind, one "
-                 "server at a time."};
+                 "Finish the upgrade: run the new release's `tenure upgrade`, and then restart the "
+                 "daemons that are still behind, one server at a time. After a switch those are "
+                 "only the memory hosts."};
 }
 
 void look_at_disks_and_clocks(std::vector<Finding>& findings, const v1::StatusResponse& status) {
@@ -84,7 +85,8 @@ void look_for_absentees(std::vector<Finding>& findings, const v1::StatusResponse
   warn([](const Server& server) { return server.memory_hangs(); },
        "the memory host or its disk hangs", "Restart it, and look at its disk with `dmesg`.");
   warn([](const Server& server) { return !server.process_up(); }, "the process is down",
-       "Start it. It needs no state, and its shards go to whichever candidates are alive.");
+       "Start it. It needs no state, and its shards go to whichever candidates are alive. If it "
+       "runs and logs awaiting_release, install the pod's release there.");
   const auto daemon_is = [](v1::DaemonState state) {
     return [state](const Server& server) { return server.daemon() == state; };
   };
