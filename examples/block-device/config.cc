@@ -68,6 +68,7 @@ Config Config::read(const std::string& file) {
   if (config.least_copies == 0) throw std::runtime_error("`least_copies` must be at least 1");
   read_pod(path(file).parent_path() / all.at("pod"), config);
   for (const json& address : all.at("daemons")) config.daemons.push_back(parse_address(address));
+  if (config.daemons.empty()) throw std::runtime_error("`daemons` must list their addresses");
   for (const json& volume : all.at("volumes")) {
     config.volumes.push_back(
         {uint32_t(config.volumes.size()), volume.at("bytes"), volume.value("born", uint64_t{0})});

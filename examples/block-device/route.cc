@@ -51,7 +51,7 @@ std::optional<Message> Route::try_once(Message request) {
   has_answered_ = false;
   if (std::exchange(server_, server) != server) connection_ = {};
   if (server >= std::ssize(config_.daemons)) {
-    if (!std::exchange(has_met_stranger_, true)) {
+    if (!std::exchange(has_complained_, true)) {
       log_("`daemons` has no address for server " + std::to_string(server) +
            ". Add it, and start this program again");
     }
@@ -73,7 +73,7 @@ std::optional<Message> Route::try_once(Message request) {
     const Directory::Alarm alarm(directory_, volume_.id, named);
     reply = connection_.receive(deadline, alarm.descriptor());
   }
-  if (connection_.met_stranger() && !std::exchange(has_met_stranger_, true)) {
+  if (connection_.met_stranger() && !std::exchange(has_complained_, true)) {
     log_(about_stranger(server));
   }
   // Or a late reply would be taken for that of the next request.

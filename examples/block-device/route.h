@@ -37,7 +37,7 @@ class Route {
   const Volume& volume_;
   Directory& directory_;
   const Log log_;
-  bool has_met_stranger_ = false;
+  bool has_complained_ = false;
   int32_t named_ = -1;   // By the table, at the last try.
   int32_t server_ = -1;  // Of the last try.
   bool has_answered_ = false;
