@@ -166,7 +166,7 @@ They stage faults that the simulator's oracle excuses, or that its steady calls 
 - **A blank copy counted as an answer,** unless all were blank. After a recovery, with the two good disks not yet mounted, a dropped copy was served and then filled them. So was a snapshot beside two unmounted members.
   The first fix made any blank member or home stop a takeover by stamps. Then a power cut that cost one disk stopped all its shards, and so did a restore from before a move, whose old homes are rightly blank.
   So the library waits only if `min_copies` disks are blank and fewer copies are recent. The block device has always promised the stricter rule, which also catches two snapshots beside one blank disk, and asks for it with `waits_for_every_disk`.
-  Blank homes at first counted whenever every server was asked. But after a power cut, the removal of two lost servers gave their shards two new homes, which passed for lost disks and stopped those shards. They now count only for a set in doubt, with or without that option.
+  Blank homes at first counted whenever every server was asked. But after a power cut, the removal of two lost servers gave their shards two new homes, which passed for lost disks and stopped those shards. They now count only for a set in doubt, or with that option for a set of one. That too stopped new shards, in 4 of 17 starts with 2,000 volumes: the pod had excused two slow homes before they began. So it does not count a member whose stamp has no version yet.
 - **An idle primary never noticed a dead link.** If its clients were cut off with the copies, no call came to show it, and it kept the shard for ever. A peer that misses two pings now has its copies checked.
 - **A home whose process alone had died was never filled again.** The pod excuses only the deaths of the last second, so a peer that is heard from after that counts as alive.
 - **An interim primary that was cut off dropped both good copies at once.** It now ends its tenure once for each version of the set, so that the others get a turn.

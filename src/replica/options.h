@@ -27,7 +27,7 @@ struct Options {
   uint32_t most_fills = 16;
   uint32_t most_open_calls = 1024;  // For each shard.
 
-  // Once every member has restarted, one blank member or home makes the shard wait for an operator.
+  // Once every member has restarted, one blank member makes the shard wait for an operator.
   // That also catches old snapshots beside an unmounted disk. It is off because a power cut that
   // costs one disk then stops all of that server's shards (journal/replica.md). Turn it on where
   // disks are put back from snapshots, and a wait is better than a loss.

@@ -80,11 +80,16 @@ bool is_a_disk_missing(const Context& context, const Tenure& tenure) {
   if (planted(Bug::kBlankDiskIsAnAnswer)) return false;
   const bool compares_all = compares_all_servers(tenure);
   const Stamp newest = stamp_of(set, *newest_copy(tenure, {}, !compares_all));
+  // The only member may be a snapshot, and a home that was dropped a moment ago have more. But the
+  // other homes of a shard that has only just begun are rightly blank.
+  const bool doubts_only_member = context.options.waits_for_every_disk && set.members.size() == 1 &&
+                                  newest_copy(tenure, {}, true)->stamp.version != 0;
+  const bool counts_homes = compares_all && (set.is_in_doubt || doubts_only_member);
   size_t blank = 0;
   size_t recent = 0;
   for (const Follower& follower : tenure.followers) {
     const Stamp stamp = stamp_of(set, follower);
-    const bool counts = is_member(follower) || (set.is_in_doubt && has(set.homes, follower.server));
+    const bool counts = is_member(follower) || (counts_homes && has(set.homes, follower.server));
     if (counts && follower.has_answered() && stamp.is_blank()) ++blank;
     if (stamp.token == newest.token && stamp.version == newest.version) ++recent;
   }

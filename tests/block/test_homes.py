@@ -86,6 +86,19 @@ def test_a_volume_goes_on_without_a_home_that_was_removed(rig, register):
     register.check()
 
 
+def test_a_new_home_is_not_taken_for_a_lost_disk(rig, register):
+    """Every daemon dies, and the set shrinks before any file can get a note of that."""
+    kill_at_once(rig, HOMES)
+    kept = eventually(lambda: rig.primary(VOLUME) == -1 and rig.candidates(VOLUME), "none is left")
+    kept = ",".join(map(str, kept[:2]))
+    rig.pod.cli("shards", f"{VOLUME}={kept}", "--force")
+    rig.pod.cli("shards", f"{VOLUME}={kept},5")
+    for server in HOMES:
+        rig.daemons[server].start()
+    eventually(lambda: 5 in rig.candidates(VOLUME), "the new home is in sync")
+    register.check()
+
+
 def test_a_home_that_was_removed_keeps_no_other_from_rejoining(rig, register):
     homes = remove(rig, 3)
     for server in 3, 2:

@@ -297,6 +297,11 @@ TEST(ReplicaFailover, NewHomesDoNotPassForLostDisks) {
     stage.row().set.homes = {kA, kC, kD};
     stage.shrink({kA});
     stage.give_to(kA);
+    if (is_strict) {  // Its only member may be a snapshot, so it asks for an operator's word.
+      stage.rest();
+      EXPECT_EQ(stage[kA].notice.trouble, Trouble::kBlankDisk);
+      stage.reset_to(kA);
+    }
     EXPECT_TRUE(stage.write(kA));
     EXPECT_EQ(stage.read(kA), stage.acknowledged);
   }

@@ -66,6 +66,20 @@ TEST(ReplicaTrouble, BlankMembersWaitForTheirDisks) {
   expect_service(stage, kB);
 }
 
+TEST(ReplicaTrouble, EvenAStrictStoreGoesOnBesideHomesThatNeverHadACopy) {
+  for (const bool has_just_begun : {true, false}) {
+    Stage stage(has_just_begun ? Servers{kA} : Servers{kA, kB},
+                {.min_copies = 1, .waits_for_every_disk = true});
+    if (has_just_begun) stage.copy(kA).stamp.version = 0;
+    stage.restart(kA);
+    stage.restart(kB);
+    stage.shrink(stage.members());
+    stage.set_homes({kA, kB, kC});
+    stage.give_to(kA);
+    expect_service(stage, kA);
+  }
+}
+
 TEST(ReplicaTrouble, BlankMembersNameTheCopyToResetTo) {
   Stage stage({kA, kB});
   stage.write(kA);
