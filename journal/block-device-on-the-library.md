@@ -29,3 +29,23 @@ The old fault tests found six gaps in the library, which [its entry](replica.md#
 Two tests went wrong because the pod now takes dead servers out of the sets. One killed three daemons, and then forced the set to a copy that the pod had just excused, which made a reset of what was meant as a shrink. Those tests now run with `min_copies = 3`.
 
 Without the fence, a deposed primary's old write is now refused by the writer check at every copy. So the test that takes the fence out needed a read as well, or it saw only two primaries that fought for ever.
+
+## The figures
+
+They are fio's longest write in the demo, on a VM with 32 cores, with the copies in RAM, 16 servers and a timeout of 52 ms. No run lost a write or had an error. Runs in which the host withheld over 2 s of CPU are in brackets.
+
+| Run | Target, ms | Measured, ms |
+|---|---|---|
+| 32 volumes, 9 servers silent, `--least-copies 1` | 80 | 65, 66, 69, 76, 76 (84, 86, 177, 189) |
+| The same while the pod kept `min_copies = 2`, as the demo at first left it | | 81, 81, 82 |
+| 32 volumes, 9 silent, two copies needed | 80 | 71, 71, 78 |
+| A drain | 20 | 9, 10, 15, 18, 42 (21). The 42 was among the first writes, 3 s before the drain, which itself took 12 |
+| 2,000 volumes at 25 writes a second each, 9 silent | 120 | **Missed:** (2,442), in the only run in which every volume was still being written |
+
+With the pod's `min_copies` above the daemons', the pod cannot excuse two of three copies, so the primary waits two ticks and writes a record of its own.
+
+**2,000 volumes at that rate overload the machine before any fault.** The 50,000 writes a second took about 10 cores in the daemons, 8 in the gateways, 4 in fio and 4 in the pod, and writes took up to 200 ms throughout.
+The failover itself took 249 ms. The 2,442 ms probably belong to a volume whose only live copy had been dropped for being slow just before, but nobody checked that.
+The next step is the 200 µs that a write costs in the daemons, and the 150 µs in a gateway. Neither has been profiled.
+
+Two wrong turns in measuring that: one fio takes 25 s to start 2,000 jobs, so most had finished before the fault. And 63 that start at once measure their sleeps on a busy machine, and then spin.
