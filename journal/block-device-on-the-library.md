@@ -41,6 +41,7 @@ They are fio's longest write in the demo, on a VM with 32 cores, with the copies
 | 32 volumes, 9 silent, two copies needed | 80 | 71, 71, 78 |
 | A drain | 20 | 9, 10, 15, 18, 42 (21). The 42 was among the first writes, 3 s before the drain, which itself took 12 |
 | 2,000 volumes at 25 writes a second each, 9 silent | 120 | **Missed:** (2,442), in the only run in which every volume was still being written |
+| 2,000 volumes at 10 writes a second each, 9 silent | 120 | **Missed:** (191, 208, 280). Those were as fio began or verified. In the failover the longest took 120, 163 and 163 |
 
 With the pod's `min_copies` above the daemons', the pod cannot excuse two of three copies, so the primary waits two ticks and writes a record of its own.
 
