@@ -1,7 +1,7 @@
 #include "ownership/home_picker.h"
 
 #include <algorithm>
-#include <climits>
+#include <cstdint>
 
 #include "base/random.h"
 
@@ -37,11 +37,11 @@ HomePicker::Crowding HomePicker::crowding(ServerId server, std::span<const Serve
 
 std::optional<ServerId> HomePicker::pick(std::span<const ServerId> homes, ServerId old) {
   // No server can do better than this, and one of the first few usually does as well.
-  Crowding ideal{INT_MAX, 0};
+  Crowding ideal{INT32_MAX, 0};
   for (const ServerId id : one_per_zone_)
     ideal.first = std::min(ideal.first, crowding(id, homes, old).first);
   std::optional<ServerId> best;
-  Crowding least{INT_MAX, 0};
+  Crowding least{INT32_MAX, 0};
   for (auto rank = ranks_.begin(); rank != ranks_.end() && least > ideal; ++rank) {
     const auto id = std::get<ServerId>(*rank);
     if (std::ranges::count(homes, id) > 0) continue;
