@@ -61,4 +61,4 @@ All are of a machine that was busy with other work, with TLS, TCP and synced dis
 | 8 servers, 20,000 shards, by `tools/time-upgrade` | Stand-in daemons, and the bench's reads | Each command took under 3 s. No shard moved. The bench saw no missed epoch, and a watcher heard epochs at most 501 and 297 ms apart |
 | 8 servers, 250,000 shards | The block device as it was before the replica library, with 16 volumes at 100 writes a second each | The longest writes took 26 and 38 ms. None was lost, and no volume moved |
 
-Six tries with 48 servers gave no figure: most of that machine's cores were stolen, and five failed before any switch, while the last ran out of time.
+Seven tries with 48 servers gave no figure. In six, most of the machine's cores were stolen: five failed before any switch, and one ran out of time. So did the seventh, under a load average of over 100.

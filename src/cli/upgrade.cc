@@ -139,7 +139,7 @@ Result<std::string> finish(Changing& changing) {
           .and_then([&] { return restart_command::await_servers(changing, awaited); })
           .and_then([&](const Status&) { return restart_command::announce(changing, 0); });
   if (!status) return tl::unexpected(status.error());
-  const std::string done = fmt::format("The pod runs release {}.", server::program_version());
+  std::string done = fmt::format("The pod runs release {}.", server::program_version());
   if (awaited.empty()) return done;
   return fail(
       "{} But {} did not come back in time, so shards have failed over. See `tenure doctor`", done,

@@ -51,8 +51,8 @@ Result<InstalledSurvey> survey_installed(const v1::StatusResponse& status,
       }
     }
     for (auto& [id, answer] : asked) {
-      Result<std::string> pod_toml = answer.get();
-      if (pod_toml) survey.pod_toml = *std::move(pod_toml);
+      const Result<std::string> pod_toml = answer.get();
+      if (pod_toml) survey.pod_toml = *pod_toml;
       if (!pod_toml) troubled[pod_toml.error()].push_back(id);
     }
   }
