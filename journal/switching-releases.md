@@ -59,6 +59,7 @@ All are of a machine that was busy with other work, with TLS, TCP and synced dis
 | Pod | Load | Outcome of a switch there and back |
 |---|---|---|
 | 8 servers, 20,000 shards, by `tools/time-upgrade` | Stand-in daemons, and the bench's reads | Each command took under 3 s. No shard moved. The bench saw no missed epoch, and a watcher heard epochs at most 501 and 297 ms apart |
+| 48 servers, 250,000 shards, likewise, at a load average of 100 on 32 cores | The same, with `--ttl-ms 2000` | Each command took under 5 s. No shard moved, and no answer was wrong. **The two switches missed 12 epochs together, where the aim is at most one each.** A watcher heard epochs 1,033 and 1,474 ms apart |
 | 8 servers, 250,000 shards | The block device as it was before the replica library, with 16 volumes at 100 writes a second each | The longest writes took 26 and 38 ms. None was lost, and no volume moved |
 
-Seven tries with 48 servers gave no figure. In six, most of the machine's cores were stolen: five failed before any switch, and one ran out of time. So did the seventh, under a load average of over 100.
+The pod of 48 has yet to be timed on a quiet machine, with or without the block device. Seven other tries with it gave no figure. In six, most of the machine's cores were stolen: five failed before any switch, and one ran out of time. So did the seventh, under a load average of over 100.
