@@ -53,6 +53,16 @@ On one machine of 32 cores we ran `thousand-writable` for 8 s, with a rack away 
 
 The target is 360 ms. We did not trace the stalls of 1.5 s. On separate machines, [the caches of the slices are now the busiest processes](thousand-on-machines.md#the-caches-of-the-slices).
 
+Daemons that keep no sets change none, so **the targets for half of the processes are still missed.** These are single runs of 7 s on that machine, with the scheduler, and with the victims away for 2 s. None had a violation.
+
+| Servers, seed | Every daemon knew, ms | Target | Missed epochs | Needless failovers | Stolen, s | 986c7950, and its stolen time |
+|---|---|---|---|---|---|---|
+| 250, 5431 | 390 | 141 | 7 | 0 | 43 | No report in 38 s, 290 |
+| 500, 5432 | 315 | 230 | 3 | 8,914, which we did not trace | 4.4 | 677 ms, 28 |
+| 1,000, 5433 | 695 | 410 | 6 | 0 | 1.8 | No report in 38 s, 8.9 |
+
+A rack's death still wakes every survivor many times, and a restart still asks for watermarks as it did.
+
 Each row below is one run of 192 servers on 48 VMs of 4 cores, and each had other VMs. We did not time the changes apart, and the last two rows also have a draft of the scheduler for background packets. So only the end of the collapse is shown.
 
 | Build | Missed epochs | Most mail in a second |
