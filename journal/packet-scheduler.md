@@ -76,3 +76,6 @@ With the 8% to spare of `DISABLED_CongestedNetwork` it sent three times what fit
 The next step would be rates that shrink with the measured loss. The second share of a leader that loses no pulses is a beginning of that.
 
 The manual's limit of 40 packets in a beat is no proof. The simulator's worst second had 33, at a loss of 10%.
+
+**`standoffs` seed 226 fails, and passed before.** With a crash loop, parted cells and a slow network, a group keeps changing its leader. We did not trace it. Late memories use up a follower's two asks in a beat, which is the first thing to look at.
+It is the known issue `leaders-duel-in-parted-cells-on-a-slow-network`. Seeds 1 to 40 and 312 pass, and the others have not been run.
