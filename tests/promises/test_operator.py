@@ -36,6 +36,13 @@ def test_no_command_is_left_out_of_this_file():
 # The commands.
 
 
+def test_an_upgrade_to_the_release_that_runs_switches_nothing(pod):
+    """tests/upgrade has the other releases."""
+    for flags in ["--check"], []:
+        assert "nothing to switch" in pod.cli("upgrade", *flags).stdout
+    assert pod.status().restart_left_ms == 0
+
+
 def test_looking_at_a_pod_and_saving_it(pod, tmp_path):
     epoch, _ = pod.move([0], primary=2)
     env = os.environ | {"XDG_CONFIG_HOME": str(tmp_path)}
