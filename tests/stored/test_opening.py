@@ -41,6 +41,13 @@ def check_candidates(pod, record):
 def check_standings(pod, record):
     wanted = [REMOVED if standing == LEAVING else standing for standing in record["standings"]]
     pod.settled()
+
+    def knows_of_removals():
+        pairs = zip(pod.standings(), wanted)
+        return all(now in (LEAVING, REMOVED) for now, last in pairs if last == REMOVED)
+
+    # A removal that only the map's log had kept is announced some seconds after the first seal.
+    eventually(knows_of_removals, "the pod has its last map")
     if LEAVING in pod.standings():
         # No server goes while a recovery, even of an earlier release, leaves a set in doubt.
         pod.cli("resume", "--confirm", "--force")
