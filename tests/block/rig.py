@@ -295,9 +295,12 @@ class Rig(Testbed):
         self._erased.add((server, volume))
 
     def _admit_erasures(self, volume):
-        """A primary may wait for a blank disk only if every member has restarted."""
-        has_run_on = any(self.daemons[s].pid in self._pids for s in self.candidates(volume))
-        if has_run_on or not any((server, volume) in self._erased for server in self.homes[volume]):
+        """A primary may wait for a blank disk only if every member has restarted, and for one that
+        is no member's only if the set has one member."""
+        members = self.candidates(volume)
+        has_run_on = any(self.daemons[s].pid in self._pids for s in members)
+        may_count = self.homes[volume] if len(members) == 1 else members
+        if has_run_on or not any((server, volume) in self._erased for server in may_count):
             return
         newest = advised_copy(self.log(), volume, [each.dir for each in self.daemons])
         if newest is not None:
@@ -330,12 +333,22 @@ class Rig(Testbed):
         """Goes on from the copy that a daemon's log names, or from a blank home if it names none."""
 
         def follow_advice():
-            """The pod may change the set meanwhile, and the command then asks to be repeated."""
+            """CONFLICT comes if the pod has changed the set first, but also if the reset has been
+            made and the new primary has changed the set before the verdict. The volume then serves.
+            """
             folders = [daemon.dir for daemon in self.daemons]
             newest = advised_copy(self.log(), volume, folders, if_none=self.homes[volume][0])
-            reset = "shards", f"{volume}={newest}", "--force", "--reset", *flags
-            return newest is not None and self.pod.cli(*reset, check=False).returncode == 0
+            if newest is not None:
+                done = self.pod.cli(
+                    "shards", f"{volume}={newest}", "--force", "--reset", *flags, check=False
+                )
+                print("reset:", done.stderr)
+                assert done.returncode == 0 or "CONFLICT" in done.stderr, done.stderr
+                tried.append(newest)
+                return done.returncode == 0
+            return tried and self.ask(tried[-1], volume)[0] == DONE
 
+        tried = []
         eventually(follow_advice, "an operator has done as the log says")
 
     def spared(self, server, volume):

@@ -177,7 +177,8 @@ class Run:
             log = "".join(each.read_text() for each in self.folder.glob("daemon-*.log"))
             for volume, present in enumerate(await self.sets()):
                 runs = {self.daemons[server].process for server in present.servers}
-                is_erased = any((server, volume) in self.erased for server in HOMES[volume])
+                may_count = HOMES[volume] if len(present.servers) == 1 else present.servers
+                is_erased = any((server, volume) in self.erased for server in may_count)
                 if present.unavailable or runs & self.runs or not is_erased:
                     continue
                 if (newest := advised_copy(log, volume, folders)) is not None:
