@@ -216,6 +216,8 @@ def test_a_process_makes_its_own_folder_again_but_not_that_of_a_pod_that_moved(p
     eventually(kept.exists, "the watermarks are kept")
     kept.parent.rename(tmp_path / "process")
     eventually(kept.exists, "the watermarks are kept")
+    # They are written again only if they have risen, and a pod that has moved may decide no more.
+    pod.decided(pod.epoch_now() + 2)
 
     def complaints(folder):
         return (folder / "servers/0/process.log").read_text().count("event=file_not_kept")
