@@ -77,3 +77,19 @@ That is a few hundred shards, and it is not mended.
 
 - **We took the collapse for a lack of CPU,** and had made growths give way. The growths were a small part of the leaders' time once the fault had begun.
 - **We expected smaller structures in the process to halve a rack's CPU.** The processes took 5,579 ms before and 5,474 after, though in different faults.
+
+## In turn with 0.5.0
+
+These are of f1ec6b1c and 0880c872, in turn on seeds 9300 to 9302, without the trace. The first two workloads had three faults in 13 s, and the others ran for 8 to 12 s.
+Each figure is a run's worst, in ms, with its stolen seconds in brackets. No run had a violation or a needless failover.
+
+| | 0.5.0 | Missed epochs | Now | Missed epochs |
+|---|---|---|---|---|
+| `production-writable` | 567 (2.0), 477 (0.9), 423 (1.5) | 0 | 97 (2.1), 102 (0.2), 99 (0.3) | 0 |
+| `dense-writable` | 542 (3.9), 322 (0.3), 381 (2.0) | 11, 14, 11 | 108 (1.4), 111 (0.2), 121 (0.3) | 0 |
+| `majority-dies` | 63 (0.1), 62 (0.1), 67 (0.1) | 0 | 67 (0.1), 64 (0.1), 64 (0.0) | 0 |
+| `lone-survivor` | 94 (0.1), 111 (0.0), 83 (0.1) | 0 | 92 (0.1), 92 (0.1), 100 (0.1) | 0 |
+| `thousand` | 448 (5.3), 452 (0.3), 493 (0.7) | 2, 1, 1 | 444 (1.6), 477 (2.6), 462 (0.4) | 0, 1, 1 |
+
+**`thousand` has lost its gain.** [20145ab5 took 308 to 345 ms](the-faults-own-path.md#in-turn-with-050) on other seeds. The scheduler of background packets came between the two, and we have not traced it.
+In `dense-writable` a client's table had its new primaries after 138 to 147 ms, where 0.5.0 took 306, 117 and 133.
