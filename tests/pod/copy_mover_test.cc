@@ -166,6 +166,18 @@ TEST_F(CopyMoverTest, NoSetChangesAndTheRemovalWaitsWhileNothingIsFilled) {
   EXPECT_THAT(count_homes(/*only_unfilled=*/true), Each(Le(tuning.max_fills)));
 }
 
+TEST_F(CopyMoverTest, TheRemovalWaitsForALoneMemberThoughTheLeaverIsNoLongerAHome) {
+  retire_rack();
+  const ServerList homes = table.homes_of(0);
+  table.apply(ownership::Change(std::vector<ownership::NewSet>{{0, {homes[0]}}}));
+  change_map([](PodMap&) {});
+  run_epochs(20);
+  EXPECT_EQ(mover.moves()->unfilled.count, 1);
+  table.apply(ownership::Change(std::vector<ownership::NewSet>{{0, {homes[0], homes[1]}}}));
+  run_epochs(20);
+  EXPECT_EQ(mover.moves()->unfilled.count, 0);
+}
+
 TEST_F(CopyMoverTest, ACopyThatThePrimaryHasAddedElsewhereBecomesTheHome) {
   const uint32_t index = index_with(kLeaver);
   ServerList set = table.homes_of(index);

@@ -89,9 +89,14 @@ void CopyMover::look_at(uint32_t index, Pass& pass) const {
     if (pass.with_removed.size() < kMostEvictionsInPass) pass.with_removed.push_back(index);
   }
   const auto is_awaited = [&](ServerId id) { return is_known(id) && pass.is_awaited[id.value]; };
-  if (set.size() - going >= homes.size() ||
-      (std::ranges::none_of(set, is_awaited) && std::ranges::none_of(homes, is_awaited)))
-    return;
+  size_t needed = homes.size();
+  if (std::ranges::none_of(set, is_awaited) && std::ranges::none_of(homes, is_awaited)) {
+    if (layout_.map().leaving_with_copies.empty()) return;
+    // A leaver may have been its home until the last pass. It is out of sync, but if the disk of a
+    // lone member is lost, it may have the only good copy.
+    needed = std::min<size_t>(needed, std::max<size_t>(2, tuning_.min_copies));
+  }
+  if (set.size() - going >= needed) return;
   // A shard that waits for a fill says more about a removal than one that waits for its turn.
   pass.moves.unfilled.add({1, table_.draw().shard_of(index)});
   if (!unfilled_home || pass.moves.unfilled_home) return;
