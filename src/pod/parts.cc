@@ -186,9 +186,11 @@ void Node::Parts::beat() {
   // Processes that cannot read their board all take themselves for the last, and would tend the
   // map. Their verdicts wait longer too, since whatever has blinded them may still be losing
   // packets.
-  const bool holds_back = home.is_blind() && scheduler.has_waiting() && shares() == 0;
+  const bool may_be_congested = home.is_blind() && scheduler.has_waiting() && shares() == 0;
+  if (may_be_congested) home.monitor().note_false_alarm();
+  // Dead memories blind a whole cell too, and then only another cell could report on the map's log.
+  const bool holds_back = may_be_congested && layout.cells() > 1;
   reconciler.note_blindness(holds_back);
-  if (holds_back) home.monitor().note_false_alarm();
   reconciler.beat(leads_own_cell() && !holds_back, memories.last_info(context.self));
   wait_keeper.beat();
 }
