@@ -50,7 +50,7 @@ Older entries use [older words](names.md#old-words-and-new). No entry is removed
 For 0.5.0 there are [the one check of what may be taken away](one-check.md), which 0.6.0 turned into [a demand for proof](proof-before-a-disk-goes.md), [the cost of replay](replay-cost.md), [what the fixes cost](cost-of-0.5.0.md) and [the promises that have conditions](weakened-promises.md).
 Leads were followed in [liveness](liveness-leads.md) and [the libraries](leads-of-the-api-and-libraries.md). There are second readings of [the changed tests](reviews/0.5.0-changed-tests.md), [more of them](reviews/0.5.0-more-changed-tests.md), [later ones](reviews/0.5.0-later-changed-tests.md), [the last](reviews/0.5.0-last-changed-tests.md) and [the promise check](reviews/0.5.0-promise-check.md).
 
-For 0.6.0 there is [an attempt to break the fixes of losses](reviews/0.6.0-losses.md), [one to break excusing](reviews/0.6.0-excusing.md), [one to break homes](reviews/0.6.0-homes.md), [one to break moves and kept pages](reviews/0.6.0-moves-and-pages.md), and second readings of [the changed tests](reviews/0.6.0-changed-tests.md) and [those that changed with homes](reviews/0.6.0-changed-tests-of-homes.md).
+For 0.6.0 there is [an attempt to break the fixes of losses](reviews/0.6.0-losses.md), [one to break excusing](reviews/0.6.0-excusing.md), [one to break homes](reviews/0.6.0-homes.md), [one to break moves and kept pages](reviews/0.6.0-moves-and-pages.md), [one to break upgrades and the block device](reviews/0.6.0-upgrades-and-block-device.md), and second readings of [the changed tests](reviews/0.6.0-changed-tests.md), [those that changed with homes](reviews/0.6.0-changed-tests-of-homes.md) and [those that changed with upgrades and moves](reviews/0.6.0-tests-of-upgrades-and-moves.md).
 
 Earlier releases had [the last check of 0.2.0](reviews/0.2.0-last-check.md) and [the promise check of 0.3.0](reviews/0.3.0-promise-check.md). The raw output of past runs is in [reports](reports).
 
