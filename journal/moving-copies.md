@@ -12,6 +12,8 @@ A removed server also stayed in every set, so a primary whose other copies had r
 1. A home on a server that is leaving or removed is replaced, by the rule of `HomePicker`.
 2. A removed server leaves every set that has another member.
 3. A server that was up when it was told to leave stays until its shards' sets are full without it, unless the operator forces it.
+4. Nor does it go while any shard has fewer than two copies in sync and more homes. A set may have dropped the server, whose disk still has every write, and the pod forgets that it was a home when it picks the next one.
+   Without this rule a reader of the code lost one disk, and then removed the two good copies without `--force`. The simulator's oracle spares such shards too, and has yet to learn the rule.
 
 The first two are conditions and not steps. Each leader looks for rows that break them, a slice at a time, and keeps nothing else. So one piece of code covers a removal, a change of leader, a recovery that brings old sets back,
 and a pod that an earlier release left with removed servers in its sets. A pod that has never lost a server makes no pass at all.

@@ -252,8 +252,11 @@ bool SetChanger::has_unfilled_set() const {
   for (uint32_t shard = 0; shard < harness_.most_shards; ++shard) {
     const auto set = auditor_.sets.candidates_of(shard);
     const ownership::ServerList homes = auditor_.sets.homes_of(shard);
-    if (std::ranges::count_if(set, stays) < std::ssize(homes) &&
-        (std::ranges::any_of(set, is_awaited) || std::ranges::any_of(homes, is_awaited)))
+    const size_t staying = std::ranges::count_if(set, stays);
+    const bool is_thin = !map.leaving_with_copies.empty() &&
+                         staying < std::max<size_t>(2, harness_.plan.tuning.min_copies);
+    if (staying < homes.size() &&
+        (is_thin || std::ranges::any_of(set, is_awaited) || std::ranges::any_of(homes, is_awaited)))
       return true;
   }
   return false;
