@@ -91,5 +91,17 @@ Each figure is a run's worst, in ms, with its stolen seconds in brackets. No run
 | `lone-survivor` | 94 (0.1), 111 (0.0), 83 (0.1) | 0 | 92 (0.1), 92 (0.1), 100 (0.1) | 0 |
 | `thousand` | 448 (5.3), 452 (0.3), 493 (0.7) | 2, 1, 1 | 444 (1.6), 477 (2.6), 462 (0.4) | 0, 1, 1 |
 
-**`thousand` has lost its gain.** [20145ab5 took 308 to 345 ms](the-faults-own-path.md#in-turn-with-050) on other seeds. The scheduler of background packets came between the two, and we have not traced it.
+**`thousand` has lost its gain.** [20145ab5 took 308 to 345 ms](the-faults-own-path.md#in-turn-with-050) on other seeds.
+On these seeds 0cb48cb0 took 837 (79), 389 (36) and 356 (9.5), in turn with f1ec6b1c at 448 (74), 506 (28) and 444 (1.8). The scheduler of background packets and the changes through the caches lie between those two, and we have not traced it.
 In `dense-writable` a client's table had its new primaries after 138 to 147 ms, where 0.5.0 took 306, 117 and 133.
+
+The other rows ran three times on f1ec6b1c, mostly on a starved host. No run had a violation.
+
+| | Until writable, ms (stolen, s) | Missed epochs | Needless failovers |
+|---|---|---|---|
+| `machines-die` | 206 (1.3), 416 (87), 187 (0.2) | 0, 9, 0 | 0, 59, 0 |
+| `production-writable-one-victim` | 82 (0.6), 135 (48), 76 (0.2) | 0 | 0 |
+| `production-writable` with `min_copies = 2` | 727 (55), 230 (12), 166 (0.3) | 4, 0, 0 | 0 |
+| `dense-rack` at full length, once | 1,886 (302) | 144 | 332,475 |
+
+So a dense pod still collapses where the host takes a large part of its cores. The default of two copies is no faster than it was at d707dc37, which took 163 ms.
