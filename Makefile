@@ -51,11 +51,10 @@ benchmarks: test-packages
 	@cmake --preset release >/dev/null
 	@cmake --build --preset release --target benchmarks
 
-# Draws Tenure beside etcd, and the block device's writes, again from journal/reports.
+# Draws Tenure beside etcd again from journal/reports.
 plots:
 	@tools/install-packages tools/plot-packages.txt
 	@tools/plot-sweep
-	@tools/plot-block-device
 
 test-packages:
 	@tools/install-packages tools/packages.txt tools/test-packages.txt examples/block-device/packages.txt

@@ -18,7 +18,7 @@ The last three rows are of runs that already had the first mend. The trace does 
 
 **What a server says of its own shards goes through its cell's cache and the slice's.** That is a change of sets, a drop of copies, a release or a resignation. The sender names both caches in the message, and they pass it on unread.
 So they keep nothing, and the sender repeats its request as soon as it hears that one of them has died. It probes nobody meanwhile.
-If a group leaves such requests unanswered for half a second while its cell reports progress, the way is more likely broken than the leader busy. The process then asks that group directly for some seconds, by all the ways round a cut.
+If a group leaves such requests unanswered for half a second while its cell reports progress, the way is more likely broken than the leader busy. The process then asks that group directly for some seconds, by all the ways round a cut. [Later runs](thousand-on-machines.md#what-fed-itself) narrowed that.
 
 | Not chosen | Why |
 |---|---|
@@ -51,7 +51,7 @@ On one machine of 32 cores we ran `thousand-writable` for 8 s, with a rack away 
 | 5422 | 673, 657 | 19.8, 3.3 | 16.8, 1.6 | 20, 5 | 5.4, 2.2 |
 | 5423 | 626, 546 | 18.9, 2.8 | 12.2, 1.5 | 19, 2 | 3.5, 0.2 |
 
-The target is 360 ms. We did not trace the stalls of 1.5 s. On separate machines, [the caches of the slices are now the busiest processes](thousand-on-machines.md#the-caches-of-the-slices).
+The target is 360 ms. We did not trace the stalls of 1.5 s. On separate machines, [the caches of the slices were then the busiest processes](thousand-on-machines.md#the-caches-of-the-slices).
 
 Daemons that keep no sets change none, so **the targets for half of the processes are still missed.** These are single runs of 7 s on that machine, with the scheduler, and with the victims away for 2 s. None had a violation.
 

@@ -5,7 +5,7 @@ A separate review checked the promises on 48 machines, with real steps of the cl
 [The reports](reports/48-machines/faults) are kept, but not the records behind them. [The journal](real-machines-figures.md#clocks-power-and-disks-on-16-machines) has earlier runs on 16 machines.
 
 The servers were 48 VMs of 2 cores in 6 racks, with TLS, and the clients had one of 8 cores. Their network is a tunnel on their own cores, and their speeds vary.
-Each VM served two pods with `durability = "disk"` and `init`'s other settings, so one fault hit both. Under one, of 241 shards, the [outside audit](../tests/outside/README.md) recorded every call.
+Each VM served two pods with `durability = "disk"` and `init`'s other settings, so one fault hit both. Under one, of 241 shards, the [outside audit](../tests/promise-check/audit/README.md) recorded every call.
 Under the other, of 250,000, the bench ran `scenarios/steady.toml`. Each run ended with a restart of every process, after which the audit read all of history back.
 
 ```sh

@@ -253,7 +253,7 @@ Two of a seed's five drops bring on a checkpoint in every group. Counted against
 The same load, faults, clock, checker and timeout of 56 ms ran on etcd, with five members on the pod's servers and thousands of shards to a key. It too decides
 a shard's next epoch as soon as its primary is dead. [journal/etcd.md](etcd.md) says how else it was helped. **etcd's members die with their servers' processes, and Tenure's memories do not.**
 
-**These figures are of the earlier commit bd16248.** They are from `tools/sweep --picks 6 --seed 1111`, with 600 epochs of faults. The table is from [its report](reports/sweep.txt).
+**These figures are of the earlier commit bd16248.** They are from `tools/sweep --picks 6 --seed 1111`, with 600 epochs of faults. The table is from [its report](reports/sweep-bd16248.txt).
 
 |  | Tenure | etcd, packed |
 | --- | --- | --- |

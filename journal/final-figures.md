@@ -1,5 +1,7 @@
 # The figures of 0.4.0
 
+*Superseded by [those of 0.6.0](figures-of-0.6.0.md), for the workloads that were run again.*
+
 65d42f14 ("new") is timed here in turn with 6c51a194 ("old") and the first version, a7f3dac. No run had a violation, and the new commit made no needless failover.
 It is quicker than the old one in nearly every row, but **only one target for failover time is met in every run.**
 
@@ -91,7 +93,14 @@ One disturbed run cannot tell whether `last-of-thousand` has become slower. `pro
 
 ## Twenty minutes at 15 ms
 
-This ran earlier, at ea40bda8, on another such machine: six runs of 200 s, with the seeds 41001 to 41006. [The page on performance](../docs/performance.md#a-timeout-of-15-ms-on-a-busy-machine) has each run.
+This ran earlier, at ea40bda8, on another such machine: six runs of 200 s, with the seeds 41001 to 41006. The pod of `quick` ran under load with no fault, beside 64 threads that spin at ordinary priority, and took 4.6 to 5.6 cores. No epoch was missed. Pulses are due every 3 ms, and 99% came within 3.1.
+
+| Run | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| Needless failovers | 0 | 0 | 0 | **4,588** | **25,872** | 0 |
+| Longest gap between two pulses, ms | 100 | 15 | 102 | 102 | 102 | 10 |
+| Seconds of CPU that the VM's host stole | 18.6 | 1.7 | 2.2 | 0.9 | 1.6 | 1.4 |
+
 The false alarms came 146 and 135 s into their runs. After each run, etcd and Tenure ran for 20 s at a time beside the same 64 busy threads. etcd's beats had real-time priority, and its members a leader's.
 
 | System and timeout | Needless failovers in each run | Cores |

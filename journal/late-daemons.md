@@ -71,7 +71,7 @@ A rack's death makes three million events. The processes then spend 5.5 core-sec
 
 `stall_ms` is 250 to 500 ms in `production-writable`. We traced the long ones of one run. All began at a seal about 300 ms after the victims were restarted, and ended a seal later.
 Our reading is that clients had moved those shards to servers that had just returned. A run begins only after every epoch that is already in force, and the return itself has put one in force for the orphans. So the daemon hears of its gain an epoch late.
-That is a few hundred shards, and it is not mended.
+That is a few hundred shards. [A later entry](returning-daemons.md) confirms the cause, and mends most of it.
 
 ## Wrong guesses
 
@@ -92,7 +92,7 @@ Each figure is a run's worst, in ms, with its stolen seconds in brackets. No run
 | `thousand` | 448 (5.3), 452 (0.3), 493 (0.7) | 2, 1, 1 | 444 (1.6), 477 (2.6), 462 (0.4) | 0, 1, 1 |
 
 **`thousand` has lost its gain.** [20145ab5 took 308 to 345 ms](the-faults-own-path.md#in-turn-with-050) on other seeds.
-On these seeds 0cb48cb0 took 837 (79), 389 (36) and 356 (9.5), in turn with f1ec6b1c at 448 (74), 506 (28) and 444 (1.8). The scheduler of background packets and the changes through the caches lie between those two, and we have not traced it.
+On these seeds 0cb48cb0 took 837 (79), 389 (36) and 356 (9.5), in turn with f1ec6b1c at 448 (74), 506 (28) and 444 (1.8). The scheduler of background packets and the changes through the caches lie between those two, and [it was the scheduler](thousand-again.md).
 In `dense-writable` a client's table had its new primaries after 138 to 147 ms, where 0.5.0 took 306, 117 and 133.
 
 The other rows ran three times on f1ec6b1c, mostly on a starved host. No run had a violation.

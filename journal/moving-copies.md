@@ -13,7 +13,7 @@ A removed server also stayed in every set, so a primary whose other copies had r
 2. A removed server leaves every set that has another member.
 3. A server that was up when it was told to leave stays until its shards' sets are full without it, unless the operator forces it.
 4. Nor does it go while any shard has fewer than two copies in sync and more homes. A set may have dropped the server, whose disk still has every write, and the pod forgets that it was a home when it picks the next one.
-   Without this rule a reader of the code lost one disk, and then removed the two good copies without `--force`. The simulator's oracle spares such shards too, and has yet to learn the rule.
+   Without this rule a reader of the code lost one disk, and then removed the two good copies without `--force`. The simulator's kind `replicas` fails a run in which a removal takes the last good copy. `RosterOracle` holds every other kind to the rule, and catches the planted bug `RemoveBesideLoneCopy`.
 
 The first two are conditions and not steps. Each leader looks for rows that break them, a slice at a time, and keeps nothing else. So one piece of code covers a removal, a change of leader, a recovery that brings old sets back,
 and a pod that an earlier release left with removed servers in its sets. A pod that has never lost a server makes no pass at all.
@@ -37,8 +37,16 @@ The price of the last choice is that a rebalance stops when its command does. It
 ## A recovery to a set of removed servers
 
 A recovery or a restore can bring back a set whose members have all been removed since. The copies are then on servers that only the lost records named, and no member is left to be primary and compare them.
-The leader first gave such a shard new homes. A tester took those for the place of the data, reset the set to one, and the blank copy overwrote the good ones. It now gets none until it is reset.
-The shard still waits for an operator, who must find the newest copy. A better answer would let any server be proposed for it, since the replica library compares all servers after a loss.
+The leader first gave such a shard new homes. A tester took those for the place of the data, reset the set to one, and the blank copy overwrote the good ones. It now gets none until it is reset,
+even if `tenure resume --force` ends its doubt. `tenure doctor` had advised giving such a shard's copies up. It now says that the pod does not know where the data is, and `tenure shard show` marks homes that are in doubt.
+
+The shard still waits for an operator, who must find the newest copy. Three ways to end that wait were weighed, and none was built:
+
+| Option | What stands in its way |
+|---|---|
+| Empty the set, so that any server may be proposed | An empty set takes the next homes as its members, and the end of the doubt would give the shard to a blank server |
+| Put a server that is in service into the set, which stays in doubt | `tenure resume --force` would then trust a copy that nobody has compared |
+| Let any server be proposed while the set is in doubt and all removed | This is the sound one. But seals and views take a shard from an outsider, and the replica library proposes only members and waits for all of them. All of those must change together |
 
 ## A new id for a blank machine: not landed
 
@@ -63,6 +71,13 @@ for up to a minute, since the daemon was on time and could now never be heard. T
 `RollCalls` was written with the mend, and has not been run without it. Before these rules, a removal never ended in seeds 51, 104993 and 105903 of `homes`, and in seed 595 a shard stayed with a server that had left its set.
 None was traced to its cause. They pass now, but a change of the code shifts every seed, so that proves little.
 
-## What is not measured
+## Retiring a rack of the default pod
 
-The time that a rack of the default pod takes to retire, and whether an epoch is missed meanwhile. The largest real pod that has retired one had 12 servers and 24 shards.
+`tools/time-retiring` removes 8 of 48 servers, with 250,000 shards of three copies, TLS, TCP, synced disks and the bench's reads. The daemons are stand-ins that fill a copy at once. The aim is under a minute, with no missed epoch.
+
+| Machine of 32 cores | Stolen CPU | The command took | Missed epochs | Short sets afterwards |
+|---|---|---|---|---|
+| Running nothing else | 0% | 25.2 s | 0 | 0 |
+| Shared with other work, under a CPU pressure of 55% | 5% | 27.1 s | 1, which was 4 ms late | 0 |
+
+That rack has about 125,000 copies.

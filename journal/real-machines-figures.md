@@ -264,7 +264,7 @@ Twelve runs had real steps of the clock, losses of power, cut links, and disks t
 
 The servers were 16 VMs of 2 cores in 8 racks, with TLS, and the clients had one of 8 cores. Their network is a tunnel on their own cores, with a round trip
 of about 2 ms, and their speeds vary. Each VM served two pods with `durability = "disk"`, so one fault hit both. Under one, of 199 shards, the
-[outside audit](../tests/outside/README.md) recorded every call. Under the other, of 250,000, the bench ran `scenarios/steady.toml` and checked 74 million answers. Its only complaint was [its own mistake](#the-runs-that-failed).
+[outside audit](../tests/promise-check/audit/README.md) recorded every call. Under the other, of 250,000, the bench ran `scenarios/steady.toml` and checked 74 million answers. Its only complaint was [its own mistake](#the-runs-that-failed).
 Each run ended with a restart of every process, after which the audit read all of history back.
 
 ```sh

@@ -36,6 +36,15 @@ A later turn compared the second row's library with one that also lets members c
 The newer library took 177, 418 and 226 ms with `min_copies = 1`, 164 and 370 with 2, and 421 and 283 with `--production`. The older took 731 and 294; 1,404, 2,255 and 260; and 889, 279 and 377.
 In no run of the newer did a shard wait for a record of its own. In the older, the 1 and 70 shards that did so with `min_copies = 2` were the ones that took over a second. Why two records and a fill took that long was not found.
 
+The library that also holds reads of lone writes ran on the new seeds 921 to 923, with no older one in turn. Every run met the target of 156 ms, and no shard waited for a record of its own.
+
+| `min_copies` | ms | Stolen in the half second, s |
+|---|---|---|
+| 1 | 140, 145, 134 | 0.25, 0.03, 0.08 |
+| 2 | 143, 146, 126 | 0.27, 0.11, 0.05 |
+
+With one copy that is 10 to 20 ms more than the second row above. We have not found out whether the library, the pod or the host is the cause.
+
 ## The bottleneck
 
 The first guess was members that differ, since those cost two records and a fill. But at 96,000 writes a second, only a handful of shards have a write that has reached one copy and not the other.

@@ -100,7 +100,16 @@ That also ends the danger of filling a member in place, since a successor that w
 
 **Idle shards are tended in slow rounds,** of 1,024 rows a tick. Stamps, checks of copies that may have restarted, and lookups all happen there. A death therefore starts no pass over the table, and a failover's first writes have the disks to themselves.
 
-**A shard is claimed only when a client calls for it.** A group has room for 16,384 interim tenures, and an idle shard needs none.
+**A shard without processes is claimed when a client calls for it, or when its set needs mending.** At first only a call counted, since a group has room for 16,384 interim tenures. But an idle volume then never got a lost copy back, as it had in the old block device.
+A copy now goes on looking its shard up while that has no primary, since no stream tells it of an operator's change. A home that is no member asks the members to look.
+
+| How members know that an interim primary is already at work | Why it lost or won |
+|---|---|
+| They do not, and claim whenever the set is short | With one home dead for good, two members depose each other for ever, and each turn costs two records |
+| Their stamp has the set's version | It costs no message. But if that primary dies and the missing home returns, nobody claims |
+| **The primary of a set that needs mending tells them so in each slow round** | Chosen. They claim once it has been silent for two patiences |
+
+A daemon makes at most 256 such claims until its process is back. Otherwise a mass death of processes, which leaves many sets short, would use up the room that shards in use need.
 
 ## The oracle
 
@@ -155,7 +164,7 @@ Two guards of the model have no bug here. Without `writes_name_their_token` or t
   The model erases in one step, so it has no such moment. No protocol can close it. The oracle first excused a shard if any disk had gone bad between the copy's lookup and its erasure, which would also have hidden an erasure that was wrong.
   Now it excuses none. Instead, the faults do not count on a copy that has heard that it is left over, so they spare a member.
 - **A removal can take the last good copy,** as 1 of 1,500 seeds showed once removals were dealt. One member's disk was blank, which nobody knew yet. An operator shrank the set to that member, and removed the other.
-  A removal waits only for the sets that have the leaving server, and not for a short set that has dropped it. That is the loss of every disk, so the simulator now counts a removal as the loss of that one. But the pod could do better, by waiting for such sets too.
+  A removal waits only for the sets that have the leaving server, and not for a short set that has dropped it. We first called that the loss of every disk, and let the simulator remove only a server whose disk could be lost. That was wrong: [the pod now waits for such sets](moving-copies.md#the-rules), and the simulator removes any server. With that wait taken out again, seed 462 was the first to fail.
 - **The check of progress was wrong twice,** in 2 of 3,500 seeds. In one the simulated operator did not restart the pod map, as a refused recovery told it to. In the other, with `min_copies = 1`, two processes and a third server's daemon died together.
   A view excused the two servers whose daemons lived, and left the dead one. Rule 4 allows that, so the check now asks for a live member and not a live home. But that shard waits though two good copies answer.
 
@@ -177,6 +186,41 @@ They stage faults that the simulator's oracle excuses, or that its steady calls 
 
 After a recovery only the last primary looked an idle shard up, and it always proposed itself. If it was drained, leaving or gone, the shard stayed in doubt for ten minutes, and held a removal up.
 A daemon now proposes itself only once, and then any member. It also looks all its copies up after `LOST_ALL`. The simulator had hidden this, since it looks every copy up every 300 ms.
+
+Two kinds of shard in doubt still get no primary by themselves, and the simulator met both once it removed servers freely. In each the removal wrongly blamed the shard's primary. It now names the doubt and the step, which the simulated operator takes.
+
+| The shard | Seeds | Why nobody mends it | The step |
+|---|---|---|---|
+| No daemon has a copy, so none knows of it | 1029 | It would wait for an operator's word about its blank disks in any case. A daemon could find it only by listing the pod's shards | Read it |
+| Its set has gone back to servers that are leaving | 1985, 11524, 12745 | No proposal wins for a server that is leaving, and the removal waits for the doubt to end | Call the removal off until it serves |
+
+Seed 13693 is [the known case](../docs/known-issues.md) in which those servers have already been removed. The repair for both is to let a proposal name any home of a shard in doubt, which changes what a seal decides.
+
+### A read that went back
+
+A check of the key-value store's history found this. Two of three daemons died under a write, which then waited on the last copy. Reads showed it. That disk was lost, an operator reset the set, and the value went back.
+The simulator had hidden it, since its faults spared any disk that was alone with what a read had shown.
+
+| Option | Why it lost or won |
+|---|---|
+| No reads while a set has fewer than `min_copies` | Simple, but it also stops the idle shards, which are most |
+| Answer with the state before that write | The user applies writes in place |
+| Hold only the writes that this primary has not seen on enough copies | It misses a lone successor, whose last write may have reached nobody else |
+| **Each copy notes whether its last write has reached `min_copies`, and reads wait otherwise** | Chosen. The primary says so in the message that already lets copies forget their writes, and tells idle copies in the slow rounds. A restart forgets it |
+
+A successor cannot tell an acknowledged write from a lone one if the primary died within a tick of it, so no rule gives both reads on every last copy and reads that never go back.
+The block device has always promised the first, and says so with `reads_lone_writes`.
+
+### A drained server with the only trusted copy
+
+The same check drained a server, and restarted the shard's other two daemons. The new primary rightly made the drained copy the set, and so deposed itself. No drained server gains a shard, so the shard stopped until an undrain.
+To let a view name a drained server would change what old records decide. To fill the primary from another copy would need a second kind of fill. Instead the pod now accepts the claim of a drained member while no member is in service, and that daemon fills the homes as it does those of any idle shard without a primary.
+That takes two to four patiences, or one call of a client at that daemon.
+
+### The advice about a blank disk
+
+The line named the newest copy "so far", beside a command with a gap for the server. An operator who took it at its word could reset to a stale copy while a better one was silent, so the tests' operators read every file before they obeyed.
+The line now names the blank and the silent servers, and gives the command only when none is silent. It also names the set's version, since a log keeps a dead daemon's last advice, and any takeover since then has raised the version. The tests' operators run the command as it stands.
 
 ## What it costs
 

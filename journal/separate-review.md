@@ -173,7 +173,7 @@ so this says nothing of speed.
 
 ### The record
 
-Each row is one run of [`tests/outside/audit.py`](../tests/outside/README.md) at ad7293d. **Every rule held in every run,** and none was repeated.
+Each row is one run of [`tests/outside/audit.py`](../tests/promise-check/audit/README.md) at ad7293d. **Every rule held in every run,** and none was repeated.
 
 | Flags | Faults | Calls | Decided answers |
 |---|---|---|---|
@@ -186,7 +186,7 @@ Each row is one run of [`tests/outside/audit.py`](../tests/outside/README.md) at
 | `--seed 25 --lasting --keepalive --servers 7` | The same, with storage daemons | 16,613 | 697,581 |
 | `--seed 26 --daemons` | Storage daemons hang, leave and restart | 2,974 | 61,210 |
 
-The pods had 331 shards. The review added `--lasting`, and the rules for candidates and for restarts. Those catch [each of the 11 planted bugs](../tests/outside/README.md#bugs-that-it-catches) that was tried.
+The pods had 331 shards. The review added `--lasting`, and the rules for candidates and for restarts. Those catch [each of the 11 planted bugs](../tests/promise-check/audit/README.md#bugs-that-it-catches) that was tried.
 
 Fourteen scripts that each showed a defect of f7ee726 were run as well. None showed it. The one for a clock that steps could not tell at first, since its leader
 changed on the busy machine, and was run again.

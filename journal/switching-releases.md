@@ -54,12 +54,32 @@ In the next 3,500, two failed long after their switches were over, and are not e
 
 ## Figures
 
-All are of a machine that was busy with other work, with TLS, TCP and synced disks.
+`tools/time-upgrade` switches a pod of 48 servers and 250,000 shards there and back, with TLS, TCP, synced disks, a storage daemon on each server and the bench's reads. All of it shares one machine of 32 cores that ran nothing else.
+The aim for each switch is at most one missed epoch, no moved shard, and no block write over 500 ms. The bench counts an epoch as missed if its watcher, which has to find a server again, has not heard all of it by the next tick.
 
-| Pod | Load | Outcome of a switch there and back |
-|---|---|---|
-| 8 servers, 20,000 shards, by `tools/time-upgrade` | Stand-in daemons, and the bench's reads | Each command took under 3 s. No shard moved. The bench saw no missed epoch, and a watcher heard epochs at most 501 and 297 ms apart |
-| 48 servers, 250,000 shards, likewise, at a load average of 100 on 32 cores | The same, with `--ttl-ms 2000` | Each command took under 5 s. No shard moved, and no answer was wrong. **The two switches missed 12 epochs together, where the aim is at most one each.** A watcher heard epochs 1,033 and 1,474 ms apart |
-| 8 servers, 250,000 shards | The block device as it was before the replica library, with 16 volumes at 100 writes a second each | The longest writes took 26 and 38 ms. None was lost, and no volume moved |
+| Daemons | Client | Stolen CPU in each run | Epochs missed in each run's two switches | Shards moved | Longest write, ms |
+|---|---|---|---|---|---|
+| Stand-ins | Handshakes all at once | 1, 0 and 1% | 2, 2, 2 | None | |
+| The block device, with 32 volumes at 100 writes a second | The same | 1, 1 and 0% | 3, 3, 4 | None | Not timed: fio ended too early |
+| The same | The same | 40, 13 and 4% | 12, 6, 4 | 20, 32, 25 | 245, 171, 314 |
+| The same, in turn with those | One handshake at a time | 44, 3 and 13% | 10, 4, 2 | None | 618, 203, 156 |
 
-The pod of 48 has yet to be timed on a quiet machine, with or without the block device. Seven other tries with it gave no figure. In six, most of the machine's cores were stolen: five failed before any switch, and one ran out of time. So did the seventh, under a load average of over 100.
+Each command took 3.3 to 5 s. No answer was wrong, no write was lost, and no daemon was restarted. On the same machine under a load average of 100, two switches had missed 12 epochs.
+
+**Where the time goes.** The old processes leave 25 ms after a tick. By the medians of the calm runs, the new ones have started 55 ms later and lead after 150 to 215 ms, which is about the next tick. So the pod itself seals that epoch late, but before the one after.
+The rest is the client's. A trace showed a watch reaching a server 150 to 250 ms after every group had sealed. A client that has lost all its servers dials all 48, and took each handshake's step for all of them before the next step of any.
+Checking a certificate takes 3 ms, so its first call left when nearly all were through. Now a turn of the client's loop checks one certificate, and the first connection's calls pass the others.
+The first guesses were the new leaders' hold on their seals, and the back-off between two dials. Neither showed in the trace.
+
+**The shards that moved** were at most as many as the volumes. In runs on a busy machine the same happened, only to volumes, and their histories put the moves 2 to 5 s away from any switch, while the tool was reading all primaries or copying programs.
+A daemon resigns a volume whose other copies are silent for its patience, which is 100 ms here, and all copies share one disk. That is the likely cause, and the runs in the table were not traced.
+
+**A false alarm.** One run reported 13 stale reads. A shard's renewal is in force ahead of its seal, like any failover, and in an announced restart it changes no value. The bench's watcher had missed the early word of it, and its checker did not count the seal's list of renewals.
+
+## What an operator stumbled on
+
+| Stumble | Now |
+|---|---|
+| Doctor said "Start it" of a process that waits for its release | A waiting process takes no calls, and its attachment to the memories looks like that of a paused one. But it answers the fabric's handshake with its protocol, so doctor has a live process try the path to each that is down |
+| Another release's `server add --dir` started its own programs, which waited for ever | It refuses, as `replace` does |
+| Each step of `upgrade` had the whole of `--wait`, and each look the whole of `--timeout` | The steps share one wait, and a look ends at most 2 s after it |

@@ -10,9 +10,9 @@ On one machine of 32 cores, a pod of 1,000 with storage daemons [misses its targ
 | Does a pod of 1,000 start over a real network, and come back from a partition? | Its messages go through shared memory, which loses nothing and needs no dial. [The last try](real-machines-redesign.md) never started | The same |
 | Do daemons, TLS, disks and `init`'s defaults work together on separate clocks at all? | They have never met there | 48 machines, first with one server each, and then with four, as in the large pod |
 
-**The answers.** A pod of 1,000 started by itself in all five tries: in 7 to 10 s with four or five servers on a VM, and in 33 s with eight. No run had a violation.
-**It came back from a partition in only one run of three,** within the 11 s that the runs had left. **Both targets for write stalls are missed by far.**
-The VMs' hosts withheld so much CPU that these runs cannot say how much of that is the design's. They do show two faults of the design: late verdicts, and [caches that have too much to pass on](#the-caches-of-the-slices).
+**The answers.** A pod of 1,000 started by itself in all ten tries. With [the mends of the third round](#a-third-round-what-feeds-itself) it served within 9 s, **was on time 1 s after a partition of 10 s had healed** in both runs on 250 VMs, and no longer collapsed on half as many.
+Without all of them it came back within 11 s in two runs of five, and one overloaded run broke *progress*. **Both targets for write stalls are still missed by far.**
+The VMs' hosts withheld so much CPU that these runs cannot say how much of that is the design's. They do show two faults of the design: late verdicts, and leaders that are busy for most of a second after 501 deaths.
 
 ## Method
 
@@ -77,10 +77,57 @@ In both pods of 250 VMs, the VM that sent the most was nearly always one of the 
 In the second pod, the servers of one such VM had 112 wrong verdicts outside the faults, counting each judge, while its host took up to five of its cores. Each brings failovers and sets to grow. So **passing all changes through four processes has moved the overload there.**
 
 The run with 11 slices had at most 66,000 after a rack's return, and 123,000 after that of 501. It is one run, on chosen VMs and with `min_copies = 1`.
-On that evidence a slice now has at most 12 cells, which gives 1,000 servers those 11 slices. A pod whose servers share their cores keeps 4, [which cost it fewer steps](crowded-thousand.md#what-each-change-gained). **No pod has run on separate machines since.**
+On that evidence a slice now has at most 12 cells, which gives 1,000 servers those 11 slices. A pod whose servers share their cores keeps 4, [which cost it fewer steps](crowded-thousand.md#what-each-change-gained).
 
-What to try next:
+## A third round: what feeds itself?
 
-1. Let a hop hold growths for a beat, so that they share packets. Each now leaves in the step in which it came, and in the pod of 192 a third or more only to be answered "busy".
-2. Leave the cache of a slice as soon as it has had a wrong verdict. It now takes the role back whenever it returns.
-3. Run on machines that lose no CPU. Choosing VMs by their stolen time under a lighter load did not give that.
+We asked three questions, each before its VMs were started.
+
+1. **Which traffic keeps a pod of 1,000 late after a partition?** The counts of the second pod show a late leader's VM sending 17,000 datagrams a second and dialling 700 times, but not who asked it for what.
+   A pod of 192 no longer shows this, and the load on a leader and on a slice's cache grows with the number of servers. One machine cannot show it, since its messages cost no packets. So we traced 1,000 servers on 250 VMs.
+2. **With that mended, does a pod also come back when its machines are short of CPU?** The only pod that had collapsed for good had eight servers on a VM, so we traced 1,000 servers on 125 VMs.
+3. **What are the figures with all the mends,** on 250 VMs and on 125?
+
+### The figures
+
+All VMs had 4 cores. The faults were as above, and each run lasted 85 s, or 425 epochs. The first two runs had [the trace](alternatives/counts-by-kind.patch) on, which costs some CPU, and each had its own VMs. The last three shared theirs.
+They also had a mend of late verdicts, by which a cell's heir gets its share of packets at once.
+
+| VMs | Build, seed | Served after `begin` | A rack | 501 processes | Epochs on time after the partition | Sets full after the three returns, s | Missed epochs | Needless failovers | Violations | Cores stolen from a VM: median, worst |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 250 | 9247dd15, 5441 | 5.6 s | 587, 910 | 1,725 | After 5 s | 16.4, 6.4, 12.8 | 82 | 1,673,040 | 0 | 0.14, 2.5 |
+| 125 | The first five mends, 5442 | 8.3 s | Over 3,000, twice | Over 4,000 | **Never** | Never | 374 | 2,599,621 | **84** | 0.45, 1.9 |
+| **250** | All six, 5443 | 5.0 s | **776, 495** | **1,569** | **After 1 s** | 1.4, 2.2, 5.7 | 19 | 1,616,729 | 0 | 0.20, 2.3 |
+| **250** | All six, 5444 | 8.1 s | **691, 551** | **2,012** | **After 1 s** | 2.6, 2.8, 5.6 | 28 | 1,514,129 | 0 | 0.24, 2.0 |
+| 125 | All six, 5442 | 6.0 s | 949, 2,154 | 2,211 | After 3 s, but for five later ones | 4.8, 3.0, 13.1 | 73 | 2,152,193 | 0 | 0.20, 2.2 |
+
+The report keeps three of the 84 violations. All three broke *progress*: at the end, a group that was still late did not answer a read of an old epoch.
+
+**The two runs on 125 VMs do not show what the sixth mend gains.** The VMs of the first lost twice as much CPU, some were 30 ms from the bench, and it had the trace on. Nor did we time the other mends apart on VMs.
+On the 250, half of the shards were writable 223 to 234 ms after a rack's death, and 99% after 350 to 527. We did not trace the rest in those runs, nor the needless failovers, nor a longest write stall of 11 to 13 s in three of the four runs that came back.
+
+### What fed itself
+
+Each mend but the last row's has a test in `tests/sim/through_caches_test.cc` that fails without it.
+
+| What the trace showed | Now | In the simulator: before, after |
+|---|---|---|
+| **When the partition healed, leaders wrote 931 MB of mail in a second, and many of them were then deposed.** Those who had been behind it asked by mail, since their last probes had been ignored, and they needed 10 s of large pages | In a pod with caches, a large page goes by the connection first. If it is asked for again, that asker's pages go by mail for a second. Behind a real cut, one such page in a second is two timeouts late | |
+| **Daemons' changes left the caches 5,800 times in the 2 s after the healing.** They had been unanswered for long, and the cell's progress was heard of again. They then stayed away for 10 s, also from each new leader. A VM on which one was taking over answered 12,000 probes a second | Silence counts only while the cell's progress is heard of. The caches are left only for one leader, and only until the straight way has been silent for a second too | 11 and 0 straight changes after a cut; 6 and 0 to new leaders |
+| After a return, a slice's cache sent 10,000 to 15,000 messages a second, most with a few growths | A cache sends growths and their answers to a process at most four times in a timeout, unless another message leaves anyway | 819 and 27 messages on the busiest connection |
+| A wrongly judged cache took its slice back at once | For 30 s it is the last choice in its cell. One that has restarted still takes it back | |
+| **On 125 VMs, daemons' changes were repeated 50,000 times a second.** Answers took longer than the waits, and a call that ran out of patience was made anew. The daemons, which run at a lower priority, were starved: 150 verdicts on late daemons in the last 25 s, and 2 on processes. Each brought more changes | A process waits three times its slowest recent answer, up to 3 s, before it repeats a change, probes for it or leaves the caches. Its call lasts longer likewise | A change that takes 1.2 s is sent once |
+| During the partition, processes with 4,000 open proposals took 40 ms a step. They walked round the ring for each, in every beat | A review finds the way once for each kind of request. We did not time that | |
+
+### Wrong guesses
+
+- **That a daemon's one request for each dead server matters.** There were 1.8 million after 501 deaths. A profile of 400 simulated servers gives about 1 ms for each process, which would be about 10 ms at this size, without gRPC's thread. We left them.
+- **That the last daemons wait 1.2 s for a view that never comes,** since half of them were writable just then. But nearly all drops had reached the leaders sooner. Leaders were busy for most of the time from 200 to 800 ms after the fault, and at least two new ones decided nothing for 400 ms.
+- **That it was enough to stay with the caches while no progress is heard of.** A follower hears old progress for up to 1.5 s after a cut, and left the caches on that.
+
+### What is still open
+
+- **Late verdicts.** In the traced run, the second rack's last victim was judged after 460 ms. One VM had stalled just before, and judges wait longer after a wrong verdict.
+- During the partition, one cell's leader took 35 ms for each step, with no open requests to speak of. It was rescuing distant cells. The simulator did not show this.
+- Leaders turned away up to two thirds of all growths. A pause that grows with the slow answers would shed those too, and is untried.
+- No pod has run on machines that lose no CPU. Choosing VMs by their stolen time under a lighter load did not give that.

@@ -69,12 +69,12 @@ void set_option(int socket, int level, int name, int value) {
 }  // namespace
 
 Tried<Endpoint> Endpoint::from(const tenure_options& options) {
-  Endpoint endpoint{or_empty(options.address), or_empty(options.token), or_empty(options.pod_id),
+  const auto token = TokenSource::open(or_empty(options.token), or_empty(options.token_file));
+  if (!token) return trouble(token.error());
+  Endpoint endpoint{or_empty(options.address), *token, or_empty(options.pod_id),
                     or_empty(options.server_name)};
-  if (!std::ranges::all_of(endpoint.token + endpoint.pod_id,
-                           [](char c) { return c > ' ' && c <= '~'; })) {
-    return trouble("the token or pod_id has a space or a character that is not ASCII");
-  }
+  if (!std::ranges::all_of(endpoint.pod_id, [](char c) { return c > ' ' && c <= '~'; }))
+    return trouble("the pod_id has a space or a character that is not ASCII");
   if (Tried<> found = find_host(endpoint, /*waits=*/true); !found)
     return tl::unexpected(found.error());
 

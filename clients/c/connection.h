@@ -7,6 +7,7 @@
 #include <tl/expected.hpp>
 
 #include "base/descriptor.h"
+#include "base/token_source.h"
 #include "resolver.h"
 #include "tenure/serve.h"
 
@@ -40,7 +41,7 @@ struct Endpoint {
   Tried<Endpoint> sibling(std::string other_address) const;
 
   std::string address;
-  std::string token;
+  TokenSource::Shared token;
   std::string pod_id;
   std::string server_name;
   std::unique_ptr<Resolver> resolver;

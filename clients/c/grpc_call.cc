@@ -137,7 +137,8 @@ Tried<> GrpcCall::begin(const Endpoint& endpoint, std::string_view method,
   is_over_ = false;
   for (std::string* text : {&http_status_, &content_type_, &status_, &message_}) text->clear();
   const std::string path = "/tenure.v1.Tenure/" + std::string(method);
-  const std::string bearer = "Bearer " + endpoint.token;
+  const std::string token = endpoint.token->current();
+  const std::string bearer = "Bearer " + token;
   std::vector fields{field(":method", "POST"),
                      field(":scheme", endpoint.tls ? "https" : "http"),
                      field(":path", path),
@@ -145,7 +146,7 @@ Tried<> GrpcCall::begin(const Endpoint& endpoint, std::string_view method,
                      field("content-type", "application/grpc"),
                      field("te", "trailers")};
   if (is_single_) fields.push_back(field("grpc-timeout", timeout));
-  if (!endpoint.token.empty()) fields.push_back(field("authorization", bearer));
+  if (!token.empty()) fields.push_back(field("authorization", bearer));
   if (!endpoint.pod_id.empty()) fields.push_back(field("tenure-pod", endpoint.pod_id));
   const nghttp2_data_provider body{.read_callback = Callbacks::give};
   stream_ =

@@ -51,6 +51,7 @@ int Link::next(tenure_event& event) try {
 
 Tried<> Link::dial() {
   dialed_at_ = Clock::now();
+  dialed_with_ = endpoint_.token->current();
   const auto begin = [this] { return call_->begin_stream(endpoint_, "Serve"); };
   return call_.emplace(poller_.descriptor()).open(endpoint_, attempts_).and_then(begin).map([this] {
     call_->add(
@@ -70,7 +71,13 @@ bool Link::exchange() {
   const Tried<bool> received = receive();
   const Tried<> sent = received ? send() : tl::unexpected(received.error());
   if (received.value_or(false)) return true;
-  if (!sent) hang_up(sent.error());
+  if (!sent) {
+    hang_up(sent.error());
+  } else if (is_answered_ && endpoint_.token->current() != dialed_with_) {
+    // A stream shows its token only as it begins, and would end when the old one is retired.
+    hang_up({"its token has changed"});
+    due_ = Clock::now();
+  }
   return false;
 }
 
@@ -107,6 +114,7 @@ void Link::hang_up(const Trouble& trouble) {
                (trouble.kind == Trouble::Kind::kRefusal && resume_.empty());
   error_ = endpoint_.address + ": " + trouble.why;
   if (!has_ended_ && resume_.empty() && !endpoint_.tls) error_ += " (a pod with TLS needs ca_file)";
+  if (trouble.kind == Trouble::Kind::kRefusal) endpoint_.token->try_other();
   call_.reset();
   attempts_ += std::exchange(is_answered_, false) ? 0 : 1;
   due_ = Clock::now() + std::min<Clock::duration>(period_, kMostBetweenAttempts);

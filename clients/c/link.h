@@ -46,6 +46,7 @@ class Link {
 
   std::optional<GrpcCall> call_;
   Clock::time_point dialed_at_;
+  std::string dialed_with_;  // The token.
   size_t attempts_ = 0;
   bool is_answered_ = false;  // On this call.
   Clock::time_point due_;     // Of the next request, or of the next attempt.

@@ -3,7 +3,7 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cc ${PROJECT_SOURCE_DIR}/src/replica/*.cc)
 add_library(tenure-replica SHARED ${sources} ${PROJECT_SOURCE_DIR}/src/base/check.cc)
 target_include_directories(tenure-replica PUBLIC include ../c/include PRIVATE ../c ${PROJECT_SOURCE_DIR}/src)
-target_link_libraries(tenure-replica PRIVATE tenure_serve fmt::fmt absl::strings absl::flat_hash_map absl::inlined_vector)
+target_link_libraries(tenure-replica PRIVATE tenure_serve fmt::fmt absl::strings absl::flat_hash_map absl::flat_hash_set absl::inlined_vector)
 target_link_options(tenure-replica PRIVATE
   LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map,--as-needed,--disable-new-dtags)
 target_compile_options(tenure-replica PRIVATE -fno-semantic-interposition)

@@ -30,6 +30,7 @@ Options core_options(const tenure_replica_options& given) {
   if (given.patience_ms != 0) options.patience = std::chrono::milliseconds(given.patience_ms);
   if (given.most_fills != 0) options.most_fills = given.most_fills;
   options.waits_for_every_disk = given.waits_for_every_disk;
+  options.reads_lone_writes = given.reads_lone_writes;
   if (given.serves != nullptr) {
     options.serves = [serves = given.serves, context = given.context](uint32_t shard, Epoch born) {
       return serves(context, shard, born.value);
@@ -90,10 +91,14 @@ void Host::finish(JobId job, Data result, bool is_last) {
   actions_.forget(job);
 }
 
+// A user who comes with an input has most likely not been woken by the pod. If the pod has news
+// too, the descriptor stays readable, and the user comes again without one.
 int Host::next(tenure_action& action) {
   while (!has_ended_) {
     const Clock::time_point now = Clock::now();
-    if (actions_.empty() || now >= heard_at_ + kMostBetweenHearings) hear_pod(now);
+    if (now >= heard_at_ + kMostBetweenHearings ||
+        (std::exchange(is_at_rest_, false) && !has_input_))
+      hear_pod(now);
     if (has_ended_) break;
     if (!actions_.empty()) {
       action = actions_.pop();
@@ -101,6 +106,7 @@ int Host::next(tenure_action& action) {
     }
     if (!has_input_ && now < tick_due_) {
       poller_.set_timer(tick_due_);
+      is_at_rest_ = true;
       return 0;
     }
     take_step(now);
@@ -142,6 +148,7 @@ void Host::take_step(Clock::time_point now) {
   Output& output = core_.end_step();
   const Clock::time_point due(output.next_step.time_since_epoch());
   ask(output.stream);
+  if (!output.stream.empty()) heard_at_ = {};  // A hearing is also what sends it.
   caller_.add(output);
   actions_.add(output);
   has_input_ = now >= due;

@@ -43,6 +43,7 @@ class Host {
 
   std::vector<Event> events_;  // Only to keep the room.
   bool has_input_ = true;
+  bool is_at_rest_ = true;  // The last call of `next` had no action.
   bool has_ended_ = false;
   serve::Clock::time_point tick_due_;
   serve::Clock::time_point heard_at_;

@@ -5,7 +5,6 @@
 // network and the disk, and passes its actions on to those two.
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 #include <tenure/replica.h>
 
 #include <algorithm>
@@ -13,8 +12,10 @@
 #include <unordered_map>
 
 #include "config.h"
+#include "descriptors.h"
 #include "disk.h"
 #include "network.h"
+#include "pacer.h"
 #include "packing.h"
 
 namespace block {
@@ -23,20 +24,13 @@ namespace {
 // For each volume. A try that its gateway has given up stays open until the volume answers.
 constexpr uint16_t kMostOpenWrites = 16;
 constexpr uint16_t kMostOpenReads = 256;
+// A fill hashes a whole volume at both ends, so each one takes much from the clients.
+constexpr uint32_t kMostFills = 2;
 
 // With no destructors, since other threads may be at work.
 [[noreturn]] void exit_with(const std::string& why) {
   fmt::print(stderr, "block-daemon: {}\n", why);
   std::_Exit(2);
-}
-
-// Returns how many that is. The usual limit is 1,024.
-size_t allow_most_files() {
-  rlimit files{};
-  getrlimit(RLIMIT_NOFILE, &files);
-  files.rlim_cur = files.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &files);
-  return files.rlim_cur;
 }
 
 const char* or_null(const std::string& text) { return text.empty() ? nullptr : text.c_str(); }
@@ -47,11 +41,12 @@ class Daemon {
   Daemon(const Config& config, uint32_t server, const std::filesystem::path& folder)
       : config_(config),
         // The other half is for the copies and the other daemons.
-        network_(config, server, allow_most_files() / 2,
+        network_(config, server, make_room_for_descriptors() / 2,
                  std::bind_front(&Daemon::take_request, this),
                  std::bind_front(&Daemon::take_message, this)),
         disk_(config.volumes, folder),
         replica_(open_replica(server)),
+        pacer_(config.volumes.size()),
         traffic_(config.volumes.size()) {
     for (const Volume& volume : config.volumes) {
       const tenure_stamp stamp = disk_.stamp(volume.id);
@@ -61,8 +56,8 @@ class Daemon {
 
   [[noreturn]] void run() {
     network_.listen();
-    network_.wake_for(tenure_replica_fd(replica_));
-    network_.wake_for(disk_.fd());
+    network_.wake_while_readable(tenure_replica_fd(replica_));
+    network_.wake_for_each_write(disk_.bell());
     for (;; network_.turn()) {
       for (const auto& [job, result] : disk_.take_done()) {
         tenure_replica_finish(replica_, job, result.data.data(), result.data.size(),
@@ -71,9 +66,11 @@ class Daemon {
       tenure_action action{};
       int found = 0;
       while ((found = tenure_replica_next(replica_, &action)) > 0) carry_out(action);
+      disk_.wake_threads();
       if (found < 0) {
         exit_with(fmt::format("the pod has ended its run: {}", tenure_replica_error(replica_)));
       }
+      pacer_.await_turn();
     }
   }
 
@@ -102,10 +99,12 @@ class Daemon {
         .other_addresses = others.c_str(),
         .min_copies = config_.least_copies,
         .patience_ms = static_cast<uint32_t>(config_.copy_timeout.count()),
+        .most_fills = kMostFills,
         .serves = [](void* self, uint32_t shard,
                      uint64_t born) { return static_cast<Daemon*>(self)->serves(shard, born); },
         .context = this,
-        .waits_for_every_disk = true};
+        .waits_for_every_disk = true,
+        .reads_lone_writes = true};
     return tenure_replica_open(&options);
   }
 
@@ -188,6 +187,7 @@ class Daemon {
       spdlog::warn("{}", data);
     } else if (action.kind >= TENURE_DO_WRITE && action.kind <= TENURE_DO_APPLY_PIECE) {
       disk_.begin(action);
+      pacer_.note_use(action.shard);
     }
   }
 
@@ -195,6 +195,7 @@ class Daemon {
   Network network_;
   Disk disk_;
   tenure_replica* const replica_;
+  Pacer pacer_;
   std::vector<Traffic> traffic_;                                        // By volume.
   std::unordered_map<uint64_t, Call> calls_;                            // By caller.
   std::unordered_map<uint32_t, std::optional<uint64_t>> other_births_;  // As last logged.

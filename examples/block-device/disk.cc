@@ -6,13 +6,15 @@
 #include <sys/file.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <thread>
 #include <utility>
 
 namespace block {
 namespace {
 
-constexpr int kThreads = 16;  // So many syncs are under way at a time.
+constexpr int64_t kThreads = 16;  // So many syncs are under way at a time.
+constexpr std::chrono::microseconds kWorkWorthAThread{200};
 
 }  // namespace
 
@@ -38,17 +40,23 @@ void Disk::begin(const tenure_action& job) {
         job.shard);
   }
   Lane& lane = lanes_[job.shard];
-  std::unique_lock lock(mutex_);
+  const std::lock_guard lock(mutex_);
   lane.jobs.push_back(job);
-  if (lane.jobs.size() > 1) return;
-  ready_.push_back(&lane);
+  if (lane.jobs.size() == 1) ready_.push_back(&lane);
+}
+
+// One thread gets through quick jobs sooner than others can be woken for them. If it meets one that
+// hangs, the next call wakes another.
+void Disk::wake_threads() {
+  std::unique_lock lock(mutex_);
+  const int64_t ready = std::ssize(ready_);
+  const int64_t worth_waking = 1 + ready * usual_job_ / kWorkWorthAThread;
   lock.unlock();
-  has_work_.notify_one();
+  for (auto left = std::min({ready, worth_waking, kThreads}); left > 0; --left)
+    has_work_.notify_one();
 }
 
 std::vector<Disk::Done> Disk::take_done() {
-  eventfd_t rings = 0;
-  eventfd_read(bell_, &rings);
   const std::lock_guard lock(mutex_);
   return std::exchange(done_, {});
 }
@@ -61,13 +69,16 @@ void Disk::work() {
     const tenure_action job = lane.jobs.front();
     lock.unlock();
     std::optional<Copy::Result> result;
+    const auto began = std::chrono::steady_clock::now();
     try {
       result = lane.copy.carry_out(job);
     } catch (const std::exception& error) {
       spdlog::error("volume {} has no copy here until this daemon is started again, since {}",
                     job.shard, error.what());
     }
+    const auto took = std::chrono::steady_clock::now() - began;
     lock.lock();
+    usual_job_ += (took - usual_job_) / 8;
     if (!result) continue;
     lane.jobs.pop_front();
     if (!lane.jobs.empty()) ready_.push_back(&lane);

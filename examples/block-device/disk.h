@@ -2,6 +2,7 @@
 
 #include <tenure/replica.h>
 
+#include <chrono>
 #include <condition_variable>
 #include <deque>
 #include <filesystem>
@@ -29,7 +30,9 @@ class Disk {
 
   // A job that cannot be done is logged, and never finished, so that its copy is dropped.
   void begin(const tenure_action& job);
-  int fd() const { return bell_; }  // It is readable when take_done() has something.
+  // For the jobs that have been begun. Call it after each batch of those, and every few ms.
+  void wake_threads();
+  int bell() const { return bell_; }  // It is written to when take_done() comes to have something.
   std::vector<Done> take_done();
 
  private:
@@ -46,6 +49,7 @@ class Disk {
   std::condition_variable has_work_;
   std::deque<Lane*> ready_;
   std::vector<Done> done_;
+  std::chrono::nanoseconds usual_job_ = std::chrono::milliseconds(1);  // A moving mean.
 };
 
 }  // namespace block

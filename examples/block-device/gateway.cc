@@ -13,6 +13,7 @@
 
 #include "attachment.h"
 #include "config.h"
+#include "descriptors.h"
 #include "export_name.h"
 
 namespace block {
@@ -43,6 +44,7 @@ int configure(const char* key, const char* value) try {
 
 // No sooner, since the client has threads.
 int after_fork() try {
+  make_room_for_descriptors();
   gateway->directory.emplace(gateway->config);
   for (const Volume& volume : gateway->config.volumes) {
     gateway->exports.try_emplace(volume.id, volume);

@@ -19,6 +19,7 @@ constexpr uint64_t kListener = UINT64_MAX;
 constexpr uint64_t kNotOurs = UINT64_MAX - 1;
 
 constexpr uint32_t kEdges = EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET;
+constexpr uint32_t kHangUps = EPOLLRDHUP | EPOLLHUP | EPOLLERR;
 // A turn must be short, since the daemon tells the pod that it is well only between two.
 constexpr int kMostPerTurn = 64;
 constexpr int kLongestTurnMs = 100;
@@ -52,7 +53,10 @@ Network::Network(const Config& config, uint32_t server, size_t callers, OnReques
       listener_(bind_to(config.daemons.at(server))),
       peers_(config.daemons.size()) {}
 
-void Network::wake_for(int descriptor) { watch(descriptor, kNotOurs, EPOLLIN); }
+void Network::wake_while_readable(int descriptor) { watch(descriptor, kNotOurs, EPOLLIN); }
+void Network::wake_for_each_write(int descriptor) {
+  watch(descriptor, kNotOurs, EPOLLIN | EPOLLET);
+}
 
 void Network::listen() {
   if (::listen(listener_, SOMAXCONN) < 0) throw std::runtime_error("cannot listen at its address");
@@ -70,15 +74,15 @@ void Network::turn() {
   std::array<epoll_event, kMostPerTurn> events;
   const int count =
       epoll_wait(poller_, events.data(), kMostPerTurn, unread_.empty() ? kLongestTurnMs : 0);
-  for (const uint64_t id : std::exchange(unread_, {})) serve(id, /*has_hung_up=*/false);
+  for (const uint64_t id : std::exchange(unread_, {})) serve(id, /*events=*/0);
   for (int index = 0; index < count; ++index) {
     const uint64_t id = events[index].data.u64;
     if (id == kListener) {
       accept_callers();
     } else if (id < peers_.size()) {
-      tend(id);
+      tend(id, events[index].events);
     } else if (id != kNotOurs) {
-      serve(id, (events[index].events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0);
+      serve(id, events[index].events);
     }
   }
   end_handshakes(/*needs_room=*/false);
@@ -112,10 +116,12 @@ void Network::end_handshakes(bool needs_room) {
   }
 }
 
-void Network::serve(uint64_t id, bool has_hung_up) {
+void Network::serve(uint64_t id, uint32_t events) {
   const auto found = callers_.find(id);
   if (found == callers_.end()) return;
   Caller& caller = found->second;
+  const bool has_hung_up = (events & kHangUps) != 0;
+  if (events != 0) caller.connection.note_event(has_hung_up);
   for (int taken = 0; !caller.awaits_reply; ++taken) {
     if (taken == kMostPerTurn) return unread_.push_back(id);
     const std::optional<Message> message = caller.connection.try_receive();
@@ -134,9 +140,10 @@ void Network::serve(uint64_t id, bool has_hung_up) {
 void Network::reply(uint64_t id, const Header& header, std::string_view data) {
   const auto caller = callers_.find(id);
   if (caller == callers_.end()) return;
-  caller->second.connection.send(header, data);
+  Connection& connection = caller->second.connection;
+  connection.send(header, data);
   caller->second.awaits_reply = false;
-  unread_.push_back(id);
+  if (connection.may_have_more() || connection.broken()) unread_.push_back(id);
 }
 
 void Network::send(uint32_t server, std::string_view message) {
@@ -162,8 +169,9 @@ void Network::send(uint32_t server, std::string_view message) {
 }
 
 // Nothing comes back on this connection. Trying to receive shakes hands, sends, and finds its end.
-void Network::tend(uint32_t server) {
+void Network::tend(uint32_t server, uint32_t events) {
   Peer& peer = peers_[server];
+  peer.connection.note_event((events & kHangUps) != 0);
   peer.connection.try_receive();
   if (peer.connection.met_stranger() && !std::exchange(peer.is_known_as_stranger, true)) {
     spdlog::warn("{}", about_stranger(server));

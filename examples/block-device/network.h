@@ -24,10 +24,11 @@ class Network {
   Network(const Config& config, uint32_t server, size_t callers, OnRequest on_request,
           OnMessage on_message);
 
-  void wake_for(int descriptor);
-  void listen();  // Until then callers are refused, and so do not wait.
+  void wake_while_readable(int descriptor);
+  void wake_for_each_write(int descriptor);  // Nobody need read it.
+  void listen();                             // Until then callers are refused, and so do not wait.
 
-  // Waits until a connection has something, or a descriptor of wake_for() is readable.
+  // Waits until a connection has something, or one of those descriptors wakes it.
   void turn();
   // These two lose what they cannot send.
   void reply(uint64_t caller, const Header& header, std::string_view data = {});
@@ -52,8 +53,8 @@ class Network {
   void watch(int descriptor, uint64_t id, uint32_t events) const;
   void accept_callers();
   void end_handshakes(bool needs_room);
-  void serve(uint64_t id, bool has_hung_up);
-  void tend(uint32_t server);
+  void serve(uint64_t id, uint32_t events);  // As the poller gives them.
+  void tend(uint32_t server, uint32_t events);
   void complain(std::string_view trouble);
 
   const Config& config_;

@@ -16,7 +16,7 @@ constexpr Route::Clock::duration kLongestRetryPause = 50ms;
 // Before it tries a new connection to a primary that stays silent and is not replaced.
 constexpr auto kLongestSilence = 5s;
 // Most replies come within this time, and so cost no alarm.
-constexpr auto kQuickReply = 1ms;
+constexpr auto kQuickReply = 5ms;
 
 }  // namespace
 

@@ -76,6 +76,8 @@ Connection& Connection::operator=(Connection&& other) noexcept {
   std::swap(socket_, other.socket_);
   key_ = std::move(other.key_);
   is_dialer_ = other.is_dialer_;
+  is_drained_ = other.is_drained_;
+  has_hung_up_ = other.has_hung_up_;
   stage_ = other.stage_;
   challenge_ = std::move(other.challenge_);
   held_ = std::move(other.held_);
@@ -109,12 +111,19 @@ std::optional<Message> Connection::try_receive() {
     flush();
     if (broken() || !unsent_.empty()) return std::nullopt;
     if (auto message = take_message()) return message;
+    if (is_drained_) return std::nullopt;
     std::array<char, kMostBytes / 4> bytes;
     const ssize_t got = recv(socket_, bytes.data(), bytes.size(), MSG_DONTWAIT);
+    is_drained_ = got < std::ssize(bytes) && !has_hung_up_;
     if (got < 0 && errno == EAGAIN) return std::nullopt;
     if (got <= 0) close();
     if (got > 0) received_.append(bytes.data(), got);
   }
+}
+
+void Connection::note_event(bool has_hung_up) {
+  is_drained_ = false;
+  has_hung_up_ |= has_hung_up;
 }
 
 void Connection::shake_hands() {
@@ -157,6 +166,7 @@ std::optional<Message> Connection::receive(std::chrono::steady_clock::time_point
     std::array<pollfd, 2> both{
         {{.fd = socket_, .events = events}, {.fd = alarm, .events = POLLIN}}};
     poll(both.data(), both.size(), static_cast<int>(left.count()));
+    if (both[0].revents != 0) note_event(/*has_hung_up=*/false);
     has_rung = both[1].revents != 0;
   }
 }

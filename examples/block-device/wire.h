@@ -87,7 +87,10 @@ class Connection {
   bool met_stranger() const { return stage_ == Stage::kRejected; }
   // These two never wait. Nothing is received while anything is unsent, which bounds the queues.
   void send(const Header& header, std::string_view data);
+  // Once it has emptied the socket, it reads that again only after note_event().
   std::optional<Message> try_receive();
+  void note_event(bool has_hung_up);
+  bool may_have_more() const { return !is_drained_ || !received_.empty(); }
   // Waits until a message comes, the connection breaks, or the descriptor `alarm` is readable.
   std::optional<Message> receive(std::chrono::steady_clock::time_point deadline, int alarm = -1);
 
@@ -103,6 +106,8 @@ class Connection {
   int socket_ = -1;
   std::string key_;
   bool is_dialer_ = false;
+  bool is_drained_ = false;
+  bool has_hung_up_ = false;  // No further event will tell of the end that follows its last bytes.
   Stage stage_ = Stage::kChallenged;
   std::string challenge_;  // This end's.
   std::string held_;       // Messages that wait for the handshake.

@@ -2,6 +2,11 @@
 
 ## Found or mended for 0.6.0
 
+- [replacement-erases-a-dropped-copy](replacement-erases-a-dropped-copy.md)
+- [reset-that-was-made-reports-a-conflict](reset-that-was-made-reports-a-conflict.md)
+- [four-seeds-that-nobody-had-traced](four-seeds-that-nobody-had-traced.md)
+- [leader-cut-from-the-only-other-cell-condemns-it](leader-cut-from-the-only-other-cell-condemns-it.md)
+- [blind-cells-say-nothing-of-the-maps-log](blind-cells-say-nothing-of-the-maps-log.md)
 - [interim-slow-after-heal](interim-slow-after-heal.md)
 - [two-members-resign-to-each-other](two-members-resign-to-each-other.md)
 - [shrink-ends-a-doubt-and-loses-writes](shrink-ends-a-doubt-and-loses-writes.md)

@@ -8,7 +8,7 @@ Since then [the promises have been numbered](../../tests/promise-check/promises.
 
 ## The record
 
-Each row is one run of [`tests/outside/audit.py`](../../tests/outside/README.md), with a new seed and 331 shards. None was repeated.
+Each row is one run of [`tests/outside/audit.py`](../../tests/promise-check/audit/README.md), with a new seed and 331 shards. None was repeated.
 Together they are 254,668 calls and 7,925,601 decided answers. **No answer was wrong, but two of the twelve runs failed,** as told below.
 In 35 runs at three earlier commits since the release was frozen, every rule held.
 

@@ -31,6 +31,9 @@ The repair is to let a removal wait for such shards too, and then to let the sim
 | `test_a_copy_returns_though_a_rival_has_left_its_fence_there` | Nothing checks that the copy was dropped, or that it got a rival's fence | Assert both before the links are mended |
 | Three tests in `tests/block/test_clients.py` | They sleep where they saw the write wait, so a stall can leave the scene unstaged | Wait for `LACKS_COPIES` |
 
+These have since been repaired, as [the library's entry](../replica.md) describes. The old forms of the two tests of interim primaries pass, and the targets of 80 and 20 ms stand [beside the earlier ones](../block-device-on-the-library.md#2000-volumes-at-the-full-rate).
+The simulated operator counts a blank home of a set in doubt even if no disk went bad, since the library cannot tell such a home from a lost disk.
+
 ## Looser, for a good reason
 
 | Test or rule | What it now lets pass | Why that is right |

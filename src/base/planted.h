@@ -23,6 +23,7 @@ enum class Bug {
   kNewestMustBeMember,         // A shard waits if its newest copy is outside the set.
   kKeepEqualRestartedCopies,   // Restarted copies with one stamp count as having the same data.
   kBlankSetBeginsEmpty,        // A used shard begins anew if no copy can be found.
+  kReadsShowLoneWrite,         // A read shows a write that is on fewer than `min_copies` copies.
   kBlankDiskIsAnAnswer,        // It goes on from an old copy while the others are blank.
   kRecordBeforeFirstStamp,     // A new set is recorded while its disks are still blank.
   kDeletedShardsDataStays,     // A shard takes over the data of the last one with its number.
@@ -77,14 +78,16 @@ enum class Bug {
   kSetDespitePromise,           // A candidate is dropped though a value decided at once names it.
   kLossNamesShardsWithoutSets,  // After a loss, a shard whose first set may be lost has a primary.
   kAtOnceIgnoresSet,            // A value is decided at once for a server that has been dropped.
-  kSetDespitePassedOver,  // Or though such a value, passed over by a failover, has yet to settle.
-  kGoByOldMap,            // A leader's own map says who is drained, and not its group's roster.
-  kAtOnceIgnoresList,     // A value is decided at once for a server that a list leaves out.
-  kLateListWins,          // An operator's list takes the place of one with a later ticket.
-  kResumeWithOldLists,    // A recovery that may have lost lists withholds no shard for that.
-  kRetireLastCopy,        // A group lets a server be removed though it has a last copy.
-  kRemoveUnfilled,        // A server is removed before its shards' sets are full without it.
-  kRemovedStaysInSets,    // A removed server is taken out of no set.
+  kSetDespitePassedOver,   // Or though such a value, passed over by a failover, has yet to settle.
+  kGoByOldMap,             // A leader's own map says who is drained, and not its group's roster.
+  kAtOnceIgnoresList,      // A value is decided at once for a server that a list leaves out.
+  kLateListWins,           // An operator's list takes the place of one with a later ticket.
+  kResumeWithOldLists,     // A recovery that may have lost lists withholds no shard for that.
+  kRetireLastCopy,         // A group lets a server be removed though it has a last copy.
+  kRemoveUnfilled,         // A server is removed before its shards' sets are full without it.
+  kRemoveBesideLoneCopy,   // Or while a shard whose set has dropped it is down to one copy.
+  kReplaceBesideLoneCopy,  // A live server is replaced in that case.
+  kRemovedStaysInSets,     // A removed server is taken out of no set.
   kDrainByStaleStatus,    // A drain is judged by what the groups said before its rival was decided.
   kRestartMovesShards,    // In an announced restart, a tenure that has ended goes to any candidate.
   kSetDespiteRetirement,  // A set may come to rely on a server that its group has let go.
@@ -127,22 +130,24 @@ enum class Bug {
   kExcuseForUnaware,  // It does so though a daemon that stays has not said that it keeps its sets,
   kExcuseTooMany,     // or fewer than `min_copies` stay,
   kExcuseInDoubt,     // or the set is in doubt,
-  kExcuseDespitePromise,  // or a value that was decided at once names that server.
-  kExcuseUntold,          // The shard's primary is not told of it.
-  kListKeepsVersion,      // An operator's list voids no request that was built on the last.
-  kHomesChangeSet,        // New homes become the set, though a storage daemon has begun.
-  kHomesUntold,           // A primary is not told that its shard has new homes.
-  kForgetHomes,           // A checkpoint leaves the homes out.
-  kOperatorAddsCopy,      // An operator may add a server to a set.
-  kShrinkEndsNew,         // A new set passes for a primary's once an operator has shrunk it.
-  kShrinkBecomesReset,    // A shrink to one server that has been dropped resets the set to it.
-  kResetKeepsTenure,      // A tenure goes on though an operator has reset its set.
-  kDrainedIsLastResort,   // A drained server gains the shards that have no other live candidate.
-  kUnsharedWatches,       // Each watch asks the leaders for itself.
-  kUnrationedWatches,     // A process asks at once for every old table that its watches want.
-  kAskForFarEpochs,       // A watch asks for its first epoch however far off that is.
-  kCachedNewest,          // A watch begins at an epoch that was the newest for an earlier one.
-  kBothRivalsCreate,      // A shard is created though another has its number.
+  kExcuseDespitePromise,     // or a value that was decided at once names that server.
+  kExcuseUntold,             // The shard's primary is not told of it.
+  kListKeepsVersion,         // An operator's list voids no request that was built on the last.
+  kHomesChangeSet,           // New homes become the set, though a storage daemon has begun.
+  kHomesUntold,              // A primary is not told that its shard has new homes.
+  kForgetHomes,              // A checkpoint leaves the homes out.
+  kOperatorAddsCopy,         // An operator may add a server to a set.
+  kShrinkEndsNew,            // A new set passes for a primary's once an operator has shrunk it.
+  kShrinkBecomesReset,       // A shrink to one server that has been dropped resets the set to it.
+  kResetKeepsTenure,         // A tenure goes on though an operator has reset its set.
+  kOvertakenResetConflicts,  // A reset is answered CONFLICT once its new primary has changed the
+                             // set.
+  kDrainedIsLastResort,      // A drained server gains the shards that have no other live candidate.
+  kUnsharedWatches,          // Each watch asks the leaders for itself.
+  kUnrationedWatches,        // A process asks at once for every old table that its watches want.
+  kAskForFarEpochs,          // A watch asks for its first epoch however far off that is.
+  kCachedNewest,             // A watch begins at an epoch that was the newest for an earlier one.
+  kBothRivalsCreate,         // A shard is created though another has its number.
   kDeathForgetsRequest,  // A late try of a creation makes a second shard once the first is deleted.
   kDeleteAnyBirth,       // A late try of a deletion takes the shard that has the number now.
   kDeleteDespitePromise,   // A shard is deleted though a value decided at once will name a primary.

@@ -151,6 +151,16 @@ Result<Changing::Status> Changing::full_status(std::span<const uint32_t> shards)
       .map_error([](const grpc::Status& error) { return explain(error); });
 }
 
+void Changing::share_one_wait() { waits_end_ = clock_now() + longest_wait(); }
+
+Duration Changing::timeout_for_look() const {
+  // Long enough for a status to name the servers that are down.
+  constexpr Duration kLastLook = 2s;
+  const Duration usual = target.client.options().call_timeout;
+  if (waits_end_ == kNever) return usual;
+  return std::min(usual, std::max(waits_end_ - clock_now(), kLastLook));
+}
+
 Result<Changing::Status> Changing::await(uint64_t version,
                                          const std::function<std::string(const Status&)>& lacking) {
   const auto look = [&](const Status& now) -> Result<Status> {
@@ -164,9 +174,9 @@ Result<Changing::Status> Changing::await(uint64_t version,
     return lack.empty() ? Result<Status>(now) : fail("{}", lack);
   };
   const Instant began = clock_now();
-  const auto give_up = began + flags_.wait_s * 1s;
+  const Instant give_up = std::min(began + longest_wait(), waits_end_);
   for (;; std::this_thread::sleep_for(pause_after(clock_now() - began))) {
-    const auto reply = target.client.status();
+    const auto reply = target.client.status(timeout_for_look());
     const Result<Status> now = reply.map_error([](const auto& error) { return explain(error); });
     // No wait would make the pod take this token.
     if (!reply && reply.error().error_code() == grpc::UNAUTHENTICATED)

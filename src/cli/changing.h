@@ -3,6 +3,7 @@
 
 #include <span>
 
+#include "base/clock.h"
 #include "base/ids.h"
 #include "base/time.h"
 #include "cli/target.h"
@@ -51,6 +52,11 @@ class Changing {
   // Waits until no server is joining or leaving, and no group is moving.
   Result<Status> await_rest(uint64_t version);
   Duration longest_wait() const { return std::chrono::duration_cast<Duration>(flags_.wait_s * 1s); }
+  // From now on all waits together last no longer than --wait.
+  void share_one_wait();
+  bool is_out_of_time() const { return clock_now() >= waits_end_; }
+  // For a call that only looks at the pod, so that it does not outlast that wait by much.
+  Duration timeout_for_look() const;
 
   const Target target;
   // Set before an error that is the fault of the input.
@@ -61,6 +67,7 @@ class Changing {
 
   Flags flags_;
   uint64_t version_ = 0;
+  Instant waits_end_ = kNever;
 };
 
 }  // namespace tenure::cli

@@ -13,6 +13,8 @@
 #include "cli/remote/steady_status.h"
 #include "cli/remote/text.h"
 #include "cli/target.h"
+#include "server/config/release.h"
+#include "server/config/version.h"
 #include "server/diagnosis/diagnosis.h"
 #include "server/diagnosis/zones.h"
 
@@ -117,7 +119,12 @@ Json report_on(const v1::StatusResponse& status, const Survey& survey) {
                    {"ms", most_stalled(status).longest_stall_us() / 1000},
                    {"timeout_to_bear_ms", timeout_to_bear_ms(status)}}},
                  {"zones", zones_json(status)},
+                 {"tokens", Json::array()},
                  {"groups", Json::array()}};
+  for (const auto& [token, servers] : survey.tokens.in_use) {
+    report["tokens"].push_back(
+        {{"role", token.first}, {"fingerprint", token.second}, {"in_use_at", servers}});
+  }
   for (const auto& [severity, what, remedy] : findings) {
     report["findings"].push_back(
         {{"severity", name_of(severity)}, {"what", what}, {"remedy", remedy}});
@@ -159,12 +166,24 @@ void print_dismissed(const std::set<std::string>& dismissed) {
   }
 }
 
+// It is no finding, since a fleet's pods are switched one after another.
+void print_release(const Survey& survey) {
+  const uint32_t own = server::this_release().protocol;
+  if (survey.protocol.value_or(own) == own) return;
+  fmt::print(
+      "\nThe pod runs {} release than this command, which is of {}. `tenure upgrade --check` says "
+      "what it takes to bring the pod to this one.\n",
+      survey.protocol < own ? "an earlier" : "a later", server::program_version());
+}
+
 void print_for_person(const v1::StatusResponse& status, const Survey& survey) {
   if (survey.findings.empty()) fmt::print("All is well.\n");
   for (const auto& [severity, what, remedy] : survey.findings) {
     fmt::print("{:<9} {}\n{:<9} {}\n", name_of(severity), what, "", remedy);
   }
   print_dismissed(survey.dismissed);
+  print_release(survey);
+  fmt::print("{}", survey.tokens.text());
   print_spares(status);
   fmt::print("{}", zones_text(status));
   print_stall(status);
@@ -174,6 +193,8 @@ void print_for_person(const v1::StatusResponse& status, const Survey& survey) {
 Survey examine(const v1::StatusResponse& status, const client::Options& options,
                const std::string& dir = "") {
   auto paths = std::async(std::launch::async, survey_paths, std::cref(status), std::cref(options));
+  auto waiting =
+      std::async(std::launch::async, find_waiting_processes, std::cref(status), std::cref(options));
   // These come first, since they are the cause of what the status shows.
   std::vector<Finding> findings = survey_waiting_hosts(status, options, folder_of(dir));
   if (auto differing = survey_protocols(status, options)) {
@@ -181,12 +202,14 @@ Survey examine(const v1::StatusResponse& status, const client::Options& options,
   } else {
     std::ranges::move(paths.get(), std::back_inserter(findings));
   }
+  Survey survey = survey_keys(status, options);
+  std::ranges::move(survey.tokens.findings(), std::back_inserter(findings));
   const std::ptrdiff_t causes = std::ssize(findings);
-  std::ranges::move(diagnose(status), std::back_inserter(findings));
-  Survey of_servers = survey_keys(status, options);
-  std::ranges::move(of_servers.findings, std::back_inserter(findings));
+  std::ranges::move(diagnose(status, waiting.get()), std::back_inserter(findings));
+  std::ranges::move(survey.findings, std::back_inserter(findings));
   std::ranges::stable_sort(findings | std::views::drop(causes), std::greater(), &Finding::severity);
-  return {std::move(findings), std::move(of_servers.dismissed)};
+  survey.findings = std::move(findings);
+  return survey;
 }
 
 Exit run(Target target) {

@@ -57,6 +57,10 @@ std::string explain(const grpc::Status& status, const Context& pod) {
           "in admin.token)",
           message, shown);
     }
+    case grpc::UNIMPLEMENTED:
+      return message +
+             ": the pod may run an earlier release than this command. Use that release's `tenure`, "
+             "or see `tenure upgrade --check`";
     case grpc::UNAVAILABLE:
     case grpc::DEADLINE_EXCEEDED:
       return message + advice_on_connection(message, pod);

@@ -8,6 +8,7 @@
 #include "cli/remote/status_lag.h"
 #include "cli/remote/text.h"
 #include "cli/server.h"
+#include "server/config/release.h"
 #include "server/diagnosis/diagnosis.h"
 #include "server/launch/join.h"
 #include "server/launch/local_pod.h"
@@ -121,6 +122,20 @@ Result<LocalPod> open_local_pod(Changing& changing) {
   });
 }
 
+// A local server runs the programs that lie beside this command. If they were of another release
+// than the pod's, its process would only wait.
+Result<LocalPod> open_to_start_server(Changing& changing) {
+  return open_local_pod(changing).and_then([&](LocalPod pod) -> Result<LocalPod> {
+    const auto running = changing.target.client.ping();
+    if (!running) return fail("{}", explain(running.error()));
+    if (running->protocol() == server::this_release().protocol) return pod;
+    return fail(
+        "nothing has changed: the pod runs another release than this command, so the programs that "
+        "it would start could not join. Use the `tenure` of the pod's release, which `tenure "
+        "server list` names");
+  });
+}
+
 // A storage daemon finds its server's process by pod.json.
 std::string tell_daemons(const std::string& dir, const pod::PodMap& map, const Ids& ids,
                          const Folders& folders) {
@@ -225,7 +240,7 @@ std::optional<v1::ChangeRequest::Newcomer> newcomer_at(const std::string& place)
 }
 
 Result<std::string> add_locally(Changing& changing, uint32_t count) {
-  auto pod = open_local_pod(changing);
+  auto pod = open_to_start_server(changing);
   if (!pod) return tl::unexpected(pod.error());
   const auto before = changing.status();
   if (!before) return tl::unexpected(before.error());
@@ -245,7 +260,7 @@ Result<std::string> add_locally(Changing& changing, uint32_t count) {
 Result<std::string> replace_locally(Changing& changing, const Replacement& wanted,
                                     const v1::ChangeRequest& request) {
   const uint32_t id = wanted.id;
-  auto pod = open_local_pod(changing);
+  auto pod = open_to_start_server(changing);
   if (!pod) return tl::unexpected(pod.error());
   v1::ChangeRequest first_step = request;
   first_step.mutable_replace()->set_only_prepare(true);

@@ -56,12 +56,14 @@ void print(const Response& answer) {
   const std::string servers =
       set.servers().empty() ? "any" : fmt::to_string(fmt::join(set.servers(), ","));
   const std::string homes = set.homes().empty() ? "-" : fmt::to_string(fmt::join(set.homes(), ","));
+  // Homes go back with their sets.
+  const char* doubt = set.in_doubt() ? " (in doubt)" : "";
   fmt::print("{}", table({{"SHARD", "BORN", "PRIMARY", "TOKEN", "TAG", "VERSION", "SET", "HOMES"},
                           {std::to_string(answer.shard()), std::to_string(answer.born()),
                            primary_text(answer.primary()),
                            answer.token() == 0 ? "-" : std::to_string(answer.token()),
                            std::to_string(answer.tag()), std::to_string(set.version()),
-                           servers + (set.in_doubt() ? " (in doubt)" : ""), homes}}));
+                           servers + doubt, homes + doubt}}));
 }
 
 Exit exit_by(const Response& answer, std::string_view what) {

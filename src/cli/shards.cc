@@ -89,7 +89,8 @@ Result<> check_list(uint32_t shard, std::span<const ServerId> servers, const Set
                     const Flags& flags, const PodFacts& pod) {
   const bool is_added = shard >= pod.map.shards && shard < flags.total;
   if (!is_added && set && set->vacant() && set->version() > 0)
-    return fail("shard {} has been deleted. Leave it out, or use `tenure shard create`", shard);
+    return fail("shard {} has been deleted{}. Leave it out, or use `tenure shard create`", shard,
+                set->lost_through() > 0 ? ", or a recovery has lost its creation" : "");
   if (!is_added && (!set || set->vacant())) {
     return fail("there is no shard {}: the last is {}", shard,
                 std::max(pod.map.shards, flags.total) - 1);

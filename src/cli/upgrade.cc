@@ -43,7 +43,7 @@ struct Running {
 
 Result<Running> look_at_pod(Changing& changing) {
   client::Client& client = changing.target.client;
-  const auto described = client.describe();
+  const auto described = client.describe(changing.timeout_for_look());
   if (!described) return fail("{}", explain(described.error()));
   const server::Release release{static_cast<uint16_t>(described->protocol()), described->format()};
   if (release.protocol == 0) {
@@ -121,11 +121,10 @@ Result<> decide_switch(Changing& changing, uint64_t length_ms) {
 
 Result<> await_new_processes(Changing& changing) {
   constexpr Duration kLookEvery = 50ms;
-  const Instant give_up = clock_now() + changing.longest_wait();
   for (;; std::this_thread::sleep_for(kLookEvery)) {
-    const auto pinged = changing.target.client.ping();
+    const auto pinged = changing.target.client.ping(changing.timeout_for_look());
     if (pinged && pinged->protocol() == this_release().protocol) return {};
-    if (clock_now() < give_up) continue;
+    if (!changing.is_out_of_time()) continue;
     return fail(
         "the switch is decided, but no process of this release answers yet. Their logs say why. "
         "Then run this again");
@@ -148,6 +147,7 @@ Result<std::string> finish(Changing& changing) {
 
 Result<std::string> run(Changing& changing, const Flags& flags) {
   const uint16_t own = this_release().protocol;
+  changing.share_one_wait();
   Result<Running> pod = look_at_pod(changing);
   if (pod && pod->release.protocol == own && pod->decided_protocol() != own && !flags.only_checks) {
     // The pod may have been taken back. Any change, even an empty one, puts that into its map.
@@ -183,6 +183,8 @@ Result<std::string> run(Changing& changing, const Flags& flags) {
     fmt::print("{}\n", *findings);
     std::fflush(stdout);
   }
+  // The check's time does not count, since it grows with the pod.
+  changing.share_one_wait();
   return decide_switch(changing, flags.length_ms.value_or(kUsualLength / 1ms)).and_then([&] {
     return finish(changing);
   });

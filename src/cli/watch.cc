@@ -192,7 +192,7 @@ Exit run(const Flags& flags, Target target) {
   const auto on_failover = [&](const v1::Failover& failover) { printer.print(failover); };
   const auto on_stalled = [](const grpc::Status& why) {
     fmt::print(stderr, "tenure: {}\n",
-               why.ok() ? "epochs come again" : "the watch has stalled: " + why.error_message());
+               why.ok() ? "epochs come again" : "the watch has stalled: " + explain(why));
   };
   client::Watch watch =
       target.client.watch(request, {on_settled, on_ended, on_failover, on_stalled});

@@ -56,6 +56,9 @@ struct Options {
   // that it has learnt of come after the end.
   std::function<void(size_t server)> on_move;
 
+  // In place of `token`: a file that holds it. A change of the file takes effect within a second.
+  std::string token_file;
+
   Result<> check_servers() const;
   bool keeps_to_one_server() const { return servers.size() == 1 && !learn_servers; }
 };

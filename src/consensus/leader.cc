@@ -132,6 +132,11 @@ void Leader::append(ByteView change) {
   propose(EntryKind::kChange, change, members_);
 }
 
+void Leader::append_heavy(ByteView change, std::function<void()> afterwards) {
+  append(change);
+  if (in_flight_) after_heavy_change_ = std::move(afterwards);
+}
+
 bool Leader::keep_house(Checkpoints checkpoints) {
   TENURE_CHECK(idle());
   const Settings& settings = environment_.settings();
@@ -228,9 +233,10 @@ void Leader::count_votes() {
     };
     return is_quorum(members, has_accepted, Bug::kDecideOnMajority);
   };
-  if (in_flight_ && (is_accepted_by(log_.newest.before) || planted(Bug::kOneSetOfMembers)) &&
+  if (in_flight_ && !has_deferred_decision_ &&
+      (is_accepted_by(log_.newest.before) || planted(Bug::kOneSetOfMembers)) &&
       is_accepted_by(log_.newest.after)) {
-    decide();
+    awaits_heavy_change() ? defer_decision() : decide();
   }
   const auto has_confirmed = [&](const Replica& replica) { return replica.confirmed() >= round_; };
   if (confirmed_round_ < round_ && !round_awaits_record_ &&
@@ -240,14 +246,34 @@ void Leader::count_votes() {
 }
 
 void Leader::decide() {
-  TENURE_CHECK(in_flight_);
   environment_.note(Event::kRecordDecided, {});
-  in_flight_ = round_awaits_record_ = false;
+  finish_deciding(give_newest_to_machine());
+}
+
+// Until the work is done, all others see what they would if the memories had answered later.
+void Leader::defer_decision() {
+  environment_.note(Event::kRecordDecided, {});
+  has_deferred_decision_ = true;
+  const auto made_sense = std::make_shared<bool>(false);
+  environment_.defer(
+      lifetime_.watch(),
+      [this, made_sense, afterwards = std::exchange(after_heavy_change_, nullptr)] {
+        *made_sense = !ending_ && give_newest_to_machine();
+        if (*made_sense) afterwards();
+      },
+      [this, made_sense] {
+        if (!ending_) finish_deciding(*made_sense);
+      });
+}
+
+void Leader::finish_deciding(bool made_sense) {
+  TENURE_CHECK(in_flight_);
+  in_flight_ = has_deferred_decision_ = round_awaits_record_ = false;
   const Record& record = log_.newest;
   TENURE_CHECK(record.position == log_.tail_end() && record.before == members_);
   log_.append(record.entry);
   TENURE_CHECK(record.end() == log_.tail_end());
-  if (!give_newest_to_machine() || log_.index.empty()) return end_at_unreadable_log();
+  if (!made_sense || log_.index.empty()) return end_at_unreadable_log();
 
   Watermark reached = Watermark::at(record.forks, record.position, record.entry);
   if (!machine_.mark_is_written_off()) reached.mark = machine_.mark();

@@ -75,10 +75,16 @@ class Leader {
   bool idle() const { return leading() && !in_flight_; }
   // When to write a checkpoint: once it is due, only if it is long overdue, or not now.
   enum class Checkpoints { kIfDue, kIfOverdue, kNone };
-  // Both need idle(). The second changes members or writes a checkpoint, if either is due. A change
-  // beyond kMostPayloadBytes is written nowhere, and ends the ballot with all that was held for it.
+  // These three need idle(). A change beyond kMostPayloadBytes is written nowhere, and ends the
+  // ballot with all that was held for it.
   void append(ByteView change);
+  // For a change that is much work, and that other logs get at the same time. Once a majority has
+  // it, the machine is given it as in Environment::defer, and `afterwards` is part of that work.
+  void append_heavy(ByteView change, std::function<void()> afterwards);
+  // Changes members or writes a checkpoint, if either is due.
   bool keep_house(Checkpoints checkpoints = Checkpoints::kIfDue);
+  // Whether such a heavy change is in flight, and has yet to reach a majority.
+  bool awaits_heavy_change() const { return after_heavy_change_ != nullptr; }
   // Whether a checkpoint is due that does not fit in one write. The state should then grow no more.
   bool is_state_too_large() const { return too_large_at_.has_value(); }
 
@@ -152,6 +158,8 @@ class Leader {
   void ask_to_confirm();
   void count_votes();
   void decide();
+  void defer_decision();
+  void finish_deciding(bool made_sense);
   bool give_newest_to_machine();
   void note_progress_of_ballots();
   void track_members();
@@ -170,7 +178,9 @@ class Leader {
   Log log_;
   bool is_replaying_ = false;
   bool in_flight_ = false;
-  Members members_;  // After the last decided record.
+  std::function<void()> after_heavy_change_;
+  bool has_deferred_decision_ = false;  // The record counts as in flight until the machine has it.
+  Members members_;                     // After the last decided record.
   bool has_just_changed_members_ = false;
   Position members_alone_from_;  // Records from here on name no others.
   Mover mover_;

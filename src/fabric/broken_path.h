@@ -15,6 +15,7 @@ struct BrokenPath {
   ServerId to;
   Kind kind;
   std::string why;
+  uint16_t protocol = 0;  // Not 0: a daemon has answered, and has this other protocol.
 };
 
 using OnPathsTried = std::function<void(std::vector<BrokenPath>)>;

@@ -141,7 +141,9 @@ void PathTrials::report(ServerId server, const Trial& trial) {
   for (size_t kind = 0; kind < trial.attempts.size(); ++kind) {
     const Result<> outcome = trial.attempts[kind].outcome.value_or(Result<>());
     if (outcome) continue;
+    const std::unique_ptr<Link>& link = trial.attempts[kind].link;
     broken.push_back({server, static_cast<Kind>(kind), outcome.error()});
+    if (link) broken.back().protocol = link->refused_protocol();
     if (kind == BrokenPath::kDatagrams) break;  // Large ones are no news then.
   }
   callers_.remove_if([&](Caller& caller) {

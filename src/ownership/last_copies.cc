@@ -83,6 +83,20 @@ LastCopies find_last_copies(const Table& table, std::span<const Life> lives,
   return found;
 }
 
+Tally find_thin_sets(const Table& table, std::span<const ServerId> going, uint32_t needed) {
+  Tally found;
+  const auto goes = [&](ServerId id) { return std::ranges::count(going, id) > 0; };
+  for (uint32_t index = 0; needed > 0 && index < table.size(); ++index) {
+    const Candidates::List set = table.candidates_of(index);
+    if (set.empty() || set.size() - std::ranges::count_if(set, goes) >= needed) continue;
+    // Only a daemon or a primary drops a server whose disk has acknowledged writes.
+    if (set.size() < table.homes_of(index).size() &&
+        (table.has_had_daemon() || table.is_primarys(index)))
+      found.add({1, table.draw().shard_of(index)});
+  }
+  return found;
+}
+
 std::vector<ZoneTally> find_last_zones(const Table& table, std::span<const Life> lives,
                                        const Labels& labels) {
   const auto counts = [&](ServerId id) { return life_of(lives, id) != Life::kDead; };

@@ -39,7 +39,8 @@ struct LastCopies {
   // A value that was decided at once gives this shard to one of the servers in a coming epoch.
   std::optional<uint32_t> promised;
   std::optional<uint32_t> promised_copy;  // Likewise, of a shard that has other copies too.
-  TENURE_FIELDS(stranded, unsure, in_doubt, promised, promised_copy)
+  Tally thin;                             // As find_thin_sets() gives them, if they were asked for.
+  TENURE_FIELDS(stranded, unsure, in_doubt, promised, promised_copy, thin)
 
   // Those that might take no writes while the servers are stopped.
   Tally unserved() const;
@@ -51,6 +52,10 @@ struct LastCopies {
 // `min_copies` other copies, or as many as it is meant to have if those are fewer.
 LastCopies find_last_copies(const Table& table, std::span<const Life> lives,
                             std::span<const ServerId> going, uint32_t min_copies = 1);
+
+// The shards that have fewer members than homes, and fewer than `needed` without these servers. If
+// those members' disks are lost, any server that is or was a home may have the only good copy.
+Tally find_thin_sets(const Table& table, std::span<const ServerId> going, uint32_t needed);
 
 // The shards whose copies that may be alive all lie in one zone.
 struct ZoneTally {

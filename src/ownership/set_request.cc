@@ -29,6 +29,15 @@ bool is_orphan(const Table& table, uint32_t index) {
          table.tenure_began(index) > table.born(index) && has_any_had_daemon(table, index);
 }
 
+// A drained server gains no shard. But if no member is in service, only a drained one can fill a
+// home that is, so it may be the interim primary until it has done that.
+bool may_be_interim(const Roster& roster, const ServerList& members, ServerId server) {
+  if (std::ranges::count(members, server) == 0) return false;
+  if (roster.is_in_service(server)) return true;
+  return roster.of(server).standing == Standing::kDrained && !roster.of(server).awaits_swap &&
+         std::ranges::none_of(members, std::bind_front(&Roster::is_in_service, &roster));
+}
+
 // Whether the run has the interim tenure that it names, or may have the one that it claims.
 bool is_in_interim_tenure(const Table& table, ServerId server, const SetRequest& request) {
   const Claim claim = request.claim_of(server);
@@ -36,7 +45,7 @@ bool is_in_interim_tenure(const Table& table, ServerId server, const SetRequest&
   const bool is_since_loss = !table.last_loss() || claim.token > table.last_loss()->lost_through;
   return is_orphan(table, claim.index) && is_since_loss &&
          claim.token >= table.tenure_began(claim.index) && claim.token <= table.settled() &&
-         std::ranges::count(members, server) > 0 && table.roster().is_in_service(server) &&
+         may_be_interim(table.roster(), members, server) &&
          (table.interims().holds(claim) ||
           (request.unchanged && table.interims().is_newest(claim)));
 }
@@ -123,6 +132,11 @@ std::optional<SetVerdict> verdict_on(const Table& table, std::optional<ServerId>
     // A word about an earlier loss says nothing of this one.
     return known_loss == table.last_loss()->lost_through ? std::nullopt
                                                          : std::optional(SetVerdict::kRefused);
+  }
+  if (!primary && !planted(Bug::kOvertakenResetConflicts) &&
+      table.operator_changes().has(
+          {request.index, request.version, request.servers, request.resets})) {
+    return SetVerdict::kDecided;
   }
   if (table.is_vacant(request.index))
     return set.version == request.version ? SetVerdict::kRefused : SetVerdict::kConflict;

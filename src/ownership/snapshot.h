@@ -1,6 +1,7 @@
 #pragma once
 
 #include "ownership/candidate_store.h"
+#include "ownership/operator_changes.h"
 #include "ownership/records.h"
 #include "ownership/rows.h"
 
@@ -48,11 +49,12 @@ struct Snapshot {
   Bytes set_news;  // The candidates that have been changed since the last seal.
   std::vector<Resignation> resignations;  // Those that still count, rising.
   std::optional<Homes> homes;             // Before format 5 they follow from the candidates.
+  std::vector<OperatorChanges::Change> operator_changes;
   TENURE_FIELDS(settled, is_decision, old_values, earlies, last_loss, failovers, old_tenures_began,
                 old_untagged, old_sets, doubt_ended, old_map_version, refusals, old_extract,
                 withholds_all, chosen, roster, ended, old_has_set_news, unannounced, registry, rows,
                 old_overruled, daemon_runs, has_first_process, interims, first_added, authors,
-                set_news, resignations, homes)
+                set_news, resignations, homes, operator_changes)
 };
 
 }  // namespace tenure::ownership

@@ -280,29 +280,6 @@ bool Table::apply(ByteView bytes) {
   return change.has_value();
 }
 
-void Table::apply_after_hole(ByteView bytes) {
-  if (!before_hole_) before_hole_ = {map_version(), announced()};
-  if (is_decision_ || !last_loss_) last_loss_ = {settled_, settled_};
-  if (std::optional<Change> change = parse(bytes)) {
-    // These may have lost to values in the hole. Their epochs are still to be written off.
-    auto* seal = std::get_if<Seal>(&*change);
-    if (auto* earlies = seal ? &seal->earlies : std::get_if<std::vector<Early>>(&*change)) {
-      for (Early& early : *earlies) early.values.clear();
-    }
-    // What an OutOfSync or an excusal does depends on primaries and sets that the hole may have
-    // changed. So does whether new homes become a set.
-    if (auto* view = std::get_if<View>(&*change)) view->excusal.reset();
-    if (const auto* homes = std::get_if<NewHomes>(&*change)) {
-      change_homes(*homes, /*is_after_hole=*/true);
-    } else if (!std::holds_alternative<std::vector<OutOfSync>>(*change)) {
-      apply(*change);
-    }
-  }
-  is_decision_ = false;
-  restored_at_ = settled_;
-  renewals_.clear();
-}
-
 uint32_t Table::first_in_doubt() const {
   uint32_t index = beyond_doubt_;
   while (last_loss_ && index < size() && !is_in_doubt(index)) ++index;
@@ -434,8 +411,7 @@ void Table::change_sets(const OperatorSets& sets) {
   for (const auto& [index, server] : sets.resets) {
     if (is_vacant(index)) continue;  // Only a hole in the log lets that happen.
     chosen_.put_new_set(index, {&server, 1});
-    note_operators_set(index);
-    chosen_.note_author(index, Author::a_reset());
+    note_operators_set(index, /*is_reset=*/true);
     end_doubt(index);
     const Value given{roster_.serves(server) ? static_cast<int32_t>(server.value) : kNoPrimary};
     if (!planted(Bug::kResetKeepsTenure))
@@ -450,11 +426,16 @@ void Table::shrink_set(uint32_t index, std::span<const ServerId> servers) {
   } else {
     chosen_.put_new_set(index, servers);
   }
-  note_operators_set(index);
+  note_operators_set(index, /*is_reset=*/false);
 }
 
-void Table::note_operators_set(uint32_t index) {
-  chosen_.note_author(index, Author::an_operator());
+void Table::note_operators_set(uint32_t index, bool is_reset) {
+  // To remember a change takes about as long as to look at so many rows.
+  constexpr uint64_t kRowsVisitedPerChange = 128;
+  rows_visited_ += kRowsVisitedPerChange;
+  CandidateSet set = set_of(index);
+  operator_changes_.add({index, set.version - 1, std::move(set.servers), is_reset});
+  chosen_.note_author(index, is_reset ? Author::a_reset() : Author::an_operator());
   look_for_outsider(index);
   note_set(index);
   copy_index_.note(index);
@@ -523,34 +504,6 @@ void Table::evict(uint32_t index, ServerId server, Evictions::Kind kind) {
   }
   note_set(index);
   look_for_outsider(index);
-}
-
-void Table::write_off(Epoch through, bool withholds_all) {
-  const uint32_t rows_before_hole = before_hole_ ? before_hole_->announced : size();
-  before_hole_.reset();
-  const Epoch known = last_loss_ && !is_decision_ ? last_loss_->known_through : settled_;
-  settled_ = std::max(settled_, through);
-  for (const Epoch epoch : early_epochs()) settled_ = std::max(settled_, epoch);
-  last_loss_ = {known, settled_};
-  is_decision_ = false;
-  withholds_all_ = withholds_all && !planted(Bug::kLossNamesShardsWithoutSets);
-  for (uint32_t index = 0; index < size(); ++index) {
-    // The hole may have created a shard there, which can take the place only of a row never held.
-    const bool may_hide_shard =
-        withholds_all_ && index >= rows_before_hole && !chosen_.has_set(index);
-    rows_.set_began(index, may_hide_shard ? Epoch() : settled_ + 1);
-    if (withholds_all_ || chosen_.has_set(index)) rows_.put(index, {});
-  }
-  restored_at_ = settled_;
-  early_.clear();
-  hops_ = {};
-  copy_index_.clear();
-  ended_.clear();
-  interims_.end_all();
-  resigners_ = {};
-  chosen_.forget_authors();  // Every set is now in doubt, and only a new record ends that.
-  doubt_ended_.clear();
-  beyond_doubt_ = 0;
 }
 
 bool Table::are_shards(std::span<const uint32_t> indexes) const {

@@ -12,6 +12,7 @@
 #include "ownership/group_draw.h"
 #include "ownership/hops.h"
 #include "ownership/moves.h"
+#include "ownership/operator_changes.h"
 #include "ownership/records.h"
 #include "ownership/refused.h"
 #include "ownership/registry.h"
@@ -223,6 +224,8 @@ class Table {
   // False if every value that is in force, or decided ahead, is known to name a candidate.
   bool may_name_outsiders() const { return !with_outsiders_.empty(); }
   const CandidateStore& chosen() const { return chosen_; }
+  // Since the last loss.
+  const OperatorChanges& operator_changes() const { return operator_changes_; }
   const Homes& homes() const { return homes_; }
   // Where its copies belong, in order of preference. Empty if it has no homes, or is vacant.
   ServerList homes_of(uint32_t index) const;
@@ -350,7 +353,7 @@ class Table {
   void force_sets(const ForcedSets& sets);
   void change_sets(const OperatorSets& sets);
   void shrink_set(uint32_t index, std::span<const ServerId> servers);
-  void note_operators_set(uint32_t index);
+  void note_operators_set(uint32_t index, bool is_reset);
   void change_homes(const NewHomes& change, bool is_after_hole = false);
   void take_succession(Succession succession);
   // These three work out the homes of a log from before format 5. The sets have yet to be changed.
@@ -409,6 +412,7 @@ class Table {
   absl::btree_map<uint32_t, Epoch> ended_;
   Interims interims_;
   Resigners resigners_;
+  OperatorChanges operator_changes_;
 
   Epoch restored_at_;
   Moves moves_;

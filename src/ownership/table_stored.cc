@@ -92,6 +92,7 @@ Bytes Table::snapshot() const {
   }
   if (!planted(Bug::kForgetResigners)) snapshot.resignations = resigners_.stored(chosen_);
   snapshot.homes = planted(Bug::kForgetHomes) ? Homes() : homes_;
+  snapshot.operator_changes = operator_changes_.stored();
   snapshot.unannounced = unannounced_;
   snapshot.registry = registry_.stored();
   snapshot.doubt_ended = doubt_ended_;
@@ -168,6 +169,8 @@ bool Table::restore(Snapshot snapshot) {
     return false;
   }
   resigners_.restore(snapshot.resignations, chosen_);
+  for (const OperatorChanges::Change& change : snapshot.operator_changes)
+    operator_changes_.add(change);
   has_first_process_ = std::move(snapshot.has_first_process);
   has_first_process_.resize(incarnations_.size());
   for (const uint32_t index : snapshot.ended) ended_[index] = tenure_began(index);

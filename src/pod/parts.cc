@@ -50,6 +50,7 @@ Instant Node::Parts::end_step() {
     memories.flush();
     batcher.flush();
   } while (batcher.receive_local() || news() != news_seen_);
+  due = std::min(due, batcher.due());
   due = clock.to_monotonic(std::min({due, more_to_send, plan_next_beat(), switch_watch.advance()}));
   pulser.end_step(due, clock.offset());
   return due;
@@ -188,8 +189,10 @@ void Node::Parts::beat() {
   // packets.
   const bool may_be_congested = home.is_blind() && scheduler.has_waiting() && shares() == 0;
   if (may_be_congested) home.monitor().note_false_alarm();
-  // Dead memories blind a whole cell too, and then only another cell could report on the map's log.
-  const bool holds_back = may_be_congested && layout.cells() > 1;
+  // Dead memories can blind every cell too, and the first must then report on the map's log. If its
+  // memories are only late, its takeovers need the packets more.
+  const bool holds_back = may_be_congested && layout.cells() > 1 &&
+                          (context.home != CellId(0) || home.board().is_in_reach());
   reconciler.note_blindness(holds_back);
   reconciler.beat(leads_own_cell() && !holds_back, memories.last_info(context.self));
   wait_keeper.beat();
@@ -204,10 +207,14 @@ uint32_t Node::Parts::shares() {
     return !cell_state.is_blind() || cell_state.board().is_in_reach();
   };
   if (!home.leads_cell() || !has_sight(home)) followed_at_ = clock.now();
-  const bool leads_home =
-      home.leads_any_group() || clock.now() >= followed_at_ + context.pace.timeout;
   if (!home.board().is_watched(context.self)) missed_own_pulse_at_ = clock.now();
   const bool is_steady = clock.now() >= missed_own_pulse_at_ + context.pace.timeout;
+  if (is_steady) steady_at_ = clock.now();
+  // Under loss every follower leads for a moment, so it waits a timeout for its share. But an heir
+  // has most to say in just that time. Its watched memory may have died with the leader.
+  const bool is_heir = home.leads_cell() && clock.now() < steady_at_ + context.pace.timeout * 2;
+  const bool leads_home =
+      home.leads_any_group() || is_heir || clock.now() >= followed_at_ + context.pace.timeout;
   uint32_t shares = leads_home && has_sight(home) ? 1 + is_steady : 0;
   for (const auto& [cell, rescued] : rescue.rescued_cells())
     shares += !rescued.cell_state->is_blind();
@@ -336,6 +343,7 @@ void Node::Parts::review() {
   });
   const Sign& own = membership.own();
   const Fitness fitness = home.is_blind() ? Fitness::kUnfit : Fitness::kPrompt;
+  if (own.leads != home.leads_cell()) scheduler.note_shares(shares());
   if (own.fitness != fitness || own.leads != home.leads_cell())
     membership.issue(fitness, home.leads_cell());
 }

@@ -139,6 +139,7 @@ struct Node::Parts {
   WallTime wakes_for_beat_ = next_beat_;  // Later, if it rests.
   Instant followed_at_ = clock.now();     // When it last did not lead its cell, or was blind.
   Instant missed_own_pulse_at_ = clock.now();
+  Instant steady_at_ = kLongAgo;  // When it had last missed none for a timeout.
   Instant restless_until_ = kLongAgo;
   ServerId last_restarted_;
   uint64_t beats_ = 0;

@@ -4,24 +4,13 @@
 #include <array>
 #include <string_view>
 
+#include "base/serve_event_kind.h"
 #include "pod/calls.h"
 
 namespace tenure::pod {
 
 struct ServeEvent {
-  // Numbered as in the client API.
-  enum class Kind : uint8_t {
-    kGained = 1,
-    kLost,
-    kLostAll,
-    kChanged,
-    kDecided,
-    kRefused,
-    kRelease,
-    kDead,
-    kAlive,
-    kSkipped
-  };
+  using Kind = ServeEventKind;
 
   Kind kind{};
   uint32_t shard = 0;

@@ -89,6 +89,16 @@ Confirmed confirmed_by_all(const Context& context, const Tenure& tenure) {
   return all;
 }
 
+void note_if_last_write_is_safe(const Context& context, Shard& shard) {
+  if (shard.copy.is_last_write_safe) return;
+  const Tenure& tenure = shard.tenure;
+  const auto has_it = [&](const Follower& one) {
+    return one.holds_answers_up() && one.stamp.last_write == shard.copy.stamp.last_write;
+  };
+  shard.copy.is_last_write_safe =
+      std::ranges::count_if(tenure.followers, has_it) >= copies_needed(context, tenure.set);
+}
+
 // A copy reports a job only after its result, so a result is missing only if the own copy has left.
 void answer_writes(Context& context, Tenure& tenure, const Confirmed& all) {
   Traffic& traffic = *tenure.traffic;
@@ -121,6 +131,13 @@ void let_erase(Context& context, const Shard& shard, const Call& call) {
   context.peers.send(call.asker, Ask{Ask::Kind::kErase, shard.id, call.id, 0, {tenure.token}}, {});
 }
 
+bool would_show_lone_write(const Context& context, const Shard& shard) {
+  const Set& set = shard.tenure.set;
+  return set.members.size() < copies_needed(context, set) && !shard.copy.is_last_write_safe &&
+         shard.copy.stamp.last_write.count > 0 && !context.options.reads_lone_writes &&
+         !planted(Bug::kReadsShowLoneWrite);
+}
+
 void answer_reads(Context& context, Shard& shard, const Confirmed& all) {
   Traffic& traffic = *shard.tenure.traffic;
   const bool awaits_results = has(shard.tenure.set.members, context.self);
@@ -133,7 +150,8 @@ void answer_reads(Context& context, Shard& shard, const Confirmed& all) {
     }
     if (!read->result && awaits_results) break;
     traffic.seen = std::max(traffic.seen, read->count);
-    answer(context, *read, read->result ? Outcome::kDone : Outcome::kNotPrimary);
+    const bool is_done = read->result && !would_show_lone_write(context, shard);
+    answer(context, *read, is_done ? Outcome::kDone : Outcome::kNotPrimary);
   }
   traffic.reads.erase(traffic.reads.begin(), read);
 }
@@ -168,10 +186,11 @@ void advance_calls(Context& context, Shard& shard) {
         follower.sent_round < tenure.traffic->reads.back().number)
       check(context, shard, follower);
   }
+  note_if_last_write_is_safe(context, shard);
   if (!tenure.traffic) return;
   if (const Confirmed all = confirmed_by_all(context, tenure); all.is_stamp) {
     answer_writes(context, tenure, all);
-    answer_reads(context, shard, all);
+    if (!holds_reads_up(context, shard)) answer_reads(context, shard, all);
   }
   forget_writes(tenure);
   drop_traffic_if_empty(context, tenure);
@@ -225,6 +244,11 @@ bool may_begin_write(const Context& context, const Shard& shard) {
   const Tenure& tenure = shard.tenure;
   return tenure.is_serving() && takes_calls(context, tenure) &&
          tenure.set.members.size() >= copies_needed(context, tenure.set);
+}
+
+// A primary that has left the set cannot mend it, and turns such reads away instead.
+bool holds_reads_up(const Context& context, const Shard& shard) {
+  return would_show_lone_write(context, shard) && has(shard.tenure.set.members, context.self);
 }
 
 bool has_all_answered(const Tenure& tenure, const Follower& follower) {

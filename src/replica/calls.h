@@ -19,6 +19,8 @@ void abandon_begun_calls(Context& context, Shard& shard);
 bool has_begun_calls(const Tenure& tenure);
 bool has_open_read(const Tenure& tenure);
 bool may_begin_write(const Context& context, const Shard& shard);
+// Whether a read would show a write that the loss of fewer than `min_copies` disks could undo.
+bool holds_reads_up(const Context& context, const Shard& shard);
 // Whether it has every write that any answer may have shown.
 bool has_all_answered(const Tenure& tenure, const Follower& follower);
 

@@ -66,19 +66,27 @@ void advance_catch_up(Context& context, Shard& shard) {
   context.watch(shard);
 }
 
-void tell_settled(Context& context, Shard& shard) {
+void tell_settled(Context& context, Shard& shard, bool is_slow_round) {
   Tenure& tenure = shard.tenure;
   uint64_t count = tenure.last_write.count;
   for (const Follower& follower : tenure.followers) {
     if (follower.holds_answers_up()) count = std::min(count, follower.stamp.last_write.count);
   }
-  if (!tenure.is_serving() || tenure.last_write.token != tenure.token ||
-      std::exchange(tenure.settled, count) == count)
-    return;
-  context.recent_writes.settle(shard.id, count);
-  for (const Follower& follower : tenure.followers) {
-    const Ask ask{Ask::Kind::kSettled, shard.id, follower.session, count, {tenure.token}};
-    if (follower.server != context.self) context.peers.send(follower.server, ask, {});
+  if (!tenure.is_serving()) return;
+  const bool has_news =
+      tenure.last_write.token == tenure.token && std::exchange(tenure.settled, count) != count;
+  if (has_news) context.recent_writes.settle(shard.id, count);
+  const bool is_safe = shard.copy.is_last_write_safe;
+  const Stamp stamp{.token = tenure.token,
+                    .last_write = is_safe ? shard.copy.stamp.last_write : WriteId()};
+  for (Follower& follower : tenure.followers) {
+    // Idle copies are told in the background, so that a failover sends no more for this.
+    const bool is_untold = is_slow_round && is_safe && !follower.is_told_safe &&
+                           follower.role == Follower::Role::kMember;
+    if (follower.server == context.self || !(has_news || is_untold)) continue;
+    follower.is_told_safe = is_safe && follower.role == Follower::Role::kMember;
+    const Ask ask{Ask::Kind::kSettled, shard.id, follower.session, tenure.settled, stamp};
+    context.peers.send(follower.server, ask, {});
   }
 }
 

@@ -15,7 +15,7 @@ void take_recalled(Context& context, Shard& shard, const Report& report, const D
 // Returns to the phase of fencing once all have caught up, or that has taken too long.
 void advance_catch_up(Context& context, Shard& shard);
 
-// Lets the copies forget the writes that all of them have.
-void tell_settled(Context& context, Shard& shard);
+// Lets the copies forget the writes that all of them have, and tells them if the last is safe.
+void tell_settled(Context& context, Shard& shard, bool is_slow_round);
 
 }  // namespace tenure::replica

@@ -1,6 +1,8 @@
 // What the parts of a Replica share.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <deque>
 #include <limits>
 
@@ -69,6 +71,8 @@ struct Context {
   FillQueue fills;
   FillQueue urgent_fills;
   uint64_t next_lookup = 1;
+  // The shards that it has claimed without a client's call, since the pod last gave it a shard.
+  absl::flat_hash_set<uint32_t> idle_claims;
 
   // Two runs give one shard the same number with a chance of 1 in 2^48.
   Session last_session = mix(options.seed + 1) >> 16;

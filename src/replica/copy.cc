@@ -38,6 +38,7 @@ Job& add_job(Context& context, Shard& shard, Job::Kind kind, const Data& data,
 
 void store(Context& context, Shard& shard, Job::Kind kind, const Stamp& stamp, const Data& data) {
   Copy& copy = shard.copy;
+  copy.is_last_write_safe &= kind == Job::Kind::kStamp;
   copy.stamp = stamp;
   copy.count = stamp.last_write.count;
   copy.has_run_all_along = kind != Job::Kind::kErase;
@@ -133,12 +134,15 @@ std::optional<Report> admit(Context& context, Shard& shard, ServerId from, const
     return Report{Report::Kind::kDeposed, shard.id, token};
 
   if (ask.kind == kSettled) {
-    if (ask.session == copy.session) context.recent_writes.settle(shard.id, ask.number);
+    if (ask.session != copy.session) return std::nullopt;
+    context.recent_writes.settle(shard.id, ask.number);
+    copy.is_last_write_safe |= ask.stamp.last_write == copy.stamp.last_write;
     return std::nullopt;
   }
   if (ask.kind == kLookUp || ask.kind == kErase) {
     if (ask.kind == kErase) admit_erasure(context, shard, from, ask);
     shard.needs_lookup |= ask.kind == kLookUp;
+    if (ask.session == copy.session) copy.used_at = context.now;
     return std::nullopt;
   }
   if (ask.kind == kFence) {

@@ -49,13 +49,42 @@ void follow_tenure(Context& context, Shard& shard, const LookupAnswer& answer, c
   advance(context, shard);
 }
 
+// Whether the set differs from the homes or is not stamped, and no primary is at work on that. An
+// interim primary that is says so in each of its slow rounds, which take longer in a large table.
+bool is_neglected(const Context& context, const Shard& shard, const Set& set) {
+  const Tick round = context.table.size() / Pace::kRowsPerTick;
+  return (!set.is_at_home() || shard.copy.stamp.version < set.version) && !set.homes.empty() &&
+         context.since(shard.copy.used_at) >= context.pace.rivals_takeover + 2 * round;
+}
+
+// A group has room for only so many interim tenures, and most of that is kept for shards in use.
+bool has_room_for_idle_claim(Context& context, const Shard& shard) {
+  if (context.idle_claims.size() < Pace::kMostIdleClaims) context.idle_claims.insert(shard.id);
+  return context.idle_claims.contains(shard.id);
+}
+
+// A shard is claimed if a client calls for it, or if it is neglected.
 // The last primary serves on without its process until it needs the pod.
-bool should_claim(const Context& context, const Shard& shard, const Found& found) {
+bool should_claim(Context& context, const Shard& shard, const Found& found) {
   const Tenure& tenure = shard.tenure;
-  if (!has(found.set.members, context.self) || found.epoch <= shard.copy.token) return false;
-  if (!tenure.exists()) return shard.is_called_for && is_left_alone(context, shard.copy);
-  return tenure.source == Tenure::Source::kStream && found.epoch > tenure.token &&
-         (tenure.is_asking || tenure.has_resigned);
+  const Set& set = found.set;
+  if (!has(set.members, context.self) || found.epoch <= shard.copy.token) return false;
+  if (!tenure.exists()) {
+    return (shard.is_called_for && is_left_alone(context, shard.copy)) ||
+           (is_neglected(context, shard, set) && has_room_for_idle_claim(context, shard));
+  }
+  if (tenure.source != Tenure::Source::kStream || found.epoch <= tenure.token) return false;
+  const bool has_missed_change = set.version > tenure.set.version || set.homes != tenure.set.homes;
+  return tenure.is_asking || tenure.has_resigned ||
+         (has_missed_change && has_room_for_idle_claim(context, shard));
+}
+
+// Only a member may claim the shard, and the members may not know that their primary has gone.
+void ask_members_to_look(Context& context, const Found& found) {
+  for (const ServerId member : found.set.members) {
+    const Ask hint{.kind = Ask::Kind::kLookUp, .shard = found.shard, .stamp = {found.epoch}};
+    context.peers.send(member, hint, {});
+  }
 }
 
 // The pod names only members, and this server may be none since the set went back. It may also be
@@ -84,8 +113,14 @@ void take_found(Context& context, Shard& shard, const LookupAnswer& answer, cons
   const bool is_left_over = !found.is_vacant && !shard.copy.stamp.is_blank() &&
                             !has(set.members, context.self) && !has(set.homes, context.self) &&
                             !set.homes.empty();
-  shard.needs_lookup = !found.is_vacant && (set.is_in_doubt || is_left_over);
-  if (found.is_vacant || !context.serves(shard.id, set)) return;
+  const bool is_served = !found.is_vacant && context.serves(shard.id, set);
+  // No stream tells of an operator's change to a shard that has no primary.
+  const bool is_untended = is_served && !found.primary &&
+                           (!shard.copy.stamp.is_blank() || has(set.members, context.self) ||
+                            has(set.homes, context.self));
+  shard.needs_lookup = !found.is_vacant && (set.is_in_doubt || is_left_over || is_untended);
+  if (!is_untended) context.idle_claims.erase(shard.id);
+  if (!is_served) return;
   if (is_left_over && !shard.tenure.exists() &&
       (found.primary || planted(Bug::kEraseWithoutPrimarysWord)))
     ask_to_be_erased(context, shard, found.primary.value_or(context.self));
@@ -93,6 +128,8 @@ void take_found(Context& context, Shard& shard, const LookupAnswer& answer, cons
     nominate(context, shard, found, mix(answer.id));
   } else if (!found.primary && should_claim(context, shard, found)) {
     context.output.interim_calls.push_back({shard.id, found.epoch, set});
+  } else if (is_untended && !has(set.members, context.self) && !set.is_at_home()) {
+    ask_members_to_look(context, found);
   }
   shard.has_nominated &= set.is_in_doubt;
   shard.is_called_for = false;

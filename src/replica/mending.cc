@@ -158,7 +158,8 @@ Notice trouble_of_serving(const Context& context, const Shard& shard) {
   const Tenure& tenure = shard.tenure;
   if (tenure.was_refused) return {shard.id, Trouble::kChangeRefused, asked_for(tenure)};
   if (tenure.set.members.size() >= copies_needed(context, tenure.set)) return {shard.id};
-  Notice notice{shard.id, Trouble::kTooFewCopies};
+  Notice notice{shard.id,
+                holds_reads_up(context, shard) ? Trouble::kLoneWrite : Trouble::kTooFewCopies};
   for (const ServerId home : tenure.set.homes) {
     if (!has(tenure.set.members, home)) notice.servers.push_back(home);
   }

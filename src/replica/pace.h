@@ -19,6 +19,8 @@ struct Pace {
   static constexpr Tick kBrief = 2;
   // So many rows are tended in each tick, whether or not anything has happened to them.
   static constexpr size_t kRowsPerTick = 1024;
+  // A daemon without a process mends so many shards that no client calls for.
+  static constexpr size_t kMostIdleClaims = 256;
   // The waits of a fill double with each failure, so many times.
   static constexpr uint8_t kMostDoublings = 4;
 

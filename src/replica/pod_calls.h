@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/serve_event_kind.h"
 
 namespace tenure::replica {
 
@@ -32,18 +33,7 @@ struct Set {
 
 // An event of the Serve stream, which must have been opened with `keeps_sets`.
 struct Event {
-  // Numbered as in the API. The library passes over any other kind.
-  enum class Kind : uint8_t {
-    kGained = 1,
-    kLost,
-    kLostAll,
-    kChanged,
-    kDecided,
-    kRefused,
-    kRelease,
-    kDead,
-    kAlive
-  };
+  using Kind = ServeEventKind;  // The library passes over those that it has no use for.
 
   Kind kind{};
   uint32_t shard = 0;

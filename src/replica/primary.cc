@@ -55,6 +55,11 @@ void look_after_idle_copies(Context& context, Shard& shard) {
   for (Follower& follower : tenure.followers) {
     Peer& peer = context.peers[follower.server];
     peer.is_needed = true;
+    // That member then leaves the mending to this primary, and claims the shard if this one dies.
+    if (tenure.source == Tenure::Source::kClaim && follower.has_answered() &&
+        follower.server != context.self &&
+        (!tenure.set.is_at_home() || !is_stamped(tenure, follower)))
+      send(context, shard, follower, {.kind = Ask::Kind::kLookUp});
     if (peer.changes == follower.peer_changes || !follower.has_answered() || follower.is_cut_off)
       continue;
     ++tenure.round;
@@ -86,12 +91,16 @@ void keep_in_touch_with_pod(Context& context, Shard& shard) {
 
 void tell_trouble(Context& context, Shard& shard) {
   Tenure& tenure = shard.tenure;
-  if (tenure.trouble == Trouble::kNone && context.since(tenure.stirred_at) < context.pace.patience)
-    return;
+  // The patience may be many seconds, and a client's call should not wait so long unexplained.
+  const bool has_waiting_call = tenure.traffic && !tenure.traffic->waiting.empty();
+  const Tick quiet = has_waiting_call ? context.pace.between_rounds : context.pace.patience;
+  if (tenure.trouble == Trouble::kNone && context.since(tenure.stirred_at) < quiet) return;
   Notice notice = tenure.is_serving() ? trouble_of_serving(context, shard)
                                       : trouble_of_takeover(context, shard);
-  uint16_t digest = 0;
+  uint16_t digest = notice.version;
   for (const ServerId server : notice.servers) digest = mix(digest + server.value + 1);
+  for (const ServerId server : notice.silent) digest = mix(digest + kMaxServers + server.value + 1);
+  if (notice.newest) digest = mix(digest + notice.newest->value + 1);
   if (tenure.trouble == notice.trouble && tenure.trouble_digest == digest) return;
   tenure.trouble = notice.trouble;
   tenure.trouble_digest = digest;
@@ -205,7 +214,7 @@ void tend(Context& context, Shard& shard, bool is_slow_round) {
   tenure.may_need_change |= tenure.was_refused || tenure.failed_fills > 0;
   advance(context, shard);
   if (!tenure.exists()) return;
-  tell_settled(context, shard);
+  tell_settled(context, shard, is_slow_round);
   keep_in_touch_with_pod(context, shard);
   tell_trouble(context, shard);
   const bool is_stirring =

@@ -87,6 +87,7 @@ void route_event(Context& context, const Event& event, Shard* shard) {
   if (event.kind == kGained && !context.serves(event.shard, event.set)) {
     if (shard != nullptr && shard->tenure.exists()) end_tenure(context, *shard);
   } else if (event.kind == kGained) {
+    if (!context.idle_claims.empty()) context.idle_claims.clear();
     begin_tenure(context, shard != nullptr ? *shard : context.shard(event.shard), event.token,
                  event.set, Tenure::Source::kStream);
   } else if (event.kind == kLostAll) {

@@ -25,7 +25,8 @@ struct Copy {
   Tick used_at = 0;
   bool has_run_all_along = false;  // A primary has stamped it in this run.
   bool is_half_filled = false;
-  bool is_only_fenced = false;  // So its primary is still taking over.
+  bool is_last_write_safe = false;  // It is known to have been synced on `min_copies` copies.
+  bool is_only_fenced = false;      // So its primary is still taking over.
 };
 
 // A copy as its primary sees it.
@@ -53,6 +54,7 @@ struct Follower {
   // Some change of the present version of the set would add it. That may be decided at any time.
   bool may_be_added : 1 = false;
   bool is_catching_up : 1 = false;  // It may be sent writes of an earlier primary.
+  bool is_told_safe : 1 = false;    // The last kSettled to it said that the last write is safe.
   uint64_t sent_count = 0;          // Of the last write that is on its way.
   uint64_t sent_round = 0;
 
@@ -136,7 +138,7 @@ struct Tenure {
   Phase phase = Phase::kFencing;
   Source source = Source::kStream;
   Trouble trouble = Trouble::kNone;  // As last told,
-  uint16_t trouble_digest = 0;       // with a digest of the servers that the notice named.
+  uint16_t trouble_digest = 0;       // with a digest of the rest of that notice.
   bool is_asking = false;
   bool has_caught_up = false;  // Or has tried to. It does so only once.
   bool was_refused = false;

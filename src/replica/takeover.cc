@@ -223,6 +223,22 @@ void keep_newest_copy(Context& context, Shard& shard) {
   });
 }
 
+Notice notice_of_blank_disks(const Shard& shard) {
+  const Tenure& tenure = shard.tenure;
+  const Set& set = tenure.set;
+  Notice notice{.shard = shard.id, .trouble = Trouble::kBlankDisk, .version = set.version};
+  for (const Follower& one : tenure.followers) {
+    if (!one.has_answered()) {
+      if (compares_all_servers(tenure)) notice.silent.push_back(one.server);
+    } else if (stamp_of(set, one).is_blank() && (is_member(one) || has(set.homes, one.server))) {
+      notice.servers.push_back(one.server);
+    }
+  }
+  const Follower& newest = *newest_copy(tenure, {}, /*among_members=*/false);
+  if (!stamp_of(set, newest).is_blank()) notice.newest = newest.server;
+  return notice;
+}
+
 }  // namespace
 
 bool compares_all_servers(const Tenure& tenure) {
@@ -299,7 +315,7 @@ Notice trouble_of_takeover(const Context& context, const Shard& shard) {
     for (const Follower& follower : tenure.followers) {
       if (is_listed(follower)) notice.servers.push_back(follower.server);
     }
-    if (notice.servers.empty() && trouble != Trouble::kBlankDisk) notice.trouble = Trouble::kNone;
+    if (notice.servers.empty()) notice.trouble = Trouble::kNone;
     return notice;
   };
   const auto is_silent = [](const Follower& follower) { return follower.silence >= Pace::kBrief; };
@@ -314,12 +330,8 @@ Notice trouble_of_takeover(const Context& context, const Shard& shard) {
       tenure.knows_servers && std::ranges::all_of(tenure.followers, &Follower::has_answered);
   if (is_a_disk_missing(context, tenure) &&
       (tenure.knows_servers || !compares_all_servers(tenure)) &&
-      (have_all_answered || !tenure.set.is_in_doubt)) {
-    const Follower* newest = newest_copy(tenure, {}, /*among_members=*/false);
-    return listing(Trouble::kBlankDisk, [&](const Follower& one) {
-      return &one == newest && !stamp_of(tenure.set, one).is_blank();
-    });
-  }
+      (have_all_answered || !tenure.set.is_in_doubt))
+    return notice_of_blank_disks(shard);
   if (compares_all_servers(tenure)) return listing(Trouble::kAwaitsServers, is_silent);
   return listing(Trouble::kEarlierShard,
                  [&](const Follower& one) { return may_be_of_lost_shard(tenure.set, one); });

@@ -3,11 +3,34 @@
 #include <fmt/ranges.h>
 
 namespace tenure::replica {
+namespace {
+
+// It gives the command only once no better copy can turn up.
+std::string explain_blank_disk(const Notice& notice) {
+  const std::string cause = fmt::format(
+      "shard {} waits, since a server that may have had its newest copy is blank. Servers {} have "
+      "no copy. If a disk is only unmounted, mount that and restart its daemon.",
+      notice.shard, fmt::join(notice.servers, ", "));
+  if (!notice.silent.empty()) {
+    return fmt::format(
+        "{} Servers {} have not answered, and may have a newer copy than {}. Start those daemons, "
+        "or remove a server that is gone for good with `tenure server remove`",
+        cause, fmt::join(notice.silent, ", "),
+        notice.newest ? fmt::format("server {}", *notice.newest) : "the others");
+  }
+  return fmt::format(
+      "{} If the disks are lost, and the set still has version {}, `tenure shards {}={} --force "
+      "--reset` {}",
+      cause, notice.version, notice.shard, notice.newest.value_or(notice.servers.front()),
+      notice.newest ? "goes on from the newest copy that is left, and gives up all else"
+                    : "begins it empty, since no server has a copy");
+}
+
+}  // namespace
 
 std::string explain(const Notice& notice) {
   const uint32_t shard = notice.shard;
   const std::string servers = fmt::format("{}", fmt::join(notice.servers, ", "));
-  const std::string reset = fmt::format("`tenure shards {}=SERVER --force --reset`", shard);
   switch (notice.trouble) {
     case Trouble::kNone:
       return fmt::format("shard {} waits no longer", shard);
@@ -27,15 +50,7 @@ std::string explain(const Notice& notice) {
           "remove`",
           shard, servers);
     case Trouble::kBlankDisk:
-      return fmt::format(
-          "shard {} waits, since a server that may have had its newest copy is blank. If its disk "
-          "is "
-          "only unmounted, mount that and restart its daemon. If it is lost, {} goes on with what "
-          "SERVER has, and "
-          "gives up all else. {}",
-          shard, reset,
-          servers.empty() ? "No server that has answered has a copy"
-                          : fmt::format("Server {} has the newest copy so far", servers));
+      return explain_blank_disk(notice);
     case Trouble::kEarlierShard:
       return fmt::format(
           "servers {} have copies from before shard {} was created and before a recovery. They may "
@@ -47,6 +62,13 @@ std::string explain(const Notice& notice) {
       return fmt::format(
           "shard {0} takes no writes, since it has fewer than `min_copies` copies in sync. Start "
           "the daemons of servers {1}, or give it other homes with `tenure shards {0}=...`",
+          shard, servers);
+    case Trouble::kLoneWrite:
+      return fmt::format(
+          "shard {0} takes no writes and no reads, since it has fewer than `min_copies` copies in "
+          "sync, and no other may have its last write. Start the daemons of servers {1}, or give "
+          "it "
+          "other homes with `tenure shards {0}=...`",
           shard, servers);
     case Trouble::kChangeRefused:
       return fmt::format(

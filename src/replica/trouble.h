@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "replica/pod_calls.h"
@@ -15,15 +16,18 @@ enum class Trouble : uint8_t {
   kBlankDisk,      // A member or a home that may have had the newest copy is blank.
   kEarlierShard,   // A copy is of a shard that had this number before, and a recovery lies between.
   kTooFewCopies,
+  kLoneWrite,  // Likewise, and reads wait too, since the last write may be on too few.
   kChangeRefused,
 };
 
 struct Notice {
   uint32_t shard = 0;
   Trouble trouble = Trouble::kNone;
-  // Those that it waits for. With kBlankDisk, it is the server with the newest copy, if any has
-  // one.
-  Servers servers;
+  Servers servers;  // Those that it waits for. With kBlankDisk they are the blank ones.
+  // The rest is only for kBlankDisk.
+  Servers silent;                  // They have not answered, and may have a newer copy.
+  std::optional<ServerId> newest;  // Of the copies that have answered, if any is not blank.
+  uint64_t version = 0;            // Of the set. Once that has another, the advice is out of date.
 };
 
 // What is wrong and what an operator can do, in sentences for a log.

@@ -33,9 +33,13 @@ struct Ask {
     kLastPiece,  // Likewise.
     kBegin,      // The shard begins empty.
     kErase,      // Rule 12. `session` is that of the copy's request.
-    kLookUp,     // The copy has left the set and is no home, so it may wish to be erased.
-    kSettled,    // Every copy has the writes through the count in `number`.
-    kRecall,     // Report each write that follows the count in `number`.
+    // The copy is to look the shard up once nobody uses it: it may be left over, or have to claim
+    // the shard. With the copy's session, this itself counts as a use.
+    kLookUp,
+    // Every copy has the writes through the count in `number`. The write that `stamp` names, if
+    // any, has been synced on `min_copies` of them.
+    kSettled,
+    kRecall,  // Report each write that follows the count in `number`.
     // An earlier primary's write, with the version and the id that it had. `number` is the token of
     // the write before it.
     kLateWrite,

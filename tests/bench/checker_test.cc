@@ -307,6 +307,19 @@ TEST_F(CheckerTest, NewestIsBehindAProposalThatTheSealDecided) {
   expect_only(Rule::kFreshness);
 }
 
+// The watch lost its process in an announced restart, so it has only the seal's word of the
+// renewal.
+TEST_F(CheckerTest, ARenewalIsInForceAheadOfItsSealOnlyForItsOwnShard) {
+  for (const uint32_t shard : {0, 2}) {
+    at(450).reply(read_early(shard), decided(2, {static_cast<int32_t>(shard), 0}));
+    reply(read(0, shard), decided(1, {static_cast<int32_t>(shard), 0}));
+  }
+  pod::Settled settled = columns(0, 2, {{0, {0, 0}}});
+  settled.renewed = {0};
+  tell(Watched{kMeasuredWatcher, settled});
+  EXPECT_EQ(finish().violations.count(Rule::kFreshness), 1);
+}
+
 TEST_F(CheckerTest, AThirdUnsettledFailover) {
   for (const uint64_t epoch : {2, 3, 4}) at(300).fail_over(epoch, 0, {epoch == 3 ? 0 : 1, 0});
   expect_only(Rule::kHops);

@@ -16,7 +16,7 @@ from pathlib import Path
 
 import nbd
 import tenure_pb2 as pb
-from advice import advised_copy
+from advice import advised_reset
 from local_pod import PATIENCE_S, eventually
 
 EXAMPLE = Path(__file__).resolve().parents[2] / "examples/block-device"
@@ -34,6 +34,7 @@ FRAME = struct.Struct("IIQIIQQQ48xQ")  # The padding is `born`, `writer` and `co
 WRITER_FRAME = struct.Struct("II8xI36xQQQQQQ")  # The same, with its `writer` and `connection`.
 VERSION = struct.Struct("QQQ")  # A copy's epoch, writes and set.
 CLIENT_READ, CLIENT_WRITE, PREEMPT, DONE, REFUSED, OTHER_WRITER = range(6)
+OF_LIBRARY = 8
 NO_WRITER = 0, 0, 0, 0  # A new volume's id, number, sequence and key, as in writer.h.
 
 
@@ -119,6 +120,17 @@ def write_frame(volume, number, follows):
 
 def read_frame(volume):
     return FRAME.pack(CLIENT_READ, volume, 0, BLOCK, 0, 0, 0, 0, 0)
+
+
+def varints(*numbers):
+    """As the replica library writes the fields of its messages."""
+    encoded = bytearray()
+    for number in numbers:
+        while number >= 0x80:
+            encoded.append(number & 0x7F | 0x80)
+            number >>= 7
+        encoded.append(number)
+    return bytes(encoded)
 
 
 def reply_from(connection):
@@ -302,9 +314,11 @@ class Rig(Testbed):
         may_count = self.homes[volume] if len(members) == 1 else members
         if has_run_on or not any((server, volume) in self._erased for server in may_count):
             return
-        newest = advised_copy(self.log(), volume, [each.dir for each in self.daemons])
-        if newest is not None:
-            self.pod.cli("shards", f"{volume}={newest}", "--force", "--reset", check=False)
+        if advice := advised_reset(self.log(), volume, self.set_version(volume)):
+            command, chosen = advice
+            if (chosen, volume) in self._erased:  # The line is from before that.
+                return
+            self.pod.cli(*command, check=False)
             self._erased = {each for each in self._erased if each[1] != volume}
 
     def set_version(self, volume):
@@ -330,25 +344,18 @@ class Rig(Testbed):
         return "".join(log.read_text() for log in self.folder.glob("daemon-*.log"))
 
     def give_up_lost_disks(self, volume=0, flags=()):
-        """Goes on from the copy that a daemon's log names, or from a blank home if it names none."""
+        """Runs the command that a daemon's log gives."""
 
         def follow_advice():
-            """CONFLICT comes if the pod has changed the set first, but also if the reset has been
-            made and the new primary has changed the set before the verdict. The volume then serves.
-            """
-            folders = [daemon.dir for daemon in self.daemons]
-            newest = advised_copy(self.log(), volume, folders, if_none=self.homes[volume][0])
-            if newest is not None:
-                done = self.pod.cli(
-                    "shards", f"{volume}={newest}", "--force", "--reset", *flags, check=False
-                )
+            """CONFLICT comes if the pod has changed the set first. The log then asks again."""
+            if advice := advised_reset(self.log(), volume, self.set_version(volume)):
+                command, newest = advice
+                done = self.pod.cli(*command, *flags, check=False)
                 print("reset:", done.stderr)
                 assert done.returncode == 0 or "CONFLICT" in done.stderr, done.stderr
-                tried.append(newest)
                 return done.returncode == 0
-            return tried and self.ask(tried[-1], volume)[0] == DONE
+            return False
 
-        tried = []
         eventually(follow_advice, "an operator has done as the log says")
 
     def spared(self, server, volume):
@@ -368,6 +375,18 @@ class Rig(Testbed):
         key = f"{server}:{secret}".encode()
         connection.sendall(hmac.digest(key, b"dialer" + own + theirs, "sha256"))
         return connection
+
+    def fence(self, server, volume, token, rival):
+        """Sends a fence in the rival's name, as in src/replica/wire.h, and waits until the copy
+        reports that it obeys. That cuts the link on which it does."""
+        greeting, fence = varints(2, 1, 0, 0), varints(1, 0, volume, 0, 1, token, 0, 0, 0)
+        message = varints(1, len(greeting + fence)) + greeting + fence
+        link = self.links[server, rival]
+        link.is_cut_by = varints(2, 0, volume, token)
+        with self.dial(server) as connection:
+            connection.sendall(FRAME.pack(OF_LIBRARY, rival, *6 * [0], len(message)) + message)
+            eventually(lambda: not link.works.is_set(), "the copy has the rival's fence")
+        link.is_cut_by = None
 
     def ask(self, server, volume, write=None, follows=NO_WRITER, secret=None):
         """As a gateway would, whoever is primary. Returns the reply's kind, writer and data."""

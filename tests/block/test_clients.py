@@ -12,7 +12,8 @@ import pytest
 from local_pod import PATIENCE_S, SLOW_TO_SUSPECT, eventually
 from rig import BLOCK, FRAME, NO_WRITER, PORT, REFUSED, Disk, Register, Rig
 from rig import block_of, name_from, number_in, under, write_frame
-from test_one_volume import HOMES, VOLUME, gateway_behind_traps, kill_at_once, primary_and_others
+from test_one_volume import HOMES, LACKS_COPIES, VOLUME, gateway_behind_traps
+from test_one_volume import kill_at_once, primary_and_others
 
 PAUSE_S = 1  # For a request that is not answered to get as far as it can.
 MOST_OPEN_WRITES = 16  # As in daemon.cc.
@@ -53,6 +54,11 @@ def leave_one_copy(rig):
     return last, others
 
 
+def await_waiting_write(rig):
+    """Without one, a primary with this rig's patience would not say so for 20 s."""
+    eventually(lambda: LACKS_COPIES in rig.log(), "the write waits")
+
+
 @pytest.mark.parametrize("gateway", ["same", "other"])
 @pytest.mark.parametrize("preempts", [False, True])
 def test_queued_writes_of_a_silent_client_do_not_replace_its_successors(rig, gateway, preempts):
@@ -61,6 +67,7 @@ def test_queued_writes_of_a_silent_client_do_not_replace_its_successors(rig, gat
     leave_one_copy(rig)
     for number in range(2, 18):
         silent.aio_pwrite(block_of(number), 0)
+    await_waiting_write(rig)
     time.sleep(PAUSE_S)
 
     uri = (rig.uris if gateway == "same" else rig.other_uris)[VOLUME]
@@ -199,7 +206,7 @@ def test_a_killed_clients_waiting_write_gives_way_to_its_successor(rig, act):
     dead.pwrite(block_of(1), 0)
     leave_one_copy(rig)
     dead.aio_pwrite(block_of(77), 0)
-    time.sleep(PAUSE_S)
+    await_waiting_write(rig)
     del dead
     time.sleep(PAUSE_S)
     preempt = rig.begin_preempt(VOLUME)
@@ -218,7 +225,7 @@ def test_a_waiting_write_holds_up_no_other_connection(rig):
     writer.pwrite(block_of(1), 0)
     leave_one_copy(rig)
     writer.aio_pwrite(block_of(2), BLOCK)
-    time.sleep(PAUSE_S)
+    await_waiting_write(rig)
     assert Disk(rig.uris[VOLUME]).read() == 1
 
 

@@ -78,11 +78,14 @@ def test_a_primary_that_was_left_with_one_copy_brings_the_others_back(rig, regis
 def test_a_copy_returns_though_a_rival_has_left_its_fence_there(rig, register):
     *_, victim = primary_and_others(rig)
     strike_processes(rig)
-    rig.cut(victim)
-    for _ in range(3):  # It claims the volume, and fences no copy but its own.
-        assert rig.ask(victim, VOLUME)[0] != DONE or rig.candidates(VOLUME) == [victim]
-        time.sleep(TIMEOUT_MS / 1000)
-    register.check()
+    rig.freeze(victim)
+    await_set(rig, set(HOMES) - {victim})
+    rig.cut(victim, HOMES)
+    rig.daemons[victim].resume()
+    token = rig.pod.epoch_now() + 2
+    rig.pod.decided(token)
+    rig.fence(victim, VOLUME, token, rival=max(set(rig.pod.servers) - set(HOMES)))
+    assert victim not in rig.candidates(VOLUME)
     rig.mend_links()
     await_set(rig, HOMES)
     register.check()
@@ -148,12 +151,34 @@ def test_a_daemon_that_is_cut_off_gives_the_others_their_turn_each_time(rig, reg
 def test_an_interim_primary_follows_an_operators_set(rig, register):
     *_, kept = await_interim(rig, register)
     rig.pod.cli("shards", f"{VOLUME}={kept}", "--force")
+    await_set(rig, HOMES)
+    register.check()
 
-    def is_whole_again():
-        register.check()  # Only a client's call makes a daemon claim the volume.
-        return set(rig.candidates(VOLUME)) == set(HOMES)
 
-    eventually(is_whole_again, "the others are back")
+def test_an_idle_volume_gets_its_copies_back_after_all_daemons_have_restarted(rig, register):
+    strike_processes(rig)
+    kill_at_once(rig, HOMES)
+    for server in HOMES:
+        rig.daemons[server].start()
+    shrink = "shards", f"{VOLUME}={HOMES[0]},{HOMES[1]}", "--force"
+    eventually(lambda: rig.pod.cli(*shrink, check=False).returncode == 0, "the set is shrunk")
+    await_set(rig, HOMES)
+    register.check()
+
+
+def test_a_drained_server_that_has_the_only_trusted_copy_fills_the_others(rig, register):
+    *others, drained = primary_and_others(rig)
+    tenure("server", "drain", drained, "--force", "--dir", rig.pod.dir)
+    register.write()
+    version = rig.set_version(VOLUME)
+    kill_at_once(rig, others)
+    for server in others:
+        rig.daemons[server].start()
+    eventually(lambda: rig.set_version(VOLUME) > version, "the restarted copies are dropped")
+    await_set(rig, HOMES)
+    eventually(lambda: rig.primary(VOLUME) in others, "a server in service is the primary")
+    register.check()
+    register.write()
 
 
 def test_an_interim_primary_notes_no_set_that_it_has_only_read(rig, register):
@@ -173,7 +198,7 @@ def test_an_interim_primary_notes_no_set_that_it_has_only_read(rig, register):
         return {version_of(rig, server)[2] for server in HOMES}
 
     forced = eventually(change_the_version_only, "an operator makes the same set again")
-    eventually(lambda: register.check() or max(noted()) >= forced, "a primary has gone on")
+    eventually(lambda: max(noted()) >= forced, "a primary has gone on")
     assert forced not in noted()
     register.check()
 

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include <fstream>
 #include <future>
 
 #include "client/client.h"
@@ -89,6 +90,25 @@ TEST(Client, CarriesItsToken) {
             grpc::UNAUTHENTICATED);
   options.token = "secret";
   EXPECT_TRUE(Client::open(options).value()->read(read_of({0})));
+}
+
+TEST(Client, FollowsItsTokenFile) {
+  FakePod pod(2);
+  pod.change([](State& state) { state.token = "first"; });
+  Options options = pod.options();
+  options.token_file = testing::TempDir() + "token-" + std::to_string(getpid());
+  EXPECT_THAT(Client::open(options).error(), HasSubstr(options.token_file));
+  std::ofstream(options.token_file) << "first\n";
+  const auto client = Client::open(options).value();
+  EXPECT_TRUE(client->read(read_of({0})));
+
+  pod.change([](State& state) { state.token = "second"; });
+  std::ofstream(options.token_file) << "second";
+  while (!client->read(read_of({0}))) std::this_thread::sleep_for(20ms);
+  // A file that has gone leaves the last token in use.
+  std::remove(options.token_file.c_str());
+  std::this_thread::sleep_for(1100ms);
+  EXPECT_TRUE(client->read(read_of({0})));
 }
 
 TEST(Client, TakesAnswersBeyondGrpcsDefaultSize) {

@@ -2,9 +2,9 @@
 
 from local_pod import eventually
 from tenure import ServeEvent
-from test_serve import await_tenures, c_library, pod, start
+from test_serve import await_tenures, pod, start
 
-__all__ = ["c_library", "pod", "start"]  # These are fixtures.
+__all__ = ["pod", "start"]  # These are fixtures.
 
 
 def test_a_resigned_shard_goes_to_the_next_member_and_no_other_moves(pod, start):

@@ -49,11 +49,6 @@ class Daemon:
             eventually(lambda: not self.read(), "its run has ended")
 
 
-@pytest.fixture(scope="module")
-def c_library(tmp_path_factory):
-    return c_link.load(tmp_path_factory.mktemp("c"))
-
-
 @pytest.fixture(params=["python", "c"])
 def start(request):
     links = []

@@ -70,8 +70,21 @@ def test_every_signal_that_the_runbook_names_is_given(pattern):
     assert dangling([ROOT / "docs/runbook.md"], pattern, lambda _, name: name in given) == []
 
 
+def proofs_named_under(heading, document):
+    """The names of proofs in the section that has this heading, with its subsections."""
+    _, found, rest = (ROOT / document).read_text().partition(f"\n{heading}\n")
+    assert found
+    section = re.split(rf"^#{{1,{heading.count('#')}}} ", rest, flags=re.M)[0]
+    return sorted(re.findall(r"`([a-z0-9]+(?:-[a-z0-9]+){2,})`", section))
+
+
 def test_the_known_issues_are_those_that_have_a_proof():
-    issues = (ROOT / "README.md").read_text().partition("## Known issues")[2]
-    named = re.findall(r"`([a-z0-9]+(?:-[a-z0-9]+){2,})`", issues)
     proofs = [file.name for file in (ROOT / "tests/defects").iterdir() if not file.suffix]
-    assert sorted(named) == sorted(proofs)
+    assert proofs_named_under("## Open bugs", "docs/known-issues.md") == sorted(proofs)
+
+
+def test_the_readme_names_each_bug_that_can_lose_data():
+    heading = "### Bugs that can lead to lost data"
+    listed = heading in (ROOT / "docs/known-issues.md").read_text()
+    losses = proofs_named_under(heading, "docs/known-issues.md") if listed else []
+    assert proofs_named_under("## Known issues", "README.md") == losses

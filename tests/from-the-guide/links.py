@@ -14,6 +14,7 @@ class Options(ctypes.Structure):
     _fields_ = [("address", c_char_p), ("server", c_uint32), ("ttl_ms", c_uint32)] + [
         (name, c_char_p) for name in "token pod_id ca_file server_name cert_file key_file".split()
     ]
+    _fields_ += [("keeps_sets", c_bool), ("token_file", c_char_p)]
 
 
 class Set(ctypes.Structure):
@@ -36,6 +37,8 @@ class Event(ctypes.Structure):
         ("within_ms", c_uint32),
         ("id", c_uint64),
         ("reason", c_char_p),
+        ("home_count", c_uint32),
+        ("homes", c_uint32 * 16),
     ]
 
 

@@ -254,6 +254,37 @@ TEST_F(OperatorsSet, ThatIsResetIsNoRepeatOfAShrinkToTheSameServer) {
       << "DECIDED would tell the shrink's sender that no write was given up";
 }
 
+TEST_F(OperatorsSet, IsStillDecidedOnceThePrimaryHasChangedIt) {
+  start_daemons();
+  const SetRequest reset{.servers = ids({4}), .resets = true};
+  const SetRequest shrink{.version = 2, .servers = ids({4, 1})};
+  apply(OperatorSets{{}, {{0, ServerId(4)}}});
+  set(ids({4, 1, 2}));
+  apply(OperatorSets{{{0, shrink.servers}}});
+  set(ids({4, 1, 3}));
+  ASSERT_TRUE(table.restore(table.snapshot()));
+  EXPECT_EQ(verdict_on(table, std::nullopt, reset), SetVerdict::kDecided);
+  EXPECT_EQ(verdict_on(table, std::nullopt, shrink), SetVerdict::kDecided);
+  for (const SetRequest& other :
+       {SetRequest{.servers = ids({4})}, SetRequest{.servers = ids({5}), .resets = true},
+        SetRequest{.version = 1, .servers = ids({4}), .resets = true}})
+    EXPECT_EQ(verdict_on(table, std::nullopt, other), SetVerdict::kConflict);
+  lose_records();
+  EXPECT_EQ(verdict_on(table, std::nullopt, reset), SetVerdict::kConflict)
+      << "DECIDED would say that the doubt has ended";
+}
+
+TEST(OperatorChanges, ForgetTheOldestFirstAlsoAfterACheckpoint) {
+  OperatorChanges changes;
+  for (uint32_t index = OperatorChanges::kMost; index > 0; --index) changes.add({index});
+  OperatorChanges restored;
+  for (const OperatorChanges::Change& change : changes.stored()) restored.add(change);
+  restored.add({0});
+  EXPECT_EQ(restored.stored().size(), OperatorChanges::kMost);
+  EXPECT_FALSE(restored.has({OperatorChanges::kMost}));
+  EXPECT_TRUE(restored.has({0}) && restored.has({1}));
+}
+
 TEST_F(OperatorsSet, ThatIsResetIsBeyondDoubtAndHasItsPrimaryAtOnce) {
   start_daemons();
   lose_records();

@@ -46,6 +46,8 @@ TEST(LargestSettledState, FitsInACheckpoint) {
     ASSERT_GE(longest, 3U);
     snapshot.old_sets.resize(shards, {.version = 200, .servers = list_of_length(longest)});
   }
+  for (uint32_t index = 0; index < OperatorChanges::kMost; ++index)
+    snapshot.operator_changes.push_back({index, 199, list_of_length(kMaxCandidates)});
   Table table(1);
   ASSERT_TRUE(table.restore(encode(snapshot)));
   EXPECT_LE(table.snapshot().size(), kMostCheckpointBytes);
@@ -107,6 +109,7 @@ TEST(LargestSettledState, FitsInTheCheckpointOfARecoveryWithEveryCreationAndAFul
        std::vector<Change>{births, sets, refusals, Seal{epoch + 2, widest_values()}})
     table.apply(record);
   for (const NewHomes& change : homes) table.apply(change);
+  table.apply(OperatorSets{{sets.begin(), sets.begin() + OperatorChanges::kMost}});
   for (uint32_t count = 0; count < Interims::kMostTenures; ++count) {
     table.apply(std::vector{Claim{kMaxShardsPerGroup - 1 - count, epoch + 3,
                                   ServerId(count % kMaxServers), random.next()}});

@@ -85,6 +85,23 @@ TEST(Ledger, KeepsWhatLiesBeyondAHoleThatTookItsOnlyCheckpoint) {
   EXPECT_EQ(ledger.mark(), 9U);
 }
 
+TEST(Ledger, KeepsOtherShardsChangesInARecordThatNamesAShardWhoseBirthIsLost) {
+  Ledger ledger(4, [] { return Epoch(5); });
+  const ServerList one{ServerId(4)};
+  for (const Change& change :
+       std::vector<Change>{std::vector<NewSet>{{0, one}, {9, one}},
+                           OperatorSets{{{9, one}}, {{1, one[0]}, {8, one[0]}}}, Deaths{{2, 9}},
+                           std::vector<NewSet>{{3, {ServerId(3), ServerId(4)}}},
+                           Evictions{ServerId(3), {3, 9}, Evictions::Kind::kLeave}})
+    ledger.apply_after_hole(encode(change));
+  ledger.write_off();
+  EXPECT_EQ(ledger.table().size(), 4);
+  EXPECT_EQ(ledger.table().set_of(0), (CandidateSet{1, one}));
+  EXPECT_EQ(ledger.table().set_of(1), (CandidateSet{1, one}));
+  EXPECT_TRUE(ledger.table().is_vacant(2));
+  EXPECT_EQ(ledger.table().set_of(3), (CandidateSet{2, one}));
+}
+
 TEST(Ledger, GoesOnFromItsOwnCheckpointWithoutReadingIt) {
   Ledger ledger(1000, {});
   ASSERT_TRUE(ledger.restore(Table(1000).snapshot()));

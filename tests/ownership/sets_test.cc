@@ -259,6 +259,16 @@ TEST_F(Orphan, HasNoInterimPrimaryThatIsDrainedAndNoneInDoubt) {
   EXPECT_EQ(claim(0, 10), SetVerdict::kDeposed);
 }
 
+TEST_F(Orphan, HasADrainedInterimPrimaryWhileNoMemberIsInService) {
+  const Roster::Entry drained{ServerId(1), Standing::kDrained};
+  apply(Roster{1, 4, {{ServerId(0), Standing::kDrained}, drained}});
+  seal();
+  ASSERT_EQ(claim(1, since), SetVerdict::kDecided);
+  EXPECT_EQ(change(1, since), std::nullopt);
+  apply(Roster{2, 4, {drained}});
+  EXPECT_EQ(change(1, since), SetVerdict::kDeposed);
+}
+
 TEST_F(Orphan, InDoubtMayOnlyShrinkOrGetOneServerFromAnOperator) {
   table.write_off(Epoch(9), /*withholds_all=*/false);
   seal();

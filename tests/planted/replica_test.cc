@@ -26,6 +26,7 @@ constexpr ReplicaPlanting kReplicaPlantings[] = {
     {"NewestMustBeMember", Bug::kNewestMustBeMember, "stall"},
     {"BlankSetBeginsEmpty", Bug::kBlankSetBeginsEmpty},
     {"AcknowledgeOnOneCopy", Bug::kAcknowledgeOnOneCopy},
+    {"ReadsShowLoneWrite", Bug::kReadsShowLoneWrite},
     {"RejoinUnfilled", Bug::kRejoinUnfilled},
     {"EraseWithoutPrimarysWord", Bug::kEraseWithoutPrimarysWord},
 };

@@ -80,6 +80,12 @@ TEST_F(PlantedReplacement, SetGainsReplacedIsCaught) {
   EXPECT_EQ(failed_check(), "candidates");
 }
 
+TEST_F(PlantedReplacement, ReplaceBesideLoneCopyLetsTheDroppedHomeGo) {
+  planted_bug = Bug::kReplaceBesideLoneCopy;
+  drop_x_and_z_from_their_shard();
+  EXPECT_EQ(decide(0, pod::Replace{x_}).verdict, kDecided);
+}
+
 TEST_F(PlantedReplacement, EqualSetIsRepeatIsCaught) {
   planted_bug = Bug::kEqualSetIsRepeat;
   ask_for_the_set_that_the_replacement_has_left();

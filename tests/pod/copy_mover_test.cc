@@ -215,6 +215,10 @@ TEST_F(CopyMoverTest, AShardInDoubtWithNoMemberLeftGetsNoHomesUntilItIsReset) {
   stand_rack(Standing::kRemoved);
   run_epochs(20);
   EXPECT_EQ(table.homes_of(index), before);
+  EXPECT_EQ(mover.moves()->without_members, (ownership::Tally{1, table.draw().shard_of(index)}));
+  table.apply(ownership::Change(ownership::EndedDoubts{{index}}));
+  run_epochs(20);
+  EXPECT_EQ(table.homes_of(index), before) << "an operator's trust in that set finds no data";
 
   ServerId found;
   while (std::ranges::count(before, found) > 0) ++found;

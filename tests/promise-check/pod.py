@@ -9,12 +9,26 @@ from contextlib import contextmanager, suppress
 from datetime import datetime
 from pathlib import Path
 from time import monotonic as now, sleep, time
+from typing import NamedTuple
 
 HALVES = "memory", "process"
 
 
-class CannotTell(Exception):
+class CannotTell(RuntimeError):
     """The run itself went wrong."""
+
+
+class Program(NamedTuple):
+    half: str  # "process" or "memory"
+    server: int
+
+
+def processes(servers):
+    return [Program("process", server) for server in servers]
+
+
+def memories(servers):
+    return [Program("memory", server) for server in servers]
 
 
 def ids(servers):
@@ -31,7 +45,10 @@ def states(pid):
 
 
 class Pod:
-    """A program is (half, server). It is signalled only while its pid still has its command line."""
+    """A program is (half, server). It is signalled only while its pid still has its command line.
+
+    Each method returns only once its harm is certain, since the rules rely on those times.
+    """
 
     def __init__(self, programs, work):
         self.tenure, self.work, self.dir = programs / "tenure", work, work / "pod"
@@ -50,16 +67,28 @@ class Pod:
 
     def run(self, command, *words):
         child = self.spawn(command, *words)
-        if (output := child.communicate()[0]) and child.returncode:
-            raise CannotTell(f"tenure {command} {' '.join(map(str, words))}: {output[-600:]}")
+        output = child.communicate()[0]
+        if child.returncode:
+            raise CannotTell(f"tenure {command} {' '.join(map(str, words))}: {output}")
+        if (self.dir / "pod.json").exists():
+            self.adopt()
+
+    def up(self, flags=()):
+        """Servers that it does not start had been removed from a pod that was restored."""
+        self.run("up", "--detach", *flags)
+        self.removed |= {id for id, entry in self.entries.items() if not entry["process"]["pid"]}
         self.adopt()
+
+    def fault(self, *words):
+        """`tenure fault`, for what signals cannot do."""
+        self.run("fault", *words)
 
     def adopt(self):
         """Learns of servers, and of the programs that `tenure` has started."""
         self.description = json.loads((self.dir / "pod.json").read_text())
         self.entries = self.entries | {entry["id"]: entry for entry in self.description["servers"]}
         self.servers = sorted(set(self.entries) - self.removed)
-        for program in ((half, server) for half in HALVES for server in self.servers):
+        for program in ((half, server) for half in HALVES for server in self.entries):
             if (pid := self.entry(program)["pid"]) and self.is_running(program, pid):
                 self.pids[program] = pid
 
@@ -77,6 +106,21 @@ class Pod:
     def live(self):
         return [server for server in self.servers if ("process", server) not in self.down]
 
+    @property
+    def killed(self):
+        return self.struck("kill")
+
+    @property
+    def paused(self):
+        return self.struck("pause")
+
+    def struck(self, how):
+        return {
+            Program(*program)
+            for program, state in list(self.down.items())
+            if state == how and program[1] in self.servers
+        }
+
     def crashed(self):
         return [
             (half, s)
@@ -86,17 +130,30 @@ class Pod:
         ]
 
     def strike(self, how, programs):
-        """Returns once all of them have died or stopped, since the rules rely on that time."""
+        """They count as down even if an operator's command has just stopped them."""
         programs = [program for program in programs if self.down.get(program) != "kill"]
         self.down.update(dict.fromkeys(programs, how))
         pids = [self.pids[program] for program in programs if self.is_running(program)]
         for pid in pids:
-            os.kill(pid, signal.SIGKILL if how == "kill" else signal.SIGSTOP)
+            with suppress(ProcessLookupError):  # A process that is removed stops by itself.
+                os.kill(pid, signal.SIGKILL if how == "kill" else signal.SIGSTOP)
         for pid in pids:
             while not states(pid) <= ({"Z"} if how == "kill" else {"T", "Z"}):
                 sleep(0.001)
 
+    def kill(self, programs):
+        """One that has ended by itself is left as it is, so that `crashed` names it."""
+        self.strike("kill", [program for program in set(programs) if self.is_running(program)])
+
+    def pause(self, programs):
+        self.strike("pause", [program for program in set(programs) if self.is_running(program)])
+
+    def bring_back(self, programs):
+        """Wakes all that are paused before it starts any."""
+        self.revive(sorted(set(programs), key=lambda one: (self.down.get(one) == "kill", one)))
+
     def revive(self, programs):
+        """In this order."""
         for program in programs:
             if self.down.get(program) == "pause" and self.is_running(program):
                 os.kill(self.pids[program], signal.SIGCONT)
@@ -153,6 +210,11 @@ class Pod:
         if self.is_running(program):
             os.kill(self.pids[program], number)
 
+    def fill_disks(self, servers, is_full):
+        """Unlike those of `spoil`, these disks still take writes to a file's first page."""
+        for server in servers:
+            self.limit_files(server, 4096 if is_full else resource.RLIM_INFINITY)
+
     def limit_files(self, server, size):
         if self.is_running(program := ("memory", server)):
             resource.prlimit(
@@ -201,6 +263,12 @@ class Pod:
             f"/dev/shm/tenure-{os.getuid()}/{self.description['pod_id']}/memory-{server}.witness"
         )
 
+    def lose_ram(self, servers):
+        """What a power cut does to servers that have been killed."""
+        for server in servers:
+            self.witness(server).unlink()
+            self.witness(server).with_name(f"process-{server}.map").unlink(missing_ok=True)
+
     def copy_machine(self, server):
         """A second machine with that server's files of this moment, and an address of its own."""
         own, copy = self.dir / f"servers/{server}", self.dir / f"servers/copy-of-{server}"
@@ -244,13 +312,23 @@ class Pod:
             ["cp", "-aT", self.folder(("memory", server)), copy], stderr=subprocess.DEVNULL
         )
 
+    def back_up(self, programs):
+        """`save_copy` of memories that are paused meanwhile."""
+        for program in programs:
+            self.pause([program])
+            self.save_copy(program.server)
+            self.revive([program])
+
     def damage(self, program, back, rng):
-        """Leaves the disk of a dead program empty, old (as at `save_copy`) or corrupt."""
+        """Leaves the disk of a dead program "empty", "old" (as at `save_copy`), "corrupt" (up to 6
+        bytes of every file are wrong) or "scrambled" (up to 20 bytes of most files are)."""
         for file in sorted(self.folder(program).glob("*")):
-            if back != "corrupt":
+            if back not in ("corrupt", "scrambled"):
                 file.unlink()
-            elif data := bytearray(file.read_bytes()):
-                for _ in range(rng.randint(0, 6)):
+            elif (back == "corrupt" or rng.random() < 0.7) and (
+                data := bytearray(file.read_bytes())
+            ):
+                for _ in range(rng.randint(0, 6) if back == "corrupt" else rng.randint(1, 20)):
                     data[rng.randrange(len(data))] ^= rng.randint(1, 255)
                 file.write_bytes(data)
         if back == "old":
@@ -270,7 +348,14 @@ class Pod:
                 path.rename(other)
         folder.mkdir(mode=0o700, exist_ok=True)
 
+    def shut_down(self):
+        """`tenure down`, which must succeed."""
+        self.run("down")
+        for child in self.children:
+            child.wait()
+
     def stop(self):
+        """Ends every program, in whatever state the pod is."""
         self.mend_disks()
         for child in list(self.switches):
             self.unswitch(child)

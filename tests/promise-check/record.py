@@ -1,19 +1,34 @@
-"""What a run leaves behind: plain data, with no protobuf in it. Times are seconds on the monotonic clock."""
+"""What a run leaves behind: plain data, with no protobuf in it.
+
+Times are seconds on one monotonic clock. A call's `start` is taken before it is sent and its `end`
+after it is answered, so a slow client can hide a breach but never invent one.
+"""
 from dataclasses import dataclass, field
 from math import inf
+from typing import NamedTuple
 
 DECIDED, UNDECIDED, UNAVAILABLE, REFUSED = 1, 2, 3, 4  # Outcome
-SET_DECIDED, SET_DEPOSED, SET_UNAVAILABLE = 1, 2, 5  # SetCandidatesResponse.Verdict
+# SetCandidatesResponse.Verdict
+SET_DECIDED, SET_DEPOSED, SET_CONFLICT, SET_UNAVAILABLE = 1, 2, 3, 5
 SHARD_DECIDED, SHARD_DELETED, SHARD_REFUSED, SHARD_UNAVAILABLE = 1, 3, 4, 5  # ShardResponse.Verdict
 NOBODY = -1
-HOT, TAGGED, NARROWED, UNTOUCHED = range(4)  # What clients do to a shard: see Record.kind.
+HOT, TAGGED, NARROWED, UNTOUCHED = range(4)  # What the soak does to a shard: see Record.kind.
+# The loads. The soak notes each fault by its kind and every stall of the machine, and sorts its
+# shards into those kinds. The audit notes only who was harmed, and its pod may fail over needlessly.
+AUDIT, SOAK = "audit", "soak"
+
+
+class Answer(NamedTuple):
+    outcome: int
+    epoch: int
+    value: tuple  # Primary and tag.
 
 
 @dataclass(slots=True)
 class Call:
     """`asked` and `rows` have one entry for each of `shards`:
 
-    Read           asked: nothing                            rows: (outcome, epoch, (primary, tag))
+    Read           asked: nothing                            rows: Answer
     Propose        asked: (primary, tag)                     rows: the same
     GetCandidates  asked: nothing                            rows: (version, servers), or None if unavailable
     SetCandidates  asked: (primary, epoch, version, servers) rows: (verdict, version)
@@ -24,7 +39,7 @@ class Call:
     start: float
     shards: tuple
     epoch: int = 0
-    flag: bool = False  # `early` or `at_once`
+    flag: bool = False  # `early`, `at_once`, or for a GetCandidates that it is not `partial`.
     asked: tuple = ()
     deadline: float | None = None
     end: float = inf
@@ -33,6 +48,10 @@ class Call:
     pushback: bool = False  # The pod said that it is overloaded.
     life: int | None = None  # Of the run in which a SetCandidates is made.
     losses: tuple = ()  # For each of `shards`, the `lost_through` that the call repeats, if any.
+
+    @property
+    def answers(self):
+        return self.rows or []
 
 
 @dataclass(slots=True)
@@ -64,6 +83,25 @@ class Stream:
     last: dict = field(default_factory=dict)  # By group, the newest Settled.
     end: float = inf
     ending: str | None = None
+    deadline: float | None = None
+    watcher: int | None = None  # Streams that share one are those of a single watch, resumed.
+    # When it got an empty response. They are noted only at a server in good health.
+    keepalives: list = field(default_factory=list)
+
+
+class GroupStatus(NamedTuple):
+    memories: set
+    voting: set
+    whole: set
+    settled_epoch: int
+
+
+@dataclass(slots=True)
+class Status:
+    server: int
+    time: float
+    accessors: list  # How many each memory has.
+    groups: list
 
 
 @dataclass(slots=True)
@@ -89,6 +127,7 @@ class Said:
     version: int = 0
     servers: tuple = ()
     within_s: float = 0  # Of a RELEASE.
+    homes: tuple = ()
 
 
 @dataclass(slots=True)
@@ -115,12 +154,34 @@ class Trial:
 
 @dataclass(slots=True)
 class Harm:
-    how: str  # kill, pause, cut, slow-disk, drain, stall (of the whole machine), ...
+    how: str  # kill, pause, cut, slow-disk, drain, stall (of the whole machine), ...; or any
     what: str  # process, memory, daemon or server
     servers: frozenset
     begin: float
     undone: float = inf  # For a kill or a pause, just before the program ran again.
     over: float = inf  # When the pod had recovered from it.
+
+
+@dataclass(slots=True)
+class Skew:
+    """A clock may have been wrong: from the fault, until a moment when no process ran."""
+
+    begin: float
+    end: float = inf
+    ahead_s: float = 0  # How far a majority of the memory hosts' clocks was ahead.
+
+
+@dataclass(slots=True)
+class Sweep:
+    """History was asked for, from processes that had just started."""
+
+    begin: float
+    end: float = inf
+    through: int = 0  # Every instance up to this epoch is owed.
+    alone: list = field(
+        default_factory=list
+    )  # (shard, epoch), each asked for in a call of its own.
+    asked: int = 0  # Up to this epoch, each that anyone had been told of is owed too.
 
 
 @dataclass(slots=True)
@@ -136,7 +197,7 @@ class Window:
 
 @dataclass(slots=True)
 class Listed:
-    """A shard's list, from when an operator first asked for it until the command had succeeded."""
+    """The set that an operator gave a shard, from the first try until the command had succeeded."""
 
     shard: int
     servers: tuple
@@ -168,12 +229,30 @@ class Demand:
     chosen: set = field(
         default_factory=set
     )  # Shards whose values a client had decided at once. Those stand, dead or alive.
-    drained: frozenset = frozenset()  # These may gain no shard: see `drained_gain_nothing`.
+    excused: frozenset = (
+        frozenset()
+    )  # Drained, or cut off from memories, so they need gain no shard.
+    via: frozenset = (
+        frozenset()
+    )  # If any, every shard is owed, and their answers take the place of `seen`.
+    watchers: frozenset = frozenset()  # These watched their own shards, at home.
+    dead_tags: frozenset = frozenset()  # Of values whose primaries have restarted.
 
     def is_met(self, shard, groups):
-        epoch, primary, candidates = self.seen[shard] or (0, NOBODY, ())
+        return self.allows(shard, groups, *self.seen[shard] or (0, NOBODY, ()))
+
+    def is_met_by(self, record, shard, answer):
+        """For a pod whose candidates are those of its map, or some of them for a narrowed shard."""
+        (outcome, epoch, (primary, tag)), candidates = answer, record.candidates[shard]
+        if outcome != DECIDED or tag in self.dead_tags or primary not in candidates | {NOBODY}:
+            return False
+        if primary == NOBODY and shard in record.narrowed:
+            return epoch > self.floor[shard % record.groups]
+        return self.allows(shard, record.groups, epoch, primary, candidates)
+
+    def allows(self, shard, groups, epoch, primary, candidates):
         orphan = primary == NOBODY and (
-            self.is_split or self.alive.intersection(candidates or self.alive) <= self.drained
+            self.is_split or self.alive.intersection(candidates or self.alive) <= self.excused
         )
         return epoch > self.floor[shard % groups] and (
             primary in self.alive or orphan or shard in self.chosen
@@ -217,7 +296,9 @@ class Restore:
 
     begin: float  # Of the backup.
     calls: list
-    doubts: dict  # By group, the `lost_through` of GetCandidates.
+    after_epoch: int  # What the operator gave.
+    first_epoch: int  # The lowest that it gave as a shard's newest.
+    doubts: dict | None = None  # By group, the `lost_through` of GetCandidates, if that was asked.
 
 
 @dataclass
@@ -229,6 +310,10 @@ class Record:
     early_failover: bool = True
     failback: bool = False
     servers: int = 3  # At the start.
+    replicas: int = 3
+    min_copies: int = 1
+    load: str = SOAK
+    narrowed: set = field(default_factory=set)  # Shards whose primaries change their sets.
     candidates: dict = field(
         default_factory=dict
     )  # By shard, those of the pod map. Empty: any server.
@@ -237,10 +322,14 @@ class Record:
     streams: list = field(default_factory=list)
     looks: list = field(default_factory=list)
     comings: list = field(default_factory=list)  # (start, end, what coming_epoch() gave)
-    accessors: list = field(default_factory=list)  # The most that a Status showed for one memory.
+    statuses: list = field(default_factory=list)
+    verdicts: set = field(default_factory=set)  # On whom and when, by Status.
+    # A leader got these proposals of itself well ahead, and kept its ballot until past their epoch.
+    held: list = field(default_factory=list)
     lags: list = field(default_factory=list)  # (begin, end) of the recorder's own delays.
     trials: list = field(default_factory=list)
     harms: list = field(default_factory=list)
+    skews: list = field(default_factory=list)
     steady: list = field(
         default_factory=list
     )  # Windows in which `servers` owe answers for `groups`.
@@ -270,14 +359,27 @@ class Record:
     unlisted: set = field(
         default_factory=set
     )  # Shards that an act added, and whose candidates it changes outside the record.
-    read_back: Window | None = None
+    sweeps: list = field(default_factory=list)
     end: float = inf
 
     def tick(self, epoch):
         return self.genesis + epoch * self.epoch_s
 
+    def ticked(self, time):
+        return int((time - self.genesis) / self.epoch_s)
+
     def epoch_at(self, time):
-        return max(1, int((time - self.genesis) / self.epoch_s))
+        return max(1, self.ticked(time))
+
+    def shards_of(self, group):
+        """Those that it had at the start."""
+        return range(group, self.shards, self.groups)
+
+    def demand_of_all(self, label, begin, end, alive, via, **terms):
+        """Notes that every shard is owed an epoch whose tick comes after `begin`."""
+        floor = dict.fromkeys(range(self.groups), self.ticked(begin))
+        self.demands.append(Demand(label, begin, floor, alive, {}, end, via=via, **terms))
+        return self.demands[-1]
 
     def is_given_up(self, shard, epoch, time=inf):
         """Whether a recovery said so, of disks that were lost before this time."""

@@ -51,6 +51,19 @@ TEST(Diagnosis, SaysThatNoShardCanBeCreatedAfterALoss) {
   EXPECT_THAT(diagnose(status).at(0).remedy, HasSubstr("`tenure resume`"));
 }
 
+TEST(Diagnosis, SaysThatNobodyKnowsWhereAShardWithoutMembersHasItsData) {
+  v1::StatusResponse status = pod(0);
+  auto& group = *status.mutable_groups(0);
+  group.set_shards_without_primary(1);
+  group.mutable_copy_moves()->set_shards_without_members(1);
+  group.mutable_copy_moves()->set_shard_without_members(7);
+  ASSERT_EQ(diagnose(status).size(), 1) << "the usual advice would give its copies up";
+  EXPECT_THAT(diagnose(status)[0].what, HasSubstr("such as shard 7"));
+  EXPECT_THAT(diagnose(status)[0].remedy, HasSubstr("on all servers"));
+  group.set_shards_without_primary(2);
+  EXPECT_EQ(diagnose(status).size(), 2);
+}
+
 TEST(Diagnosis, CountsTheShardsWhoseCopiesAllLieInAZone) {
   v1::StatusResponse status = pod(0);
   for (auto& server : *status.mutable_servers()) server.set_zone(server.rack());
@@ -107,6 +120,16 @@ TEST(Diagnosis, NamesTheLastCopyThatARemovalWaitsFor) {
   status.mutable_groups(0)->set_stranded_shard(7);
   ASSERT_EQ(diagnose(status).size(), 1);
   EXPECT_THAT(diagnose(status)[0].what, HasSubstr("last live copy in sync of shard 7"));
+}
+
+TEST(Diagnosis, BlamesNoPrimaryForARemovalThatWaitsForAShardInDoubt) {
+  v1::StatusResponse status = pod(0);
+  auto& group = *status.mutable_groups(0);
+  group.mutable_copy_moves()->set_unfilled_shards(1);
+  group.mutable_copy_moves()->set_unfilled_home(2);
+  group.set_withheld_shard(16);
+  EXPECT_THAT(find_removal_held_by_copies(status).value().remedy,
+              HasSubstr("Shard 16 is in doubt"));
 }
 
 TEST(Diagnosis, NamesAClockThatIsWrong) {

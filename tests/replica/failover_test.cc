@@ -1,6 +1,7 @@
 // What a failover costs, counted in hops, messages and records.
 #include <gmock/gmock.h>
 
+#include "replica/pace.h"
 #include "replica/stage/stage.h"
 
 namespace tenure::replica {
@@ -139,7 +140,7 @@ TEST(ReplicaFailover, APrimaryAsksToDropADeadCopyOnlyOnceThePodHasHadItsTurn) {
 }
 
 TEST(ReplicaFailover, ADropThatThePodWillNotMakeWaitsOnlyWhileItWouldHelpNoCall) {
-  Stage stage;
+  Stage stage({kA, kB, kC}, {.reads_lone_writes = true});
   stage.begin_write(kA);
   for (const ServerId server : {kB, kC}) {
     stage.crash(server);
@@ -234,6 +235,60 @@ TEST(ReplicaWithoutAProcess, AMemberThatClientsCallBecomesTheInterimPrimary) {
   EXPECT_TRUE(stage.write(kB));
   EXPECT_EQ(stage.read(kB), stage.acknowledged);
   EXPECT_THAT(stage.members(), UnorderedElementsAre(kB, kC));
+}
+
+void lose_all_processes(Stage& stage) {
+  for (const ServerId server : {kA, kB, kC}) stage[server].has_process = false;
+  stage.lose_primary();
+}
+
+TEST(ReplicaWithoutAProcess, AnIdleShardIsClaimedOnlyOnceItsSetIsShort) {
+  for (const bool restarts : {false, true}) {
+    Stage stage;
+    stage.write(kA);
+    lose_all_processes(stage);
+    for (const ServerId server : restarts ? Servers{kA, kB, kC} : Servers()) stage.restart(server);
+    stage.pass(10s);
+    EXPECT_EQ(stage.row().interim, std::nullopt);
+    stage.shrink({kB});
+    EXPECT_TRUE(stage.until([&] { return stage.members().size() == 3; }));
+    EXPECT_EQ(stage.read(kB), stage.acknowledged);
+  }
+}
+
+TEST(ReplicaWithoutAProcess, MembersLeaveAShortSetToItsInterimPrimaryUntilThatDies) {
+  Stage stage;
+  stage.write(kA);
+  lose_all_processes(stage);
+  stage.crash(kC);
+  stage.shrink({kA, kB});
+  stage.pass(10s);
+  const Epoch token = stage.row().token;
+  const ServerId interim = stage.row().interim.value();
+  stage.pass(20s);
+  EXPECT_EQ(stage.row().token, token);
+
+  stage.crash(interim);
+  stage.restart(kC, {});
+  EXPECT_TRUE(stage.until([&] { return has(stage.members(), kC); }));
+}
+
+TEST(ReplicaWithoutAProcess, IdleShardsLeaveRoomForTheClaimsOfThoseInUse) {
+  constexpr uint32_t kShards = 2 * Pace::kMostIdleClaims;
+  Stage stage({kA, kB}, {}, kShards);
+  stage.crash(kB);
+  stage[kA].has_process = false;
+  stage.restart(kA);
+  for (uint32_t shard = 0; shard < kShards; ++shard) {
+    stage.row(shard).primary.reset();
+    stage.row(shard).set.members = {kA};
+  }
+  stage.pass(10s);
+  size_t claimed = 0;
+  for (uint32_t shard = 0; shard < kShards; ++shard) claimed += stage.row(shard).interim == kA;
+  EXPECT_EQ(claimed, Pace::kMostIdleClaims);
+  stage.begin_write(kA, kShards - 1);
+  EXPECT_TRUE(stage.until([&] { return stage.row(kShards - 1).interim == kA; }));
 }
 
 TEST(ReplicaWithoutAProcess, NoMemberClaimsAShardThatARivalIsTakingOver) {

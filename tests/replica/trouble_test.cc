@@ -7,6 +7,7 @@ namespace tenure::replica {
 namespace {
 
 using testing::HasSubstr;
+using testing::Not;
 
 std::string await_notice(Stage& stage, ServerId primary, Trouble trouble) {
   stage.rest();
@@ -59,7 +60,8 @@ TEST(ReplicaTrouble, BlankMembersWaitForTheirDisks) {
   stage.restart(kA, {});
   stage.restart(kB, {});
   stage.give_to(kA);
-  EXPECT_THAT(await_notice(stage, kA, Trouble::kBlankDisk), HasSubstr("No server"));
+  EXPECT_THAT(await_notice(stage, kA, Trouble::kBlankDisk),
+              HasSubstr("0=0 --force --reset` begins it empty"));
   stage.restart(kB, unmounted);
   ASSERT_TRUE(stage.until([&] { return stage[kA].resignations == 1; }));
   stage.give_to(kB);
@@ -80,13 +82,23 @@ TEST(ReplicaTrouble, EvenAStrictStoreGoesOnBesideHomesThatNeverHadACopy) {
   }
 }
 
-TEST(ReplicaTrouble, BlankMembersNameTheCopyToResetTo) {
-  Stage stage({kA, kB});
+TEST(ReplicaTrouble, BlankMembersNameTheCopyToResetToOnceEveryServerHasAnswered) {
+  Stage stage;
+  stage.write(kA);
+  stage.crash(kC);
   stage.write(kA);
   stage.shrink({kA});
+  stage.crash(kB);
+  stage.restart(kC);
   stage.restart(kA, {});
   stage.give_to(kA);
-  EXPECT_THAT(await_notice(stage, kA, Trouble::kBlankDisk), HasSubstr("Server 1 has the newest"));
+  const std::string early = await_notice(stage, kA, Trouble::kBlankDisk);
+  EXPECT_THAT(early, HasSubstr("Servers 0 have no copy"));
+  EXPECT_THAT(early, HasSubstr("Servers 1 have not answered"));
+  EXPECT_THAT(early, Not(HasSubstr("--reset")));
+  stage.restart(kB);
+  EXPECT_THAT(await_notice(stage, kA, Trouble::kBlankDisk),
+              HasSubstr("`tenure shards 0=1 --force --reset`"));
   stage.reset_to(kB);
   expect_service(stage, kB);
 }
@@ -121,6 +133,48 @@ TEST(ReplicaTrouble, WithTooFewCopiesReadsGoOnAndWritesWaitForAnotherHome) {
   stage.set_homes({kA, kC});
   stage.acknowledged.push_back(write);
   expect_service(stage, kA);
+}
+
+TEST(ReplicaTrouble, ReadsWaitTooIfTheLastWriteIsOnOneCopy) {
+  Stage stage({kA, kB});
+  stage.write(kA);
+  stage.crash(kB);
+  const uint64_t write = stage.begin_write(kA);
+  stage.tell(kA, Event::Kind::kDead, kB);
+  EXPECT_THAT(await_notice(stage, kA, Trouble::kLoneWrite), HasSubstr("servers 1, or"));
+  const uint64_t read = stage.begin_read(kA);
+  stage.rest();
+  EXPECT_EQ(stage.outcome(read), std::nullopt);
+  stage.restart(kB);
+  stage.acknowledged.push_back(write);
+  expect_service(stage, kA);
+  EXPECT_EQ(stage.outcome(read), Outcome::kDone);
+}
+
+TEST(ReplicaTrouble, APrimaryThatLeavesTheSetTurnsTheReadsThatItHeldAway) {
+  Stage stage({kA, kB, kC}, {.min_copies = 3});
+  stage.crash(kC);
+  stage.begin_write(kA);
+  await_notice(stage, kA, Trouble::kLoneWrite);
+  const uint64_t read = stage.begin_read(kA);
+  stage.rest();
+  stage.shrink({kB});
+  stage.tell(kA, Event::Kind::kChanged);
+  stage.rest();
+  EXPECT_EQ(stage.outcome(read), Outcome::kNotPrimary);
+}
+
+TEST(ReplicaTrouble, ALoneSuccessorIsReadIfItWasToldThatItsLastWriteIsSafe) {
+  for (const bool was_filled : {false, true}) {
+    Stage stage({kA, kB});
+    stage.write(kA);
+    if (was_filled) stage.restart(kB);
+    stage.rest();
+    stage.crash(kA);
+    stage.give_to(kB);
+    await_notice(stage, kB, Trouble::kTooFewCopies);
+    EXPECT_EQ(stage.read(kB), stage.acknowledged);
+  }
 }
 
 }  // namespace

@@ -56,6 +56,13 @@ def test_a_full_disk_and_a_host_that_hangs(make_pod):
         pod.cli("fault", "undo")
 
 
+def test_a_folder_that_is_moved_under_its_host(make_pod, tmp_path):
+    pod = make_pod(durability="disk", **SLOW_TO_SUSPECT)
+    pod.becomes_whole()
+    pod.memories[1].dir.rename(tmp_path / "moved")
+    await_alert_of(pod, 1, "TenureDiskFailing")
+
+
 @pytest.mark.skipif(not can_mount(), reason="it needs a small disk of its own")
 def test_a_small_disk_that_history_fills(make_pod, spawn):
     pod = make_pod(shards=5000, **SLOW_TO_SUSPECT)

@@ -10,6 +10,7 @@ import pytest
 from local_pod import PATIENCE_S, eventually, tenure
 from own_network import ran_in_own_network
 from ram import give_own_ram
+from test_alerts_of_machines import await_alert_of
 
 
 @pytest.fixture
@@ -94,6 +95,7 @@ def test_each_step_that_doctor_names_for_a_lost_disk_leads_to_a_whole_pod(site):
         shut_down([machine])
         machine.start_both()
         (remedy,) = remedies_for(site, [server])
+        await_alert_of(site, server, "TenureMemoryDown", ca_file=site.dir / "ca.pem")
         if server == 0:
             subprocess.run(["mount", "-t", "tmpfs", "new-disk", machine.dir / "memory"], check=True)
         else:

@@ -7,6 +7,7 @@ import subprocess
 
 import tenure_pb2 as pb
 from local_pod import SLOW_TO_SUSPECT, eventually, tenure
+from test_alerts import await_alerts
 from test_changes import follow_programs, server
 from traffic import traffic
 
@@ -152,6 +153,7 @@ def test_a_lone_process_is_given_the_map_of_another(make_pod):
     lone.wipe()
     lone.start()
     assert set(pod.read(shards=[0]).outcomes) == {pb.OUTCOME_UNAVAILABLE}
+    await_alerts(pod, "TenureEpochsNotSettling")
 
     shutil.copy(pod.processes[8].dir / "map", lone.dir)
     lone.kill()

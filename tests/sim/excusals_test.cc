@@ -18,6 +18,23 @@ TEST(ExcusalSeeds, ARecoveryMayGoOnFromTheCheckpointOfAnEarlierTry) {
   expect_no_failure(options, sweep(options));
 }
 
+// All daemons count as dead until the last has called, and then return together.
+TEST(MixedDaemons, OneOnServeGetsItsShareWhenThePodStarts) {
+  Plan plan = lasting_plan(1, 5);
+  plan.shape.shards = 100;
+  plan.tuning.keepalive = true;
+  plan.tuning.failback_after = {};
+  plan.load = {};
+  Simulation simulation(plan);
+  const ServerId last(4);
+  simulation.pod.daemon(last).stop(Trouble::kDaemonsHang);
+  simulation.harness.run_until(simulation.harness.epoch() + 3, 20ms);
+  ServedDaemons own(simulation.pod, simulation.auditor, simulation.clients, last);
+  const ServedDaemons::Run& run = own.start_run();
+  simulation.harness.run_until(simulation.harness.epoch() + 5, 40ms);
+  EXPECT_EQ(run.held.size(), 20);
+}
+
 // The parameter is the number of servers. The larger pod has fan-out caches.
 class Keepers : public testing::TestWithParam<uint32_t> {
  protected:
@@ -132,6 +149,23 @@ TEST_P(Keepers, WhereTooFewWouldStayTheirOwnWordStillDropsTheDead) {
   }
 }
 
+// Some shards have lost every copy, so the first return could cause a failover.
+TEST_P(Keepers, RunsThatReturnInOneEpochAllBeginWithTheNextSeal) {
+  const ownership::ServerList victims = runs_[0]->held.begin()->second.set.servers;
+  for (const ServerId id : victims) kill(id);
+  let_epochs_pass(10);
+  ASSERT_LT(shards_held(), harness_.plan.shape.shards);
+  harness_.run_until(harness_.epoch() + 1, 1ms);
+  const Epoch epoch = harness_.epoch();
+  for (const ServerId id : victims) {
+    pod_.process(id).start();
+    runs_[id.value] = &daemons_[id.value].start_run();
+    harness_.scheduler.run_for(harness_.plan.shape.epoch / 5);
+  }
+  harness_.run_until(epoch + 1, 40ms);
+  EXPECT_EQ(shards_held(), harness_.plan.shape.shards);
+}
+
 // Its storage daemon may be serving without a process.
 TEST_P(Keepers, AServerThatIsPutBackLongAfterItsDeathStaysIn) {
   kill(kVictim);
@@ -174,6 +208,31 @@ TEST_P(OtherDaemons, KeepTheDeadInTheirSets) {
 }
 
 INSTANTIATE_TEST_SUITE_P(InPodsOf, OtherDaemons, testing::Values(8));
+
+class ReturningDaemon : public OtherDaemons {};
+
+// The failover of one server has put the next epoch in force, so the other's run begins after it.
+TEST_P(ReturningDaemon, ServesAShardThatMovesToItInThatEpoch) {
+  const auto [shard, tenure] = *runs_[0]->held.begin();
+  const ServerId returning =
+      *std::ranges::find_if(tenure.set.servers, [](ServerId id) { return id != ServerId(0); });
+  ServerId other(1);
+  while (std::ranges::count(tenure.set.servers, other) > 0) ++other;
+  kill(returning);
+  let_epochs_pass(10);
+  harness_.run_until(harness_.epoch() + 1, 1ms);
+  const Epoch next = harness_.epoch() + 1;
+  kill(other);
+  let_verdict_fall();
+  pod_.process(returning).start();
+  runs_[returning.value] = &daemons_[returning.value].start_run();
+  simulation_.clients.propose(pod_.process(ServerId(0)), next, {shard}, /*at_once=*/false,
+                              /*strays=*/0, returning);
+  harness_.run_until(next, 100ms);
+  EXPECT_TRUE(runs_[0]->held.contains(shard) || runs_[returning.value]->held.contains(shard));
+}
+
+INSTANTIATE_TEST_SUITE_P(DISABLED_InPodsOf, ReturningDaemon, testing::Values(8));
 
 }  // namespace
 }  // namespace tenure::sim

@@ -411,6 +411,10 @@ TEST_F(LeavingPrimary, BarsNoChangeOfAnotherServerThatIsDown) {
   ASSERT_EQ(keep_only_x(), SetVerdict::kDecided);
   pod().process(z_).crash();
   run_for(500ms);
+  EXPECT_THAT(decide(0, pod::Replace{z_}).reason, testing::HasSubstr("too few copies"))
+      << "its memory shows that the machine lives";
+  pod().memory(z_).die(Death::kKilled);
+  run_for(500ms);
   EXPECT_EQ(decide(0, pod::Replace{z_}).verdict, kDecided);
 }
 

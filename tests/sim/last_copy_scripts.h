@@ -78,6 +78,11 @@ class ReplacedServer : public LastCopies {
     ASSERT_TRUE(*is_decided);
     ASSERT_THAT(simulation_->auditor.sets.set_of(kShard).servers, testing::ElementsAre(y_));
   }
+  void drop_x_and_z_from_their_shard() {
+    ASSERT_EQ(decide(0, pod::Reshard{0, {{kShard, {y_, x_, z_}}}}).verdict, kDecided);
+    ASSERT_EQ(set_as_primary({y_}), SetVerdict::kDecided);
+    run_for(2 * plan_.shape.epoch);
+  }
   // Y wants to drop X as well, and has yet to hear of the replacement.
   SetVerdict ask_for_the_set_that_the_replacement_has_left() {
     replace_x();

@@ -157,6 +157,34 @@ TEST_F(LateProposer, IsAwaitedByALeaderOfAThirdCellAfterAnOutage) {
   EXPECT_EQ(primary(), 22);
 }
 
+// The asker shows life after the leader's exit, and stalls before it has heard of the successor.
+TEST(DISABLED_ProposerThatStallsJustAfterItsSign, HasItsTurn) {
+  Plan plan = calm_plan(1, 24, 5, 24);
+  plan.tuning = pod::tuning_for(24, plan.shape.epoch, 10ms, 56ms);
+  plan.load = {};
+  Simulation simulation(plan);
+  Harness& harness = simulation.harness;
+  Process& asker = simulation.pod.processes.back();
+  const auto propose = [&](int32_t primary, Epoch epoch) {
+    asker.call([=](pod::Node& node) {
+      ASSERT_TRUE(node.propose({epoch, {0}, {primary}, {0}}, [](const pod::Answers&) {}));
+    });
+  };
+  harness.scheduler.run_for(600ms);
+  propose(21, harness.epoch() + 1);
+  harness.scheduler.run_for(400ms);
+  const Epoch epoch = harness.epoch() + 2;
+  propose(22, epoch);
+  harness.run_until(epoch - 1, 195ms);
+  simulation.pod.processes.front().exit();
+  harness.scheduler.run_for(500us);
+  asker.pause();
+  harness.scheduler.run_for(30ms);
+  asker.resume();
+  harness.scheduler.run_for(300ms);
+  EXPECT_EQ(simulation.auditor.values_in_force(GroupId(0))[0].primary, 22);
+}
+
 TEST(RollingRestart, HoldsNoSealWhileAllArePrompt) {
   Plan plan = calm_plan(1, 24, 5, 24);
   plan.tuning = pod::tuning_for(24, plan.shape.epoch, 10ms, 800ms);

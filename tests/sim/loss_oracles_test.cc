@@ -57,6 +57,26 @@ class OraclesAfterALoss : public testing::Test {
                   [&](const Proposal& by) { return &by == &record_ ? of_second : of_first; });
   }
 
+  // A shard was created and given a second set. The recovery has that set, and a later shard's
+  // birth.
+  void resume_without_birth(Fate of_birth) {
+    const uint32_t index = harness_.plan.shape.shards;
+    const uint32_t shard = harness_.layout.shard_at(GroupId(0), index);
+    const ownership::ServerList second{ServerId(1)};
+    const Proposal birth;
+    sets_.put(shard, {ServerId(1), ServerId(2)}, birth);
+    sets_.put(shard, second, record_);
+    for (const ownership::Change& change : std::vector<ownership::Change>{
+             ownership::Births{{index + 1, ownership::RequestId(1), second, 1}},
+             std::vector<ownership::NewSet>{{index, second}}})
+      table_.apply_after_hole(encode(change));
+    ASSERT_TRUE(table_.is_vacant(index));
+    ASSERT_EQ(table_.set_of(index), (ownership::CandidateSet{1, {}}));
+    ASSERT_FALSE(table_.allows({index, {1}}));
+    sets_.go_back(shard, table_, record_,
+                  [&](const Proposal& by) { return &by == &birth ? of_birth : Fate::kRead; });
+  }
+
  private:
   Harness harness_{plan_with_sets()};
   SetOracle sets_{harness_};
@@ -87,6 +107,16 @@ TEST_F(OraclesAfterALoss, CatchALowVersionWithoutAHole) {
 
 TEST_F(OraclesAfterALoss, CatchASetThatNoDiskHad) {
   resume_with_second_set(Fate::kLost, Fate::kLost);
+  EXPECT_EQ(failed(), "recovery");
+}
+
+TEST_F(OraclesAfterALoss, AcceptAVacantRowWhoseBirthLiesInAHole) {
+  resume_without_birth(Fate::kLost);
+  EXPECT_EQ(failed(), "nothing");
+}
+
+TEST_F(OraclesAfterALoss, CatchAVacantRowWhoseBirthWasRead) {
+  resume_without_birth(Fate::kRead);
   EXPECT_EQ(failed(), "recovery");
 }
 

@@ -143,6 +143,11 @@ TEST(Simulator, SeedsThatOnceFailedPassWithForks) {
   }
 }
 
+// The simulated operator did not answer for a shard that was added at a number it had answered for.
+TEST(Simulator, SeedThatOnceFailedPassesWithCreatedShards) {
+  expect_pass(run(SweepOptions{.kind = Kind::kShards}.plan_for(1703)));
+}
+
 // The oracle missed a decision on disks that had room again just before a reader reported it.
 TEST(Simulator, SeedThatOnceFailedPassesWithFullDisks) {
   expect_pass(run(SweepOptions().plan_for(904963)));

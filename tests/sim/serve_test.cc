@@ -313,6 +313,18 @@ TEST_P(Served, AFirstSetThatWasBuiltBeforeAShrinkIsRefused) {
   EXPECT_TRUE(run().held.at(shard).set.is_new);
 }
 
+TEST_P(Served, AResignationThatIsLostBehindASlowHelloIsNotTakenForSent) {
+  const auto [shard, tenure] = *run().held.begin();
+  own().break_stream(run());
+  pod_.process(kOwn).hang();
+  while (run().process_life == 0) harness_.scheduler.run_for(100us);
+  run().failed.insert(shard);
+  own().send(run(), {.resignations = {{shard, tenure.token}}});
+  pod_.process(kOwn).unhang();
+  let_epochs_pass(5);
+  EXPECT_FALSE(run().held.contains(shard));
+}
+
 TEST_P(Served, NoOperatorAddsACopyBesideThePrimarys) {
   const auto [shard, tenure] = *run().held.begin();
   EXPECT_EQ(force({shard, {}, 0, grown_set(shard)}), ownership::SetVerdict::kRefused);
@@ -350,6 +362,18 @@ TEST_P(Served, AResetEndsTheTenureAtOnceThoughItsServerStays) {
   EXPECT_TRUE(run().held.at(shard).set.is_new);
   EXPECT_EQ(run().held.at(shard).set.homes, tenure.set.homes);
   EXPECT_EQ(told(kChanged), 0) << "the last tenure must not be told of that set";
+}
+
+TEST_P(Served, AResetIsToldThatItWasMadeThoughItsPrimaryHasFilledTheSetSince) {
+  for (DaemonRun* each : runs_) each->follows_homes = true;
+  const uint32_t shard = run().held.begin()->first;
+  const pod::SetCandidatesCall::Entry reset{.shard = shard, .servers = {kOwn}, .resets = true};
+  EXPECT_EQ(force(reset), ownership::SetVerdict::kDecided);
+  let_epochs_pass(8);
+  const auto filled = run().held.at(shard);
+  ASSERT_GT(filled.set.version, 1);
+  EXPECT_EQ(force(reset), ownership::SetVerdict::kDecided);
+  EXPECT_EQ(run().held.at(shard).token, filled.token) << "the repeat must reset nothing";
 }
 
 TEST_P(Served, AResetWaitsWhileItsShardHasHadAllTheHopsOfItsEpoch) {

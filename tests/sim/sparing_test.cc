@@ -107,6 +107,50 @@ TEST_F(Drains, OneThatASetHasOvertakenIsCalledOff) {
   EXPECT_GT(called_off, 0);
 }
 
+TEST_F(ReplacedServer, ThatALoneMemberHasDroppedWaitsForASecondCopy) {
+  drop_x_and_z_from_their_shard();
+  const pod::Changed answer = decide(0, pod::Replace{x_});
+  EXPECT_EQ(answer.verdict, kRefused);
+  EXPECT_THAT(answer.reason, HasSubstr("too few copies of shard 0"));
+  ASSERT_EQ(set_as_primary({y_, z_}), SetVerdict::kDecided);
+  EXPECT_EQ(decide(0, pod::Replace{x_}).verdict, kDecided);
+}
+
+TEST_F(ReplacedServer, ThatALoneMemberHasDroppedWaitsThoughItIsAHomeNoLonger) {
+  drop_x_and_z_from_their_shard();
+  ASSERT_EQ(decide(0, pod::Reshard{0, {{kShard, {y_, z_}}}}).verdict, kDecided);
+  EXPECT_EQ(decide(0, pod::Replace{x_}).verdict, kRefused);
+}
+
+TEST_F(ReplacedServer, ThatIsTheSecondMemberOfAShortSetWaitsForAThird) {
+  drop_x_and_z_from_their_shard();
+  ASSERT_EQ(set_as_primary({y_, x_}), SetVerdict::kDecided);
+  EXPECT_EQ(decide(0, pod::Replace{x_}).verdict, kRefused);
+  ASSERT_EQ(set_as_primary({y_, x_, z_}), SetVerdict::kDecided);
+  EXPECT_EQ(decide(0, pod::Replace{x_}).verdict, kDecided);
+}
+
+TEST_F(ReplacedServer, ThatALoneMemberHasDroppedGoesByForce) {
+  drop_x_and_z_from_their_shard();
+  EXPECT_EQ(decide(0, pod::Replace{.server = x_, .force = true}).verdict, kDecided);
+}
+
+TEST_F(ReplacedServer, ThatALoneMemberHasDroppedGoesIfItIsDead) {
+  drop_x_and_z_from_their_shard();
+  pod().process(x_).crash();
+  pod().memory(x_).die(Death::kKilled);
+  run_for(2s);
+  EXPECT_EQ(decide(0, pod::Replace{x_}).verdict, kDecided);
+}
+
+TEST_F(ReplacedServer, IsNotHeldUpByTheLoneMemberThatItsOwnFirstStepHasLeft) {
+  ASSERT_EQ(decide(0, pod::Reshard{0, {{kShard, {y_, x_}}}}).verdict, kDecided);
+  ASSERT_EQ(set_as_primary({y_, x_}), SetVerdict::kDecided);
+  only_prepares_ = true;
+  replace_x();
+  EXPECT_EQ(decide(0, pod::Replace{x_}).verdict, kDecided);
+}
+
 TEST_F(LastCopies, AReplacementThatKeepsTheDataDoesNotPassForABlankOne) {
   ASSERT_EQ(set({y_, x_}), SetVerdict::kDecided);
   simulation_->auditor.sets.asked_to_replace(x_);

@@ -1,6 +1,8 @@
 // In a large pod, the daemons' changes use the connections of the fan-out caches, and a page that
 // is late is not sent many times over.
 
+#include <ranges>
+
 #include "sim/cells_of_eight.h"
 
 namespace tenure::sim {
@@ -59,6 +61,30 @@ class ThroughCaches : public CellsOfEight {
       listener(sent...);
     };
   }
+  // It asks to have the homes back in one set that lacks some. False if there is none left.
+  bool grow_one_set(ServerId primary) {
+    for (const auto& [shard, tenure] : runs_[primary.value]->held) {
+      if (tenure.set.servers.size() == tenure.set.homes.size() || !grown_.insert(shard).second)
+        continue;
+      daemons_[primary.value].send(
+          *runs_[primary.value],
+          {.changes = {{shard, tenure.token, tenure.set.version, tenure.set.homes}}});
+      return true;
+    }
+    return false;
+  }
+  // From now on, of the changes that these send straight to a leader.
+  std::shared_ptr<size_t> count_straight_changes(const Servers& senders) {
+    const auto count = std::make_shared<size_t>();
+    listen([=](Traffic, ServerId from, ServerId, ByteView message) {
+      if (!std::ranges::count(senders, from)) return;
+      for (const pod::Query& query : items_in<pod::Query>(message)) {
+        *count += size_t{std::holds_alternative<pod::OutOfSyncRequest>(query.request) ||
+                         std::holds_alternative<pod::ChangeSetsRequest>(query.request)};
+      }
+    });
+    return count;
+  }
   // The caches of the slices, as the follower's changes name them.
   std::set<ServerId> last_hops_of_a_lost_try() {
     const auto last_hops = std::make_shared<std::set<ServerId>>();
@@ -76,6 +102,7 @@ class ThroughCaches : public CellsOfEight {
   const pod::Pace pace_{harness.plan.tuning};
   std::deque<ServedDaemons> daemons_;
   std::vector<ServedDaemons::Run*> runs_;
+  std::set<uint32_t> grown_;
 };
 
 TEST_F(ThroughCaches, ChangesOfAllDaemonsNeedNoConnectionThatFollowingDoesNot) {
@@ -111,6 +138,127 @@ TEST_F(ThroughCaches, ChangesGoStraightIfTheCachesKeepLosingThem) {
   drop_all_copies(kFollower);
   run_for(pace_.patience * 2);
   EXPECT_EQ(copies_kept(kFollower), 0);
+}
+
+TEST_F(ThroughCaches, ANewLeaderIsTriedThroughThemThoughTheLastWasAskedStraight) {
+  pod.hooks.loses = [](ByteView message) { return !items_in<pod::Passed>(message).empty(); };
+  drop_all_copies(kFollower);
+  run_for(pace_.patience * 2);
+  ASSERT_EQ(copies_kept(kFollower), 0);
+  pod.hooks.loses = [](ByteView) { return false; };
+  for (GroupId group; group.value < harness.layout.groups(); ++group)
+    pod.process(cell(harness.layout.cell_of(group).value).front()).crash();
+  run_for(pace_.patience);
+
+  const auto straight = count_straight_changes({kFollower});
+  while (grow_one_set(kFollower)) continue;
+  run_for(pace_.patience);
+  EXPECT_GT(copies_kept(kFollower), 0);
+  EXPECT_EQ(*straight, 0);
+}
+
+TEST_F(ThroughCaches, ChangesThatWaitedBehindACutStayWithThemWhenItHeals) {
+  const Servers own = cell(harness.layout.cell_of(kFollower).value);
+  const Servers followers(own.begin() + 1, own.end());
+  const auto cut = pod.wire.cut(around(own, {}));
+  for (const ServerId id : followers) drop_all_copies(id);
+  run_for(pace_.hearsay(/*leads=*/false) + pace_.patience);
+  const auto straight = count_straight_changes(followers);
+  pod.wire.heal(cut);
+  run_for(pace_.patience * 2);
+  EXPECT_EQ(*straight, 0);
+  for (const ServerId id : followers) EXPECT_EQ(daemons_[id.value].complaint(), "");
+}
+
+// As behind the queues of an overloaded pod, every way comes to take longer than a call waits.
+TEST_F(ThroughCaches, ChangesWhoseAnswersAreSlowAreSoonSentOnlyOnce) {
+  const auto has_change = [](ByteView message) {
+    const auto is_own = [](const pod::Passed& one) { return one.from == kFollower; };
+    const auto is_change = [](const pod::Query& one) {
+      return std::holds_alternative<pod::ChangeSetsRequest>(one.request);
+    };
+    return std::ranges::any_of(items_in<pod::Passed>(message), is_own) ||
+           std::ranges::any_of(items_in<pod::Query>(message), is_change);
+  };
+  drop_all_copies(kFollower);
+  run_for(pace_.patience);
+  Duration delay{};
+  size_t sent = 0;
+  bool is_delayed = false;
+  listen([&](Traffic, ServerId from, ServerId to, ByteView message) {
+    is_delayed = from == kFollower && has_change(message);
+    if (!is_delayed) return;
+    ++sent;
+    harness.scheduler.after(
+        delay, [this, from, to, late = Bytes(message)] { pod.process(to).receive(from, late); });
+  });
+  pod.hooks.loses = [&](ByteView) { return is_delayed; };
+  const auto grow_and_count = [&](Duration length) {
+    sent = 0;
+    EXPECT_TRUE(grow_one_set(kFollower));
+    run_for(length);
+    return sent;
+  };
+  while (delay < pace_.patience) {
+    grow_and_count(delay + pace_.timeout);
+    delay += pace_.patience / 5;
+  }
+  delay += pace_.patience / 5;
+  const size_t before = copies_kept(kFollower);
+  EXPECT_EQ(grow_and_count(delay + pace_.timeout), 1);
+  EXPECT_EQ(copies_kept(kFollower), before + 2);
+}
+
+TEST_F(ThroughCaches, GrowthsShareTheMessagesOfABusyCache) {
+  for (const ServerId id : pod.servers()) drop_all_copies(id);
+  run_for(pace_.patience);
+  std::map<std::pair<ServerId, ServerId>, size_t> messages;
+  size_t passed_on = 0;
+  listen([&](Traffic, ServerId from, ServerId to, ByteView message) {
+    const auto passed = items_in<pod::Passed>(message);
+    const auto is_own = [&](const pod::Passed& one) { return one.from == from; };
+    if (passed.empty() || std::ranges::any_of(passed, is_own)) return;
+    passed_on += passed.size();
+    // The others would have left anyway.
+    if (items_in<pod::Delivery>(message).empty() && items_in<pod::Subscription>(message).empty() &&
+        items_in<pod::Query>(message).empty()) {
+      ++messages[{from, to}];
+    }
+  });
+  const Instant began = harness.now();
+  for (bool any = true; any;) {
+    any = false;
+    for (const ServerId id : pod.servers()) {
+      any |= grow_one_set(id);
+      run_for(100us);
+    }
+  }
+  run_for(pace_.first_repeat() + pace_.between_growths);
+  for (const ServerId id : pod.servers())
+    EXPECT_EQ(copies_kept(id), 2 * runs_[id.value]->held.size()) << id.value;
+  const auto most = std::ranges::max(messages | std::views::values);
+  fmt::print("{} passed on, in at most {} messages between two\n", passed_on, most);
+  EXPECT_LE(most, (harness.now() - began) / pace_.between_passes + 1);
+}
+
+TEST_F(ThroughCaches, OneThatHasOutlivedAVerdictDoesNotTakeItsSliceBack) {
+  std::set<ServerId> caches;
+  listen([&](Traffic, ServerId, ServerId to, ByteView message) {
+    for (const pod::Subscription& one : items_in<pod::Subscription>(message)) {
+      if (one.line.slice) caches.insert(to);
+    }
+  });
+  run_for(400ms);
+  const size_t slices = caches.size();
+  const ServerId sick = *caches.rbegin();
+  pod.process(sick).pause();
+  run_for(pace_.timeout * 2);
+  pod.process(sick).resume();
+  run_for(pace_.patience);
+  caches.clear();
+  run_for(pace_.patience);
+  EXPECT_FALSE(caches.contains(sick));
+  EXPECT_EQ(caches.size(), slices);
 }
 
 TEST_F(ThroughCaches, ChangesGoAgainAsSoonAsACacheIsKnownToBeDead) {
@@ -170,7 +318,7 @@ class LargePages : public CellsOfEight {
     plan.load = {};
     return plan;
   }
-  LargePages() : CellsOfEight(large()) {}
+  explicit LargePages(const Plan& plan = large()) : CellsOfEight(plan) {}
 
   static bool is_large_page(ByteView message) {
     return std::ranges::any_of(items_in<pod::Response>(message), [](const pod::Response& one) {
@@ -199,6 +347,41 @@ TEST_F(LargePages, OneThatIsAskedForManyTimesAtOnceIsSentOnce) {
   run_for(harness.plan.tuning.timeout);
   ask();
   EXPECT_EQ(pages, 2);
+}
+
+class LargePagesOfALargePod : public LargePages {
+ protected:
+  static Plan with_caches() {
+    Plan plan = large();
+    plan.tuning.most_cells_without_fanout_cache = 0;
+    return plan;
+  }
+  LargePagesOfALargePod() : LargePages(with_caches()) {}
+};
+
+TEST_F(LargePagesOfALargePod, TryTheConnectionFirstAndGoByMailWhileThatFails) {
+  const Servers home = cell(harness.layout.cell_of(GroupId(0)).value);
+  const ServerId asker = cell(1 - harness.layout.cell_of(GroupId(0)).value).back();
+  std::string ways;
+  pod.hooks.sending = [&](Traffic, ServerId, ServerId to, ByteView sent) {
+    if (to == asker && is_large_page(sent)) ways += "connection ";
+    for (const pod::Forwarded& one : items_in<pod::Forwarded>(sent))
+      ways += is_large_page(one.message) ? "mail " : "";
+  };
+  const auto ask_by_mail = [&](uint64_t id) {
+    const pod::WatchRequest request{{pod::Channel::Kind::kValues},
+                                    pod::Topic::whole(harness.epoch() - 1)};
+    const Bytes query = encode(pod::Item(pod::Query{pod::QueryId(id), GroupId(0), request}));
+    const Bytes letter = encode(pod::Item(pod::Forwarded{asker, home.back(), home.front(), query}));
+    pod.process(home.back()).call([=](pod::Node& node) { node.on_message(asker, letter); });
+    run_for(harness.plan.tuning.timeout * 2);
+    return std::exchange(ways, {});
+  };
+  EXPECT_EQ(ask_by_mail(7), "connection ");
+  EXPECT_EQ(ask_by_mail(7), "mail ");
+  EXPECT_EQ(ask_by_mail(8), "mail ");
+  run_for(harness.plan.tuning.patience);
+  EXPECT_EQ(ask_by_mail(9), "connection ");
 }
 
 }  // namespace

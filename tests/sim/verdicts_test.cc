@@ -317,6 +317,39 @@ TEST_P(CutFromSome, SparesAServerThatNeitherItsCellNorTheNextHears) {
   EXPECT_EQ(verdicts_within(3s), 0);
 }
 
+// Only the leader's own followers can tell it that the other cell lives.
+class LeaderCutFromTheOnlyOtherCell : public Judgements,
+                                      public testing::WithParamInterface<std::tuple<int, int>> {
+ protected:
+  LeaderCutFromTheOnlyOtherCell() : Judgements(std::get<0>(GetParam())) {
+    for (int dead = 2; dead < std::get<0>(GetParam()); ++dead) {
+      for (const ServerId id : cell(dead)) pod.memory(id).die(Death::kKilled);
+      crash(cell(dead));
+    }
+    run_for(2s + 1ms * std::get<1>(GetParam()));
+  }
+};
+INSTANTIATE_TEST_SUITE_P(OfCellsAtMs, LeaderCutFromTheOnlyOtherCell,
+                         testing::Combine(testing::Values(2, 3), testing::Range(0, 170, 43)));
+
+TEST_P(LeaderCutFromTheOnlyOtherCell, CondemnsNobody) {
+  pod.wire.cut(around(cell(0), {.only_from = {cell(1).front()}}));
+  EXPECT_EQ(verdicts_within(3s), 0);
+}
+
+class TwoBlindCells : public Judgements {
+ protected:
+  TwoBlindCells() : Judgements(2) {}
+};
+
+TEST_F(TwoBlindCells, StillReportOnTheMapsLog) {
+  for (const ServerId id : pod.servers()) {
+    if (id != cell(0).back() && id != cell(1).back()) pod.memory(id).die(Death::kKilled);
+  }
+  run_for(5s);
+  EXPECT_TRUE(status_of(simulation, 5s).map);
+}
+
 // In arcs of three cells, the hub of the second is the first.
 class HiddenServer : public Judgements {
  protected:

@@ -37,6 +37,16 @@ def test_a_process_that_waits_joins_at_the_switch(machines):
     restart_process(machines, 2)
     machines.logs("event=awaiting_release")
     eventually(lambda: not machines.pod.status().servers[2].process_up, "it counts as down")
+    machines.pod.processes[3].kill()
+    eventually(lambda: not machines.pod.status().servers[3].process_up, "another is down")
+    said = NEXT.run("doctor", "--dir", machines.pod.dir, status=1)
+    assert "server 2: the process runs another release than the pod, and waits" in said
+    assert "server 3: the process is down" in said
+    assert "The pod runs an earlier release than this command" in said
+    machines.install(PRESENT, [3])
+    machines.pod.processes[3].start()
+    eventually(lambda: machines.pod.status().servers[3].process_up, "that one is back")
+    machines.install(NEXT, [3])
     assert "No process runs on server 2" in machines.upgrade(NEXT, *LONG_RESTART)
     machines.all_come_to_run(NEXT)
 

@@ -149,3 +149,12 @@ def test_a_power_cut_after_the_switch_leaves_the_old_release_shut_out(make_machi
     machines.install(NEXT)
     machines.all_come_to_run(NEXT)
     pod.read_back()
+
+
+def test_a_repeat_ends_with_its_wait_though_no_process_answers(machines):
+    machines.install(NEXT)
+    for process in machines.pod.processes:
+        process.pause()
+    # If it waited for the timeout, the test would give up first.
+    said = machines.upgrade(NEXT, "--wait", 1, "--timeout", 3600, status=1)
+    assert "answer" in said

@@ -108,3 +108,15 @@ def test_a_pod_that_a_later_release_has_formatted_runs_that_release(tmp_path):
         pod.settles(via=1)
     finally:
         pod.destroy()
+
+
+def test_only_the_command_of_the_pods_release_starts_a_local_server(machines):
+    pod = machines.pod
+    machines.install(NEXT)
+    machines.upgrade(NEXT, *LONG_RESTART)
+    version = pod.status().map_version
+    for words in ["add"], ["replace", 2]:
+        said = PRESENT.run("server", *words, "--dir", pod.dir, status=1)
+        assert "Use the `tenure` of the pod's release" in said
+    assert pod.status().map_version == version
+    assert "Added server" in NEXT.run("server", "add", "--dir", pod.dir)

@@ -27,6 +27,7 @@ from .shards import (
     shard_of,
     shards_in,
 )
+from .token_source import TokenSource, check_printable
 from .values import (
     Answer,
     Candidates,
@@ -72,6 +73,7 @@ class Client:
         servers: Sequence[str],
         *,
         token: str | None = None,
+        token_file: str | os.PathLike[str] | None = None,
         ca_pem: bytes | None = None,
         certificate_pem: bytes | None = None,
         key_pem: bytes | None = None,
@@ -82,6 +84,7 @@ class Client:
         """`servers` are "host:port". List them all: any one may be the only one alive at the start.
 
         With `learn_servers` it learns of the pod's other servers, also of those that come later.
+        `token_file` counts in place of `token`, and a change of it takes effect within a second.
         With `ca_pem` it uses TLS. A certificate that the pod gives a role needs no token.
         With `pod_id` it shuns servers of any other pod. Otherwise the first to answer decides.
         """
@@ -89,9 +92,8 @@ class Client:
             raise ValueError('servers must be a list such as ["host:7100"]')
         if (certificate_pem or key_pem) and not (certificate_pem and key_pem and ca_pem):
             raise ValueError("certificate_pem and key_pem go together, and need ca_pem")
-        for name, text in ("token", token), ("pod_id", pod_id):
-            if not all("!" <= character <= "~" for character in text or ""):
-                raise ValueError(f"{name} has a space, a newline or a character that is not ASCII")
+        tokens = TokenSource(token, token_file)
+        check_printable("pod_id", pod_id)
         if ca_pem:
             _check_authorities(ca_pem)
         self._timeout = timeout
@@ -102,12 +104,13 @@ class Client:
             if ca_pem is not None
             else None
         )
-        self._link = Link(Servers(servers, token, tls, learn_servers, pod_id))
+        self._link = Link(Servers(servers, tokens, tls, learn_servers, pod_id))
         self._call = Calls(self._link, timeout).call
         self._learns_servers = learn_servers
         self._open_at: Callable[[str], Client] = lambda address: Client(
             [address],
             token=token,
+            token_file=token_file,
             ca_pem=ca_pem,
             certificate_pem=certificate_pem,
             key_pem=key_pem,

@@ -78,6 +78,7 @@ class Replica:
         *,
         other_addresses: Sequence[str] = (),
         token: str | None = None,
+        token_file: _Path | None = None,
         pod_id: str | None = None,
         ca_file: _Path | None = None,
         cert_file: _Path | None = None,
@@ -92,7 +93,13 @@ class Replica:
         texts = token, pod_id, ca_file, None, cert_file, key_file
         encoded = (os.fsencode(text) if text else None for text in texts)
         self._options = abi.Options(
-            abi.LinkOptions(address.encode(), server, round(ttl * 1000), *encoded),
+            abi.LinkOptions(
+                address.encode(),
+                server,
+                round(ttl * 1000),
+                *encoded,
+                token_file=os.fsencode(token_file) if token_file else None,
+            ),
             ",".join(other_addresses).encode(),
             min_copies,
             round(patience * 1000),

@@ -26,6 +26,7 @@ class LinkOptions(c.Structure):
         *_fields(c.c_uint32, "server ttl_ms"),
         *_fields(c.c_char_p, "token pod_id ca_file server_name cert_file key_file"),
         ("keeps_sets", c.c_bool),
+        ("token_file", c.c_char_p),
     ]
 
 
@@ -37,7 +38,7 @@ class Options(c.Structure):
         ("tells_events", c.c_bool),
         ("serves", c.c_void_p),
         ("context", c.c_void_p),
-        ("waits_for_every_disk", c.c_bool),
+        *_fields(c.c_bool, "waits_for_every_disk reads_lone_writes"),
     ]
 
 

@@ -11,6 +11,7 @@ import grpc
 from . import tenure_pb2 as pb
 from .pod_clock import PodClock
 from .stay import TRANSPORT_ERRORS, Stay
+from .token_source import TokenSource
 from .values import Error
 
 STANDBYS = 64
@@ -37,7 +38,7 @@ class Servers:
     def __init__(
         self,
         addresses: Sequence[str],
-        token: str | None,
+        token: TokenSource,
         tls: grpc.ChannelCredentials | None,
         learns: bool,
         pod_id: str | None = None,
@@ -50,7 +51,7 @@ class Servers:
         self._next_map_version = 0
         self.rejection: Error | None = None  # Of a ping, if no server has taken one since.
         self._rejecting: set[str] = set()
-        self.authorization = [("authorization", f"Bearer {token}")] if token else []
+        self.token = token
         self._credentials = tls
         self._channels: dict[str, grpc.Channel] = {}
         self.pings: dict[str, grpc.Future] = {}
@@ -65,6 +66,11 @@ class Servers:
         self.stay: Stay | None = None  # With the server in use.
         self.answering: dict[str, pb.PingResponse] = {}  # Whose last ping was answered.
         self.pod: pb.PingResponse | None = None  # As the first server to answer has told of it.
+
+    @property
+    def authorization(self) -> list[tuple[str, str]]:
+        token = self.token.current()
+        return [("authorization", f"Bearer {token}")] if token else []
 
     @property
     def metadata(self) -> list[tuple[str, str]]:

@@ -58,6 +58,8 @@ class Serving:
         self._ended: Error | None = None
         self._lock = threading.RLock()  # A signal's handler may call leave().
         self._call: Any = None
+        self._token = link.servers.token
+        self._called_with = self._token.current()
         self._requests: queue.SimpleQueue[pb.ServeRequest | None] = queue.SimpleQueue()
         self._unsent: list[pb.ServeRequest] = []  # Until the present call has been answered.
         self._thread = threading.Thread(
@@ -74,6 +76,9 @@ class Serving:
             if now >= self._due:
                 self._due = now + self._period_s
                 with self._lock:
+                    # A stream shows its token only as it begins, and ends when that is retired.
+                    if not self.error and self._token.current() != self._called_with:
+                        self._call.cancel()
                     self._send_unsent()
                     if self._requests.empty():
                         self._requests.put(pb.ServeRequest())
@@ -178,6 +183,7 @@ class Serving:
 
     def _call_once(self, link: Link, address: str) -> None:
         error = Error(grpc.StatusCode.UNAVAILABLE, "the stream has ended")
+        self._called_with = self._token.current()
         try:
             # A channel that has failed would wait before it connects again.
             with link.servers.open_channel(address) as channel:
@@ -188,6 +194,8 @@ class Serving:
         with self._lock:
             self.error = error
             self._requests.put(None)
+        if error.code in _REFUSALS:
+            self._token.try_other()
         is_refused = error.code in _REFUSALS and not self._hello.resume
         if is_refused or error.code == grpc.StatusCode.INVALID_ARGUMENT:
             self._ended = error

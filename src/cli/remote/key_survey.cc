@@ -146,14 +146,19 @@ std::map<uint32_t, std::future<Pinged>> ping_all(const v1::StatusResponse& statu
 Survey survey_keys(const v1::StatusResponse& status, const client::Options& options) {
   KeySurvey survey;
   UnservedSurvey unserved;
+  Survey all;
   for (auto& [server, asked] : ping_all(status, options)) {
     const Pinged reply = asked.get();
     survey.add(server, reply);
-    if (reply) unserved.add(server, *reply);
+    if (!reply) continue;
+    unserved.add(server, *reply);
+    all.tokens.add(server, *reply);
+    all.protocol = reply->protocol();
   }
-  std::vector<Finding> findings = unserved.findings();
-  std::ranges::move(survey.findings(), std::back_inserter(findings));
-  return {std::move(findings), survey.dismissed};
+  all.findings = unserved.findings();
+  std::ranges::move(survey.findings(), std::back_inserter(all.findings));
+  all.dismissed = survey.dismissed;
+  return all;
 }
 
 std::map<uint32_t, Settings> survey_settings(const v1::StatusResponse& status,

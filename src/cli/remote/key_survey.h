@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "cli/remote/token_survey.h"
 #include "client/options.h"
 #include "server/diagnosis/diagnosis.h"
 
@@ -14,6 +15,8 @@ struct Survey {
   // Programs of other machines that have been turned away. They harm nothing, so they are no
   // findings.
   std::set<std::string> dismissed;
+  TokenSurvey tokens;
+  std::optional<uint32_t> protocol;  // Of the processes that are up, if any has answered.
 };
 
 // Asks every process that is up, all at once. It also finds the shards that are not served.

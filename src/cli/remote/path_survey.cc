@@ -153,6 +153,25 @@ Paths paths_to_try(const v1::StatusResponse& status, const std::vector<uint32_t>
   return paths;
 }
 
+std::vector<uint32_t> find_waiting_processes(const v1::StatusResponse& status,
+                                             const client::Options& options) {
+  std::set<uint32_t> down;
+  std::optional<uint32_t> asked;
+  for (const auto& server : status.servers()) {
+    if (server.standing() == v1::STANDING_REMOVED) continue;
+    if (server.process_up()) asked = server.id();
+    if (!server.process_up()) down.insert(server.id());
+  }
+  if (!asked || down.empty()) return {};
+  std::vector<uint32_t> waiting;
+  const auto tried = call_try_paths(status, options, *asked, down).value_or(v1::TryPathsResponse());
+  for (const Broken& path : tried.broken()) {
+    if (path.kind() == Broken::MESSAGES && path.protocol() != 0) waiting.push_back(path.server());
+  }
+  std::ranges::sort(waiting);
+  return waiting;
+}
+
 std::vector<Finding> survey_paths(const v1::StatusResponse& status,
                                   const client::Options& options) {
   Paths doubtful;

@@ -20,4 +20,9 @@ using Paths = std::map<uint32_t, std::set<uint32_t>>;
 // Those are drawn anew each time, so no bad path stays hidden for good.
 Paths paths_to_try(const v1::StatusResponse& status, const std::vector<uint32_t>& running);
 
+// Of those that count as down, the processes that run another release than the pod. Such a process
+// takes no calls while it waits, so only another process can tell, by its handshake.
+std::vector<uint32_t> find_waiting_processes(const v1::StatusResponse& status,
+                                             const client::Options& options);
+
 }  // namespace tenure::cli

@@ -17,13 +17,11 @@ constexpr Duration kLeastBetweenLookUps = 5s;
 }  // namespace
 
 Result<Access> Access::from(const Options& options) {
-  if (!std::ranges::all_of(options.token, [](char c) { return c > ' ' && c <= '~'; })) {
-    return fail("the token has a space or a character that is not ASCII: copy it again");
-  }
-  const std::string authorization = options.token.empty() ? "" : "Bearer " + options.token;
-  if (!options.tls) return Access{.authorization = authorization};
+  const auto token = TokenSource::open(options.token, options.token_file);
+  if (!token) return tl::unexpected(token.error());
+  if (!options.tls) return Access{.token = *token};
   return make_tls_context(*options.tls).map([&](const TlsContext& context) {
-    return Access{context, options.tls->server_name, authorization};
+    return Access{context, options.tls->server_name, *token};
   });
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/token_source.h"
 #include "client/reply.h"
 #include "client/wire/resolver.h"
 #include "client/wire/rpc.h"
@@ -14,7 +15,7 @@ struct Access {
 
   TlsContext tls;  // Null: in the clear.
   std::string server_name;
-  std::string authorization;
+  TokenSource::Shared token;
 };
 
 template <typename Request, typename Response>

@@ -173,8 +173,9 @@ bool Connection::open_next_stream() {
       header(":authority", access.server_name.empty() ? channel_->address_ : access.server_name),
       header("content-type", "application/grpc"),
       header("te", "trailers")};
-  if (!access.authorization.empty())
-    headers.push_back(header("authorization", access.authorization));
+  const std::string token = access.token ? access.token->current() : "";
+  const std::string bearer = "Bearer " + token;
+  if (!token.empty()) headers.push_back(header("authorization", bearer));
   if (!rpc.terms_.pod_id.empty()) headers.push_back(header("tenure-pod", rpc.terms_.pod_id));
   std::string timeout;
   if (rpc.terms_.deadline != kNever) {

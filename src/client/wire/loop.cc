@@ -69,6 +69,7 @@ void Loop::take_turn(Instant due) {
   if (run_timers(kLongAgo)) due = kLongAgo;
   if (!timers_.empty()) due = std::min(due, timers_.begin()->first.first);
   const Instant now = clock_now();
+  has_had_handshake_ = false;
   poller_.poll(std::clamp<Instant>(due, now, now + 1h) - now);
   // A deadline that has passed during the callbacks waits for another look at the sockets.
   run_timers(now);

@@ -6,6 +6,7 @@
 #include <mutex>
 #include <optional>
 #include <thread>
+#include <utility>
 #include <vector>
 
 #include "base/descriptor.h"
@@ -67,6 +68,10 @@ class Loop {
   bool is_current() const { return std::this_thread::get_id() == thread_id_; }
 
   Poller& poller() { return poller_; }
+  // True once in each turn. Checking a server's certificate takes milliseconds, and a client that
+  // has lost every server needs its first connection long before the last
+  // (journal/switching-releases.md).
+  bool admit_handshake() { return !std::exchange(has_had_handshake_, true); }
 
  private:
   Loop(Poller poller, Descriptor doorbell);
@@ -80,6 +85,7 @@ class Loop {
   Poller::Watch doorbell_{poller_, [this] { run_posted(); }};
   std::map<Timer::Key, Timer*> timers_;
   uint64_t timers_set_ = 0;
+  bool has_had_handshake_ = false;  // In this turn.
   bool is_stopped_ = false;
   std::thread thread_;
   std::thread::id thread_id_;

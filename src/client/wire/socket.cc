@@ -40,11 +40,13 @@ bool Socket::has_room() const {
 }
 
 Result<> Socket::receive(Bytes& plain) {
+  const bool in_handshake = is_connected_ && tls_ && !tls_->is_established();
+  // The poller reports what is left unread again in the next turn.
+  if (in_handshake && !loop_.admit_handshake()) return {};
   std::array<char, kBytesReadAtOnce> room;  // NOLINT(*-member-init)
   const ssize_t size = ::recv(socket_.get(), room.data(), room.size(), 0);
   if (size == 0 || (size < 0 && errno != EAGAIN && errno != EINTR)) {
     const std::string why = size == 0 ? "the server closed the connection" : last_error();
-    const bool in_handshake = is_connected_ && tls_ && !tls_->is_established();
     return tl::unexpected(in_handshake ? "TLS handshake failed: " + why : why);
   }
   if (!std::exchange(is_connected_, true)) {

@@ -14,7 +14,7 @@ class Socket {
  public:
   // `ready` must call `receive`, and then `send` what it has.
   Socket(Loop& loop, std::optional<TlsSession> tls, std::function<void()> ready)
-      : tls_(std::move(tls)), watch_(loop.poller(), std::move(ready)) {}
+      : loop_(loop), tls_(std::move(tls)), watch_(loop.poller(), std::move(ready)) {}
 
   Result<> connect(const addrinfo& address);
   void close();
@@ -27,6 +27,7 @@ class Socket {
   void send(ByteView plain);
 
  private:
+  Loop& loop_;
   Descriptor socket_;
   std::optional<TlsSession> tls_;
   Poller::Watch watch_;

@@ -43,8 +43,9 @@ void Link::greet() {
     if (size <= 0) return close();
 
     const Result<> heard = handshake_->feed({bytes.data(), static_cast<size_t>(size)});
+    refused_protocol_ = handshake_->refused_protocol();
     if (peer_half_ == Half::kMemory && handshake_->peer() == context_.config.self) {
-      context_.gauges->memory_protocol.set(handshake_->refused_protocol());
+      context_.gauges->memory_protocol.set(refused_protocol_);
     }
     const bool said = say(handshake_->take_output());
     if (!heard) return refuse(heard.error());

@@ -28,6 +28,7 @@ class Link final : private CarrierOwner {
 
   State state() const { return state_; }
   bool ended() const { return state_ >= State::kClosed; }
+  uint16_t refused_protocol() const { return refused_protocol_; }  // As in Handshake.
   // Once it has opened.
   ServerId peer() const { return peer_; }
   const SocketAddress& address() const { return address_; }
@@ -80,6 +81,7 @@ class Link final : private CarrierOwner {
   SocketAddress address_;
   std::optional<Poller::Interest> interest_;
   State state_ = State::kConnecting;
+  uint16_t refused_protocol_ = 0;
   ServerId peer_;
   const bool dialed_;
   const bool same_machine_;

@@ -39,7 +39,8 @@ class Harness {
   explicit Harness(Plan plan, Trace trace = {});
 
   const Plan plan;
-  pod::Cores cores;    // Of the processes that start from now on.
+  // Of the processes that start from now on.
+  pod::Cores cores{plan.works_at_once};
   pod::Layout layout;  // By the newest map that any process has gone by.
   std::vector<pod::Layout> earlier_layouts;
   ZoneOracle zones{layout.map(), plan.shape.replicas};

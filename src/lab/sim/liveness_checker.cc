@@ -178,6 +178,7 @@ void LivenessChecker::end_doubts(GroupId group) {
     return;
   const size_t shards = auditor_.values_in_force(group).size();
   pod::SetCandidatesCall call;
+  std::vector<std::pair<Epoch, bool>> words;
   for (uint32_t index = 0; index < shards; ++index) {
     const uint32_t shard = harness_.layout.shard_at(group, index);
     // One that has had a primary since must find the next without help, unless its doubt holds a
@@ -185,7 +186,10 @@ void LivenessChecker::end_doubts(GroupId group) {
     const bool is_needed =
         auditor_.is_in_tenure(shard, ServerId(ownership::kNoPrimary), lost + 1) ||
         (auditor_.is_in_doubt(group, index) && harness_.layout.map().has(pod::Standing::kLeaving));
-    if (doubts_ended_[shard] == lost || !is_needed) continue;
+    // A word about a free number says nothing of a shard that is added there later.
+    const std::pair word(lost, auditor_.sets.shards.is_vacant(shard));
+    if (doubts_ended_[shard] == word || !is_needed) continue;
+    words.push_back(word);
     call.entries.push_back({.shard = shard,
                             .version = auditor_.sets.set_of(shard).version,
                             .lost_through = lost,
@@ -197,7 +201,7 @@ void LivenessChecker::end_doubts(GroupId group) {
     std::ignore = node.set_candidates(call, [=, this](const pod::SetAnswers& answers) {
       for (size_t i = 0; i < answers.size(); ++i) {
         if (answers[i].verdict == ownership::SetVerdict::kDecided)
-          doubts_ended_[call.entries[i].shard] = lost;
+          doubts_ended_[call.entries[i].shard] = words[i];
       }
     });
   });

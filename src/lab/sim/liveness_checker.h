@@ -59,7 +59,8 @@ class LivenessChecker {
   Process* asked_ = nullptr;  // For the status. It may be removed before it answers.
   uint64_t asked_life_ = 0;
   std::map<GroupId, Instant> recover_after_;
-  std::map<uint32_t, Epoch> doubts_ended_;  // By shard: that of the loss through this epoch.
+  // By shard: the loss that the operator has answered for, and whether the number was free then.
+  std::map<uint32_t, std::pair<Epoch, bool>> doubts_ended_;
   std::map<std::pair<GroupId, Epoch>, std::set<uint64_t>> ballots_after_loss_;
 };
 

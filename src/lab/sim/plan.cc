@@ -269,6 +269,7 @@ Plan with_excusals(Plan plan) {
   plan.load.runs = false;
   plan.load.serves = true;
   plan.load.keepers = rng.among({1.0, 1.0, 0.7});
+  plan.works_at_once = rng.among({1U, 1U, 3U});
   return plan;
 }
 

@@ -237,6 +237,7 @@ struct Plan {
   Load load;
   Kind kind = Kind::kRaces;
   Cpu cpu;
+  uint32_t works_at_once = 1;       // As in pod::Cores. The simulator still does them in turn.
   std::vector<Incident> incidents;  // In place of the storm, in a run that is timed.
   std::vector<Burden> burdens;      // In place of either, in a pileup.
 };

@@ -7,6 +7,11 @@ replica::Servers ReplicaWorld::members_of(uint32_t shard) const {
   return {members.begin(), members.end()};
 }
 
+bool ReplicaWorld::is_in_doubt(uint32_t shard) const {
+  const uint32_t groups = pod.harness.layout.groups();
+  return auditor.is_in_doubt(GroupId(shard % groups), shard / groups);
+}
+
 Process& ReplicaWorld::informed_process() {
   const auto is_informed = [this](const Process& process) {
     return !process.running() || process.node().layout().servers() == pod.harness.layout.servers();
@@ -14,6 +19,23 @@ Process& ReplicaWorld::informed_process() {
   Process& drawn = pod.any_process();
   const auto other = std::ranges::find_if(pod.processes, is_informed);
   return is_informed(drawn) || other == pod.processes.end() ? drawn : *other;
+}
+
+// A server that was down when it was told to leave is not waited for, and counts as a lost disk.
+void ReplicaWorld::take_removed_disks() {
+  const pod::Layout& layout = pod.harness.layout;
+  awaited.insert(layout.map().leaving_with_copies.begin(), layout.map().leaving_with_copies.end());
+  for (ServerId id; id.value < layout.servers(); ++id) {
+    if (!layout.is_removed(id)) continue;
+    for (uint32_t shard = 0; shard < disks[id.value].size(); ++shard) {
+      StoredCopy& copy = disks[id.value][shard];
+      if (copy.stamp.is_blank()) continue;
+      oracle.note_removal(shard, id, awaited.contains(id) && homes_of(shard).size() > 1 ? 2 : 1);
+      copy = {};
+    }
+  }
+  if (!layout.map().has(pod::Standing::kLeaving))
+    oracle.forget_dropped_disks(std::bind_front(&ReplicaWorld::members_of, this));
 }
 
 ReplicaDaemon& ReplicaWorld::daemon(ServerId server) {
@@ -56,11 +78,6 @@ void ReplicaDaemon::crash() {
   run_.reset();
 }
 
-void ReplicaDaemon::leave_for_good() {
-  crash();
-  std::ranges::fill(world_.disks[id_.value], StoredCopy());
-}
-
 void ReplicaDaemon::pause(int by) {
   pauses_ += by;
   if (running()) step_at(harness_.now());
@@ -97,7 +114,8 @@ void ReplicaDaemon::step_at(Instant when) {
 }
 
 void ReplicaDaemon::step() {
-  if (harness_.layout.is_removed(id_)) return leave_for_good();
+  world_.take_removed_disks();
+  if (harness_.layout.is_removed(id_)) return crash();
   if (run_->process_life != process_.life() && process_.running()) open_stream();
   run_->replica.begin_step(harness_.now());
   run_->fewest_homes.clear();
@@ -163,7 +181,10 @@ void ReplicaDaemon::note_stored(const replica::Job& job) {
                   job.stamp->last_write.count, job.stamp->last_write.token);
   }
   run_->stamped.insert(shard);
-  if (job.kind == replica::Job::Kind::kApplyPiece) harness_.count("replicas: fills");
+  if (job.kind == replica::Job::Kind::kApplyPiece) {
+    harness_.count("replicas: fills");
+    world_.oracle.note_filled(shard, id_);
+  }
   if (job.stamp->is_blank()) harness_.count("replicas: copies erased");
   world_.oracle.note_left_over(shard, id_, false);
 }

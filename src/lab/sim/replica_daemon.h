@@ -19,12 +19,15 @@ struct ReplicaWorld {
   ReplicaPlan plan = replica_plan_of(pod.harness.plan);
   std::vector<ReplicaOracle::Disk> disks{pod.processes.size() + kMostRemovals,
                                          ReplicaOracle::Disk(pod.harness.plan.shape.shards)};
-  ReplicaOracle oracle{pod.harness, disks};
+  ReplicaOracle oracle{pod.harness, disks, plan.options.reads_lone_writes};
   std::vector<std::unique_ptr<ReplicaDaemon>> daemons;
   std::multiset<std::pair<ServerId, ServerId>> cuts;  // From and to.
+  std::set<ServerId> awaited;  // The pod has let their removals wait for new copies.
   // A daemon asks for a change of this shard's set, or begins to apply a piece of it.
   std::function<void(ServerId, uint32_t shard)> on_critical_moment = [](ServerId, uint32_t) {};
 
+  // Those of the servers that have been removed. It is called before every step of a daemon.
+  void take_removed_disks();
   // That of an added server starts when it is first needed.
   ReplicaDaemon& daemon(ServerId server);
   // A process that has yet to hear of a new server rightly rejects a call that names it.
@@ -32,6 +35,7 @@ struct ReplicaWorld {
   // By the group's log.
   replica::Servers members_of(uint32_t shard) const;
   replica::Servers homes_of(uint32_t shard) const { return auditor.sets.homes_of(shard); }
+  bool is_in_doubt(uint32_t shard) const;
 };
 
 // A storage daemon that does only what the replica library asks of its user: it has the real
@@ -97,7 +101,6 @@ class ReplicaDaemon {
       if (life == life_ && running()) function(std::forward<decltype(arguments)>(arguments)...);
     };
   }
-  void leave_for_good();
   void deliver(Input input);
   void step_at(Instant when);
   void step();

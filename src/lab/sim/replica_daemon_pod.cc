@@ -57,8 +57,8 @@ void ReplicaDaemon::read_news(uint64_t stream, const pod::ServeNews& news) {
 
 void ReplicaDaemon::take(const pod::ServeEvent& event) {
   using Kind = replica::Event::Kind;
-  const replica::Event told{static_cast<Kind>(event.kind), event.shard, event.token,
-                            replicas_set(event.set), event.server};
+  const replica::Event told{event.kind, event.shard, event.token, replicas_set(event.set),
+                            event.server};
   if (told.kind <= Kind::kAlive) {
     constexpr const char* kNames[] = {"",        "GAINED",  "LOST",    "LOST_ALL", "CHANGED",
                                       "DECIDED", "REFUSED", "RELEASE", "DEAD",     "ALIVE"};
@@ -76,6 +76,7 @@ void ReplicaDaemon::take(const pod::ServeEvent& event) {
 }
 
 void ReplicaDaemon::remember(const replica::Event& event) {
+  world_.oracle.note_homes(event.shard, event.set.homes.size());
   replica::Event& told = run_->told[event.shard];
   if (event.token < told.token) return;
   if (told.token != Epoch(0)) {

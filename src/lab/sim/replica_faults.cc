@@ -131,7 +131,7 @@ void ReplicaFaults::spoil_disk(ServerId server) {
     harness_.note("shard {} of d{} goes back to token {}, version {}, write {}", shard, server,
                   stamp.token, stamp.version, stamp.last_write.count);
     harness_.count(stamp.is_blank() ? "replicas: blank copies" : "replicas: old copies");
-    world_.oracle.note_bad_disk(shard);
+    world_.oracle.note_bad_disk(shard, server, older[shard], world_.members_of(shard));
     world_.disks[server.value][shard] = older[shard];
   }
 }
@@ -199,7 +199,7 @@ void ReplicaFaults::shrink() {
   }
 }
 
-// An undrain would also call a removal off, and the oracle could not tell when.
+// An undrain would also call the removal off, and few would then be left.
 void ReplicaFaults::drain(ServerId server) {
   using Check = pod::Drain::Check;
   if (server == leaver_) return;
@@ -209,16 +209,6 @@ void ReplicaFaults::drain(ServerId server) {
     if (server != leaver_)
       simulation_.human.change(pod_.any_process(), pod::Drain{{server}, false});
   });
-}
-
-// The pod cannot see that a disk has gone bad, and anybody may take the server out of a set at any
-// time. So a removal counts as the loss of that disk, and keeps to the same limit.
-bool ReplicaFaults::can_go(ServerId server) const {
-  for (uint32_t shard = 0; shard < harness_.plan.shape.shards; ++shard) {
-    if (!world_.oracle.survives(shard, server, StoredCopy(), world_.members_of(shard)))
-      return false;
-  }
-  return !are_disks_away_;
 }
 
 // The new server takes the old one's place under an id of its own, with a blank disk.
@@ -241,10 +231,8 @@ void ReplicaFaults::remove_one(uint32_t times) {
     const std::vector<ServerId> servers = pod_.servers();
     daemon(servers.back());
     const ServerId server = rng_.among(servers);
-    if (servers.size() <= 3 || harness_.layout.map().is_in_flux() || !can_go(server))
-      return remove_one(times);
+    if (servers.size() <= 3 || harness_.layout.map().is_in_flux()) return remove_one(times);
     leaver_ = server;
-    world_.oracle.note_removal(server);
     simulation_.human.change(pod_.any_process(), pod::Remove{{server}});
     add_and_remove(times - 1);
   });

@@ -34,7 +34,6 @@ class ReplicaFaults {
   void drain(ServerId server);
   void add_and_remove(uint32_t times);
   void remove_one(uint32_t times);
-  bool can_go(ServerId server) const;
   void lose_log();
   void recover_log();
 

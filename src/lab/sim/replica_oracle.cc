@@ -49,6 +49,12 @@ void ReplicaOracle::answer(const OpenCall& open, const WriteList& list,
 
   List& known = shard.lists[open.call.list];
   if (list.size() <= known.answered.size()) return;
+  // That write may be from a time when the shard had fewer homes, and so needed fewer copies.
+  if (!reads_lone_writes_ && shard.bad_disks == 0 && shard.fewest_homes >= least &&
+      static_cast<size_t>(std::ranges::count_if(disks_, holds)) < least) {
+    return harness_.fail("data", "a read of shard {} showed a write on fewer than {} disks",
+                         open.shard, least);
+  }
   known = {list, keepers};
   const auto server_holds = [&](ServerId server) {
     return counts_on(open.shard, server) && holds(disks_[server.value]);
@@ -75,12 +81,48 @@ bool ReplicaOracle::survives(uint32_t shard, ServerId server, const StoredCopy& 
   return true;
 }
 
+void ReplicaOracle::note_bad_disk(uint32_t shard, ServerId server, const StoredCopy& copy,
+                                  const replica::Servers& members) {
+  ++shards_[shard].bad_disks;
+  if (replica::has(members, server) && !has_all_answered(shard, copy))
+    shards_[shard].spoiled.insert(server);
+}
+
+void ReplicaOracle::forget_dropped_disks(
+    const std::function<replica::Servers(uint32_t shard)>& members_of) {
+  for (uint32_t shard = 0; shard < shards_.size(); ++shard) {
+    std::erase_if(shards_[shard].spoiled, [&](ServerId server) {
+      return !replica::has(members_of(shard), server) || harness_.layout.is_removed(server);
+    });
+  }
+}
+
+void ReplicaOracle::note_removal(uint32_t shard, ServerId server, size_t others) {
+  Shard& known = shards_[shard];
+  const Disk& leaving = disks_[server.value];
+  const auto stays_with_all = [&](const Disk& disk) {
+    return &disk != &leaving && has_all_answered(shard, disk[shard]);
+  };
+  if (known.is_beyond_help || std::ranges::any_of(disks_, stays_with_all)) return;
+  known.spoiled.erase(server);
+  if (known.spoiled.size() < others) {
+    return harness_.fail("data", "server {} was removed with the last good copy of shard {}",
+                         server, shard);
+  }
+  harness_.count("excused: shards whose disks went bad beside a removal");
+  known.is_beyond_help = true;
+}
+
 void ReplicaOracle::note_left_over(uint32_t shard, ServerId server, bool is_left_over) {
   is_left_over ? void(left_over_.emplace(shard, server)) : void(left_over_.erase({shard, server}));
 }
 
 bool ReplicaOracle::counts_on(uint32_t shard, ServerId server) const {
-  return !left_over_.contains({shard, server}) && !leaving_.contains(server);
+  return !left_over_.contains({shard, server}) && !harness_.layout.is_removed(server);
+}
+
+void ReplicaOracle::note_homes(uint32_t shard, size_t homes) {
+  shards_[shard].fewest_homes = std::min(shards_[shard].fewest_homes, homes);
 }
 
 void ReplicaOracle::note_reset(uint32_t shard, ServerId server) {

@@ -21,8 +21,11 @@ class ReplicaOracle {
     uint32_t bad_disks = 0;
   };
 
-  ReplicaOracle(Harness& harness, const std::vector<Disk>& disks)
-      : harness_(harness), disks_(disks), shards_(harness.plan.shape.shards) {}
+  ReplicaOracle(Harness& harness, const std::vector<Disk>& disks, bool reads_lone_writes)
+      : harness_(harness),
+        disks_(disks),
+        reads_lone_writes_(reads_lone_writes),
+        shards_(harness.plan.shape.shards) {}
 
   OpenCall begin(uint32_t shard, uint32_t list, bool is_write);
   // `keepers` and `homes` are as the pod told the server that answers, and `members` is the log's.
@@ -34,16 +37,26 @@ class ReplicaOracle {
   // Whether the shard would still owe all its writes if that server's copy became this one.
   bool survives(uint32_t shard, ServerId server, const StoredCopy& copy,
                 const replica::Servers& members) const;
-  void note_bad_disk(uint32_t shard) { ++shards_[shard].bad_disks; }
+  // That server's copy is about to become this one.
+  void note_bad_disk(uint32_t shard, ServerId server, const StoredCopy& copy,
+                     const replica::Servers& members);
+  void note_filled(uint32_t shard, ServerId server) { shards_[shard].spoiled.erase(server); }
   // A copy that may be erased at any moment is not counted on, so the faults leave another. That is
-  // so once the pod has told its daemon that it is left over, or once its server is to be removed.
+  // so once the pod has told its daemon that it is left over.
   void note_left_over(uint32_t shard, ServerId server, bool is_left_over);
-  void note_removal(ServerId server) { leaving_.insert(server); }
+  // No removal is under way. The next one will see that the set lacks the disks which it has
+  // dropped by now, and must wait for other copies, so their loss excuses nothing.
+  void forget_dropped_disks(const std::function<replica::Servers(uint32_t shard)>& members_of);
+  // That server has been removed, and its copy is about to be taken away. The pod cannot see a bad
+  // disk, but it has kept the server until the shard had `others` copies elsewhere. So the last
+  // copy of a write may go only if so many members' disks have lost that write.
+  void note_removal(uint32_t shard, ServerId server, size_t others);
+  void note_homes(uint32_t shard, size_t homes);
   void note_reset(uint32_t shard, ServerId server);
 
   bool has_all_answered(uint32_t shard, const StoredCopy& copy) const;
   bool has_answers(uint32_t shard) const;
-  // Its last good disks went bad while a write was on its way.
+  // Its last good disks went bad while a write was on its way, or beside a removal.
   bool is_beyond_help(uint32_t shard) const { return shards_[shard].is_beyond_help; }
 
  private:
@@ -54,6 +67,9 @@ class ReplicaOracle {
   struct Shard {
     std::array<List, kListsInShard> lists;
     uint32_t bad_disks = 0;
+    // They lost answered writes as members, and have since been neither filled nor forgotten.
+    std::set<ServerId> spoiled;
+    size_t fewest_homes = SIZE_MAX;
     bool is_beyond_help = false;
   };
 
@@ -62,11 +78,11 @@ class ReplicaOracle {
 
   Harness& harness_;
   const std::vector<Disk>& disks_;
+  const bool reads_lone_writes_;
   std::vector<Shard> shards_;
   uint64_t last_write_ = 0;
   std::set<uint64_t> refused_;
   std::set<std::pair<uint32_t, ServerId>> left_over_;  // Shards and servers.
-  std::set<ServerId> leaving_;
 };
 
 }  // namespace tenure::sim

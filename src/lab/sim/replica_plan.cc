@@ -32,6 +32,7 @@ Plan draw_replica_plan(uint64_t seed, std::optional<uint32_t> servers) {
   tuning.cold_start = 3 * tuning.timeout;
   if (rng.chance(0.4)) tuning.failback_after = rng.across(1ms, 4 * tuning.timeout);
   plan.load.keepers = 1;
+  plan.works_at_once = seed % 3 == 0 ? 2 : 1;
 
   Storm& storm = plan.storm;
   storm.length = tuning.timeout * (loses_log(seed) ? rng.between(50, 80) : rng.between(20, 60));
@@ -68,6 +69,7 @@ ReplicaPlan replica_plan_of(const Plan& plan) {
   drawn.fills_in_pieces = rng.chance(0.5);
   drawn.loses_log = loses_log(plan.seed);
   if (rng.chance(0.4)) drawn.removals = rng.between(1, kMostRemovals);
+  drawn.options.reads_lone_writes = rng.chance(0.5);
   return drawn;
 }
 

@@ -70,10 +70,36 @@ void ReplicaRun::await_changes() {
     if (harness_.now() >= deadline)
       return harness_.fail("stall", "a change of servers does not end");
     simulation_.human.nudge();
-    for (uint32_t shard = 0; shard < harness_.plan.shape.shards; ++shard) follow_advice(shard);
+    for (uint32_t shard = 0; shard < harness_.plan.shape.shards; ++shard) {
+      help_shard_in_doubt(shard);
+      follow_advice(shard);
+    }
     harness_.scheduler.run_for(kBetweenLooks);
     if (harness_.failure()) return;
   }
+}
+
+// The removal names a shard that is in doubt, and gives two steps for one that no daemon can give a
+// primary: no daemon has a copy of it, or all its members are leaving.
+void ReplicaRun::help_shard_in_doubt(uint32_t shard) {
+  if (!world_.is_in_doubt(shard)) return;
+  const auto lacks_it = [&](const auto& disk) { return disk[shard].stamp.is_blank(); };
+  if (std::ranges::all_of(world_.disks, lacks_it))
+    world_.daemon(rng_.among(world_.homes_of(shard))).call(shard, /*list=*/0, /*is_write=*/false);
+  const replica::Servers members = world_.members_of(shard);
+  const auto is_leaving = [&](ServerId id) {
+    return harness_.layout.map().standing_of(id) == pod::Standing::kLeaving;
+  };
+  if (std::ranges::all_of(members, is_leaving) && is_time_to_act(shard))
+    simulation_.human.change(pod_.any_process(), pod::Drain{{members.front()}, false});
+}
+
+// An operator waits for the last step to take effect.
+bool ReplicaRun::is_time_to_act(uint32_t shard) {
+  Instant& since = advice_followed_at_.try_emplace(shard, harness_.now()).first->second;
+  if (harness_.now() < since + kTimeToMend / 8) return false;
+  since = harness_.now();
+  return true;
 }
 
 // Each list must be read, and written too if enough homes are alive.
@@ -93,6 +119,14 @@ void ReplicaRun::await_service() {
     }
     const bool takes_writes =
         living >= std::min<size_t>(homes.size(), world_.plan.options.min_copies);
+    const auto holds_reads_up = [&](const auto& daemon) {
+      return daemon->notice(shard).trouble == replica::Trouble::kLoneWrite;
+    };
+    if (!takes_writes && !world_.plan.options.reads_lone_writes &&
+        std::ranges::any_of(world_.daemons, holds_reads_up)) {
+      harness_.count("excused: looks at shards whose last write may be on one copy");
+      return {};
+    }
     for (uint32_t list = 0; list < kListsInShard; ++list) {
       if ((*served)[shard][list]) continue;
       world_.daemons[rng_.below(world_.daemons.size())]->call(
@@ -135,33 +169,33 @@ std::string ReplicaRun::complain_of_copies(uint32_t shard) const {
   return {};
 }
 
-// An operator resets the shard to the server that the notice names, but only if the notice is true.
-// The oracle goes on demanding every write.
+// An operator resets the shard to the server that the notice names, but only if the notice is true:
+// a member is blank, or a home of a set in doubt. The oracle goes on demanding every write.
 void ReplicaRun::follow_advice(uint32_t shard) {
   const replica::Servers members = world_.members_of(shard);
   const auto is_blank = [&](ServerId id) { return world_.disks[id.value][shard].stamp.is_blank(); };
-  if (std::ranges::none_of(members, is_blank) &&
-      std::ranges::none_of(world_.homes_of(shard), is_blank))
-    return;
+  const auto may_be_missing = [&](ServerId id) {
+    return is_blank(id) &&
+           (replica::has(members, id) ||
+            (world_.is_in_doubt(shard) && replica::has(world_.homes_of(shard), id)));
+  };
   for (const auto& daemon : world_.daemons) {
     const replica::Notice notice = daemon->notice(shard);
-    if (notice.trouble != replica::Trouble::kBlankDisk) continue;
-    // Time enough for every server to have answered.
-    Instant& since = advice_followed_at_.try_emplace(shard, harness_.now()).first->second;
-    if (harness_.now() < since + kTimeToMend / 8) return;
-    since = harness_.now();
-    const ServerId chosen = notice.servers.empty() ? members.front() : notice.servers.front();
+    if (notice.trouble != replica::Trouble::kBlankDisk || !notice.silent.empty() ||
+        notice.version != world_.auditor.sets.set_of(shard).version ||
+        std::ranges::none_of(notice.servers, may_be_missing))
+      continue;
+    if (!is_time_to_act(shard)) return;
+    const ServerId chosen = notice.newest.value_or(members.front());
     // The pod resets no set to a server that is leaving, so that removal is called off.
     if (harness_.layout.map().standing_of(chosen) == pod::Standing::kLeaving)
       return simulation_.human.change(pod_.any_process(), pod::Drain{{chosen}, false});
     harness_.count("replicas: resets by an operator");
     world_.oracle.note_reset(shard, chosen);
 
-    simulation_.primaries.set(world_.informed_process(), std::nullopt,
-                              {.shard = shard,
-                               .version = world_.auditor.sets.set_of(shard).version,
-                               .servers = {chosen},
-                               .resets = true});
+    simulation_.primaries.set(
+        world_.informed_process(), std::nullopt,
+        {.shard = shard, .version = notice.version, .servers = {chosen}, .resets = true});
   }
 }
 

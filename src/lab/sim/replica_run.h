@@ -26,6 +26,8 @@ class ReplicaRun {
   void await_homes();
   std::string complain_of_copies(uint32_t shard) const;
   void follow_advice(uint32_t shard);
+  void help_shard_in_doubt(uint32_t shard);
+  bool is_time_to_act(uint32_t shard);
   void kill_for_good();
 
   Simulation& simulation_;

@@ -98,11 +98,14 @@ void RosterOracle::check_doubts() {
   }
 }
 
+// A leaver that a set has dropped may still have the only good copy, if the disk of a lone member
+// is lost. So such a shard needs two copies elsewhere.
 void RosterOracle::note_full_sets(uint32_t shards) {
   const std::vector<ServerId> leaving = roster_.leaving();
   std::erase_if(spared_by_,
                 [&](const auto& one) { return !std::ranges::count(leaving, one.first); });
   const auto stays = [&](ServerId id) { return id.value >= roster_.servers || roster_.stays(id); };
+  const size_t fewest_copies = std::max<size_t>(2, harness_.plan.tuning.min_copies);
   for (const ServerId leaver : leaving) {
     std::vector<bool>& is_spared = spared_by_[leaver];
     is_spared.resize(shards);
@@ -110,8 +113,11 @@ void RosterOracle::note_full_sets(uint32_t shards) {
       if (is_spared[index]) continue;
       const uint32_t shard = harness_.layout.shard_at(group_, index);
       const auto set = sets_.candidates_of(shard);
-      is_spared[index] = !std::ranges::count(set, leaver) ||
-                         std::ranges::count_if(set, stays) >= std::ssize(sets_.homes_of(shard));
+      const size_t homes = sets_.homes_of(shard).size();
+      const size_t needed =
+          std::ranges::count(set, leaver) ? homes : std::min(homes, fewest_copies);
+      is_spared[index] =
+          set.empty() || std::cmp_greater_equal(std::ranges::count_if(set, stays), needed);
     }
   }
 }

@@ -48,8 +48,8 @@ class RosterOracle {
   uint32_t shards_at_loss_ = 0;
   uint32_t announced_ = 0;
   std::set<uint32_t> beyond_doubt_;  // By index.
-  // For each server that is leaving, by index: whether the set has been full without it, or has not
-  // had it, at any time since.
+  // For each server that is leaving, by index: whether the shard has had enough copies without it
+  // at any time since.
   std::map<ServerId, std::vector<bool>> spared_by_;
 };
 

@@ -178,10 +178,11 @@ void ServedDaemons::open(Run& run) {
     run.has_stopped = true;
     run.call.reset();
   };
-  const pod::ServeCall hello{process_.id(), ttl_,      run.resume,
-                             run.last_id,   run.nonce, run.keeps_sets};
-  process_.call([this, &run, stream, hello, sink](pod::Node& node) {
+  process_.call([this, &run, stream, sink](pod::Node& node) {
     if (run.stream != stream) return;
+    // send() loses every request until now, so the Hello must count those too.
+    const pod::ServeCall hello{process_.id(), ttl_,      run.resume,
+                               run.last_id,   run.nonce, run.keeps_sets};
     const pod::Node::Accepted accepted = node.serve(hello, sink);
     if (!accepted) return sink.ended(accepted.error());
     run.call = *accepted;

@@ -152,7 +152,13 @@ void SetChanger::send(Process& via, pod::SetCandidatesCall asked,
         const pod::SetAnswer& answer = answers.at(place);
         harness_.count(fmt::format("candidates: {}", name(answer.verdict)));
         if (answer.verdict == SetVerdict::kUnavailable) continue;
-        check_version(entry.shard, answer.version, before[place]);
+        // An operator's late repeat is told the version that its first try made.
+        if (primary || entry.unchanged || answer.verdict != SetVerdict::kDecided)
+          check_version(entry.shard, answer.version, before[place]);
+        else
+          check_version(entry.shard, answer.version, {before[place].lost_through});
+        if (!primary && told_of(entry.shard).lost_through == before[place].lost_through)
+          check_conflict(entry, answer);
         if (!is_replaced) {
           check_verdict(primary, entry, answer);
         } else if (answer.verdict != SetVerdict::kDeposed) {
@@ -309,6 +315,15 @@ void SetChanger::check_verdict(std::optional<ServerId> primary, const Entry& ent
   harness_.fail("call",
                 "a change of shard {}'s candidates after version {} was answered \"{}\" at {}",
                 entry.shard, entry.version, name(answer.verdict), answer.version);
+}
+
+void SetChanger::check_conflict(const Entry& entry, const pod::SetAnswer& answer) {
+  if (answer.verdict != SetVerdict::kConflict || answer.version < entry.version ||
+      !auditor_.sets.has_taken_from_operator(entry))
+    return;
+  harness_.fail("call",
+                "an operator's change of shard {} after version {} was made, and answered \"{}\"",
+                entry.shard, entry.version, name(answer.verdict));
 }
 
 // While the pod changes, a process may not know a shard or a server.

@@ -64,6 +64,7 @@ class SetChanger {
   Told told_of(uint32_t shard);
   void check_version(uint32_t shard, uint64_t version, Told before);
   void check_verdict(std::optional<ServerId> primary, const Entry& entry, pod::SetAnswer answer);
+  void check_conflict(const Entry& entry, const pod::SetAnswer& answer);  // An operator's.
   void check_accepted(const pod::Node::Accepted& accepted);
 
   Pod& pod_;

@@ -76,8 +76,17 @@ void SetOracle::decided_for_operator(uint32_t shard, const ownership::ServerList
     harness_.fail("candidates", "an operator added a server to the set of shard {}", shard);
   }
   harness_.count(is_reset ? "sets that an operator reset" : "sets that an operator shrank");
+  known.taken_from_operators.push_back(
+      {.shard = shard, .version = known.set.version, .servers = servers, .resets = is_reset});
   is_reset ? put_new(shard, servers, by) : put(shard, servers, by);
   known.granted.push_back(known.set);
+}
+
+bool SetOracle::has_taken_from_operator(const Entry& entry) const {
+  return std::ranges::any_of(shards_.at(entry.shard).taken_from_operators, [&](const Entry& taken) {
+    return taken.version == entry.version && taken.servers == entry.servers &&
+           taken.resets == entry.resets;
+  });
 }
 
 void SetOracle::put_new(uint32_t shard, const ownership::ServerList& servers, const Proposal& by) {
@@ -126,19 +135,26 @@ void SetOracle::go_back(uint32_t shard, const ownership::Table& checkpoint,
   const uint32_t index = harness_.layout.index_of_shard(shard);
   const CandidateSet set = numbered_set(checkpoint, index);
   const bool is_set = checkpoint.chosen().has_set(index);
+  if (shards_.contains(shard)) shards_[shard].taken_from_operators.clear();
   if (set.version > 0 && !record_of(shard, set)) {
     auto& history = shards_[shard].history;
     uint64_t uncounted = 0;
     // If a hole has the birth that made the row, no change fits until the next birth.
     bool has_row = shard < harness_.plan.shape.shards;
     bool is_birth = true;
+    // If the row is there all the same, it stays vacant, and later changes only raise its version.
+    bool may_lack_birth = false;
     for (const auto& [had, by] : std::vector(history)) {
       const Fate fate = fate_of(*by);
       const bool is_read = fate == Fate::kRead;
-      if (fate != Fate::kLost && had.servers == set.servers && had.version > set.version &&
+      const bool fits = had.servers == set.servers ||
+                        (may_lack_birth && !is_birth && checkpoint.is_vacant(index));
+      if (fate != Fate::kLost && fits && had.version > set.version &&
           had.version <= set.version + uncounted) {
         history.emplace_back(set, by);
       }
+      if (is_birth)
+        may_lack_birth = !is_read && (had.version > 1 || shard >= harness_.plan.shape.shards);
       has_row |= std::exchange(is_birth, had.servers.empty()) && is_read;
       uncounted += !is_read || !has_row;
     }

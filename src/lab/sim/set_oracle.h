@@ -86,6 +86,8 @@ class SetOracle {
   bool was_granted(uint32_t shard, const ownership::CandidateSet& set) const {
     return shards_.contains(shard) && std::ranges::count(shards_.at(shard).granted, set) > 0;
   }
+  // Whether the log has taken this request of an operator since the last try at a recovery.
+  bool has_taken_from_operator(const Entry& entry) const;
   // By the log: its set, or else its list, or else those that are drawn.
   ownership::Candidates::List candidates_of(uint32_t shard) const;
   bool allows(uint32_t shard, ServerId server) const;
@@ -109,6 +111,7 @@ class SetOracle {
     std::vector<Entry> interims;
     std::vector<Drop> drops;
     std::vector<ownership::CandidateSet> granted;
+    std::vector<Entry> taken_from_operators;
     std::vector<std::pair<ownership::CandidateSet, const Proposal*>> history;
   };
 

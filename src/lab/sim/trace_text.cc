@@ -142,8 +142,8 @@ std::string_view name(ownership::SetVerdict verdict) {
 }
 
 std::string describe(const Plan& plan) {
-  const auto& [seed, shape, tuning, sync_writes, conditions, storm, load, kind, cpu, incidents,
-               burdens] = plan;
+  const auto& [seed, shape, tuning, sync_writes, conditions, storm, load, kind, cpu, works_at_once,
+               incidents, burdens] = plan;
   std::string text = fmt::format(
       "seed {}: {} servers, {} replicas, {} shards, {} candidates, epoch {:g} ms, durability {}\n"
       "tuning: heartbeat {:g} ms, timeout {:g} ms, replace after {:g} ms, scrub pause {:g} ms, "
@@ -156,6 +156,7 @@ std::string describe(const Plan& plan) {
       tuning.fails_over_early ? "early" : "tick", in_ms(tuning.failback_after),
       in_ms(conditions.memory_delay), in_ms(conditions.message_delay), in_ms(conditions.step_delay),
       conditions.loss, conditions.repeats, conditions.stragglers, conditions.overtaking);
+  if (works_at_once > 1) text += fmt::format("works at once: {}\n", works_at_once);
   if (cpu.cores > 0) {
     text += fmt::format("machines: {} servers on {} cores\n", cpu.servers, cpu.cores);
   }

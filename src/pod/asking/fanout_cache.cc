@@ -9,6 +9,18 @@ constexpr size_t kBytesOfAnswer = 32;
 // In entries, like a leader's.
 constexpr size_t kMostCacheEffortInStep = 1 << 16;
 constexpr size_t kBytesPassedOnPerEffort = 16;
+// On a full machine, the failovers of a mass fault take about so long to reach a cell.
+constexpr int kCrowdingsToGather = 3;
+
+// The failovers of a few deaths come promptly, and their primaries should not wait for more.
+bool have_many_just_died(const Context& context, const Membership& membership) {
+  uint32_t count = 0;
+  for (ServerId id; id.value < context.layout.servers() && count < kCellSize; ++id) {
+    if (membership.is_dead(id) && context.now() < membership.died_at(id) + context.pace.newly_dead)
+      ++count;
+  }
+  return count == kCellSize;
+}
 
 }  // namespace
 
@@ -156,6 +168,8 @@ void FanoutCache::gather(Subscriber& subscriber) {
   const Pace& pace = context_.pace;
   const bool awaits_failovers =
       !subscriber.subscription.line.slice && now < membership_.death_heard_at() + pace.timeout;
+  const bool awaits_many =
+      awaits_failovers && pace.crowding > 0ns && have_many_just_died(context_, membership_);
   const Duration gap = subscriber.subscription.line.slice ? pace.between_deliveries
                                                           : pace.between_deliveries_in_cell;
   const Instant soonest = std::max(now, subscriber.answered_at + gap);
@@ -195,11 +209,14 @@ void FanoutCache::gather(Subscriber& subscriber) {
       } else if (pages.empty()) {
         continue;
       } else if (awaits_failovers) {
-        due = std::max(soonest, now + pace.crowding);
+        due = std::max(soonest, now + pace.crowding * (awaits_many ? kCrowdingsToGather : 1));
       }
     } else if (is_change) {
       const Instant tick = context_.clock.instant_of(context_.layout.tick_of(topic.epoch));
-      const Instant latest = std::max(soonest, std::min(tick, now) + linger(context_));
+      Instant latest = std::max(soonest, std::min(tick, now) + linger(context_));
+      // The first seal would take along the few failovers that have come so far.
+      if (awaits_many && subscriber.channel.kind == Channel::Kind::kTenures)
+        latest = std::max(latest, now + pace.crowding * kCrowdingsToGather);
       due = subscriber.reader.awaits(topic.epoch) ? latest : now;
     }
     subscriber.due = std::min(subscriber.due, due);

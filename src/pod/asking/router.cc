@@ -16,6 +16,7 @@ constexpr size_t kEffortOfRequest = 128;
 // Room for a proposal for every shard. A small request counts for more than its bytes.
 constexpr size_t kMostBytesOfOrphans = 4 << 20;
 constexpr size_t kLeastBytesOfOrphan = 1 << 10;
+constexpr int kSlowAnswersToWait = 3;
 
 std::optional<ServerId> primary_that_asks(const Request& request) {
   if (const auto* change = std::get_if<ChangeSetsRequest>(&request)) return change->primary;
@@ -126,6 +127,8 @@ Router::Open Router::open_for(Query query, Instant not_before, OnReply on_reply)
                       std::holds_alternative<LogRequest>(request);
   open.is_watch = std::holds_alternative<WatchRequest>(request);
   open.uses_caches = has_fanout_caches(context_) && primary_that_asks(request) == context_.self;
+  const auto* change = std::get_if<ChangeSetsRequest>(&request);
+  open.can_wait = change && change->can_wait;
   const auto* propose = std::get_if<ProposeRequest>(&request);
   const bool is_for_tick = propose && !propose->at_once;
   // Under load, proposers are answered for much of an epoch after the tick. Asking again then would
@@ -142,8 +145,24 @@ void Router::on_response(const Path& from, Response response) {
   if (entry == open_.end()) return;
   // The group has a leader, though perhaps none that can be heard from here.
   if (entry->second.needs_leader) absences_[entry->second.group->value].since = kNever;
-  if (from.hops && entry->second.group) passages_[entry->second.group->value] = {};
+  if (entry->second.uses_caches) note_answer(from, entry->second);
   answer(response.id, std::move(response.reply));
+}
+
+void Router::note_answer(const Path& from, const Open& open) {
+  const Instant now = context_.now();
+  Passage& passage = passages_[open.group->value];
+  passage.straight_since = kNever;
+  if (from.hops) passage = {};
+  const Duration took = now - std::min(open.sent_at, now);
+  const Duration allowed = std::min(took * kSlowAnswersToWait, context_.pace.longest_own_repeat());
+  if (allowed < slow_answer()) return;
+  slow_answer_ = allowed;
+  slow_answer_until_ = now + context_.pace.long_patience();
+}
+
+Duration Router::slow_answer() const {
+  return context_.now() < slow_answer_until_ ? slow_answer_ : 0ns;
 }
 
 // The callback may withdraw requests, this one too.
@@ -174,11 +193,18 @@ Instant Router::advance() {
   }
   auto next = open_.lower_bound(std::exchange(review_from_, std::nullopt).value_or(QueryId()));
   std::vector<QueryId> undeliverable;
+  // Behind a cut thousands are open, and to find the way for one takes a walk round the ring.
+  std::map<Kind, std::optional<Route>> routes;
+  const auto route_of = [&](const Open& open) -> const std::optional<Route>& {
+    const auto [known, is_new] = routes.try_emplace(kind_of(open));
+    if (is_new) known->second = route_for(open);
+    return known->second;
+  };
   while (next != open_.end() && effort_in_step_ < kMostReviewInStep) {
     effort_in_step_ += kEffortOfLook;
     if (next->second.ends_at < context_.now()) {
       next = open_.erase(next);
-    } else if (auto& [id, open] = *next++; send_if_due(open)) {
+    } else if (auto& [id, open] = *next++; send_if_due(open, route_of(open))) {
       effort_in_step_ += kEffortOfRequest + open.item.size();
     } else if (is_undeliverable(open)) {
       undeliverable.push_back(id);
@@ -196,8 +222,7 @@ Instant Router::next_beat_needed() const {
   return clock.instant_of(context_.pace.last_beat(clock.time() + quiet) + context_.pace.beat);
 }
 
-bool Router::send_if_due(Open& open) {
-  const std::optional<Route> route = route_for(open);
+bool Router::send_if_due(Open& open, const std::optional<Route>& route) {
   open.hopeless_since =
       route && route->is_hopeless ? std::min(open.hopeless_since, context_.now()) : kNever;
   const bool is_due = route && (route != open.route || context_.now() >= open.again_at ||
@@ -220,14 +245,23 @@ void Router::send(Open& open, const Route& route) {
   const Instant now = context_.now();
   const Duration not_within = std::max(open.not_before, now) - now;
   const bool is_repeat = std::exchange(open.route, route) == route;
-  if (!is_repeat) open.late_at = late_after(open.not_before);
+  const Duration slow = open.uses_caches ? slow_answer() : 0ns;
+  if (!is_repeat) open.late_at = std::max(late_after(open.not_before), now + slow);
+  open.sent_at = now;
   open.wait = std::min(is_repeat ? open.wait * 2 : open.first_wait, context_.pace.longest_repeat());
   // A log that is ahead of time settles epochs long before their ticks.
   const Duration rest = std::min(not_within, context_.layout.shape().epoch);
-  open.again_at = now + rest + open.wait;
-  if (!open.is_watch)
-    open.again_by_unslowed = context_.clock.unslowed() + rest + context_.pace.longest_repeat();
-  if (route.path.hops) note_passage(*open.group, route.ballot);
+  open.again_at = now + rest + std::max(open.wait, slow);
+  if (!open.is_watch) {
+    open.again_by_unslowed =
+        context_.clock.unslowed() + rest + std::max(context_.pace.longest_repeat(), slow);
+  }
+  if (route.path.hops) {
+    note_passage(*open.group, route.ballot);
+  } else if (open.uses_caches) {
+    Instant& straight_since = passages_[open.group->value].straight_since;
+    straight_since = std::min(straight_since, now);
+  }
   const WallTime time = context_.clock.time();
   const Duration until_beat = context_.pace.last_beat(time) + context_.pace.beat - time;
   if (route.refers) {
@@ -240,20 +274,40 @@ void Router::send(Open& open, const Route& route) {
   }
 }
 
-bool Router::may_use_caches(const Open& open) const {
-  return open.uses_caches && context_.now() >= passages_[open.group->value].avoided_until;
+Router::Kind Router::kind_of(const Open& open) const {
+  return {open.group,
+          open.cell,
+          {open.needs_leader, open.is_watch, may_use_caches(open), open.can_wait,
+           open.referrer.has_value(), context_.now() >= open.late_at}};
 }
 
-// A leader that is overloaded holds up its cell's progress too, and must not be dialled by all.
+// A leader that is taking over, or that does not answer either way, must not be dialled and probed
+// by all. So the caches are left only for one leader, and only for as long as that helps.
+bool Router::may_use_caches(const Open& open) const {
+  if (!open.uses_caches) return false;
+  const Instant now = context_.now();
+  const Passage& passage = passages_[open.group->value];
+  return now >= passage.avoided_until || passage.straight_since <= now - context_.pace.patience ||
+         routes_.claim_on(*open.group) != passage.ballot;
+}
+
+// A leader that is overloaded holds up its cell's progress too. Silence counts only while that
+// progress is heard of, or all would leave the caches at the moment when a partition heals.
 void Router::note_passage(GroupId group, Ballot ballot) {
   const Instant now = context_.now();
   const Pace& pace = context_.pace;
   Passage& passage = passages_[group.value];
-  if (passage.ballot != ballot || now > passage.sent_at + pace.patience) passage = {ballot, now};
+  const Instant advanced_at = routes_.advanced_at(context_.layout.cell_of(group));
+  if (advanced_at < now - pace.hearsay(/*leads=*/false)) {
+    passage = {};
+    return;
+  }
+  if (passage.ballot != ballot || now >= passage.sent_at + pace.patience) passage = {ballot, now};
   passage.sent_at = now;
-  const Instant overdue_at = passage.unanswered_since + pace.longest_repeat();
-  if (now < overdue_at || routes_.advanced_at(context_.layout.cell_of(group)) < overdue_at) return;
+  const Instant overdue_at = passage.unanswered_since + pace.longest_repeat() + slow_answer();
+  if (now < overdue_at || advanced_at < overdue_at) return;
   passage.avoided_until = now + pace.detour();
+  passage.straight_since = kNever;
   is_review_due_ = true;
 }
 
@@ -268,8 +322,10 @@ std::optional<Router::Route> Router::route_for(const Open& open) {
   if (may_use_caches(open)) {
     if (!claim) return std::nullopt;
     const ServerId leader = consensus::proposer_of(*claim);
-    if (const auto hops = subscriptions_.hops_to(leader, *open.group))
+    if (auto hops = subscriptions_.hops_to(leader, *open.group)) {
+      hops->can_wait = open.can_wait;
       return Route{{leader, {}, hops}, *claim};
+    }
   }
   const bool is_late = context_.now() >= open.late_at;
   CellId cell = open.needs_leader ? context_.layout.cell_of(*open.group) : open.cell;

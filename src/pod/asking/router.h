@@ -25,7 +25,8 @@ namespace tenure::pod {
 // A storage daemon has shards in every group, and all daemons ask at once. So in a pod with fan-out
 // caches, what a server says of its own shards goes through those, and brings no dial and no probe.
 // It takes the ways above only for a group that leaves it unanswered while its cell is in order
-// (journal/changes-through-caches.md).
+// (journal/changes-through-caches.md). While answers to such requests are slow, all of its waits
+// for them are longer, since repeats would make the answers slower still.
 class Router {
  public:
   // Returns false to have the request asked again later.
@@ -42,6 +43,8 @@ class Router {
   // can no longer be withdrawn.
   void bequeath(QueryId id);
   size_t open() const { return open_.size(); }
+  // How long an answer about this server's own shards may well take, by the slowest of late.
+  Duration slow_answer() const;
   // Whether the group has been without a leader for so long that waiting is pointless.
   bool is_abandoned(GroupId group);
 
@@ -68,12 +71,15 @@ class Router {
     bool needs_leader = true;
     bool is_watch = false;  // A failover may answer it at any moment.
     bool uses_caches = false;
+    bool can_wait = false;  // At those caches, for others that go the same way.
     Duration first_wait{};
     Bytes item;
     OnReply on_reply;
     Instant not_before;
     std::optional<Route> route;
     Duration wait{};
+    Instant sent_at =
+        kNever;  // The last time, so that a lost request does not pass for a slow one.
     Instant late_at = kNever;
     Instant again_at = kNever;
     // A late process asks again less often, so that overload does not feed itself. But only the
@@ -93,18 +99,23 @@ class Router {
     Instant since = kNever;
     Instant checked = kLongAgo;
   };
-  // Of one group's requests through the caches.
+  // All that the route of an open request depends on.
+  using Kind = std::tuple<std::optional<GroupId>, CellId, std::array<bool, 6>>;
+  // Of one group's requests through the caches, to the leader that has this ballot.
   struct Passage {
     Ballot ballot;
     Instant unanswered_since = kNever;
     Instant sent_at = kLongAgo;
     Instant avoided_until = kLongAgo;
+    Instant straight_since = kNever;  // Requests have gone round the caches, and had no answer.
   };
 
   Open open_for(Query query, Instant not_before, OnReply on_reply) const;
   Instant late_after(Instant not_before) const;
   std::optional<Route> route_for(const Open& open);
+  Kind kind_of(const Open& open) const;
   bool may_use_caches(const Open& open) const;
+  void note_answer(const Path& from, const Open& open);
   void note_passage(GroupId group, Ballot ballot);
   std::optional<Route> referral_for(CellId cell);
   Path path_to(ServerId process, bool is_cut_off = false);
@@ -118,7 +129,8 @@ class Router {
   bool is_undeliverable(const Open& open) const;
   void answer(QueryId id, Reply reply);
   // Returns whether it did.
-  bool send_if_due(Open& open);
+  bool send_if_due(Open& open, const std::optional<Route>& route);
+  void send_if_due(Open& open) { send_if_due(open, route_for(open)); }
   void send(Open& open, const Route& route);
 
   const Context& context_;
@@ -135,6 +147,8 @@ class Router {
   std::map<QueryId, Open> open_;
   std::vector<Absence> absences_;
   std::vector<Passage> passages_;
+  Duration slow_answer_{};
+  Instant slow_answer_until_ = kLongAgo;
   std::map<CellId, Visit> visits_;
   size_t bytes_of_orphans_ = 0;
   uint64_t news_seen_ = 0;

@@ -439,6 +439,11 @@ void Splitter::put_off(Call& call) {
   if (!call.awaits) call.answer_by = call.last_chance;
 }
 
+void Splitter::be_patient(CallId id) {
+  if (const auto call = calls_.find(id); call != calls_.end())
+    call->second.deadline += router_.slow_answer() * 2;
+}
+
 void Splitter::finish(CallId id) {
   const std::function<void()> done = std::move(calls_.at(id).finish);
   cancel(id);

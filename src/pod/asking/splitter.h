@@ -55,6 +55,9 @@ class Splitter {
   Accepted vouch(CallId id, const VouchCall& call, std::function<void(std::vector<GroupId>)> done);
   Accepted read_log(CallId id, LogCall call, std::function<void(std::optional<LogPiece>)> done);
   void cancel(CallId id);
+  // For a call about this server's own shards that would only be made again. While answers are
+  // slow it waits longer for them, or the leaders would work only on calls that have ended.
+  void be_patient(CallId id);
 
   // Ends the calls whose time is up, with what they have. Returns when to call again.
   Instant advance();

@@ -154,9 +154,13 @@ Accepted Splitter::set_candidates(CallId id, SetCandidatesCall call,
     shards.push_back(entry.shard);
   }
   // While a server's process lives, only that knows which run is the present one. No tenure has
-  // epoch 0, so each leader answers kDeposed.
-  if (call.is_interim &&
-      (!call.life || membership_.lives()[call.primary.value().value] == Life::kAlive)) {
+  // epoch 0, so each leader answers kDeposed. But a drained server's process can give its daemon no
+  // shard, so that daemon's runs are judged by the log, as if it had no process.
+  const auto has_stream = [&](ServerId server) {
+    return membership_.lives()[server.value] == Life::kAlive &&
+           layout.map().standing_of(server) != Standing::kDrained;
+  };
+  if (call.is_interim && (!call.life || has_stream(call.primary.value()))) {
     for (SetCandidatesCall::Entry& entry : call.entries) entry.epoch = Epoch();
   }
   std::ranges::sort(call.out_of_sync);

@@ -1,6 +1,7 @@
 #include "pod/asking/subscriptions.h"
 
 #include <cmath>
+#include <ranges>
 
 namespace tenure::pod {
 namespace {
@@ -197,18 +198,22 @@ ServerId Subscriptions::fanout_cache_of_cell() const {
 ServerId Subscriptions::fanout_cache_of_slice(uint32_t slice) const {
   const Layout& layout = context_.layout;
   const uint32_t end = std::min((slice + 1) * cells_in_slice(context_), layout.cells());
+  const Instant lately = context_.now() - context_.pace.after_return;
   uint32_t avoided = 0;
   for (uint32_t back = 1; back <= layout.cells(); ++back) {
     const CellId cell((end + layout.cells() - back) % layout.cells());
     const auto members = layout.servers_in(cell);
     const std::optional<ServerId> leader = ring_.leader_of(cell);
-    for (auto member = members.rbegin(); member != members.rend(); ++member) {
-      if (*member == leader || membership_.is_dead(*member) ||
-          membership_.health_of(*member) == Health::kSuspect) {
-        continue;
+    for (const bool has_returned : {false, true}) {
+      for (const ServerId member : members | std::views::reverse) {
+        if (member == leader || membership_.is_dead(member) ||
+            membership_.health_of(member) == Health::kSuspect ||
+            (membership_.returned_at(member) > lately) != has_returned) {
+          continue;
+        }
+        if (!avoided_.contains(member)) return member;
+        if (++avoided == kMostAvoided) return context_.self;
       }
-      if (!avoided_.contains(*member)) return *member;
-      if (++avoided == kMostAvoided) return context_.self;
     }
   }
   return context_.self;

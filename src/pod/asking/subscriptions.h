@@ -7,10 +7,6 @@
 
 namespace tenure::pod {
 
-inline bool has_fanout_caches(const Context& context) {
-  return context.layout.cells() > context.tuning.most_cells_without_fanout_cache;
-}
-
 inline Duration linger(const Context& context) {
   return context.pace.linger(context.layout.shape().epoch);
 }
@@ -25,6 +21,7 @@ inline Duration linger(const Context& context) {
 // each. Any process can act as any cache, so if two choose differently it costs only work. A cell's
 // cache is its leader, and a slice's is its last live process that is not a leader. One that is
 // alive but does not answer is avoided until it does. The last resort is this process itself.
+// One that has just outlived a verdict does not take its slice back, since its machine may be sick.
 class Subscriptions {
  public:
   Subscriptions(const Context& context, const Membership& membership, Batcher& batcher,

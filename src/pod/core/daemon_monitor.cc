@@ -15,6 +15,8 @@ constexpr int kUsualLatenessInTimeout = 12;
 constexpr int kGraceForLateness = 6;
 // As for a process in a cell that struggles.
 constexpr int kMostTimeoutsOfGrace = 3;
+// With it, a daemon among 1,000 on one machine may be silent for about two timeouts.
+constexpr int kCrowdingsLateInFailover = 3;
 
 tl::unexpected<Rejection> refuse_keep_alive(std::string why) {
   return tl::unexpected(Rejection{Rejection::Kind::kInvalid, std::move(why)});
@@ -49,6 +51,11 @@ tl::expected<void, Rejection> DaemonMonitor::take(const KeepAliveCall& call) {
   // process hears only of the latest of several prompt calls, so the gap says nothing.
   if (own_.is_calling() && !is_followed_up_ && arrival > overdue_at_)
     note_lateness(arrival - overdue_at_);
+  // Where many servers share a core, a failover keeps their daemons waiting. The process need not
+  // be late itself, and then has no other warning.
+  const Instant death = membership_.death_heard_at();
+  if (arrival > death && arrival < death + tuning_.patience)
+    note_lateness(Pace(tuning_).crowding * kCrowdingsLateInFailover);
   heard_ = arrival;
   ttl_ = call.ttl;
   overdue_at_ = heard_ + std::max(ttl_ / 2, gap * 5 / 4);

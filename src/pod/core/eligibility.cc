@@ -8,6 +8,7 @@ const Eligibility::View& Eligibility::view() {
   if (std::exchange(membership_seen_, membership_.version()) == membership_.version()) return view_;
   view_.lives.resize(layout_.servers(), Life::kDoubtful);
   view_.lives_to_gain.resize(layout_.servers());
+  view_.began_stream_at.resize(layout_.servers());
   runs_.resize(layout_.servers());
   if (tuning_.fails_over_early) view_.incarnations.resize(layout_.servers());
   for (ServerId id; id.value < layout_.servers(); ++id) review(id);
@@ -51,12 +52,18 @@ void Eligibility::review(ServerId server) {
   Run& run = runs_[server.value];
   if (incarnation != 0 && incarnation != run.incarnation) run = {kNever, incarnation};
   if (life == Life::kDead || !layout_.is_serving(server)) run.since = kNever;
+  const bool has_lived = run.has_lived;
+  run.has_lived |= life != Life::kDead;
   has_new_runs_ |= life == Life::kAlive && run.since == kNever;
 
   if (!tuning_.fails_over_early) return;
   const bool is_new = std::exchange(view_.incarnations[server.value], incarnation) != incarnation;
   if (before == Life::kDead) {
     view_.returns += life != Life::kDead;
+    const bool has_stream =
+        membership_.report_of(server).sign.daemon.stream == DaemonSign::Stream::kOpen;
+    if (life != Life::kDead && !has_lived && has_stream)
+      view_.began_stream_at[server.value] = view_.returns;
   } else {
     view_.changes += is_new || (life != before && life != Life::kDoubtful);
   }

@@ -20,6 +20,8 @@ class Eligibility {
     uint64_t changes =
         0;  // A death, a restart that nobody had missed, or the end of a doubt or an outage.
     uint64_t returns = 0;  // From the dead.
+    // By server: the count of returns when it last came back with a new run on a Serve stream.
+    std::vector<uint64_t> began_stream_at;
   };
 
   Eligibility(const Layout& layout, const Tuning& tuning, const Membership& membership,
@@ -38,6 +40,7 @@ class Eligibility {
   struct Run {
     Instant since = kNever;
     uint32_t incarnation = 0;
+    bool has_lived = false;  // The server has been other than dead under that incarnation.
   };
 
   Life life_of(ServerId server) const;

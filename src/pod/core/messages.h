@@ -122,9 +122,10 @@ struct StatusRequest {
   std::vector<ServerId> uncounted;  // Their copies make up for none of `going`.
   std::optional<Labels> labels;     // That an operator wants to give.
   uint32_t min_copies = 1;          // That each shard must keep without `going`.
+  uint32_t copies_in_sync = 0;      // Sets with fewer members are reported as thin.
   friend bool operator==(const StatusRequest&, const StatusRequest&) = default;
   TENURE_FIELDS(going, counts_primaries, finds_highest_listed, calls_roll, uncounted, labels,
-                min_copies)
+                min_copies, copies_in_sync)
 };
 
 struct RecoverRequest {
@@ -245,8 +246,9 @@ struct Forwarded {
 struct Hops {
   ServerId first;
   ServerId last;
+  bool can_wait = false;  // No write waits for the message, so they may gather it with others.
   friend auto operator<=>(const Hops&, const Hops&) = default;
-  TENURE_FIELDS(first, last)
+  TENURE_FIELDS(first, last, can_wait)
 };
 
 // A message that uses the connections of the fan-out caches. They neither read it nor remember it.
@@ -321,7 +323,8 @@ struct Path {
   bool is_direct() const { return !via && !hops; }
   // Each path has its own.
   uint64_t number() const {
-    const uint64_t rest = hops ? (hops->first.value + 1) << 16 | hops->last.value : 0;
+    const uint64_t rest =
+        hops ? (hops->first.value + 1) << 17 | hops->last.value << 1 | uint32_t{hops->can_wait} : 0;
     return rest << 32 | (via ? via->value + 1 : 0) << 16 | to.value;
   }
 };

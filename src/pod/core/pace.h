@@ -58,6 +58,8 @@ struct Pace {
   // 112 ms. A request goes again by the same way. The wait then doubles, up to 500 ms.
   Duration first_repeat() const { return std::max(timeout * 2, patience / 10); }
   Duration longest_repeat() const { return patience / 2; }
+  // 3 s. The same for a daemon's change in a large pod, while the answers to those are slow.
+  Duration longest_own_repeat() const { return patience * 3; }
   // 250 ms. A status is complete, and whoever has not answered counts as down.
   Duration roll_call() const { return std::max(timeout * 4, inquiry); }
   // 5 s. For so long a change is judged anew while a server that seems to be up does not answer.
@@ -183,6 +185,12 @@ struct Pace {
   }
   // 224 ms. Between two tries of a fan-out cache that has stopped answering.
   const Duration between_tries_of_cache = timeout * 4;
+  // 14 ms. Between two messages of a fan-out cache to one process that only pass on what can wait.
+  // A request and its answer pass four caches, and are still in time for `first_repeat`.
+  const Duration between_passes = timeout / 4;
+  // 30 s. For so long after it has outlived a verdict, a process is the last choice in its cell for
+  // the cache of a slice.
+  const Duration after_return = patience * 30;
 
   // 1 s. For so long after a death, views take the server out of the sets. A server may be put back
   // while only its process is dead, and must then stay in.
@@ -192,6 +200,8 @@ struct Pace {
   const Duration wait_for_excusal = timeout * 8;
   // A new leader that has one group's log waits so long for the others, to replay them together.
   const Duration gathering_logs = std::min<Duration>(timeout / 4, 15ms);
+  // 2.5 ms. Likewise one group's view that excuses servers waits for the others to be decided.
+  const Duration gathering_views = retry;
   // 56 ms. Between two calls to one group that only add copies to a daemon's sets.
   const Duration between_growths = std::min<Duration>(timeout, 100ms);
   // 1 s. A planned move waits no longer for its primary to release the shard.

@@ -36,6 +36,8 @@ class PacketScheduler {
 
   // Before the parts beat. A process has a share for each cell that it leads, and none otherwise.
   void beat(uint32_t shares);
+  // Between two beats, for an heir that must not wait for the next.
+  void note_shares(uint32_t shares) { shares_ = shares; }
   // Whether the packets may leave now. If not, the wish keeps its place for as long as it is made
   // again at every beat.
   bool may_send(Wish wish, Urgency urgency, int packets = 1);

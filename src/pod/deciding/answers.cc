@@ -255,7 +255,10 @@ std::optional<SetAnswers> verdicts_on(const PodMap& map, const ownership::Table&
   for (const ownership::SetRequest& request : change.requests) {
     const auto verdict = verdict_on(map, table, change, answers.size(), lives);
     if (!verdict) return std::nullopt;
-    answers.push_back({*verdict, table.chosen().version_of(request.index)});
+    // A later change may have overtaken an operator's, and that version has other servers.
+    const bool is_made = verdict == ownership::SetVerdict::kDecided && !request.unchanged;
+    answers.push_back(
+        {*verdict, is_made ? request.version + 1 : table.chosen().version_of(request.index)});
   }
   return answers;
 }

@@ -43,6 +43,7 @@ bool Assigner::awaits_news() const {
 
 ownership::Seal Assigner::seal(Epoch epoch, Proposals proposals) {
   const std::vector<Life> lives = this->lives();
+  returns_at_seal_ = eligibility_.view().returns;
   std::vector<ownership::Assignment> moves_home = hand_overs_.begin_seal(lives);
   if (is_in_restart()) {
     moves_home.clear();
@@ -110,12 +111,31 @@ std::optional<ownership::View> Assigner::failover(const std::function<Proposals(
   ownership::Servers servers = this->servers();
   servers.keeps_primaries = is_in_restart();
   servers.excusal = excusal_for(servers);
+  if (leaves_orphans_to_seal(servers)) return std::nullopt;
   if (planted(Bug::kDrainInFailover))
     std::ranges::replace(servers.lives, Life::kDrained, Life::kDead);
   // A seal seldom gives a set the chance of an excusal, and to look for one takes a pass.
   const std::pair known(eligibility_.view().changes, eligibility_.view().returns);
   servers.excuses_alone = std::exchange(excusal_sought_under_, known) != known;
   return make_failover(table_, servers, proposals, furthest);
+}
+
+// A new run on a Serve stream hears nothing until a seal has begun it, and that seal can give it
+// its shards too. A failover to it would put that seal's epoch in force, so the runs that ask later
+// would begin an epoch late, and would not hear of the shards that clients move to them meanwhile.
+// So while such a run waits, no view is written just for shards that have no primary.
+bool Assigner::leaves_orphans_to_seal(const ownership::Servers& servers) const {
+  const auto is_since_seal = [this](uint64_t returns) { return returns > returns_at_seal_; };
+  if (servers.excusal || table_.has_ended_tenures() ||
+      std::ranges::none_of(eligibility_.view().began_stream_at, is_since_seal)) {
+    return false;
+  }
+  for (ServerId id; id.value < servers.lives.size(); ++id) {
+    const bool has_lost_tenures = servers.lives[id.value] == Life::kDead ||
+                                  table_.is_new_incarnation(id, servers.incarnations);
+    if (has_lost_tenures && table_.held_in_force(static_cast<int32_t>(id.value)) > 0) return false;
+  }
+  return true;
 }
 
 // In an announced restart the dead are only doubtful, so none is excused.

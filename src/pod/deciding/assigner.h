@@ -60,6 +60,7 @@ class Assigner {
   bool is_time_to_look();
   // Empty unless some server has just died, and some live server's daemon keeps its sets.
   std::optional<ownership::Excusal> excusal_for(const ownership::Servers& servers) const;
+  bool leaves_orphans_to_seal(const ownership::Servers& servers) const;
   std::vector<Life> lives() const;
   bool is_in_restart() const;
 
@@ -76,6 +77,7 @@ class Assigner {
   uint64_t sealed_by_map_ = 0;
   std::optional<Circumstances> checked_under_;
   uint64_t returns_checked_ = 0;
+  uint64_t returns_at_seal_ = eligibility_.view().returns;             // Or when this leader began.
   std::optional<std::pair<uint64_t, uint64_t>> excusal_sought_under_;  // Changes and returns.
   Instant next_look_at_returns_ = kLongAgo;
 };

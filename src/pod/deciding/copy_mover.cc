@@ -78,10 +78,14 @@ void CopyMover::look_at(uint32_t index, Pass& pass) const {
     unfilled_home = home;
   }
   const size_t going = std::ranges::count_if(set, goes);
+  const bool has_no_member =
+      going == set.size() &&
+      std::ranges::all_of(set, std::bind_front(&ownership::Roster::is_removed, &table_.roster()));
+  if (has_no_member) pass.moves.without_members.add({1, table_.draw().shard_of(index)});
   if (std::ranges::any_of(homes, goes)) {
     ++pass.moves.homes_to_replace;
     // Lost records may have moved its copies anywhere, and new homes would pass for their place.
-    const bool is_astray = going == set.size() && table_.is_in_doubt(index);
+    const bool is_astray = has_no_member || (going == set.size() && table_.is_in_doubt(index));
     if (!is_astray && pass.homeless.size() < kMostHomesInPass) pass.homeless.push_back(index);
   }
   if (going > 0 && removed_member_of(index)) {
@@ -91,7 +95,7 @@ void CopyMover::look_at(uint32_t index, Pass& pass) const {
   const auto is_awaited = [&](ServerId id) { return is_known(id) && pass.is_awaited[id.value]; };
   size_t needed = homes.size();
   if (std::ranges::none_of(set, is_awaited) && std::ranges::none_of(homes, is_awaited)) {
-    if (layout_.map().leaving_with_copies.empty()) return;
+    if (layout_.map().leaving_with_copies.empty() || planted(Bug::kRemoveBesideLoneCopy)) return;
     // A leaver may have been its home until the last pass. It is out of sync, but if the disk of a
     // lone member is lost, it may have the only good copy.
     needed = std::min<size_t>(needed, std::max<size_t>(2, tuning_.min_copies));

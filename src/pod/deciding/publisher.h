@@ -32,6 +32,9 @@ class Publisher {
   bool has_page_for(const WatchRequest& watch) const;
   // It rises whenever has_page_for() may have become true.
   uint64_t pages_for_daemons() const { return chain_.count(); }
+  // If it is a daemon's watch and the table has news for it, writes its page now and returns true.
+  // It uses only what is this group's own, and needs no note_decisions() before it.
+  bool write_ahead(const WatchRequest& watch);
   Reply answer(const ownership::Table& table, const WatchRequest& watch);
 
  private:
@@ -54,6 +57,8 @@ class Publisher {
   };
 
   uint64_t branch() const;
+  // Returns the topic after the page, which is no later than `topic` if there is no news.
+  Topic extend_chain(const ownership::Table& table, Topic topic);
   WatchReply answer_from_chain(const ownership::Table& table, const WatchRequest& watch);
   WatchReply answer_from_page(const ownership::Table& table, const WatchRequest& watch);
   Written write(const ownership::Table& table, Channel channel, Topic topic);

@@ -88,6 +88,8 @@ class RequestQueue {
   void write_for_clients();
   bool write_between_seals();
   void append(const ownership::Change& change);
+  // It may run on another thread, beside that of other groups.
+  void write_page_for_daemons();
   Epoch due_epoch() const;
   bool keep_house();
   consensus::Leader::Checkpoints checkpoints_to_write() const;

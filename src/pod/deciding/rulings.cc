@@ -146,6 +146,7 @@ void Rulings::report(const StatusRequest& request, std::span<const Life> lives,
                            ? find_last_copies(table_, in_service(lives), table_.roster().leaving())
                            : find_last_copies(table_, lives_without(lives, request.uncounted),
                                               request.going, request.min_copies);
+  status.last_copies.thin = find_thin_sets(table_, request.going, request.copies_in_sync);
   status.has_retired = table_.roster().has_retired();
   if (request.finds_highest_listed) status.highest_listed = highest_listed();
   if (request.labels)

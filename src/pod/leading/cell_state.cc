@@ -133,8 +133,12 @@ Instant CellState::advance_group_states() {
   for (size_t turn = 0; turn < group_states_.size(); ++turn) {
     if (effort_left_ == 0) return context_.now();
     const size_t worked_for = deferred_work_due() <= context_.now() ? do_deferred_work() : 0;
+    // All those groups go on in the next step, so that their answers leave together.
+    if (worked_for > 1) {
+      effort_left_ = 0;
+      return context_.now();
+    }
     due = std::min(due, group_states_[next_slot_]->advance());
-    if (worked_for > 1) due = context_.now();
     effort_left_ -= std::min(effort_left_, group_states_[next_slot_]->take_effort());
     if (worked_for > 0) effort_left_ = 0;
     next_slot_ = (next_slot_ + 1) % group_states_.size();
@@ -142,19 +146,25 @@ Instant CellState::advance_group_states() {
   return std::min(due, deferred_work_due());
 }
 
-// The Node reads no answers during a round of that work. If a round began with the first log to
-// arrive, each of the others would get a round of its own, and they would be replayed in turn.
+// The Node reads no answers during a round of that work. If a round began with the first group
+// that is ready, each of the others would get a round of its own, and they would take turns.
 Instant CellState::deferred_work_due() {
   if (std::ranges::none_of(group_states_, &GroupState::has_deferred))
-    return gathers_logs_until_ = kNever;
-  if (context_.cores.count == 1 || std::ranges::none_of(group_states_, &GroupState::awaits_log))
+    return gathers_work_until_ = kNever;
+  if (context_.cores.count == 1 ||
+      std::ranges::none_of(group_states_, &GroupState::expects_deferred)) {
     return context_.now();
-  gathers_logs_until_ =
-      std::min(gathers_logs_until_, context_.now() + context_.pace.gathering_logs);
-  return std::max(gathers_logs_until_, context_.now());
+  }
+  const bool has_view = std::ranges::any_of(group_states_, [](const auto& group_state) {
+    return group_state->has_deferred() && group_state->is_leading();
+  });
+  const Duration wait = has_view ? context_.pace.gathering_views : context_.pace.gathering_logs;
+  gathers_work_until_ = std::min(gathers_work_until_, context_.now() + wait);
+  return std::max(gathers_work_until_, context_.now());
 }
 
-// A dead leader's groups are taken over together, and to replay their logs is most of that.
+// A dead leader's groups are taken over together, and to replay their logs is most of that. After a
+// death they all get a view at once, too.
 size_t CellState::do_deferred_work() {
   std::vector<std::function<void()>> works;
   std::vector<std::pair<GroupState*, std::function<void()>>> thens;

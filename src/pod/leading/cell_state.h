@@ -93,7 +93,7 @@ class CellState {
   uint64_t effort_left_ = 0;  // In this step.
   uint64_t membership_seen_ = 0;
   Instant next_turn_ = kNever;
-  Instant gathers_logs_until_ = kNever;
+  Instant gathers_work_until_ = kNever;
   bool is_blind_ = true;
   bool leads_cell_ = false;
   bool has_overdue_group_ = true;

@@ -52,8 +52,10 @@ class GroupState : public consensus::Environment {
   };
   // The oldest that has a caller. It is up to whoever takes it to do it, before the next advance().
   std::optional<Deferred> take_deferred();
-  // Whether it has a ballot, and has yet to read the log under that.
-  bool awaits_log() const { return term() && term()->leader.awaits_log(); }
+  // Whether it will have such work once the memories have sent its log, or taken its change.
+  bool expects_deferred() const {
+    return term() && (term()->leader.awaits_log() || term()->leader.awaits_heavy_change());
+  }
   bool has_deferred() const { return !deferred_.empty(); }
 
   // Makes the next advance() look at everything, as an answer from a memory does.

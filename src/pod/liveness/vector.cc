@@ -215,6 +215,17 @@ bool LivenessVector::write(CellId cell, bool has_sight, WallTime renew_before) {
   return true;
 }
 
+// A judge that cannot read a cell's board has the leaders of other cells probe its suspects. If no
+// such cell lives, only its own followers can, so they must hear of a suspicion before the verdict.
+bool LivenessVector::needs_followers(const CellRow& row) const {
+  if (row.judge != context_.self || row.has_sight || row.cell == context_.home) return false;
+  for (ServerId id; id.value < context_.layout.servers(); ++id) {
+    const CellId cell = context_.layout.cell_of(id);
+    if (cell != row.cell && cell != context_.home && !membership_.is_dead(id)) return false;
+  }
+  return true;
+}
+
 void LivenessVector::store(CellRow row, ServerId source) {
   Entry& entry = entries_[row.cell.value];
   const Edition edition = entry.editions.row = editions_.row = ++last_edition_;
@@ -222,7 +233,8 @@ void LivenessVector::store(CellRow row, ServerId source) {
   const auto fields = [](const CellRow::Claim& claim) { return claim.fields(); };
   if (!std::ranges::equal(row.claims, entry.row.claims, {}, fields, fields))
     entry.editions.claims = editions_.claims = edition;
-  if (const uint32_t outline = hash_of(row, context_.pace, false); outline != entry.outline) {
+  if (const uint32_t outline = hash_of(row, context_.pace, needs_followers(row));
+      outline != entry.outline) {
     entry.outline = outline;
     entry.editions.outline = editions_.outline = edition;
   }

@@ -76,6 +76,7 @@ class LivenessVector {
   CellRow view_of(CellId cell) const;
   void take_members(const CellRow& row, bool is_newest);
   void take_claims(const CellRow& row, bool has_sight);
+  bool needs_followers(const CellRow& row) const;
   void store(CellRow row, ServerId source);
   void review(Entry& entry);
 

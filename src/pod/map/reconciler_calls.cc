@@ -125,6 +125,8 @@ void Reconciler::look_at(const Pending& pending) {
   if (pending->has_called_roll) {
     request.going = taken;
     if (std::holds_alternative<Drain>(change)) request.min_copies = context_.tuning.min_copies;
+    if (std::holds_alternative<Replace>(change))
+      request.copies_in_sync = std::max(context_.tuning.min_copies, 2U);
     std::ranges::set_union(pending->out_of_service, unheard, std::back_inserter(request.uncounted));
   }
   const auto seen = [=, this](PodStatus status) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/planted.h"
 #include "pod/map/changes.h"
 #include "pod/map/goals.h"
 #include "pod/map/sparing_logs.h"
@@ -37,6 +38,27 @@ Result<> check_last_copies(const Withdrawal& taken, const PodStatus& status) {
     }
   }
   return {};
+}
+
+// A set may have dropped the server, whose disk still has every acknowledged write. A dead server
+// must stay replaceable, and a replacement that has begun has itself taken the server out of the
+// sets.
+Result<> check_thin_sets(const PodMap& map, const Withdrawal& taken, const PodStatus& status) {
+  if (taken.kind != Withdrawal::Kind::kReplacement || taken.force ||
+      planted(Bug::kReplaceBesideLoneCopy))
+    return {};
+  const ServerId server = taken.servers.front();
+  const bool is_up = is_memory_up(server, status) || (server.value < status.servers.size() &&
+                                                      status.servers[server.value].process_up);
+  ownership::Tally thin;
+  for (const GroupStatus& group : status.groups) thin.add(group.last_copies.thin);
+  if (thin.count == 0 || !is_up || map.awaits_swap(server)) return {};
+  return fail(
+      "too few copies of {} are in sync. If a member's disk is lost, server {} may have the only "
+      "good copy. Undrain what is drained, and wait until the primaries have filled the homes: "
+      "`tenure shard list --short` shows what is left. If this server's copies are lost anyway, "
+      "add --force",
+      name_shards(thin), server);
 }
 
 // Such a group could not take the server out of its sets, while all the others would.
@@ -150,6 +172,7 @@ Result<> check_spared(const Layout& layout, const PodMap& after, const Change& c
   if (spared) spared = check_groups(layout, change, status);
   if (spared && is_for_good) spared = check_not_counted_on(map, taken, status);
   if (spared && taken.gives_up_copies) spared = check_last_copies(taken, status);
+  if (spared && taken.gives_up_copies) spared = check_thin_sets(map, taken, status);
   if (spared && taken.gives_up_copies) spared = check_evictions(layout, taken, status);
   if (spared && !taken.force && stops_servers(map, change, status))
     spared = check_stop(layout, taken, status);

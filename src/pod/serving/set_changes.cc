@@ -375,7 +375,10 @@ void SetChanges::conclude(uint32_t shard, ServeEvent::Kind verdict, std::string_
 Accepted SetChanges::begin_call(const std::function<Accepted(CallId)>& begin) {
   call_ = services_.call_ids.next();
   Accepted accepted = begin(*call_);
-  if (accepted) return {};
+  if (accepted) {
+    if (call_) services_.splitter.be_patient(*call_);
+    return {};
+  }
   call_.reset();
   rest();
   return accepted.error().kind == Rejection::Kind::kInvalid ? accepted : Accepted();

@@ -71,7 +71,9 @@ void GrpcServer::admit(Rpc& rpc) {
   if (!rpc.pod_meant().empty() && rpc.pod_meant() != to_text(api_.backend.config.pod.id)) {
     return rpc.finish(grpc::UNAVAILABLE, "that address belongs to another pod");
   }
+  const bool is_daemons = method->serve == serve_keep_alive || method->serve == serve_daemon;
   if (method->needs && !role) {
+    api_.tokens.note_refused(token_in(rpc.authorization()), is_daemons, clock_now());
     return rpc.finish(grpc::UNAUTHENTICATED,
                       "send the metadata \"authorization: Bearer TOKEN\" with a token of this pod");
   }
@@ -84,7 +86,8 @@ void GrpcServer::admit(Rpc& rpc) {
     if (rpc.peer().takes_anonymous(rpc.weak_from_this())) return method->serve(api_, rpc);
     return rpc.finish(grpc::RESOURCE_EXHAUSTED, "too many calls are open; send a token");
   }
-  const bool is_daemons = method->serve == serve_keep_alive || method->serve == serve_daemon;
+  api_.tokens.note_taken(rpc.peer().own_token_in(rpc.authorization()),
+                         is_daemons ? rpc.weak_from_this() : std::weak_ptr<Rpc>(), clock_now());
   Places& places = is_daemons ? daemon_calls_ : client_calls_;
   Places::Share place = places.take(rpc.account(), 1, shedding(api_, rpc));
   if (!place) return rpc.finish(grpc::RESOURCE_EXHAUSTED, "too many calls are open; retry later");

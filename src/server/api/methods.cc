@@ -241,7 +241,9 @@ void serve_status(Api& api, Rpc& rpc) {
 void serve_ping(Api& api, Rpc& rpc) {
   rpc.read<v1::PingRequest>([&](const v1::PingRequest& request) {
     api.health.ask(rpc, [&api, request](Rpc& rpc, const auto& readiness) {
-      rpc.reply(ping_response(request, readiness, api.backend));
+      v1::PingResponse response = ping_response(request, readiness, api.backend);
+      if (request.keys()) api.tokens.report(api.backend.keys.get()->secrets, clock_now(), response);
+      rpc.reply(response);
     });
   });
 }

@@ -6,6 +6,7 @@
 #include "server/api/encodings.h"
 #include "server/api/health_checks.h"
 #include "server/api/rpc.h"
+#include "server/api/token_use.h"
 
 namespace tenure::server {
 
@@ -16,6 +17,7 @@ struct Api {
   Encodings& encodings;
   DaemonCalls daemon{backend, loop};
   HealthChecks health{backend, loop};
+  TokenUse tokens{};
   // What the Node's thread has posted for all watches, and the loop has yet to take. In entries.
   std::atomic<size_t> posted_for_watches = 0;
   size_t calls_for_paths = 0;  // Those whose trials have yet to end.

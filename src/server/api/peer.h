@@ -31,6 +31,11 @@ class Peer {
 
   // The stronger of the roles that a call's "authorization" header and the certificate give.
   std::optional<Role> prove(const Secrets& secrets, std::string_view authorization);
+  // After `prove`: that header's token if it is one of the pod's, or else nothing.
+  std::string_view own_token_in(std::string_view authorization) const {
+    const std::string_view token = token_in(authorization);
+    return roles_of_tokens_.contains(token) ? token : std::string_view();
+  }
   // Whether all that has proved a role would still prove as much.
   bool keeps_its_roles(const Secrets& secrets) const;
 

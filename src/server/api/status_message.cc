@@ -99,6 +99,8 @@ void describe(v1::StatusResponse::Group& out, const pod::GroupStatus& group,
     left.set_sets_with_removed(moves->sets_with_removed);
     left.set_unfilled_shards(moves->unfilled.count);
     left.set_unfilled_shard(moves->unfilled.first);
+    left.set_shards_without_members(moves->without_members.count);
+    left.set_shard_without_members(moves->without_members.first);
     if (moves->unfilled_home) left.set_unfilled_home(moves->unfilled_home->value);
   }
   fill(out.mutable_holds_removal_of(), pod::removals_held_by(group, layout, status));

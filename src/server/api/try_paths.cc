@@ -10,11 +10,12 @@ v1::TryPathsResponse response_with(const std::vector<fabric::BrokenPath>& broken
   using Broken = v1::TryPathsResponse::Broken;
   static_assert(Broken::Kind_MAX == int{fabric::BrokenPath::kLargeDatagrams});
   v1::TryPathsResponse response;
-  for (const auto& [to, kind, why] : broken) {
+  for (const auto& [to, kind, why, protocol] : broken) {
     Broken& out = *response.add_broken();
     out.set_server(to.value);
     out.set_kind(static_cast<Broken::Kind>(kind));
     out.set_why(why);
+    out.set_protocol(protocol);
   }
   return response;
 }

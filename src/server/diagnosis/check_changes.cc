@@ -90,7 +90,15 @@ std::optional<Finding> find_removal_held_by_copies(const v1::StatusResponse& sta
       "Shard {0} has no new home yet. If too few servers stay, give it fewer with `tenure shards "
       "{0}=SERVERS`.",
       shard);
-  if (moves.has_unfilled_home() && is_down(home)) {
+  const auto doubting = std::ranges::find_if(status.groups(), &Group::has_withheld_shard);
+  if (doubting != status.groups().end()) {
+    way_on = fmt::format(
+        "Shard {} is in doubt since a recovery, so nobody fills its homes. Start its storage "
+        "daemons, and read it, since a daemon that has no copy of it does not know of it. Their "
+        "logs then say what it waits for. If all its members are leaving, call the removal off "
+        "until it serves again.",
+        doubting->withheld_shard());
+  } else if (moves.has_unfilled_home() && is_down(home)) {
     way_on = fmt::format("Shard {} needs server {}, which is down: start it, or remove it too.",
                          shard, home);
   } else if (moves.has_unfilled_home()) {

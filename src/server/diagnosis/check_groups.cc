@@ -202,9 +202,11 @@ Finding describe_vacancies(const v1::StatusResponse& status) {
                                        shards_without_primary(status), shards_in(status));
   const auto group = std::ranges::find_if(status.groups(), &Group::has_withheld_shard);
   if (group == status.groups().end()) {
-    return {Severity::kCritical, what + ": none of their candidates can take them",
-            "Bring back what is named below, `tenure server undrain` a candidate that is drained, "
-            "or give up their copies with `tenure shards SHARD=SERVER --force --reset`."};
+    return {
+        Severity::kCritical, what + ": none of their candidates can take them",
+        "Bring back what is named below, or `tenure server undrain` a candidate that is drained. "
+        "Only if their disks are lost, give up those copies with `tenure shards SHARD=SERVER "
+        "--force --reset`."};
   }
   return {
       Severity::kCritical,
@@ -215,6 +217,28 @@ Finding describe_vacancies(const v1::StatusResponse& status) {
       "Otherwise find each shard's good copies, and name them with "
       "`tenure shards SHARD=SERVERS --force`. Then run `tenure resume SHARD --force`. "
       "`tenure read` shows which shards have none."};
+}
+
+// Returns how many such shards there are.
+uint32_t look_at_sets_without_members(std::vector<Finding>& findings,
+                                      const v1::StatusResponse& status) {
+  uint32_t count = 0;
+  uint32_t first = 0;
+  for (const Group& group : status.groups()) {
+    if (count == 0) first = group.copy_moves().shard_without_members();
+    count += group.copy_moves().shards_without_members();
+  }
+  if (count == 0) return 0;
+  findings.push_back(
+      {Severity::kCritical,
+       fmt::format(
+           "{} of {} shards have only removed servers in their sets, such as shard {}. The pod "
+           "does not know where their data is, and their homes do not tell",
+           count, shards_in(status), first),
+       "`tenure shard list --no-primary` shows them. Compare each one's copies on all servers, "
+       "and name the newest with `tenure shards SHARD=SERVER --force --reset`. A reset to "
+       "any other server gives up writes, and its copy then overwrites the good ones."});
+  return count;
 }
 
 // While shards are withheld, the finding about those says what to do.
@@ -269,7 +293,9 @@ void look_at_groups(std::vector<Finding>& findings, const v1::StatusResponse& st
   for (const auto& [ailment, groups] : ailing)
     findings.push_back(describe(status, ailment, groups));
 
-  if (shards_without_primary(status) > 0) findings.push_back(describe_vacancies(status));
+  const uint32_t without_members = look_at_sets_without_members(findings, status);
+  if (shards_without_primary(status) > without_members)
+    findings.push_back(describe_vacancies(status));
   look_at_lost_numbers(findings, status);
 
   std::vector<uint32_t> on_trust;

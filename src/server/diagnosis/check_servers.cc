@@ -78,15 +78,22 @@ void look_at_disks_and_clocks(std::vector<Finding>& findings, const v1::StatusRe
   }
 }
 
-void look_for_absentees(std::vector<Finding>& findings, const v1::StatusResponse& status) {
+void look_for_absentees(std::vector<Finding>& findings, const v1::StatusResponse& status,
+                        std::span<const uint32_t> waiting) {
   const auto warn = std::bind_front(warn_of_servers, std::ref(findings), std::cref(status));
   warn([](const Server& server) { return !server.memory_up(); }, "the memory host is down",
        "Start it. If its files are gone, start it with none: it is refilled.");
   warn([](const Server& server) { return server.memory_hangs(); },
        "the memory host or its disk hangs", "Restart it, and look at its disk with `dmesg`.");
-  warn([](const Server& server) { return !server.process_up(); }, "the process is down",
-       "Start it. It needs no state, and its shards go to whichever candidates are alive. If it "
-       "runs and logs awaiting_release, install the pod's release there.");
+  const auto waits = [&](const Server& server) {
+    return std::ranges::count(waiting, server.id()) > 0;
+  };
+  warn([&](const Server& server) { return !server.process_up() && !waits(server); },
+       "the process is down",
+       "Start it. It needs no state, and its shards go to whichever candidates are alive.");
+  warn(waits, "the process runs another release than the pod, and waits",
+       "Switch the pod to that release with its `tenure upgrade`, or install the pod's release "
+       "there. The process then joins by itself.");
   const auto daemon_is = [](v1::DaemonState state) {
     return [state](const Server& server) { return server.daemon() == state; };
   };
@@ -117,10 +124,11 @@ std::string slow_disk_remedy(const std::vector<uint32_t>& servers) {
                      name_all("server", servers));
 }
 
-void look_at_servers(std::vector<Finding>& findings, const v1::StatusResponse& status) {
+void look_at_servers(std::vector<Finding>& findings, const v1::StatusResponse& status,
+                     std::span<const uint32_t> waiting) {
   if (const auto mixed = describe_versions(status)) findings.push_back(*mixed);
   look_at_disks_and_clocks(findings, status);
-  look_for_absentees(findings, status);
+  look_for_absentees(findings, status, waiting);
 }
 
 }  // namespace tenure

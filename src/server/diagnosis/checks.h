@@ -16,7 +16,8 @@ void look_at_changes(std::vector<Finding>& findings, const v1::StatusResponse& s
 // Sets that are short, and a restart that is under way.
 void look_at_maintenance(std::vector<Finding>& findings, const v1::StatusResponse& status);
 // Each server's daemons, disk, clock and standing.
-void look_at_servers(std::vector<Finding>& findings, const v1::StatusResponse& status);
+void look_at_servers(std::vector<Finding>& findings, const v1::StatusResponse& status,
+                     std::span<const uint32_t> waiting);
 // Logs that have a majority in one of three or more zones.
 void look_at_zones(std::vector<Finding>& findings, const v1::StatusResponse& status);
 

@@ -43,12 +43,12 @@ std::string heirs_in(const v1::StatusResponse& status) {
   return ranges({heirs.begin(), heirs.end()});
 }
 
-std::vector<Finding> diagnose(const v1::StatusResponse& status) {
+std::vector<Finding> diagnose(const v1::StatusResponse& status, std::span<const uint32_t> waiting) {
   std::vector<Finding> findings;
   look_at_groups(findings, status);
   look_at_map_log(findings, status);
   look_at_changes(findings, status);
-  look_at_servers(findings, status);
+  look_at_servers(findings, status, waiting);
   look_at_maintenance(findings, status);
   look_at_zones(findings, status);
   std::ranges::stable_sort(findings, std::greater(), &Finding::severity);

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -27,8 +28,10 @@ uint32_t shards_without_primary(const v1::StatusResponse& status);
 std::string short_sets_text(const v1::StatusResponse& status);
 std::string restart_text(const v1::StatusResponse& status);
 
-// The worst first. Empty if all is well.
-std::vector<Finding> diagnose(const v1::StatusResponse& status);
+// The worst first. Empty if all is well. `waiting` are the servers whose processes are known to run
+// another release than the pod, which the status shows as down.
+std::vector<Finding> diagnose(const v1::StatusResponse& status,
+                              std::span<const uint32_t> waiting = {});
 
 // That of servers which are down, and may have history that a group lacks.
 std::optional<Finding> find_removal_held_by_history(const v1::StatusResponse& status);

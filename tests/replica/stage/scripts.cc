@@ -238,6 +238,7 @@ bool a_set_that_was_read_gets_into_no_stamp() {
   stage.tell(kA, Event::Kind::kLostAll);
   stage[kB].is_paused = true;
   stage[kB].gets_lookups = false;  // Only A is to read the later set.
+  stage.refuses_claims = true;
   stage.cut(kA, kB);
   stage.give_to(kB);
   stage.shrink({kA});

@@ -177,7 +177,9 @@ Verdict Stage::change(uint32_t shard, uint64_t version, const Servers& members) 
 void Stage::take(ServerId server, const InterimCall& call) {
   Row& claimed = row(call.shard);
   Verdict verdict = Verdict::kDeposed;
-  if (!claimed.primary && call.members.empty() && call.token > claimed.token) {
+  if (refuses_claims && call.members.empty()) {
+    verdict = Verdict::kRefused;
+  } else if (!claimed.primary && call.members.empty() && call.token > claimed.token) {
     verdict = call.set.version == claimed.set.version ? Verdict::kDecided : Verdict::kConflict;
     if (verdict == Verdict::kDecided) claimed = {claimed.set, call.token, {}, server};
   } else if (claimed.interim == server && call.token == claimed.token && !call.members.empty()) {

@@ -87,7 +87,8 @@ class Stage {
   WriteList acknowledged;  // Of shard 0.
   bool fills_in_pieces = false;
   bool refuses_changes = false;
-  size_t records = 0;  // Changes of sets that primaries have made.
+  bool refuses_claims = false;  // As the pod does those of a server whose process lives.
+  size_t records = 0;           // Changes of sets that primaries have made.
   size_t fills = 0;
   std::vector<ServerId> in_service{kA, kB, kC, kD};
   Servers drained;  // No proposal of these wins.

@@ -34,6 +34,9 @@ struct tenure_options {
   // The pod takes servers that die out of your sets unasked, so writes resume with the failover.
   // Set it only if you keep the rules in docs/data-path-rules.md, "Let the pod drop dead copies".
   bool keeps_sets;
+  // In place of `token`: a file that holds it. tenure_next reads the file once a second, so keep it
+  // on a disk that cannot hang. The link connects anew with each new token, and its run goes on.
+  const char* token_file;
 };
 
 // The copies of a shard that are in sync. The pod names the next primary from among them.

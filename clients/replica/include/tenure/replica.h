@@ -36,6 +36,9 @@ struct tenure_replica_options {
   // Once every member has restarted, even one blank disk makes a shard wait for an operator. That
   // also catches old snapshots beside a disk that is not mounted.
   bool waits_for_every_disk;
+  // With fewer than `min_copies` in sync, answer reads even if the last write may be on no other
+  // copy. What such a read has shown goes back if this copy's disk is then lost and given up.
+  bool reads_lone_writes;
 };
 
 // Store one for each shard. A copy that has none, or one whose token is 0, is blank.

@@ -138,10 +138,13 @@ void GroupChecker::demand_failover(Epoch epoch, uint32_t index, Rule rule) {
 }
 
 // There may have been a failover if a fault had hit the last primary, or if that lost other shards.
+// A renewal is a failover to the same server, and changes no value in an announced restart.
 void GroupChecker::judge_demand(Epoch epoch, uint32_t index, Rule rule) {
   if (epoch <= history_.first()) return;
   const int32_t last = history_.value_at(std::min(epoch, history_.next()) - 1, index).primary;
   if (exemptions_.cover(last, epoch) || deposed_.contains({epoch.value, last})) return;
+  if (history_.holds(epoch) && std::ranges::binary_search(history_.renewals_in(epoch), index))
+    return;
   violations_.add(rule, "shard {} epoch {} was told {}, though nothing failed over from server {}",
                   shard_at(index), epoch,
                   rule == Rule::kFreshness ? "before a read took an older epoch for the newest"

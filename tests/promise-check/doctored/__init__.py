@@ -1,0 +1,1 @@
+"""Records that are made by hand, to show that each rule can fail."""
