@@ -199,6 +199,7 @@ class Rig(Testbed):
         self.pod = pod
         self._erased = set()  # Each (server, volume) that has not been refilled since.
         self._preempts = []
+        self._preempt_numbers = itertools.count()  # Several threads may draw from it.
         self._pids = set()  # Of the daemons, when every copy was last in sync.
         self.links = {
             (a, b): Link(self.hosts[b]) for a, b in itertools.permutations(pod.servers, 2)
@@ -228,11 +229,12 @@ class Rig(Testbed):
 
     def begin_preempt(self, volume, **changes):
         """The running command. `changes` go into its configuration."""
-        config = self._write_config(f"preempt-{len(self._preempts)}", **changes)
+        config = self._write_config(f"preempt-{next(self._preempt_numbers)}", **changes)
         command = [BUILD / "examples/block-device/block-preempt", config, str(volume)]
         pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
-        self._preempts.append(subprocess.Popen(command, **pipes))
-        return self._preempts[-1]
+        preempt = subprocess.Popen(command, **pipes)
+        self._preempts.append(preempt)
+        return preempt
 
     def preempt(self, volume):
         """Returns the export's name for the next writer."""
