@@ -13,6 +13,7 @@ namespace tenure::replica {
 class Actions {
  public:
   bool empty() const { return queue_.empty(); }
+  size_t size() const { return queue_.size(); }
   void add(Output& output);
   void add_log(std::string text, uint32_t shard = 0);
   void add_note(const tenure_event& event);

@@ -17,6 +17,8 @@ using serve::Clock;
 constexpr auto kMostBetweenHearings = 1ms;
 // The first shards of a large failover are fenced while the rest are still being read.
 constexpr size_t kMostEventsInStep = 4096;
+// Enough for a user who finishes jobs at once to get a call's answer in the same turn.
+constexpr int kMostStepsInTurn = 4;
 
 uint64_t random_number() {
   std::random_device device;
@@ -93,6 +95,9 @@ void Host::finish(JobId job, Data result, bool is_last) {
 
 // A user who comes with an input has most likely not been woken by the pod. If the pod has news
 // too, the descriptor stays readable, and the user comes again without one.
+//
+// A turn lasts until this returns 0. Only then does the user read its sockets, so a turn has few
+// steps, and ends with a tick. Otherwise reports that lie unread would count as silence.
 int Host::next(tenure_action& action) {
   while (!has_ended_) {
     const Clock::time_point now = Clock::now();
@@ -100,17 +105,19 @@ int Host::next(tenure_action& action) {
         (std::exchange(is_at_rest_, false) && !has_input_))
       hear_pod(now);
     if (has_ended_) break;
-    if (!actions_.empty()) {
-      action = actions_.pop();
-      return 1;
+    if (actions_left_ == 0) {
+      const bool has_work = has_input_ || !actions_.empty() || now >= tick_due_;
+      if (!has_work || steps_left_ == 0) {
+        // A new time wakes also a user who waits for edges.
+        poller_.set_timer(has_work ? now : tick_due_);
+        is_at_rest_ = true;
+        steps_left_.reset();
+        return 0;
+      }
+      take_step(now);
     }
-    if (!has_input_ && now < tick_due_) {
-      poller_.set_timer(tick_due_);
-      is_at_rest_ = true;
-      return 0;
-    }
-    take_step(now);
-    if (actions_.empty()) continue;
+    if (actions_left_ == 0) continue;
+    --actions_left_;
     action = actions_.pop();
     return 1;
   }
@@ -151,7 +158,10 @@ void Host::take_step(Clock::time_point now) {
   if (!output.stream.empty()) heard_at_ = {};  // A hearing is also what sends it.
   caller_.add(output);
   actions_.add(output);
-  has_input_ = now >= due;
+  actions_left_ = actions_.size();
+  const bool had_tick = std::exchange(step_has_tick_, now >= due);
+  steps_left_ = had_tick ? 0 : steps_left_.value_or(kMostStepsInTurn) - 1;
+  has_input_ = step_has_tick_;
   tick_due_ = due;
   core_.begin_step(Instant(now.time_since_epoch()));
 }

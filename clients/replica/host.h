@@ -45,6 +45,9 @@ class Host {
   bool has_input_ = true;
   bool is_at_rest_ = true;  // The last call of `next` had no action.
   bool has_ended_ = false;
+  bool step_has_tick_ = false;
+  std::optional<int> steps_left_;  // In this turn, once it has had one.
+  size_t actions_left_ = 0;        // Of the last step. What the pod adds meanwhile is the next's.
   serve::Clock::time_point tick_due_;
   serve::Clock::time_point heard_at_;
   std::string error_;  // Of the options.

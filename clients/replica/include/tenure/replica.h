@@ -110,7 +110,8 @@ int tenure_replica_fd(const struct tenure_replica* replica);
 
 // Returns 1 with an action, 0 if there is none now, or -1 if the replica has ended for good, as
 // when a newer run has begun. It also tells the pod that the daemon is well, so call it from the
-// loop that serves the data.
+// loop that serves the data. However much there is to do, it returns 0 after a few batches of
+// actions, so that you can read your sockets. The descriptor then stays readable.
 int tenure_replica_next(struct tenure_replica* replica, struct tenure_action* action);
 
 // Why the replica has ended, or why it has no link with its own process now. NULL if all is well.

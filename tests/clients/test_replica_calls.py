@@ -1,0 +1,74 @@
+"""The replica library's C functions, called by a user who never rests or who makes mistakes."""
+
+import ctypes
+import select
+
+import pytest
+import test_replica
+from local_pod import PATIENCE_S
+from tenure import replica_abi as abi
+
+installed = test_replica.installed
+DONE = 0
+
+
+class User:
+    """Server 0's daemon, with the only copy of shard 0. It finishes each job at once."""
+
+    def __init__(self, library, pod):
+        self.library = library
+        address, token = pod.json["servers"][0]["grpc"].encode(), pod.json["token"].encode()
+        self.options = abi.Options(abi.LinkOptions(address, 0, 60_000, token))
+        self.handle = library.tenure_replica_open(ctypes.byref(self.options))
+        # Edges are the strictest way to wait: a descriptor that merely stays readable gives none.
+        self.edges = select.epoll()
+        self.edges.register(self.use("fd"), select.EPOLLIN | select.EPOLLET)
+
+    def use(self, function, *arguments):
+        return getattr(self.library, f"tenure_replica_{function}")(self.handle, *arguments)
+
+    def turn(self):
+        """Yields the actions until tenure_replica_next returns 0."""
+        action = abi.Action()
+        while (got := self.use("next", ctypes.byref(action))) > 0:
+            if action.kind >= abi.Do.WRITE:
+                self.use("finish", action.id, b"", 0, True)
+            yield action
+        assert got == 0, self.use("error")
+
+    def wait(self):
+        assert self.edges.poll(PATIENCE_S)
+
+    def write(self):
+        """Until one is done."""
+        self.use("write", 1, 0, b"x", 1)
+        while True:
+            outcomes = [action.outcome for action in self.turn() if action.kind == abi.Do.ANSWER]
+            if outcomes == [DONE]:
+                return
+            self.wait()
+            if outcomes:
+                self.use("write", 1, 0, b"x", 1)
+
+
+@pytest.fixture
+def user(installed, make_pod):
+    pod = make_pod(shards=1)
+    pod.cli("shards", "0=0")
+    user = User(abi.load(installed / "lib/libtenure-replica.so"), pod)
+    user.write()
+    yield user
+    user.use("close")
+
+
+def test_next_returns_0_though_every_answer_brings_more_work(user):
+    user.use("write", 1, 0, b"x", 1)
+    answers = 0
+    while answers < 1000:
+        for count, action in enumerate(user.turn()):
+            assert count < 20, "the user gets no turn to read its sockets"
+            if action.kind == abi.Do.ANSWER:
+                assert action.outcome == DONE
+                answers += 1
+                user.use("write", 1, 0, b"x", 1)
+        user.wait()
