@@ -19,6 +19,7 @@ using Status = v1::StatusResponse;
 // The shards of a server that dies during the switch wait for this long, so it is far shorter than
 // an operator's restart.
 constexpr Duration kUsualLength = 20s;
+constexpr Duration kLookEvery = 50ms;
 
 struct Flags {
   bool only_checks = false;
@@ -41,7 +42,22 @@ struct Running {
   }
 };
 
-Result<Running> look_at_pod(Changing& changing) {
+Result<pod::PodMap> read_map(ByteView bytes) {
+  auto map = decode<pod::PodMap>(bytes);
+  if (!map) return fail("nothing has changed: this release cannot read the pod's map");
+  return *std::move(map);
+}
+
+// An empty change is answered from the map's log, and not from what one process has heard. If the
+// pod was taken back, that is first noted in the map. Otherwise the map stays as it is.
+Result<pod::PodMap> newest_map(Changing& changing) {
+  v1::ChangeRequest no_change;
+  no_change.mutable_shards();
+  return changing.decide(no_change).and_then(
+      [](const v1::ChangeResponse& decided) { return read_map(decided.map()); });
+}
+
+Result<Running> ask_one_process(Changing& changing) {
   client::Client& client = changing.target.client;
   const auto described = client.describe(changing.timeout_for_look());
   if (!described) return fail("{}", explain(described.error()));
@@ -57,9 +73,36 @@ Result<Running> look_at_pod(Changing& changing) {
         "only way back to it is `tenure restore`, from a backup that was made before the upgrade",
         release.format, this_release().format);
   }
-  auto map = decode<pod::PodMap>(described->map());
-  if (!map) return fail("nothing has changed: this release cannot read the pod's map");
-  return Running{release, *std::move(map)};
+  return read_map(described->map()).map([&](pod::PodMap map) {
+    return Running{release, std::move(map)};
+  });
+}
+
+// A map that names another protocol than its process speaks has two meanings: a switch is under
+// way, or the pod was taken back and this map does not say so yet. Only the newest map tells which,
+// and the pod gives none while its processes replace their programs.
+Result<Running> look_at_pod(Changing& changing) {
+  for (;; std::this_thread::sleep_for(kLookEvery)) {
+    const Result<Running> pod = ask_one_process(changing);
+    if (!pod || pod->decided_protocol() == pod->release.protocol) return pod;
+    Result<pod::PodMap> newest = newest_map(changing);
+    if (newest) return Running{pod->release, *std::move(newest)};
+    if (!changing.is_out_of_time()) continue;
+    return fail(
+        "the pod cannot say whether it is switching or was taken back ({}). See `tenure doctor`, "
+        "and then run this again",
+        newest.error());
+  }
+}
+
+// Another run of this command may decide the switch at any moment, even one that has been killed.
+// Whatever this run then does fails, since the pod is switching.
+bool is_switch_decided(Changing& changing) {
+  const uint16_t own = this_release().protocol;
+  if (const auto map = newest_map(changing))
+    return pod::protocol_of(map->last_switch.generation, 0) == own;
+  const Result<Running> pod = look_at_pod(changing);
+  return pod && pod->decided_protocol() == own;
 }
 
 std::string way_back_from(const Running& pod) {
@@ -99,19 +142,18 @@ Result<std::string> check(Changing& changing, const Running& pod) {
 }
 
 Result<> decide_switch(Changing& changing, uint64_t length_ms) {
-  if (auto announced = restart_command::announce(changing, length_ms); !announced)
+  if (auto announced = restart_command::announce(changing, length_ms); !announced) {
+    if (is_switch_decided(changing)) return {};
     return fail(
         "no switch was decided, since not every group took the restart that comes before "
         "it ({}). See `tenure doctor`, and then run this again",
         announced.error());
+  }
   v1::ChangeRequest request;
   request.mutable_upgrade()->set_protocol(this_release().protocol);
   request.mutable_upgrade()->set_restart_ms(length_ms);
   const auto decided = changing.decide(request);
-  if (decided) return {};
-  // Another try may have decided it.
-  const Result<Running> pod = look_at_pod(changing);
-  if (pod && pod->decided_protocol() == this_release().protocol) return {};
+  if (decided || is_switch_decided(changing)) return {};
   // If this fails too, the restart ends by itself.
   v1::ChangeRequest end;
   end.mutable_restart();
@@ -120,7 +162,6 @@ Result<> decide_switch(Changing& changing, uint64_t length_ms) {
 }
 
 Result<> await_new_processes(Changing& changing) {
-  constexpr Duration kLookEvery = 50ms;
   for (;; std::this_thread::sleep_for(kLookEvery)) {
     const auto pinged = changing.target.client.ping(changing.timeout_for_look());
     if (pinged && pinged->protocol() == this_release().protocol) return {};
@@ -148,17 +189,7 @@ Result<std::string> finish(Changing& changing) {
 Result<std::string> run(Changing& changing, const Flags& flags) {
   const uint16_t own = this_release().protocol;
   changing.share_one_wait();
-  Result<Running> pod = look_at_pod(changing);
-  if (pod && pod->release.protocol == own && pod->decided_protocol() != own && !flags.only_checks) {
-    // The pod may have been taken back. Any change, even an empty one, puts that into its map.
-    v1::ChangeRequest no_change;
-    no_change.mutable_shards();
-    pod = changing.decide(no_change)
-              .and_then([&](const v1::ChangeResponse& decided) {
-                return changing.await(decided.map_version(), [](const Status&) { return ""; });
-              })
-              .and_then([&](const Status&) { return look_at_pod(changing); });
-  }
+  const Result<Running> pod = look_at_pod(changing);
   if (!pod) return tl::unexpected(pod.error());
   if (pod->decided_protocol() == own) {
     if (pod->release.protocol == own && !pod->has_unfinished_switch()) {
@@ -176,7 +207,8 @@ Result<std::string> run(Changing& changing, const Flags& flags) {
   Result<std::string> findings = check(changing, *pod).map_error([](const std::string& why) {
     return "nothing has changed: " + why;
   });
-  if (!findings || flags.only_checks) return findings;
+  if (flags.only_checks) return findings;
+  if (!findings) return is_switch_decided(changing) ? finish(changing) : findings;
   if (pod->release.format != this_release().format && !flags.is_one_way)
     return fail("nothing has changed. {} Take one, and add --one-way", way_back_from(*pod));
   if (!changing.target.json) {

@@ -1,6 +1,9 @@
 """Whatever fails during a switch, no answer changes, and the pod ends on one release."""
 
+import fcntl
+import os
 import subprocess
+from pathlib import Path
 
 import pytest
 from local_pod import eventually
@@ -48,6 +51,25 @@ def test_the_command_may_die_at_each_step_and_is_repeated(machines):
             assert pod.status().restart_left_ms == 0
     assert machines.moves_since(first, pod.shards[HOT_SHARDS:]) == []
     pod.read_back()
+
+
+def test_a_repeat_finishes_a_switch_that_is_decided_after_its_check(machines):
+    machines.install(NEXT)
+    # The repeat prints its findings between its check and its first change. A full pipe holds it.
+    output, full = os.pipe()
+    os.write(full, b"\n" * fcntl.fcntl(full, fcntl.F_GETPIPE_SZ))
+    command = [NEXT.folder / "tenure", "upgrade", "--dir", machines.pod.dir, *LONG_RESTART]
+    with subprocess.Popen(command, stdout=full, stderr=full) as repeat, open(output) as said:
+        os.close(full)
+        waits_in = Path(f"/proc/{repeat.pid}/wchan")
+        eventually(lambda: "pipe_write" in waits_in.read_text(), "the repeat has made its check")
+        first = begin_until(machines, NEXT, 2, *LONG_RESTART)
+        first.kill()
+        first.wait()
+        assert "The pod runs release" in said.read().strip()
+    assert repeat.returncode == 0
+    machines.all_come_to_run(NEXT)
+    assert machines.pod.status().restart_left_ms == 0
 
 
 def test_a_switch_that_is_decided_needs_no_command(machines):
@@ -132,6 +154,22 @@ def test_a_release_that_does_not_work_is_taken_back_unless_its_format_is_new(mac
         machines.upgrade(release, *LONG_RESTART)
     machines.all_come_to_run(release)
     pod.read_back()
+
+
+def test_a_pod_that_was_taken_back_switches_again_before_its_map_says_so(machines):
+    pod = machines.pod
+    machines.install(NEXT)
+    machines.upgrade(NEXT, *LONG_RESTART)
+    machines.install(PRESENT)
+    pod.restart_processes()
+    machines.logs("event=awaiting_release", times=len(pod.servers))
+    subprocess.run([*pod.processes[3].command, "--take-back"], check=True)
+    machines.all_come_to_run(PRESENT)
+
+    machines.install(NEXT)
+    assert "is installed wherever a process runs" in machines.upgrade(NEXT, "--check")
+    machines.upgrade(NEXT, *LONG_RESTART)
+    machines.all_come_to_run(NEXT)
 
 
 def test_a_power_cut_after_the_switch_leaves_the_old_release_shut_out(make_machines):
