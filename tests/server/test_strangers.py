@@ -39,6 +39,8 @@ REFLECT = "/grpc.reflection.v1.ServerReflection/ServerReflectionInfo"
 ECHO = frame(PING, 0, 0, bytes(8))
 ELSEWHERE = "127.0.0.77"
 GREETING_PATIENCE_S = 10  # After that, any connection that has not greeted is closed.
+MOST_HEARD_STRANGERS = 2048
+LEAST_STAY_S = 0.25  # For so long after it was first heard, a stranger gives way to no newcomer.
 
 
 @pytest.fixture
@@ -249,8 +251,15 @@ def test_thousands_may_wait_to_be_heard_but_fewer_once_they_have_been(pod, serve
         )
         assert is_answered(client, 1)
 
+        greeted = [first]
         for _ in range(2100):
-            is_heard(crowd.enter_context(greet(server["grpc"])), b"")
+            greeted.append(crowd.enter_context(greet(server["grpc"])))
+            is_heard(greeted[-1], b"")
+        assert sum(is_heard(link, b"") for link in greeted) <= MOST_HEARD_STRANGERS
+
+        # If all of those came within the first one's stay, the newest had to give way instead.
+        time.sleep(LEAST_STAY_S)
+        assert is_heard(crowd.enter_context(greet(server["grpc"])), b"")
         assert not is_heard(first, b"")
 
 
