@@ -9,7 +9,7 @@
 namespace tenure::fabric {
 
 // Processes that differ in this cannot talk. Any change of a message between them needs a new one.
-inline constexpr uint16_t kWireVersion = 8;
+inline constexpr uint16_t kWireVersion = 9;
 // Of every link with a memory host, and of every call back: the frames, the introductions and
 // memory/verbs.h. Those only gain fields, so this stays, and hosts serve processes of any release.
 inline constexpr uint16_t kHostProtocol = 1001;

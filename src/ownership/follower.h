@@ -10,7 +10,7 @@ namespace tenure::ownership {
 
 // Client libraries outlive a pod's release, and are sent records only if they name this format. It
 // is that of the stored records, and the structs below may change only together with it.
-inline constexpr uint32_t kRecordsFormat = 5;
+inline constexpr uint32_t kRecordsFormat = 6;
 
 // How far a follower has come in one group's log. It means the same to every leader, so a follower
 // may resume at any server. The default stands for one that has nothing yet.

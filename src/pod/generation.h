@@ -9,6 +9,7 @@ namespace tenure::pod {
 
 // That of 0.6.0, the first release that can switch. Files that name no protocol have this one.
 inline constexpr uint16_t kFirstProtocol = 8;
+inline constexpr uint32_t kFirstFormatWithSwitches = 5;
 
 // From the high bits down: the format of the release that the pod last switched to, how often it
 // has switched, and that release's protocol. So a grant's key says by itself which release the pod

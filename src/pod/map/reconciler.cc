@@ -14,6 +14,7 @@ void Reconciler::beat(bool leads_cell, const memory::HostInfo& own_memory) {
   const bool stands_in = stand_in_.beat(map_replica_watch_.status());
   map_replica_watch_.beat(is_first_ || stands_in, own_memory);
   announce_machine();
+  announce_generation();
   if (!(leads_cell || stands_in) || busy_ || context_.now() < look_after_) return;
 
   const std::vector<ServerId> lost_spares = map_replica_watch_.take_lost_spares();
@@ -44,6 +45,20 @@ void Reconciler::announce_machine() {
     announce_after_ = context_.now() + context_.tuning.patience;
   };
   log_.propose({amend, rest});
+}
+
+// An operator's word begins a generation without a map. The map's log adds the generation to
+// whatever it is asked to decide, so the map is proposed as it is.
+void Reconciler::announce_generation() {
+  if (!is_first_ || context_.now() < announce_generation_after_ ||
+      context_.tuning.generation <= context_.layout.map().last_switch.generation) {
+    return;
+  }
+  announce_generation_after_ = kNever;
+  log_.propose({[](const Layout& newest, const consensus::Health&) { return newest.map(); },
+                [this](const Changed&) {
+                  announce_generation_after_ = context_.now() + context_.tuning.patience;
+                }});
 }
 
 std::optional<MapStatus> Reconciler::map_status() const {

@@ -86,6 +86,7 @@ class Reconciler {
   void confirm_drain(const Pending& pending, uint64_t map_version, std::vector<ServerId> servers);
 
   void announce_machine();
+  void announce_generation();
   bool is_time_to_spread();
   bool is_in_charge() const;
   void carry_on_with(PodStatus status, std::vector<ServerId> lost_spares, bool spreads,
@@ -107,6 +108,7 @@ class Reconciler {
   const Instant started_at_ = context_.now();
   const std::string address_ = context_.layout.map().servers[context_.self.value].address;
   Instant announce_after_ = kLongAgo;
+  Instant announce_generation_after_ = kLongAgo;
   bool busy_ = false;
   Duration rest_{};  // Between the present look and the next.
   Instant look_after_ = kLongAgo;

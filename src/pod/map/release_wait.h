@@ -14,6 +14,7 @@ class ReleaseWait {
   ReleaseWait(const Layout& layout, ServerId self, uint16_t own_protocol, Generation handed_on)
       : formatted_with_(layout.shape().protocol),
         first_format_(layout.shape().format),
+        maps_format_(layout.map().format),
         own_protocol_(own_protocol),
         generation_(std::max(layout.map().last_switch.generation, handed_on)) {
     if (self.value >= layout.servers()) return;
@@ -32,6 +33,18 @@ class ReleaseWait {
     generation_ = generation_after(generation_, own_protocol_, own_format);
     return true;
   }
+  // Likewise for a pod of an earlier release that has stopped, and so can decide no switch. False
+  // unless the pod's release is an earlier one.
+  bool upgrade(uint32_t own_format) {
+    if (pods_protocol() >= own_protocol_) return false;
+    generation_ = generation_after(generation_, own_protocol_, own_format);
+    return true;
+  }
+  // Whether no release that can switch has left a mark on the pod. The only way to upgrade such a
+  // pod is to stop it and to start the later release, so that start is the operator's word.
+  bool is_from_before_switches() const {
+    return generation_ == Generation() && maps_format_ < kFirstFormatWithSwitches;
+  }
 
   // It posts that request to each of these, once in a timeout.
   std::span<const ServerId> memories() const { return memories_; }
@@ -47,6 +60,7 @@ class ReleaseWait {
  private:
   uint16_t formatted_with_;
   uint32_t first_format_;
+  uint32_t maps_format_;
   uint16_t own_protocol_;
   Generation generation_;
   std::vector<ServerId> memories_;

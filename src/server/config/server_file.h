@@ -60,7 +60,9 @@ struct ServerFile {
   Path process_reaches() const { return ram_dir / fmt::format("process-{}.reaches", id); }
   // An operator asks a process that waits for its release to take the pod back to that one.
   Path take_back() const { return ram_dir / fmt::format("process-{}.take-back", id); }
-  static constexpr std::chrono::minutes kTakeBackLasts{1};
+  // Likewise, to take a stopped pod of an earlier release on to that one.
+  Path upgrade() const { return ram_dir / fmt::format("process-{}.upgrade", id); }
+  static constexpr std::chrono::minutes kRequestLasts{1};
   Path last_dismissal() const { return ram_dir / fmt::format("server-{}.dismissal", id); }
   Path memory_gauges() const { return ram_dir / fmt::format("memory-{}.gauges", id); }
   Path process_gauges() const { return ram_dir / fmt::format("process-{}.gauges", id); }

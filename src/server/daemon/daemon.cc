@@ -51,6 +51,7 @@ int run_daemon(int argc, char** argv, const char* name, const char* summary, Ste
   bool verbose = false;
   bool only_check = false;
   bool takes_back = false;
+  bool upgrades = false;
   app.set_version_flag("--version", fmt::format("{} {}", name, program_version()));
   app.add_flag_callback(
          "--release", [] { throw CLI::CallForVersion(describe_this_release(), 0); },
@@ -61,6 +62,8 @@ int run_daemon(int argc, char** argv, const char* name, const char* summary, Ste
   app.add_flag("--check", only_check, "Only check the configuration");
   app.add_flag("--take-back", takes_back,
                "Only ask this server's waiting process to take the pod back to this release");
+  app.add_flag("--upgrade", upgrades,
+               "Only ask this server's waiting process to take a stopped pod on to this release");
   app.add_flag("--verbose", verbose, "Log routine events too");
   try {
     app.parse(argc, argv);
@@ -71,6 +74,7 @@ int run_daemon(int argc, char** argv, const char* name, const char* summary, Ste
   const Result<> served = load_config(config_file).and_then([&](Config config) -> Result<> {
     if (only_check) return check != nullptr ? check(config) : Result<>();
     if (takes_back) return write_file(config.server.take_back(), "");
+    if (upgrades) return write_file(config.server.upgrade(), "");
     const Result<Path> ram_dir = claim_ram_folder(config.server);
     if (!ram_dir) return tl::unexpected(ram_dir.error());
     // Now, while there is one thread. With more it takes tens of milliseconds.

@@ -65,11 +65,11 @@ Path kept_program(uint16_t protocol) {
 bool can_run(const Path& program) { return ::access(program.c_str(), X_OK) == 0; }
 
 // A request that no process has taken up must not undo a later upgrade.
-bool is_asked_to_take_back(const ServerFile& server) {
+bool take_request(const Path& request) {
   std::error_code error;
-  const auto written = std::filesystem::last_write_time(server.take_back(), error);
-  return !error && std::filesystem::remove(server.take_back(), error) &&
-         std::filesystem::file_time_type::clock::now() - written < ServerFile::kTakeBackLasts;
+  const auto written = std::filesystem::last_write_time(request, error);
+  return !error && std::filesystem::remove(request, error) &&
+         std::filesystem::file_time_type::clock::now() - written < ServerFile::kRequestLasts;
 }
 
 void take_back(pod::ReleaseWait& wait) {
@@ -77,6 +77,12 @@ void take_back(pod::ReleaseWait& wait) {
   spdlog::error(
       "event=take_back_refused detail=\"the pod's release has another format. Install a mended one "
       "of that format, or restore a backup\"");
+}
+
+void upgrade(pod::ReleaseWait& wait) {
+  if (wait.upgrade(this_release().format)) return spdlog::warn("event=upgrading_stopped_pod");
+  spdlog::error(
+      "event=upgrade_refused detail=\"the pod runs a later release than this one. Install that\"");
 }
 
 void try_other_programs(const pod::ReleaseWait& wait) {
@@ -91,6 +97,8 @@ void try_other_programs(const pod::ReleaseWait& wait) {
 Result<pod::Generation> await_own_release(const ServerFile& server, const pod::Layout& layout,
                                           fabric::Config fabric, Duration between_looks) {
   pod::ReleaseWait wait(layout, fabric.self, this_release().protocol, generation_handed_on());
+  // It is taken even if there is no wait, so that it cannot apply to a release installed later.
+  bool is_asked_to_upgrade = take_request(server.upgrade());
   if (wait.is_over()) return wait.generation();
 
   fabric.gauges_file.clear();
@@ -113,16 +121,24 @@ Result<pod::Generation> await_own_release(const ServerFile& server, const pod::L
       if (context.dismissal) end_with(accept_dismissal(*context.dismissal));
       if (wait.is_over()) return wait.generation();
     }
-    if (runs_installed_program() && is_asked_to_take_back(server)) take_back(wait);
+    if (runs_installed_program()) {
+      if (take_request(server.take_back())) {
+        take_back(wait);
+      } else if (take_request(server.upgrade()) || std::exchange(is_asked_to_upgrade, false)) {
+        upgrade(wait);
+      }
+    }
     if (wait.is_over()) break;
     try_other_programs(wait);
+    if (wait.is_from_before_switches()) upgrade(wait);
+    if (wait.is_over()) break;
     if (clock_now() < complain_at) continue;
     complain_at = clock_now() + kBetweenComplaints;
     spdlog::warn(
         "event=awaiting_release protocol={} pods_protocol={} detail=\"this process waits, since "
         "the pod runs another release. Install the pod's release here, or switch the pod to this "
-        "one with `tenure upgrade`. If the pod's release does not work, see Going back in "
-        "docs/maintenance.md\"",
+        "one with `tenure upgrade`. If the whole pod has stopped, see A stopped pod in "
+        "docs/maintenance.md, and if its release does not work, see Going back\"",
         this_release().protocol, wait.pods_protocol());
   }
   return wait.generation();

@@ -238,7 +238,7 @@ Result<> LocalPod::read_servers() {
     if (!process || !memory) return tl::unexpected(process ? memory.error() : process.error());
     const auto& [rack, address, label] = listed[id.value];
     state_->servers.push_back({id, rack, address.of(Port::kGrpc), address.of(Port::kHttp), *process,
-                               *memory, server->witness(),
+                               *memory, server->witness(), server->upgrade(),
                                fs::exists(folder / kRemovedMark, ignored)});
     state_->programs.resize(2 * servers().size());
   }

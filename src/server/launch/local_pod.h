@@ -32,6 +32,7 @@ struct LocalServer {
   Program process;
   Program memory;
   std::filesystem::path witness;  // Of its memory, in RAM. A power cut would take it.
+  std::filesystem::path upgrade;  // As ServerFile::upgrade().
   bool removed = false;           // From the pod. Its programs are not started again.
 
   const Program& half(Half which) const { return which == Half::kProcess ? process : memory; }
@@ -87,7 +88,8 @@ class LocalPod {
   // Fails if something else has a port that one of the programs which are not running will need.
   Result<> check_ports();
   // Starts every program that is not running, and writes pod.json. Returns once each of them
-  // listens. If one cannot start, stops those that it started and says why.
+  // listens. If one cannot start, stops those that it started and says why. A pod of an
+  // earlier release in which nothing runs is taken on to this release.
   Result<> start_all();
   // Returns once every group has settled an epoch that ticked after this call. Gives up when that
   // tick is `patience` old, or when `interrupted` says so.

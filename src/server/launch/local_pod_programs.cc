@@ -118,6 +118,10 @@ Result<> LocalPod::start_all() {
   if (std::ranges::all_of(state_->programs, [](Running& program) { return program.await_end(); })) {
     auto faults = fabric::Faults::create(fault_control());
     if (!faults) return tl::unexpected(faults.error());
+    for (const LocalServer& server : servers()) {
+      if (server.removed) continue;
+      if (auto asked = write_file(server.upgrade, ""); !asked) return asked;
+    }
   }
 
   ReadySocket ready;
@@ -174,7 +178,7 @@ Result<> LocalPod::await_epoch(Duration patience, const std::function<bool()>& i
   const std::string said = settled ? "" : last_line_of(servers().front().process.log);
   if (said.find("event=awaiting_release") != std::string::npos) {
     return fail(
-        "this pod last ran another release. Start it with that one, put this release's programs in "
+        "this pod runs another release. Start it with that one, put this release's programs in "
         "their place, and run `tenure upgrade`");
   }
   return settled;
