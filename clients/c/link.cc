@@ -103,7 +103,7 @@ Tried<bool> Link::receive() {
   return call_->read().map([this](std::optional<std::string_view> response) {
     if (!response) return false;
     resume_ = events_.begin(*response);
-    is_answered_ = true;
+    if (!std::exchange(is_answered_, true)) place_ = place_in(*response);
     error_.clear();
     return true;
   });

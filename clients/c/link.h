@@ -1,5 +1,7 @@
 #pragma once
 
+#include <utility>
+
 #include "grpc_call.h"
 #include "messages.h"
 #include "poller.h"
@@ -16,6 +18,8 @@ class Link {
   const Endpoint& endpoint() const { return endpoint_; }
   int next(tenure_event& event);
   const char* error() const { return error_.empty() ? nullptr : error_.c_str(); }
+  // Once for each stream that has been answered.
+  std::optional<Place> take_place() { return std::exchange(place_, std::nullopt); }
 
   uint64_t change_set(uint32_t shard, uint64_t token, const tenure_set& set);
   void taken_over(uint32_t shard, uint64_t token);
@@ -55,6 +59,7 @@ class Link {
 
   Requests requests_;
   std::string resume_;
+  std::optional<Place> place_;
   Events events_;
 };
 

@@ -41,7 +41,7 @@ namespace of_tenure {
 enum : protozero::pbf_tag_type { kShard = 1, kToken };
 }
 namespace of_response {
-enum : protozero::pbf_tag_type { kEvents = 1, kResume };
+enum : protozero::pbf_tag_type { kEvents = 1, kResume, kFirstPod, kMachine };
 }
 namespace of_event {
 enum : protozero::pbf_tag_type { kKind = 1, kShard, kToken, kVersion, kServers, kLostThrough };
@@ -179,6 +179,16 @@ std::vector<std::string> Requests::take() {
   bytes_ = 0;
   last_taken_id_ += requests_.size();
   return std::exchange(requests_, {});
+}
+
+std::optional<Place> place_in(std::string_view response) {
+  const auto number = [response](protozero::pbf_tag_type field) -> uint64_t {
+    protozero::pbf_reader in(response.data(), response.size());
+    return in.next(field, protozero::pbf_wire_type::varint) ? in.get_uint64() : 0;
+  };
+  const uint64_t first_pod = number(of_response::kFirstPod);
+  if (first_pod == 0) return std::nullopt;
+  return Place{first_pod, number(of_response::kMachine)};
 }
 
 std::string Events::begin(std::string_view response) {

@@ -2,6 +2,7 @@
 // daemon needs no runtime of Protocol Buffers.
 #pragma once
 
+#include <optional>
 #include <protozero/pbf_reader.hpp>
 #include <set>
 #include <string>
@@ -44,6 +45,15 @@ class Requests {
   std::set<uint32_t> resigned_;     // Likewise, of its resignations.
   uint64_t last_taken_id_ = 0;
 };
+
+// Where the process that has taken a stream belongs.
+struct Place {
+  uint64_t first_pod = 0;
+  uint64_t machine = 0;
+};
+
+// From a stream's first response, if that says so. It throws as Events does.
+std::optional<Place> place_in(std::string_view response);
 
 // Reads the events of one response, whether they come singly or in columns. It throws a
 // protozero::exception if the response is malformed.

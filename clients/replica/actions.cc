@@ -1,6 +1,7 @@
 #include "actions.h"
 
 #include "base/codec.h"
+#include "replica/origin.h"
 
 namespace tenure::replica {
 namespace {
@@ -51,7 +52,7 @@ void Actions::add(const Job& job) {
        .piece = job.piece,
        .id = job.id.value,
        .has_stamp = job.stamp.has_value(),
-       .stamp = {stamp.token.value, stamp.version, stamp.last_write.token.value,
+       .stamp = {stamp.token.value, stored_version(stamp), stamp.last_write.token.value,
                  stamp.last_write.count}},
       job.data);
   data_of_jobs_[job.id] = job.data;

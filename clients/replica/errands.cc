@@ -18,8 +18,9 @@ namespace of_ping {
 enum : Field { kServersFromMap = 1 };
 }
 namespace of_pong {
-enum : Field { kReady = 2, kEpochMs = 5, kServers = 10, kMapVersion };
-}
+enum : Field { kReady = 2, kEpochMs = 5, kServers = 10, kMapVersion, kFirstPod, kMachines };
+enum : Field { kServer = 1, kMachine };
+}  // namespace of_pong
 namespace of_read {
 enum : Field { kShards = 2, kEarly };
 }
@@ -41,7 +42,7 @@ enum : Field { kId = 1, kStanding = 10 };
 constexpr uint64_t kRemoved = 4;
 }  // namespace of_status
 namespace of_set_candidates {
-enum : Field { kPrimary = 1, kEntries, kLife = 4, kInterim };
+enum : Field { kPrimary = 1, kEntries, kLife = 4, kInterim, kMachine };
 enum : Field { kShard = 1, kEpoch, kVersion, kServers, kUnchanged = 161 };
 enum : Field { kVerdicts = 1 };
 }  // namespace of_set_candidates
@@ -160,8 +161,8 @@ class LookingUp : public Errand {
 
 class CallingAsInterim : public Errand {
  public:
-  CallingAsInterim(ServerId self, uint64_t life, std::vector<InterimCall> calls)
-      : self_(self), life_(life), calls_(std::move(calls)) {}
+  CallingAsInterim(ServerId self, uint64_t machine, uint64_t life, std::vector<InterimCall> calls)
+      : self_(self), machine_(machine), life_(life), calls_(std::move(calls)) {}
 
   std::optional<Request> begin(const Pong&) override {
     using namespace of_set_candidates;
@@ -170,6 +171,7 @@ class CallingAsInterim : public Errand {
     out.add_uint32(kPrimary, self_.value);
     out.add_uint64(kLife, life_);
     out.add_bool(kInterim, true);
+    out.add_uint64(kMachine, machine_);
     for (const InterimCall& call : calls_) {
       pbf_writer entry(out, kEntries);
       entry.add_uint32(kShard, call.shard);
@@ -191,6 +193,7 @@ class CallingAsInterim : public Errand {
 
  private:
   const ServerId self_;
+  const uint64_t machine_;
   const uint64_t life_;
   const std::vector<InterimCall> calls_;
 };
@@ -236,6 +239,13 @@ Pong read_pong(std::string_view response) {
   Pong pong{number_in(in, of_pong::kReady) != 0,
             static_cast<uint32_t>(number_in(in, of_pong::kEpochMs)),
             number_in(in, of_pong::kMapVersion)};
+  pong.first_pod = number_in(in, of_pong::kFirstPod);
+  for (pbf_reader list = in; list.next(of_pong::kMachines, kDelimited);) {
+    const pbf_reader entry = list.get_message();
+    const uint64_t server = number_in(entry, of_pong::kServer);
+    expect(server < kMaxServers);
+    pong.machines[ServerId(server)] = number_in(entry, of_pong::kMachine);
+  }
   while (in.next(of_pong::kServers, kDelimited)) pong.addresses.push_back(in.get_string());
   return pong;
 }
@@ -244,9 +254,9 @@ std::unique_ptr<Errand> errand_to_look_up(Lookup lookup) {
   return std::make_unique<LookingUp>(std::move(lookup));
 }
 
-std::unique_ptr<Errand> errand_as_interim(ServerId self, uint64_t life,
+std::unique_ptr<Errand> errand_as_interim(ServerId self, uint64_t machine, uint64_t life,
                                           std::vector<InterimCall> calls) {
-  return std::make_unique<CallingAsInterim>(self, life, std::move(calls));
+  return std::make_unique<CallingAsInterim>(self, machine, life, std::move(calls));
 }
 
 std::unique_ptr<Errand> errand_to_propose(std::vector<Nomination> nominations) {

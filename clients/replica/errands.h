@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "replica/identity.h"
 #include "replica/pod_calls.h"
 
 namespace tenure::replica {
@@ -22,6 +23,8 @@ struct Pong {
   uint32_t epoch_ms = 0;
   uint64_t map_version = 0;
   std::vector<std::string> addresses;  // Empty unless the process has a map that was asked for.
+  uint64_t first_pod = 0;
+  PodFacts::Machines machines;  // They come with the addresses.
 };
 
 Request ping(uint64_t least_map_version);
@@ -42,7 +45,7 @@ class Errand {
 };
 
 std::unique_ptr<Errand> errand_to_look_up(Lookup lookup);
-std::unique_ptr<Errand> errand_as_interim(ServerId self, uint64_t life,
+std::unique_ptr<Errand> errand_as_interim(ServerId self, uint64_t machine, uint64_t life,
                                           std::vector<InterimCall> calls);
 // All must have the same `read_at`.
 std::unique_ptr<Errand> errand_to_propose(std::vector<Nomination> nominations);

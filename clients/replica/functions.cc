@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "host.h"
+#include "replica/origin.h"
 
 namespace replica = tenure::replica;
 
@@ -29,9 +30,8 @@ tenure_replica* tenure_replica_open(const tenure_replica_options* options) {
 
 void tenure_replica_load(tenure_replica* self, uint32_t shard, const tenure_stamp* stamp) {
   using tenure::Epoch;
-  self->core().load(
-      shard,
-      {Epoch(stamp->token), stamp->version, {Epoch(stamp->write_token), stamp->write_count}});
+  const replica::WriteId last_write{Epoch(stamp->write_token), stamp->write_count};
+  self->load(shard, replica::stamp_from_stored(Epoch(stamp->token), stamp->version, last_write));
 }
 
 void tenure_replica_close(tenure_replica* self) {
@@ -52,6 +52,16 @@ void tenure_replica_write(tenure_replica* self, uint64_t call, uint32_t shard, c
 void tenure_replica_read(tenure_replica* self, uint64_t call, uint32_t shard, const void* query,
                          size_t size) {
   self->core().read(call, shard, copy_of(query, size));
+}
+
+void tenure_replica_write_born(tenure_replica* self, uint64_t call, uint32_t shard, uint64_t born,
+                               const void* data, size_t size) {
+  self->core().write(call, shard, copy_of(data, size), tenure::Epoch(born));
+}
+
+void tenure_replica_read_born(tenure_replica* self, uint64_t call, uint32_t shard, uint64_t born,
+                              const void* query, size_t size) {
+  self->core().read(call, shard, copy_of(query, size), tenure::Epoch(born));
 }
 
 const char* tenure_replica_receive(tenure_replica* self, uint32_t from, const void* data,

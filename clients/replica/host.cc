@@ -88,6 +88,12 @@ serve::Tried<> Host::open(const tenure_replica_options& options) {
   return {};
 }
 
+void Host::end_unless(const Result<>& may_go_on) {
+  if (may_go_on || std::exchange(has_ended_, true)) return;
+  error_ = may_go_on.error();
+  poller_.set_timer({});
+}
+
 void Host::finish(JobId job, Data result, bool is_last) {
   core().finish(job, std::move(result), is_last);
   actions_.forget(job);
@@ -132,6 +138,7 @@ void Host::hear_pod(Clock::time_point now) {
     if (one.data.fd == link_.descriptor()) take_events();
     if (one.data.fd != caller_.descriptor()) continue;
     PodCaller::News news = caller_.advance();
+    if (news.facts.first_pod) end_unless(core().take(news.facts));
     for (const LookupAnswer& answer : news.found) core().take(answer);
     for (const auto& [call, verdict] : news.judged) core().take(call, verdict);
     if (!news.trouble.empty()) actions_.add_log(std::move(news.trouble));
@@ -146,7 +153,12 @@ void Host::take_events() {
     if (tells_events_) actions_.add_note(event);
   }
   if (got > 0) link_.wake();
-  has_ended_ = got < 0;
+  has_ended_ |= got < 0;
+  if (const auto place = link_.take_place()) {
+    end_unless(core().take(PodFacts{place->first_pod, place->machine}));
+    caller_.note_machine(place->machine);
+  }
+  caller_.note_link(link_.error() == nullptr);
   if (!events_.empty()) core().take(events_);
 }
 

@@ -22,12 +22,14 @@ class Host {
     has_input_ = true;
     return core_;
   }
+  void load(uint32_t shard, const Stamp& stamp) { end_unless(core().load(shard, stamp)); }
   void finish(JobId job, Data result, bool is_last);
   int next(tenure_action& action);
   void leave() { link_.leave(); }
 
  private:
   serve::Tried<> open(const tenure_replica_options& options);
+  void end_unless(const Result<>& may_go_on);
   void hear_pod(serve::Clock::time_point now);
   void take_events();
   void take_step(serve::Clock::time_point now);
@@ -50,7 +52,7 @@ class Host {
   size_t actions_left_ = 0;        // Of the last step. What the pod adds meanwhile is the next's.
   serve::Clock::time_point tick_due_;
   serve::Clock::time_point heard_at_;
-  std::string error_;  // Of the options.
+  std::string error_;  // Why it has ended, unless its link has.
 };
 
 }  // namespace tenure::replica

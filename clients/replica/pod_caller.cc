@@ -66,6 +66,12 @@ void PodCaller::add(const Output& output) {
     poller_.set_timer({});
 }
 
+void PodCaller::note_link(bool is_up) {
+  if (is_up || next_listing_ <= Clock::now() + kLongestIdle) return;
+  next_listing_ = Clock::now() + kLongestIdle;
+  poller_.set_timer({});
+}
+
 bool PodCaller::has_work() const {
   return !(lookups_.empty() && interim_calls_.empty() && nominations_.empty());
 }
@@ -73,7 +79,7 @@ bool PodCaller::has_work() const {
 std::unique_ptr<Errand> PodCaller::next_errand() {
   if (!interim_calls_.empty()) {
     const auto any = [](const InterimCall&) { return true; };
-    return errand_as_interim(self_, life_, take_some(interim_calls_, any));
+    return errand_as_interim(self_, machine_, life_, take_some(interim_calls_, any));
   }
   if (!nominations_.empty()) {
     const Epoch epoch = nominations_.begin()->second.read_at;
@@ -136,10 +142,10 @@ Tried<> PodCaller::begin(Line& line, const Request& request, std::chrono::millis
       .and_then([&] { return line.call->flush(); });
 }
 
-Tried<> PodCaller::go_on(Line& line, Findings& findings) {
+Tried<> PodCaller::go_on(Line& line, News& news) {
   for (;;) {
     const auto response = line.call->read();
-    if (line.call->has_ended_well() && !response) return take_response(line, findings);
+    if (line.call->has_ended_well() && !response) return take_response(line, news);
     if (!response) return tl::unexpected(response.error());
     if (!*response) break;
     line.response = **response;
@@ -148,18 +154,18 @@ Tried<> PodCaller::go_on(Line& line, Findings& findings) {
   return line.call->flush();
 }
 
-Tried<> PodCaller::take_response(Line& line, Findings& findings) try {
+Tried<> PodCaller::take_response(Line& line, News& news) try {
   std::optional<Request> next;
   if (line.is_pinging) {
     const Pong pong = read_pong(line.response);
     line.is_pinging = false;
     failures_ = 0;
     next_listing_ = Clock::now() + kBetweenListings;
-    learn(pong);
+    learn(pong, news.facts);
     if (!pong.is_ready) leave(line.process);
     next = line.errand->begin(pong);
   } else {
-    next = line.errand->take(line.response, findings);
+    next = line.errand->take(line.response, news);
   }
   if (next) return begin(line, *next, kCallTimeout);
   line.errand.reset();
@@ -190,8 +196,10 @@ void PodCaller::leave(const Process& process) {
   if (process == processes_[current_]) current_ = (current_ + 1) % processes_.size();
 }
 
-void PodCaller::learn(const Pong& pong) {
+void PodCaller::learn(const Pong& pong, PodFacts& facts) {
+  if (pong.first_pod != 0) facts.first_pod = pong.first_pod;
   if (pong.addresses.empty() || pong.map_version < next_map_version_) return;
+  facts.machines = pong.machines;
   next_map_version_ = pong.map_version + 1;
   absl::flat_hash_set<std::string> fresh(pong.addresses.begin(), pong.addresses.end());
   const Process current = processes_[current_];

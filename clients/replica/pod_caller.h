@@ -21,6 +21,7 @@ namespace tenure::replica {
 class PodCaller {
  public:
   struct News : Findings {
+    PodFacts facts;       // Take them before the findings.
     std::string trouble;  // For the log, unless it is empty.
   };
 
@@ -31,6 +32,11 @@ class PodCaller {
   // Call `advance` whenever this is readable.
   int descriptor() const { return poller_.descriptor(); }
   void add(const Output& output);
+  // As the Serve stream has told it. Interim calls name it.
+  void note_machine(uint64_t machine) { machine_ = machine; }
+  // A process also ends when its server is replaced. So while there is no link, the others are
+  // asked often whether that has happened.
+  void note_link(bool is_up);
   News advance();
 
  private:
@@ -51,14 +57,15 @@ class PodCaller {
   std::unique_ptr<Errand> next_errand();
   serve::Tried<> begin_ping(Line& line);
   serve::Tried<> begin(Line& line, const Request& request, std::chrono::milliseconds timeout);
-  serve::Tried<> go_on(Line& line, Findings& findings);
-  serve::Tried<> take_response(Line& line, Findings& findings);
+  serve::Tried<> go_on(Line& line, News& news);
+  serve::Tried<> take_response(Line& line, News& news);
   void fail(Line& line, const serve::Trouble& trouble, News& news);
-  void learn(const Pong& pong);
+  void learn(const Pong& pong, PodFacts& facts);
   void leave(const Process& process);
 
   const ServerId self_;
   const uint64_t life_;
+  uint64_t machine_ = 0;
   std::mt19937_64 random_;
   serve::Poller poller_;
   const serve::Endpoint* own_ = nullptr;

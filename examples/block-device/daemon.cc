@@ -157,8 +157,8 @@ class Daemon {
     std::string call;
     put(call, header);
     call += request.data;
-    const auto submit = is_write ? tenure_replica_write : tenure_replica_read;
-    submit(replica_, caller, header.volume, call.data(), call.size());
+    const auto submit = is_write ? tenure_replica_write_born : tenure_replica_read_born;
+    submit(replica_, caller, header.volume, header.born, call.data(), call.size());
   }
 
   void answer(const tenure_action& action) {

@@ -11,20 +11,24 @@ import queue
 import socket
 import sqlite3
 import threading
+import time
 from collections.abc import Iterable
+from concurrent.futures import Future
 from pathlib import Path
 from typing import Any, TextIO
 
 import tenure
 
 KEY, WRITER, STAMP = range(3)  # The kinds of rows.
+LONGEST_CALL_S = 10  # Its client has given up by then, and each open call holds a descriptor.
 
 
 class Store:
     """This server's copies of its shards. The library decides what is done to them, and when."""
 
     def __init__(self, file: str) -> None:
-        self.db = sqlite3.connect(file)
+        # Only the thread of Replica.run uses it, but that need not be this one.
+        self.db = sqlite3.connect(file, check_same_thread=False)
         self.db.executescript(
             """PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;
             CREATE TABLE IF NOT EXISTS rows (shard, kind, key, value, PRIMARY KEY (shard, kind, key))"""
@@ -83,7 +87,7 @@ class Network:
         with socket.create_connection(self.addresses[server], timeout=2) as connection:
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             connection.sendall(self.secret.encode())
-            return connection.makefile("rw")
+            return connection.makefile("rw", encoding="utf-8")
 
     def send(self, sender: int, to: int, message: bytes) -> None:
         """It never waits, and may lose the message. The library makes up for that."""
@@ -105,28 +109,34 @@ class Network:
 def serve(pod_dir: str, network: Network, server: int, file: str) -> None:
     """The storage daemon of one server."""
 
+    def call(kind: str, shard: int, *words: Any) -> Future[bytes]:
+        """The last word may be the shard's `born`."""
+        if kind == "get":
+            return replica.read(shard, str(words[0]).encode(), *words[1:2])
+        key, value, writer, number = words[:4]
+        # A write that made the store fail would do so at every copy, so check it here.
+        write = [str(key), str(value), str(writer), int(number) % 2**63]
+        return replica.write(shard, json.dumps(write, ensure_ascii=False).encode(), *words[4:5])
+
     def talk(connection: socket.socket) -> None:
-        with contextlib.suppress(OSError, tenure.Error), connection, connection.makefile(
-            "rw"
-        ) as line:
-            if not hmac.compare_digest(line.readline(100).encode(), network.secret.encode()):
-                return
-            for kind, where, *words in (json.loads(text) for text in line if text[-1] == "\n"):
-                if kind == "message":
-                    replica.receive(where, bytes.fromhex(words[0]))
-                    continue
-                if kind == "get":
-                    answer = replica.read(where, words[0].encode())
-                else:
-                    key, value, writer, number = words
-                    # A write that made the store fail would do so at every copy, so check it here.
-                    write = [str(key), str(value), str(writer), int(number) % 2**63]
-                    answer = replica.write(where, json.dumps(write, ensure_ascii=False).encode())
-                print(answer.result().decode(), file=line, flush=True)
+        """It hangs up at a call that is malformed, refused or overdue."""
+        malformed = ValueError, TypeError, IndexError, OverflowError
+        with contextlib.suppress(OSError, tenure.Error, *malformed), connection:
+            with connection.makefile("rb") as lines:
+                if not hmac.compare_digest(lines.readline(100), network.secret.encode()):
+                    return
+                for kind, where, *words in (json.loads(one) for one in lines if one[-1:] == b"\n"):
+                    if kind == "message":
+                        replica.receive(where, bytes.fromhex(words[0]))
+                    else:
+                        connection.sendall(call(kind, where, *words).result(LONGEST_CALL_S) + b"\n")
 
     def listen(listener: socket.socket) -> None:
         while True:
-            threading.Thread(target=talk, args=[listener.accept()[0]], daemon=True).start()
+            try:
+                threading.Thread(target=talk, args=[listener.accept()[0]], daemon=True).start()
+            except (OSError, RuntimeError):  # No descriptor or thread is free until a call ends.
+                time.sleep(0.1)
 
     def send(to: int, message: bytes) -> None:
         network.send(server, to, message)

@@ -73,7 +73,7 @@ std::vector<ServerId> memories_at(consensus::Sites sites) {
 
 uint64_t candidate_seed_of(const Shape& shape) {
   if (shape.candidate_seed != 0) return mix(shape.candidate_seed);
-  return (shape.ancestor != PodId() ? shape.ancestor : shape.pod).value;
+  return shape.first_pod().value;
 }
 
 uint64_t most_shards(uint32_t groups) {

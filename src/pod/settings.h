@@ -37,6 +37,8 @@ struct Shape {
   uint32_t draw_rule = 1;                     // See ownership::Candidates.
   uint32_t ancestors_format = kNewestFormat;  // That of the first pod of its lineage. 0: unknown.
   uint16_t protocol = kFirstProtocol;         // That of the release which formatted the pod.
+
+  PodId first_pod() const { return ancestor != PodId() ? ancestor : pod; }
 };
 
 // How a pod paces itself. Only `rollbacks`, `machine` and `generation` bear on safety.

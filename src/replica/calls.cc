@@ -173,6 +173,7 @@ void submit(Context& context, Shard& shard, Call call) {
                           : traffic->reads.size();
   if (open >= context.options.most_open_calls) return answer(context, call, Outcome::kBusy);
   traffic->has_waiting_read |= call.kind != Call::Kind::kWrite;
+  call.came_at = context.now;
   traffic->waiting.push_back(std::move(call));
 }
 
@@ -213,6 +214,23 @@ void refuse_waiting_calls(Context& context, Shard& shard) {
   for (Call& call : waiting) answer(context, call, Outcome::kNotPrimary);
   waiting.clear();
   shard.tenure.traffic->has_waiting_read = false;
+  drop_traffic_if_empty(context, shard.tenure);
+}
+
+// A write that has begun cannot be taken back, and stays until its copies have it or are dropped.
+void expire_waiting_calls(Context& context, Shard& shard) {
+  if (!shard.tenure.traffic) return;
+  Traffic& traffic = *shard.tenure.traffic;
+  const auto expire = [&](Traffic::Calls& calls) {
+    auto call = calls.begin();
+    for (; call != calls.end() && context.since(call->came_at) >= context.pace.life_of_waiting_call;
+         ++call)
+      answer(context, *call, Outcome::kBusy);
+    calls.erase(calls.begin(), call);
+  };
+  expire(traffic.waiting);
+  if (holds_reads_up(context, shard)) expire(traffic.reads);
+  traffic.has_waiting_read &= !traffic.waiting.empty();
   drop_traffic_if_empty(context, shard.tenure);
 }
 

@@ -13,6 +13,8 @@ void advance_calls(Context& context, Shard& shard);
 void note_result(Shard& shard, const OpenJob& job, const Data& result);
 
 void refuse_waiting_calls(Context& context, Shard& shard);
+// Those that have been kept waiting for too long are answered as busy.
+void expire_waiting_calls(Context& context, Shard& shard);
 // Those that wait stay.
 void abandon_begun_calls(Context& context, Shard& shard);
 

@@ -7,6 +7,7 @@
 #include <limits>
 
 #include "base/random.h"
+#include "replica/identity.h"
 #include "replica/pace.h"
 #include "replica/peers.h"
 #include "replica/recent_writes.h"
@@ -49,6 +50,7 @@ struct Context {
   const Data no_data = std::make_shared<const Bytes>();
 
   Output output;
+  Identity identity{self};
   Table table{options};
   Peers peers{mix(options.seed) | 1, output.messages};
   RecentWrites recent_writes{options.most_open_calls};
@@ -79,9 +81,8 @@ struct Context {
 
   Tick since(Tick then) const { return now - then; }
 
-  bool serves(uint32_t id, const Set& set) const {
-    return !options.serves || options.serves(id, set.born);
-  }
+  bool serves(uint32_t id, Epoch born) const { return !options.serves || options.serves(id, born); }
+  bool serves(uint32_t id, const Set& set) const { return serves(id, set.born); }
 
   // The shard's row, which is made if need be.
   Shard& shard(uint32_t id) {

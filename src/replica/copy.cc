@@ -1,6 +1,7 @@
 #include "replica/copy.h"
 
 #include "base/planted.h"
+#include "replica/origin.h"
 
 namespace tenure::replica {
 namespace {
@@ -36,8 +37,10 @@ Job& add_job(Context& context, Shard& shard, Job::Kind kind, const Data& data,
   return context.output.jobs.emplace_back(Job{id, kind, shard.id, copy.pieces, {}, data});
 }
 
-void store(Context& context, Shard& shard, Job::Kind kind, const Stamp& stamp, const Data& data) {
+void store(Context& context, Shard& shard, Job::Kind kind, Stamp stamp, Epoch born,
+           const Data& data) {
   Copy& copy = shard.copy;
+  if (!stamp.is_blank()) stamp.origin = {context.identity.pod(), mark_of_birth(born)};
   copy.is_last_write_safe &= kind == Job::Kind::kStamp;
   copy.stamp = stamp;
   copy.count = stamp.last_write.count;
@@ -63,9 +66,9 @@ uint64_t count_before(const Ask& ask) {
   return ask.stamp.last_write.count - (ask.kind == Ask::Kind::kWrite ? 1 : 0);
 }
 
-void store_write(Context& context, Shard& shard, const Stamp& stamp, const Data& data) {
+void store_write(Context& context, Shard& shard, const Stamp& stamp, Epoch born, const Data& data) {
   context.recent_writes.add(shard.id, {shard.copy.stamp.last_write, stamp, data}, context.now);
-  store(context, shard, Job::Kind::kWrite, stamp, data);
+  store(context, shard, Job::Kind::kWrite, stamp, born, data);
 }
 
 // It must not make a restarted copy pass for one that has run all along.
@@ -75,7 +78,7 @@ void admit_late_write(Context& context, Shard& shard, const Ask& ask, const Data
   const Stamp stamp{write.token, ask.stamp.version, write};
   if (copy.has_run_all_along && stamp > copy.stamp &&
       copy.stamp.last_write == WriteId{Epoch(ask.number), write.count - 1})
-    store_write(context, shard, stamp, data);
+    store_write(context, shard, stamp, ask.born, data);
 }
 
 void report_recent_writes(Context& context, const Shard& shard, ServerId to, uint64_t count) {
@@ -91,7 +94,7 @@ void report_recent_writes(Context& context, const Shard& shard, ServerId to, uin
 void admit_write(Context& context, Shard& shard, const Ask& ask, const Data& data) {
   Copy& copy = shard.copy;
   if (ask.number != copy.pieces || count_before(ask) != copy.count) return;
-  if (!copy.is_half_filled) return store_write(context, shard, ask.stamp, data);
+  if (!copy.is_half_filled) return store_write(context, shard, ask.stamp, ask.born, data);
   ++copy.count;
   add_job(context, shard, Job::Kind::kWrite, data);
 }
@@ -100,16 +103,18 @@ void admit_stamp(Context& context, Shard& shard, const Ask& ask) {
   const Copy& copy = shard.copy;
   const bool is_next = ask.number == copy.pieces && count_before(ask) == copy.count;
   if (is_next && ask.stamp > copy.stamp)
-    store(context, shard, Job::Kind::kStamp, ask.stamp, context.no_data);
+    store(context, shard, Job::Kind::kStamp, ask.stamp, ask.born, context.no_data);
 }
 
 void admit_piece(Context& context, Shard& shard, const Ask& ask, const Data& data) {
   Copy& copy = shard.copy;
   const uint64_t count = ask.stamp.last_write.count;
   if (ask.number != copy.pieces + 1 || (copy.pieces > 0 && count != copy.count)) return;
+  if (!context.serves(shard.id, ask.born)) return;
   ++copy.pieces;
   copy.is_half_filled = ask.kind == Ask::Kind::kPiece;
-  if (!copy.is_half_filled) return store(context, shard, Job::Kind::kApplyPiece, ask.stamp, data);
+  if (!copy.is_half_filled)
+    return store(context, shard, Job::Kind::kApplyPiece, ask.stamp, ask.born, data);
   copy.count = count;
   copy.has_run_all_along = false;
   add_job(context, shard, Job::Kind::kApplyPiece, data);
@@ -120,7 +125,7 @@ void admit_erasure(Context& context, Shard& shard, ServerId from, const Ask& ask
   Copy& copy = shard.copy;
   if (ask.session != copy.session || copy.stamp.is_blank()) return;
   begin_session(context, copy, from, ask.stamp.token, 0);
-  store(context, shard, Job::Kind::kErase, Stamp(), context.no_data);
+  store(context, shard, Job::Kind::kErase, Stamp(), Epoch(), context.no_data);
 }
 
 }  // namespace
@@ -168,8 +173,8 @@ std::optional<Report> admit(Context& context, Shard& shard, ServerId from, const
   if (ask.kind == kRecall) report_recent_writes(context, shard, from, ask.number);
   if (ask.kind == kStamp) admit_stamp(context, shard, ask);
   if (ask.kind == kPiece || ask.kind == kLastPiece) admit_piece(context, shard, ask, data);
-  if (ask.kind == kBegin && copy.stamp.token < token)
-    store(context, shard, Job::Kind::kErase, Stamp{token}, context.no_data);
+  if (ask.kind == kBegin && copy.stamp.token < token && context.serves(shard.id, ask.born))
+    store(context, shard, Job::Kind::kErase, Stamp{token}, ask.born, context.no_data);
   return report_if_at_rest(shard);
 }
 

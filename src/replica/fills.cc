@@ -3,6 +3,7 @@
 #include "base/planted.h"
 #include "replica/copy.h"
 #include "replica/followers.h"
+#include "replica/origin.h"
 
 namespace tenure::replica {
 namespace {
@@ -127,6 +128,11 @@ void advance_fill(Context& context, Shard& shard) {
     return end_fill(context, shard);
   }
   if (fill.step == Fill::Step::kFencing && target.has_answered()) {
+    if (may_be_of_lost_shard(tenure.set, target.stamp)) {
+      context.output.notices.push_back({shard.id, Trouble::kEarlierShard, {fill.target}});
+      note_failed_fill(context, tenure);
+      return end_fill(context, shard);
+    }
     if (planted(Bug::kFillWithoutReadingSet)) return begin_copying(context, shard);
     fill.step = Fill::Step::kReadingSet;
     fill.lookup = context.next_lookup;

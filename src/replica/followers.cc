@@ -96,6 +96,7 @@ void send(Context& context, Shard& shard, Follower& follower, Ask ask, const Dat
   ask.shard = shard.id;
   ask.session = follower.session;
   ask.stamp.token = shard.tenure.token;
+  ask.born = shard.tenure.set.born;
   if (follower.server != context.self) {
     context.peers.send(follower.server, ask, data);
   } else if (const auto report = admit(context, shard, context.self, ask, data)) {

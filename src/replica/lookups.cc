@@ -4,6 +4,7 @@
 #include "replica/copy.h"
 #include "replica/fills.h"
 #include "replica/mending.h"
+#include "replica/origin.h"
 #include "replica/primary.h"
 #include "replica/takeover.h"
 
@@ -112,7 +113,7 @@ void take_found(Context& context, Shard& shard, const LookupAnswer& answer, cons
   const Set& set = found.set;
   const bool is_left_over = !found.is_vacant && !shard.copy.stamp.is_blank() &&
                             !has(set.members, context.self) && !has(set.homes, context.self) &&
-                            !set.homes.empty();
+                            !set.homes.empty() && !may_be_of_lost_shard(set, shard.copy.stamp);
   const bool is_served = !found.is_vacant && context.serves(shard.id, set);
   // No stream tells of an operator's change to a shard that has no primary.
   const bool is_untended = is_served && !found.primary &&

@@ -53,8 +53,8 @@ struct Job {
 enum class Outcome : uint8_t {
   kDone,
   kNotPrimary,  // Nothing has happened. Ask the shard's primary.
-  kBusy,        // Nothing has happened. The shard has too many open calls.
-  kUnknown,     // The write may have taken effect, or may yet.
+  kBusy,     // Nothing has happened. The shard has too many open calls, or keeps this one waiting.
+  kUnknown,  // The write may have taken effect, or may yet.
 };
 
 struct Answer {

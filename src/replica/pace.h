@@ -13,7 +13,7 @@ struct Pace {
       : patience(std::clamp<int64_t>(options.patience / options.tick, 2 * kBrief, 2'000)),
         between_lookups(options.between_lookups / options.tick),
         between_rounds(std::min<Tick>(patience, std::max<Tick>(kBrief, 500ms / options.tick))),
-        excusal(1s / options.tick) {}
+        second(1s / options.tick) {}
 
   // At least one whole tick. A silent copy is then checked, or dropped if the pod calls it dead.
   static constexpr Tick kBrief = 2;
@@ -44,8 +44,12 @@ struct Pace {
   const Tick between_rounds;
   const Tick between_pings = 2 * between_rounds;
   const Tick rivals_takeover = 2 * patience;
-  const Tick excusal;  // The pod excuses only servers that have died within this time.
+  const Tick second;
+  const Tick excusal = second;  // The pod excuses only servers that have died within this time.
   const Tick between_samples = 10 * between_rounds;
+  // A call that has been kept waiting so long is answered as busy, since its client may be gone.
+  const Tick life_of_waiting_call = std::max(10 * second, 4 * patience);
+  const Tick between_refusals = 10 * second;  // That are told to the user, for each peer.
 };
 
 }  // namespace tenure::replica

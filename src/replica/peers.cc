@@ -20,10 +20,18 @@ template <typename Entry>
 Message& Peers::message_to(ServerId to) {
   uint32_t& place = (*this)[to].message;
   if (place == 0) {
-    messages_.push_back({to, encode(Greeting{.run = run_})});
+    messages_.push_back({to, encode(greeting_)});
     place = messages_.size();
   }
   return messages_[place - 1];
+}
+
+void Peers::introduce(const Identity& own) {
+  if (greeting_.pod == own.pod() && greeting_.machine == own.machine()) return;
+  const size_t old_size = encode(greeting_).size();
+  greeting_.pod = own.pod();
+  greeting_.machine = own.machine();
+  for (Message& message : messages_) message.header.replace(0, old_size, encode(greeting_));
 }
 
 void Peers::send(ServerId to, const Ask& ask, const Data& data) {
@@ -65,16 +73,17 @@ void Peers::ping_the_needed(Tick now, Tick period, ServerId self) {
   }
 }
 
-void Peers::end_step() {
+void Peers::end_step(const Identity& own) {
+  introduce(own);
   for (Message& message : messages_) {
     Peer& peer = peers_[message.to.value];
     peer.message = 0;
     if (!peer.is_pinged && !peer.is_owed_reply) continue;
-    // All greetings of one run have one length.
-    const Bytes greeting = encode(Greeting{.run = run_,
-                                           .wants_reply = std::exchange(peer.is_pinged, false),
-                                           .is_reply = std::exchange(peer.is_owed_reply, false)});
-    message.header.replace(0, greeting.size(), greeting);
+    Greeting greeting = greeting_;
+    greeting.wants_reply = std::exchange(peer.is_pinged, false);
+    greeting.is_reply = std::exchange(peer.is_owed_reply, false);
+    const Bytes bytes = encode(greeting);  // These two leave its length as it is.
+    message.header.replace(0, bytes.size(), bytes);
   }
 }
 

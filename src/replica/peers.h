@@ -1,5 +1,6 @@
 #pragma once
 
+#include "replica/identity.h"
 #include "replica/output.h"
 #include "replica/shard.h"
 
@@ -12,7 +13,8 @@ struct Peer {
   // Of the pings that a primary sends when a copy is silent, and of the last reply to any ping.
   std::optional<Tick> probed_at;
   std::optional<Tick> replied_at;
-  bool is_pinged = false;  // These two are for this step's greeting.
+  std::optional<Tick> refused_at;  // When the user was last told why its messages are refused.
+  bool is_pinged = false;          // These two are for this step's greeting.
   bool is_owed_reply = false;
   uint32_t message = 0;  // 1 more than the place of this step's message to it. 0: there is none.
   // It rises when the peer restarts, dies, returns or falls silent. Its idle copies are then
@@ -28,7 +30,8 @@ struct Peer {
 // The other servers, and this step's message to each.
 class Peers {
  public:
-  Peers(uint64_t run, std::vector<Message>& messages) : run_(run), messages_(messages) {}
+  Peers(uint64_t run, std::vector<Message>& messages)
+      : greeting_{.run = run}, messages_(messages) {}
 
   // The reference lasts until a peer with a higher id is named.
   Peer& operator[](ServerId server) {
@@ -44,12 +47,13 @@ class Peers {
   // Pings it, unless that was done within the period.
   void probe(ServerId server, Tick now, Tick period);
   // Writes the greetings. The messages are then the user's.
-  void end_step();
+  void end_step(const Identity& own);
 
  private:
   Message& message_to(ServerId to);
+  void introduce(const Identity& own);
 
-  const uint64_t run_;
+  Greeting greeting_;
   std::vector<Message>& messages_;
   std::vector<Peer> peers_;
 };

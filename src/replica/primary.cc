@@ -4,6 +4,7 @@
 #include "replica/catch_up.h"
 #include "replica/fills.h"
 #include "replica/followers.h"
+#include "replica/forerunner.h"
 #include "replica/mending.h"
 #include "replica/requests.h"
 #include "replica/takeover.h"
@@ -85,7 +86,8 @@ void keep_in_touch_with_pod(Context& context, Shard& shard) {
        tenure.source == Tenure::Source::kStream))
     return;
   if (tenure.source == Tenure::Source::kStream) context.sampled_at = context.now;
-  context.output.lookup.wants_servers |= !tenure.is_serving() && compares_all_servers(tenure);
+  context.output.lookup.wants_servers |=
+      tenure.has_forerunner || (!tenure.is_serving() && compares_all_servers(tenure));
   context.look_up(shard);
 }
 
@@ -113,11 +115,13 @@ void begin_tenure(Context& context, Shard& shard, Epoch token, const Set& set,
                   Tenure::Source source) {
   Tenure& tenure = shard.tenure;
   if (token <= tenure.token) return;
+  if (set.born != tenure.set.born) refuse_waiting_calls(context, shard);
   if (tenure.exists()) clear_tenure(context, shard);
   tenure.token = token;
   tenure.set = set;
   tenure.source = source;
   tenure.stirred_at = context.now;
+  seek_forerunner(context, shard);
   advance(context, shard);
 }
 
@@ -134,7 +138,7 @@ void advance(Context& context, Shard& shard) {
     resign(context, shard);
     return end_tenure(context, shard);
   }
-  if (!tenure.is_serving()) advance_takeover(context, shard);
+  if (!tenure.is_serving() && !awaits_forerunner(context, shard)) advance_takeover(context, shard);
   if (tenure.is_serving()) {
     if (tenure.fill) advance_fill(context, shard);
     advance_calls(context, shard);
@@ -216,7 +220,8 @@ void tend(Context& context, Shard& shard, bool is_slow_round) {
   if (!tenure.exists()) return;
   tell_settled(context, shard, is_slow_round);
   keep_in_touch_with_pod(context, shard);
-  tell_trouble(context, shard);
+  if (!tenure.has_forerunner) tell_trouble(context, shard);
+  expire_waiting_calls(context, shard);
   const bool is_stirring =
       !tenure.is_serving() || tenure.is_asking || tenure.is_releasing || tenure.failed_fills > 0;
   if (is_any_due || tenure.fill ||

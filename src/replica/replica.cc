@@ -7,6 +7,7 @@
 #include "replica/calls.h"
 #include "replica/copy.h"
 #include "replica/fills.h"
+#include "replica/forerunner.h"
 #include "replica/lookups.h"
 #include "replica/mending.h"
 #include "replica/primary.h"
@@ -14,11 +15,17 @@
 namespace tenure::replica {
 namespace {
 
-void take_call(Context& context, uint32_t id, Call call) {
+void take_call(Context& context, uint32_t id, std::optional<Epoch> born, Call call) {
   Shard& shard = context.shard(id);
   if (!shard.tenure.exists()) {
     context.output.answers.push_back({call.id, Outcome::kNotPrimary});
     return note_caller(context, shard);
+  }
+  if (born && born != shard.tenure.set.born) {
+    context.output.answers.push_back({call.id, Outcome::kNotPrimary});
+    // The client may know of a deletion that this server has not heard of.
+    if (context.since(shard.looked_up_at) >= context.pace.patience) context.look_up(shard);
+    return;
   }
   if (!call.data) call.data = context.no_data;
   submit(context, shard, std::move(call));
@@ -148,13 +155,16 @@ Replica::Replica(const Options& options) : context_(std::make_unique<Context>(op
 
 Replica::~Replica() = default;
 
-void Replica::load(uint32_t id, const Stamp& stamp) {
+Result<> Replica::load(uint32_t id, const Stamp& stamp) {
   Shard& shard = context_->shard(id);
-  TENURE_CHECK(shard.copy.token == Epoch(0));
+  if (shard.copy.token != Epoch(0))
+    return fail("shard {} is loaded twice, or too late. Load each stamp once, before all else", id);
+  if (Result<> own = context_->identity.note_stamp(id, stamp); !own) return own;
   shard.copy.stamp = stamp;
   shard.copy.token = stamp.token;
   shard.needs_lookup = !stamp.is_blank();
   shard.copy.used_at = context_->now;
+  return {};
 }
 
 Context& Replica::in_step() {
@@ -181,18 +191,20 @@ Output& Replica::end_step() {
   Context& context = in_step();
   if (context.is_tick_due) tick(context);
   begin_fills(context);
-  context.peers.end_step();
+  context.peers.end_step(context.identity);
   context.output.lookup.id = context.next_lookup++;
   context.is_in_step = false;
   return context.output;
 }
 
-void Replica::write(uint64_t call, uint32_t shard, Data data) {
-  take_call(in_step(), shard, {.kind = Call::Kind::kWrite, .id = call, .data = std::move(data)});
+void Replica::write(uint64_t call, uint32_t shard, Data data, std::optional<Epoch> born) {
+  take_call(in_step(), shard, born,
+            {.kind = Call::Kind::kWrite, .id = call, .data = std::move(data)});
 }
 
-void Replica::read(uint64_t call, uint32_t shard, Data query) {
-  take_call(in_step(), shard, {.kind = Call::Kind::kRead, .id = call, .data = std::move(query)});
+void Replica::read(uint64_t call, uint32_t shard, Data query, std::optional<Epoch> born) {
+  take_call(in_step(), shard, born,
+            {.kind = Call::Kind::kRead, .id = call, .data = std::move(query)});
 }
 
 Result<> Replica::receive(ServerId from, ByteView header, std::span<const Data> data) {
@@ -203,6 +215,12 @@ Result<> Replica::receive(ServerId from, ByteView header, std::span<const Data> 
   get(in, greeting);
   if (!in.ok() || greeting.version != kMessageVersion)
     return fail("server {} has another version of the replica library. Upgrade the older", from);
+  if (Result<> own = context.identity.judge(from, greeting); !own) {
+    std::optional<Tick>& told_at = context.peers[from].refused_at;
+    if (told_at && context.since(*told_at) < context.pace.between_refusals) return {};
+    told_at = context.now;
+    return own;
+  }
   context.peers.hear(from, greeting, context.now);
   // Only its process has died, and the pod will not excuse it for that again.
   if (Peer& peer = context.peers[from]; context.since(peer.dead_at) >= context.pace.excusal)
@@ -238,13 +256,18 @@ void Replica::finish(JobId id, Data result, bool is_last) {
   }
 }
 
+Result<> Replica::take(const PodFacts& facts) { return in_step().identity.note(facts); }
+
 void Replica::take(std::span<const Event> events) {
   in_step().table.go_through(
       events, std::mem_fn(&Event::shard), [](const Event&) { return true; },
       [this](const Event& event, Shard* shard) { route_event(*context_, event, shard); });
 }
 
-void Replica::take(const LookupAnswer& answer) { take_lookup(in_step(), answer); }
+void Replica::take(const LookupAnswer& answer) {
+  fence_forerunner(in_step(), answer);
+  take_lookup(in_step(), answer);
+}
 
 void Replica::take(const InterimCall& call, Verdict verdict) {
   take_interim_verdict(in_step(), call, verdict);

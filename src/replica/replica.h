@@ -9,6 +9,7 @@
 #include <span>
 
 #include "base/result.h"
+#include "replica/identity.h"
 #include "replica/options.h"
 #include "replica/output.h"
 
@@ -21,24 +22,28 @@ class Replica {
   explicit Replica(const Options& options);
   ~Replica();
 
-  // For each copy on the disk, before the first step.
-  void load(uint32_t shard, const Stamp& stamp);
+  // For each copy on the disk, before the first step. If it fails, the Replica must end.
+  Result<> load(uint32_t shard, const Stamp& stamp);
 
   void begin_step(Instant now);
   // The output is the caller's until the next begin_step.
   Output& end_step();
 
   // From clients. Each call gets exactly one Answer. Reads and writes are linearizable, and the
-  // writes that a server is given for one shard take effect in that order, if they do.
-  void write(uint64_t call, uint32_t shard, Data data);
-  void read(uint64_t call, uint32_t shard, Data query);
+  // writes that a server is given for one shard take effect in that order, if they do. A call
+  // without `born` is for whichever shard this server takes to have that number.
+  void write(uint64_t call, uint32_t shard, Data data, std::optional<Epoch> born = {});
+  void read(uint64_t call, uint32_t shard, Data query, std::optional<Epoch> born = {});
 
-  // Fails if the message is not from a Replica of this version.
+  // Fails if the message is not from a Replica of this version. One from another pod, or from a
+  // machine that has been replaced, is refused too, but that fails only now and then.
   Result<> receive(ServerId from, ByteView header, std::span<const Data> data);
   // `is_last` counts only for a kReadPiece.
   void finish(JobId job, Data result = {}, bool is_last = true);
 
-  // From the pod.
+  // From the pod. Give it the facts before whatever came with them or after them. If that fails,
+  // the Replica must end, and its output must not be used.
+  Result<> take(const PodFacts& facts);
   void take(std::span<const Event> events);  // Many at a time cost less.
   void take(const Event& event) { take({&event, 1}); }
   void take(const LookupAnswer& answer);

@@ -74,6 +74,7 @@ struct Call {
   // Once it has begun: the count of this write, or of the last one before this read.
   uint64_t count = 0;
   uint64_t number = 0;  // The set's version in a write's stamp, or a read's round.
+  Tick came_at = 0;
 };
 
 // The open calls of a tenure.
@@ -146,6 +147,7 @@ struct Tenure {
   bool knows_servers = false;  // The followers include every server in service.
   bool wants_stamps = false;   // The members are to have the present stamp without delay.
   bool may_need_change = false;
+  bool has_forerunner = false;  // Which it has yet to fence.
   bool has_resigned = false;
   bool is_releasing = false;
   bool releases_to_self = false;

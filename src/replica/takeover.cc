@@ -3,6 +3,7 @@
 #include "base/planted.h"
 #include "replica/catch_up.h"
 #include "replica/followers.h"
+#include "replica/origin.h"
 #include "replica/requests.h"
 
 namespace tenure::replica {
@@ -10,19 +11,12 @@ namespace {
 
 bool is_member(const Follower& follower) { return follower.role == Follower::Role::kMember; }
 
-// A copy from before the shard was born is of a deleted one that had its number.
-bool is_of_earlier_shard(const Set& set, const Follower& follower) {
-  return follower.stamp.token < set.born && !planted(Bug::kDeletedShardsDataStays);
-}
-
 Stamp stamp_of(const Set& set, const Follower& follower) {
-  return is_of_earlier_shard(set, follower) ? Stamp() : follower.stamp;
+  return is_of_other_shard(set, follower.stamp) ? Stamp() : follower.stamp;
 }
 
-// An operator creates a shard again if a recovery has lost its birth, and then wants its data.
 bool may_be_of_lost_shard(const Set& set, const Follower& follower) {
-  return is_of_earlier_shard(set, follower) && !follower.stamp.is_blank() &&
-         follower.stamp.token <= set.lost_through && set.lost_through < set.born;
+  return may_be_of_lost_shard(set, follower.stamp);
 }
 
 bool is_trusted_member(const Set& set, const Follower& follower) {
@@ -326,6 +320,13 @@ Notice trouble_of_takeover(const Context& context, const Shard& shard) {
     return listing(Trouble::kAwaitsMembers,
                    [&](const Follower& one) { return is_member(one) && is_silent(one); });
   }
+  // A reset would not end this wait, so it is told before a blank disk.
+  Notice strangers = listing(Trouble::kEarlierShard, [&](const Follower& one) {
+    return may_be_of_lost_shard(tenure.set, one);
+  });
+  if (!strangers.servers.empty() &&
+      stamp_of(tenure.set, *newest_copy(tenure, {}, false)).is_blank())
+    return strangers;
   const bool have_all_answered =
       tenure.knows_servers && std::ranges::all_of(tenure.followers, &Follower::has_answered);
   if (is_a_disk_missing(context, tenure) &&
@@ -333,8 +334,7 @@ Notice trouble_of_takeover(const Context& context, const Shard& shard) {
       (have_all_answered || !tenure.set.is_in_doubt))
     return notice_of_blank_disks(shard);
   if (compares_all_servers(tenure)) return listing(Trouble::kAwaitsServers, is_silent);
-  return listing(Trouble::kEarlierShard,
-                 [&](const Follower& one) { return may_be_of_lost_shard(tenure.set, one); });
+  return strangers;
 }
 
 }  // namespace tenure::replica

@@ -53,10 +53,11 @@ std::string explain(const Notice& notice) {
       return explain_blank_disk(notice);
     case Trouble::kEarlierShard:
       return fmt::format(
-          "servers {} have copies from before shard {} was created and before a recovery. They may "
-          "be of a deleted shard, or of a lost one that this is to replace. Stop those daemons, "
-          "and either delete the copies, or keep them by setting the token of their stamps to the "
-          "shard's `born`",
+          "servers {0} have copies of another shard that has had the number {1}. A recovery or a "
+          "restore may have lost its creation, so nothing overwrites them. If shard {1} had been "
+          "deleted and has come back, delete it again, and create the lost one with `tenure shard "
+          "create {1} --homes ... --lost-through ...`. Then stop those daemons, and either delete "
+          "the copies, or keep them by setting the token of their stamps to the shard's `born`",
           servers, shard);
     case Trouble::kTooFewCopies:
       return fmt::format(

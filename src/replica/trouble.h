@@ -14,7 +14,7 @@ enum class Trouble : uint8_t {
   kAwaitsMembers,  // No member that has answered has run all along, and others have not answered.
   kAwaitsServers,  // Any server may have the newest copy, and some have not answered.
   kBlankDisk,      // A member or a home that may have had the newest copy is blank.
-  kEarlierShard,   // A copy is of a shard that had this number before, and a recovery lies between.
+  kEarlierShard,   // A copy is of another shard with this number, whose birth may have been lost.
   kTooFewCopies,
   kLoneWrite,  // Likewise, and reads wait too, since the last write may be on too few.
   kChangeRefused,

@@ -6,14 +6,16 @@
 
 namespace tenure::replica {
 
-inline constexpr uint8_t kMessageVersion = 2;
+inline constexpr uint8_t kMessageVersion = 3;
 
 struct Greeting {
   uint8_t version = kMessageVersion;
   uint64_t run = 0;  // Only a hint that the sender has restarted: safety rests on sessions.
+  uint32_t pod = 0;  // These two are as in Identity.
+  uint64_t machine = 0;
   bool wants_reply = false;
   bool is_reply = false;
-  TENURE_FIELDS(version, run, wants_reply, is_reply)
+  TENURE_FIELDS(version, run, pod, machine, wants_reply, is_reply)
 };
 
 enum class Tag : uint8_t { kAsk = 1, kReport };
@@ -50,12 +52,13 @@ struct Ask {
   Session session = 0;
   uint64_t number = 0;
   Stamp stamp;  // Every kind has its token.
+  Epoch born;   // Of the primary's shard. Every kind that can store a stamp has it.
 
   bool has_data() const {
     return kind == Kind::kWrite || kind == Kind::kLateWrite || kind == Kind::kPiece ||
            kind == Kind::kLastPiece;
   }
-  TENURE_FIELDS(kind, shard, session, number, stamp)
+  TENURE_FIELDS(kind, shard, session, number, stamp, born)
 };
 
 // From a copy to a primary. It tells only of what is synced.

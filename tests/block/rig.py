@@ -381,7 +381,8 @@ class Rig(Testbed):
     def fence(self, server, volume, token, rival):
         """Sends a fence in the rival's name, as in src/replica/wire.h, and waits until the copy
         reports that it obeys. That cuts the link on which it does."""
-        greeting, fence = varints(2, 1, 0, 0), varints(1, 0, volume, 0, 1, token, 0, 0, 0)
+        greeting = varints(3, 1, 0, 0, 0, 0)
+        fence = varints(1, 0, volume, 0, 1, token, 0, 0, 0, 0, 0)
         message = varints(1, len(greeting + fence)) + greeting + fence
         link = self.links[server, rival]
         link.is_cut_by = varints(2, 0, volume, token)

@@ -6,6 +6,7 @@ import functools
 import itertools
 import json
 import logging
+import operator
 import os
 import queue
 import select
@@ -27,12 +28,27 @@ from .values import Error
 _Path = str | os.PathLike[str]
 
 _MOST_INPUTS = 4096
+_MOST_SERVERS = 4096
 _LOOK_AGAIN_S = 0.1
 _ERRORS = {
     1: (grpc.StatusCode.FAILED_PRECONDITION, "nothing has happened: ask the shard's primary"),
     2: (grpc.StatusCode.RESOURCE_EXHAUSTED, "nothing has happened: the shard is busy"),
     3: (grpc.StatusCode.UNKNOWN, "the write may have taken effect, or may yet"),
 }
+
+
+def _number(value: Any, limit: int, what: str) -> int:
+    """Arguments are converted on the caller's thread, since an error on that of `run` ends it."""
+    with contextlib.suppress(TypeError):
+        if 0 <= (number := operator.index(value)) < limit:
+            return number
+    raise ValueError(f"give {what} as an int from 0 to {limit - 1}, and not {value!r}")
+
+
+def _bytes(value: Any) -> bytes:
+    if not isinstance(value, (bytes, bytearray, memoryview)):
+        raise ValueError(f"give bytes, and not {type(value).__name__}")
+    return bytes(value)
 
 
 class Store(Protocol):
@@ -140,17 +156,18 @@ class Replica:
         }
         return cls(addresses[server], server, store, send, **known | options)
 
-    def write(self, shard: int, data: bytes) -> Future[bytes]:
+    def write(self, shard: int, data: bytes, born: int | None = None) -> Future[bytes]:
         """Yields what Store.write has returned, once enough copies have committed it.
 
         It raises Error with FAILED_PRECONDITION if this server is not the primary, with
         RESOURCE_EXHAUSTED if the shard is busy, and with UNKNOWN if the write may have happened.
+        With `born`, this server counts as the primary only of the shard that was born in that epoch.
         """
-        return self._begin_call("write", shard, data)
+        return self._begin_call("write", shard, data, born)
 
-    def read(self, shard: int, query: bytes) -> Future[bytes]:
+    def read(self, shard: int, query: bytes, born: int | None = None) -> Future[bytes]:
         """Yields what Store.read has returned. It sees every write that was answered before."""
-        return self._begin_call("read", shard, query)
+        return self._begin_call("read", shard, query, born)
 
     def receive(self, sender: int, message: bytes) -> None:
         """You must be sure who sent it."""
@@ -159,12 +176,16 @@ class Replica:
             if error := self._use("receive", sender, message, len(message)):
                 logging.getLogger("tenure").warning("%s", error.decode())
 
-        if sender == self._options.pod.server or not 0 <= sender < 4096:
+        sender, message = _number(sender, _MOST_SERVERS, "the sender's id"), _bytes(message)
+        if sender == self._options.pod.server:
             raise ValueError(f"{sender} is not another server's id")
         self._put(take)
 
     def run(self) -> None:
-        """Serves until `close`. It raises what the store raises, or Error if a newer run begins."""
+        """Serves until `close`. It raises what the store raises, or Error if the replica ends.
+
+        It ends if a newer run begins, if its server is replaced, or if the store is another pod's.
+        """
         with contextlib.ExitStack() as stack:
             self._handle = self._library.tenure_replica_open(ctypes.byref(self._options))
             stack.callback(self._end)
@@ -196,14 +217,18 @@ class Replica:
                     self._bell_push.send(b"!")
                 return
 
-    def _begin_call(self, function: str, shard: int, data: bytes) -> Future[bytes]:
-        if not isinstance(data, bytes) or not 0 <= shard < 1 << 32:
-            raise ValueError("give the number of a shard, and bytes")
+    def _begin_call(
+        self, function: str, shard: int, data: bytes, born: int | None
+    ) -> Future[bytes]:
+        name, data = [_number(shard, 1 << 32, "the shard's number")], _bytes(data)
+        if born is not None:
+            function += "_born"
+            name.append(_number(born, 1 << 64, "`born`"))
         future: Future[bytes] = Future()
         future.set_running_or_notify_cancel()
         number = next(self._numbers)
         self._calls[number] = future
-        self._put(functools.partial(self._use, function, number, shard, data, len(data)))
+        self._put(functools.partial(self._use, function, number, *name, data, len(data)))
         if self._closed.is_set():
             self._answer(number, max(_ERRORS), b"")
         return future

@@ -110,6 +110,8 @@ def load(path: str | os.PathLike[str] | None) -> c.CDLL:
         "error": [c.c_char_p, any_],
         "write": [None, any_, u64, u32, any_, size],
         "read": [None, any_, u64, u32, any_, size],
+        "write_born": [None, any_, u64, u32, u64, any_, size],
+        "read_born": [None, any_, u64, u32, u64, any_, size],
         "receive": [c.c_char_p, any_, u32, any_, size],
         "finish": [None, any_, u64, any_, size, c.c_bool],
     }

@@ -19,10 +19,18 @@ bool refuse_foreign_daemon(const Backend& backend, Rpc& rpc) {
 }
 
 bool refuse_foreign_interim(const Backend& backend, const pod::PodMap& map, ServerId claimant,
-                            Rpc& rpc) {
+                            std::optional<uint64_t> machine, Rpc& rpc) {
   // The Node rejects a server that it does not know. It may have a newer map by then, but the
   // leader takes no call that was checked on a map from before the server's machine.
   if (claimant.value >= map.servers.size()) return false;
+  if (machine && *machine < map.machine_of(claimant)) {
+    rpc.finish(grpc::PERMISSION_DENIED,
+               fmt::format("server {0} has been replaced by machine {1}, and this daemon has not "
+                           "shown that it runs there. If it does, start the process of server {0}. "
+                           "Otherwise stop the daemon",
+                           claimant, map.machine_of(claimant)));
+    return true;
+  }
   const std::string host = address_of(claimant, map, backend.config.pod).host;
   const auto home = backend.addresses().find({host}, clock_now());
   if (!home) {

@@ -9,8 +9,9 @@ namespace tenure::server {
 // Ends the call, and says so, if its caller may not speak for this server's storage.
 bool refuse_foreign_daemon(const Backend& backend, Rpc& rpc);
 // Likewise for an interim primary, which speaks for another server's storage, by this pod map.
+// `machine` is the one that it has named.
 bool refuse_foreign_interim(const Backend& backend, const pod::PodMap& map, ServerId claimant,
-                            Rpc& rpc);
+                            std::optional<uint64_t> machine, Rpc& rpc);
 
 // Passes the storage daemon's KeepAlive requests to the Node, over however many streams, and tells
 // it when one is overdue. Only this thread can know that none is waiting in a socket.

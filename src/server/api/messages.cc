@@ -259,6 +259,7 @@ v1::PingResponse ping_response(const v1::PingRequest& request, const pod::Readin
     (*out.mutable_behind_ms())[group.value] = lag / 1ms;
   }
   out.set_pod_id(to_text(shape.pod));
+  out.set_first_pod(shape.first_pod().value);
   out.set_timeout_ms(backend.tuning.timeout / 1ms);
   out.set_epoch_ms(shape.epoch / 1ms);
   out.set_genesis_unix_ns(shape.genesis.time_since_epoch().count());
@@ -289,6 +290,8 @@ v1::PingResponse ping_response(const v1::PingRequest& request, const pod::Readin
   const pod::PodMap& map = layout->map();
   out.set_map_version(map.version);
   if (!request.has_servers_from_map() || map.version < request.servers_from_map()) return out;
+  for (const auto& [server, number] : map.machines)
+    (*out.mutable_machines())[server.value] = number;
   for (ServerId id; id.value < layout->servers(); ++id) {
     if (map.standing_of(id) == pod::Standing::kRemoved) continue;
     out.add_servers(address_of(id, map, backend.config.pod).of(Port::kGrpc));

@@ -183,11 +183,14 @@ void serve_candidates(Api& api, Rpc& rpc) {
 
 void serve_set_candidates(Api& api, Rpc& rpc) {
   if (refuse_if_behind(api, rpc)) return;
-  const auto convert = [](const v1::SetCandidatesRequest& request) {
-    return Converted<pod::SetCandidatesCall>{to_call(request),
-                                             request.force() ? for_log(request) : ""};
+  struct Asked : Converted<pod::SetCandidatesCall> {
+    std::optional<uint64_t> machine;
   };
-  rpc.read_as<v1::SetCandidatesRequest>(convert, [&](Converted<pod::SetCandidatesCall>& request) {
+  const auto convert = [](const v1::SetCandidatesRequest& request) {
+    return Asked{{to_call(request), request.force() ? for_log(request) : ""},
+                 request.has_machine() ? std::optional(request.machine()) : std::nullopt};
+  };
+  rpc.read_as<v1::SetCandidatesRequest>(convert, [&](Asked& request) {
     if (const bool is_forced = !request.call.primary; is_forced) {
       if (!rpc.is_by_admin()) {
         return rpc.finish(grpc::PERMISSION_DENIED, "`force` needs the pod's admin token");
@@ -203,7 +206,9 @@ void serve_set_candidates(Api& api, Rpc& rpc) {
           "call there with the same `life`");
     } else if (request.call.is_interim) {
       const auto layout = api.backend.layout();
-      if (refuse_foreign_interim(api.backend, layout->map(), *request.call.primary, rpc)) return;
+      if (refuse_foreign_interim(api.backend, layout->map(), *request.call.primary, request.machine,
+                                 rpc))
+        return;
       request.call.checked_on = layout->map().version;
     } else if (request.call.life && refuse_foreign_daemon(api.backend, rpc)) {
       return;  // A clone of a running machine knows the present run's life.

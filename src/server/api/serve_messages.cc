@@ -121,4 +121,10 @@ std::string encode_response(const pod::ServeNews& news, bool has_columns) {
   return bytes;
 }
 
+void add_place(std::string& response, PodId first_pod, uint64_t machine) {
+  protozero::pbf_writer out(response);
+  out.add_uint64(v1::ServeResponse::kFirstPodFieldNumber, first_pod.value);
+  out.add_uint64(v1::ServeResponse::kMachineFieldNumber, machine);
+}
+
 }  // namespace tenure::server

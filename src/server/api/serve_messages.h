@@ -21,5 +21,7 @@ ServeParts to_parts(const v1::ServeRequest& request);
 
 // The bytes of a v1::ServeResponse.
 std::string encode_response(const pod::ServeNews& news, bool has_columns);
+// For those of a stream's first.
+void add_place(std::string& response, PodId first_pod, uint64_t machine);
 
 }  // namespace tenure::server

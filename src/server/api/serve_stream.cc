@@ -160,7 +160,10 @@ class ServeStream : public Rpc::Stream {
   void on_news(pod::ServeNews news) {
     is_writing_ = true;
     has_more_ = false;
-    rpc_.write_encoded({api_.buffers.keep(encode_response(news, has_columns_))}, [this] {
+    std::string response = encode_response(news, has_columns_);
+    if (!std::exchange(has_answered_, true))
+      add_place(response, api_.backend.layout()->shape().first_pod(), api_.backend.config.machine);
+    rpc_.write_encoded({api_.buffers.keep(std::move(response))}, [this] {
       is_writing_ = false;
       tell_node([](pod::Node& node, pod::CallId id) { node.resume(id); },
                 has_more_ ? Backend::Urgency::kNow : Backend::Urgency::kInNextStep);
@@ -183,6 +186,7 @@ class ServeStream : public Rpc::Stream {
   std::optional<Duration> ttl_;  // From the hello on.
   uint64_t last_id_ = 0;
   bool has_columns_ = false;
+  bool has_answered_ = false;
   bool is_writing_ = false;
   bool has_more_ = false;  // The Node has, since the last response.
   Instant heard_;

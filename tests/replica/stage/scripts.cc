@@ -157,6 +157,18 @@ bool a_shard_with_a_used_number_begins_empty() {
   return stage.read(give_to_a_member(stage)) == Stage::WriteList();
 }
 
+// A hears nothing of its shard's deletion, and the new shard lies on D alone.
+bool a_deleted_shards_primary_answers_nothing_for_the_next() {
+  Stage stage;
+  TENURE_CHECK(stage.write(kA));
+  stage[kA].gets_lookups = false;
+  stage.lose_primary();
+  Set& set = stage.row().set;
+  set = {set.version + 2, {kD}, {kD}, Epoch(), stage.row().token, /*is_new=*/true};
+  stage.give_to(kD);
+  return stage.write(kD) && !stage.read(kA) && !stage.write(kA);
+}
+
 // An operator gives up A's last write, and a client sees that it is gone.
 bool a_reset_holds_once_a_client_has_seen_it() {
   Stage stage({kA, kB}, kOneCopyWillDo);
@@ -331,6 +343,8 @@ constexpr Script kScripts[] = {
      Bug::kRecordBeforeFirstStamp},
     {"AShardWithAUsedNumberBeginsEmpty", a_shard_with_a_used_number_begins_empty,
      Bug::kDeletedShardsDataStays},
+    {"ADeletedShardsPrimaryAnswersNothingForTheNext",
+     a_deleted_shards_primary_answers_nothing_for_the_next, Bug::kDeletedShardsPrimaryStays},
     {"AResetHoldsOnceAClientHasSeenIt", a_reset_holds_once_a_client_has_seen_it,
      Bug::kReadBeforeStamp},
     {"ADeposedPrimaryReadsNothingOld", a_deposed_primary_reads_nothing_old, Bug::kReadsAskNobody},

@@ -29,8 +29,9 @@ struct tenure_replica_options {
   uint32_t patience_ms;
   uint32_t most_fills;  // At a time, from this server. 16.
   bool tells_events;    // Return each event of the pod as a TENURE_DO_NOTE.
-  // Whether this server may be the primary of that shard, which was `born` in that epoch. If not,
-  // its calls are answered with TENURE_NOT_PRIMARY. It must not use the replica. NULL: it may.
+  // Whether this server may serve that shard, which was `born` in that epoch. If not, its calls are
+  // answered with TENURE_NOT_PRIMARY, and the server is given no copy of it. It must not use the
+  // replica. NULL: it may.
   bool (*serves)(void* context, uint32_t shard, uint64_t born);
   void* context;
   // Once every member has restarted, even one blank disk makes a shard wait for an operator. That
@@ -41,10 +42,12 @@ struct tenure_replica_options {
   bool reads_lone_writes;
 };
 
-// Store one for each shard. A copy that has none, or one whose token is 0, is blank.
+// Store one for each shard, with every bit of it. A copy that has none, or one whose token is 0, is
+// blank.
 struct tenure_stamp {
   uint64_t token;
-  uint64_t version;
+  uint64_t
+      version;  // The set's is in the low 24 bits. The rest name the pod and the shard's birth.
   uint64_t write_token;
   uint64_t write_count;
 };
@@ -52,8 +55,8 @@ struct tenure_stamp {
 enum tenure_outcome {
   TENURE_DONE = 0,
   TENURE_NOT_PRIMARY = 1,  // Nothing has happened. Ask the shard's primary.
-  TENURE_BUSY = 2,         // Nothing has happened. The shard has too many open calls.
-  TENURE_UNKNOWN = 3       // The write may have taken effect, or may yet.
+  TENURE_BUSY = 2,    // Nothing has happened. Too many calls are open, or this one has waited long.
+  TENURE_UNKNOWN = 3  // The write may have taken effect, or may yet.
 };
 
 enum tenure_action_kind {
@@ -99,7 +102,7 @@ struct tenure_action {
 // It never returns NULL: tenure_replica_next reports errors. That function's first call begins a
 // new run of the daemon, which ends any earlier one on this server.
 struct tenure_replica* tenure_replica_open(const struct tenure_replica_options* options);
-// Once for each copy on the disk, before any other call.
+// Once for each copy on the disk, before any other call. A copy of another pod ends the replica.
 void tenure_replica_load(struct tenure_replica* replica, uint32_t shard,
                          const struct tenure_stamp* stamp);
 // Has the shards fail over at once, and frees the replica. It waits for up to the ttl, or a second.
@@ -109,9 +112,10 @@ void tenure_replica_close(struct tenure_replica* replica);
 int tenure_replica_fd(const struct tenure_replica* replica);
 
 // Returns 1 with an action, 0 if there is none now, or -1 if the replica has ended for good, as
-// when a newer run has begun. It also tells the pod that the daemon is well, so call it from the
-// loop that serves the data. However much there is to do, it returns 0 after a few batches of
-// actions, so that you can read your sockets. The descriptor then stays readable.
+// when a newer run has begun, or its server has been replaced. It also tells the pod that the
+// daemon is well, so call it from the loop that serves the data. However much there is to do, it
+// returns 0 after a few batches of actions, so that you can read your sockets. The descriptor then
+// stays readable.
 int tenure_replica_next(struct tenure_replica* replica, struct tenure_action* action);
 
 // Why the replica has ended, or why it has no link with its own process now. NULL if all is well.
@@ -122,6 +126,13 @@ void tenure_replica_write(struct tenure_replica* replica, uint64_t call, uint32_
                           const void* data, size_t size);
 void tenure_replica_read(struct tenure_replica* replica, uint64_t call, uint32_t shard,
                          const void* query, size_t size);
+// Likewise, but the answer is TENURE_NOT_PRIMARY unless the shard was `born` in that epoch. Use
+// these if numbers of deleted shards are used again: a server that is cut off may not know of a
+// deletion.
+void tenure_replica_write_born(struct tenure_replica* replica, uint64_t call, uint32_t shard,
+                               uint64_t born, const void* data, size_t size);
+void tenure_replica_read_born(struct tenure_replica* replica, uint64_t call, uint32_t shard,
+                              uint64_t born, const void* query, size_t size);
 
 // You must be sure who sent it. Returns NULL, or else a text for the log that lasts until the next
 // call of this function.
