@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from threading import Event
 
 import c_link
+import grpc
 import pytest
 import tenure
 from local_pod import SLOW_TO_SUSPECT, eventually
@@ -125,6 +126,26 @@ def test_a_token_that_no_server_takes_yet_does_not_stop_a_daemon(rig):
         rig.file.write_text(NEW_TOKEN)
         eventually(lambda: fingerprint(NEW_TOKEN) in doctor(rig.pod), "it has been tried")
     assert rig.is_served_in_the_same_run()
+
+
+def test_a_clients_calls_take_the_token_that_its_file_has_now(make_pod, tmp_path):
+    pod = make_pod(servers=3, racks=3, replicas=3, **SLOW_TO_SUSPECT)
+    (file := tmp_path / "token").write_text(pod.json["write_token"])
+    address = pod.json["servers"][1]["grpc"]
+    with tenure.Client([address], token_file=file, learn_servers=False) as client:
+
+        def is_denied():
+            try:
+                client.propose(client.coming_epoch(), {0: tenure.Value(1, 0)})
+            except tenure.Error as error:
+                return error.code == grpc.StatusCode.PERMISSION_DENIED
+            return False
+
+        assert not is_denied()
+        file.write_text(pod.json["read_token"])
+        eventually(is_denied, "its proposals carry the token that may only read")
+        file.write_text(pod.json["write_token"])
+        eventually(lambda: not is_denied(), "they carry the first token again")
 
 
 @pytest.mark.parametrize("text", ["", "two tokens", "t\u00f6ken"])

@@ -88,7 +88,7 @@ class Servers:
 
     def visit(self, address: str) -> Stay:
         """A way to call a server that has answered, without moving there."""
-        return Stay(self._channels[address], self.metadata)
+        return Stay(self._channels[address], lambda: self.metadata)
 
     def all_reject(self) -> bool:
         """Whether each has turned a ping away, and none has ever taken one."""

@@ -1,7 +1,7 @@
 """The calls that are open at one server."""
 
 import threading
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from typing import Any
 
@@ -26,7 +26,8 @@ def as_limit(timeout: float | None) -> float | None:
 class Stay:
     """The time that a client spends with one server. Its end cancels the calls that are there."""
 
-    def __init__(self, channel: grpc.Channel, metadata: Sequence[tuple[str, str]]) -> None:
+    def __init__(self, channel: grpc.Channel, metadata: Callable[[], Sequence[tuple[str, str]]]) -> None:
+        """`metadata` is asked at each call, since the token may change."""
         self.over = threading.Event()
         self._stirred = threading.Event()  # By a call, or by its end.
         self.left_alive: str | None = None  # The server, if it ended because another was preferred.
@@ -40,6 +41,7 @@ class Stay:
     def call(self, name: str, request: Any, response: Any, timeout: float | None) -> Iterator[Any]:
         """Starts a call, and yields its future; or for Watch, its stream."""
         route = (f"/tenure.v1.Tenure/{name}", type(request).SerializeToString, response.FromString)
+        metadata = self._metadata()
         with self._lock:
             if self.over.is_set():
                 raise grpc.FutureCancelledError()
@@ -47,7 +49,7 @@ class Stay:
                 start = self._channel.unary_stream(*route)
             else:
                 start = self._channel.unary_unary(*route).future
-            call = start(request, timeout=as_limit(timeout), metadata=self._metadata)
+            call = start(request, timeout=as_limit(timeout), metadata=metadata)
             self._calls.add(call)
         self._stirred.set()
         try:
