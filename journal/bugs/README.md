@@ -1,12 +1,21 @@
 # Bugs
 
-## Found or mended for 0.6.0
+## Found or mended for 0.7.0
 
-- [replacement-erases-a-dropped-copy](replacement-erases-a-dropped-copy.md)
-- [reset-that-was-made-reports-a-conflict](reset-that-was-made-reports-a-conflict.md)
+- [blind-cells-say-nothing-of-the-maps-log](blind-cells-say-nothing-of-the-maps-log.md)
 - [four-seeds-that-nobody-had-traced](four-seeds-that-nobody-had-traced.md)
 - [leader-cut-from-the-only-other-cell-condemns-it](leader-cut-from-the-only-other-cell-condemns-it.md)
-- [blind-cells-say-nothing-of-the-maps-log](blind-cells-say-nothing-of-the-maps-log.md)
+- [python-client-keeps-the-old-token-of-its-file](python-client-keeps-the-old-token-of-its-file.md)
+- [repeated-upgrade-fails-while-the-pod-switches](repeated-upgrade-fails-while-the-pod-switches.md)
+- [replacement-erases-a-dropped-copy](replacement-erases-a-dropped-copy.md)
+- [replica-next-never-returns-0](replica-next-never-returns-0.md)
+- [reset-that-was-made-reports-a-conflict](reset-that-was-made-reports-a-conflict.md)
+- [stopped-pod-opens-in-no-release-with-another-protocol](stopped-pod-opens-in-no-release-with-another-protocol.md)
+- [test-of-strangers-assumes-a-slow-machine](test-of-strangers-assumes-a-slow-machine.md)
+- [upgrade-waits-for-a-switch-that-was-taken-back](upgrade-waits-for-a-switch-that-was-taken-back.md)
+
+## Found or mended for 0.6.0
+
 - [interim-slow-after-heal](interim-slow-after-heal.md)
 - [two-members-resign-to-each-other](two-members-resign-to-each-other.md)
 - [shrink-ends-a-doubt-and-loses-writes](shrink-ends-a-doubt-and-loses-writes.md)

@@ -54,6 +54,7 @@ class Census {
     count(fmt::format("view by rule {}", view.rule));
     count("view with runs", !view.runs.empty());
     count("view with pins", !view.pins.empty());
+    count("view with an excusal", view.excusal.has_value());
     count("view that keeps primaries", view.keeps_primaries);
     count("view that leaves vacancies", !view.fills_vacancies);
   }
@@ -75,6 +76,13 @@ class Census {
     count("forced sets of primaries", !sets.of_primaries.empty());
     count("forced sets of operators", !sets.of_operators.empty());
     count("forced sets that lose a copy", !sets.losing.empty());
+  }
+  void count_parts(const HandOver& hand_over) {
+    count("hand-over with resignations", !hand_over.resigned.empty());
+  }
+  void count_parts(const OperatorSets& sets) {
+    count("shrinks", !sets.shrinks.empty());
+    count("resets", !sets.resets.empty());
   }
   void count_parts(const Evictions& evictions) {
     count("evictions from sets", evictions.kind == Evictions::Kind::kLeave);

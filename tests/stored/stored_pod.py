@@ -51,6 +51,7 @@ class StoredPod:
         self.programs, self.dir = programs, directory
         self.daemons = {}  # By machine and name.
         self._stubs = {}
+        self.needs_word = False  # Its next start takes it on from a release that could switch.
 
     def tenure(self, *words, check=True):
         command = [self.programs / "tenure", *map(str, words)]
@@ -88,6 +89,11 @@ class StoredPod:
         else:
             for machine in self.machines():
                 self.start_machine(machine)
+            if self.needs_word:
+                config = self.machines()[0] / "server.toml"
+                command = [self.programs / "tenure-server", "--config", config, "--upgrade"]
+                eventually(lambda: subprocess.call(command) == 0, "its folder in RAM is there")
+                self.needs_word = False
         self._stubs.clear()
         self.json = json.loads((self.dir / "pod.json").read_text())
         admin = self.dir / "admin.token"
@@ -161,6 +167,10 @@ class StoredPod:
         """Each shard's servers, and the version of its set, which is 0 for a list."""
         reply = self.call("GetCandidates", pb.GetCandidatesRequest(shards=range(shards)))
         return [[list(one.servers), one.version] for one in reply.candidates]
+
+    def homes(self, shards):
+        reply = self.call("GetCandidates", pb.GetCandidatesRequest(shards=range(shards)))
+        return [list(one.homes) for one in reply.candidates]
 
     def standings(self):
         return [pb.Standing.Name(server.standing) for server in self.status().servers]

@@ -1,4 +1,4 @@
-"""A pod with storage daemons, whose logs have every kind of record that 0.5.0 writes."""
+"""Pods with storage daemons, whose logs have the kinds of record that 0.5.0 and 0.6.0 write."""
 
 import os
 import signal
@@ -12,7 +12,7 @@ from stored_pod import check_epochs, keep_ram, recorded, without
 
 LIST_RECORDS = Path(os.environ["TENURE_BUILD"], "tests/stored/list-records")
 OLDER_CASES = {3, 5, 11}  # Of docs/formats.md. The pods of earlier releases have those.
-KINDS = {
+KINDS_OF_FORMAT_4 = {
     *(f"case {case}" for case in range(20) if case not in OLDER_CASES),
     "checkpoint",
     "members",
@@ -44,12 +44,30 @@ KINDS = {
     "evictions from sets",
     "evictions that raise versions",
 }
+# Format 5 has other records for sets. Only the pod of 0.5.0 has a seal with renewals.
+KINDS_OF_FORMAT_5 = KINDS_OF_FORMAT_4 - {
+    *(f"case {case}" for case in (4, 9, 17)),
+    *(kind for kind in KINDS_OF_FORMAT_4 if kind.startswith("forced sets")),
+    "seal with renewals",
+    "view by rule 4",
+    "lists that overrule",
+    "evictions that raise versions",
+} | {
+    *(f"case {case}" for case in (20, 21, 23)),
+    "view by rule 5",
+    "view with an excusal",
+    "hand-over with resignations",
+    "shrinks",
+    "resets",
+}
+KINDS = {"0.5.0": KINDS_OF_FORMAT_4, "0.6.0": KINDS_OF_FORMAT_5}
+pytestmark = pytest.mark.parametrize("release", KINDS)
 
 
-def test_its_backup_has_every_kind_of_record(unpack):
-    backup = unpack("0.5.0-daemons") / "full.backup"
+def test_its_backup_has_every_kind_of_record(release, unpack):
+    backup = unpack(f"{release}-daemons") / "full.backup"
     listed = subprocess.run([LIST_RECORDS, backup], capture_output=True, text=True, check=True)
-    assert {line.split(":")[0] for line in listed.stdout.splitlines()} == KINDS
+    assert {line.split(":")[0] for line in listed.stdout.splitlines()} == KINDS[release]
 
 
 def check_answers(pod, record):
@@ -60,6 +78,8 @@ def check_answers(pod, record):
     check_epochs(pod, record)
     assert pod.standings() == record["standings"]
     assert pod.renewals(record["history"][-1][0]) == record["renewals"] != []
+    if "all_homes" in record:
+        assert pod.homes(record["shards"]) == record["all_homes"]
     for request, outcome in record["creations"]:
         assert pod.creation(pb.CreateShardRequest(**request)) == outcome
     for request in record["refused"]:
@@ -93,8 +113,8 @@ def check_claims(pod, claims):
 
 
 @pytest.mark.parametrize("rebooted", [False, True], ids=["stopped", "rebooted"])
-def test_the_pod_gives_every_answer_that_it_gave(rebooted, unpack, pod_in):
-    top = unpack("0.5.0-daemons")
+def test_the_pod_gives_every_answer_that_it_gave(release, rebooted, unpack, pod_in):
+    top = unpack(f"{release}-daemons")
     if not rebooted:
         keep_ram(top)
     pod, record = pod_in(top / "pod"), recorded(top, "pod")
@@ -108,8 +128,8 @@ def test_the_pod_gives_every_answer_that_it_gave(rebooted, unpack, pod_in):
 
 
 @pytest.mark.parametrize("backup", ["early.backup", "full.backup"])
-def test_a_backup_restores_every_answer(backup, unpack, pod_in):
-    top = unpack("0.5.0-daemons")
+def test_a_backup_restores_every_answer(release, backup, unpack, pod_in):
+    top = unpack(f"{release}-daemons")
     pod, record = pod_in(top / "again"), recorded(top, backup)
     pod.cli("restore", top / backup, "--after-epoch", 0)
     pod.start()

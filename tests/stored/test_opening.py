@@ -5,7 +5,7 @@ import tenure_pb2 as pb
 from local_pod import eventually
 from stored_pod import check_epochs, keep_ram, recorded, without
 
-RELEASES = ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"]
+RELEASES = ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"]
 SERVING, LEAVING, REMOVED = "STANDING_SERVING", "STANDING_LEAVING", "STANDING_REMOVED"
 
 
@@ -32,6 +32,8 @@ def check_candidates(pod, record):
     for shard, one in enumerate(found.candidates):
         if shard in record.get("homes", {}):
             assert one.homes == record["homes"][shard]
+        elif "all_homes" in record and not (leaving | removed) & {*record["all_homes"][shard]}:
+            assert one.homes == record["all_homes"][shard]
         elif one.version == 0:
             assert one.homes == one.servers
         else:
@@ -51,6 +53,10 @@ def check_standings(pod, record):
     if LEAVING in pod.standings():
         # No server goes while a recovery, even of an earlier release, leaves a set in doubt.
         pod.cli("resume", "--confirm", "--force")
+    if "all_homes" in record:
+        # From 0.6.0 on a removal waits for new copies, and these pods have no daemon to fill them.
+        for id in (id for id, standing in enumerate(pod.standings()) if standing == LEAVING):
+            pod.cli("server", "remove", id, "--force")
     eventually(lambda: pod.standings() == wanted, f"the standings are {wanted}")
 
 
@@ -129,10 +135,11 @@ def test_a_stored_pod_gives_every_answer_that_it_gave(release, kind, rebooted, u
     if not rebooted:
         keep_ram(top)
     pod, record = pod_in(top / "pod"), recorded(top, "pod")
+    pod.needs_word = release >= "0.6.0"
     check_pod(pod, record)
 
     # A change rewrites the map, and a second start reads what this release has written.
-    may_have_daemons = release != "0.5.0" and (release, kind) != ("0.1.0", "init")
+    may_have_daemons = release < "0.5.0" and (release, kind) != ("0.1.0", "init")
     pod.cli("shards", "5=2,0")
     # Homes change no set that a storage daemon may have used.
     if not (may_have_daemons and record["candidates"][5][0]):

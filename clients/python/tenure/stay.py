@@ -26,7 +26,9 @@ def as_limit(timeout: float | None) -> float | None:
 class Stay:
     """The time that a client spends with one server. Its end cancels the calls that are there."""
 
-    def __init__(self, channel: grpc.Channel, metadata: Callable[[], Sequence[tuple[str, str]]]) -> None:
+    def __init__(
+        self, channel: grpc.Channel, metadata: Callable[[], Sequence[tuple[str, str]]]
+    ) -> None:
         """`metadata` is asked at each call, since the token may change."""
         self.over = threading.Event()
         self._stirred = threading.Event()  # By a call, or by its end.
