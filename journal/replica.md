@@ -209,7 +209,7 @@ The simulator had hidden it, since its faults spared any disk that was alone wit
 | **Each copy notes whether its last write has reached `min_copies`, and reads wait otherwise** | Chosen. The primary says so in the message that already lets copies forget their writes, and tells idle copies in the slow rounds. A restart forgets it |
 
 A successor cannot tell an acknowledged write from a lone one if the primary died within a tick of it, so no rule gives both reads on every last copy and reads that never go back.
-The block device has always promised the first, and says so with `reads_lone_writes`.
+The block device had promised the first, and for a while kept it with an option of the library. [That option is gone](bugs/block-device-reads-a-lone-write.md), since an answer that goes back is worse than a wait.
 
 ### A drained server with the only trusted copy
 

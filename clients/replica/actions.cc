@@ -50,12 +50,17 @@ void Actions::add(const Job& job) {
   add({.kind = static_cast<tenure_action_kind>(TENURE_DO_WRITE + static_cast<int>(job.kind)),
        .shard = job.shard,
        .piece = job.piece,
-       .id = job.id.value,
+       .id = ++last_job_,
        .has_stamp = job.stamp.has_value(),
        .stamp = {stamp.token.value, stored_version(stamp), stamp.last_write.token.value,
                  stamp.last_write.count}},
       job.data);
-  data_of_jobs_[job.id] = job.data;
+  open_jobs_[last_job_] = {job.id, job.data};
+}
+
+std::optional<JobId> Actions::close_job(uint64_t id) {
+  const auto job = open_jobs_.extract(id);
+  return job ? std::optional(job.mapped().first) : std::nullopt;
 }
 
 tenure_action Actions::pop() {

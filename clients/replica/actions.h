@@ -18,7 +18,8 @@ class Actions {
   void add_log(std::string text, uint32_t shard = 0);
   void add_note(const tenure_event& event);
   tenure_action pop();
-  void forget(JobId job) { data_of_jobs_.erase(job); }
+  // Takes the id of an action. Empty if that is no open job.
+  std::optional<JobId> close_job(uint64_t id);
 
  private:
   struct Queued {
@@ -34,7 +35,10 @@ class Actions {
 
   std::deque<Queued> queue_;
   Queued last_{};
-  absl::flat_hash_map<JobId, Data> data_of_jobs_;
+  // The core uses a job's id again, and the user's ids are all different. So a job that is finished
+  // twice never passes for a later one, which may not be synced.
+  uint64_t last_job_ = 0;
+  absl::flat_hash_map<uint64_t, std::pair<JobId, Data>> open_jobs_;
 };
 
 // The `data` of a TENURE_DO_SEND is a list of the header and each piece of data.

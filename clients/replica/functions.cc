@@ -82,5 +82,5 @@ const char* tenure_replica_receive(tenure_replica* self, uint32_t from, const vo
 
 void tenure_replica_finish(tenure_replica* self, uint64_t job, const void* result, size_t size,
                            bool is_last) {
-  self->finish(replica::JobId(job), copy_of(result, size), is_last);
+  self->finish(job, copy_of(result, size), is_last);
 }

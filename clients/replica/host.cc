@@ -1,11 +1,11 @@
 #include "host.h"
 
+#include <fmt/core.h>
 #include <sys/epoll.h>
 
 #include <array>
 #include <random>
 
-#include "base/check.h"
 #include "base/huge_pages.h"
 
 namespace tenure::replica {
@@ -19,6 +19,7 @@ constexpr auto kMostBetweenHearings = 1ms;
 constexpr size_t kMostEventsInStep = 4096;
 // Enough for a user who finishes jobs at once to get a call's answer in the same turn.
 constexpr int kMostStepsInTurn = 4;
+constexpr int kMostActionsInTurn = 4096;
 
 uint64_t random_number() {
   std::random_device device;
@@ -32,7 +33,6 @@ Options core_options(const tenure_replica_options& given) {
   if (given.patience_ms != 0) options.patience = std::chrono::milliseconds(given.patience_ms);
   if (given.most_fills != 0) options.most_fills = given.most_fills;
   options.waits_for_every_disk = given.waits_for_every_disk;
-  options.reads_lone_writes = given.reads_lone_writes;
   if (given.serves != nullptr) {
     options.serves = [serves = given.serves, context = given.context](uint32_t shard, Epoch born) {
       return serves(context, shard, born.value);
@@ -94,16 +94,19 @@ void Host::end_unless(const Result<>& may_go_on) {
   poller_.set_timer({});
 }
 
-void Host::finish(JobId job, Data result, bool is_last) {
-  core().finish(job, std::move(result), is_last);
-  actions_.forget(job);
+void Host::finish(uint64_t job, Data result, bool is_last) {
+  if (const std::optional<JobId> id = actions_.close_job(job))
+    return core().finish(*id, std::move(result), is_last);
+  actions_.add_log(fmt::format(
+      "tenure_replica_finish was given {}, which is no open job. Finish each job once, by its `id`",
+      job));
 }
 
 // A user who comes with an input has most likely not been woken by the pod. If the pod has news
 // too, the descriptor stays readable, and the user comes again without one.
 //
-// A turn lasts until this returns 0. Only then does the user read its sockets, so a turn has few
-// steps, and ends with a tick. Otherwise reports that lie unread would count as silence.
+// A turn lasts until this returns 0. Only then does the user read its sockets, so a turn is
+// short, and ends with a tick. Otherwise reports that lie unread would count as silence.
 int Host::next(tenure_action& action) {
   while (!has_ended_) {
     const Clock::time_point now = Clock::now();
@@ -111,19 +114,20 @@ int Host::next(tenure_action& action) {
         (std::exchange(is_at_rest_, false) && !has_input_))
       hear_pod(now);
     if (has_ended_) break;
-    if (actions_left_ == 0) {
-      const bool has_work = has_input_ || !actions_.empty() || now >= tick_due_;
-      if (!has_work || steps_left_ == 0) {
-        // A new time wakes also a user who waits for edges.
-        poller_.set_timer(has_work ? now : tick_due_);
-        is_at_rest_ = true;
-        steps_left_.reset();
-        return 0;
-      }
-      take_step(now);
+    const bool has_work = has_input_ || !actions_.empty() || now >= tick_due_;
+    const bool is_turn_over = turn_.actions == kMostActionsInTurn ||
+                              (actions_left_ == 0 && turn_.steps >= kMostStepsInTurn);
+    if (!has_work || is_turn_over) {
+      // A new time wakes also a user who waits for edges.
+      poller_.set_timer(has_work ? now : tick_due_);
+      is_at_rest_ = true;
+      turn_ = {};
+      return 0;
     }
+    if (actions_left_ == 0) take_step(now);
     if (actions_left_ == 0) continue;
     --actions_left_;
+    ++turn_.actions;
     action = actions_.pop();
     return 1;
   }
@@ -172,7 +176,7 @@ void Host::take_step(Clock::time_point now) {
   actions_.add(output);
   actions_left_ = actions_.size();
   const bool had_tick = std::exchange(step_has_tick_, now >= due);
-  steps_left_ = had_tick ? 0 : steps_left_.value_or(kMostStepsInTurn) - 1;
+  turn_.steps = had_tick ? kMostStepsInTurn : turn_.steps + 1;
   has_input_ = step_has_tick_;
   tick_due_ = due;
   core_.begin_step(Instant(now.time_since_epoch()));
@@ -183,7 +187,7 @@ void Host::ask(const StreamRequest& request) {
     tenure_set set{.version = change.version,
                    .lost_through = change.lost_through.value,
                    .count = static_cast<uint32_t>(change.members.size())};
-    TENURE_CHECK(set.count <= TENURE_MAX_SERVERS);
+    static_assert(kMostMembers == TENURE_MAX_SERVERS);
     std::ranges::transform(change.members, set.servers, &ServerId::value);
     link_.change_set(change.shard, change.token.value, set);
   }

@@ -23,7 +23,7 @@ class Host {
     return core_;
   }
   void load(uint32_t shard, const Stamp& stamp) { end_unless(core().load(shard, stamp)); }
-  void finish(JobId job, Data result, bool is_last);
+  void finish(uint64_t job, Data result, bool is_last);
   int next(tenure_action& action);
   void leave() { link_.leave(); }
 
@@ -48,8 +48,11 @@ class Host {
   bool is_at_rest_ = true;  // The last call of `next` had no action.
   bool has_ended_ = false;
   bool step_has_tick_ = false;
-  std::optional<int> steps_left_;  // In this turn, once it has had one.
-  size_t actions_left_ = 0;        // Of the last step. What the pod adds meanwhile is the next's.
+  struct Turn {
+    int steps = 0;
+    int actions = 0;
+  } turn_;
+  size_t actions_left_ = 0;  // Of the last step. What the pod adds meanwhile is the next's.
   serve::Clock::time_point tick_due_;
   serve::Clock::time_point heard_at_;
   std::string error_;  // Why it has ended, unless its link has.

@@ -8,6 +8,7 @@
 #include <tenure/replica.h>
 
 #include <algorithm>
+#include <csignal>
 #include <functional>
 #include <unordered_map>
 
@@ -103,8 +104,7 @@ class Daemon {
         .serves = [](void* self, uint32_t shard,
                      uint64_t born) { return static_cast<Daemon*>(self)->serves(shard, born); },
         .context = this,
-        .waits_for_every_disk = true,
-        .reads_lone_writes = true};
+        .waits_for_every_disk = true};
     return tenure_replica_open(&options);
   }
 
@@ -206,6 +206,7 @@ class Daemon {
 
 int main(int argc, char** argv) try {
   if (argc != 4) throw std::runtime_error("usage: block-daemon CONFIG SERVER FOLDER");
+  std::signal(SIGXFSZ, SIG_IGN);  // A limit on the size of files is only a lack of room.
   const auto config = block::Config::read(argv[1]);
   const uint32_t server = std::stoul(argv[2]);
   if (server >= std::min(config.daemons.size(), config.pod.servers.size())) {

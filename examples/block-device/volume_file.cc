@@ -13,6 +13,9 @@ namespace {
 
 constexpr off_t kDataStart = 4096;  // The label lies before it.
 
+// The disk is sound, but it is full, a quota is used up, or the file would be too large for it.
+bool is_lack_of_room(int error) { return error == ENOSPC || error == EDQUOT || error == EFBIG; }
+
 }  // namespace
 
 std::optional<VolumeFile> VolumeFile::open(const std::filesystem::path& path) {
@@ -29,7 +32,7 @@ std::optional<VolumeFile> VolumeFile::open(const std::filesystem::path& path) {
 
 VolumeFile VolumeFile::create(const std::filesystem::path& path, uint64_t bytes) {
   VolumeFile file(path, ::open(path.c_str(), O_RDWR | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
-  file.check(file.file_ >= 0 || errno == ENOSPC);
+  file.check(file.file_ >= 0 || is_lack_of_room(errno));
   file.make_room(bytes);
   return file;
 }
@@ -53,7 +56,7 @@ uint64_t VolumeFile::bytes() const {
 void VolumeFile::make_room(uint64_t bytes) {
   const off_t size = file_ < 0 ? 0 : lseek(file_, 0, SEEK_END);
   errno = file_ < 0 ? ENOSPC : posix_fallocate(file_, 0, kDataStart + bytes);
-  if (errno != ENOSPC) return check(errno == 0);
+  if (!is_lack_of_room(errno)) return check(errno == 0);
   check(file_ < 0 || ftruncate(file_, size) == 0);  // It may have taken all the room that was left.
   throw std::runtime_error("the disk has no room for " + path_.string());
 }

@@ -6,6 +6,6 @@
 
 **Cause.** The function returned 0 only if the next tick was not yet due. Once a tick took longer than its 10 ms, the next was always due. The user never got back to its sockets, so the reports that would have ended the waits lay unread, and each tick counted them as silence.
 
-**Fix.** A turn, which lasts until the function returns 0, has at most four steps, and ends with a tick. The pod's events that arrive during a turn wait for the next step. If work is left, the timer is set anew, so the descriptor wakes a user who waits for levels or for edges.
+**Fix.** A turn, which lasts until the function returns 0, has at most four steps and 4,096 actions, and ends with a tick. The pod's events that arrive during a turn wait for the next step. If work is left, the timer is set anew, so the descriptor wakes a user who waits for levels or for edges.
 
 **Test.** `test_next_returns_0_though_every_answer_brings_more_work` in `tests/clients/test_replica_calls.py`. It counts actions, and uses no clock.

@@ -134,8 +134,7 @@ void let_erase(Context& context, const Shard& shard, const Call& call) {
 bool would_show_lone_write(const Context& context, const Shard& shard) {
   const Set& set = shard.tenure.set;
   return set.members.size() < copies_needed(context, set) && !shard.copy.is_last_write_safe &&
-         shard.copy.stamp.last_write.count > 0 && !context.options.reads_lone_writes &&
-         !planted(Bug::kReadsShowLoneWrite);
+         shard.copy.stamp.last_write.count > 0 && !planted(Bug::kReadsShowLoneWrite);
 }
 
 void answer_reads(Context& context, Shard& shard, const Confirmed& all) {

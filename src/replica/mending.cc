@@ -64,8 +64,11 @@ Servers wanted_members(Context& context, const Tenure& tenure) {
   // The pod may allow a set only one member more than it has homes, so others make room for these.
   const bool adds_copies = wanted.size() > members;
   const auto may_go = [&](ServerId id) { return id != context.self && !has(homes, id); };
-  while (adds_copies && wanted.size() > homes.size() + 1 && std::ranges::any_of(wanted, may_go))
+  const size_t most = std::min(homes.size() + 1, kMostMembers);
+  while (adds_copies && wanted.size() > most && std::ranges::any_of(wanted, may_go))
     wanted.erase(std::ranges::find_if(wanted, may_go));
+  // The homes alone fill the set, so the primary's own copy must go too.
+  if (wanted.size() > kMostMembers) return homes;
   return wanted;
 }
 

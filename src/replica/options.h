@@ -33,12 +33,6 @@ struct Options {
   // disks are put back from snapshots, and a wait is better than a loss.
   bool waits_for_every_disk = false;
 
-  // While a set has fewer than `min_copies` members, a read waits unless the shard's last write is
-  // known to have reached that many. With this it is answered all the same, so reads go on whenever
-  // one copy lives. It is off because what a read has shown then goes back if that copy's disk is
-  // lost and given up (journal/replica.md). Turn it on if that is better than a wait.
-  bool reads_lone_writes = false;
-
   // Whether this server may be the primary of that shard. Empty: it may be that of any.
   std::function<bool(uint32_t shard, Epoch born)> serves;
 

@@ -14,6 +14,8 @@ namespace tenure::replica {
 
 using Servers = absl::InlinedVector<ServerId, 4>;
 
+inline constexpr size_t kMostMembers = 16;  // The pod allows no larger set, and no more homes.
+
 inline bool has(const Servers& servers, ServerId server) {
   return std::ranges::find(servers, server) != servers.end();
 }

@@ -147,6 +147,9 @@ void advance(Context& context, Shard& shard) {
       mend_set(context, shard);
       if (tenure.followers.size() < followers) advance_calls(context, shard);
     }
+    // One more death leaves a last copy, which answers reads only if it has heard this.
+    if (tenure.set.members.size() == context.options.min_copies && !has_begun_calls(tenure))
+      tell_settled(context, shard, /*is_slow_round=*/false);
   }
   if (tenure.is_releasing && may_release(context, tenure)) {
     context.output.stream.releases.push_back({shard.id, tenure.token});

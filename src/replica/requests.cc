@@ -1,5 +1,6 @@
 #include "replica/requests.h"
 
+#include "base/check.h"
 #include "replica/calls.h"
 #include "replica/followers.h"
 
@@ -41,12 +42,17 @@ void ask_for_change(Context& context, Shard& shard) {
   tenure.asked_at = context.now;
   tenure.asked_version = tenure.set.version;
   context.watch(shard);
+  const Servers members = asked_for(tenure);
+  TENURE_CHECK(members.size() <= kMostMembers);
   if (tenure.source == Tenure::Source::kClaim) {
-    if (const Servers members = asked_for(tenure); has(members, context.self))
-      context.output.interim_calls.push_back({shard.id, tenure.token, tenure.set, members});
+    if (has(members, context.self))
+      return context.output.interim_calls.push_back({shard.id, tenure.token, tenure.set, members});
+    // It now steps down, and one of these must claim the shard even if no client calls for it.
+    const Ask hint{.kind = Ask::Kind::kLookUp, .shard = shard.id, .stamp = {tenure.token}};
+    for (const ServerId member : members) context.peers.send(member, hint, {});
   } else if (tenure.source == Tenure::Source::kStream) {
     context.output.stream.changes.push_back(
-        {shard.id, tenure.token, tenure.set.version, asked_for(tenure), tenure.set.lost_through});
+        {shard.id, tenure.token, tenure.set.version, members, tenure.set.lost_through});
   }
 }
 

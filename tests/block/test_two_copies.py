@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from local_pod import eventually
-from rig import BLOCK, TIMEOUT_MS, Disk, Register, number_in
+from rig import BLOCK, TIMEOUT_MS, Disk, Register, block_of, number_in
 from test_one_volume import LACKS_COPIES
 
 HOMES = [1, 2, 3]
@@ -31,26 +31,62 @@ def numbers_on_disk(rig):
     return [number_in(rig.contents(server, VOLUME)[:BLOCK]) for server in HOMES]
 
 
-@pytest.mark.parametrize("how", ["kill", "pause"])
-def test_a_write_waits_for_a_second_copy_while_reads_go_on(rig, background, how):
-    register = Register(rig, VOLUME)
+def stop(rig, server, how):
+    rig.freeze(server) if how == "pause" else rig.daemons[server].kill()
+
+
+def bring_back(rig, server, how):
+    rig.daemons[server].start() if how == "kill" else rig.daemons[server].resume()
+
+
+def leave_two_copies(rig, register, how):
     register.write()
     last = eventually(lambda: {rig.primary(VOLUME)} - {-1}, "there is a primary").pop()
     first, second = (server for server in HOMES if server != last)
-    getattr(rig.daemons[first], how)()
+    stop(rig, first, how)
     register.write()
+    return last, first, second
 
-    rig.freeze(second) if how == "pause" else rig.daemons[second].kill()
+
+@pytest.mark.parametrize("how", ["kill", "pause"])
+def test_a_write_waits_for_a_second_copy_while_reads_go_on(rig, background, how):
+    register = Register(rig, VOLUME)
+    last, first, second = leave_two_copies(rig, register, how)
+    stop(rig, second, how)
+    register.check()
+    assert rig.candidates(VOLUME) == [last]
     write = background.submit(register.write)
-    eventually(lambda: write.done() or rig.candidates(VOLUME) == [last], "one copy is left")
     time.sleep(FAILOVER_S)
     assert not write.done()
     eventually(lambda: LACKS_COPIES in rig.log(), "it says why")
-    assert Disk(rig.other_uris[VOLUME]).read() >= register.acknowledged
+    register.check()
 
-    rig.daemons[first].start() if how == "kill" else rig.daemons[first].resume()
+    bring_back(rig, first, how)
     write.result()
     assert numbers_on_disk(rig).count(register.acknowledged) == 2
+    register.check()
+
+
+@pytest.mark.parametrize("how", ["kill", "pause"])
+def test_no_read_shows_a_write_that_only_one_disk_has(rig, background, how):
+    register = Register(rig, VOLUME)
+    last, first, second = leave_two_copies(rig, register, how)
+    reader, lone = Disk(rig.other_uris[VOLUME]), register.acknowledged + 1
+    # The second copy is silent from the very write on, so the primary cannot drop it sooner.
+    rig.links[last, second].is_cut_by = block_of(lone)
+    write = background.submit(register.write)
+    eventually(lambda: lone in numbers_on_disk(rig), "one disk has the write")
+    stop(rig, second, how)
+    eventually(lambda: rig.candidates(VOLUME) == [last], "one copy is left")
+    read = background.submit(reader.read)
+    eventually(lambda: read.done() or "no writes and no reads" in rig.log(), "it says why")
+    time.sleep(FAILOVER_S)
+    assert numbers_on_disk(rig).count(lone) == 1
+    assert not write.done() and not read.done()
+
+    bring_back(rig, first, how)
+    write.result()
+    assert read.result() == lone and numbers_on_disk(rig).count(lone) == 2
     register.check()
 
 

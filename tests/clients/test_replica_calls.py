@@ -72,3 +72,36 @@ def test_next_returns_0_though_every_answer_brings_more_work(user):
                 answers += 1
                 user.use("write", 1, 0, b"x", 1)
         user.wait()
+
+
+@pytest.mark.parametrize("mistake", ["twice", "unknown"])
+def test_a_job_that_is_not_open_is_logged_and_finishes_no_other(user, mistake):
+    def next_job():
+        user.use("write", 1, 0, b"x", 1)
+        action = abi.Action()
+        while user.use("next", ctypes.byref(action)) == 0 or action.kind != abi.Do.WRITE:
+            assert action.kind != abi.Do.ANSWER
+        return action.id
+
+    first = next_job()
+    user.use("finish", first, b"", 0, True)
+    assert [action.kind for action in user.turn()] == [abi.Do.ANSWER]
+    second = next_job()
+    user.use("finish", first if mistake == "twice" else 1 << 31, b"", 0, True)
+    (said,) = [ctypes.string_at(action.data, action.size) for action in user.turn()]
+    assert b"is no open job" in said
+    user.use("finish", second, b"", 0, True)
+    assert [(action.kind, action.outcome) for action in user.turn()] == [(abi.Do.ANSWER, DONE)]
+
+
+def test_next_returns_0_in_the_midst_of_a_large_batch_and_loses_no_action(user):
+    calls = range(20_000)
+    for call in calls:
+        user.use("read", call, 1, b"", 0)
+    answered = []
+    while len(answered) < len(calls):
+        of_turn = [action.id for action in user.turn() if action.kind == abi.Do.ANSWER]
+        assert len(of_turn) <= 4096
+        answered += of_turn
+        user.wait()
+    assert answered == list(calls)

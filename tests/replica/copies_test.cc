@@ -105,6 +105,50 @@ TEST(ReplicaCopies, ASetGrowsToOnlyOneMoreThanItsHomes) {
   EXPECT_THAT(stage.members(), ElementsAre(kD, kA));
 }
 
+Servers all_servers_but(ServerId left_out) {
+  Servers servers;
+  for (ServerId server; server.value <= kMostMembers; ++server) {
+    if (server != left_out) servers.push_back(server);
+  }
+  return servers;
+}
+
+void give_it_the_most_homes(Stage& stage) {
+  const ServerId last(kMostMembers);
+  for (ServerId server(kD.value + 1); server <= last; ++server) stage.restart(server);
+  stage.set_homes(all_servers_but(last));
+  ASSERT_TRUE(stage.until([&] { return stage.members().size() == kMostMembers; }));
+  ASSERT_TRUE(stage.write(kA));
+}
+
+TEST(ReplicaCopies, OneOfTheMostHomesCanBeChanged) {
+  for (const ServerId former : {kC, kA}) {
+    Stage stage;
+    give_it_the_most_homes(stage);
+    stage.set_homes(all_servers_but(former));
+    ASSERT_TRUE(stage.until([&] { return stage.row().set.is_at_home(); }));
+    if (former == kA) {
+      ASSERT_TRUE(stage.until([&] { return stage[kA].resignations == 1; }));
+    }
+    stage.give_to(kB);
+    EXPECT_EQ(stage.read(kB), stage.acknowledged);
+    EXPECT_EQ(stage.copy(ServerId(kMostMembers)).lists[0], stage.acknowledged);
+  }
+}
+
+TEST(ReplicaCopies, SoCanThatOfAnInterimPrimary) {
+  Stage stage;
+  give_it_the_most_homes(stage);
+  stage.restart(kA);
+  stage.lose_primary();
+  stage.row().set.homes = all_servers_but(kB);
+  stage.pass(100ms);
+  stage.begin_read(kB);
+  ASSERT_TRUE(stage.until([&] { return stage.row().interim == kB; }));
+  stage.pass(60s);
+  EXPECT_TRUE(stage.row().set.is_at_home());
+}
+
 TEST(ReplicaCopies, ALeftOverCopyStaysWhileAMemberIsSilent) {
   Stage stage({kA, kB, kC});
   stage.write(kA);

@@ -140,17 +140,26 @@ TEST(ReplicaFailover, APrimaryAsksToDropADeadCopyOnlyOnceThePodHasHadItsTurn) {
 }
 
 TEST(ReplicaFailover, ADropThatThePodWillNotMakeWaitsOnlyWhileItWouldHelpNoCall) {
-  Stage stage({kA, kB, kC}, {.reads_lone_writes = true});
+  Stage stage;
+  stage.crash(kC);
   stage.begin_write(kA);
-  for (const ServerId server : {kB, kC}) {
-    stage.crash(server);
-    stage.tell(kA, Event::Kind::kDead, server);
-  }
+  stage.pass(5ms);  // B has it now, so a read may show it.
+  stage.crash(kB);
+  stage.shrink({kA, kB, kC});  // B then owes a stamp.
+  for (const ServerId server : {kB, kC}) stage.tell(kA, Event::Kind::kDead, server);
   stage.pass(50ms);
   EXPECT_EQ(stage.records, 0);
   const uint64_t read = stage.begin_read(kA);
   stage.pass(10ms);
   EXPECT_EQ(stage.outcome(read), Outcome::kDone);
+}
+
+TEST(ReplicaFailover, TheOtherOfTwoCopiesAnswersReadsThoughItsPrimaryDiesAsItAcknowledges) {
+  Stage stage({kA, kB});
+  for (int i = 0; i < 3; ++i) ASSERT_TRUE(stage.write(kA));
+  stage.crash(kA);
+  stage.give_to(kB);
+  EXPECT_EQ(stage.read(kB), stage.acknowledged);
 }
 
 TEST(ReplicaFailover, APrimaryWhoseDiskHangsLeavesTheSetAndResigns) {

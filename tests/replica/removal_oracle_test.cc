@@ -32,7 +32,7 @@ class RemovalOfALastGoodCopy : public testing::Test {
   const replica::Servers all_{leaver_, first_, second_};
   Harness harness_{calm_plan(1, 3, 3, 6)};
   std::vector<ReplicaOracle::Disk> disks_{3, ReplicaOracle::Disk(harness_.plan.shape.shards)};
-  ReplicaOracle oracle_{harness_, disks_, /*reads_lone_writes=*/false};
+  ReplicaOracle oracle_{harness_, disks_};
 };
 
 TEST_F(RemovalOfALastGoodCopy, IsExcusedIfTheSetStillHadBothLostDisks) {

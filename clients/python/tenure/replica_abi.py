@@ -38,7 +38,7 @@ class Options(c.Structure):
         ("tells_events", c.c_bool),
         ("serves", c.c_void_p),
         ("context", c.c_void_p),
-        *_fields(c.c_bool, "waits_for_every_disk reads_lone_writes"),
+        *_fields(c.c_bool, "waits_for_every_disk"),
     ]
 
 

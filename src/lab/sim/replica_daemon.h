@@ -19,7 +19,7 @@ struct ReplicaWorld {
   ReplicaPlan plan = replica_plan_of(pod.harness.plan);
   std::vector<ReplicaOracle::Disk> disks{pod.processes.size() + kMostRemovals,
                                          ReplicaOracle::Disk(pod.harness.plan.shape.shards)};
-  ReplicaOracle oracle{pod.harness, disks, plan.options.reads_lone_writes};
+  ReplicaOracle oracle{pod.harness, disks};
   std::vector<std::unique_ptr<ReplicaDaemon>> daemons;
   std::multiset<std::pair<ServerId, ServerId>> cuts;  // From and to.
   std::set<ServerId> awaited;  // The pod has let their removals wait for new copies.

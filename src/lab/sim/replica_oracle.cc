@@ -50,7 +50,7 @@ void ReplicaOracle::answer(const OpenCall& open, const WriteList& list,
   List& known = shard.lists[open.call.list];
   if (list.size() <= known.answered.size()) return;
   // That write may be from a time when the shard had fewer homes, and so needed fewer copies.
-  if (!reads_lone_writes_ && shard.bad_disks == 0 && shard.fewest_homes >= least &&
+  if (shard.bad_disks == 0 && shard.fewest_homes >= least &&
       static_cast<size_t>(std::ranges::count_if(disks_, holds)) < least) {
     return harness_.fail("data", "a read of shard {} showed a write on fewer than {} disks",
                          open.shard, least);

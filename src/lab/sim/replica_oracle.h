@@ -21,11 +21,8 @@ class ReplicaOracle {
     uint32_t bad_disks = 0;
   };
 
-  ReplicaOracle(Harness& harness, const std::vector<Disk>& disks, bool reads_lone_writes)
-      : harness_(harness),
-        disks_(disks),
-        reads_lone_writes_(reads_lone_writes),
-        shards_(harness.plan.shape.shards) {}
+  ReplicaOracle(Harness& harness, const std::vector<Disk>& disks)
+      : harness_(harness), disks_(disks), shards_(harness.plan.shape.shards) {}
 
   OpenCall begin(uint32_t shard, uint32_t list, bool is_write);
   // `keepers` and `homes` are as the pod told the server that answers, and `members` is the log's.
@@ -78,7 +75,6 @@ class ReplicaOracle {
 
   Harness& harness_;
   const std::vector<Disk>& disks_;
-  const bool reads_lone_writes_;
   std::vector<Shard> shards_;
   uint64_t last_write_ = 0;
   std::set<uint64_t> refused_;

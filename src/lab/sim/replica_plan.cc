@@ -69,7 +69,6 @@ ReplicaPlan replica_plan_of(const Plan& plan) {
   drawn.fills_in_pieces = rng.chance(0.5);
   drawn.loses_log = loses_log(plan.seed);
   if (rng.chance(0.4)) drawn.removals = rng.between(1, kMostRemovals);
-  drawn.options.reads_lone_writes = rng.chance(0.5);
   return drawn;
 }
 

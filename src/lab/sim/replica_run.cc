@@ -122,8 +122,7 @@ void ReplicaRun::await_service() {
     const auto holds_reads_up = [&](const auto& daemon) {
       return daemon->notice(shard).trouble == replica::Trouble::kLoneWrite;
     };
-    if (!takes_writes && !world_.plan.options.reads_lone_writes &&
-        std::ranges::any_of(world_.daemons, holds_reads_up)) {
+    if (!takes_writes && std::ranges::any_of(world_.daemons, holds_reads_up)) {
       harness_.count("excused: looks at shards whose last write may be on one copy");
       return {};
     }

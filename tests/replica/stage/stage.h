@@ -101,7 +101,7 @@ class Stage {
   void take(ServerId server, const InterimCall& call);
 
   Options options_;
-  std::array<Daemon, 4> daemons_;
+  std::array<Daemon, kMostMembers + 1> daemons_;  // Those beyond kD run once they are restarted.
   std::vector<Row> rows_;
   std::set<std::pair<ServerId, ServerId>> cuts_;
   std::map<uint64_t, Answer> answers_;

@@ -37,9 +37,6 @@ struct tenure_replica_options {
   // Once every member has restarted, even one blank disk makes a shard wait for an operator. That
   // also catches old snapshots beside a disk that is not mounted.
   bool waits_for_every_disk;
-  // With fewer than `min_copies` in sync, answer reads even if the last write may be on no other
-  // copy. What such a read has shown goes back if this copy's disk is then lost and given up.
-  bool reads_lone_writes;
 };
 
 // Store one for each shard, with every bit of it. A copy that has none, or one whose token is 0, is
@@ -114,7 +111,7 @@ int tenure_replica_fd(const struct tenure_replica* replica);
 // Returns 1 with an action, 0 if there is none now, or -1 if the replica has ended for good, as
 // when a newer run has begun, or its server has been replaced. It also tells the pod that the
 // daemon is well, so call it from the loop that serves the data. However much there is to do, it
-// returns 0 after a few batches of actions, so that you can read your sockets. The descriptor then
+// returns 0 after at most 4,096 actions, so that you can read your sockets. The descriptor then
 // stays readable.
 int tenure_replica_next(struct tenure_replica* replica, struct tenure_action* action);
 
@@ -138,7 +135,7 @@ void tenure_replica_read_born(struct tenure_replica* replica, uint64_t call, uin
 // call of this function.
 const char* tenure_replica_receive(struct tenure_replica* replica, uint32_t from, const void* data,
                                    size_t size);
-// `is_last` counts only for a TENURE_DO_READ_PIECE.
+// `is_last` counts only for a TENURE_DO_READ_PIECE. An id that is no open job's is only logged.
 void tenure_replica_finish(struct tenure_replica* replica, uint64_t job, const void* result,
                            size_t size, bool is_last);
 
