@@ -158,6 +158,7 @@ TEST(ReplicaFailover, TheOtherOfTwoCopiesAnswersReadsThoughItsPrimaryDiesAsItAck
   Stage stage({kA, kB});
   for (int i = 0; i < 3; ++i) ASSERT_TRUE(stage.write(kA));
   stage.crash(kA);
+  stage.pass(1ms);
   stage.give_to(kB);
   EXPECT_EQ(stage.read(kB), stage.acknowledged);
 }
