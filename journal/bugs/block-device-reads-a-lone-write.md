@@ -7,7 +7,7 @@
 **Cause.** The library had learnt to hold such reads, but the block device turned that off with an option, since its manual promised reads on any last copy.
 
 **Fix.** The option is gone from the library. It was never released.
-The block device's tests then showed that a last copy held its reads whenever its primary had died within a tick of an acknowledgement. So a primary whose set has no copy to spare now tells the others that a write is safe in the step that acknowledges it, and not at the next tick.
+The block device's tests then showed that a last copy held its reads whenever its primary had died within a tick of an acknowledgement. So a primary whose set has no copy to spare now tells the others that a write is safe in the step that acknowledges it, and not at the next tick. And a copy that has been filled knows that it is a second disk.
 
 **Cost.** With one copy left, reads and openings wait if that copy cannot know that its last write is on a second disk: after its restart, or if the others died during the write. A set with no spare copy sends one more small message for each write that no other follows at once.
 

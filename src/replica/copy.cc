@@ -42,6 +42,8 @@ void store(Context& context, Shard& shard, Job::Kind kind, Stamp stamp, Epoch bo
   Copy& copy = shard.copy;
   if (!stamp.is_blank()) stamp.origin = {context.identity.pod(), mark_of_birth(born)};
   copy.is_last_write_safe &= kind == Job::Kind::kStamp;
+  // The source had synced all that it read the pieces from, so this is a second disk.
+  copy.is_last_write_safe |= kind == Job::Kind::kApplyPiece && context.options.min_copies <= 2;
   copy.stamp = stamp;
   copy.count = stamp.last_write.count;
   copy.has_run_all_along = kind != Job::Kind::kErase;

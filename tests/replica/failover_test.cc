@@ -163,6 +163,16 @@ TEST(ReplicaFailover, TheOtherOfTwoCopiesAnswersReadsThoughItsPrimaryDiesAsItAck
   EXPECT_EQ(stage.read(kB), stage.acknowledged);
 }
 
+TEST(ReplicaFailover, SoDoesACopyThatHasOnlyJustBeenFilled) {
+  Stage stage({kA, kB});
+  ASSERT_TRUE(stage.write(kA));
+  stage.set_homes({kA, kB, kC});
+  ASSERT_TRUE(stage.until([&] { return has(stage.members(), kC); }));
+  for (const ServerId server : {kA, kB}) stage.crash(server);
+  stage.give_to(kC);
+  EXPECT_EQ(stage.read(kC), stage.acknowledged);
+}
+
 TEST(ReplicaFailover, APrimaryWhoseDiskHangsLeavesTheSetAndResigns) {
   Stage stage;
   stage[kA].has_hung_disk = true;
