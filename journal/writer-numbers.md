@@ -52,7 +52,7 @@ The third row has a twin in which D lives and S is dead, so no rule can favour S
 | Have a preempt compare the whole value | A writer that never pauses keeps it out |
 | Have a preempt compare nothing | A late try undoes a later preempt |
 | Use the number as the key | It can be guessed, and comes again after the copies are put back from snapshots |
-| Keep a ticket that each opening changes, and that every write must name | Not built. See below |
+| Keep a ticket that each opening changes, and that every write must name | Not built at first. See [the ticket](#the-ticket) |
 
 ## Power cuts
 
@@ -82,6 +82,23 @@ The same can happen to a single client that reconnects because its gateway died.
 
 A ticket without ages would close that for dead gateways, though not for a dead client at a live gateway, which renews it. It also lets readers starve the writer, which 0.5.0 mended with a timed wait.
 That is a second mechanism for a part of what a preempt does in full, so it went.
+
+## The ticket
+
+That loss [was a bug](bugs/dead-clients-try-lands-after-a-read.md), since users had been promised that a late try is not written. So a write now also names the primary's token and its daemon's count of openings.
+
+| Option | Verdict |
+|---|---|
+| Make each opening a write, which changes the stored value | Nobody could open a volume that has one copy left, and each opening would cost a sync |
+| A count at the primary's daemon alone | A try that is held on its way to the next primary lands, though the successor opened at the last one |
+| **The count and the token** | Chosen. The daemon checks the count as the write comes, and each copy checks the token against the write's stamp |
+
+Reads pass the writes that wait for a second copy, so an opening has the library turn those away.
+
+A gateway that runs takes the new ticket and sends the write again, as it must beside a reader. If its client has hung up, it does so only if the last opening is older than both the hang-up and the write. That uses the opening's age, and so a clock, but only to choose between two outcomes that are both allowed.
+A client that disconnects with writes outstanding therefore gets errors for them if somebody opens the volume just then.
+
+It costs the first write after another's opening, or after a failover, one more trip to the primary and one round of its copies. If the same daemon has a new token, that round has a sync.
 
 ## What it cost and saved
 

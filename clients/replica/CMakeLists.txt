@@ -1,7 +1,8 @@
 # The replica library behind its C header. It is shared, so that Python can load it, and is installed
 # with `--component serve`.
 file(GLOB sources CONFIGURE_DEPENDS *.cc ${PROJECT_SOURCE_DIR}/src/replica/*.cc)
-add_library(tenure-replica SHARED ${sources} ${PROJECT_SOURCE_DIR}/src/base/check.cc)
+add_library(tenure-replica SHARED ${sources} ${PROJECT_SOURCE_DIR}/src/base/check.cc
+  ${PROJECT_SOURCE_DIR}/src/base/bytes.cc)
 target_include_directories(tenure-replica PUBLIC include ../c/include PRIVATE ../c ${PROJECT_SOURCE_DIR}/src)
 target_link_libraries(tenure-replica PRIVATE tenure_serve fmt::fmt absl::strings absl::flat_hash_map absl::flat_hash_set absl::inlined_vector)
 target_link_options(tenure-replica PRIVATE

@@ -1,6 +1,6 @@
 #include "actions.h"
 
-#include "base/codec.h"
+#include "frames.h"
 #include "replica/origin.h"
 
 namespace tenure::replica {
@@ -8,21 +8,12 @@ namespace {
 
 Data shared(Bytes bytes) { return std::make_shared<const Bytes>(std::move(bytes)); }
 
-// The same bytes as those of a Frame, with one copy less.
-Data frame_of(const Message& message) {
-  Bytes frame;
-  put_varint(frame, 1 + message.data.size());
-  put(frame, message.header);
-  for (const Data& data : message.data) put(frame, *data);
-  return shared(std::move(frame));
-}
-
 }  // namespace
 
 // The messages go first, so that the other copies work while this one does.
-void Actions::add(Output& output) {
+void Actions::add(ServerId self, Output& output) {
   for (const Message& message : output.messages)
-    add({.kind = TENURE_DO_SEND, .server = message.to.value}, frame_of(message));
+    add({.kind = TENURE_DO_SEND, .server = message.to.value}, shared(frame_of(self, message)));
   for (Answer& answer : output.answers) {
     const auto outcome = static_cast<tenure_outcome>(answer.outcome);
     add({.kind = TENURE_DO_ANSWER, .id = answer.call, .outcome = outcome},
@@ -49,9 +40,11 @@ void Actions::add(const Job& job) {
   const Stamp stamp = job.stamp.value_or(Stamp());
   add({.kind = static_cast<tenure_action_kind>(TENURE_DO_WRITE + static_cast<int>(job.kind)),
        .shard = job.shard,
+       .server = job.primary.value,
        .piece = job.piece,
        .id = ++last_job_,
        .has_stamp = job.stamp.has_value(),
+       .may_lack_writes = job.may_lack_writes,
        .stamp = {stamp.token.value, stored_version(stamp), stamp.last_write.token.value,
                  stamp.last_write.count}},
       job.data);

@@ -14,7 +14,7 @@ class Actions {
  public:
   bool empty() const { return queue_.empty(); }
   size_t size() const { return queue_.size(); }
-  void add(Output& output);
+  void add(ServerId self, Output& output);
   void add_log(std::string text, uint32_t shard = 0);
   void add_note(const tenure_event& event);
   tenure_action pop();
@@ -40,8 +40,5 @@ class Actions {
   uint64_t last_job_ = 0;
   absl::flat_hash_map<uint64_t, std::pair<JobId, Data>> open_jobs_;
 };
-
-// The `data` of a TENURE_DO_SEND is a list of the header and each piece of data.
-using Frame = std::vector<Bytes>;
 
 }  // namespace tenure::replica

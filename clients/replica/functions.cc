@@ -1,6 +1,7 @@
+#include <fmt/core.h>
 #include <tenure/replica.h>
 
-#include "base/codec.h"
+#include "frames.h"
 #include "host.h"
 #include "replica/origin.h"
 
@@ -64,17 +65,24 @@ void tenure_replica_read_born(tenure_replica* self, uint64_t call, uint32_t shar
   self->core().read(call, shard, copy_of(query, size), tenure::Epoch(born));
 }
 
+void tenure_replica_withdraw_writes(tenure_replica* self, uint32_t shard) {
+  self->core().withdraw_writes(shard);
+}
+
 const char* tenure_replica_receive(tenure_replica* self, uint32_t from, const void* data,
                                    size_t size) {
   if (from == self->server().value || from >= tenure::kMaxServers)
     return "a message names no other server as its sender. Give the id of the one that sent it";
-  replica::Frame frame =
-      tenure::decode<replica::Frame>(view_of(data, size)).value_or(replica::Frame());
-  if (frame.empty()) return "a message is damaged. Carry all its bytes, and no others";
-  std::vector<replica::Data> pieces;
-  for (tenure::Bytes& piece : std::span(frame).subspan(1))
-    pieces.push_back(std::make_shared<const tenure::Bytes>(std::move(piece)));
-  const auto taken = self->core().receive(tenure::ServerId(from), frame.front(), pieces);
+  const tenure::ServerId sender(from);
+  const auto message = replica::message_in(view_of(data, size), sender, self->server());
+  if (!message) {
+    self->damage = fmt::format(
+        "a message from server {} is dropped, since it is damaged, is between other servers, or is "
+        "from an older replica library. Carry all its bytes, and no others",
+        from);
+    return self->damage.c_str();
+  }
+  const auto taken = self->core().receive(sender, message->header, message->data);
   if (taken) return nullptr;
   self->damage = taken.error();
   return self->damage.c_str();

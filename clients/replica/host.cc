@@ -173,7 +173,7 @@ void Host::take_step(Clock::time_point now) {
   ask(output.stream);
   if (!output.stream.empty()) heard_at_ = {};  // A hearing is also what sends it.
   caller_.add(output);
-  actions_.add(output);
+  actions_.add(server_, output);
   actions_left_ = actions_.size();
   const bool had_tick = std::exchange(step_has_tick_, now >= due);
   turn_.steps = had_tick ? kMostStepsInTurn : turn_.steps + 1;

@@ -16,7 +16,7 @@ set(CMAKE_UNITY_BUILD OFF)
 add_library(block-common STATIC config.cc directory.cc route.cc wire.cc)
 target_link_libraries(block-common PUBLIC Tenure::client PRIVATE nlohmann_json::nlohmann_json OpenSSL::Crypto)
 
-add_executable(block-daemon copy.cc daemon.cc disk.cc fill.cc network.cc volume_file.cc)
+add_executable(block-daemon asking.cc copy.cc daemon.cc disk.cc fill.cc label.cc network.cc volume_file.cc)
 target_link_libraries(block-daemon PRIVATE block-common tenure-replica OpenSSL::Crypto spdlog::spdlog)
 
 add_library(block-gateway MODULE attachment.cc gateway.cc)

@@ -19,6 +19,8 @@ constexpr std::chrono::seconds kLongestOutage{30};
 constexpr char kHasOtherWriter[] =
     "was written by another connection since this one opened, so this one writes no more. Open it "
     "anew. To take the volume from a writer that may still be sending, run block-preempt first";
+constexpr char kHasGoneBack[] =
+    "has lost writes that this gateway saw. Check it, and start the gateway again";
 constexpr char kHasOtherKey[] =
     "takes writes only under the export name that block-preempt printed last, or under its bare "
     "number if that never ran. Open it anew with that name, or run block-preempt for a new one";
@@ -44,6 +46,7 @@ bool Attachment::open(uint64_t key) {
   if (!reply) return export_.has_gone_back;  // Each request then gets an I/O error.
   follows_ = reply->header.writer;
   follows_->key = key;
+  ticket_ = {reply->header.version.epoch, reply->header.openings};
   return true;
 }
 
@@ -53,14 +56,22 @@ std::optional<Message> Attachment::read(uint64_t offset, uint32_t length) {
 
 bool Attachment::write(uint64_t offset, const std::string& data) {
   if (!follows_) fail("takes no write from a connection on which one has failed. Open it anew");
+  const Clock::time_point began_at = Clock::now();
+  has_client_hung_up();
   while (const std::optional<Writer> before = std::exchange(follows_, std::nullopt)) {
     const auto reply = call({{.kind = Kind::kWrite,
                               .offset = offset,
                               .length = static_cast<uint32_t>(data.size()),
+                              .ticket = ticket_,
                               .writer = *before,
                               .connection = id_},
                              data});
     if (!reply) return false;
+    if (reply->header.kind == Kind::kStale) {
+      if (!takes_ticket(reply->header, began_at)) return false;
+      follows_ = before;
+      continue;
+    }
     const Writer& found = reply->header.writer;
     if (found != before->after_write_by(id_)) {
       fail(found.key == before->key ? kHasOtherWriter : kHasOtherKey);
@@ -72,6 +83,29 @@ bool Attachment::write(uint64_t offset, const std::string& data) {
     if (reply->header.kind == Kind::kDone || reply->data == data) return true;
   }
   return false;
+}
+
+// Whoever has opened the volume since a client hung up may be its successor, and have read the
+// block. Only the age of that opening tells it from a reader's of long ago.
+bool Attachment::takes_ticket(const Header& reply, Clock::time_point write_began_at) {
+  const auto opened_at = Clock::now() - std::chrono::microseconds(reply.opened_us_ago);
+  if (has_client_hung_up() &&
+      opened_at >= std::min(write_began_at, hung_up_at_.value_or(write_began_at))) {
+    fail("was opened by another connection while this one was leaving, so its last writes fail");
+    return false;
+  }
+  ticket_ = {reply.version.epoch, reply.openings};
+  return true;
+}
+
+bool Attachment::has_client_hung_up() {
+  if (!hung_up_at_ && nbdkit_nanosleep(0, 0) < 0) hung_up_at_ = Clock::now();
+  return hung_up_at_.has_value();
+}
+
+bool Attachment::flush() const {
+  if (export_.has_gone_back) fail(kHasGoneBack);
+  return !export_.has_gone_back;
 }
 
 std::optional<Message> Attachment::call(const Message& request) {
@@ -87,9 +121,7 @@ std::optional<Message> Attachment::call(const Message& request) {
   const Version version = reply->header.version;
   const uint64_t kept = seen.epoch < version.epoch ? reply->header.inherited : version.writes;
   if (kept < seen.writes) export_.has_gone_back = true;
-  if (export_.has_gone_back) {
-    return fail("has lost writes that this gateway saw. Check it, and start the gateway again");
-  }
+  if (export_.has_gone_back) return fail(kHasGoneBack);
   lock.lock();
   export_.newest = std::max(export_.newest, version);
   return reply;

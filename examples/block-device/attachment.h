@@ -21,7 +21,8 @@ struct Export {
 // One NBD connection to a volume, whose requests come one at a time.
 //
 // A request may have been held up for any length of time, and its client may be dead. So a write is
-// done only if no other connection has written since this one opened. writing.md has the reasons.
+// done only if no other connection has written since this one opened, and a try only if none has
+// opened since it was sent. writing.md has the reasons.
 //
 // Each call waits for as long as the volume does. If it returns false or nothing, nbdkit has been
 // told what is wrong.
@@ -35,10 +36,15 @@ class Attachment {
   bool open(uint64_t key);
   std::optional<Message> read(uint64_t offset, uint32_t length);
   bool write(uint64_t offset, const std::string& data);
+  // A write is on the disk of every copy in sync before it returns, so this has nothing to sync. It
+  // fails if writes are known to have been lost since.
+  bool flush() const;
 
  private:
   using Clock = std::chrono::steady_clock;
 
+  bool takes_ticket(const Header& reply, Clock::time_point write_began_at);
+  bool has_client_hung_up();
   std::optional<Message> call(const Message& request);
   bool waits_to_try_again(Clock::duration pause, bool is_write);
   std::nullopt_t fail(const std::string& why) const;
@@ -48,7 +54,9 @@ class Attachment {
   const uint64_t id_ = draw_id();
   // What its next write is to follow. Empty once a write has failed: it then writes no more.
   std::optional<Writer> follows_;
-  std::optional<Clock::time_point> left_at_;  // When the client was found to have hung up.
+  Ticket ticket_{};
+  std::optional<Clock::time_point> hung_up_at_;  // When the client was found to have hung up,
+  std::optional<Clock::time_point> left_at_;     // and when a request then first had to wait.
 };
 
 }  // namespace block

@@ -4,14 +4,21 @@
 
 #include <utility>
 
+#include "asking.h"
 #include "packing.h"
 
 namespace block {
 namespace {
 
+// The primary's daemon has checked the rest of the ticket, and cannot know the token beforehand.
+bool is_stale(const Header& request, uint64_t token) {
+  return request.has_ticket() && request.ticket.token != token;
+}
+
 // Empty: the request is to change nothing. A try may turn up at any time, also after later writes
 // of its own connection, or under another writer.
-std::optional<Writer> writer_after(const Header& request, const Writer& present) {
+std::optional<Writer> writer_after(const Header& request, const Writer& present, uint64_t token) {
+  if (is_stale(request, token)) return std::nullopt;
   if (request.kind == Kind::kWrite && request.writer == present) {
     return present.after_write_by(request.connection);
   }
@@ -29,8 +36,9 @@ void set_stamp(Label& label, const tenure_stamp& stamp) {
 
 }  // namespace
 
-Copy::Copy(const Volume& volume, const std::filesystem::path& folder)
-    : volume_(volume),
+Copy::Copy(const Config& config, const Volume& volume, const std::filesystem::path& folder)
+    : config_(config),
+      volume_(volume),
       path_(folder / volume.file_name()),
       new_path_(folder / (volume.file_name() + ".new")),
       file_(VolumeFile::open(path_)) {
@@ -64,6 +72,7 @@ Copy::Result Copy::carry_out(const tenure_action& job) {
     return {};
   }
   give_up_fill();
+  if (job.may_lack_writes) label_.note_fork(job.stamp.token);
   if (job.kind == TENURE_DO_WRITE) return {write(job.stamp, data)};
   if (job.kind == TENURE_DO_READ) return {read(data)};
   if (job.kind == TENURE_DO_READ_PIECE) {
@@ -71,7 +80,7 @@ Copy::Result Copy::carry_out(const tenure_action& job) {
     return {std::move(piece.data), piece.is_last};
   }
   if (job.kind == TENURE_DO_ERASE) {
-    erase(job.stamp);
+    job.stamp.token == 0 ? erase(job.server) : begin_empty(job.stamp);
   } else {
     take_stamp(job.stamp);
     store_label();
@@ -82,7 +91,7 @@ Copy::Result Copy::carry_out(const tenure_action& job) {
 // A crash may keep any part of this write, which nobody has been told is done.
 std::string Copy::write(const tenure_stamp& stamp, std::string_view data) {
   const auto request = take<Header>(data);
-  const std::optional<Writer> next = writer_after(request, label_.writer);
+  const std::optional<Writer> next = writer_after(request, label_.writer, stamp.write_token);
   if (!next) data = {};
   take_stamp(stamp);
   label_.writer = next.value_or(label_.writer);
@@ -95,6 +104,7 @@ std::string Copy::write(const tenure_stamp& stamp, std::string_view data) {
   history_.push_back({stamp.write_token, stamp.write_count, {request.offset, data.size()}});
   if (history_.size() > kLongestHistory) history_.pop_front();
   if (next) return reply(Kind::kDone);
+  if (is_stale(request, stamp.write_token)) return reply(Kind::kStale);
   // Only the primary's result is used, and its daemon has seen that its own file is long enough.
   if (request.offset + request.length > file().bytes()) return {};
   return reply(Kind::kOtherWriter, file().read(request.offset, request.length));
@@ -103,9 +113,9 @@ std::string Copy::write(const tenure_stamp& stamp, std::string_view data) {
 // The last piece syncs it.
 void Copy::write_while_filled(std::string_view data) {
   const auto request = take<Header>(data);
-  Writer& writer = filling_.value().writer;  // NOLINT(bugprone-unchecked-optional-access)
-  if (const std::optional<Writer> next = writer_after(request, writer)) {
-    writer = *next;
+  Filling& filling = filling_.value();  // NOLINT(bugprone-unchecked-optional-access)
+  if (const std::optional<Writer> next = writer_after(request, filling.writer, filling.token)) {
+    filling.writer = *next;
     file_of_fill().write(request.offset, data);
   }
 }
@@ -113,20 +123,53 @@ void Copy::write_while_filled(std::string_view data) {
 std::string Copy::read(std::string_view data) {
   const auto request = take<Header>(data);
   may_be_noted_ |= request.is_opening();
+  if (request.kind == Kind::kWrite) return reply(Kind::kStale);  // It only fetches the ticket.
+  if (request.kind == Kind::kLabel) {
+    std::string result = reply(Kind::kDone);
+    put(result, label_);
+    return result;
+  }
   return reply(Kind::kDone, file().read(request.offset, request.length));
 }
 
-// With a stamp, the volume begins empty. Without, this server has no more use for it.
-void Copy::erase(const tenure_stamp& stamp) {
+// An operator may have given up every disk, so this is a fork too.
+void Copy::begin_empty(const tenure_stamp& stamp) {
+  VolumeFile new_file = VolumeFile::create(new_path_, volume_.bytes);
+  if (is_short_ || label_.version.writes > 0) spare();
+  label_ = {};
+  label_.note_fork(stamp.token);
+  take_stamp(stamp);
+  history_ = {PastWrite()};
+  replace_file(std::move(new_file));
+}
+
+// This server is no home any more.
+void Copy::erase(uint32_t primary) {
+  const std::optional<Source> source = ask_primary(config_, volume_, primary);
+  if (!source || has_writes_beyond(*source)) spare();
   label_ = {};
   history_.clear();
-  if (stamp.token == 0) {
-    if (file_) file_->remove();
-    return file_.reset();
-  }
-  take_stamp(stamp);
-  history_.emplace_back();
-  replace_file(VolumeFile::create(new_path_, volume_.bytes), is_short_);
+  file().remove();
+  file_.reset();
+}
+
+bool Copy::has_writes_beyond(const Source& source) const {
+  return source.lacks_writes_of(label_) || std::filesystem::exists(mark());
+}
+
+// With this empty file, release 0.5.0 said that the copy has writes that the volume lacks.
+std::filesystem::path Copy::mark() const {
+  return fmt::format("{}.spared-{}-{}", path_.string(), label_.version.epoch,
+                     label_.version.writes);
+}
+
+// Gives the file a second name, so that it outlasts its removal or replacement. The mark stays,
+// since a crash may come before either.
+void Copy::spare() {
+  spdlog::warn(
+      "{} may have writes that the volume lacks, or was cut short. It is kept as {}: delete that "
+      "once you have no use for it",
+      path_.string(), file().link_beside(".spared-").string());
 }
 
 // Whatever a fill writes in place is at least as new as the old label says. But a file with writes
@@ -135,14 +178,14 @@ void Copy::begin_fill(const Source& source) {
   give_up_fill();
   const uint64_t bytes = std::max(source.bytes, volume_.bytes);
   std::optional<VolumeFile> new_file;
-  if (label_.version.epoch == 0 || source.lacks_writes_of(label_)) {
+  if (label_.version.epoch == 0 || has_writes_beyond(source)) {
     new_file = VolumeFile::create(new_path_, bytes);
     history_.clear();
   } else if (file().bytes() < bytes) {
     file().make_room(bytes);
   }
   filling_.emplace(Fill(source, std::exchange(history_, {})), source.label.writer,
-                   std::move(new_file));
+                   source.label.version.epoch, std::move(new_file));
 }
 
 std::string Copy::apply_piece(const tenure_action& job) {
@@ -152,14 +195,14 @@ std::string Copy::apply_piece(const tenure_action& job) {
   std::string wanted = filling.fill.apply(file_of_fill(), piece);
   if (!job.has_stamp) return wanted;
 
-  const bool is_worth_sparing = is_short_ || label_.version.epoch != 0;
+  if (filling.new_file && (is_short_ || label_.version.epoch != 0)) spare();
   Source source = Source::of(piece);
   label_ = source.label;
   set_stamp(label_, job.stamp);
   history_ = std::move(source.history);
   may_be_noted_ = true;
   if (filling.new_file) {
-    replace_file(std::move(*filling.new_file), is_worth_sparing);
+    replace_file(std::move(*filling.new_file));
   } else {
     store_label();
   }
@@ -181,15 +224,9 @@ void Copy::store_label() {
   file().sync();
 }
 
-void Copy::replace_file(VolumeFile new_file, bool spares_the_old) {
+void Copy::replace_file(VolumeFile new_file) {
   new_file.write_label(label_);
   new_file.sync();
-  if (spares_the_old) {
-    spdlog::warn(
-        "{} had writes that the volume lacks, or was cut short. It is kept as {}: delete that once "
-        "you have no use for it",
-        path_.string(), file().link_beside(".spared-").string());
-  }
   new_file.rename(path_);
   file_ = std::move(new_file);
   is_short_ = false;

@@ -13,7 +13,7 @@
 namespace block {
 
 // One server's copy of one volume, which does the library's jobs for it. It knows nothing of the
-// pod, of primaries or of other copies. One thread at a time may use it.
+// pod, and asks another daemon only before it deletes its file. One thread at a time may use it.
 //
 // A write or a query is a gateway's Header followed by its data, and so is the result.
 class Copy {
@@ -24,7 +24,7 @@ class Copy {
   };
 
   // It has no file until the library gives it a stamp.
-  Copy(const Volume& volume, const std::filesystem::path& folder);
+  Copy(const Config& config, const Volume& volume, const std::filesystem::path& folder);
 
   tenure_stamp stamp() const;
   // Returns once the job is synced. If it throws, the copy must be given no other.
@@ -35,23 +35,29 @@ class Copy {
   struct Filling {
     Fill fill;
     Writer writer;                       // The volume's, at this place among the writes.
+    uint64_t token = 0;                  // That of the primary, and so of those writes.
     std::optional<VolumeFile> new_file;  // Empty: the old file is filled in place.
   };
 
   std::string write(const tenure_stamp& stamp, std::string_view request);
   void write_while_filled(std::string_view request);
   std::string read(std::string_view request);
-  void erase(const tenure_stamp& stamp);
+  void begin_empty(const tenure_stamp& stamp);
+  void erase(uint32_t primary);
+  bool has_writes_beyond(const Source& source) const;
+  std::filesystem::path mark() const;
+  void spare();
   void begin_fill(const Source& source);
   std::string apply_piece(const tenure_action& job);
   void take_stamp(const tenure_stamp& stamp);
   void store_label();
-  void replace_file(VolumeFile new_file, bool spares_the_old);
+  void replace_file(VolumeFile new_file);
   void give_up_fill();
   std::string reply(Kind kind, std::string_view data = {}) const;
   VolumeFile& file();
   VolumeFile& file_of_fill();
 
+  const Config& config_;
   const Volume& volume_;
   const std::filesystem::path path_;
   const std::filesystem::path new_path_;

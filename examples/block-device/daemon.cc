@@ -16,6 +16,7 @@
 #include "descriptors.h"
 #include "disk.h"
 #include "network.h"
+#include "openings.h"
 #include "pacer.h"
 #include "packing.h"
 
@@ -45,7 +46,7 @@ class Daemon {
         network_(config, server, make_room_for_descriptors() / 2,
                  std::bind_front(&Daemon::take_request, this),
                  std::bind_front(&Daemon::take_message, this)),
-        disk_(config.volumes, folder),
+        disk_(config, folder),
         replica_(open_replica(server)),
         pacer_(config.volumes.size()),
         traffic_(config.volumes.size()) {
@@ -64,6 +65,8 @@ class Daemon {
         tenure_replica_finish(replica_, job, result.data.data(), result.data.size(),
                               result.is_last);
       }
+      for (const auto& [caller, opening] : std::exchange(held_openings_, {}))
+        take_request(caller, {opening});
       tenure_action action{};
       int found = 0;
       while ((found = tenure_replica_next(replica_, &action)) > 0) carry_out(action);
@@ -79,8 +82,7 @@ class Daemon {
   struct Traffic {
     uint16_t open_writes = 0;
     uint16_t open_reads = 0;
-    uint64_t openings = 0;
-    uint64_t openings_told = 0;  // Every copy has had a write that came after so many.
+    Openings openings;
   };
   struct Call {
     uint32_t volume = 0;
@@ -127,8 +129,9 @@ class Daemon {
   std::optional<Kind> refusal_of(const Message& request) const {
     const Header& asked = request.header;
     const size_t data_bytes = asked.kind == Kind::kWrite ? asked.length : 0;
-    if (asked.kind > Kind::kPreempt || asked.volume >= config_.volumes.size() ||
-        asked.length > kMostBytes || request.data.size() != data_bytes) {
+    if ((asked.kind > Kind::kPreempt && asked.kind != Kind::kLabel) ||
+        asked.volume >= config_.volumes.size() || asked.length > kMostBytes ||
+        request.data.size() != data_bytes) {
       return Kind::kRefused;
     }
     const Volume& volume = config_.volumes[asked.volume];
@@ -138,8 +141,9 @@ class Daemon {
       return Kind::kBeyondEnd;
     }
     const Traffic& traffic = traffic_[asked.volume];
-    const bool is_busy = asked.kind == Kind::kRead ? traffic.open_reads == kMostOpenReads
-                                                   : traffic.open_writes == kMostOpenWrites;
+    const bool is_read = !asked.is_for_writing() || traffic.openings.have_overtaken(asked);
+    const bool is_busy =
+        is_read ? traffic.open_reads == kMostOpenReads : traffic.open_writes == kMostOpenWrites;
     return is_busy ? std::optional(Kind::kRefused) : std::nullopt;
   }
 
@@ -148,15 +152,22 @@ class Daemon {
     if (const auto refusal = refusal_of(request)) return network_.reply(caller, {*refusal});
     Header header = request.header;
     Traffic& traffic = traffic_[header.volume];
-    const bool is_write = header.kind != Kind::kRead;
-    if (header.is_opening()) ++traffic.openings;
-    header.follows_opening = traffic.openings > traffic.openings_told ? 1 : 0;
+    Openings& openings = traffic.openings;
+    if (header.is_opening()) {
+      if (openings.must_wait()) return held_openings_.push_back({caller, header});
+      openings.add();
+      tenure_replica_withdraw_writes(replica_, header.volume);
+    }
+    // A write with an old ticket becomes a read, whose answer has the present one.
+    const bool is_write = header.is_for_writing() && !openings.have_overtaken(header);
+    if (is_write) openings.note_write();
+    header.follows_opening = openings.is_any_untold() ? 1 : 0;
     header.unanswered = traffic.open_writes;
     ++(is_write ? traffic.open_writes : traffic.open_reads);
-    calls_[caller] = {header.volume, is_write, traffic.openings};
+    calls_[caller] = {header.volume, is_write, openings.count()};
     std::string call;
     put(call, header);
-    call += request.data;
+    if (is_write) call += request.data;
     const auto submit = is_write ? tenure_replica_write_born : tenure_replica_read_born;
     submit(replica_, caller, header.volume, header.born, call.data(), call.size());
   }
@@ -166,9 +177,11 @@ class Daemon {
     Traffic& traffic = traffic_[call.volume];
     --(call.is_write ? traffic.open_writes : traffic.open_reads);
     if (action.outcome != TENURE_DONE) return network_.reply(action.id, {Kind::kRefused});
-    if (call.is_write) traffic.openings_told = std::max(traffic.openings_told, call.openings);
+    if (call.is_write) traffic.openings.note_told(call.openings);
     std::string_view result(action.data, action.size);
-    const auto header = take<Header>(result);
+    auto header = take<Header>(result);
+    traffic.openings.describe_in(header);
+    if (header.kind == Kind::kStale) traffic.openings.await_write();
     network_.reply(action.id, header, result);
   }
 
@@ -197,6 +210,7 @@ class Daemon {
   tenure_replica* const replica_;
   Pacer pacer_;
   std::vector<Traffic> traffic_;                                        // By volume.
+  std::vector<std::pair<uint64_t, Header>> held_openings_;              // With their callers.
   std::unordered_map<uint64_t, Call> calls_;                            // By caller.
   std::unordered_map<uint32_t, std::optional<uint64_t>> other_births_;  // As last logged.
 };
@@ -208,7 +222,8 @@ int main(int argc, char** argv) try {
   if (argc != 4) throw std::runtime_error("usage: block-daemon CONFIG SERVER FOLDER");
   std::signal(SIGXFSZ, SIG_IGN);  // A limit on the size of files is only a lack of room.
   const auto config = block::Config::read(argv[1]);
-  const uint32_t server = std::stoul(argv[2]);
+  const uint32_t server = std::strtoul(argv[2], nullptr, 10);
+  if (std::to_string(server) != argv[2]) throw std::runtime_error("SERVER must be a server's id");
   if (server >= std::min(config.daemons.size(), config.pod.servers.size())) {
     throw std::runtime_error("both the pod and `daemons` must have that server");
   }

@@ -16,11 +16,25 @@ namespace {
 constexpr int64_t kThreads = 16;  // So many syncs are under way at a time.
 constexpr std::chrono::microseconds kWorkWorthAThread{200};
 
+// A folder's name lasts only once its parent is synced. An earlier run may have made any of them,
+// and ended before that. One that the daemon may not open, or not change, is not of its making.
+void make_folder(const std::filesystem::path& folder) {
+  std::filesystem::create_directories(folder);
+  for (auto made = std::filesystem::canonical(folder); made.has_relative_path();) {
+    made = made.parent_path();
+    if (access(made.c_str(), R_OK | W_OK) != 0) continue;
+    const int parent = open(made.c_str(), O_RDONLY | O_CLOEXEC);
+    // EINVAL: that file system has nothing to sync.
+    if ((fsync(parent) != 0 && errno != EINVAL) || close(parent) != 0)
+      throw std::runtime_error("cannot sync " + made.string());
+  }
+}
+
 }  // namespace
 
-Disk::Disk(const std::vector<Volume>& volumes, const std::filesystem::path& folder)
+Disk::Disk(const Config& config, const std::filesystem::path& folder)
     : bell_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)) {
-  std::filesystem::create_directories(folder);
+  make_folder(folder);
   const int lock = open(folder.c_str(), O_RDONLY | O_CLOEXEC);
   if (flock(lock, LOCK_EX | LOCK_NB) != 0) {
     throw std::runtime_error("cannot lock " + folder.string() +
@@ -28,8 +42,10 @@ Disk::Disk(const std::vector<Volume>& volumes, const std::filesystem::path& fold
   }
   // The last run may have ended between a renaming and its sync.
   if (fsync(lock) != 0) throw std::runtime_error("cannot sync " + folder.string());
-  for (const Volume& volume : volumes) lanes_.emplace_back(Copy(volume, folder));
-  for (int thread = 0; thread < kThreads; ++thread) std::thread(&Disk::work, this).detach();
+  for (const Volume& volume : config.volumes) lanes_.emplace_back(Copy(config, volume, folder));
+  for (int thread = 0; thread < kThreads; ++thread)
+    std::thread(&Disk::work, this, std::ref(usual_)).detach();
+  std::thread(&Disk::work, this, std::ref(deletions_)).detach();
 }
 
 void Disk::begin(const tenure_action& job) {
@@ -42,18 +58,25 @@ void Disk::begin(const tenure_action& job) {
   Lane& lane = lanes_[job.shard];
   const std::lock_guard lock(mutex_);
   lane.jobs.push_back(job);
-  if (lane.jobs.size() == 1) ready_.push_back(&lane);
+  if (lane.jobs.size() == 1) make_ready(lane);
+}
+
+void Disk::make_ready(Lane& lane) {
+  const tenure_action& job = lane.jobs.front();
+  if (job.kind != TENURE_DO_ERASE || job.stamp.token != 0) return usual_.ready.push_back(&lane);
+  deletions_.ready.push_back(&lane);
+  deletions_.has_work.notify_one();
 }
 
 // One thread gets through quick jobs sooner than others can be woken for them. If it meets one that
 // hangs, the next call wakes another.
 void Disk::wake_threads() {
   std::unique_lock lock(mutex_);
-  const int64_t ready = std::ssize(ready_);
+  const int64_t ready = std::ssize(usual_.ready);
   const int64_t worth_waking = 1 + ready * usual_job_ / kWorkWorthAThread;
   lock.unlock();
   for (auto left = std::min({ready, worth_waking, kThreads}); left > 0; --left)
-    has_work_.notify_one();
+    usual_.has_work.notify_one();
 }
 
 std::vector<Disk::Done> Disk::take_done() {
@@ -61,11 +84,11 @@ std::vector<Disk::Done> Disk::take_done() {
   return std::exchange(done_, {});
 }
 
-void Disk::work() {
+void Disk::work(Queue& queue) {
   for (std::unique_lock lock(mutex_);;) {
-    has_work_.wait(lock, [this] { return !ready_.empty(); });
-    Lane& lane = *ready_.front();
-    ready_.pop_front();
+    queue.has_work.wait(lock, [&] { return !queue.ready.empty(); });
+    Lane& lane = *queue.ready.front();
+    queue.ready.pop_front();
     const tenure_action job = lane.jobs.front();
     lock.unlock();
     std::optional<Copy::Result> result;
@@ -78,10 +101,10 @@ void Disk::work() {
     }
     const auto took = std::chrono::steady_clock::now() - began;
     lock.lock();
-    usual_job_ += (took - usual_job_) / 8;
+    if (&queue == &usual_) usual_job_ += (took - usual_job_) / 8;
     if (!result) continue;
     lane.jobs.pop_front();
-    if (!lane.jobs.empty()) ready_.push_back(&lane);
+    if (!lane.jobs.empty()) make_ready(lane);
     done_.push_back({job.id, std::move(*result)});
     if (done_.size() > 1) continue;
     lock.unlock();

@@ -23,7 +23,7 @@ class Disk {
   };
 
   // Throws if another daemon uses the folder.
-  Disk(const std::vector<Volume>& volumes, const std::filesystem::path& folder);
+  Disk(const Config& config, const std::filesystem::path& folder);
 
   // Only before the first job.
   tenure_stamp stamp(uint32_t volume) const { return lanes_[volume].copy.stamp(); }
@@ -38,16 +38,22 @@ class Disk {
  private:
   struct Lane {
     Copy copy;
-    std::deque<tenure_action> jobs;  // The first is in `ready_` or under way, or it has failed.
+    std::deque<tenure_action> jobs;  // The first is in a queue or under way, or it has failed.
   };
 
-  [[noreturn]] void work();
+  struct Queue {
+    std::condition_variable has_work;
+    std::deque<Lane*> ready;
+  };
+
+  void make_ready(Lane& lane);
+  [[noreturn]] void work(Queue& queue);
 
   const int bell_;
   std::deque<Lane> lanes_;  // By volume.
   std::mutex mutex_;        // It guards the lanes' jobs, and all that follows.
-  std::condition_variable has_work_;
-  std::deque<Lane*> ready_;
+  Queue usual_;
+  Queue deletions_;  // They wait for other daemons, and so have a thread of their own.
   std::vector<Done> done_;
   std::chrono::nanoseconds usual_job_ = std::chrono::milliseconds(1);  // A moving mean.
 };

@@ -43,7 +43,9 @@ Source take_source(std::string_view& in) {
 
 Source Source::of(std::string_view piece) { return take_source(piece); }
 
+// Earlier releases noted no forks. Of those only the counts tell, and only until the next tenure.
 bool Source::lacks_writes_of(const Label& other) const {
+  if (label.has_forked_from(other)) return true;
   const uint64_t had = other.version.epoch < label.version.epoch ? inherited : label.version.writes;
   return other.version.writes > had + 1 + other.unanswered;
 }

@@ -37,7 +37,8 @@ struct Source {
   History history;
 
   static Source of(std::string_view piece);
-  // Whether a copy with that label has acknowledged writes that the volume has gone on without.
+  // Whether a copy with that label may have acknowledged writes that the volume has gone on
+  // without.
   bool lacks_writes_of(const Label& other) const;
 };
 

@@ -121,8 +121,9 @@ nbdkit_plugin describe() {
   };
   plugin.pread = read_bytes;
   plugin.pwrite = write_bytes;
-  // A write is on the disk of every copy in sync before it returns, so this has nothing to do.
-  plugin.flush = [](void*, uint32_t) { return 0; };
+  plugin.flush = [](void* handle, uint32_t) {
+    return static_cast<Attachment*>(handle)->flush() ? 0 : -1;
+  };
   return plugin;
 }
 

@@ -20,7 +20,7 @@ inline constexpr uint32_t kMostBytes = 256 << 10;  // In one read or write.
 enum class Kind : uint32_t {
   // From a gateway to a primary.
   kRead,     // Of no bytes, it is an opening: its connection notes the writer in the reply.
-  kWrite,    // It is done only if it names the present `writer`.
+  kWrite,    // It is done only if it names the present `writer` and `ticket`.
   kPreempt,  // Raise the writer number, if `writer.key` is the present key.
   // Replies.
   kDone,
@@ -32,6 +32,15 @@ enum class Kind : uint32_t {
   kBeyondEnd,  // The request goes beyond the end of the volume, as that daemon has it.
   // From one daemon to another, with no reply. The data is a message of the replica library.
   kOfLibrary,
+  kLabel,  // From a daemon that is to delete its file, to the primary. The reply has the Label.
+  kStale,  // A reply. Nothing was written, since the request did not name the present ticket.
+};
+
+// It changes with each opening and each primary, so a try that was sent before an opening is never
+// written after it. Only a gateway that still runs can send the write again with the new one.
+struct Ticket {
+  uint64_t token;     // The primary's. 0: the write names no ticket.
+  uint64_t openings;  // As the primary's daemon counts them.
 };
 
 // It travels as it lies in memory, so all machines must have one byte order.
@@ -49,15 +58,24 @@ struct Header {
   // A primary fills these two in before it hands a write to the copies.
   uint16_t follows_opening = 0;  // 1: a connection may have noted the writer that it replaces.
   uint16_t unanswered = 0;       // How many earlier writes have yet to be answered.
-  Version version;               // In a reply.
-  uint64_t born = 0;             // In a request: that of the volume.
-  Writer writer;                 // In a reply the present one, and in a request the one to follow.
+  union {
+    Version version{};  // In a reply.
+    Ticket ticket;      // In kWrite.
+  };
+  union {
+    uint64_t born = 0;  // In a request: that of the volume.
+    uint64_t openings;  // In a reply. With the version's epoch, it makes the present ticket.
+  };
+  Writer writer;  // In a reply the present one, and in a request the one to follow.
   union {
     uint64_t connection = 0;  // In kWrite: the id of the client's connection.
     uint64_t new_key;         // In kPreempt.
+    uint64_t opened_us_ago;   // In a reply: the age of the last opening at that daemon.
   };
 
   bool is_opening() const { return kind == Kind::kRead && length == 0; }
+  bool is_for_writing() const { return kind == Kind::kWrite || kind == Kind::kPreempt; }
+  bool has_ticket() const { return kind == Kind::kWrite && ticket.token != 0; }
 };
 
 struct Message {

@@ -207,6 +207,17 @@ void note_result(Shard& shard, const OpenJob& job, const Data& result) {
   if (call != calls.end() && (*call).*key == wanted) call->result = result;
 }
 
+void withdraw_waiting_writes(Context& context, Shard& shard) {
+  if (!shard.tenure.traffic) return;
+  Traffic::Calls& waiting = shard.tenure.traffic->waiting;
+  const auto is_write = [](const Call& call) { return call.kind == Call::Kind::kWrite; };
+  for (Call& call : waiting) {
+    if (is_write(call)) answer(context, call, Outcome::kBusy);
+  }
+  waiting.erase(std::remove_if(waiting.begin(), waiting.end(), is_write), waiting.end());
+  drop_traffic_if_empty(context, shard.tenure);
+}
+
 void refuse_waiting_calls(Context& context, Shard& shard) {
   if (!shard.tenure.traffic) return;
   Traffic::Calls& waiting = shard.tenure.traffic->waiting;

@@ -12,6 +12,7 @@ void advance_calls(Context& context, Shard& shard);
 // The primary's own copy has done a write or a read.
 void note_result(Shard& shard, const OpenJob& job, const Data& result);
 
+void withdraw_waiting_writes(Context& context, Shard& shard);
 void refuse_waiting_calls(Context& context, Shard& shard);
 // Those that have been kept waiting for too long are answered as busy.
 void expire_waiting_calls(Context& context, Shard& shard);

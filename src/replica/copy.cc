@@ -41,6 +41,7 @@ void store(Context& context, Shard& shard, Job::Kind kind, Stamp stamp, Epoch bo
            const Data& data) {
   Copy& copy = shard.copy;
   if (!stamp.is_blank()) stamp.origin = {context.identity.pod(), mark_of_birth(born)};
+  const bool is_unproven = std::exchange(copy.is_of_doubtful_set, false) || !copy.has_run_all_along;
   copy.is_last_write_safe &= kind == Job::Kind::kStamp;
   // The source had synced all that it read the pieces from, so this is a second disk.
   copy.is_last_write_safe |= kind == Job::Kind::kApplyPiece && context.options.min_copies <= 2;
@@ -48,7 +49,10 @@ void store(Context& context, Shard& shard, Job::Kind kind, Stamp stamp, Epoch bo
   copy.count = stamp.last_write.count;
   copy.has_run_all_along = kind != Job::Kind::kErase;
   shard.needs_lookup = false;  // The shard has a primary, which has a use for this copy.
-  add_job(context, shard, kind, data).stamp = stamp;
+  Job& job = add_job(context, shard, kind, data);
+  job.stamp = stamp;
+  job.may_lack_writes = is_unproven && (kind == Job::Kind::kWrite || kind == Job::Kind::kStamp);
+  job.primary = copy.primary;
 }
 
 void begin_session(Context& context, Copy& copy, ServerId primary, Epoch token, uint32_t fence) {
@@ -154,8 +158,10 @@ std::optional<Report> admit(Context& context, Shard& shard, ServerId from, const
   }
   if (ask.kind == kFence) {
     if (token == copy.token && ask.number < copy.fence) return std::nullopt;
-    if (token != copy.token || ask.number > copy.fence)
+    if (token != copy.token || ask.number > copy.fence) {
       begin_session(context, copy, from, token, ask.number);
+      copy.is_of_doubtful_set |= ask.stamp.version != 0;
+    }
   } else if ((planted(Bug::kSessionOutlastsRun) && copy.fence == 0) ||
              (planted(Bug::kCopyObeysOldToken) && ask.session != copy.session)) {
     begin_session(context, copy, from, token, 1);

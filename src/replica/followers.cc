@@ -70,6 +70,14 @@ void remind(Context& context, Shard& shard, Follower& follower) {
   check(context, shard, follower);
 }
 
+// A copy gets its writes only from this primary, and loses none. One that says otherwise is of no
+// more use, and the writes that it would ask for may be gone.
+bool is_impossible(const Tenure& tenure, const Follower& follower, const Report& report) {
+  const uint64_t count = report.stamp.last_write.count;
+  return tenure.is_serving() &&
+         (count < follower.stamp.last_write.count || count > tenure.last_write.count);
+}
+
 Servers members_and_homes(const Set& set) {
   Servers all = set.members;
   std::ranges::copy_if(set.homes, std::back_inserter(all),
@@ -96,7 +104,9 @@ void send(Context& context, Shard& shard, Follower& follower, Ask ask, const Dat
   ask.shard = shard.id;
   ask.session = follower.session;
   ask.stamp.token = shard.tenure.token;
-  ask.born = shard.tenure.set.born;
+  const Set& set = shard.tenure.set;
+  ask.born = set.born;
+  if (ask.kind == Ask::Kind::kFence) ask.stamp.version = set.is_new || set.is_in_doubt ? 1 : 0;
   if (follower.server != context.self) {
     context.peers.send(follower.server, ask, data);
   } else if (const auto report = admit(context, shard, context.self, ask, data)) {
@@ -143,6 +153,10 @@ void note_report(Shard& shard, Follower& follower, const Report& report) {
   const bool is_of_old_data = follower.role == Follower::Role::kFilling && report.pieces == 0;
   const bool has_progressed = !is_of_old_data && std::tie(report.pieces, report.stamp) >
                                                      std::tie(follower.pieces, follower.stamp);
+  if (has_progressed && is_impossible(tenure, follower, report)) {
+    follower.is_cut_off = tenure.may_need_change = true;
+    return;
+  }
   if (has_progressed) {
     follower.pieces = report.pieces;
     follower.stamp = report.stamp;

@@ -48,6 +48,10 @@ struct Job {
   uint32_t piece = 0;
   std::optional<Stamp> stamp;  // Store it as the shard's. Only a kWrite's may land before its data.
   Data data;
+  // Of a kWrite or a kStamp: the shard goes on from this copy, though another disk may have
+  // acknowledged writes that it lacks. It has restarted, or a reset or a recovery has chosen it.
+  bool may_lack_writes = false;
+  ServerId primary;  // Whose word it is.
 };
 
 enum class Outcome : uint8_t {

@@ -207,6 +207,10 @@ void Replica::read(uint64_t call, uint32_t shard, Data query, std::optional<Epoc
             {.kind = Call::Kind::kRead, .id = call, .data = std::move(query)});
 }
 
+void Replica::withdraw_writes(uint32_t id) {
+  if (Shard* shard = in_step().table.find(id)) withdraw_waiting_writes(*context_, *shard);
+}
+
 Result<> Replica::receive(ServerId from, ByteView header, std::span<const Data> data) {
   Context& context = in_step();
   TENURE_CHECK(from != context.self && from.value < kMaxServers);

@@ -34,6 +34,8 @@ class Replica {
   // without `born` is for whichever shard this server takes to have that number.
   void write(uint64_t call, uint32_t shard, Data data, std::optional<Epoch> born = {});
   void read(uint64_t call, uint32_t shard, Data query, std::optional<Epoch> born = {});
+  // The shard's writes that have not begun are answered as busy, and so never take effect.
+  void withdraw_writes(uint32_t shard);
 
   // Fails if the message is not from a Replica of this version. One from another pod, or from a
   // machine that has been replaced, is refused too, but that fails only now and then.

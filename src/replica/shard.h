@@ -26,6 +26,7 @@ struct Copy {
   bool has_run_all_along = false;  // A primary has stamped it in this run.
   bool is_half_filled = false;
   bool is_last_write_safe = false;  // It is known to have been synced on `min_copies` copies.
+  bool is_of_doubtful_set = false;  // A fence has said so since it was last stamped.
   bool is_only_fenced = false;      // So its primary is still taking over.
 };
 

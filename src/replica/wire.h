@@ -27,7 +27,9 @@ using Session = uint64_t;
 // From a primary to a copy.
 struct Ask {
   enum class Kind : uint8_t {
-    kFence,      // `number` rises with each new fence under one token.
+    // `number` rises with each new fence under one token. The stamp's version is 1 if the set is
+    // new or in doubt, and otherwise 0.
+    kFence,
     kCheck,      // Does the session last? `number` is the round, which the report repeats.
     kWrite,      // `number` is how many pieces come before it in this session.
     kStamp,      // Likewise.

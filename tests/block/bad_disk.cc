@@ -5,11 +5,14 @@
 //   .on-disk  What the disk really holds, and the copy's file becomes once its cache is dropped.
 //   .syncs    No fault. Each sync appends the file's first two blocks: the label and the first of
 //             the volume. From that record a test can tell what a power cut may keep.
+//
+// If SYNCED_FOLDERS names a file, each sync of a folder adds a line to it.
 #include <fcntl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #include <chrono>
+#include <cstdlib>
 #include <filesystem>
 #include <fstream>
 #include <string>
@@ -55,6 +58,13 @@ extern "C" int fdatasync(int file) {
   wait_while_it_hangs(file);
   record_sync(file);
   return static_cast<int>(syscall(SYS_fdatasync, file));
+}
+
+extern "C" int fsync(int file) {
+  const char* const record = std::getenv("SYNCED_FOLDERS");
+  if (record != nullptr && fs::is_directory(path_of(file)))
+    std::ofstream(record, std::ios::app) << path_of(file) << '\n';
+  return static_cast<int>(syscall(SYS_fsync, file));
 }
 
 extern "C" int posix_fadvise(int file, off_t offset, off_t length, int advice) noexcept {

@@ -1,6 +1,7 @@
 """The example's testbed, with links that can be cut and a witness that knows what was acknowledged."""
 
 import contextlib
+import ctypes
 import hmac
 import itertools
 import json
@@ -34,7 +35,7 @@ FRAME = struct.Struct("IIQIIQQQ48xQ")  # The padding is `born`, `writer` and `co
 WRITER_FRAME = struct.Struct("II8xI36xQQQQQQ")  # The same, with its `writer` and `connection`.
 VERSION = struct.Struct("QQQ")  # A copy's epoch, writes and set.
 CLIENT_READ, CLIENT_WRITE, PREEMPT, DONE, REFUSED, OTHER_WRITER = range(6)
-OF_LIBRARY = 8
+OF_LIBRARY, STALE = 8, 10
 NO_WRITER = 0, 0, 0, 0  # A new volume's id, number, sequence and key, as in writer.h.
 
 
@@ -131,6 +132,15 @@ def varints(*numbers):
             number >>= 7
         encoded.append(number)
     return bytes(encoded)
+
+
+def sealed(header, sender, receiver):
+    """A message of the replica library that has no data, as in clients/replica/frames.h."""
+    frame = varints(2, len(header)) + header + varints(8)
+    checksum = ctypes.CDLL("libxxhash.so.0").XXH3_64bits_withSeed
+    checksum.argtypes = ctypes.c_char_p, ctypes.c_size_t, ctypes.c_uint64
+    checksum.restype = ctypes.c_uint64
+    return frame + struct.pack("Q", checksum(frame, len(frame), sender << 32 | receiver))
 
 
 def reply_from(connection):
@@ -383,7 +393,7 @@ class Rig(Testbed):
         reports that it obeys. That cuts the link on which it does."""
         greeting = varints(3, 1, 0, 0, 0, 0)
         fence = varints(1, 0, volume, 0, 1, token, 0, 0, 0, 0, 0)
-        message = varints(1, len(greeting + fence)) + greeting + fence
+        message = sealed(greeting + fence, rival, server)
         link = self.links[server, rival]
         link.is_cut_by = varints(2, 0, volume, token)
         with self.dial(server) as connection:

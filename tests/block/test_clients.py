@@ -108,7 +108,9 @@ def test_nor_does_one_that_its_gateway_had_yet_to_read(rig):
 
 
 @pytest.mark.parametrize("gateway", ["dies", "lives"])
-@pytest.mark.parametrize("act", ["rewrites", "preempts and reads", "preempts and attaches"])
+@pytest.mark.parametrize(
+    "act", ["rewrites", "attaches", "preempts and reads", "preempts and attaches"]
+)
 def test_a_dead_clients_late_try_is_not_written_under_its_successor(rig, act, gateway):
     successor = Disk(rig.uris[VOLUME])
     successor.write(1)
@@ -122,8 +124,8 @@ def test_a_dead_clients_late_try_is_not_written_under_its_successor(rig, act, ga
         rig.gateways[-1].kill()
     time.sleep(PAUSE_S)
 
-    name = act != "rewrites" and rig.preempt(VOLUME)
-    if act == "preempts and attaches":
+    name = rig.preempt(VOLUME) if "preempts" in act else str(VOLUME)
+    if "attaches" in act:
         successor = Disk(under(name, rig.other_uris[VOLUME]))
     if act == "rewrites":
         assert is_written(successor, 1) or is_written(Disk(rig.uris[VOLUME]), 1)
@@ -218,6 +220,24 @@ def test_a_killed_clients_waiting_write_gives_way_to_its_successor(rig, act):
     assert found in ([2] if act == "writes" else [1, 77])  # It may have landed before the preempt.
     time.sleep(PAUSE_S)
     assert successor.read() == found
+
+
+@pytest.mark.parametrize("gateway", ["dies", "lives"])
+def test_nor_does_it_land_after_a_successor_has_opened_and_read(rig, gateway):
+    dead = attach(rig.uris[VOLUME])
+    dead.pwrite(block_of(1), 0)
+    leave_one_copy(rig)
+    dead.aio_pwrite(block_of(77), 0)
+    await_waiting_write(rig)
+    del dead
+    if gateway == "dies":
+        rig.gateways[0].kill()
+    successor = Disk(rig.other_uris[VOLUME])
+    assert successor.read() == 1
+    rig.mend()
+    time.sleep(PAUSE_S)
+    assert successor.read() == 1
+    successor.write(2)
 
 
 def test_a_waiting_write_holds_up_no_other_connection(rig):

@@ -19,7 +19,7 @@ import tenure_pb2 as pb
 from advice import ASKS_FOR_DISKS
 from local_pod import PATIENCE_S, eventually
 from rig import CLIENT_READ, DATA_START, DONE, FRAME, NO_WRITER, PORT, REFUSED, TIMEOUT_MS
-from rig import Disk, Link, Register, Rig, block_of, number_in, write_frame
+from rig import STALE, Disk, Link, Register, Rig, block_of, number_in, write_frame
 
 HOMES = [1, 2, 3]
 VOLUME = 0
@@ -413,7 +413,8 @@ class Trap(Link):
                     self._answers_from = sink if self._holds_answer else None
                     if not self._holds_answer:
                         self._hold()
-                if source is self._answers_from:
+                # An answer that only has a new ticket is followed by the write itself.
+                if source is self._answers_from and not data.startswith(struct.pack("I", STALE)):
                     self._hold()
                     break
                 sink.sendall(data)

@@ -1,13 +1,17 @@
 """The writer number and the key outlive every fault, and their changes can be repeated."""
 
+import struct
+
 import nbd
 import pytest
 from local_pod import PATIENCE_S, eventually
 from rig import DONE, OTHER_WRITER, PREEMPT, TIMEOUT_MS, WRITER_FRAME
-from rig import Disk, block_of, name_from, under
+from rig import NO_WRITER, REFUSED, STALE, Disk, block_of, name_from, under, write_frame
 from test_clients import is_written
 from test_one_volume import HOMES, VOLUME, gateway_behind_traps, kill_at_once, primary_and_others
 from test_turns import Detour, Gate
+
+TICKET_FRAME = struct.Struct("I20xQ16xQ48x")  # A reply's kind, token and openings, as in wire.h.
 
 
 @pytest.fixture
@@ -107,6 +111,27 @@ def test_without_a_preempt_a_held_write_that_lands_first_shuts_the_successor_out
     assert "Open it anew" in (rig.folder / "gateway-0.log").read_text()
     Disk(rig.uris[VOLUME]).write(1)
     assert not is_written(dead, 78) and successor.read() == 1
+
+
+def test_a_try_names_its_primary_and_the_openings_that_its_gateway_knows_of(rig):
+    def send(server, frame):
+        with rig.dial(server) as connection:
+            connection.sendall(frame)
+            reply = connection.makefile("rb").read(TICKET_FRAME.size)
+            return TICKET_FRAME.unpack(reply)
+
+    def write_with(token, openings):
+        frame = bytearray(write_frame(VOLUME, 77, NO_WRITER))
+        struct.pack_into("QQ", frame, 24, token, openings)
+        replies = (send(server, frame) for server in HOMES)
+        return next((reply for reply in replies if reply[0] != REFUSED), None)
+
+    _, token, openings = eventually(lambda: write_with(1, 1), "the primary gives its ticket")
+    assert eventually(lambda: write_with(token - 1, openings), "it answers")[0] == STALE
+    successor = Disk(rig.uris[VOLUME])
+    assert eventually(lambda: write_with(token, openings), "it answers")[0] == STALE
+    assert successor.read() == 0
+    successor.write(1)
 
 
 def test_a_writer_that_was_preempted_cannot_come_back_by_reconnecting(rig):

@@ -1,8 +1,10 @@
 """The installed replica library and its Python binding, against real pods."""
 
 import copy
+import functools
 import json
 import os
+import random
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -153,6 +155,36 @@ def test_shards_outlast_a_server_whose_copies_are_filled_when_it_returns_blank(d
     daemons.pod.restart_dead()
     daemons.start(1)
     daemons.use_every_shard()
+    daemons.await_copies()
+
+
+def test_a_message_that_is_damaged_or_misdelivered_is_dropped_and_logged(daemons, caplog):
+    dice, deliver = random.Random(1), {}
+    wrong = []
+
+    def damaging(server, sender, message):
+        place = dice.randrange(len(message))
+        flipped = bytes([message[place] ^ 1 << dice.randrange(8)])
+        third = next(other for other in deliver if other not in (server, sender))
+        deliver[server](sender, message[:place] + flipped + message[place + 1 :])
+        deliver[server](third, message)
+        deliver[third](sender, message)
+        wrong.extend(3 * [message])
+        deliver[server](sender, message)
+
+    for server, (replica, _) in daemons.running.items():
+        deliver[server] = replica.receive
+    for server, (replica, _) in daemons.running.items():
+        replica.receive = functools.partial(damaging, server)
+    while len(wrong) < 1500:
+        daemons.use_every_shard()
+    for server, (replica, _) in daemons.running.items():
+        replica.receive = deliver[server]
+
+    def dropped():
+        return sum("is dropped, since it is damaged" in line for line in caplog.messages)
+
+    eventually(lambda: dropped() == len(wrong), "each is logged")
     daemons.await_copies()
 
 

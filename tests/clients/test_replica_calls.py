@@ -105,3 +105,9 @@ def test_next_returns_0_in_the_midst_of_a_large_batch_and_loses_no_action(user):
         answered += of_turn
         user.wait()
     assert answered == list(calls)
+
+
+def test_a_second_stamp_of_one_shard_ends_the_replica(user):
+    user.use("load", 0, ctypes.byref(abi.Stamp(1)))
+    assert user.use("next", ctypes.byref(abi.Action())) == -1
+    assert b"shard 0 is loaded twice" in user.use("error")

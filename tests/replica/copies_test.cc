@@ -194,6 +194,20 @@ TEST(ReplicaCalls, AShardTakesOnlySoManyAtATime) {
   EXPECT_THAT(stage.read(kA).value(), ElementsAre(calls[0], calls[1]));
 }
 
+TEST(ReplicaCalls, AWriteThatIsWithdrawnWhileItWaitsNeverTakesEffect) {
+  Stage stage({kA, kB});
+  stage.write(kA);
+  stage.crash(kB);
+  stage.read(kA);
+  ASSERT_THAT(stage.members(), ElementsAre(kA));
+  const uint64_t write = stage.begin_write(kA);
+  stage[kA].inbox.emplace_back([&] { stage[kA].replica->withdraw_writes(0); });
+  stage.restart(kB);
+  stage.rest();
+  EXPECT_EQ(stage.outcome(write), Outcome::kBusy);
+  EXPECT_EQ(stage.read(kA), stage.acknowledged);
+}
+
 TEST(ReplicaMessages, ThoseThatAreDamagedAreRefused) {
   Replica primary({.self = kA, .seed = 1});
   Replica copy({.self = kB, .seed = 5});

@@ -75,7 +75,7 @@ class Action(c.Structure):
         ("data", c.c_void_p),
         ("size", c.c_size_t),
         ("outcome", c.c_uint32),
-        ("has_stamp", c.c_bool),
+        *_fields(c.c_bool, "has_stamp may_lack_writes"),
         ("stamp", Stamp),
         ("event", c.POINTER(Event)),
     ]

@@ -58,6 +58,7 @@ enum tenure_outcome {
 
 enum tenure_action_kind {
   // Carry `data` to tenure_replica_receive at `server`. It may be lost, repeated or overtaken.
+  // One that is damaged on the way is dropped.
   TENURE_DO_SEND = 1,
   TENURE_DO_ANSWER = 2,  // The call `id` has `outcome`, and its result is `data`.
   TENURE_DO_LOG = 3,     // Log `data`. It says what waits or has failed, and what to do about it.
@@ -85,13 +86,16 @@ enum tenure_action_kind {
 struct tenure_action {
   enum tenure_action_kind kind;
   uint32_t shard;
-  uint32_t server;
+  uint32_t server;  // The receiver of a message, or the primary that has sent a job with a stamp.
   uint32_t piece;
   uint64_t id;  // Of a call or a job.
   const char* data;
   size_t size;
   enum tenure_outcome outcome;
   bool has_stamp;
+  // With a WRITE or a STAMP: the shard goes on from this copy, which has restarted or was chosen by
+  // a reset or a recovery. A disk that turns up later may have acknowledged writes that it lacks.
+  bool may_lack_writes;
   struct tenure_stamp stamp;
   const struct tenure_event* event;
 };
@@ -130,6 +134,9 @@ void tenure_replica_write_born(struct tenure_replica* replica, uint64_t call, ui
                                uint64_t born, const void* data, size_t size);
 void tenure_replica_read_born(struct tenure_replica* replica, uint64_t call, uint32_t shard,
                               uint64_t born, const void* query, size_t size);
+// Reads pass the writes that wait for copies. This answers those writes with TENURE_BUSY, so no
+// earlier write of this server can take effect after a later read has been answered.
+void tenure_replica_withdraw_writes(struct tenure_replica* replica, uint32_t shard);
 
 // You must be sure who sent it. Returns NULL, or else a text for the log that lasts until the next
 // call of this function.
