@@ -6,7 +6,7 @@
 
 **Cause.** Messages had no checksum. And a primary believed any report, so it went back to resend writes that it had long forgotten.
 
-**Fix.** Each message ends with a checksum of its bytes, its sender and its receiver. One that fails is dropped, with a line for the log. A copy whose report cannot be true is cut off, and then dropped and filled like one that has restarted.
+**Fix.** Each message ends with a checksum of its bytes, its sender and its receiver. One that fails is dropped, with a line for the log. A copy that reports a place from which the primary cannot go on is cut off, and then dropped and filled like one that has restarted.
 
 **Cost.** Nine bytes for each message, and one pass of XXH3 at each end.
 

@@ -118,7 +118,8 @@ void forget_writes(Tenure& tenure) {
   for (const Follower& follower : tenure.followers) {
     const bool has_yet_to_begin =
         follower.role == Follower::Role::kFilling && tenure.fill->piece == 0;
-    if (!has_yet_to_begin) through = std::min(through, follower.stamp.last_write.count);
+    if (!has_yet_to_begin)
+      through = std::min({through, follower.stamp.last_write.count, follower.sent_count});
   }
   const auto first_kept = std::ranges::upper_bound(traffic.writes, through, {}, &Call::count);
   traffic.writes.erase(traffic.writes.begin(), first_kept);

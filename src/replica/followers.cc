@@ -70,12 +70,12 @@ void remind(Context& context, Shard& shard, Follower& follower) {
   check(context, shard, follower);
 }
 
-// A copy gets its writes only from this primary, and loses none. One that says otherwise is of no
-// more use, and the writes that it would ask for may be gone.
-bool is_impossible(const Tenure& tenure, const Follower& follower, const Report& report) {
-  const uint64_t count = report.stamp.last_write.count;
-  return tenure.is_serving() &&
-         (count < follower.stamp.last_write.count || count > tenure.last_write.count);
+// Whether the writes after that count can be sent. They always can if the count is from a sound
+// copy, since a write is kept until every follower has reported it.
+bool can_resume_from(const Tenure& tenure, uint64_t count) {
+  if (count >= tenure.last_write.count) return count == tenure.last_write.count;
+  return tenure.traffic && !tenure.traffic->writes.empty() &&
+         count + 1 >= tenure.traffic->writes.front().count;
 }
 
 Servers members_and_homes(const Set& set) {
@@ -153,10 +153,6 @@ void note_report(Shard& shard, Follower& follower, const Report& report) {
   const bool is_of_old_data = follower.role == Follower::Role::kFilling && report.pieces == 0;
   const bool has_progressed = !is_of_old_data && std::tie(report.pieces, report.stamp) >
                                                      std::tie(follower.pieces, follower.stamp);
-  if (has_progressed && is_impossible(tenure, follower, report)) {
-    follower.is_cut_off = tenure.may_need_change = true;
-    return;
-  }
   if (has_progressed) {
     follower.pieces = report.pieces;
     follower.stamp = report.stamp;
@@ -168,6 +164,8 @@ void note_report(Shard& shard, Follower& follower, const Report& report) {
     follower.silence = 0;
   } else if (answers_reminder && report.kind == Report::Kind::kAtRest) {
     follower.sent_count = follower.stamp.last_write.count;
+    if (tenure.is_serving() && !can_resume_from(tenure, follower.sent_count))
+      follower.is_cut_off = tenure.may_need_change = true;
     follower.is_stamp_sent = false;
     if (follower.role == Follower::Role::kFilling)
       tenure.fill->is_sent = follower.pieces == tenure.fill->piece;
