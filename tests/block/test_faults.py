@@ -11,7 +11,6 @@ import itertools
 import os
 import random
 import shutil
-import struct
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -104,16 +103,17 @@ def a_primary_wakes_with_an_old_write_in_hand(rig, register):
     old, *_ = primary_and_others(rig)
     register.write()
     with rig.dial(old) as reader:
+        reader.sendall(read_frame(STAGED))  # So the handshake is over, and cannot run out.
+        reply_from(reader)
         rig.pod.processes[old].pause()
         rig.freeze(old)
         register.write()  # The gateway sends it to the old primary first.
         register.write()
         reader.sendall(read_frame(STAGED))
         rig.daemons[old].resume()  # Without its process, it still thinks that it is the primary.
-        with contextlib.suppress(ConnectionError, struct.error):  # Its handshake may have run out.
-            kind, _, data = reply_from(reader)
-            if kind == DONE:
-                register.expect(number_in(data))
+        kind, _, data = reply_from(reader)
+        if kind == DONE:
+            register.expect(number_in(data))
     eventually(lambda: old in rig.candidates(STAGED), "its copy is back in sync")
     check_what_it_answers(rig, register, old)
 

@@ -49,7 +49,9 @@ def primary_and_others(rig):
 
 
 def version_of(rig, server):
-    return struct.unpack_from("QQQ", rig.file(server, VOLUME).read_bytes())
+    """Its token, its count of writes, and its set's version without the marks above that."""
+    epoch, writes, marked = struct.unpack_from("QQQ", rig.file(server, VOLUME).read_bytes())
+    return epoch, writes, marked & (1 << 24) - 1
 
 
 def kill_at_once(rig, servers):

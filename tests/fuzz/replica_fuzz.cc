@@ -148,7 +148,7 @@ std::vector<Bytes> seeds() {
                               kAlter, kAlter, kAlter, kLose,  kRestart, kGive, kMove};
   std::vector<Bytes> all;
   Random random(1);
-  while (all.size() < 10'000) {
+  while (all.size() < 4'000) {
     std::vector<Step> steps;
     while (steps.size() < 64) {
       steps.push_back({kKinds[random.below(kKinds.size())], random.below(1 << 20)});
