@@ -27,4 +27,5 @@ None of the first three was built. The unit also got `After=` the usual mount, s
 
 ## What is left
 
-A host that may not write beside `server.toml` logs a warning and has no such guard. Nor has one that has never started with the disk mounted.
+A host that may not write beside `server.toml`, or has never started with the disk mounted, has no note. It then [goes by `/etc/fstab`](bugs/memory-without-a-note-starts-beneath-its-mount.md).
+If the disk is not listed there either, nothing on the machine says that it should exist.

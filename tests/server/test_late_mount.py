@@ -102,3 +102,27 @@ def test_each_step_that_doctor_names_for_a_lost_disk_leads_to_a_whole_pod(site):
             os.unlink(re.search(r"delete (\S+)\. ", remedy)[1])
         becomes_well(site)
         assert origins(machine) == ["kept", "empty"]
+
+
+def test_a_host_without_a_note_waits_for_a_mount_that_fstab_lists(site):
+    if not site:
+        return
+    fstab = site.dir / "fstab"
+    lines = [f"{one.dir}/disk {one.dir}/memory/ none bind,nofail 0 0\n" for one in site[:2]]
+    others = ["/dev/root / ext4 defaults 0 1\n", "/dev/sdz none swap sw 0 0\n"]
+    # A folder that is bound onto itself is no disk, so the last host waits for nothing.
+    others.append(f"{site[2].dir}/memory {site[2].dir}/memory none bind 0 0\n")
+    fstab.write_text("".join(lines + others))
+    subprocess.run(["mount", "--bind", fstab, "/etc/fstab"], check=True)
+    for id, machine in enumerate(site):
+        shut_down([machine])
+        (machine.dir / f"memory-{id}.mount").unlink()
+        machine.start_both()
+        if id == 0:
+            assert f"disk on {machine.dir / 'memory'}," in remedies_for(site, [id])[0]
+            mount(machine)
+        elif id == 1:
+            assert f"take {machine.dir / 'memory'} out of /etc/fstab" in remedies_for(site, [id])[0]
+            fstab.write_text("".join(lines[:1] + others))
+        becomes_well(site)
+    assert [origins(machine)[1] for machine in site] == ["unwitnessed", "empty", "empty"]

@@ -3,9 +3,13 @@
 #include <absl/strings/strip.h>
 #include <dirent.h>
 #include <fcntl.h>
+#include <fmt/ranges.h>
+#include <mntent.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
+#include <array>
+#include <climits>
 #include <thread>
 
 #include "server/daemon/daemon.h"
@@ -14,6 +18,7 @@ namespace tenure::server {
 namespace {
 
 constexpr Duration kLookForMountEvery = 50ms;
+constexpr char kFstab[] = "/etc/fstab";
 
 Path resolved(const Path& path) {
   std::error_code ignored;
@@ -70,12 +75,45 @@ std::optional<Path> noted_mount_point(const Config& config) {
   return std::string(absl::StripSuffix(text, "\n"));
 }
 
-// The note is void once `memory_dir` leads elsewhere.
-std::optional<Path> missing_mount(const Config& config) {
-  const std::optional<Path> noted = noted_mount_point(config);
-  const bool is_missing =
-      noted && lies_within(resolved(config.server.memory_dir), *noted) && !is_mount_point(*noted);
-  return is_missing ? noted : std::nullopt;
+// Without the folders that are bound onto themselves, and those that have server.toml too.
+std::vector<Path> listed_mount_points(const Config& config) {
+  const std::unique_ptr<FILE, int (*)(FILE*)> table(::setmntent(kFstab, "re"), ::endmntent);
+  std::vector<Path> points;
+  mntent entry{};
+  std::array<char, 4 * PATH_MAX> text{};
+  while (table && ::getmntent_r(table.get(), &entry, text.data(), text.size())) {
+    // Only the memory's path is resolved, since a look at another mount may hang.
+    const Path point = (Path(entry.mnt_dir) / "").lexically_normal().parent_path();
+    const bool is_bound_onto_itself =
+        (Path(entry.mnt_fsname) / "").lexically_normal() == point / "";
+    if (point.is_absolute() && !is_bound_onto_itself && !lies_within(resolved(config.file), point))
+      points.push_back(point);
+  }
+  return points;
+}
+
+// What the operator should do, or nothing if every mount above the memory is there. The note is
+// void once `memory_dir` leads elsewhere.
+std::optional<std::string> advice_on_mounts(const Config& config) {
+  const auto is_missing = [&](const Path& point) {
+    return lies_within(resolved(config.server.memory_dir), point) && !is_mount_point(point);
+  };
+  std::optional<Path> missing;
+  std::vector<std::string> steps;
+  if (const std::optional<Path> noted = noted_mount_point(config); noted && is_missing(*noted)) {
+    missing = noted;
+    steps.push_back("delete " + note_of(config).string());
+  }
+  for (const Path& point : listed_mount_points(config)) {
+    if (!is_missing(point)) continue;
+    missing = missing.value_or(point);
+    steps.push_back(fmt::format("take {} out of {}", point.string(), kFstab));
+  }
+  if (!missing) return std::nullopt;
+  return fmt::format(
+      "Mount the memory's disk on {}, or a new one if that is lost. If the memory is to do without "
+      "that mount from now on, {}",
+      missing->string(), fmt::join(steps, ", and "));
 }
 
 void note_mount_point(const Config& config) {
@@ -85,25 +123,21 @@ void note_mount_point(const Config& config) {
     std::error_code ignored;
     std::filesystem::remove(note_of(config), ignored);
   } else if (const Result<> noted = replace_file(note_of(config), point->string() + "\n"); !noted) {
-    spdlog::warn(
-        "event=mount_not_noted detail={:?}",
-        fmt::format("{}. Allow that, or a start before {} is mounted costs this memory its vote",
-                    noted.error(), point->string()));
+    spdlog::warn("event=mount_not_noted detail={:?}",
+                 fmt::format("{}. Allow that, or list {} in {}. Otherwise a start before it is "
+                             "mounted costs this memory its vote",
+                             noted.error(), point->string(), kFstab));
   }
 }
 
 }  // namespace
 
 bool await_mount(const Config& config, const std::atomic<bool>& stopping) {
-  if (const std::optional<Path> missing = missing_mount(config)) {
-    const std::string advice = fmt::format(
-        "Mount the memory's disk on {}, or a new one if that is lost. If the memory is to do "
-        "without that mount from now on, delete {}",
-        missing->string(), note_of(config).string());
-    spdlog::warn("event=waits_for_mount detail={:?}", advice);
-    std::ignore = write_file(config.server.awaited_mount(), advice);
+  if (const std::optional<std::string> advice = advice_on_mounts(config)) {
+    spdlog::warn("event=waits_for_mount detail={:?}", *advice);
+    std::ignore = write_file(config.server.awaited_mount(), *advice);
     announce_ready();
-    while (!stopping && missing_mount(config)) std::this_thread::sleep_for(kLookForMountEvery);
+    while (!stopping && advice_on_mounts(config)) std::this_thread::sleep_for(kLookForMountEvery);
   }
   std::error_code ignored;
   std::filesystem::remove(config.server.awaited_mount(), ignored);

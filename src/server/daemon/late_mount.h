@@ -2,7 +2,8 @@
 // empty or has an old copy, and a memory that is started there costs the real one its vote.
 //
 // A host notes beside server.toml on which mount point its memory lies, and later starts wait until
-// something is mounted there. A new disk on that mount point ends the wait as well.
+// something is mounted there. A new disk on that mount point ends the wait as well. A host that
+// has no note, since it could not write one or has never seen its disk, goes by /etc/fstab alike.
 #pragma once
 
 #include <atomic>
