@@ -15,3 +15,5 @@
 **Test.** `test_a_crash_just_after_a_leap_hides_no_epoch` and `KeptWatermarks.*`.
 
 **Cost.** A group's first seal after an outage of more than a second may wait for one sync of a small file.
+
+**Since then.** A recovery [no longer believes that file](recovery-trusts-a-stale-process-dir.md), which has closed the window.

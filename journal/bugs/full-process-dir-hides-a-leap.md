@@ -13,3 +13,5 @@
 **Test.** `test_a_process_that_cannot_write_its_file_hides_no_leap`.
 
 **Cost.** Such a process cannot expose old copies after a restart.
+
+**Since then.** A recovery [no longer believes that file](recovery-trusts-a-stale-process-dir.md), so a disk that hangs or is read-only hides nothing.
