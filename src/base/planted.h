@@ -83,6 +83,8 @@ enum class Bug {
   kGoByOldMap,             // A leader's own map says who is drained, and not its group's roster.
   kAtOnceIgnoresList,      // A value is decided at once for a server that a list leaves out.
   kLateListWins,           // An operator's list takes the place of one with a later ticket.
+  kHomesOutliveShard,      // Homes go to whichever shard has their number by then,
+  kHomesReplaceAny,        // or replace other homes than their caller had seen.
   kResumeWithOldLists,     // A recovery that may have lost lists withholds no shard for that.
   kRetireLastCopy,         // A group lets a server be removed though it has a last copy.
   kRemoveUnfilled,         // A server is removed before its shards' sets are full without it.

@@ -123,6 +123,10 @@ Result<v1::ChangeResponse> Changing::decide(v1::ChangeRequest request) {
   if (response->verdict() == v1::ChangeResponse::REFUSED) {
     return fail("refused, and nothing has changed: {}", response->reason());
   }
+  if (response->mismatch()) {
+    return fail("{}. Other shards may have their new homes. Repeat this only if it is still wanted",
+                response->reason());
+  }
   if (response->verdict() != v1::ChangeResponse::DECIDED) {
     return fail("{}. The change may yet take effect, and is safe to repeat", response->reason());
   }

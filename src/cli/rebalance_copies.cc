@@ -2,6 +2,8 @@
 // the loads of the whole pod, and no group's leader knows those. It then sets the homes as any
 // operator would, a few at a time.
 
+#include <absl/container/flat_hash_map.h>
+
 #include <deque>
 #include <map>
 #include <thread>
@@ -12,6 +14,7 @@
 #include "cli/remote/output.h"
 #include "cli/remote/text.h"
 #include "cli/shard.h"
+#include "client/premises.h"
 #include "server/config/pod_file.h"
 
 namespace tenure::cli::rebalance_command {
@@ -22,11 +25,27 @@ using ownership::HomePicker;
 constexpr Duration kBetweenBatches = 100ms;
 constexpr size_t kMostShardsInBatch = 1 << 14;
 
+// A shard as the plan found it, or as this command has since left it.
+struct PlannedShard {
+  uint64_t born = 0;
+  ownership::ServerList homes;
+  std::optional<ownership::ServerList>
+      asked;  // Homes of which no answer says whether they were set.
+};
+using PlannedShards = absl::flat_hash_map<uint32_t, PlannedShard>;
+
+// The shards that a primary could move now. Their numbers rise.
+struct Movable {
+  ownership::Lists homes;
+  std::vector<uint64_t> borns;
+};
+
 struct CopyPlan {
   std::vector<HomePicker::Server> servers;  // As they are now.
   std::vector<uint32_t> dead;               // Those that lose their homes, and are not removed.
   uint64_t left_alone = 0;                  // Shards that no primary could move now.
   std::vector<HomeMove> moves;
+  PlannedShards shards;             // Those of the moves.
   std::vector<HomeMove> under_way;  // Homes that have yet to be filled. Each is its own `from`.
   uint32_t max_fills = 0;
 };
@@ -56,7 +75,7 @@ void note_servers(const v1::StatusResponse& status, CopyPlan& plan) {
   }
 }
 
-void note_page(const v1::ListShardsResponse& page, CopyPlan& plan, ownership::Lists& movable) {
+void note_page(const v1::ListShardsResponse& page, CopyPlan& plan, Movable& movable) {
   const auto is_known = [&](ServerId id) { return id.value < plan.servers.size(); };
   const uint32_t* next_set = page.sets().data();
   const uint32_t* next_homes = page.homes().data();
@@ -77,7 +96,8 @@ void note_page(const v1::ListShardsResponse& page, CopyPlan& plan, ownership::Li
       return is_known(id) && plan.servers[id.value].is_ready;
     };
     if (!page.in_doubt(place) && std::ranges::any_of(set, is_ready)) {
-      movable.add(page.shards(place), homes);
+      movable.homes.add(page.shards(place), homes);
+      movable.borns.push_back(page.borns(place));
     } else {
       plan.left_alone += !homes.empty();
     }
@@ -94,7 +114,7 @@ Result<CopyPlan> make_plan(client::Client& client) {
   if (!settings) return tl::unexpected(settings.error());
   CopyPlan plan{.max_fills = settings->options.max_fills};
   note_servers(*status, plan);
-  ownership::Lists movable;
+  Movable movable;
   v1::ListShardsRequest request;
   for (bool has_more = true; has_more;) {
     const auto page = shard_command::fetch_page(client, request);
@@ -106,7 +126,13 @@ Result<CopyPlan> make_plan(client::Client& client) {
     has_more = page->has_next();
     request.set_first(page->next());
   }
-  plan.moves = plan_home_moves(std::move(movable), plan.servers);
+  plan.moves = plan_home_moves(movable.homes, plan.servers);
+  const std::vector<uint32_t>& numbers = movable.homes.keys;
+  for (const HomeMove& move : plan.moves) {
+    const size_t place = std::ranges::lower_bound(numbers, move.shard) - numbers.begin();
+    const std::span<const ServerId> homes = movable.homes.at(place);
+    plan.shards[move.shard] = {movable.borns[place], {homes.begin(), homes.end()}};
+  }
   return plan;
 }
 
@@ -146,10 +172,12 @@ void print_plan(const CopyPlan& plan, bool json) {
 
 // The moves that are left, in a queue for each server that gains homes. Only the first `max_fills`
 // of a queue may have been asked for. What has become of those is read from the pod, so an answer
-// that is lost does no harm.
+// that is lost does no harm. A shard that somebody else has changed since the plan was made is left
+// alone, since its moves were chosen for other homes.
 class FillQueues {
  public:
-  explicit FillQueues(const CopyPlan& plan) : max_fills_(plan.max_fills), left_(plan.moves.size()) {
+  explicit FillQueues(const CopyPlan& plan)
+      : max_fills_(plan.max_fills), left_(plan.moves.size()), shards_(plan.shards) {
     for (const HomeMove& move : plan.moves) queues_[move.to].push_back(move);
     for (const HomeMove& fill : plan.under_way) {
       if (queues_.contains(fill.to)) queues_[fill.to].push_front(fill);
@@ -192,7 +220,7 @@ class FillQueues {
   }
 
  private:
-  using Batch = std::map<uint32_t, std::vector<uint32_t>>;  // New homes, by shard.
+  using Batch = std::map<uint32_t, v1::ChangeRequest::Choice>;  // By shard.
 
   size_t window_of(const std::deque<HomeMove>& moves) const {
     return std::min({moves.size(), size_t{max_fills_}, kMostShardsInBatch});
@@ -202,10 +230,16 @@ class FillQueues {
     if (now.unavailable()) return true;
     const bool is_home = std::ranges::count(now.homes(), move.to.value) > 0;
     if (is_home && std::ranges::count(now.servers(), move.to.value) == 0) return true;
-    if (!is_home && std::ranges::count(now.homes(), move.from.value) > 0) {
-      auto& homes =
-          batch.try_emplace(move.shard, now.homes().begin(), now.homes().end()).first->second;
-      std::ranges::replace(homes, move.from.value, move.to.value);
+    if (!is_home && std::ranges::count(now.homes(), move.from.value) > 0 &&
+        is_as_planned(move.shard, now)) {
+      const auto [place, is_first] = batch.try_emplace(move.shard);
+      v1::ChangeRequest::Choice& choice = place->second;
+      if (is_first) {
+        choice.set_shard(move.shard);
+        *choice.mutable_servers() = now.homes();
+        client::name_premise(choice, now);
+      }
+      std::ranges::replace(*choice.mutable_servers(), move.from.value, move.to.value);
       return true;
     }
     if (move.from != move.to) {
@@ -213,6 +247,13 @@ class FillQueues {
       overtaken_ += !is_home;
     }
     return false;
+  }
+
+  bool is_as_planned(uint32_t shard, const v1::GetCandidatesResponse::Candidates& now) {
+    PlannedShard& planned = shards_.at(shard);
+    const ownership::ServerList homes(now.homes().begin(), now.homes().end());
+    if (homes == planned.asked) planned.homes = homes;
+    return now.born() == planned.born && homes == planned.homes;
   }
 
   static Result<> check_transient(const grpc::Status& error) {
@@ -223,22 +264,29 @@ class FillQueues {
     return fail("{}", explain(error));
   }
 
-  static Result<> ask_for(const Batch& batch, client::Client& client) {
+  Result<> ask_for(const Batch& batch, client::Client& client) {
     if (batch.empty()) return {};
     v1::ChangeRequest request;
-    for (const auto& [shard, homes] : batch) {
-      auto& choice = *request.mutable_shards()->add_candidates();
-      choice.set_shard(shard);
-      choice.mutable_servers()->Add(homes.begin(), homes.end());
+    for (const auto& [shard, choice] : batch) {
+      *request.mutable_shards()->add_candidates() = choice;
+      shards_.at(shard).asked.emplace(choice.servers().begin(), choice.servers().end());
     }
     const auto answer = client.change(request);
     if (!answer) return check_transient(answer.error());
-    if (answer->verdict() != v1::ChangeResponse::REFUSED) return {};
+    if (answer->verdict() == v1::ChangeResponse::DECIDED) {
+      for (const auto& [shard, choice] : batch) {
+        PlannedShard& planned = shards_.at(shard);
+        planned.homes = *std::exchange(planned.asked, std::nullopt);
+      }
+    }
+    // After a mismatch, the next round finds which shards somebody else has changed.
+    if (answer->verdict() != v1::ChangeResponse::REFUSED || answer->mismatch()) return {};
     return fail("the pod has changed since the plan was made: {}", answer->reason());
   }
 
   const uint32_t max_fills_;
   uint64_t left_;
+  PlannedShards shards_;
   uint64_t overtaken_ = 0;  // Moves of shards that somebody has deleted, or given other homes.
   std::map<ServerId, std::deque<HomeMove>> queues_;
 };
@@ -266,7 +314,13 @@ Exit move_copies(const CopyPlan& plan, const Flags& flags, Target target) {
                                 "begun go on. Repeat this command for the rest",
                                 queues.left(), going.error()));
   }
-  if (!target.json) fmt::print("Moved {} copies.\n", moved);
+  if (target.json) return Exit::kOk;
+  if (queues.overtaken() > 0) {
+    fmt::print(
+        "It left out {} moves, since somebody has deleted their shards or changed their homes.\n",
+        queues.overtaken());
+  }
+  fmt::print("Moved {} copies.\n", moved);
   return Exit::kOk;
 }
 

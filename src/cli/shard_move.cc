@@ -8,6 +8,7 @@
 #include "cli/changing.h"
 #include "cli/remote/output.h"
 #include "cli/shard.h"
+#include "client/premises.h"
 
 namespace tenure::cli::shard_command {
 namespace {
@@ -97,6 +98,7 @@ Result<Homes> make_first_home(const MoveFlags& flags, const v1::ShardResponse& s
   auto& choice = *request.mutable_shards()->add_candidates();
   choice.set_shard(flags.shard);
   choice.mutable_servers()->Add(homes.begin(), homes.end());
+  client::name_premise(choice, shard.set());
   return changing.decide(std::move(request)).map([&](const auto&) { return homes; });
 }
 

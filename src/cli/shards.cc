@@ -46,6 +46,8 @@ struct PodFacts {
 // All that the command does, in this order.
 struct Steps {
   ownership::Lists homes;
+  std::vector<uint64_t> borns;  // Beside those: the shards that they are for,
+  ownership::Lists replaced;    // and the homes that these have now.
   size_t passed_over = 0;  // Of those: created and deleted numbers, which a rising total passes.
   std::vector<SetEntry> sets;             // To shrink or reset.
   std::vector<SetEntry> doubts;           // To end, in a pod without sets.
@@ -126,11 +128,18 @@ void add_steps(Steps& steps, uint32_t shard, std::span<const ServerId> servers, 
   const bool is_added = shard >= pod.map.shards && shard < flags.total;
   if (is_added && set && set->version() > 0) ++steps.passed_over;
   const bool changes_set = flags.force && pod.keeps_sets && !is_added;
-  if (!changes_set) steps.homes.add(shard, servers);
+  if (!changes_set) {
+    const Set& present = is_added ? Set::default_instance() : *set;
+    steps.homes.add(shard, servers);
+    steps.borns.push_back(present.born());
+    steps.replaced.add(shard,
+                       ownership::ServerList(present.homes().begin(), present.homes().end()));
+  }
   if (!flags.force || is_added) return;
   SetEntry entry;
   entry.set_shard(shard);
   entry.set_version(set->version());
+  entry.set_born(set->born());
   if (changes_set) {
     SetEntry& change = steps.sets.emplace_back(entry);
     for (const ServerId id : servers) change.add_servers(id.value);
@@ -170,8 +179,8 @@ Result<Steps> steps_for(const ShardLists& lists, const Flags& flags, const PodFa
 }
 
 // Each call adds the shards up to its last, so that every new shard is born with its homes.
-std::vector<v1::ChangeRequest> split(const ownership::Lists& homes, uint32_t total,
-                                     uint32_t present) {
+std::vector<v1::ChangeRequest> split(const Steps& steps, uint32_t total, uint32_t present) {
+  const ownership::Lists& homes = steps.homes;
   std::vector<v1::ChangeRequest> calls(1);
   for (size_t place = 0; place < homes.size(); ++place) {
     if (place > 0 && place % server::kMaxRequestEntries == 0) {
@@ -182,6 +191,9 @@ std::vector<v1::ChangeRequest> split(const ownership::Lists& homes, uint32_t tot
     auto& choice = *calls.back().mutable_shards()->add_candidates();
     choice.set_shard(homes.keys[place]);
     for (const ServerId server : homes.at(place)) choice.add_servers(server.value);
+    choice.set_born(steps.borns[place]);
+    auto& replaces = *choice.mutable_replaces();
+    for (const ServerId server : steps.replaced.at(place)) replaces.add_servers(server.value);
   }
   calls.back().mutable_shards()->set_total(total);
   return calls;
@@ -222,20 +234,42 @@ std::string_view advice_on(v1::SetCandidatesResponse::Verdict verdict) {
          "server list`, and name others or undrain one";
 }
 
+// The command reads the versions anew each time, so unlike its calls it would reset a set again.
+std::string advice_on_repeat(const SetEntry& failed, bool may_be_made, bool is_alone) {
+  if (!failed.reset()) return "Other shards may have changed. It is safe to repeat";
+  const std::string this_one =
+      may_be_made ? fmt::format(
+                        "Its reset may have been made. Repeat it only if `tenure shard show {}` "
+                        "still gives the version {}",
+                        failed.shard(), failed.version())
+                  : "It has not been reset";
+  if (is_alone) return this_one;
+  return this_one +
+         ". The shards before it have been reset, and later ones may have been. Leave "
+         "those out of a repeat, which would reset them again";
+}
+
 Result<> force(std::span<const SetEntry> entries, client::Client& client) {
-  constexpr std::string_view kPartly = "Other shards may have changed. It is safe to repeat";
+  using Response = v1::SetCandidatesResponse;
+  // A group remembers only so many changes, and must still know the first when it answers.
+  constexpr size_t kMostInCall = ownership::OperatorChanges::kMost / 2;
+  const bool is_alone = entries.size() == 1;
   while (!entries.empty()) {
-    const auto some = entries.first(std::min(entries.size(), server::kMaxRequestEntries));
+    const auto some = entries.first(std::min(entries.size(), kMostInCall));
     v1::SetCandidatesRequest request;
     request.set_force(true);
     request.mutable_entries()->Add(some.begin(), some.end());
     const auto answers = client.set_candidates(request);
-    if (!answers) return fail("{}. {}", explain(answers.error()), kPartly);
+    if (!answers) {
+      return fail("shard {} has no answer: {}. {}", some[0].shard(), explain(answers.error()),
+                  advice_on_repeat(some[0], true, is_alone));
+    }
     for (int i = 0; i < answers->verdicts_size(); ++i) {
-      if (answers->verdicts(i) == v1::SetCandidatesResponse::DECIDED) continue;
+      const Response::Verdict verdict = answers->verdicts(i);
+      if (verdict == Response::DECIDED) continue;
       return fail("shard {} was answered {}{}. {}", some[i].shard(),
-                  v1::SetCandidatesResponse::Verdict_Name(answers->verdicts(i)),
-                  advice_on(answers->verdicts(i)), kPartly);
+                  Response::Verdict_Name(verdict), advice_on(verdict),
+                  advice_on_repeat(some[i], verdict == Response::UNAVAILABLE, is_alone));
     }
     entries = entries.subspan(some.size());
   }
@@ -258,8 +292,7 @@ bool may_any_be_taken(uint32_t first, uint32_t end, client::Client& client) {
 Result<std::string> carry_out(Steps steps, const Flags& flags, const PodFacts& pod,
                               Changing& changing) {
   client::Client& client = changing.target.client;
-  const Result<uint64_t> version =
-      set_homes(split(steps.homes, flags.total, pod.map.shards), changing);
+  const Result<uint64_t> version = set_homes(split(steps, flags.total, pod.map.shards), changing);
   return version.and_then([&](uint64_t) { return force(steps.sets, client); })
       .and_then([&] { return force(steps.doubts, client); })
       .and_then([&] { return changing.await(*version, [](const auto&) { return ""; }); })

@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "base/clock.h"
 #include "client/coming_epoch.h"
+#include "client/premises.h"
 #include "client/sessions.h"
 #include "ownership/follower.h"
 
@@ -150,9 +151,15 @@ Reply<v1::ChangeResponse> Client::change(const v1::ChangeRequest& request, Timeo
   which_map.set_servers_from_map(0);
   const auto pod = call_and_wait(sessions_->main(), method::kPing, which_map, timeout);
   if (!pod) return tl::unexpected(pod.error());
+  const Reply<bool> names_shards =
+      !dated.has_shards()
+          ? true
+          : name_premises(*dated.mutable_shards(), pod->shards(), *this, deadline - clock_now());
+  if (!names_shards) return tl::unexpected(names_shards.error());
   for (dated.set_made_on_map(pod->map_version());;) {
     auto reply = call_and_wait(sessions_->main(), method::kChange, dated, deadline - clock_now());
-    if (!reply || !reply->overtaken()) return reply;
+    // With a new date, a bare number would stand for whichever shard has it by then.
+    if (!reply || !reply->overtaken() || !*names_shards) return reply;
     dated.set_made_on_map(reply->map_version());
   }
 }

@@ -173,7 +173,8 @@ size_t merge(v1::SetCandidatesResponse& first, const v1::SetCandidatesResponse& 
 }
 
 int lacks(const v1::ChangeResponse& response) {
-  return response.verdict() == v1::ChangeResponse::UNAVAILABLE && !response.overtaken() ? 1 : 0;
+  const bool is_final = response.overtaken() || response.mismatch();
+  return response.verdict() == v1::ChangeResponse::UNAVAILABLE && !is_final ? 1 : 0;
 }
 
 int lacks(const v1::ShardResponse& response) {

@@ -16,6 +16,9 @@ struct Birth {
   RequestId request;
   ServerList servers;  // Its first set.
   int32_t primary = kNoPrimary;
+  // The instance that it decides. A reader could not work that out beyond a hole in the log, and
+  // stores name their data by it. It is 0 in a record from before format 6.
+  Epoch born;
 };
 
 // Their indexes rise.
@@ -62,9 +65,14 @@ struct Deaths {
 // Most records have one birth, so there is no count. It must be the last thing in its bytes.
 template <>
 struct tenure::Codec<tenure::ownership::Births> {
+  // No row has this bit in its index. It is set there if the `born` follows.
+  static constexpr uint32_t kHasBorn = 1 << 20;
+
   static void put(Bytes& out, const ownership::Births& births) {
     for (const ownership::Birth& birth : births) {
-      tenure::put(out, birth.index);
+      const bool has_born = birth.born != Epoch();
+      tenure::put(out, birth.index | (has_born ? kHasBorn : 0));
+      if (has_born) tenure::put(out, birth.born);
       put_fixed(out, birth.request.value);
       tenure::put(out, birth.servers);
       tenure::put(out, birth.primary);
@@ -75,6 +83,8 @@ struct tenure::Codec<tenure::ownership::Births> {
     while (!in.rest().empty()) {
       ownership::Birth& birth = births.emplace_back();
       tenure::get(in, birth.index);
+      if (birth.index & kHasBorn) tenure::get(in, birth.born);
+      birth.index &= ~kHasBorn;
       birth.request = ownership::RequestId(in.fixed<uint64_t>());
       tenure::get(in, birth.servers);
       tenure::get(in, birth.primary);

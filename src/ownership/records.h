@@ -55,6 +55,7 @@ struct Seal {
 
 // A group's checkpoint must fit in one write.
 inline constexpr uint32_t kMaxShardsPerGroup = 1 << 20;
+static_assert(kMaxShardsPerGroup <= Codec<Births>::kHasBorn);
 
 // The pod map has announced this many rows. Each of the new ones is a shard from now on, unless a
 // request has created or deleted it. It had no primary in any earlier epoch.

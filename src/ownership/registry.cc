@@ -60,6 +60,11 @@ Registry::Origin Registry::origin_of(uint32_t index) const {
   return found == origins_.end() ? Origin() : found->second;
 }
 
+uint64_t Registry::first_map_of(uint32_t index) const {
+  const auto found = origins_.find(index);
+  return found == origins_.end() ? 0 : std::max(found->second.first_map, oldest_first_map());
+}
+
 std::optional<Registry::Outcome> Registry::outcome_of(RequestId request) const {
   if (!by_request_) {
     by_request_.emplace().reserve(origins_.size() + past_.size());
@@ -102,6 +107,13 @@ void Registry::note_birth(uint32_t index, Origin origin) {
   origins_[index] = origin;
   last_birth_ = std::max(last_birth_, origin.born);
   add_to_index({origin.request, index, origin.born});
+}
+
+void Registry::raise_first_map(uint32_t index, uint64_t version) {
+  const auto found = origins_.find(index);
+  if (found == origins_.end()) return;
+  found->second.first_map = std::max(found->second.first_map, version);
+  newest_first_map_ = std::max(newest_first_map_, version);
 }
 
 void Registry::note_eviction(uint32_t index, uint64_t version) {
@@ -186,6 +198,28 @@ std::optional<Registry> Registry::restored(ByteView bytes, uint32_t rows, Epoch 
     registry.last_birth_ = std::max(registry.last_birth_, origin.born);
   registry.past_.assign(past.begin(), past.end());
   return registry;
+}
+
+Bytes Registry::stored_first_maps() const {
+  Bytes out;
+  if (newest_first_map_ == 0) return out;
+  put_varint(out, newest_first_map_);
+  auto next = origins_.begin();
+  put_packed(out, origins_.size(), [&](size_t) {
+    return std::max((next++)->second.first_map, oldest_first_map()) - oldest_first_map();
+  });
+  return out;
+}
+
+bool Registry::restore_first_maps(ByteView bytes) {
+  if (bytes.empty()) return true;
+  Reader in(bytes);
+  newest_first_map_ = in.varint();
+  auto next = origins_.begin();
+  get_packed(in, origins_.size(), [&](size_t, uint32_t above) {
+    (next++)->second.first_map = oldest_first_map() + above;
+  });
+  return in.ok() && in.rest().empty();
 }
 
 }  // namespace tenure::ownership

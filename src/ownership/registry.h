@@ -4,6 +4,7 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
 #include <deque>
 
 #include "ownership/births.h"
@@ -26,6 +27,7 @@ class Registry {
     RequestId request;
     Epoch born;
     uint64_t first_version = 0;  // Of its set, as long as only the pod has changed that.
+    uint64_t first_map = 0;      // See first_map_of(). It is stored apart.
     TENURE_FIELDS(request, born, first_version)
   };
   // A request that was refused has `born` 0, and so does a deleted shard that no request made.
@@ -47,6 +49,9 @@ class Registry {
   size_t created() const { return origins_.size(); }
   // All zeros unless a request made the present shard.
   Origin origin_of(uint32_t index) const;
+  // A call that names only the number, and was made on an older version of the pod map than this,
+  // may be meant for another shard than the present one. It errs high for shards that are old.
+  uint64_t first_map_of(uint32_t index) const;
   // It knows every request whose shard exists, and the last kMostRemembered others.
   std::optional<Outcome> outcome_of(RequestId request) const;
   // True of every request whose outcome it has dropped, and by chance of ever more others. It is
@@ -63,6 +68,8 @@ class Registry {
 
   void set_vacant(uint32_t index, bool is);
   void note_birth(uint32_t index, Origin origin);
+  // It does nothing unless a request made the present shard.
+  void raise_first_map(uint32_t index, uint64_t version);
   // The pod itself has replaced this version of the shard's set by the next.
   void note_eviction(uint32_t index, uint64_t version);
   void note_death(uint32_t index, Epoch barred_through);
@@ -75,10 +82,18 @@ class Registry {
   Bytes stored() const;
   // Empty unless the bytes are those of a table with so many rows, which has settled that epoch.
   static std::optional<Registry> restored(ByteView bytes, uint32_t rows, Epoch settled);
+  // What first_map_of() says of each created shard. There are no bytes if it has never been raised.
+  Bytes stored_first_maps() const;
+  bool restore_first_maps(ByteView bytes);
 
  private:
   static constexpr uint32_t kBits = 32;
+  // Only so many of the last versions are told apart, so that each takes ten bits in a checkpoint.
+  static constexpr uint64_t kFirstMapsKept = (1 << 10) - 1;
 
+  uint64_t oldest_first_map() const {
+    return newest_first_map_ - std::min(newest_first_map_, kFirstMapsKept);
+  }
   void remember(Outcome outcome);
   void add_to_index(Outcome outcome) const;
 
@@ -91,6 +106,7 @@ class Registry {
   Epoch forgotten_through_;  // The highest `noted_by` among those.
   Epoch settled_;
   Epoch last_birth_;
+  uint64_t newest_first_map_ = 0;
   absl::btree_map<uint32_t, Epoch> bars_;
   absl::btree_set<std::pair<Epoch, uint32_t>> bars_by_end_;  // The same, the other way round.
   // It is made at the first look-up, so neither a takeover nor a client's table pays for it.

@@ -117,6 +117,8 @@ std::optional<SetVerdict> verdict_on(const Table& table, std::optional<ServerId>
   if (primary && !has_tenure(table, *primary, request)) return SetVerdict::kDeposed;
 
   const CandidateSet set = table.set_of(request.index);
+  // What the table remembers of this number may be of the other shard, so it is no repeat either.
+  if (request.born && request.born != table.born(request.index)) return SetVerdict::kConflict;
   if (primary && request.interim_life && request.unchanged) {
     if (table.interims().holds(request.claim_of(*primary))) return SetVerdict::kDecided;
     if (set.version != request.version) return SetVerdict::kConflict;

@@ -15,7 +15,8 @@ struct SetRequest {
   bool unchanged = false;
   std::optional<uint64_t> interim_life;  // Of the run, if the tenure is an interim one.
   bool resets = false;  // An operator's one server is to reset the set. Otherwise it is a shrink.
-  TENURE_FIELDS(index, epoch, version, servers, unchanged, interim_life, resets)
+  std::optional<Epoch> born;  // Of the shard that is meant. After a loss, versions are used again.
+  TENURE_FIELDS(index, epoch, version, servers, unchanged, interim_life, resets, born)
 
   Claim claim_of(ServerId server) const { return {index, epoch, server, interim_life.value()}; }
 };

@@ -276,7 +276,8 @@ bool Turnover::take_creation(const ShardRequest& request) {
   if (!table_.may_hop(index)) return false;
   if (births_.contains(index) || !granted_.insert(request.id).second) return true;
   const bool has_taker = view_.fills_vacancies && is_sure(rule_.best_life(*set));
-  births_[index] = {index, request.id, *set, has_taker ? rule_.taker(*set) : kNoPrimary};
+  births_[index] = {index, request.id, *set, has_taker ? rule_.taker(*set) : kNoPrimary,
+                    table_.next_birth_in(index)};
   return true;
 }
 

@@ -60,6 +60,8 @@ class Table {
   Epoch born(uint32_t index) const {
     return registry_.created() == 0 ? Epoch() : registry_.origin_of(index).born;
   }
+  // The `born` of a shard that the next record would create in this row, which may be a new one.
+  Epoch next_birth_in(uint32_t index) const;
   // Each shard's value in that epoch, by index.
   const Rows& values() const { return rows_; }
 

@@ -19,6 +19,8 @@ void Table::grow(Growth growth) {
   const uint32_t first = announced();
   for (uint32_t index = first; index < std::min(growth.shards, size()); ++index) {
     if (!chosen_.has_set(index)) registry_.set_vacant(index, false);
+    // The change that has raised the total gave its homes to another shard, which never came to be.
+    registry_.raise_first_map(index, roster_.map_version);
     copy_index_.note(index);
   }
   rows_visited_ += growth.shards - first;
@@ -45,9 +47,16 @@ bool Table::fits(const Deaths& deaths) const {
   return rises_strictly(deaths.indexes, std::identity()) && are_shards(deaths.indexes);
 }
 
+Epoch Table::next_birth_in(uint32_t index) const {
+  return (index < size() ? in_force(index).epoch : settled_) + 1;
+}
+
 void Table::take_births(const Births& births) {
   std::vector<Assignment> values;
-  for (const auto& [index, request, servers, primary] : births) {
+  for (const auto& [index, request, servers, primary, born] : births) {
+    // A loss may have taken the records of another shard with this number.
+    const bool is_reused = chosen_.has_set(index) || last_loss_;
+    const Epoch epoch = born != Epoch() ? born : next_birth_in(index);
     for (uint32_t gap = size(); gap <= index; ++gap, ++unannounced_, ++rows_visited_)
       registry_.set_vacant(gap, gap < index);
     rows_.grow(std::max(size(), index + 1));
@@ -55,7 +64,8 @@ void Table::take_births(const Births& births) {
     homes_.put(index, servers, draw_);
     // A change of homes that is still on its way was meant for another shard.
     homes_.raise_ticket(index, roster_.map_version);
-    registry_.note_birth(index, {request, in_force(index).epoch + 1, chosen_.version_of(index)});
+    registry_.note_birth(index, {request, epoch, chosen_.version_of(index)});
+    if (is_reused) registry_.raise_first_map(index, roster_.map_version + 1);
     values.push_back({index, {primary}});
   }
   put_in_force(std::move(values));

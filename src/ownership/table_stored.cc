@@ -58,6 +58,14 @@ bool restore_authors(ByteView bytes, const Table& table, CandidateStore& chosen)
   return in.ok() && in.rest().empty();
 }
 
+// A checkpoint before format 6 does not say when numbers were used again, so it may have been last.
+bool restore_first_maps(const Snapshot& snapshot, uint32_t rows, Registry& registry) {
+  if (snapshot.first_maps) return registry.restore_first_maps(*snapshot.first_maps);
+  for (uint32_t index = 0; registry.created() > 0 && index < rows; ++index)
+    registry.raise_first_map(index, snapshot.roster.map_version + 1);
+  return true;
+}
+
 }  // namespace
 
 Table Table::unrestored(uint32_t first_shards, GroupDraw draw) {
@@ -95,6 +103,7 @@ Bytes Table::snapshot() const {
   snapshot.operator_changes = operator_changes_.stored();
   snapshot.unannounced = unannounced_;
   snapshot.registry = registry_.stored();
+  snapshot.first_maps = registry_.stored_first_maps();
   snapshot.doubt_ended = doubt_ended_;
   snapshot.withholds_all = withholds_all_;
   snapshot.old_map_version = old_map_version_;
@@ -136,6 +145,7 @@ bool Table::restore(Snapshot snapshot) {
   if (snapshot.rows) rows_ = std::move(*snapshot.rows);
   last_loss_ = snapshot.last_loss;
   std::optional<Registry> registry = Registry::restored(snapshot.registry, size(), settled_);
+  if (registry && !restore_first_maps(snapshot, size(), *registry)) registry.reset();
   if (!snapshot.rows || !registry || size() < uint64_t{first_shards_} + snapshot.unannounced ||
       !fits(snapshot.earlies) || !fits(snapshot.failovers) || !are_shards(snapshot.ended) ||
       !snapshot.roster.is_sound() || !set_news_.restore(settled_ + 1, snapshot.set_news)) {

@@ -152,8 +152,9 @@ struct SetCandidatesCall {
     uint64_t version = 0;
     ownership::ServerList servers;
     Epoch lost_through;      // As in the CandidatesAnswer that the primary has acted on.
-    bool unchanged = false;  // These two are as in ownership::SetRequest.
+    bool unchanged = false;  // These three are as in ownership::SetRequest.
     bool resets = false;
+    std::optional<Epoch> born;
   };
 
   std::optional<ServerId> primary;  // Empty: an operator shrinks or resets the sets.

@@ -1,6 +1,7 @@
 // The changes that an operator asks of a pod, and the answer.
 #pragma once
 
+#include "ownership/premise.h"
 #include "pod/calls.h"
 #include "pod/generation.h"
 
@@ -57,6 +58,7 @@ struct Reshard {
   std::optional<uint32_t> only_check_from;
   // Set by the process that takes the call: the shards that lie beyond the total have been created.
   bool are_others_created = false;
+  std::vector<ownership::Premise> premises;  // Beside the homes. It may end early.
 };
 
 // Announces that the pod's daemons are about to be restarted.
@@ -105,6 +107,7 @@ struct Changed {
   Bytes map;  // An encoded PodMap.
   // If unavailable: this try did nothing, since its subject had been changed by `map_version`.
   bool overtaken = false;
+  bool mismatch = false;  // If not decided: a Premise is false.
 };
 
 }  // namespace tenure::pod

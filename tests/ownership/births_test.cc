@@ -287,9 +287,73 @@ TEST_F(Turnovers, GiveNoRowThatIsPromisedToAServerToALostShard) {
   EXPECT_EQ(create(2, 8, Epoch(80)).kind, Said::kDecided);
 }
 
-TEST(ABirth, WithThreeCandidatesTakes17Bytes) {
-  const Birth birth{104'000, RequestId(UINT64_MAX), {ServerId(47), ServerId(1), ServerId(2)}, 47};
+TEST_F(Turnovers, KeepAShardsBornBeyondAHoleInTheLog) {
+  Table survivor = table;
+  seal(3);
+  ASSERT_EQ(remove(2, Epoch()), Said::kDecided);
+  Turnover turnover(table, {lives}, nullptr, table.settled() + 70);
+  for (const uint32_t index : {2, 11})
+    ASSERT_TRUE(turnover.take({Kind::kCreate, index, RequestId(index), {ServerId(1)}}));
+  const Change births = turnover.births().value();
+  apply(births);
+  ASSERT_EQ(table.born(2), table.in_force(2).epoch);
+  ASSERT_EQ(table.born(11), table.in_force(11).epoch);
+
+  survivor.apply_after_hole(encode(births));
+  survivor.write_off(Epoch(80), true);
+  EXPECT_EQ(survivor.born(2), table.born(2));
+  EXPECT_EQ(survivor.born(11), table.born(11));
+}
+
+// The records after the hole are those of a shard that the table does not know.
+TEST_F(Turnovers, LeaveANumberFreeForTheShardWhoseBirthAHoleHasTaken) {
+  ASSERT_EQ(remove(2, Epoch()), Said::kDecided);
+  table.apply_after_hole(encode(Change(std::vector<NewSet>{{2, {ServerId(3)}}})));
+  table.write_off(Epoch(80), true);
+  lives[3] = Life::kDead;
+  seal(100);
+  EXPECT_FALSE(table.has_shard(2));
+  EXPECT_THAT(table.set_of(2).servers, testing::IsEmpty());
+  EXPECT_EQ(primary_of(2), kNoPrimary);
+  EXPECT_EQ(create(1, 2).kind, Said::kRefused);
+  EXPECT_EQ(create(2, 2, Epoch(80)).kind, Said::kDecided);
+  EXPECT_THAT(table.set_of(2).servers, testing::ElementsAre(ServerId(2), ServerId(1)));
+}
+
+TEST_F(Turnovers, RememberOnWhichMapANumberWasUsedAgain) {
+  const auto follow = [&](uint64_t version) { apply(Roster{version, 4}); };
+  follow(5);
+  create(1, 8);
+  EXPECT_EQ(table.registry().first_map_of(8), 0) << "no other shard has had this number";
+  remove(2, Epoch());
+  create(2, 2);
+  follow(9);
+  EXPECT_EQ(table.registry().first_map_of(2), 6);
+  apply(Growth{10});
+  EXPECT_EQ(table.registry().first_map_of(8), 9) << "the total has passed it";
+
+  follow(5000);
+  remove(3, Epoch());
+  create(3, 3);
+  EXPECT_EQ(table.registry().first_map_of(3), 5001);
+  EXPECT_THAT(table.registry().first_map_of(2), testing::AllOf(testing::Ge(6), testing::Lt(5000)));
+}
+
+TEST_F(Turnovers, TakeEveryNumberOfAnOldCheckpointForJustUsedAgain) {
+  apply(Roster{5, 4});
+  create(1, 8);
+  Snapshot old = decode<Snapshot>(table.snapshot()).value();
+  old.first_maps.reset();
+  ASSERT_TRUE(table.restore(encode(old)));
+  EXPECT_EQ(table.registry().first_map_of(8), 6);
+  EXPECT_EQ(table.registry().first_map_of(7), 0);
+}
+
+TEST(ABirth, WithThreeCandidatesTakes17BytesAndItsBorn) {
+  Birth birth{104'000, RequestId(UINT64_MAX), {ServerId(47), ServerId(1), ServerId(2)}, 47};
   EXPECT_EQ(encode(Change(Births{birth})).size(), 17);
+  birth.born = Epoch(100'000'000);
+  EXPECT_EQ(encode(Change(Births{birth})).size(), 21);
 }
 
 }  // namespace

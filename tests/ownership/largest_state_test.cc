@@ -115,9 +115,12 @@ TEST(LargestSettledState, FitsInTheCheckpointOfARecoveryWithEveryCreationAndAFul
                                   ServerId(count % kMaxServers), random.next()}});
   }
   EXPECT_FALSE(table.interims().has_room_for(0));
-  EXPECT_LE(table.snapshot().size(), consensus::kMostPayloadBytes);
+  // These numbers are used for the first time. Otherwise each would have ten bits for its first
+  // map.
+  constexpr size_t kMostForFirstMaps = Registry::kMostCreated * 11 / 8;
+  EXPECT_LE(table.snapshot().size() + kMostForFirstMaps, consensus::kMostPayloadBytes);
   table.write_off(epoch + 100, /*withholds_all=*/true);
-  EXPECT_LE(table.snapshot().size(), consensus::kMostPayloadBytes);
+  EXPECT_LE(table.snapshot().size() + kMostForFirstMaps, consensus::kMostPayloadBytes);
 }
 
 TEST(LargestSettledState, AListThatIsTooLongAlreadyMayShrink) {

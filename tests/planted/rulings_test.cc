@@ -45,6 +45,18 @@ TEST_F(PlantedLists, LateListWinsIsCaught) {
   EXPECT_EQ(failed_check(), "homes");
 }
 
+TEST_F(PlantedLists, HomesOutliveShardIsCaught) {
+  planted_bug = Bug::kHomesOutliveShard;
+  send_a_list_for_a_deleted_shard();
+  EXPECT_EQ(failed_check(), "homes");
+}
+
+TEST_F(PlantedLists, HomesReplaceAnyIsCaught) {
+  planted_bug = Bug::kHomesReplaceAny;
+  send_a_list_for_former_homes();
+  EXPECT_EQ(failed_check(), "homes");
+}
+
 TEST_F(PlantedLostList, ResumeWithOldListsIsCaught) {
   planted_bug = Bug::kResumeWithOldLists;
   lose_a_list();

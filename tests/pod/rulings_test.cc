@@ -398,7 +398,7 @@ TEST_F(RulingsTest, AListThatComesLateGainsNoLeaverAndUndoesNothing) {
   EXPECT_EQ(list(1, {kX}), kRefused);
   stand({});
   ASSERT_EQ(list(2, {kY}), kDecided);
-  EXPECT_EQ(list(1, {kX}), kDecided);
+  EXPECT_EQ(list(1, {kX}), kRefused);
   EXPECT_THAT(table.chosen().servers_of(0), ElementsAre(kY));
 }
 

@@ -124,6 +124,17 @@ TEST_F(LateChanges, UndoNothingThoughTheyLayUnread) {
   EXPECT_EQ(decide(kStalled, pod::Drain{{kServer}}).verdict, kDecided) << "as it advises";
 }
 
+TEST_F(LateChanges, CannotNameAMapThatIsYetToCome) {
+  for (const uint64_t made_on : {map().version + 1, UINT64_MAX}) {
+    hand_over({.change = pod::Drain{{kServer}}, .made_on = made_on});
+    EXPECT_EQ(answer().verdict, kRefused);
+    EXPECT_THAT(answer().reason, testing::HasSubstr("`map_version` of a Ping"));
+    EXPECT_FALSE(is_drained());
+  }
+  hand_over(made_now(pod::Drain{{kServer}}));
+  EXPECT_EQ(answer().verdict, kDecided) << "as it advises";
+}
+
 TEST_F(LateChanges, DoNothingAfterTheirDeadline) {
   stall_with(made_now(pod::Drain{{kServer}}, stalled().clocks().instant + 100ms));
   EXPECT_EQ(wake().verdict, kUnavailable);

@@ -32,6 +32,32 @@ class Lists : public PodMap {
     return answer.value_or(pod::Changed{});
   }
 
+  // It has no verdict if the oracle has failed the run first.
+  pod::Changed answer_to(const pod::Reshard& reshard) {
+    const auto answer = ask(0, reshard);
+    run_until([&] { return answer->has_value(); });
+    return answer->value_or(pod::Changed{});
+  }
+  // The change is held up while the shard is deleted, and another is created with its number.
+  pod::Changed send_a_list_for_a_deleted_shard() {
+    using enum ownership::ShardRequest::Kind;
+    const pod::Reshard late{.candidates = {{kShard, ids(1, 1)}}, .premises = {{.born = Epoch()}}};
+    for (const pod::ShardCall& call :
+         {pod::ShardCall{.kind = kDelete, .shard = kShard, .born = Epoch()},
+          pod::ShardCall{kCreate, kShard, ownership::RequestId(1)}}) {
+      simulation_->provisioner.ask(pod().processes[0], call, {});
+      run_for(100ms);
+    }
+    return answer_to(late);
+  }
+  // The change is held up while another is made.
+  pod::Changed send_a_list_for_former_homes() {
+    const pod::Reshard late{.candidates = {{kShard, ids(1, 1)}},
+                            .premises = {{.homes = ownership::ServerList()}}};
+    EXPECT_EQ(decide(0, pod::Reshard{0, {{kShard, ids(2, 2)}}}).verdict, kDecided);
+    return answer_to(late);
+  }
+
   // The first change has its ticket when its process stalls, and goes on after the second.
   void send_a_list_late() {
     const auto late = ask(kCaller, pod::Reshard{0, {{kShard, ids(1, 1)}}});

@@ -31,6 +31,19 @@ TEST_F(Lists, ThatAreRefusedChangeNothing) {
   EXPECT_THAT(candidates_of(1), ElementsAre());
 }
 
+TEST_F(Lists, ChangeNoGroupIfThePremiseOfOneIsFalse) {
+  ASSERT_GT(harness().layout.groups(), 1);
+  pod::Reshard change{0, {{0, ids(3, 3)}, {1, ids(3, 3)}}};
+  change.premises = {{Epoch(), ownership::ServerList()}, {Epoch(), {{ServerId(4)}}}};
+  const pod::Changed stale = ask_unwatched(0, change);
+  EXPECT_EQ(stale.verdict, kRefused);
+  EXPECT_TRUE(stale.mismatch);
+  EXPECT_THAT(stale.reason, HasSubstr("shard 1 has no homes now"));
+  change.premises[1].homes->clear();
+  EXPECT_EQ(decide(0, change).verdict, kDecided);
+  EXPECT_EQ(candidates_of(1), ids(3, 3));
+}
+
 TEST_F(Lists, ThatAreOnlyCheckedChangeNothing) {
   const pod::PodMap before = map();
   pod::Reshard check{20, {{1, ids(3, 3)}}, 0};
@@ -93,6 +106,16 @@ TEST_F(Lists, OfAFailedChangeLeaveNoLaterShardWithOnlyARemovedServer) {
 
 TEST_F(Lists, ThatHaveTheirTicketAndComeLateUndoNothing) {
   send_a_list_late();
+  EXPECT_EQ(candidates_of(kShard), ids(2, 2));
+}
+
+TEST_F(Lists, ForADeletedShardLeaveItsSuccessorAlone) {
+  EXPECT_EQ(send_a_list_for_a_deleted_shard().verdict, kRefused);
+  EXPECT_THAT(candidates_of(kShard), ElementsAre());
+}
+
+TEST_F(Lists, ThatReplaceFormerHomesUndoNothing) {
+  EXPECT_EQ(send_a_list_for_former_homes().verdict, kRefused);
   EXPECT_EQ(candidates_of(kShard), ids(2, 2));
 }
 

@@ -11,7 +11,7 @@ TEST(ShardSeeds, AllPass) {
 }
 
 TEST(ShardSeeds, ThoseThatOnceFailedPass) {
-  for (const uint64_t seed : {9301387, 941038259, 941097939, 950078396, 950088517}) {
+  for (const uint64_t seed : {9301387, 770001167, 941038259, 941097939, 950078396, 950088517}) {
     const SweepOptions options{.first_seed = seed, .last_seed = seed, .kind = Kind::kShards};
     expect_no_failure(options, sweep(options));
   }

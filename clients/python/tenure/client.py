@@ -23,6 +23,7 @@ from .shards import (
     CHANGES_NOTHING,
     MOST_NEW_IDS,
     candidates_of,
+    name_premise,
     new_request_id,
     shard_of,
     shards_in,
@@ -391,6 +392,8 @@ class Client:
         """Changes the pod's servers or shards, with an admin token. Look at the verdict.
 
         It returns once the change is decided. status() shows how far the pod has carried it out.
+        New homes that name no `born` are for the shard, and replace the homes, that this call finds
+        when it begins. If you have worked them out from an earlier look, name `born` and `replaces`.
         """
         if request.HasField("made_on_map"):
             return self._call("Change", request, pb.ChangeResponse)
@@ -398,11 +401,39 @@ class Client:
         pod = self._call("Ping", pb.PingRequest(servers_from_map=0), pb.PingResponse)
         dated = pb.ChangeRequest(made_on_map=pod.map_version)
         dated.MergeFrom(request)
+        names_shards = self._name_premises(dated.shards, pod.shards)
         while True:
             answer = self._call("Change", dated, pb.ChangeResponse)
-            if not answer.overtaken or time.monotonic() >= deadline:
+            # With a new date, a bare number would stand for whichever shard has it by then.
+            if not answer.overtaken or not names_shards or time.monotonic() >= deadline:
                 return answer
             dated.made_on_map = answer.map_version
+
+    def _name_premises(self, change: pb.ChangeRequest.Shards, total: int) -> bool:
+        """False if a shard could not be read: its group is silent, or none has had its number."""
+        if change.HasField("only_check_from"):
+            return True
+        unnamed = []
+        for choice in change.candidates:
+            if choice.HasField("born"):
+                continue
+            if total <= choice.shard < change.total:  # This change adds it.
+                name_premise(choice, pb.GetCandidatesResponse.Candidates())
+            else:
+                unnamed.append(choice)
+        if not unnamed:
+            return True
+        read = pb.GetCandidatesRequest(shards=[choice.shard for choice in unnamed], partial=True)
+        try:
+            shards = self._call("GetCandidates", read, pb.GetCandidatesResponse).candidates
+        except Error as error:
+            if error.code != grpc.StatusCode.INVALID_ARGUMENT:
+                raise
+            return False
+        for choice, shard in zip(unnamed, shards):
+            if not shard.unavailable:
+                name_premise(choice, shard)
+        return not any(shard.unavailable for shard in shards)
 
     def ok_to_stop(self, servers: Iterable[int]) -> pb.ChangeResponse:
         """The verdict is DECIDED if every group and shard can spare these servers.

@@ -125,7 +125,8 @@ def _for_whole(request: Any, first: Any) -> Hedge:
 
 def _lacks(response: Any) -> int:
     if isinstance(response, pb.ChangeResponse):
-        return int(response.verdict == response.UNAVAILABLE and not response.overtaken)
+        is_final = response.overtaken or response.mismatch
+        return int(response.verdict == response.UNAVAILABLE and not is_final)
     if isinstance(response, pb.ShardResponse):
         return int(response.verdict == response.UNAVAILABLE)
     if isinstance(response, pb.ListShardsResponse):

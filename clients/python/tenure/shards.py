@@ -60,3 +60,13 @@ def shard_of(answer: pb.ShardResponse) -> Shard:
         answer.set.is_new,
         list(answer.set.homes),
     )
+
+
+def name_premise(
+    choice: pb.ChangeRequest.Choice, shard: pb.GetCandidatesResponse.Candidates
+) -> None:
+    """The pod then makes the choice only while the shard is this one, and has these homes."""
+    choice.born = shard.born
+    if not choice.HasField("replaces"):
+        choice.replaces.SetInParent()
+        choice.replaces.servers.extend(shard.homes)

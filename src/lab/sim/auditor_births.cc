@@ -14,6 +14,9 @@ void Auditor::take_births(GroupId group, const ownership::Births& births, const 
   for (const ownership::Birth& birth : births) {
     const uint32_t shard = harness_.layout.shard_at(group, birth.index);
     const Epoch epoch = audit.last_failover(birth.index).value_or(audit.settled) + 1;
+    if (birth.born != epoch && birth.born != Epoch())
+      harness_.fail("shards", "shard {} is born in epoch {}, and its record says {}", shard, epoch,
+                    birth.born);
     sets.shards.born(shard, epoch, birth);
     const ownership::Candidates::List drawn = harness_.layout.candidates().of(shard);
     const auto is_unfit = [&](ServerId id) {

@@ -104,7 +104,7 @@ void Auditor::take_lists(GroupId group, const ownership::NewLists& lists) {
 
 void Auditor::take_homes(GroupId group, const ownership::NewHomes& record, const Proposal& by) {
   const bool keeps_sets = harness_.layout.shape().keeps_sets;
-  for (const uint32_t shard : sets.homes.decided(group, record)) {
+  for (const uint32_t shard : sets.homes.decided(group, record, sets.shards)) {
     const uint32_t index = harness_.layout.index_of_shard(shard);
     const bool exists = index < audits_[group.value].values.size() && !sets.shards.is_vacant(shard);
     const bool is_unused = record.ticket > 0 && !has_had_daemon(group) && !sets.is_primarys(shard);

@@ -17,13 +17,28 @@ HomesOracle::List after_all(std::span<const ownership::Succession> successions,
 
 }  // namespace
 
-void HomesOracle::asked(const ownership::Lists& by_shard) {
-  for (size_t place = 0; place < by_shard.size(); ++place)
-    asked_.emplace(by_shard.keys[place],
-                   List(by_shard.at(place).begin(), by_shard.at(place).end()));
+void HomesOracle::asked(const ownership::Lists& by_shard,
+                        std::span<const ownership::Premise> premises) {
+  for (size_t place = 0; place < by_shard.size(); ++place) {
+    const List homes(by_shard.at(place).begin(), by_shard.at(place).end());
+    asked_.emplace(std::pair(by_shard.keys[place], homes),
+                   place < premises.size() ? premises[place] : ownership::Premise());
+  }
 }
 
-std::vector<uint32_t> HomesOracle::decided(GroupId group, const ownership::NewHomes& record) {
+bool HomesOracle::is_any_premise_true(uint32_t shard, const List& homes,
+                                      std::optional<Epoch> born) const {
+  const List present = of(shard);
+  const auto [first, last] = asked_.equal_range({shard, homes});
+  return std::any_of(first, last, [&](const auto& asked) {
+    const ownership::Premise& premise = asked.second;
+    return (!premise.born || premise.born == born) &&
+           (!premise.homes || premise.homes == present || homes == present);
+  });
+}
+
+std::vector<uint32_t> HomesOracle::decided(GroupId group, const ownership::NewHomes& record,
+                                           const ShardOracle& births) {
   std::vector<uint32_t> taken;
   for (size_t place = 0; place < record.lists.size(); ++place) {
     const uint32_t shard = harness_.layout.shard_at(group, record.lists.keys[place]);
@@ -40,6 +55,12 @@ std::vector<uint32_t> HomesOracle::decided(GroupId group, const ownership::NewHo
       }
       // Of two lists for a shard in one change, the first holds.
       if (std::exchange(known.ticket, record.ticket) == record.ticket) continue;
+      if (!is_any_premise_true(shard, homes, births.born_of(shard))) {
+        harness_.fail("homes",
+                      "shard {} was given the homes {}, which were meant for another shard or to "
+                      "replace others",
+                      shard, fmt::join(homes, ","));
+      }
       known.newest_ticket = std::max(known.newest_ticket, record.ticket);
     }
     put(shard, homes);

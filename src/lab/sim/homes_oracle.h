@@ -3,6 +3,8 @@
 #include <set>
 
 #include "lab/sim/harness.h"
+#include "lab/sim/shard_oracle.h"
+#include "ownership/premise.h"
 #include "ownership/table.h"
 
 namespace tenure::sim {
@@ -15,10 +17,12 @@ class HomesOracle {
 
   explicit HomesOracle(Harness& harness) : harness_(harness) {}
 
-  void asked(const ownership::Lists& by_shard);
-  // Fails the run unless an operator has asked for each, and no later change has come first.
-  // Returns the shards that have taken theirs.
-  std::vector<uint32_t> decided(GroupId group, const ownership::NewHomes& record);
+  // The premises are beside the lists, and may end early.
+  void asked(const ownership::Lists& by_shard, std::span<const ownership::Premise> premises);
+  // Fails the run unless an operator has asked for each on a premise that holds, and no later
+  // change has come first. Returns the shards that have taken theirs.
+  std::vector<uint32_t> decided(GroupId group, const ownership::NewHomes& record,
+                                const ShardOracle& births);
   void decided(GroupId group, ownership::Succession succession);
   // For homes that no change of homes has given: a birth's, or those of an earlier format's list.
   void put(uint32_t shard, std::span<const ServerId> homes);
@@ -45,10 +49,11 @@ class HomesOracle {
   using Successions = std::vector<ownership::Succession>;  // In the order of the log.
 
   List drawn_for(uint32_t shard) const;
+  bool is_any_premise_true(uint32_t shard, const List& homes, std::optional<Epoch> born) const;
   bool has_had(uint32_t shard, const List& homes) const;
 
   Harness& harness_;
-  std::set<std::pair<uint32_t, List>> asked_;
+  std::multimap<std::pair<uint32_t, List>, ownership::Premise> asked_;
   std::map<uint32_t, Shard> shards_;
   std::map<GroupId, Successions> successions_;
   // Every state that the successions of each group have been in.

@@ -17,7 +17,8 @@ void Operator::change(Process& via, pod::Change change, Done done) {
       drain && drain->drained && drain->check == pod::Drain::Check::kNone)
     drain->keep = drain->keep.value_or(0ns);
   const auto* reshard = std::get_if<pod::Reshard>(&change);
-  const auto check_lists = sets_.expect_lists(reshard ? reshard->candidates : ownership::Lists());
+  const auto check_lists =
+      reshard ? sets_.expect_lists(reshard->candidates, reshard->premises) : sets_.expect_lists({});
   const auto answered = [this, change, done, check_lists,
                          counted = open_calls_](const pod::Changed& changed) {
     const std::string outcome = fmt::format("{}: {}", name(change), name(changed.verdict));
@@ -80,6 +81,10 @@ pod::Change Operator::draw_homes() {
     reshard.candidates.add(rng_.below(shards),
                            rng_.chance(0.05) ? std::vector<ServerId>() : some_servers(4));
   }
+  // Half of the callers name what they have seen, and the others only numbers.
+  if (reshard.candidates.size() % 2 == 0) return reshard;
+  for (const uint32_t shard : reshard.candidates.keys)
+    reshard.premises.push_back(sets_.premise_of(shard));
   return reshard;
 }
 

@@ -181,9 +181,10 @@ void SetChanger::send(Process& via, pod::SetCandidatesCall asked,
 }
 
 // A later change may have given a shard its list in place of this one. An earlier one is no excuse.
-std::function<void()> SetChanger::expect_lists(const ownership::Lists& by_shard) {
+std::function<void()> SetChanger::expect_lists(const ownership::Lists& by_shard,
+                                               std::span<const ownership::Premise> premises) {
   auditor_.sets.lists.asked(by_shard);
-  auditor_.sets.homes.asked(by_shard);
+  auditor_.sets.homes.asked(by_shard, premises);
   for (size_t place = 0; place < by_shard.size(); ++place) {
     if (by_shard.at(place).empty()) clients_.answer_checker().listed_any(by_shard.keys[place]);
     for (const ServerId server : by_shard.at(place))
@@ -195,6 +196,10 @@ std::function<void()> SetChanger::expect_lists(const ownership::Lists& by_shard)
       harness_.fail("promise 2", "homes of shard {} were reported before its log had them", shard);
     }
   };
+}
+
+ownership::Premise SetChanger::premise_of(uint32_t shard) const {
+  return {auditor_.sets.shards.born_of(shard).value_or(Epoch()), auditor_.sets.homes.of(shard)};
 }
 
 ownership::Lists SetChanger::give_up_last_copies() {

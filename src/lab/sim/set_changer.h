@@ -38,7 +38,10 @@ class SetChanger {
   void expect_replacement(ServerId server) { auditor_.sets.asked_to_replace(server); }
   void replacement_ended(ServerId server) { auditor_.sets.replacement_ended(server); }
   // Returns the check that is to be made if the change is DECIDED.
-  std::function<void()> expect_lists(const ownership::Lists& by_shard);
+  std::function<void()> expect_lists(const ownership::Lists& by_shard,
+                                     std::span<const ownership::Premise> premises = {});
+  // What an operator would see of the shard now.
+  ownership::Premise premise_of(uint32_t shard) const;
   // As an operator does for the shards that hold a removal up. A pod that keeps no sets needs
   // lists instead, which are returned.
   ownership::Lists give_up_last_copies();

@@ -34,6 +34,7 @@ void ShardOracle::born(uint32_t shard, Epoch epoch, const ownership::Birth& birt
     harness_.fail("shards", "shard {} was created by a request that had an outcome", shard);
   harness_.count(unused_.contains(shard) ? "shards created" : "shards created again");
   creation.made = {shard, epoch};
+  births_.emplace(shard, epoch);
   for (const ServerId server : creation.call.servers) listed_.emplace(shard, server);
   begin_stage(shard, epoch, epoch);
 }
@@ -69,9 +70,20 @@ void ShardOracle::begin_stage(uint32_t shard, Epoch from, std::optional<Epoch> b
   unused_.erase(shard);
 }
 
+// A recovery may lose a birth, or bring back a deleted shard, but never gives one another `born`.
+void ShardOracle::check_borns(GroupId group, const ownership::Table& checkpoint) const {
+  for (uint32_t index = 0; index < checkpoint.size(); ++index) {
+    const uint32_t shard = harness_.layout.shard_at(group, index);
+    const Epoch born = checkpoint.born(index);
+    if (born != Epoch() && !births_.contains({shard, born}))
+      harness_.fail("recovery", "shard {} resumes with `born` {}, which it never had", shard, born);
+  }
+}
+
 void ShardOracle::check(GroupId group, const ownership::Table& checkpoint, bool restarts_log) {
   const pod::Layout& layout = harness_.layout;
   if (restarts_log) {
+    check_borns(group, checkpoint);
     const auto is_in_group = [&](uint32_t shard) { return layout.group_of_shard(shard) == group; };
     for (const auto& [shard, stages] : lives_) {
       if (is_in_group(shard) && layout.index_of_shard(shard) >= checkpoint.size())

@@ -63,6 +63,7 @@ class ShardOracle {
   };
 
   void begin_stage(uint32_t shard, Epoch from, std::optional<Epoch> born);
+  void check_borns(GroupId group, const ownership::Table& checkpoint) const;
   void add_rows(GroupId group, uint32_t rows);
   // Whether, at any moment since that one, the number has been that shard's, or nobody's.
   bool has_been(uint32_t shard, std::optional<Epoch> born, uint64_t since) const;
@@ -71,6 +72,7 @@ class ShardOracle {
   Harness& harness_;
   std::map<uint32_t, std::vector<Stage>> lives_;  // A first shard has none until it is deleted.
   std::map<ownership::RequestId, Creation> creations_;
+  std::set<std::pair<uint32_t, Epoch>> births_;  // Whatever a recovery has taken back.
   std::set<std::pair<uint32_t, Epoch>> deletions_;
   std::map<uint32_t, Epoch> meant_for_;  // By tag.
   std::set<uint32_t> unused_;            // The rows that have never had a shard.

@@ -33,7 +33,7 @@ void Upgrades::switch_to(uint16_t protocol, Duration restart) {
     const pod::ChangeCall call{
         .change =
             pod::Restart{.length = restart, .protocol = protocol, .format = pod::kNewestFormat},
-        .made_on = UINT64_MAX};
+        .made_on = harness_.layout.map().version};
     pod_.any_process().call([=, this](pod::Node& node) {
       std::ignore = node.change(call, [this](const pod::Changed& changed) {
         if (changed.verdict == pod::Changed::Verdict::kRefused) harness_.count("switches refused");

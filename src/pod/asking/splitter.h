@@ -41,9 +41,8 @@ class Splitter {
                        std::function<void(ShardListing)> done);
 
   // In splitter_rulings.cc. Each yields kDecided only if every group that it concerns has decided.
-  // The change adds shards until there are `total`, or none if that is 0.
-  Accepted set_lists(CallId id, uint64_t ticket, uint32_t total,
-                     std::shared_ptr<const ownership::Lists> lists,
+  // Each group is sent `blank`, filled in with its part of the change.
+  Accepted set_lists(CallId id, const ListsRequest& blank, std::shared_ptr<const Reshard> change,
                      std::function<void(Ruling)> done);
   Accepted ask_every_group(CallId id, Request request, std::function<void(Ruling)> done);
 

@@ -17,7 +17,8 @@ ownership::SetRequest request_of(const Layout& layout, const SetCandidatesCall::
           entry.servers,
           entry.unchanged,
           std::nullopt,
-          entry.resets};
+          entry.resets,
+          entry.born};
 }
 
 ChangeSetsRequest long_form(const Layout& layout, const SetCandidatesCall& call,

@@ -29,25 +29,28 @@ struct Splitter::Rulings {
   bool is_all_asked = false;
 };
 
-Accepted Splitter::set_lists(CallId id, uint64_t ticket, uint32_t total,
-                             std::shared_ptr<const ownership::Lists> lists,
+Accepted Splitter::set_lists(CallId id, const ListsRequest& blank,
+                             std::shared_ptr<const Reshard> change,
                              std::function<void(Ruling)> done) {
-  auto ask_more = [this, ticket, total, lists = std::move(lists), next = size_t{0},
-                   by_group = std::vector<ownership::Lists>(context_.layout.groups())](
+  auto ask_more = [this, blank, change = std::move(change), next = size_t{0},
+                   by_group = std::vector(context_.layout.groups(), blank)](
                       const AskGroup& ask_group) mutable {
+    const ownership::Lists& lists = change->candidates;
     const auto send = [&](GroupId group) {
-      const uint32_t rows = (total + by_group.size() - 1 - group.value) / by_group.size();
-      ask_group(group, ListsRequest{ticket, std::exchange(by_group[group.value], {}), rows});
+      ListsRequest request = std::exchange(by_group[group.value], blank);
+      request.rows_after = (change->shards + by_group.size() - 1 - group.value) / by_group.size();
+      ask_group(group, std::move(request));
     };
-    for (const size_t end = std::min(next + kListsSortedAtOnce, lists->size()); next < end;
-         ++next) {
-      const GroupId group = context_.layout.group_of_shard(lists->keys[next]);
-      by_group[group.value].add(context_.layout.index_of_shard(lists->keys[next]), lists->at(next));
-      if (by_group[group.value].size() == kMostListsInRequest) send(group);
+    for (const size_t end = std::min(next + kListsSortedAtOnce, lists.size()); next < end; ++next) {
+      const GroupId group = context_.layout.group_of_shard(lists.keys[next]);
+      ListsRequest& request = by_group[group.value];
+      request.lists.add(context_.layout.index_of_shard(lists.keys[next]), lists.at(next));
+      if (next < change->premises.size()) request.premises.push_back(change->premises[next]);
+      if (request.lists.size() == kMostListsInRequest) send(group);
     }
-    if (next < lists->size()) return true;
+    if (next < lists.size()) return true;
     for (GroupId group; group.value < by_group.size(); ++group) {
-      if (!by_group[group.value].empty()) send(group);
+      if (!by_group[group.value].lists.empty()) send(group);
     }
     return false;
   };

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "memory/verbs.h"
+#include "ownership/premise.h"
 #include "ownership/value.h"
 #include "pod/calls.h"
 #include "pod/change_calls.h"
@@ -84,7 +85,10 @@ struct ListsRequest {
   uint64_t ticket = 0;  // As in NewHomes, and not 0.
   ownership::Lists lists;
   uint32_t rows_after = 0;  // How many rows the map will announce once the change is made.
-  TENURE_FIELDS(ticket, lists, rows_after)
+  std::vector<ownership::Premise> premises;  // Beside the lists. It may end early.
+  uint64_t made_on = UINT64_MAX;             // As in a ChangeCall.
+  bool only_checks = false;                  // Nothing is decided, whatever the Ruling.
+  TENURE_FIELDS(ticket, lists, rows_after, premises, made_on, only_checks)
 };
 
 // Asks a group to let servers go, as that version of the pod map wants. It is answered with a
@@ -102,7 +106,9 @@ struct DepartureRequest {
 
 struct Ruling {
   // kUnanswered: a group is silent, or a primary that it waits for. It is worth repeating.
-  enum class Verdict : uint8_t { kUnanswered, kDecided, kRefused };
+  // Only homes get the last two. kMismatch: a Premise is false. kOvertaken: a list names no `born`,
+  // and its number may have been given to another shard since the call was made.
+  enum class Verdict : uint8_t { kUnanswered, kDecided, kRefused, kMismatch, kOvertaken };
   Verdict verdict{};
   std::string reason;
   TENURE_FIELDS(verdict, reason)

@@ -56,10 +56,11 @@ class Reconciler {
     // Why it was last refused, if not for its own sake.
     enum class Hitch { kNone, kOvertaken, kTooSoon, kStaleStatus } hitch{};
     uint64_t judged_on = 0;
-    bool is_out_of_sets = false;  // The server that is replaced is, and can join none.
-    bool owes_machine = false;    // The map that was proposed has left it its old one.
-    bool has_set_lists = false;   // Every group has decided those of the change.
-    bool has_begun = false;       // So it can no longer be said that nothing has changed.
+    bool is_out_of_sets = false;     // The server that is replaced is, and can join none.
+    bool owes_machine = false;       // The map that was proposed has left it its old one.
+    bool has_checked_lists = false;  // No group has objected to its lists.
+    bool has_set_lists = false;      // Every group has decided those of the change.
+    bool has_begun = false;          // So it can no longer be said that nothing has changed.
   };
   using Pending = std::shared_ptr<PendingChange>;
 

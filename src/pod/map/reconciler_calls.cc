@@ -245,6 +245,13 @@ Result<PodMap> Reconciler::judge(PendingChange& pending, const Layout& newest,
   using enum PendingChange::Hitch;
   pending.hitch = kNone;
   pending.judged_on = newest.map().version;
+  // With such a date, a late try would undo any later change.
+  if (pending.call.made_on > pending.judged_on && can_undo_another(pending.call.change)) {
+    return fail(
+        "`made_on_map` is {}, but the newest pod map has the version {}. Give the `map_version` "
+        "of a Ping from before the first try",
+        pending.call.made_on, pending.judged_on);
+  }
   if (sets_lists(pending.call.change)) return judge_lists(pending, newest);
   Change change = pending.call.change;
   const PodStatus& status = pending.status;

@@ -4,6 +4,26 @@
 #include "pod/map/reconciler.h"
 
 namespace tenure::pod {
+namespace {
+
+// Any other obstacle than a mismatch may pass, and another try of the call may then be decided.
+Changed failure_of_lists(const Ruling& ruling, const Changed& stamped, bool may_have_set_some) {
+  Changed changed{Changed::Verdict::kUnavailable, ruling.reason};
+  changed.mismatch = ruling.verdict == Ruling::Verdict::kMismatch;
+  if (may_have_set_some) {
+    changed.reason += ", so only some of the lists may have been set";
+  } else if (changed.mismatch) {
+    changed.verdict = Changed::Verdict::kRefused;
+  } else if (ruling.verdict == Ruling::Verdict::kOvertaken) {
+    changed.map_version = stamped.map_version;
+    changed.overtaken = true;
+  } else {
+    changed.reason += ", so this try has set none of the lists";
+  }
+  return changed;
+}
+
+}  // namespace
 
 // A group may be changing its leader. The caller must still be told in time if it stays silent.
 bool Reconciler::is_worth_repeating(const Ruling& ruling, const PendingChange& pending) const {
@@ -13,25 +33,25 @@ bool Reconciler::is_worth_repeating(const Ruling& ruling, const PendingChange& p
          context_.clock.monotonic() + context_.tuning.patience * 3 / 2 < deadline;
 }
 
+// Every group checks its lists before any sets them, so that a change which rests on something that
+// is no longer true changes nothing. Each judges them again when it decides.
 void Reconciler::set_lists(const Pending& pending, Changed stamped) {
-  pending->has_begun = true;
-  const uint64_t ticket = stamped.map_version;
+  const ListsRequest blank{.ticket = stamped.map_version,
+                           .made_on = pending->call.made_on,
+                           .only_checks = !pending->has_checked_lists};
   const auto ruled = [this, pending, stamped = std::move(stamped)](const Ruling& ruling) {
-    pending->has_set_lists = ruling.verdict == Ruling::Verdict::kDecided;
-    const bool adds_shards = std::get<Reshard>(pending->call.change).shards > 0;
-    if (pending->has_set_lists) return adds_shards ? begin(pending) : finish(pending, stamped);
     if (is_worth_repeating(ruling, *pending)) return set_lists(pending, stamped);
-    finish(pending,
-           {Changed::Verdict::kUnavailable,
-            fmt::format("{}, so only some of the lists may have been set", ruling.reason)});
+    if (ruling.verdict != Ruling::Verdict::kDecided)
+      return finish(pending, failure_of_lists(ruling, stamped, pending->has_checked_lists));
+    if (!std::exchange(pending->has_checked_lists, true)) return set_lists(pending, stamped);
+    pending->has_begun = pending->has_set_lists = true;
+    const bool adds_shards = std::get<Reshard>(pending->call.change).shards > 0;
+    adds_shards ? begin(pending) : finish(pending, stamped);
   };
-  const Reshard& reshard = std::get<Reshard>(pending->call.change);
-  const std::shared_ptr<const ownership::Lists> lists(pending, &reshard.candidates);
+  const std::shared_ptr<const Reshard> change(pending, &std::get<Reshard>(pending->call.change));
   if (is_abandoned(*pending)) return ruled({Ruling::Verdict::kRefused, "its time was up"});
-  if (auto accepted = splitter_.set_lists(call_ids_.next(), ticket, reshard.shards, lists, ruled);
-      !accepted) {
+  if (auto accepted = splitter_.set_lists(call_ids_.next(), blank, change, ruled); !accepted)
     ruled({Ruling::Verdict::kRefused, accepted.error().message});
-  }
 }
 
 // Until a group has added the shards, it calls them vacant if a process with an older map asks. A

@@ -81,6 +81,13 @@ Result<pod::Change> to_change(const Request::Shards& request) {
     }
     std::vector<ServerId> servers = ids_of(choice.servers());
     reshard.candidates.add(choice.shard(), servers);
+    ownership::Premise& premise = reshard.premises.emplace_back();
+    if (choice.has_born()) premise.born = Epoch(choice.born());
+    if (const auto& replaced = choice.replaces().servers(); choice.has_replaces()) {
+      if (std::cmp_greater(replaced.size(), ownership::kMaxCandidates))
+        return fail("shard {} cannot have had {} homes", choice.shard(), replaced.size());
+      premise.homes.emplace(replaced.begin(), replaced.end());
+    }
     std::ranges::sort(servers);
     if (const auto twice = std::ranges::adjacent_find(servers); twice != servers.end()) {
       return fail("the candidates of shard {} name server {} twice", choice.shard(), *twice);
@@ -218,6 +225,7 @@ v1::ChangeResponse to_message(const pod::Changed& changed) {
   out.set_map_version(changed.map_version);
   out.set_map(changed.map);
   out.set_overtaken(changed.overtaken);
+  out.set_mismatch(changed.mismatch);
   return out;
 }
 

@@ -339,6 +339,7 @@ pod::SetCandidatesCall to_call(const v1::SetCandidatesRequest& request) {
                             entry.unchanged(),
                             entry.reset()});
     for (const uint32_t server : entry.servers()) call.entries.back().servers.emplace_back(server);
+    if (entry.has_born()) call.entries.back().born = Epoch(entry.born());
   }
   return call;
 }
