@@ -69,7 +69,11 @@ void set_option(int socket, int level, int name, int value) {
 }  // namespace
 
 Tried<Endpoint> Endpoint::from(const tenure_options& options) {
-  const auto token = TokenSource::open(or_empty(options.token), or_empty(options.token_file));
+  constexpr std::string_view kOfFile = "file:";
+  const std::string given = or_empty(options.token);
+  const auto token = given.starts_with(kOfFile)
+                         ? TokenSource::open("", given.substr(kOfFile.size()))
+                         : TokenSource::open(given, "");
   if (!token) return trouble(token.error());
   Endpoint endpoint{or_empty(options.address), *token, or_empty(options.pod_id),
                     or_empty(options.server_name)};

@@ -13,6 +13,11 @@ struct tenure_replica : replica::Host {  // NOLINT(readability-identifier-naming
   std::string damage;  // Of the last message that was not taken.
 };
 
+// Programs and bindings that were built for an earlier release load this library too, and users
+// keep stamps in files. So these never grow.
+static_assert(sizeof(tenure_stamp) == 32 && sizeof(tenure_options) == 72 &&
+              sizeof(tenure_action) == 88 && sizeof(tenure_replica_options) <= 120);
+
 namespace {
 
 tenure::ByteView view_of(const void* data, size_t size) {

@@ -17,7 +17,7 @@ class Options(c.Structure):
     _fields_ = [("address", c.c_char_p), ("server", c.c_uint32), ("ttl_ms", c.c_uint32)] + [
         (name, c.c_char_p) for name in "token pod_id ca_file server_name cert_file key_file".split()
     ]
-    _fields_ += [("keeps_sets", c.c_bool), ("token_file", c.c_char_p)]
+    _fields_ += [("keeps_sets", c.c_bool)]
 
 
 class Set(c.Structure):

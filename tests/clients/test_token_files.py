@@ -87,7 +87,7 @@ def rig(request, make_pod, tmp_path):
     address = pod.json["servers"][1]["grpc"]
     if request.param == "c":
         library = request.getfixturevalue("c_library")
-        link = c_link.CLink(library, 1, TTL_S, address=address, token_file=rig.file)
+        link = c_link.CLink(library, 1, TTL_S, address=address, token=f"file:{rig.file}")
     else:
         with tenure.Client([address], token_file=rig.file, learn_servers=False) as client:
             link = client.serve(1, ttl=TTL_S, address=address)
@@ -154,6 +154,6 @@ def test_an_unsound_file_is_named(tmp_path, text, request):
     with pytest.raises(ValueError, match=str(file)):
         tenure.Client(["127.0.0.1:1"], token_file=file)
     library = request.getfixturevalue("c_library")
-    link = c_link.CLink(library, 1, TTL_S, address="127.0.0.1:1", token_file=file)
+    link = c_link.CLink(library, 1, TTL_S, address="127.0.0.1:1", token=f"file:{file}")
     assert str(file) in link.error
     link.leave()

@@ -14,7 +14,7 @@ class Options(ctypes.Structure):
     _fields_ = [("address", c_char_p), ("server", c_uint32), ("ttl_ms", c_uint32)] + [
         (name, c_char_p) for name in "token pod_id ca_file server_name cert_file key_file".split()
     ]
-    _fields_ += [("keeps_sets", c_bool), ("token_file", c_char_p)]
+    _fields_ += [("keeps_sets", c_bool)]
 
 
 class Set(ctypes.Structure):

@@ -106,6 +106,8 @@ class Replica:
         library: _Path | None = None,
     ) -> None:
         self._library = abi.load(library)
+        if token_file:
+            token = f"file:{os.fspath(token_file)}"
         texts = token, pod_id, ca_file, None, cert_file, key_file
         encoded = (os.fsencode(text) if text else None for text in texts)
         self._options = abi.Options(
@@ -114,7 +116,6 @@ class Replica:
                 server,
                 round(ttl * 1000),
                 *encoded,
-                token_file=os.fsencode(token_file) if token_file else None,
             ),
             ",".join(other_addresses).encode(),
             min_copies,

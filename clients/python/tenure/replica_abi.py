@@ -26,7 +26,6 @@ class LinkOptions(c.Structure):
         *_fields(c.c_uint32, "server ttl_ms"),
         *_fields(c.c_char_p, "token pod_id ca_file server_name cert_file key_file"),
         ("keeps_sets", c.c_bool),
-        ("token_file", c.c_char_p),
     ]
 
 

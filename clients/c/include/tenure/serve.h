@@ -25,7 +25,10 @@ struct tenure_options {
   // In a pod with `keepalive`, the shards fail over if tenure_next is not called for this long.
   // From 10 to 60,000.
   uint32_t ttl_ms;
-  const char* token;        // The pod's write token, if it has tokens.
+  // The pod's write token, if it has tokens, or "file:" and the path of a file that holds it.
+  // tenure_next reads that file once a second, so keep it on a disk that cannot hang. The link
+  // connects anew with each new token, and its run goes on.
+  const char* token;
   const char* pod_id;       // A process of any other pod then counts as away.
   const char* ca_file;      // Whom to trust, in PEM. Set it exactly if the pod has `tls`.
   const char* server_name;  // The name in the process's certificate, if not the address's host.
@@ -34,9 +37,6 @@ struct tenure_options {
   // The pod takes servers that die out of your sets unasked, so writes resume with the failover.
   // Set it only if you keep the rules in docs/data-path-rules.md, "Let the pod drop dead copies".
   bool keeps_sets;
-  // In place of `token`: a file that holds it. tenure_next reads the file once a second, so keep it
-  // on a disk that cannot hang. The link connects anew with each new token, and its run goes on.
-  const char* token_file;
 };
 
 // The copies of a shard that are in sync. The pod names the next primary from among them.

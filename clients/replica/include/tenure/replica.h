@@ -43,8 +43,8 @@ struct tenure_replica_options {
 // blank.
 struct tenure_stamp {
   uint64_t token;
-  uint64_t
-      version;  // The set's is in the low 24 bits. The rest name the pod and the shard's birth.
+  // The set's version is in the low 24 bits. The rest mark the pod and the shard's birth.
+  uint64_t version;
   uint64_t write_token;
   uint64_t write_count;
 };
