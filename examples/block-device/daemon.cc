@@ -112,7 +112,15 @@ class Daemon {
 
   // A shard with another birth is not the volume that the files and the clients belong to.
   bool serves(uint32_t shard, uint64_t born) {
-    if (shard >= config_.volumes.size()) return false;
+    if (shard >= config_.volumes.size()) {
+      if (std::exchange(other_births_[shard], born) != born) {
+        spdlog::warn(
+            "this server is asked to keep volume {}, which its configuration lacks. Add it, and "
+            "start this daemon again",
+            shard);
+      }
+      return false;
+    }
     const Volume& volume = config_.volumes[shard];
     if (born != volume.born && std::exchange(other_births_[shard], born) != born) {
       spdlog::warn(
