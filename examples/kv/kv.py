@@ -49,7 +49,7 @@ class Client:
         if (found := self.pod.shard(shard)) is None:
             return []
         self.births[shard] = found.born
-        return found.candidates.servers
+        return list(found.candidates.servers)
 
 
 if __name__ == "__main__":

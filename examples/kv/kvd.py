@@ -13,7 +13,6 @@ import sqlite3
 import threading
 import time
 from collections.abc import Iterable
-from concurrent.futures import Future
 from pathlib import Path
 from typing import Any, TextIO
 
@@ -109,8 +108,8 @@ class Network:
 def serve(pod_dir: str, network: Network, server: int, file: str) -> None:
     """The storage daemon of one server."""
 
-    def call(kind: str, shard: int, *words: Any) -> Future[bytes]:
-        """The last word may be the shard's `born`."""
+    def call(kind: str, shard: int, *words: Any) -> Any:
+        """Returns the answer's future. The last word may be the shard's `born`."""
         if kind == "get":
             return replica.read(shard, str(words[0]).encode(), *words[1:2])
         key, value, writer, number = words[:4]

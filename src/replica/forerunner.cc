@@ -6,10 +6,11 @@
 namespace tenure::replica {
 
 // A number's versions go on rising through a deletion, so a fresh number is born with version 1.
+// But a recovery may have lost all record of the forerunner.
 void seek_forerunner(Context& context, Shard& shard) {
   const Set& set = shard.tenure.set;
-  if (!set.is_new || set.born == Epoch(0) || set.version <= 1 ||
-      planted(Bug::kDeletedShardsPrimaryStays))
+  const bool is_fresh = set.version <= 1 && set.lost_through == Epoch(0);
+  if (!set.is_new || set.born == Epoch(0) || is_fresh || planted(Bug::kDeletedShardsPrimaryStays))
     return;
   shard.tenure.has_forerunner = true;
   context.output.lookup.wants_servers = true;

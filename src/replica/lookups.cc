@@ -125,7 +125,11 @@ void take_found(Context& context, Shard& shard, const LookupAnswer& answer, cons
   if (is_left_over && !shard.tenure.exists() &&
       (found.primary || planted(Bug::kEraseWithoutPrimarysWord)))
     ask_to_be_erased(context, shard, found.primary.value_or(context.self));
-  if (!found.primary && set.is_in_doubt) {
+  if (!found.primary && set.is_in_doubt && may_be_of_lost_shard(set, shard.copy.stamp)) {
+    // The pod lets the lost shard take its number back only while this one has had no primary.
+    if (!std::exchange(shard.has_nominated, true))
+      context.output.notices.push_back({shard.id, Trouble::kEarlierShard, {context.self}});
+  } else if (!found.primary && set.is_in_doubt) {
     nominate(context, shard, found, mix(answer.id));
   } else if (!found.primary && should_claim(context, shard, found)) {
     context.output.interim_calls.push_back({shard.id, found.epoch, set});

@@ -33,7 +33,7 @@ struct Options {
   // disks are put back from snapshots, and a wait is better than a loss.
   bool waits_for_every_disk = false;
 
-  // Whether this server may be the primary of that shard. Empty: it may be that of any.
+  // Whether this server may be the primary of that shard, or be given a copy. Empty: it may.
   std::function<bool(uint32_t shard, Epoch born)> serves;
 
   // Give it prefer_huge_pages of base/huge_pages.h, which takes about a fifth off a large failover

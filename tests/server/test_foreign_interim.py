@@ -35,13 +35,13 @@ def calling(machines, server, source):
             )
 
 
-def ask(call, life, token=None, servers=()):
+def ask(call, life, token=None, servers=(), machine=None):
     """Claims the shard, or with a token changes its set. Returns the token once that is decided."""
 
     def try_once():
         read = call("Read", pb.ReadRequest(shards=[SHARD]))
         [listed] = call("GetCandidates", pb.GetCandidatesRequest(shards=[SHARD])).candidates
-        request = pb.SetCandidatesRequest(interim=True, primary=SERVER, life=life)
+        request = pb.SetCandidatesRequest(interim=True, primary=SERVER, life=life, machine=machine)
         epoch = token or read.epochs[0]
         request.entries.add(
             shard=SHARD, epoch=epoch, version=listed.version, servers=servers, unchanged=not token
@@ -86,6 +86,11 @@ def test_the_daemon_of_a_replaced_machine_claims_no_shard(request, tmp_path, spa
                 ask(call, **claim_or_change)
     with calling(site, 0, NEW_MACHINE) as call:
         assert ask(call, life=2, token=token, servers=[SERVER]) == token
+        # The process may take the old machine's address for the new one's, as through a stale name.
+        with pytest.raises(grpc.RpcError, match="has been replaced by machine"):
+            ask(call, life=3, machine=0)
+        machine = call("Ping", pb.PingRequest(servers_from_map=0)).machines[SERVER]
+        assert ask(call, life=2, token=token, servers=[SERVER], machine=machine) == token
 
     # A daemon that really has another address does what its refusal says.
     with calling(site, 0, CONTAINER) as call, pytest.raises(grpc.RpcError) as refusal:
