@@ -44,10 +44,12 @@ bool is_of_other_shard(const Set& set, const Stamp& stamp) {
 }
 
 // Only a loss brings back a shard whose number a later one has had. An earlier one was deleted,
-// unless a loss lies between its last use and this shard's birth.
+// unless a loss lies between its last use and this shard's birth. The set tells only of the last
+// loss, so while this shard has not begun, one after its birth may hide such a loss.
 bool may_be_of_lost_shard(const Set& set, const Stamp& stamp) {
   if (!is_of_other_shard(set, stamp)) return false;
-  return stamp.token > set.born || (stamp.token <= set.lost_through && set.lost_through < set.born);
+  return stamp.token > set.born ||
+         (stamp.token <= set.lost_through && (set.lost_through < set.born || set.is_new));
 }
 
 }  // namespace tenure::replica

@@ -56,7 +56,7 @@ std::string explain(const Notice& notice) {
           "servers {0} have copies of another shard that has had the number {1}. A recovery or a "
           "restore may have lost its creation, so nothing overwrites them. If shard {1} had been "
           "deleted and has come back, delete it again, and create the lost one with `tenure shard "
-          "create {1} --homes ... --lost-through ...`. Then stop those daemons, and either delete "
+          "create {1} --homes ... --lost-through ...`. Stop those daemons next, and either delete "
           "the copies, or keep them by setting the token of their stamps to the shard's `born`",
           servers, shard);
     case Trouble::kTooFewCopies:

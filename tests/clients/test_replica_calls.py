@@ -1,6 +1,7 @@
 """The replica library's C functions, called by a user who never rests or who makes mistakes."""
 
 import ctypes
+import mmap
 import select
 
 import pytest
@@ -111,3 +112,10 @@ def test_a_second_stamp_of_one_shard_ends_the_replica(user):
     user.use("load", 0, ctypes.byref(abi.Stamp(1)))
     assert user.use("next", ctypes.byref(abi.Action())) == -1
     assert b"shard 0 is loaded twice" in user.use("error")
+
+
+def test_an_action_may_have_more_bytes_than_an_int_counts():
+    pages = mmap.mmap(-1, 1 << 31, flags=mmap.MAP_PRIVATE)
+    pages[-3:] = b"end"
+    taken = abi.bytes_at(ctypes.addressof(ctypes.c_char.from_buffer(pages)), len(pages))
+    assert (len(taken), taken[-3:]) == (len(pages), b"end")

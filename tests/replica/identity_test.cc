@@ -75,6 +75,21 @@ TEST(ReplicaOrigin, AShardThatComesBackLeavesTheCopiesOfALaterOneAlone) {
   EXPECT_EQ(stage.read(kA), written);
 }
 
+TEST(ReplicaOrigin, ASecondLossDoesNotGiveUpTheCopiesThatAShardWaitsFor) {
+  Stage stage({kA, kB});
+  ASSERT_TRUE(stage.write(kA));
+  const Stage::WriteList written = stage.acknowledged;
+  stage.recover(stage.row().set);
+  create_anew(stage, {kA, kB});
+  stage.recover(stage.row().set);
+  stage.give_to(kA);
+  stage.rest();
+  EXPECT_EQ(stage[kA].notice.trouble, Trouble::kEarlierShard);
+  stage.reset_to(kA);
+  EXPECT_EQ(stage.read(kA), std::nullopt);
+  EXPECT_EQ(stage.copy(kB).lists[0], written);
+}
+
 TEST(ReplicaOrigin, ALostShardsCopiesAreNeitherFilledOverNorErasedAsLeftOver) {
   Stage stage({kA, kB});
   ASSERT_TRUE(stage.write(kA));

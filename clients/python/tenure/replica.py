@@ -252,7 +252,7 @@ class Replica:
         action = abi.Action()
         results = []
         while (got := self._use("next", ctypes.byref(action))) > 0:
-            data = ctypes.string_at(action.data, action.size)
+            data = abi.bytes_at(action.data, action.size)
             if action.kind == Do.SEND:
                 self._send(action.server, data)
             elif action.kind == Do.ANSWER:

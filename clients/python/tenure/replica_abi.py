@@ -80,6 +80,15 @@ class Action(c.Structure):
     ]
 
 
+def bytes_at(address: int, size: int) -> bytes:
+    """ctypes.string_at takes no size of 2 GiB or more, and an array makes a type for each size."""
+    return (
+        c.string_at(address, size)
+        if size < 1 << 31
+        else bytes((c.c_char * size).from_address(address))
+    )
+
+
 def message_of(event: Event) -> ServeEvent:
     members = event.set
     return ServeEvent(
