@@ -22,12 +22,15 @@ Programs that were generated from the earlier `.proto` send only `made_on_map`. 
 | Have every deletion stamp the map | It is exact. But the map's log has no standing leader, so a deletion would cost a takeover and several syncs, would contend with all others, and would need the map's quorum |
 | Have a deletion read the newest map's version first | It costs each deletion a heartbeat or more, and is no longer exact when the map cannot be reached |
 | Bar by the row's ticket, which a birth raises already | It needs no new field. But ordinary changes raise the ticket too, so every second change of such a shard would be sent twice |
-| **Record on which map a number was used again, and answer an older call `overtaken`** | Chosen. Such callers must already send an `overtaken` change again if they still want it. The try has itself raised the version, so the second one passes. A try that was given up has nobody to send it again |
+| **Record on which map a number was used again, and answer an older call `overtaken`** | Chosen. Such callers must already send an `overtaken` change again if they still want it. The answer names a map that was decided for the purpose, so the second try passes. A try that was given up has nobody to send it again |
 
 Only a number that may have had another shard is barred: one that was deleted, any in a group that has had a loss, and a created one that a rising total has passed.
 
-**What is left.** The group records the newest map that *it* has followed. If a caller's Ping has seen a newer one, and the shard is deleted and created again before the group hears of that, a bare number is not barred.
-That takes a change of the map and both calls within about a heartbeat, or within a cut of the network. Nor is it barred if a recovery brings back the earlier shard. A `born` has neither gap.
+**What failed.** At first the group barred only the maps up to the one that it had followed. But its log may lag the map. The simulator showed a late try reach a shard that was born behind a cut, during which the map had changed (`BareNumbers.*`).
+So the next map that the log follows is barred too, with all that it has skipped.
+
+**What is left.** That next map may itself be outdated when it arrives. It takes two changes of the map that the group has missed, and then a peer that tells it of the first alone. Nor is a bare number barred if a recovery brings back the earlier shard. A `born` has neither gap.
+To close the first, the answer's new map could be tied to the birth by a record of its own. Every first change of a reused number would then be overtaken, however old its shard.
 
 ## A later ticket no longer answers for an earlier one
 

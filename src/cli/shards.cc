@@ -237,7 +237,7 @@ std::string_view advice_on(v1::SetCandidatesResponse::Verdict verdict) {
 // The command reads the versions anew each time, so unlike its calls it would reset a set again.
 std::string advice_on_repeat(const SetEntry& failed, bool may_be_made, bool is_alone) {
   if (!failed.reset()) return "Other shards may have changed. It is safe to repeat";
-  const std::string this_one =
+  std::string this_one =
       may_be_made ? fmt::format(
                         "Its reset may have been made. Repeat it only if `tenure shard show {}` "
                         "still gives the version {}",

@@ -116,6 +116,16 @@ void Registry::raise_first_map(uint32_t index, uint64_t version) {
   newest_first_map_ = std::max(newest_first_map_, version);
 }
 
+size_t Registry::follow_map(uint64_t followed, uint64_t next) {
+  // note_reuse() has allowed for a step of one.
+  if (newest_first_map_ != followed + 2 || next <= followed + 1) return 0;
+  for (auto& [index, origin] : origins_) {
+    if (origin.first_map == newest_first_map_) origin.first_map = next + 1;
+  }
+  newest_first_map_ = next + 1;
+  return origins_.size();
+}
+
 void Registry::note_eviction(uint32_t index, uint64_t version) {
   const auto found = origins_.find(index);
   if (found != origins_.end() && found->second.first_version == version)

@@ -70,6 +70,11 @@ class Registry {
   void note_birth(uint32_t index, Origin origin);
   // It does nothing unless a request made the present shard.
   void raise_first_map(uint32_t index, uint64_t version);
+  // The shard has a number that another may have had. The log may lag the pod map, so the next map
+  // that it follows may be older than this shard too. Only the one after that counts as later.
+  void note_reuse(uint32_t index, uint64_t followed) { raise_first_map(index, followed + 2); }
+  // The log goes from the one map to the other. Returns how many shards it has looked at.
+  size_t follow_map(uint64_t followed, uint64_t next);
   // The pod itself has replaced this version of the shard's set by the next.
   void note_eviction(uint32_t index, uint64_t version);
   void note_death(uint32_t index, Epoch barred_through);

@@ -247,6 +247,8 @@ void Table::apply(const Change& change) {
                         [&](Succession succession) { take_succession(succession); },
                         [&](const OldMapRecord& map) { old_map_version_ = map.version; },
                         [&](const Roster& roster) {
+                          rows_visited_ +=
+                              registry_.follow_map(roster_.map_version, roster.map_version);
                           roster_ = roster;
                           chosen_.follow_map(roster.map_version);
                           old_map_version_ = 0;

@@ -65,7 +65,7 @@ void Table::take_births(const Births& births) {
     // A change of homes that is still on its way was meant for another shard.
     homes_.raise_ticket(index, roster_.map_version);
     registry_.note_birth(index, {request, epoch, chosen_.version_of(index)});
-    if (is_reused) registry_.raise_first_map(index, roster_.map_version + 1);
+    if (is_reused) registry_.note_reuse(index, roster_.map_version);
     values.push_back({index, {primary}});
   }
   put_in_force(std::move(values));

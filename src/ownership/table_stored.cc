@@ -62,7 +62,7 @@ bool restore_authors(ByteView bytes, const Table& table, CandidateStore& chosen)
 bool restore_first_maps(const Snapshot& snapshot, uint32_t rows, Registry& registry) {
   if (snapshot.first_maps) return registry.restore_first_maps(*snapshot.first_maps);
   for (uint32_t index = 0; registry.created() > 0 && index < rows; ++index)
-    registry.raise_first_map(index, snapshot.roster.map_version + 1);
+    registry.note_reuse(index, snapshot.roster.map_version);
   return true;
 }
 

@@ -123,17 +123,12 @@ def test_a_caller_that_names_only_its_map_reaches_no_later_shard_and_can_go_on(p
         request = pb.ChangeRequest(shards=homes_of(SHARD, [3]), made_on_map=made_on)
         return client.change(request)
 
-    for first_try_is_decided in (False, True):
+    for first_try_is_decided, late_tries in ((False, 1), (True, 2)):
         made_on = client.change(pb.ChangeRequest(shards={})).map_version
         if first_try_is_decided:
             assert send(made_on).verdict == pb.ChangeResponse.DECIDED
-        # A group bars only the calls that were made on a map which it has heard of.
-        eventually(
-            lambda: min(group.map_version for group in pod.status().groups) >= made_on,
-            "the groups have that map",
-        )
         replace_shard(client, [4, 5])
-        for _ in range(2):
+        for _ in range(late_tries):
             late = send(made_on)
             assert late.overtaken and client.homes([SHARD]) == [[4, 5]], late
         assert send(late.map_version).verdict == pb.ChangeResponse.DECIDED

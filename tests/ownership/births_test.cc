@@ -327,16 +327,21 @@ TEST_F(Turnovers, RememberOnWhichMapANumberWasUsedAgain) {
   EXPECT_EQ(table.registry().first_map_of(8), 0) << "no other shard has had this number";
   remove(2, Epoch());
   create(2, 2);
+  follow(6);
+  EXPECT_EQ(table.registry().first_map_of(2), 7) << "the map after 5 may be older than the shard";
+  remove(4, Epoch());
+  create(4, 4);
   follow(9);
-  EXPECT_EQ(table.registry().first_map_of(2), 6);
+  EXPECT_EQ(table.registry().first_map_of(2), 7);
+  EXPECT_EQ(table.registry().first_map_of(4), 10) << "and so may be any that the log has missed";
   apply(Growth{10});
   EXPECT_EQ(table.registry().first_map_of(8), 9) << "the total has passed it";
 
   follow(5000);
   remove(3, Epoch());
   create(3, 3);
-  EXPECT_EQ(table.registry().first_map_of(3), 5001);
-  EXPECT_THAT(table.registry().first_map_of(2), testing::AllOf(testing::Ge(6), testing::Lt(5000)));
+  EXPECT_EQ(table.registry().first_map_of(3), 5002);
+  EXPECT_THAT(table.registry().first_map_of(2), testing::AllOf(testing::Ge(7), testing::Lt(5000)));
 }
 
 TEST_F(Turnovers, TakeEveryNumberOfAnOldCheckpointForJustUsedAgain) {
@@ -345,7 +350,7 @@ TEST_F(Turnovers, TakeEveryNumberOfAnOldCheckpointForJustUsedAgain) {
   Snapshot old = decode<Snapshot>(table.snapshot()).value();
   old.first_maps.reset();
   ASSERT_TRUE(table.restore(encode(old)));
-  EXPECT_EQ(table.registry().first_map_of(8), 6);
+  EXPECT_EQ(table.registry().first_map_of(8), 7);
   EXPECT_EQ(table.registry().first_map_of(7), 0);
 }
 

@@ -92,11 +92,11 @@ TEST_F(HomesRulings, GiveNoBareNumberToAShardThatMayBeYoungerThanTheCall) {
   const uint64_t made_on = new_map();
   create(list({1, 2}));
   replace_shard(list({4, 5}));
-  const ListsRequest late = request(list({3}), {}, made_on);
-  EXPECT_EQ(rule_on(late).verdict, kOvertaken);
-  EXPECT_EQ(rule_on(request(list({3}), {}, made_on)).verdict, kOvertaken) << "nor its repeat";
+  EXPECT_EQ(rule_on(request(list({3}), {}, made_on)).verdict, kOvertaken);
+  EXPECT_EQ(rule_on(request(list({3}), {}, made_on + 1)).verdict, kOvertaken)
+      << "the log may have lagged";
   EXPECT_EQ(homes(), list({4, 5}));
-  EXPECT_EQ(rule_on(request(list({3}), {}, late.ticket)).verdict, kDecided) << "as it advises";
+  EXPECT_EQ(rule_on(request(list({3}), {}, made_on + 2)).verdict, kDecided);
   EXPECT_EQ(rule_on(request(list({6}))).verdict, kDecided);
 }
 

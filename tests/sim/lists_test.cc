@@ -1,5 +1,6 @@
 // Operators' lists, which the groups' logs decide between two maps.
 
+#include "base/random.h"
 #include "sim/list_scripts.h"
 
 namespace tenure::sim {
@@ -117,6 +118,62 @@ TEST_F(Lists, ForADeletedShardLeaveItsSuccessorAlone) {
 TEST_F(Lists, ThatReplaceFormerHomesUndoNothing) {
   EXPECT_EQ(send_a_list_for_former_homes().verdict, kRefused);
   EXPECT_EQ(candidates_of(kShard), ids(2, 2));
+}
+
+// A caller names only a number and a map. The shard's cell is cut off, and has not heard of that
+// map when the shard is deleted and another is created.
+class BareNumbers : public Lists {
+ protected:
+  void reuse_a_number_behind_a_cut(bool has_first_try) {
+    using enum ownership::ShardRequest::Kind;
+    const pod::Layout& layout = harness().layout;
+    const std::vector<ServerId> of_map = layout.first_memories(pod::kMapGroup);
+    const auto is_first = [&](ServerId id) { return layout.cell_of(id) == CellId(0); };
+    const CellId near(2 * std::ranges::count_if(of_map, is_first) > std::ssize(of_map) ? 0 : 1);
+    const CellId far(1 - near.value);
+    const uint32_t caller = layout.servers_in(near).front().value;
+    const uint32_t stranded = layout.servers_in(far).front().value;
+    const uint32_t other_shard = layout.groups_in(near).front().value;
+    const GroupId group = layout.groups_in(far).front();
+    const uint32_t shard = group.value;
+    Cut cut{std::vector<bool>(layout.servers())};
+    for (const ServerId id : layout.servers_in(far)) cut.picked[id.value] = true;
+    ownership::RequestId id(1);
+    while (mix(id.value) % layout.groups() != group.value) ++id;
+
+    const Wire::CutId made = pod().wire.cut(cut);
+    run_for(500ms);
+    ASSERT_EQ(decide(caller, pod::Reshard{0, {{other_shard, ids(caller, caller)}}}).verdict,
+              kDecided);
+    const pod::ChangeCall late{.change = pod::Reshard{0, {{shard, ids(1, 1)}}},
+                               .made_on = map().version};
+    simulation_->primaries.expect_lists({{shard, ids(1, 1)}});
+    const auto try_it = [&] {
+      pod().processes[caller].call(
+          [&](pod::Node& node) { ASSERT_TRUE(node.change(late, [](auto) {})); });
+      run_for(3s);
+    };
+    if (has_first_try) try_it();
+    for (const pod::ShardCall& call :
+         {pod::ShardCall{.kind = kDelete, .shard = shard, .born = Epoch()},
+          pod::ShardCall{kCreate, shard, id, {ServerId(stranded)}}}) {
+      simulation_->provisioner.ask(pod().processes[stranded], call, {});
+      run_for(100ms);
+    }
+    pod().wire.heal(made);
+    run_for(3s);
+    ASSERT_EQ(candidates_of(shard), ids(stranded, stranded));
+    try_it();
+    EXPECT_EQ(candidates_of(shard), ids(stranded, stranded));
+  }
+};
+
+TEST_F(BareNumbers, ReachNoShardThatWasBornBehindACutSinceTheirFirstTry) {
+  reuse_a_number_behind_a_cut(/*has_first_try=*/true);
+}
+
+TEST_F(BareNumbers, NorIfTheirOnlyTryWasHeldUp) {
+  reuse_a_number_behind_a_cut(/*has_first_try=*/false);
 }
 
 // The parameter is when the process that runs the change dies.

@@ -82,6 +82,7 @@ class Reconciler {
   // In reconciler_rulings.cc.
   bool is_worth_repeating(const Ruling& ruling, const PendingChange& pending) const;
   void set_lists(const Pending& pending, Changed stamped);
+  void answer_overtaken(const Pending& pending, std::string reason);
   void await_growth(const Pending& pending, Changed decided);
   void evict(const Pending& pending, Changed decided);
   void confirm_drain(const Pending& pending, uint64_t map_version, std::vector<ServerId> servers);

@@ -7,16 +7,13 @@ namespace tenure::pod {
 namespace {
 
 // Any other obstacle than a mismatch may pass, and another try of the call may then be decided.
-Changed failure_of_lists(const Ruling& ruling, const Changed& stamped, bool may_have_set_some) {
+Changed failure_of_lists(const Ruling& ruling, bool may_have_set_some) {
   Changed changed{Changed::Verdict::kUnavailable, ruling.reason};
   changed.mismatch = ruling.verdict == Ruling::Verdict::kMismatch;
   if (may_have_set_some) {
     changed.reason += ", so only some of the lists may have been set";
   } else if (changed.mismatch) {
     changed.verdict = Changed::Verdict::kRefused;
-  } else if (ruling.verdict == Ruling::Verdict::kOvertaken) {
-    changed.map_version = stamped.map_version;
-    changed.overtaken = true;
   } else {
     changed.reason += ", so this try has set none of the lists";
   }
@@ -41,8 +38,10 @@ void Reconciler::set_lists(const Pending& pending, Changed stamped) {
                            .only_checks = !pending->has_checked_lists};
   const auto ruled = [this, pending, stamped = std::move(stamped)](const Ruling& ruling) {
     if (is_worth_repeating(ruling, *pending)) return set_lists(pending, stamped);
+    if (ruling.verdict == Ruling::Verdict::kOvertaken && !pending->has_checked_lists)
+      return answer_overtaken(pending, ruling.reason);
     if (ruling.verdict != Ruling::Verdict::kDecided)
-      return finish(pending, failure_of_lists(ruling, stamped, pending->has_checked_lists));
+      return finish(pending, failure_of_lists(ruling, pending->has_checked_lists));
     if (!std::exchange(pending->has_checked_lists, true)) return set_lists(pending, stamped);
     pending->has_begun = pending->has_set_lists = true;
     const bool adds_shards = std::get<Reshard>(pending->call.change).shards > 0;
@@ -52,6 +51,25 @@ void Reconciler::set_lists(const Pending& pending, Changed stamped) {
   if (is_abandoned(*pending)) return ruled({Ruling::Verdict::kRefused, "its time was up"});
   if (auto accepted = splitter_.set_lists(call_ids_.next(), blank, change, ruled); !accepted)
     ruled({Ruling::Verdict::kRefused, accepted.error().message});
+}
+
+// The caller may send its change again on the map that it is told. That must be a map which the
+// group takes for later than its shard's birth, and the ticket may not be.
+void Reconciler::answer_overtaken(const Pending& pending, std::string reason) {
+  MapLog::MapProposal proposal;
+  proposal.amend = [](const Layout& newest, const consensus::Health&) -> Result<PodMap> {
+    PodMap map = newest.map();
+    map.last_tickets = {map.last_change_but_homes(), map.version + 1};
+    return map;
+  };
+  proposal.done = [this, pending, reason = std::move(reason)](const Changed& changed) {
+    finish(pending, {.verdict = Changed::Verdict::kUnavailable,
+                     .reason = reason,
+                     .map_version = changed.map_version,
+                     .overtaken = changed.verdict == Changed::Verdict::kDecided});
+  };
+  proposal.is_abandoned = [this, pending] { return is_abandoned(*pending); };
+  log_.propose(std::move(proposal));
 }
 
 // Until a group has added the shards, it calls them vacant if a process with an older map asks. A
