@@ -46,6 +46,15 @@ tenure_options keeping_sets(tenure_options options) {
   return options;
 }
 
+// The core keeps a row for every id up to the highest.
+bool names_only_possible_servers(const tenure_event& event) {
+  const auto is_possible = [](uint32_t server) { return server < kMaxServers; };
+  const bool is_about_peer = event.kind == TENURE_DEAD || event.kind == TENURE_ALIVE;
+  return (!is_about_peer || is_possible(event.server)) &&
+         std::ranges::all_of(std::span(event.set.servers, event.set.count), is_possible) &&
+         std::ranges::all_of(std::span(event.homes, event.home_count), is_possible);
+}
+
 Event event_from_c(const tenure_event& event) {
   const tenure_set& set = event.set;
   return {static_cast<Event::Kind>(event.kind),
@@ -153,6 +162,8 @@ void Host::take_events() {
   events_.clear();
   int got = 0;
   for (tenure_event event; events_.size() < kMostEventsInStep && (got = link_.next(event)) > 0;) {
+    if (!names_only_possible_servers(event))
+      return end_unless(fail("its process has named a server that no pod can have"));
     events_.push_back(event_from_c(event));
     if (tells_events_) actions_.add_note(event);
   }

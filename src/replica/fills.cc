@@ -42,9 +42,21 @@ bool may_fill(Context& context, const Tenure& tenure) {
          context.since(tenure.fill_failed_at) >= doubled(pause, tenure.failed_fills - 1);
 }
 
+// While shards that take no writes stand in line, most of the other places are theirs too. Some are
+// not, since the targets of those shards may all be failing.
+bool has_place(const Context& context, bool is_urgent) {
+  const uint64_t most = context.options.most_fills;
+  const uint64_t kept = std::max<uint64_t>(most / 8, 1);
+  const uint64_t usual = context.fills.running;
+  const uint64_t urgent = context.urgent_fills.running;
+  if (is_urgent) return urgent + std::max(usual, kept) < 2 * most;
+  return usual < kept ||
+         (usual < most && usual + urgent < 2 * most && context.urgent_fills.waiting.empty());
+}
+
 void begin_fills_of(Context& context, bool is_urgent) {
   FillQueue& queue = is_urgent ? context.urgent_fills : context.fills;
-  while (!queue.waiting.empty() && queue.running < context.options.most_fills) {
+  while (!queue.waiting.empty() && has_place(context, is_urgent)) {
     Shard& shard = *queue.waiting.front();
     queue.waiting.pop_front();
     (is_urgent ? shard.awaits_urgent_fill : shard.awaits_fill) = false;

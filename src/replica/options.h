@@ -23,7 +23,8 @@ struct Options {
   // How often the pod is asked about a shard that nobody uses, to find copies that are left over.
   Duration between_lookups = 10min;
 
-  // At a time, from this server. As many again may be for shards that lack `min_copies`.
+  // At a time, from this server. As many again may be for shards that lack `min_copies`, and
+  // while more of those wait, they get most of the other places too.
   uint32_t most_fills = 16;
   uint32_t most_open_calls = 1024;  // For each shard.
 

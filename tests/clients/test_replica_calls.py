@@ -3,11 +3,14 @@
 import ctypes
 import mmap
 import select
+from concurrent.futures import ThreadPoolExecutor
 
+import grpc
 import pytest
 import test_replica
 from local_pod import PATIENCE_S
 from tenure import replica_abi as abi
+from tenure.tenure_pb2 import ServeEvent, ServeResponse
 
 installed = test_replica.installed
 DONE = 0
@@ -16,10 +19,9 @@ DONE = 0
 class User:
     """Server 0's daemon, with the only copy of shard 0. It finishes each job at once."""
 
-    def __init__(self, library, pod):
-        self.library = library
-        address, token = pod.json["servers"][0]["grpc"].encode(), pod.json["token"].encode()
-        self.options = abi.Options(abi.LinkOptions(address, 0, 60_000, token))
+    def __init__(self, installed, address, token=""):
+        self.library = library = abi.load(installed / "lib/libtenure-replica.so")
+        self.options = abi.Options(abi.LinkOptions(address.encode(), 0, 60_000, token.encode()))
         self.handle = library.tenure_replica_open(ctypes.byref(self.options))
         # Edges are the strictest way to wait: a descriptor that merely stays readable gives none.
         self.edges = select.epoll()
@@ -56,7 +58,7 @@ class User:
 def user(installed, make_pod):
     pod = make_pod(shards=1)
     pod.cli("shards", "0=0")
-    user = User(abi.load(installed / "lib/libtenure-replica.so"), pod)
+    user = User(installed, pod.json["servers"][0]["grpc"], pod.json["token"])
     user.write()
     yield user
     user.use("close")
@@ -119,3 +121,25 @@ def test_an_action_may_have_more_bytes_than_an_int_counts():
     pages[-3:] = b"end"
     taken = abi.bytes_at(ctypes.addressof(ctypes.c_char.from_buffer(pages)), len(pages))
     assert (len(taken), taken[-3:]) == (len(pages), b"end")
+
+
+def test_an_event_that_names_an_impossible_server_ends_the_replica(installed):
+    def serve(requests, _):
+        event = ServeEvent(kind=ServeEvent.DEAD, server=4_000_000_000)
+        yield ServeResponse(events=[event], resume=b"r").SerializeToString()
+        list(requests)
+
+    methods = {"Serve": grpc.stream_stream_rpc_method_handler(serve)}
+    handler = grpc.method_handlers_generic_handler("tenure.v1.Tenure", methods)
+    process = grpc.server(ThreadPoolExecutor(), [handler])
+    port = process.add_insecure_port("127.0.0.1:0")
+    process.start()
+    try:
+        user = User(installed, f"127.0.0.1:{port}")
+        while (got := user.use("next", ctypes.byref(abi.Action()))) >= 0:
+            if got == 0:
+                user.wait()
+        assert b"a server that no pod can have" in user.use("error")
+        user.use("close")
+    finally:
+        process.stop(0)

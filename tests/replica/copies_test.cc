@@ -79,6 +79,24 @@ TEST(ReplicaCopies, OnlySoManyAreFilledAtATime) {
   EXPECT_EQ(stage.fills, 20);
 }
 
+TEST(ReplicaCopies, ShardsThatTakeNoWritesAreFilledBeforeOthersGetTheirThirdCopies) {
+  constexpr uint32_t kShards = 200;
+  Stage stage({kA, kB, kC}, {}, kShards);
+  const auto sets_of_at_least = [&](size_t members) {
+    uint32_t count = 0;
+    for (uint32_t shard = 0; shard < kShards; ++shard)
+      count += stage.row(shard).set.members.size() >= members ? 1 : 0;
+    return count;
+  };
+  for (const ServerId server : {kA, kB, kC}) stage.restart(server);
+  for (uint32_t shard = 0; shard < kShards; ++shard) stage.give_to(kA, shard);
+  ASSERT_TRUE(stage.until([&] { return sets_of_at_least(2) == 0; }));
+  ASSERT_TRUE(stage.until([&] { return sets_of_at_least(2) == kShards; }));
+  EXPECT_LT(sets_of_at_least(3), kShards / 5);
+  EXPECT_GT(sets_of_at_least(3), 0);
+  EXPECT_TRUE(stage.until([&] { return sets_of_at_least(3) == kShards; }));
+}
+
 TEST(ReplicaCopies, AShardMovesToItsNewHomesAndOnlyThenLeavesTheOld) {
   Stage stage({kA, kB});
   stage.write(kA);
