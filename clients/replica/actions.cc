@@ -1,6 +1,7 @@
 #include "actions.h"
 
 #include "frames.h"
+#include "replica/lineage.h"
 #include "replica/origin.h"
 
 namespace tenure::replica {
@@ -45,7 +46,8 @@ void Actions::add(const Job& job) {
        .id = ++last_job_,
        .has_stamp = job.stamp.has_value(),
        .may_lack_writes = job.may_lack_writes,
-       .stamp = {stamp.token.value, stored_version(stamp), stamp.last_write.token.value,
+       .sets_aside = job.sets_aside,
+       .stamp = {stamp.token.value, stored_version(stamp), stored_write_token(stamp),
                  stamp.last_write.count}},
       job.data);
   open_jobs_[last_job_] = {job.id, job.data};

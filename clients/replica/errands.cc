@@ -34,11 +34,11 @@ enum : Field { kShards = 1, kPartial = 50 };
 namespace of_candidates {
 enum : Field { kEach = 1 };
 enum : Field { kServers = 1, kVersion = 50, kUnavailable, kLostThrough, kInDoubt, kBorn };
-enum : Field { kIsNew = 55, kVacant, kHomes };
+enum : Field { kIsNew = 55, kVacant, kHomes, kMayBeReset = 70 };
 }  // namespace of_candidates
 namespace of_status {
 enum : Field { kServers = 5 };
-enum : Field { kId = 1, kStanding = 10 };
+enum : Field { kId = 1, kStanding = 10, kDiskLostThrough = 250 };
 constexpr uint64_t kRemoved = 4;
 }  // namespace of_status
 namespace of_set_candidates {
@@ -139,7 +139,8 @@ class LookingUp : public Errand {
            {version, servers_in(in, kServers), servers_in(in, kHomes),
             Epoch(number_in(in, kLostThrough)), Epoch(number_in(in, kBorn)),
             number_in(in, kIsNew) != 0 || version == 0, number_in(in, kInDoubt) != 0},
-           number_in(in, kVacant) != 0});
+           number_in(in, kVacant) != 0,
+           number_in(in, kMayBeReset) != 0});
     }
   }
 
@@ -148,8 +149,11 @@ class LookingUp : public Errand {
       const pbf_reader server = status.get_message();
       const uint64_t id = number_in(server, of_status::kId);
       expect(id < kMaxServers);
+      answer_.server_ids = std::max<uint32_t>(answer_.server_ids, id + 1);
       if (number_in(server, of_status::kStanding) != of_status::kRemoved)
         answer_.servers.emplace_back(id);
+      if (const uint64_t through = number_in(server, of_status::kDiskLostThrough); through != 0)
+        answer_.lost_disks.push_back({ServerId(id), Epoch(through)});
     }
   }
 

@@ -3,6 +3,7 @@
 
 #include "frames.h"
 #include "host.h"
+#include "replica/lineage.h"
 #include "replica/origin.h"
 
 namespace replica = tenure::replica;
@@ -37,7 +38,8 @@ tenure_replica* tenure_replica_open(const tenure_replica_options* options) {
 void tenure_replica_load(tenure_replica* self, uint32_t shard, const tenure_stamp* stamp) {
   using tenure::Epoch;
   const replica::WriteId last_write{Epoch(stamp->write_token), stamp->write_count};
-  self->load(shard, replica::stamp_from_stored(Epoch(stamp->token), stamp->version, last_write));
+  self->load(shard, replica::with_lineage_unpacked(replica::stamp_from_stored(
+                        Epoch(stamp->token), stamp->version, last_write)));
 }
 
 void tenure_replica_close(tenure_replica* self) {

@@ -32,7 +32,7 @@ Options core_options(const tenure_replica_options& given) {
   if (given.min_copies != 0) options.min_copies = given.min_copies;
   if (given.patience_ms != 0) options.patience = std::chrono::milliseconds(given.patience_ms);
   if (given.most_fills != 0) options.most_fills = given.most_fills;
-  options.waits_for_every_disk = given.waits_for_every_disk;
+  options.sets_copies_aside = given.sets_copies_aside;
   if (given.serves != nullptr) {
     options.serves = [serves = given.serves, context = given.context](uint32_t shard, Epoch born) {
       return serves(context, shard, born.value);

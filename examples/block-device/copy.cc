@@ -91,7 +91,8 @@ Copy::Result Copy::carry_out(const tenure_action& job) {
 // A crash may keep any part of this write, which nobody has been told is done.
 std::string Copy::write(const tenure_stamp& stamp, std::string_view data) {
   const auto request = take<Header>(data);
-  const std::optional<Writer> next = writer_after(request, label_.writer, stamp.write_token);
+  const uint64_t token = stamp.write_token & TENURE_WRITE_TOKEN_BITS;
+  const std::optional<Writer> next = writer_after(request, label_.writer, token);
   if (!next) data = {};
   take_stamp(stamp);
   label_.writer = next.value_or(label_.writer);
@@ -101,10 +102,10 @@ std::string Copy::write(const tenure_stamp& stamp, std::string_view data) {
   file().write(request.offset, data);
   store_label();
 
-  history_.push_back({stamp.write_token, stamp.write_count, {request.offset, data.size()}});
+  history_.push_back({token, stamp.write_count, {request.offset, data.size()}});
   if (history_.size() > kLongestHistory) history_.pop_front();
   if (next) return reply(Kind::kDone);
-  if (is_stale(request, stamp.write_token)) return reply(Kind::kStale);
+  if (is_stale(request, token)) return reply(Kind::kStale);
   // Only the primary's result is used, and its daemon has seen that its own file is long enough.
   if (request.offset + request.length > file().bytes()) return {};
   return reply(Kind::kOtherWriter, file().read(request.offset, request.length));

@@ -106,7 +106,8 @@ class Daemon {
         .serves = [](void* self, uint32_t shard,
                      uint64_t born) { return static_cast<Daemon*>(self)->serves(shard, born); },
         .context = this,
-        .waits_for_every_disk = true};
+        // A Copy knows by its own label when to spare its file.
+        .sets_copies_aside = true};
     return tenure_replica_open(&options);
   }
 

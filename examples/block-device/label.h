@@ -44,6 +44,7 @@ struct Label {
   void note_fork(uint64_t next_epoch);
   // Whether the last write of a copy with the other label is one that a fork has left behind.
   bool has_forked_from(const Label& other) const;
+  uint64_t token_of_last_write() const;
 };
 static_assert(sizeof(Label) <= 512);
 

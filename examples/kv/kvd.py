@@ -30,7 +30,8 @@ class Store:
         self.db = sqlite3.connect(file, check_same_thread=False)
         self.db.executescript(
             """PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;
-            CREATE TABLE IF NOT EXISTS rows (shard, kind, key, value, PRIMARY KEY (shard, kind, key))"""
+            CREATE TABLE IF NOT EXISTS rows (shard, kind, key, value, PRIMARY KEY (shard, kind, key));
+            CREATE TABLE IF NOT EXISTS spared (time, shard, key, value)"""
         )
 
     def get(self, *row: object) -> Any:
@@ -60,6 +61,13 @@ class Store:
     def dump(self, shard: int) -> bytes:
         query = "SELECT * FROM rows WHERE shard = ? AND kind != ?"
         return json.dumps(self.db.execute(query, [shard, STAMP]).fetchall()).encode()
+
+    def set_aside(self, shard: int) -> None:
+        query = "SELECT datetime(), shard, key, value FROM rows WHERE shard = ? AND kind = ?"
+        self.db.execute(f"INSERT INTO spared {query}", [shard, KEY])
+        print(
+            f"shard {shard} may have given up writes, so its old keys are in `spared`", flush=True
+        )
 
     def restore(self, shard: int, dump: bytes | None) -> None:
         self.db.execute("DELETE FROM rows WHERE shard = ? AND kind != ?", [shard, STAMP])

@@ -40,6 +40,13 @@ void restart(const Bounds& bounds, const State& state, Servers server, Emit emit
   const Disk& disk = state.disk(server);
   restart_with(state, server, disk, "{} restarts", emit);
 
+  if (state.left.unmounts > 0 && !disk.stamp.is_blank()) {
+    State next = state;
+    next.left.unmounts = 0;
+    next.unmounted = server;
+    next.unmounted_data = disk.data;
+    restart_with(next, server, {}, "{} restarts with its disk unmounted", emit);
+  }
   if (state.left.bad_disks == 0 || disk.stamp.is_blank()) return;
   if (bounds.bad_disks_first && (state.token > 1 || state.set.version > 1)) return;
   // A reset vouches for the disk as it was, so nothing is promised if that goes bad at once.

@@ -44,6 +44,8 @@ const Names<Guard> kGuards = {
     {"asks_every_server", Guard::kAsksEveryServer},
     {"doubt_asks_every_server", Guard::kDoubtAsksEveryServer},
     {"stamp_is_since_loss", Guard::kStampIsSinceLoss},
+    {"waits_for_blank_disks", Guard::kWaitsForBlankDisks},
+    {"reset_asks_every_server", Guard::kResetAsksEveryServer},
     {"takes_newest_anywhere", Guard::kTakesNewestAnywhere},
     {"stamps_blank_first", Guard::kStampsBlankFirst},
     {"erases_on_primarys_word", Guard::kErasesOnPrimarysWord},
@@ -66,6 +68,7 @@ Names<uint8_t*> numbers_of(Bounds& bounds) {
       {"drops", &budget.drops},
       {"restarts", &budget.restarts},
       {"bad_disks", &budget.bad_disks},
+      {"unmounts", &budget.unmounts},
       {"snapshots", &budget.snapshots},
       {"deaths", &budget.deaths},
       {"failures", &budget.failures},
@@ -114,7 +117,7 @@ Bounds bounds_of(const toml::table& table) {
   const Budget& budget = bounds.budget;
   if (bounds.servers + budget.replacements > kMostServers || bounds.homes > bounds.servers ||
       bounds.tenures == 0 || bounds.tenures > kMostTenures || budget.replacements > 1 ||
-      budget.writes > 6) {
+      budget.unmounts > 1 || budget.writes > 6) {
     throw std::invalid_argument("the bounds are beyond what state.h has room for");
   }
   return bounds;

@@ -41,6 +41,8 @@ enum class Guard {
   kAsksEveryServer,         // Rule 11.
   kDoubtAsksEveryServer,    // Rule 11.
   kStampIsSinceLoss,        // Rule 11.
+  kWaitsForBlankDisks,      // Rule 11.
+  kResetAsksEveryServer,    // Rule 11.
   kTakesNewestAnywhere,     // Rule 11.
   kStampsBlankFirst,        // Rule 11.
   kErasesOnPrimarysWord,    // Rule 12.

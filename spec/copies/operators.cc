@@ -44,7 +44,7 @@ void reset_to(const Bounds& bounds, State& state, Servers server) {
   state.keepers = server;
   state.may_begin_blank = state.disk(server).stamp.is_blank();
   change_members(state, server);
-  state.set.is_new = bounds.has(Guard::kResetIsMarked);
+  state.set.is_new = state.set.is_reset = bounds.has(Guard::kResetIsMarked);
   state.set.is_in_doubt = false;
   end_tenure(state);
 }

@@ -147,7 +147,7 @@ void change_members(State& state, Servers members) {
 
 void decide_request(State& state, Servers members) {
   change_members(state, members);
-  state.set.is_new = state.set.is_in_doubt = false;
+  state.set.is_new = state.set.is_reset = state.set.is_in_doubt = false;
 }
 
 void end_tenure(State& state) {

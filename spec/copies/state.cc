@@ -4,6 +4,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <functional>
 #include <type_traits>
 
 namespace copies {
@@ -64,15 +65,15 @@ void for_each_servers(State& state, auto visit) {
   for (Servers* servers :
        {&state.homes, &state.primary, &state.in_service, &state.removed, &state.resigned,
         &state.has_bit, &state.trusted, &state.vouched, &state.dead, &state.failed, &state.is_old,
-        &state.snapshot_of, &state.backup_homes, &state.keepers}) {
+        &state.unmounted, &state.snapshot_of, &state.backup_homes, &state.keepers}) {
     visit(*servers);
   }
   std::ranges::for_each(state.requests, visit);
   for_each_set(state, [&](Set& set) { visit(set.members); });
   for (Tenure& tenure : state.tenures) {
-    for (Servers* servers :
-         {&tenure.server, &tenure.fenced, &tenure.barred, &tenure.heard, &tenure.heard_trusted,
-          &tenure.heard_vouched, &tenure.adding, &tenure.stamped, &tenure.spoiled}) {
+    for (Servers* servers : {&tenure.server, &tenure.fenced, &tenure.barred, &tenure.heard,
+                             &tenure.heard_trusted, &tenure.heard_vouched, &tenure.heard_unmounted,
+                             &tenure.adding, &tenure.stamped, &tenure.spoiled}) {
       visit(*servers);
     }
   }
@@ -83,7 +84,7 @@ void for_each_servers(State& state, auto visit) {
 Servers State::holders_among(Servers servers) const {
   Servers holders = 0;
   for_each_of(servers, [&](Servers one) {
-    if (continues(disk(one).data, answered)) holders |= one;
+    if (continues(one == unmounted ? unmounted_data : disk(one).data, answered)) holders |= one;
   });
   return holders;
 }
@@ -93,7 +94,8 @@ bool State::is_beyond_help() const {
 }
 
 void State::normalize() {
-  if (left.restarts == 0) left.bad_disks = left.downgrades = 0;
+  if (left.restarts == 0) left.bad_disks = left.unmounts = left.downgrades = 0;
+  if (unmounted != 0 && !disk(unmounted).stamp.is_blank()) unmounted = unmounted_data = 0;
   if (left.bad_disks == 0) {
     left.snapshots = snapshot_of = 0;
     snapshot = {};

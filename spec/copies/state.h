@@ -54,7 +54,8 @@ struct Disk {
 struct Set {
   Servers members = 0;
   uint8_t version = 0;
-  bool is_new = false;  // No primary has changed it since it was made or reset.
+  bool is_new = false;    // No primary has changed it since it was made or reset.
+  bool is_reset = false;  // It is new because of a reset.
   bool is_in_doubt = false;
   uint8_t lost_through = 0;  // The last token before the last recovery.
 
@@ -77,6 +78,8 @@ struct Tenure {
   Servers heard = 0;
   Servers heard_trusted = 0;
   Servers heard_vouched = 0;
+  // Blank ones that an operator never calls lost. The word about any other comes in time.
+  Servers heard_unmounted = 0;
   std::array<Stamp, kMostServers> stamps{};
 
   Servers adding = 0;   // Copies that it has asked to add to this version of the set.
@@ -98,6 +101,7 @@ struct Budget {
   uint8_t drops = 0;       // A primary loses patience with copies that would have answered.
   uint8_t restarts = 0;    // A daemon restarts, and its copy forgets its fence.
   uint8_t bad_disks = 0;   // Of those, how many have a blank or an old disk.
+  uint8_t unmounts = 0;    // Of the restarts, how many leave a sound disk unmounted.
   uint8_t snapshots = 0;   // Otherwise an old disk is one from before the first write.
   uint8_t deaths = 0;      // A server stops for good.
   uint8_t failures = 0;    // A disk stops answering, so its daemon resigns. It may heal.
@@ -138,6 +142,8 @@ struct State {
   std::array<Tenure, kMostTenures> tenures{};  // The newest first.
 
   // The past, to which a fault may go back.
+  Servers unmounted = 0;  // It looks blank, and its disk has `unmounted_data`.
+  Writes unmounted_data = 0;
   Servers snapshot_of = 0;
   Disk snapshot;
   Set backup;

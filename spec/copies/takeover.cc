@@ -75,6 +75,7 @@ class Takeover {
       tenure.heard |= copy;
       tenure.heard_trusted |= copy & state_.trusted;
       tenure.heard_vouched |= copy & state_.vouched;
+      tenure.heard_unmounted |= copy & state_.unmounted;
       tenure.stamps[index_of(copy)] = state_.disk(copy).stamp;
       emit_({Step::kDuty, "{} fences {}", tenure_.server, copy}, next);
     });
@@ -125,7 +126,11 @@ class Takeover {
     if (is_recent && !bounds_.has(Guard::kWaitsForAllMembers)) return heard;
     if (is_recent || !bounds_.has(Guard::kLooksAtStamps)) return set_.members;
     if (is_old_ && bounds_.old_ask_only_members) return set_.members;
-    if (set_.is_new && !knows_only_homes_) return set_.members;
+    if (set_.is_new && !knows_only_homes_) {
+      const bool may_be_unmounted = set_.is_reset && stamp_of(set_.members).is_blank();
+      const bool asks_all = may_be_unmounted && bounds_.has(Guard::kResetAsksEveryServer);
+      return set_.members | (asks_all ? state_.in_service : 0);
+    }
     const bool asks_all = !knows_only_homes_ && bounds_.has(Guard::kAsksEveryServer);
     return set_.members | (asks_all ? state_.in_service : state_.homes);
   }
@@ -134,6 +139,9 @@ class Takeover {
     const Servers copies = copies_to_compare();
     if (!has_heard(copies)) return;
     const Servers newest = newest_of(copies);
+    const bool is_unused = set_.is_new && !set_.is_in_doubt && stamp_of(newest).is_blank();
+    const Servers missing = copies & (set_.members | state_.homes) & tenure_.heard_unmounted;
+    if (missing != 0 && !is_unused && bounds_.has(Guard::kWaitsForBlankDisks)) return;
     if (!set_.is_in_doubt) {
       // A blank disk may only be unmounted, so an operator must say what became of the members'.
       const bool is_careless = is_old_ && bounds_.old_ask_only_members;

@@ -25,6 +25,12 @@ enum class Bug {
   kBlankSetBeginsEmpty,        // A used shard begins anew if no copy can be found.
   kReadsShowLoneWrite,         // A read shows a write that is on fewer than `min_copies` copies.
   kBlankDiskIsAnAnswer,        // It goes on from an old copy while the others are blank.
+  kResetAsksNobody,            // It takes a set that an operator has reset for that of a new shard,
+  kAddedShardAsksNobody,       // or that of a shard which is added again after a loss.
+  kWordAboutDiskLasts,         // An operator's word that a disk is lost holds for later tenures.
+  kRestoreForgetsServers,      // It goes on though a stamp names a server that the pod lacks.
+  kForkedCopyIsOverwritten,    // It sets no copy aside.
+  kShortSetReadsUnasked,       // A set that is too small for writes is read without the pod's word.
   kRecordBeforeFirstStamp,     // A new set is recorded while its disks are still blank.
   kDeletedShardsDataStays,     // A shard takes over the data of the last one with its number.
   kDeletedShardsPrimaryStays,  // It does not fence that one's copies, unless they are its members.

@@ -130,6 +130,8 @@ Result<> restore(const Flags& flags, const Contents& contents) {
         "or name the good ones with `tenure shards SHARD=SERVERS --force`, and then run\n"
         "`tenure resume SHARD --force`.\n"
         "Do so too for the shards of any server that was replaced after the backup.\n"
+        "If servers were added after it, add them again in the same order before storage starts,\n"
+        "since their disks may have the newest copies.\n"
         "A minute after this command began, its start needs --after-epoch again.\n"
         "Stop the original if it still runs, and give clients the new pod.json.\n\n",
         server::to_text(id), restoration->lost_through + 1);

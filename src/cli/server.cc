@@ -148,6 +148,14 @@ Command::Run define_replace(CLI::App& command) {
   });
 }
 
+Command::Run define_lost_disk(CLI::App& command) {
+  const auto is_confirmed = std::make_shared<bool>();
+  command.add_flag("--confirm", *is_confirmed, "Give your word without being asked");
+  return define_for_ids(command, [is_confirmed](Changing& changing, const Ids& ids) {
+    return lose_disks(changing, ids, *is_confirmed);
+  });
+}
+
 Command::Run define_relabel(CLI::App& command, LabelPart part) {
   const auto words = std::make_shared<std::vector<std::string>>();
   command.add_option("SETTINGS", *words, "Each as SERVERS=NUMBER, such as 0-7,12=2")->required();
@@ -174,6 +182,8 @@ Command::Run define(CLI::App& command) {
   sub("remove", "Move all copies and history off servers, and take them out for good",
       define_remove);
   sub("replace", "Put a blank machine in a server's place", define_replace);
+  sub("lost-disk", "Let the shards that wait for these servers' data disks go on without them",
+      define_lost_disk);
   sub("zone", "Say which servers can fail together", define_relabel, LabelPart::kZone);
   sub("weight", "Give servers larger or smaller shares of the primaries", define_relabel,
       LabelPart::kWeight);

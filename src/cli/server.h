@@ -42,6 +42,8 @@ Result<std::string> add(Changing& changing, const Newcomers& newcomers, const Fo
 Result<std::string> remove(Changing& changing, const Ids& ids, bool force);
 Result<std::string> replace(Changing& changing, const Replacement& wanted, const Folders& folders);
 
+Result<std::string> lose_disks(Changing& changing, const Ids& ids, bool is_confirmed);
+
 enum class LabelPart { kZone, kWeight };
 // Each word is SERVERS=NUMBER.
 Result<std::string> relabel(Changing& changing, const std::vector<std::string>& words,

@@ -33,6 +33,7 @@ struct Flags {
   std::string file;
   bool force = false;
   bool reset = false;
+  bool are_daemons_stopped = false;
 };
 
 // What the lists are checked against.
@@ -40,7 +41,8 @@ struct PodFacts {
   pod::PodMap map;
   ownership::Roster roster;
   v1::StatusResponse status;
-  bool keeps_sets = true;  // It is looked up only with --force.
+  bool keeps_sets = true;  // These two are looked up only with --force.
+  uint32_t min_copies = 1;
 };
 
 // All that the command does, in this order.
@@ -64,11 +66,15 @@ Result<pod::PodMap> newest_map(Changing& changing) {
   return fail("the pod's map is unreadable; use the release that the pod runs");
 }
 
-Result<bool> keeps_sets(client::Client& client) {
+Result<PodFacts> with_settings(PodFacts facts, client::Client& client) {
   const auto pod = client.describe();
   if (!pod) return fail("{}", explain(pod.error()));
   return server::PodFile::parse(pod->pod_toml(), "the pod's pod.toml")
-      .map([](const server::PodFile& file) { return file.options.sets; });
+      .map([&](const server::PodFile& file) {
+        facts.keeps_sets = file.options.sets;
+        facts.min_copies = file.options.min_copies;
+        return std::move(facts);
+      });
 }
 
 Result<PodFacts> look_at_pod(const Flags& flags, const ShardLists& lists, Changing& changing) {
@@ -81,9 +87,34 @@ Result<PodFacts> look_at_pod(const Flags& flags, const ShardLists& lists, Changi
                             : changing.status();
   if (!status) return tl::unexpected(status.error());
   status->set_shards(map->shards);
-  return (flags.force ? keeps_sets(changing.target.client) : true).map([&](bool keeps) {
-    return PodFacts{*map, pod::roster_of(*map), *std::move(status), keeps};
-  });
+  PodFacts facts{*map, pod::roster_of(*map), *std::move(status)};
+  return flags.force ? with_settings(std::move(facts), changing.target.client) : facts;
+}
+
+// The last primary answers nothing once one of its members is fenced, or has been told that the
+// tenure is over. The new primary does the first to a member that it reaches, and a member's own
+// process does the second. A set that is too small to take writes is read only with the pod's word.
+Result<> check_last_primary_stops(uint32_t shard, ServerId chosen, const Set& set,
+                                  const PodFacts& pod) {
+  if (set.version() == 0 || set.is_new()) return {};
+  std::vector<uint32_t> unreached;
+  for (const v1::StatusResponse::Server& server : pod.status.servers()) {
+    // Any server may have been a member of a set that is in doubt.
+    const bool is_member = std::ranges::count(set.servers(), server.id()) > 0;
+    const bool may_serve =
+        is_member || (set.in_doubt() && server.standing() != v1::STANDING_REMOVED);
+    if (may_serve && server.id() != chosen.value && !server.process_up())
+      unreached.push_back(server.id());
+  }
+  const size_t members = set.servers_size();
+  const bool is_short = members < std::min<size_t>(pod.min_copies, set.homes_size());
+  if (unreached.empty() || (!set.in_doubt() && (unreached.size() < members || is_short))) return {};
+  return fail(
+      "the pod cannot reach {}, whose storage daemons may still be serving shard {}. The reset "
+      "would "
+      "give it a second primary. Start their processes. Or stop those daemons, or switch their "
+      "machines off, and add --daemons-stopped",
+      name_all("server", unreached), shard);
 }
 
 // `set` is null if the pod has never had that number.
@@ -106,6 +137,10 @@ Result<> check_list(uint32_t shard, std::span<const ServerId> servers, const Set
     const size_t most = ownership::most_homes(shard / std::max(pod.status.groups_size(), 1));
     if (servers.size() > most) return fail("shard {} can have at most {} homes", shard, most);
     return check_new_copies(pod.roster, servers);
+  }
+  if (flags.reset && !flags.are_daemons_stopped) {
+    if (auto stops = check_last_primary_stops(shard, servers.front(), *set, pod); !stops)
+      return stops;
   }
   const auto is_member = [&](ServerId id) { return std::ranges::count(set->servers(), id.value); };
   if (!servers.empty() && std::ranges::all_of(servers, is_member)) return {};
@@ -333,10 +368,15 @@ Command::Run define(CLI::App& command) {
   // SetCandidatesRequest in tenure.proto says why this is off, and when to give it.
   CLI::Option* force = command.add_flag(
       "--force", flags->force, "Change the sets, and not the homes: shrink each to these members");
+  CLI::Option* reset = command
+                           .add_flag("--reset", flags->reset,
+                                     "Go on from one server, and give up the writes that it lacks")
+                           ->needs(force);
+  // Off, since a daemon that is only cut off would go on as a second primary.
   command
-      .add_flag("--reset", flags->reset,
-                "Go on from one server, and give up the writes that it lacks")
-      ->needs(force);
+      .add_flag("--daemons-stopped", flags->are_daemons_stopped,
+                "Your word that no storage daemon runs on the members whose processes are down")
+      ->needs(reset);
   command.footer(
       "Servers are listed in order of preference, and `any` means no homes. Each shard's primary\n"
       "fills its new homes, and then drops its other copies. It needs an admin token.");

@@ -174,4 +174,12 @@ bool is_reset(const Table& table, const SetRequest& request) {
                             !is_shrink(table.set_of(request.index).servers, request.servers));
 }
 
+// A recovery forgets the authors, and the pod may raise a version by itself. So only an operator's
+// shrink of a larger set shows that a new set of one server is from no reset.
+bool may_be_from_reset(const Table& table, uint32_t index) {
+  const CandidateStore& chosen = table.chosen();
+  return chosen.source_of(index) == CandidateStore::Source::kNew &&
+         chosen.servers_of(index).size() == 1 && chosen.author_of(index) != Author::an_operator();
+}
+
 }  // namespace tenure::ownership

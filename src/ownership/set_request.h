@@ -44,4 +44,8 @@ std::optional<SetVerdict> verdict_on(const Table& table, std::optional<ServerId>
 // For an operator's request. Its servers never tell, since a member may just have been dropped.
 bool is_reset(const Table& table, const SetRequest& request);
 
+// False only if the shard's set is a primary's, or no reset has made it. A reset set is new, like
+// that of a shard which has never been used, but other servers may have the shard's data.
+bool may_be_from_reset(const Table& table, uint32_t index);
+
 }  // namespace tenure::ownership

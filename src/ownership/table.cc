@@ -6,6 +6,7 @@
 #include "base/overloaded.h"
 #include "base/planted.h"
 #include "ownership/out_of_sync.h"
+#include "ownership/set_request.h"
 
 namespace tenure::ownership {
 namespace {
@@ -423,12 +424,14 @@ void Table::change_sets(const OperatorSets& sets) {
 }
 
 void Table::shrink_set(uint32_t index, std::span<const ServerId> servers) {
+  const bool would_hide_reset = may_be_from_reset(*this, index);
   if (is_primarys(index) || planted(Bug::kShrinkEndsNew)) {
     chosen_.put_set(index, chosen_.version_of(index) + 1, servers);
   } else {
     chosen_.put_new_set(index, servers);
   }
   note_operators_set(index, /*is_reset=*/false);
+  if (would_hide_reset) chosen_.note_author(index, Author());
 }
 
 void Table::note_operators_set(uint32_t index, bool is_reset) {

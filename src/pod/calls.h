@@ -139,7 +139,9 @@ struct CandidatesAnswer : ownership::CandidateSet {
   bool is_new = false;     // No primary has made the set, though its version is above 0.
   bool is_vacant = false;  // No shard has this number.
   ownership::ServerList homes;  // Where its copies belong. A change of them raises no version.
-  TENURE_FIELDS(version, servers, lost_through, in_doubt, born, is_new, is_vacant, homes)
+  bool may_be_reset = false;    // See ownership/set_request.h. The events of Serve do not say this.
+  TENURE_FIELDS(version, servers, lost_through, in_doubt, born, is_new, is_vacant, homes,
+                may_be_reset)
 };
 
 // Empty for a shard whose group is unavailable.

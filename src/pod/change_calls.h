@@ -85,7 +85,13 @@ struct Relabel {
   bool force = false;  // Even if one zone would come to have a group's majority.
 };
 
-using Change = std::variant<Drain, Add, Remove, Replace, Reshard, Restart, Relabel>;
+// The copies of shards that these servers lack are gone for good. Only storage daemons act on it.
+struct LoseDisks {
+  std::vector<ServerId> servers;
+  Epoch through;  // It holds for the tenures whose tokens are at most this.
+};
+
+using Change = std::variant<Drain, Add, Remove, Replace, Reshard, Restart, Relabel, LoseDisks>;
 
 struct ChangeCall {
   Change change;

@@ -100,6 +100,13 @@ struct PodMap {
     friend bool operator==(const Tickets&, const Tickets&) = default;
     TENURE_FIELDS(after, through)
   };
+  // An operator has given up the copies that a server lacks, for the tenures through this token.
+  struct LostDisk {
+    ServerId server;
+    Epoch through;
+    friend bool operator==(const LostDisk&, const LostDisk&) = default;
+    TENURE_FIELDS(server, through)
+  };
 
   uint64_t version = 0;
   uint32_t shards = 0;  // As announced to callers. Each group's log grows to its share.
@@ -131,11 +138,12 @@ struct PodMap {
   // Those that are leaving, and stay until their shards' sets are full without them.
   std::vector<ServerId> leaving_with_copies;
   Tickets last_tickets;
+  std::vector<LostDisk> lost_disks;  // The last word about each server.
   friend bool operator==(const PodMap&, const PodMap&) = default;
   TENURE_FIELDS(version, shards, servers, groups, map_replicas, old_lists, format, stamps, swaps,
                 machines, unused, leaving_alive, moved_in, has_lists, drains, restart, labels,
                 drain_owners, blank_machines, new_drains, last_switch, leaving_with_copies,
-                last_tickets)
+                last_tickets, lost_disks)
 
   bool may_belong_to(PodId pod) const { return stamps.pod == PodId() || stamps.pod == pod; }
   bool is_copying_old_lists() const { return !old_lists.empty() && !has_lists; }

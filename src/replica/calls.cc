@@ -3,6 +3,7 @@
 #include "base/planted.h"
 #include "replica/copy.h"
 #include "replica/followers.h"
+#include "replica/lineage.h"
 
 namespace tenure::replica {
 namespace {
@@ -129,13 +130,35 @@ void forget_writes(Tenure& tenure) {
 void let_erase(Context& context, const Shard& shard, const Call& call) {
   const Tenure& tenure = shard.tenure;
   if (!tenure.set.is_at_home() || tenure.find(call.asker) != nullptr) return;
-  context.peers.send(call.asker, Ask{Ask::Kind::kErase, shard.id, call.id, 0, {tenure.token}}, {});
+  const Stamp stamp{.token = tenure.token, .lineage = lineage_of(tenure)};
+  context.peers.send(call.asker,
+                     Ask{Ask::Kind::kErase, shard.id, call.id, 0, stamp, {}, call.sets_aside}, {});
 }
 
 bool would_show_lone_write(const Context& context, const Shard& shard) {
   const Set& set = shard.tenure.set;
   return set.members.size() < copies_needed(context, set) && !shard.copy.is_last_write_safe &&
          shard.copy.stamp.last_write.count > 0 && !planted(Bug::kReadsShowLoneWrite);
+}
+
+// An operator may reset a set that is too small to take writes without stopping its daemons, and
+// the new primary may be unable to fence any member. So the pod confirms such a tenure for each
+// read.
+bool awaits_pods_word(Context& context, Shard& shard, const Call& read) {
+  const Tenure& tenure = shard.tenure;
+  Traffic& traffic = *tenure.traffic;
+  if (tenure.set.members.size() >= copies_needed(context, tenure.set) ||
+      read.number <= traffic.confirmed_round || !read.result || planted(Bug::kShortSetReadsUnasked))
+    return false;
+  if (traffic.lookup == 0) {
+    traffic.lookup = context.next_lookup;
+    traffic.round_of_lookup = tenure.round;
+    context.look_up(shard);
+  } else if (context.since(shard.looked_up_at) >= context.pace.between_probes) {
+    context.look_up(shard);
+  }
+  context.watch(shard);
+  return true;
 }
 
 void answer_reads(Context& context, Shard& shard, const Confirmed& all) {
@@ -148,7 +171,7 @@ void answer_reads(Context& context, Shard& shard, const Confirmed& all) {
       let_erase(context, shard, *read);
       continue;
     }
-    if (!read->result && awaits_results) break;
+    if ((!read->result && awaits_results) || awaits_pods_word(context, shard, *read)) break;
     traffic.seen = std::max(traffic.seen, read->count);
     const bool is_done = read->result && !would_show_lone_write(context, shard);
     answer(context, *read, is_done ? Outcome::kDone : Outcome::kNotPrimary);
@@ -165,7 +188,7 @@ void submit(Context& context, Shard& shard, Call call) {
   } else if (!traffic) {
     traffic = std::move(context.spare_traffic.back());
     context.spare_traffic.pop_back();
-    traffic->acknowledged = traffic->seen = 0;
+    traffic->acknowledged = traffic->seen = traffic->confirmed_round = traffic->lookup = 0;
   }
   // Writes that wait for more copies must leave room for reads.
   const size_t open = call.kind == Call::Kind::kWrite || !shard.tenure.is_serving()
@@ -195,6 +218,13 @@ void advance_calls(Context& context, Shard& shard) {
   }
   forget_writes(tenure);
   drop_traffic_if_empty(context, tenure);
+}
+
+void note_tenure_confirmed(Tenure& tenure, uint64_t lookup) {
+  Traffic* traffic = tenure.traffic.get();
+  if (traffic == nullptr || traffic->lookup == 0 || lookup < traffic->lookup) return;
+  traffic->confirmed_round = traffic->round_of_lookup;
+  traffic->lookup = 0;
 }
 
 void note_result(Shard& shard, const OpenJob& job, const Data& result) {
@@ -254,7 +284,7 @@ void abandon_begun_calls(Context& context, Shard& shard) {
   for (Call& read : traffic.reads) answer(context, read, Outcome::kNotPrimary);
   traffic.writes.clear();
   traffic.reads.clear();
-  traffic.acknowledged = traffic.seen = 0;
+  traffic.acknowledged = traffic.seen = traffic.confirmed_round = traffic.lookup = 0;
   drop_traffic_if_empty(context, shard.tenure);
 }
 

@@ -9,6 +9,8 @@ namespace tenure::replica {
 void submit(Context& context, Shard& shard, Call call);
 // While it serves: begins the calls that wait, feeds the followers, and answers what it can.
 void advance_calls(Context& context, Shard& shard);
+// That lookup has found the tenure's own set.
+void note_tenure_confirmed(Tenure& tenure, uint64_t lookup);
 // The primary's own copy has done a write or a read.
 void note_result(Shard& shard, const OpenJob& job, const Data& result);
 

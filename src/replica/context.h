@@ -1,6 +1,7 @@
 // What the parts of a Replica share.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <deque>
@@ -75,6 +76,8 @@ struct Context {
   uint64_t next_lookup = 1;
   // The shards that it has claimed without a client's call, since the pod last gave it a shard.
   absl::flat_hash_set<uint32_t> idle_claims;
+  absl::flat_hash_map<ServerId, Epoch> lost_disks;  // As in LookupAnswer.
+  Tick servers_asked_at = 0;  // When it last asked for them only to learn of lost disks.
 
   // Two runs give one shard the same number with a chance of 1 in 2^48.
   Session last_session = mix(options.seed + 1) >> 16;

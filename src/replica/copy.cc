@@ -81,7 +81,7 @@ void store_write(Context& context, Shard& shard, const Stamp& stamp, Epoch born,
 void admit_late_write(Context& context, Shard& shard, const Ask& ask, const Data& data) {
   const Copy& copy = shard.copy;
   const WriteId& write = ask.stamp.last_write;
-  const Stamp stamp{write.token, ask.stamp.version, write};
+  const Stamp stamp{write.token, ask.stamp.version, write, {}, copy.stamp.lineage};
   if (copy.has_run_all_along && stamp > copy.stamp &&
       copy.stamp.last_write == WriteId{Epoch(ask.number), write.count - 1})
     store_write(context, shard, stamp, ask.born, data);
@@ -108,30 +108,47 @@ void admit_write(Context& context, Shard& shard, const Ask& ask, const Data& dat
 void admit_stamp(Context& context, Shard& shard, const Ask& ask) {
   const Copy& copy = shard.copy;
   const bool is_next = ask.number == copy.pieces && count_before(ask) == copy.count;
-  if (is_next && ask.stamp > copy.stamp)
+  const auto rank = [](const Stamp& of) { return std::pair(of, of.lineage.highest_server); };
+  if (is_next && rank(ask.stamp) > rank(copy.stamp))
     store(context, shard, Job::Kind::kStamp, ask.stamp, ask.born, context.no_data);
+}
+
+// The user is told each time, since the primary tries ever more seldom.
+bool may_replace_copy(Context& context, const Shard& shard, const Ask& ask) {
+  if (!ask.sets_aside || context.options.sets_copies_aside) return true;
+  context.output.notices.push_back({shard.id, Trouble::kOtherWrites, {context.self}});
+  return false;
 }
 
 void admit_piece(Context& context, Shard& shard, const Ask& ask, const Data& data) {
   Copy& copy = shard.copy;
   const uint64_t count = ask.stamp.last_write.count;
   if (ask.number != copy.pieces + 1 || (copy.pieces > 0 && count != copy.count)) return;
-  if (!context.serves(shard.id, ask.born)) return;
+  if (!context.serves(shard.id, ask.born) || !may_replace_copy(context, shard, ask)) return;
   ++copy.pieces;
   copy.is_half_filled = ask.kind == Ask::Kind::kPiece;
-  if (!copy.is_half_filled)
-    return store(context, shard, Job::Kind::kApplyPiece, ask.stamp, ask.born, data);
-  copy.count = count;
-  copy.has_run_all_along = false;
-  add_job(context, shard, Job::Kind::kApplyPiece, data);
+  if (copy.is_half_filled) {
+    copy.count = count;
+    copy.has_run_all_along = false;
+    add_job(context, shard, Job::Kind::kApplyPiece, data);
+  } else {
+    store(context, shard, Job::Kind::kApplyPiece, ask.stamp, ask.born, data);
+  }
+  context.output.jobs.back().sets_aside = ask.sets_aside;
 }
 
 // The session shows that no primary has fenced the copy since it asked.
 void admit_erasure(Context& context, Shard& shard, ServerId from, const Ask& ask) {
   Copy& copy = shard.copy;
   if (ask.session != copy.session || copy.stamp.is_blank()) return;
+  if (!may_replace_copy(context, shard, ask)) {
+    shard.needs_lookup = false;
+    return;
+  }
   begin_session(context, copy, from, ask.stamp.token, 0);
-  store(context, shard, Job::Kind::kErase, Stamp(), Epoch(), context.no_data);
+  store(context, shard, Job::Kind::kErase,
+        {.last_write = {ask.stamp.token}, .lineage = ask.stamp.lineage}, Epoch(), context.no_data);
+  context.output.jobs.back().sets_aside = ask.sets_aside;
 }
 
 }  // namespace
@@ -144,6 +161,11 @@ std::optional<Report> admit(Context& context, Shard& shard, ServerId from, const
   if (token < copy.token && !planted(Bug::kCopyObeysOldToken))
     return Report{Report::Kind::kDeposed, shard.id, token};
 
+  // It is noted only in RAM. A copy that restarts before it is filled may be set aside needlessly.
+  if (ask.kind == kCovered) {
+    if (ask.session == copy.session) copy.stamp.lineage.history = ask.stamp.lineage.history;
+    return std::nullopt;
+  }
   if (ask.kind == kSettled) {
     if (ask.session != copy.session) return std::nullopt;
     context.recent_writes.settle(shard.id, ask.number);
@@ -182,7 +204,8 @@ std::optional<Report> admit(Context& context, Shard& shard, ServerId from, const
   if (ask.kind == kStamp) admit_stamp(context, shard, ask);
   if (ask.kind == kPiece || ask.kind == kLastPiece) admit_piece(context, shard, ask, data);
   if (ask.kind == kBegin && copy.stamp.token < token && context.serves(shard.id, ask.born))
-    store(context, shard, Job::Kind::kErase, Stamp{token}, ask.born, context.no_data);
+    store(context, shard, Job::Kind::kErase, {.token = token, .lineage = ask.stamp.lineage},
+          ask.born, context.no_data);
   return report_if_at_rest(shard);
 }
 

@@ -3,6 +3,7 @@
 #include "base/planted.h"
 #include "replica/copy.h"
 #include "replica/followers.h"
+#include "replica/lineage.h"
 #include "replica/origin.h"
 
 namespace tenure::replica {
@@ -75,6 +76,12 @@ void read_next_piece(Context& context, Shard& shard, const Data& last_result) {
   Fill& fill = *tenure.fill;
   tenure.wants_stamps = true;
   feed(context, shard, *tenure.find(context.self));
+  // A restored pod may not know the target, and learns of it only from the stamp of an older copy.
+  if (shard.copy.stamp.lineage.highest_server < fill.target.value) {
+    Follower& own = *tenure.find(context.self);
+    send(context, shard, own,
+         {.kind = Ask::Kind::kStamp, .number = own.pieces, .stamp = tenure.stamp()});
+  }
   fill.step = Fill::Step::kReadingPiece;
   fill.stamp = tenure.stamp();
   fill.is_sent = false;
@@ -94,6 +101,7 @@ void begin_copying(Context& context, Shard& shard) {
     tenure.may_need_change = true;
     return end_fill(context, shard);
   }
+  tenure.fill->sets_aside = may_have_other_writes(tenure, target.stamp);
   target.sent_count = tenure.last_write.count;
   target.stamp = {.last_write = {.count = target.sent_count}};
   read_next_piece(context, shard, context.no_data);

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/planted.h"
 #include "replica/copy.h"
+#include "replica/lineage.h"
 
 namespace tenure::replica {
 namespace {
@@ -39,7 +40,11 @@ void feed_fill(Context& context, Shard& shard, Follower& follower) {
   if (fill.step != Fill::Step::kSendingPiece) return;
   if (!std::exchange(fill.is_sent, true)) {
     const Ask::Kind kind = fill.is_last ? Ask::Kind::kLastPiece : Ask::Kind::kPiece;
-    send(context, shard, follower, {.kind = kind, .number = fill.piece, .stamp = fill.stamp},
+    send(context, shard, follower,
+         {.kind = kind,
+          .number = fill.piece,
+          .stamp = fill.stamp,
+          .sets_aside = fill.sets_aside && fill.piece == 1},
          fill.data);
   }
   send_writes(context, shard, follower, shard.tenure.last_write.count);
@@ -106,7 +111,11 @@ void send(Context& context, Shard& shard, Follower& follower, Ask ask, const Dat
   ask.stamp.token = shard.tenure.token;
   const Set& set = shard.tenure.set;
   ask.born = set.born;
-  if (ask.kind == Ask::Kind::kFence) ask.stamp.version = set.is_new || set.is_in_doubt ? 1 : 0;
+  if (ask.kind == Ask::Kind::kFence) {
+    ask.stamp.version = set.is_new || set.is_in_doubt ? 1 : 0;
+  } else if (ask.kind != Ask::Kind::kCheck) {
+    ask.stamp.lineage = lineage_of(shard.tenure);
+  }
   if (follower.server != context.self) {
     context.peers.send(follower.server, ask, data);
   } else if (const auto report = admit(context, shard, context.self, ask, data)) {

@@ -1,6 +1,7 @@
 #include "replica/lookups.h"
 
 #include "base/planted.h"
+#include "replica/calls.h"
 #include "replica/copy.h"
 #include "replica/fills.h"
 #include "replica/mending.h"
@@ -28,7 +29,14 @@ bool has_ended(const Context& context, const Tenure& tenure, const Found& found)
   if (found.epoch <= tenure.token) return false;
   if (found.is_vacant || found.set.born != tenure.set.born) return true;
   if (tenure.source == Tenure::Source::kLapsed) return true;
+  // New homes raise no version, and nothing else tells an interim primary of them.
+  if (tenure.source == Tenure::Source::kClaim && found.set.homes != tenure.set.homes) return true;
   if (found.set.lost_through >= tenure.token) return true;
+  // Only a reset, or a later primary, leaves none of the copies that this one uses.
+  const auto is_used = [&](ServerId member) { return tenure.find(member) != nullptr; };
+  if (found.set.version > tenure.set.version && !found.set.members.empty() && tenure.is_serving() &&
+      std::ranges::none_of(found.set.members, is_used))
+    return true;
   return found.primary &&
          (found.primary != context.self || tenure.source == Tenure::Source::kClaim);
 }
@@ -43,10 +51,16 @@ void follow_tenure(Context& context, Shard& shard, const LookupAnswer& answer, c
   if (tenure.source == Tenure::Source::kStream && found.epoch > tenure.token && !found.primary)
     context.stream_was_behind_at = context.now;
   if (tenure.fill) note_set_read(context, shard, answer.id, found.set);
+  if (found.epoch >= tenure.token && found.set.version == tenure.set.version && found.set.is_new) {
+    tenure.knows_if_reset = true;
+    tenure.is_reset = found.may_be_reset;
+  }
+  if (found.set.version == tenure.set.version && !found.set.is_in_doubt)
+    note_tenure_confirmed(tenure, answer.id);
   // The servers were listed after the read, and so after the tenure began.
   if (tenure.phase == Tenure::Phase::kFencing && !answer.servers.empty() &&
-      found.epoch >= tenure.token && compares_all_servers(tenure))
-    compare_with_servers(context, shard, answer.servers);
+      found.epoch >= tenure.token && compares_all_servers(context, tenure))
+    compare_with_servers(context, shard, answer);
   advance(context, shard);
 }
 
@@ -103,8 +117,11 @@ void ask_to_be_erased(Context& context, Shard& shard, ServerId primary) {
     const Ask word{Ask::Kind::kErase, shard.id, shard.copy.session, 0, {shard.copy.token}};
     admit(context, shard, primary, word, {});
   } else if (primary != context.self) {
-    context.peers.send(primary, Report{Report::Kind::kMayErase, shard.id, {}, shard.copy.session},
-                       {});
+    const Report request{.kind = Report::Kind::kMayErase,
+                         .shard = shard.id,
+                         .session = shard.copy.session,
+                         .stamp = shard.copy.stamp};
+    context.peers.send(primary, request, {});
   }
 }
 
@@ -158,11 +175,13 @@ void tend_copy(Context& context, Shard& shard) {
   // To forget a blank copy's fence is no worse than to restart.
   const bool is_pointed_to =
       copy.jobs > 0 || shard.is_watched || shard.awaits_fill || shard.awaits_urgent_fill;
-  if (copy.stamp.is_blank() && idle >= context.pace.between_lookups && !is_pointed_to)
+  if (copy.stamp == Stamp() && idle >= context.pace.between_lookups && !is_pointed_to)
     context.table.remove(shard);
 }
 
 void take_lookup(Context& context, const LookupAnswer& answer) {
+  for (const auto [server, through] : answer.lost_disks)
+    context.lost_disks[server] = std::max(context.lost_disks[server], through);
   for (const Found& found : answer.entries) {
     if (Shard* shard = context.table.find(found.shard)) take_found(context, *shard, answer, found);
   }

@@ -28,11 +28,9 @@ struct Options {
   uint32_t most_fills = 16;
   uint32_t most_open_calls = 1024;  // For each shard.
 
-  // Once every member has restarted, one blank member makes the shard wait for an operator.
-  // That also catches old snapshots beside an unmounted disk. It is off because a power cut that
-  // costs one disk then stops all of that server's shards (journal/replica.md). Turn it on where
-  // disks are put back from snapshots, and a wait is better than a loss.
-  bool waits_for_every_disk = false;
+  // The store heeds Job::sets_aside. It is off by default only because the library cannot know
+  // that. Without it such a copy is neither filled nor erased, and waits for an operator.
+  bool sets_copies_aside = false;
 
   // Whether this server may be the primary of that shard, or be given a copy. Empty: it may.
   std::function<bool(uint32_t shard, Epoch born)> serves;

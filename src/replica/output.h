@@ -52,6 +52,9 @@ struct Job {
   // acknowledged writes that it lacks. It has restarted, or a reset or a recovery has chosen it.
   bool may_lack_writes = false;
   ServerId primary;  // Whose word it is.
+  // Of a kErase or of piece 1: the old copy may have acknowledged writes that the shard has given
+  // up, so keep it somewhere else. It comes only with Options::sets_copies_aside.
+  bool sets_aside = false;
 };
 
 enum class Outcome : uint8_t {

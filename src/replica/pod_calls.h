@@ -86,11 +86,19 @@ struct LookupAnswer {
     std::optional<ServerId> primary;
     Set set;
     bool is_vacant = false;
+    bool may_be_reset = false;  // The set is new, and the shard may have been used before it.
+  };
+  // An operator has given up the copies that the server lacks, for tenures through this token.
+  struct LostDisk {
+    ServerId server;
+    Epoch through;
   };
 
   uint64_t id = 0;
-  std::vector<Entry> entries;     // Leave out the shards whose groups did not answer.
-  std::vector<ServerId> servers;  // If they were wanted: all that have not been removed.
+  std::vector<Entry> entries;        // Leave out the shards whose groups did not answer.
+  std::vector<ServerId> servers;     // If they were wanted: all that have not been removed,
+  std::vector<LostDisk> lost_disks;  // and the last word about the disk of each.
+  uint32_t server_ids = 0;  // With those: how many the pod has given out, the removed included.
 };
 
 // An entry of SetCandidates with `interim`, this server as `primary`, and this run's `life`.

@@ -5,6 +5,7 @@
 #include "replica/fills.h"
 #include "replica/followers.h"
 #include "replica/forerunner.h"
+#include "replica/lineage.h"
 #include "replica/mending.h"
 #include "replica/requests.h"
 #include "replica/takeover.h"
@@ -86,8 +87,7 @@ void keep_in_touch_with_pod(Context& context, Shard& shard) {
        tenure.source == Tenure::Source::kStream))
     return;
   if (tenure.source == Tenure::Source::kStream) context.sampled_at = context.now;
-  context.output.lookup.wants_servers |=
-      tenure.has_forerunner || (!tenure.is_serving() && compares_all_servers(tenure));
+  context.output.lookup.wants_servers |= tenure.has_forerunner || wants_servers(context, tenure);
   context.look_up(shard);
 }
 
@@ -102,7 +102,7 @@ void tell_trouble(Context& context, Shard& shard) {
   uint16_t digest = notice.version;
   for (const ServerId server : notice.servers) digest = mix(digest + server.value + 1);
   for (const ServerId server : notice.silent) digest = mix(digest + kMaxServers + server.value + 1);
-  if (notice.newest) digest = mix(digest + notice.newest->value + 1);
+  if (notice.newest) digest = mix(digest + 2 * kMaxServers + notice.newest->value + 1);
   if (tenure.trouble == notice.trouble && tenure.trouble_digest == digest) return;
   tenure.trouble = notice.trouble;
   tenure.trouble_digest = digest;
@@ -182,7 +182,11 @@ void take_report(Context& context, Shard& shard, ServerId from, const Report& re
   Tenure& tenure = shard.tenure;
   if (report.kind == Report::Kind::kMayErase) {
     if (!tenure.is_serving() || !tenure.set.is_at_home()) return;
-    submit(context, shard, {.kind = Call::Kind::kErase, .asker = from, .id = report.session});
+    submit(context, shard,
+           {.kind = Call::Kind::kErase,
+            .sets_aside = may_have_other_writes(tenure, report.stamp),
+            .asker = from,
+            .id = report.session});
     return advance(context, shard);
   }
   if (report.token != tenure.token) return;

@@ -68,7 +68,8 @@ struct Call {
   enum class Kind : uint8_t { kWrite, kRead, kErase };
 
   Kind kind{};
-  ServerId asker;   // Of a kErase.
+  bool sets_aside = false;  // These two are of a kErase.
+  ServerId asker;
   uint64_t id = 0;  // The user's, or the session of a kErase.
   Data data;
   Data result;  // From the primary's own copy.
@@ -85,8 +86,12 @@ struct Traffic {
   Calls waiting;
   Calls writes;  // Their counts are consecutive. An answered one stays while a fill needs it.
   Calls reads;
-  uint64_t acknowledged = 0;      // The count of the last write that has been answered,
-  uint64_t seen = 0;              // and of the last that any answer may have shown.
+  uint64_t acknowledged = 0;  // The count of the last write that has been answered,
+  uint64_t seen = 0;          // and of the last that any answer may have shown.
+  // The pod has confirmed the tenure since the reads through this round began.
+  uint64_t confirmed_round = 0;
+  uint64_t lookup = 0;  // Unless it is 0, this lookup or a later one confirms `round_of_lookup`.
+  uint64_t round_of_lookup = 0;
   bool has_waiting_read = false;  // Or a request to be erased.
 
   size_t size() const { return waiting.size() + writes.size() + reads.size(); }
@@ -101,6 +106,7 @@ struct Fill {
   bool is_urgent = false;
   bool is_last = false;
   bool is_sent = false;
+  bool sets_aside = false;  // The target's old copy must be kept.
   uint32_t piece = 0;
   uint64_t lookup = 0;  // The first that began after the target was fenced.
   Stamp stamp;          // The tenure's, when the piece was read.
@@ -126,6 +132,7 @@ struct Tenure {
   Epoch token;  // 0: there is no tenure.
   Set set;
   WriteId last_write;
+  WriteId inherited;  // The last write when the takeover ended.
   uint64_t round = 0;
   uint64_t settled = 0;  // The count through which it has said that every copy has the writes.
   uint64_t asked_version = 0;  // The one that its last change was to replace.
@@ -136,7 +143,11 @@ struct Tenure {
   Tick stirred_at = 0;  // When it began or its set changed, or it was asked to release the shard.
   Tick fill_failed_at = 0;
   uint32_t fences = 0;
+  uint16_t server_ids = 0;  // With `knows_servers`: how many the pod has given out.
   uint8_t failed_fills = 0;
+  uint8_t history = 0;         // As in Lineage.
+  uint8_t history_before = 0;  // That of the copy from which the takeover has forked it,
+  bool has_forked = false;     // if it has.
   Phase phase = Phase::kFencing;
   Source source = Source::kStream;
   Trouble trouble = Trouble::kNone;  // As last told,
@@ -144,6 +155,9 @@ struct Tenure {
   bool is_asking = false;
   bool has_caught_up = false;  // Or has tried to. It does so only once.
   bool was_refused = false;
+  bool has_asked_if_reset = false;
+  bool knows_if_reset = false;  // A lookup has said whether the new set is from a reset,
+  bool is_reset = false;        // and that it is.
   bool has_asked_for_servers = false;
   bool knows_servers = false;  // The followers include every server in service.
   bool wants_stamps = false;   // The members are to have the present stamp without delay.

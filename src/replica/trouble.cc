@@ -5,6 +5,11 @@
 namespace tenure::replica {
 namespace {
 
+std::string if_gone_for_good(const Servers& servers) {
+  return fmt::format("If their disks are gone for good, say so with `tenure server lost-disk {}`",
+                     fmt::join(servers, ","));
+}
+
 // It gives the command only once no better copy can turn up.
 std::string explain_blank_disk(const Notice& notice) {
   const std::string cause = fmt::format(
@@ -13,17 +18,26 @@ std::string explain_blank_disk(const Notice& notice) {
       notice.shard, fmt::join(notice.servers, ", "));
   if (!notice.silent.empty()) {
     return fmt::format(
-        "{} Servers {} have not answered, and may have a newer copy than {}. Start those daemons, "
-        "or remove a server that is gone for good with `tenure server remove`",
+        "{} Servers {} have not answered, and may have a newer copy than {}. Start those daemons. "
+        "{}",
         cause, fmt::join(notice.silent, ", "),
-        notice.newest ? fmt::format("server {}", *notice.newest) : "the others");
+        notice.newest ? fmt::format("server {}", *notice.newest) : "the others",
+        if_gone_for_good(notice.silent));
   }
+  const std::string left =
+      notice.newest ? fmt::format("Server {} has the newest copy that is left.", *notice.newest)
+                    : "No server has a copy.";
+  const char* caveat =
+      notice.has_set_gone_back
+          ? " After a restore, first add again any server that was added since the backup."
+          : "";
   return fmt::format(
-      "{} If the disks are lost, and the set still has version {}, `tenure shards {}={} --force "
-      "--reset` {}",
-      cause, notice.version, notice.shard, notice.newest.value_or(notice.servers.front()),
-      notice.newest ? "goes on from the newest copy that is left, and gives up all else"
-                    : "begins it empty, since no server has a copy");
+      "{} {}{} If the disks are lost, `tenure server lost-disk {}` lets every shard that waits for "
+      "them go on. For this shard alone, if the set still has version {}, `tenure shards {}={} "
+      "--force --reset` {}",
+      cause, left, caveat, fmt::join(notice.servers, ","), notice.version, notice.shard,
+      notice.newest.value_or(notice.servers.front()),
+      notice.newest ? "goes on from that copy, and gives up all else" : "begins it empty");
 }
 
 }  // namespace
@@ -40,15 +54,15 @@ std::string explain(const Notice& notice) {
     case Trouble::kAwaitsMembers:
       return fmt::format(
           "shard {0} waits for the daemons of servers {1}, since the other copies in its set have "
-          "restarted and may be old. Start those daemons. If a server is gone for good, shrink the "
-          "set to the others with `tenure shards {0}=OTHERS --force`",
-          shard, servers);
+          "restarted and may be old. Start those daemons. If their disks are gone for good, say so "
+          "with `tenure server lost-disk {2}`, or shrink the set to the others with `tenure shards "
+          "{0}=OTHERS --force`",
+          shard, servers, fmt::join(notice.servers, ","));
     case Trouble::kAwaitsServers:
       return fmt::format(
           "shard {} waits for the daemons of servers {}, since any server may have its newest "
-          "copy. Start those daemons. If a server is gone for good, remove it with `tenure server "
-          "remove`",
-          shard, servers);
+          "copy. Start those daemons. {}",
+          shard, servers, if_gone_for_good(notice.servers));
     case Trouble::kBlankDisk:
       return explain_blank_disk(notice);
     case Trouble::kEarlierShard:
@@ -71,6 +85,22 @@ std::string explain(const Notice& notice) {
           "it "
           "other homes with `tenure shards {0}=...`",
           shard, servers);
+    case Trouble::kUnknownServer:
+      return fmt::format(
+          "shard {0} waits for server {1}, which may have its newest copy, and which the pod does "
+          "not have. After a restore, add again the servers that were added since the backup, up "
+          "to "
+          "that one and in the same order, with `tenure server add`. Start their daemons on their "
+          "old "
+          "disks, or say that those are gone with `tenure server lost-disk`",
+          shard, servers);
+    case Trouble::kOtherWrites:
+      return fmt::format(
+          "this server's copy of shard {} may have acknowledged writes that the shard has gone on "
+          "without, so it is neither filled nor erased. Stop this daemon, move that copy and its "
+          "stamp "
+          "away, and start it again",
+          shard);
     case Trouble::kChangeRefused:
       return fmt::format(
           "the pod refuses to make servers {} the set of shard {}. If one of them has been "

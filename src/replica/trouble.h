@@ -18,6 +18,8 @@ enum class Trouble : uint8_t {
   kTooFewCopies,
   kLoneWrite,  // Likewise, and reads wait too, since the last write may be on too few.
   kChangeRefused,
+  kUnknownServer,  // A stamp names a server that the pod does not have, as after a restore.
+  kOtherWrites,    // From a copy: it would have to be set aside, and the store cannot do that.
 };
 
 struct Notice {
@@ -28,6 +30,7 @@ struct Notice {
   Servers silent;                  // They have not answered, and may have a newer copy.
   std::optional<ServerId> newest;  // Of the copies that have answered, if any is not blank.
   uint64_t version = 0;            // Of the set. Once that has another, the advice is out of date.
+  bool has_set_gone_back = false;
 };
 
 // What is wrong and what an operator can do, in sentences for a log.

@@ -47,20 +47,23 @@ struct Ask {
     // An earlier primary's write, with the version and the id that it had. `number` is the token of
     // the write before it.
     kLateWrite,
+    // The shard has every write of this copy, though its history has forked to the one in `stamp`.
+    kCovered,
   };
 
   Kind kind{};
   uint32_t shard = 0;
   Session session = 0;
   uint64_t number = 0;
-  Stamp stamp;  // Every kind has its token.
-  Epoch born;   // Of the primary's shard. Every kind that can store a stamp has it.
+  Stamp stamp;              // Every kind has its token.
+  Epoch born;               // Of the primary's shard. Every kind that can store a stamp has it.
+  bool sets_aside = false;  // Of a kErase or a fill's first piece: the old copy must be kept.
 
   bool has_data() const {
     return kind == Kind::kWrite || kind == Kind::kLateWrite || kind == Kind::kPiece ||
            kind == Kind::kLastPiece;
   }
-  TENURE_FIELDS(kind, shard, session, number, stamp, born)
+  TENURE_FIELDS(kind, shard, session, number, stamp, born, sets_aside)
 };
 
 // From a copy to a primary. It tells only of what is synced.
@@ -70,7 +73,7 @@ struct Report {
     kAtWork,  // It obeys, and has more jobs.
     kCutOff,  // It has not got that session.
     kDeposed,
-    kMayErase,  // It asks for the word of rule 12. This has no token.
+    kMayErase,  // It asks for the word of rule 12. This has a stamp, and no token.
     // For a kRecall: one write, with its stamp. `round` is the token of the write before it.
     kRecalled,
     kForgotten,  // The copy has not kept them all.

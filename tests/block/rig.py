@@ -392,7 +392,7 @@ class Rig(Testbed):
         """Sends a fence in the rival's name, as in src/replica/wire.h, and waits until the copy
         reports that it obeys. That cuts the link on which it does."""
         greeting = varints(3, 1, 0, 0, 0, 0)
-        fence = varints(1, 0, volume, 0, 1, token, 0, 0, 0, 0, 0)
+        fence = varints(1, 0, volume, 0, 1, token, *8 * [0])
         message = sealed(greeting + fence, rival, server)
         link = self.links[server, rival]
         link.is_cut_by = varints(2, 0, volume, token)

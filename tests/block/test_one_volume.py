@@ -83,7 +83,9 @@ def test_a_last_copy_whose_disk_has_gone_back_is_not_served_and_wipes_nothing(ri
     for server in others:
         rig.daemons[server].start()
     if disk == "empty":
-        eventually(lambda: refuses_with("goes on from the newest copy"), "it has seen the others")
+        eventually(
+            lambda: refuses_with("has the newest copy that is left"), "it has seen the others"
+        )
         rig.give_up_lost_disks()
     rig.mend()
     register.check()

@@ -5,6 +5,7 @@ import importlib
 import itertools
 import os
 import random
+import re
 import shutil
 import socket
 import subprocess
@@ -19,6 +20,7 @@ import pytest
 import tenure
 from linearizability import Call, violation
 from local_pod import PATIENCE_S, eventually
+from local_pod import tenure as tenure_cli
 from program import Program
 
 TESTS = Path(__file__).resolve().parents[1]
@@ -142,12 +144,20 @@ class Cluster(contextlib.ExitStack):
             thread.join(PATIENCE_S)
             assert not thread.is_alive(), "a call is never answered"
 
-    def await_writes(self):
-        """Until each shard has acknowledged a write that began after this call."""
-        now = time.monotonic()
-        eventually(
-            lambda: all(self.answered.get(s, 0) > now for s in SHARDS), "all shards take writes"
-        )
+    def await_writes(self, lost=()):
+        """Until each shard has acknowledged a write that began after this call. Meanwhile an
+        operator does as each new line of the logs says, and it may ask only about `lost` disks."""
+        now, followed = time.monotonic(), 0
+
+        def have_all_answered():
+            nonlocal followed
+            if lost and len(asked := self.disks_asked_about()) > followed:
+                assert {int(one) for line in asked for one in line.split(",")} <= set(lost)
+                self.lose_disk(asked[-1])
+                followed = len(asked)
+            return all(self.answered.get(s, 0) > now for s in SHARDS)
+
+        eventually(have_all_answered, "all shards take writes")
 
     def await_full_sets(self):
         """A write comes first, since it is what takes a restarted copy out of its set."""
@@ -166,6 +176,19 @@ class Cluster(contextlib.ExitStack):
             return answer.value and answer.value.primary >= 0 and [answer.value.primary]
 
         return eventually(known, "the shard has a primary")[0]
+
+    def log(self):
+        """Of all daemons."""
+        return "".join(log.read_text() for log in sorted(self.pod.dir.glob("kv-*.log")))
+
+    def await_line(self, pattern):
+        return eventually(lambda: re.search(pattern, self.log()), f"a daemon logs {pattern!r}")
+
+    def disks_asked_about(self):
+        return re.findall(r"If the disks are lost, `tenure server lost-disk (\S+)`", self.log())
+
+    def lose_disk(self, server):
+        return tenure_cli("server", "lost-disk", "--dir", self.pod.dir, server, "--confirm")
 
     def violations(self):
         """The reads are copied first, so each has its write."""

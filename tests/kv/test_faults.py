@@ -42,9 +42,11 @@ def test_the_history_is_linearizable(make_pod, tmp_path):
         print("every daemon killed, and one disk blank")
         for daemon in cluster.daemons:
             daemon.kill()
-        cluster.daemons[cluster.client.candidates([0])[0][0]].wipe()
+        blank = cluster.client.candidates([0])[0][0]
+        cluster.daemons[blank].wipe()
         for daemon in cluster.daemons:
             daemon.start()
+        cluster.await_writes(lost=[blank])
         cluster.await_full_sets()
 
         cluster.stop_clients()

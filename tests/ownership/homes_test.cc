@@ -214,6 +214,19 @@ TEST_F(OperatorsSet, OfOneServerIsAResetOnlyIfItSaysSo) {
   EXPECT_TRUE(is_reset(table, {.servers = ids({2}), .resets = true}));
 }
 
+TEST_F(OperatorsSet, CountsAsAResetUntilAPrimaryChangesIt) {
+  start_daemons();
+  EXPECT_FALSE(may_be_from_reset(table, 0));
+  apply(OperatorSets{{{0, {drawn.front()}}}});
+  EXPECT_FALSE(may_be_from_reset(table, 0));
+  apply(OperatorSets{.resets = {{0, drawn.back()}}});
+  EXPECT_TRUE(may_be_from_reset(table, 0));
+  apply(OperatorSets{{{0, {drawn.back()}}}});
+  EXPECT_TRUE(may_be_from_reset(table, 0));
+  set({drawn.back()});
+  EXPECT_FALSE(may_be_from_reset(table, 0));
+}
+
 TEST_F(OperatorsSet, ThatShrinksKeepsBothMarksAndTheTenure) {
   start_daemons();
   const ServerList rest(drawn.begin(), drawn.end() - 1);

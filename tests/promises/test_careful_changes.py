@@ -100,11 +100,11 @@ def test_a_caller_that_could_not_read_the_map_replaces_nobody(make_pod):
         token = [("authorization", f"Bearer {pod.json['token']}")]
         with pytest.raises(grpc.RpcError, match="the release that the pod runs"):
             change(request.SerializeToString(), metadata=token)
-        request.reads_format = 4  # As 0.5.0 does, which cannot read the map's last field.
-        with pytest.raises(grpc.RpcError, match="reads_format to 5"):
+        request.reads_format = 5  # As 0.6.0 does, which cannot read the map's last field.
+        with pytest.raises(grpc.RpcError, match="reads_format to 6"):
             change(request.SerializeToString(), metadata=token)
         nobody = pb.ChangeRequest(
-            replace=dict(server=99), made_on_map=request.made_on_map, reads_format=5
+            replace=dict(server=99), made_on_map=request.made_on_map, reads_format=6
         )
         answer = pb.ChangeResponse.FromString(change(nobody.SerializeToString(), metadata=token))
         assert answer.verdict == answer.REFUSED and "server 99" in answer.reason

@@ -293,6 +293,19 @@ TEST(ReplicaWithoutAProcess, MembersLeaveAShortSetToItsInterimPrimaryUntilThatDi
   EXPECT_TRUE(stage.until([&] { return has(stage.members(), kC); }));
 }
 
+TEST(ReplicaWithoutAProcess, AnInterimPrimaryFillsHomesThatAreNamedInItsTenure) {
+  Stage stage({kA});
+  lose_all_processes(stage);
+  stage.restart(kA);
+  stage.rest();
+  stage.read(kA);
+  stage.rest();
+  ASSERT_TRUE(stage.write(kA));
+  ASSERT_EQ(stage.row().interim, kA);
+  stage.row().set.homes = {kA, kB, kC};
+  EXPECT_TRUE(stage.until([&] { return stage.row().set.is_at_home(); }));
+}
+
 TEST(ReplicaWithoutAProcess, IdleShardsLeaveRoomForTheClaimsOfThoseInUse) {
   constexpr uint32_t kShards = 2 * Pace::kMostIdleClaims;
   Stage stage({kA, kB}, {}, kShards);
@@ -361,25 +374,22 @@ TEST(ReplicaWithoutAProcess, TheLastPrimaryHearsOfTheEndOfEachTenureThoughItsStr
   EXPECT_FALSE(stage[kA].replica->is_writable(1));
 }
 
-// After a power cut two members never return, and their removal gives the shard two new homes.
-TEST(ReplicaFailover, NewHomesDoNotPassForLostDisks) {
-  for (const bool is_strict : {false, true}) {
-    Stage stage({kA, kB}, {.waits_for_every_disk = is_strict});
-    stage.write(kA);
-    stage.crash(kB);
-    stage.restart(kA);
-    stage.in_service = {kA, kC, kD};
-    stage.row().set.homes = {kA, kC, kD};
-    stage.shrink({kA});
-    stage.give_to(kA);
-    if (is_strict) {  // Its only member may be a snapshot, so it asks for an operator's word.
-      stage.rest();
-      EXPECT_EQ(stage[kA].notice.trouble, Trouble::kBlankDisk);
-      stage.reset_to(kA);
-    }
-    EXPECT_TRUE(stage.write(kA));
-    EXPECT_EQ(stage.read(kA), stage.acknowledged);
-  }
+// After a power cut a member never returns, and its removal gives the shard two new homes. The only
+// member may be a snapshot, and nothing shows that the others have never had a copy.
+TEST(ReplicaFailover, AMemberWithoutTheSetsVersionGoesOnBesideBlankHomesOnAnOperatorsWord) {
+  Stage stage({kA, kB});
+  stage.write(kA);
+  stage.crash(kB);
+  stage.restart(kA);
+  stage.in_service = {kA, kC, kD};
+  stage.row().set.homes = {kA, kC, kD};
+  stage.shrink({kA});
+  stage.give_to(kA);
+  stage.rest();
+  EXPECT_EQ(stage[kA].notice.trouble, Trouble::kBlankDisk);
+  stage.reset_to(kA);
+  EXPECT_TRUE(stage.write(kA));
+  EXPECT_EQ(stage.read(kA), stage.acknowledged);
 }
 
 TEST(ReplicaInDoubt, ALastPrimaryThatIsDrainedProposesAnotherMember) {

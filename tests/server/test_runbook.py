@@ -74,7 +74,7 @@ def test_shards_whose_copies_in_sync_are_gone_for_good(make_pod):
     pod.set_as_primary(7, [4])
     pod.processes[4].kill()
     doctor_says(pod, "no primary")
-    pod.cli("shards", "7=1", "--force", "--reset")
+    pod.cli("shards", "7=1", "--force", "--reset", "--daemons-stopped")
     eventually(lambda: pod.settles([7])[0][0] == 1, "the other copy takes over")
 
 

@@ -52,7 +52,12 @@ def _bytes(value: Any) -> bytes:
 
 
 class Store(Protocol):
-    """This server's copies. All that is done between two commits must land whole or not at all."""
+    """This server's copies. All that is done between two commits must land whole or not at all.
+
+    It should also have `set_aside(shard)`, which keeps the shard's present data somewhere else for
+    an operator. That comes before a `restore` of a copy which may have writes that a reset or a
+    recovery has given up. Without that method such a copy is left as it is, and is of no use.
+    """
 
     def stamps(self) -> Iterable[tuple[int, bytes]]:
         """Each shard that has a stamp, with that stamp."""
@@ -121,6 +126,7 @@ class Replica:
             min_copies,
             round(patience * 1000),
             tells_events=on_event is not None,
+            sets_copies_aside=hasattr(store, "set_aside"),
         )
         self._store, self._send, self._on_event = store, send, on_event
         # They are closed with this object, so no thread can ring a descriptor that has been reused.
@@ -281,6 +287,8 @@ class Replica:
         elif job.kind == Do.READ_PIECE:
             result = self._store.dump(job.shard)
         elif job.kind in (Do.APPLY_PIECE, Do.ERASE):
+            if job.sets_aside:
+                getattr(self._store, "set_aside")(job.shard)
             self._store.restore(job.shard, data if job.kind == Do.APPLY_PIECE else None)
         if job.has_stamp:
             self._store.set_stamp(job.shard, bytes(job.stamp))

@@ -37,7 +37,7 @@ class Options(c.Structure):
         ("tells_events", c.c_bool),
         ("serves", c.c_void_p),
         ("context", c.c_void_p),
-        *_fields(c.c_bool, "waits_for_every_disk"),
+        *_fields(c.c_bool, "waits_for_every_disk sets_copies_aside"),
     ]
 
 
@@ -74,7 +74,7 @@ class Action(c.Structure):
         ("data", c.c_void_p),
         ("size", c.c_size_t),
         ("outcome", c.c_uint32),
-        *_fields(c.c_bool, "has_stamp may_lack_writes"),
+        *_fields(c.c_bool, "has_stamp may_lack_writes sets_aside"),
         ("stamp", Stamp),
         ("event", c.POINTER(Event)),
     ]

@@ -60,7 +60,7 @@ void ReplicaDaemon::start() {
   run_ = std::make_unique<Run>(options);
   const ReplicaOracle::Disk& disk = world_.disks[id_.value];
   for (uint32_t shard = 0; shard < disk.size(); ++shard) {
-    if (!disk[shard].stamp.is_blank()) run_->replica.load(shard, disk[shard].stamp);
+    if (disk[shard].stamp != replica::Stamp()) run_->replica.load(shard, disk[shard].stamp);
   }
   step_at(harness_.now());
 }
@@ -185,6 +185,7 @@ void ReplicaDaemon::note_stored(const replica::Job& job) {
     harness_.count("replicas: fills");
     world_.oracle.note_filled(shard, id_);
   }
+  if (job.sets_aside) harness_.count("replicas: copies set aside");
   if (job.stamp->is_blank()) harness_.count("replicas: copies erased");
   world_.oracle.note_left_over(shard, id_, false);
 }

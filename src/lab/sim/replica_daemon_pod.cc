@@ -140,9 +140,15 @@ void ReplicaDaemon::look_up(const replica::Lookup& lookup) {
       const int32_t primary = read.primaries[place];
       answer.entries.push_back({shard, Epoch(read.epochs[place]),
                                 primary < 0 ? std::nullopt : std::optional(ServerId(primary)),
-                                replicas_set(*sets[place]), sets[place]->is_vacant});
+                                replicas_set(*sets[place]), sets[place]->is_vacant,
+                                sets[place]->may_be_reset});
     }
-    if (lookup.wants_servers) answer.servers = world_.pod.servers();
+    if (lookup.wants_servers) {
+      answer.servers = world_.pod.servers();
+      answer.server_ids = harness_.layout.servers();
+      for (const auto [server, through] : harness_.layout.map().lost_disks)
+        answer.lost_disks.push_back({server, through});
+    }
     deliver([this, answer] {
       note_left_over(answer);
       run_->replica.take(answer);

@@ -49,6 +49,7 @@ ReplicaPlan replica_plan_of(const Plan& plan) {
   Rng rng(mix(plan.seed) + 62);
   ReplicaPlan drawn;
   drawn.options.min_copies = plan.tuning.min_copies;
+  drawn.options.sets_copies_aside = true;
   drawn.options.tick = 2ms;
   drawn.options.patience = rng.among({16ms, 24ms, 60ms});
   drawn.options.between_lookups = 300ms;

@@ -168,24 +168,22 @@ std::string ReplicaRun::complain_of_copies(uint32_t shard) const {
   return {};
 }
 
-// An operator resets the shard to the server that the notice names, but only if the notice is true:
-// a member is blank, or a home of a set in doubt. The oracle goes on demanding every write.
+// An operator does as the last line of any daemon's log says, and checks only what that line tells
+// it to. The oracle goes on demanding every write.
 void ReplicaRun::follow_advice(uint32_t shard) {
-  const replica::Servers members = world_.members_of(shard);
-  const auto is_blank = [&](ServerId id) { return world_.disks[id.value][shard].stamp.is_blank(); };
-  const auto may_be_missing = [&](ServerId id) {
-    return is_blank(id) &&
-           (replica::has(members, id) ||
-            (world_.is_in_doubt(shard) && replica::has(world_.homes_of(shard), id)));
-  };
   for (const auto& daemon : world_.daemons) {
     const replica::Notice notice = daemon->notice(shard);
-    if (notice.trouble != replica::Trouble::kBlankDisk || !notice.silent.empty() ||
-        notice.version != world_.auditor.sets.set_of(shard).version ||
-        std::ranges::none_of(notice.servers, may_be_missing))
-      continue;
+    if (notice.trouble != replica::Trouble::kBlankDisk || !notice.silent.empty()) continue;
+    const bool gives_word = rng_.chance(0.5);
+    if (!gives_word && notice.version != world_.auditor.sets.set_of(shard).version) continue;
     if (!is_time_to_act(shard)) return;
-    const ServerId chosen = notice.newest.value_or(members.front());
+    if (gives_word) {
+      harness_.count("replicas: words about lost disks");
+      return simulation_.human.change(
+          pod_.any_process(),
+          pod::LoseDisks{{notice.servers.begin(), notice.servers.end()}, harness_.epoch() + 1});
+    }
+    const ServerId chosen = notice.newest.value_or(notice.servers.front());
     // The pod resets no set to a server that is leaving, so that removal is called off.
     if (harness_.layout.map().standing_of(chosen) == pod::Standing::kLeaving)
       return simulation_.human.change(pod_.any_process(), pod::Drain{{chosen}, false});

@@ -102,7 +102,8 @@ std::string_view name(Kind kind) {
 
 std::string_view name(const pod::Change& change) {
   return look_up<size_t, std::variant_size_v<pod::Change>>(
-      {"drain", "add", "remove", "replace", "reshard", "restart", "relabel"}, change.index());
+      {"drain", "add", "remove", "replace", "reshard", "restart", "relabel", "lose disks"},
+      change.index());
 }
 
 std::string_view name(pod::Changed::Verdict verdict) {

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/overloaded.h"
+#include "ownership/set_request.h"
 
 namespace tenure::pod {
 namespace {
@@ -155,9 +156,14 @@ Values values_in_force(const ownership::Table& table, const ReadRequest& read) {
 
 CandidatesAnswer set_of(const Layout& layout, const ownership::Table& table, uint32_t index) {
   const Epoch lost_through = table.last_loss() ? table.last_loss()->lost_through : Epoch(0);
-  return {table.set_of(index),  lost_through,        is_told_of_doubt(layout, table, index),
-          table.born(index),    table.is_new(index), table.is_vacant(index),
-          table.homes_of(index)};
+  return {table.set_of(index),
+          lost_through,
+          is_told_of_doubt(layout, table, index),
+          table.born(index),
+          table.is_new(index),
+          table.is_vacant(index),
+          table.homes_of(index),
+          may_be_from_reset(table, index)};
 }
 
 CandidateSets sets_of(const Layout& layout, const ownership::Table& table,

@@ -248,6 +248,16 @@ Result<> make(PodMap& map, const Layout&, const Restart& restart, const PodStatu
   return {};
 }
 
+Result<> make(PodMap& map, const Layout&, const LoseDisks& lost, const PodStatus&) {
+  return check_members(map, lost.servers, Standing::kRemoved).map([&] {
+    for (const ServerId id : lost.servers) {
+      auto word = std::ranges::find(map.lost_disks, id, &PodMap::LostDisk::server);
+      if (word == map.lost_disks.end()) word = map.lost_disks.insert(word, {id});
+      word->through = std::max(word->through, lost.through);
+    }
+  });
+}
+
 // Empty unless a change of that server is under way.
 std::string way_on_for(ServerId id, const PodMap& map) {
   if (map.standing_of(id) == Standing::kJoining) {

@@ -28,6 +28,7 @@ struct Subjects {
   void operator()(const Relabel& relabel) {
     for (const Relabel::Entry& entry : relabel.entries) (*this)(entry.server);
   }
+  void operator()(const LoseDisks&) {}  // It names its tenures, so a late try does no more.
   void operator()(const Restart&) { stamps.set(kStampsOfAKind - 1); }
   void operator()(const Add& add) {
     for (const Add::Newcomer& one : add.newcomers) {

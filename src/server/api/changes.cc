@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "base/clock.h"
 #include "pod/map/stamps.h"
 #include "server/config/installed.h"
 
@@ -133,6 +134,15 @@ pod::Relabel to_change(const Request::Relabel& request) {
   return relabel;
 }
 
+// A word about tenures that have yet to begin would hide the loss of the server's next disk too.
+Result<pod::Change> to_change(const Request::LostDisks& request, const Backend& backend) {
+  constexpr Duration kMostSkew = 10s;
+  if (request.through_token() == 0) return fail("give the coming epoch as through_token");
+  const Epoch furthest = backend.layout()->epoch_at(wall_now() + kMostSkew) + 1;
+  return pod::LoseDisks{ids_of(request.servers()),
+                        std::min(Epoch(request.through_token()), furthest)};
+}
+
 Result<pod::Change> with_terms(pod::Drain drain, const Request& request) {
   constexpr uint64_t kLongestMs = pod::Drain::kLongestKeep / 1ms;
   if (request.keep_memory_ms() > kLongestMs) {
@@ -166,6 +176,8 @@ Result<pod::Change> to_change(const Request& request, const Backend& backend) {
       return to_change(request.restart());
     case Request::kRelabel:
       return to_change(request.relabel());
+    case Request::kLostDisks:
+      return to_change(request.lost_disks(), backend);
     case Request::kUpgrade:
       return to_change(request.upgrade(), request.restart_map());
     case Request::CHANGE_NOT_SET:
@@ -178,7 +190,8 @@ Result<pod::Change> to_change(const Request& request, const Backend& backend) {
 int longest_list_in(const Request& request) {
   int longest = std::max({request.drain().servers_size(), request.undrain().servers_size(),
                           request.ok_to_stop().servers_size(), request.remove().servers_size(),
-                          request.add().newcomers_size(), request.relabel().labels_size()});
+                          request.add().newcomers_size(), request.relabel().labels_size(),
+                          request.lost_disks().servers_size()});
   for (const Request::Choice& choice : request.shards().candidates()) {
     longest = std::max(longest, choice.servers_size());
   }
@@ -186,8 +199,8 @@ int longest_list_in(const Request& request) {
 }
 
 // The last format that gave the pod map a new field. Whoever reads that format can read the map.
-constexpr uint32_t kFormatOfMap = 5;
-static_assert(std::tuple_size_v<decltype(pod::PodMap().fields())> == 23,
+constexpr uint32_t kFormatOfMap = 6;
+static_assert(std::tuple_size_v<decltype(pod::PodMap().fields())> == 24,
               "Set kFormatOfMap to kNewestFormat, and give programs that step in the changelog.");
 
 }  // namespace

@@ -310,6 +310,7 @@ void fill_set(v1::GetCandidatesResponse::Candidates& out, const pod::CandidatesA
   out.set_born(set.born.value);
   out.set_is_new(set.is_new);
   out.set_vacant(set.is_vacant);
+  out.set_may_be_reset(set.may_be_reset);
   for (const ServerId server : set.servers) out.add_servers(server.value);
   for (const ServerId server : set.homes) out.add_homes(server.value);
 }

@@ -147,6 +147,10 @@ void describe_maintenance(v1::StatusResponse& out, const pod::PodStatus& status,
     if (map.keeps_memory_of(drain->server, status.time))
       server.set_memory_kept_ms((drain->kept_until - status.time) / 1ms);
   }
+  for (const auto [id, through] : map.lost_disks) {
+    if (id.value < map.servers.size())
+      out.mutable_servers(id.value)->set_disk_lost_through(through.value);
+  }
   for (const pod::GroupStatus& group : status.groups) {
     for (const ServerId id : group.awaited_in_restart) {
       if (id.value < map.servers.size())

@@ -34,14 +34,14 @@ struct Closing {
   // Some memory had moved history to an archive.
   bool has_archives = false;
   // What the map has gained goes last, so that older backups are still read. Its stamps, its
-  // tickets, its moves, its last switch and an announced restart are left out, since they concern
-  // only the original's programs.
+  // tickets, its moves, its last switch, its words about lost disks and an announced restart are
+  // left out, since they concern only the original's programs.
   TENURE_FIELDS(map.version, map.shards, map.servers, map.groups, map.map_replicas, map.old_lists,
                 taken_at, map.format, has_archives, map.has_lists, map.labels, map.swaps,
                 map.machines, map.leaving_alive, map.drains, map.drain_owners, map.blank_machines,
                 map.new_drains, map.leaving_with_copies)
 };
-static_assert(std::tuple_size_v<decltype(pod::PodMap().fields())> == 23,
+static_assert(std::tuple_size_v<decltype(pod::PodMap().fields())> == 24,
               "A restore forgets a new field of the pod map, unless Closing lists it.");
 
 // How far a backup has a group's log.

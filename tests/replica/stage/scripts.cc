@@ -240,6 +240,8 @@ bool a_deposed_primary_fills_nothing() {
   stage.pass(200ms);
   stage.restart(kC);
   stage.give_to(kB);
+  stage.lose_disk(kB);
+  stage.rest();
   stage.rest();
   return has_every_write(stage, give_to_a_member(stage));
 }
@@ -295,12 +297,141 @@ bool a_set_in_doubt_waits_for_unmounted_disks() {
 }
 
 bool a_snapshot_beside_a_blank_member_is_not_served() {
-  Stage stage({kA, kB}, {.waits_for_every_disk = true});
+  Stage stage;
+  const sim::StoredCopy snapshot = stage.copy(kA);
+  TENURE_CHECK(stage.write(kA));
+  stage.restart(kA, snapshot);
+  stage.restart(kB, snapshot);
+  stage.restart(kC, {});
+  stage.give_to(kA);
+  return reads_nothing_old(stage, kA);
+}
+
+// The same, but the pod has seen C stop first.
+bool snapshots_beside_a_blank_home_are_not_served() {
+  Stage stage;
+  const sim::StoredCopy snapshot = stage.copy(kA);
+  TENURE_CHECK(stage.write(kA));
+  stage.restart(kA, snapshot);
+  stage.restart(kB, snapshot);
+  stage.restart(kC, {});
+  stage.shrink({kA, kB});
+  stage.give_to(kA);
+  return reads_nothing_old(stage, kA);
+}
+
+bool a_reset_to_an_unmounted_disk_waits_for_it() {
+  Stage stage;
+  TENURE_CHECK(stage.write(kA));
+  const sim::StoredCopy unmounted = stage.copy(kB);
+  stage.crash(kA);
+  stage.restart(kB, {});
+  stage.reset_to(kB);
+  if (!reads_nothing_old(stage, kB)) return false;
+  stage.restart(kB, unmounted);
+  stage.give_to(kB);
+  return has_every_write(stage, kB);
+}
+
+// A and B have no processes, so nothing but a fence can stop them. C is no member.
+bool a_reset_outside_the_set_fences_the_last_primary() {
+  Stage stage;
+  stage.set_homes({kA, kB});
+  stage[kC].gets_lookups = false;
+  stage.rest();
+  stage[kA].gets_lookups = stage[kB].gets_lookups = false;
+  stage[kC].gets_lookups = true;
+  stage.row().set.homes = {kC, kD};
+  stage.reset_to(kC);
+  TENURE_CHECK(stage.write(kC));
+  return reads_nothing_old(stage, kA);
+}
+
+// The loss takes the shard's addition and its move, and an operator adds it again as it first was.
+bool a_shard_that_is_added_again_does_not_begin_empty() {
+  Stage stage({kA, kB});
+  TENURE_CHECK(stage.write(kA));
+  stage.recover({.members = {kC, kD}, .homes = {kC, kD}, .is_new = true});
+  stage.row().set.is_in_doubt = false;
+  stage.give_to(kC);
+  return reads_nothing_old(stage, kC);
+}
+
+// B's first disk is lost. Its second is filled, has the only copy of a write, and is unmounted.
+bool a_word_about_one_disk_does_not_cover_the_next() {
+  Stage stage({kA, kB});
+  stage.restart(kA);
+  stage.restart(kB, {});
+  stage.give_to(kA);
+  stage.lose_disk(kB);
+  TENURE_CHECK(stage.write(kA));
   const sim::StoredCopy snapshot = stage.copy(kA);
   TENURE_CHECK(stage.write(kA));
   stage.restart(kA, snapshot);
   stage.restart(kB, {});
   stage.give_to(kA);
+  return reads_nothing_old(stage, kA);
+}
+
+// The backup has neither D nor the move to it. A fills D, and dies before its set is stamped.
+bool a_restored_pod_waits_for_a_server_that_was_added() {
+  Stage stage({kA}, kOneCopyWillDo);
+  const Set earlier = stage.row().set;
+  TENURE_CHECK(stage.write(kA));
+  stage.set_homes({kA, kD});
+  TENURE_CHECK(stage.until([&] { return has(stage.members(), kD); }));
+  stage.crash(kA);
+  stage.shrink({kD});
+  stage.give_to(kD);
+  TENURE_CHECK(stage.write(kD));
+  stage.crash(kD);
+  stage.restart(kA);
+  stage.in_service = {kA, kB, kC};
+  stage.server_ids = 3;
+  stage.recover(earlier);
+  stage.give_to(kA);
+  if (!reads_nothing_old(stage, kA)) return false;
+  stage.in_service.push_back(kD);
+  stage.server_ids = 4;
+  stage.restart(kD);
+  stage.rest();
+  return has_every_write(stage, give_to_a_member(stage));
+}
+
+// Only B and C have a write. The shard goes on without them, writes on and changes its primary.
+// Then B returns as a home and C as none.
+bool writes_that_were_given_up_are_set_aside(bool is_reset) {
+  Stage stage;
+  const sim::StoredCopy snapshot = stage.copy(kA);
+  stage.fills_in_pieces = is_reset;
+  TENURE_CHECK(stage.write(kA));
+  const Stage::WriteList given_up = stage.acknowledged;
+  stage.crash(kB);
+  stage.crash(kC);
+  stage.restart(kA, snapshot);
+  stage.row().set.homes = {kA, kD, kB};
+  is_reset ? stage.reset_to(kA) : stage.give_to(kA);
+  stage.lose_disk(kB);
+  stage.lose_disk(kC);
+  TENURE_CHECK(stage.write(kA) && stage.write(kA));
+  stage.give_to(kD);
+  TENURE_CHECK(stage.write(kD));
+  stage.restart(kB);
+  stage.restart(kC);
+  TENURE_CHECK(stage.until([&] { return stage.copy(kC).stamp.is_blank(); }));
+  return stage.set_aside == std::vector{given_up, given_up};
+}
+
+// A is cut off from everything, and is the only member. B has every write too.
+bool a_lone_member_reads_nothing_old_after_a_reset() {
+  Stage stage;
+  TENURE_CHECK(stage.write(kA));
+  for (const ServerId other : {kB, kC, kD}) stage.cut(kA, other);
+  stage.shrink({kA});
+  TENURE_CHECK(has_every_write(stage, kA));
+  stage[kA].gets_lookups = false;
+  stage.reset_to(kB);
+  TENURE_CHECK(stage.write(kB));
   return reads_nothing_old(stage, kA);
 }
 
@@ -321,6 +452,24 @@ constexpr Script kScripts[] = {
      Bug::kBlankDiskIsAnAnswer},
     {"ASnapshotBesideABlankMemberIsNotServed", a_snapshot_beside_a_blank_member_is_not_served,
      Bug::kBlankDiskIsAnAnswer},
+    {"SnapshotsBesideABlankHomeAreNotServed", snapshots_beside_a_blank_home_are_not_served,
+     Bug::kBlankDiskIsAnAnswer},
+    {"AResetToAnUnmountedDiskWaitsForIt", a_reset_to_an_unmounted_disk_waits_for_it,
+     Bug::kResetAsksNobody},
+    {"AResetOutsideTheSetFencesTheLastPrimary", a_reset_outside_the_set_fences_the_last_primary,
+     Bug::kResetAsksNobody},
+    {"AShardThatIsAddedAgainDoesNotBeginEmpty", a_shard_that_is_added_again_does_not_begin_empty,
+     Bug::kAddedShardAsksNobody},
+    {"AWordAboutOneDiskDoesNotCoverTheNext", a_word_about_one_disk_does_not_cover_the_next,
+     Bug::kWordAboutDiskLasts},
+    {"ARestoredPodWaitsForAServerThatWasAdded", a_restored_pod_waits_for_a_server_that_was_added,
+     Bug::kRestoreForgetsServers},
+    {"WritesThatAResetGaveUpAreSetAside",
+     [] { return writes_that_were_given_up_are_set_aside(true); }, Bug::kForkedCopyIsOverwritten},
+    {"WritesOfDisksThatWereCalledLostAreSetAside",
+     [] { return writes_that_were_given_up_are_set_aside(false); }, Bug::kForkedCopyIsOverwritten},
+    {"ALoneMemberReadsNothingOldAfterAReset", a_lone_member_reads_nothing_old_after_a_reset,
+     Bug::kShortSetReadsUnasked},
     {"ASilentMemberLeavesTheSetBeforeAWriteIsAnswered",
      a_silent_member_leaves_the_set_before_a_write_is_answered, Bug::kSilentMemberStaysInSet},
     {"ADeathChangesNoSet", a_death_changes_no_set, Bug::kDeriveSetFromDeath},

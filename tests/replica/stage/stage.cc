@@ -54,6 +54,7 @@ void Stage::reset_to(ServerId server) {
   ++set.version;
   set.is_new = true;
   set.is_in_doubt = false;
+  version_of_reset_ = set.version;
   give_to(server);
 }
 
@@ -76,10 +77,11 @@ void Stage::restart(ServerId server) {
   crash(server);
   Daemon& daemon = (*this)[server];
   options_.self = server;
+  options_.sets_copies_aside = sets_copies_aside;
   ++options_.seed;
   daemon.replica = std::make_unique<Replica>(options_);
   for (const auto& [shard, stored] : daemon.disk) {
-    if (!stored.stamp.is_blank()) daemon.replica->load(shard, stored.stamp);
+    if (stored.stamp != Stamp()) daemon.replica->load(shard, stored.stamp);
   }
 }
 
@@ -136,6 +138,7 @@ void Stage::hop() {
     for (const auto& input : std::exchange(daemon.inbox, {})) input();
     for (const Job& job :
          daemon.has_hung_disk ? std::vector<Job>() : std::exchange(daemon.jobs, {})) {
+      if (job.sets_aside) set_aside.push_back(daemon.disk[job.shard].lists[0]);
       const auto done = daemon.disk[job.shard].do_job(job, fills_in_pieces);
       fills += job.kind == Job::Kind::kApplyPiece && job.stamp;
       daemon.replica->finish(job.id, done.result, done.is_last);
@@ -210,9 +213,16 @@ void Stage::act_as_pod(ServerId server, const Output& output) {
   if (output.lookup.shards.empty() || !daemon.gets_lookups) return;
   LookupAnswer answer{output.lookup.id};
   ++epoch_;
-  for (const uint32_t shard : output.lookup.shards)
-    answer.entries.push_back({shard, epoch_, row(shard).primary, row(shard).set});
-  if (output.lookup.wants_servers) answer.servers = in_service;
+  for (const uint32_t shard : output.lookup.shards) {
+    const Set& set = row(shard).set;
+    answer.entries.push_back({shard, epoch_, row(shard).primary, set});
+    answer.entries.back().may_be_reset = set.is_new && set.version == version_of_reset_;
+  }
+  if (output.lookup.wants_servers) {
+    answer.servers = in_service;
+    answer.server_ids = server_ids;
+    answer.lost_disks = lost_disks_;
+  }
   daemon.inbox.push_back([&daemon, answer] { daemon.replica->take(answer); });
 }
 

@@ -66,6 +66,7 @@ class Stage {
   void shrink(const Servers& members);
   void set_homes(const Servers& homes);
   void reset_to(ServerId server);
+  void lose_disk(ServerId server) { lost_disks_.push_back({server, epoch_}); }
   // The set goes back, in doubt, and the shard has no primary.
   void recover(const Set& earlier);
   void lose_primary();
@@ -91,6 +92,9 @@ class Stage {
   size_t records = 0;           // Changes of sets that primaries have made.
   size_t fills = 0;
   std::vector<ServerId> in_service{kA, kB, kC, kD};
+  uint32_t server_ids = 4;
+  bool sets_copies_aside = true;  // For the daemons that start from now on.
+  std::vector<WriteList> set_aside;
   Servers drained;  // No proposal of these wins.
 
  private:
@@ -105,6 +109,8 @@ class Stage {
   std::vector<Row> rows_;
   std::set<std::pair<ServerId, ServerId>> cuts_;
   std::map<uint64_t, Answer> answers_;
+  std::vector<LookupAnswer::LostDisk> lost_disks_;
+  std::optional<uint64_t> version_of_reset_;
   Instant now_{};
   Epoch epoch_{10};
   uint64_t last_call_ = 0;

@@ -34,17 +34,20 @@ struct tenure_replica_options {
   // replica. NULL: it may.
   bool (*serves)(void* context, uint32_t shard, uint64_t born);
   void* context;
-  // Once every member has restarted, even one blank disk makes a shard wait for an operator. That
-  // also catches old snapshots beside a disk that is not mounted.
-  bool waits_for_every_disk;
+  bool waits_for_every_disk;  // Has no effect: a shard always waits for a blank disk.
+  // You heed an action's `sets_aside`. Otherwise such a copy waits until an operator moves it away.
+  bool sets_copies_aside;
 };
 
+#define TENURE_WRITE_TOKEN_BITS ((UINT64_C(1) << 44) - 1)
+
 // Store one for each shard, with every bit of it. A copy that has none, or one whose token is 0, is
-// blank.
+// blank. Keep and load that of an erased copy too: a recovery then knows that no disk is missing.
 struct tenure_stamp {
   uint64_t token;
   // The set's version is in the low 24 bits. The rest mark the pod and the shard's birth.
   uint64_t version;
+  // The token is in TENURE_WRITE_TOKEN_BITS. The rest tell of the shard's history and its servers.
   uint64_t write_token;
   uint64_t write_count;
 };
@@ -96,6 +99,9 @@ struct tenure_action {
   // With a WRITE or a STAMP: the shard goes on from this copy, which has restarted or was chosen by
   // a reset or a recovery. A disk that turns up later may have acknowledged writes that it lacks.
   bool may_lack_writes;
+  // With an ERASE or piece 1: the old copy may have acknowledged writes that the shard has given
+  // up. Keep it somewhere else, for an operator.
+  bool sets_aside;
   struct tenure_stamp stamp;
   const struct tenure_event* event;
 };
