@@ -95,8 +95,8 @@ That loss [was a bug](bugs/dead-clients-try-lands-after-a-read.md), since users 
 
 Reads pass the writes that wait for a second copy, so an opening has the library turn those away.
 
-A gateway that runs takes the new ticket and sends the write again, as it must beside a reader. If its client has hung up, it does so only if the last opening is older than both the hang-up and the write. That uses the opening's age, and so a clock, but only to choose between two outcomes that are both allowed.
-A client that disconnects with writes outstanding therefore gets errors for them if somebody opens the volume just then.
+A gateway that runs takes the new ticket and sends the write again, as it must beside a reader. It does not if its client has hung up, the write has been held up, and the last opening is newer than the write. That uses a clock, but only to choose between two outcomes that are both allowed.
+At first the write did not have to be held up, and [readers then failed orderly clients' writes](bugs/reader-fails-a-leaving-clients-writes.md).
 
 It costs the first write after another's opening, or after a failover, one more trip to the primary and one round of its copies. If the same daemon has a new token, that round has a sync.
 

@@ -15,6 +15,7 @@ namespace {
 // A client that hangs up in good order expects its last writes to be done. They wait this long for
 // their volume, so that such connections cannot pile up for ever.
 constexpr std::chrono::seconds kLongestOutage{30};
+constexpr std::chrono::seconds kLongestUsualWrite{1};
 
 constexpr char kHasOtherWriter[] =
     "was written by another connection since this one opened, so this one writes no more. Open it "
@@ -57,7 +58,6 @@ std::optional<Message> Attachment::read(uint64_t offset, uint32_t length) {
 bool Attachment::write(uint64_t offset, const std::string& data) {
   if (!follows_) fail("takes no write from a connection on which one has failed. Open it anew");
   const Clock::time_point began_at = Clock::now();
-  has_client_hung_up();
   while (const std::optional<Writer> before = std::exchange(follows_, std::nullopt)) {
     const auto reply = call({{.kind = Kind::kWrite,
                               .offset = offset,
@@ -85,22 +85,19 @@ bool Attachment::write(uint64_t offset, const std::string& data) {
   return false;
 }
 
-// Whoever has opened the volume since a client hung up may be its successor, and have read the
-// block. Only the age of that opening tells it from a reader's of long ago.
+// A client that has hung up may be dead, or be waiting for its last answers. So its write goes on
+// beside readers, unless it has been held up and somebody has opened the volume meanwhile. That may
+// be a successor, which has read the block.
 bool Attachment::takes_ticket(const Header& reply, Clock::time_point write_began_at) {
-  const auto opened_at = Clock::now() - std::chrono::microseconds(reply.opened_us_ago);
-  if (has_client_hung_up() &&
-      opened_at >= std::min(write_began_at, hung_up_at_.value_or(write_began_at))) {
-    fail("was opened by another connection while this one was leaving, so its last writes fail");
+  const Clock::time_point now = Clock::now();
+  const bool was_held_up = left_at_ >= write_began_at || now - write_began_at >= kLongestUsualWrite;
+  if (was_held_up && now - std::chrono::microseconds(reply.opened_us_ago) >= write_began_at &&
+      nbdkit_nanosleep(0, 0) < 0) {
+    fail("was opened while a write of a client that has left was held up, so that write fails");
     return false;
   }
   ticket_ = {reply.version.epoch, reply.openings};
   return true;
-}
-
-bool Attachment::has_client_hung_up() {
-  if (!hung_up_at_ && nbdkit_nanosleep(0, 0) < 0) hung_up_at_ = Clock::now();
-  return hung_up_at_.has_value();
 }
 
 bool Attachment::flush() const {

@@ -44,7 +44,6 @@ class Attachment {
   using Clock = std::chrono::steady_clock;
 
   bool takes_ticket(const Header& reply, Clock::time_point write_began_at);
-  bool has_client_hung_up();
   std::optional<Message> call(const Message& request);
   bool waits_to_try_again(Clock::duration pause, bool is_write);
   std::nullopt_t fail(const std::string& why) const;
@@ -55,8 +54,7 @@ class Attachment {
   // What its next write is to follow. Empty once a write has failed: it then writes no more.
   std::optional<Writer> follows_;
   Ticket ticket_{};
-  std::optional<Clock::time_point> hung_up_at_;  // When the client was found to have hung up,
-  std::optional<Clock::time_point> left_at_;     // and when a request then first had to wait.
+  std::optional<Clock::time_point> left_at_;  // When the client was found to have hung up.
 };
 
 }  // namespace block

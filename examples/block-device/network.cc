@@ -128,7 +128,17 @@ void Network::serve(uint64_t id, uint32_t events) {
     if (!message) break;
     if (message->header.kind == Kind::kOfLibrary) {
       const uint32_t sender = message->header.sender;
-      if (sender < peers_.size() && sender != server_) on_message_(sender, message->data);
+      if (sender >= peers_.size() || sender == server_) continue;
+      const bool was_of_other_version =
+          std::exchange(peers_[sender].is_of_other_version, message->header.protocol != kProtocol);
+      if (!peers_[sender].is_of_other_version) {
+        on_message_(sender, message->data);
+      } else if (!was_of_other_version) {
+        spdlog::warn(
+            "the daemon of server {} is ignored, since it is another version of block-daemon. Run "
+            "the newer one on every server",
+            sender);
+      }
     } else {
       caller.awaits_reply = true;
       on_request_(id, *message);
@@ -165,7 +175,8 @@ void Network::send(uint32_t server, std::string_view message) {
     watch(peer.connection.descriptor(), server, kEdges);
   }
   if (peer.connection.unsent_bytes() > kMostUnsentBytes) return;
-  peer.connection.send({.kind = Kind::kOfLibrary, .sender = server_}, message);
+  peer.connection.send({.kind = Kind::kOfLibrary, .sender = server_, .protocol = kProtocol},
+                       message);
 }
 
 // Nothing comes back on this connection. Trying to receive shakes hands, sends, and finds its end.

@@ -44,6 +44,7 @@ class Network {
     Connection connection;
     Clock::time_point dial_at;
     bool is_known_as_stranger = false;
+    bool is_of_other_version = false;  // By its last message.
   };
   struct Handshake {
     uint64_t caller = 0;

@@ -17,6 +17,10 @@ namespace block {
 
 inline constexpr uint32_t kMostBytes = 256 << 10;  // In one read or write.
 
+// Raise it when writes or the pieces of a fill change their form or their effect. The library's own
+// version does not cover those, since a daemon may run with a newer library than it was built with.
+inline constexpr uint32_t kProtocol = 1;
+
 enum class Kind : uint32_t {
   // From a gateway to a primary.
   kRead,     // Of no bytes, it is an opening: its connection notes the writer in the reply.
@@ -54,7 +58,10 @@ struct Header {
     uint64_t offset = 0;
     uint64_t inherited;  // In a reply: the count of writes that the primary's tenure began with.
   };
-  uint32_t length = 0;
+  union {
+    uint32_t length = 0;
+    uint32_t protocol;  // In kOfLibrary: the sender's kProtocol.
+  };
   // A primary fills these two in before it hands a write to the copies.
   uint16_t follows_opening = 0;  // 1: a connection may have noted the writer that it replaces.
   uint16_t unanswered = 0;       // How many earlier writes have yet to be answered.

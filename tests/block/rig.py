@@ -36,6 +36,7 @@ WRITER_FRAME = struct.Struct("II8xI36xQQQQQQ")  # The same, with its `writer` an
 VERSION = struct.Struct("QQQ")  # A copy's epoch, writes and set.
 CLIENT_READ, CLIENT_WRITE, PREEMPT, DONE, REFUSED, OTHER_WRITER = range(6)
 OF_LIBRARY, STALE = 8, 10
+PROTOCOL = 1
 NO_WRITER = 0, 0, 0, 0  # A new volume's id, number, sequence and key, as in writer.h.
 
 
@@ -141,6 +142,10 @@ def sealed(header, sender, receiver):
     checksum.argtypes = ctypes.c_char_p, ctypes.c_size_t, ctypes.c_uint64
     checksum.restype = ctypes.c_uint64
     return frame + struct.pack("Q", checksum(frame, len(frame), sender << 32 | receiver))
+
+
+def library_frame(sender, message, protocol=PROTOCOL):
+    return FRAME.pack(OF_LIBRARY, sender, 0, protocol, 0, 0, 0, 0, len(message)) + message
 
 
 def reply_from(connection):
@@ -397,7 +402,7 @@ class Rig(Testbed):
         link = self.links[server, rival]
         link.is_cut_by = varints(2, 0, volume, token)
         with self.dial(server) as connection:
-            connection.sendall(FRAME.pack(OF_LIBRARY, rival, *6 * [0], len(message)) + message)
+            connection.sendall(library_frame(rival, message))
             eventually(lambda: not link.works.is_set(), "the copy has the rival's fence")
         link.is_cut_by = None
 

@@ -1,11 +1,12 @@
 """What a daemon cannot do or understand, it says, and it harms nothing else."""
 
+import contextlib
 import subprocess
 
 import nbd
 import pytest
 from local_pod import PATIENCE_S, eventually
-from rig import TIMEOUT_MS, VOLUME_BYTES, Disk, Rig, block_of
+from rig import PROTOCOL, TIMEOUT_MS, VOLUME_BYTES, Disk, Rig, block_of, library_frame
 from test_clients import attach
 from test_one_volume import kill_at_once
 
@@ -94,3 +95,18 @@ def test_a_flush_fails_once_writes_are_known_to_be_lost(unstarted):
     for request in lambda: client.pread(512, 0), client.flush:
         with pytest.raises(nbd.Error):
             request()
+
+
+def test_a_daemon_of_another_version_is_ignored(unstarted):
+    rig = unstarted
+    rig.start_daemon()
+
+    def log_after(protocol, words):
+        with contextlib.suppress(ConnectionError), rig.dial(0) as connection:
+            connection.sendall(library_frame(1, b"for the library", protocol))
+            eventually(lambda: words in rig.log(), "it says what it makes of the message")
+            return rig.log()
+
+    log = eventually(lambda: log_after(0, "another version of block-daemon"), "it listens")
+    assert "is damaged" not in log, "the library was given the message"
+    assert log_after(PROTOCOL, "is damaged")

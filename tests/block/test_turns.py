@@ -413,3 +413,23 @@ def test_a_reader_fails_no_writes_before_an_orderly_disconnection(rig):
         client.aio_pwrite(block_of(2), block * BLOCK)
     client.shutdown()
     assert attach(rig.uris[VOLUME]).pread(8 * BLOCK, 0) == 8 * block_of(2)
+
+
+def test_nor_does_one_that_opens_the_volume_while_they_are_under_way(rig):
+    passed = set()
+
+    def let_a_reader_pass(data):
+        for number in {number for number in range(70, 78) if block_of(number) in data} - passed:
+            passed.add(number)
+            attach(rig.uris[VOLUME]).shutdown()
+        return data
+
+    client, errors = attach(gateway_through(rig, let_a_reader_pass)), []
+    for block in range(8):
+        client.aio_pwrite(
+            block_of(70 + block), block * BLOCK, lambda error: errors.append(error.value) or 1
+        )
+    client.shutdown()
+    assert errors == 8 * [0] and len(passed) == 8
+    written = b"".join(block_of(70 + block) for block in range(8))
+    assert attach(rig.uris[VOLUME]).pread(8 * BLOCK, 0) == written
