@@ -34,6 +34,7 @@ enum class Bug {
   kRecordBeforeFirstStamp,     // A new set is recorded while its disks are still blank.
   kDeletedShardsDataStays,     // A shard takes over the data of the last one with its number.
   kDeletedShardsPrimaryStays,  // It does not fence that one's copies, unless they are its members.
+  kCallPassesToNextShard,      // A call's `born` is not looked at.
   kReadBeforeStamp,            // A primary stamps the members only by its writes.
   kReadsAskNobody,             // A primary reads its own copy and asks no other.
   kReadsSkipAddedCopy,         // It does not ask a copy that it has asked to add,

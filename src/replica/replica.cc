@@ -21,7 +21,7 @@ void take_call(Context& context, uint32_t id, std::optional<Epoch> born, Call ca
     context.output.answers.push_back({call.id, Outcome::kNotPrimary});
     return note_caller(context, shard);
   }
-  if (born && born != shard.tenure.set.born) {
+  if (born && born != shard.tenure.set.born && !planted(Bug::kCallPassesToNextShard)) {
     context.output.answers.push_back({call.id, Outcome::kNotPrimary});
     // The client may know of a deletion that this server has not heard of.
     if (context.since(shard.looked_up_at) >= context.pace.patience) context.look_up(shard);

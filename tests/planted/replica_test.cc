@@ -27,6 +27,8 @@ constexpr ReplicaPlanting kReplicaPlantings[] = {
     {"BlankSetBeginsEmpty", Bug::kBlankSetBeginsEmpty},
     {"AcknowledgeOnOneCopy", Bug::kAcknowledgeOnOneCopy},
     {"ReadsShowLoneWrite", Bug::kReadsShowLoneWrite},
+    {"DeletedShardsDataStays", Bug::kDeletedShardsDataStays},
+    {"CallPassesToNextShard", Bug::kCallPassesToNextShard},
     {"RejoinUnfilled", Bug::kRejoinUnfilled},
     {"EraseWithoutPrimarysWord", Bug::kEraseWithoutPrimarysWord},
 };

@@ -38,6 +38,12 @@ void ReplicaWorld::take_removed_disks() {
     oracle.forget_dropped_disks(std::bind_front(&ReplicaWorld::members_of, this));
 }
 
+void ReplicaWorld::note_births() {
+  for (uint32_t shard = 0; shard < pod.harness.plan.shape.shards; ++shard) {
+    if (const auto born = auditor.sets.shards.born_of(shard)) oracle.note_born(shard, *born);
+  }
+}
+
 ReplicaDaemon& ReplicaWorld::daemon(ServerId server) {
   while (daemons.size() <= server.value)
     daemons.push_back(std::make_unique<ReplicaDaemon>(*this, ServerId(daemons.size())));
@@ -88,12 +94,14 @@ void ReplicaDaemon::deafen(int by) { deafness_ += by; }
 
 void ReplicaDaemon::call(uint32_t shard, uint32_t list, bool is_write, std::function<void()> done) {
   if (!running()) return;
+  world_.note_births();
   const ReplicaOracle::OpenCall open = world_.oracle.begin(shard, list, is_write);
   const uint64_t id = ++last_call_;
   run_->calls[id] = {open, std::move(done)};
   deliver([=, this] {
     const auto data = std::make_shared<const Bytes>(encode(open.call));
-    is_write ? run_->replica.write(id, shard, data) : run_->replica.read(id, shard, data);
+    is_write ? run_->replica.write(id, shard, data, open.born)
+             : run_->replica.read(id, shard, data, open.born);
   });
 }
 
@@ -114,6 +122,7 @@ void ReplicaDaemon::step_at(Instant when) {
 }
 
 void ReplicaDaemon::step() {
+  world_.note_births();
   world_.take_removed_disks();
   if (harness_.layout.is_removed(id_)) return crash();
   if (run_->process_life != process_.life() && process_.running()) open_stream();

@@ -28,6 +28,8 @@ struct ReplicaWorld {
 
   // Those of the servers that have been removed. It is called before every step of a daemon.
   void take_removed_disks();
+  // It is called likewise, and before every call of a client.
+  void note_births();
   // That of an added server starts when it is first needed.
   ReplicaDaemon& daemon(ServerId server);
   // A process that has yet to hear of a new server rightly rejects a call that names it.

@@ -21,7 +21,8 @@ void ReplicaFaults::begin_storm() {
     if (harness_.now() < next_aim_ || !rng_.chance(world_.plan.aimed)) return;
     next_aim_ = harness_.now() + world_.plan.between_faults / 4;
     harness_.scheduler.after(rng_.across(10us, 5ms), [=, this] {
-      strike(rng_.chance(0.5) ? server : rng_.among(world_.members_of(shard)), shard);
+      const replica::Servers members = world_.members_of(shard);  // A deleted shard has none.
+      strike(rng_.chance(0.5) || members.empty() ? server : rng_.among(members), shard);
     });
   };
   strike_at_random();

@@ -4,12 +4,17 @@
 
 namespace tenure::sim {
 
+void ReplicaOracle::note_born(uint32_t shard, Epoch born) {
+  if (born != shards_[shard].born) shards_[shard] = {.born = born, .first_write = last_write_ + 1};
+}
+
 ReplicaOracle::OpenCall ReplicaOracle::begin(uint32_t shard, uint32_t list, bool is_write) {
   const Shard& known = shards_[shard];
   return {shard,
           {list, is_write ? ++last_write_ : 0},
           known.lists[list].answered.size(),
-          known.bad_disks};
+          known.bad_disks,
+          known.born};
 }
 
 bool ReplicaOracle::is_sound(const OpenCall& open, const WriteList& list) {
@@ -33,7 +38,16 @@ void ReplicaOracle::answer(const OpenCall& open, const WriteList& list,
                            const replica::Servers& keepers, size_t homes,
                            const replica::Servers& members) {
   Shard& shard = shards_[open.shard];
-  if (shard.is_beyond_help || !is_sound(open, list)) return;
+  // A deleted shard may still answer the calls that name it.
+  const bool is_of_deleted_shard = open.born != shard.born;
+  const auto is_of_other_shard = [&](uint64_t write) {
+    return (write < shard.first_write) != is_of_deleted_shard;
+  };
+  if (std::ranges::any_of(list, is_of_other_shard)) {
+    return harness_.fail("data", "shard {} born in epoch {} returned [{}], with another's writes",
+                         open.shard, open.born, fmt::join(list, " "));
+  }
+  if (is_of_deleted_shard || shard.is_beyond_help || !is_sound(open, list)) return;
   harness_.count(open.call.write != 0 ? "replicas: writes" : "replicas: reads");
   harness_.absorb(list.size());
   const auto holds = [&](const Disk& disk) {

@@ -19,11 +19,14 @@ class ReplicaOracle {
     ListCall call;
     size_t known = 0;  // How many writes of that list had been answered when it began.
     uint32_t bad_disks = 0;
+    Epoch born;
   };
 
   ReplicaOracle(Harness& harness, const std::vector<Disk>& disks)
       : harness_(harness), disks_(disks), shards_(harness.plan.shape.shards) {}
 
+  // If the number has a new shard, that owes nothing, and may show no write to an earlier one.
+  void note_born(uint32_t shard, Epoch born);
   OpenCall begin(uint32_t shard, uint32_t list, bool is_write);
   // `keepers` and `homes` are as the pod told the server that answers, and `members` is the log's.
   void answer(const OpenCall& open, const WriteList& list, const replica::Servers& keepers,
@@ -68,6 +71,8 @@ class ReplicaOracle {
     std::set<ServerId> spoiled;
     size_t fewest_homes = SIZE_MAX;
     bool is_beyond_help = false;
+    Epoch born;
+    uint64_t first_write = 0;  // Those with lower numbers were for earlier shards.
   };
 
   bool is_sound(const OpenCall& open, const WriteList& list);

@@ -19,8 +19,10 @@ void ReplicaRun::go_through() {
   is_loading_ = true;
   call_at_random();
   faults_.begin_storm();
+  rebirths_.begin_storm();
   simulation_.run_storm();
   faults_.end_storm();
+  rebirths_.end_storm();
   await_changes();
   await_service();
   await_homes();

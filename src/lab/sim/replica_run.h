@@ -1,6 +1,7 @@
 #pragma once
 
 #include "lab/sim/replica_faults.h"
+#include "lab/sim/replica_rebirths.h"
 #include "lab/sim/simulation.h"
 
 namespace tenure::sim {
@@ -35,6 +36,7 @@ class ReplicaRun {
   Harness& harness_ = simulation_.harness;
   ReplicaWorld world_{pod_, simulation_.auditor, simulation_.clients};
   ReplicaFaults faults_{world_, simulation_};
+  ReplicaRebirths rebirths_{world_, simulation_};
   Rng rng_{mix(harness_.plan.seed) + 65};
   bool is_loading_ = false;
   std::map<uint32_t, Instant> advice_followed_at_;  // By shard.
