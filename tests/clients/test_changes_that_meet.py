@@ -23,7 +23,7 @@ def pod(make_pod):
 
 
 class Gate(grpc.GenericRpcHandler):
-    """Passes calls on to one process, but first runs `meanwhile` before the first change of homes."""
+    """Passes calls on to one process, and runs `meanwhile` before the first change of a shard."""
 
     def __init__(self, channel, meanwhile):
         self._channel, self._waiting = channel, [meanwhile]
@@ -31,7 +31,8 @@ class Gate(grpc.GenericRpcHandler):
     def service(self, details):
         def pass_on(request, _context):
             name = details.method.rpartition("/")[2]
-            if name == "Change" and pb.ChangeRequest.FromString(request).shards.candidates:
+            sets_homes = name == "Change" and pb.ChangeRequest.FromString(request).shards.candidates
+            if sets_homes or name == "SetCandidates":
                 while self._waiting:
                     self._waiting.pop()()
             metadata = [one for one in details.invocation_metadata if one[0] == "authorization"]
@@ -158,3 +159,16 @@ def test_resets_that_were_made_say_so_and_their_repeats_change_nothing(pod, clie
     assert (made.version, made.servers) == (version + 2, [0])
     assert force(reset, on_top) == force(on_top, reset) == [decided] * 2
     assert client.shard(SHARD).candidates.version == made.version
+
+
+def test_a_reset_of_several_shards_that_fails_says_which_were_reset(pod, client):
+    with held_up(pod, lambda: replace_shard(client, [0, 1, 2])) as address:
+        done = command_at(pod, address, "shards", f"6,{SHARD}=1", "--force", "--reset")
+        assert done.returncode == 1 and f"shard {SHARD} was answered CONFLICT" in done.stderr
+        assert "It has not been reset. The shards before it have been reset" in done.stderr
+        assert "safe to repeat" not in done.stderr
+        assert client.candidates([6, SHARD]) == [[1], [0, 1, 2]]
+        assert (
+            command_at(pod, address, "shards", f"{SHARD}=1", "--force", "--reset").returncode == 0
+        )
+    assert client.candidates([SHARD]) == [[1]]
