@@ -6,9 +6,9 @@
 
 **Cause.** Every shard needs one fill before it takes writes, and another for its third copy. The two kinds had 16 places each, and the pod could do about 6,000 fills a second in all.
 
-**Fix.** While shards that take no writes stand in line, the others keep only an eighth of their places. In the same test 364 shards were left after 50 s.
+**Fix.** While shards that take no writes stand in line, the others keep only an eighth of their places. Two runs of the same test left 117,000 and 69,000 after 50 s, and the count kept falling.
 
-That run also let shards gather for one lookup while the last was under way. By itself that left 126,000, which is little better, and it can delay a claim. So it was taken out.
+We also let shards gather for one lookup while the last was under way. By itself that left 126,000, and with the fix 364, in one run each under other loads. It can delay a claim, so it was taken out. It is worth measuring on a quiet machine.
 The first 17 s are still spent in asking every server for its stamps.
 
 **Test.** `ShardsThatTakeNoWritesAreFilledBeforeOthersGetTheirThirdCopies` in `tests/replica/copies_test.cc`.
