@@ -28,6 +28,7 @@ enum class Bug {
   kResetAsksNobody,            // It takes a set that an operator has reset for that of a new shard,
   kAddedShardAsksNobody,       // or that of a shard which is added again after a loss.
   kWordAboutDiskLasts,         // An operator's word that a disk is lost holds for later tenures.
+  kResumeSkipsComparing,       // It trusts the members once an operator has ended the doubt.
   kRestoreForgetsServers,      // It goes on though a stamp names a server that the pod lacks.
   kForkedCopyIsOverwritten,    // It sets no copy aside.
   kShortSetReadsUnasked,       // A set that is too small for writes is read without the pod's word.

@@ -35,15 +35,23 @@ bool has_member_with_stamp(const Tenure& tenure) {
   });
 }
 
-// A loss may also have taken a shard's addition. An operator who adds it again gets a new set, and
-// then only a stamp from before the loss shows that the shard has been used.
+// The pod's doubt is not the only sign. An operator may have ended it with `tenure resume`, or
+// added again a shard that the loss has taken, which then has a new set. So the set counts as out
+// of date while there are copies from before the loss, and no primary has stamped a member since.
 bool has_set_gone_back(const Tenure& tenure) {
   const Set& set = tenure.set;
+  if (set.is_in_doubt) return true;
+  if (set.lost_through == Epoch(0) || tenure.is_reset) return false;
   const auto is_from_before_loss = [&](const Follower& follower) {
     return has_stamp(set, follower) && follower.stamp.token <= set.lost_through;
   };
-  return set.is_in_doubt || (set.is_new && !tenure.is_reset &&
-                             std::ranges::any_of(tenure.followers, is_from_before_loss));
+  const auto is_member_since_loss = [&](const Follower& follower) {
+    return is_member(follower) && stamp_of(set, follower).token > set.lost_through;
+  };
+  if (std::ranges::none_of(tenure.followers, is_from_before_loss)) return false;
+  if (set.is_new) return true;
+  return std::ranges::none_of(tenure.followers, is_member_since_loss) &&
+         !planted(Bug::kResumeSkipsComparing) && !planted(Bug::kStampFromBeforeLossCounts);
 }
 
 bool relies_on_stamps(const Tenure& tenure) {
@@ -196,7 +204,8 @@ void fork_unless_proven(const Context& context, Shard& shard, const Follower& so
   const auto is_given_up = [&](const Follower& one) {
     return !has_stamp(set, one) && is_written_off(context, tenure, one);
   };
-  const bool follows_loss = set.is_in_doubt || (set.is_new && set.lost_through != Epoch(0));
+  const bool follows_loss =
+      has_set_gone_back(tenure) || (set.is_new && set.lost_through != Epoch(0));
   if (!tenure.is_reset && !follows_loss &&
       !(relies_on_stamps(tenure) && std::ranges::any_of(tenure.followers, is_given_up)))
     return;

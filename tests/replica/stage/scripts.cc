@@ -373,6 +373,20 @@ bool a_word_about_one_disk_does_not_cover_the_next() {
   return reads_nothing_old(stage, kA);
 }
 
+// C has been dropped, and has run all along. It is the only member that the recovery brings back,
+// and an operator ends the doubt before any daemon has compared the copies.
+bool a_set_that_an_operator_has_confirmed_is_compared_all_the_same() {
+  Stage stage;
+  Set earlier = stage.row().set;
+  earlier.members = {kC};
+  stage.cut(kA, kC);
+  TENURE_CHECK(stage.write(kA));
+  stage.recover(earlier);
+  stage.row().set.is_in_doubt = false;
+  stage.heal();
+  return has_every_write(stage, give_to_a_member(stage));
+}
+
 // The backup has neither D nor the move to it. A fills D, and dies before its set is stamped.
 bool a_restored_pod_waits_for_a_server_that_was_added() {
   Stage stage({kA}, kOneCopyWillDo);
@@ -462,6 +476,8 @@ constexpr Script kScripts[] = {
      Bug::kAddedShardAsksNobody},
     {"AWordAboutOneDiskDoesNotCoverTheNext", a_word_about_one_disk_does_not_cover_the_next,
      Bug::kWordAboutDiskLasts},
+    {"ASetThatAnOperatorHasConfirmedIsComparedAllTheSame",
+     a_set_that_an_operator_has_confirmed_is_compared_all_the_same, Bug::kResumeSkipsComparing},
     {"ARestoredPodWaitsForAServerThatWasAdded", a_restored_pod_waits_for_a_server_that_was_added,
      Bug::kRestoreForgetsServers},
     {"WritesThatAResetGaveUpAreSetAside",
