@@ -148,22 +148,29 @@ void ReplicaFaults::take_snapshots(ServerId server) {
   });
 }
 
-// Every daemon runs for a while without any copy of the shards that have been used. Those must wait
-// for their disks, and so nothing is lost when the disks are back.
+// Every daemon restarts, and all or some run for a while without any copy of the shards that have
+// been used. Nothing may be lost for that. A copy that has been filled meanwhile stays.
 void ReplicaFaults::unmount_all() {
   if (std::exchange(are_disks_away_, true)) return;
   for (const auto& daemon : world_.daemons) daemon->crash();
   std::map<std::pair<size_t, uint32_t>, StoredCopy> away;
-  for (uint32_t shard = 0; shard < harness_.plan.shape.shards; ++shard) {
-    if (!world_.oracle.has_answers(shard)) continue;
-    for (size_t disk = 0; disk < world_.disks.size(); ++disk)
-      away[{disk, shard}] = std::exchange(world_.disks[disk][shard], {});
+  const double share = rng_.among({0.3, 0.6, 1.0, 1.0});
+  for (size_t disk = 0; disk < world_.disks.size(); ++disk) {
+    if (!rng_.chance(share)) continue;
+    harness_.note("the disk of d{} is not mounted", disk);
+    for (uint32_t shard = 0; shard < harness_.plan.shape.shards; ++shard) {
+      if (world_.oracle.has_answers(shard))
+        away[{disk, shard}] = std::exchange(world_.disks[disk][shard], {});
+    }
   }
   for (const auto& daemon : world_.daemons) daemon->start();
   undo_later([this, away] {
     are_disks_away_ = false;
     for (const auto& daemon : world_.daemons) daemon->crash();
-    for (const auto& [place, copy] : away) world_.disks[place.first][place.second] = copy;
+    for (const auto& [place, copy] : away) {
+      StoredCopy& present = world_.disks[place.first][place.second];
+      if (present.stamp == replica::Stamp()) present = copy;
+    }
     for (const auto& daemon : world_.daemons) daemon->start();
   });
 }
