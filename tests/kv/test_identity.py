@@ -7,6 +7,7 @@ and each was set to "new n".
 
 import contextlib
 import json
+import re
 import shutil
 import sqlite3
 import struct
@@ -83,6 +84,9 @@ def test_a_daemon_on_another_pods_disk_ends_and_overwrites_nothing(cluster, make
     victim.release()
     victim.wipe()
     victim.start()
+    advice = re.compile("shard 0 waits.*Servers 2 have no copy.*server lost-disk")
+    eventually(lambda: advice.search(log_of(cluster)), "the shard waits for that disk")
+    tenure("server", "lost-disk", 2, "--confirm", "--dir", cluster.pod.dir)
     assert get(cluster, 0, "colour") == "blue"
 
 
