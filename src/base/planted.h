@@ -97,7 +97,9 @@ enum class Bug {
   kRetireLastCopy,         // A group lets a server be removed though it has a last copy.
   kRemoveUnfilled,         // A server is removed before its shards' sets are full without it.
   kRemoveBesideLoneCopy,   // Or while a shard whose set has dropped it is down to one copy.
-  kReplaceBesideLoneCopy,  // A live server is replaced in that case.
+  kReplaceBesideLoneCopy,  // A server is replaced in that case.
+  kLiveMemberIsACopy,      // A member counts though it has no daemon, or nobody has taken over.
+  kRestartedCopyCounts,    // Or though its daemon has restarted since its primary confirmed it.
   kRemovedStaysInSets,     // A removed server is taken out of no set.
   kDrainByStaleStatus,    // A drain is judged by what the groups said before its rival was decided.
   kRestartMovesShards,    // In an announced restart, a tenure that has ended goes to any candidate.

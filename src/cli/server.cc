@@ -95,7 +95,7 @@ Command::Run define_undrain(CLI::App& command) {
   // Off, since only the storage daemons can end that wait. Give it in a rolling reboot, so that the
   // next drain finds every copy there (journal/maintenance.md).
   command.add_flag("--wait-in-sync", *awaits_sync,
-                   "Also wait until they are back in every short set of which they are homes");
+                   "Also wait until they are confirmed copies of all their shards again");
   return define_for_ids(command, [awaits_sync](Changing& changing, const Ids& ids) {
     return undrain(changing, ids, *awaits_sync);
   });
@@ -123,22 +123,32 @@ Command::Run define_add(CLI::App& command) {
                           });
 }
 
+void add_risk_flags(CLI::App& command, Risk& risk, const std::string& help_of_force) {
+  // ChangeRequest in tenure.proto says why these are off, and when to give them.
+  command.add_flag("--force", risk.force, help_of_force);
+  auto* is_lost = command.add_flag(
+      "--disk-is-lost", risk.is_disk_lost,
+      "Like --force, but list the shards that may have their only good copy there");
+  command.add_flag("--confirm", risk.confirms_loss, "Give those copies up")->needs(is_lost);
+}
+
 Command::Run define_remove(CLI::App& command) {
-  const auto force = std::make_shared<bool>();
-  // ChangeRequest.force_removal in tenure.proto says why this is off, and when to give it.
-  command.add_flag("--force", *force,
-                   "Wait for no new copies, nor for history that only a server which is down has");
-  return define_for_ids(command, [force](Changing& changing, const Ids& ids) {
-    return remove(changing, ids, *force);
-  });
+  const auto risk = std::make_shared<Risk>();
+  add_risk_flags(command, *risk,
+                 "Wait only for one copy of each shard, and for no history that only a server "
+                 "which is down has");
+  return define_for_ids(
+      command, [risk](Changing& changing, const Ids& ids) { return remove(changing, ids, *risk); });
 }
 
 Command::Run define_replace(CLI::App& command) {
   const auto wanted = std::make_shared<Replacement>();
   command.add_option("SERVER", wanted->id, "Its id")->required();
   command.add_option("--address", wanted->address, "Of the new machine, if it differs");
-  // ChangeRequest.Replace in tenure.proto says why these are off, and when to give them.
-  command.add_flag("--force", wanted->force, "Even if it may have a shard's last copy in sync");
+  add_risk_flags(command, wanted->risk,
+                 "Even if that leaves a shard with one copy, or gives up history that only its "
+                 "memory has, which is down");
+  // ChangeRequest.Replace in tenure.proto says why this is off, and when to give it.
   command
       .add_flag("--keeps-data", wanted->keeps_data,
                 "Its shards' data moves with it, so it stays in every set")

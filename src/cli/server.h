@@ -26,10 +26,17 @@ struct DrainFlags {
   std::optional<std::string> owner;
 };
 
+// What an operator accepts when a server's disk goes.
+struct Risk {
+  bool force = false;
+  bool is_disk_lost = false;
+  bool confirms_loss = false;
+};
+
 struct Replacement {
   uint32_t id = 0;
   std::string address;
-  bool force = false;
+  Risk risk;
   bool keeps_data = false;
 };
 
@@ -39,7 +46,7 @@ Result<std::string> undrain(Changing& changing, const Ids& ids, bool awaits_sync
 // Returns once `awaited` are back: their processes are up, and their memories vote.
 Result<std::string> undrain_and_await(Changing& changing, const Ids& ids, const Ids& awaited);
 Result<std::string> add(Changing& changing, const Newcomers& newcomers, const Folders& folders);
-Result<std::string> remove(Changing& changing, const Ids& ids, bool force);
+Result<std::string> remove(Changing& changing, const Ids& ids, Risk risk);
 Result<std::string> replace(Changing& changing, const Replacement& wanted, const Folders& folders);
 
 Result<std::string> lose_disks(Changing& changing, const Ids& ids, bool is_confirmed);

@@ -142,8 +142,9 @@ std::string still_out_of_sync(const Status& status, const Ids& ids) {
       return fmt::format("server {} or its storage daemon does not serve", id);
     if (server.missing_from_sets() == 0) continue;
     return fmt::format(
-        "{} sets of copies in sync lack server {}, and only their primaries can add it. If your "
-        "storage has no daemons, give it the data and repeat `tenure shards`",
+        "{} sets of copies in sync lack server {}, or have not confirmed it since its storage "
+        "daemon started. Only their primaries can do that, once that daemon runs. If your storage "
+        "has no daemons, give it the data and repeat `tenure shards`",
         server.missing_from_sets(), id);
   }
   return {};

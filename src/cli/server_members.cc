@@ -31,6 +31,20 @@ Result<pod::PodMap> map_in(const v1::ChangeResponse& response) {
   return fail("the pod's map makes no sense to this version of `tenure`");
 }
 
+// The operator's word about a disk is passed on only once the pod has said what is at stake, and
+// then stays in the request.
+Result<v1::ChangeResponse> decide_at_risk(Changing& changing, v1::ChangeRequest& request,
+                                          Risk risk) {
+  auto decided = changing.decide(request);
+  const bool is_about_loss =
+      !decided && decided.error().find("--disk-is-lost") != std::string::npos;
+  if (!is_about_loss || !risk.confirms_loss || request.disks_are_lost()) return decided;
+  fmt::print(stderr, "The pod would have {}.\nGoing on, since you have confirmed that.\n",
+             decided.error());
+  request.set_disks_are_lost(true);
+  return changing.decide(request);
+}
+
 // Old settings would be in force again wherever the newcomer leads.
 Result<> check_settings(const v1::DescribeResponse& pod, const server::Config& like) {
   const auto running = server::PodFile::parse(pod.pod_toml(), "the pod's pod.toml");
@@ -258,13 +272,13 @@ Result<std::string> add_locally(Changing& changing, uint32_t count) {
 }
 
 Result<std::string> replace_locally(Changing& changing, const Replacement& wanted,
-                                    const v1::ChangeRequest& request) {
+                                    v1::ChangeRequest request) {
   const uint32_t id = wanted.id;
   auto pod = open_to_start_server(changing);
   if (!pod) return tl::unexpected(pod.error());
-  v1::ChangeRequest first_step = request;
-  first_step.mutable_replace()->set_only_prepare(true);
-  const auto map = changing.decide(first_step).and_then(map_in);
+  request.mutable_replace()->set_only_prepare(true);
+  const auto map = decide_at_risk(changing, request, wanted.risk).and_then(map_in);
+  request.mutable_replace()->set_only_prepare(false);
   if (!map) return tl::unexpected(map.error());
   const bool serving = map->standing_of(ServerId(id)) == pod::Standing::kServing;
 
@@ -285,7 +299,7 @@ Result<std::string> replace_locally(Changing& changing, const Replacement& wante
   // During the drain a group may have lost a memory, or a set have gained the server. So the pod is
   // asked again.
   return (serving ? drain(changing, {id}, {.force = true, .keep_memory_ms = 0}) : "")
-      .and_then([&](const auto&) { return changing.decide(request); })
+      .and_then([&](const auto&) { return decide_at_risk(changing, request, wanted.risk); })
       .map_error([&](const std::string& error) {
         return serving ? fmt::format(
                              "{}. It may be drained by now: `tenure server undrain {}` "
@@ -312,16 +326,18 @@ Result<std::string> replace_as_aimed(Changing& changing, const Replacement& want
   v1::ChangeRequest request;
   request.mutable_replace()->set_server(wanted.id);
   request.mutable_replace()->set_address(wanted.address);
-  request.mutable_replace()->set_force(wanted.force);
+  request.mutable_replace()->set_force(wanted.risk.force || wanted.risk.is_disk_lost);
   request.mutable_replace()->set_keeps_data(wanted.keeps_data);
   if (LocalPod::is_in(changing.target.dir) && wanted.address.empty()) {
     return replace_locally(changing, wanted, request);
   }
   const auto authority = prepare(changing, folders, wanted.id);
   if (!authority) return tl::unexpected(authority.error());
-  return changing.decide(request).and_then(map_in).and_then([&](const pod::PodMap& map) {
-    return write_folders(changing.target.dir, map, {wanted.id}, folders, *authority);
-  });
+  return decide_at_risk(changing, request, wanted.risk)
+      .and_then(map_in)
+      .and_then([&](const pod::PodMap& map) {
+        return write_folders(changing.target.dir, map, {wanted.id}, folders, *authority);
+      });
 }
 
 // Empty once no set has a removed server beside another.
@@ -364,17 +380,18 @@ std::string note_on_short_sets(const Status& status) {
       count);
 }
 
-Result<std::string> remove_as_aimed(Changing& changing, const Ids& ids, bool force) {
+Result<std::string> remove_as_aimed(Changing& changing, const Ids& ids, Risk risk) {
   v1::ChangeRequest request;
-  request.set_force_removal(force);
+  request.set_force_removal(risk.force || risk.is_disk_lost);
   request.mutable_remove()->mutable_servers()->Add(ids.begin(), ids.end());
   if (LocalPod::is_in(changing.target.dir)) {
     if (const auto pod = open_local_pod(changing); !pod) return tl::unexpected(pod.error());
   }
   const auto before = changing.status();
   if (!before) return tl::unexpected(before.error());
-  const auto after = changing.decide(request).and_then(
-      [&](const auto& decided) { return await_removal(changing, decided.map_version()); });
+  const auto after = decide_at_risk(changing, request, risk).and_then([&](const auto& decided) {
+    return await_removal(changing, decided.map_version());
+  });
   if (!after) return tl::unexpected(after.error());
   for (const uint32_t id : ids) {
     if (after->servers(id).standing() == v1::STANDING_REMOVED) continue;
@@ -384,7 +401,7 @@ Result<std::string> remove_as_aimed(Changing& changing, const Ids& ids, bool for
   const std::string done = fmt::format("Removed {}. {}{}", name_all("server", ids),
                                        moves_between(*before, *after), note_on_short_sets(*after));
   if (!LocalPod::is_in(changing.target.dir))
-    return done + " Their daemons can be stopped for good.";
+    return done + " Their daemons can be stopped for good. Keep their disks for some days.";
   return LocalPod::open(changing.target.dir).and_then([&](LocalPod pod) -> Result<std::string> {
     for (const uint32_t id : ids) {
       if (id >= pod.servers().size()) continue;
@@ -437,8 +454,8 @@ Result<std::string> add(Changing& changing, const Newcomers& newcomers, const Fo
 }
 
 // The process of a server that is removed stops, and could not tell that the removal has ended.
-Result<std::string> remove(Changing& changing, const Ids& ids, bool force) {
-  const auto steps = [&](Changing& aimed) { return remove_as_aimed(aimed, ids, force); };
+Result<std::string> remove(Changing& changing, const Ids& ids, Risk risk) {
+  const auto steps = [&](Changing& aimed) { return remove_as_aimed(aimed, ids, risk); };
   const auto asked = changing.target.client.ping();
   if (!asked) return fail("{}", explain(asked.error()));
   if (!std::ranges::count(ids, asked->server())) return steps(changing);

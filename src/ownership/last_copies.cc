@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "base/planted.h"
 #include "ownership/table.h"
 
 namespace tenure::ownership {
@@ -15,12 +16,85 @@ bool goes_anywhere(const Table& table, uint32_t index, std::span<const ServerId>
   return copies.empty() && table.in_force(index).value.primary != kNoPrimary;
 }
 
-// The worst life among the `needed` best of these copies.
-Life worst_of_best(std::span<const ServerId> copies, size_t needed, std::span<const Life> lives) {
-  absl::InlinedVector<Life, kMaxCandidates> sorted;
-  for (const ServerId id : copies) sorted.push_back(life_of(lives, id));
-  std::ranges::sort(sorted);
-  return needed - 1 < sorted.size() ? sorted[needed - 1] : Life::kDead;
+bool is_in(std::span<const ServerId> servers, ServerId id) {
+  return std::ranges::count(servers, id) > 0;
+}
+
+// How many copies one shard needs without a server.
+class Needs {
+ public:
+  Needs(const CopyCount& copies, uint32_t index, std::span<const ServerId> members,
+        uint32_t min_copies)
+      : table_(copies.table()),
+        index_(index),
+        members_(members),
+        homes_(table_.homes_of(index)),
+        min_copies_(min_copies),
+        may_have_dropped_(copies.may_have_dropped(index)) {}
+
+  const ServerList& homes() const { return homes_; }
+  // No server asks for more.
+  size_t most() const {
+    return homes_.empty() ? std::max(members_.size(), min_copies_)
+                          : std::max(members_.size(), homes_.size());
+  }
+
+  size_t without(Going going, bool has_copy) const {
+    const bool is_member = is_in(members_, going.server);
+    const bool is_home = is_in(homes_, going.server);
+    if (going.keep == Keep::kAll && (is_member || is_home) && !homes_.empty() &&
+        !planted(Bug::kRemoveUnfilled))
+      return homes_.size();
+    if (going.keep == Keep::kNone) return 0;
+    // If no member is known to be good, whatever a former home still has may be the best there is.
+    if (!is_member && !may_be_left_with_writes(going, is_home))
+      return size_t{may_have_dropped_ && !has_copy && going.keep != Keep::kWritable};
+    if (going.keep == Keep::kWritable)
+      return is_member ? std::min(min_copies_, std::max(members_.size(), homes_.size())) : 1;
+    if (going.keep == Keep::kOne || !may_have_dropped_) return 1;
+    // A healthy shard can spare any one of its copies, unless it has no other.
+    const size_t full = homes_.empty() ? most() : homes_.size();
+    const size_t spare = is_member || is_home || homes_.empty() ? full - 1 : full;
+    return std::clamp<size_t>(spare, 1, std::max<size_t>(min_copies_, 2));
+  }
+
+ private:
+  // A set that has dropped a server takes no write until it has `min_copies` members again. So if
+  // its members lose their disks, that server may have the only good copy. The log does not say
+  // which servers those were, and the homes may have changed since, so it may be any.
+  bool may_be_left_with_writes(Going going, bool is_home) const {
+    const bool is_removal = !table_.roster().stays(going.server);
+    if (!may_have_dropped_ ||
+        planted(is_removal ? Bug::kRemoveBesideLoneCopy : Bug::kReplaceBesideLoneCopy))
+      return false;
+    const auto is_member = std::bind_front(is_in, members_);
+    if (is_home || !std::ranges::all_of(homes_, is_member) || table_.is_in_doubt(index_) ||
+        table_.chosen().author_of(index_) == Author::a_reset())
+      return true;
+    // A shard with one home must not keep every other server from being rebooted.
+    return members_.size() == 1 && (homes_.empty() || going.keep != Keep::kWritable);
+  }
+
+  const Table& table_;
+  const uint32_t index_;
+  const std::span<const ServerId> members_;
+  const ServerList homes_;
+  const size_t min_copies_;
+  const bool may_have_dropped_;
+};
+
+void note_lack(LastCopies& found, uint32_t shard, CopyCount::Count count, size_t needed,
+               std::optional<ServerId> unfilled_home) {
+  if (count.likely >= needed) return found.unsure.add({1, shard});
+  if (count.likely == 0) {
+    if (found.stranded.count < LastCopies::kMostListed) found.stranded_shards.push_back(shard);
+    return found.stranded.add({1, shard});
+  }
+  found.thin.add({1, shard});
+  // A shard that waits for a fill says more about a removal than one that waits for its turn.
+  if (!unfilled_home || found.unfilled_home) return;
+  found.thin.first = shard;
+  found.unfilled_home = unfilled_home;
 }
 
 // Empty if those that count lie in several zones, or if none counts.
@@ -38,62 +112,80 @@ std::optional<ZoneId> only_zone_of(std::span<const ServerId> servers, const Labe
 }  // namespace
 
 Tally LastCopies::unserved() const {
-  Tally both = stranded;
-  both.add(unsure);
-  return both;
+  Tally all = stranded;
+  all.add(thin);
+  all.add(unsure);
+  return all;
 }
 
 std::optional<uint32_t> LastCopies::at_risk() const {
   return unserved().count > 0 ? unserved().first : in_doubt;
 }
 
-LastCopies find_last_copies(const Table& table, std::span<const Life> lives,
-                            std::span<const ServerId> going, uint32_t min_copies) {
+LastCopies find_last_copies(CopyCount copies, std::span<const Going> going, uint32_t min_copies) {
   LastCopies found;
   if (going.empty()) return found;
-  std::vector<uint8_t> is_going(kMaxServers);
-  std::vector<Life> left(lives.begin(), lives.end());
-  left.resize(kMaxServers, Life::kDead);
-  for (const ServerId id : going) {
-    if (id.value >= kMaxServers) continue;
-    is_going[id.value] = true;
-    left[id.value] = Life::kDead;
+  const Table& table = copies.table();
+  std::bitset<kMaxServers> is_going;
+  for (const Going& one : going) {
+    if (one.server.value < kMaxServers) is_going.set(one.server.value);
+    copies.leave_out({&one.server, 1});
   }
   const auto goes = [&](ServerId id) { return id.value < kMaxServers && is_going[id.value]; };
-  const Life best_of_all = std::ranges::min(left);
+  const auto stays = [&](ServerId id) { return !goes(id) && table.roster().stays(id); };
+  const CopyCount::Count anywhere{
+      static_cast<size_t>(std::ranges::count_if(copies.lives(), is_sure)),
+      copies.lives().size() - std::ranges::count(copies.lives(), Life::kDead)};
+  std::set<ServerId> held;
+  // Returns the most copies that any of the servers asks for in vain.
+  const auto hold = [&](size_t sure, auto needed_without) {
+    size_t most = 0;
+    for (const Going& one : going) {
+      const size_t needed = needed_without(one);
+      if (needed <= sure) continue;
+      held.insert(one.server);
+      most = std::max(most, needed);
+    }
+    return most;
+  };
+  const auto one_copy = [](Going one) { return size_t{one.keep != Keep::kNone}; };
+
   for (uint32_t index = 0; index < table.size(); ++index) {
     const uint32_t shard = table.draw().shard_of(index);
     if (!found.in_doubt && table.is_in_doubt(index) &&
-        (table.withholds_all() || table.chosen().has_set(index))) {
+        (table.withholds_all() || table.chosen().has_set(index)) && hold(0, one_copy) > 0) {
       found.in_doubt = shard;
     }
-    const Candidates::List copies = table.candidates_of(index);
-    if (!goes_anywhere(table, index, copies) && std::ranges::none_of(copies, goes)) continue;
-    const size_t full_size = std::max(copies.size(), table.homes_of(index).size());
-    const Life worst = copies.empty()
-                           ? best_of_all
-                           : worst_of_best(copies, std::min<size_t>(min_copies, full_size), left);
-    if (!is_sure(worst)) (worst == Life::kDead ? found.stranded : found.unsure).add({1, shard});
+    const Candidates::List members = table.candidates_of(index);
+    if (members.empty()) {
+      if (anywhere.sure == 0 && goes_anywhere(table, index, members) && hold(0, one_copy) > 0)
+        note_lack(found, shard, anywhere, 1, std::nullopt);
+      continue;
+    }
+    if (std::ranges::any_of(members, goes) && std::ranges::none_of(members, stays))
+      found.without_member = found.without_member.value_or(shard);
+    const Needs needs(copies, index, members, min_copies);
+    ServerList lacking;
+    const CopyCount::Count count = copies.of(index, members, &lacking);
+    if (count.sure >= needs.most()) continue;
+    const size_t needed =
+        hold(count.sure, [&](Going one) { return needs.without(one, count.sure > 0); });
+    if (needed == 0) continue;
+    const auto* unfilled = std::ranges::find_if(needs.homes(), [&](ServerId id) {
+      return stays(id) && (!is_in(members, id) || is_in(lacking, id) ||
+                           life_of(copies.lives(), id) == Life::kDead);
+    });
+    // Whether a disk may hold the last copy is the first thing to know, and is worth a wait.
+    const bool is_stop = going.front().keep == Keep::kWritable;
+    note_lack(found, shard, count, count.sure == 0 && !is_stop ? 1 : needed,
+              unfilled == needs.homes().end() ? std::nullopt : std::optional(*unfilled));
   }
+  found.held.assign(held.begin(), held.end());
   table.for_each_at_once(Epoch(UINT64_MAX), [&](Epoch, uint32_t index, Value value) {
     if (!goes(ServerId(value.primary))) return;
     found.promised = table.draw().shard_of(index);
     if (table.candidates_of(index).size() > 1) found.promised_copy = found.promised;
   });
-  return found;
-}
-
-Tally find_thin_sets(const Table& table, std::span<const ServerId> going, uint32_t needed) {
-  Tally found;
-  const auto goes = [&](ServerId id) { return std::ranges::count(going, id) > 0; };
-  for (uint32_t index = 0; needed > 0 && index < table.size(); ++index) {
-    const Candidates::List set = table.candidates_of(index);
-    if (set.empty() || set.size() - std::ranges::count_if(set, goes) >= needed) continue;
-    // Only a daemon or a primary drops a server whose disk has acknowledged writes.
-    if (set.size() < table.homes_of(index).size() &&
-        (table.has_had_daemon() || table.is_primarys(index)))
-      found.add({1, table.draw().shard_of(index)});
-  }
   return found;
 }
 

@@ -1,5 +1,5 @@
-// What a group's shards would lose with some servers. A shard's copies are its candidates, whether
-// they were drawn, listed or set. See docs/maintenance.md.
+// What a group's shards would lose with some servers. CopyCount says which of a shard's candidates
+// are copies. See docs/maintenance.md.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/result.h"
+#include "ownership/copy_count.h"
 #include "ownership/roster.h"
 
 namespace tenure::ownership {
@@ -31,31 +32,52 @@ struct Tally {
   }
 };
 
+// How many copies every shard whose writes a server may hold must have on other servers, before
+// that one may go.
+enum class Keep : uint8_t {
+  kWritable,  // It is only stopped. `min_copies`, or one if the server is not in the shard's set.
+  kAll,       // It is removed while it runs. As many as the shard has homes, if it is among them.
+  kSpare,     // Its disk goes. Two or `min_copies`, but fewer than the shard has homes.
+  kOne,       // The same, with --force.
+  kNone,      // An operator has said that its disk is lost.
+};
+
+struct Going {
+  ServerId server;
+  Keep keep{};
+  friend bool operator==(Going, Going) = default;
+  TENURE_FIELDS(server, keep)
+};
+
 struct LastCopies {
-  Tally stranded;  // Too many of their other copies are dead.
-  Tally unsure;    // They need a copy that is doubtful. It will soon be heard, or found dead.
+  static constexpr size_t kMostListed = 1000;
+
+  // These three have the shards that hold some server up. None is in two of them.
+  Tally stranded;  // No copy is known to be left.
+  Tally thin;      // Too few are.
+  Tally unsure;    // They need a copy that will soon be heard and confirmed, or be found dead.
+  std::vector<uint32_t> stranded_shards;  // The first kMostListed.
+  std::optional<ServerId> unfilled_home;  // One that has no copy of `thin.first`.
+  std::vector<ServerId> held;             // The servers that may not go, rising.
   // The records that were lost may have left any server with this shard's only copy.
   std::optional<uint32_t> in_doubt;
+  // Its set has no member that stays. Only a primary or a reset can give it one.
+  std::optional<uint32_t> without_member;
   // A value that was decided at once gives this shard to one of the servers in a coming epoch.
   std::optional<uint32_t> promised;
   std::optional<uint32_t> promised_copy;  // Likewise, of a shard that has other copies too.
-  Tally thin;                             // As find_thin_sets() gives them, if they were asked for.
-  TENURE_FIELDS(stranded, unsure, in_doubt, promised, promised_copy, thin)
+  TENURE_FIELDS(stranded, thin, unsure, stranded_shards, unfilled_home, held, in_doubt,
+                without_member, promised, promised_copy)
 
-  // Those that might take no writes while the servers are stopped.
+  // All that lack copies.
   Tally unserved() const;
-  // One whose data might go with the servers' disks.
+  // One for whose sake some disk may not go.
   std::optional<uint32_t> at_risk() const;
 };
 
-// `lives` are by server. One that must not be counted on is given as dead. Each shard needs
-// `min_copies` other copies, or as many as it is meant to have if those are fewer.
-LastCopies find_last_copies(const Table& table, std::span<const Life> lives,
-                            std::span<const ServerId> going, uint32_t min_copies = 1);
-
-// The shards that have fewer members than homes, and fewer than `needed` without these servers. If
-// those members' disks are lost, any server that is or was a home may have the only good copy.
-Tally find_thin_sets(const Table& table, std::span<const ServerId> going, uint32_t needed);
+// The one check of whether the shards can spare some servers. It goes by no server's own state, so
+// it is the same whether that is up or down.
+LastCopies find_last_copies(CopyCount copies, std::span<const Going> going, uint32_t min_copies);
 
 // The shards whose copies that may be alive all lie in one zone.
 struct ZoneTally {

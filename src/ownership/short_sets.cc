@@ -7,61 +7,77 @@
 namespace tenure::ownership {
 namespace {
 
-size_t live_copies_among(std::span<const ServerId> servers, std::span<const Life> lives) {
-  return std::ranges::count_if(servers,
-                               [&](ServerId id) { return life_of(lives, id) != Life::kDead; });
+// Nobody has said how many copies a shard without homes should have. But its members should be
+// copies, as many as the pod needs, and no fewer than before a drain.
+size_t copies_wanted(const Table& table, uint32_t index, size_t members, size_t min_copies) {
+  if (const size_t homes = table.homes_of(index).size(); homes > 0) return homes;
+  size_t wanted = std::max(members, min_copies);
+  for (const DrainedCopies::Copy& copy : table.drained_copies().missing_from(index, table))
+    wanted = std::max<size_t>(wanted, copy.members);
+  return wanted;
 }
 
-// Nobody has said how many copies a shard without homes should have, but its members should live,
-// and be as many as the pod needs. An empty set stands for every server.
-size_t copies_wanted(size_t homes, size_t members, size_t min_copies) {
-  return homes > 0 || members == 0 ? homes : std::max(members, min_copies);
+struct Copies {
+  size_t count = 0;
+  bool is_short = false;
+};
+
+// A status asks this of every shard, and for most of them it needs to copy no list.
+Copies copies_of(const CopyCount& copies, uint32_t index, uint32_t min_copies,
+                 ServerList* lacking) {
+  const Table& table = copies.table();
+  std::span members = table.chosen().servers_of(index);
+  Candidates::List drawn;
+  if (members.empty()) members = drawn = table.candidates_of(index);
+  if (members.empty()) return {};
+  const size_t count = copies.of(index, members, lacking).likely;
+  const size_t drawn_homes = table.homes().is_drawn(index) ? table.draw().candidates.count() : 0;
+  if (drawn_homes > 0 && count >= drawn_homes) return {count, false};
+  return {count, count < copies_wanted(table, index, members.size(), min_copies)};
 }
 
 }  // namespace
 
-bool is_short(const Table& table, uint32_t index, std::span<const Life> lives,
-              uint32_t min_copies) {
-  // A status asks this of every shard, and most sets are full. That shows without copying a list.
-  const std::span chosen = table.chosen().servers_of(index);
-  if (table.homes().is_drawn(index) &&
-      live_copies_among(chosen, lives) >=
-          copies_wanted(table.draw().candidates.count(), chosen.size(), min_copies)) {
-    return false;
-  }
-  const Candidates::List members = table.candidates_of(index);
-  return !members.empty() &&
-         live_copies_among(members, lives) <
-             copies_wanted(table.homes_of(index).size(), members.size(), min_copies);
+bool is_short(const CopyCount& copies, uint32_t index, uint32_t min_copies) {
+  return copies_of(copies, index, min_copies, nullptr).is_short;
 }
 
-ShortSets find_short_sets(const Table& table, std::span<const Life> lives, uint32_t min_copies,
+ShortSets find_short_sets(const CopyCount& copies, uint32_t min_copies,
                           std::span<const ServerId> in_maintenance) {
+  const Table& table = copies.table();
+  const std::span lives = copies.lives();
   const auto is_expected_back = [&](ServerId id) {
     return std::ranges::binary_search(in_maintenance, id);
   };
   const bool may_draws_be_short =
-      table.draw().candidates.count() > 0 && std::ranges::count(lives, Life::kDead) > 0;
+      table.draw().candidates.count() > 0 &&
+      (copies.needs_proof() || std::ranges::count(lives, Life::kDead) > 0);
   const uint32_t last_chosen = std::max(table.chosen().size(), table.homes().size());
   const uint32_t end = may_draws_be_short ? table.size() : std::min(table.size(), last_chosen);
   ShortSets found;
   std::vector<uint32_t> absences(lives.size());
   for (uint32_t index = 0; index < end; ++index) {
-    if (!is_short(table, index, lives, min_copies)) continue;
+    ServerList unconfirmed;
+    const auto [count, is_short] = copies_of(copies, index, min_copies, &unconfirmed);
+    for (const ServerId id : unconfirmed) ++absences[id.value];
+    if (!is_short) continue;
     const Candidates::List members = table.candidates_of(index);
-    const ServerList homes = table.homes_of(index);
-    size_t copies_after_maintenance = std::ranges::count_if(members, [&](ServerId id) {
-      return life_of(lives, id) != Life::kDead || is_expected_back(id);
-    });
-    for (const ServerId id : homes) {
+    ServerList expected = table.homes_of(index);
+    for (const DrainedCopies::Copy& copy : table.drained_copies().missing_from(index, table))
+      expected.push_back(copy.server);
+    ServerList others;
+    std::ranges::remove_copy_if(members, std::back_inserter(others), is_expected_back);
+    size_t copies_after_maintenance =
+        copies.of(index, others).likely + members.size() - others.size();
+    for (const ServerId id : expected) {
       if (std::ranges::count(members, id) > 0) continue;
       copies_after_maintenance += size_t{is_expected_back(id)};
       if (id.value < absences.size()) ++absences[id.value];
     }
     found.unplanned +=
-        copies_after_maintenance < copies_wanted(homes.size(), members.size(), min_copies);
+        copies_after_maintenance < copies_wanted(table, index, members.size(), min_copies);
     found.all.add({1, table.draw().shard_of(index)});
-    found.with_one_copy += live_copies_among(members, lives) <= 1;
+    found.with_one_copy += count <= 1;
   }
   for (ServerId id; id.value < absences.size(); ++id) {
     if (absences[id.value] > 0) found.absentees.push_back({id, absences[id.value]});

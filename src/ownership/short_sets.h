@@ -5,14 +5,16 @@
 
 namespace tenure::ownership {
 
-// Whether the shard's set has fewer servers that may be alive than the shard has homes.
-// Without homes: whether any of its members is dead, or it has fewer than `min_copies`.
-bool is_short(const Table& table, uint32_t index, std::span<const Life> lives, uint32_t min_copies);
+// Whether the shard has fewer copies than homes. One that is about to be confirmed still counts.
+// Without homes: whether any of its members is no copy, or it has fewer than `min_copies`, or
+// has not made up for one that a drained server had.
+bool is_short(const CopyCount& copies, uint32_t index, uint32_t min_copies);
 
 struct ShortSets {
   struct Absentee {
     ServerId server;
-    uint32_t sets = 0;  // The short ones that lack it, though it is a home.
+    // The short ones that lack it, though it belongs there, and all in which it is not confirmed.
+    uint32_t sets = 0;
     TENURE_FIELDS(server, sets)
   };
 
@@ -24,7 +26,7 @@ struct ShortSets {
 };
 
 // `in_maintenance` is sorted.
-ShortSets find_short_sets(const Table& table, std::span<const Life> lives, uint32_t min_copies,
+ShortSets find_short_sets(const CopyCount& copies, uint32_t min_copies,
                           std::span<const ServerId> in_maintenance = {});
 
 }  // namespace tenure::ownership

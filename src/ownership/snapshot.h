@@ -1,6 +1,7 @@
 #pragma once
 
 #include "ownership/candidate_store.h"
+#include "ownership/drained_copies.h"
 #include "ownership/operator_changes.h"
 #include "ownership/records.h"
 #include "ownership/rows.h"
@@ -51,11 +52,12 @@ struct Snapshot {
   std::optional<Homes> homes;             // Before format 5 they follow from the candidates.
   std::vector<OperatorChanges::Change> operator_changes;
   std::optional<Bytes> first_maps;  // A part of the registry, from format 6 on.
+  std::vector<DrainedCopies::Copy> drained_copies;
   TENURE_FIELDS(settled, is_decision, old_values, earlies, last_loss, failovers, old_tenures_began,
                 old_untagged, old_sets, doubt_ended, old_map_version, refusals, old_extract,
                 withholds_all, chosen, roster, ended, old_has_set_news, unannounced, registry, rows,
                 old_overruled, daemon_runs, has_first_process, interims, first_added, authors,
-                set_news, resignations, homes, operator_changes, first_maps)
+                set_news, resignations, homes, operator_changes, first_maps, drained_copies)
 };
 
 }  // namespace tenure::ownership

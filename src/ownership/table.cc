@@ -250,6 +250,7 @@ void Table::apply(const Change& change) {
                         [&](const Roster& roster) {
                           rows_visited_ +=
                               registry_.follow_map(roster_.map_version, roster.map_version);
+                          rows_visited_ += drained_copies_.follow(roster, *this);
                           roster_ = roster;
                           chosen_.follow_map(roster.map_version);
                           old_map_version_ = 0;

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "ownership/copy_index.h"
+#include "ownership/drained_copies.h"
 #include "ownership/group_draw.h"
 #include "ownership/hops.h"
 #include "ownership/moves.h"
@@ -189,6 +190,7 @@ class Table {
   // How many runs the server's storage daemon has begun, up to 2. It is 2 where a checkpoint of an
   // earlier format leaves that unknown, and 0 for kNoPrimary.
   uint8_t daemon_runs_of(int32_t primary) const;
+  bool knows_daemon_runs() const { return daemon_runs_.has_value(); }
   bool has_had_daemon() const { return !daemon_runs_ || !daemon_runs_->empty(); }  // Any server's.
   // The one on record, if the server's process has run since the first seal. Otherwise 0.
   uint32_t incarnation_of_first_process(ServerId server) const;
@@ -243,6 +245,7 @@ class Table {
   // It leaves out what an OutOfSync does, since only a primary asks for that.
   const SetNews& set_news() const { return set_news_; }
   const Roster& roster() const { return roster_; }
+  const DrainedCopies& drained_copies() const { return drained_copies_; }
   // Its candidates, from whichever source, and their version.
   CandidateSet set_of(uint32_t index) const;
   // Whether no primary has set them, though their version is above 0.
@@ -394,6 +397,7 @@ class Table {
   mutable CopyIndex copy_index_;
   absl::btree_set<uint32_t> with_outsiders_;  // Some of them may no longer name one.
   Roster roster_;
+  DrainedCopies drained_copies_;
   std::vector<uint8_t> doubt_ended_;
   uint32_t beyond_doubt_ = 0;  // No row before this one is in doubt.
   bool withholds_all_ = false;

@@ -101,6 +101,7 @@ Bytes Table::snapshot() const {
   if (!planted(Bug::kForgetResigners)) snapshot.resignations = resigners_.stored(chosen_);
   snapshot.homes = planted(Bug::kForgetHomes) ? Homes() : homes_;
   snapshot.operator_changes = operator_changes_.stored();
+  snapshot.drained_copies = drained_copies_.stored();
   snapshot.unannounced = unannounced_;
   snapshot.registry = registry_.stored();
   snapshot.first_maps = registry_.stored_first_maps();
@@ -181,6 +182,7 @@ bool Table::restore(Snapshot snapshot) {
   resigners_.restore(snapshot.resignations, chosen_);
   for (const OperatorChanges::Change& change : snapshot.operator_changes)
     operator_changes_.add(change);
+  drained_copies_.restore(std::move(snapshot.drained_copies));
   has_first_process_ = std::move(snapshot.has_first_process);
   has_first_process_.resize(incarnations_.size());
   for (const uint32_t index : snapshot.ended) ended_[index] = tenure_began(index);

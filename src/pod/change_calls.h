@@ -37,18 +37,20 @@ struct Add {
 
 struct Remove {
   std::vector<ServerId> servers;
-  // Even if one that is down may have history that a group lacks. Nor does it wait for new copies.
+  // Even if one that is down may have history that a group lacks. It waits for only one copy.
   bool force = false;
+  bool are_disks_lost = false;  // Likewise, and it waits for none.
 };
 
 // Another machine, with an empty memory, is about to take this server's id and its place.
 struct Replace {
   ServerId server;
   std::string address;  // Empty: the same.
-  bool force = false;   // Even if it may have a shard's last copy in sync.
+  bool force = false;   // Even if that leaves a shard with one copy.
   // Takes it out of the sets, but names no new machine, and leaves its address.
   bool only_prepares = false;
-  bool keeps_data = false;  // Its copies of shards move to the new machine, so it leaves no set.
+  bool keeps_data = false;    // Its copies of shards move to the new machine, so it leaves no set.
+  bool is_disk_lost = false;  // Even if it may have a shard's only good copy.
 };
 
 struct Reshard {

@@ -7,6 +7,7 @@
 
 #include "base/codec.h"
 #include "base/ids.h"
+#include "ownership/copy_count.h"
 
 namespace tenure::pod {
 
@@ -37,13 +38,15 @@ struct DaemonSign {
   bool is_past_cold_start = false;  // Of the pod. See DaemonMonitor.
   Stream stream{};
   bool keeps_sets = false;  // It has said that views may take dead servers out of its sets.
+  // Its present run, with or without `keepalive`.
+  ownership::RunName run = ownership::kNoRun;
   // Counts the changes of the above. A stamp cannot order them, since the pulse thread repeats the
   // former state until the loop's step has handed it the new one.
   uint32_t edition = 0;
 
   bool is_calling() const { return state == State::kOnTime || state == State::kSuspect; }
   friend bool operator==(const DaemonSign&, const DaemonSign&) = default;
-  TENURE_FIELDS(state, runs, is_past_cold_start, stream, keeps_sets, edition)
+  TENURE_FIELDS(state, runs, is_past_cold_start, stream, keeps_sets, run, edition)
 };
 
 constexpr std::string_view name(DaemonSign::State state) {

@@ -97,7 +97,7 @@ void Node::Parts::deliver(const Path& from, Item item) {
           [&](WatermarkRequest& request) { watermarks.take(from.to, request); },
           [&](WatermarkNews& news) { watermarks.take(from.to, news); },
           [&](ReleaseAsk& ask) { releases.take(ask); },
-          [&](DaemonQuery& query) { answer(query, from, daemons.last_call(), context, batcher); },
+          [&](DaemonQuery& query) { answer(query, from, daemons, context, batcher); },
           [&](DaemonHearing& hearing) { reconciler.take(from.to, hearing); },
           [&](Referral& referral) { router.on_referral(from, referral); },
           [&](Subscription& subscription) { fanout_cache.take(from, std::move(subscription)); },
@@ -310,6 +310,7 @@ Instant Node::Parts::spread_news() {
 }
 
 void Node::Parts::review() {
+  daemons.set_run(daemon_stream.run_on_stream());
   const DaemonMonitor::News of_daemons = daemons.review();
   if (of_daemons.has_wait_ended) membership.touch();
   if (of_daemons.sign) {

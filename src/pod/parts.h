@@ -70,6 +70,7 @@ struct Node::Parts {
   DaemonRuns runs{std::bind_front(&Observer::on_runs, &observer)};
   DaemonMonitor daemons{layout, tuning, clock, membership, context.self, runs};
   Eligibility eligibility{layout, tuning, membership, daemons};
+  CopyReports copy_reports{layout, clock, membership};
   Admission admission{layout, tuning, clock};
   CallIds call_ids;
 
@@ -88,8 +89,9 @@ struct Node::Parts {
   Relays relays{context, routes, memories, batcher, scheduler, ring};
 
   std::map<GroupId, consensus::Waits> waits;
-  const LeaderServices services{membership, daemons, routes,   eligibility, admission, memories,
-                                batcher,    relays,  observer, waits,       watermarks};
+  const LeaderServices services{membership, daemons,  routes,     eligibility,
+                                admission,  memories, batcher,    relays,
+                                observer,   waits,    watermarks, copy_reports};
   CellState home{context, services, prober, pulser, scheduler, context.home};
   Rescue rescue{context, membership, routes, prober, ring, [this](CellId cell) {
                   return std::make_unique<CellState>(context, services, prober, pulser, scheduler,
@@ -105,7 +107,9 @@ struct Node::Parts {
   FanoutCache fanout_cache{context, membership, batcher, subscriptions, feeds};
   Watches watches{context, router, feeds, runs};
   DaemonStream daemon_stream{
-      {{context, membership, call_ids, splitter}, watches, releases, router}, membership, daemons};
+      {{context, membership, call_ids, splitter}, watches, releases, router, routes},
+      membership,
+      daemons};
 
   MapCache map_cache{context, memories, observer, batcher};
   MapLog map_log{context, relays, map_cache, watermarks};

@@ -41,6 +41,18 @@ std::vector<ServerId> PodMap::blank_since(uint64_t earlier) const {
   return blank;
 }
 
+ownership::Keep PodMap::keep_without(ServerId server) const {
+  const auto early = std::ranges::find(leaving_early, server, &ownership::Going::server);
+  if (early != leaving_early.end()) return early->keep;
+  return std::ranges::count(leaving_with_copies, server) > 0 ? ownership::Keep::kAll
+                                                             : ownership::Keep::kSpare;
+}
+
+void PodMap::forget_terms_of(ServerId server) {
+  std::erase(leaving_with_copies, server);
+  std::erase_if(leaving_early, [&](ownership::Going early) { return early.server == server; });
+}
+
 void PodMap::set_machine(ServerId server, uint64_t number) {
   std::erase_if(machines, [&](const Machine& any) { return any.server == server; });
   machines.push_back({server, number});

@@ -9,6 +9,7 @@
 #include "base/codec.h"
 #include "consensus/placement.h"
 #include "memory/verbs.h"
+#include "ownership/last_copies.h"
 #include "ownership/roster.h"
 #include "pod/generation.h"
 
@@ -139,11 +140,13 @@ struct PodMap {
   std::vector<ServerId> leaving_with_copies;
   Tickets last_tickets;
   std::vector<LostDisk> lost_disks;  // The last word about each server.
+  // Those that are leaving, and for which an operator has accepted one copy or none.
+  std::vector<ownership::Going> leaving_early;
   friend bool operator==(const PodMap&, const PodMap&) = default;
   TENURE_FIELDS(version, shards, servers, groups, map_replicas, old_lists, format, stamps, swaps,
                 machines, unused, leaving_alive, moved_in, has_lists, drains, restart, labels,
                 drain_owners, blank_machines, new_drains, last_switch, leaving_with_copies,
-                last_tickets, lost_disks)
+                last_tickets, lost_disks, leaving_early)
 
   bool may_belong_to(PodId pod) const { return stamps.pod == PodId() || stamps.pod == pod; }
   bool is_copying_old_lists() const { return !old_lists.empty() && !has_lists; }
@@ -169,6 +172,9 @@ struct PodMap {
   bool is_removed(ServerId id) const {
     return id.value >= servers.size() || standing_of(id) == Standing::kRemoved;
   }
+  // For a server that is leaving: how many copies its removal waits for.
+  ownership::Keep keep_without(ServerId server) const;
+  void forget_terms_of(ServerId server);
   void set_machine(ServerId server, uint64_t number);
   bool has(Standing standing) const;
   std::vector<ServerId> leaving() const;

@@ -17,13 +17,10 @@ struct TenureCounts {
 struct CopyMoves {
   uint32_t homes_to_replace = 0;   // Shards that have such a server among their homes.
   uint32_t sets_with_removed = 0;  // Not counting those that have no other member.
-  // Shards whose sets are not yet full without PodMap::leaving_with_copies. They hold those up.
-  ownership::Tally unfilled;
-  std::optional<ServerId> unfilled_home;  // One that the set of `unfilled.first` lacks.
   // Shards whose members are all removed, as after a recovery that has brought an old set back.
   ownership::Tally without_members;
   friend bool operator==(const CopyMoves&, const CopyMoves&) = default;
-  TENURE_FIELDS(homes_to_replace, sets_with_removed, unfilled, unfilled_home, without_members)
+  TENURE_FIELDS(homes_to_replace, sets_with_removed, without_members)
 };
 
 struct GroupStatus {

@@ -61,7 +61,7 @@ def test_a_move_overrides_a_resignation_and_drains_and_rebalances_follow_the_hom
     for server in 2, 1:
         shard_cli(pod, "move", SHARD, server)
     assert [shown(pod)[name] for name in ("primary", "homes", "set")] == [1, [1, 2, 0], [0, 1, 2]]
-    server_cli(pod, "drain", 1)
+    server_cli(pod, "drain", 1, "--force")  # Server 0 has lost its daemon, and is no copy.
     assert shown(pod)["primary"] == 2
 
     refused = shard_cli(pod, "move", SHARD, 1, check=False)

@@ -161,7 +161,7 @@ TEST_F(Turnovers, GiveNoFreeNumberAfterALossUntilAnOperatorHasSpoken) {
   EXPECT_EQ(create(2, 8).kind, Said::kRefused);
   EXPECT_EQ(primary_of(create(3, 8, Epoch(80)).index.value()), 2);
   for (uint32_t index = 1; index < 8; ++index) apply(std::vector<NewSet>{{index, {ServerId(1)}}});
-  EXPECT_FALSE(find_last_copies(table, lives, {{ServerId(3)}}).at_risk());
+  EXPECT_FALSE(find_last_copies({table, {lives}}, {{{ServerId(3), Keep::kOne}}}, 1).at_risk());
   EXPECT_EQ(create(4).kind, Said::kRefused);
 
   EXPECT_EQ(verdict_on(table, std::nullopt, {0, {}, 1, {}, true}, Epoch(80)), std::nullopt);

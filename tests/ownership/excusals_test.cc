@@ -39,6 +39,7 @@ class Excusals : public testing::Test {
   }
 
   const CandidateSet whole{1, ids({0, 1, 2})};
+  CopyCount copies() const { return {table, {lives}}; }
   Table table{1};
   std::vector<Life> lives{kServers, Life::kAlive};
   Excusal excusal;
@@ -60,8 +61,8 @@ TEST_F(Excusals, TheSetIsShortOfItsHomes) {
   apply(NewHomes{1, {{0, {ServerId(0), ServerId(1), ServerId(2)}}}});
   kill({2});
   kill({0});
-  EXPECT_THAT(find_short_sets(table, lives, 2).absentees, testing::SizeIs(2));
-  EXPECT_EQ(find_short_sets(table, lives, 2).with_one_copy, 1);
+  EXPECT_THAT(find_short_sets(copies(), 2).absentees, testing::SizeIs(2));
+  EXPECT_EQ(find_short_sets(copies(), 2).with_one_copy, 1);
 }
 
 TEST_F(Excusals, NoneLeavesUnlessEnoughStay) {

@@ -50,6 +50,7 @@ class HomesOfShard : public testing::Test {
     table.write_off(table.settled() + 10, /*withholds_all=*/true);
     apply(next_seal());
   }
+  CopyCount copies() const { return {table, {lives}}; }
 
   Table table{2, draw_among(kServers)};
   const ServerList drawn = table.homes_of(0);
@@ -133,28 +134,43 @@ TEST_F(HomesOfShard, SayWhetherItsSetIsShort) {
   start_daemons();
   rehome(ids({0, 1, 2}));
   set(ids({3, 4, 5}));
-  EXPECT_FALSE(is_short(table, 0, lives, 2));
+  EXPECT_FALSE(is_short(copies(), 0, 2));
   lives[3] = Life::kDead;
-  EXPECT_TRUE(is_short(table, 0, lives, 2));
+  EXPECT_TRUE(is_short(copies(), 0, 2));
   rehome(ids({4, 5}));
-  EXPECT_FALSE(is_short(table, 0, lives, 2));
+  EXPECT_FALSE(is_short(copies(), 0, 2));
   lives[3] = Life::kAlive;
   rehome(ids({0, 3, 4, 5}));
-  const ShortSets found = find_short_sets(table, lives, 2);
+  const ShortSets found = find_short_sets(copies(), 2);
   EXPECT_EQ(found.all.count, 1);
   ASSERT_EQ(found.absentees.size(), 1);
   EXPECT_EQ(found.absentees[0].server, ServerId(0));
-  EXPECT_EQ(find_short_sets(table, lives, 2, ids({0})).unplanned, 0);
+  EXPECT_EQ(find_short_sets(copies(), 2, ids({0})).unplanned, 0);
+}
+
+TEST_F(HomesOfShard, ThatAreNoneLeaveItsSetShortUntilItHasMadeUpForADrainedCopy) {
+  start_daemons();
+  rehome({});
+  set(ids({0, 1, 2}));
+  apply(Roster{1, kServers, {{ServerId(2), Standing::kDrained}}});
+  apply(Roster{2, kServers});
+  set(ids({0, 1}));
+  apply(Roster{3, kServers, {{ServerId(5), Standing::kDrained}}});
+  const ShortSets found = find_short_sets(copies(), 1);
+  ASSERT_EQ(found.absentees.size(), 1);
+  EXPECT_EQ(found.absentees[0].server, ServerId(2));
+  set(ids({0, 1, 4}));
+  EXPECT_EQ(find_short_sets(copies(), 1).all.count, 0);
 }
 
 TEST_F(HomesOfShard, ThatAreNoneLeaveItsSetShortBelowMinCopies) {
   start_daemons();
   rehome({});
   set(ids({0, 1}));
-  EXPECT_FALSE(is_short(table, 0, lives, 2));
+  EXPECT_FALSE(is_short(copies(), 0, 2));
   set(ids({0}));
-  EXPECT_FALSE(is_short(table, 0, lives, 1));
-  const ShortSets found = find_short_sets(table, lives, 2);
+  EXPECT_FALSE(is_short(copies(), 0, 1));
+  const ShortSets found = find_short_sets(copies(), 2);
   EXPECT_EQ(found.unplanned, 1);
   EXPECT_EQ(found.with_one_copy, 1);
 }

@@ -103,7 +103,7 @@ TEST_F(ChangesTest, RetirementsThatCannotEndInARemovalAreEndedByANewMap) {
   status.groups[0].has_retired = true;
   EXPECT_THAT(carry_on(layout, status, {}).removable, testing::ElementsAre(first));
   EXPECT_TRUE(carry_on(layout, status, {}).map == layout.map());
-  far_group().last_copies.stranded = {1, 7};
+  far_group().last_copies = {.stranded = {1, 7}, .held = {first}};
   EXPECT_TRUE(carry_on(layout, status, {}).removable.empty());
   EXPECT_GT(carry_on(layout, status, {}).map.version, layout.map().version);
   status.groups[0].has_retired = false;
@@ -147,7 +147,7 @@ TEST_F(ChangesTest, ARemovalMustLeaveEnoughWorkingMemories) {
 }
 
 TEST_F(ChangesTest, ARemovalMustLeaveEveryShardACandidate) {
-  status.groups[3].last_copies.stranded = {1, 3};
+  status.groups[3].last_copies = {.stranded = {1, 3}, .stranded_shards = {3}};
   EXPECT_THAT(refusal_of(Remove{{first}}), HasSubstr("shard 3 would have no copy in sync"));
 }
 
@@ -157,7 +157,7 @@ TEST_F(ChangesTest, TheLastStepOfARemovalAsksEveryGroupForLastCopies) {
   for (GroupStatus& group : status.groups) group.map_version = layout.map().version;
   ASSERT_EQ(standing_after_carrying_on(), Standing::kRemoved);
   const GroupStatus content = far_group();
-  far_group().last_copies.stranded = {1, 3};
+  far_group().last_copies = {.stranded = {1, 3}, .held = {first}};
   EXPECT_EQ(standing_after_carrying_on(), Standing::kLeaving);
   far_group() = content;
   far_group().map_version = 0;
@@ -170,7 +170,8 @@ TEST_F(ChangesTest, AnUnheardGroupMayHaveALastCopy) {
   far_group().led = false;
   EXPECT_THAT(refusal_of(Remove{{first}}), HasSubstr("cannot say whether a shard would lose"));
   EXPECT_THAT(refusal_of(Replace{first}), HasSubstr("cannot say whether a shard would lose"));
-  EXPECT_EQ(refusal_of(Replace{.server = first, .force = true}), "");
+  EXPECT_THAT(refusal_of(Replace{.server = first, .force = true}), HasSubstr("cannot say whether"));
+  EXPECT_EQ(refusal_of(Replace{.server = first, .is_disk_lost = true}), "");
 }
 
 TEST_F(ChangesTest, ReplacementsThatAwaitTheirSwapsLeaveEveryLogAMajority) {
@@ -362,7 +363,7 @@ TEST_F(ChangesTest, NoServerIsRemovedOrReplacedUntilARecoveredGroupHasReadItsHis
 }
 
 TEST_F(ChangesTest, NorIsOneThatRunsReplacedByForceWhileAGroupThatHasMovedHasNoLeader) {
-  const Replace forced{.server = first, .force = true};
+  const Replace forced{.server = first, .is_disk_lost = true};
   far_group().led = false;
   ASSERT_EQ(refusal_of(forced), "");
   PodMap map = layout.map();
@@ -534,7 +535,7 @@ TEST_F(ChangesTest, AForcedDrainDoesNotPassForACheckedOne) {
   begin(Drain{{other}});
   EXPECT_THAT(refusal_of(Remove{{other}}), HasSubstr("may count on server"));
   EXPECT_THAT(refusal_of(Replace{other}), HasSubstr("may count on server"));
-  far_group().last_copies.stranded = {1, 7};
+  far_group().last_copies = {.stranded = {1, 7}, .stranded_shards = {7}, .held = {first}};
   EXPECT_THAT(refusal_of(checked({other})), HasSubstr("shard 7 would have too few"));
   far_group().last_copies = {};
   begin(checked({other}));
@@ -654,12 +655,13 @@ TEST_F(ChangesTest, NoServerBecomesAMapReplicaWhileItsSwapIsAwaited) {
   EXPECT_EQ(layout.map().map_replicas.back(), map.swaps[0].server);
 }
 
-TEST_F(ChangesTest, AReplacementTakesALastCopyOnlyByForce) {
-  status.groups[3].last_copies.stranded = {1, 3};
+TEST_F(ChangesTest, AReplacementTakesALastCopyOnlyIfItsDiskIsLost) {
+  status.groups[3].last_copies = {.stranded = {1, 3}, .stranded_shards = {3}};
   for (const bool is_up : {true, false}) {
     set_memory_up(first, is_up);
     EXPECT_THAT(refusal_of(Replace{first}), HasSubstr("shard 3 would have no copy in sync"));
-    EXPECT_EQ(refusal_of(Replace{.server = first, .force = true}), "");
+    EXPECT_THAT(refusal_of(Replace{.server = first, .force = true}), HasSubstr("shard 3 would"));
+    EXPECT_EQ(refusal_of(Replace{.server = first, .is_disk_lost = true}), "");
   }
 }
 

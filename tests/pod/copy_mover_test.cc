@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "pod/deciding/rulings.h"
 #include "pod/map_records.h"
 #include "pod/shapes.h"
 
@@ -90,6 +91,7 @@ class CopyMoverTest : public testing::Test {
       run_epochs(2);
       ASSERT_THAT(count_homes(/*only_unfilled=*/true), Each(Le(tuning.max_fills)));
     }
+    fill();
   }
   void expect_three_apart(auto domain_of) {
     for (uint32_t index = 0; index < table.size(); ++index) {
@@ -100,6 +102,11 @@ class CopyMoverTest : public testing::Test {
       }
       ASSERT_EQ(domains.size(), 3) << index;
     }
+  }
+  ownership::LastCopies what_removal_waits_for() const {
+    GroupStatus status;
+    Rulings(layout, tuning, kGroup, table).report({}, {lives}, status);
+    return status.last_copies;
   }
   uint32_t index_with(ServerId id) const {
     uint32_t index = 0;
@@ -160,9 +167,9 @@ TEST_F(CopyMoverTest, NoSetChangesAndTheRemovalWaitsWhileNothingIsFilled) {
   EXPECT_FALSE(mover.moves());
   run_epochs(20);
   EXPECT_EQ(table.set_of(index), before);
-  EXPECT_EQ(mover.moves()->unfilled.count, loads[5] + loads[11] + loads[17] + loads[23]);
-  EXPECT_THAT(table.homes_of(mover.moves()->unfilled.first),
-              Contains(mover.moves()->unfilled_home));
+  EXPECT_EQ(what_removal_waits_for().thin.count, loads[5] + loads[11] + loads[17] + loads[23]);
+  EXPECT_THAT(table.homes_of(what_removal_waits_for().thin.first),
+              Contains(what_removal_waits_for().unfilled_home));
   EXPECT_THAT(count_homes(/*only_unfilled=*/true), Each(Le(tuning.max_fills)));
 }
 
@@ -170,12 +177,10 @@ TEST_F(CopyMoverTest, TheRemovalWaitsForALoneMemberThoughTheLeaverIsNoLongerAHom
   retire_rack();
   const ServerList homes = table.homes_of(0);
   table.apply(ownership::Change(std::vector<ownership::NewSet>{{0, {homes[0]}}}));
-  change_map([](PodMap&) {});
-  run_epochs(20);
-  EXPECT_EQ(mover.moves()->unfilled.count, 1);
+  EXPECT_EQ(what_removal_waits_for().thin.count, 1);
   table.apply(ownership::Change(std::vector<ownership::NewSet>{{0, {homes[0], homes[1]}}}));
   run_epochs(20);
-  EXPECT_EQ(mover.moves()->unfilled.count, 0);
+  EXPECT_EQ(what_removal_waits_for().thin.count, 0);
 }
 
 TEST_F(CopyMoverTest, ACopyThatThePrimaryHasAddedElsewhereBecomesTheHome) {

@@ -54,7 +54,8 @@ class HomesRulings : public testing::Test {
 
   const Layout layout = Layout::make(shape_of(8)).value();
   ownership::Table table{4};
-  const Rulings rulings{layout, GroupId(0), table};
+  const Tuning tuning{};
+  const Rulings rulings{layout, tuning, GroupId(0), table};
   uint64_t requests = 0;
 };
 

@@ -37,10 +37,11 @@ class RulingsTest : public testing::Test {
     apply(ownership::Roster{version() + 1, layout.servers(), std::move(exceptions)});
   }
   void give(ServerList servers) { apply(std::vector<ownership::NewSet>{{0, std::move(servers)}}); }
-  GroupStatus report(std::vector<ServerId> going = {}) {
+  GroupStatus report(const std::vector<ServerId>& going = {}) {
+    StatusRequest request{.absences = {table.roster().leaving()}};
+    for (const ServerId id : going) request.going.push_back({id, ownership::Keep::kOne});
     GroupStatus status;
-    rulings.report({.going = std::move(going), .uncounted = table.roster().leaving()}, lives,
-                   status);
+    rulings.report(request, {lives}, status);
     return status;
   }
   std::optional<SetVerdict> verdict_on(ServerList servers, std::optional<ServerId> primary = {}) {
@@ -55,18 +56,21 @@ class RulingsTest : public testing::Test {
     return std::get<Ruling>(judge()).verdict;
   }
   Ruling::Verdict ask(const DepartureRequest& request) {
-    return settle([&] { return rulings.judge(request, lives); });
+    return settle([&] { return rulings.judge(request, {lives}); });
   }
   Ruling::Verdict list(uint64_t ticket, std::vector<ServerId> servers) {
     return settle([&] { return rulings.judge(ListsRequest{ticket, {{0, servers}}}); });
   }
   Ruling::Verdict remove_x() { return ask({version(), {kX}}); }
-  Ruling::Verdict replace_x(bool force = false) { return ask({version(), {}, kX, force}); }
+  Ruling::Verdict replace_x(bool is_lost = false) {
+    return ask({version(), {}, kX, is_lost ? ownership::Keep::kNone : ownership::Keep::kSpare});
+  }
   void await_swap_of_x() { stand({{kX, Standing::kServing, true}}); }
 
   const Layout layout = Layout::make(shape_of(8)).value();
   ownership::Table table{4};
-  const Rulings rulings{layout, GroupId(0), table};
+  const Tuning tuning{.min_copies = 2};
+  const Rulings rulings{layout, tuning, GroupId(0), table};
   std::vector<Life> lives = std::vector(8, Life::kAlive);
 };
 
@@ -74,9 +78,10 @@ TEST_F(RulingsTest, AnotherCopyCountsIfItStaysAndIsUp) {
   give({kX, kY});
   EXPECT_FALSE(report().last_copies.at_risk());
   EXPECT_TRUE(report({kY}).last_copies.at_risk());
+  EXPECT_FALSE(report({ServerId(5)}).last_copies.at_risk()) << "that one has no copy";
   lives[kY.value] = Life::kDead;
   EXPECT_TRUE(report().last_copies.at_risk());
-  EXPECT_FALSE(report({ServerId(5)}).last_copies.at_risk()) << "that one has no copy";
+  EXPECT_TRUE(report({ServerId(5)}).last_copies.at_risk()) << "it may once have had one";
 }
 
 TEST_F(RulingsTest, ACopyThatIsDoubtfulDoesNotCountYet) {
@@ -96,7 +101,7 @@ TEST_F(RulingsTest, ACopyThatMayBeStoppedOrHasNotBeenHeardDoesNotCount) {
   stand({{kX, Standing::kLeaving}, {kY, Standing::kServing, true}});
   EXPECT_EQ(remove_x(), kRefused);
   await_swap_of_x();
-  EXPECT_EQ(ask({.map_version = version(), .replaced = kX, .unheard = {kY}}), kRefused);
+  EXPECT_EQ(ask({.map_version = version(), .replaced = kX, .absences = {{kY}}}), kRefused);
   EXPECT_EQ(replace_x(), kDecided);
 }
 
@@ -107,7 +112,7 @@ TEST_F(RulingsTest, AListIsHeldToTheRulesOfASet) {
   lives[kY.value] = Life::kDead;
   EXPECT_EQ(replace_x(), kRefused);
   GroupStatus status;
-  rulings.count_copies(lives, /*min_copies=*/2, WallTime(), status);
+  rulings.count_copies({lives}, WallTime(), status);
   EXPECT_EQ(status.short_sets.with_one_copy, 1);
   lives[kY.value] = Life::kAlive;
   EXPECT_EQ(replace_x(), kDecided);
@@ -183,7 +188,7 @@ TEST_F(RulingsTest, AShardInDoubtGainsNoBlankMachineByAList) {
   map.blank_machines = {{kX, 2}};
   const Layout replaced = layout.with(map).value();
   const auto judge = [&] {
-    return Rulings(replaced, GroupId(0), table).judge(ListsRequest{2, {{0, {kX, kY}}}});
+    return Rulings(replaced, tuning, GroupId(0), table).judge(ListsRequest{2, {{0, {kX, kY}}}});
   };
   EXPECT_TRUE(std::holds_alternative<ownership::Change>(judge()));
   table.write_off(Epoch(100), true);
@@ -195,7 +200,8 @@ TEST_F(RulingsTest, AListThatIsOlderThanABlankMachineDoesNotAddIt) {
   map.blank_machines = {{kY, 3}};
   const Layout replaced = layout.with(map).value();
   const ListsRequest held{1, {{0, {kY}}}};
-  EXPECT_EQ(settle([&] { return Rulings(replaced, GroupId(0), table).judge(held); }), kRefused);
+  EXPECT_EQ(settle([&] { return Rulings(replaced, tuning, GroupId(0), table).judge(held); }),
+            kRefused);
 }
 
 TEST_F(RulingsTest, AChangeThatItsLeaderHasHeldIsJudgedByThePresentMap) {
@@ -259,7 +265,8 @@ TEST_F(RulingsTest, AListThatIsRepeatedAfterALossKeepsNoBlankMachineThatWasTheOn
   map.blank_machines = {{kX, 2}};
   const Layout replaced = layout.with(map).value();
   const ListsRequest repeated{2, {{0, {kX, kY}}}};
-  EXPECT_EQ(settle([&] { return Rulings(replaced, GroupId(0), table).judge(repeated); }), kRefused);
+  EXPECT_EQ(settle([&] { return Rulings(replaced, tuning, GroupId(0), table).judge(repeated); }),
+            kRefused);
 }
 
 TEST_F(RulingsTest, WhatAReplacementLeavesOfAListIsNoPrimarysSet) {
@@ -418,7 +425,7 @@ TEST_F(RulingsTest, OnlyForceReplacesALastCopyAndOnlyUnderItsOwnMap) {
   await_swap_of_x();
   await_swap_of_x();
   EXPECT_EQ(replace_x(), kRefused);
-  EXPECT_EQ(ask({version() - 1, {}, kX, true}), kRefused);
+  EXPECT_EQ(ask({version() - 1, {}, kX, ownership::Keep::kNone}), kRefused);
   EXPECT_THAT(table.set_of(1).servers, ElementsAre(kX, kY));
   EXPECT_EQ(replace_x(true), kDecided);
   EXPECT_THAT(table.set_of(0).servers, ElementsAre(kX));

@@ -58,7 +58,7 @@ TEST(WireVersion, RisesWhenAMessageChangesItsForm) {
       form_of<Item, Beat, PodMap, LogPiece, consensus::Preview, consensus::Record,
               ownership::Change, ownership::Excusal, ownership::Snapshot>("protocol");
   EXPECT_EQ(std::pair(int{fabric::kWireVersion}, checksum(form, 0)),
-            std::pair(9, 5178378345763985284UL))
+            std::pair(9, 14172302451804403216UL))
       << "Raise kWireVersion, unless no release has had this one yet. Then note both numbers here.";
 }
 

@@ -113,20 +113,21 @@ def test_a_caller_that_could_not_read_the_map_replaces_nobody(make_pod):
     follow_programs(pod)
 
 
-def test_a_replacement_takes_a_last_copy_only_by_force_and_leaves_the_other_sets(make_pod):
+def test_a_replacement_takes_a_last_copy_only_of_a_lost_disk_and_leaves_the_other_sets(make_pod):
     pod = make_pod(**SLOW_TO_SUSPECT)
     pod.decided(1)
     keep(pod, 7, [3])
     keep(pod, 8, [3, 1])
+    lost = "--disk-is-lost", "--confirm"
 
     def is_refused():
-        done = server(pod, "replace", 3, check=False)
+        done = server(pod, "replace", 3, "--force", check=False)
         assert done.returncode == 1
-        return "shard 7 would have no copy in sync" in done.stderr and "--force" in done.stderr
+        return "shard 7 would have no copy" in done.stderr and " ".join(lost) in done.stderr
 
     eventually(is_refused, "the last copy's server may not be replaced")
     assert pod.memories[3].running() and candidates(pod, 8) == [3, 1]
-    eventually(lambda: not server(pod, "replace", 3, "--force", check=False).returncode, "it is")
+    eventually(lambda: not server(pod, "replace", 3, *lost, check=False).returncode, "it is")
     follow_programs(pod)
     assert (candidates(pod, 7), candidates(pod, 8)) == ([3], [1])
     assert pod.settles([7, 8]) == [(3, 0), (1, 0)]
@@ -142,7 +143,10 @@ def test_a_forced_replacement_leaves_every_set_and_ends_no_doubt(make_pod, resto
     restored.cli("shards", "8=3,1", "--force")
     restored.cli("resume", 8, "--force", "--confirm")
     eventually(
-        lambda: not server(restored, "replace", 3, "--force", check=False).returncode, "it is"
+        lambda: not server(
+            restored, "replace", 3, "--disk-is-lost", "--confirm", check=False
+        ).returncode,
+        "it is",
     )
     follow_programs(restored)
     assert (candidates(restored, 7), candidates(restored, 8)) == ([1], [1])

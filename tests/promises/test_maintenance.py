@@ -149,6 +149,19 @@ def test_short_sets_are_counted_and_an_undrain_waits_for_its_own(make_pod):
     server(pod, "undrain", 3, "--wait-in-sync")
 
 
+def test_an_undrain_waits_for_the_copy_of_a_shard_without_homes(make_pod):
+    pod = make_pod(min_copies=1, **SLOW_TO_SUSPECT)
+    pod.becomes_whole()
+    pod.move([7], primary=1)
+    assert pod.set_as_primary(7, [1, 2, 3]) == pb.SetCandidatesResponse.DECIDED
+    server(pod, "drain", 3)
+    assert pod.set_as_primary(7, [1, 2]) == pb.SetCandidatesResponse.DECIDED
+    assert server(pod, "undrain", 3, "--wait-in-sync", "--wait", 3, check=False).returncode == 1
+    eventually(lambda: "short" in pod.cli("doctor", check=False).stdout, "doctor warns")
+    assert pod.set_as_primary(7, [1, 2, 3]) == pb.SetCandidatesResponse.DECIDED
+    server(pod, "undrain", 3, "--wait-in-sync")
+
+
 def test_an_announced_restart_of_every_daemon_moves_no_shard(make_pod):
     pod = make_pod(**SLOW_TO_SUSPECT)
     pod.becomes_whole()

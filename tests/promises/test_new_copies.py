@@ -60,7 +60,7 @@ def test_storage_that_keeps_no_sets_needs_no_force_after_a_replacement(make_pod)
 def test_resume_gives_no_shard_to_a_replaced_only_candidate_without_force(make_pod):
     pod = make_pod(**SLOW_TO_SUSPECT)
     pod.cli("shards", "0=3")
-    replace(pod, 3, "--force")
+    replace(pod, 3, "--disk-is-lost", "--confirm")
     pod.becomes_whole()
     recover_from_lost_disks(pod)
     refusal = pod.cli("resume", "--confirm", check=False)
@@ -74,7 +74,7 @@ def test_a_removed_server_in_its_list_does_not_hide_that_a_blank_machine_is_the_
     pod = make_pod(**SLOW_TO_SUSPECT | dict(servers=6))
     pod.cli("shards", "0=3,5")
     tenure("server", "remove", "--dir", pod.dir, 5, "--force")
-    replace(pod, 3, "--force")
+    replace(pod, 3, "--disk-is-lost", "--confirm")
     del pod.processes[5], pod.memories[5]
     pod.servers = range(5)
     pod.becomes_whole()

@@ -30,7 +30,7 @@ class BlankRun : public LastCopies {
     }
     pod().process(x_).crash();
     run_for(1s);
-    ASSERT_EQ(decide(y_.value, pod::Replace{.server = x_, .force = true}).verdict, kDecided);
+    ASSERT_EQ(decide(y_.value, pod::Replace{.server = x_, .is_disk_lost = true}).verdict, kDecided);
     ASSERT_TRUE(run_until([&] { return map().machine_of(x_) > 0 && !map().awaits_swap(x_); }));
     daemon_.emplace(pod(), simulation_->auditor, simulation_->clients, x_);
     run_ = &daemon_->start_run();

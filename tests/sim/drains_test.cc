@@ -115,6 +115,9 @@ TEST_F(DrainedPod, GivesUpNoServerThatADrainMayCountOnUntilThatIsDrainedToo) {
   ASSERT_EQ(set_as_primary({x_, y_, z_}), SetVerdict::kDecided);
   ASSERT_EQ(decide(0, checked_drain({x_})).verdict, kDecided);
   ASSERT_EQ(decide(0, pod::Remove{{x_}}).verdict, kDecided);
+  run_for(5s);
+  EXPECT_FALSE(is_removed(x_)) << "only one other copy is in service";
+  ASSERT_EQ(decide(0, pod::Drain{{y_}, false}).verdict, kDecided);
   EXPECT_TRUE(run_until([&] { return is_removed(x_); }));
 }
 

@@ -68,6 +68,24 @@ TEST_F(LastCopies, AnOperatorEndsARemovalOnceADistantValueThatNamesTheServerHasP
   EXPECT_NE(ServerId(simulation_->auditor.values_in_force(GroupId(0))[0].primary), x_);
 }
 
+TEST_F(ReplacedServer, ARepeatNamesTheSameMachineUntilThatHasStarted) {
+  replace_x();
+  const uint64_t machine = map().machine_of(x_);
+  const auto is_decided = begin_to_replace_x();
+  run_for(2s);
+  EXPECT_TRUE(*is_decided);
+  EXPECT_EQ(map().machine_of(x_), machine);
+}
+
+TEST_F(ReplacedServer, ARepeatDismissesNoNewMachineThatServes) {
+  ASSERT_EQ(decide(0, pod::Replace{x_}).verdict, kDecided);
+  ASSERT_TRUE(run_until([&] { return !map().awaits_swap(x_); }));
+  run_for(1s);
+  EXPECT_THAT(decide(0, pod::Replace{x_}).reason, testing::HasSubstr("tenure server drain"));
+  ASSERT_EQ(decide(0, pod::Drain{{x_}}).verdict, kDecided);
+  EXPECT_EQ(decide(0, pod::Replace{x_}).verdict, kDecided);
+}
+
 TEST_F(LastCopies, ABlankMachinePassesForNoCopy) {
   ASSERT_EQ(set({x_, y_}), SetVerdict::kDecided);
   ASSERT_EQ(decide(0, pod::Replace{x_}).verdict, kDecided);
@@ -404,18 +422,20 @@ TEST_F(LeavingPrimary, ThatFallsSilentHoldsARemovalUpOnlyUntilItIsOverruled) {
   EXPECT_TRUE(run_until([&] { return is_removed(x_); }));
 }
 
-TEST_F(LeavingPrimary, BarsNoChangeOfAnotherServerThatIsDown) {
+TEST_F(LeavingPrimary, IsNoCopyForTheSakeOfWhichAnotherServerMayGo) {
   ASSERT_EQ(decide(0, pod::Reshard{.candidates = {{kShard, {x_, y_}}}}).verdict, kDecided);
   run_for(1s);
   begin_removal_of_x();
   ASSERT_EQ(keep_only_x(), SetVerdict::kDecided);
   pod().process(z_).crash();
   run_for(500ms);
-  EXPECT_THAT(decide(0, pod::Replace{z_}).reason, testing::HasSubstr("too few copies"))
-      << "its memory shows that the machine lives";
+  EXPECT_THAT(decide(0, pod::Replace{z_}).reason, testing::HasSubstr("no copy in sync left"));
   pod().memory(z_).die(Death::kKilled);
   run_for(500ms);
-  EXPECT_EQ(decide(0, pod::Replace{z_}).verdict, kDecided);
+  EXPECT_THAT(decide(0, pod::Replace{.server = z_, .force = true}).reason,
+              testing::HasSubstr("undrained"));
+  ASSERT_EQ(decide(0, pod::Drain{{x_}, false}).verdict, kDecided);
+  EXPECT_EQ(decide(0, pod::Replace{.server = z_, .force = true}).verdict, kDecided);
 }
 
 TEST_F(LastStep, ThatIsDecidedLetsNoListRelyOnTheServerAndRefusesNoneBeforeItIsGone) {

@@ -95,13 +95,14 @@ TEST_F(LateChanges, AreKnownByTheMapThatTheyNameHoweverLateTheyArrive) {
   EXPECT_FALSE(is_drained());
 }
 
-TEST_F(LateChanges, EachReplacementNamesAnotherMachineAndItsLateTryNamesNone) {
+TEST_F(LateChanges, EachNewAddressNamesAnotherMachineAndItsLateTryNamesNone) {
   pod().memory(kServer).die(Death::kKilled);
   run_for(500ms);
   for (int replacement = 0; replacement < 2; ++replacement) {
     const uint64_t made_on = map().version;
     for (int attempt = 0; attempt < 2; ++attempt) {
-      hand_over({.change = pod::Replace{kServer}, .made_on = made_on});
+      const pod::Replace replace{kServer, fmt::format("new-{}", replacement)};
+      hand_over({.change = replace, .made_on = made_on});
       const pod::Changed changed = answer();
       EXPECT_EQ(changed.verdict, kDecided);
       // The first replacement takes a version to bar the server from sets.

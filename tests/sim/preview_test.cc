@@ -17,6 +17,12 @@ class Preview : public LossScript {
   }
   explicit Preview(Plan given = plan()) : LossScript(std::move(given)) {
     scheduler.run_for(3005ms);
+    // The log must end with a seal. A checkpoint that rots there would take no epoch with it.
+    const auto size = [&] { return pod.memories[2].store().size({}, memory::Region::kLog); };
+    for (uint64_t before = 0; size() - before > 100;) {
+      before = size();
+      scheduler.run_for(50ms);
+    }
   }
 
   void rot_end_of_log() {

@@ -135,12 +135,13 @@ TEST_F(ReplacedServer, ThatALoneMemberHasDroppedGoesByForce) {
   EXPECT_EQ(decide(0, pod::Replace{.server = x_, .force = true}).verdict, kDecided);
 }
 
-TEST_F(ReplacedServer, ThatALoneMemberHasDroppedGoesIfItIsDead) {
+TEST_F(ReplacedServer, ThatALoneMemberHasDroppedWaitsThoughItIsDead) {
   drop_x_and_z_from_their_shard();
   pod().process(x_).crash();
   pod().memory(x_).die(Death::kKilled);
   run_for(2s);
-  EXPECT_EQ(decide(0, pod::Replace{x_}).verdict, kDecided);
+  EXPECT_EQ(decide(0, pod::Replace{x_}).verdict, kRefused);
+  EXPECT_EQ(decide(0, pod::Replace{.server = x_, .force = true}).verdict, kDecided);
 }
 
 TEST_F(ReplacedServer, IsNotHeldUpByTheLoneMemberThatItsOwnFirstStepHasLeft) {
@@ -253,7 +254,7 @@ TEST_F(LastCopies, AGroupThatMissedAReplacementNamesNoBlankMachine) {
   cut.spares_signals = true;
   const auto of_connections = pod().wire.cut(cut);
   ASSERT_TRUE(run_until([&] { return primary() == ownership::kNoPrimary; }));
-  ASSERT_EQ(decide(y_.value, pod::Replace{.server = x_, .force = true}).verdict, kDecided);
+  ASSERT_EQ(decide(y_.value, pod::Replace{.server = x_, .is_disk_lost = true}).verdict, kDecided);
   ASSERT_TRUE(run_until([&] { return map().machine_of(x_) > 0 && !map().awaits_swap(x_); }));
 
   pod().process(y_).pause();

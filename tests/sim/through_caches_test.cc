@@ -173,9 +173,12 @@ TEST_F(ThroughCaches, ChangesThatWaitedBehindACutStayWithThemWhenItHeals) {
 // As behind the queues of an overloaded pod, every way comes to take longer than a call waits.
 TEST_F(ThroughCaches, ChangesWhoseAnswersAreSlowAreSoonSentOnlyOnce) {
   const auto has_change = [](ByteView message) {
-    const auto is_own = [](const pod::Passed& one) { return one.from == kFollower; };
     const auto is_change = [](const pod::Query& one) {
       return std::holds_alternative<pod::ChangeSetsRequest>(one.request);
+    };
+    const auto is_own = [&](const pod::Passed& one) {
+      return one.from == kFollower &&
+             std::ranges::any_of(items_in<pod::Query>(one.message), is_change);
     };
     return std::ranges::any_of(items_in<pod::Passed>(message), is_own) ||
            std::ranges::any_of(items_in<pod::Query>(message), is_change);

@@ -53,10 +53,9 @@ def check_standings(pod, record):
     if LEAVING in pod.standings():
         # No server goes while a recovery, even of an earlier release, leaves a set in doubt.
         pod.cli("resume", "--confirm", "--force")
-    if "all_homes" in record:
-        # From 0.6.0 on a removal waits for new copies, and these pods have no daemon to fill them.
-        for id in (id for id, standing in enumerate(pod.standings()) if standing == LEAVING):
-            pod.cli("server", "remove", id, "--force")
+    # A removal waits for new copies, and these pods have no daemon to fill them.
+    for id in (id for id, standing in enumerate(pod.standings()) if standing == LEAVING):
+        pod.cli("server", "remove", id, "--force")
     eventually(lambda: pod.standings() == wanted, f"the standings are {wanted}")
 
 

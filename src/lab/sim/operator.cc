@@ -195,13 +195,47 @@ void Operator::nudge() {
   change(pod_.any_process(), pod::Drain{});
 }
 
-// As `tenure server remove` advises once nothing has been filled for a while. Only some runs have
-// daemons that follow the homes, and even there a new home may be dead for good.
-bool Operator::gives_up_on_fills() {
-  if (!sets_.has_unfilled_set()) return false;
-  const int timeouts = harness_.plan.load.rehomings > 0 ? 12 : 2;
-  force_after_ = std::min(force_after_, harness_.now() + harness_.plan.tuning.timeout * timeouts);
-  return harness_.now() >= force_after_;
+void Operator::ask_what_removal_waits_for() {
+  if (harness_.now() < ask_after_) return;
+  ask_after_ = harness_.now() + harness_.plan.tuning.timeout * 2;
+  pod_.any_process().call([this](pod::Node& node) {
+    std::ignore = node.status([this](const pod::PodStatus& status) {
+      // While one shard has no copy, the pod refuses --force for the sake of another.
+      std::vector<pod::GroupStatus> groups = status.groups;
+      std::ranges::stable_partition(groups, [](const pod::GroupStatus& group) {
+        return group.last_copies.stranded.count + group.last_copies.unsure.count > 0;
+      });
+      harness_.scheduler.after(0ns, [this, groups = std::move(groups)] {
+        for (const pod::GroupStatus& group : groups) follow_advice(group);
+      });
+    });
+  });
+}
+
+// Only some runs have daemons that follow the homes, and even there a new home may be dead for
+// good. If the shard can get its copies, the removal must end by itself.
+bool Operator::can_be_filled(uint32_t shard) const {
+  return !is_unconfirmed(shard) && !sets_.lacks_copies_for_good(shard);
+}
+
+// The operator takes the step that `tenure doctor` names, but only if the complaint is true.
+void Operator::follow_advice(const pod::GroupStatus& group) {
+  const ownership::LastCopies& last = group.last_copies;
+  std::vector<ServerId> held = last.held;
+  std::erase_if(held, [&](ServerId id) { return harness_.layout.map().stays(id); });
+  if (held.empty() || open_calls_.use_count() > 1 || last.without_member || last.in_doubt) return;
+  harness_.note("a removal waits in group {}: {} stranded ({}), {} thin ({}), {} unsure ({})",
+                group.id, last.stranded.count, last.stranded.first, last.thin.count,
+                last.thin.first, last.unsure.count, last.unsure.first);
+  // A takeover that is stuck counts as under way for longer than a run lasts.
+  if ((last.stranded.count > 0 && !can_be_filled(last.stranded.first)) ||
+      (last.unsure.count > 0 && is_unconfirmed(last.unsure.first))) {
+    harness_.count("disks that an operator called lost");
+    change(pod_.any_process(), pod::Remove{.servers = held, .are_disks_lost = true});
+  } else if (last.thin.count > 0 && !can_be_filled(last.thin.first)) {
+    harness_.count("removals that an operator forced");
+    change(pod_.any_process(), pod::Remove{.servers = held, .force = true});
+  }
 }
 
 std::string Operator::complaint(bool changes_must_finish) {
@@ -232,8 +266,7 @@ std::string Operator::complaint(bool changes_must_finish) {
     const std::optional<ServerId> drained = drained_in_way_of_removal(harness_.layout);
     if (drained && open_calls_.use_count() == 1)
       change(pod_.any_process(), pod::Drain{{*drained}, false});
-    if (!map.leaving_with_copies.empty() && open_calls_.use_count() == 1 && gives_up_on_fills())
-      change(pod_.any_process(), pod::Remove{map.leaving_with_copies, true});
+    if (map.has(pod::Standing::kLeaving)) ask_what_removal_waits_for();
   }
   if (!complaint.empty() || pod_.is_map_in_doubt) nudge();
   return complaint.empty() && open_calls_.use_count() > 1 ? "a change is unanswered" : complaint;

@@ -22,11 +22,15 @@ class Operator {
   std::string complaint(bool changes_must_finish = true);
   // Does what it takes for the map's log to resume, if it cannot by itself.
   void nudge();
+  // Whether the shard's storage daemons rightly confirm too few of its copies, for good.
+  std::function<bool(uint32_t shard)> is_unconfirmed = [](uint32_t) { return false; };
 
  private:
   void bring_back_machines();
   void cut_wait_short();
-  bool gives_up_on_fills();
+  void ask_what_removal_waits_for();
+  void follow_advice(const pod::GroupStatus& group);
+  bool can_be_filled(uint32_t shard) const;
   pod::Change draw_change();
   pod::Change draw_homes();
   std::vector<ServerId> some_servers(uint32_t most);
@@ -40,7 +44,7 @@ class Operator {
   uint32_t addresses_given_ = 0;
   Instant nudge_after_ = kLongAgo;
   Instant overrule_after_ = kLongAgo;
-  Instant force_after_ = kNever;
+  Instant ask_after_ = kLongAgo;
 };
 
 }  // namespace tenure::sim

@@ -21,26 +21,30 @@ Process& ReplicaWorld::informed_process() {
   return is_informed(drawn) || other == pod.processes.end() ? drawn : *other;
 }
 
-// A server that was down when it was told to leave is not waited for, and counts as a lost disk.
 void ReplicaWorld::take_removed_disks() {
   const pod::Layout& layout = pod.harness.layout;
-  awaited.insert(layout.map().leaving_with_copies.begin(), layout.map().leaving_with_copies.end());
   for (ServerId id; id.value < layout.servers(); ++id) {
-    if (!layout.is_removed(id)) continue;
-    for (uint32_t shard = 0; shard < disks[id.value].size(); ++shard) {
-      StoredCopy& copy = disks[id.value][shard];
-      if (copy.stamp.is_blank()) continue;
-      oracle.note_removal(shard, id, awaited.contains(id) && homes_of(shard).size() > 1 ? 2 : 1);
-      copy = {};
-    }
+    if (layout.is_removed(id)) take_disk(id);
   }
-  if (!layout.map().has(pod::Standing::kLeaving))
+  if (!layout.map().has(pod::Standing::kLeaving) && layout.map().swaps.empty())
     oracle.forget_dropped_disks(std::bind_front(&ReplicaWorld::members_of, this));
 }
 
 void ReplicaWorld::note_births() {
   for (uint32_t shard = 0; shard < pod.harness.plan.shape.shards; ++shard) {
     if (const auto born = auditor.sets.shards.born_of(shard)) oracle.note_born(shard, *born);
+  }
+}
+
+// It makes no difference whether the server was up or down when it was told to go.
+void ReplicaWorld::take_disk(ServerId server) {
+  for (uint32_t shard = 0; shard < disks[server.value].size(); ++shard) {
+    StoredCopy& copy = disks[server.value][shard];
+    if (copy.stamp.is_blank()) continue;
+    const replica::Servers homes = homes_of(shard);
+    const size_t other_homes = homes.size() - size_t{replica::has(homes, server)};
+    oracle.note_removal(shard, server, other_homes > 1 && !forced.contains(server) ? 2 : 1);
+    copy = {};
   }
 }
 

@@ -22,7 +22,7 @@ struct ReplicaWorld {
   ReplicaOracle oracle{pod.harness, disks};
   std::vector<std::unique_ptr<ReplicaDaemon>> daemons;
   std::multiset<std::pair<ServerId, ServerId>> cuts;  // From and to.
-  std::set<ServerId> awaited;  // The pod has let their removals wait for new copies.
+  std::set<ServerId> forced;  // An operator has asked for these to go with --force.
   // A daemon asks for a change of this shard's set, or begins to apply a piece of it.
   std::function<void(ServerId, uint32_t shard)> on_critical_moment = [](ServerId, uint32_t) {};
 
@@ -30,6 +30,7 @@ struct ReplicaWorld {
   void take_removed_disks();
   // It is called likewise, and before every call of a client.
   void note_births();
+  void take_disk(ServerId server);
   // That of an added server starts when it is first needed.
   ReplicaDaemon& daemon(ServerId server);
   // A process that has yet to hear of a new server rightly rejects a call that names it.

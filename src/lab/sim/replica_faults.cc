@@ -233,6 +233,41 @@ void ReplicaFaults::add_and_remove(uint32_t times) {
   });
 }
 
+// The operator looks at no disk first, and takes whatever the pod lets go.
+void ReplicaFaults::give_up(ServerId server) {
+  const bool force = operators_rng_.chance(0.3);
+  if (force) world_.forced.insert(server);
+  world_.oracle.forget_bad_disks();
+  if (operators_rng_.chance(0.6)) {
+    leaver_ = server;
+    return simulation_.human.change(pod_.any_process(), pod::Remove{{server}, force});
+  }
+  simulation_.human.change(
+      pod_.any_process(), pod::Replace{.server = server, .force = force},
+      [this](const pod::Changed&) { harness_.scheduler.after(0ns, [this] { swap_machines(); }); });
+  look_for_swaps();
+}
+
+// A replacement may be decided though its caller is not told.
+void ReplicaFaults::look_for_swaps() {
+  swap_machines();
+  harness_.scheduler.after(harness_.plan.tuning.timeout, [this] { look_for_swaps(); });
+}
+
+void ReplicaFaults::swap_machines() {
+  for (const ServerId server : pod_.servers()) {
+    const uint64_t machine = harness_.layout.map().machine_of(server);
+    if (are_disks_away_ || machine <= machines_[server]) continue;
+    machines_[server] = machine;
+    harness_.count("replicas: machines replaced");
+    daemon(server).crash();
+    world_.take_disk(server);
+    snapshots_.erase(server);
+    if (pod_.process(server).machine() < machine) pod_.replace(server);
+    daemon(server).start();
+  }
+}
+
 void ReplicaFaults::remove_one(uint32_t times) {
   harness_.scheduler.after(rng_.across(4ms, 128ms), [=, this] {
     if (!is_storming_) return;
@@ -240,8 +275,7 @@ void ReplicaFaults::remove_one(uint32_t times) {
     daemon(servers.back());
     const ServerId server = rng_.among(servers);
     if (servers.size() <= 3 || harness_.layout.map().is_in_flux()) return remove_one(times);
-    leaver_ = server;
-    simulation_.human.change(pod_.any_process(), pod::Remove{{server}});
+    give_up(server);
     add_and_remove(times - 1);
   });
 }
@@ -251,7 +285,10 @@ bool ReplicaFaults::undrain_all() {
   std::vector<ServerId> drained;
   for (const ServerId server : pod_.servers()) {
     daemon(server);
-    if (map.standing_of(server) == pod::Standing::kDrained) drained.push_back(server);
+    // That also calls off a replacement which has only begun.
+    if (map.standing_of(server) == pod::Standing::kDrained ||
+        (map.awaits_swap(server) && !map.awaits_new_machine(server)))
+      drained.push_back(server);
   }
   if (!drained.empty() && harness_.now() >= next_change_) {
     next_change_ = harness_.now() + harness_.plan.tuning.patience;

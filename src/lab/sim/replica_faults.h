@@ -34,6 +34,9 @@ class ReplicaFaults {
   void drain(ServerId server);
   void add_and_remove(uint32_t times);
   void remove_one(uint32_t times);
+  void give_up(ServerId server);
+  void swap_machines();
+  void look_for_swaps();
   void lose_log();
   void recover_log();
 
@@ -44,6 +47,8 @@ class ReplicaFaults {
   Pod& pod_ = world_.pod;
   Harness& harness_ = pod_.harness;
   Rng rng_{mix(harness_.plan.seed) + 64};
+  Rng operators_rng_{mix(harness_.plan.seed) + 67};
+  std::map<ServerId, uint64_t> machines_;  // Those that have come with blank disks.
   bool is_storming_ = false;
   bool are_disks_away_ = false;
   Instant next_aim_ = kLongAgo;

@@ -111,6 +111,10 @@ void ReplicaOracle::forget_dropped_disks(
   }
 }
 
+void ReplicaOracle::forget_bad_disks() {
+  for (Shard& shard : shards_) shard.spoiled.clear();
+}
+
 void ReplicaOracle::note_removal(uint32_t shard, ServerId server, size_t others) {
   Shard& known = shards_[shard];
   const Disk& leaving = disks_[server.value];

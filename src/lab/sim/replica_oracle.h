@@ -47,9 +47,12 @@ class ReplicaOracle {
   // No removal is under way. The next one will see that the set lacks the disks which it has
   // dropped by now, and must wait for other copies, so their loss excuses nothing.
   void forget_dropped_disks(const std::function<replica::Servers(uint32_t shard)>& members_of);
-  // That server has been removed, and its copy is about to be taken away. The pod cannot see a bad
-  // disk, but it has kept the server until the shard had `others` copies elsewhere. So the last
-  // copy of a write may go only if so many members' disks have lost that write.
+  // An operator asks for a server to go. The pod must see every restart that has come before.
+  void forget_bad_disks();
+  // That server has been removed or replaced, and its copy is about to be taken away. The pod
+  // cannot see a bad disk, but it has kept the server until the shard had `others` copies
+  // elsewhere. So the last copy of a write may go only if so many members' disks have lost that
+  // write.
   void note_removal(uint32_t shard, ServerId server, size_t others);
   void note_homes(uint32_t shard, size_t homes);
   void note_reset(uint32_t shard, ServerId server);

@@ -9,7 +9,6 @@ namespace tenure::sim {
 using ownership::Roster;
 
 void RosterOracle::decided(const ownership::Change& change, uint32_t shards, const Proposal& by) {
-  note_full_sets(shards);
   const Overloaded take{[&](const Roster& next) {
                           check_against_map(next);
                           check_removals(next, shards);
@@ -18,7 +17,7 @@ void RosterOracle::decided(const ownership::Change& change, uint32_t shards, con
                         },
                         [&](const ownership::Retirement& retirement) {
                           harness_.count("retirements");
-                          check_doubts();
+                          check_doubts(retirement.servers);
                           check_copies_replaced(retirement.servers, shards);
                           roster_.retire(retirement.servers);
                         },
@@ -90,7 +89,11 @@ void RosterOracle::check_against_map(const Roster& roster) {
 }
 
 // The records that were lost may have left any server with a shard's last copy.
-void RosterOracle::check_doubts() {
+void RosterOracle::check_doubts(std::span<const ServerId> retired) {
+  const auto is_lost = [&](ServerId id) {
+    return harness_.layout.map().keep_without(id) == ownership::Keep::kNone;
+  };
+  if (std::ranges::all_of(retired, is_lost)) return;
   for (uint32_t index = 0; harness_.layout.shape().keeps_sets && index < shards_at_loss_; ++index) {
     if (!is_in_doubt(index)) continue;
     return harness_.fail("last copy", "a server was retired while shard {} was in doubt",
@@ -98,42 +101,40 @@ void RosterOracle::check_doubts() {
   }
 }
 
-// A leaver that a set has dropped may still have the only good copy, if the disk of a lone member
-// is lost. So such a shard needs two copies elsewhere.
-void RosterOracle::note_full_sets(uint32_t shards) {
-  const std::vector<ServerId> leaving = roster_.leaving();
-  std::erase_if(spared_by_,
-                [&](const auto& one) { return !std::ranges::count(leaving, one.first); });
-  const auto stays = [&](ServerId id) { return id.value >= roster_.servers || roster_.stays(id); };
-  const size_t fewest_copies = std::max<size_t>(2, harness_.plan.tuning.min_copies);
-  for (const ServerId leaver : leaving) {
-    std::vector<bool>& is_spared = spared_by_[leaver];
-    is_spared.resize(shards);
-    for (uint32_t index = 0; index < shards; ++index) {
-      if (is_spared[index]) continue;
-      const uint32_t shard = harness_.layout.shard_at(group_, index);
-      const auto set = sets_.candidates_of(shard);
-      const size_t homes = sets_.homes_of(shard).size();
-      const size_t needed =
-          std::ranges::count(set, leaver) ? homes : std::min(homes, fewest_copies);
-      is_spared[index] =
-          set.empty() || std::cmp_greater_equal(std::ranges::count_if(set, stays), needed);
-    }
-  }
+// As the table in docs/maintenance.md has it. A leaver that a set has dropped may still have the
+// only good copy, if the disks of the members are lost.
+size_t RosterOracle::copies_owed(uint32_t shard, ServerId leaver, ownership::Keep keep) const {
+  using enum ownership::Keep;
+  const auto set = sets_.candidates_of(shard);
+  const ownership::ServerList homes = sets_.homes_of(shard);
+  const bool is_member = std::ranges::count(set, leaver) > 0;
+  const size_t other_homes = homes.size() - std::ranges::count(homes, leaver);
+  if (set.empty() || keep == kNone) return 0;
+  if (keep == kAll && (is_member || other_homes < homes.size())) return homes.size();
+  const auto is_missing = [&](ServerId home) { return std::ranges::count(set, home) == 0; };
+  if (!sets_.is_primarys(shard) || !(is_member || std::ranges::any_of(homes, is_missing)))
+    return size_t{is_member};
+  const size_t most = is_member && !homes.empty() ? homes.size() - 1 : other_homes;
+  const size_t spare = std::max<size_t>(2, harness_.plan.tuning.min_copies);
+  return keep == kOne ? 1 : std::clamp<size_t>(most, 1, spare);
 }
 
-// A set that has been full may have lost another member since, which is not the removal's doing.
+// The sets count as they are when the group lets the servers go, whatever they have been before.
 void RosterOracle::check_copies_replaced(std::span<const ServerId> retired, uint32_t shards) {
   const pod::PodMap& map = harness_.layout.map();
   if (map.last_change_but_homes() > roster_.map_version || map.version < roster_.map_version)
     return;
+  const auto stays = [&](ServerId id) { return id.value >= roster_.servers || roster_.stays(id); };
   for (const ServerId id : retired) {
-    if (!std::ranges::count(map.leaving_with_copies, id)) continue;
-    harness_.count("servers retired with their copies replaced");
+    const ownership::Keep keep = map.keep_without(id);
+    if (keep == ownership::Keep::kAll) harness_.count("servers retired with their copies replaced");
     for (uint32_t index = 0; index < shards; ++index) {
-      if (spared_by_.at(id)[index]) continue;
-      return harness_.fail("fewer copies", "server {} was retired before shard {} had a new copy",
-                           id, harness_.layout.shard_at(group_, index));
+      const uint32_t shard = harness_.layout.shard_at(group_, index);
+      const size_t left = std::ranges::count_if(sets_.candidates_of(shard), stays);
+      if (left >= copies_owed(shard, id, keep)) continue;
+      return harness_.fail(left == 0 ? "last copy" : "fewer copies",
+                           "server {} was retired while shard {} had {} other copies", id, shard,
+                           left);
     }
   }
 }

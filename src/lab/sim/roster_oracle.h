@@ -30,8 +30,8 @@ class RosterOracle {
   void check_against_map(const ownership::Roster& roster);
   bool has_doubt_among(uint32_t shards) const;
   void grow(ownership::Growth growth, uint32_t shards);
-  void check_doubts();
-  void note_full_sets(uint32_t shards);
+  void check_doubts(std::span<const ServerId> retired);
+  size_t copies_owed(uint32_t shard, ServerId leaver, ownership::Keep keep) const;
   void check_copies_replaced(std::span<const ServerId> retired, uint32_t shards);
   void check_own_homes(const ownership::NewHomes& record, uint32_t shards);
   void check_removals(const ownership::Roster& next, uint32_t shards);
@@ -48,9 +48,6 @@ class RosterOracle {
   uint32_t shards_at_loss_ = 0;
   uint32_t announced_ = 0;
   std::set<uint32_t> beyond_doubt_;  // By index.
-  // For each server that is leaving, by index: whether the shard has had enough copies without it
-  // at any time since.
-  std::map<ServerId, std::vector<bool>> spared_by_;
 };
 
 }  // namespace tenure::sim

@@ -154,7 +154,7 @@ void ServedDaemons::look_around(Run& run) {
   if (run.has_stopped) return;
   const bool is_open = run.process_life == process_.life();
   if (!is_open && process_.running()) open(run);
-  if (is_open && harness_.plan.tuning.keepalive) send(run, {});
+  if (is_open) send(run, {});
   if (is_open && run.follows_homes) follow_homes(run);
   const Duration pause = &run == &runs_.back() ? ttl_ / 4 : rng_.between(0ns, 4 * ttl_);
   harness_.scheduler.after(pause, [this, &run] { look_around(run); });
@@ -276,12 +276,17 @@ void ServedDaemons::take(Run& run, const pod::ServeEvent& event) {
     send(run, {.releases = {{event.shard, event.token}}});
 }
 
-std::string ServedDaemons::complaint() const {
-  if (!process_.running() || harness_.is_forgotten(process_.id())) return {};
+const ServedDaemons::Run* ServedDaemons::served_run() const {
   const auto served = std::ranges::find_if(runs_.rbegin(), runs_.rend(), [&](const Run& run) {
     return run.call && run.process_life == process_.life();
   });
-  if (served == runs_.rend()) return fmt::format("no run of d{} is served", process_.id());
+  return served == runs_.rend() ? nullptr : &*served;
+}
+
+std::string ServedDaemons::complaint() const {
+  if (!process_.running() || harness_.is_forgotten(process_.id())) return {};
+  const Run* served = served_run();
+  if (!served) return fmt::format("no run of d{} is served", process_.id());
   std::set<GroupId> on_time;
   // Whether a group rightly has no leader, or is late, is for the LivenessChecker to say.
   for (const Process& process : pod_.processes) {

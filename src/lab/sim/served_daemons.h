@@ -58,6 +58,9 @@ class ServedDaemons {
   // Returns its id.
   uint64_t send(Run& run, pod::ServeRequest request);
   void break_stream(Run& run);
+  ServerId server() const { return process_.id(); }
+  // The run whose stream is open, or null.
+  const Run* served_run() const;
   // How the tenures of the run that is being served differ from those in force, if they do.
   std::string complaint() const;
 

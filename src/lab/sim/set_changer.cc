@@ -254,23 +254,21 @@ ownership::Lists SetChanger::give_up_last_copies() {
   return lists;
 }
 
-bool SetChanger::has_unfilled_set() const {
-  const pod::PodMap& map = harness_.layout.map();
-  const auto stays = [&](ServerId id) { return id.value >= map.servers.size() || map.stays(id); };
-  const auto is_awaited = [&](ServerId id) {
-    return std::ranges::count(map.leaving_with_copies, id);
+bool SetChanger::lacks_copies_for_good(uint32_t shard) const {
+  const ownership::Roster roster = pod::roster_of(harness_.layout.map());
+  const auto can_keep = [&](ServerId id) {
+    return roster.is_in_service(id) && pod_.process(id).running() && pod_.daemon(id).is_well();
   };
-  for (uint32_t shard = 0; shard < harness_.most_shards; ++shard) {
-    const auto set = auditor_.sets.candidates_of(shard);
-    const ownership::ServerList homes = auditor_.sets.homes_of(shard);
-    const size_t staying = std::ranges::count_if(set, stays);
-    const bool is_thin = !map.leaving_with_copies.empty() &&
-                         staying < std::max<size_t>(2, harness_.plan.tuning.min_copies);
-    if (staying < homes.size() &&
-        (is_thin || std::ranges::any_of(set, is_awaited) || std::ranges::any_of(homes, is_awaited)))
-      return true;
-  }
-  return false;
+  const auto set = auditor_.sets.candidates_of(shard);
+  const ownership::ServerList homes = auditor_.sets.homes_of(shard);
+  const size_t wanted =
+      homes.empty() ? std::max<size_t>(set.size(), harness_.plan.tuning.min_copies) : homes.size();
+  const size_t copies = std::ranges::count_if(set, can_keep);
+  if (copies >= wanted) return false;
+  const auto is_lost_home = [&](ServerId id) { return roster.stays(id) && !can_keep(id); };
+  return copies == 0 || homes.empty() || !are_homes_followed(shard) ||
+         std::ranges::any_of(homes, is_lost_home) ||
+         std::cmp_less(std::ranges::count_if(pod_.servers(), can_keep), wanted);
 }
 
 std::string SetChanger::find_removed_in_sets() const {

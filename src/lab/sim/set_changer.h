@@ -45,8 +45,10 @@ class SetChanger {
   // As an operator does for the shards that hold a removal up. A pod that keeps no sets needs
   // lists instead, which are returned.
   ownership::Lists give_up_last_copies();
-  // Whether a shard that has a leaving server in its set or its homes is short without it.
-  bool has_unfilled_set() const;
+  // Whether the shard has too few copies on servers that stay, and nobody can make it another.
+  bool lacks_copies_for_good(uint32_t shard) const;
+  // Whether its primary is a storage daemon that fills its homes.
+  std::function<bool(uint32_t shard)> are_homes_followed = [](uint32_t) { return false; };
   // Empty unless some set has a removed server beside another.
   std::string find_removed_in_sets() const;
 

@@ -144,7 +144,32 @@ void Simulation::expect_change() {
   }
 }
 
+const ServedDaemons* Simulation::daemons_of_primary(uint32_t shard) const {
+  const auto values = auditor.values_in_force(harness.layout.group_of_shard(shard));
+  const uint32_t index = harness.layout.index_of_shard(shard);
+  if (index >= values.size()) return nullptr;
+  const auto found =
+      std::ranges::find(served_, ServerId(values[index].primary), &ServedDaemons::server);
+  return found == served_.end() ? nullptr : &*found;
+}
+
+// Some takeovers are stuck for good, and no resignation is ever withdrawn. A server without a
+// daemon takes over nothing that has been reset to it.
+bool Simulation::is_unconfirmed(uint32_t shard) const {
+  if (served_.empty()) return false;
+  const ServedDaemons* daemons = daemons_of_primary(shard);
+  if (!daemons) return !auditor.sets.is_primarys(shard) && auditor.sets.set_of(shard).version > 0;
+  const ServedDaemons::Run* run = daemons->served_run();
+  if (!run || !run->held.contains(shard)) return !run;
+  return !run->held.at(shard).is_reported || run->held.at(shard).is_resigned;
+}
+
 void Simulation::run_storm() {
+  human.is_unconfirmed = std::bind_front(&Simulation::is_unconfirmed, this);
+  primaries.are_homes_followed = [this](uint32_t shard) {
+    const ServedDaemons* daemons = daemons_of_primary(shard);
+    return daemons && daemons->served_run() && daemons->served_run()->follows_homes;
+  };
   clients.start_load();
   primaries.start();
   const bool plans_moves =

@@ -49,6 +49,9 @@ class Simulation {
   void expect_move();
   void expect_change();
   bool is_leaver_promised() const;
+  // Null unless the shard's primary has a daemon on Serve.
+  const ServedDaemons* daemons_of_primary(uint32_t shard) const;
+  bool is_unconfirmed(uint32_t shard) const;
   void examine_lone_survivor(LivenessChecker& liveness_checker);
   void examine_among_few_memories(LivenessChecker& liveness_checker);
   void on_posting(ServerId process, ServerId memory, const memory::Verb& verb);

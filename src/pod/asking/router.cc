@@ -22,6 +22,7 @@ std::optional<ServerId> primary_that_asks(const Request& request) {
   if (const auto* change = std::get_if<ChangeSetsRequest>(&request)) return change->primary;
   if (const auto* drop = std::get_if<OutOfSyncRequest>(&request)) return drop->entry.primary;
   if (const auto* release = std::get_if<HandOverRequest>(&request)) return release->primary;
+  if (const auto* report = std::get_if<ConfirmRequest>(&request)) return report->primary;
   return std::nullopt;
 }
 
@@ -123,18 +124,21 @@ Router::Open Router::open_for(Query query, Instant not_before, OnReply on_reply)
                       std::holds_alternative<RebalanceRequest>(request) ||
                       std::holds_alternative<OutOfSyncRequest>(request) ||
                       std::holds_alternative<HandOverRequest>(request) ||
+                      std::holds_alternative<ConfirmRequest>(request) ||
                       std::holds_alternative<ChangeSetsRequest>(request) ||
                       std::holds_alternative<LogRequest>(request);
   open.is_watch = std::holds_alternative<WatchRequest>(request);
   open.uses_caches = has_fanout_caches(context_) && primary_that_asks(request) == context_.self;
   const auto* change = std::get_if<ChangeSetsRequest>(&request);
-  open.can_wait = change && change->can_wait;
+  open.is_report = std::holds_alternative<ConfirmRequest>(request);
+  open.can_wait = (change && change->can_wait) || open.is_report;
   const auto* propose = std::get_if<ProposeRequest>(&request);
   const bool is_for_tick = propose && !propose->at_once;
   // Under load, proposers are answered for much of an epoch after the tick. Asking again then would
   // double the load, and come too late to win.
   open.first_wait =
       context_.pace.first_repeat() + (is_for_tick ? context_.layout.shape().epoch : 0ns);
+  if (open.is_report) open.first_wait = context_.pace.longest_repeat();
   open.item = encode(Item(std::move(query)));
   return open;
 }
@@ -145,7 +149,7 @@ void Router::on_response(const Path& from, Response response) {
   if (entry == open_.end()) return;
   // The group has a leader, though perhaps none that can be heard from here.
   if (entry->second.needs_leader) absences_[entry->second.group->value].since = kNever;
-  if (entry->second.uses_caches) note_answer(from, entry->second);
+  if (entry->second.uses_caches && !entry->second.is_report) note_answer(from, entry->second);
   answer(response.id, std::move(response.reply));
 }
 
@@ -257,8 +261,8 @@ void Router::send(Open& open, const Route& route) {
         context_.clock.unslowed() + rest + std::max(context_.pace.longest_repeat(), slow);
   }
   if (route.path.hops) {
-    note_passage(*open.group, route.ballot);
-  } else if (open.uses_caches) {
+    if (!open.is_report) note_passage(*open.group, route.ballot);
+  } else if (open.uses_caches && !open.is_report) {
     Instant& straight_since = passages_[open.group->value].straight_since;
     straight_since = std::min(straight_since, now);
   }

@@ -71,7 +71,8 @@ class Router {
     bool needs_leader = true;
     bool is_watch = false;  // A failover may answer it at any moment.
     bool uses_caches = false;
-    bool can_wait = false;  // At those caches, for others that go the same way.
+    bool can_wait = false;   // At those caches, for others that go the same way.
+    bool is_report = false;  // No write waits for it, so its lateness changes nothing for others.
     Duration first_wait{};
     Bytes item;
     OnReply on_reply;

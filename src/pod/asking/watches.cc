@@ -49,6 +49,7 @@ Accepted Watches::begin(CallId id, const WatchCall& call, WatchSink sink) {
   if (Accepted admitted = admit(watch, call.groups, first_topic); !admitted) return admitted;
   if (call.life) {
     if (Accepted admitted = admit_run(call, watch.idle); !admitted) return admitted;
+    runs_.note_watch(watch.form.has_tenures);
   } else if (is_own(watch) && has_fanout_caches(context_) && context_.tuning.fails_over_early) {
     begin_after_restart(watch);
   }

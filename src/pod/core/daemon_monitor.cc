@@ -17,6 +17,8 @@ constexpr int kGraceForLateness = 6;
 constexpr int kMostTimeoutsOfGrace = 3;
 // With it, a daemon among 1,000 on one machine may be silent for about two timeouts.
 constexpr int kCrowdingsLateInFailover = 3;
+// After so long beyond its ttl, a daemon's copies no longer count in a status.
+constexpr int kPatiencesOfSilentRun = 4;
 
 tl::unexpected<Rejection> refuse_keep_alive(std::string why) {
   return tl::unexpected(Rejection{Rejection::Kind::kInvalid, std::move(why)});
@@ -92,12 +94,21 @@ Instant DaemonMonitor::late_at() const {
   return heard_ + ttl_ + grace() + (is_silent_ ? 0ns : tuning_.patience);
 }
 
+// A daemon that hangs, as on a failed disk, keeps its stream open.
+ownership::RunName DaemonMonitor::present_run() const {
+  if (on_stream_ == ownership::kNoRun) return runs_.last_without_stream();
+  const bool hangs = clock_.now() >= heard_ + ttl_ + tuning_.patience * kPatiencesOfSilentRun;
+  return hangs ? ownership::kAbsentRun : on_stream_;
+}
+
 DaemonMonitor::News DaemonMonitor::review() {
+  own_.run = present_run();
   if (!tuning_.keepalive) {
     // Leaders would take a new run for a restart of the server, so they hear nothing else.
     DaemonSign sign = membership_.own().daemon;
     sign.stream = own_.stream;
     sign.keeps_sets = own_.keeps_sets;
+    sign.run = own_.run;
     return sign == membership_.own().daemon ? News() : News{sign};
   }
   const Instant now = clock_.now();

@@ -37,6 +37,8 @@ class DaemonMonitor {
   // This process has just run so much later than it should have.
   void note_lateness(Duration late);
   void set_stream(DaemonSign::Stream stream) { own_.stream = stream; }
+  // The run whose Serve stream is open, if any.
+  void set_run(ownership::RunName on_stream) { on_stream_ = on_stream; }
   // The daemon's run has given way to one that has not said whether it keeps its sets.
   void note_other_run() { own_.keeps_sets = false; }
   struct News {
@@ -50,6 +52,7 @@ class DaemonMonitor {
   Life life_of(ServerId server) const;
   // Changes when its process or its daemon restarts. 0: unknown.
   uint32_t incarnation_of(ServerId server) const;
+  ownership::RunName present_run() const;
   Instant last_call() const { return heard_; }
   bool is_cold() const { return tuning_.keepalive && warm_since_ == kNever; }
   bool is_in_outage() const { return outage_.is_on(); }
@@ -72,6 +75,7 @@ class DaemonMonitor {
   DaemonRuns& runs_;
 
   DaemonSign own_;
+  ownership::RunName on_stream_ = ownership::kNoRun;
   Instant heard_ = kLongAgo;
   Instant overdue_at_ = kNever;  // Of the next call, on a machine that is prompt.
   // The worst of this process and of the daemon, as of that time. It fades.

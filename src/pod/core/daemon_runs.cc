@@ -15,6 +15,13 @@ constexpr uint64_t kBeyondAllMarks = UINT64_MAX;
 
 }  // namespace
 
+// A run on Serve makes both calls under one life.
+void DaemonRuns::recall(std::vector<DaemonRun> runs) {
+  runs_ = std::move(runs);
+  const auto last = std::ranges::find(runs_.rbegin(), runs_.rend(), Call::kWatch, &DaemonRun::call);
+  if (last != runs_.rend()) note_watch(age_in_call({Call::kKeepAlive, last->life}) != Age::kNew);
+}
+
 DaemonRuns::Age DaemonRuns::meet(DaemonRun run) {
   if (const Age age = age_of(run); age != Age::kNew) return age;
   if (!marks_.contains(run)) latest_[run.call] = kBeyondAllMarks;

@@ -17,7 +17,7 @@ class DaemonRuns {
   using Keep = std::function<void(const std::vector<DaemonRun>&)>;
 
   explicit DaemonRuns(Keep keep = [](const auto&) {}) : keep_(std::move(keep)) {}
-  void recall(std::vector<DaemonRun> runs) { runs_ = std::move(runs); }
+  void recall(std::vector<DaemonRun> runs);
 
   // One that is new is the current one from now on.
   Age meet(DaemonRun run);
@@ -32,6 +32,13 @@ class DaemonRuns {
   Age age_on_list(DaemonRun run) const;
   bool has_only_one() const;
 
+  // The current run has begun a watch, which may be that of its Serve stream.
+  void note_watch(bool is_for_serve) {
+    last_without_stream_ = is_for_serve ? ownership::kAbsentRun : ownership::kRunOnWatch;
+  }
+  // What a sign of life says of the daemon while no Serve stream is open.
+  ownership::RunName last_without_stream() const { return last_without_stream_; }
+
  private:
   Age age_of(DaemonRun run) const;
   Age age_in_call(DaemonRun run) const;
@@ -42,6 +49,7 @@ class DaemonRuns {
   std::vector<DaemonRun> runs_;                 // The newest last.
   std::map<DaemonRun, uint64_t> marks_;         // With which runs have come back.
   std::map<DaemonRun::Call, uint64_t> latest_;  // Of those, and of runs that have begun here.
+  ownership::RunName last_without_stream_ = ownership::kNoRun;
 };
 
 inline constexpr char kOldRunMessage[] =

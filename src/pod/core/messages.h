@@ -91,17 +91,24 @@ struct ListsRequest {
   TENURE_FIELDS(ticket, lists, rows_after, premises, made_on, only_checks)
 };
 
+// What a roll call has found since an operator asked.
+struct Absences {
+  std::vector<ServerId> uncounted;       // Their copies do not count.
+  std::vector<ownership::RunName> runs;  // Of the daemons that have answered, by server. Or empty.
+  friend bool operator==(const Absences&, const Absences&) = default;
+  TENURE_FIELDS(uncounted, runs)
+};
+
 // Asks a group to let servers go, as that version of the pod map wants. It is answered with a
 // Ruling.
 struct DepartureRequest {
   uint64_t map_version = 0;
-  std::vector<ServerId> removed;
+  std::vector<ServerId> removed;     // The map says how many copies each must leave behind.
   std::optional<ServerId> replaced;  // In place of `removed`.
-  bool force = false;                // Even if the server that is replaced has a last copy.
-  std::vector<ServerId> unheard;     // Since the operator asked, so their copies do not count.
-  std::vector<ServerId> drained;     // In place of `removed`.
-  uint32_t min_copies = 1;           // That each shard must keep without `drained`.
-  TENURE_FIELDS(map_version, removed, replaced, force, unheard, drained, min_copies)
+  ownership::Keep keep = ownership::Keep::kSpare;  // Without `replaced`.
+  Absences absences;
+  std::vector<ServerId> drained;  // In place of `removed`.
+  TENURE_FIELDS(map_version, removed, replaced, keep, absences, drained)
 };
 
 struct Ruling {
@@ -121,17 +128,14 @@ struct RebalanceRequest {
 };
 
 struct StatusRequest {
-  std::vector<ServerId> going;  // To be taken away. Empty: those that are leaving.
+  std::vector<ownership::Going> going;  // To be taken away. Empty: those that are leaving.
   bool counts_primaries = false;
   bool finds_highest_listed = false;
-  bool calls_roll = false;          // As in a CellStatusRequest.
-  std::vector<ServerId> uncounted;  // Their copies make up for none of `going`.
-  std::optional<Labels> labels;     // That an operator wants to give.
-  uint32_t min_copies = 1;          // That each shard must keep without `going`.
-  uint32_t copies_in_sync = 0;      // Sets with fewer members are reported as thin.
+  bool calls_roll = false;  // As in a CellStatusRequest.
+  Absences absences;
+  std::optional<Labels> labels;  // That an operator wants to give.
   friend bool operator==(const StatusRequest&, const StatusRequest&) = default;
-  TENURE_FIELDS(going, counts_primaries, finds_highest_listed, calls_roll, uncounted, labels,
-                min_copies, copies_in_sync)
+  TENURE_FIELDS(going, counts_primaries, finds_highest_listed, calls_roll, absences, labels)
 };
 
 struct RecoverRequest {
@@ -162,11 +166,11 @@ struct CellStatusRequest {
   TENURE_FIELDS(cell, calls_roll)
 };
 
-using Request =
-    std::variant<ProposeRequest, ReadRequest, WatchRequest, StatusRequest, RecoverRequest,
-                 CellStatusRequest, LogRequest, VouchRequest, MapRequest, GetSetsRequest,
-                 ChangeSetsRequest, RebalanceRequest, ListsRequest, DepartureRequest,
-                 OutOfSyncRequest, HandOverRequest, OneShardRequest, ListShardsRequest>;
+using Request = std::variant<ProposeRequest, ReadRequest, WatchRequest, StatusRequest,
+                             RecoverRequest, CellStatusRequest, LogRequest, VouchRequest,
+                             MapRequest, GetSetsRequest, ChangeSetsRequest, RebalanceRequest,
+                             ListsRequest, DepartureRequest, OutOfSyncRequest, HandOverRequest,
+                             OneShardRequest, ListShardsRequest, ConfirmRequest>;
 
 // The leader has no time for such requests, and has done nothing about this one.
 struct Busy {
@@ -311,7 +315,8 @@ struct DaemonHearing {
   uint32_t witness = 0;  // These three are as in ServerStatus::Hearing.
   Duration now{};
   Duration daemon{};
-  TENURE_FIELDS(id, witness, now, daemon)
+  ownership::RunName run = ownership::kNoRun;
+  TENURE_FIELDS(id, witness, now, daemon, run)
 };
 
 using Item =

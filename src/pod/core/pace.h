@@ -211,6 +211,12 @@ struct Pace {
   // 448 ms. A resignation that has found no taker is repeated. A shard also stays for so long
   // before it goes back to a server that has resigned it.
   const Duration between_resignations = std::min(patience, timeout * 8);
+  // 125 ms. A process gathers what its daemon confirms for so long, before it tells a leader.
+  const Duration before_confirming = patience / 8;
+  // 20 ms. Between two such reports of one process, to any groups.
+  const Duration between_confirmations = patience / 50;
+  // 4 s. A primary has had time to find that a member has restarted, and to drop it.
+  const Duration before_renewal = patience * 4;
   // 1 ms. Between a group's records of hand-overs, for each failover that it has unsettled.
   const Duration between_hand_overs = beat / 10;
 

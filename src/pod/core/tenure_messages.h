@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/time.h"
+#include "ownership/copy_count.h"
 #include "ownership/out_of_sync.h"
 
 namespace tenure::pod {
@@ -45,6 +46,15 @@ struct HandOverRequest {
   // waits only for those that another server can take.
   bool resigns = false;
   TENURE_FIELDS(primary, tenures, resigns)
+};
+
+// It takes the place of that primary's last one, and is answered with a Ruling.
+struct ConfirmRequest {
+  ServerId primary;
+  uint32_t incarnation = 0;  // Of its process.
+  uint64_t number = 0;       // It rises within one incarnation.
+  ownership::Confirmations confirmations;
+  TENURE_FIELDS(primary, incarnation, number, confirmations)
 };
 
 }  // namespace tenure::pod

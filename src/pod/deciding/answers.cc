@@ -174,9 +174,9 @@ CandidateSets sets_of(const Layout& layout, const ownership::Table& table,
   return sets;
 }
 
-GroupListing listing_of(const Layout& layout, const ownership::Table& table,
-                        const ListShardsRequest& list, std::span<const Life> lives,
-                        uint32_t min_copies) {
+GroupListing listing_of(const Layout& layout, const ownership::CopyCount& copies,
+                        const ListShardsRequest& list, uint32_t min_copies) {
+  const ownership::Table& table = copies.table();
   const auto& [primary, home, only_short] = list.filter;
   std::vector<ListedShard> found;
   for (uint32_t index = list.first; index < table.size() && index - list.first < list.count;
@@ -186,7 +186,7 @@ GroupListing listing_of(const Layout& layout, const ownership::Table& table,
         (home && std::ranges::count(table.homes_of(index), *home) == 0)) {
       continue;
     }
-    const bool is_short = ownership::is_short(table, index, lives, min_copies);
+    const bool is_short = ownership::is_short(copies, index, min_copies);
     if (only_short && !is_short) continue;
     const Epoch token =
         value.primary == ownership::kNoPrimary ? Epoch() : table.tenure_began(index);

@@ -46,10 +46,8 @@ inline bool is_told_of_doubt(const Layout& layout, const ownership::Table& table
 CandidatesAnswer set_of(const Layout& layout, const ownership::Table& table, uint32_t index);
 CandidateSets sets_of(const Layout& layout, const ownership::Table& table,
                       const GetSetsRequest& get);
-// `lives` are by server.
-GroupListing listing_of(const Layout& layout, const ownership::Table& table,
-                        const ListShardsRequest& list, std::span<const Life> lives,
-                        uint32_t min_copies);
+GroupListing listing_of(const Layout& layout, const ownership::CopyCount& copies,
+                        const ListShardsRequest& list, uint32_t min_copies);
 // A word about a server holds only for the machine that it had when the word was formed. This finds
 // a server for which the shard's new candidates vouch, and which a later map has made blank.
 std::optional<ServerId> blank_machine_in(const PodMap& map, const ownership::Table& table,

@@ -58,8 +58,6 @@ void CopyMover::begin_pass() {
   }
   Pass& pass = pass_.emplace(Pass{.servers = places_for_homes(map)});
   pass.fills.resize(map.servers.size());
-  pass.is_awaited.resize(map.servers.size());
-  for (const ServerId id : map.leaving_with_copies) pass.is_awaited[id.value] = true;
 }
 
 // An id beyond the map was forgotten by a restart of the map. Its server may only be switched off.
@@ -69,13 +67,10 @@ void CopyMover::look_at(uint32_t index, Pass& pass) const {
   const ownership::ServerList homes = table_.homes_of(index);
   const auto is_known = [&](ServerId id) { return id.value < pass.servers.size(); };
   const auto goes = [&](ServerId id) { return is_known(id) && !pass.servers[id.value].stays; };
-  std::optional<ServerId> unfilled_home;
   for (const ServerId home : homes) {
     if (!is_known(home) || goes(home)) continue;
     ++pass.servers[home.value].homes;
-    if (lists_server(set, home)) continue;
-    ++pass.fills[home.value];
-    unfilled_home = home;
+    if (!lists_server(set, home)) ++pass.fills[home.value];
   }
   const size_t going = std::ranges::count_if(set, goes);
   const bool has_no_member =
@@ -92,28 +87,15 @@ void CopyMover::look_at(uint32_t index, Pass& pass) const {
     ++pass.moves.sets_with_removed;
     if (pass.with_removed.size() < kMostEvictionsInPass) pass.with_removed.push_back(index);
   }
-  const auto is_awaited = [&](ServerId id) { return is_known(id) && pass.is_awaited[id.value]; };
-  size_t needed = homes.size();
-  if (std::ranges::none_of(set, is_awaited) && std::ranges::none_of(homes, is_awaited)) {
-    if (layout_.map().leaving_with_copies.empty() || planted(Bug::kRemoveBesideLoneCopy)) return;
-    // A leaver may have been its home until the last pass. It is out of sync, but if the disk of a
-    // lone member is lost, it may have the only good copy.
-    needed = std::min<size_t>(needed, std::max<size_t>(2, tuning_.min_copies));
-  }
-  if (set.size() - going >= needed) return;
-  // A shard that waits for a fill says more about a removal than one that waits for its turn.
-  pass.moves.unfilled.add({1, table_.draw().shard_of(index)});
-  if (!unfilled_home || pass.moves.unfilled_home) return;
-  pass.moves.unfilled.first = table_.draw().shard_of(index);
-  pass.moves.unfilled_home = unfilled_home;
 }
 
 std::optional<ownership::Change> CopyMover::end_pass(std::span<const ownership::Life> lives) {
   Pass pass = *std::exchange(pass_, std::nullopt);
   for (ServerId id; id.value < pass.servers.size(); ++id)
     pass.servers[id.value].is_ready &= ownership::life_of(lives, id) != ownership::Life::kDead;
+  const bool has_filled = std::exchange(fills_, pass.fills) != pass.fills;
   ownership::NewHomes homes = new_homes(pass);
-  const bool is_stalled = homes.lists.empty() && moves_ == pass.moves;
+  const bool is_stalled = homes.lists.empty() && moves_ == pass.moves && !has_filled;
   rest_ = is_stalled ? std::min(2 * rest_, kLongestRestInEpochs) : 1;
   next_pass_in_ = table_.settled() + std::max(rest_, table_.size() / kRowsPassedInEpoch);
   if (pass.moves == CopyMoves()) next_pass_in_.reset();

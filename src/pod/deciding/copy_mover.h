@@ -35,7 +35,6 @@ class CopyMover {
     uint32_t next = 0;
     std::vector<ownership::HomePicker::Server> servers;
     std::vector<uint32_t> fills;         // By server: the homes there that their sets lack.
-    std::vector<bool> is_awaited;        // By server: it stays until its copies are replaced.
     std::vector<uint32_t> homeless;      // The first rows that have a home which goes.
     std::vector<uint32_t> with_removed;  // The first rows whose sets should lose a server.
     CopyMoves moves;
@@ -58,6 +57,7 @@ class CopyMover {
   std::optional<Conditions> conditions_;  // Under which the rest was found.
   std::optional<Pass> pass_;
   std::optional<CopyMoves> moves_;
+  std::vector<uint32_t> fills_;         // As the last pass found them.
   std::vector<uint32_t> with_removed_;  // Of the last pass, until their records have been made.
   std::optional<Epoch> next_pass_in_;   // Empty if nothing is left to do.
   uint32_t rest_ = 1;                   // In epochs. It grows while the passes find no progress.

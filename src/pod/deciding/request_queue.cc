@@ -66,6 +66,7 @@ RequestQueue::RequestQueue(const Context& context, const LeaderServices& service
       admission_(services.admission),
       batcher_(services.batcher),
       eligibility_(services.eligibility),
+      copy_reports_(services.copy_reports),
       observer_(services.observer),
       watermarks_(services.watermarks),
       seal_hold_(context, services.membership),
@@ -434,9 +435,10 @@ void RequestQueue::answer_confirmed(Incoming incoming) {
   } else if (const auto* get = std::get_if<GetSetsRequest>(&request)) {
     respond(incoming, sets_of(context_.layout, table_, *get));
   } else if (const auto* list = std::get_if<ListShardsRequest>(&request)) {
-    const std::vector<Life> lives = table_.roster().apply_to(eligibility_.view().lives);
-    respond(incoming,
-            listing_of(context_.layout, table_, *list, lives, context_.tuning.min_copies));
+    const ownership::CopyCount copies(
+        table_,
+        copy_reports_.evidence(group_, table_.roster().apply_to(eligibility_.view().lives)));
+    respond(incoming, listing_of(context_.layout, copies, *list, context_.tuning.min_copies));
   } else if (const auto* change = std::get_if<ChangeSetsRequest>(&request)) {
     effort_ += effort_to_judge(table_, *change);
     auto verdicts = verdicts_on(context_.layout.map(), table_, *change, eligibility_.view().lives);

@@ -126,6 +126,7 @@ class RequestQueue {
   Admission& admission_;
   Batcher& batcher_;
   Eligibility& eligibility_;
+  const CopyReports& copy_reports_;
   Observer& observer_;
   Watermarks& watermarks_;
   SealHold seal_hold_;
@@ -136,7 +137,7 @@ class RequestQueue {
   uint64_t& effort_;
   Ticks ticks_;
   const Referee referee_{context_.layout, table_, ticks_};
-  const Rulings rulings_{context_.layout, group_, table_};
+  const Rulings rulings_{context_.layout, context_.tuning, group_, table_};
   CopyMover copy_mover_{context_.layout, context_.tuning, table_, effort_};
   Publisher publisher_{context_, group_, leader_, table_, effort_};
   std::pair<uint64_t, uint32_t> roster_noted_;  // Its version, and the rows that were announced.

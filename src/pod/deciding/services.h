@@ -4,6 +4,7 @@
 
 #include "consensus/waits.h"
 #include "pod/core/admission.h"
+#include "pod/core/copy_reports.h"
 #include "pod/core/eligibility.h"
 #include "pod/delivery/relays.h"
 
@@ -22,6 +23,7 @@ struct LeaderServices {
   Observer& observer;
   std::map<GroupId, consensus::Waits>& waits;
   Watermarks& watermarks;
+  CopyReports& copy_reports;
 };
 
 }  // namespace tenure::pod

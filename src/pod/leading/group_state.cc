@@ -134,6 +134,11 @@ void GroupState::take(Incoming incoming) {
   }
   if (std::holds_alternative<RecoverRequest>(request)) return recover(std::move(incoming));
   if (!term()) return;
+  if (auto* report = std::get_if<ConfirmRequest>(&incoming.query.request)) {
+    if (services_.copy_reports.take(group(), std::move(*report)))
+      services_.batcher.respond(incoming, Ruling{Ruling::Verdict::kDecided});
+    return;
+  }
   // The asker's patience begins at the tick by its own cell's clocks, which may be ahead.
   const auto* propose = std::get_if<ProposeRequest>(&request);
   const bool awaits_late_tick =
@@ -199,8 +204,11 @@ void GroupState::answer_status_requests() {
   GroupStatus answer = status(asked.counts_primaries);
   if (term() && term()->leader.leading()) {
     const ownership::Table& table = term()->ledger.table();
-    Rulings(context_.layout, group(), table)
-        .report(asked, services_.eligibility.wary_lives(), answer);
+    Rulings(context_.layout, context_.tuning, group(), table)
+        .report(asked,
+                services_.copy_reports.evidence(group(), services_.eligibility.wary_lives(),
+                                                asked.absences.runs),
+                answer);
     answer.copy_moves = term()->request_queue.copy_moves();
     effort_ += table.values().size();
   }
@@ -260,8 +268,8 @@ GroupStatus GroupState::status(bool counts_primaries) const {
     count_primaries(context_.layout, term()->ledger.table(), status);
     status.drained_named_ahead = drained_named_ahead(context_.layout, term()->ledger.table());
     status.awaited_in_restart = term()->assigner.awaited_in_restart();
-    Rulings(context_.layout, group(), term()->ledger.table())
-        .count_copies(services_.eligibility.view().lives, context_.tuning.min_copies,
+    Rulings(context_.layout, context_.tuning, group(), term()->ledger.table())
+        .count_copies(services_.copy_reports.evidence(group(), services_.eligibility.view().lives),
                       context_.clock.time(), status);
   }
   status.resumed_on_trust = now() < trust_alarm_until_;

@@ -44,7 +44,7 @@ Result<> make(PodMap& map, const Layout& layout, const Drain& drain, const PodSt
       map.servers[id.value].standing = drain.drained ? Standing::kDrained : Standing::kServing;
       if (!drain.drained && !map.awaits_new_machine(id)) forget_swap(map, id);
       std::erase(map.leaving_alive, id);
-      std::erase(map.leaving_with_copies, id);
+      map.forget_terms_of(id);
     }
   });
 }
@@ -153,10 +153,22 @@ void keep_zones(PodMap& map, const Layout& layout, const PodStatus& status, std:
 
 Result<> make(PodMap& map, const Layout& layout, const Remove& remove, const PodStatus& status) {
   if (auto known = check_members(map, remove.servers, Standing::kRemoved); !known) return known;
+  const bool is_forced = remove.force || remove.are_disks_lost;
   for (const ServerId id : remove.servers) {
-    if (remove.force) std::erase(map.leaving_with_copies, id);
+    const ownership::Keep keep = withdrawal_in(remove).keep;
+    if (!is_forced || map.is_removed(id) || map.keep_without(id) >= keep) continue;
+    map.forget_terms_of(id);
+    map.leaving_early.push_back({id, keep});
   }
-  if (std::ranges::none_of(remove.servers, [&](ServerId id) { return map.stays(id); })) return {};
+  if (std::ranges::none_of(remove.servers, [&](ServerId id) { return map.stays(id); })) {
+    const auto is_to_go = [&](ServerId id) {
+      return map.keep_without(id) == ownership::Keep::kOne;
+    };
+    const bool asks_for_more = remove.are_disks_lost
+                                   ? map != layout.map()
+                                   : is_forced && std::ranges::any_of(remove.servers, is_to_go);
+    return asks_for_more ? check_copies_spared(layout, withdrawal_in(remove), status) : Result<>();
+  }
   // One that does not work may be just what holds a move up.
   const auto can_wait = [&](ServerId id) { return map.stays(id) && works(id, status); };
   if (map.is_moving() && std::ranges::any_of(remove.servers, can_wait)) {
@@ -170,7 +182,7 @@ Result<> make(PodMap& map, const Layout& layout, const Remove& remove, const Pod
     // A server that is down is no copy now, and a primary may be waiting for it to go.
     const bool is_up = is_memory_up(id, status) ||
                        (id.value < status.servers.size() && status.servers[id.value].process_up);
-    if (is_up && map.stays(id) && !remove.force && layout.shape().keeps_sets)
+    if (is_up && map.stays(id) && !is_forced && layout.shape().keeps_sets)
       map.leaving_with_copies.push_back(id);
     map.servers[id.value].standing = std::max(map.standing_of(id), Standing::kLeaving);
   }
@@ -272,8 +284,8 @@ std::string way_on_for(ServerId id, const PodMap& map) {
   if (!map.awaits_swap(id)) return {};
   if (map.awaits_new_machine(id)) {
     return fmt::format(
-        "server {0} awaits its blank machine. Start that, or give it another with `tenure server "
-        "replace {0}`",
+        "server {0} awaits its blank machine. Start that, or write its folder again with `tenure "
+        "server replace {0}`",
         id);
   }
   return fmt::format(

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/planted.h"
 #include "pod/map/changes.h"
 #include "pod/map/goals.h"
 #include "pod/map/sparing_logs.h"
@@ -30,7 +29,7 @@ void remove_servers(PodMap& map, std::span<const ServerId> servers) {
     map.servers[id.value].standing = Standing::kRemoved;
     std::erase(map.map_replicas, id);
     std::erase(map.leaving_alive, id);
-    std::erase(map.leaving_with_copies, id);
+    map.forget_terms_of(id);
     forget_swap(map, id);
   }
 }
@@ -51,13 +50,12 @@ Progress carry_on(const Layout& layout, const PodStatus& status,
     // A leader with an older map could yet choose a memory that is leaving.
     const bool is_current = report.led && report.map_version >= map.last_change_but_homes();
     are_all_current &= is_current;
-    holds_removals |= !is_current || report.last_copies.at_risk() || report.last_copies.promised ||
-                      report.has_unread_history;
+    holds_removals |= !is_current || report.last_copies.without_member ||
+                      report.last_copies.promised || report.has_unread_history;
     has_retired |= is_current && report.has_retired;
     for (const ServerId id : removals_held_by(report, layout, status)) needed[id.value] = true;
-    const bool lacks_copies = !report.copy_moves || report.copy_moves->unfilled.count > 0;
-    if (lacks_copies && !planted(Bug::kRemoveUnfilled)) {
-      for (const ServerId id : map.leaving_with_copies) needed[id.value] = true;
+    for (const ServerId id : report.last_copies.held) {
+      if (id.value < needed.size()) needed[id.value] = true;
     }
     const auto has_arrived = [&](ServerId id) {
       return id.value < needed.size() && map.stays(id) && layout.cell_of(id) == group.goal;

@@ -93,9 +93,8 @@ void Reconciler::carry_on_with(PodStatus status, std::vector<ServerId> lost_spar
   TENURE_CHECK(busy_);
   const uint64_t seen = context_.layout.map().last_change_but_homes();
   // Each look costs every leader a pass over its shards, and copies may take hours to fill.
-  const bool awaits_fills = std::ranges::any_of(status.groups, [](const GroupStatus& group) {
-    return group.copy_moves && group.copy_moves->unfilled.count > 0;
-  });
+  const bool awaits_fills = std::ranges::any_of(
+      status.groups, [](const GroupStatus& group) { return group.last_copies.thin.count > 0; });
   rest_ = awaits_fills ? context_.tuning.patience : context_.tuning.timeout;
   const auto removable = std::make_shared<std::vector<ServerId>>();
   const auto amend = [=, status = std::move(status), lost_spares = std::move(lost_spares)](

@@ -84,6 +84,7 @@ class Reconciler {
   void set_lists(const Pending& pending, Changed stamped);
   void answer_overtaken(const Pending& pending, std::string reason);
   void await_growth(const Pending& pending, Changed decided);
+  Absences absences_of(const PendingChange& pending) const;
   void evict(const Pending& pending, Changed decided);
   void confirm_drain(const Pending& pending, uint64_t map_version, std::vector<ServerId> servers);
 

@@ -6,6 +6,7 @@
 #include "pod/map/reconciler.h"
 #include "pod/map/resharding.h"
 #include "pod/map/sparing_logs.h"
+#include "pod/map/sparing_stops.h"
 #include "pod/map/stamps.h"
 #include "pod/map/switching.h"
 
@@ -23,16 +24,33 @@ bool sets_lists(const Change& change) {
   return reshard && !reshard->candidates.empty() && !reshard->only_check_from;
 }
 
-// As when the first try was made by the very process that it has dismissed.
-bool is_done_by_another_try(const ChangeCall& call, const PodMap& newest) {
-  const Replace& replace = std::get<Replace>(call.change);
+bool keeps_address(const Replace& replace, const PodMap& map) {
+  return replace.address.empty() || replace.address == map.servers[replace.server.value].address;
+}
+
+// As when the first try was made by the very process that it has dismissed, or the command is run
+// again. To name yet another machine would void the folder that may be on its way to the first.
+bool is_done_by_another_try(const Replace& replace, const PodMap& newest) {
   const PodMap::Machine named{replace.server, newest.machine_of(replace.server)};
   // One that keeps the data has taken the server out of no set.
   if (!replace.keeps_data && !std::ranges::count(newest.blank_machines, named)) return false;
   return !replace.only_prepares && newest.awaits_new_machine(replace.server) &&
-         newest.machine_of(replace.server) > call.made_on + 1 &&
-         (replace.address.empty() ||
-          replace.address == newest.servers[replace.server.value].address);
+         keeps_address(replace, newest);
+}
+
+// A command that is run again names the very machine that its first run has brought in.
+Result<> check_no_repeat(const Replace& replace, const PodMap& map, const PodStatus& status) {
+  const ServerId id = replace.server;
+  if (replace.only_prepares || id.value >= std::min(map.servers.size(), status.servers.size()) ||
+      map.machine_of(id) == 0 || map.awaits_swap(id) || !keeps_address(replace, map) ||
+      map.standing_of(id) != Standing::kServing || !status.servers[id.value].process_up ||
+      !works(id, status)) {
+    return {};
+  }
+  return fail(
+      "server {0} has been replaced already, and its new machine serves at {1}. To replace that "
+      "one too, first run `tenure server drain {0}`",
+      id, map.servers[id.value].address);
 }
 
 // Each try counts its time from its own arrival, so the tries of one call differ a little.
@@ -62,7 +80,7 @@ bool needs_status(const Change& change, const Layout& layout) {
 
 bool counts_on_copies(const Change& change) {
   const auto* replace = std::get_if<Replace>(&change);
-  return !replace || !(replace->force || replace->keeps_data);
+  return !replace || !(replace->is_disk_lost || replace->keeps_data);
 }
 
 // Empty for a change that takes no server away.
@@ -122,29 +140,34 @@ void Reconciler::look_at(const Pending& pending) {
   if (const Relabel* relabel = checked_zones_in(change, context_.layout))
     request.labels = labels_after(context_.layout.map(), *relabel);
   std::vector<ServerId> unheard = pending->roll_call.unheard_copies(context_.layout.servers());
+  const std::vector<ownership::RunName> runs = pending->roll_call.runs(context_.layout.servers());
   if (pending->has_called_roll) {
-    request.going = taken;
-    if (std::holds_alternative<Drain>(change)) request.min_copies = context_.tuning.min_copies;
-    if (std::holds_alternative<Replace>(change))
-      request.copies_in_sync = std::max(context_.tuning.min_copies, 2U);
-    std::ranges::set_union(pending->out_of_service, unheard, std::back_inserter(request.uncounted));
+    for (const ServerId id : taken) request.going.push_back({id, withdrawal_in(change).keep});
+    std::ranges::set_union(pending->out_of_service, unheard,
+                           std::back_inserter(request.absences.uncounted));
+    request.absences.runs = runs;
   }
   const auto seen = [=, this](PodStatus status) {
     // The first status may have had to wait for links, which leaves no less time for judging.
     if (!std::exchange(pending->has_looked, true))
       pending->judge_by = context_.now() + context_.tuning.patience;
     pending->lacks_answers = lacks_answers(status, context_.layout, membership_);
+    // A server is not down just because its cell has not answered.
+    for (ServerStatus& server : status.servers) {
+      if (server.heard.witness == 0 && std::ranges::count(taken, server.id) > 0)
+        server.process_up = !membership_.is_dead(server.id);
+    }
     if (!taken.empty()) {
       RollCall& roll_call = pending->roll_call;
       roll_call.note(status);
-      if (context_.tuning.keepalive && counts_on_copies(pending->call.change))
-        await_daemons(*pending, status);
+      if (counts_on_copies(pending->call.change)) await_daemons(*pending, status);
       const bool is_late = !may_wait(*pending, pending->judge_by);
       const bool awaits_any = roll_call.awaits_any(status, membership_);
       const bool is_complete = is_late || !awaits_any;
       const std::vector<ServerId> unheard_now = roll_call.unheard_copies(status.servers.size());
       const bool has_news =
-          is_late ? !std::ranges::includes(unheard, unheard_now) : unheard != unheard_now;
+          is_late ? !std::ranges::includes(unheard, unheard_now)
+                  : unheard != unheard_now || runs != roll_call.runs(status.servers.size());
       if (!std::exchange(pending->has_called_roll, is_complete) || !is_complete || has_news)
         return to_look_at_.push_back(pending);
       pending->lacks_answers |= awaits_any || unheard != unheard_now;
@@ -161,7 +184,7 @@ void Reconciler::await_daemons(PendingChange& pending, const PodStatus& status) 
   std::vector<ServerId> uncounted = withdrawal_in(pending.call.change).servers;
   std::ranges::copy(pending.out_of_service, std::back_inserter(uncounted));
   pending.roll_call.ask_daemons(mix(context_.incarnation) + pending.id.value, status, uncounted,
-                                context_, batcher_);
+                                context_, membership_, batcher_);
   const Instant now = context_.clock.monotonic();
   const Duration waited = now - pending.arrived_at;
   if (pending.roll_call.daemons_yet_to_call(status).empty() || pending.is_cancelled ||
@@ -177,30 +200,36 @@ void Reconciler::take(ServerId from, const DaemonHearing& hearing) {
 }
 
 // A group that is just changing its leader is no reason to refuse, so it is given a while. So is
-// one that has yet to hear whether a copy lives. A member that is catching up passes by itself too,
-// so a drain is refused only if the harm lasts.
+// one that has yet to hear whether a copy lives, or is confirmed. A member that is catching up
+// passes by itself too, so a drain is refused only if the harm lasts.
 bool Reconciler::awaits_better_status(PendingChange& pending) const {
   const Change& change = pending.call.change;
   const std::vector<GroupStatus>& groups = pending.status.groups;
   const bool are_all_led = std::ranges::all_of(groups, &GroupStatus::led);
+  const auto any_group = [&](ownership::Tally ownership::LastCopies::*shards) {
+    return std::ranges::any_of(
+        groups, [&](const GroupStatus& group) { return (group.last_copies.*shards).count > 0; });
+  };
+  const Withdrawal taken = withdrawal_in(change);
+  if ((taken.gives_up_copies || stops_servers(context_.layout.map(), change, pending.status)) &&
+      any_group(&ownership::LastCopies::unsure) && !any_group(&ownership::LastCopies::stranded) &&
+      !any_group(&ownership::LastCopies::thin) && may_wait(pending, pending.give_up_at)) {
+    pending.look_after = context_.now() + context_.pace.timeout;
+    pending.judge_by = context_.now() + context_.tuning.patience;
+    return true;
+  }
   if (std::holds_alternative<Drain>(change)) {
     const Instant until = pending.judge_by + (are_all_led ? 0ns : context_.tuning.patience);
     pending.look_after = context_.now() + context_.pace.between_reviews();
     return may_wait(pending, until) && !begin_change(context_.layout, change, pending.status);
   }
   const auto* replace = std::get_if<Replace>(&change);
-  const bool awaits_news =
-      !(replace && replace->force) && std::ranges::any_of(groups, [](const GroupStatus& group) {
-        const ownership::LastCopies& last = group.last_copies;
-        return last.unsure.count > 0 && last.stranded.count == 0;
-      });
   const bool awaits_epoch = replace && std::ranges::any_of(groups, [](const GroupStatus& group) {
                               return group.last_copies.promised_copy.has_value();
                             });
   // A new leader takes a moment to learn which members are whole.
   const auto awaits_proof = [&] { return !check_groups(context_.layout, change, pending.status); };
-  return may_wait(pending, pending.judge_by) &&
-         (!are_all_led || awaits_news || awaits_epoch || awaits_proof());
+  return may_wait(pending, pending.judge_by) && (!are_all_led || awaits_epoch || awaits_proof());
 }
 
 void Reconciler::begin(const Pending& pending) {
@@ -260,9 +289,13 @@ Result<PodMap> Reconciler::judge(PendingChange& pending, const Layout& newest,
   // repeats.
   auto* replace = std::get_if<Replace>(&change);
   pending.owes_machine = false;
-  if (replace && is_done_by_another_try(pending.call, newest.map())) {
+  if (replace && is_done_by_another_try(*replace, newest.map())) {
     pending.is_out_of_sets = true;
     return newest.map();
+  }
+  if (replace) {
+    if (auto meant = check_no_repeat(*replace, newest.map(), status); !meant)
+      return tl::unexpected(meant.error());
   }
   pending.is_out_of_sets &= replace && newest.map().awaits_swap(replace->server);
   pending.owes_machine = replace && !replace->only_prepares && !pending.is_out_of_sets;

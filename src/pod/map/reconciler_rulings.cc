@@ -2,6 +2,7 @@
 
 #include "pod/map/drains.h"
 #include "pod/map/reconciler.h"
+#include "pod/map/sparing.h"
 
 namespace tenure::pod {
 namespace {
@@ -88,20 +89,22 @@ void Reconciler::await_growth(const Pending& pending, Changed decided) {
     ruled({Ruling::Verdict::kRefused, "some group could not be asked"});
 }
 
+Absences Reconciler::absences_of(const PendingChange& pending) const {
+  const size_t servers = context_.layout.servers();
+  return {pending.roll_call.unheard_copies(servers), pending.roll_call.runs(servers)};
+}
+
 // A blank machine must not pass for a copy in sync, so a replacement is not decided before this.
 void Reconciler::evict(const Pending& pending, Changed decided) {
   pending->has_begun = true;
   const Replace& replace = std::get<Replace>(pending->call.change);
-  const DepartureRequest request{decided.map_version,
-                                 {},
-                                 replace.server,
-                                 replace.force,
-                                 pending->roll_call.unheard_copies(context_.layout.servers())};
-  const auto ruled = [this, pending, force = replace.force,
+  const DepartureRequest request{
+      decided.map_version, {}, replace.server, withdrawal_in(replace).keep, absences_of(*pending)};
+  const auto ruled = [this, pending, is_lost = replace.is_disk_lost,
                       decided = std::move(decided)](const Ruling& ruling) {
     using enum Ruling::Verdict;
     pending->is_out_of_sets =
-        ruling.verdict == kDecided || (force && ruling.verdict == kUnanswered);
+        ruling.verdict == kDecided || (is_lost && ruling.verdict == kUnanswered);
     if (pending->is_out_of_sets) {
       return pending->owes_machine ? begin(pending) : finish(pending, decided);
     }
@@ -146,10 +149,7 @@ void Reconciler::confirm_drain(const Pending& pending, uint64_t map_version,
                   }});
   };
   const DepartureRequest request{
-      .map_version = map_version,
-      .unheard = pending->roll_call.unheard_copies(context_.layout.servers()),
-      .drained = servers,
-      .min_copies = context_.tuning.min_copies};
+      .map_version = map_version, .absences = absences_of(*pending), .drained = servers};
   if (auto accepted = splitter_.ask_every_group(call_ids_.next(), request, ruled); !accepted)
     finish(pending, {Changed::Verdict::kUnavailable, accepted.error().message});
 }

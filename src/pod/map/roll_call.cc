@@ -23,16 +23,26 @@ void RollCall::note(const PodStatus& status) {
 // Signals spare a large pod a connection to every process, but they may be blocked.
 void RollCall::ask_daemons(uint64_t id, const PodStatus& status,
                            std::span<const ServerId> uncounted, const Context& context,
-                           Batcher& batcher) {
+                           const Membership& membership, Batcher& batcher) {
   id_ = id;
   for (const ServerStatus& server : status.servers) {
+    const bool has_keepalive = context.tuning.keepalive;
+    const ownership::RunName run = server.id.value < context.layout.servers()
+                                       ? membership.report_of(server.id).sign.daemon.run
+                                       : ownership::kNoRun;
     // It may have been asked before it was drained, and could now never be heard.
-    if (std::ranges::count(uncounted, server.id) > 0) {
+    if (std::ranges::count(uncounted, server.id) > 0 ||
+        (!has_keepalive && (!ownership::is_on_serve(run) || !context.layout.shape().keeps_sets))) {
       daemons_.erase(server.id);
       continue;
     }
     Daemon& daemon = daemons_.try_emplace(server.id, Daemon{context.now()}).first->second;
-    if (daemon.is_heard || !server.daemon || !server.daemon->is_calling()) continue;
+    daemon.seems_to_run =
+        has_keepalive ? server.daemon && server.daemon->is_calling() : server.process_up;
+    daemon.is_on_time = has_keepalive
+                            ? server.daemon && server.daemon->state == DaemonSign::State::kOnTime
+                            : server.process_up;
+    if ((daemon.is_heard && daemon.run == run) || !daemon.seems_to_run) continue;
     daemon.needs_connection |=
         server.id == context.self ||
         (!daemon.has_answer && context.now() > daemon.first_asked + context.pace.timeout);
@@ -41,10 +51,10 @@ void RollCall::ask_daemons(uint64_t id, const PodStatus& status,
   }
 }
 
-void answer(const DaemonQuery& query, const Path& from, Instant last_call, const Context& context,
-            Batcher& batcher) {
+void answer(const DaemonQuery& query, const Path& from, const DaemonMonitor& daemons,
+            const Context& context, Batcher& batcher) {
   const DaemonHearing hearing{query.id, context.incarnation, context.now().time_since_epoch(),
-                              last_call.time_since_epoch()};
+                              daemons.last_call().time_since_epoch(), daemons.present_run()};
   send_or_signal(from, hearing, query.is_signal, batcher);
 }
 
@@ -52,6 +62,7 @@ void RollCall::note(ServerId server, const DaemonHearing& hearing) {
   const auto daemon = daemons_.find(server);
   if (hearing.id != id_ || daemon == daemons_.end()) return;
   daemon->second.has_answer = true;
+  daemon->second.run = hearing.run;
   daemon->second.is_heard |= witnesses_.is_fresh(hearing.witness, hearing.now, hearing.daemon);
 }
 
@@ -66,15 +77,15 @@ bool RollCall::awaits_any(const PodStatus& status, const Membership& membership)
         server.heard.witness == 0 ? !membership.is_dead(server.id) : server.process_up;
     return (may_run && !processes_.contains(server.id)) ||
            (server.memory_works() && !memories_.contains(server.id)) ||
-           (server.daemon && server.daemon->is_calling() && lacks_daemon_of(server.id));
+           (lacks_daemon_of(server.id) && daemons_.at(server.id).seems_to_run);
   });
 }
 
 std::vector<ServerId> RollCall::daemons_yet_to_call(const PodStatus& status) const {
   std::vector<ServerId> awaited;
   for (const ServerStatus& server : status.servers) {
-    if (lacks_daemon_of(server.id) && daemons_.at(server.id).has_answer && server.daemon &&
-        server.daemon->state == DaemonSign::State::kOnTime) {
+    if (lacks_daemon_of(server.id) && daemons_.at(server.id).has_answer &&
+        daemons_.at(server.id).is_on_time) {
       awaited.push_back(server.id);
     }
   }
@@ -87,6 +98,16 @@ std::vector<ServerId> RollCall::unheard_copies(size_t servers) const {
     if (!processes_.contains(id) || lacks_daemon_of(id)) unheard.push_back(id);
   }
   return unheard;
+}
+
+std::vector<ownership::RunName> RollCall::runs(size_t servers) const {
+  std::vector<ownership::RunName> runs;
+  for (const auto& [id, daemon] : daemons_) {
+    if (!ownership::is_on_serve(daemon.run) || id.value >= servers) continue;
+    runs.resize(servers);
+    runs[id.value] = daemon.run;
+  }
+  return runs;
 }
 
 bool lacks_answers(const PodStatus& status, const Layout& layout, const Membership& membership) {

@@ -4,7 +4,7 @@
 #include <set>
 
 #include "consensus/membership.h"
-#include "pod/core/membership.h"
+#include "pod/core/daemon_monitor.h"
 #include "pod/delivery/batcher.h"
 #include "pod/witnesses.h"
 
@@ -17,10 +17,10 @@ class RollCall {
  public:
   // Every status must have been asked for after the request came.
   void note(const PodStatus& status);
-  // In a pod with `keepalive`, a copy lives by its daemon. This asks the processes whose daemons
-  // have yet to be heard, but for those that the request cannot count on anyway.
+  // A copy lives by its daemon. This asks the processes whose daemons have yet to be heard, but for
+  // those that the request cannot count on anyway.
   void ask_daemons(uint64_t id, const PodStatus& status, std::span<const ServerId> uncounted,
-                   const Context& context, Batcher& batcher);
+                   const Context& context, const Membership& membership, Batcher& batcher);
   void note(ServerId server, const DaemonHearing& hearing);
 
   // Whether any server seems to be up, and has yet to be heard.
@@ -29,6 +29,8 @@ class RollCall {
   std::vector<ServerId> daemons_yet_to_call(const PodStatus& status) const;
   // Of the first so many servers, those whose copies do not count.
   std::vector<ServerId> unheard_copies(size_t servers) const;
+  // By server, the runs in which daemons have answered. Empty if none has.
+  std::vector<ownership::RunName> runs(size_t servers) const;
   // Takes the memories that have not been heard out of a log's `voting` and `filled`. The subjects
   // of the request stay, since it is easier to take away one that is down.
   void strike_unheard(auto& log, std::span<const ServerId> subjects) const {
@@ -45,6 +47,9 @@ class RollCall {
     bool has_answer = false;
     bool is_heard = false;
     bool needs_connection = false;
+    bool seems_to_run = false;
+    bool is_on_time = false;
+    ownership::RunName run = ownership::kNoRun;
   };
 
   bool lacks_daemon_of(ServerId server) const;
@@ -65,7 +70,7 @@ bool lacks_answers(const PodStatus& status, const Layout& layout, const Membersh
 bool lacks_answers(const consensus::Health& map_log, const PodStatus& status);
 
 // For the process that is asked.
-void answer(const DaemonQuery& query, const Path& from, Instant last_call, const Context& context,
-            Batcher& batcher);
+void answer(const DaemonQuery& query, const Path& from, const DaemonMonitor& daemons,
+            const Context& context, Batcher& batcher);
 
 }  // namespace tenure::pod

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/planted.h"
 #include "pod/map/changes.h"
 #include "pod/map/goals.h"
 #include "pod/map/sparing_logs.h"
@@ -11,55 +10,6 @@
 
 namespace tenure::pod {
 namespace {
-
-// Only its leader knows a group's sets, so a group that has none is a no.
-Result<> check_last_copies(const Withdrawal& taken, const PodStatus& status) {
-  const bool is_replaced = taken.kind == Withdrawal::Kind::kReplacement;
-  if (is_replaced && taken.force) return {};
-  const std::string_view otherwise =
-      is_replaced ? "If its data moves to the new machine, add --keeps-data. With --force, what "
-                    "only this server has is given up"
-                  : "Only `tenure shards --force --reset` gives up a last copy";
-  for (const GroupStatus& group : status.groups) {
-    if (const auto shard = group.last_copies.at_risk()) {
-      return fail(
-          "shard {} would have no copy in sync left, since no candidate of its own that stays is "
-          "up, "
-          "undrained and beyond doubt; bring one back, or let its primary set another first. After "
-          "a "
-          "recovery or a restore, see `tenure resume`. {}",
-          *shard, otherwise);
-    }
-    if (!group.led) {
-      return fail(
-          "group {} cannot say whether a shard would lose its last copy in sync: {}. `tenure "
-          "doctor` says how to resume it. {}",
-          group.id, group.trouble, otherwise);
-    }
-  }
-  return {};
-}
-
-// A set may have dropped the server, whose disk still has every acknowledged write. A dead server
-// must stay replaceable, and a replacement that has begun has itself taken the server out of the
-// sets.
-Result<> check_thin_sets(const PodMap& map, const Withdrawal& taken, const PodStatus& status) {
-  if (taken.kind != Withdrawal::Kind::kReplacement || taken.force ||
-      planted(Bug::kReplaceBesideLoneCopy))
-    return {};
-  const ServerId server = taken.servers.front();
-  const bool is_up = is_memory_up(server, status) || (server.value < status.servers.size() &&
-                                                      status.servers[server.value].process_up);
-  ownership::Tally thin;
-  for (const GroupStatus& group : status.groups) thin.add(group.last_copies.thin);
-  if (thin.count == 0 || !is_up || map.awaits_swap(server)) return {};
-  return fail(
-      "too few copies of {} are in sync. If a member's disk is lost, server {} may have the only "
-      "good copy. Undrain what is drained, and wait until the primaries have filled the homes: "
-      "`tenure shard list --short` shows what is left. If this server's copies are lost anyway, "
-      "add --force",
-      name_shards(thin), server);
-}
 
 // Such a group could not take the server out of its sets, while all the others would.
 Result<> check_evictions(const Layout& layout, const Withdrawal& taken, const PodStatus& status) {
@@ -142,10 +92,23 @@ Result<> check_moves(const Layout& layout, const PodMap& after, const PodStatus&
 
 Withdrawal withdrawal_in(const Change& change) {
   using enum Withdrawal::Kind;
-  if (const auto* remove = std::get_if<Remove>(&change))
-    return {remove->servers, kRemoval, true, remove->force, true};
-  if (const auto* replace = std::get_if<Replace>(&change))
-    return {{replace->server}, kReplacement, true, replace->force, !replace->keeps_data};
+  using ownership::Keep;
+  if (const auto* remove = std::get_if<Remove>(&change)) {
+    const bool is_lost = remove->are_disks_lost;
+    return {remove->servers,          kRemoval, true,
+            remove->force || is_lost, true,     is_lost ? Keep::kNone : Keep::kOne};
+  }
+  if (const auto* replace = std::get_if<Replace>(&change)) {
+    const bool is_lost = replace->is_disk_lost;
+    return {{replace->server},
+            kReplacement,
+            true,
+            replace->force || is_lost,
+            !replace->keeps_data,
+            is_lost          ? Keep::kNone
+            : replace->force ? Keep::kOne
+                             : Keep::kSpare};
+  }
   if (const auto* relabel = std::get_if<Relabel>(&change)) return {.force = relabel->force};
   const auto* drain = std::get_if<Drain>(&change);
   if (!drain || drain->check == Drain::Check::kNone) return {};
@@ -171,8 +134,7 @@ Result<> check_spared(const Layout& layout, const PodMap& after, const Change& c
   Result<> spared = check_swaps(layout, taken, status);
   if (spared) spared = check_groups(layout, change, status);
   if (spared && is_for_good) spared = check_not_counted_on(map, taken, status);
-  if (spared && taken.gives_up_copies) spared = check_last_copies(taken, status);
-  if (spared && taken.gives_up_copies) spared = check_thin_sets(map, taken, status);
+  if (spared && taken.gives_up_copies) spared = check_copies_spared(layout, taken, status);
   if (spared && taken.gives_up_copies) spared = check_evictions(layout, taken, status);
   if (spared && !taken.force && stops_servers(map, change, status))
     spared = check_stop(layout, taken, status);

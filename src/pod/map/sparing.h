@@ -17,14 +17,20 @@ struct Withdrawal {
   std::vector<ServerId> servers;
   Kind kind{};
   bool gives_up_memories = false;
-  bool force = false;
+  bool force = false;  // It overrules the checks of the logs for a memory that is down.
   bool gives_up_copies = false;
+  // What must hold before the change begins. A removal then waits until the pod map's terms hold.
+  ownership::Keep keep = ownership::Keep::kWritable;
 };
 
 Withdrawal withdrawal_in(const Change& change);
 
 // The servers that an operator may stop at any moment, so that no check may count on them.
 std::vector<ServerId> out_of_service(const PodMap& map);
+
+// Whether every group has said that its shards keep enough copies without those servers' disks.
+Result<> check_copies_spared(const Layout& layout, const Withdrawal& taken,
+                             const PodStatus& status);
 
 // Whether every group keeps its history, its votes and its zones, every shard a copy in sync, and
 // every drain what it has counted on. `after` has the change's cells, zones and goals. The status

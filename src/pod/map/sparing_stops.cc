@@ -82,7 +82,8 @@ std::string how_to_overrule(const Withdrawal& taken, const PodStatus& status) {
   const bool runs =
       std::ranges::any_of(taken.servers, [&](ServerId id) { return is_memory_up(id, status); });
   return fmt::format(
-      "Or, if the disk is gone for good, {}add --force, which gives up what only that disk has",
+      "Or, if the memory's disk is gone for good, {}add --force, which gives up the history that "
+      "only that disk has",
       runs ? "stop its memory host and " : "");
 }
 
@@ -122,7 +123,8 @@ Result<> check_stop(const Layout& layout, const Withdrawal& taken, const PodStat
   if (shards.count > 0)
     harms.push_back(name_shards(shards) +
                     " would have too few copies in sync on servers that serve (the pod's "
-                    "`min_copies` says how many are needed)");
+                    "`min_copies` says how many are needed, and only those count that a primary "
+                    "has confirmed since their storage daemons started)");
   if (!leaves_a_process) harms.emplace_back("no process would be left");
   if (harms.empty()) return {};
   return refuse_with_way_on(fmt::format("{}", fmt::join(harms, ", and ")), layout.map(), taken,

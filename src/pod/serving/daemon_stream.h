@@ -20,6 +20,10 @@ class DaemonStream {
   void take(CallId id, ServeRequest request);
   void resume(CallId id);
   void cancel(CallId id);
+  // The run whose stream is open.
+  ownership::RunName run_on_stream() const {
+    return stream_ ? std::max(place_.first_stamp, ownership::kAbsentRun + 1) : ownership::kNoRun;
+  }
   Unserved unserved() const { return run_ ? run_->unserved() : Unserved(); }
 
   void begin_step();

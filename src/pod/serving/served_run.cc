@@ -13,8 +13,12 @@ constexpr size_t kMostChangeEffortInStep = 1 << 16;
 }  // namespace
 
 ServedRun::ServedRun(const Services& services) : services_(services) {
+  const Confirmer::Services of_confirmer{
+      context_,          services.of_sets.membership, services.routes,
+      services.router,   services.of_sets.call_ids,   member_runs_,
+      next_confirmation_};
   for (GroupId group; group.value < context_.layout.groups(); ++group) {
-    groups_.emplace_back(services, group, [this, group] { stir(group); });
+    groups_.emplace_back(services, of_confirmer, group, [this, group] { stir(group); });
   }
   services.releases.listen([this](const ReleaseAsk& ask) { take(ask); });
 }
@@ -51,6 +55,7 @@ void ServedRun::take(GroupId group, ByteView share, Epoch unsettled) {
                             planted(Bug::kServeDropsUnseen);
   Group& own = stir(group);
   own.changes.note_share();
+  own.tenures.set_time(context_.now());
   own.tenures.expect(in.entries_expected());
   for (std::span<TenureNews> entries = in.next(); !entries.empty(); entries = in.next()) {
     for (TenureNews& news : entries) {
@@ -82,9 +87,14 @@ void ServedRun::take(const ReleaseAsk& ask) {
 }
 
 void ServedRun::take(ServeRequest request, Instant died_at) {
+  if (!request.is_bare()) {
+    for (Group& group : groups_) group.tenures.set_time(context_.now());
+  }
   for_each_fetched(request.changes, [&](SetCandidatesCall::Entry& change) {
-    SetChanges& changes = stir_group_of(change.shard).changes;
-    changes.add(request.id, std::move(change));
+    Group& group = stir_group_of(change.shard);
+    group.tenures.note_request(change.shard, change.epoch);
+    group.confirmer.note_request(change);
+    group.changes.add(request.id, std::move(change));
   });
   for_each_fetched(request.taken_over, [&](ServeRequest::Tenure one) {
     tenures_of(one.shard).note_takeover(one.shard, one.token, request.id);
@@ -122,8 +132,25 @@ void ServedRun::take(ServeRequest request, Instant died_at) {
   if (!released.empty()) services_.releases.release(released);
 }
 
-Instant ServedRun::advance() {
+Instant ServedRun::confirm() {
+  for (const ServerId server : member_runs_.review()) {
+    for (Group& group : groups_) group.confirmer.note_new_run(server);
+  }
   Instant due = kNever;
+  for (size_t turn = 0, first = first_to_confirm_; turn < groups_.size(); ++turn) {
+    const size_t place = (first + turn) % groups_.size();
+    const Instant before = next_confirmation_;
+    due = std::min(due, groups_[place].confirmer.advance(effort_in_step_));
+    if (next_confirmation_ == before) continue;
+    first_to_confirm_ = place + 1;
+    // It may have asked for releases.
+    telling_.emplace(place);
+  }
+  return due;
+}
+
+Instant ServedRun::advance() {
+  Instant due = confirm();
   for (auto next = changing_.begin(); next != changing_.end() && !failure_;) {
     if (effort_in_step_ >= kMostChangeEffortInStep) return context_.now();
     SetChanges& changes = groups_[next->value].changes;

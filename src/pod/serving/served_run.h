@@ -5,6 +5,7 @@
 
 #include "pod/asking/releases.h"
 #include "pod/asking/watches.h"
+#include "pod/serving/confirmer.h"
 #include "pod/serving/resignations.h"
 #include "pod/serving/set_changes.h"
 
@@ -19,6 +20,7 @@ class ServedRun {
     Watches& watches;
     Releases& releases;
     Router& router;
+    const Routes& routes;
   };
 
   explicit ServedRun(const Services& services);
@@ -49,14 +51,17 @@ class ServedRun {
 
  private:
   struct Group {
-    Group(const Services& services, GroupId id, std::function<void()> wake)
+    Group(const Services& services, const Confirmer::Services& of_confirmer, GroupId id,
+          std::function<void()> wake)
         : tenures(services.of_sets.context.layout.candidates()),
           changes(services.of_sets, tenures, std::move(wake)),
-          resignations(services.of_sets.context, services.router, id, tenures) {}
+          resignations(services.of_sets.context, services.router, id, tenures),
+          confirmer(of_confirmer, id, tenures) {}
 
     Tenures tenures;
     SetChanges changes;
     Resignations resignations;
+    Confirmer confirmer;
   };
 
   void take(GroupId group, ByteView share, Epoch unsettled);
@@ -68,10 +73,14 @@ class ServedRun {
   // The shard's group, which is given a turn.
   Group& stir_group_of(uint32_t shard) { return stir(context_.layout.group_of_shard(shard)); }
   Group& stir(GroupId group);
+  Instant confirm();
 
   const Services& services_;
   const Context& context_ = services_.of_sets.context;
   const CallId watch_ = services_.of_sets.call_ids.next();
+  MemberRuns member_runs_{context_, services_.of_sets.membership};
+  Instant next_confirmation_ = kLongAgo;
+  size_t first_to_confirm_ = 0;  // The groups take turns.
   std::deque<Group> groups_;
   std::set<GroupId> changing_;  // These may have changes to send,
   std::set<GroupId> telling_;   // and these news to tell.

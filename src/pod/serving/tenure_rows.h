@@ -24,6 +24,7 @@ struct alignas(64) Tenure {
   bool is_held = false;
   bool needs_no_takeover = false;  // It has had none, and `checked_in` rests on the pod's word.
   bool has_fenced = false;  // The daemon has taken it over, or the shard has had no other tenure.
+  bool is_in_first_run = false;  // It began so, and no earlier run can have had the shard.
   bool has_new_skip = false;
   bool is_drop_refused = false;  // That is why it was skipped.
   bool has_new_set = false;
@@ -36,6 +37,8 @@ struct alignas(64) Tenure {
   uint64_t checked_in = kNoRequest;
   uint64_t taken_over_in = kNoRequest;  // Unless a change has done that.
   uint64_t skipped_by = kNoRequest;     // The last OutOfSync that has left the set alone.
+  Instant gained_at;
+  Instant served_at;  // When the daemon sent the request that has taken it over.
 
   bool is_known_to_daemon() const { return is_held && told == since; }
 };
@@ -45,6 +48,7 @@ struct alignas(64) Tenure {
 class TenureRows {
  public:
   bool empty() const { return rows_of_shards_.empty(); }
+  size_t size() const { return rows_of_shards_.size(); }
   void reserve(size_t shards) { rows_of_shards_.reserve(shards); }
 
   // A large server's rows are not in the processor's cache. So whoever has many shards to look up

@@ -84,7 +84,9 @@ void Tenures::gain(const TenureNews& gain, Tenure& tenure, uint64_t map_version)
   tenure.has_fenced = gain.set.born == gain.epoch;
   tenure.is_held = true;
   tenure.checked_in = gain.is_own_copy_whole ? last_out_of_sync_ + 1 : kNoRequest;
-  tenure.needs_no_takeover = gain.is_own_copy_whole;
+  tenure.needs_no_takeover = tenure.is_in_first_run = gain.is_own_copy_whole;
+  tenure.gained_at = tenure.served_at = now_;
+  ++changes_;
   tenure.skipped_by = last_out_of_sync_;
   tenure.has_new_skip = false;
   replace_set(tenure, gain.set);
@@ -170,11 +172,19 @@ void Tenures::note_skipped(uint32_t shard, bool is_refused) {
   note_untold(tenure);
 }
 
+void Tenures::note_request(uint32_t shard, Epoch token) {
+  Tenure* const tenure = rows_.find(shard);
+  if (tenure && tenure->since == token && tenure->service == Service::kAwaited)
+    tenure->served_at = now_;
+}
+
 void Tenures::note_takeover(uint32_t shard, Epoch token, uint64_t request) {
   Tenure* const tenure = rows_.find(shard);
   if (!tenure || !tenure->is_known_to_daemon() || tenure->since != token) return;
   tenure->needs_no_takeover = false;
   tenure->has_fenced = true;
+  if (tenure->service == Service::kAwaited) tenure->served_at = now_;
+  changes_ += uint64_t{tenure->service != Service::kServed};
   counts_.change(tenure->service, Service::kServed, token);
   if (tenure->checked_in == kNoRequest) tenure->checked_in = tenure->taken_over_in = request;
 }
@@ -184,6 +194,7 @@ void Tenures::note_change(uint32_t shard, Epoch token, uint64_t request, uint64_
   Tenure& tenure = row_of(shard);
   tenure.needs_no_takeover = false;
   tenure.has_fenced = true;
+  changes_ += uint64_t{tenure.service == Service::kAwaited};
   if (tenure.service == Service::kAwaited) counts_.change(tenure.service, Service::kServed, token);
   tenure.checked_in =
       tenure.set.version == version ? request : std::max(request, last_out_of_sync_ + 1);
@@ -202,7 +213,9 @@ void Tenures::update_set(Tenure& tenure, const CandidatesAnswer& set) {
   if (set.is_vacant || set.born != old.born) return;
   // Whoever has added a copy, nothing that the daemon has said of it so far still holds.
   const auto is_added = [&](ServerId server) { return !std::ranges::count(old.servers, server); };
-  if (std::ranges::any_of(set.servers, is_added) && tenure.checked_in != kNoRequest) {
+  const bool adds = std::ranges::any_of(set.servers, is_added);
+  changes_ += uint64_t{adds};
+  if (adds && tenure.checked_in != kNoRequest) {
     tenure.checked_in =
         tenure.needs_no_takeover ? kNoRequest : std::max(tenure.checked_in, last_out_of_sync_ + 1);
   }

@@ -24,6 +24,8 @@ class Tenures {
   // The homes of most shards follow from `draw`.
   explicit Tenures(const ownership::Candidates& draw) : draw_(draw) {}
 
+  // For whatever it is told next.
+  void set_time(Instant now) { now_ = now; }
   // Before the entries of a page.
   void expect(size_t entries);
   // At most TenureShareReader::kEntriesAtOnce. The shard's news of the highest epoch wins, since a
@@ -39,6 +41,17 @@ class Tenures {
   void prefetch_place(uint32_t shard) const { rows_.prefetch(shard); }
   void prefetch_tenure(uint32_t shard) const { rows_.prefetch_row(rows_.find(shard)); }
   bool empty() const { return rows_.empty(); }
+  size_t size() const { return rows_.size(); }
+  // It has heard of every tenure with an earlier token.
+  Epoch unsettled() const { return unsettled_; }
+  // Rises when a tenure begins, is taken over or is resigned, and when its set gains a server.
+  uint64_t changes() const { return changes_; }
+  void for_each_held(auto visit) const {
+    rows_.find_if([&](const Tenure& tenure) {
+      if (tenure.is_held) visit(tenure);
+      return false;
+    });
+  }
   bool has_copy_on(ServerId server) const { return rows_.has_copy_on(server); }
   // Whether some tenure whose set has that server passes the test. It stops at the first.
   bool is_any_copy_on(ServerId server, absl::FunctionRef<bool(const Tenure&)> passes) const;
@@ -53,7 +66,8 @@ class Tenures {
   // Has the daemon told that the last OutOfSync has skipped the shard, unless it knows that.
   void note_skipped(uint32_t shard, bool is_refused = false);
 
-  // These four do nothing for a tenure that is over.
+  // These five do nothing for a tenure that is over.
+  void note_request(uint32_t shard, Epoch token);  // For a change, which may be its takeover.
   void note_takeover(uint32_t shard, Epoch token, uint64_t request);
   // That request has made this version of the set.
   void note_change(uint32_t shard, Epoch token, uint64_t request, uint64_t version);
@@ -117,6 +131,8 @@ class Tenures {
   ServiceCounts counts_;
   mutable std::array<uint32_t, 2> examples_{};  // The last awaited and resigned shards reported.
   Epoch unsettled_;
+  Instant now_;
+  uint64_t changes_ = 0;
   uint64_t last_out_of_sync_ = kNoRequest;
 };
 

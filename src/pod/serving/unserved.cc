@@ -5,7 +5,9 @@
 namespace tenure::pod {
 
 void Tenures::note_resignation(uint32_t shard, Epoch token) {
-  if (find(shard, token)) counts_.change(row_of(shard).service, Service::kResigned, token);
+  if (!find(shard, token)) return;
+  counts_.change(row_of(shard).service, Service::kResigned, token);
+  ++changes_;
 }
 
 // The search is repeated only once the last example is served.

@@ -60,13 +60,14 @@ Result<pod::Change> to_change(const Request::Add& request, const Backend& backen
   return add;
 }
 
-Result<pod::Change> to_change(const Request::Replace& request, const Backend& backend) {
+Result<pod::Change> to_change(const Request::Replace& request, bool is_disk_lost,
+                              const Backend& backend) {
   const ServerId id(request.server());
   const auto address = request.address().empty() ? Result<std::string>()
                                                  : check_address(request.address(), id, backend);
   return address.map([&](const std::string& spelt) {
-    return pod::Change(
-        pod::Replace{id, spelt, request.force(), request.only_prepare(), request.keeps_data()});
+    return pod::Change(pod::Replace{id, spelt, request.force(), request.only_prepare(),
+                                    request.keeps_data(), is_disk_lost});
   });
 }
 
@@ -167,9 +168,10 @@ Result<pod::Change> to_change(const Request& request, const Backend& backend) {
     case Request::kAdd:
       return to_change(request.add(), backend);
     case Request::kRemove:
-      return pod::Remove{ids_of(request.remove().servers()), request.force_removal()};
+      return pod::Remove{ids_of(request.remove().servers()), request.force_removal(),
+                         request.disks_are_lost()};
     case Request::kReplace:
-      return to_change(request.replace(), backend);
+      return to_change(request.replace(), request.disks_are_lost(), backend);
     case Request::kShards:
       return to_change(request.shards());
     case Request::kRestart:
@@ -200,7 +202,7 @@ int longest_list_in(const Request& request) {
 
 // The last format that gave the pod map a new field. Whoever reads that format can read the map.
 constexpr uint32_t kFormatOfMap = 6;
-static_assert(std::tuple_size_v<decltype(pod::PodMap().fields())> == 24,
+static_assert(std::tuple_size_v<decltype(pod::PodMap().fields())> == 25,
               "Set kFormatOfMap to kNewestFormat, and give programs that step in the changelog.");
 
 }  // namespace

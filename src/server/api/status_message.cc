@@ -86,7 +86,13 @@ void describe(v1::StatusResponse::Group& out, const pod::GroupStatus& group,
   out.set_cell(layout.cell_of(group.id).value);
   out.set_goal_cell(layout.map().groups[group.id.value].goal.value);
   out.set_map_version(group.map_version);
-  if (const auto shard = group.last_copies.at_risk()) out.set_stranded_shard(*shard);
+  const ownership::LastCopies& last_copies = group.last_copies;
+  if (last_copies.stranded.count > 0) {
+    out.set_stranded_shard(last_copies.stranded.first);
+  } else if (const auto shard =
+                 last_copies.in_doubt ? last_copies.in_doubt : last_copies.without_member) {
+    out.set_stranded_shard(*shard);
+  }
   for (const auto& [zone, shards] : group.last_zones) {
     v1::StatusResponse::LastZone& last = *out.add_last_zones();
     last.set_zone(zone.value);
@@ -97,11 +103,11 @@ void describe(v1::StatusResponse::Group& out, const pod::GroupStatus& group,
     v1::StatusResponse::CopyMoves& left = *out.mutable_copy_moves();
     left.set_homes_to_replace(moves->homes_to_replace);
     left.set_sets_with_removed(moves->sets_with_removed);
-    left.set_unfilled_shards(moves->unfilled.count);
-    left.set_unfilled_shard(moves->unfilled.first);
+    left.set_unfilled_shards(last_copies.thin.count);
+    left.set_unfilled_shard(last_copies.thin.first);
     left.set_shards_without_members(moves->without_members.count);
     left.set_shard_without_members(moves->without_members.first);
-    if (moves->unfilled_home) left.set_unfilled_home(moves->unfilled_home->value);
+    if (last_copies.unfilled_home) left.set_unfilled_home(last_copies.unfilled_home->value);
   }
   fill(out.mutable_holds_removal_of(), pod::removals_held_by(group, layout, status));
   out.set_leader(group.leader ? static_cast<int32_t>(group.leader->value) : -1);

@@ -33,6 +33,7 @@ struct Closing {
   WallTime taken_at;  // By the pod's clock.
   // Some memory had moved history to an archive.
   bool has_archives = false;
+  // After a restore, an operator must accept fewer copies for a removal anew.
   // What the map has gained goes last, so that older backups are still read. Its stamps, its
   // tickets, its moves, its last switch, its words about lost disks and an announced restart are
   // left out, since they concern only the original's programs.
@@ -41,7 +42,7 @@ struct Closing {
                 map.machines, map.leaving_alive, map.drains, map.drain_owners, map.blank_machines,
                 map.new_drains, map.leaving_with_copies)
 };
-static_assert(std::tuple_size_v<decltype(pod::PodMap().fields())> == 24,
+static_assert(std::tuple_size_v<decltype(pod::PodMap().fields())> == 25,
               "A restore forgets a new field of the pod map, unless Closing lists it.");
 
 // How far a backup has a group's log.

@@ -56,9 +56,9 @@ void look_at_removals(std::vector<Finding>& findings, const v1::StatusResponse& 
       [](const Server& server) { return server.standing() == v1::STANDING_LEAVING; },
       fmt::format("the removal waits, since it would take the last live copy in sync of shard {}",
                   group->stranded_shard()),
-      fmt::format("Let its primary add another copy, or call the removal off with `tenure server "
-                  "undrain`. `tenure shards {}=SERVER --force --reset` gives that copy up.",
-                  group->stranded_shard()));
+      "Let its primary take it over and add another copy, or call the removal off with `tenure "
+      "server undrain`. If the disk is lost, `tenure server remove --disk-is-lost` lists what is "
+      "at stake.");
 }
 
 }  // namespace
@@ -87,8 +87,8 @@ std::optional<Finding> find_removal_held_by_copies(const v1::StatusResponse& sta
   const std::string leaving = ranges(servers_where(
       status, [](const Server& server) { return server.standing() == v1::STANDING_LEAVING; }));
   std::string way_on = fmt::format(
-      "Shard {0} has no new home yet. If too few servers stay, give it fewer with `tenure shards "
-      "{0}=SERVERS`.",
+      "Shard {0} has no new home yet. Undrain its other servers. If too few servers stay, give it "
+      "fewer with `tenure shards {0}=SERVERS`.",
       shard);
   const auto doubting = std::ranges::find_if(status.groups(), &Group::has_withheld_shard);
   if (doubting != status.groups().end()) {
@@ -101,17 +101,21 @@ std::optional<Finding> find_removal_held_by_copies(const v1::StatusResponse& sta
   } else if (moves.has_unfilled_home() && is_down(home)) {
     way_on = fmt::format("Shard {} needs server {}, which is down: start it, or remove it too.",
                          shard, home);
+  } else if (moves.has_unfilled_home() && std::cmp_less(home, status.servers_size()) &&
+             status.servers(home).standing() == v1::STANDING_DRAINED) {
+    way_on = fmt::format("Shard {} needs server {}, which is drained: undrain it.", shard, home);
   } else if (moves.has_unfilled_home()) {
     way_on = fmt::format(
         "The storage daemon of shard {}'s primary has yet to fill server {} and add it to the set. "
         "If no daemon does that, start one that follows the homes.",
         shard, home);
   }
-  return Finding{
-      Severity::kWarning, fmt::format("the removal waits for new copies of {} shards", count),
-      fmt::format("{0} `tenure server remove {1} --force` goes on with fewer copies, and "
-                  "`tenure server undrain {1}` calls the removal off.",
-                  way_on, leaving)};
+  return Finding{Severity::kWarning,
+                 fmt::format("the removal waits for new copies of {} shards", count),
+                 fmt::format("{0} `tenure server remove {1} --force` goes on with fewer copies, "
+                             "but never with none, and "
+                             "`tenure server undrain {1}` calls the removal off.",
+                             way_on, leaving)};
 }
 
 std::optional<Finding> find_removal_held_by_history(const v1::StatusResponse& status) {

@@ -40,7 +40,8 @@ void look_at_maintenance(std::vector<Finding>& findings, const v1::StatusRespons
       {Finding::Severity::kWarning,
        fmt::format("sets: {}{}", short_sets,
                    missing.empty() ? "" : ". They lack " + name_all("server", missing)),
-       "Bring back the servers that are away. Each shard's primary must then update their copies, "
+       "Bring back the servers and daemons that are away. Each shard's primary must then "
+       "update their copies, "
        "or make others, and add them."});
 }
 

@@ -406,6 +406,7 @@ def forced_replacement_of_a_last_member(s):
     sleep(3)
     s.command("server replace", last, "--wait=15")
     s.command("server replace", last, "--wait=15", "--force")
+    s.command("server replace", last, "--wait=15", "--disk-is-lost", "--confirm")
     s.look()
     for shard, one in s.sets.items():
         if one["servers"] == [last]:  # The pod has left the choice to the operator.

@@ -458,7 +458,7 @@ class Stage:
         ]
 
     def command(self, command, *words, nobody_fills=False):
-        """An operator's change, repeated as is safe. It must finish, with --force if it might take a last good copy (D83).
+        """An operator's change, repeated as is safe. It must finish, with the flags that a refusal names if it might take a last good copy (D83).
 
         With `nobody_fills`, no daemon will fill the new homes that a removal gives out. The operator then adds --force once the
         command has said that it waits for those, and so each try is short enough to leave time for the next.
@@ -471,6 +471,8 @@ class Stage:
             output = child.communicate()[0]
             outputs.append(output)
             force.update(["--force"] * (command == "server replace" and asks_for_force(output)))
+            if command == "server replace" and "--disk-is-lost --confirm" in output:
+                force.update(["--disk-is-lost", "--confirm"])
             if command == "server replace" and asks_for_drain(output):
                 self.drain_for_replacement(*words)
             force.update(["--force"] * (nobody_fills and "has yet to fill server" in output))
