@@ -26,7 +26,7 @@ test-all:
 # The bugs that are still open. Each test is expected to fail: tests/defects/README.md.
 test-defects: test-packages build
 	@cmake --build --preset release
-	@tools/test-defects
+	@tools/test-defects --all
 
 # Checks what the protocol takes from a card, on Soft-RoCE in a virtual machine: docs/fabric.md.
 test-rdma:

@@ -36,7 +36,7 @@ Commit c04dfa54 ran in turn with 0.2.0 (2d14155), with the seeds 9951 to 9953, o
 | `thousand`: RAM in GB, with shared pages counted once | 7.7, 7.5, 7.5 | **9.0, 9.1, 9.0** |
 | Seconds that the VM's CPUs waited for their host | 37, 14, 10 | 7, 66, 18 |
 
-**`thousand` still misses epochs, and in one run of three it moved shards from healthy servers.** In that turn the VM was short of CPU. It is [a known issue](../docs/known-issues.md).
+**`thousand` still misses epochs, and in one run of three it moved shards from healthy servers.** In that turn the VM was short of CPU. It is [a known issue](../README.md#known-issues).
 
 Earlier, commit acd8d79a ran in turn with 0.2.0 (2d14155), with the seeds 9711 to 9713, on a 32-vCPU EPYC VM. No run had a violation, missed an epoch or moved a healthy server's shard. All had 48 servers: `thousand` was not run.
 
@@ -105,7 +105,7 @@ The bench itself fell behind in four of those six runs: the first of 0.2.0, and 
 
 A later fix [brakes a mass restart](bugs/overload-feeds-itself.md#figures). Seven of nine runs of `thousand` then had no needless failover, and missed 3 to 11 epochs, all within a second of a fault or the start of a restart.
 One missed 17, some of them later. One, whose CPUs waited 239 s for their host, missed 53 and had 149,403 needless failovers. Since [rescuers keep their groups until the restart is over](bugs/overload-feeds-itself.md#the-groups-came-home-too-soon),
-six runs of six had no needless failover, and missed 3 to 5 epochs, none of them later than that second. What is left is [a known issue](../docs/known-issues.md).
+six runs of six had no needless failover, and missed 3 to 5 epochs, none of them later than that second. What is left is [a known issue](../README.md#known-issues).
 
 An earlier commit, 4b628f9, missed 24, 4 and 7 epochs in the first three scenarios, in one turn of three, while the VM's CPUs waited over 1,000 s for their host. In the turns of ffbb91a5 they waited 11 to 79 s, and that did not come again.
 

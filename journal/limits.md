@@ -1,7 +1,7 @@
 # The limits of 0.2.0
 
 The documents of 0.2.0 had 33 limits that took back part of [a promise](../tests/promise-check/promises.md), which `git show 6c51a194:docs/promises-of-0.2.0.md` lists. Each part of each is now mended,
-or [an open bug](../docs/known-issues.md) with a test, or has no fix. The last is shown by two runs that no process can tell apart, and that call for opposite acts.
+or [an open bug](../README.md#known-issues) with a test, or has no fix. The last is shown by two runs that no process can tell apart, and that call for opposite acts.
 
 ## Mended
 

@@ -194,7 +194,7 @@ Two kinds of shard in doubt still get no primary by themselves, and the simulato
 | No daemon has a copy, so none knows of it | 1029 | It would wait for an operator's word about its blank disks in any case. A daemon could find it only by listing the pod's shards | Read it |
 | Its set has gone back to servers that are leaving | 1985, 11524, 12745 | No proposal wins for a server that is leaving, and the removal waits for the doubt to end | Call the removal off until it serves |
 
-Seed 13693 is [the known case](../docs/known-issues.md) in which those servers have already been removed. The repair for both is to let a proposal name any home of a shard in doubt, which changes what a seal decides.
+Seed 13693 is [the known case](../README.md#known-issues) in which those servers have already been removed. The repair for both is to let a proposal name any home of a shard in doubt, which changes what a seal decides.
 
 ### A read that went back
 

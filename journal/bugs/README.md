@@ -75,7 +75,7 @@
 
 ## Mended in 0.3.0
 
-Worst first. Each says how it showed, its cause, its fix and its test. Those that are still open are among [the known issues](../../docs/known-issues.md).
+Worst first. Each says how it showed, its cause, its fix and its test. Those that are still open are among [the known issues](../../README.md#known-issues).
 
 | Cause | Bugs |
 |---|---|

@@ -1,6 +1,6 @@
 # Handshakes from its own address keep a client out
 
-*Mended in part. The rest is a [known issue](../../docs/known-issues.md).*
+*Mended in part. The rest is a [known issue](../../README.md#known-issues).*
 
 **Showed.** With 5,000 TLS handshakes at a time from a client's address, 5 of 8 new clients got no answer in 3 s. It was found by a check of the earlier limits on strangers.
 

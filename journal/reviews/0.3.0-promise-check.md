@@ -221,7 +221,7 @@ under a rule of their own, `named_after_a_loss`, and then proposes primaries for
 | Not checked: needs an idle machine (7) | B9, B12, B16, D33, D34, D40, D55 |
 | Not checked: no rule for it (24) | B15, B17; D22, D38, D39, D56, D57, D72, D73, D83, D85, D91, D94-D98, D102-D108 |
 
-"Held" means only that these runs did not break it. [The known issues](../../docs/known-issues.md) break several of those promises with faults placed by hand.
+"Held" means only that these runs did not break it. [The known issues](../../README.md#known-issues) break several of those promises with faults placed by hand.
 Of D92 and D93 only tokens and a reload that changes nothing were tried. D47 had cases only at 62e72f5.
 
 - **D28.** A process that restarts while its group waits for a recovery keeps a client's tag. Its token is new all the same.
@@ -264,7 +264,7 @@ Each was traced first, and no seed was run again.
 ## Repeated at 8bf7ddd
 
 Another review ran seeds 41104 (5 servers), 41105 (16), 41106 (48) and 41107 (5, starved, safety alone), with 1.76 million answers, and `volumes.py` with seed 6528. No decision was lost, and no answer was wrong.
-D30 broke once, in seed 41106: during a flood a server was silent for 619 ms, and lost three shards. The machine was crowded, so that run cannot tell the flood from the load. Both are [known issues](../../docs/known-issues.md).
+D30 broke once, in seed 41106: during a flood a server was silent for 619 ms, and lost three shards. The machine was crowded, so that run cannot tell the flood from the load. Both are [known issues](../../README.md#known-issues).
 
 ## Repeated at 0de86b1
 

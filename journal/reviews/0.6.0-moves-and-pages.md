@@ -38,7 +38,7 @@ The store's record was checked by [`linearizability.py`](../../tests/kv/lineariz
 2. **An idle shard stayed in doubt** after a recovery, if its last primary was drained or leaving. Only that server proposed a primary, and always itself. Other members would have looked after ten minutes, or a client's call.
    A removal waited meanwhile, and advised a reset. It is mended by the same commit, and the staged run now passes.
 3. **A recovery can bring back a set whose servers have all been removed.** The shard then gets no primary, so nobody compares its copies. The only way on is a reset, and nothing says to which server.
-   The pod had also picked fresh homes for such shards, and a reset to the first of those emptied 3 of 4. 7d1f3df9 stops that picking, and was not run here. The wait is [a known issue](../../docs/known-issues.md).
+   The pod had also picked fresh homes for such shards, and a reset to the first of those emptied 3 of 4. 7d1f3df9 stops that picking, and was not run here. The wait is [a known issue](../../README.md#known-issues).
 4. **With new ids, a forced replacement erased copies that had every acknowledged write.** A set had shrunk to one server, which then died for good. The pod reset the set to the blank successor, and the library filled the other two homes from that: 37 of 37 keys were lost.
    [The check of homes](0.6.0-homes.md) had found the same. On main the shard waits, and the log names the newest copy. The work on new ids was not merged.
 5. **With new ids, the example's running daemons never fill a successor,** since they lack its address. Its README asks for a restart only after an addition.

@@ -70,21 +70,24 @@ def test_every_signal_that_the_runbook_names_is_given(pattern):
     assert dangling([ROOT / "docs/runbook.md"], pattern, lambda _, name: name in given) == []
 
 
-def proofs_named_under(heading, document):
-    """The names of proofs in the section that has this heading, with its subsections."""
-    _, found, rest = (ROOT / document).read_text().partition(f"\n{heading}\n")
+def section_of_readme(heading):
+    """With its subsections."""
+    _, found, rest = (ROOT / "README.md").read_text().partition(f"\n{heading}\n")
     assert found
-    section = re.split(rf"^#{{1,{heading.count('#')}}} ", rest, flags=re.M)[0]
-    return sorted(re.findall(r"`([a-z0-9]+(?:-[a-z0-9]+){2,})`", section))
+    return re.split(rf"^#{{1,{heading.count('#')}}} ", rest, flags=re.M)[0]
+
+
+def proofs_named_in(text):
+    return sorted(re.findall(r"`([a-z0-9]+(?:-[a-z0-9]+){2,})`", text))
 
 
 def test_the_known_issues_are_those_that_have_a_proof():
     proofs = [file.name for file in (ROOT / "tests/defects").iterdir() if not file.suffix]
-    assert proofs_named_under("## Open bugs", "docs/known-issues.md") == sorted(proofs)
+    _, _, tables = section_of_readme("## Known issues").partition("\n### ")
+    assert proofs_named_in(tables) == sorted(proofs)
 
 
-def test_the_readme_names_each_bug_that_can_lose_data():
-    heading = "### Bugs that can lead to lost data"
-    listed = heading in (ROOT / "docs/known-issues.md").read_text()
-    losses = proofs_named_under(heading, "docs/known-issues.md") if listed else []
-    assert proofs_named_under("## Known issues", "README.md") == losses
+def test_the_known_issues_open_with_each_bug_that_can_lose_data():
+    opening, _, _ = section_of_readme("## Known issues").partition("\n### ")
+    losses = section_of_readme("### Bugs that can lose data or give a wrong answer")
+    assert proofs_named_in(opening) == proofs_named_in(losses)
