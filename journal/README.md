@@ -33,7 +33,7 @@ Older entries use [older words](names.md#old-words-and-new). No entry is removed
 | Liveness | [Rounds](rounds.md) · [One rule for leading](one-rule-for-leading.md) · [One rule for delivery](delivery.md) · [Pulses](pulses.md) · [One scheduler for background packets](packet-scheduler.md) · [What it still misses](liveness-misses.md) |
 | Tuning | **[The figures of 0.6.0](figures-of-0.6.0.md)** · [Where the time of a write stall goes](where-the-time-goes.md) · [From a verdict to a write](the-faults-own-path.md) · [Its figures](tuning-figures.md) · [The figures of 0.4.0](final-figures.md) · [Deciding before listing](deciding-before-listing.md) · [Telling before sealing, and each miss](telling-before-sealing.md) · [From a verdict to a client](failover-hops.md) · [The client's transport](client-transport.md) · [What safety cost](cost-of-safety.md) |
 | For operators | [Creating shards](creating-shards.md) · [Listing shards](listing-shards.md) · [Moving one shard](moving-a-shard.md) · [Zones](zones.md) · [Maintenance](maintenance.md) · [Accidents](accidents.md) |
-| For storage daemons | **[Views that excuse the dead](excusing.md)** · **[Homes, sets and tenures](copies.md)** · **[Homes in the log](homes.md)** · **[Moving copies](moving-copies.md)** · [Work that gives way](giving-way.md) · [Late daemons](late-daemons.md) · [Views side by side](views-side-by-side.md) · [Returning daemons](returning-daemons.md) · **[The replica library](replica.md)** · [Its failover, timed](replica-failover.md) · [Serve](serve.md) · [Copies out of sync](out-of-sync.md) · [Hand-overs](hand-overs.md) · **[Resigning](resigning.md)** · **[Primaries that do not serve](unserved.md)** |
+| For storage daemons | **[A disk goes only on proof](proof-of-copies.md)** · **[What belongs where](identity.md)** · **[Destroying nothing on a guess](no-guesses.md)** · [The premises of a change of homes](premises-of-homes.md) · [Where a volume's history forked](forks.md) · **[Views that excuse the dead](excusing.md)** · **[Homes, sets and tenures](copies.md)** · **[Homes in the log](homes.md)** · **[Moving copies](moving-copies.md)** · [Work that gives way](giving-way.md) · [Late daemons](late-daemons.md) · [Views side by side](views-side-by-side.md) · [Returning daemons](returning-daemons.md) · **[The replica library](replica.md)** · [Its failover, timed](replica-failover.md) · [Serve](serve.md) · [Copies out of sync](out-of-sync.md) · [Hand-overs](hand-overs.md) · **[Resigning](resigning.md)** · **[Primaries that do not serve](unserved.md)** |
 | The protocol | [Two buffers and a log](log-layout.md) · [Permissions, or plain Disk Paxos](permissions-or-disk-paxos.md) · [The pod map](pod-map.md) · [Repairing it](map-repair.md) · [Whose clock makes a tick](clocks.md) · [A power cut, and a machine that stays dead](power-cuts.md) · [What a recovery keeps](recovery.md) |
 | Failover | **[Early failover, and one failure detector](failure-detector.md)** · [The worst faults](rescue.md) · [Late seals](late-seals.md) · [Clients](client-failover.md) · [Refusals](refusals.md) · [Stale tables](stale-tables.md) · [Which memory graph](memory-graph.md) · [Copies in sync](in-sync-sets.md) · [Going home](going-home.md) · [Storage daemons](keepalive.md) · [Two runs, one token](runs.md) |
 | Cost | [Groups, leaders, durability and transport](groups-and-leaders.md) · [The hot paths](hot-paths.md) · [The slowest reads](tails.md) · [Every server watches its shards](exchanges.md) · [Watches share what they fetch](shared-watches.md) · [Four collapses](overload.md) · [Admission](admission.md) · [Flat memory](flat-memory.md) · [etcd beside it](etcd.md) · [A crowd at the last process](last-process.md) · [What a calm pod costs](calm-cost.md) · [One writer](one-writer.md) · [1,000 servers on one machine](thousand.md) |
