@@ -3,16 +3,67 @@
 ## Found or mended for 0.7.0
 
 - [blind-cells-say-nothing-of-the-maps-log](blind-cells-say-nothing-of-the-maps-log.md)
+- [block-configuration-takes-mistakes](block-configuration-takes-mistakes.md)
+- [block-device-reads-a-lone-write](block-device-reads-a-lone-write.md)
+- [block-folder-is-never-synced](block-folder-is-never-synced.md)
+- [change-made-on-a-future-map-is-decided](change-made-on-a-future-map-is-decided.md)
+- [daemon-puts-a-new-volumes-writes-in-the-deleted-ones-file](daemon-puts-a-new-volumes-writes-in-the-deleted-ones-file.md)
+- [dead-clients-try-lands-after-a-read](dead-clients-try-lands-after-a-read.md)
+- [dead-daemon-counts-as-a-copy](dead-daemon-counts-as-a-copy.md)
+- [dead-server-cannot-be-removed-after-a-recovery](dead-server-cannot-be-removed-after-a-recovery.md)
+- [disk-of-another-pod-overwrites-every-copy](disk-of-another-pod-overwrites-every-copy.md)
+- [disk-that-turns-up-is-overwritten](disk-that-turns-up-is-overwritten.md)
+- [event-with-a-huge-id-aborts-a-replica](event-with-a-huge-id-aborts-a-replica.md)
+- [failed-reset-calls-itself-safe-to-repeat](failed-reset-calls-itself-safe-to-repeat.md)
+- [finishing-a-job-twice-aborts](finishing-a-job-twice-aborts.md)
+- [flipped-bit-aborts-a-replica](flipped-bit-aborts-a-replica.md)
+- [flush-succeeds-after-a-known-loss](flush-succeeds-after-a-known-loss.md)
+- [force-gives-up-last-copies](force-gives-up-last-copies.md)
 - [four-seeds-that-nobody-had-traced](four-seeds-that-nobody-had-traced.md)
+- [given-up-writes-are-overwritten](given-up-writes-are-overwritten.md)
+- [hole-in-the-log-changes-a-born](hole-in-the-log-changes-a-born.md)
+- [homes-reach-the-next-shard-of-a-number](homes-reach-the-next-shard-of-a-number.md)
+- [interim-primary-misses-new-homes](interim-primary-misses-new-homes.md)
+- [kv-daemon-goes-deaf-while-writes-wait](kv-daemon-goes-deaf-while-writes-wait.md)
 - [leader-cut-from-the-only-other-cell-condemns-it](leader-cut-from-the-only-other-cell-condemns-it.md)
+- [library-takes-a-lost-created-shard-for-an-added-one](library-takes-a-lost-created-shard-for-an-added-one.md)
+- [log-misses-a-copy-that-turns-up](log-misses-a-copy-that-turns-up.md)
+- [members-count-before-a-takeover](members-count-before-a-takeover.md)
+- [memory-without-a-note-starts-beneath-its-mount](memory-without-a-note-starts-beneath-its-mount.md)
+- [moving-one-of-sixteen-homes-aborts](moving-one-of-sixteen-homes-aborts.md)
+- [old-block-daemon-joins-unfilled](old-block-daemon-joins-unfilled.md)
+- [primary-of-a-deleted-shard-answers-for-the-new-one](primary-of-a-deleted-shard-answers-for-the-new-one.md)
 - [python-client-keeps-the-old-token-of-its-file](python-client-keeps-the-old-token-of-its-file.md)
+- [python-replica-ends-at-a-shard-of-two-gibibytes](python-replica-ends-at-a-shard-of-two-gibibytes.md)
+- [reader-fails-a-leaving-clients-writes](reader-fails-a-leaving-clients-writes.md)
+- [rebalance-undoes-homes-that-were-just-set](rebalance-undoes-homes-that-were-just-set.md)
+- [removal-ends-by-a-stale-count](removal-ends-by-a-stale-count.md)
+- [repeated-replace-dismisses-the-new-machine](repeated-replace-dismisses-the-new-machine.md)
 - [repeated-upgrade-fails-while-the-pod-switches](repeated-upgrade-fails-while-the-pod-switches.md)
+- [replaced-machines-daemon-passes-for-the-new-one](replaced-machines-daemon-passes-for-the-new-one.md)
 - [replacement-erases-a-dropped-copy](replacement-erases-a-dropped-copy.md)
 - [replica-next-never-returns-0](replica-next-never-returns-0.md)
+- [reset-leaves-two-primaries](reset-leaves-two-primaries.md)
 - [reset-that-was-made-reports-a-conflict](reset-that-was-made-reports-a-conflict.md)
+- [reset-to-an-unmounted-disk-empties-the-shard](reset-to-an-unmounted-disk-empties-the-shard.md)
+- [restarted-member-counts-as-a-copy](restarted-member-counts-as-a-copy.md)
+- [restore-erases-a-shard-that-reused-a-number](restore-erases-a-shard-that-reused-a-number.md)
+- [restore-forgets-added-servers](restore-forgets-added-servers.md)
+- [resume-skips-the-comparison](resume-skips-the-comparison.md)
+- [second-loss-advises-to-begin-a-waiting-shard-empty](second-loss-advises-to-begin-a-waiting-shard-empty.md)
+- [shard-number-with-a-point-ends-the-replica](shard-number-with-a-point-ends-the-replica.md)
+- [shard-that-is-added-again-begins-empty](shard-that-is-added-again-begins-empty.md)
+- [snapshots-overwrite-an-unmounted-disk](snapshots-overwrite-an-unmounted-disk.md)
 - [stopped-pod-opens-in-no-release-with-another-protocol](stopped-pod-opens-in-no-release-with-another-protocol.md)
+- [switched-off-server-goes-with-the-only-good-copy](switched-off-server-goes-with-the-only-good-copy.md)
 - [test-of-strangers-assumes-a-slow-machine](test-of-strangers-assumes-a-slow-machine.md)
+- [third-copies-delay-first-writes](third-copies-delay-first-writes.md)
+- [three-slips-of-the-key-value-example](three-slips-of-the-key-value-example.md)
+- [token-file-shifts-the-replicas-options](token-file-shifts-the-replicas-options.md)
+- [upgrade-overwrites-a-spared-file](upgrade-overwrites-a-spared-file.md)
 - [upgrade-waits-for-a-switch-that-was-taken-back](upgrade-waits-for-a-switch-that-was-taken-back.md)
+- [volume-too-large-ends-every-daemon](volume-too-large-ends-every-daemon.md)
+- [waiting-write-lands-in-the-next-shard-of-its-number](waiting-write-lands-in-the-next-shard-of-its-number.md)
 
 ## Found or mended for 0.6.0
 
