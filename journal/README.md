@@ -31,7 +31,7 @@ Older entries use [older words](names.md#old-words-and-new). No entry is removed
 | Format 3 | **[The records and messages](records-and-messages.md)** · [Candidates in the log](candidates-in-the-log.md) |
 | Failover by the server | [Views](views.md) · [Packed columns](packed-columns.md) · [Watch pages](watch-pages.md) · [Folding clients](folding-clients.md) · [Fewer groups](fewer-groups.md) · [Starting 1,000 daemons](runs-in-batches.md) · [Where their time goes](crowded-thousand.md) · [Their changes, through the caches](changes-through-caches.md) · [Heirs, gathering and starved daemons](thousand-again.md) · [1,000 on separate machines](thousand-on-machines.md) · [The figures](redesign-figures.md) |
 | Liveness | [Rounds](rounds.md) · [One rule for leading](one-rule-for-leading.md) · [One rule for delivery](delivery.md) · [Pulses](pulses.md) · [One scheduler for background packets](packet-scheduler.md) · [What it still misses](liveness-misses.md) |
-| Tuning | **[The figures of 0.6.0](figures-of-0.6.0.md)** · [Where the time of a write stall goes](where-the-time-goes.md) · [From a verdict to a write](the-faults-own-path.md) · [Its figures](tuning-figures.md) · [The figures of 0.4.0](final-figures.md) · [Deciding before listing](deciding-before-listing.md) · [Telling before sealing, and each miss](telling-before-sealing.md) · [From a verdict to a client](failover-hops.md) · [The client's transport](client-transport.md) · [What safety cost](cost-of-safety.md) |
+| Tuning | **[The figures of 0.6.0](figures-of-0.6.0.md)** · [Where the time of a write stall goes](where-the-time-goes.md) · [From a verdict to a write](the-faults-own-path.md) · [Its figures](tuning-figures.md) · [The figures of 0.4.0](final-figures.md) · [Deciding before listing](deciding-before-listing.md) · [Telling before sealing, and each miss](telling-before-sealing.md) · [From a verdict to a client](failover-hops.md) · [The client's transport](client-transport.md) · [What safety cost](cost-of-safety.md) · [What the fixes of 0.7.0 cost](cost-of-0.7.0.md) |
 | For operators | [Creating shards](creating-shards.md) · [Listing shards](listing-shards.md) · [Moving one shard](moving-a-shard.md) · [Zones](zones.md) · [Maintenance](maintenance.md) · [Accidents](accidents.md) |
 | For storage daemons | **[A disk goes only on proof](proof-of-copies.md)** · **[What belongs where](identity.md)** · **[Destroying nothing on a guess](no-guesses.md)** · [The premises of a change of homes](premises-of-homes.md) · [Where a volume's history forked](forks.md) · **[Views that excuse the dead](excusing.md)** · **[Homes, sets and tenures](copies.md)** · **[Homes in the log](homes.md)** · **[Moving copies](moving-copies.md)** · [Work that gives way](giving-way.md) · [Late daemons](late-daemons.md) · [Views side by side](views-side-by-side.md) · [Returning daemons](returning-daemons.md) · **[The replica library](replica.md)** · [Its failover, timed](replica-failover.md) · [Serve](serve.md) · [Copies out of sync](out-of-sync.md) · [Hand-overs](hand-overs.md) · **[Resigning](resigning.md)** · **[Primaries that do not serve](unserved.md)** |
 | The protocol | [Two buffers and a log](log-layout.md) · [Permissions, or plain Disk Paxos](permissions-or-disk-paxos.md) · [The pod map](pod-map.md) · [Repairing it](map-repair.md) · [Whose clock makes a tick](clocks.md) · [A power cut, and a machine that stays dead](power-cuts.md) · [What a recovery keeps](recovery.md) |
