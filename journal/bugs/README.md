@@ -20,6 +20,7 @@
 - [flush-succeeds-after-a-known-loss](flush-succeeds-after-a-known-loss.md)
 - [force-gives-up-last-copies](force-gives-up-last-copies.md)
 - [four-seeds-that-nobody-had-traced](four-seeds-that-nobody-had-traced.md)
+- [fstab-entry-behind-a-symlink-is-not-awaited](fstab-entry-behind-a-symlink-is-not-awaited.md)
 - [given-up-writes-are-overwritten](given-up-writes-are-overwritten.md)
 - [hole-in-the-log-changes-a-born](hole-in-the-log-changes-a-born.md)
 - [homes-reach-the-next-shard-of-a-number](homes-reach-the-next-shard-of-a-number.md)
@@ -46,6 +47,7 @@
 - [reset-leaves-two-primaries](reset-leaves-two-primaries.md)
 - [reset-that-was-made-reports-a-conflict](reset-that-was-made-reports-a-conflict.md)
 - [reset-to-an-unmounted-disk-empties-the-shard](reset-to-an-unmounted-disk-empties-the-shard.md)
+- [restart-upgrades-a-running-pod-from-before-0.6.0](restart-upgrades-a-running-pod-from-before-0.6.0.md)
 - [restarted-member-counts-as-a-copy](restarted-member-counts-as-a-copy.md)
 - [restore-erases-a-shard-that-reused-a-number](restore-erases-a-shard-that-reused-a-number.md)
 - [restore-forgets-added-servers](restore-forgets-added-servers.md)

@@ -11,6 +11,6 @@ For a pod whose map is older than format 5, the start itself is the word, since 
 
 To upgrade whenever no old process answers would need no word. But a power cut between an installation and its switch would then convert a pod that has no backup, and so would a cut that isolates one restarted cell.
 
-**What is left.** Nothing on disk says that 0.6.0 has run a pod, unless it has decided a map. If it has not, and no package has kept its program, a process that restarts after the installation switches the pod early. Nothing is lost. The changelog has a step that prevents it.
+The first form of this fix had [a bug of its own](restart-upgrades-a-running-pod-from-before-0.6.0.md).
 
 **Tests.** `tests/upgrade/test_stopped.py`, and `tests/stored`, which now has pods of 0.6.0.

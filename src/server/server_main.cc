@@ -277,7 +277,7 @@ Result<> serve(const Config& config) {
   const pod::Layout layout = first_layout(config, *given, kept_map);
   pod::Tuning tuning = config.pod.tuning();
   const auto generation =
-      await_own_release(config.server, layout, fabric_by(layout, config), tuning.timeout);
+      await_own_release(config, layout, fabric_by(layout, config), tuning.timeout);
   if (!generation) return tl::unexpected(generation.error());
   if (auto readable = check_format(layout.map()); !readable) return readable;
   tuning.generation = *generation;

@@ -104,6 +104,23 @@ def test_each_step_that_doctor_names_for_a_lost_disk_leads_to_a_whole_pod(site):
         assert origins(machine) == ["kept", "empty"]
 
 
+def test_an_entry_of_fstab_may_lead_through_the_symbolic_link_that_memory_dir_does(site):
+    if not site:
+        return
+    machine, link, fstab = site[0], site.dir / "link", site.dir / "fstab"
+    link.symlink_to(machine.dir)
+    fstab.write_text(f"{machine.dir}/disk {link}/memory none bind,nofail 0 0\n")
+    subprocess.run(["mount", "--bind", fstab, "/etc/fstab"], check=True)
+    shut_down([machine])
+    (machine.dir / "memory-0.mount").unlink()
+    machine.edit("server.toml", "memory_dir = .*", f'memory_dir = "{link}/memory"')
+    machine.start_both()
+    assert f"take {link / 'memory'} out of /etc/fstab" in remedies_for(site, [0])[0]
+    mount(machine)
+    becomes_well(site)
+    assert origins(machine)[1] == "unwitnessed"
+
+
 def test_a_host_without_a_note_waits_for_a_mount_that_fstab_lists(site):
     if not site:
         return

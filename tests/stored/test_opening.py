@@ -1,5 +1,8 @@
 """What each earlier release has stored opens whole. See README.md."""
 
+import json
+import socket
+
 import pytest
 import tenure_pb2 as pb
 from local_pod import eventually
@@ -148,6 +151,20 @@ def test_a_stored_pod_gives_every_answer_that_it_gave(release, kind, rebooted, u
     record["homes"] = {5: [2, 0]}
     pod.stop()
     check_pod(pod, record)
+
+
+def test_an_old_pod_is_not_upgraded_by_a_restart_while_another_process_runs(unpack, pod_in):
+    """Release 0.6.0 may be running it. A socket on its port stands for one of its processes."""
+    top = unpack("0.5.0-init")
+    keep_ram(top)
+    pod = pod_in(top / "pod")
+    host, port = json.loads((pod.dir / "pod.json").read_text())["servers"][2]["grpc"].split(":")
+    log = top / "machine-0/tenure-server.log"
+    with socket.create_server((host, int(port))):
+        pod.start_machine(top / "machine-0")
+        eventually(lambda: "event=awaiting_release" in log.read_text(), "the process waits")
+        assert "event=upgrading_stopped_pod" not in log.read_text()
+    eventually(lambda: "event=upgrading_stopped_pod" in log.read_text(), "the pod has stopped")
 
 
 def test_what_a_release_without_records_of_refusals_refused_stays_refused(unpack, pod_in):

@@ -104,8 +104,12 @@ std::optional<std::string> advice_on_mounts(const Config& config) {
     missing = noted;
     steps.push_back("delete " + note_of(config).string());
   }
+  std::error_code ignored;
+  const Path as_written = std::filesystem::absolute(config.server.memory_dir, ignored);
   for (const Path& point : listed_mount_points(config)) {
-    if (!is_missing(point)) continue;
+    // An entry may lead through the same symbolic links as `memory_dir` does.
+    if (!is_missing(lies_within(as_written.lexically_normal(), point) ? resolved(point) : point))
+      continue;
     missing = missing.value_or(point);
     steps.push_back(fmt::format("take {} out of {}", point.string(), kFstab));
   }

@@ -1,11 +1,13 @@
 #include "server/daemon/making_way.h"
 
 #include <absl/strings/numbers.h>
+#include <poll.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <climits>
 
+#include "fabric/socket.h"
 #include "fabric/transport.h"
 #include "pod/map/release_wait.h"
 #include "server/config/installed.h"
@@ -85,6 +87,23 @@ void upgrade(pod::ReleaseWait& wait) {
       "event=upgrade_refused detail=\"the pod runs a later release than this one. Install that\"");
 }
 
+// Release 0.6.0 leaves no mark on an older pod until it decides a map, but its processes take
+// connections of clients. One that waits for its release takes none. This looks at the own cell.
+bool does_any_process_run(const Config& config, const pod::Layout& layout) {
+  constexpr int kPatienceMs = 500;
+  using fabric::SocketAddress;
+  const auto runs = [&](ServerId id) {
+    const Address address = address_of(id, layout.map(), config.pod);
+    const auto found = SocketAddress::resolve({address.host, address.port(Port::kGrpc)},
+                                              SocketAddress::Lookup::kMayBlock);
+    const Descriptor socket = found ? fabric::start_connecting(*found) : Descriptor();
+    pollfd connecting{socket.get(), POLLOUT, 0};
+    return socket && ::poll(&connecting, 1, kPatienceMs) == 1 && connecting.revents == POLLOUT;
+  };
+  return config.server.id.value < layout.servers() &&
+         std::ranges::any_of(layout.servers_in(layout.cell_of(config.server.id)), runs);
+}
+
 void try_other_programs(const pod::ReleaseWait& wait) {
   if (!runs_installed_program() && can_run(installed_program()))
     turn_into(installed_program(), wait.generation());
@@ -94,8 +113,9 @@ void try_other_programs(const pod::ReleaseWait& wait) {
 
 }  // namespace
 
-Result<pod::Generation> await_own_release(const ServerFile& server, const pod::Layout& layout,
+Result<pod::Generation> await_own_release(const Config& config, const pod::Layout& layout,
                                           fabric::Config fabric, Duration between_looks) {
+  const ServerFile& server = config.server;
   pod::ReleaseWait wait(layout, fabric.self, this_release().protocol, generation_handed_on());
   // It is taken even if there is no wait, so that it cannot apply to a release installed later.
   bool is_asked_to_upgrade = take_request(server.upgrade());
@@ -130,7 +150,7 @@ Result<pod::Generation> await_own_release(const ServerFile& server, const pod::L
     }
     if (wait.is_over()) break;
     try_other_programs(wait);
-    if (wait.is_from_before_switches()) upgrade(wait);
+    if (wait.is_from_before_switches() && !does_any_process_run(config, layout)) upgrade(wait);
     if (wait.is_over()) break;
     if (clock_now() < complain_at) continue;
     complain_at = clock_now() + kBetweenComplaints;

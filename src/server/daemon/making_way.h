@@ -11,7 +11,7 @@ namespace tenure::server {
 // Yields the generation to run in, as soon as the pod is known to have this program's protocol.
 // Until then it writes nothing, and turns into any other program that is installed, or that the
 // package has kept for the pod's protocol. It exits if it is told to stop, or is dismissed.
-Result<pod::Generation> await_own_release(const ServerFile& server, const pod::Layout& layout,
+Result<pod::Generation> await_own_release(const Config& config, const pod::Layout& layout,
                                           fabric::Config fabric, Duration between_looks);
 
 // Turns into the installed program, and tells that of the generation. Exits if that fails. No
