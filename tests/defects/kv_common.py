@@ -1,19 +1,21 @@
 """The key-value example, unchanged, beside a local pod."""
 import contextlib
 import hashlib
+import itertools
 import json
 import os
+import secrets
 import shutil
 import signal
 import socket
 import subprocess
 import threading
 import time
-import zlib
 
 from clients_common import BUILD, ROOT
-from harness import Pod, say, until
+from harness import Pod, say, tenure, until
 from user_client import LIBRARY_PATH
+from user_pods import must
 
 EXAMPLE = f"{ROOT}/examples/kv"
 ENV = os.environ | {
@@ -52,20 +54,32 @@ kvd.serve(pod, kvd.Network(pod, addresses), int(server), file)
 
 
 class Kv(Pod):
-    """`homes` are those of every shard. `daemon` is a program that takes the arguments of kvd.py."""
+    """`homes` are those of every shard. `daemon` is a program that takes the arguments of kvd.py.
 
-    def __init__(self, *flags, servers=5, shards=1, homes="0,1,2", daemon=(f"{EXAMPLE}/kvd.py",)):
+    With `has_relays`, every way from one daemon to another leads through a relay that can be cut.
+    """
+
+    def __init__(
+        self,
+        *flags,
+        servers=5,
+        shards=1,
+        homes="0,1,2",
+        daemon=(f"{EXAMPLE}/kvd.py",),
+        has_relays=False,
+    ):
         shape = f"--servers {servers} --racks {servers} --shards {shards} --candidates 3"
         usual = "--keepalive --durability memory --heartbeat-ms 50 --timeout-ms 400"
         super().__init__(*shape.split(), *usual.split(), *flags)
         self.shards, self.homes, self.daemon = shards, homes, daemon
-        self.daemons, self.holders = {}, []
+        self.daemons, self.holders, self.has_relays, self.cuts = {}, [], has_relays, set()
 
     def __enter__(self):
         super().__enter__()
         try:
-            self.secret = hashlib.sha256(f"kv {self.info['token']}".encode()).hexdigest() + "\n"
             self.ports = [self.reserve_port() for _ in self.ids]
+            ways = itertools.permutations(self.ids, 2) if self.has_relays else ()
+            self.relays = {way: self.relay(*way) for way in ways}
             if self.homes:
                 assert self.run("shards", f"0-{self.shards - 1}={self.homes}").returncode == 0
         except BaseException:
@@ -73,12 +87,50 @@ class Kv(Pod):
             raise
         return self
 
+    @property
+    def secret(self):
+        return hashlib.sha256(f"kv {self.info['token']}".encode()).hexdigest() + "\n"
+
+    def restore(self, backup):
+        """The pod's own disks are lost, and the store's are not. No daemon runs afterwards."""
+        epoch = self.now(self.status()) + 100
+        self.kill_daemons(self.ids)
+        must(self.run("down", "--destroy"))
+        must(tenure("restore", backup, "--after-epoch", epoch, "--dir", self.dir))
+        must(self.run("up", "--detach"))
+        self.pids = {}
+        self.reload()
+
     def reserve_port(self):
         holder = socket.socket()
         holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         holder.bind(("127.0.0.1", 0))
         self.holders.append(holder)
         return holder.getsockname()[1]
+
+    def relay(self, sender, to):
+        """While (sender, to) is in `cuts`, it loses whole messages."""
+        listener = socket.create_server(("127.0.0.1", 0))
+
+        def carry(source):
+            with contextlib.suppress(OSError), source, socket.create_connection(
+                ("127.0.0.1", self.ports[to])
+            ) as sink:
+                sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                for number, line in enumerate(source.makefile("rb")):
+                    if number == 0 or (sender, to) not in self.cuts:
+                        sink.sendall(line)
+
+        def listen():
+            while True:
+                thread(carry, listener.accept()[0])
+
+        thread(listen)
+        return listener.getsockname()[1]
+
+    def part(self, these, those):
+        assert self.relays
+        self.cuts |= {way for a in these for b in those for way in ((a, b), (b, a))}
 
     def folder(self, id):
         return f"{self.top}/disk-{id}"
@@ -89,7 +141,7 @@ class Kv(Pod):
     def start_daemons(self, ids):
         for id in ids:
             os.makedirs(self.folder(id), exist_ok=True)
-            ways = [f"127.0.0.1:{port}" for port in self.ports]
+            ways = [f"127.0.0.1:{self.relays.get((id, to), self.ports[to])}" for to in self.ids]
             command = [
                 "/usr/bin/python3",
                 *self.daemon,
@@ -143,21 +195,31 @@ class Kv(Pod):
             seconds,
         )
 
-    def ask(self, server, kind, key, *more, seconds=2):
+    def ask(self, server, kind, key, *more, seconds=2, shard=0):
         """One try of kv.py at one daemon."""
         with contextlib.suppress(OSError), socket.create_connection(
             ("127.0.0.1", self.ports[server]), seconds
         ) as connection:
-            connection.sendall(
-                (
-                    self.secret
-                    + json.dumps([kind, zlib.crc32(key.encode()) % self.shards, key, *more])
-                    + "\n"
-                ).encode()
-            )
+            connection.sendall(f"{self.secret}{json.dumps([kind, shard, key, *more])}\n".encode())
             if (answer := connection.makefile().readline()).endswith("\n"):
                 return json.loads(answer)
         return SILENT
+
+    def call(self, shard, *words, seconds):
+        """Asks the shard's primary until it answers."""
+        end = time.monotonic() + seconds
+        while time.monotonic() < end:
+            primary = self.shard(shard)["primary"]
+            if primary >= 0 and (answer := self.ask(primary, *words, shard=shard)) is not SILENT:
+                return answer
+            time.sleep(0.2)
+        return SILENT
+
+    def put_at(self, server, key, value, seconds=2):
+        return (
+            self.ask(server, "put", key, value, secrets.token_hex(8), 1, seconds=seconds)
+            is not SILENT
+        )
 
     def client(self, *words, seconds):
         command = [

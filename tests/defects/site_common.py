@@ -1,5 +1,6 @@
 """Pods from `tenure init` on free ports of the loopback, and the shipped alert rules run over their metrics."""
 import contextlib
+import glob
 import json
 import os
 import random
@@ -140,6 +141,11 @@ class Site:
     def log(self, id, half="server"):
         return open(f"{self.top}/{half}-{id}.log").read()
 
+    def new_machine(self, like=0):
+        """The flags of `tenure server replace` that describe it."""
+        files = "--like", f"{self.folder(like)}/server.toml", "--out", f"{self.top}/new"
+        return "--address", f"127.0.0.1:{free_port()}", *files
+
     def is_well(self):
         return self.run("doctor", "--timeout", 5).returncode == 0
 
@@ -200,3 +206,20 @@ def alerts(minutes):
         )
     assert done.returncode == 0 or "got:" in done.stdout + done.stderr, done.stdout + done.stderr
     return set(re.findall(r'alertname="(\w+)"', (done.stdout + done.stderr).partition("got:")[2]))
+
+
+def start_volume(pod, size):
+    """Begins the pod, with volume 0 of examples/block-device on servers 0 to 2."""
+    example, port = f"{BIN}/../examples/block-device", free_port()
+    pod.begin()
+    must(pod.run("shards", "0=0,1,2"))
+    daemons = [f"127.0.0.1:{port + id}" for id in pod.ids]
+    config = {"pod": "pod/pod.json", "daemons": daemons, "volumes": [{"bytes": size}]}
+    with open(f"{pod.top}/daemons.json", "w") as file:
+        json.dump(config | {"keepalive_ttl_ms": 1500, "copy_timeout_ms": 1500}, file)
+    for id in pod.ids:
+        pod.spawn(
+            (id, "storage"),
+            [f"{example}/block-daemon", f"{pod.top}/daemons.json", id, f"{pod.top}/copies/{id}"],
+        )
+    assert until(lambda: len(glob.glob(f"{pod.top}/copies/*/volume-0")) == 3, 40)

@@ -89,6 +89,14 @@ class Store(Site):
             words = self.dir, id, f"{self.disk(id)}/kv.db", "--addresses", *addresses
             self.spawn((id, "storage"), [*daemon, *words], env=env)
 
+    def kill_storage(self, ids):
+        self.stop(ids, ["storage"], signal.SIGKILL)
+
+    def lose_disk(self, ids):
+        for id in ids:
+            assert (id, "storage") not in self.daemons
+            shutil.rmtree(self.disk(id))
+
     def switch_off(self, ids):
         self.stop(ids, ["storage", "server", "memory"], signal.SIGKILL)
         for id in ids:
