@@ -37,7 +37,18 @@ No way helps if all the old copies are cut off from both the pod and the new pri
 ## Machines
 
 A daemon learns its machine's number from its own process, and every replacement's from the `Ping` that begins each look-up. A primary looks a shard up between fencing a copy and filling it, so it knows of a replacement in time.
-A daemon that has never reached its process passes only for a first machine. To let it pass for any would let in the old machine's daemon after each restart. The price is that on a replacement machine, a daemon which starts while its process is down keeps no copy until that returns.
+A daemon that has not been told its number passes only for a first machine. To let it pass for any would let in the old machine's daemon after each restart.
+That alone [shut out a new machine's daemon](bugs/new-machines-daemon-is-shut-out-without-its-process.md) while its process was down, so any process may confirm the number.
+
+| Option | Verdict |
+|---|---|
+| The store keeps the number, or an option gives it | It helps only programs that are rewritten, and a stamp has no room left |
+| The daemon reads its server's files | It does not know their folder, and may run in a container |
+| A process goes by the caller's address, as for an interim call | Not enough. A stale name leads to the old machine, which may also hold the address until the new one starts |
+| **The same, once the new machine has started, and for a name only at an address where that machine has introduced itself** | Chosen. The daemon also names its process's address, which tells machines apart under `daemon_hosts` or on one host |
+
+Two gaps are left. A daemon is refused until its process starts if it spells that process's address otherwise than the pod does, or if its server has a name and no running process has met the new machine.
+And an old machine that takes its numeric address back from the new one passes for it, until its own process answers or the daemon is stopped.
 
 A removed server's replica does not end, since no set can gain that server.
 

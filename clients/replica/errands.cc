@@ -15,10 +15,11 @@ using Field = protozero::pbf_tag_type;
 
 // The numbers of the fields and values, as in tenure.proto.
 namespace of_ping {
-enum : Field { kServersFromMap = 1 };
+enum : Field { kServersFromMap = 1, kDaemonOf, kDaemonProcess };
 }
 namespace of_pong {
 enum : Field { kReady = 2, kEpochMs = 5, kServers = 10, kMapVersion, kFirstPod, kMachines };
+enum : Field { kDaemonMachine = 14 };
 enum : Field { kServer = 1, kMachine };
 }  // namespace of_pong
 namespace of_read {
@@ -232,9 +233,14 @@ class Proposing : public Errand {
 
 }  // namespace
 
-Request ping(uint64_t least_map_version) {
+Request ping(uint64_t least_map_version, ServerId self, const std::string& own_process) {
   Request request{"Ping"};
-  pbf_writer(request.bytes).add_uint64(of_ping::kServersFromMap, least_map_version);
+  pbf_writer out(request.bytes);
+  out.add_uint64(of_ping::kServersFromMap, least_map_version);
+  if (!own_process.empty()) {
+    out.add_uint32(of_ping::kDaemonOf, self.value);
+    out.add_string(of_ping::kDaemonProcess, own_process);
+  }
   return request;
 }
 
@@ -244,6 +250,7 @@ Pong read_pong(std::string_view response) {
             static_cast<uint32_t>(number_in(in, of_pong::kEpochMs)),
             number_in(in, of_pong::kMapVersion)};
   pong.first_pod = number_in(in, of_pong::kFirstPod);
+  pong.daemon_machine = number_in(in, of_pong::kDaemonMachine);
   for (pbf_reader list = in; list.next(of_pong::kMachines, kDelimited);) {
     const pbf_reader entry = list.get_message();
     const uint64_t server = number_in(entry, of_pong::kServer);

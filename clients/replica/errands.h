@@ -25,9 +25,11 @@ struct Pong {
   std::vector<std::string> addresses;  // Empty unless the process has a map that was asked for.
   uint64_t first_pod = 0;
   PodFacts::Machines machines;  // They come with the addresses.
+  uint64_t daemon_machine = 0;
 };
 
-Request ping(uint64_t least_map_version);
+// Unless `own_process` is empty, it also asks which machine this daemon of `self` runs on.
+Request ping(uint64_t least_map_version, ServerId self, const std::string& own_process);
 Pong read_pong(std::string_view response);
 
 struct Findings {

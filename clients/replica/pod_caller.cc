@@ -79,7 +79,7 @@ bool PodCaller::has_work() const {
 std::unique_ptr<Errand> PodCaller::next_errand() {
   if (!interim_calls_.empty()) {
     const auto any = [](const InterimCall&) { return true; };
-    return errand_as_interim(self_, machine_, life_, take_some(interim_calls_, any));
+    return errand_as_interim(self_, machine_.value_or(0), life_, take_some(interim_calls_, any));
   }
   if (!nominations_.empty()) {
     const Epoch epoch = nominations_.begin()->second.read_at;
@@ -132,7 +132,7 @@ Tried<> PodCaller::begin_ping(Line& line) {
     if (!opened) return opened;
   }
   const auto timeout = kFirstPingTimeout * (1 << std::min<size_t>(failures_ / kMostTries, 4));
-  return begin(line, ping(next_map_version_), timeout);
+  return begin(line, ping(next_map_version_, self_, machine_ ? "" : own_->address), timeout);
 }
 
 Tried<> PodCaller::begin(Line& line, const Request& request, std::chrono::milliseconds timeout) {
@@ -160,9 +160,11 @@ Tried<> PodCaller::take_response(Line& line, News& news) try {
     const Pong pong = read_pong(line.response);
     line.is_pinging = false;
     failures_ = 0;
-    next_listing_ = Clock::now() + kBetweenListings;
     learn(pong, news.facts);
-    if (!pong.is_ready) leave(line.process);
+    // The peers refuse this daemon until it knows its machine, which another process may confirm.
+    const bool is_refused = is_replaced_ && !machine_;
+    next_listing_ = Clock::now() + (is_refused ? kLongestIdle : kBetweenListings);
+    if (!pong.is_ready || is_refused) leave(line.process);
     next = line.errand->begin(pong);
   } else {
     next = line.errand->take(line.response, news);
@@ -198,8 +200,10 @@ void PodCaller::leave(const Process& process) {
 
 void PodCaller::learn(const Pong& pong, PodFacts& facts) {
   if (pong.first_pod != 0) facts.first_pod = pong.first_pod;
+  if (!machine_ && pong.daemon_machine != 0) facts.own_machine = machine_ = pong.daemon_machine;
   if (pong.addresses.empty() || pong.map_version < next_map_version_) return;
   facts.machines = pong.machines;
+  is_replaced_ = pong.machines.contains(self_);
   next_map_version_ = pong.map_version + 1;
   absl::flat_hash_set<std::string> fresh(pong.addresses.begin(), pong.addresses.end());
   const Process current = processes_[current_];

@@ -65,7 +65,8 @@ class PodCaller {
 
   const ServerId self_;
   const uint64_t life_;
-  uint64_t machine_ = 0;
+  std::optional<uint64_t> machine_;  // This daemon's, once a process has told it.
+  bool is_replaced_ = false;         // Its server has had another machine than the first.
   std::mt19937_64 random_;
   serve::Poller poller_;
   const serve::Endpoint* own_ = nullptr;

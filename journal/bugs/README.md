@@ -32,6 +32,7 @@
 - [members-count-before-a-takeover](members-count-before-a-takeover.md)
 - [memory-without-a-note-starts-beneath-its-mount](memory-without-a-note-starts-beneath-its-mount.md)
 - [moving-one-of-sixteen-homes-aborts](moving-one-of-sixteen-homes-aborts.md)
+- [new-machines-daemon-is-shut-out-without-its-process](new-machines-daemon-is-shut-out-without-its-process.md)
 - [old-block-daemon-joins-unfilled](old-block-daemon-joins-unfilled.md)
 - [primary-of-a-deleted-shard-answers-for-the-new-one](primary-of-a-deleted-shard-answers-for-the-new-one.md)
 - [python-client-keeps-the-old-token-of-its-file](python-client-keeps-the-old-token-of-its-file.md)

@@ -3,6 +3,7 @@
 #include <condition_variable>
 #include <deque>
 #include <map>
+#include <set>
 
 #include "base/clock.h"
 #include "base/thread.h"
@@ -37,6 +38,7 @@ struct AddressBook::Pages : std::enable_shared_from_this<Pages> {
   LookUp look_up;
   std::mutex mutex;
   std::map<std::string, Entry> entries;
+  std::set<std::tuple<ServerId, uint64_t, std::string>> meetings;
   // One thread, the clerk, does the lookups that nobody waits for. It ends when all are found.
   std::deque<std::string> queue;
   std::condition_variable changed;
@@ -95,6 +97,16 @@ Result<SocketAddress> AddressBook::find(const Endpoint& endpoint, Instant now) {
     }
   }
   return entry.address.map([&](const SocketAddress& host) { return host.at_port(endpoint.port); });
+}
+
+void AddressBook::note_meeting(ServerId server, uint64_t machine, const std::string& address) {
+  const std::lock_guard lock(pages_->mutex);
+  pages_->meetings.emplace(server, machine, address);
+}
+
+bool AddressBook::has_met(ServerId server, uint64_t machine, const std::string& address) const {
+  const std::lock_guard lock(pages_->mutex);
+  return pages_->meetings.contains({server, machine, address});
 }
 
 AddressBook::Pages::Entry& AddressBook::Pages::entry_of(const std::string& host) {

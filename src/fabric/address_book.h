@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 
+#include "base/ids.h"
 #include "fabric/socket.h"
 
 namespace tenure::fabric {
@@ -28,6 +29,11 @@ class AddressBook {
   void look_up_again(const std::string& host);
   // The last address known. Or else why there is none, which is empty until a lookup has failed.
   Result<SocketAddress> find(const Endpoint& endpoint, Instant now);
+
+  // A program of this server's machine has introduced itself at this numeric address. Unlike the
+  // answer of a name server, that cannot be an earlier machine's address.
+  void note_meeting(ServerId server, uint64_t machine, const std::string& address);
+  bool has_met(ServerId server, uint64_t machine, const std::string& address) const;
 
  private:
   struct Pages;

@@ -39,7 +39,9 @@ Result<> Identity::note(const PodFacts& facts) {
     if (Result<> same = note_pod(mark_of_pod(*facts.first_pod)); !same) return same;
   }
   if (facts.machines) machines_ = *facts.machines;
-  if (!machine_) machine_ = facts.own_machine;
+  // The lowest stands, since a daemon that has run on an old machine has that machine's disk.
+  if (facts.own_machine && (!machine_ || facts.own_machine < machine_))
+    machine_ = facts.own_machine;
   const uint64_t present = std::max(least_machine_of(self_), facts.own_machine.value_or(0));
   if (!machine_ || *machine_ >= present) return {};
   return fail(

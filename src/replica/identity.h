@@ -13,7 +13,8 @@ struct PodFacts {
 
   // The id of the pod, or if that was restored, of the first pod of its lineage.
   std::optional<uint64_t> first_pod;
-  // The number of the machine whose process has taken this daemon's Serve stream.
+  // The number of the machine whose process has taken this daemon's Serve stream, or of the one
+  // that another process has confirmed by the daemon's address.
   std::optional<uint64_t> own_machine;
   // Of the servers that have been replaced, by the newest map so far. A machine with a lower
   // number than its server has here is dismissed.
@@ -27,7 +28,7 @@ class Identity {
 
   // The pod's mark, by the pod's own word or else by the stamps on the disk. 0: it is not known.
   uint32_t pod() const { return pod_; }
-  // Until its own process has answered, a daemon can pass only for its server's first machine.
+  // Until a process has told it, a daemon can pass only for its server's first machine.
   uint64_t machine() const { return machine_.value_or(0); }
 
   // These two fail if the Replica must end.

@@ -17,7 +17,7 @@ from pathlib import Path
 import pytest
 from calls import ask, ask_all, get, log_of, put
 from cluster import KEYS, SHARDS, Cluster, shard_of
-from local_pod import eventually, tenure
+from local_pod import TENURE, eventually, tenure
 from tenure import Client
 
 HOMES = [0, 1, 2]
@@ -161,6 +161,60 @@ def test_a_replaced_machines_daemon_ends_and_is_refused_if_it_starts_again(clust
     old.start()
     await_sets(cluster, SHARDS, HOMES)
     assert get(cluster, 0, "colour") == "green"
+
+
+def test_a_new_machines_daemon_serves_without_its_process_and_the_old_ones_does_not(cluster):
+    put(cluster, 0, "colour", "blue")
+    pod, daemon = cluster.pod, cluster.daemons[2]
+    tenure("server", "drain", 2, "--dir", pod.dir)
+    address = pod.json["servers"][2]["grpc"].replace("127.0.0.1", "127.0.0.2")
+    like = "--like", pod.memories[0].command[-1], "--out", pod.dir / "servers"
+    tenure("server", "replace", 2, "--address", address, *like, "--dir", pod.dir)
+    eventually(lambda: not daemon.running(), "the old machine's daemon ends")
+    for program in daemon, pod.processes[2], pod.memories[2]:
+        program.release()
+    pod.json["servers"][2]["grpc"] = address
+    (cluster.folder / "pod.json").write_text(json.dumps(pod.json))
+    place = daemon.command.index(pod.dir)
+
+    def start(name):
+        config = pod.dir / "servers/server-2/server.toml"
+        program = subprocess.Popen([TENURE.with_name(name), "--config", config])
+        cluster.callback(program.wait)
+        cluster.callback(program.kill)
+        return program
+
+    start("tenure-memory")
+    process = start("tenure-server")
+    daemon.wipe()
+    daemon.command[place] = cluster.folder
+    daemon.start()
+    tenure("server", "undrain", 2, "--dir", pod.dir)
+    await_sets(cluster, SHARDS, HOMES)
+    put(cluster, 0, "colour", "green")
+    process.kill()
+    process.wait()
+
+    # Each daemon forgets what it has heard, and none serves until all three have compared copies.
+    kill_all(cluster)
+    start_all(cluster)
+    assert get(cluster, 0, "colour") == "green"
+    await_sets(cluster, SHARDS, HOMES)
+    cluster.daemons[1].kill()
+    put(cluster, 0, "colour", "red")
+
+    # A daemon with the old machine's pod.json calls from the same host, and is still refused.
+    def refusals():
+        return log_of(cluster).count("calls itself server 2 is refused")
+
+    daemon.kill()
+    cluster.daemons[0].kill()
+    before = refusals()
+    daemon.command[place] = pod.dir
+    for one in cluster.daemons[:3]:
+        one.start()
+    eventually(lambda: refusals() > before + 2, "it is refused again and again")
+    assert not ask(cluster, 2, "get", 0, "colour")
 
 
 def test_the_files_of_an_earlier_release_open_whole_and_get_their_marks(cluster):

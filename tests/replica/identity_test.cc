@@ -207,6 +207,13 @@ TEST(ReplicaIdentity, ADaemonEndsOnceItsServerHasALaterMachine) {
   EXPECT_TRUE(without_process.take(PodFacts{kPod, 7}));
 }
 
+TEST(ReplicaIdentity, ADaemonEndsIfItsOwnProcessIsOfAnEarlierMachineThanWasConfirmed) {
+  Replica replica({.self = kA});
+  replica.begin_step({});
+  EXPECT_TRUE(replica.take(PodFacts{kPod, 7, PodFacts::Machines{{kA, 7}}}));
+  EXPECT_THAT(error_of(replica.take(PodFacts{kPod, 3})), HasSubstr("began on machine 3"));
+}
+
 // A gains a shard, and so fences B. Returns why B refuses that, which it does exactly if it is
 // silent.
 std::string refusal_of_fence(const PodFacts& of_sender, const PodFacts& of_receiver) {

@@ -2,6 +2,7 @@
 
 import contextlib
 import socket
+import subprocess
 import threading
 
 import grpc
@@ -106,3 +107,54 @@ def test_the_daemon_of_a_replaced_machine_claims_no_shard(request, tmp_path, spa
     eventually(lambda: operate(site, *served_by_0, check=False).returncode == 0, "it is back")
     with calling(site, 0, CONTAINER) as call:
         assert ask(call, life=4) > token
+
+
+def test_a_process_confirms_a_daemons_machine_only_where_it_has_met_it(request, tmp_path, spawn):
+    if ran_in_own_network(request):
+        return
+    ip("route add local 192.0.2.0/24 dev lo")
+    hosts, name = tmp_path / "hosts", "store.example"
+    hosts.write_text(f"{NEW_MACHINE} {name}\n")
+    subprocess.run(["mount", "--bind", hosts, "/etc/hosts"], check=True)
+    site = Machines(tmp_path, [7100] * 4, spawn, network="192.0.2")
+    for machine in site:
+        machine.start_both()
+    site.await_decisions()
+    old_address = site.json["servers"][SERVER]["grpc"]
+    old_machine = split_address(old_address)[0]
+
+    def confirmed(source, process, server=SERVER):
+        with calling(site, 0, source) as call:
+            asking = pb.PingRequest(daemon_of=server, daemon_process=process)
+            return call("Ping", asking).daemon_machine
+
+    def number():
+        with calling(site, 0, old_machine) as call:
+            return call("Ping", pb.PingRequest(servers_from_map=0)).machines[SERVER]
+
+    # The old machine may hold the address until the new one has started.
+    power_off(site[SERVER])
+    with_folder(site, "replace", SERVER, "--force")
+    first = eventually(number, "the process knows of the replacement")
+    assert not confirmed(old_machine, old_address)
+
+    address = f"{name}:{site.ports[3]}"
+    new = with_folder(site, "replace", SERVER, "--address", address, "--force")
+    new.start_both()
+    machine = eventually(lambda: confirmed(NEW_MACHINE, address), "it is confirmed")
+    assert first < machine == number()
+    power_off(new)
+    assert confirmed(NEW_MACHINE, address) == machine
+    assert not confirmed(old_machine, address)
+    assert not confirmed(NEW_MACHINE, old_address)
+    assert not confirmed(NEW_MACHINE, address, server=2**32 - 1)
+
+    def is_name_stale():
+        claim = pb.SetCandidatesRequest(interim=True, primary=SERVER, life=1, machine=machine)
+        claim.entries.add(shard=SHARD, unchanged=True)
+        with calling(site, 0, old_machine) as call, contextlib.suppress(grpc.RpcError):
+            return call("SetCandidates", claim) is not None
+
+    hosts.write_text(f"{old_machine} {name}\n")
+    eventually(is_name_stale, "the process takes the old machine's address for the server's")
+    assert not confirmed(old_machine, address)

@@ -178,6 +178,8 @@ void Link::take_introduction(Introduction introduction) {
   Directory directory = std::exchange(introduction.directory, {introduction.directory.version});
   const std::string host = (address_.is_unix() ? context_.own_address : address_).numeric().host;
   claimant_ = {peer_, peer_half_, host, std::move(introduction), address_.is_unix()};
+  if (const uint64_t machine = claimant_->says.machine; machine != 0)
+    context_.addresses.note_meeting(peer_, machine, host);
   if (dialed_) {
     std::optional<Dismissal> dismissal = dismissal_by_map(*claimant_, context_.config.directory);
     if (!dismissal) dismissal = context_.starts_seen.note(*claimant_, began_, clock_now());

@@ -48,6 +48,27 @@ bool refuse_foreign_interim(const Backend& backend, const pod::PodMap& map, Serv
   return true;
 }
 
+uint64_t confirm_machine(const Backend& backend, ServerId claimant, std::string_view process,
+                         Rpc& rpc) {
+  const auto layout = backend.layout();
+  const pod::PodMap& map = layout->map();
+  if (claimant.value >= map.servers.size()) return 0;
+  const uint64_t machine = map.machine_of(claimant);
+  // Until the new machine has started, the old one may hold its address.
+  if (machine == 0 || map.awaits_new_machine(claimant)) return 0;
+  const Address address = address_of(claimant, map, backend.config.pod);
+  // The caller's own address proves too little under `daemon_hosts`, or where servers share a host.
+  if (process != address.of(Port::kGrpc)) return 0;
+  const auto home = backend.addresses().find({address.host}, clock_now());
+  if (!home || !check_interim_host(rpc.peer().address(), claimant, *home, backend.config.server))
+    return 0;
+  // A name may still lead to the old machine.
+  using fabric::SocketAddress;
+  const bool is_name = !SocketAddress::resolve({address.host}, SocketAddress::Lookup::kNever);
+  if (is_name && !backend.addresses().has_met(claimant, machine, home->numeric().host)) return 0;
+  return machine;
+}
+
 void serve_keep_alive(Api& api, Rpc& rpc) {
   if (refuse_foreign_daemon(api.backend, rpc)) return;
   rpc.peer().is_daemon = true;

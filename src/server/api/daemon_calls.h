@@ -12,6 +12,10 @@ bool refuse_foreign_daemon(const Backend& backend, Rpc& rpc);
 // `machine` is the one that it has named.
 bool refuse_foreign_interim(const Backend& backend, const pod::PodMap& map, ServerId claimant,
                             std::optional<uint64_t> machine, Rpc& rpc);
+// The number of the machine that has replaced this server, if the caller is shown to run there.
+// Otherwise 0. `process` is the host:port at which the caller looks for its own process.
+uint64_t confirm_machine(const Backend& backend, ServerId claimant, std::string_view process,
+                         Rpc& rpc);
 
 // Passes the storage daemon's KeepAlive requests to the Node, over however many streams, and tells
 // it when one is overdue. Only this thread can know that none is waiting in a socket.

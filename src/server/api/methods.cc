@@ -247,6 +247,10 @@ void serve_ping(Api& api, Rpc& rpc) {
   rpc.read<v1::PingRequest>([&](const v1::PingRequest& request) {
     api.health.ask(rpc, [&api, request](Rpc& rpc, const auto& readiness) {
       v1::PingResponse response = ping_response(request, readiness, api.backend);
+      if (!request.daemon_process().empty()) {
+        response.set_daemon_machine(confirm_machine(api.backend, ServerId(request.daemon_of()),
+                                                    request.daemon_process(), rpc));
+      }
       if (request.keys()) api.tokens.report(api.backend.keys.get()->secrets, clock_now(), response);
       rpc.reply(response);
     });
