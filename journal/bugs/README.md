@@ -57,6 +57,7 @@
 - [shard-number-with-a-point-ends-the-replica](shard-number-with-a-point-ends-the-replica.md)
 - [shard-that-is-added-again-begins-empty](shard-that-is-added-again-begins-empty.md)
 - [snapshots-overwrite-an-unmounted-disk](snapshots-overwrite-an-unmounted-disk.md)
+- [statuses-take-a-third-of-a-leaders-thread](statuses-take-a-third-of-a-leaders-thread.md)
 - [stopped-pod-opens-in-no-release-with-another-protocol](stopped-pod-opens-in-no-release-with-another-protocol.md)
 - [switched-off-server-goes-with-the-only-good-copy](switched-off-server-goes-with-the-only-good-copy.md)
 - [test-of-strangers-assumes-a-slow-machine](test-of-strangers-assumes-a-slow-machine.md)

@@ -397,7 +397,7 @@ def test_while_the_archives_are_away_only_the_replacement_of_a_live_memory_waits
         dead.memory.kill()
         dead.memory.wait()
         # No other member can show that it has the old history, so this takes the operator's word.
-        word = "add --force, which gives up what only that disk has"
+        word = "add --force, which gives up the history that only that disk has"
         eventually(lambda: word in replace(2, "unforced").stderr, "it is asked for")
         eventually(lambda: not replace(2, "dead", "--force").returncode, "it may be replaced")
         go_back(2, "dead")

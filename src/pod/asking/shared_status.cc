@@ -3,8 +3,14 @@
 namespace tenure::pod {
 namespace {
 
-// The rest between two askings is about twenty times as long as the leaders' passes take.
-constexpr uint32_t kShardsPerMsOfRest = 10'000;
+// A leader's pass takes about 40 ns a shard, and the rest between two askings ten times that. Each
+// cell's leader passes over its own part, but after a fault a few leaders may have all the parts.
+Duration rest_after_asking(const Layout& layout) {
+  constexpr uint32_t kShardsPerMsOfRest = 2'500;
+  constexpr uint32_t kMostLeadersCounted = 4;
+  const uint32_t leaders = std::min<uint32_t>(layout.cells(), kMostLeadersCounted);
+  return layout.shape().shards / (kShardsPerMsOfRest * leaders) * 1ms;
+}
 
 }  // namespace
 
@@ -28,7 +34,7 @@ Accepted SharedStatus::ask_for_all() {
   const CallId id = call_ids_.next();
   const auto answer = [this, id](PodStatus status) {
     --askings_;
-    rests_until_ = context_.now() + context_.layout.shape().shards / kShardsPerMsOfRest * 1ms;
+    rests_until_ = context_.now() + rest_after_asking(context_.layout);
     const auto shared = std::make_shared<const PodStatus>(std::move(status));
     while (!calls_.empty() && calls_.begin()->first < id) {
       calls_.extract(calls_.begin()).mapped()(shared);
