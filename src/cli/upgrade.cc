@@ -83,7 +83,7 @@ Result<Running> ask_one_process(Changing& changing) {
 // and the pod gives none while its processes replace their programs.
 Result<Running> look_at_pod(Changing& changing) {
   for (;; std::this_thread::sleep_for(kLookEvery)) {
-    const Result<Running> pod = ask_one_process(changing);
+    Result<Running> pod = ask_one_process(changing);
     if (!pod || pod->decided_protocol() == pod->release.protocol) return pod;
     Result<pod::PodMap> newest = newest_map(changing);
     if (newest) return Running{pod->release, *std::move(newest)};

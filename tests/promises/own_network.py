@@ -19,7 +19,9 @@ def ran_in_own_network(request):
     pytest_again = [sys.executable, "-B", "-m", "pytest", "-pno:cacheprovider", "-ppod_fixtures"]
     test = f"{request.path}::{request.node.name}"
     command = [*UNSHARE, "sh", "-c", script, "sh", *pytest_again, test]
-    subprocess.run(command, env=os.environ | {"HAS_OWN_NETWORK": "1"}, check=True)
+    # The inner run has this one test, so it is not split into parts as its suite may be.
+    settings = os.environ | {"HAS_OWN_NETWORK": "1", "GTEST_TOTAL_SHARDS": ""}
+    subprocess.run(command, env=settings, check=True)
     return True
 
 
