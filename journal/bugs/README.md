@@ -60,6 +60,7 @@
 - [statuses-take-a-third-of-a-leaders-thread](statuses-take-a-third-of-a-leaders-thread.md)
 - [stopped-pod-opens-in-no-release-with-another-protocol](stopped-pod-opens-in-no-release-with-another-protocol.md)
 - [switched-off-server-goes-with-the-only-good-copy](switched-off-server-goes-with-the-only-good-copy.md)
+- [test-of-a-cut-log-races-the-hosts-own-repair](test-of-a-cut-log-races-the-hosts-own-repair.md)
 - [test-of-strangers-assumes-a-slow-machine](test-of-strangers-assumes-a-slow-machine.md)
 - [third-copies-delay-first-writes](third-copies-delay-first-writes.md)
 - [three-slips-of-the-key-value-example](three-slips-of-the-key-value-example.md)

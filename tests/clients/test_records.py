@@ -6,7 +6,7 @@ import tenure_pb2 as pb
 import tenure_pb2_grpc
 from local_pod import CHANNEL_OPTIONS, PATIENCE_S
 
-FORMAT = 5
+FORMAT = 6
 FAR_CURSOR = bytes([0xFF, 0xFF, 0xFF, 0x7F] * 3)
 
 

@@ -131,17 +131,29 @@ TEST_F(Reads, WhatIsCutOffARunningHostsLogIsALossUntilItIsWrittenAgain) {
   const auto loss = [&] {
     return std::pair(store->next_loss(kSpace, 0)->from, store->next_loss(kSpace, 0)->to);
   };
-  open(Durability::kDisk);
-  for (const bool grows_again : {false, true}) {
+  const auto cut_and_await_notice = [&](bool grows_again) {
     const uint64_t inventory = store->inventory();
     const uint64_t end = store->size(kSpace, Region::kLog);
     fs::resize_file(log(), kLogStart + 100);
     if (grows_again) put({kSpace, Region::kLog, end}, "more");
     while (store->inventory() == inventory) std::this_thread::yield();
-    ASSERT_EQ(loss(), std::pair(uint64_t{100}, end));
+    return end;
+  };
+  const auto write_again = [&](uint64_t end) {
     put({kSpace, Region::kLog, 100}, Bytes(end - 100, 'm'));
     await_sync();
     EXPECT_EQ(loss().second, 0);
+  };
+  for (const bool grows_again : {false, true}) {
+    // A start writes the journal anew before it takes a write. The log is then in its file alone.
+    open(Durability::kDisk);
+    put({kSpace, Region::kBuffer1}, "r");
+    await_sync();
+    const uint64_t end = cut_and_await_notice(grows_again);
+    ASSERT_EQ(loss(), std::pair(uint64_t{100}, end));
+    write_again(end);
+    // A second cut is noticed too. The host may mend that one at once, from its journal.
+    write_again(cut_and_await_notice(grows_again));
   }
   EXPECT_EQ(restart(), Origin::kKept);
   EXPECT_TRUE(matches_model());

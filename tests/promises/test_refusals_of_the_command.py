@@ -16,7 +16,7 @@ CALLS = [
     *("vouch 0", "recover", "resume", "rebalance", "restart begin", "restart end"),
     *("server list", "server ok-to-stop 1", "server drain 1", "server undrain 1", "server add"),
     *("server remove 1", "server replace 1", "server zone 1=1", "server weight 1=2"),
-    *("context list", "upgrade"),
+    *("server lost-disk 1", "context list", "upgrade"),
 ]
 
 
