@@ -40,7 +40,8 @@ Stores keep a stamp as 32 bytes, and only 20 bits of those were spare. `src/repl
 | When the word ends | Once some stamp is newer than the word | A tenure can outlast the word, fill the new disk, and leave no newer token |
 | | **It holds for the tenures that had begun** | Chosen. Such a tenure takes over only once, and any later one needs a new word |
 | A reset outside the set | Always demand the word that the daemons are stopped | Safe, but an operator would then give the flag by habit |
-| | **Demand it if no member has a process** | Chosen. A process tells its daemon at once that the tenure is over |
+| | Demand it if no member has a process | A process tells only a primary, so a drained member goes on obeying the last one |
+| | **Demand it unless every process is up, or a member with a process is or becomes the primary** | Chosen. That member's daemon obeys no earlier primary |
 | Servers that a restore lacks | Make `tenure restore` ask for their number | Every script that restores would break, and a wrong number would go unnoticed |
 | | **Note the highest id in the stamps** | Chosen |
 | A copy with writes that were given up | Compare counts of writes | A later tenure hides the fork, as it did in the block device |
@@ -53,7 +54,7 @@ Stores keep a stamp as 32 bytes, and only 20 bits of those were spare. `src/repl
 - If every member restarts just after a change of the set, a new home that has never been filled stops the shard too, unless as many copies as homes agree. The pod does not record whether a home has ever been a member.
 - A reset takes up to one patience longer if some server is silent. So does the first takeover of each new shard in a group that has had a recovery or a restore.
 - A takeover that waits for a member asks for `Status` every 5 s, once for all shards of its daemon.
-- A read of a set that is too small for writes costs a lookup, and waits while the primary reaches no process or the group has no leader. That lets such a set be reset without `--daemons-stopped`.
+- A read of a set that is too small for writes costs a lookup, and waits while the primary reaches no process or the group has no leader. That lets such a set be reset without `--daemons-stopped`, so a shrink that makes one may need the flag.
 - A stamp takes 8 more bytes in RAM, and each entry of a message 2 or 3 more.
 - A store that cannot set a copy aside needs an operator to move it away.
 
@@ -62,7 +63,7 @@ Stores keep a stamp as 32 bytes, and only 20 bits of those were spare. `src/repl
 - A copy that has been away through two forks is taken for one of the present history with a chance of 1 in 255.
 - After a loss, the pod does not know a shard's later homes. If all of those that have the newest write are unmounted, while every earlier home shows a copy, the shard goes on from an old one. The good copies are then set aside.
 - Stamps of 0.6.0 name no server, and stores that drop an erased copy's stamp keep no evidence of a move. The log then tells the operator to add the servers first.
-- A member whose process is up counts as told of a reset. If its daemon has lost both its stream and the new primary, it serves until its next lookup, for up to 5 s.
+- A primary whose process is up counts as told of a reset. If its daemon has lost both its stream and the new primary, it serves until its next lookup, for up to 5 s.
 - Only `tenure shards` asks for `--daemons-stopped`. `SetCandidates` takes a reset as before.
 
 ## Tests

@@ -91,35 +91,56 @@ Result<PodFacts> look_at_pod(const Flags& flags, const ShardLists& lists, Changi
   return flags.force ? with_settings(std::move(facts), changing.target.client) : facts;
 }
 
-// The last primary answers nothing once one of its members is fenced, or has been told that the
-// tenure is over. The new primary does the first to a member that it reaches, and a member's own
-// process does the second. A set that is too small to take writes is read only with the pod's word.
-Result<> check_last_primary_stops(uint32_t shard, ServerId chosen, const Set& set,
-                                  const PodFacts& pod) {
-  if (set.version() == 0 || set.is_new()) return {};
+bool is_too_small_for_writes(size_t members, const Set& set, const PodFacts& pod) {
+  return members < std::min<size_t>(pod.min_copies, set.homes_size());
+}
+
+bool has_process(ServerId id, const PodFacts& pod) {
+  return std::ranges::any_of(pod.status.servers(), [&](const v1::StatusResponse::Server& server) {
+    return server.id() == id.value && server.process_up();
+  });
+}
+
+bool has_primary_with_process(uint32_t shard, const PodFacts& pod, client::Client& client) {
+  const auto found = client.shard(shard);
+  return found && found->verdict() == v1::ShardResponse::DECIDED && found->primary() >= 0 &&
+         has_process(ServerId(found->primary()), pod);
+}
+
+// The last primary answers nothing once its process has told it that the tenure is over, or one of
+// its members has gained the shard. A process tells a follower nothing.
+// No primary serves a new set, and one that is too small for writes is read only with the pod's
+// word. So every change that makes such a set must pass this check, and later ones need not.
+Result<> check_last_primary_stops(uint32_t shard, std::span<const ServerId> chosen, const Set& set,
+                                  const PodFacts& pod, client::Client& client) {
+  const auto is_member = [&](uint32_t id) { return std::ranges::count(set.servers(), id) > 0; };
+  // A server that has been taken out of the set may not know it.
   std::vector<uint32_t> unreached;
   for (const v1::StatusResponse::Server& server : pod.status.servers()) {
-    // Any server may have been a member of a set that is in doubt.
-    const bool is_member = std::ranges::count(set.servers(), server.id()) > 0;
-    const bool may_serve =
-        is_member || (set.in_doubt() && server.standing() != v1::STANDING_REMOVED);
-    if (may_serve && server.id() != chosen.value && !server.process_up())
+    if (!server.process_up() &&
+        (server.standing() != v1::STANDING_REMOVED || is_member(server.id())))
       unreached.push_back(server.id());
   }
-  const size_t members = set.servers_size();
-  const bool is_short = members < std::min<size_t>(pod.min_copies, set.homes_size());
-  if (unreached.empty() || (!set.in_doubt() && (unreached.size() < members || is_short))) return {};
+  if (unreached.empty()) return {};
+  const auto will_gain_it = [&](ServerId id) {
+    return is_member(id.value) && has_process(id, pod) && pod.roster.is_in_service(id);
+  };
+  // A set that is in doubt says nothing of the last primary.
+  if (!set.in_doubt() &&
+      (set.version() == 0 || set.is_new() ||
+       is_too_small_for_writes(set.servers_size(), set, pod) ||
+       std::ranges::any_of(chosen, will_gain_it) || has_primary_with_process(shard, pod, client)))
+    return {};
   return fail(
-      "the pod cannot reach {}, whose storage daemons may still be serving shard {}. The reset "
-      "would "
-      "give it a second primary. Start their processes. Or stop those daemons, or switch their "
-      "machines off, and add --daemons-stopped",
+      "the pod cannot reach {}, whose storage daemons may still be serving shard {}, and would not "
+      "hear of this change. The shard could get a second primary. Start their processes. Or stop "
+      "those daemons, or switch their machines off, and add --daemons-stopped",
       name_all("server", unreached), shard);
 }
 
 // `set` is null if the pod has never had that number.
 Result<> check_list(uint32_t shard, std::span<const ServerId> servers, const Set* set,
-                    const Flags& flags, const PodFacts& pod) {
+                    const Flags& flags, const PodFacts& pod, client::Client& client) {
   const bool is_added = shard >= pod.map.shards && shard < flags.total;
   if (!is_added && set && set->vacant() && set->version() > 0)
     return fail("shard {} has been deleted{}. Leave it out, or use `tenure shard create`", shard,
@@ -138,12 +159,15 @@ Result<> check_list(uint32_t shard, std::span<const ServerId> servers, const Set
     if (servers.size() > most) return fail("shard {} can have at most {} homes", shard, most);
     return check_new_copies(pod.roster, servers);
   }
-  if (flags.reset && !flags.are_daemons_stopped) {
-    if (auto stops = check_last_primary_stops(shard, servers.front(), *set, pod); !stops)
+  const auto is_member = [&](ServerId id) { return std::ranges::count(set->servers(), id.value); };
+  const bool are_members = !servers.empty() && std::ranges::all_of(servers, is_member);
+  const bool stops_writes =
+      are_members && !set->in_doubt() && is_too_small_for_writes(servers.size(), *set, pod);
+  if ((flags.reset || stops_writes) && !flags.are_daemons_stopped) {
+    if (auto stops = check_last_primary_stops(shard, servers, *set, pod, client); !stops)
       return stops;
   }
-  const auto is_member = [&](ServerId id) { return std::ranges::count(set->servers(), id.value); };
-  if (!servers.empty() && std::ranges::all_of(servers, is_member)) return {};
+  if (are_members) return {};
   if (set->servers().empty() || flags.reset) return check_new_copies(pod.roster, servers);
   // The server may have left the set since the operator looked, and then lacks writes.
   if (servers.size() == 1) {
@@ -205,7 +229,7 @@ Result<Steps> steps_for(const ShardLists& lists, const Flags& flags, const PodFa
     for (size_t place = first; place < end; ++place) {
       const uint32_t shard = lists.keys[place];
       const Set* set = has_number(pod.status, shard) ? &sets->candidates(next++) : nullptr;
-      if (const auto sound = check_list(shard, lists.at(place), set, flags, pod); !sound)
+      if (const auto sound = check_list(shard, lists.at(place), set, flags, pod, client); !sound)
         return fail("nothing has changed: {}: {}", lists.origin_of(place), sound.error());
       add_steps(steps, shard, lists.at(place), set, flags, pod);
     }
@@ -368,15 +392,15 @@ Command::Run define(CLI::App& command) {
   // SetCandidatesRequest in tenure.proto says why this is off, and when to give it.
   CLI::Option* force = command.add_flag(
       "--force", flags->force, "Change the sets, and not the homes: shrink each to these members");
-  CLI::Option* reset = command
-                           .add_flag("--reset", flags->reset,
-                                     "Go on from one server, and give up the writes that it lacks")
-                           ->needs(force);
+  command
+      .add_flag("--reset", flags->reset,
+                "Go on from one server, and give up the writes that it lacks")
+      ->needs(force);
   // Off, since a daemon that is only cut off would go on as a second primary.
   command
       .add_flag("--daemons-stopped", flags->are_daemons_stopped,
-                "Your word that no storage daemon runs on the members whose processes are down")
-      ->needs(reset);
+                "Your word that no storage daemon runs on the servers whose processes are down")
+      ->needs(force);
   command.footer(
       "Servers are listed in order of preference, and `any` means no homes. Each shard's primary\n"
       "fills its new homes, and then drops its other copies. It needs an admin token.");

@@ -126,6 +126,24 @@ def test_one_command_gives_up_a_disk_for_all_its_shards(make_pod, tmp_path):
         expect_every_write(cluster)
 
 
+def expect_refusal(cluster, *change):
+    refusal = cluster.pod.cli("shards", "--force", *change, check=False)
+    assert refusal.returncode == 1 and "add --daemons-stopped" in refusal.stderr
+
+
+def test_a_drained_members_process_does_not_stand_for_the_operators_word(make_pod, tmp_path):
+    with Cluster(make_pod, tmp_path) as cluster:
+        begin(cluster, [3, 4])
+        tenure("server", "drain", "--dir", cluster.pod.dir, 4, "--force")
+        await_sets(cluster, [3, 4])
+        cluster.pod.processes[3].kill()
+        eventually(
+            lambda: not cluster.pod.status().servers[3].process_up, "the pod has missed the process"
+        )
+        expect_refusal(cluster, "0=2", "--reset")
+        expect_refusal(cluster, "0=4")
+
+
 def test_a_reset_beside_members_out_of_reach_needs_the_operators_word(make_pod, tmp_path):
     with Cluster(make_pod, tmp_path) as cluster:
         begin(cluster, [3, 4])
@@ -135,9 +153,9 @@ def test_a_reset_beside_members_out_of_reach_needs_the_operators_word(make_pod, 
             lambda: not any(one.process_up for one in cluster.pod.status().servers[3:]),
             "the pod has missed both processes",
         )
-        reset = "shards", "0=2", "--force", "--reset"
-        refusal = cluster.pod.cli(*reset, check=False)
-        assert refusal.returncode == 1 and "add --daemons-stopped" in refusal.stderr
+        expect_refusal(cluster, "0=2", "--reset")
+        expect_refusal(cluster, "0=3", "--reset")
+        expect_refusal(cluster, "0=3")
         expect_every_write(cluster)
 
         for server in 3, 4:
