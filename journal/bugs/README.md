@@ -22,6 +22,7 @@
 - [four-seeds-that-nobody-had-traced](four-seeds-that-nobody-had-traced.md)
 - [fstab-entry-behind-a-symlink-is-not-awaited](fstab-entry-behind-a-symlink-is-not-awaited.md)
 - [given-up-writes-are-overwritten](given-up-writes-are-overwritten.md)
+- [guard-of-a-reset-passes-on-a-guess](guard-of-a-reset-passes-on-a-guess.md)
 - [hole-in-the-log-changes-a-born](hole-in-the-log-changes-a-born.md)
 - [homes-reach-the-next-shard-of-a-number](homes-reach-the-next-shard-of-a-number.md)
 - [interim-primary-misses-new-homes](interim-primary-misses-new-homes.md)
@@ -29,6 +30,7 @@
 - [leader-cut-from-the-only-other-cell-condemns-it](leader-cut-from-the-only-other-cell-condemns-it.md)
 - [library-takes-a-lost-created-shard-for-an-added-one](library-takes-a-lost-created-shard-for-an-added-one.md)
 - [log-misses-a-copy-that-turns-up](log-misses-a-copy-that-turns-up.md)
+- [lost-disk-does-not-end-the-wait-for-a-silent-member](lost-disk-does-not-end-the-wait-for-a-silent-member.md)
 - [members-count-before-a-takeover](members-count-before-a-takeover.md)
 - [memory-without-a-note-starts-beneath-its-mount](memory-without-a-note-starts-beneath-its-mount.md)
 - [moving-one-of-sixteen-homes-aborts](moving-one-of-sixteen-homes-aborts.md)
@@ -54,6 +56,7 @@
 - [restore-forgets-added-servers](restore-forgets-added-servers.md)
 - [resume-skips-the-comparison](resume-skips-the-comparison.md)
 - [second-loss-advises-to-begin-a-waiting-shard-empty](second-loss-advises-to-begin-a-waiting-shard-empty.md)
+- [shard-created-again-begins-empty-beside-its-copy](shard-created-again-begins-empty-beside-its-copy.md)
 - [shard-number-with-a-point-ends-the-replica](shard-number-with-a-point-ends-the-replica.md)
 - [shard-that-is-added-again-begins-empty](shard-that-is-added-again-begins-empty.md)
 - [snapshots-overwrite-an-unmounted-disk](snapshots-overwrite-an-unmounted-disk.md)

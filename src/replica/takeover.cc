@@ -329,21 +329,26 @@ void keep_trusted_members(Context& context, Shard& shard) {
   record(context, shard, agrees_with(*best));
 }
 
+bool is_member_that_answered(const Follower& one) { return is_member(one) && one.has_answered(); }
+
 // The record ends `is_new`, so a failover just after it would leave a used set of blank disks.
+// A silent member has been written off. It leaves the set, so that no copy is erased unseen.
 void begin_empty(Context& context, Shard& shard) {
   if (planted(Bug::kRecordBeforeFirstStamp)) return record(context, shard, is_member);
   shard.tenure.phase = Tenure::Phase::kBeginning;
   for (Follower& follower : shard.tenure.followers) {
-    if (is_member(follower)) send(context, shard, follower, {.kind = Ask::Kind::kBegin});
+    follower.is_asked_for = is_member_that_answered(follower);
+    if (follower.is_asked_for) send(context, shard, follower, {.kind = Ask::Kind::kBegin});
   }
 }
 
 void advance_beginning(Context& context, Shard& shard) {
   const Tenure& tenure = shard.tenure;
+  const auto is_kept = [](const Follower& one) { return is_member(one) && one.is_asked_for; };
   const bool have_all_begun = std::ranges::all_of(tenure.followers, [&](const Follower& follower) {
-    return !is_member(follower) || follower.stamp.token == tenure.token;
+    return !is_kept(follower) || follower.stamp.token == tenure.token;
   });
-  if (have_all_begun) record(context, shard, is_member);
+  if (have_all_begun) record(context, shard, is_kept);
 }
 
 // Rule 11.
@@ -357,13 +362,15 @@ void keep_newest_copy(Context& context, Shard& shard, Scope scope) {
   if (!have_members_answered(context, tenure) && !is_hasty) return;
   if (unknown_server(tenure, scope) || !missing_disks(context, tenure, scope).empty()) return;
 
-  const Follower& newest = *newest_copy(tenure, context.self, scope != Scope::kEveryone);
+  // Only a reset passes over a copy that has been found outside the set.
+  const bool among_members =
+      scope == Scope::kMembers || (scope == Scope::kReachable && tenure.is_reset);
+  const Follower& newest = *newest_copy(tenure, context.self, among_members);
   if (!has_stamp(set, newest)) {
-    // A member that answers only later would be erased unseen.
-    const auto may_have_data = [&](const Follower& one) {
-      return may_be_of_lost_shard(set, one) || (is_member(one) && !one.has_answered());
-    };
-    if (std::ranges::any_of(tenure.followers, may_have_data)) return;
+    const auto may_have_data = [&](const Follower& one) { return may_be_of_lost_shard(set, one); };
+    if (std::ranges::any_of(tenure.followers, may_have_data) ||
+        std::ranges::none_of(tenure.followers, is_member_that_answered))
+      return;
     fork_unless_proven(context, shard, newest);
     return begin_empty(context, shard);
   }

@@ -255,6 +255,45 @@ TEST(ReplicaTrouble, AShardThatIsAddedAgainWaitsForAHomeThatThePodHasExcused) {
   EXPECT_THAT(await_notice(stage, kA, Trouble::kBlankDisk), HasSubstr("Server 2 has the newest"));
 }
 
+TEST(ReplicaTrouble, AShardThatIsCreatedAgainGoesOnFromTheKeptCopyOfAnExcusedHome) {
+  Stage stage({kA, kB, kC});
+  stage.write(kA);
+  stage.restart(kA, {});
+  stage.restart(kB, {});
+  stage.crash(kC);
+  stage.recover({.version = 2, .members = {kA, kB}, .homes = {kA, kB, kC}, .is_new = true});
+  Set& set = stage.row().set;
+  set.is_in_doubt = false;
+  set.born = Epoch(set.lost_through.value + 1);
+  stage.give_to(kA);
+  await_notice(stage, kA, Trouble::kAwaitsServers);
+  stage.copy(kC).stamp.token = set.born;
+  stage.restart(kC);
+  ASSERT_TRUE(stage.until([&] { return stage[kA].resignations == 1; }));
+  EXPECT_EQ(stage.members(), Servers{kC});
+  stage.give_to(kC);
+  expect_service(stage, kC);
+}
+
+TEST(ReplicaTrouble, AShardWithoutAnyCopyBeginsEmptyWithoutASilentMemberThatIsWrittenOff) {
+  Stage stage({kA, kB, kC});
+  stage.write(kA);
+  stage.restart(kA, {});
+  stage.restart(kB, {});
+  stage.crash(kC);
+  stage.give_to(kA);
+  await_notice(stage, kA, Trouble::kAwaitsMembers);
+  for (const ServerId server : {kA, kB, kC}) stage.lose_disk(server);
+  stage.pass(20s);
+  const sim::WriteList given_up = std::exchange(stage.acknowledged, {});
+  EXPECT_EQ(stage.members(), (Servers{kA, kB}));
+  EXPECT_TRUE(stage.write(kA));
+  EXPECT_EQ(stage.read(kA), stage.acknowledged);
+  stage.restart(kC);
+  EXPECT_TRUE(stage.until([&] { return stage.row().set.is_at_home(); }));
+  EXPECT_THAT(stage.set_aside, testing::ElementsAre(given_up));
+}
+
 TEST(ReplicaTrouble, ANewShardWaitsForNoServerThatIsNotItsHome) {
   for (const Servers& homes : {Servers{kA}, Servers{kA, kB}}) {
     for (const bool has_had_loss : {false, true}) {
