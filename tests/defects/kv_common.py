@@ -1,10 +1,8 @@
 """The key-value example, unchanged, beside a local pod."""
 import contextlib
 import hashlib
-import itertools
 import json
 import os
-import secrets
 import shutil
 import signal
 import socket
@@ -54,32 +52,19 @@ kvd.serve(pod, kvd.Network(pod, addresses), int(server), file)
 
 
 class Kv(Pod):
-    """`homes` are those of every shard. `daemon` is a program that takes the arguments of kvd.py.
+    """`homes` are those of every shard. `daemon` is a program that takes the arguments of kvd.py."""
 
-    With `has_relays`, every way from one daemon to another leads through a relay that can be cut.
-    """
-
-    def __init__(
-        self,
-        *flags,
-        servers=5,
-        shards=1,
-        homes="0,1,2",
-        daemon=(f"{EXAMPLE}/kvd.py",),
-        has_relays=False,
-    ):
+    def __init__(self, *flags, servers=5, shards=1, homes="0,1,2", daemon=(f"{EXAMPLE}/kvd.py",)):
         shape = f"--servers {servers} --racks {servers} --shards {shards} --candidates 3"
         usual = "--keepalive --durability memory --heartbeat-ms 50 --timeout-ms 400"
         super().__init__(*shape.split(), *usual.split(), *flags)
         self.shards, self.homes, self.daemon = shards, homes, daemon
-        self.daemons, self.holders, self.has_relays, self.cuts = {}, [], has_relays, set()
+        self.daemons, self.holders = {}, []
 
     def __enter__(self):
         super().__enter__()
         try:
             self.ports = [self.reserve_port() for _ in self.ids]
-            ways = itertools.permutations(self.ids, 2) if self.has_relays else ()
-            self.relays = {way: self.relay(*way) for way in ways}
             if self.homes:
                 assert self.run("shards", f"0-{self.shards - 1}={self.homes}").returncode == 0
         except BaseException:
@@ -108,30 +93,6 @@ class Kv(Pod):
         self.holders.append(holder)
         return holder.getsockname()[1]
 
-    def relay(self, sender, to):
-        """While (sender, to) is in `cuts`, it loses whole messages."""
-        listener = socket.create_server(("127.0.0.1", 0))
-
-        def carry(source):
-            with contextlib.suppress(OSError), source, socket.create_connection(
-                ("127.0.0.1", self.ports[to])
-            ) as sink:
-                sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-                for number, line in enumerate(source.makefile("rb")):
-                    if number == 0 or (sender, to) not in self.cuts:
-                        sink.sendall(line)
-
-        def listen():
-            while True:
-                thread(carry, listener.accept()[0])
-
-        thread(listen)
-        return listener.getsockname()[1]
-
-    def part(self, these, those):
-        assert self.relays
-        self.cuts |= {way for a in these for b in those for way in ((a, b), (b, a))}
-
     def folder(self, id):
         return f"{self.top}/disk-{id}"
 
@@ -141,7 +102,7 @@ class Kv(Pod):
     def start_daemons(self, ids):
         for id in ids:
             os.makedirs(self.folder(id), exist_ok=True)
-            ways = [f"127.0.0.1:{self.relays.get((id, to), self.ports[to])}" for to in self.ids]
+            ways = [f"127.0.0.1:{port}" for port in self.ports]
             command = [
                 "/usr/bin/python3",
                 *self.daemon,
@@ -214,12 +175,6 @@ class Kv(Pod):
                 return answer
             time.sleep(0.2)
         return SILENT
-
-    def put_at(self, server, key, value, seconds=2):
-        return (
-            self.ask(server, "put", key, value, secrets.token_hex(8), 1, seconds=seconds)
-            is not SILENT
-        )
 
     def client(self, *words, seconds):
         command = [
