@@ -52,6 +52,8 @@ Leads were followed in [liveness](liveness-leads.md) and [the libraries](leads-o
 
 For 0.6.0 there is [a newcomer's walk through the manual](reviews/0.6.0-newcomer.md), [an attempt to break the fixes of losses](reviews/0.6.0-losses.md), [one to break excusing](reviews/0.6.0-excusing.md), [one to break homes](reviews/0.6.0-homes.md), [one to break moves and kept pages](reviews/0.6.0-moves-and-pages.md), [one to break upgrades and the block device](reviews/0.6.0-upgrades-and-block-device.md), and second readings of [the changed tests](reviews/0.6.0-changed-tests.md), [those that changed with homes](reviews/0.6.0-changed-tests-of-homes.md), [those that changed with upgrades and moves](reviews/0.6.0-tests-of-upgrades-and-moves.md) and [the last changes](reviews/0.6.0-last-changed-tests.md). [The last check](reviews/0.6.0-last-check.md) judges the release's promises under faults. [The proofs of earlier defects](reviews/0.6.0-old-proofs.md) were run again.
 
+For 0.7.0 there are [the first checks of its fixes](reviews/0.7.0-first-checks.md).
+
 Earlier releases had [the last check of 0.2.0](reviews/0.2.0-last-check.md) and [the promise check of 0.3.0](reviews/0.3.0-promise-check.md). The raw output of past runs is in [reports](reports).
 
 Designs that were built and dropped are kept in [alternatives](alternatives), as patches and prototypes.
