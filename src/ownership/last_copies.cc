@@ -85,11 +85,11 @@ class Needs {
 
 void note_lack(LastCopies& found, uint32_t shard, CopyCount::Count count, size_t needed,
                std::optional<ServerId> unfilled_home) {
+  // The word that a disk is lost gives up a copy that is only likely to have a peer, too.
+  if (count.sure == 0 && found.stranded_shards.size() < LastCopies::kMostListed)
+    found.stranded_shards.push_back(shard);
   if (count.likely >= needed) return found.unsure.add({1, shard});
-  if (count.likely == 0) {
-    if (found.stranded.count < LastCopies::kMostListed) found.stranded_shards.push_back(shard);
-    return found.stranded.add({1, shard});
-  }
+  if (count.likely == 0) return found.stranded.add({1, shard});
   found.thin.add({1, shard});
   // A shard that waits for a fill says more about a removal than one that waits for its turn.
   if (!unfilled_home || found.unfilled_home) return;

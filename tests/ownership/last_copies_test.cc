@@ -105,6 +105,15 @@ TEST_F(CopiesOfAShard, AreNoneUntilItsPrimaryHasTakenItOver) {
   EXPECT_TRUE(may_go(kB, Keep::kNone));
 }
 
+TEST_F(CopiesOfAShard, AreListedAsAtStakeWhileNoneIsSure) {
+  runs[kC.value] = 2000;
+  EXPECT_EQ(without(kB, Keep::kSpare).unsure.count, 1);
+  EXPECT_TRUE(without(kB, Keep::kSpare).stranded_shards.empty()) << "the primary's copy is sure";
+  said().tenures = {{0, Epoch(1), /*is_served=*/false}};
+  EXPECT_EQ(without(kB, Keep::kOne).unsure.count, 1);
+  EXPECT_THAT(without(kB, Keep::kOne).stranded_shards, ElementsAre(0));
+}
+
 TEST_F(CopiesOfAShard, AreNotConfirmedByTheReportOfAnEarlierTenure) {
   table.apply(Change(Seal{.epoch = Epoch(2), .renewed = {0}}));
   said().tenures = {{0, Epoch(1), /*is_served=*/true}};

@@ -542,6 +542,16 @@ TEST_F(ChangesTest, AForcedDrainDoesNotPassForACheckedOne) {
   EXPECT_EQ(refusal_of(Remove{{other}}), "");
 }
 
+TEST_F(ChangesTest, AShardWithNoSureCopyIsListedForTheWordAboutADisk) {
+  far_group().last_copies = {.unsure = {1, 7}, .stranded_shards = {7}, .held = {first}};
+  EXPECT_THAT(refusal_of(Replace{first}), HasSubstr("shard 7 would have no copy"));
+  EXPECT_THAT(refusal_of(Replace{first}), HasSubstr("--disk-is-lost"));
+  EXPECT_THAT(refusal_of(Replace{first}), HasSubstr("try again in a moment"));
+  far_group().last_copies = {
+      .stranded = {1, 6}, .unsure = {1, 7}, .stranded_shards = {6, 7}, .held = {first}};
+  EXPECT_THAT(refusal_of(Replace{first}), HasSubstr("shards 6-7 would have no copy"));
+}
+
 TEST_F(ChangesTest, AReplacementCountsOnNoDrainedVote) {
   const std::vector<ServerId> members = status.groups[0].memories;
   begin(Drain{{members[0], members[1]}});

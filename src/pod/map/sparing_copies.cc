@@ -29,13 +29,18 @@ std::string list_shards(std::vector<uint32_t> shards, size_t count) {
 std::vector<std::string> find_possible_losses(const PodStatus& status) {
   std::vector<uint32_t> shards;
   size_t count = 0;
+  bool may_pass = false;
   std::vector<GroupId> silent;
   std::vector<GroupId> in_doubt;
   std::vector<std::string> losses;
   for (const GroupStatus& group : status.groups) {
     const ownership::LastCopies& last = group.last_copies;
     shards.insert(shards.end(), last.stranded_shards.begin(), last.stranded_shards.end());
-    count += last.stranded.count;
+    // Beyond a full list, any unsure shard may lack a sure copy.
+    const size_t listed = last.stranded_shards.size();
+    const bool is_full = listed >= ownership::LastCopies::kMostListed;
+    count += std::max<size_t>(listed, last.stranded.count + (is_full ? last.unsure.count : 0));
+    may_pass |= listed > last.stranded.count;
     if (!group.led) silent.push_back(group.id);
     if (last.in_doubt) in_doubt.push_back(group.id);
   }
@@ -43,9 +48,11 @@ std::vector<std::string> find_possible_losses(const PodStatus& status) {
     losses.push_back(fmt::format(
         "{} would have no copy in sync left, since no other member is up, undrained and confirmed "
         "by a primary that serves. Bring one back or undrain it, and read the log of the primary's "
-        "storage "
-        "daemon",
-        list_shards(std::move(shards), count)));
+        "storage daemon{}",
+        list_shards(std::move(shards), count),
+        may_pass ? ". A server that is slow to answer may yet be heard, or a new primary take "
+                   "over, so first try again in a moment"
+                 : ""));
   }
   if (!in_doubt.empty()) {
     losses.push_back(fmt::format(
