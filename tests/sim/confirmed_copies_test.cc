@@ -8,11 +8,9 @@ namespace tenure::sim {
 namespace {
 
 // Every server's daemon calls Serve, with or without `keepalive`. None ever drops a copy by itself.
-// The set of the only shard is A, B and C, and A holds it.
-class ConfirmedCopies : public testing::TestWithParam<bool> {
+// The only shard has the set that was drawn for it, and A holds it.
+class UnchangedSet : public testing::TestWithParam<bool> {
  protected:
-  static constexpr ServerId kFirst{4};
-
   static Plan plan() {
     Plan plan = lasting_plan(1, 8);
     plan.shape.shards = 1;
@@ -24,7 +22,7 @@ class ConfirmedCopies : public testing::TestWithParam<bool> {
     return plan;
   }
 
-  ConfirmedCopies() {
+  UnchangedSet() {
     for (const ServerId id : pod_.servers()) {
       pod_.daemon(id).stop(Trouble::kDaemonsHang);
       runs_.push_back(
@@ -32,12 +30,6 @@ class ConfirmedCopies : public testing::TestWithParam<bool> {
     }
     run_for(2s);
     a_ = ServerId(simulation_.auditor.values_in_force(GroupId(0))[0].primary);
-    EXPECT_TRUE(is_allowed(pod::Reshard{0, {{0, {kFirst, b_, c_}}}}));
-    run_for(500ms);
-    change_set({kFirst});
-    run_for(1s);
-    a_ = kFirst;
-    change_set({a_, b_, c_});
   }
   void TearDown() override {
     const auto& failure = simulation_.harness.failure();
@@ -70,6 +62,43 @@ class ConfirmedCopies : public testing::TestWithParam<bool> {
   std::deque<ServedDaemons> daemons_;
   std::vector<ServedDaemons::Run*> runs_;
   ServerId a_;
+};
+
+TEST_P(UnchangedSet, RestartedMembersCountOnlyAfterATakeover) {
+  ASSERT_EQ(tenure().set.version, 0);
+  ASSERT_TRUE(may_stop(a_));
+  const Epoch token = tenure().token;
+  run(a_).takes_over = false;
+  for (const ServerId id : ownership::ServerList(tenure().set.servers)) {
+    if (id != a_) restart_daemon(id);
+  }
+  run_for(6s);
+  const Epoch renewed = tenure().token;
+  ASSERT_GT(renewed, token);
+  EXPECT_FALSE(may_stop(a_));
+  ASSERT_FALSE(is_allowed(pod::Replace{.server = a_, .force = true}));
+  run_for(6s);
+  ASSERT_EQ(tenure().token, renewed) << "a slow takeover is left to end";
+  change_set(tenure().set.servers);
+  EXPECT_TRUE(may_stop(a_));
+}
+
+INSTANTIATE_TEST_SUITE_P(Keepalive, UnchangedSet, testing::Bool());
+
+// The set is A, B and C.
+class ConfirmedCopies : public UnchangedSet {
+ protected:
+  static constexpr ServerId kFirst{4};
+
+  ConfirmedCopies() {
+    EXPECT_TRUE(is_allowed(pod::Reshard{0, {{0, {kFirst, b_, c_}}}}));
+    run_for(500ms);
+    change_set({kFirst});
+    run_for(1s);
+    a_ = kFirst;
+    change_set({a_, b_, c_});
+  }
+
   const ServerId b_{5};
   const ServerId c_{6};
 };

@@ -90,6 +90,16 @@ ownership::Confirmations Confirmer::survey() {
       if (entry.is_served && !is_confirmed(tenure, member)) entry.unconfirmed.push_back(member);
     }
     if (!entry.unconfirmed.empty()) renew_if_overdue(tenure, entry.unconfirmed);
+    // Without a takeover nobody has looked at a member that has restarted, however long ago. A
+    // renewal would only make that takeover begin again.
+    if (entry.is_served && tenure.service != Service::kServed) {
+      for (const ServerId member : tenure.set.servers) {
+        if (member != context_.self && services_.runs.of(member).earlier_until != kLongAgo &&
+            is_confirmed(tenure, member)) {
+          entry.unconfirmed.push_back(member);
+        }
+      }
+    }
     const bool is_usual = entry.is_served && entry.unconfirmed.empty();
     if (tenure.set.servers.empty() || (is_usual && tenure.since < tenures_.unsettled())) return;
     if (found.tenures.size() < kMostTenuresInReport) return found.tenures.push_back(entry);
