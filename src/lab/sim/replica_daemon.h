@@ -22,7 +22,7 @@ struct ReplicaWorld {
   ReplicaOracle oracle{pod.harness, disks};
   std::vector<std::unique_ptr<ReplicaDaemon>> daemons;
   std::multiset<std::pair<ServerId, ServerId>> cuts;  // From and to.
-  std::set<ServerId> forced;  // An operator has asked for these to go with --force.
+  std::multiset<ServerId> forced;  // Once for each request with --force that was not refused.
   // A daemon asks for a change of this shard's set, or begins to apply a piece of it.
   std::function<void(ServerId, uint32_t shard)> on_critical_moment = [](ServerId, uint32_t) {};
 

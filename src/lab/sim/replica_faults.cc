@@ -237,14 +237,21 @@ void ReplicaFaults::add_and_remove(uint32_t times) {
 void ReplicaFaults::give_up(ServerId server) {
   const bool force = operators_rng_.chance(0.3);
   if (force) world_.forced.insert(server);
+  const auto forget_refused = [this, server, force](const pod::Changed& changed) {
+    if (force && changed.verdict == pod::Changed::Verdict::kRefused)
+      world_.forced.erase(world_.forced.find(server));
+  };
   world_.oracle.forget_bad_disks();
   if (operators_rng_.chance(0.6)) {
     leaver_ = server;
-    return simulation_.human.change(pod_.any_process(), pod::Remove{{server}, force});
+    return simulation_.human.change(pod_.any_process(), pod::Remove{{server}, force},
+                                    forget_refused);
   }
-  simulation_.human.change(
-      pod_.any_process(), pod::Replace{.server = server, .force = force},
-      [this](const pod::Changed&) { harness_.scheduler.after(0ns, [this] { swap_machines(); }); });
+  simulation_.human.change(pod_.any_process(), pod::Replace{.server = server, .force = force},
+                           [this, forget_refused](const pod::Changed& changed) {
+                             forget_refused(changed);
+                             harness_.scheduler.after(0ns, [this] { swap_machines(); });
+                           });
   look_for_swaps();
 }
 
