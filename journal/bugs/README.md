@@ -29,6 +29,7 @@
 - [kv-daemon-goes-deaf-while-writes-wait](kv-daemon-goes-deaf-while-writes-wait.md)
 - [leader-cut-from-the-only-other-cell-condemns-it](leader-cut-from-the-only-other-cell-condemns-it.md)
 - [library-takes-a-lost-created-shard-for-an-added-one](library-takes-a-lost-created-shard-for-an-added-one.md)
+- [list-of-a-lost-disk-omits-shards](list-of-a-lost-disk-omits-shards.md)
 - [log-misses-a-copy-that-turns-up](log-misses-a-copy-that-turns-up.md)
 - [lost-disk-does-not-end-the-wait-for-a-silent-member](lost-disk-does-not-end-the-wait-for-a-silent-member.md)
 - [members-count-before-a-takeover](members-count-before-a-takeover.md)
@@ -41,6 +42,7 @@
 - [python-replica-ends-at-a-shard-of-two-gibibytes](python-replica-ends-at-a-shard-of-two-gibibytes.md)
 - [reader-fails-a-leaving-clients-writes](reader-fails-a-leaving-clients-writes.md)
 - [rebalance-undoes-homes-that-were-just-set](rebalance-undoes-homes-that-were-just-set.md)
+- [refused-force-loosens-the-simulators-check](refused-force-loosens-the-simulators-check.md)
 - [removal-ends-by-a-stale-count](removal-ends-by-a-stale-count.md)
 - [repeated-replace-dismisses-the-new-machine](repeated-replace-dismisses-the-new-machine.md)
 - [repeated-upgrade-fails-while-the-pod-switches](repeated-upgrade-fails-while-the-pod-switches.md)
@@ -52,6 +54,7 @@
 - [reset-to-an-unmounted-disk-empties-the-shard](reset-to-an-unmounted-disk-empties-the-shard.md)
 - [restart-upgrades-a-running-pod-from-before-0.6.0](restart-upgrades-a-running-pod-from-before-0.6.0.md)
 - [restarted-member-counts-as-a-copy](restarted-member-counts-as-a-copy.md)
+- [restarted-member-counts-without-a-takeover](restarted-member-counts-without-a-takeover.md)
 - [restore-erases-a-shard-that-reused-a-number](restore-erases-a-shard-that-reused-a-number.md)
 - [restore-forgets-added-servers](restore-forgets-added-servers.md)
 - [resume-skips-the-comparison](resume-skips-the-comparison.md)
