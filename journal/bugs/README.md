@@ -67,6 +67,7 @@
 - [stopped-pod-opens-in-no-release-with-another-protocol](stopped-pod-opens-in-no-release-with-another-protocol.md)
 - [switched-off-server-goes-with-the-only-good-copy](switched-off-server-goes-with-the-only-good-copy.md)
 - [test-of-a-cut-log-races-the-hosts-own-repair](test-of-a-cut-log-races-the-hosts-own-repair.md)
+- [test-of-a-cut-off-daemon-waits-for-a-held-read](test-of-a-cut-off-daemon-waits-for-a-held-read.md)
 - [test-of-strangers-assumes-a-slow-machine](test-of-strangers-assumes-a-slow-machine.md)
 - [third-copies-delay-first-writes](third-copies-delay-first-writes.md)
 - [three-slips-of-the-key-value-example](three-slips-of-the-key-value-example.md)

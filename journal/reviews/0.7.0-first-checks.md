@@ -23,7 +23,7 @@ The last three tests also read each existing test that their commits had changed
 | Test or check | How | State |
 |---|---|---|
 | `ReplicaRun`'s excuse for held reads | It applies to every seed, since every seed now holds lone reads | It follows from the rule |
-| `ReplicaRun::follow_advice` | It follows every notice, and so no longer failed a run on a false one | See `src/lab/sim/replica_run.cc` for what it checks now |
+| `ReplicaRun::follow_advice` | It follows every notice, and so no longer failed a run on a false one | Open. A check of each notice against the disks fails seeds 28, 34, 78, 87, 122, 134, 164, 199 and 300, and may itself be too strict ([the patch](../alternatives/check-notices-of-blank-disks.patch)) |
 | Two cases of `ReplicaTrouble` | Members without the set's version wait beside a blank home, where they went on | It follows from the rule, and is a needless wait if that home is new |
 | `tests/stored/test_opening.py` | It forces the removals that earlier releases had begun, which used to end by themselves | Open |
 | `RosterOracle` | It asks for no copies if the leaver is no member and no primary wrote the set, where it asked for two | Open |
@@ -31,10 +31,11 @@ The last three tests also read each existing test that their commits had changed
 | `tests/clients/test_moving.py` | It forces a drain, and does not assert that the plain one is refused | Open |
 | The simulator's `upgrades` | It does not repeat a switch that is overtaken, so fewer seeds may switch | Open |
 
-Nobody else has read the changes to `Reads.WhatIsCutOffARunningHostsLogIsALossUntilItIsWrittenAgain`, to `tests/defects`, or to `tests/documents/test_references.py`.
+Nobody else has read the changes to `Reads.WhatIsCutOffARunningHostsLogIsALossUntilItIsWrittenAgain`, to `tests/block/test_without_processes.py`, to `tests/defects`, or to `tests/documents/test_references.py`.
 
 ## Leads
 
+- `bench-scenarios_b` failed once beside builds and a second run of pods: 104 servers on TCP left five epochs unfinished, and an operation on a memory took 281 ms at the median. That looks like the open collapse under load, and was not traced.
 - Twice, a checker found that a client table's `since` differed by an epoch between Python and C++, once around a recovery. No primary and no data was wrong, and the checker may be at fault.
 - In one timed run of 9247dd15, 36,186 shards of the dense pod had no live copy in their sets, though only one server was down at a time ([the figures](../cost-of-0.7.0.md)).
 - A store that fills in pieces and drops repeated writes may diverge, since a write to a half-filled copy meets partial data.

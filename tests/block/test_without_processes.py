@@ -3,6 +3,7 @@
 import itertools
 import random
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import tenure_pb2 as pb
@@ -132,9 +133,15 @@ def test_a_daemon_that_is_cut_off_gives_the_others_their_turn_each_time(rig, reg
         register.write()
         (server, *_) = eventually(lambda: serving(rig), "a daemon serves")
         rig.cut(server)
-        register.check()
-        has_helped = set(rig.candidates(VOLUME)) == set(HOMES) - {server}
-        rig.mend_links()
+        with ThreadPoolExecutor() as pool:
+            read = pool.submit(register.check)
+            try:
+                # If they have missed it, the one copy that is left may hold the read.
+                eventually(lambda: read.done() or rig.candidates(VOLUME) == [server], "it is read")
+                has_helped = set(rig.candidates(VOLUME)) == set(HOMES) - {server}
+            finally:
+                rig.mend_links()
+            read.result()
         register.write()
         await_set(rig, HOMES)
         return has_helped and [server]
