@@ -56,7 +56,7 @@ struct LastCopies {
   Tally stranded;  // No copy is known to be left.
   Tally thin;      // Too few are.
   Tally unsure;    // They need a copy that will soon be heard and confirmed, or be found dead.
-  std::vector<uint32_t> stranded_shards;  // The first kMostListed.
+  std::vector<uint32_t> stranded_shards;  // The first kMostListed that have no sure copy.
   std::optional<ServerId> unfilled_home;  // One that has no copy of `thin.first`.
   std::vector<ServerId> held;             // The servers that may not go, rising.
   // The records that were lost may have left any server with this shard's only copy.
